@@ -1,0 +1,52 @@
+package protocol
+
+import "nelmark.example/nelfs/internal/codec"
+
+// HoldSet is a set of ways in which a client uses a file other than a directory.
+// The server counts the holds that it grants on each connection, and the client
+// returns the same counts. A new connection starts from none, and the client
+// reasserts what it still has.
+type HoldSet uint8
+
+// The kinds of hold.
+const (
+	HoldReference HoldSet = 1 << iota // the file must outlive its last name
+	HoldWrite                         // open for writing: exec gives ETXTBSY
+	HoldExecute                       // being executed: writing gives ETXTBSY
+	HoldPages                         // in the client's page cache
+)
+
+// Hold is a number of holds of one kind on one file.
+type Hold struct {
+	File  FileID
+	Kind  HoldSet // exactly one bit
+	Count uint32
+}
+
+// Code implements codec.Message.
+func (h *Hold) Code(c *codec.Codec) {
+	h.File.Code(c)
+	codec.Unsigned(c, &h.Kind)
+	codec.Unsigned(c, &h.Count)
+}
+
+// Recall asks a client to release those holds of one kind that it does not need.
+type Recall struct {
+	// Number, if not zero, must come back in the Offset of an OpRelease once
+	// the client has released what it can.
+	Number uint64
+	// Kind is HoldReference for files that lost their last name, HoldPages for
+	// files that changed, and otherwise asks for every close that has returned
+	// to a program to take effect, its unlocks included.
+	Kind  HoldSet
+	Files []FileID
+}
+
+// Code implements codec.Message.
+func (r *Recall) Code(c *codec.Codec) {
+	codec.Unsigned(c, &r.Number)
+	codec.Unsigned(c, &r.Kind)
+	for index := range codec.List(c, &r.Files, MaxHoldsPerCall) {
+		r.Files[index].Code(c)
+	}
+}
