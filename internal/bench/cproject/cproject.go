@@ -108,7 +108,7 @@ objects/%%.o: source/%%.c | objects
 	@$(CC) $(CFLAGS) -c -o $@ $<
 
 objects:
-	@mkdir $@
+	@mkdir -p $@
 
 -include $(OBJECTS:.o=.d)
 `
