@@ -84,3 +84,11 @@ func (r *Reply) Code(c *codec.Codec) {
 	}
 	c.Bytes(&r.Data, MaxDataSize)
 }
+
+// GetError returns Errno as an error, or nil if it is zero.
+func (r *Reply) GetError() error {
+	if r.Errno != 0 {
+		return r.Errno
+	}
+	return nil
+}

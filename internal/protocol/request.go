@@ -3,6 +3,8 @@ package protocol
 import (
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/codec"
 )
 
@@ -70,4 +72,19 @@ func (r *Request) Code(c *codec.Codec) {
 	}
 	c.String(&r.Name, MaxNameSize)
 	c.Bytes(&r.Data, MaxDataSize)
+}
+
+// CheckLimits returns the error for a request that the server's decoder would
+// refuse by ending the connection, or zero.
+func (r *Request) CheckLimits() unix.Errno {
+	switch {
+	case len(r.Target.Path) > MaxPathSize, r.Destination != nil && len(r.Destination.Path) > MaxPathSize:
+		return unix.ENAMETOOLONG
+	case len(r.Name) > MaxNameSize:
+		return unix.ERANGE
+	case len(r.Data) > MaxDataSize, len(r.Holds) > MaxHoldsPerCall, len(r.Caller.Groups) > MaxGroupCount,
+		r.Handle != nil && len(r.Handle.Opener.Groups) > MaxGroupCount:
+		return unix.E2BIG
+	}
+	return 0
 }

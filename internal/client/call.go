@@ -1,0 +1,172 @@
+package client
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+const (
+	// CallTimeout is how long a call waits for its reply.
+	CallTimeout = 25 * time.Second
+	// deadlineMargin is how long before its timeout a mutation may last start
+	// on the server. It absorbs the difference between the two clocks' rates.
+	deadlineMargin = time.Second
+	maxReadCount   = 128
+	// maxInlineSize is a request size that always fits in an empty socket buffer.
+	maxInlineSize = 4096
+)
+
+// call is a request that has not been answered. Client.mu guards its fields.
+type call struct {
+	request protocol.Request
+	expiry  time.Time // when the caller gives up
+	sentAt  time.Time // zero if it was never sent
+	// isBound: the call has meaning only on the connection that carried it. It
+	// has no timeout, slot or token, and fails when that connection ends.
+	isBound bool
+	// isAbandoned: the caller has given up. The call keeps its slot, and is
+	// still retransmitted, so that its outcome is settled and logged.
+	isAbandoned bool
+
+	done  chan struct{} // closed once reply or err is set
+	reply *protocol.Reply
+	err   error
+}
+
+// Call sends request and returns the reply, whose Errno is the result. An
+// error is ETIMEDOUT or EIO, and means that the outcome of a mutation is
+// unknown: it was applied once or never will be.
+//
+// The caller must Release each hold in Reply.Granted except HoldPages. Call
+// keeps no reference to request.
+func (c *Client) Call(request *protocol.Request) (*protocol.Reply, error) {
+	expiry := time.Now().Add(CallTimeout)
+	if request.Op == protocol.OpWrite && len(request.Data) > protocol.MaxDataSize {
+		return c.writeStaged(request, expiry)
+	}
+	return c.callUntil(request, expiry)
+}
+
+func (c *Client) callUntil(request *protocol.Request, expiry time.Time) (*protocol.Reply, error) {
+	if errno := request.CheckLimits(); errno != 0 {
+		return &protocol.Reply{Errno: errno}, nil
+	}
+	if !c.isAvailable() {
+		return nil, unix.ETIMEDOUT
+	}
+	timer := time.NewTimer(time.Until(expiry))
+	defer timer.Stop()
+
+	pending := &call{request: *request, expiry: expiry, done: make(chan struct{})}
+	freeSlots, readTokens := c.freeSlots, c.readTokens
+	if request.Op.IsMutation() {
+		readTokens = nil
+	} else {
+		freeSlots = nil
+	}
+	select {
+	case pending.request.Slot = <-freeSlots:
+	case readTokens <- struct{}{}:
+	case <-timer.C:
+		return nil, unix.ETIMEDOUT
+	}
+	c.startCall(pending)
+	select {
+	case <-pending.done:
+	case <-timer.C:
+		if c.abandonCall(pending) {
+			return nil, unix.ETIMEDOUT
+		}
+	}
+	return pending.reply, pending.err
+}
+
+func (c *Client) startCall(pending *call) {
+	c.mu.Lock()
+	connection := c.connection
+	c.registerLocked(pending)
+	// The caller writes the frame itself only if that cannot block past its timeout.
+	isInline := len(c.calls) == 1 && len(pending.request.Data)+4*len(pending.request.Caller.Groups) < maxInlineSize &&
+		(pending.request.Handle == nil || 4*len(pending.request.Handle.Opener.Groups) < maxInlineSize)
+	switch {
+	case c.ctx.Err() != nil:
+		c.finishLocked(pending, nil, unix.EIO)
+	case connection != nil:
+		connection.enqueueLocked(pending)
+	case len(c.calls) == 1:
+		trigger(c.dialTrigger)
+	}
+	c.mu.Unlock()
+	switch {
+	case connection == nil:
+	case isInline:
+		connection.stream.Flush()
+	default:
+		go connection.stream.Flush()
+	}
+}
+
+// startBoundCall sends request on connection and no other.
+func (c *Client) startBoundCall(connection *connection, request *protocol.Request) *call {
+	pending := &call{request: *request, isBound: true, done: make(chan struct{})}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.registerLocked(pending)
+	if c.connection != connection {
+		c.finishLocked(pending, nil, unix.ECONNRESET)
+		return pending
+	}
+	connection.enqueueLocked(pending)
+	go connection.stream.Flush()
+	return pending
+}
+
+// registerLocked gives the call a new tag and sequence number.
+func (c *Client) registerLocked(pending *call) {
+	c.lastTag++
+	pending.request.Tag = c.lastTag
+	if pending.request.Op.IsMutation() {
+		pending.request.Sequence = c.lastTag
+	}
+	c.calls[c.lastTag] = pending
+}
+
+// acceptReplyLocked handles the reply to a call on the current connection.
+func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
+	c.holds.add(reply.GrantedFile, reply.Granted)
+	switch {
+	case pending.isAbandoned:
+		c.releaseLocked(reply.GrantedFile, reply.Granted)
+		c.finishLocked(pending, reply, nil)
+	case reply.Status != protocol.StatusLate:
+		c.finishLocked(pending, reply, nil)
+	case time.Until(pending.expiry) > deadlineMargin:
+		// It was not executed, and had an earlier connection's or a stale deadline.
+		delete(c.calls, pending.request.Tag)
+		c.registerLocked(pending)
+		c.connection.enqueueLocked(pending)
+		go c.connection.stream.Flush()
+	default:
+		c.finishLocked(pending, nil, unix.ETIMEDOUT)
+	}
+}
+
+// finishLocked settles the call, and frees its slot or token.
+func (c *Client) finishLocked(pending *call, reply *protocol.Reply, err error) {
+	delete(c.calls, pending.request.Tag)
+	switch {
+	case pending.isBound:
+	case pending.request.Op.IsMutation():
+		c.freeSlots <- pending.request.Slot
+	default:
+		<-c.readTokens
+	}
+	pending.reply, pending.err = reply, err
+	if pending.isAbandoned {
+		c.settleAbandonedLocked(pending)
+	}
+	close(pending.done)
+}

@@ -1,0 +1,106 @@
+// Package client makes calls to one volume, exactly once, across lost
+// connections and server restarts. It caches nothing.
+package client
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// Options configure a Client.
+type Options struct {
+	Volume string
+	// MountName is unique on this host and the same after a restart, so that
+	// the server ends the predecessor's session at once.
+	MountName string
+	// Dial opens an authenticated connection to the volume's server.
+	Dial   func(context.Context) (net.Conn, error)
+	Logger *slog.Logger // nil selects slog.Default
+}
+
+// Client is one session with one volume. It is safe for concurrent use.
+type Client struct {
+	options  Options
+	logger   *slog.Logger
+	instance uint64
+	ctx      context.Context // ends at Close
+	cancel   context.CancelFunc
+	stopped  chan struct{} // closed when the connection loop has returned
+
+	// freeSlots has the slots whose last mutation is settled. readTokens bounds
+	// the other calls, so that the server never stops reading for their number.
+	freeSlots   chan uint32
+	readTokens  chan struct{}
+	dialTrigger chan struct{} // cuts the reconnection backoff short
+
+	// mu guards the fields below and those of each call and connection. It is
+	// never held during I/O, and is taken before the lock inside rpc.Conn.
+	mu         sync.Mutex
+	connection *connection // nil while disconnected
+	session    uint64
+	witness    protocol.Witness
+	lastHeard  time.Time        // when the last frame arrived
+	lastTag    uint64           // tags double as sequence numbers
+	calls      map[uint64]*call // unanswered calls by tag, abandoned ones included
+	outage     outage
+	holds      holdTable
+	kernel     Kernel
+}
+
+// New returns a Client that connects, and reconnects, in the background.
+func New(options Options) *Client {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	c := &Client{
+		options:     options,
+		logger:      options.Logger.With("volume", options.Volume),
+		instance:    rand.Uint64(),
+		stopped:     make(chan struct{}),
+		freeSlots:   make(chan uint32, protocol.SlotCount),
+		readTokens:  make(chan struct{}, maxReadCount),
+		dialTrigger: make(chan struct{}, 1),
+		calls:       map[uint64]*call{},
+		holds:       newHoldTable(),
+		kernel:      noKernel{},
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for slot := range uint32(protocol.SlotCount) {
+		c.freeSlots <- slot
+	}
+	go c.runConnections()
+	return c
+}
+
+// goodbyeTimeout bounds Close. If it passes, the session ends with its lease.
+const goodbyeTimeout = time.Second
+
+// Close ends the session, which releases its locks and holds. Calls in
+// progress fail with EIO.
+func (c *Client) Close() {
+	c.mu.Lock()
+	connection := c.connection
+	c.mu.Unlock()
+	if connection != nil {
+		select {
+		case <-c.startBoundCall(connection, &protocol.Request{Op: protocol.OpGoodbye}).done:
+		case <-time.After(goodbyeTimeout):
+		}
+	}
+	c.cancel()
+	<-c.stopped
+}
+
+// trigger wakes the receiver of a channel with capacity one, without blocking.
+func trigger(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/rpc"
+)
+
+const (
+	minBackoff = 4 * time.Millisecond
+	// A workstation with waiting calls redials often; an idle one rarely.
+	maxBusyBackoff = 250 * time.Millisecond
+	maxIdleBackoff = 2 * time.Second
+)
+
+// runConnections keeps one connection open until Close.
+func (c *Client) runConnections() {
+	defer close(c.stopped)
+	backoff, lastFailure := minBackoff, ""
+	for attempt := uint64(1); c.ctx.Err() == nil; attempt++ {
+		connection, err := c.connect(attempt)
+		if err == nil {
+			if lastFailure != "" {
+				c.logger.Info("connected")
+			}
+			err = c.serveConnection(connection)
+			backoff, lastFailure = minBackoff, ""
+		}
+		if c.ctx.Err() == nil && err.Error() != lastFailure {
+			lastFailure = err.Error()
+			c.logger.Warn("no connection to the server; retrying", "error", err)
+		}
+
+		c.mu.Lock()
+		c.outage.notifyProbe()
+		limit := maxIdleBackoff
+		if len(c.calls) > 0 {
+			limit = maxBusyBackoff
+		}
+		c.mu.Unlock()
+		backoff = min(2*backoff, limit)
+		select {
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-c.dialTrigger:
+			backoff = minBackoff
+		case <-c.ctx.Done():
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, pending := range c.calls {
+		c.finishLocked(pending, nil, unix.EIO)
+	}
+}
+
+// connect dials the server and exchanges Hello and Welcome.
+func (c *Client) connect(attempt uint64) (*connection, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, silenceTimeout)
+	defer cancel()
+	socket, err := c.options.Dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stream := rpc.NewConn(socket)
+	stop := context.AfterFunc(ctx, stream.Close)
+	c.mu.Lock()
+	stream.Enqueue(&protocol.Hello{
+		Version: protocol.Version, Volume: c.options.Volume, MountName: c.options.MountName,
+		Instance: c.instance, Attempt: attempt, Witness: c.witness,
+	})
+	c.mu.Unlock()
+	sentAt := time.Now()
+	stream.Flush()
+	var welcome protocol.Welcome
+	err = stream.Read(&welcome)
+	if welcome.Refusal != "" {
+		err = fmt.Errorf("the server refused the connection: %s", welcome.Refusal)
+	}
+	if err != nil {
+		return nil, err // cancel closes stream
+	}
+	stop()
+	return &connection{stream: stream, welcome: welcome, confirmedAt: sentAt, closed: make(chan struct{})}, nil
+}
+
+// attachConnection makes connection current, retransmits the unanswered calls,
+// and returns the mutations among them and the holds to reassert.
+func (c *Client) attachConnection(connection *connection) (mutations []*call, holds []protocol.Hold) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	hasLostSession := c.session != 0 && c.session != connection.welcome.Session
+	if hasLostSession {
+		c.logger.Error("the session has ended; its locks are lost, and so are unlinked files that only it held open")
+	}
+	c.connection, c.session, c.witness = connection, connection.welcome.Session, connection.welcome.Witness
+	c.lastHeard = time.Now()
+	connection.observeClockLocked(connection.welcome.Clock, c.lastHeard)
+	for _, tag := range slices.Sorted(maps.Keys(c.calls)) {
+		pending := c.calls[tag]
+		if pending.request.Op.IsMutation() {
+			if hasLostSession && !pending.sentAt.IsZero() {
+				// The new session has no record of whether it was executed.
+				c.finishLocked(pending, nil, unix.EIO)
+				continue
+			}
+			mutations = append(mutations, pending)
+		}
+		connection.enqueueLocked(pending)
+	}
+	go connection.stream.Flush()
+	return mutations, c.holds.restartCounts()
+}
+
+// detachConnection fails the calls that were bound to connection.
+func (c *Client) detachConnection(connection *connection) {
+	connection.stream.Close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.connection = nil
+	close(connection.closed)
+	for _, pending := range c.calls {
+		if pending.isBound {
+			c.finishLocked(pending, nil, unix.ECONNRESET)
+		}
+	}
+	c.dropAllPagesLocked()
+}

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+const (
+	maxProbeDuration = 250 * time.Millisecond
+	// probePauseFactor limits probes to a fifth of the time.
+	probePauseFactor = 4
+)
+
+// outage is the state in which new calls fail at once. The kernel queues
+// callers behind inode locks, so if each waited for CallTimeout in turn, the
+// later ones would block for minutes. It lasts while any abandoned call is
+// unanswered, which covers a hung disk behind a live connection too.
+type outage struct {
+	abandonedCount int
+	changed        chan struct{} // closed when it ends or a dial fails; nil if no probe waits
+	nextProbe      time.Time
+}
+
+func (o *outage) notifyProbe() {
+	if o.changed != nil {
+		close(o.changed)
+		o.changed = nil
+	}
+}
+
+// isAvailable reports whether a new call may start. During an outage, one
+// caller at a time briefly waits for an immediate attempt to reconnect, so that
+// the first call after the server's return succeeds.
+func (c *Client) isAvailable() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.outage.abandonedCount == 0 {
+		return true
+	}
+	start := time.Now()
+	if c.outage.changed == nil {
+		if start.Before(c.outage.nextProbe) {
+			return false
+		}
+		c.outage.changed = make(chan struct{})
+		trigger(c.dialTrigger)
+	}
+	changed := c.outage.changed
+	c.mu.Unlock()
+	select {
+	case <-changed:
+	case <-time.After(maxProbeDuration):
+	}
+	c.mu.Lock()
+	if c.outage.changed == changed {
+		c.outage.notifyProbe()
+	}
+	c.outage.nextProbe = time.Now().Add(probePauseFactor * time.Since(start))
+	return c.outage.abandonedCount == 0
+}
+
+// abandonCall starts an outage, and returns false if the call had just finished.
+func (c *Client) abandonCall(pending *call) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.calls[pending.request.Tag] != pending {
+		return false
+	}
+	pending.isAbandoned = true
+	c.outage.abandonedCount++
+	// Keep only what a retransmission needs, in memory that the caller does not own.
+	request := &pending.request
+	request.Caller.Groups = slices.Clone(request.Caller.Groups)
+	request.Destination, request.Change, request.Lock, request.Data = nil, nil, nil, nil
+	if request.Handle != nil {
+		handle := *request.Handle
+		handle.Opener.Groups = slices.Clone(handle.Opener.Groups)
+		request.Handle = &handle
+	}
+	c.logger.Error("call timed out; calls to this volume fail until the server answers it", describeCall(request))
+	return true
+}
+
+func (c *Client) settleAbandonedLocked(pending *call) {
+	if c.outage.abandonedCount--; c.outage.abandonedCount == 0 {
+		c.outage.notifyProbe()
+	}
+	if !pending.request.Op.IsMutation() {
+		return
+	}
+	outcome := "applied"
+	switch {
+	case pending.reply == nil:
+		outcome = "unknown"
+	case pending.reply.Status == protocol.StatusLate || pending.reply.Errno != 0:
+		outcome = "not applied"
+	}
+	c.logger.Warn("timed-out call settled", describeCall(&pending.request), "outcome", outcome)
+}
+
+func describeCall(request *protocol.Request) slog.Attr {
+	return slog.Group("call", "op", request.Op.String(), "uid", request.Caller.UID,
+		"base_inode", request.Target.Base.ID.Inode, "path", request.Target.Path)
+}

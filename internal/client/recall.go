@@ -1,0 +1,127 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// releaseDelay batches releases, which no caller waits for.
+const releaseDelay = 20 * time.Millisecond
+
+// Kernel is the user of a Client's holds. Its methods run on background
+// goroutines, and may block and make calls.
+type Kernel interface {
+	// EvictFiles is told of files that lost their last name. Each should be
+	// released as soon as nothing uses it, so that the server frees its space.
+	EvictFiles(files []protocol.FileID)
+	// DropPages invalidates the files' cached pages and sizes.
+	DropPages(files []protocol.FileID)
+	// DrainReleases returns once every close that has returned to a program has
+	// released its holds and locks.
+	DrainReleases()
+}
+
+type noKernel struct{}
+
+func (noKernel) EvictFiles([]protocol.FileID) {}
+func (noKernel) DropPages([]protocol.FileID)  {}
+func (noKernel) DrainReleases()               {}
+
+// SetKernel selects the receiver of the server's recalls.
+func (c *Client) SetKernel(kernel Kernel) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.kernel = kernel
+}
+
+func (c *Client) startRecallLocked(connection *connection, recall *protocol.Recall) {
+	if recall.Kind == protocol.HoldPages {
+		// Before the pages go: a page that is read after them needs a new hold.
+		for _, file := range recall.Files {
+			c.holds.releasePages(file)
+		}
+	}
+	kernel := c.kernel
+	go func() {
+		switch recall.Kind {
+		case protocol.HoldReference:
+			kernel.EvictFiles(recall.Files)
+		case protocol.HoldPages:
+			kernel.DropPages(recall.Files)
+		default:
+			kernel.DrainReleases()
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if recall.Number != 0 && c.connection == connection {
+			c.holds.recallNumbers = append(c.holds.recallNumbers, recall.Number)
+			trigger(c.holds.recallsTrigger)
+		}
+	}()
+}
+
+// dropAllPagesLocked runs when recalls may no longer be arriving.
+func (c *Client) dropAllPagesLocked() {
+	if len(c.holds.pages) > 0 {
+		c.startRecallLocked(nil, &protocol.Recall{Kind: protocol.HoldPages, Files: slices.Collect(maps.Keys(c.holds.pages))})
+	}
+}
+
+// reportHolds reasserts holds on a new connection, and then sends releases for
+// as long as it lasts. One goroutine does both, so that a release never
+// overtakes the reassertion that it returns.
+func (c *Client) reportHolds(connection *connection, retransmitted []*call, holds []protocol.Hold) {
+	for batch := range slices.Chunk(holds, protocol.MaxHoldsPerCall) {
+		<-c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Holds: batch}).done
+	}
+	// A create whose reply was lost is protected only by the previous
+	// connection's hold, until its retransmission has been granted a new one.
+	for _, pending := range retransmitted {
+		select {
+		case <-pending.done:
+		case <-connection.closed:
+			return
+		}
+	}
+	c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Flags: protocol.FlagComplete})
+
+	c.mu.Lock()
+	releasesTrigger, recallsTrigger := c.holds.releasesTrigger, c.holds.recallsTrigger
+	isCurrent := c.connection == connection
+	c.mu.Unlock()
+	for isCurrent {
+		select {
+		case <-connection.closed:
+			return
+		case <-recallsTrigger:
+		case <-releasesTrigger:
+			select {
+			case <-recallsTrigger:
+			case <-time.After(releaseDelay):
+			}
+		}
+		isCurrent = c.sendReleases(connection)
+	}
+}
+
+// sendReleases returns false if connection has ended.
+func (c *Client) sendReleases(connection *connection) bool {
+	c.mu.Lock()
+	if c.connection != connection {
+		c.mu.Unlock()
+		return false
+	}
+	releases, recallNumbers := c.holds.releases, c.holds.recallNumbers
+	c.holds.releases, c.holds.recallNumbers = nil, nil
+	c.mu.Unlock()
+	for batch := range slices.Chunk(releases, protocol.MaxHoldsPerCall) {
+		c.startBoundCall(connection, &protocol.Request{Op: protocol.OpRelease, Holds: batch})
+	}
+	for _, number := range recallNumbers {
+		c.startBoundCall(connection, &protocol.Request{Op: protocol.OpRelease, Offset: number})
+	}
+	return true
+}

@@ -1,0 +1,133 @@
+// Package rpc carries messages over a stream. A frame is a 32-bit big-endian
+// length followed by that many bytes of one encoded message.
+package rpc
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"nelmark.example/nelfs/internal/codec"
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+const (
+	headerSize = 4
+	// maxBacklogSize is the amount of unwritten output at which WaitForSpace blocks.
+	maxBacklogSize = 4 << 20
+)
+
+// outputBuffers is shared, so that an idle connection owns no output buffer.
+var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Conn is a framed connection. One goroutine may Read while any number send.
+// Frames are written in Enqueue order, and frames that are enqueued during a
+// write share the next one.
+type Conn struct {
+	stream net.Conn
+	input  *bufio.Reader
+
+	mu        sync.Mutex // never held during I/O
+	hasSpace  sync.Cond
+	output    *[]byte // frames not yet handed to stream; nil if there are none
+	isWriting bool
+	isClosed  bool
+}
+
+// NewConn takes ownership of stream.
+func NewConn(stream net.Conn) *Conn {
+	c := &Conn{stream: stream, input: bufio.NewReader(stream)}
+	c.hasSpace.L = &c.mu
+	return c
+}
+
+// Read decodes the next frame into message, which owns the frame's memory.
+func (c *Conn) Read(message codec.Message) error {
+	header, err := c.input.Peek(headerSize)
+	if err != nil {
+		return err
+	}
+	size := binary.BigEndian.Uint32(header)
+	if size > protocol.MaxFrameSize {
+		return fmt.Errorf("%w: frame size %d exceeds the limit of %d", codec.ErrMalformed, size, protocol.MaxFrameSize)
+	}
+	frame := make([]byte, headerSize+size)
+	if _, err := io.ReadFull(c.input, frame); err != nil {
+		return err
+	}
+	return codec.Decode(frame[headerSize:], message)
+}
+
+// Enqueue encodes message for the next Flush. It never blocks.
+func (c *Conn) Enqueue(message codec.Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.isClosed {
+		return
+	}
+	if c.output == nil {
+		c.output, _ = outputBuffers.Get().(*[]byte)
+	}
+	start := len(*c.output)
+	*c.output = codec.Append(append(*c.output, 0, 0, 0, 0), message)
+	binary.BigEndian.PutUint32((*c.output)[start:], uint32(len(*c.output)-start-headerSize))
+}
+
+// Flush writes the enqueued frames, or leaves them to a write that is in
+// progress. It blocks for one write at most. A failed write closes the
+// connection, which the reader then reports.
+func (c *Conn) Flush() {
+	c.mu.Lock()
+	output := c.output
+	if c.isWriting || output == nil {
+		c.mu.Unlock()
+		return
+	}
+	c.output, c.isWriting = nil, true
+	c.hasSpace.Broadcast()
+	c.mu.Unlock()
+
+	if _, err := c.stream.Write(*output); err != nil {
+		c.Close()
+	}
+	*output = (*output)[:0]
+	outputBuffers.Put(output)
+
+	c.mu.Lock()
+	c.isWriting = false
+	if c.output != nil {
+		go c.Flush()
+	}
+	c.mu.Unlock()
+}
+
+// Send is Enqueue followed by Flush.
+func (c *Conn) Send(message codec.Message) {
+	c.Enqueue(message)
+	c.Flush()
+}
+
+// WaitForSpace blocks while the peer is far behind in reading.
+func (c *Conn) WaitForSpace() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.output != nil && len(*c.output) >= maxBacklogSize {
+		c.hasSpace.Wait()
+	}
+}
+
+// Close discards unwritten frames and interrupts Read and Flush. It never blocks.
+func (c *Conn) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.isClosed {
+		return
+	}
+	c.output, c.isClosed = nil, true
+	c.hasSpace.Broadcast()
+	// Closing a TLS stream writes an alert, which a stalled peer delays for seconds.
+	go func() { _ = c.stream.Close() }()
+}
