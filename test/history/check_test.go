@@ -1,0 +1,217 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// makeRecord returns r as a call of worker from time start to time end.
+func makeRecord(worker string, start, end int64, r Record) *Record {
+	r.Worker, r.Start, r.End = worker, start, end
+	return &r
+}
+
+func failWith(errno unix.Errno, r Record) Record {
+	r.Errno = errno
+	return r
+}
+
+func callAs(user User, r Record) Record {
+	r.User = user
+	return r
+}
+
+func statFile(path Path, inode, linkCount uint64, blockCount int64) Record {
+	return Record{Call: Stat, Path: path, Attributes: Attributes{inode, unix.S_IFREG | 0o666, User{}, linkCount, blockCount * blockSize}}
+}
+
+// checkAfterSetup checks records in a partition where, before time 0, worker A
+// created x/a with content "o", and both A and B opened it for appending.
+func checkAfterSetup(clockError time.Duration, records ...*Record) Report {
+	open := Record{Call: Open, Path: NameXA, Flags: unix.O_RDWR | unix.O_CREAT | unix.O_APPEND, Mode: 0o666}
+	return Check(append([]*Record{
+		makeRecord("A", -900, -800, Record{Call: Mkdir, Path: DirectoryX, Mode: 0o777}),
+		makeRecord("A", -700, -600, Record{Call: Mkdir, Path: DirectoryY, Mode: 0o777}),
+		makeRecord("A", -500, -400, open),
+		makeRecord("A", -300, -200, Record{Call: Append, Data: "o"}),
+		makeRecord("B", -300, -200, open),
+	}, records...), clockError)
+}
+
+// Each case is a legal history and a change to its last record that makes it
+// illegal, so a case cannot pass because of a mistake elsewhere in it.
+func TestCheckRejectsEachKindOfViolation(t *testing.T) {
+	var (
+		createLock = Record{Call: Open, Path: NameYA, Flags: unix.O_RDWR | unix.O_CREAT | unix.O_EXCL, Mode: 0o666}
+		rename     = Record{Call: Rename, Path: NameXA, Target: NameYB}
+		unlink     = Record{Call: Unlink, Path: NameXA}
+		mkdir      = Record{Call: Mkdir, Path: NameYA, Mode: 0o777}
+		appendTwo  = Record{Call: Append, Data: "nn"}
+		openAsUser = Record{Call: Open, Path: NameXA, User: Users[1]}
+		read       = func(data string) Record { return Record{Call: Read, Data: data} }
+		missing    = func(path Path) Record { return Record{Call: Stat, Path: path, Errno: unix.ENOENT} }
+		// after makes A's calls in sequence, before B's final call.
+		after = func(calls ...Record) (records []*Record) {
+			for index, call := range calls {
+				records = append(records, makeRecord("A", int64(10*index), int64(10*index+5), call))
+			}
+			return records
+		}
+		// during makes one call of A that overlaps B's final call.
+		during = func(call Record) []*Record { return []*Record{makeRecord("A", 0, 1000, call)} }
+	)
+	for name, testCase := range map[string]struct {
+		preceding      []*Record
+		legal, illegal Record
+	}{
+		"P1 lost create":          {after(createLock), statFile(NameYA, 7, 1, 0), missing(NameYA)},
+		"P1 lost unlink":          {after(unlink), missing(NameXA), statFile(NameXA, 7, 1, 1)},
+		"P1 lost write":           {after(appendTwo), read("onn"), read("o")},
+		"P1 lost unlinked file":   {after(unlink), read("o"), failWith(unix.ESTALE, read(""))},
+		"P1 half of a write":      {after(failWith(unix.EIO, appendTwo)), read("o"), read("on")},
+		"P1 torn block":           {during(appendTwo), read("onn"), read("on?")},
+		"P1 size before data":     {during(appendTwo), read("o"), read("o..")},
+		"P1 half of a rename":     {after(failWith(unix.EIO, rename), statFile(NameYB, 7, 1, 1)), missing(NameXA), statFile(NameXA, 7, 1, 1)},
+		"P1 changed inode number": {after(statFile(NameXA, 7, 1, 1)), statFile(NameXA, 7, 1, 1), statFile(NameXA, 8, 1, 1)},
+		"P1 visible orphan link":  {after(unlink), statFile(Descriptor, 7, 0, 1), statFile(Descriptor, 7, 1, 1)},
+
+		"P2 repeated create":           {nil, createLock, failWith(unix.EEXIST, createLock)},
+		"P2 repeated unlink":           {nil, unlink, failWith(unix.ENOENT, unlink)},
+		"P2 repeated append":           {after(appendTwo), read("onn"), read("onnnn")},
+		"P2 repeated after a timeout":  {after(failWith(unix.ETIMEDOUT, appendTwo)), read("onn"), read("onnnn")},
+		"P2 two exclusive creates win": {during(createLock), failWith(unix.EEXIST, createLock), createLock},
+		"P2 two renames win":           {during(rename), failWith(unix.ENOENT, rename), rename},
+		"P2 repeated exchange": {
+			after(createLock, Record{Call: Rename, Path: NameXA, Target: NameYA, Flags: unix.RENAME_EXCHANGE}),
+			statFile(NameYA, 7, 1, 1), statFile(NameYA, 7, 1, 0),
+		},
+
+		"P3 stale size":      {after(appendTwo), statFile(Descriptor, 7, 1, 3), statFile(Descriptor, 7, 1, 1)},
+		"P3 stale data":      {after(Record{Call: Write, Data: "w"}), read("w"), read("o")},
+		"P3 stale absence":   {after(missing(NameYB), rename), statFile(NameYB, 7, 1, 1), missing(NameYB)},
+		"P3 stale listing":   {after(unlink), Record{Call: List, Path: NameXA}, Record{Call: List, Path: NameXA, Listed: 1}},
+		"P3 stale symlink":   {after(Record{Call: Symlink, Path: NameYA, Data: "new"}), Record{Call: Readlink, Path: NameYA, Data: "new"}, Record{Call: Readlink, Path: NameYA, Data: "old"}},
+		"P3 reverted effect": {append(during(appendTwo), makeRecord("B", 0, 5, read("onn"))), read("onn"), read("o")},
+		"P3 gap in a replacing rename": {
+			append(after(createLock), makeRecord("A", 50, 1000, Record{Call: Rename, Path: NameYA, Target: NameXA})),
+			statFile(NameXA, 7, 0, 1), missing(NameXA),
+		},
+
+		"P4 open after chmod": {after(Record{Call: Chmod, Path: NameXA, Mode: 0o600}), failWith(unix.EACCES, openAsUser), openAsUser},
+		"P4 open after chown": {
+			after(Record{Call: Chown, Path: NameXA, Owner: Users[1]}, Record{Call: Chmod, Path: NameXA, Mode: 0o660}, Record{Call: Chown, Path: NameXA, Owner: Users[3]}),
+			failWith(unix.EACCES, openAsUser), openAsUser,
+		},
+		"P4 search after chmod": {after(Record{Call: Chmod, Path: DirectoryX, Mode: 0o700}), failWith(unix.EACCES, openAsUser), openAsUser},
+		"P4 unlink after chmod": {
+			after(Record{Call: Chmod, Path: DirectoryX, Mode: 0o755}), failWith(unix.EACCES, callAs(Users[1], unlink)), callAs(Users[1], unlink),
+		},
+		"P4 stale denial": {after(Record{Call: Chmod, Path: NameXA, Mode: 0o600}, Record{Call: Chmod, Mode: 0o644}), openAsUser, failWith(unix.EACCES, openAsUser)},
+
+		"P5 effect after the timeout": {after(failWith(unix.ETIMEDOUT, mkdir), missing(NameYA)), mkdir, failWith(unix.EEXIST, mkdir)},
+		"P5 effect undone":            {after(failWith(unix.ETIMEDOUT, mkdir), failWith(unix.EEXIST, mkdir)), failWith(unix.EEXIST, mkdir), mkdir},
+		"P5 interrupted call":         {nil, failWith(unix.ETIMEDOUT, mkdir), failWith(unix.EINTR, mkdir)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			check := func(last Record) []string {
+				return checkAfterSetup(0, append(slices.Clone(testCase.preceding), makeRecord("B", 100, 105, last))...).Violations
+			}
+			require.Empty(t, check(testCase.legal))
+			violations := check(testCase.illegal)
+			require.Len(t, violations, 1)
+			require.Contains(t, violations[0], "is not linearizable")
+		})
+	}
+}
+
+func TestClockErrorRelaxesOnlyTheOrderBetweenWorkers(t *testing.T) {
+	unlink := makeRecord("A", 0, 5, Record{Call: Unlink, Path: NameXA})
+	require.Len(t, checkAfterSetup(9, unlink, makeRecord("B", 15, 20, statFile(NameXA, 7, 1, 1))).Violations, 1)
+	require.Empty(t, checkAfterSetup(10, unlink, makeRecord("B", 15, 20, statFile(NameXA, 7, 1, 1))).Violations)
+	require.Len(t, checkAfterSetup(50, unlink, makeRecord("A", 15, 20, statFile(NameXA, 7, 1, 1))).Violations, 1)
+}
+
+// recordLocalHistory runs four workers on a local directory. They take turns,
+// because concurrent calls on a local disk are weaker than the model: a stat
+// can see half of a write there.
+func recordLocalHistory(t *testing.T, partitionCount int) []*Record {
+	directory := t.TempDir()
+	require.NoError(t, os.Chmod(filepath.Dir(directory), 0o755))
+	var output bytes.Buffer
+	var workers []*Worker
+	for seed := range uint64(5) {
+		workers = append(workers, NewWorker(Options{fmt.Sprint("worker", seed), directory, "local", seed, unix.CLOCK_MONOTONIC, &output}))
+	}
+	auditor, workers := workers[0], workers[1:]
+	random := rand.New(rand.NewPCG(1, 2))
+	require.NoError(t, runOnOwnThread(func() error {
+		for range partitionCount {
+			workers[0].createPartition(context.Background())
+			for range len(workers) * partitionCallLimit {
+				worker := choose(random, workers)
+				worker.call(worker.generateCall())
+			}
+			for _, worker := range workers {
+				worker.closeDescriptor()
+				worker.partitionIndex++
+			}
+		}
+		return nil
+	}))
+	for _, worker := range workers {
+		require.NoError(t, worker.err)
+	}
+	require.NoError(t, auditor.RunAudit())
+	records, err := ReadRecords(&output)
+	require.NoError(t, err)
+	return records
+}
+
+func TestModelAgreesWithLocalFileSystem(t *testing.T) {
+	report := Check(recordLocalHistory(t, 20), 0)
+	require.Empty(t, report.Violations)
+	require.Len(t, report.Successes, len(phases), "every kind of call succeeds at least once")
+	require.Positive(t, report.Denials)
+}
+
+// The workload must observe enough that a single wrong result is noticed.
+func TestCheckRejectsOneChangedResultInRecordedHistory(t *testing.T) {
+	records := recordLocalHistory(t, 1)
+	for index := 0; index < len(records); index += 23 {
+		changed := *records[index]
+		switch {
+		case changed.Errno != 0:
+			changed.Errno = 0
+		case changed.Call == Read:
+			changed.Data += "x"
+		default:
+			changed.Errno = unix.EACCES
+		}
+		report := Check(slices.Replace(slices.Clone(records), index, index+1, &changed), 0)
+		require.Len(t, report.Violations, 1, "%v was changed to %v", records[index], &changed)
+	}
+}
+
+func TestDecodeBlocksMarksHolesAndTornBlocks(t *testing.T) {
+	content := encodeBlocks("abcde")
+	clear(content[blockSize : 2*blockSize+1])
+	require.Equal(t, "a.?d?", decodeBlocks(content[:len(content)-1]))
+}
+
+func TestReadRecordsRejectsDamagedInput(t *testing.T) {
+	for _, input := range []string{`{"Call":"stat"} {"Call":"st`, `{"Call":"stat"} {"Call":"mount"}`, `{"Call":"stat"} {"Call":"stat","Path":7}`} {
+		_, err := ReadRecords(strings.NewReader(input))
+		require.ErrorContains(t, err, "record 2")
+	}
+}

@@ -1,0 +1,124 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// setUser changes the file system identity of the calling thread only.
+func setUser(user User) error {
+	if err := errors.Join(unix.Setfsgid(int(user.GID)), unix.Setfsuid(int(user.UID))); err != nil {
+		return fmt.Errorf("switch to user %v: %w", user, err)
+	}
+	return nil
+}
+
+// execute makes the system call that r describes and stores its result in r. It
+// never repeats a call, not even after EINTR, which no file call may return.
+func (w *Worker) execute(r *Record) (err error) {
+	path, target := w.getPath(r.Partition, r.Path), w.getPath(r.Partition, r.Target)
+	switch r.Call {
+	case Open:
+		w.descriptor, err = unix.Open(path, r.Flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, r.Mode)
+		w.opened = r
+		if err != nil {
+			w.opened = nil
+		}
+		return err
+	case Close:
+		w.opened = nil
+		return unix.Close(w.descriptor)
+	case Read:
+		content := make([]byte, readBlockCount*blockSize)
+		length, err := unix.Pread(w.descriptor, content, 0)
+		r.Data = decodeBlocks(content[:max(0, length)])
+		return err
+	case Write, Append:
+		content := encodeBlocks(r.Data)
+		length, err := unix.Pwrite(w.descriptor, content, int64(r.Offset)*blockSize)
+		if err == nil && length != len(content) {
+			return fmt.Errorf("wrote %d of %d bytes", length, len(content))
+		}
+		return err
+	case Truncate:
+		return unix.Ftruncate(w.descriptor, int64(r.Offset)*blockSize)
+	case Sync:
+		return unix.Fsync(w.descriptor)
+	case Stat:
+		r.Attributes, err = w.getAttributes(r, path)
+		return err
+	case Access:
+		return unix.Faccessat2(unix.AT_FDCWD, path, uint32(r.Flags), unix.AT_EACCESS|unix.AT_SYMLINK_NOFOLLOW)
+	case List:
+		r.Listed, err = countEntries(path)
+		return err
+	case Readlink:
+		buffer := make([]byte, unix.PathMax)
+		length, err := unix.Readlink(path, buffer)
+		r.Data = string(buffer[:max(0, length)])
+		return err
+	case Mkdir:
+		return unix.Mkdir(path, r.Mode)
+	case Symlink:
+		return unix.Symlink(r.Data, path)
+	case Link:
+		return unix.Link(path, target)
+	case Rename:
+		return unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, target, uint(r.Flags))
+	case Unlink:
+		return unix.Unlink(path)
+	case Rmdir:
+		return unix.Rmdir(path)
+	case Chmod:
+		if r.Path == Descriptor {
+			return unix.Fchmod(w.descriptor, r.Mode)
+		}
+		return unix.Chmod(path, r.Mode)
+	case Chown:
+		return unix.Lchown(path, int(r.Owner.UID), int(r.Owner.GID))
+	}
+	panic("no system call for " + r.Call)
+}
+
+func (w *Worker) getPath(partition string, path Path) string {
+	return filepath.Join(w.options.Directory, partition+"."+path.String())
+}
+
+func (w *Worker) getAttributes(r *Record, path string) (attributes Attributes, err error) {
+	var stat unix.Stat_t
+	if r.Path == Descriptor {
+		err = unix.Fstat(w.descriptor, &stat)
+	} else {
+		err = unix.Lstat(path, &stat)
+	}
+	attributes = Attributes{Inode: stat.Ino, Mode: stat.Mode, Owner: User{stat.Uid, stat.Gid}}
+	if stat.Mode&unix.S_IFMT != unix.S_IFDIR {
+		attributes.Links = uint64(stat.Nlink) //nolint:unconvert // 32 bits on some architectures
+	}
+	if stat.Mode&unix.S_IFMT == unix.S_IFREG {
+		attributes.Size = stat.Size
+	}
+	return attributes, err
+}
+
+// countEntries returns how often the directory of path lists its last component.
+func countEntries(path string) (int, error) {
+	directory, err := unix.Open(filepath.Dir(path), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(directory)
+	buffer := make([]byte, 4096) // A partition's directory fits one call.
+	length, err := unix.Getdents(directory, buffer)
+	_, _, names := unix.ParseDirent(buffer[:max(0, length)], -1, nil)
+	count := 0
+	for _, name := range names {
+		if name == filepath.Base(path) {
+			count++
+		}
+	}
+	return count, err
+}
