@@ -1,0 +1,206 @@
+package wal
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	defaultRingSize = 64 << 20
+	minimumRingSize = 8 * blockSize
+
+	logFileName = "log"
+)
+
+var checkpointFileNames = [2]string{"checkpoint.0", "checkpoint.1"}
+
+// File is one file of a log. Every buffer address, length and offset passed to
+// it is a multiple of 4 KiB. A write is durable once a later Sync has returned.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	Sync() error
+	io.Closer
+}
+
+type directFile struct{ *os.File }
+
+func (f directFile) Sync() error {
+	if err := unix.Fdatasync(int(f.Fd())); err != nil {
+		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+// OpenFile opens an existing file, and is the default for Options.OpenFile.
+// It bypasses the page cache, which after a failed flush can hold clean pages
+// that never reached the disk.
+func OpenFile(path string) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_DIRECT, 0)
+	if errors.Is(err, unix.EINVAL) { // tmpfs before Linux 6.6
+		file, err = os.OpenFile(path, os.O_RDWR, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return directFile{file}, nil
+}
+
+// files holds the open files of a log, and the fields of its file header.
+type files struct {
+	ring        File
+	checkpoints [2]File
+	identity    uint64
+	ringSize    uint64
+}
+
+func (f *files) open(options Options) (err error) {
+	open := options.OpenFile
+	if open == nil {
+		open = OpenFile
+	}
+	if f.ring, err = open(filepath.Join(options.Directory, logFileName)); err != nil {
+		return err
+	}
+	for index, name := range checkpointFileNames {
+		if f.checkpoints[index], err = open(filepath.Join(options.Directory, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *files) close() (err error) {
+	for _, file := range []File{f.ring, f.checkpoints[0], f.checkpoints[1]} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}
+
+// getCheckpointFileSize returns the preallocated size of a checkpoint file. A
+// larger snapshot extends the file, and so needs free space.
+func (f *files) getCheckpointFileSize() uint64 {
+	return roundUpToBlock(f.ringSize / 2)
+}
+
+// writeBatch seals frame and makes it durable at position start, with one
+// device flush even where it wraps around the ring.
+func (f *files) writeBatch(frame []byte, start Position) error {
+	end := start + uint64(roundUpToBlock(len(frame)))
+	frame = sealFrame(frame, batchMagic, header{Identity: f.identity, Start: start, End: end})
+	for position := start; position < end; {
+		offset := position % f.ringSize
+		part := frame[position-start:][:min(end-position, f.ringSize-offset)]
+		if _, err := f.ring.WriteAt(part, int64(blockSize+offset)); err != nil {
+			return err
+		}
+		position += uint64(len(part))
+	}
+	return f.ring.Sync()
+}
+
+// writeEndMarker requires that everything below position is durable.
+func (f *files) writeEndMarker(position Position) error {
+	return f.writeBatch(allocateAligned(headerSize), position)
+}
+
+// writeCheckpoint overwrites the older of the two checkpoints.
+func (f *files) writeCheckpoint(h header, snapshot []byte) error {
+	frame := allocateAligned(headerSize + len(snapshot))
+	copy(frame[headerSize:], snapshot)
+	h.Identity = f.identity
+	return writeDurably(f.checkpoints[h.Sequence%2], sealFrame(frame, checkpointMagic, h), 0)
+}
+
+func writeDurably(file File, data []byte, offset uint64) error {
+	if _, err := file.WriteAt(data, int64(offset)); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// Create durably makes an empty log whose checkpoint has an empty snapshot. It
+// replaces any log in options.Directory, so an interrupted Create can be repeated.
+func Create(options Options) (err error) {
+	size := cmp.Or(options.Size, defaultRingSize)
+	if size < minimumRingSize || size%blockSize != 0 {
+		return fmt.Errorf("log size %d must be a multiple of %d and at least %d", size, blockSize, minimumRingSize)
+	}
+	var identity [8]byte
+	_, _ = rand.Read(identity[:]) // never fails
+	f := files{identity: binary.LittleEndian.Uint64(identity[:]), ringSize: uint64(size)}
+	if options.OpenFile == nil {
+		if err := f.allocate(options.Directory); err != nil {
+			return err
+		}
+	}
+	defer func() { err = errors.Join(err, f.close()) }()
+	if err := f.open(options); err != nil {
+		return err
+	}
+	return f.format()
+}
+
+// allocate durably creates the files and reserves their disk space.
+func (f *files) allocate(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	for _, name := range []string{logFileName, checkpointFileNames[0], checkpointFileNames[1]} {
+		size := f.getCheckpointFileSize()
+		if name == logFileName {
+			size = blockSize + f.ringSize
+		}
+		file, err := os.OpenFile(filepath.Join(directory, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(unix.Fallocate(int(file.Fd()), 0, 0, int64(size)), file.Close()); err != nil {
+			return fmt.Errorf("allocate %d bytes for %s: %w", size, file.Name(), err)
+		}
+	}
+	return errors.Join(syncDirectory(directory), syncDirectory(filepath.Dir(directory)))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// format writes the file header last, so that Open refuses a partial log.
+func (f *files) format() error {
+	// The first write to an unwritten extent changes metadata, and its flush
+	// would wait for the file system's journal. So the ring is written once here.
+	zeros := allocateAligned(int(min(f.ringSize, 4<<20)))
+	for offset := uint64(0); offset < f.ringSize; offset += uint64(len(zeros)) {
+		if _, err := f.ring.WriteAt(zeros[:min(uint64(len(zeros)), f.ringSize-offset)], int64(blockSize+offset)); err != nil {
+			return err
+		}
+	}
+	if err := f.ring.Sync(); err != nil {
+		return err
+	}
+	for _, file := range f.checkpoints {
+		if err := writeDurably(file, zeros[:blockSize], f.getCheckpointFileSize()-blockSize); err != nil {
+			return err
+		}
+	}
+	if err := f.writeCheckpoint(header{}, nil); err != nil {
+		return err
+	}
+	return writeDurably(f.ring, sealFrame(allocateAligned(headerSize), logMagic, header{Identity: f.identity, End: f.ringSize}), 0)
+}
