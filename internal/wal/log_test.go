@@ -103,7 +103,7 @@ func makeRecord(seed, size int) []byte {
 }
 
 func TestRecordsSurviveReopenOnRealFiles(t *testing.T) {
-	tmpfsDirectory, err := os.MkdirTemp("/dev/shm", "wal-test")
+	tmpfsDirectory, err := os.MkdirTemp("/dev/shm", "wal-test") //nolint:usetesting // must be on tmpfs
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(tmpfsDirectory)) })
 	for _, directory := range []string{t.TempDir(), tmpfsDirectory} {
