@@ -163,3 +163,19 @@ func TestCrashDuringCreateLeavesAnEmptyOrRefusedLog(t *testing.T) {
 	}
 	require.NoError(t, wal.Create(makeMemoryOptions(disk)))
 }
+
+func TestCheckpointFlushesRecordsAppendedDuringTheSnapshot(t *testing.T) {
+	disk := &memdisk.Disk{}
+	options := makeMemoryOptions(disk)
+	var reservation *wal.Reservation
+	options.Snapshot = func() ([]byte, error) {
+		reservation.Append([]byte("record"))
+		return []byte("reflects the record"), nil
+	}
+	log := createLog(t, options)
+	reservation = mustReserve(t, log, 6, 1)
+	require.NoError(t, log.Checkpoint())
+	_, result := mustOpenLog(t, makeMemoryOptions(disk.Crash(memdisk.DropUnsynced, nil)))
+	require.Equal(t, "reflects the record", string(result.snapshot))
+	require.Equal(t, [][]byte{[]byte("record")}, result.records)
+}
