@@ -1,0 +1,228 @@
+package identity
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+const (
+	samplePasswd = "ann:x:1001:101:Ann:/home/ann:/bin/sh\nanna:x:1002:102::/:\nalias:x:1002:103::/:\n"
+	sampleGroup  = "render:x:202:ann,anna\nempty:x:203:\nsecret:x:201:removed,anna\ntools:x:204:alias\n"
+)
+
+var renderMember = protocol.Credentials{UID: 1001, GID: 101, Groups: []uint32{202}}
+
+type testDatabase struct {
+	*Resolver
+	passwdFile, groupFile string
+}
+
+func writeFile(t testing.TB, path, text string) {
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+}
+
+func createDatabase(t testing.TB, passwd, group string) testDatabase {
+	directory := t.TempDir()
+	database := testDatabase{passwdFile: filepath.Join(directory, "passwd"), groupFile: filepath.Join(directory, "group")}
+	writeFile(t, database.passwdFile, passwd)
+	writeFile(t, database.groupFile, group)
+	var err error
+	database.Resolver, err = NewServerResolver(database.passwdFile, database.groupFile)
+	require.NoError(t, err)
+	return database
+}
+
+func captureLog(t *testing.T) *bytes.Buffer {
+	output, previous := &bytes.Buffer{}, slog.Default()
+	slog.SetDefault(slog.New(slog.NewTextHandler(output, nil)))
+	t.Cleanup(func() { slog.SetDefault(previous) })
+	return output
+}
+
+func TestResolveKeepsOnlyGrantedIDs(t *testing.T) {
+	type credentials = protocol.Credentials
+	database := createDatabase(t, samplePasswd, sampleGroup)
+	for _, claimed := range []credentials{
+		renderMember, {UID: 1001, GID: 202}, {UID: 1002, GID: 103, Groups: []uint32{204, 102, 201, 201, 202}}, {GID: 7, Groups: []uint32{8}},
+	} {
+		user, err := database.Resolve(claimed)
+		require.NoError(t, err)
+		require.Equal(t, User{Granted: claimed}, user)
+		require.Zero(t, testing.AllocsPerRun(10, func() { _, _ = database.Resolve(claimed) }))
+	}
+	for _, test := range []struct{ claimed, granted credentials }{
+		{credentials{UID: 1001, GID: 101, Groups: []uint32{0, 202, 201, 203}}, renderMember},
+		{credentials{UID: 1001, GID: 0, Groups: []uint32{202}}, renderMember},
+	} {
+		user, err := database.Resolve(test.claimed)
+		require.NoError(t, err)
+		require.Equal(t, User{Granted: test.granted, Claimed: &test.claimed}, user)
+		user, err = NewClientResolver().Resolve(test.claimed)
+		require.NoError(t, err)
+		require.Equal(t, User{Granted: test.claimed}, user)
+	}
+	for _, resolver := range []*Resolver{database.Resolver, NewClientResolver()} {
+		for _, claimed := range []credentials{{UID: invalidID}, {GID: invalidID}} {
+			_, err := resolver.Resolve(claimed)
+			require.ErrorIs(t, err, unix.EACCES)
+		}
+	}
+}
+
+func TestUnknownUserIsRefusedAndLoggedOnce(t *testing.T) {
+	database, log := createDatabase(t, samplePasswd, sampleGroup), captureLog(t)
+	for range 3 {
+		_, err := database.Resolve(protocol.Credentials{UID: 7})
+		require.ErrorIs(t, err, unix.EACCES)
+	}
+	require.Equal(t, 1, strings.Count(log.String(), "uid=7"))
+}
+
+func TestEditorConventionsGiveTheSameAccounts(t *testing.T) {
+	expected, err := parseAccounts(table{text: samplePasswd}, table{text: sampleGroup})
+	require.NoError(t, err)
+	for name, convert := range map[string]func(string) string{
+		"CRLF":            strings.NewReplacer("\n", "\r\n").Replace,
+		"trailing spaces": strings.NewReplacer("\n", " \t\n").Replace,
+		"blank lines":     strings.NewReplacer("\n", "\n\n \n").Replace,
+		"comments":        strings.NewReplacer("\n", "\n # all:x:0:ann\n").Replace,
+		"spaced members":  strings.NewReplacer(",", " , ").Replace,
+		"byte order mark": func(text string) string { return "\ufeff" + text },
+	} {
+		actual, err := parseAccounts(table{text: convert(samplePasswd)}, table{text: convert(sampleGroup)})
+		require.NoError(t, err, name)
+		require.Equal(t, expected, actual, name)
+	}
+}
+
+func TestInvalidFileRefusesUsersUntilRepaired(t *testing.T) {
+	database, log := createDatabase(t, samplePasswd, sampleGroup), captureLog(t)
+	for _, test := range []struct{ text, message string }{
+		{"render:x:202:ann", "group:1: no newline at the end"},
+		{"\nrender:x:202\n", "group:2: 3 colon-separated fields, expected 4"},
+		{"render:x:-1:ann\n", `group:1: gid "-1" is not a number`},
+		{"render:x:4294967295:ann\n", `group:1: gid "4294967295" is not a number`},
+		{"render:x:202:ann\x00\x00\n", "group:1: NUL byte"},
+		{"", "group: no such file"},
+	} {
+		log.Reset()
+		if writeFile(t, database.groupFile, test.text); test.text == "" {
+			require.NoError(t, os.Remove(database.groupFile))
+		}
+		for range 3 {
+			_, err := database.Resolve(renderMember)
+			require.ErrorIs(t, err, unix.EACCES)
+			require.ErrorContains(t, err, test.message)
+		}
+		require.Equal(t, 1, strings.Count(log.String(), "\n"))
+		_, err := NewServerResolver(database.passwdFile, database.groupFile)
+		require.ErrorContains(t, err, test.message)
+		writeFile(t, database.groupFile, sampleGroup)
+		_, err = database.Resolve(renderMember)
+		require.NoError(t, err)
+	}
+}
+
+func TestNoPrefixOfGroupFileGrantsMore(t *testing.T) {
+	for length := range len(sampleGroup) {
+		if accounts, err := parseAccounts(table{text: samplePasswd}, table{text: sampleGroup[:length]}); err == nil {
+			require.Subset(t, []uint32{101, 202}, accounts[1001].groups, "length %d", length)
+		}
+	}
+}
+
+func TestSameSizeRewriteAppliesToNextCall(t *testing.T) {
+	database := createDatabase(t, samplePasswd, sampleGroup)
+	file, err := os.OpenFile(database.groupFile, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	for round := range 100 {
+		isMember := round%2 == 1
+		_, err := file.WriteAt([]byte("render:x:202:"+map[bool]string{true: "ann", false: "bob"}[isMember]), 0)
+		require.NoError(t, err)
+		require.NoError(t, unix.UtimesNano(database.groupFile, []unix.Timespec{{Sec: 1}, {Sec: 1}}))
+		user, err := database.Resolve(renderMember)
+		require.NoError(t, err)
+		require.Equal(t, isMember, user.Claimed == nil)
+		// On kernels with coarse timestamps the next write is visible only because of this.
+		var now unix.Timespec
+		require.NoError(t, unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now))
+		changed := statVersion(int(file.Fd()), []byte{0}).changed
+		require.Greater(t, now.Nano(), changed.Sec*1e9+int64(changed.Nsec))
+	}
+}
+
+// The writer does what shadow-utils does: it holds the file open for writing
+// with O_NONBLOCK, and renames a new file over it.
+func TestReplacingFilesDoesNotRefuseOtherUsers(t *testing.T) {
+	database := createDatabase(t, samplePasswd, sampleGroup)
+	var stopped atomic.Bool
+	defer stopped.Store(true)
+	var readers errgroup.Group
+	for range 4 {
+		readers.Go(func() error {
+			for !stopped.Load() {
+				if user, err := database.Resolve(renderMember); err != nil || user.Claimed != nil {
+					return fmt.Errorf("Resolve returned %+v, %w", user, err)
+				}
+			}
+			return nil
+		})
+	}
+	for round := range 200 {
+		for path, text := range map[string]string{
+			database.passwdFile: fmt.Sprintf("%snew%d:x:5000:5000::/:\n", samplePasswd, round),
+			database.groupFile:  fmt.Sprintf("%snew:x:5000:new%d\n", sampleGroup, round),
+		} {
+			file, err := os.OpenFile(path, os.O_RDWR|unix.O_NONBLOCK, 0)
+			require.NoError(t, err)
+			writeFile(t, path+"+", text)
+			require.NoError(t, os.Rename(path+"+", path))
+			require.NoError(t, file.Close())
+		}
+	}
+	stopped.Store(true)
+	require.NoError(t, readers.Wait())
+}
+
+func BenchmarkResolve(b *testing.B) {
+	const userCount, groupCount = 10000, 1000
+	var passwd, members, group strings.Builder
+	for _, uid := range listIDs(10000, userCount) {
+		fmt.Fprintf(&passwd, "user%d:x:%d:100::/:\n", uid, uid)
+		fmt.Fprintf(&members, "user%d,", uid)
+	}
+	groups := listIDs(20000, groupCount)
+	for _, gid := range groups {
+		fmt.Fprintf(&group, "group%d:x:%d:%s\n", gid, gid, members.String())
+	}
+	database := createDatabase(b, passwd.String(), group.String())
+	b.Run("unchanged", func(b *testing.B) {
+		b.ReportAllocs()
+		for index := uint32(0); b.Loop(); index++ {
+			user, err := database.Resolve(protocol.Credentials{UID: 10000 + index*7919%userCount, GID: 100, Groups: groups})
+			if err != nil || user.Claimed != nil {
+				b.Fatal(user, err)
+			}
+		}
+	})
+	b.Run("reload", func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, os.Chmod(database.groupFile, 0o600))
+			_, err := database.Resolve(protocol.Credentials{UID: 10000, GID: 100})
+			require.NoError(b, err)
+		}
+	})
+}
