@@ -31,3 +31,19 @@ func main() {
 		os.Exit(1)
 	}
 }
+
+// addCommandGroup adds a command that only holds subcommands.
+func addCommandGroup(name, short string) *cobra.Command {
+	// cobra rejects an unknown subcommand only if its parent is runnable.
+	command := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	command.DisableFlagsInUseLine = true
+	rootCommand.AddCommand(command)
+	return command
+}
+
+// addRequiredFlag adds a string flag that command, or each of its subcommands, requires.
+func addRequiredFlag(command *cobra.Command, name, usage string) *string {
+	value := command.PersistentFlags().String(name, "", usage)
+	cobra.CheckErr(command.MarkPersistentFlagRequired(name))
+	return value
+}

@@ -1,0 +1,155 @@
+// Package config reads the three TOML files of a deployment: the server file,
+// the mount file and the cluster map. Unknown keys are errors, and relative
+// paths are relative to the file that contains them.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const maxFileSize = 1 << 20
+
+// Source is the file that a configuration came from. It formats errors as
+// "FILE:LINE: KEY: CAUSE".
+type Source struct {
+	path  string
+	lines map[string]int // by lower-case dotted key
+}
+
+// Decode reads the TOML file at path into target, and rejects unknown keys.
+func Decode(path string, target any) (Source, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return Source{}, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return Source{}, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
+	if err != nil {
+		return Source{}, err
+	}
+	if len(text) > maxFileSize {
+		return Source{}, fmt.Errorf("%s: file exceeds the limit of %d bytes", path, maxFileSize)
+	}
+	source := Source{path: path, lines: indexLines(text)}
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := decodeError.Position()
+		key, cause := strings.Join(decodeError.Key(), "."), strings.TrimPrefix(decodeError.Error(), "toml: ")
+		if _, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+			cause = "unknown key"
+		}
+		if key == "" { // A syntax error has no key: quote its line.
+			key = fmt.Sprintf("%.80q", bytes.TrimSpace(bytes.Split(text, []byte("\n"))[line-1]))
+		}
+		return source, fmt.Errorf("%s:%d: %s: %s", path, line, key, cause)
+	} else if err != nil {
+		return source, fmt.Errorf("%s: %w", path, err)
+	}
+	return source, nil
+}
+
+// Write stores value at path as TOML.
+func Write(path string, value any) error {
+	text, err := toml.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+// indexLines maps each table and key of text to its line. The decoder keeps no
+// positions, and errors found after decoding need them.
+func indexLines(text []byte) map[string]int {
+	lines := map[string]int{}
+	var parser unstable.Parser
+	var table []string
+	line, offset := 1, uint32(0)
+	for parser.Reset(text); parser.NextExpression(); {
+		expression := parser.Expression()
+		if expression.Kind != unstable.KeyValue {
+			table = nil
+		}
+		key := slices.Clip(table)
+		for parts := expression.Key(); parts.Next(); {
+			part := parts.Node()
+			line += bytes.Count(text[offset:part.Raw.Offset], []byte("\n"))
+			offset = part.Raw.Offset
+			key = append(key, string(part.Data))
+		}
+		if len(key) > maxKeyDepth {
+			break // The decoder rejects it.
+		}
+		if expression.Kind != unstable.KeyValue {
+			table = key
+		}
+		lines[strings.ToLower(strings.Join(key, "."))] = line
+	}
+	return lines
+}
+
+// maxKeyDepth is the number of parts in the longest key: volumes.NAME.KEY.
+const maxKeyDepth = 3
+
+// WrapError attributes cause to the dotted key, or returns nil if cause is nil.
+// For a key that the file omits, it reports the line of the enclosing table.
+func (s Source) WrapError(key string, cause error) error {
+	if cause == nil {
+		return nil
+	}
+	for prefix := strings.ToLower(key); prefix != ""; prefix = prefix[:max(0, strings.LastIndexByte(prefix, '.'))] {
+		if line, ok := s.lines[prefix]; ok {
+			return fmt.Errorf("%s:%d: %s: %w", s.path, line, key, cause)
+		}
+	}
+	return fmt.Errorf("%s: %s: %w", s.path, key, cause)
+}
+
+var errRequired = errors.New("a value is required")
+
+// resolvePath makes the required *path absolute, then applies each check to it.
+func (s Source) resolvePath(key string, path *string, checks ...func(string) error) error {
+	if *path == "" {
+		return s.WrapError(key, errRequired)
+	}
+	if !filepath.IsAbs(*path) {
+		*path = filepath.Join(filepath.Dir(s.path), *path)
+	}
+	*path = filepath.Clean(*path)
+	for _, check := range checks {
+		if err := check(*path); err != nil {
+			return s.WrapError(key, err)
+		}
+	}
+	return nil
+}
+
+// Duration is a non-negative duration, written with its unit: "90s", "200us".
+type Duration struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil || d.Duration < 0 {
+		return fmt.Errorf(`expected a non-negative duration with a unit, such as "90s", got %q`, text)
+	}
+	return nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }

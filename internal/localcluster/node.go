@@ -1,0 +1,158 @@
+package localcluster
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/pki"
+)
+
+const (
+	startTimeout = 2 * time.Minute
+	// stopTimeout is the time that a node has between SIGTERM and SIGKILL.
+	stopTimeout = 5 * time.Second
+)
+
+// Node is one server or client process, and its files.
+type Node struct {
+	ClusterDirectory string
+	Role             pki.Role
+	Index            int
+}
+
+// GetName returns the name that commands use, such as "server0".
+func (n Node) GetName() string { return string(n.Role) + strconv.Itoa(n.Index) }
+
+func (n Node) getPath(elements ...string) string {
+	return filepath.Join(n.ClusterDirectory, n.GetName(), filepath.Join(elements...))
+}
+
+// GetConfigPath returns the node's server file or mount file.
+func (n Node) GetConfigPath() string { return n.getPath("config.toml") }
+
+// GetLogPath returns the file that every run of the node appends its output to.
+func (n Node) GetLogPath() string { return n.getPath("log") }
+
+// GetExportPath returns the root of a server's volume.
+func (n Node) GetExportPath() string { return n.getPath("disk", "export") }
+
+// GetStatePath returns the state directory of a server's volume.
+func (n Node) GetStatePath() string { return n.getPath("disk", "state") }
+
+// GetVolumeName returns the name of a server's volume.
+func (n Node) GetVolumeName() string { return "vol" + strconv.Itoa(n.Index) }
+
+// GetMountpoint returns the root of a client's namespace.
+func (n Node) GetMountpoint() string { return filepath.Join(n.ClusterDirectory, "mnt", n.GetName()) }
+
+// GetRoute returns the cluster map entry of a server's volume. The address is a
+// 34-bit hash of the node's directory: a host in 127.0.0.0/8 and a port below
+// the ephemeral range. It therefore stays reserved while the server is dead.
+func (n Node) GetRoute() config.Route {
+	const firstPort, portCount = 17408, 1024
+	hash := sha256.Sum256([]byte(n.getPath()))
+	host := netip.AddrFrom4([4]byte{127, 1 + hash[0]%254, hash[1], hash[2]})
+	address := netip.AddrPortFrom(host, firstPort+binary.BigEndian.Uint16(hash[3:])%portCount)
+	return config.Route{Path: "/" + n.GetVolumeName(), Server: address.String(), ServerName: n.GetName()}
+}
+
+// startProcess runs the node in its own session, and returns when it reports
+// readiness through the sd_notify protocol.
+func (n Node) startProcess(ctx context.Context) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	log, err := os.OpenFile(n.GetLogPath(), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	logOffset, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	socket, err := net.ListenPacket("unixgram", "@nelfs-"+rand.Text())
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+
+	subcommand := map[pki.Role]string{pki.RoleServer: "server", pki.RoleClient: "mount"}[n.Role]
+	command := exec.Command(executable, subcommand, "--config", n.GetConfigPath())
+	command.Dir, command.Stdout, command.Stderr = "/", log, log
+	command.Env = append(os.Environ(), "NOTIFY_SOCKET="+socket.LocalAddr().String())
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	if err = n.recordProcess(command.Process.Pid); err == nil {
+		err = waitUntilReady(ctx, command, socket)
+	}
+	if err != nil {
+		_ = command.Process.Kill() // It may have exited already.
+		output, readError := io.ReadAll(io.NewSectionReader(log, logOffset, 16<<10))
+		return errors.Join(fmt.Errorf("%s did not start: %w; from %s:\n%s", n.GetName(), err, log.Name(), output), readError)
+	}
+	return nil
+}
+
+func waitUntilReady(ctx context.Context, command *exec.Cmd, socket net.PacketConn) error {
+	result := make(chan error, 2)
+	go func() {
+		_, _, err := socket.ReadFrom(make([]byte, 64))
+		result <- err
+	}()
+	go func() {
+		_ = command.Wait() // ProcessState has the details.
+		result <- errors.New(command.ProcessState.String())
+	}()
+	return waitForResult(ctx, result)
+}
+
+func waitForResult(ctx context.Context, result <-chan error) error {
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(startTimeout):
+		return fmt.Errorf("timeout after %s", startTimeout)
+	}
+}
+
+// stopProcess ends the node's process with SIGTERM or, failing that, SIGKILL.
+func (n Node) stopProcess() error {
+	if err := n.SendSignal(syscall.SIGTERM); err != nil {
+		return ignoreError(err, os.ErrProcessDone)
+	}
+	if n.WaitForExit(stopTimeout) == nil {
+		return nil
+	}
+	if err := n.SendSignal(syscall.SIGKILL); err != nil {
+		return ignoreError(err, os.ErrProcessDone)
+	}
+	return n.WaitForExit(KillTimeout)
+}
+
+// ignoreError returns err unless it is expected.
+func ignoreError(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
+}

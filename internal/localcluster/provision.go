@@ -1,0 +1,100 @@
+package localcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/pki"
+)
+
+// grantSearchPermission lets all users pass through the cluster directory, and
+// warns about each ancestor that stops them.
+func (c *Cluster) grantSearchPermission(warnings io.Writer) error {
+	const searchBits = 0o011
+	for path := c.Directory; path != "/"; path = filepath.Dir(path) {
+		info, err := os.Stat(path)
+		switch {
+		case err != nil:
+			return err
+		case info.Mode()&searchBits == searchBits:
+		case path != c.Directory:
+			fmt.Fprintf(warnings, "warning: other users cannot reach the mounts, because %s has mode %04o\n", path, info.Mode().Perm())
+		default:
+			if err := os.Chmod(path, info.Mode()|searchBits); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isProvisioned reports whether provisionNode has ever completed for the node.
+func (n Node) isProvisioned() bool {
+	_, err := os.Stat(n.GetConfigPath())
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// provisionNode creates what a dead node lacks, and writes its configuration.
+func (c *Cluster) provisionNode(node Node, warnings io.Writer) error {
+	authority := c.GetAuthority()
+	if err := errors.Join(os.MkdirAll(node.getPath(), 0o755), ignoreError(authority.Issue(node.Role, node.GetName()), os.ErrExist)); err != nil {
+		return err
+	}
+	process := config.Process{TLS: authority.GetFiles(node.Role, node.GetName())}
+	if node.Role == pki.RoleServer {
+		return c.provisionServer(node, process, warnings)
+	}
+	return c.provisionClient(node, process)
+}
+
+func (c *Cluster) provisionServer(node Node, process config.Process, warnings io.Writer) error {
+	if err := c.mountDisk(node); err != nil {
+		return err
+	}
+	serverVolume, err := prepareVolume(node, warnings)
+	if err != nil {
+		return err
+	}
+	server := config.Server{
+		Process:   process,
+		Listen:    node.GetRoute().Server,
+		Identity:  c.Settings.Identity,
+		RootHosts: c.Settings.RootHosts,
+		Lease:     c.Settings.Lease,
+		Volumes:   map[string]config.ServerVolume{node.GetVolumeName(): serverVolume},
+	}
+	if server.Identity == config.IdentityServer {
+		server.PasswdFile, server.GroupFile = c.Settings.PasswdFile, c.Settings.GroupFile
+	}
+	return config.Write(node.GetConfigPath(), server)
+}
+
+func prepareVolume(node Node, _ io.Writer) (config.ServerVolume, error) {
+	return config.ServerVolume{ExportDirectory: node.GetExportPath(), StateDirectory: node.GetStatePath()}, os.MkdirAll(node.GetExportPath(), 0o755)
+}
+
+func (c *Cluster) provisionClient(node Node, process config.Process) error {
+	clusterMap := config.ClusterMap{Volumes: map[string]config.Route{}}
+	for _, server := range c.ListServers() {
+		route := server.GetRoute()
+		route.Server = cmp.Or(c.Settings.Proxies[node.GetName()][server.GetName()], route.Server)
+		clusterMap.Volumes[server.GetVolumeName()] = route
+	}
+	mount := config.Mount{
+		Process:        process,
+		Mountpoint:     node.GetMountpoint(),
+		ClusterMapFile: node.getPath("map.toml"),
+		SimulatedDelay: c.Settings.Delay,
+	}
+	return errors.Join(
+		// A killed client's mount makes MkdirAll fail with EEXIST.
+		ignoreError(os.MkdirAll(mount.Mountpoint, 0o755), os.ErrExist),
+		config.Write(mount.ClusterMapFile, clusterMap),
+		config.Write(node.GetConfigPath(), mount),
+	)
+}

@@ -1,0 +1,256 @@
+// Package testcluster runs a local cluster of the real nelfs binary for a test.
+//
+// A method that fails ends the test through t.Fatal, so in a goroutine of your
+// own, defer whatever signals its completion. The cluster is removed when the
+// test ends. A panic or a data race report in a node's log fails the test.
+package testcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/localcluster"
+	"nelmark.example/nelfs/internal/pki"
+)
+
+// Options select a cluster. A zero field means the default of `nelfs cluster
+// up`, except that there is one server.
+type Options struct {
+	Servers    int
+	Clients    int // 2 by default; NoClients for none
+	Identity   string
+	PasswdFile string
+	GroupFile  string
+	Disk       string
+	FileSystem string
+	ImageSize  int64 // in bytes
+	Delay      time.Duration
+	Lease      time.Duration
+	RootHosts  []string // hosts whose root is not squashed; nil means all
+	Proxy      bool     // route each client's connections through a Proxy
+}
+
+// NoClients is the value of Options.Clients for a cluster without mounts.
+const NoClients = -1
+
+// Cluster is a running local cluster. Its methods are safe for concurrent use.
+type Cluster struct {
+	t        testing.TB
+	local    *localcluster.Cluster
+	launcher *launcher
+	proxies  map[[2]int]*Proxy // by client and server index
+}
+
+// Start returns once every mount works.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	binary := GetBinaryPath(t)
+	// Other users cannot search t.TempDir.
+	directory, err := os.MkdirTemp("", "nelfs-test-") //nolint:usetesting // See above.
+	require.NoError(t, err)
+	directory, err = filepath.EvalSymlinks(directory)
+	require.NoError(t, err)
+	c := &Cluster{t: t, local: &localcluster.Cluster{Directory: directory, Settings: options.buildSettings()}}
+	if options.Proxy {
+		c.startProxies()
+	}
+	require.NoError(t, config.Write(localcluster.GetSettingsPath(directory), c.local.Settings))
+	c.launcher, err = startLauncher(binary, directory)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		assert.NoError(t, c.launcher.run("down", ""))
+		c.checkLogs()
+		assert.NoError(t, c.launcher.close())
+	})
+	c.Up()
+	return c
+}
+
+func (o Options) buildSettings() localcluster.Settings {
+	settings := localcluster.NewSettings()
+	settings.Servers = cmp.Or(o.Servers, 1)
+	settings.Clients = max(0, cmp.Or(o.Clients, settings.Clients))
+	settings.Identity = cmp.Or(o.Identity, settings.Identity)
+	settings.PasswdFile, settings.GroupFile = o.PasswdFile, o.GroupFile
+	settings.Disk = cmp.Or(o.Disk, settings.Disk)
+	settings.FileSystem = cmp.Or(o.FileSystem, settings.FileSystem)
+	settings.ImageSize = cmp.Or(o.ImageSize, settings.ImageSize)
+	settings.Delay.Duration, settings.Lease.Duration = o.Delay, o.Lease
+	if o.RootHosts != nil {
+		settings.RootHosts = o.RootHosts
+	}
+	return settings
+}
+
+var crashPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|panic in `)
+
+func (c *Cluster) checkLogs() {
+	const excerptSize = 6000
+	logs := map[string][]byte{}
+	for _, node := range c.local.ListNodes() {
+		log, _ := os.ReadFile(node.GetLogPath()) // A node that never started has none.
+		if match := crashPattern.FindIndex(log); match != nil {
+			c.t.Errorf("%s reported a panic or a data race:\n%.*s", node.GetName(), excerptSize, log[match[0]:])
+		} else {
+			logs[node.GetName()] = log
+		}
+	}
+	if c.t.Failed() {
+		for name, log := range logs {
+			c.t.Logf("end of the log of %s:\n%s", name, log[max(0, len(log)-excerptSize/3):])
+		}
+	}
+}
+
+func (c *Cluster) findNode(name string) localcluster.Node {
+	c.t.Helper()
+	node, err := c.local.FindNode(name)
+	require.NoError(c.t, err)
+	return node
+}
+
+// GetDirectory returns the cluster's --dir.
+func (c *Cluster) GetDirectory() string { return c.local.Directory }
+
+// GetMountPath returns the directory where a client sees a volume.
+func (c *Cluster) GetMountPath(client, volume int) string {
+	return filepath.Join(c.local.ListClients()[client].GetMountpoint(), c.local.ListServers()[volume].GetVolumeName())
+}
+
+// GetExportPath returns the tree that a server exports.
+func (c *Cluster) GetExportPath(server int) string {
+	return c.local.ListServers()[server].GetExportPath()
+}
+
+// GetStatePath returns the state directory of a server's volume.
+func (c *Cluster) GetStatePath(server int) string {
+	return c.local.ListServers()[server].GetStatePath()
+}
+
+// GetConfigPath returns a node's configuration file. StartNode uses the file as
+// it is, and Up writes it again.
+func (c *Cluster) GetConfigPath(node string) string { return c.findNode(node).GetConfigPath() }
+
+// GetAddress returns the address that a server listens on.
+func (c *Cluster) GetAddress(server int) string {
+	return c.local.ListServers()[server].GetRoute().Server
+}
+
+// GetAuthority returns the certificate authority, whose revocation list all nodes read.
+func (c *Cluster) GetAuthority() pki.Authority { return c.local.GetAuthority() }
+
+// GetPID returns the process ID of a node's latest run.
+func (c *Cluster) GetPID(node string) int {
+	c.t.Helper()
+	pid, err := c.findNode(node).GetPID()
+	require.NoError(c.t, err)
+	return pid
+}
+
+// ReadLog returns the output of all runs of a node.
+func (c *Cluster) ReadLog(node string) string {
+	c.t.Helper()
+	log, err := os.ReadFile(c.findNode(node).GetLogPath())
+	require.NoError(c.t, err)
+	return string(log)
+}
+
+func (c *Cluster) sendSignal(node string, signal syscall.Signal) {
+	c.t.Helper()
+	require.NoError(c.t, c.findNode(node).SendSignal(signal), "signal %q to %s", signal, node)
+}
+
+// KillNode sends SIGKILL to a running node, and returns once it has exited.
+func (c *Cluster) KillNode(node string) {
+	c.t.Helper()
+	c.sendSignal(node, syscall.SIGKILL)
+	c.WaitForExit(node)
+}
+
+// StopNode sends SIGTERM to a running node, and returns once it has exited.
+func (c *Cluster) StopNode(node string) {
+	c.t.Helper()
+	c.sendSignal(node, syscall.SIGTERM)
+	c.WaitForExit(node)
+}
+
+// WaitForExit returns once a node is dead.
+func (c *Cluster) WaitForExit(node string) {
+	c.t.Helper()
+	require.NoError(c.t, c.findNode(node).WaitForExit(localcluster.KillTimeout))
+}
+
+// PauseNode sends SIGSTOP, and returns once no thread of the node can run user code.
+func (c *Cluster) PauseNode(node string) {
+	c.t.Helper()
+	c.sendSignal(node, syscall.SIGSTOP)
+	// One thread receives the signal and then stops the others.
+	statusPath := fmt.Sprintf("/proc/%d/status", c.GetPID(node))
+	require.Eventually(c.t, func() bool {
+		status, err := os.ReadFile(statusPath)
+		return err == nil && strings.Contains(string(status), "State:\tT")
+	}, localcluster.KillTimeout, time.Millisecond, "%s did not stop", node)
+}
+
+// ResumeNode sends SIGCONT.
+func (c *Cluster) ResumeNode(node string) {
+	c.t.Helper()
+	c.sendSignal(node, syscall.SIGCONT)
+}
+
+// StartNode starts a dead node, and returns when it serves.
+func (c *Cluster) StartNode(node string) {
+	c.t.Helper()
+	require.NoError(c.t, c.TryStartNode(node))
+}
+
+// TryStartNode is StartNode for a node that may refuse to start. The error
+// includes the node's output.
+func (c *Cluster) TryStartNode(node string) error { return c.launcher.run("start", node) }
+
+// CutPower kills a server and discards its unsynced writes. Afterwards its disk
+// is mounted and its process is dead. Hold no file open below GetExportPath or
+// GetStatePath across this call.
+func (c *Cluster) CutPower(node string) {
+	c.t.Helper()
+	require.NoError(c.t, c.launcher.run("power-loss", node))
+}
+
+// Down runs `nelfs cluster down`.
+func (c *Cluster) Down() {
+	c.t.Helper()
+	require.NoError(c.t, c.launcher.run("down", ""))
+}
+
+// Up runs `nelfs cluster up`.
+func (c *Cluster) Up() {
+	c.t.Helper()
+	require.NoError(c.t, c.launcher.run("up", ""))
+}
+
+// NewDialer returns a function that connects to a server over TLS, with a
+// certificate issued to host. It applies Options.Delay and uses no Proxy.
+func (c *Cluster) NewDialer(host string, server int) func(context.Context) (net.Conn, error) {
+	c.t.Helper()
+	authority := c.GetAuthority()
+	if err := authority.Issue(pki.RoleClient, host); !errors.Is(err, os.ErrExist) {
+		require.NoError(c.t, err)
+	}
+	credentials, err := pki.LoadCredentials(config.Source{}, authority.GetFiles(pki.RoleClient, host), pki.RoleClient)
+	require.NoError(c.t, err)
+	return credentials.NewDialer(c.local.ListServers()[server].GetRoute(), c.local.Settings.Delay.Duration)
+}

@@ -1,0 +1,104 @@
+package testcluster
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// buildBinary builds nelfs beside the test executable, in the directory that
+// `go test` removes.
+var buildBinary = sync.OnceValues(func() (string, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	path := executable + ".nelfs"
+	command := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", path, "nelmark.example/nelfs/cmd/nelfs")
+	command.Dir = packageDirectory
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build nelfs: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// packageDirectory is the working directory before any test changes it.
+var packageDirectory, _ = os.Getwd()
+
+// GetBinaryPath returns the nelfs binary. It is built once per test process,
+// with the race detector if the test has it.
+func GetBinaryPath(t testing.TB) string {
+	t.Helper()
+	path, err := buildBinary()
+	require.NoError(t, err)
+	return path
+}
+
+// launcherScript runs one `nelfs cluster` command per input line, and ends each
+// command's output with a NUL and its exit status. At the end of input it
+// removes the cluster.
+const launcherScript = `
+trap : PIPE
+directory=$2
+ln "$1" "$directory/nelfs" 2>/dev/null || cp "$1" "$directory/nelfs"
+while read -r command node; do
+	output=$("$directory/nelfs" cluster "$command" --dir "$directory" $node 2>&1 </dev/null)
+	printf '%s\0%s\n' "$output" "$?"
+done
+"$directory/nelfs" cluster down --dir "$directory" && rm -rf --one-file-system "$directory"
+`
+
+// launcher is a shell that runs a cluster's commands, for two reasons. It
+// outlives a test process that crashes or times out, and cleans up after it.
+// And a child of the test process would inherit descriptors on the mounts, whose
+// close at exec can block on the very node that the child is to start.
+type launcher struct {
+	command *exec.Cmd
+	mutex   sync.Mutex // held for one exchange on input and output
+	input   io.WriteCloser
+	output  *bufio.Reader
+}
+
+func startLauncher(binary, directory string) (*launcher, error) {
+	command := exec.Command("sh", "-c", launcherScript, "sh", binary, directory)
+	// By default a race-enabled binary sleeps for a second before it exits.
+	command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	input, inputError := command.StdinPipe()
+	output, outputError := command.StdoutPipe()
+	if err := errors.Join(inputError, outputError); err != nil {
+		return nil, err
+	}
+	return &launcher{command: command, input: input, output: bufio.NewReader(output)}, command.Start()
+}
+
+// run executes `nelfs cluster COMMAND --dir DIR [NODE]`.
+func (l *launcher) run(command, node string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if _, err := fmt.Fprintln(l.input, command, node); err != nil {
+		return err
+	}
+	output, outputError := l.output.ReadString(0)
+	status, statusError := l.output.ReadString('\n')
+	if err := errors.Join(outputError, statusError); err != nil || status == "0\n" {
+		return err
+	}
+	return fmt.Errorf("nelfs cluster %s %s: exit status %s%s", command, node, status, strings.TrimSuffix(output, "\x00"))
+}
+
+// close returns once the cluster's directory is removed.
+func (l *launcher) close() error { return errors.Join(l.input.Close(), l.command.Wait()) }
