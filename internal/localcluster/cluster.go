@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/loopimage"
 	"nelmark.example/nelfs/internal/pki"
 )
 
@@ -195,19 +196,15 @@ func (c *Cluster) CutPower(name string) error {
 		if c.Settings.Disk != DiskImage {
 			return errors.New("power-loss needs --disk image: with --disk directory a server has no file system of its own to shut down")
 		}
-		mount, err := node.getImage().openMount()
-		if err != nil {
-			return err
-		}
 		// The signal comes first, so that the server cannot react to I/O errors.
 		// The shutdown does not wait for its exit, so that flushes in progress are cut off.
-		if err = ignoreError(node.SendSignal(syscall.SIGKILL), os.ErrProcessDone); err == nil {
-			err = shutDown(mount)
-		}
-		if err := errors.Join(err, mount.Close(), node.WaitForExit(KillTimeout)); err != nil {
+		if err := ignoreError(node.SendSignal(syscall.SIGKILL), os.ErrProcessDone); err != nil {
 			return err
 		}
-		if err := node.getImage().unmount(); err != nil {
+		if err := errors.Join(c.GetImage(node).ShutDown(), node.WaitForExit(KillTimeout)); err != nil {
+			return err
+		}
+		if err := c.GetImage(node).Unmount(); err != nil {
 			return err
 		}
 		return c.mountDisk(node)
@@ -229,12 +226,12 @@ func (c *Cluster) stopAll() error {
 	return errors.Join(
 		forEachNode(c.ListNodes(), func(node Node) error { return ignoreError(node.SendSignal(syscall.SIGCONT), os.ErrProcessDone) }),
 		forEachNode(c.ListClients(), func(client Node) error {
-			return errors.Join(client.stopProcess(), DetachMounts(client.GetMountpoint()), removePIDFile(client))
+			return errors.Join(client.stopProcess(), loopimage.DetachMounts(client.GetMountpoint()), removePIDFile(client))
 		}),
 		forEachNode(c.ListServers(), func(server Node) error {
 			err := errors.Join(server.stopProcess(), removePIDFile(server))
 			if c.Settings.Disk == DiskImage {
-				err = errors.Join(err, server.getImage().unmount())
+				err = errors.Join(err, c.GetImage(server).Unmount())
 			}
 			return err
 		}),
@@ -247,7 +244,18 @@ func (c *Cluster) mountDisk(node Node) error {
 	if node.Role != pki.RoleServer || c.Settings.Disk != DiskImage {
 		return nil
 	}
-	return node.getImage().mount(c.Settings.FileSystem, c.Settings.ImageSize)
+	image := c.GetImage(node)
+	if _, err := os.Stat(image.Path); errors.Is(err, os.ErrNotExist) {
+		if err := image.Format(c.Settings.ImageSize); err != nil {
+			return err
+		}
+	}
+	return image.Mount()
+}
+
+// GetImage returns the disk that a server has with DiskImage.
+func (c *Cluster) GetImage(server Node) loopimage.Image {
+	return loopimage.Image{Path: server.getPath("disk.img"), Mountpoint: server.getPath("disk"), FileSystem: c.Settings.FileSystem}
 }
 
 // changeNode calls change under the locks for the named node.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/loopimage"
 )
 
 // Values of Settings.Disk.
@@ -59,7 +60,7 @@ func (s *Settings) validate() error {
 		return fmt.Errorf("--identity: expected server or client, got %q", s.Identity)
 	case s.Disk != DiskImage && s.Disk != DiskDirectory:
 		return fmt.Errorf("--disk: expected image or directory, got %q", s.Disk)
-	case fileSystems[s.FileSystem].formatCommand == nil:
+	case !loopimage.IsSupported(s.FileSystem):
 		return fmt.Errorf("--file-system: expected ext4 or xfs, got %q", s.FileSystem)
 	case s.Delay.Duration < 0:
 		return fmt.Errorf("--delay: expected a non-negative duration, got %s", s.Delay)

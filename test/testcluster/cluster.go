@@ -24,6 +24,7 @@ import (
 
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/localcluster"
+	"nelmark.example/nelfs/internal/loopimage"
 	"nelmark.example/nelfs/internal/pki"
 )
 
@@ -139,6 +140,11 @@ func (c *Cluster) GetExportPath(server int) string {
 // GetStatePath returns the state directory of a server's volume.
 func (c *Cluster) GetStatePath(server int) string {
 	return c.local.ListServers()[server].GetStatePath()
+}
+
+// GetImage returns a server's disk image.
+func (c *Cluster) GetImage(server int) loopimage.Image {
+	return c.local.GetImage(c.local.ListServers()[server])
 }
 
 // GetConfigPath returns a node's configuration file. StartNode uses the file as

@@ -1,11 +1,13 @@
-package localcluster
+// Package loopimage mounts file systems that live in sparse files, and simulates
+// the loss of their power.
+package loopimage
 
 import (
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,26 +31,40 @@ var fileSystems = map[string]struct {
 	"xfs": {strings.Fields("mkfs.xfs -q -K -l size=64m"), "nouuid"},
 }
 
-// image is a server's disk: a file system in a sparse file, on a loop device.
+// Image is a file system in a sparse file.
 //
-// The loop device detaches itself at its last use, and holds flock on the file
+// Its loop device detaches itself at its last use, and holds flock on the file
 // until then. The lock shows whether a device is left, and prevents two mounts
 // of one image.
-type image struct{ path, mountpoint string }
+type Image struct {
+	Path       string // absolute, without symlinks
+	Mountpoint string // Mount creates it and Unmount removes it
+	FileSystem string // "ext4" or "xfs"
+}
 
-func (n Node) getImage() image { return image{n.getPath("disk.img"), n.getPath("disk")} }
+// IsSupported reports whether fileSystem is a valid Image.FileSystem.
+func IsSupported(fileSystem string) bool { return fileSystems[fileSystem].formatCommand != nil }
 
-// mount mounts the image unless it is mounted, and formats it first if it is absent.
-func (i image) mount(fileSystem string, size int64) error {
+// Format creates or replaces the image file, with an empty journaled file system
+// of size bytes. extraArguments go to mkfs after its defaults.
+func (i Image) Format(size int64, extraArguments ...string) error {
+	temporary := i.Path + ".new"
+	if err := errors.Join(os.WriteFile(temporary, nil, 0o600), os.Truncate(temporary, size)); err != nil {
+		return err
+	}
+	arguments := slices.Concat(fileSystems[i.FileSystem].formatCommand, extraArguments, []string{temporary})
+	if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("format %s: %w\n%s", i.Path, err, output)
+	}
+	return os.Rename(temporary, i.Path)
+}
+
+// Mount mounts the image unless it is mounted, with extraOptions such as "prjquota".
+func (i Image) Mount(extraOptions ...string) error {
 	if mounted, err := i.openMount(); err == nil {
 		return mounted.Close()
 	}
-	if _, err := os.Stat(i.path); errors.Is(err, os.ErrNotExist) {
-		if err := i.format(fileSystem, size); err != nil {
-			return err
-		}
-	}
-	if err := os.MkdirAll(i.mountpoint, 0o755); err != nil {
+	if err := os.MkdirAll(i.Mountpoint, 0o755); err != nil {
 		return err
 	}
 	file, err := i.lockFile()
@@ -58,38 +74,25 @@ func (i image) mount(fileSystem string, size int64) error {
 	defer file.Close()
 	device, err := attachLoopDevice(file)
 	if err != nil {
-		return fmt.Errorf("attach %s to a loop device (--disk directory needs none): %w", i.path, err)
+		return fmt.Errorf("attach %s to a loop device: %w", i.Path, err)
 	}
 	defer device.Close()
-	if err := unix.Mount(device.Name(), i.mountpoint, fileSystem, unix.MS_NODEV|unix.MS_NOSUID, fileSystems[fileSystem].mountOptions); err != nil {
-		return fmt.Errorf("mount %s as %s: %w", i.path, fileSystem, err)
+	options := strings.Join(append([]string{fileSystems[i.FileSystem].mountOptions}, extraOptions...), ",")
+	if err := unix.Mount(device.Name(), i.Mountpoint, i.FileSystem, unix.MS_NODEV|unix.MS_NOSUID, options); err != nil {
+		return fmt.Errorf("mount %s as %s: %w", i.Path, i.FileSystem, err)
 	}
 	return nil
 }
 
-func (i image) format(fileSystem string, size int64) error {
-	temporary := i.path + ".new"
-	if err := errors.Join(os.WriteFile(temporary, nil, 0o600), os.Truncate(temporary, size)); err != nil {
-		return err
-	}
-	arguments := fileSystems[fileSystem].formatCommand
-	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Args = append(command.Args, temporary)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("format %s: %w\n%s", i.path, err, output)
-	}
-	return os.Rename(temporary, i.path)
-}
-
 // lockFile opens the image once no loop device uses it.
-func (i image) lockFile() (*os.File, error) {
-	file, err := os.OpenFile(i.path, os.O_RDWR, 0)
+func (i Image) lockFile() (*os.File, error) {
+	file, err := os.OpenFile(i.Path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
 	if err := retryWhile(unix.EWOULDBLOCK, func() error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
 		file.Close()
-		return nil, fmt.Errorf("%s is still attached to a loop device; a process holds a file in %s: %w", i.path, i.mountpoint, err)
+		return nil, fmt.Errorf("%s is still attached to a loop device; a process holds a file in %s: %w", i.Path, i.Mountpoint, err)
 	}
 	return file, nil
 }
@@ -123,42 +126,49 @@ func attachLoopDevice(file *os.File) (device *os.File, err error) {
 
 // openMount opens the mountpoint, after verifying through st_dev and the loop
 // device's backing file that the file system there is this image.
-func (i image) openMount() (*os.File, error) {
-	directory, err := os.Open(i.mountpoint)
+func (i Image) openMount() (*os.File, error) {
+	directory, err := os.Open(i.Mountpoint)
 	if err != nil {
 		return nil, err
 	}
 	var stat unix.Stat_t
 	if unix.Fstat(int(directory.Fd()), &stat) == nil {
 		backingFile, err := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/loop/backing_file", unix.Major(stat.Dev), unix.Minor(stat.Dev)))
-		if err == nil && string(backingFile) == i.path+"\n" {
+		if err == nil && string(backingFile) == i.Path+"\n" {
 			return directory, nil
 		}
 	}
 	directory.Close()
-	return nil, fmt.Errorf("%s is not a mount of %s", i.mountpoint, filepath.Base(i.path))
+	return nil, fmt.Errorf("%s is not a mount of %s", i.Mountpoint, i.Path)
 }
 
-// shutDown stops all I/O of the file system that openMount returned, without
-// flushing its data or journal.
-func shutDown(mount *os.File) error {
+// ShutDown stops all I/O of the mounted file system, without flushing its data
+// or journal. After Unmount and Mount, it holds what a power loss would leave.
+func (i Image) ShutDown() error {
+	mount, err := i.openMount()
+	if err != nil {
+		return err
+	}
+	defer mount.Close()
 	// EXT4_IOC_SHUTDOWN and XFS_IOC_GOINGDOWN share both values.
 	const ioctlShutdown, flagNoLogFlush = 0x8004587d, 2
-	return os.NewSyscallError("shut down "+mount.Name(), unix.IoctlSetPointerInt(int(mount.Fd()), ioctlShutdown, flagNoLogFlush))
+	return os.NewSyscallError("shut down "+i.Mountpoint, unix.IoctlSetPointerInt(int(mount.Fd()), ioctlShutdown, flagNoLogFlush))
 }
 
-// unmount returns once the image's mount and loop device are gone.
-func (i image) unmount() error {
-	if err := DetachMounts(i.mountpoint); err != nil {
+// Unmount returns once the image's mount and loop device are gone.
+func (i Image) Unmount() error {
+	if err := DetachMounts(i.Mountpoint); err != nil {
 		return err
 	}
 	// Removing the mountpoint also detaches its copies in other mount namespaces.
-	if err := ignoreError(os.Remove(i.mountpoint), os.ErrNotExist); err != nil {
+	if err := os.Remove(i.Mountpoint); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	file, err := i.lockFile()
-	if err != nil {
-		return ignoreError(err, os.ErrNotExist)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	return file.Close()
 }
