@@ -1,0 +1,206 @@
+// Package hold counts which sessions use which files, and recalls those uses.
+//
+// The counts are volatile. Each connection opens a new Account for its session
+// and reasserts what the client still holds; the previous accounts' references
+// stay valid until that is complete. After a restart, a session that has not
+// yet reasserted may hold anything.
+//
+// Lock order: shard.mu, then Table.mu, then Account.mu.
+package hold
+
+import (
+	"maps"
+	"math/bits"
+	"sync"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// key and entry have no pointers and 4-byte alignment: a map slot takes 24 bytes.
+type key struct {
+	inodeLow, inodeHighAndKind, generation uint32
+}
+
+func makeKey(file protocol.FileID, kind protocol.HoldSet) key {
+	// Inode numbers have at most 56 bits, and the flag in the top bit.
+	high := uint32(file.Inode >> 32)
+	return key{uint32(file.Inode), high ^ uint32(bits.TrailingZeros8(uint8(kind)))<<28, file.Generation}
+}
+
+type entry struct {
+	holder  uint32 // holder.index
+	account uint32 // Account.number
+	count   uint32
+}
+
+// A key is in sole or in shared, never in both.
+type shard struct {
+	mu     sync.Mutex
+	sole   map[key]entry
+	shared map[key]map[uint32]entry // by holder.index
+}
+
+func (s *shard) get(k key, holder uint32) (entry, bool) {
+	if e, ok := s.sole[k]; ok {
+		return e, e.holder == holder
+	}
+	e, ok := s.shared[k][holder]
+	return e, ok
+}
+
+func (s *shard) put(k key, e entry) {
+	if entries := s.shared[k]; entries != nil {
+		entries[e.holder] = e
+	} else if other, ok := s.sole[k]; ok && other.holder != e.holder {
+		delete(s.sole, k)
+		s.shared[k] = map[uint32]entry{other.holder: other, e.holder: e}
+	} else {
+		s.sole[k] = e
+	}
+}
+
+// remove deletes an entry that exists.
+func (s *shard) remove(k key, holder uint32) {
+	entries := s.shared[k]
+	delete(entries, holder)
+	if len(entries) == 0 {
+		delete(s.shared, k)
+		delete(s.sole, k)
+	}
+}
+
+// holder is a session. Table.mu guards its fields.
+type holder struct {
+	index     uint32
+	current   *Account // nil until the session connects
+	validFrom uint32   // entries of accounts with a lower number are void
+	isUnknown bool     // it was recovered from the log and has not reasserted
+}
+
+// Listener is told when files may have lost their last HoldReference.
+// Its methods must not block.
+type Listener interface {
+	OnRelease(file protocol.FileID)
+	OnBulkRelease()
+}
+
+// Table is the holds of one volume.
+type Table struct {
+	listener Listener
+	shards   [256]shard
+
+	mu           sync.RWMutex
+	byIndex      map[uint32]*holder
+	bySession    map[uint64]*holder
+	lastNumber   uint32 // holders and accounts are numbered from one sequence
+	unknownCount int
+	hasVoid      bool // some entries await Sweep
+}
+
+// NewTable returns an empty table.
+func NewTable(listener Listener) *Table {
+	t := &Table{listener: listener, byIndex: map[uint32]*holder{}, bySession: map[uint64]*holder{}}
+	for index := range t.shards {
+		t.shards[index].sole, t.shards[index].shared = map[key]entry{}, map[key]map[uint32]entry{}
+	}
+	return t
+}
+
+func (t *Table) getShard(k key) *shard { return &t.shards[k.inodeLow*0x9e3779b1>>24] }
+
+// AddSession registers a session. One that isUnknown may hold any file until it reasserts.
+func (t *Table) AddSession(session uint64, isUnknown bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lastNumber++
+	h := &holder{index: t.lastNumber, isUnknown: isUnknown}
+	t.byIndex[h.index], t.bySession[session] = h, h
+	if isUnknown {
+		t.unknownCount++
+	}
+}
+
+// RemoveSession voids all holds of session.
+func (t *Table) RemoveSession(session uint64) {
+	t.mu.Lock()
+	if h := t.bySession[session]; h != nil {
+		delete(t.bySession, session)
+		delete(t.byIndex, h.index)
+		t.markKnownLocked(h)
+		t.hasVoid = true
+	}
+	t.mu.Unlock()
+	t.listener.OnBulkRelease()
+}
+
+func (t *Table) markKnownLocked(h *holder) {
+	if h.isUnknown {
+		h.isUnknown = false
+		t.unknownCount--
+	}
+}
+
+// IsComplete reports whether every session's holds are known.
+func (t *Table) IsComplete() bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.unknownCount == 0
+}
+
+// FindAccounts returns the latest account of each session that holds file as kind.
+func (t *Table) FindAccounts(file protocol.FileID, kind protocol.HoldSet) (accounts []*Account) {
+	k := makeKey(file, kind)
+	shard := t.getShard(k)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	add := func(e entry) {
+		t.mu.RLock()
+		defer t.mu.RUnlock()
+		if t.isValidLocked(e) {
+			accounts = append(accounts, t.byIndex[e.holder].current)
+		}
+	}
+	if e, ok := shard.sole[k]; ok {
+		add(e)
+	}
+	for _, e := range shard.shared[k] {
+		add(e)
+	}
+	return accounts
+}
+
+// GetAccount returns the latest account of session, or nil.
+func (t *Table) GetAccount(session uint64) *Account {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if h := t.bySession[session]; h != nil {
+		return h.current
+	}
+	return nil
+}
+
+func (t *Table) isValidLocked(e entry) bool {
+	h := t.byIndex[e.holder]
+	return h != nil && e.account >= h.validFrom
+}
+
+// Sweep frees the memory of void entries. It takes time linear in the table's
+// size if there are any, so it runs periodically and not for each session.
+func (t *Table) Sweep() {
+	t.mu.Lock()
+	hasVoid := t.hasVoid
+	t.hasVoid = false
+	t.mu.Unlock()
+	for index := 0; hasVoid && index < len(t.shards); index++ {
+		shard := &t.shards[index]
+		shard.mu.Lock()
+		t.mu.RLock()
+		maps.DeleteFunc(shard.sole, func(_ key, e entry) bool { return !t.isValidLocked(e) })
+		maps.DeleteFunc(shard.shared, func(_ key, entries map[uint32]entry) bool {
+			maps.DeleteFunc(entries, func(_ uint32, e entry) bool { return !t.isValidLocked(e) })
+			return len(entries) == 0
+		})
+		t.mu.RUnlock()
+		shard.mu.Unlock()
+	}
+}

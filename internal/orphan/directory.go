@@ -1,0 +1,149 @@
+// Package orphan keeps files alive after their last name is gone, through a
+// hidden link in a directory outside the export, and removes that link once no
+// session holds the file.
+package orphan
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/tree"
+)
+
+const (
+	nameFormat = "%x-%x"
+	// The reserve file gives up its blocks, one step at a time, when the
+	// directory must grow on a full disk.
+	reserveName = "reserve"
+	reserveSize = 16 << 20
+	reserveStep = 1 << 20
+	// projectInheritFlag is FS_PROJINHERIT_FL. A directory with it refuses links
+	// to the files of other projects.
+	projectInheritFlag = 0x20000000
+)
+
+// Directory is the set of hidden links. The caller of Link and Unlink holds the
+// file's inode lock exclusively, and has the server's privilege.
+type Directory struct {
+	directory *os.File
+	reserve   *os.File
+
+	mu    sync.RWMutex
+	files map[protocol.FileID]struct{} // mirrors the directory's entries
+}
+
+// OpenDirectory opens or creates the directory at path.
+func OpenDirectory(path string) (_ *Directory, err error) {
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	d := &Directory{files: map[protocol.FileID]struct{}{}}
+	defer func() {
+		if err != nil {
+			d.Close()
+		}
+	}()
+	if d.directory, err = os.Open(path); err != nil {
+		return nil, err
+	}
+	if flags, err := unix.IoctlGetUint32(d.getFD(), unix.FS_IOC_GETFLAGS); err == nil && flags&projectInheritFlag != 0 {
+		if err := unix.IoctlSetPointerInt(d.getFD(), unix.FS_IOC_SETFLAGS, int(flags&^projectInheritFlag)); err != nil {
+			return nil, fmt.Errorf("clear project inheritance on %q: %w", path, err)
+		}
+	}
+	if d.reserve, err = os.OpenFile(filepath.Join(filepath.Dir(path), reserveName), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return nil, err
+	}
+	d.RefillReserve()
+	names, err := d.directory.Readdirnames(0)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		var id protocol.FileID
+		if _, err := fmt.Sscanf(name, nameFormat, &id.Inode, &id.Generation); err != nil {
+			return nil, fmt.Errorf("%q in %q is not an orphan; move it elsewhere", name, path)
+		}
+		d.files[id] = struct{}{}
+	}
+	return d, nil
+}
+
+// Close releases the directory's descriptors.
+func (d *Directory) Close() {
+	_ = d.directory.Close()
+	_ = d.reserve.Close()
+}
+
+func (d *Directory) getFD() int { return int(d.directory.Fd()) }
+
+func formatName(id protocol.FileID) string { return fmt.Sprintf(nameFormat, id.Inode, id.Generation) }
+
+// Contains reports whether id has a hidden link.
+func (d *Directory) Contains(id protocol.FileID) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	_, ok := d.files[id]
+	return ok
+}
+
+// List returns the files that have a hidden link.
+func (d *Directory) List() []protocol.FileID {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return slices.Collect(maps.Keys(d.files))
+}
+
+// Link gives file a hidden link, unless it has one.
+func (d *Directory) Link(file *tree.File) error {
+	err := file.Link(d.getFD(), formatName(file.ID))
+	for errors.Is(err, unix.ENOSPC) && d.shrinkReserve() {
+		err = file.Link(d.getFD(), formatName(file.ID))
+	}
+	if err != nil && !errors.Is(err, unix.EEXIST) {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.files[file.ID] = struct{}{}
+	return nil
+}
+
+// Unlink removes the hidden link of id, if it has one.
+func (d *Directory) Unlink(id protocol.FileID) error {
+	if !d.Contains(id) {
+		return nil
+	}
+	if err := unix.Unlinkat(d.getFD(), formatName(id), 0); err != nil {
+		return fmt.Errorf("remove orphan %s: %w", formatName(id), err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.files, id)
+	return nil
+}
+
+// Sync makes the hidden links durable.
+func (d *Directory) Sync() error { return d.directory.Sync() }
+
+func (d *Directory) shrinkReserve() bool {
+	status, err := d.reserve.Stat()
+	return err == nil && status.Size() > 0 &&
+		d.reserve.Truncate(max(status.Size()-reserveStep, 0)) == nil && d.reserve.Sync() == nil
+}
+
+// RefillReserve takes back as much of the reserve as the disk has room for.
+func (d *Directory) RefillReserve() {
+	if status, err := d.reserve.Stat(); err == nil && status.Size() < reserveSize {
+		_ = unix.Fallocate(int(d.reserve.Fd()), 0, 0, reserveSize)
+	}
+}

@@ -1,0 +1,137 @@
+package tree
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"strconv"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// File is an open descriptor, often O_PATH, and the ID of its inode. Its
+// methods use the calling thread's credentials.
+type File struct {
+	FD int
+	ID protocol.FileID
+
+	// Set by Stat.
+	Attributes   protocol.Attributes
+	IsAppendOnly bool
+}
+
+// Close closes the descriptor. A nil File is allowed.
+func (f *File) Close() {
+	if f != nil {
+		_ = unix.Close(f.FD)
+	}
+}
+
+// GetPath returns a path that resolves to this inode, even if it is a symlink
+// or has no name, for system calls that refuse O_PATH descriptors.
+func (f *File) GetPath() string { return "/proc/self/fd/" + strconv.Itoa(f.FD) }
+
+// Stat reads the file's attributes.
+func (f *File) Stat() error {
+	var status unix.Statx_t
+	if err := unix.Statx(f.FD, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status); err != nil {
+		return err
+	}
+	convert := func(t unix.StatxTimestamp) protocol.Timestamp {
+		return protocol.Timestamp{Seconds: t.Sec, Nanoseconds: t.Nsec}
+	}
+	f.IsAppendOnly = status.Attributes&unix.STATX_ATTR_APPEND != 0
+	f.Attributes = protocol.Attributes{
+		Mode: uint32(status.Mode), LinkCount: status.Nlink, UID: status.Uid, GID: status.Gid, BlockSize: status.Blksize,
+		Device: unix.Mkdev(status.Rdev_major, status.Rdev_minor), Size: status.Size, BlockCount: status.Blocks,
+		AccessTime: convert(status.Atime), ModifyTime: convert(status.Mtime),
+		ChangeTime: convert(status.Ctime), BirthTime: convert(status.Btime),
+	}
+	return nil
+}
+
+// CheckAccess asks the kernel whether the thread's effective IDs have the access in mask.
+func (f *File) CheckAccess(mask uint32) error {
+	return unix.Faccessat2(f.FD, "", mask, unix.AT_EACCESS|unix.AT_EMPTY_PATH)
+}
+
+// CheckRemoval asks the kernel whether the thread may remove child, which is
+// this directory's entry name, and removes nothing: it attempts the removal of
+// the wrong file type, which may_delete in fs/namei.c refuses only after its
+// permission, sticky bit and immutability checks. The caller has locked name.
+func (f *File) CheckRemoval(name string, child *File) error {
+	flags, expected := unix.AT_REMOVEDIR, unix.ENOTDIR
+	if child.Attributes.IsDirectory() {
+		flags, expected = 0, unix.EISDIR
+	}
+	if err := unix.Unlinkat(f.FD, name, flags); !errors.Is(err, expected) {
+		return err
+	}
+	return nil
+}
+
+// Link gives the file a new name in directory.
+func (f *File) Link(directoryFD int, name string) error {
+	return unix.Linkat(unix.AT_FDCWD, f.GetPath(), directoryFD, name, unix.AT_SYMLINK_FOLLOW)
+}
+
+// ReadLink returns a symlink's target.
+func (f *File) ReadLink() ([]byte, error) {
+	target := make([]byte, unix.PathMax)
+	size, err := unix.Readlinkat(f.FD, "", target)
+	return target[:max(size, 0)], err
+}
+
+// ReadAt fills buffer, and returns fewer bytes only at the end of the file.
+func (f *File) ReadAt(buffer []byte, offset uint64) (int, error) {
+	return transfer(unix.Pread, f.FD, buffer, offset)
+}
+
+// WriteAt writes data, and returns fewer bytes only with an error.
+func (f *File) WriteAt(data []byte, offset uint64) (int, error) {
+	return transfer(unix.Pwrite, f.FD, data, offset)
+}
+
+func transfer(call func(int, []byte, int64) (int, error), fd int, buffer []byte, offset uint64) (int, error) {
+	total := 0
+	for total < len(buffer) {
+		count, err := call(fd, buffer[total:], int64(offset)+int64(total))
+		if err != nil || count == 0 {
+			return total, err
+		}
+		total += count
+	}
+	return total, nil
+}
+
+// ReadDirectory returns the entries from offset that fit in size bytes of
+// getdents records. Offsets are the file system's own, so they survive changes
+// to the directory and restarts.
+func (f *File) ReadDirectory(offset, size uint64) ([]protocol.DirectoryEntry, error) {
+	if _, err := unix.Seek(f.FD, int64(offset), unix.SEEK_SET); err != nil {
+		return nil, err
+	}
+	records := make([]byte, size)
+	count, err := unix.Getdents(f.FD, records)
+	if err != nil {
+		return nil, err
+	}
+	var listing []protocol.DirectoryEntry
+	var layout unix.Dirent
+	order := binary.NativeEndian
+	for records = records[:count]; len(records) > 0; {
+		length := order.Uint16(records[unsafe.Offsetof(layout.Reclen):])
+		name, _, _ := bytes.Cut(records[unsafe.Offsetof(layout.Name):length], []byte{0})
+		listing = append(listing, protocol.DirectoryEntry{
+			Name:       string(name),
+			Inode:      order.Uint64(records[unsafe.Offsetof(layout.Ino):]),
+			Type:       records[unsafe.Offsetof(layout.Type)],
+			NextOffset: order.Uint64(records[unsafe.Offsetof(layout.Off):]),
+		})
+		records = records[length:]
+	}
+	return listing, nil
+}

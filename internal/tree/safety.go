@@ -1,0 +1,84 @@
+package tree
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrUnsafeFileSystem means that a power loss could defeat recovery.
+var ErrUnsafeFileSystem = errors.New("recovery from power loss is not sound on this file system")
+
+// From Documentation/filesystems/ext4/super.rst.
+const (
+	ext4CompatibleFeaturesOffset = 1024 + 0x5c
+	ext4FeatureFastCommit        = 0x400
+)
+
+// CheckFileSystem returns nil if directory is on a file system that commits
+// each metadata operation atomically and in order, as recovery assumes.
+func CheckFileSystem(directory string) error {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return fmt.Errorf("statfs %q: %w", directory, err)
+	}
+	var cause error
+	switch status.Type {
+	case unix.XFS_SUPER_MAGIC:
+	case unix.EXT4_SUPER_MAGIC:
+		cause = checkExt4(directory)
+	case unix.TMPFS_MAGIC:
+		cause = errors.New("tmpfs is not durable; use ext4 or XFS")
+	default:
+		return fmt.Errorf("%q is on a file system of type %#x; use ext4 or XFS", directory, status.Type)
+	}
+	if cause != nil {
+		return fmt.Errorf("%q: %w: %w", directory, ErrUnsafeFileSystem, cause)
+	}
+	return nil
+}
+
+func checkExt4(directory string) error {
+	var status unix.Stat_t
+	if err := unix.Stat(directory, &status); err != nil {
+		return err
+	}
+	link, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(status.Dev), unix.Minor(status.Dev)))
+	if err != nil {
+		return err
+	}
+	name := filepath.Base(link)
+	journalTask, err := os.ReadFile(filepath.Join("/sys/fs/ext4", name, "journal_task"))
+	if err != nil {
+		return err
+	}
+	if strings.TrimSpace(string(journalTask)) == "<none>" {
+		return fmt.Errorf("ext4 has no journal; add one with tune2fs -O has_journal /dev/%s", name)
+	}
+	options, err := os.ReadFile(filepath.Join("/proc/fs/ext4", name, "options"))
+	if err != nil {
+		return err
+	}
+	if slices.Contains(strings.Fields(string(options)), "nobarrier") {
+		return errors.New("ext4 is mounted with nobarrier; remount it with barrier")
+	}
+	device, err := os.Open(filepath.Join("/dev", name))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = device.Close() }()
+	var features [4]byte
+	if _, err := device.ReadAt(features[:], ext4CompatibleFeaturesOffset); err != nil {
+		return err
+	}
+	if binary.LittleEndian.Uint32(features[:])&ext4FeatureFastCommit != 0 {
+		return fmt.Errorf("ext4 has fast_commit; remove it with tune2fs -O ^fast_commit /dev/%s", name)
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+// Package tree reaches the inodes of a backing file system by file ID.
+//
+// A file ID is the inode number and generation, so it converts to and from the
+// kernel's file handle with no index. IDs with the top bit of Inode set are
+// reserved for files whose ID is assigned in the log.
+package tree
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// Handle types, from include/linux/exportfs.h and fs/xfs/xfs_export.h.
+const (
+	handleInode32    = 0x01 // 32-bit inode, generation; on tmpfs: generation, 64-bit inode
+	handleXFSInode64 = 0x81 // 64-bit inode, generation
+)
+
+// Tree is an exported directory.
+type Tree struct {
+	Root           protocol.FileID
+	rootFD         int
+	fileSystemType int64
+}
+
+// Open opens the export directory, which is on ext4, XFS or tmpfs.
+func Open(directory string) (*Tree, error) {
+	fd, err := unix.Open(directory, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open export directory %q: %w", directory, err)
+	}
+	t := &Tree{rootFD: fd}
+	if err := t.identifyRoot(); err != nil {
+		t.Close()
+		return nil, fmt.Errorf("export directory %q: %w", directory, err)
+	}
+	return t, nil
+}
+
+func (t *Tree) identifyRoot() (err error) {
+	var status unix.Statfs_t
+	if err := unix.Fstatfs(t.rootFD, &status); err != nil {
+		return err
+	}
+	t.fileSystemType = status.Type
+	if t.Root, err = t.getID(t.rootFD); err != nil {
+		return err
+	}
+	root, err := t.OpenFile(t.Root, unix.O_PATH)
+	if err != nil {
+		return fmt.Errorf("open_by_handle_at: %w; the server must run as root, with CAP_DAC_READ_SEARCH", err)
+	}
+	root.Close()
+	return nil
+}
+
+// Close releases the export directory.
+func (t *Tree) Close() { _ = unix.Close(t.rootFD) }
+
+// OpenFile opens a file with the server's privilege, which the calling thread
+// must have. It gives ESTALE if the file no longer exists.
+func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
+	order := binary.NativeEndian
+	handleType, handle := int32(handleInode32), make([]byte, 0, 12)
+	switch t.fileSystemType {
+	case unix.XFS_SUPER_MAGIC:
+		handleType, handle = handleXFSInode64, order.AppendUint32(order.AppendUint64(handle, id.Inode), id.Generation)
+	case unix.TMPFS_MAGIC:
+		handle = order.AppendUint32(order.AppendUint32(order.AppendUint32(handle, id.Generation), uint32(id.Inode)), uint32(id.Inode>>32))
+	default:
+		handle = order.AppendUint32(order.AppendUint32(handle, uint32(id.Inode)), id.Generation)
+	}
+	fd, err := unix.OpenByHandleAt(t.rootFD, unix.NewFileHandle(handleType, handle), flags|unix.O_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	return &File{FD: fd, ID: id}, nil
+}
+
+// OpenChild looks name up in directory with the calling thread's credentials.
+// It follows no symlink and enters no other mount.
+func (t *Tree) OpenChild(directory *File, name string) (*File, error) {
+	fd, err := unix.Openat2(directory.FD, name, &unix.OpenHow{
+		Flags:   unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC,
+		Resolve: unix.RESOLVE_NO_XDEV,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return t.AdoptFile(fd)
+}
+
+// AdoptFile takes ownership of a descriptor on this file system.
+func (t *Tree) AdoptFile(fd int) (*File, error) {
+	id, err := t.getID(fd)
+	if err != nil {
+		_ = unix.Close(fd)
+		return nil, err
+	}
+	return &File{FD: fd, ID: id}, nil
+}
+
+func (t *Tree) getID(fd int) (protocol.FileID, error) {
+	handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
+	if err != nil {
+		return protocol.FileID{}, fmt.Errorf("name_to_handle_at: %w", err)
+	}
+	order, words := binary.NativeEndian, handle.Bytes()
+	switch {
+	case t.fileSystemType == unix.TMPFS_MAGIC && len(words) == 12:
+		return protocol.FileID{Inode: uint64(order.Uint32(words[4:])) | uint64(order.Uint32(words[8:]))<<32, Generation: order.Uint32(words)}, nil
+	case handle.Type() == handleXFSInode64 && len(words) == 12:
+		return protocol.FileID{Inode: order.Uint64(words), Generation: order.Uint32(words[8:])}, nil
+	case handle.Type() == handleInode32 && len(words) == 8:
+		return protocol.FileID{Inode: uint64(order.Uint32(words)), Generation: order.Uint32(words[4:])}, nil
+	}
+	return protocol.FileID{}, fmt.Errorf("unsupported file handle type %#x; use ext4 or XFS", handle.Type())
+}
+
+// Sync makes everything on the file system durable.
+func (t *Tree) Sync() error { return unix.Syncfs(t.rootFD) }
+
+// GetUsage returns the file system's capacity.
+func (t *Tree) GetUsage() (*protocol.Usage, error) {
+	var status unix.Statfs_t
+	if err := unix.Fstatfs(t.rootFD, &status); err != nil {
+		return nil, err
+	}
+	return &protocol.Usage{
+		BlockSize: uint64(status.Frsize), BlockCount: status.Blocks, FreeBlockCount: status.Bfree,
+		AvailableBlockCount: status.Bavail, FileCount: status.Files, FreeFileCount: status.Ffree,
+	}, nil
+}
