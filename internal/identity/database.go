@@ -15,6 +15,11 @@ type account struct {
 	groups     []uint32 // sorted, without duplicates; includes primaryGID
 }
 
+func (a *account) sortGroups() {
+	slices.Sort(a.groups)
+	a.groups = slices.Compact(a.groups)
+}
+
 func (a *account) hasGroup(gid uint32) bool {
 	_, found := slices.BinarySearch(a.groups, gid)
 	return found
@@ -112,8 +117,7 @@ func parseAccounts(passwd, group table) (map[uint32]*account, error) {
 		return nil, err
 	}
 	for _, account := range accounts {
-		slices.Sort(account.groups)
-		account.groups = slices.Compact(account.groups)
+		account.sortGroups()
 	}
 	return accounts, nil
 }

@@ -21,7 +21,7 @@ const (
 	maxFileSize = 1 << 30
 	// maxReadAttempts bounds the retries on a file that is being written in place.
 	maxReadAttempts = 5
-	// retryInterval is how long a failure to read unchanged files is reused.
+	// retryInterval is how long a failure to read a user database is reused.
 	retryInterval = time.Second
 )
 
@@ -62,13 +62,16 @@ func (s *fileSource) findAccount(uid uint32) (*account, error) {
 		snapshot = s.replaceSnapshot()
 	}
 	if snapshot.err != nil {
-		return nil, fmt.Errorf("%w: %w", snapshot.err, unix.EACCES)
+		return nil, convertToRefusal(snapshot.err)
 	}
 	if account := snapshot.accounts[uid]; account != nil {
 		return account, nil
 	}
 	return nil, s.refused.refuseUser(uid, s.files[0].path)
 }
+
+// discardAccount has nothing to do, since every call validates the copy.
+func (s *fileSource) discardAccount(uint32) {}
 
 func (s *fileSource) isCurrent(snapshot *fileSnapshot) bool {
 	// The cause of a failure can end without a new version, as EMFILE does.

@@ -30,3 +30,9 @@ func (l *refusalLog) refuseUser(uid uint32, database string) error {
 	}
 	return fmt.Errorf("uid %d is not in %s: %w", uid, database, unix.EACCES)
 }
+
+// convertToRefusal keeps only the text of cause, so that EACCES is the only errno
+// that the result wraps: ENOENT for a missing group file must not reach a client.
+func convertToRefusal(cause error) error {
+	return fmt.Errorf("%s: %w", cause.Error(), unix.EACCES)
+}

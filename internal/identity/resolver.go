@@ -29,6 +29,9 @@ type User struct {
 type accountSource interface {
 	// findAccount returns uid's current entry, or an error that wraps EACCES.
 	findAccount(uid uint32) (*account, error)
+	// discardAccount makes later calls independent of what was read for uid
+	// before now, or for any user if uid is 0.
+	discardAccount(uid uint32)
 }
 
 // Resolver checks the credentials that clients claim. It is safe for concurrent use.
@@ -74,6 +77,17 @@ func (r *Resolver) Resolve(claimed protocol.Credentials) (User, error) {
 	}
 	user.Granted.Groups = slices.DeleteFunc(slices.Clone(claimed.Groups), func(gid uint32) bool { return !account.hasGroup(gid) })
 	return user, nil
+}
+
+// Refresh serves protocol.OpRefreshUsers. It discards the server's copy of
+// claimed.UID's entry, or of every entry if that is 0, and reports whether the
+// user still exists and has all of claimed.Groups. It may block for seconds.
+func (r *Resolver) Refresh(claimed protocol.Credentials) (isGranted bool) {
+	if r.source != nil {
+		r.source.discardAccount(claimed.UID)
+	}
+	user, err := r.Resolve(claimed)
+	return err == nil && len(user.Granted.Groups) == len(claimed.Groups)
 }
 
 func validateIDs(credentials protocol.Credentials) error {

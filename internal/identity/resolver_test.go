@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -123,7 +124,8 @@ func TestInvalidFileRefusesUsersUntilRepaired(t *testing.T) {
 		}
 		for range 3 {
 			_, err := database.Resolve(renderMember)
-			require.ErrorIs(t, err, unix.EACCES)
+			errno, _ := errors.AsType[unix.Errno](err)
+			require.Equal(t, unix.EACCES, errno)
 			require.ErrorContains(t, err, test.message)
 		}
 		require.Equal(t, 1, strings.Count(log.String(), "\n"))

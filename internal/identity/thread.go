@@ -1,11 +1,13 @@
 package identity
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,29 +15,27 @@ import (
 	"nelmark.example/nelfs/internal/protocol"
 )
 
-// Every thread has these credentials, and uid 0, outside RunAs.
+// Outside RunAs every thread has uid 0 and processGID. Its supplementary groups
+// are those of its last user: root's capabilities make them irrelevant.
 var (
-	processGID              = uint32(os.Getegid())
-	processGroups, errSetup = inspectProcess()
+	processGID = uint32(os.Getegid())
+	errSetup   = checkProcess()
 )
 
-// inspectProcess returns the process's supplementary groups, or the reason why
-// setresuid would not drop its capabilities (cap_emulate_setxuid in Linux).
-func inspectProcess() ([]uint32, error) {
+var errNested = errors.New("RunAs was called inside RunAs")
+
+// checkProcess returns the reason why setresuid would not drop this process's
+// capabilities (cap_emulate_setxuid in Linux), or nil.
+func checkProcess() error {
 	const secureNoSetuidFixup = 1 << 2
 	secureBits, err := unix.PrctlRetInt(unix.PR_GET_SECUREBITS, 0, 0, 0, 0)
 	if err != nil {
-		return nil, os.NewSyscallError("prctl(PR_GET_SECUREBITS)", err)
+		return os.NewSyscallError("prctl(PR_GET_SECUREBITS)", err)
 	}
 	if os.Getuid() != 0 || os.Geteuid() != 0 || secureBits&secureNoSetuidFixup != 0 {
-		return nil, errors.New("running a call as its user requires uid 0 without SECBIT_NO_SETUID_FIXUP")
+		return errors.New("running a call as its user requires uid 0 without SECBIT_NO_SETUID_FIXUP")
 	}
-	gids, err := os.Getgroups()
-	groups := make([]uint32, len(gids))
-	for index, gid := range gids {
-		groups[index] = uint32(gid)
-	}
-	return groups, err
+	return nil
 }
 
 // RunAs calls action on a thread whose effective uid, gid and groups are
@@ -45,54 +45,39 @@ func inspectProcess() ([]uint32, error) {
 // pass AT_EACCESS to faccessat2. RunAs does not nest. It panics if the thread
 // cannot be restored, and leaves it locked so that no other goroutine gets it.
 func RunAs(credentials protocol.Credentials, action func() error) error {
-	if err := validateIDs(credentials); err != nil {
+	if err := cmp.Or(validateIDs(credentials), errSetup); err != nil {
 		return err
 	}
-	if errSetup != nil {
-		return errSetup
+	changeUID, changeGID := credentials.UID != 0, credentials.GID != processGID
+	// An inner call's restore would return the outer action to root.
+	if (changeUID || changeGID) && unix.Geteuid() != 0 {
+		return errNested
 	}
-	// Root's capabilities make its groups irrelevant; its gid owns new files.
-	changeUID := credentials.UID != 0
-	changeGID := credentials.GID != processGID
-	changeGroups := changeUID && !slices.Equal(credentials.Groups, processGroups)
-
 	runtime.LockOSThread()
-	var changed threadChanges
-	defer changed.restoreThread()
-	if changeGroups {
-		if err := setGroups(credentials.Groups); err != nil {
-			return err
-		}
-		changed.groups = true
+	defer restoreThread(changeUID, changeGID)
+	var err error
+	if changeUID && !threadHasGroups(credentials.Groups) {
+		err = setGroups(credentials.Groups)
 	}
-	if changeGID {
-		if err := setEffectiveID(unix.SYS_SETRESGID, "setresgid", credentials.GID); err != nil {
-			return err
-		}
-		changed.gid = true
+	if changeGID && err == nil {
+		err = setEffectiveID(unix.SYS_SETRESGID, "setresgid", credentials.GID)
 	}
-	if changeUID {
-		if err := setEffectiveID(unix.SYS_SETRESUID, "setresuid", credentials.UID); err != nil {
-			return err
-		}
-		changed.uid = true
+	if changeUID && err == nil {
+		err = setEffectiveID(unix.SYS_SETRESUID, "setresuid", credentials.UID)
+	}
+	if err != nil {
+		return err
 	}
 	return action()
 }
 
-// threadChanges records which credentials of a locked thread were replaced.
-type threadChanges struct{ uid, gid, groups bool }
-
-func (c *threadChanges) restoreThread() {
+func restoreThread(changedUID, changedGID bool) {
 	var err error
-	if c.uid { // First, because it returns the capabilities that the others need.
+	if changedUID {
 		err = setEffectiveID(unix.SYS_SETRESUID, "setresuid", 0)
 	}
-	if c.gid && err == nil {
+	if changedGID && err == nil {
 		err = setEffectiveID(unix.SYS_SETRESGID, "setresgid", processGID)
-	}
-	if c.groups && err == nil {
-		err = setGroups(processGroups)
 	}
 	if err != nil {
 		panic(fmt.Errorf("restore thread credentials: %w", err))
@@ -100,7 +85,19 @@ func (c *threadChanges) restoreThread() {
 	runtime.UnlockOSThread()
 }
 
-// The system calls are raw because package syscall applies them to every thread.
+var groupBuffers = sync.Pool{New: func() any { return new([]uint32) }}
+
+// threadHasGroups reports whether setGroups(groups) would change nothing. Asking
+// is ten times cheaper than setting, which sorts (journal/identity-cost.md).
+func threadHasGroups(groups []uint32) bool {
+	buffer, _ := groupBuffers.Get().(*[]uint32)
+	defer groupBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], len(groups))[:len(groups)]
+	count, errno := callWithGroups(unix.SYS_GETGROUPS, *buffer)
+	return errno == 0 && count == len(groups) && slices.Equal(*buffer, groups)
+}
+
+// These system calls are direct because package syscall applies them to every thread.
 
 func setEffectiveID(number uintptr, name string, id uint32) error {
 	if _, _, errno := unix.RawSyscall(number, invalidID, uintptr(id), invalidID); errno != 0 {
@@ -110,11 +107,17 @@ func setEffectiveID(number uintptr, name string, id uint32) error {
 }
 
 func setGroups(groups []uint32) error {
-	_, _, errno := unix.RawSyscall(unix.SYS_SETGROUPS, uintptr(len(groups)), uintptr(unsafe.Pointer(unsafe.SliceData(groups))), 0)
-	if errno != 0 {
+	if _, errno := callWithGroups(unix.SYS_SETGROUPS, groups); errno != 0 {
 		return os.NewSyscallError("setgroups", errno)
 	}
 	return nil
+}
+
+// callWithGroups tells the scheduler about the call, since sorting 65,536 groups
+// takes tens of milliseconds and would stall the garbage collector.
+func callWithGroups(number uintptr, groups []uint32) (int, unix.Errno) {
+	result, _, errno := unix.Syscall(number, uintptr(len(groups)), uintptr(unsafe.Pointer(unsafe.SliceData(groups))), 0)
+	return int(result), errno
 }
 
 // RunWithUmask calls action on a thread with a private umask. It may be nested

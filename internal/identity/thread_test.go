@@ -42,6 +42,7 @@ func TestRunAsSwitchesAndRestoresThread(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	original := readThreadStatus(t)
+	original["Groups:"] = "3001 3002" // The groups are not restored.
 	user := protocol.Credentials{UID: 1001, GID: 2001, Groups: []uint32{3002, 3001}}
 	err := RunAs(user, func() error {
 		return RunWithUmask(0o057, func() error {
@@ -49,7 +50,7 @@ func TestRunAsSwitchesAndRestoresThread(t *testing.T) {
 				"Uid:": "0 1001 0 1001", "Gid:": "0 2001 0 2001", "Groups:": "3001 3002", "CapEff:": "0000000000000000", "Umask:": "0057",
 			}
 			require.Equal(t, expected, readThreadStatus(t))
-			require.ErrorIs(t, RunAs(protocol.Credentials{UID: 1002, GID: 2002}, nil), unix.EPERM)
+			require.Equal(t, errNested, RunAs(user, nil))
 			require.Equal(t, expected, readThreadStatus(t), "a nested RunAs changed the thread")
 			return unix.ENOENT
 		})
@@ -70,6 +71,17 @@ func TestRunAsSwitchesAndRestoresThread(t *testing.T) {
 	} {
 		require.Error(t, RunAs(invalid, nil))
 		require.Equal(t, original, readThreadStatus(t))
+	}
+}
+
+func TestRunAsReplacesPreviousGroups(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for _, groups := range [][]uint32{{1, 2, 3}, {1, 2, 3}, {1, 2}, {1, 2, 3}, {1, 2, 4}, {}, {0}, {}, listIDs(1, 65536)} {
+		require.NoError(t, RunAs(protocol.Credentials{UID: 1001, Groups: groups}, func() error {
+			require.Equal(t, strings.Trim(fmt.Sprint(groups), "[]"), readThreadStatus(t)["Groups:"])
+			return nil
+		}))
 	}
 }
 
@@ -105,12 +117,16 @@ func TestConcurrentUsersDoNotShareCredentials(t *testing.T) {
 }
 
 func BenchmarkRunAs(b *testing.B) {
-	for _, groupCount := range []int{0, 3, 64, 1000, 65536} {
-		b.Run(fmt.Sprintf("groups=%d", groupCount), func(b *testing.B) {
-			credentials := protocol.Credentials{UID: 1000, GID: 1000, Groups: listIDs(1000, groupCount)}
-			for b.Loop() {
-				require.NoError(b, RunAs(credentials, func() error { return nil }))
-			}
-		})
+	for _, groupCount := range []int{3, 64, 1000, 65536} {
+		for _, userCount := range []int{1, 2} {
+			b.Run(fmt.Sprintf("groups=%d/users=%d", groupCount, userCount), func(b *testing.B) {
+				groups := listIDs(1000, groupCount+1)
+				for index := 0; b.Loop(); index = (index + 1) % userCount {
+					if err := RunAs(protocol.Credentials{UID: 1000, GID: 1000, Groups: groups[index:][:groupCount]}, func() error { return nil }); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
 	}
 }
