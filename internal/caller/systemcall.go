@@ -1,0 +1,90 @@
+package caller
+
+import (
+	"bytes"
+	"runtime"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// SystemCall is the register state with which a thread entered the kernel. It
+// is comparable. The zero value stands for a call that cannot be determined.
+type SystemCall struct {
+	Kind                             Kind
+	Number                           uint64
+	Arguments                        [6]uint64
+	StackPointer, InstructionPointer uint64
+}
+
+// sleepTimeout bounds the wait for a thread that has queued its request, but
+// was preempted before it went to sleep.
+const sleepTimeout = time.Second
+
+// ReadSystemCall returns the system call in which the thread is blocked.
+func (t *Thread) ReadSystemCall() SystemCall {
+	for attempt, start := 0, time.Now(); time.Since(start) < sleepTimeout; attempt++ {
+		line, err := t.readFile(&t.syscall)
+		switch {
+		case err != nil:
+			return SystemCall{}
+		case !bytes.HasPrefix(line, []byte("running")):
+			return parseSystemCall(line)
+		case attempt < 16:
+			runtime.Gosched()
+		default:
+			time.Sleep(50 * time.Microsecond)
+		}
+	}
+	return SystemCall{}
+}
+
+func parseSystemCall(line []byte) SystemCall {
+	values := make([]uint64, 0, 9)
+	for field := range bytes.FieldsSeq(line) {
+		// The number is decimal, and -1 outside a system call.
+		value, err := strconv.ParseUint(string(field), 0, 64)
+		if err != nil {
+			return SystemCall{}
+		}
+		values = append(values, value)
+	}
+	// An io_uring worker keeps the registers of the call that created it, with
+	// both pointers zero. A stack below 4 GiB indicates a 32-bit process, whose
+	// numbers mean other calls.
+	if len(values) != 9 || values[7] < 1<<32 {
+		return SystemCall{}
+	}
+	return SystemCall{signatures[values[0]].kind, values[0], [6]uint64(values[1:7]), values[7], values[8]}
+}
+
+// getArgument returns the argument at a position that counts from one, or zero.
+func (s *SystemCall) getArgument(position int) uint64 {
+	if position == 0 {
+		return 0
+	}
+	return s.Arguments[position-1]
+}
+
+// GetFlags returns the call's O_, AT_, RENAME_ or RWF_ flags, by its Kind.
+func (s *SystemCall) GetFlags() uint32 {
+	signature := signatures[s.Number]
+	return signature.impliedFlags | uint32(s.getArgument(signature.flags))
+}
+
+// GetMask returns the access mode of a KindAccess, or the field mask of a KindStat.
+func (s *SystemCall) GetMask() uint32 {
+	signature := signatures[s.Number]
+	if signature.mask == 0 {
+		return signature.impliedMask
+	}
+	return uint32(s.getArgument(signature.mask))
+}
+
+// IsOpenFileLock reports whether a call that sent a lock request is an fcntl
+// for an open file description lock.
+func (s *SystemCall) IsOpenFileLock() bool {
+	command := int32(s.Arguments[1])
+	return s.Number == unix.SYS_FCNTL && command >= unix.F_OFD_GETLK && command <= unix.F_OFD_SETLKW
+}

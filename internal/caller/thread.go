@@ -1,0 +1,100 @@
+// Package caller inspects a thread that is blocked in a FUSE request, for what
+// the request omits: its groups, its system call and that call's arguments.
+//
+// Reading the system call or memory takes the process's exec_update_lock, which
+// execve holds while it closes descriptors: never do so for a FLUSH. Reading
+// memory takes mmap_lock and may fault: never do so for a page cache request.
+package caller
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// Thread is a thread of this PID namespace. It is not safe for concurrent use.
+type Thread struct {
+	id              int
+	status, syscall procFile
+	buffer          []byte
+}
+
+// procFile is a file under /proc/TID. It stays open, since that saves a third
+// of the cost of reading the groups; each read generates the content anew.
+type procFile struct {
+	name       string
+	descriptor int
+	isOpen     bool
+}
+
+// NewThread returns the thread whose ID is id. Close releases its descriptors.
+func NewThread(id uint32) *Thread {
+	return &Thread{id: int(id), status: procFile{name: "status"}, syscall: procFile{name: "syscall"}}
+}
+
+// Close closes the thread's files. A later call opens them again.
+func (t *Thread) Close() {
+	t.status.close()
+	t.syscall.close()
+}
+
+func (f *procFile) close() {
+	if f.isOpen {
+		unix.Close(f.descriptor)
+		f.isOpen = false
+	}
+}
+
+// readFile returns the whole content of file, valid until the next read.
+func (t *Thread) readFile(file *procFile) ([]byte, error) {
+	if t.buffer == nil {
+		t.buffer = make([]byte, 4096)
+	}
+	for {
+		wasOpen := file.isOpen
+		if !wasOpen {
+			descriptor, err := unix.Open(fmt.Sprintf("/proc/%d/%s", t.id, file.name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+			if err != nil {
+				return nil, err
+			}
+			file.descriptor, file.isOpen = descriptor, true
+		}
+		size, err := unix.Pread(file.descriptor, t.buffer, 0)
+		switch {
+		case errors.Is(err, unix.ESRCH) && wasOpen: // the ID now belongs to another thread
+			file.close()
+		case err != nil:
+			return nil, err
+		case size == len(t.buffer):
+			t.buffer = make([]byte, 4*size)
+		default:
+			return t.buffer[:size], nil
+		}
+	}
+}
+
+// ReadGroups returns the thread's current supplementary groups.
+func (t *Thread) ReadGroups() ([]uint32, error) {
+	status, err := t.readFile(&t.status)
+	if err != nil {
+		return nil, fmt.Errorf("read /proc/%d/status: %w", t.id, err)
+	}
+	// The kernel escapes newlines in the only earlier field that a user controls.
+	_, rest, _ := bytes.Cut(status, []byte("\nGroups:"))
+	line, _, isComplete := bytes.Cut(rest, []byte("\n"))
+	if !isComplete {
+		return nil, fmt.Errorf("/proc/%d/status has no Groups line", t.id)
+	}
+	var groups []uint32
+	for field := range bytes.FieldsSeq(line) {
+		group, err := strconv.ParseUint(string(field), 10, 32)
+		if err != nil {
+			return nil, fmt.Errorf("parse /proc/%d/status: %w", t.id, err)
+		}
+		groups = append(groups, uint32(group))
+	}
+	return groups, nil
+}

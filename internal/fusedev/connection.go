@@ -1,0 +1,125 @@
+// Package fusedev connects a fuse.RawFileSystem to the kernel through
+// /dev/fuse. go-fuse decodes and dispatches the requests. The loop is here
+// because go-fuse's own reserves a name in the root directory, and cannot tell
+// when the kernel's queue holds no more RELEASE requests.
+package fusedev
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// RootID is the node ID of the root directory in request headers. The kernel
+// uses fuse.FUSE_ROOT_ID, under which go-fuse would intercept its reserved name.
+const RootID = 2
+
+// Options configure a Connection.
+type Options struct {
+	Source, Mountpoint string
+	Flags              uintptr // MS_ flags
+	Protocol           fuse.MountOptions
+	Logger             *slog.Logger
+}
+
+// Connection is one mounted FUSE file system.
+type Connection struct {
+	options Options
+	device  *os.File
+	raw     syscall.RawConn // keeps the descriptor from being closed during a call
+	server  *fuse.ProtocolServer
+
+	readerCount atomic.Int32 // workers that are not handling a request
+	done        chan struct{}
+	closeOnce   sync.Once
+
+	// receiveMu is held shared from the read of a request until it is counted in
+	// releases, and exclusively to replace releases.
+	receiveMu sync.RWMutex
+	releases  *sync.WaitGroup // unfinished RELEASE requests
+}
+
+// New opens a connection that is not mounted yet.
+func New(fileSystem fuse.RawFileSystem, options Options) (*Connection, error) {
+	// The descriptor is blocking at first, which keeps it out of Go's poller.
+	descriptor, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open /dev/fuse: %w", err)
+	}
+	options.Protocol.MaxWrite = MaxDataSize
+	options.Protocol.Logger = slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn)
+	c := &Connection{
+		options:  options,
+		device:   os.NewFile(uintptr(descriptor), "/dev/fuse"),
+		server:   fuse.NewProtocolServer(fileSystem, &options.Protocol),
+		done:     make(chan struct{}),
+		releases: new(sync.WaitGroup),
+	}
+	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
+	return c, nil
+}
+
+// Mount mounts the file system for all users and starts serving it.
+func (c *Connection) Mount() error {
+	err := c.useDevice(func(descriptor int) error {
+		if err := unix.SetNonblock(descriptor, true); err != nil {
+			return err
+		}
+		data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,allow_other,max_read=%d",
+			descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid(), MaxDataSize)
+		return unix.Mount(c.options.Source, c.options.Mountpoint, "fuse.nelfs", c.options.Flags, data)
+	})
+	if err != nil {
+		c.close()
+		return fmt.Errorf("mount %s (this needs CAP_SYS_ADMIN): %w", c.options.Mountpoint, err)
+	}
+	c.startWorker()
+	return nil
+}
+
+// Unmount detaches the file system. Its remaining users get ENOTCONN.
+func (c *Connection) Unmount() error {
+	select {
+	case <-c.done:
+		return nil
+	default:
+	}
+	if err := unix.Unmount(c.options.Mountpoint, unix.MNT_FORCE|unix.MNT_DETACH); err != nil {
+		return fmt.Errorf("unmount %s: %w", c.options.Mountpoint, err)
+	}
+	<-c.done
+	return nil
+}
+
+// Done returns a channel that is closed when the kernel has ended the connection.
+func (c *Connection) Done() <-chan struct{} { return c.done }
+
+func (c *Connection) close() {
+	c.closeOnce.Do(func() {
+		c.device.Close()
+		close(c.done)
+	})
+}
+
+// useDevice calls use with the descriptor, or returns ENODEV after close.
+func (c *Connection) useDevice(use func(descriptor int) error) error {
+	var err error
+	if c.raw.Control(func(descriptor uintptr) { err = use(int(descriptor)) }) != nil {
+		return unix.ENODEV
+	}
+	return err
+}
+
+// write sends one reply or notification.
+func (c *Connection) write(message []byte) error {
+	return c.useDevice(func(descriptor int) error {
+		_, err := unix.Write(descriptor, message)
+		return err
+	})
+}

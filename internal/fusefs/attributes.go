@@ -1,0 +1,176 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/caller"
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+func fillEntry(out *fuse.EntryOut, found *node, entry *protocol.Entry) {
+	*out = fuse.EntryOut{NodeId: found.id, Attr: convertAttributes(entry)}
+}
+
+func convertAttributes(entry *protocol.Entry) fuse.Attr {
+	a := &entry.Attributes
+	return fuse.Attr{
+		Ino: entry.Node.ID.Inode, Size: a.Size, Blocks: a.BlockCount, Blksize: a.BlockSize,
+		Mode: a.Mode, Nlink: a.LinkCount, Owner: fuse.Owner{Uid: a.UID, Gid: a.GID},
+		Rdev:  uint32(a.Device), // the kernel's encoding is the lower half of unix.Mkdev's
+		Atime: uint64(a.AccessTime.Seconds), Atimensec: a.AccessTime.Nanoseconds,
+		Mtime: uint64(a.ModifyTime.Seconds), Mtimensec: a.ModifyTime.Nanoseconds,
+		Ctime: uint64(a.ChangeTime.Seconds), Ctimensec: a.ChangeTime.Nanoseconds,
+	}
+}
+
+// getAttributes returns the current attributes of the upcall's node. A removed
+// directory keeps its last ones, with no links.
+func (u *upcall) getAttributes() (*protocol.Entry, fuse.Status) {
+	reply, status := u.send(newRequest(protocol.OpLookup, ""))
+	switch {
+	case status.Ok():
+		entry := reply.GetLastEntry()
+		u.fs.nodes.setAttributes(u.node, &entry.Attributes)
+		return entry, fuse.OK
+	case u.isRemovedDirectory(status):
+		entry := &protocol.Entry{Node: u.node.reference, Attributes: u.fs.nodes.getAttributes(u.node)}
+		entry.Attributes.LinkCount = 0
+		return entry, fuse.OK
+	default:
+		return nil, status
+	}
+}
+
+// isRemovedDirectory interprets the status of a call on the upcall's node itself.
+func (u *upcall) isRemovedDirectory(status fuse.Status) bool {
+	return status == fuse.ENOENT && u.node.isDirectory
+}
+
+func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	u := fs.beginUpcall(&in.InHeader)
+	defer u.end()
+	entry, status := u.getAttributes()
+	if status.Ok() {
+		out.Attr = convertAttributes(entry)
+	}
+	return status
+}
+
+func (fs *fileSystem) Statx(_ <-chan struct{}, in *fuse.StatxIn, out *fuse.StatxOut) fuse.Status {
+	u := fs.beginUpcall(&in.InHeader)
+	defer u.end()
+	entry, status := u.getAttributes()
+	if !status.Ok() {
+		return status
+	}
+	convertTime := func(t protocol.Timestamp) fuse.SxTime {
+		return fuse.SxTime{Sec: uint64(t.Seconds), Nsec: t.Nanoseconds}
+	}
+	a := &entry.Attributes
+	out.Statx = fuse.Statx{
+		Mask: unix.STATX_BASIC_STATS,
+		Ino:  entry.Node.ID.Inode, Size: a.Size, Blocks: a.BlockCount, Blksize: a.BlockSize,
+		Mode: uint16(a.Mode), Nlink: a.LinkCount, Uid: a.UID, Gid: a.GID,
+		RdevMajor: unix.Major(a.Device), RdevMinor: unix.Minor(a.Device),
+		Atime: convertTime(a.AccessTime), Mtime: convertTime(a.ModifyTime),
+		Ctime: convertTime(a.ChangeTime), Btime: convertTime(a.BirthTime),
+	}
+	if a.BirthTime != (protocol.Timestamp{}) {
+		out.Mask |= unix.STATX_BTIME
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	u := fs.beginUpcall(&in.InHeader)
+	defer u.end()
+	// An empty request is chown(-1, -1), or the kernel's wish to clear setuid bits
+	// before a change that will clear them on the server.
+	if in.Valid&^fuse.FATTR_FH == 0 && u.getSystemCall().Kind != caller.KindChangeOwner {
+		entry, status := u.getAttributes()
+		if status.Ok() {
+			out.Attr = convertAttributes(entry)
+		}
+		return status
+	}
+	request := &protocol.Request{Op: protocol.OpSetAttributes}
+	if handleID, ok := in.GetFh(); ok && in.Valid&fuse.FATTR_SIZE != 0 {
+		request = fs.handles.get(handleID).newRequest(protocol.OpSetAttributes, &in.InHeader)
+	}
+	request.Change = convertChange(in)
+	reply, status := u.send(request)
+	if status.Ok() {
+		entry := reply.GetLastEntry()
+		fs.nodes.setAttributes(u.node, &entry.Attributes)
+		out.Attr = convertAttributes(entry)
+	}
+	return status
+}
+
+// convertChange returns the one system call that in stands for. Any further
+// fields are side effects that the server's call has as well.
+func convertChange(in *fuse.SetAttrIn) *protocol.AttributeChange {
+	getTime := func(setBit, nowBit uint32, seconds uint64, nanoseconds uint32) protocol.Timestamp {
+		switch {
+		case in.Valid&setBit == 0:
+			return protocol.Timestamp{Nanoseconds: unix.UTIME_OMIT}
+		case in.Valid&nowBit != 0:
+			return protocol.Timestamp{Nanoseconds: unix.UTIME_NOW}
+		default:
+			return protocol.Timestamp{Seconds: int64(seconds), Nanoseconds: nanoseconds}
+		}
+	}
+	switch {
+	case in.Valid&fuse.FATTR_SIZE != 0:
+		return &protocol.AttributeChange{Mask: protocol.ChangeSize, Size: in.Size}
+	case in.Valid&(fuse.FATTR_ATIME|fuse.FATTR_MTIME) != 0:
+		return &protocol.AttributeChange{
+			Mask:       protocol.ChangeTimes,
+			AccessTime: getTime(fuse.FATTR_ATIME, fuse.FATTR_ATIME_NOW, in.Atime, in.Atimensec),
+			ModifyTime: getTime(fuse.FATTR_MTIME, fuse.FATTR_MTIME_NOW, in.Mtime, in.Mtimensec),
+		}
+	case in.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) == fuse.FATTR_MODE:
+		return &protocol.AttributeChange{Mask: protocol.ChangeMode, Mode: in.Mode & 0o7777}
+	default:
+		change := &protocol.AttributeChange{Mask: protocol.ChangeOwner}
+		change.UID, _ = in.GetUID() // 0xffffffff if absent
+		change.GID, _ = in.GetGID()
+		return change
+	}
+}
+
+func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	u := fs.beginUpcall(&in.InHeader)
+	defer u.end()
+	_, status := u.send(&protocol.Request{Op: protocol.OpAccess, Mode: in.Mask})
+	if u.isRemovedDirectory(status) { // it is empty for ever, so access to it grants nothing
+		return fuse.OK
+	}
+	return status
+}
+
+func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	u := fs.beginUpcall(header)
+	defer u.end()
+	reply, status := u.send(newRequest(protocol.OpReadLink, ""))
+	if !status.Ok() {
+		return nil, status
+	}
+	return reply.Data, fuse.OK
+}
+
+func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	// The base is the root, since the caller's directory may have been removed.
+	reply, status := fs.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(header)})
+	if !status.Ok() {
+		return status
+	}
+	usage := reply.Usage
+	*out = fuse.StatfsOut{
+		Bsize: uint32(usage.BlockSize), Frsize: uint32(usage.BlockSize), NameLen: unix.NAME_MAX,
+		Blocks: usage.BlockCount, Bfree: usage.FreeBlockCount, Bavail: usage.AvailableBlockCount,
+		Files: usage.FileCount, Ffree: usage.FreeFileCount,
+	}
+	return fuse.OK
+}

@@ -1,0 +1,74 @@
+package fusefs
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// handle is an open file description, from its open until its RELEASE.
+type handle struct {
+	id     uint64 // never reused
+	node   *node
+	remote *protocol.Handle // nil for a directory that was already removed
+	holds  protocol.HoldSet // HoldWrite or HoldExecute
+
+	lockSession   atomic.Uint64 // the session of its locks, or zero
+	hasLostWrite  atomic.Bool   // a write had an unknown outcome: writes, fsync and close give EIO
+	usesPageCache atomic.Bool
+}
+
+// newRequest returns a request on the handle, for the caller in header.
+func (h *handle) newRequest(op protocol.Op, header *fuse.InHeader) *protocol.Request {
+	return &protocol.Request{
+		Op: op, Caller: getCaller(header), Target: protocol.Location{Base: h.node.reference},
+		Handle: h.remote, LockSession: h.lockSession.Load(),
+	}
+}
+
+type handleTable struct {
+	mu     sync.RWMutex
+	lastID uint64
+	byID   map[uint64]*handle
+}
+
+func (t *handleTable) get(id uint64) *handle {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.byID[id]
+}
+
+// addHandle records an open of opened, which takes over the holds that reply has for it.
+func (fs *fileSystem) addHandle(opened *node, reply *protocol.Reply) uint64 {
+	added := &handle{node: opened, remote: reply.Handle, holds: takeHolds(reply, protocol.HoldWrite|protocol.HoldExecute)}
+	fs.handles.mu.Lock()
+	fs.handles.lastID++
+	added.id = fs.handles.lastID
+	fs.handles.byID[added.id] = added
+	fs.handles.mu.Unlock()
+
+	fs.nodes.mu.Lock()
+	defer fs.nodes.mu.Unlock()
+	if opened.handles == nil {
+		opened.handles = map[*handle]struct{}{}
+	}
+	opened.handles[added] = struct{}{}
+	return added.id
+}
+
+func (fs *fileSystem) removeHandle(id uint64) {
+	fs.handles.mu.Lock()
+	removed := fs.handles.byID[id]
+	delete(fs.handles.byID, id)
+	fs.handles.mu.Unlock()
+
+	fs.nodes.mu.Lock()
+	delete(removed.node.handles, removed)
+	fs.nodes.mu.Unlock()
+	if removed.holds != 0 {
+		fs.client.Release(removed.node.reference.ID, removed.holds)
+	}
+}

@@ -1,0 +1,107 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/caller"
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	u := fs.beginUpcall(header)
+	defer u.end()
+	status := u.lookUp(entryName{u.node, name}, out)
+	if status == fuse.ENOENT {
+		fs.nodes.recordAbsence(entryName{u.node, name})
+	}
+	return status
+}
+
+func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
+	reply, status := u.send(newRequest(protocol.OpLookup, name.name))
+	if !status.Ok() {
+		u.thread.lastFound = foundFile{}
+		return status
+	}
+	entry := reply.GetLastEntry()
+	isAlias := u.isSourceOfRename(name, entry.Node.ID)
+	switch fileType := entry.Attributes.GetType(); {
+	case isAlias && u.isTargetOfExclusiveRename(name):
+		return fuse.ENOENT
+	case fileType == unix.S_IFDIR && !isAlias:
+		u.prepareMove(entry.Node.ID)
+	case fileType == unix.S_IFIFO, fileType == unix.S_IFSOCK:
+		if status := u.authorizeSpecialFile(entry); !status.Ok() {
+			return status
+		}
+	}
+	fillEntry(out, u.fs.nodes.register(name, entry, reply, isAlias), entry)
+	return fuse.OK
+}
+
+// authorizeSpecialFile checks a FIFO or socket at its lookup, because the kernel
+// opens or connects to it without another upcall.
+func (u *upcall) authorizeSpecialFile(entry *protocol.Entry) fuse.Status {
+	mask := u.getSpecialFileAccess(&entry.Attributes)
+	if mask == 0 {
+		return fuse.OK
+	}
+	credentials := getCaller(u.header)
+	var status fuse.Status
+	if credentials.Groups, status = u.readGroups(); status.Ok() {
+		var reply *protocol.Reply
+		request := &protocol.Request{Op: protocol.OpAccess, Caller: credentials, Target: protocol.Location{Base: entry.Node}, Mode: mask}
+		if reply, status = u.fs.send(request); reply != nil {
+			u.fs.releaseHolds(reply)
+		}
+	}
+	return status
+}
+
+// getSpecialFileAccess returns the access that the caller's system call can gain.
+func (u *upcall) getSpecialFileAccess(attributes *protocol.Attributes) uint32 {
+	// A call that cannot be decoded, and a descriptor from O_PATH, can gain any
+	// access. The owner could gain it by chmod anyway.
+	anyAccess := uint32(unix.R_OK | unix.W_OK)
+	if attributes.GetType() == unix.S_IFSOCK {
+		anyAccess = unix.W_OK
+	}
+	isOwner := attributes.UID == u.header.Uid
+	switch call := u.getSystemCall(); call.Kind {
+	case caller.KindSocket:
+		return unix.W_OK
+	case caller.KindOpen:
+		return getOpenAccess(call.GetFlags(), anyAccess, isOwner)
+	case caller.KindOpenHow:
+		if flags, ok := u.thread.ReadOpenHowFlags(call); ok && isOwner {
+			return getOpenAccess(flags, anyAccess, isOwner)
+		}
+		return anyAccess
+	case caller.KindUnknown, caller.KindWrite, caller.KindWriteVector, caller.KindResize:
+		if isOwner {
+			return 0
+		}
+		return anyAccess
+	default:
+		return 0
+	}
+}
+
+// getOpenAccess returns the access that an open of a special file needs.
+func getOpenAccess(flags, anyAccess uint32, isOwner bool) uint32 {
+	switch {
+	case flags&unix.O_DIRECTORY != 0, flags&unix.O_PATH != 0 && isOwner:
+		return 0
+	case flags&unix.O_PATH != 0:
+		return anyAccess
+	case flags&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT|unix.O_EXCL: // fails with EEXIST
+		return 0
+	case flags&unix.O_ACCMODE == unix.O_WRONLY:
+		return unix.W_OK
+	case flags&(unix.O_ACCMODE|unix.O_TRUNC) == unix.O_RDONLY:
+		return unix.R_OK
+	default:
+		return unix.R_OK | unix.W_OK
+	}
+}

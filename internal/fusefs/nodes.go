@@ -1,0 +1,191 @@
+package fusefs
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/fusedev"
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// node is an inode of the kernel, from its first lookup until its FORGET.
+type node struct {
+	id          uint64 // never reused
+	reference   protocol.Node
+	isDirectory bool
+
+	isLinkable    atomic.Bool // from O_TMPFILE without O_EXCL, and not linked yet
+	isMovePending atomic.Bool // see directoryMove
+
+	// nodeTable.mu guards the rest.
+	lookupCount uint64
+	holds       protocol.HoldSet // HoldReference, unless it is a directory
+	attributes  protocol.Attributes
+	name        entryName // the last one that the kernel was given
+	handles     map[*handle]struct{}
+	idleSeconds int
+	isUnlinked  bool // it has no name on the server
+}
+
+// entryName identifies a directory entry of the kernel.
+type entryName struct {
+	parent *node
+	name   string
+}
+
+// translateStatus turns the server's ESTALE for a directory that was removed
+// into what a local disk answers. With entries, ESTALE asks for a new walk.
+func (n *node) translateStatus(reply *protocol.Reply, status fuse.Status) fuse.Status {
+	if status == statusStale && n.isDirectory && len(reply.Entries) == 0 {
+		return fuse.ENOENT
+	}
+	return status
+}
+
+// nodeTable mirrors the kernel's inodes and, as far as upcalls show them, its
+// directory entries. No answer to a program comes from it, except the
+// attributes of a removed directory.
+type nodeTable struct {
+	mu     sync.Mutex
+	lastID uint64
+	byID   map[uint64]*node
+	// byFile has the node that a lookup returns. A node that is missing here is
+	// retired: it serves its current users, and the kernel gets a new inode.
+	byFile map[protocol.FileID]*node
+	byName map[entryName]*node
+}
+
+func newNodeTable() *nodeTable {
+	root := &node{id: fusedev.RootID, isDirectory: true, attributes: protocol.Attributes{Mode: unix.S_IFDIR}}
+	return &nodeTable{
+		lastID: fusedev.RootID,
+		// The kernel's ID for the root remains in the second directory of a rename.
+		byID:   map[uint64]*node{fusedev.RootID: root, fuse.FUSE_ROOT_ID: root},
+		byFile: map[protocol.FileID]*node{},
+		byName: map[entryName]*node{},
+	}
+}
+
+func (t *nodeTable) get(id uint64) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byID[id]
+}
+
+// register counts one lookup of entry under name. The node takes over the
+// reply's reference if it has none. isAlias asks for a node that starts retired.
+func (t *nodeTable) register(name entryName, entry *protocol.Entry, reply *protocol.Reply, isAlias bool) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	found := t.byFile[entry.Node.ID]
+	if found == nil || isAlias {
+		t.lastID++
+		found = &node{id: t.lastID, reference: entry.Node, isDirectory: entry.Attributes.IsDirectory()}
+		t.byID[found.id] = found
+		if !isAlias {
+			t.byFile[entry.Node.ID] = found
+		}
+	}
+	if found.holds == 0 && reply.GrantedFile == entry.Node.ID {
+		found.holds = takeHolds(reply, protocol.HoldReference)
+	}
+	found.lookupCount++
+	found.attributes, found.idleSeconds = entry.Attributes, 0
+	t.setNameLocked(found, name)
+	return found
+}
+
+func (t *nodeTable) setNameLocked(named *node, name entryName) {
+	if named.name != name {
+		t.removeNameLocked(named)
+		named.name = name
+	}
+	if name.parent != nil {
+		t.byName[name] = named
+	}
+}
+
+func (t *nodeTable) removeNameLocked(named *node) {
+	if t.byName[named.name] == named {
+		delete(t.byName, named.name)
+	}
+}
+
+func (t *nodeTable) retireLocked(retired *node) {
+	if t.byFile[retired.reference.ID] == retired {
+		delete(t.byFile, retired.reference.ID)
+	}
+}
+
+// recordAbsence notes that the kernel is told that name does not exist.
+func (t *nodeTable) recordAbsence(name entryName) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.byName, name)
+}
+
+// recordRemoval notes an unlink or rmdir.
+func (t *nodeTable) recordRemoval(name entryName) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.recordRemovalLocked(name)
+}
+
+func (t *nodeTable) recordRemovalLocked(name entryName) {
+	// The kernel marks the directory that it looked up as dead, although after
+	// another client's rename the server may have removed a different one.
+	if removed := t.byName[name]; removed != nil && removed.isDirectory {
+		t.retireLocked(removed)
+	}
+	delete(t.byName, name)
+}
+
+// recordRename notes a rename.
+func (t *nodeTable) recordRename(from, to entryName, isExchange bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	source, target := t.byName[from], t.byName[to]
+	if !isExchange {
+		t.recordRemovalLocked(to)
+	} else if target != nil {
+		t.setNameLocked(target, from)
+	}
+	if source != nil {
+		t.setNameLocked(source, to)
+	}
+}
+
+func (t *nodeTable) setAttributes(changed *node, attributes *protocol.Attributes) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	changed.attributes = *attributes
+}
+
+func (t *nodeTable) getAttributes(known *node) protocol.Attributes {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return known.attributes
+}
+
+// forget removes count lookups, and returns the holds that end with the last.
+func (t *nodeTable) forget(id, count uint64) (protocol.FileID, protocol.HoldSet) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	forgotten := t.byID[id]
+	if forgotten.lookupCount -= count; forgotten.lookupCount > 0 || forgotten.id == fusedev.RootID {
+		return protocol.FileID{}, 0
+	}
+	t.removeNameLocked(forgotten)
+	t.retireLocked(forgotten)
+	delete(t.byID, id)
+	return forgotten.reference.ID, forgotten.holds
+}
+
+func (fs *fileSystem) Forget(id, count uint64) {
+	if file, holds := fs.nodes.forget(id, count); holds != 0 {
+		fs.client.Release(file, holds)
+	}
+}

@@ -1,0 +1,96 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+const (
+	// executeFlag is __FMODE_EXEC, which execve sets and open cannot.
+	executeFlag = 0x20
+	// serverOpenFlags are the flags that affect the server's checks and results.
+	serverOpenFlags = unix.O_ACCMODE | unix.O_CREAT | unix.O_EXCL | unix.O_TRUNC | unix.O_APPEND | unix.O_NOATIME
+)
+
+// newOpenRequest returns the request that opens the existing file at path.
+func newOpenRequest(path string, flags uint32) *protocol.Request {
+	request := newRequest(protocol.OpOpen, path)
+	request.OpenFlags = flags & serverOpenFlags &^ (unix.O_CREAT | unix.O_EXCL)
+	if flags&unix.O_TRUNC != 0 {
+		request.Op = protocol.OpCreate
+	}
+	if flags&executeFlag != 0 {
+		request.Flags = protocol.FlagExecute
+	}
+	return request
+}
+
+// Open sets neither FOPEN_NOFLUSH, since only FLUSH ends POSIX locks, nor
+// FOPEN_PARALLEL_DIRECT_WRITES, since mmap waits for such writers while it holds
+// the mmap_lock that reading their buffers needs.
+func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	u := fs.beginUpcall(&in.InHeader)
+	defer u.end()
+	reply, status := u.send(newOpenRequest("", in.Flags))
+	if status.Ok() {
+		*out = fuse.OpenOut{Fh: fs.addHandle(u.node, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
+	}
+	return status
+}
+
+func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	return fs.createFile(protocol.OpCreate, in, name, out)
+}
+
+func (fs *fileSystem) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	return fs.createFile(protocol.OpCreateTemporary, in, "", out)
+}
+
+func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	u := fs.beginUpcall(&in.InHeader)
+	defer u.end()
+	request := newRequest(op, name)
+	request.OpenFlags, request.Mode, request.Umask = in.Flags&serverOpenFlags, in.Mode&0o7777, in.Umask
+	reply, status := u.send(request)
+	if !status.Ok() {
+		return status
+	}
+	var created *node
+	if op == protocol.OpCreate {
+		created = fs.registerNewName(entryName{u.node, name}, reply, &out.EntryOut)
+	} else {
+		created = fs.registerNewName(entryName{}, reply, &out.EntryOut)
+		created.isLinkable.Store(in.Flags&unix.O_EXCL == 0)
+	}
+	out.OpenOut = fuse.OpenOut{Fh: fs.addHandle(created, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
+	return fuse.OK
+}
+
+// Fsync needs no call, since every acknowledged write is durable.
+func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return fs.handles.get(in.Fh).getWriteStatus()
+}
+
+// Flush comes at every close, and ends the closing process's POSIX locks on the file.
+func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	closed := fs.handles.get(in.Fh)
+	fs.unlockOnClose(closed.node, func(owner lockOwner, _ heldLock) bool {
+		return owner == lockOwner{protocol.PosixLock, in.LockOwner}
+	})
+	return closed.getWriteStatus()
+}
+
+// Release comes some time after the last close, and ends the handle's other locks.
+func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	released := fs.handles.get(in.Fh)
+	fs.unlockOnClose(released.node, func(_ lockOwner, held heldLock) bool { return held.handle == released })
+	fs.removeHandle(in.Fh)
+}
+
+// DrainReleases implements client.Kernel.
+func (fs *fileSystem) DrainReleases() {
+	fs.device.DrainReleases()
+	fs.retryUnlocks()
+}

@@ -1,0 +1,32 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadResult, fuse.Status) {
+	source := fs.handles.get(in.Fh)
+	request := source.newRequest(protocol.OpRead, &in.InHeader)
+	request.Offset, request.Length = in.Offset, uint64(in.Size)
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 { // only direct reads name an owner
+		request.Flags = protocol.FlagPageCache
+		source.usesPageCache.Store(true)
+	}
+	reply, status := fs.send(request)
+	if !status.Ok() {
+		return nil, status
+	}
+	return fuse.ReadResultData(reply.Data), fuse.OK
+}
+
+func (fs *fileSystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	request := fs.handles.get(in.Fh).newRequest(protocol.OpSeek, &in.InHeader)
+	request.Offset, request.Mode = in.Offset, in.Whence
+	reply, status := fs.send(request)
+	if status.Ok() {
+		out.Offset = reply.Offset
+	}
+	return status
+}

@@ -1,0 +1,95 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"nelmark.example/nelfs/internal/caller"
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// upcall is one synchronous FUSE request, together with the thread that waits for it.
+type upcall struct {
+	fs     *fileSystem
+	header *fuse.InHeader
+	node   *node
+	thread *thread
+
+	systemCall    caller.SystemCall
+	hasSystemCall bool
+	replies       []*protocol.Reply // end releases the holds that are left in these
+}
+
+func (fs *fileSystem) beginUpcall(header *fuse.InHeader) *upcall {
+	u := &upcall{fs: fs, header: header, node: fs.nodes.get(header.NodeId), thread: fs.threads.acquire(header.Pid)}
+	u.confirmMove()
+	return u
+}
+
+func (u *upcall) end() {
+	for _, reply := range u.replies {
+		u.fs.releaseHolds(reply)
+	}
+	u.fs.threads.release(u.thread)
+}
+
+func (u *upcall) getSystemCall() *caller.SystemCall {
+	if !u.hasSystemCall {
+		u.systemCall, u.hasSystemCall = u.thread.ReadSystemCall(), true
+	}
+	return &u.systemCall
+}
+
+// getCaller returns the credentials that a request header carries.
+func getCaller(header *fuse.InHeader) protocol.Credentials {
+	return protocol.Credentials{UID: header.Uid, GID: header.Gid}
+}
+
+// needsGroups reports whether the server checks a permission for request.
+func needsGroups(request *protocol.Request) bool {
+	switch request.Op {
+	case protocol.OpLookup, protocol.OpReadLink, protocol.OpGetUsage:
+		return request.Target.Path != ""
+	default:
+		return request.Handle == nil
+	}
+}
+
+// readGroups returns the caller's current groups. Going on without them could
+// grant access (mode 0604), so only root may: a caller outside the mount's PID
+// namespace has thread ID zero.
+func (u *upcall) readGroups() ([]uint32, fuse.Status) {
+	groups, err := u.thread.ReadGroups()
+	if err != nil && u.header.Uid != 0 {
+		u.fs.logger.Warn("refused a caller whose groups are unknown", "uid", u.header.Uid, "error", err)
+		return nil, fuse.EACCES
+	}
+	return groups, fuse.OK
+}
+
+// send makes a call as the caller, on a path below the upcall's node. The reply
+// is nil if the server gave none.
+func (u *upcall) send(request *protocol.Request) (reply *protocol.Reply, status fuse.Status) {
+	request.Target.Base, request.Caller = u.node.reference, getCaller(u.header)
+	if needsGroups(request) {
+		if request.Caller.Groups, status = u.readGroups(); !status.Ok() {
+			return nil, status
+		}
+	}
+	if reply, status = u.fs.send(request); reply != nil {
+		u.replies = append(u.replies, reply)
+	}
+	return reply, u.node.translateStatus(reply, status)
+}
+
+// newRequest returns a request for the file at path below the upcall's node.
+func newRequest(op protocol.Op, path string) *protocol.Request {
+	return &protocol.Request{Op: op, Target: protocol.Location{Path: path}}
+}
+
+// sendOnce handles an upcall that is one call and has no result but its status.
+func (fs *fileSystem) sendOnce(header *fuse.InHeader, request *protocol.Request) fuse.Status {
+	u := fs.beginUpcall(header)
+	defer u.end()
+	_, status := u.send(request)
+	return status
+}

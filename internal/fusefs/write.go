@@ -1,0 +1,164 @@
+package fusefs
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/caller"
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// maxSystemCallSize is MAX_RW_COUNT, to which the kernel shortens a write.
+const maxSystemCallSize = 0x7ffff000
+
+// splitWrite is a write system call that the kernel sends in several requests,
+// as it does beyond 256 page fragments. The first request sends the whole buffer
+// from the caller's memory, so that it lands contiguously or not at all; the
+// others only collect their share of the result.
+type splitWrite struct {
+	systemCall caller.SystemCall
+	handle     *handle
+	nextOffset uint64
+	remaining  uint64 // bytes that the kernel has yet to send; zero if there is no such call
+	isSent     bool   // if not, the buffer was unreadable and each request is sent by itself
+	written    uint64 // bytes that the server wrote and the kernel has not been told of
+}
+
+// isInSplitWrite reports whether the thread is alive and between two requests of one write.
+func (t *thread) isInSplitWrite() bool {
+	return t.splitWrite.remaining > 0 && t.ReadSystemCall() == t.splitWrite.systemCall
+}
+
+func (h *handle) getWriteStatus() fuse.Status {
+	if h.hasLostWrite.Load() {
+		return fuse.EIO
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	target := fs.handles.get(in.Fh)
+	request := target.newRequest(protocol.OpWrite, &in.InHeader)
+	request.Offset, request.Data = in.Offset, data
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 { // from a shared mapping, through any writable handle
+		request.Flags = protocol.FlagPageCache
+		count, status := fs.sendWrite(target, request)
+		if status.Ok() && count < uint64(len(data)) { // the kernel ignores the count
+			return 0, fuse.Status(unix.ENOSPC)
+		}
+		return uint32(count), status
+	}
+	u := fs.beginUpcall(&in.InHeader)
+	defer u.end()
+	if u.isAppend(in.Flags) {
+		request.Flags = protocol.FlagAppend
+	}
+	count, status := u.writeFragment(target, request)
+	return uint32(count), status
+}
+
+// isAppend reports whether the server must choose the offset. The request does
+// not show the flags of pwritev2.
+func (u *upcall) isAppend(openFlags uint32) bool {
+	var flags uint32
+	if call := u.getSystemCall(); call.Kind == caller.KindWriteVector {
+		flags = call.GetFlags()
+	}
+	return flags&unix.RWF_APPEND != 0 || openFlags&unix.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0
+}
+
+// writeFragment handles one WRITE request of a system call.
+func (u *upcall) writeFragment(target *handle, request *protocol.Request) (count uint64, status fuse.Status) {
+	split, size := &u.thread.splitWrite, uint64(len(request.Data))
+	if split.remaining < size || split.handle != target || split.nextOffset != request.Offset || split.systemCall != *u.getSystemCall() {
+		status = u.startSplitWrite(target, request)
+	}
+	if split.isSent {
+		count = min(size, split.written)
+		split.written -= count
+	} else {
+		count, status = u.fs.sendWrite(target, request)
+	}
+	split.nextOffset, split.remaining = request.Offset+size, split.remaining-size
+	if count < size { // the kernel ends the system call
+		split.remaining = 0
+	}
+	return count, status
+}
+
+// startSplitWrite sends the caller's whole buffer, if first is only a part of it.
+func (u *upcall) startSplitWrite(target *handle, first *protocol.Request) fuse.Status {
+	call, firstSize := u.getSystemCall(), uint64(len(first.Data))
+	regions, size := u.thread.ReadWriteRegions(call)
+	if size > firstSize {
+		limit := u.thread.ReadFileSizeLimit()
+		size = min(size, maxSystemCallSize, limit-min(limit, first.Offset))
+	}
+	split := &u.thread.splitWrite
+	*split = splitWrite{systemCall: *call, handle: target, remaining: max(size, firstSize)}
+	if size <= firstSize {
+		return fuse.OK
+	}
+	_ = u.fs.writeMemory.Acquire(context.Background(), int64(size)) // fails only with its context
+	defer u.fs.writeMemory.Release(int64(size))
+	whole := *first
+	if whole.Data = u.thread.Gather(make([]byte, size), regions...); !bytes.HasPrefix(whole.Data, first.Data) {
+		return fuse.OK
+	}
+	var status fuse.Status
+	split.written, status = u.fs.sendWrite(target, &whole)
+	split.isSent = true
+	return status
+}
+
+// sendWrite returns the number of bytes written.
+func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint64, fuse.Status) {
+	if status := target.getWriteStatus(); !status.Ok() {
+		return 0, status
+	}
+	reply, status := fs.send(request)
+	if reply == nil {
+		target.hasLostWrite.Store(true)
+	}
+	if !status.Ok() {
+		return 0, status
+	}
+	return reply.Count, fuse.OK
+}
+
+func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	request := fs.handles.get(in.Fh).newRequest(protocol.OpAllocate, &in.InHeader)
+	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
+	_, status := fs.send(request)
+	return status
+}
+
+// CopyFileRange copies through this process. The kernel's fallback would go
+// through the page cache, in smaller writes.
+func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	source, target := fs.handles.get(in.FhIn), fs.handles.get(in.FhOut)
+	var copied uint64
+	status := fuse.OK
+	for length := min(in.Len, maxSystemCallSize); copied < length; {
+		read := source.newRequest(protocol.OpRead, &in.InHeader)
+		read.Offset, read.Length = in.OffIn+copied, min(length-copied, protocol.MaxDataSize)
+		var reply *protocol.Reply
+		if reply, status = fs.send(read); !status.Ok() || len(reply.Data) == 0 {
+			break
+		}
+		write := target.newRequest(protocol.OpWrite, &in.InHeader)
+		write.Offset, write.Data = in.OffOut+copied, reply.Data
+		var count uint64
+		count, status = fs.sendWrite(target, write)
+		if copied += count; count < read.Length {
+			break
+		}
+	}
+	if copied > 0 {
+		status = fuse.OK
+	}
+	return uint32(copied), status
+}
