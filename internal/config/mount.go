@@ -45,6 +45,7 @@ func LoadMount(file string) (*Mount, error) {
 	if err := errors.Join(
 		source.resolvePath("mountpoint", &mount.Mountpoint),
 		source.resolvePath("cluster_map", &mount.ClusterMapFile, checkReadable),
+		source.CheckDuration("simulated_delay", mount.SimulatedDelay),
 		mount.validate(source),
 	); err != nil {
 		return nil, err

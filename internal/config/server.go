@@ -48,6 +48,7 @@ func LoadServer(path string) (*Server, error) {
 	return server, errors.Join(
 		source.WrapError("listen", listenError),
 		server.validateIdentity(),
+		source.CheckDuration("lease", server.Lease),
 		server.validate(source),
 		server.validateVolumes(),
 	)

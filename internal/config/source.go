@@ -5,11 +5,13 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +22,16 @@ import (
 	"golang.org/x/text/transform"
 )
 
-const maxFileSize = 1 << 20
+const (
+	maxFileSize = 1 << 20
+	maxKeyDepth = 3 // parts in the longest key: volumes.NAME.KEY
+)
+
+// The decoder words a type mismatch in terms of Go; these translate it.
+var (
+	typeErrorPattern = regexp.MustCompile(`^cannot decode TOML (.+) into .* (\S+)$`)
+	typeNames        = map[string]string{"string": "a string in quotes", "[]string": "an array of strings", "bool": "true or false"}
+)
 
 // Source is the file that a configuration came from. It formats errors as
 // "FILE:LINE: KEY: CAUSE".
@@ -54,6 +65,8 @@ func Decode(path string, target any) (Source, error) {
 		key, cause := strings.Join(decodeError.Key(), "."), strings.TrimPrefix(decodeError.Error(), "toml: ")
 		if _, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 			cause = "unknown key"
+		} else if match := typeErrorPattern.FindStringSubmatch(cause); match != nil {
+			cause = fmt.Sprintf("expected %s, got a TOML %s", cmp.Or(typeNames[match[2]], "another type"), match[1])
 		}
 		if key == "" { // A syntax error has no key: quote its line.
 			key = fmt.Sprintf("%.80q", bytes.TrimSpace(bytes.Split(text, []byte("\n"))[line-1]))
@@ -104,9 +117,6 @@ func indexLines(text []byte) map[string]int {
 	return lines
 }
 
-// maxKeyDepth is the number of parts in the longest key: volumes.NAME.KEY.
-const maxKeyDepth = 3
-
 // WrapError attributes cause to the dotted key, or returns nil if cause is nil.
 // For a key that the file omits, it reports the line of the enclosing table.
 func (s Source) WrapError(key string, cause error) error {
@@ -140,16 +150,24 @@ func (s Source) resolvePath(key string, path *string, checks ...func(string) err
 	return nil
 }
 
-// Duration is a non-negative duration, written with its unit: "90s", "200us".
-type Duration struct{ time.Duration }
+// Duration is a duration written with its unit: "90s", "200us".
+type Duration struct {
+	time.Duration
+	// err is kept for validation, because the decoder drops the key and line of
+	// an error that UnmarshalText returns for a bare number.
+	err error
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Duration) UnmarshalText(text []byte) (err error) {
-	if d.Duration, err = time.ParseDuration(string(text)); err != nil || d.Duration < 0 {
-		return fmt.Errorf(`expected a non-negative duration with a unit, such as "90s", got %q`, text)
+func (d *Duration) UnmarshalText(text []byte) error {
+	if d.Duration, d.err = time.ParseDuration(string(text)); d.err != nil || d.Duration < 0 {
+		d.err = fmt.Errorf(`expected a non-negative duration with a unit, such as "90s", got %q`, text)
 	}
 	return nil
 }
 
 // MarshalText implements encoding.TextMarshaler.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// CheckDuration reports whether the value of key was a valid duration.
+func (s Source) CheckDuration(key string, value Duration) error { return s.WrapError(key, value.err) }

@@ -86,6 +86,6 @@ func GetSettingsPath(directory string) string { return filepath.Join(directory, 
 // none, it returns the defaults and os.ErrNotExist.
 func LoadSettings(directory string) (Settings, error) {
 	settings := NewSettings()
-	_, err := config.Decode(GetSettingsPath(directory), &settings)
-	return settings, err
+	source, err := config.Decode(GetSettingsPath(directory), &settings)
+	return settings, errors.Join(err, source.CheckDuration("delay", settings.Delay), source.CheckDuration("lease", settings.Lease))
 }

@@ -6,6 +6,7 @@ package netdelay
 import (
 	"bytes"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -16,8 +17,9 @@ const (
 	// queueLength writes can be in flight: 64 MiB of full TLS records.
 	queueLength = 4096
 	// The last spinTime of a wait is spent polling the clock, because nanosleep
-	// returns late by the timer slack (50 µs) plus a wake-up.
-	spinTime = 100 * time.Microsecond
+	// returns late by the timer slack and a wake-up: 140 to 300 µs in a virtual
+	// machine (journal/local-cluster.md).
+	spinTime = 250 * time.Microsecond
 	// drainTimeout bounds how long Close waits for a peer that does not read.
 	drainTimeout = 100 * time.Millisecond
 )
@@ -103,6 +105,8 @@ func waitUntil(due time.Time) {
 		if remaining > spinTime {
 			duration := unix.NsecToTimespec(int64(remaining - spinTime))
 			_ = unix.Nanosleep(&duration, nil) // EINTR repeats the loop.
+		} else {
+			runtime.Gosched()
 		}
 	}
 }
