@@ -65,6 +65,16 @@ func (op Op) IsControl() bool { return op < OpLookup }
 // IsMutation reports whether op must take effect at most once.
 func (op Op) IsMutation() bool { return op >= OpCreate }
 
+// TakesHandle reports whether a request for op may have a Handle.
+func (op Op) TakesHandle() bool {
+	switch op {
+	case OpRead, OpReadDirectory, OpSeek, OpTestLock, OpWaitLock, OpStage, OpSetAttributes, OpWrite, OpAllocate, OpLock:
+		return true
+	default:
+		return false
+	}
+}
+
 func (op Op) String() string {
 	if name, ok := operationNames[op]; ok {
 		return name

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/identity"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/volume"
+)
+
+// AnonymousID is the uid and gid of a squashed root. It needs no passwd entry.
+const AnonymousID = 65534
+
+// signer authenticates the nodes and handles of one host and volume.
+type signer struct {
+	states sync.Pool // of *signerState
+}
+
+type signerState struct {
+	mac    hash.Hash
+	buffer []byte
+}
+
+func newSigner(key []byte) *signer {
+	return &signer{states: sync.Pool{New: func() any { return &signerState{mac: hmac.New(sha256.New, key)} }}}
+}
+
+// sign returns the authenticator of a node or, if handle is not nil, of a
+// handle on it. The two inputs differ in length.
+func (s *signer) sign(file protocol.FileID, handle *protocol.Handle) protocol.Authenticator {
+	state, _ := s.states.Get().(*signerState)
+	defer s.states.Put(state)
+	order := binary.LittleEndian
+	input := order.AppendUint32(order.AppendUint64(state.buffer[:0], file.Inode), file.Generation)
+	if handle != nil {
+		input = order.AppendUint32(order.AppendUint32(order.AppendUint32(input, handle.Access), handle.Opener.UID), handle.Opener.GID)
+		for _, group := range handle.Opener.Groups {
+			input = order.AppendUint32(input, group)
+		}
+	}
+	state.mac.Reset()
+	state.mac.Write(input)
+	state.buffer = state.mac.Sum(input[:0])
+	return protocol.Authenticator(state.buffer)
+}
+
+func (s *signer) isAuthentic(claimed protocol.Authenticator, file protocol.FileID, handle *protocol.Handle) bool {
+	expected := s.sign(file, handle)
+	return hmac.Equal(claimed[:], expected[:])
+}
+
+func (s *signer) signReply(reply *protocol.Reply) {
+	for index := range reply.Entries {
+		node := &reply.Entries[index].Node
+		node.Authenticator = s.sign(node.ID, nil)
+	}
+	if reply.Handle != nil {
+		reply.Handle.Authenticator = s.sign(reply.GetLastEntry().Node.ID, reply.Handle)
+	}
+}
+
+// authenticate checks what does not change between a request's retransmissions,
+// so it may precede the reply table.
+func (c *connection) authenticate(request *protocol.Request) unix.Errno {
+	for _, location := range [...]*protocol.Location{&request.Target, request.Destination} {
+		if location != nil && location.Base != (protocol.Node{}) && !c.signer.isAuthentic(location.Base.Authenticator, location.Base.ID, nil) {
+			return unix.ESTALE
+		}
+	}
+	if handle := request.Handle; handle != nil {
+		if !request.Op.TakesHandle() {
+			return unix.EINVAL
+		}
+		if !c.signer.isAuthentic(handle.Authenticator, c.volume.GetBaseID(&request.Target), handle) {
+			return unix.ESTALE
+		}
+	}
+	if request.LockSession != 0 && request.LockSession != c.link.Session.ID {
+		return unix.EIO
+	}
+	return 0
+}
+
+// resolveUser returns whom a request runs as: its caller, or its handle's opener.
+func (c *connection) resolveUser(request *protocol.Request) (volume.User, error) {
+	claimed := request.Caller
+	if request.Handle != nil {
+		claimed = request.Handle.Opener
+	}
+	isAnonymous := claimed.UID == AnonymousID && claimed.GID == AnonymousID && len(claimed.Groups) == 0
+	if isAnonymous && request.Handle != nil || claimed.UID == 0 && !c.isRootHost {
+		anonymous := protocol.Credentials{UID: AnonymousID, GID: AnonymousID}
+		return volume.User{User: identity.User{Granted: anonymous}, HasShrunk: !isAnonymous}, nil
+	}
+	user, err := c.server.options.Identity.Resolve(claimed)
+	return volume.User{User: user, HasShrunk: user.Claimed != nil}, err
+}

@@ -1,0 +1,158 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"nelmark.example/nelfs/internal/codec"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/rpc"
+	"nelmark.example/nelfs/internal/volume"
+)
+
+// connection serves one client of one volume.
+type connection struct {
+	server      *Server
+	stream      *rpc.Conn
+	host        string
+	isRootHost  bool
+	logger      *slog.Logger
+	ctx         context.Context // ends with the connection
+	cancel      context.CancelFunc
+	callTokens  tokens
+	activeCalls sync.WaitGroup
+	lockWaits   lockWaits
+
+	// Set by the handshake.
+	volume *servedVolume
+	link   *volume.Connection
+	signer *signer
+	// isWelcomed is closed once the Welcome is enqueued; nothing may precede it.
+	isWelcomed chan struct{}
+}
+
+func newConnection(server *Server, socket net.Conn, host string) *connection {
+	rootHosts := server.options.RootHosts
+	c := &connection{
+		server: server, stream: rpc.NewConn(socket), host: host,
+		isRootHost: slices.Contains(rootHosts, host) || slices.Contains(rootHosts, "*"),
+		logger:     server.options.Logger.With("host", host),
+		callTokens: make(tokens, protocol.MaxCallCount),
+		isWelcomed: make(chan struct{}),
+	}
+	c.ctx, c.cancel = context.WithCancel(server.ctx)
+	context.AfterFunc(c.ctx, c.stream.Close)
+	return c
+}
+
+// Disconnect implements volume.Peer.
+func (c *connection) Disconnect() { c.cancel() }
+
+// SendRecall implements volume.Peer. One that precedes the Welcome is dropped:
+// the client has dropped its pages, and its reassertion is still to come.
+func (c *connection) SendRecall(recall *protocol.Recall) {
+	select {
+	case <-c.isWelcomed:
+		c.enqueueReply(&protocol.Reply{Recall: recall})
+		go c.stream.Flush()
+	default:
+	}
+}
+
+func (c *connection) serve() {
+	defer c.cancel()
+	err := c.greet()
+	if err == nil {
+		go c.watchVolume()
+		err = c.readRequests()
+		c.cancel()
+		c.link.Account.Close()
+		c.activeCalls.Wait()
+	}
+	if errors.Is(err, codec.ErrMalformed) {
+		c.logger.Warn("closed a connection after a malformed frame", "error", err)
+	}
+}
+
+// greet answers the Hello.
+func (c *connection) greet() error {
+	timeout := time.AfterFunc(handshakeTimeout, c.cancel)
+	var hello protocol.Hello
+	err := c.stream.Read(&hello)
+	timeout.Stop()
+	// Another version's Hello need not decode beyond its first field.
+	if err != nil && (hello.Version == 0 || hello.Version == protocol.Version) {
+		return err
+	}
+	if err := c.connect(&hello); err != nil {
+		c.logger.Warn("refused a client", "error", err)
+		refusal := err.Error()
+		c.stream.Send(&protocol.Welcome{Refusal: refusal[:min(len(refusal), protocol.MaxPathSize)]})
+		return err
+	}
+	c.signer = newSigner(c.volume.DeriveHostKey(c.host))
+	c.stream.Enqueue(&protocol.Welcome{
+		Session: c.link.Session.ID, Lease: c.volume.GetLease(), Clock: c.volume.ReadClock(), Witness: c.volume.GetWitness(),
+	})
+	close(c.isWelcomed)
+	c.stream.Flush()
+	return nil
+}
+
+func (c *connection) connect(hello *protocol.Hello) (err error) {
+	c.volume = c.server.volumes[hello.Volume]
+	switch {
+	case hello.Version != protocol.Version:
+		return fmt.Errorf("the client has protocol version %d and the server %d; upgrade the older one", hello.Version, protocol.Version)
+	case c.volume == nil:
+		return fmt.Errorf("this server has no volume %q; check the cluster map", hello.Volume)
+	case c.volume.openErr != nil:
+		return c.volume.openErr
+	}
+	c.link, err = c.volume.Connect(c.host, hello, c)
+	return err
+}
+
+func (c *connection) watchVolume() {
+	select {
+	case <-c.volume.Done():
+		c.cancel()
+	case <-c.ctx.Done():
+	}
+}
+
+// readRequests reads no further while the client is over its limits, which is the backpressure.
+func (c *connection) readRequests() error {
+	for c.ctx.Err() == nil {
+		c.stream.WaitForSpace()
+		request := new(protocol.Request)
+		if err := c.stream.Read(request); err != nil {
+			return err
+		}
+		if request.Tag == 0 {
+			return fmt.Errorf("%w: a request has tag 0", codec.ErrMalformed)
+		}
+		c.link.Session.RenewLease()
+		c.link.Account.MarkHeard()
+		c.dispatch(&volume.Call{Connection: c.link, Request: request, Reply: protocol.Reply{Tag: request.Tag}})
+	}
+	return nil
+}
+
+func (c *connection) enqueueReply(reply *protocol.Reply) {
+	if c.volume.Err() == nil {
+		reply.Clock, reply.Position = c.volume.ReadClock(), c.volume.GetWitness().Position
+		c.stream.Enqueue(reply)
+	}
+}
+
+func (c *connection) sendReply(reply *protocol.Reply) {
+	c.enqueueReply(reply)
+	c.stream.Flush()
+}

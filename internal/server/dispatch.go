@@ -1,0 +1,106 @@
+package server
+
+import (
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/volume"
+)
+
+// dispatch starts a call. It runs on the connection's reader.
+func (c *connection) dispatch(call *volume.Call) {
+	request := call.Request
+	if request.Op.IsControl() {
+		c.dispatchControl(call)
+		return
+	}
+	call.ResolveUser = c.resolveUser
+	switch call.Reply.Errno = c.authenticate(request); {
+	case call.Reply.Errno != 0:
+		c.sendReply(&call.Reply)
+	case request.Op == protocol.OpWaitLock:
+		c.startLockWait(call)
+	case request.Op.IsMutation():
+		c.startCall(call, c.volume.mutations, func() {
+			_ = c.volume.Mutate(call) // an error has stopped the volume, which suppresses the reply
+		})
+	default:
+		c.startCall(call, c.volume.reads, func() { c.volume.Read(call) })
+	}
+}
+
+// dispatchControl executes calls in their order of arrival, except a
+// reassertion, which the client does not follow up before its reply.
+func (c *connection) dispatchControl(call *volume.Call) {
+	request, account := call.Request, c.link.Account
+	switch request.Op {
+	case protocol.OpPing:
+	case protocol.OpReassert:
+		if len(request.Holds) > 0 {
+			c.startReassertion(call)
+			return
+		}
+		if request.Flags&protocol.FlagComplete != 0 {
+			account.CompleteReassertion()
+		}
+	case protocol.OpRelease:
+		for _, hold := range request.Holds {
+			account.Release(hold)
+		}
+		account.Acknowledge(request.Offset)
+	case protocol.OpCancel:
+		c.lockWaits.cancel(request.Offset)
+	case protocol.OpGoodbye:
+		_ = c.volume.EndSession(c.link.Session) // an error has stopped the volume
+		defer c.cancel()
+	default:
+		call.Reply.Errno = unix.ENOSYS
+	}
+	c.sendReply(&call.Reply)
+}
+
+// acquire takes a token, and returns false if the connection ends first.
+func (c *connection) acquire(from tokens) bool {
+	select {
+	case from <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case from <- struct{}{}:
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
+}
+
+// startCall waits for a token of the volume, and runs execute concurrently.
+// The token is returned before the reply is sent, which a slow client can delay.
+func (c *connection) startCall(call *volume.Call, volumeTokens tokens, execute func()) {
+	if !c.acquire(c.callTokens) || !c.acquire(volumeTokens) {
+		return
+	}
+	c.activeCalls.Go(func() {
+		execute()
+		<-volumeTokens
+		call.InvalidatePages()
+		c.signer.signReply(&call.Reply)
+		c.sendReply(&call.Reply)
+		<-c.callTokens
+	})
+}
+
+// startReassertion paces reassertions, without delaying the client's other calls.
+func (c *connection) startReassertion(call *volume.Call) {
+	if !c.acquire(c.callTokens) {
+		return
+	}
+	c.activeCalls.Go(func() {
+		if c.acquire(c.volume.reasserts) {
+			c.volume.Reassert(c.link, call.Request.Holds)
+			<-c.volume.reasserts
+			c.sendReply(&call.Reply)
+		}
+		<-c.callTokens
+	})
+}

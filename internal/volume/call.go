@@ -1,0 +1,108 @@
+package volume
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/identity"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/tree"
+)
+
+// User is whom a call runs as.
+type User struct {
+	identity.User
+	// HasShrunk: the user has lost IDs since the call's handle was opened.
+	HasShrunk bool
+}
+
+// Call is a request whose nodes and handle are authentic, and its reply, whose
+// authenticators the caller fills in.
+type Call struct {
+	*Connection
+	Request *protocol.Request
+	Reply   protocol.Reply
+	// ResolveUser consults the user database anew each time.
+	ResolveUser func(request *protocol.Request) (User, error)
+
+	user *User // from the latest ResolveUser that succeeded
+}
+
+// errSymlink ends a walk at a symlink, which the client's kernel resolves.
+var errSymlink = errors.New("the walk met a symlink")
+
+func (c *Call) setError(err error) {
+	if c.Reply.Errno = toErrno(err); errors.Is(err, errSymlink) {
+		c.Reply.Status = protocol.StatusSymlink
+	}
+}
+
+func toErrno(err error) unix.Errno {
+	if err == nil {
+		return 0
+	}
+	if errors.Is(err, errSymlink) {
+		return unix.ELOOP
+	}
+	if errno, ok := errors.AsType[unix.Errno](err); ok {
+		return errno
+	}
+	return unix.EIO
+}
+
+func (c *Call) resolveUser() error {
+	user, err := c.ResolveUser(c.Request)
+	if err == nil {
+		c.user = &user
+	}
+	return err
+}
+
+// runAsUser runs action, which changes nothing, as the caller. If the database
+// dropped some of the caller's IDs, it first runs with all of them, and a
+// denial there counts too: a group can deny access (mode 0604).
+func (c *Call) runAsUser(action func(isFinal bool) error) error {
+	if err := c.resolveUser(); err != nil {
+		return err
+	}
+	if claimed := c.user.Claimed; claimed != nil {
+		if err := identity.RunAs(*claimed, func() error { return action(false) }); errors.Is(err, unix.EACCES) {
+			return err
+		}
+	}
+	return identity.RunAs(c.user.Granted, func() error { return action(true) })
+}
+
+// checkAsUser is runAsUser for a check that has no results.
+func (c *Call) checkAsUser(check func() error) error {
+	return c.runAsUser(func(bool) error { return check() })
+}
+
+// requireHandle checks that the call has a handle with any of the bits in access.
+func (c *Call) requireHandle(access uint32) error {
+	if handle := c.Request.Handle; handle == nil || handle.Access&access == 0 || c.Request.Target.Path != "" {
+		return unix.EBADF
+	}
+	return nil
+}
+
+// checkOpener repeats the open's permission check if its opener has lost IDs.
+// As on a local disk, a change to the file's own permissions does not matter.
+func (c *Call) checkOpener(file *tree.File) error {
+	if err := c.resolveUser(); err != nil || !c.user.HasShrunk {
+		return err
+	}
+	return c.checkAsUser(func() error { return file.CheckAccess(c.Request.Handle.Access) })
+}
+
+func (c *Call) grant(file protocol.FileID, kinds protocol.HoldSet) {
+	if kinds != 0 {
+		c.Account.Grant(file, kinds)
+		c.Reply.Granted, c.Reply.GrantedFile = c.Reply.Granted|kinds, file
+	}
+}
+
+func makeEntry(id protocol.FileID, attributes protocol.Attributes) protocol.Entry {
+	return protocol.Entry{Node: protocol.Node{ID: id}, Attributes: attributes}
+}

@@ -1,0 +1,96 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"nelmark.example/nelfs/internal/hold"
+	"nelmark.example/nelfs/internal/keylock"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/session"
+)
+
+// Connection is one client connection's place in the volume.
+type Connection struct {
+	Session *session.Session
+	Account *hold.Account
+	attempt uint64
+}
+
+// Peer is the other end of a Connection. Its methods must not block.
+type Peer interface {
+	SendRecall(recall *protocol.Recall)
+	Disconnect()
+}
+
+// Connect resumes the session of hello's instance, or starts one and ends that
+// of the mount's previous instance. The caller must close the Account.
+func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connection, error) {
+	if err := errors.Join(v.Err(), v.checkWitness(host, hello.Witness)); err != nil {
+		return nil, err
+	}
+	defer v.keys.Unlock(v.lockMount(host, hello.MountName))
+	current, hostCount := v.sessions.FindByMount(host, hello.MountName)
+	if current != nil && current.Instance != hello.Instance {
+		if err := v.endSessionLocked(current); err != nil {
+			return nil, err
+		}
+		current.Disconnect()
+		current, hostCount = nil, hostCount-1
+	}
+	if current == nil {
+		if hostCount >= v.options.MaxSessionsPerHost {
+			return nil, fmt.Errorf("host %q has reached the limit of %d sessions", host, v.options.MaxSessionsPerHost)
+		}
+		identity := session.Identity{ID: rand.Uint64() | 1, Host: host, MountName: hello.MountName, Instance: hello.Instance}
+		if err := v.commitRecord(&record{sessionStart: &identity}); err != nil {
+			return nil, err
+		}
+		current = v.sessions.Get(identity.ID)
+		v.holds.AddSession(identity.ID, false)
+	}
+	if !current.Attach(hello.Attempt, peer.Disconnect) {
+		return nil, errors.New("a later connection has replaced this one")
+	}
+	return &Connection{Session: current, Account: v.holds.OpenAccount(current.ID, peer.SendRecall), attempt: hello.Attempt}, nil
+}
+
+// lockMount serializes the starts and ends of one mount's sessions. No file has inode 0.
+func (v *Volume) lockMount(host, mountName string) keylock.Request {
+	lock := keylock.Request{Key: keylock.Key{Name: host + "\x00" + mountName}, Mode: keylock.Exclusive}
+	v.keys.Lock(lock)
+	return lock
+}
+
+// EndSession durably ends a session, and releases its locks and holds.
+func (v *Volume) EndSession(ended *session.Session) error {
+	defer v.keys.Unlock(v.lockMount(ended.Host, ended.MountName))
+	return v.endSessionLocked(ended)
+}
+
+func (v *Volume) endSessionLocked(ended *session.Session) error {
+	ended.End()
+	// First durable: a session that a restart revived would have lost its orphans.
+	if err := v.commitRecord(&record{id: requestID{session: ended.ID}, isSessionEnd: true}); err != nil {
+		return err
+	}
+	v.holds.RemoveSession(ended.ID)
+	return nil
+}
+
+// Reassert adds holds that the client had on an earlier connection, and tells
+// it which of those files have lost their last name meanwhile.
+func (v *Volume) Reassert(connection *Connection, holds []protocol.Hold) {
+	var orphans []protocol.FileID
+	for _, held := range holds {
+		if connection.Account.IsFull() {
+			break
+		}
+		connection.Account.Grant(held.File, held.Kind)
+		if held.Kind == protocol.HoldReference && v.orphans.Contains(held.File) {
+			orphans = append(orphans, held.File)
+		}
+	}
+	connection.Account.SendRecall(protocol.HoldReference, orphans)
+}

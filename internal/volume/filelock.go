@@ -1,0 +1,118 @@
+package volume
+
+import (
+	"context"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/filelock"
+	"nelmark.example/nelfs/internal/keylock"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/session"
+)
+
+// MaxLockCount is the number of locked ranges that one session may have.
+const MaxLockCount = 1 << 16
+
+// checkLockRequest returns the lock that the call names. An unlock needs no
+// permission, so that a revoked user's close still releases.
+func (v *Volume) checkLockRequest(call *Call) (filelock.Held, error) {
+	request := call.Request
+	lock := request.Lock
+	if lock == nil || lock.Type > protocol.WriteLock || lock.Family > protocol.FlockLock || lock.Start > lock.End {
+		return filelock.Held{}, unix.EINVAL
+	}
+	held := filelock.Held{File: v.GetBaseID(&request.Target), Session: call.Session.ID, Lock: *lock}
+	access := uint32(anyAccess)
+	if lock.Family != protocol.FlockLock && request.Op != protocol.OpTestLock {
+		access = [...]uint32{protocol.Unlock: anyAccess, protocol.ReadLock: unix.R_OK, protocol.WriteLock: unix.W_OK}[lock.Type]
+	}
+	if err := call.requireHandle(access); err != nil || lock.Type == protocol.Unlock {
+		return held, err
+	}
+	file, err := v.openBase(&request.Target, unix.O_PATH)
+	if err != nil {
+		return held, err
+	}
+	defer file.Close()
+	return held, call.checkOpener(file)
+}
+
+// drainConflicts waits for conflicting locks whose descriptors are already
+// closed. FUSE reports the last close asynchronously; POSIX locks end earlier,
+// in the close itself.
+func (v *Volume) drainConflicts(request filelock.Held) {
+	isDrained := map[uint64]bool{}
+	for {
+		conflict, exists := v.fileLocks.FindConflict(request)
+		if !exists || isDrained[conflict.Session] || conflict.Lock.Family == protocol.PosixLock {
+			return
+		}
+		account := v.holds.GetAccount(conflict.Session)
+		if account == nil || !account.DrainReleases(conflict.File) {
+			return
+		}
+		isDrained[conflict.Session] = true
+	}
+}
+
+func (v *Volume) testLock(call *Call) error {
+	request, err := v.checkLockRequest(call)
+	if err != nil {
+		return err
+	}
+	v.drainConflicts(request)
+	if conflict, exists := v.fileLocks.FindConflict(request); exists {
+		if conflict.Session != request.Session {
+			conflict.Lock.PID = 0 // it names a process on another machine
+		}
+		call.Reply.Lock = &conflict.Lock
+	}
+	return nil
+}
+
+// WaitForLock executes an OpWaitLock, until ctx ends at the latest, and fills call.Reply.
+func (v *Volume) WaitForLock(ctx context.Context, call *Call) {
+	request, err := v.checkLockRequest(call)
+	if err == nil {
+		err = v.fileLocks.Wait(ctx, request)
+	}
+	if ctx.Err() != nil {
+		err = unix.EINTR
+	}
+	call.setError(err)
+}
+
+// changeLock executes an OpLock. One record is both its intent and its outcome.
+func (v *Volume) changeLock(call *Call) (session.Result, error) {
+	request, err := v.checkLockRequest(call)
+	if err != nil {
+		return session.Result{Errno: toErrno(err)}, nil
+	}
+	v.drainConflicts(request)
+	// No entry is named "/", so this key serializes only the file's lock changes.
+	key := makeNameLock(request.File, "/", keylock.Exclusive)
+	v.keys.Lock(key)
+	defer v.keys.Unlock(key)
+
+	result := session.Result{Count: call.Session.ID}
+	lockCount := v.fileLocks.CountLocks(request.Session)
+	if _, exists := v.fileLocks.FindConflict(request); exists {
+		// A failed flock conversion drops the old lock, as in the kernel.
+		result, request.Lock.Type = session.Result{Errno: unix.EAGAIN}, protocol.Unlock
+		if request.Lock.Family != protocol.FlockLock {
+			return result, nil
+		}
+	}
+	switch {
+	case request.Lock.Type == protocol.Unlock && lockCount == 0:
+		return result, nil
+	case request.Lock.Type != protocol.Unlock && lockCount >= MaxLockCount:
+		return session.Result{Errno: unix.ENOLCK}, nil
+	}
+	defer v.admissions.leave(call)
+	if !v.admissions.admit(call) {
+		return session.Result{IsLate: true}, nil
+	}
+	return result, v.commitRecord(&record{id: call.getRequestID(), lock: &request, outcome: &result})
+}

@@ -1,0 +1,93 @@
+package volume
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"nelmark.example/nelfs/internal/codec"
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// maxEpochCount bounds the history. A client that was last connected this many
+// starts ago cannot reveal a rollback.
+const maxEpochCount = 4096
+
+// history is the volume's identity and its starts.
+type history struct {
+	secret [32]byte // keys every authenticator
+	root   protocol.FileID
+	// epochs are consecutive. Each Position is where that epoch's log ended,
+	// except in the last, which is the running one.
+	epochs []protocol.Witness
+}
+
+func (h *history) Code(c *codec.Codec) {
+	c.Array(h.secret[:])
+	h.root.Code(c)
+	for index := range codec.List(c, &h.epochs, maxEpochCount) {
+		h.epochs[index].Code(c)
+	}
+}
+
+// startEpoch ends the last epoch, if there is one, at position.
+func (h *history) startEpoch(root protocol.FileID, position uint64) {
+	number := uint64(1)
+	if len(h.epochs) == 0 {
+		_, _ = rand.Read(h.secret[:])
+		h.root = root
+	} else {
+		last := &h.epochs[len(h.epochs)-1]
+		last.Position, number = position, last.Epoch+1
+	}
+	var random [4]byte
+	_, _ = rand.Read(random[:])
+	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: h.makeNonce(number, binary.BigEndian.Uint32(random[:]))})
+	h.epochs = h.epochs[max(len(h.epochs)-maxEpochCount, 0):]
+}
+
+// makeNonce authenticates an epoch, so that a witness of one that a rollback
+// erased can be told from a witness of another volume.
+func (h *history) makeNonce(epoch uint64, random uint32) uint64 {
+	digest := h.deriveKey(fmt.Sprintf("epoch %d %d", epoch, random))
+	return uint64(random)<<32 | uint64(binary.BigEndian.Uint32(digest))
+}
+
+func (h *history) deriveKey(purpose string) []byte {
+	mac := hmac.New(sha256.New, h.secret[:])
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)
+}
+
+// DeriveHostKey returns the key that authenticates the nodes and handles of host.
+func (v *Volume) DeriveHostKey(host string) []byte { return v.history.deriveKey("host " + host) }
+
+// GetWitness returns the present point in the volume's history.
+func (v *Volume) GetWitness() protocol.Witness {
+	witness := v.history.epochs[len(v.history.epochs)-1]
+	witness.Position = v.log.GetDurablePosition()
+	return witness
+}
+
+// checkWitness stops the volume, across restarts too, if host has seen a point
+// in its history that the disk lacks.
+func (v *Volume) checkWitness(host string, seen protocol.Witness) error {
+	epochs := v.history.epochs
+	if seen.Epoch < epochs[0].Epoch || seen.Nonce != v.history.makeNonce(seen.Epoch, uint32(seen.Nonce>>32)) {
+		return nil
+	}
+	index := slices.IndexFunc(epochs, func(epoch protocol.Witness) bool { return epoch.Epoch == seen.Epoch && epoch.Nonce == seen.Nonce })
+	if index == len(epochs)-1 || index >= 0 && seen.Position <= epochs[index].Position {
+		return nil
+	}
+	evidence := fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)
+	v.stop(fmt.Errorf("the disk was rolled back: %s; %s", evidence, rollbackRemedy))
+	err := os.WriteFile(filepath.Join(v.options.StateDirectory, rollbackMarkerName), []byte(evidence), 0o600)
+	return errors.Join(v.Err(), err, v.tree.Sync())
+}

@@ -1,0 +1,196 @@
+package volume
+
+import (
+	"errors"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/keylock"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/session"
+	"nelmark.example/nelfs/internal/tree"
+)
+
+// fileSet owns descriptors.
+type fileSet []*tree.File
+
+func (s *fileSet) add(file *tree.File, err error) (*tree.File, error) {
+	if err == nil {
+		*s = append(*s, file)
+	}
+	return file, err
+}
+
+func (s *fileSet) closeFiles() {
+	for _, file := range *s {
+		file.Close()
+	}
+	*s = nil
+}
+
+// plan is a mutation before its intent is logged. Once prepared, it holds
+// exclusive locks on every name and inode that will change, and Parent locks on
+// their directories, so its checks stay true until the outcome.
+type plan struct {
+	fileSet
+	volume    *Volume
+	call      *Call
+	locks     []keylock.Request
+	intent    intent
+	unchanged *session.Result // set if the call succeeds with no change
+}
+
+// binding is a locked name and the file that it refers to.
+type binding struct {
+	parent    *tree.File
+	name      string
+	child     *tree.File // nil if the name is absent
+	lookupErr error      // other than ENOENT; reported after the search permission
+}
+
+func (b *binding) getEntryName() entryName { return entryName{parent: b.parent.ID, name: b.name} }
+
+// checkSearch gives the errors of looking the name up as the user, except an absent name.
+func (b *binding) checkSearch() error {
+	if !b.parent.Attributes.IsDirectory() {
+		return unix.ENOTDIR
+	}
+	if err := b.parent.CheckAccess(unix.X_OK); err != nil {
+		return err
+	}
+	if b.parent.Attributes.LinkCount == 0 {
+		return unix.ENOENT
+	}
+	return b.lookupErr
+}
+
+// checkCreation gives the errors of adding the name as the user.
+func (b *binding) checkCreation() error {
+	if err := b.checkSearch(); err != nil {
+		return err
+	}
+	if b.child != nil {
+		return unix.EEXIST
+	}
+	return b.parent.CheckAccess(unix.W_OK | unix.X_OK)
+}
+
+func (p *plan) unlock() { p.volume.keys.Unlock(p.locks...) }
+
+// getCredentials returns whom the intent runs as. A caller who inherited root's
+// descriptor writes without root's privilege, so that setuid bits are cleared.
+func (p *plan) getCredentials() protocol.Credentials {
+	granted, caller := p.call.user.Granted, p.call.Request.Caller
+	if p.call.Request.Handle != nil && granted.UID == 0 && caller.UID != 0 {
+		return protocol.Credentials{UID: caller.UID, GID: caller.GID}
+	}
+	return granted
+}
+
+// resolve walks to a file as the user. It must precede every lock.
+func (p *plan) resolve(location *protocol.Location) (*tree.File, error) {
+	base, err := p.add(p.volume.openBase(location, unix.O_PATH))
+	if err != nil || location.Path == "" {
+		return base, err
+	}
+	var target *tree.File
+	err = p.call.runAsUser(func(isFinal bool) error {
+		return p.volume.walk(base, location.Path, func(file *tree.File, isLast bool) error {
+			if !isLast || !isFinal {
+				return nil
+			}
+			fd, err := unix.FcntlInt(uintptr(file.FD), unix.F_DUPFD_CLOEXEC, 0)
+			target, err = p.add(&tree.File{FD: fd, ID: file.ID}, err)
+			return err
+		})
+	})
+	return target, err
+}
+
+// resolveName resolves all but the last component. It must precede every lock.
+func (p *plan) resolveName(location *protocol.Location) (*binding, error) {
+	if location == nil {
+		return nil, unix.EINVAL
+	}
+	separator := strings.LastIndexByte(location.Path, '/')
+	name := location.Path[separator+1:]
+	if separator == 0 || checkName(name) != nil {
+		return nil, unix.EINVAL
+	}
+	parent, err := p.resolve(&protocol.Location{Base: location.Base, Path: location.Path[:max(separator, 0)]})
+	return &binding{parent: parent, name: name}, err
+}
+
+// lock locks the bindings' names, looks them up, and then locks and stats their
+// parents, their children and file, which may be nil.
+func (p *plan) lock(file *tree.File, bindings ...*binding) error {
+	v := p.volume
+	var names, inodes []keylock.Request
+	for _, b := range bindings {
+		names = append(names, makeNameLock(b.parent.ID, b.name, keylock.Exclusive))
+	}
+	p.locks = v.keys.LockAll(names...)
+	var files []*tree.File
+	addInode := func(file *tree.File, mode keylock.Mode) {
+		if file != nil {
+			files, inodes = append(files, file), append(inodes, makeInodeLock(file.ID, mode))
+		}
+	}
+	addInode(file, keylock.Exclusive)
+	for _, b := range bindings {
+		if b.child, b.lookupErr = p.add(v.tree.OpenChild(b.parent, b.name)); errors.Is(b.lookupErr, unix.ENOENT) {
+			b.lookupErr = nil
+		}
+		addInode(b.parent, keylock.Parent)
+		addInode(b.child, keylock.Exclusive)
+	}
+	p.locks = append(p.locks, v.keys.LockAll(inodes...)...)
+	for _, locked := range files {
+		if err := v.stat(locked); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lockName resolves and locks the name that the call creates or removes.
+func (p *plan) lockName() (*binding, error) {
+	b, err := p.resolveName(&p.call.Request.Target)
+	if err != nil {
+		return nil, err
+	}
+	p.intent.entry = b.getEntryName()
+	return b, p.lock(nil, b)
+}
+
+// lockTarget resolves and locks the existing file that the call changes.
+func (p *plan) lockTarget() (*tree.File, error) {
+	file, err := p.resolve(&p.call.Request.Target)
+	if err == nil {
+		err = p.lock(file)
+	}
+	if err == nil {
+		p.setFile(file)
+	}
+	return file, err
+}
+
+// lockOpenTarget is lockTarget for a call on a handle that was opened for writing.
+func (p *plan) lockOpenTarget() (*tree.File, error) {
+	if err := p.call.requireHandle(unix.W_OK); err != nil {
+		return nil, err
+	}
+	file, err := p.lockTarget()
+	if err != nil {
+		return nil, err
+	}
+	p.intent.isOpen = true
+	return file, p.call.checkOpener(file)
+}
+
+func (p *plan) setFile(file *tree.File) {
+	in := &p.intent
+	in.file, in.priorSize, in.priorChangeTime = file.ID, file.Attributes.Size, file.Attributes.ChangeTime
+	in.isAppendOnly = file.IsAppendOnly
+}

@@ -1,0 +1,194 @@
+package volume
+
+import (
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/keylock"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/tree"
+)
+
+// Read executes a call that is neither a mutation nor a lock wait, and fills call.Reply.
+func (v *Volume) Read(call *Call) {
+	v.admissions.waitForOverdue()
+	var err error
+	switch call.Request.Op {
+	case protocol.OpRead:
+		err = v.readOpenFile(call, unix.R_OK|unix.X_OK, keylock.Read, readData)
+	case protocol.OpReadDirectory:
+		err = v.readOpenFile(call, unix.R_OK, keylock.List, readDirectory)
+	case protocol.OpSeek:
+		err = v.readOpenFile(call, anyAccess, keylock.Read, seekData)
+	case protocol.OpStage:
+		err = v.stagePart(call)
+	case protocol.OpTestLock:
+		err = v.testLock(call)
+	default:
+		err = v.readTarget(call)
+	}
+	if err == nil && call.Reply.Handle != nil {
+		err = call.checkTextBusy()
+	}
+	call.setError(err)
+}
+
+// readTarget walks to the call's target as the user, and inspects it.
+func (v *Volume) readTarget(call *Call) error {
+	request, reply := call.Request, &call.Reply
+	base, err := v.openBase(&request.Target, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	defer base.Close()
+	if request.Target.Path == "" {
+		return v.readBase(call, base)
+	}
+	return call.runAsUser(func(isFinal bool) error {
+		return v.walk(base, request.Target.Path, func(file *tree.File, isLast bool) (err error) {
+			if isFinal {
+				if !file.Attributes.IsDirectory() { // the walk ends here
+					if call.Account.IsFull() {
+						return unix.ENFILE
+					}
+					call.grant(file.ID, protocol.HoldReference)
+				}
+				reply.Entries = append(reply.Entries, makeEntry(file.ID, file.Attributes))
+			}
+			isFollowed := file.Attributes.GetType() == unix.S_IFLNK && (!isLast || request.Flags&protocol.FlagFollow != 0)
+			switch {
+			case isFollowed && isFinal:
+				if reply.Data, err = file.ReadLink(); err != nil {
+					return err
+				}
+				return errSymlink
+			case isLast && !isFollowed:
+				return v.inspectTarget(call, file, isFinal)
+			}
+			return nil
+		})
+	})
+}
+
+func (v *Volume) readBase(call *Call, base *tree.File) error {
+	lock := makeInodeLock(base.ID, keylock.Read)
+	v.keys.Lock(lock)
+	defer v.keys.Unlock(lock)
+	if err := v.stat(base); err != nil {
+		return err
+	}
+	var err error
+	switch call.Request.Op {
+	case protocol.OpLookup, protocol.OpReadLink, protocol.OpGetUsage: // these need no permission
+		if err = call.resolveUser(); err == nil {
+			err = v.inspectTarget(call, base, true)
+		}
+	default:
+		err = call.runAsUser(func(isFinal bool) error { return v.inspectTarget(call, base, isFinal) })
+	}
+	if call.user != nil {
+		call.Reply.Entries = []protocol.Entry{makeEntry(base.ID, base.Attributes)}
+	}
+	return err
+}
+
+// inspectTarget executes the call on its locked target. Unless isFinal, only its error counts.
+func (v *Volume) inspectTarget(call *Call, file *tree.File, isFinal bool) (err error) {
+	request := call.Request
+	var data []byte
+	switch request.Op {
+	case protocol.OpLookup:
+	case protocol.OpAccess:
+		err = file.CheckAccess(request.Mode)
+	case protocol.OpOpen:
+		if request.OpenFlags&(unix.O_CREAT|unix.O_TRUNC) != 0 {
+			return unix.EINVAL
+		}
+		if err = checkOpen(request, file); err == nil && isFinal {
+			call.issueHandle(file.ID, call.user.Granted)
+		}
+	case protocol.OpReadLink:
+		if file.Attributes.GetType() != unix.S_IFLNK {
+			return unix.EINVAL
+		}
+		data, err = file.ReadLink()
+	case protocol.OpGetUsage:
+		call.Reply.Usage, err = v.tree.GetUsage()
+	case protocol.OpGetXattr:
+		data, err = readSized(func(buffer []byte) (int, error) { return unix.Getxattr(file.GetPath(), request.Name, buffer) })
+	case protocol.OpListXattrs:
+		data, err = readSized(func(buffer []byte) (int, error) { return unix.Listxattr(file.GetPath(), buffer) })
+	default:
+		return unix.ENOSYS
+	}
+	if isFinal {
+		call.Reply.Data = data
+	}
+	return err
+}
+
+// readSized runs a system call that reports its result's size for an empty buffer.
+func readSized(read func(buffer []byte) (int, error)) ([]byte, error) {
+	size, err := read(nil)
+	if err != nil || size == 0 {
+		return nil, err
+	}
+	buffer := make([]byte, size)
+	size, err = read(buffer)
+	return buffer[:max(size, 0)], err
+}
+
+// readOpenFile runs read on the file of a handle that has any of the bits in access.
+func (v *Volume) readOpenFile(call *Call, access uint32, mode keylock.Mode, read func(*Call, *tree.File) error) error {
+	if err := call.requireHandle(access); err != nil {
+		return err
+	}
+	if call.Request.Length > protocol.MaxDataSize {
+		return unix.E2BIG
+	}
+	file, err := v.openBase(&call.Request.Target, unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	lock := makeInodeLock(file.ID, mode)
+	v.keys.Lock(lock)
+	defer v.keys.Unlock(lock)
+	if err := call.checkOpener(file); err != nil {
+		return err
+	}
+	return read(call, file)
+}
+
+func readData(call *Call, file *tree.File) error {
+	request := call.Request
+	if err := file.Stat(); err != nil {
+		return err
+	}
+	if file.Attributes.IsDirectory() {
+		return unix.EISDIR
+	}
+	if request.Flags&protocol.FlagPageCache != 0 {
+		call.grant(file.ID, protocol.HoldPages)
+	}
+	size := file.Attributes.Size
+	buffer := make([]byte, min(request.Length, size-min(size, request.Offset)))
+	count, err := file.ReadAt(buffer, request.Offset)
+	if err == nil {
+		call.Reply.Data = buffer[:count]
+	}
+	return err
+}
+
+func readDirectory(call *Call, file *tree.File) (err error) {
+	call.Reply.Listing, err = file.ReadDirectory(call.Request.Offset, call.Request.Length)
+	return err
+}
+
+func seekData(call *Call, file *tree.File) error {
+	if call.Request.Mode != unix.SEEK_DATA && call.Request.Mode != unix.SEEK_HOLE {
+		return unix.EINVAL
+	}
+	offset, err := unix.Seek(file.FD, int64(call.Request.Offset), int(call.Request.Mode))
+	call.Reply.Offset = uint64(max(offset, 0))
+	return err
+}

@@ -1,0 +1,175 @@
+// Package volume executes calls on one exported tree, durably and at most once.
+// docs/recovery.md argues why each step is safe.
+//
+// Lock order: a session slot, the admission gate, names, inodes (keylock), and
+// a log reservation. The holder of a reservation takes no further lock.
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"nelmark.example/nelfs/internal/filelock"
+	"nelmark.example/nelfs/internal/hold"
+	"nelmark.example/nelfs/internal/keylock"
+	"nelmark.example/nelfs/internal/orphan"
+	"nelmark.example/nelfs/internal/session"
+	"nelmark.example/nelfs/internal/tree"
+	"nelmark.example/nelfs/internal/wal"
+)
+
+const (
+	tickInterval = time.Second
+	sweepTicks   = 10
+)
+
+var errClosed = errors.New("the volume is closed")
+
+// Volume is an exported tree with its log, sessions, locks and orphans.
+type Volume struct {
+	options   Options
+	stateLock *os.File
+	tree      *tree.Tree
+	log       *wal.Log
+	history   history // constant once Open has returned
+
+	sessions   *session.Table
+	fileLocks  *filelock.Table
+	keys       keylock.Table
+	admissions admissionGate
+	orphans    *orphan.Directory
+	reaper     *orphan.Reaper
+	holds      *hold.Table
+
+	background sync.WaitGroup
+	stopOnce   sync.Once
+	stopped    chan struct{}
+	stopCause  error // written before stopped is closed
+}
+
+// Open recovers the volume. It can serve calls as soon as Open returns.
+func Open(options Options) (*Volume, error) {
+	if err := options.checkState(); err != nil {
+		return nil, err
+	}
+	return open(options)
+}
+
+func open(options Options) (_ *Volume, err error) {
+	options.setDefaults()
+	v := &Volume{options: options, sessions: session.NewTable(), fileLocks: filelock.NewTable(), stopped: make(chan struct{})}
+	v.admissions.initialize(options.Clock)
+	defer func() {
+		if err != nil {
+			_ = v.Close()
+		}
+	}()
+	if v.stateLock, err = options.lockState(); err != nil {
+		return nil, err
+	}
+	if v.tree, err = tree.Open(options.ExportDirectory); err != nil {
+		return nil, err
+	}
+	if v.orphans, err = orphan.OpenDirectory(filepath.Join(options.StateDirectory, orphanDirectoryName)); err != nil {
+		return nil, err
+	}
+	v.reaper = orphan.NewReaper(v.orphans, &v.keys)
+	v.holds = v.reaper.Holds
+	if err := v.recover(); err != nil {
+		return nil, err
+	}
+	v.background.Go(v.runTicks)
+	v.background.Go(func() {
+		if err := v.reaper.Run(v.stopped); err != nil {
+			_ = v.fail(err)
+		}
+	})
+	return v, nil
+}
+
+// Close releases the volume's files. No call may be running. Sessions stay in
+// the log, so that their clients resume after a restart.
+func (v *Volume) Close() (err error) {
+	v.stop(errClosed)
+	v.background.Wait()
+	if v.log != nil {
+		err = v.log.Close()
+	}
+	if v.orphans != nil {
+		v.orphans.Close()
+	}
+	if v.tree != nil {
+		v.tree.Close()
+	}
+	_ = v.stateLock.Close()
+	return err
+}
+
+// Done is closed once the volume has failed or is closed.
+func (v *Volume) Done() <-chan struct{} { return v.stopped }
+
+// Err returns why the volume stopped, or nil. A reply may be sent only if Err
+// is nil after it was computed: a failed mutation unlocks a half-done step.
+func (v *Volume) Err() error {
+	select {
+	case <-v.stopped:
+		return v.stopCause
+	default:
+		return nil
+	}
+}
+
+// fail stops the volume, whose memory may no longer match its disk, and returns
+// the cause. A failed flush is never retried; only recovery can continue.
+func (v *Volume) fail(cause error) error {
+	v.stop(fmt.Errorf("the volume has stopped: %w; repair the cause and restart the server", cause))
+	return v.stopCause
+}
+
+func (v *Volume) stop(cause error) {
+	v.stopOnce.Do(func() {
+		v.stopCause = cause
+		close(v.stopped)
+	})
+}
+
+// ReadClock returns the clock that deadlines refer to.
+func (v *Volume) ReadClock() time.Duration { return v.options.Clock() }
+
+// GetLease returns how long a silent session lasts.
+func (v *Volume) GetLease() time.Duration { return v.options.Lease }
+
+func (v *Volume) runTicks() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for tick := 1; ; tick++ {
+		select {
+		case <-v.stopped:
+			return
+		case <-ticker.C:
+		}
+		for _, expired := range v.sessions.Tick(int64(v.options.Lease / tickInterval)) {
+			v.options.Logger.Warn("session lease expired", "host", expired.Host, "mount", expired.MountName)
+			v.background.Go(func() {
+				_ = v.EndSession(expired) // an error has stopped the volume
+				expired.Disconnect()
+			})
+		}
+		if tick%sweepTicks == 0 {
+			v.holds.Sweep()
+			v.sweepStages()
+		}
+	}
+}
+
+// step reports a crash point to tests.
+func (v *Volume) step(name string) error {
+	if v.options.OnStep == nil {
+		return nil
+	}
+	return v.options.OnStep(name)
+}

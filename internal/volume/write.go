@@ -1,0 +1,108 @@
+package volume
+
+import (
+	"bytes"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/session"
+)
+
+func prepareWrite(p *plan) error {
+	request, in := p.call.Request, &p.intent
+	file, err := p.lockOpenTarget()
+	if err != nil {
+		return err
+	}
+	in.offset, in.data, in.length = request.Offset, request.Data, uint64(len(request.Data))
+	if request.StageID != 0 {
+		in.stageID, in.data, in.length = request.StageID, nil, request.Length
+	}
+	switch {
+	case request.Flags&protocol.FlagAppend != 0:
+		in.offset = file.Attributes.Size
+	case file.IsAppendOnly:
+		return unix.EPERM
+	case request.Flags&protocol.FlagPageCache != 0:
+		// Writeback never extends a file: it may have been truncated since the store.
+		in.length = min(in.length, in.priorSize-min(in.priorSize, in.offset))
+		in.data = in.data[:min(in.length, uint64(len(in.data)))]
+	}
+	if in.length == 0 {
+		p.unchanged = &session.Result{Offset: in.offset}
+	}
+	return nil
+}
+
+// executeWrite is idempotent, since the offset is fixed: it repairs a torn write.
+func executeWrite(e *execution) error {
+	skipped := uint64(0)
+	if e.isAppendOnly { // the file cannot be overwritten, so continue from its end
+		if err := e.target.Stat(); err != nil {
+			return err
+		}
+		skipped = min(e.target.Attributes.Size-e.priorSize, e.length)
+	}
+	count, err := e.target.WriteAt(e.payload[skipped:], e.offset+skipped)
+	e.count = skipped + uint64(count)
+	switch {
+	case err == nil:
+	case e.offset >= e.priorSize && e.undoExtension() == nil:
+		// An append lands whole or not at all, on a full disk too.
+		e.count = 0
+	case e.count > 0:
+		return nil // a short write, as on a local disk
+	}
+	return err
+}
+
+func (e *execution) undoExtension() error {
+	if err := e.target.Stat(); err != nil || e.target.Attributes.Size == e.priorSize {
+		return err
+	}
+	return unix.Ftruncate(e.target.FD, int64(e.priorSize))
+}
+
+// isWritten compares the bytes, because a size does not prove that they landed.
+// Repeating an acknowledged write instead would change its mtime.
+func isWritten(e *execution) (bool, error) {
+	// After a failed flush, the page cache can hold clean pages that the disk lacks.
+	if err := unix.Fsync(e.target.FD); err != nil {
+		return false, err
+	}
+	if err := unix.Fadvise(e.target.FD, 0, 0, unix.FADV_DONTNEED); err != nil {
+		return false, err
+	}
+	hasChanged, err := e.hasTargetChanged()
+	if err != nil || !hasChanged && e.target.Attributes.Size == e.priorSize {
+		return false, err
+	}
+	buffer := make([]byte, min(len(e.payload), protocol.MaxDataSize))
+	for done := 0; done < len(e.payload); done += len(buffer) {
+		expected := e.payload[done:min(done+len(buffer), len(e.payload))]
+		count, err := e.target.ReadAt(buffer[:len(expected)], e.offset+uint64(done))
+		if err != nil || !bytes.Equal(buffer[:count], expected) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func prepareAllocate(p *plan) error {
+	request := p.call.Request
+	if request.Mode&^(unix.FALLOC_FL_KEEP_SIZE|unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
+		return unix.EOPNOTSUPP // the other modes are not idempotent, and FUSE does not send them
+	}
+	p.intent.mode, p.intent.offset, p.intent.length = request.Mode, request.Offset, request.Length
+	_, err := p.lockOpenTarget()
+	return err
+}
+
+func executeAllocate(e *execution) error {
+	err := unix.Fallocate(e.target.FD, e.mode, int64(e.offset), int64(e.length))
+	if err != nil {
+		_ = e.undoExtension() // ext4 extends the file as it goes; only an append-only file keeps that
+	}
+	return err
+}
