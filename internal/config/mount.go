@@ -87,8 +87,8 @@ func LoadClusterMap(file string) (ClusterMap, error) {
 }
 
 func checkNamespacePath(namespacePath string) error {
-	if !path.IsAbs(namespacePath) || path.Clean(namespacePath) == "/" {
-		return fmt.Errorf(`expected an absolute path below the root, such as "/projects", got %q`, namespacePath)
+	if !path.IsAbs(namespacePath) {
+		return fmt.Errorf(`expected an absolute path such as "/projects", got %q`, namespacePath)
 	}
 	return nil
 }

@@ -12,21 +12,23 @@ import (
 
 // Values of Server.Identity.
 const (
-	IdentityServer = "server" // the server's user database limits each caller's groups
-	IdentityClient = "client" // credentials are taken as the client sends them
+	IdentityServer    = "server"    // the server's passwd and group files limit each caller's groups
+	IdentityDirectory = "directory" // the server's NSS (LDAP, SSSD) limits them
+	IdentityClient    = "client"    // credentials are taken as the client sends them
 )
 
 // Server is the configuration of `nelfs server`.
 type Server struct {
 	Source Source `toml:"-"`
 	Process
-	Listen     string                  `toml:"listen"`
-	Identity   string                  `toml:"identity,omitempty"`
-	PasswdFile string                  `toml:"passwd_file,omitempty"`
-	GroupFile  string                  `toml:"group_file,omitempty"`
-	RootHosts  []string                `toml:"root_hosts,omitempty"`
-	Lease      Duration                `toml:"lease"`
-	Volumes    map[string]ServerVolume `toml:"volumes"`
+	Listen        string                  `toml:"listen"`
+	Identity      string                  `toml:"identity,omitempty"`
+	PasswdFile    string                  `toml:"passwd_file,omitempty"`
+	GroupFile     string                  `toml:"group_file,omitempty"`
+	GetentCommand []string                `toml:"getent_command,omitempty"`
+	RootHosts     []string                `toml:"root_hosts,omitempty"`
+	Lease         Duration                `toml:"lease"`
+	Volumes       map[string]ServerVolume `toml:"volumes"`
 }
 
 // ServerVolume is one directory tree that a server exports.
@@ -55,21 +57,21 @@ func LoadServer(path string) (*Server, error) {
 }
 
 func (s *Server) validateIdentity() error {
-	switch s.Identity {
-	case IdentityServer:
+	switch {
+	case !slices.Contains([]string{IdentityServer, IdentityDirectory, IdentityClient}, s.Identity):
+		return s.Source.WrapError("identity", fmt.Errorf(`expected "server", "directory" or "client", got %q`, s.Identity))
+	case s.Identity != IdentityDirectory && s.GetentCommand != nil:
+		return s.Source.WrapError("getent_command", fmt.Errorf("it has no effect with identity = %q", s.Identity))
+	case s.Identity == IdentityServer:
 		s.PasswdFile, s.GroupFile = cmp.Or(s.PasswdFile, "/etc/passwd"), cmp.Or(s.GroupFile, "/etc/group")
 		return errors.Join(
 			s.Source.resolvePath("passwd_file", &s.PasswdFile, checkReadable),
 			s.Source.resolvePath("group_file", &s.GroupFile, checkReadable),
 		)
-	case IdentityClient:
-		if s.PasswdFile != "" || s.GroupFile != "" {
-			return s.Source.WrapError("identity", errors.New(`passwd_file and group_file have no effect with "client"; remove them or use "server"`))
-		}
-		return nil
-	default:
-		return s.Source.WrapError("identity", fmt.Errorf(`expected "server" or "client", got %q`, s.Identity))
+	case s.PasswdFile != "" || s.GroupFile != "":
+		return s.Source.WrapError("identity", fmt.Errorf(`passwd_file and group_file have no effect with %q; remove them or use "server"`, s.Identity))
 	}
+	return nil
 }
 
 func (s *Server) validateVolumes() error {

@@ -92,8 +92,7 @@ func (c *Cluster) provisionClient(node Node, process config.Process) error {
 		SimulatedDelay: c.Settings.Delay,
 	}
 	return errors.Join(
-		// A killed client's mount makes MkdirAll fail with EEXIST.
-		ignoreError(os.MkdirAll(mount.Mountpoint, 0o755), os.ErrExist),
+		os.MkdirAll(mount.Mountpoint, 0o755),
 		config.Write(mount.ClusterMapFile, clusterMap),
 		config.Write(node.GetConfigPath(), mount),
 	)

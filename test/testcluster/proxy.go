@@ -8,7 +8,9 @@ import (
 )
 
 // Proxy relays the TCP connections from one client to one server, and injects
-// network faults into them.
+// network faults into them. It runs in the test process, so start programs with
+// `sh -c 'cd DIRECTORY && exec ...'`: exec.Cmd.Dir on a proxied mount makes file
+// calls during vfork, when a garbage collection would stop the proxy.
 type Proxy struct {
 	listener net.Listener
 	target   string

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // registers /debug/pprof/ on http.DefaultServeMux
+	"os"
+
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/pki"
+)
+
+// startDaemon does the setup that the server and the mount share. It returns a
+// logger and credentials whose revocation list is enforced until ctx ends.
+func startDaemon(ctx context.Context, source config.Source, process config.Process, role pki.Role) (*slog.Logger, *pki.Credentials, error) {
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	slog.SetDefault(logger)
+	credentials, err := pki.LoadCredentials(source, process.TLS, role)
+	if err != nil {
+		return nil, nil, err
+	}
+	go credentials.EnforceRevocations(ctx, logger)
+	if process.PprofListen != "" {
+		listener, err := net.Listen("tcp", process.PprofListen)
+		if err != nil {
+			return nil, nil, source.WrapError("pprof_listen", err)
+		}
+		go func() { logger.Error("pprof stopped", "error", http.Serve(listener, nil)) }()
+	}
+	return logger, credentials, nil
+}
+
+// notifyReady tells the supervisor, if any, that this process serves. systemd
+// and `nelfs cluster` both listen on NOTIFY_SOCKET; see sd_notify(3).
+func notifyReady(logger *slog.Logger, attributes ...any) {
+	logger.With(attributes...).Info("ready", "pid", os.Getpid())
+	address := os.Getenv("NOTIFY_SOCKET")
+	if address == "" {
+		return
+	}
+	socket, err := net.Dial("unixgram", address)
+	if err == nil {
+		defer socket.Close()
+		_, err = socket.Write([]byte("READY=1"))
+	}
+	if err != nil {
+		logger.Warn("cannot notify the supervisor", "error", err)
+	}
+}
