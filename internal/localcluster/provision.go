@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/volume"
 )
 
 // grantSearchPermission lets all users pass through the cluster directory, and
@@ -74,8 +76,32 @@ func (c *Cluster) provisionServer(node Node, process config.Process, warnings io
 	return config.Write(node.GetConfigPath(), server)
 }
 
-func prepareVolume(node Node, _ io.Writer) (config.ServerVolume, error) {
-	return config.ServerVolume{ExportDirectory: node.GetExportPath(), StateDirectory: node.GetStatePath()}, os.MkdirAll(node.GetExportPath(), 0o755)
+// prepareVolume initializes the volume only the first time, so that a server
+// whose disk was emptied later refuses to start.
+func prepareVolume(node Node, warnings io.Writer) (config.ServerVolume, error) {
+	settings := config.ServerVolume{ExportDirectory: node.GetExportPath(), StateDirectory: node.GetStatePath()}
+	if err := os.MkdirAll(settings.ExportDirectory, 0o755); err != nil {
+		return settings, err
+	}
+	err := volume.CheckFileSystem(settings.ExportDirectory)
+	if errors.Is(err, volume.ErrUnsafeFileSystem) {
+		fmt.Fprintf(warnings, "warning: %s runs with allow_unsafe_file_system: %v\n", node.GetName(), err)
+		settings.AllowUnsafeFileSystem, err = true, nil
+	}
+	if err != nil || node.isProvisioned() {
+		return settings, err
+	}
+	root, err := os.Open(settings.ExportDirectory)
+	if err != nil {
+		return settings, err
+	}
+	options := volume.Options{
+		ExportDirectory:       settings.ExportDirectory,
+		StateDirectory:        settings.StateDirectory,
+		AllowUnsafeFileSystem: settings.AllowUnsafeFileSystem,
+		Logger:                slog.New(slog.DiscardHandler),
+	}
+	return settings, errors.Join(root.Chmod(os.ModeSticky|0o777), root.Sync(), root.Close(), ignoreError(volume.Initialize(options), os.ErrExist))
 }
 
 func (c *Cluster) provisionClient(node Node, process config.Process) error {
