@@ -11,6 +11,8 @@ import (
 const (
 	// pageTimeout is how long a silent client may still be using its pages.
 	pageTimeout = protocol.PageLease + time.Second
+	// writebackTimeout bounds the wait for a live client to write back and drop its pages.
+	writebackTimeout = 20 * time.Second
 	// drainTimeout bounds the wait for a client to process its closes.
 	drainTimeout = 3 * time.Second
 )
@@ -32,30 +34,49 @@ func (a *Account) Acknowledge(number uint64) {
 	}
 }
 
-// recall sends a Recall, and reports whether it was acknowledged before the
-// timeout passed or abort was closed.
-func (a *Account) recall(kind protocol.HoldSet, file protocol.FileID, timeout time.Duration, abort <-chan struct{}) bool {
-	acknowledged := make(chan struct{})
+// startRecall sends a Recall. The caller must Acknowledge number when it stops waiting.
+func (a *Account) startRecall(kind protocol.HoldSet, file protocol.FileID) (number uint64, acknowledged chan struct{}) {
+	acknowledged = make(chan struct{})
 	a.mu.Lock()
 	a.lastRecall++
-	number := a.lastRecall
+	number = a.lastRecall
 	a.recalls[number] = acknowledged
 	a.mu.Unlock()
-	defer a.Acknowledge(number)
 	a.sendRecall(&protocol.Recall{Number: number, Kind: kind, Files: []protocol.FileID{file}})
-	select {
-	case <-acknowledged:
-		return true
-	case <-time.After(timeout):
-	case <-abort:
-	}
-	return false
+	return number, acknowledged
 }
 
 // DrainReleases waits until the closes that have returned on the client have
 // reached the server, and returns false if the client does not answer.
 func (a *Account) DrainReleases(file protocol.FileID) bool {
-	return a.recall(protocol.HoldWrite, file, drainTimeout, a.closed)
+	number, acknowledged := a.startRecall(protocol.HoldWrite, file)
+	defer a.Acknowledge(number)
+	select {
+	case <-acknowledged:
+		return true
+	case <-time.After(drainTimeout):
+	case <-a.closed:
+	}
+	return false
+}
+
+// recallPages waits until the client has dropped its pages of file, or has been
+// silent for so long that it has dropped them by itself.
+func (a *Account) recallPages(file protocol.FileID) {
+	number, acknowledged := a.startRecall(protocol.HoldPages, file)
+	defer a.Acknowledge(number)
+	for limit := time.Now().Add(writebackTimeout); ; {
+		leaseEnd := a.openedAt.Add(time.Duration(a.lastHeard.Load()) + pageTimeout)
+		remaining := min(time.Until(leaseEnd), time.Until(limit))
+		if remaining <= 0 {
+			return
+		}
+		select {
+		case <-acknowledged:
+			return
+		case <-time.After(remaining):
+		}
+	}
 }
 
 // IsHeldByOthers reports whether another session has file open as kind, which
@@ -75,9 +96,8 @@ func (a *Account) IsHeldByOthers(file protocol.FileID, kind protocol.HoldSet) bo
 func (a *Account) InvalidatePages(file protocol.FileID, shouldWait bool) {
 	var group sync.WaitGroup
 	for _, other := range a.findOthers(file, protocol.HoldPages) {
-		timeout := pageTimeout - (time.Since(other.openedAt) - time.Duration(other.lastHeard.Load()))
-		if shouldWait && timeout > 0 {
-			group.Go(func() { other.recall(protocol.HoldPages, file, timeout, nil) })
+		if shouldWait {
+			group.Go(func() { other.recallPages(file) })
 		} else {
 			other.SendRecall(protocol.HoldPages, []protocol.FileID{file})
 		}

@@ -5,13 +5,14 @@ import "fmt"
 // Op is the operation of a Request. The values are stored in the log.
 type Op uint8
 
-// Calls that manage the connection. They use neither Caller nor Target.
+// Calls that manage the connection. They have no Target.
 const (
-	OpPing     Op = iota + 1 // renews the lease and reads the server's clock
-	OpReassert               // adds Holds; FlagComplete ends the reassertion
-	OpRelease                // removes Holds; Offset acknowledges a Recall
-	OpCancel                 // ends the OpWaitLock whose tag is Offset
-	OpGoodbye                // ends the session
+	OpPing         Op = iota + 1 // renews the lease and reads the server's clock
+	OpReassert                   // adds Holds; FlagComplete ends the reassertion
+	OpRelease                    // removes Holds; Offset acknowledges a Recall
+	OpCancel                     // ends the OpWaitLock whose tag is Offset
+	OpGoodbye                    // ends the session
+	OpRefreshUsers               // root hosts only: rereads the user Caller.UID, or all if 0; Count is 1 if Caller is still granted
 )
 
 // Calls that change nothing. A retransmission executes them again. Those marked
@@ -51,7 +52,8 @@ const (
 
 var operationNames = map[Op]string{
 	OpPing: "ping", OpReassert: "reassert", OpRelease: "release", OpCancel: "cancel", OpGoodbye: "goodbye",
-	OpLookup: "lookup", OpAccess: "access", OpOpen: "open", OpReadLink: "readlink", OpRead: "read",
+	OpRefreshUsers: "refreshusers",
+	OpLookup:       "lookup", OpAccess: "access", OpOpen: "open", OpReadLink: "readlink", OpRead: "read",
 	OpReadDirectory: "readdir", OpSeek: "lseek", OpGetUsage: "statfs", OpGetXattr: "getxattr",
 	OpListXattrs: "listxattr", OpTestLock: "testlock", OpWaitLock: "waitlock", OpStage: "stage",
 	OpCreate: "create", OpCreateTemporary: "tmpfile", OpMakeNode: "mknod", OpLink: "link", OpUnlink: "unlink",
@@ -93,4 +95,5 @@ const (
 	FlagPageCache                   // the data enters the page cache, or is written back from it
 	FlagLinkable                    // Target came from OpCreateTemporary and never had a name
 	FlagComplete                    // this OpReassert is the last
+	FlagExclusive                   // with FlagPageCache: the pages may be dirtied, so other clients lose theirs first
 )

@@ -29,8 +29,8 @@ func (c *connection) dispatch(call *volume.Call) {
 	}
 }
 
-// dispatchControl executes calls in their order of arrival, except a
-// reassertion, which the client does not follow up before its reply.
+// dispatchControl executes calls in their order of arrival, except the slow
+// ones, which the client does not follow up before their reply.
 func (c *connection) dispatchControl(call *volume.Call) {
 	request, account := call.Request, c.link.Account
 	switch request.Op {
@@ -53,6 +53,9 @@ func (c *connection) dispatchControl(call *volume.Call) {
 	case protocol.OpGoodbye:
 		_ = c.volume.EndSession(c.link.Session) // an error has stopped the volume
 		defer c.cancel()
+	case protocol.OpRefreshUsers:
+		c.startCall(call, c.volume.reads, func() { c.refreshUsers(call) })
+		return
 	default:
 		call.Reply.Errno = unix.ENOSYS
 	}

@@ -90,8 +90,7 @@ func (v *Volume) changeLock(call *Call) (session.Result, error) {
 		return session.Result{Errno: toErrno(err)}, nil
 	}
 	v.drainConflicts(request)
-	// No entry is named "/", so this key serializes only the file's lock changes.
-	key := makeNameLock(request.File, "/", keylock.Exclusive)
+	key := makeNameLock(request.File, "/locks", keylock.Exclusive) // no entry has a slash in its name
 	v.keys.Lock(key)
 	defer v.keys.Unlock(key)
 

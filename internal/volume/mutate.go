@@ -53,6 +53,9 @@ func (v *Volume) Mutate(call *Call) error {
 		if request.Op == protocol.OpLock {
 			return v.changeLock(call)
 		}
+		if changesData(request) && request.Target.Path == "" && request.Flags&protocol.FlagPageCache == 0 {
+			defer v.keys.Unlock(v.takePages(call))
+		}
 		p := &plan{volume: v, call: call}
 		defer p.unlock()
 		result, err := v.mutateTree(p)
@@ -159,21 +162,5 @@ func (c *Call) setResult(result session.Result) {
 			opener = c.user.Granted
 		}
 		c.issueHandle(result.File, opener)
-	}
-}
-
-// InvalidatePages makes other clients drop their pages of a file whose data the
-// finished mutation changed. It runs without locks, which their reads need.
-func (c *Call) InvalidatePages() {
-	request, reply := c.Request, &c.Reply
-	isTruncation := request.Op == protocol.OpCreate && request.OpenFlags&unix.O_TRUNC != 0 ||
-		request.Op == protocol.OpSetAttributes && request.Change != nil && request.Change.Mask == protocol.ChangeSize
-	switch {
-	case reply.Errno != 0 || reply.Status != protocol.StatusExecuted:
-	case request.Op == protocol.OpWrite || request.Op == protocol.OpAllocate:
-		// Writeback does not wait: it may be part of the other client's invalidation.
-		c.Account.InvalidatePages(request.Target.Base.ID, request.Flags&protocol.FlagPageCache == 0)
-	case isTruncation && len(reply.Entries) > 0:
-		c.Account.InvalidatePages(reply.GetLastEntry().Node.ID, true)
 	}
 }

@@ -14,6 +14,9 @@ func (v *Volume) Read(call *Call) {
 	var err error
 	switch call.Request.Op {
 	case protocol.OpRead:
+		if call.Request.Flags&protocol.FlagExclusive != 0 && call.requireHandle(unix.R_OK|unix.X_OK) == nil {
+			defer v.keys.Unlock(v.takePages(call))
+		}
 		err = v.readOpenFile(call, unix.R_OK|unix.X_OK, keylock.Read, readData)
 	case protocol.OpReadDirectory:
 		err = v.readOpenFile(call, unix.R_OK, keylock.List, readDirectory)

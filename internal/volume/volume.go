@@ -1,8 +1,8 @@
 // Package volume executes calls on one exported tree, durably and at most once.
 // docs/recovery.md argues why each step is safe.
 //
-// Lock order: a session slot, the admission gate, names, inodes (keylock), and
-// a log reservation. The holder of a reservation takes no further lock.
+// Lock order: a session slot, the admission gate, a file's pages, names, inodes,
+// and a log reservation. The holder of a reservation takes no further lock.
 package volume
 
 import (

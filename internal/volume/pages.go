@@ -1,0 +1,46 @@
+package volume
+
+import (
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/keylock"
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// A client writes a shared mapping back in whole pages, which would undo another
+// client's change to the same page. So whoever changes a file's data, or reads
+// pages that it may dirty, first takes the file's pages from all other clients.
+
+// changesData reports whether a successful request changes a file's bytes or size.
+func changesData(request *protocol.Request) bool {
+	return request.Op == protocol.OpWrite || request.Op == protocol.OpAllocate ||
+		request.Op == protocol.OpCreate && request.OpenFlags&unix.O_TRUNC != 0 ||
+		request.Op == protocol.OpSetAttributes && request.Change != nil && request.Change.Mask == protocol.ChangeSize
+}
+
+// takePages makes other clients write back and drop their pages of the call's
+// base, and keeps them from taking any until the returned lock is released.
+// That lock precedes all others. Writeback and plain page reads, which a client
+// must finish to drop its pages, never take it.
+func (v *Volume) takePages(call *Call) keylock.Request {
+	file := v.GetBaseID(&call.Request.Target)
+	lock := makeNameLock(file, "/pages", keylock.Exclusive) // no entry has a slash in its name
+	v.keys.Lock(lock)
+	call.Account.InvalidatePages(file, true)
+	return lock
+}
+
+// InvalidatePages makes other clients drop the pages that they read while the
+// finished mutation was running. It runs without locks, which those reads need.
+func (c *Call) InvalidatePages() {
+	request, reply := c.Request, &c.Reply
+	if !changesData(request) || reply.Errno != 0 || reply.Status != protocol.StatusExecuted {
+		return
+	}
+	file := request.Target.Base.ID
+	if len(reply.Entries) > 0 {
+		file = reply.GetLastEntry().Node.ID
+	}
+	// Writeback does not wait: it may be part of the other client's invalidation.
+	c.Account.InvalidatePages(file, request.Flags&protocol.FlagPageCache == 0)
+}
