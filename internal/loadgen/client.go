@@ -1,0 +1,120 @@
+package loadgen
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// ErrWrongAnswer marks a reply that a local disk would not have given.
+var ErrWrongAnswer = errors.New("wrong answer")
+
+// nobody makes every call, so that the server switches credentials as it does for real users.
+var nobody = protocol.Credentials{UID: 65534, GID: 65534}
+
+// Session is the part of client.Client that the generator uses.
+type Session interface {
+	Call(*protocol.Request) (*protocol.Reply, error)
+	Release(protocol.FileID, protocol.HoldSet)
+}
+
+// Client is one simulated workstation. It is safe for concurrent use.
+type Client struct {
+	session   Session
+	directory string // holds the files of its mutators
+
+	mutex        sync.Mutex // guards the fields below; never held during a call
+	idleMutators []*mutator
+	mutatorCount int
+	currentFile  *File // the target of reads: the file that was opened last
+}
+
+// call requires expectedErrno. It keeps the reply's holds only if the reply has a Handle.
+func (c *Client) call(request *protocol.Request, expectedErrno unix.Errno) (*protocol.Reply, error) {
+	request.Caller = nobody
+	reply, err := c.session.Call(request)
+	if err == nil && reply.Handle == nil && reply.Granted != 0 {
+		c.session.Release(reply.GrantedFile, reply.Granted)
+	}
+	if err == nil && reply.Errno != expectedErrno {
+		err = fmt.Errorf("%w: errno %d (%w), expected %d", ErrWrongAnswer, int(reply.Errno), reply.Errno, int(expectedErrno))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s of path %q from inode %d: %w", request.Op, request.Target.Path, request.Target.Base.ID.Inode, err)
+	}
+	return reply, nil
+}
+
+// callPath makes a call that needs only a path from the volume's root and a mode.
+func (c *Client) callPath(op protocol.Op, path string, mode uint32, expectedErrno unix.Errno) error {
+	_, err := c.call(&protocol.Request{Op: op, Target: protocol.Location{Path: path}, Mode: mode}, expectedErrno)
+	return err
+}
+
+// Unlink removes path.
+func (c *Client) Unlink(path string) error { return c.callPath(protocol.OpUnlink, path, 0, 0) }
+
+// checkFileSize makes a call that must end at a regular file of expectedSize bytes.
+func (c *Client) checkFileSize(request *protocol.Request, expectedSize uint64) (*protocol.Reply, error) {
+	reply, err := c.call(request, 0)
+	if err != nil {
+		return nil, err
+	}
+	if attributes := reply.GetLastEntry().Attributes; attributes.GetType() != unix.S_IFREG || attributes.Size != expectedSize {
+		return nil, fmt.Errorf("%w: %s of %q gave mode %#o and size %d, expected a regular file of size %d",
+			ErrWrongAnswer, request.Op, request.Target.Path, attributes.Mode, attributes.Size, expectedSize)
+	}
+	return reply, nil
+}
+
+// descriptor is an open file with its holds.
+type descriptor struct {
+	client *Client
+	node   protocol.Node
+	handle *protocol.Handle
+	holds  protocol.HoldSet
+}
+
+func (c *Client) openFile(op protocol.Op, path string, flags uint32, expectedSize uint64) (descriptor, error) {
+	reply, err := c.checkFileSize(&protocol.Request{Op: op, Target: protocol.Location{Path: path}, OpenFlags: flags, Mode: 0o644}, expectedSize)
+	if err != nil {
+		return descriptor{}, err
+	}
+	return descriptor{c, reply.GetLastEntry().Node, reply.Handle, reply.Granted}, nil
+}
+
+// Close releases the file's holds.
+func (d descriptor) Close() { d.client.session.Release(d.node.ID, d.holds) }
+
+// checkData reads length bytes from offset 0.
+func (d descriptor) checkData(length int, expected []byte) error {
+	reply, err := d.client.call(&protocol.Request{Op: protocol.OpRead, Target: protocol.Location{Base: d.node}, Handle: d.handle, Length: uint64(length)}, 0)
+	if err == nil && !bytes.Equal(reply.Data, expected) {
+		return fmt.Errorf("%w: the %d bytes read from inode %d differ from the %d bytes expected", ErrWrongAnswer, len(reply.Data), d.node.ID.Inode, len(expected))
+	}
+	return err
+}
+
+// File is a file of a Tree that is open for reading.
+type File struct {
+	descriptor
+	tree  *Tree
+	index int
+}
+
+// Open opens the file of tree that has this index.
+func (c *Client) Open(tree *Tree, index int) (*File, error) {
+	opened, err := c.openFile(protocol.OpOpen, tree.GetPath(index), unix.O_RDONLY, tree.getSize(index))
+	if err != nil {
+		return nil, err
+	}
+	return &File{opened, tree, index}, nil
+}
+
+// Verify reads and checks the file's data.
+func (f *File) Verify() error { return f.checkData(f.tree.DataSize, f.tree.generateData(f.index)) }

@@ -1,0 +1,70 @@
+package loadgen
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const filesPerDirectory = 1000
+
+// Tree is a set of files at depth 8 whose sizes and contents follow from their
+// indexes, so that any answer can be checked without storing anything. Under
+// Zipf traffic a lower index is more popular, which makes one directory hot.
+type Tree struct {
+	Name      string // of the top directory
+	FileCount int
+	// The first DataFileCount files start with DataSize bytes of data. All
+	// other bytes are holes, so that millions of files fit on a small disk.
+	DataFileCount, DataSize int
+}
+
+// GetPath returns a file's path relative to the volume's root.
+func (t Tree) GetPath(index int) string {
+	return fmt.Sprintf("%s/show/sequence/shot/assets/published/%d/%d", t.Name, index/filesPerDirectory, index)
+}
+
+// getSize differs for every file, so that attributes identify the file.
+func (t Tree) getSize(index int) uint64 { return uint64(t.DataSize + index) }
+
+// generateData returns the first DataSize bytes of a file.
+func (t Tree) generateData(index int) []byte {
+	data := make([]byte, t.DataSize)
+	for offset := 0; index < t.DataFileCount && offset+8 <= len(data); offset += 8 {
+		binary.LittleEndian.PutUint64(data[offset:], uint64(index+1)<<32|uint64(offset))
+	}
+	return data
+}
+
+// Create writes the tree directly into exportDirectory, whose server must not be running.
+func (t Tree) Create(exportDirectory string) error {
+	var group errgroup.Group
+	group.SetLimit(8)
+	for first := 0; first < t.FileCount; first += filesPerDirectory {
+		group.Go(func() error {
+			directory := filepath.Join(exportDirectory, path.Dir(t.GetPath(first)))
+			err := errors.Join(os.MkdirAll(directory, 0o755), os.Chmod(directory, 0o777)) // any user may unlink
+			for index := first; err == nil && index < min(first+filesPerDirectory, t.FileCount); index++ {
+				err = t.createFile(exportDirectory, index)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (t Tree) createFile(exportDirectory string, index int) error {
+	file, err := os.Create(filepath.Join(exportDirectory, t.GetPath(index)))
+	if err != nil {
+		return err
+	}
+	if index < t.DataFileCount {
+		_, err = file.Write(t.generateData(index))
+	}
+	return errors.Join(err, file.Truncate(int64(t.getSize(index))), file.Close())
+}

@@ -1,0 +1,198 @@
+// Package scale_test runs one real server against thousands of generated
+// clients. The tests assert correctness only and log their figures. They run at
+// a small size unless -full is given; docs/benchmarks.md has the results.
+package scale_test
+
+import (
+	"context"
+	"crypto/tls"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"regexp"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/client"
+	"nelmark.example/nelfs/internal/loadgen"
+	"nelmark.example/nelfs/test/testcluster"
+)
+
+var (
+	isFullSize   = flag.Bool("full", false, "run at full size: 4,000 clients and 8 million handles")
+	fullSizeRate = flag.Float64("rate", 4200, "background calls/s at full size; the default is 250,000 over 60 servers")
+	pprofAddress = flag.String("server-pprof", "", "loopback `address` on which the server serves profiles")
+)
+
+const (
+	serverNode = "server0"
+	// completionTimeout bounds every wait for something that must happen.
+	completionTimeout = 5 * time.Minute
+	timelineInterval  = 100 * time.Millisecond
+)
+
+func selectSize[T any](small, full T) T {
+	if *isFullSize {
+		return full
+	}
+	return small
+}
+
+func getClientCount() int { return selectSize(16, 4000) }
+
+func getBackgroundRate() float64 { return selectSize(100, *fullSizeRate) }
+
+func newWorkingSet() *loadgen.Tree {
+	return &loadgen.Tree{Name: "working-set", FileCount: selectSize(200, 100_000), DataFileCount: selectSize(100, 10_000), DataSize: 16 << 10}
+}
+
+// harness is one server without mounts.
+type harness struct {
+	*testcluster.Cluster
+	t *testing.T
+	// sockets holds each session's latest *net.TCPConn, by mount name.
+	sockets   sync.Map
+	hostCount int
+}
+
+// startHarness starts a server whose volume holds trees.
+func startHarness(t *testing.T, trees ...*loadgen.Tree) *harness {
+	h := &harness{Cluster: testcluster.Start(t, testcluster.Options{Clients: testcluster.NoClients}), t: t}
+	h.StopNode(serverNode)
+	for _, tree := range trees {
+		require.NoError(t, tree.Create(h.GetExportPath(0)))
+	}
+	h.useExport(func(descriptor int) { require.NoError(t, unix.Syncfs(descriptor)) })
+	if *pprofAddress != "" {
+		configuration, err := os.ReadFile(h.GetConfigPath(serverNode))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(h.GetConfigPath(serverNode), fmt.Appendf(nil, "pprof_listen = %q\n%s", *pprofAddress, configuration), 0o600))
+	}
+	h.StartNode(serverNode)
+	return h
+}
+
+// useExport does not leave the export open, because that would block CutPower.
+func (h *harness) useExport(use func(descriptor int)) {
+	export, err := os.Open(h.GetExportPath(0))
+	require.NoError(h.t, err)
+	defer export.Close()
+	use(int(export.Fd()))
+}
+
+// connectFleet starts clientCount sessions, each from a host with its own
+// certificate. If wrap is not nil, it is applied to each connection.
+func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(net.Conn) net.Conn) *loadgen.Fleet {
+	var sessions []loadgen.Session
+	var clients []*client.Client
+	h.t.Cleanup(func() {
+		var group sync.WaitGroup
+		for _, session := range clients {
+			group.Go(session.Close)
+		}
+		group.Wait()
+	})
+	for range clientCount {
+		h.hostCount++
+		host := fmt.Sprint("workstation", h.hostCount)
+		dial := h.NewDialer(host, 0)
+		session := client.New(client.Options{
+			Volume: "vol0", MountName: host, Logger: slog.New(slog.DiscardHandler),
+			Dial: func(ctx context.Context) (net.Conn, error) {
+				connection, err := dial(ctx)
+				if err != nil {
+					return nil, err
+				}
+				h.sockets.Store(host, connection.(*tls.Conn).NetConn())
+				if wrap != nil {
+					return wrap(connection), nil
+				}
+				return connection, nil
+			},
+		})
+		clients, sessions = append(clients, session), append(sessions, session)
+	}
+	fleet, err := loadgen.NewFleet(tree, sessions)
+	require.NoError(h.t, err)
+	return fleet
+}
+
+// resetConnections sends RST on every session's connection.
+func (h *harness) resetConnections() {
+	for _, value := range h.sockets.Range {
+		socket := value.(*net.TCPConn)
+		require.NoError(h.t, socket.SetLinger(0))
+		require.NoError(h.t, socket.Close())
+	}
+}
+
+// load is traffic that runs in the background.
+type load struct {
+	*loadgen.Timeline
+	t      *testing.T
+	cancel context.CancelFunc // starts no further operations
+	result chan error
+}
+
+func (h *harness) startLoad(interval time.Duration, run func(context.Context, *loadgen.Timeline) error) *load {
+	ctx, cancel := context.WithCancel(h.t.Context())
+	started := &load{loadgen.NewTimeline(interval), h.t, cancel, make(chan error, 1)}
+	go func() { started.result <- run(ctx, started.Timeline) }()
+	return started
+}
+
+func (h *harness) startOpenLoop(fleet *loadgen.Fleet, mix loadgen.Mix, rate float64) *load {
+	return h.startLoad(timelineInterval, func(ctx context.Context, timeline *loadgen.Timeline) error {
+		return fleet.RunOpenLoop(ctx, mix, rate, timeline)
+	})
+}
+
+func (h *harness) startClosedLoop(fleet *loadgen.Fleet, mix loadgen.Mix, depth int) *load {
+	return h.startLoad(timelineInterval, func(ctx context.Context, timeline *loadgen.Timeline) error {
+		return fleet.RunClosedLoop(ctx, mix, depth, timeline)
+	})
+}
+
+// stopLoad waits for the operations in flight, and requires that none ever failed.
+func (l *load) stopLoad() {
+	l.t.Helper()
+	l.cancel()
+	require.NoError(l.t, <-l.result)
+}
+
+// waitUntil polls condition on the test's goroutine.
+func (h *harness) waitUntil(description string, condition func() bool) {
+	h.t.Helper()
+	for start := time.Now(); !condition(); time.Sleep(20 * time.Millisecond) {
+		require.Less(h.t, time.Since(start), completionTimeout, "timeout waiting until %s", description)
+	}
+}
+
+// usage is the server process's use of resources. Memory is resident, in bytes.
+type usage struct{ memory, peakMemory, descriptorCount int }
+
+func (u usage) String() string {
+	return fmt.Sprintf("%d MiB resident, peak %d MiB, %d descriptors", u.memory>>20, u.peakMemory>>20, u.descriptorCount)
+}
+
+func (h *harness) readUsage() usage {
+	directory := fmt.Sprint("/proc/", h.GetPID(serverNode))
+	status, err := os.ReadFile(directory + "/status")
+	require.NoError(h.t, err)
+	parseSize := func(key string) int {
+		match := regexp.MustCompile(key + `:\s*(\d+) kB`).FindSubmatch(status)
+		require.NotNil(h.t, match, "the server has exited")
+		kibibytes, _ := strconv.Atoi(string(match[1]))
+		return kibibytes << 10
+	}
+	descriptors, err := os.ReadDir(directory + "/fd")
+	require.NoError(h.t, err)
+	return usage{parseSize("VmRSS"), parseSize("VmHWM"), len(descriptors)}
+}
