@@ -276,6 +276,14 @@ func (l *Log) persistSnapshot(start Position) error {
 	return l.files.writeCheckpoint(header{Start: start, End: l.durable.Load(), Sequence: l.sequence}, snapshot)
 }
 
+// Fail stops the log as a failed flush would. A caller that abandons a
+// reservation must call it, or Reserve could wait for that pin forever.
+func (l *Log) Fail(cause error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failLocked(cause)
+}
+
 // failLocked makes every later call fail. After a failed flush the contents of
 // the disk are unknown, and a second flush could succeed without writing them.
 func (l *Log) failLocked(err error) {

@@ -284,6 +284,19 @@ func TestFailureIsSticky(t *testing.T) {
 	}
 }
 
+func TestFailEndsAWaitForAnAbandonedReservation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := createLog(t, makeMemoryOptions(&memdisk.Disk{}))
+		mustReserve(t, log, 10*blockSize, 1)
+		go func() {
+			synctest.Wait()
+			log.Fail(unix.EIO)
+		}()
+		_, err := log.Reserve(10*blockSize, 1)
+		require.ErrorIs(t, err, unix.EIO)
+	})
+}
+
 func TestCloseFlushesAndFailsLaterCalls(t *testing.T) {
 	disk := &memdisk.Disk{}
 	log := createLog(t, makeMemoryOptions(disk))

@@ -19,7 +19,9 @@ import (
 // of them. A record is valid only during its callback.
 //
 // Replayed records are not pinned: the first Reserve may start a checkpoint,
-// whose snapshot must reflect all of them.
+// whose snapshot must reflect all of them. If the newest checkpoint is damaged,
+// Open uses the previous one, so state that no record describes is safe only
+// after two checkpoints.
 func Open(options Options, restore func(snapshot []byte) error, replay func(position Position, record []byte) error) (*Log, error) {
 	l := &Log{options: options}
 	l.changed.L = &l.mutex
