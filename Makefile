@@ -3,14 +3,26 @@ TEST_FLAGS ?=
 LINTER_VERSION := v2.16.0
 LINTER := bin/golangci-lint-$(LINTER_VERSION)/golangci-lint
 
-.PHONY: build test lint demo
+export PATH := $(PATH):/usr/sbin:/sbin
+
+.PHONY: build demo test test-revocation lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
+demo:
+	@scripts/prepare-machine demo
+	@$(MAKE) --no-print-directory build
+	@CGO_ENABLED=0 go run ./demo bin/nelfs
+
 test:
 	@scripts/prepare-machine test
 	go test -count=1 -timeout=30m $(TEST_FLAGS) ./...
+
+# The targets below are the long versions of tests that `make test` runs briefly.
+test-revocation:
+	@scripts/prepare-machine test
+	go test -count=1 -timeout=60m -v ./test/permission -run TestRevocationUnderLoad -revocation.calls=3000000
 
 lint: $(LINTER)
 	@scripts/prepare-machine lint

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -16,6 +17,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/pki"
@@ -97,6 +100,11 @@ func (n Node) startProcess(ctx context.Context) error {
 	command.Dir, command.Stdout, command.Stderr = "/", log, log
 	command.Env = append(os.Environ(), "NOTIFY_SOCKET="+socket.LocalAddr().String())
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	// The node must not inherit the calling shell's descriptors: it would keep
+	// files on the mounts open, and their locks held, for as long as it runs.
+	if err := unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
+		return os.NewSyscallError("close_range", err)
+	}
 	if err := command.Start(); err != nil {
 		return err
 	}

@@ -18,22 +18,25 @@ import (
 const KillTimeout = time.Minute
 
 // identifyProcess returns a string that no other process ever has, even one with
-// the same pid: the pid, the start time and the boot ID.
-func identifyProcess(pid int) (string, error) {
+// the same pid: the pid, the start time and the boot ID. The inode number of the
+// node's directory keeps a copy of a cluster from claiming the original's nodes.
+func (n Node) identifyProcess(pid int) (string, error) {
 	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	if err != nil {
 		return "", err
 	}
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	// proc_pid_stat(5): field 3 follows the parenthesized name, and field 22 is the start time.
 	startTime := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])[22-3]
-	return fmt.Sprintf("%d %s %s", pid, startTime, bootID), err
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	var directory unix.Stat_t
+	err = errors.Join(err, unix.Stat(n.getPath(), &directory))
+	return fmt.Sprintf("%d %s %d %s", pid, startTime, directory.Ino, bootID), err
 }
 
 // recordProcess writes the pid file for scripts, and the process file that this
 // package relies on. pid is a child that has not been reaped.
 func (n Node) recordProcess(pid int) error {
-	identity, err := identifyProcess(pid)
+	identity, err := n.identifyProcess(pid)
 	if err != nil {
 		return err
 	}
@@ -74,7 +77,7 @@ func (n Node) useProcess(use func(pid, pidfd int) error) error {
 		defer unix.Close(pidfd)
 	}
 	// Compared after opening, so that pidfd cannot refer to a later process.
-	if current, err := identifyProcess(pid); errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) || (err == nil && current != string(recorded)) {
+	if current, err := n.identifyProcess(pid); errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) || (err == nil && current != string(recorded)) {
 		return os.ErrProcessDone
 	} else if err != nil {
 		return err
