@@ -3,18 +3,20 @@ package fusedev
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // The kernel refuses a notification about a node or name that it has already
 // forgotten, or of a kind that it does not have. Neither needs handling, so
 // these methods return nothing.
 
-// InvalidateInode writes back and drops a node's pages, and expires its
-// attributes. It waits for the node's unanswered READ and WRITE requests.
-func (c *Connection) InvalidateInode(nodeID uint64) {
-	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID})
+// InvalidatePages writes back and drops a node's pages in a range, or from
+// offset on if length is zero. It waits for their unanswered READ requests.
+func (c *Connection) InvalidatePages(nodeID, offset, length uint64) {
+	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: int64(offset), Length: int64(length)})
 }
 
 // InvalidateEntry unhashes a name, so that its node is forgotten when its last
@@ -26,9 +28,21 @@ func (c *Connection) InvalidateEntry(parentID uint64, name string) {
 	c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: parentID, NameLen: uint32(len(name))}, []byte(name+"\x00"))
 }
 
-// Store copies data into a node's page cache, and extends its cached size to cover it.
-func (c *Connection) Store(nodeID, offset uint64, data []byte) {
-	c.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID, Offset: offset, Size: uint32(len(data))}, data)
+// ExtendSize raises a node's cached size to size, which is not zero, and then
+// waits for an unanswered READ of the last page.
+//
+// Only NOTIFY_STORE changes the size, which it does before it copies its data.
+// The data here is one byte at address zero, so the copy fails and the page,
+// which may be dirty, stays as it is.
+func (c *Connection) ExtendSize(nodeID, size uint64) {
+	message := encodeNotification(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID, Offset: size - 1, Size: 1}, byte(0))
+	vector := [2]unix.Iovec{{Base: &message[0]}}
+	vector[0].SetLen(len(message) - 1)
+	vector[1].SetLen(1)
+	_ = c.useDevice(func(descriptor int) error {
+		_, _, errno := unix.Syscall(unix.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vector)), uintptr(len(vector)))
+		return errno
+	})
 }
 
 // Prune makes the kernel forget those of the nodes that nothing uses. It has no
@@ -39,12 +53,15 @@ func (c *Connection) Prune(nodeIDs []uint64) {
 	}
 }
 
-// notify sends parts, which have fixed sizes. go-fuse defines code as negative.
 func (c *Connection) notify(code int32, parts ...any) {
-	var message []byte
+	_ = c.write(encodeNotification(code, parts...))
+}
+
+// encodeNotification joins parts, which have fixed sizes. go-fuse defines code as negative.
+func encodeNotification(code int32, parts ...any) (message []byte) {
 	for _, part := range append([]any{fuse.OutHeader{Status: -code}}, parts...) {
 		message, _ = binary.Append(message, binary.NativeEndian, part)
 	}
 	binary.NativeEndian.PutUint32(message, uint32(len(message)))
-	_ = c.write(message)
+	return message
 }

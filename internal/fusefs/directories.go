@@ -30,7 +30,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	request.Offset, request.Length = in.Offset, uint64(in.Size)
 	reply, status := fs.send(request)
 	if !status.Ok() {
-		return directory.node.translateStatus(reply, status)
+		return directory.node.translateStatus(status)
 	}
 	for _, entry := range reply.Listing {
 		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: entry.Inode, Mode: uint32(entry.Type) << 12, Off: entry.NextOffset}) {

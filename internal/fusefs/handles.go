@@ -29,6 +29,17 @@ func (h *handle) newRequest(op protocol.Op, header *fuse.InHeader) *protocol.Req
 	}
 }
 
+// newOwnRequest returns a request on the handle that no program is waiting for.
+func (h *handle) newOwnRequest(op protocol.Op) *protocol.Request {
+	request := h.newRequest(op, &fuse.InHeader{})
+	request.Caller = h.getOpener()
+	return request
+}
+
+func (h *handle) getOpener() protocol.Credentials {
+	return protocol.Credentials{UID: h.remote.Opener.UID, GID: h.remote.Opener.GID}
+}
+
 type handleTable struct {
 	mu     sync.RWMutex
 	lastID uint64

@@ -134,8 +134,7 @@ func (t *lockTable) removeOwners(locked *node, matches func(lockOwner, heldLock)
 		if !matches(owner, held) {
 			continue
 		}
-		unlock := held.handle.newRequest(protocol.OpLock, &fuse.InHeader{})
-		unlock.Caller = protocol.Credentials{UID: unlock.Handle.Opener.UID, GID: unlock.Handle.Opener.GID}
+		unlock := held.handle.newOwnRequest(protocol.OpLock)
 		unlock.Lock = &protocol.Lock{Family: owner.family, Type: protocol.Unlock, Owner: owner.id, End: math.MaxInt64}
 		unlocks = append(unlocks, unlock)
 		delete(owners, owner)

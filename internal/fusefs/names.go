@@ -84,11 +84,8 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 	request := newRequest(protocol.OpRename, oldName)
 	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.reference, Path: newName}
 	_, status := u.send(request)
-	switch status {
-	case fuse.OK:
+	if status.Ok() {
 		fs.nodes.recordRename(entryName{u.node, oldName}, entryName{newParent, newName}, in.Flags&unix.RENAME_EXCHANGE != 0)
-	case statusStale: // the new parent is gone
-		return fuse.ENOENT
 	}
 	return status
 }

@@ -67,7 +67,8 @@ func Mount(options Options) (*Namespace, error) {
 }
 
 func isDeadMount(path string) bool {
-	return errors.Is(unix.Statfs(path, new(unix.Statfs_t)), unix.ENOTCONN)
+	err := unix.Statfs(path, new(unix.Statfs_t))
+	return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
 }
 
 func detach(mountpoint string) error {

@@ -26,6 +26,7 @@ type node struct {
 	attributes  protocol.Attributes
 	name        entryName // the last one that the kernel was given
 	handles     map[*handle]struct{}
+	pages       *pageCache // nil until it is used
 	idleSeconds int
 	isUnlinked  bool // it has no name on the server
 }
@@ -37,9 +38,9 @@ type entryName struct {
 }
 
 // translateStatus turns the server's ESTALE for a directory that was removed
-// into what a local disk answers. With entries, ESTALE asks for a new walk.
-func (n *node) translateStatus(reply *protocol.Reply, status fuse.Status) fuse.Status {
-	if status == statusStale && n.isDirectory && len(reply.Entries) == 0 {
+// into what a local disk answers.
+func (n *node) translateStatus(status fuse.Status) fuse.Status {
+	if status == statusStale && n.isDirectory {
 		return fuse.ENOENT
 	}
 	return status

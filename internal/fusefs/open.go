@@ -54,6 +54,13 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 	request := newRequest(op, name)
 	request.OpenFlags, request.Mode, request.Umask = in.Flags&serverOpenFlags, in.Mode&0o7777, in.Umask
 	reply, status := u.send(request)
+	if reply != nil && reply.Errno == unix.ESTALE {
+		// Unless the directory is gone, the name has become a symlink or special
+		// file, and ESTALE makes the kernel walk again.
+		if _, status := u.send(newRequest(protocol.OpLookup, "")); status.Ok() {
+			return statusStale
+		}
+	}
 	if !status.Ok() {
 		return status
 	}

@@ -10,11 +10,13 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.R
 	source := fs.handles.get(in.Fh)
 	request := source.newRequest(protocol.OpRead, &in.InHeader)
 	request.Offset, request.Length = in.Offset, uint64(in.Size)
-	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 { // only direct reads name an owner
-		request.Flags = protocol.FlagPageCache
-		source.usesPageCache.Store(true)
+	var reply *protocol.Reply
+	var status fuse.Status
+	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only direct reads name an owner
+		reply, status = fs.send(request)
+	} else {
+		reply, status = fs.readPages(source, in, request)
 	}
-	reply, status := fs.send(request)
 	if !status.Ok() {
 		return nil, status
 	}

@@ -78,7 +78,7 @@ func (u *upcall) send(request *protocol.Request) (reply *protocol.Reply, status 
 	if reply, status = u.fs.send(request); reply != nil {
 		u.replies = append(u.replies, reply)
 	}
-	return reply, u.node.translateStatus(reply, status)
+	return reply, u.node.translateStatus(status)
 }
 
 // newRequest returns a request for the file at path below the upcall's node.

@@ -44,7 +44,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	request := target.newRequest(protocol.OpWrite, &in.InHeader)
 	request.Offset, request.Data = in.Offset, data
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 { // from a shared mapping, through any writable handle
-		request.Flags = protocol.FlagPageCache
+		request.Flags, request.Caller = protocol.FlagPageCache, target.getOpener()
 		count, status := fs.sendWrite(target, request)
 		if status.Ok() && count < uint64(len(data)) { // the kernel ignores the count
 			return 0, fuse.Status(unix.ENOSPC)
