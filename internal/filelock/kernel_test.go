@@ -146,8 +146,12 @@ func TestTableMatchesKernel(t *testing.T) {
 				request.Lock.Type = protocol.Unlock
 			}
 			if !conflict || lock.Family == protocol.FlockLock {
+				previousCount, wouldSplit := table.CountLocks(request.Session), table.WouldSplit(request)
 				table.Apply(request)
 				table.Apply(request)
+				if request.Lock.Type == protocol.Unlock {
+					require.Equal(t, wouldSplit, table.CountLocks(request.Session) > previousCount)
+				}
 			}
 		}
 		t.Repeat(map[string]func(*rapid.T){

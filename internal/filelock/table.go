@@ -92,19 +92,40 @@ func (t *Table) Apply(request Held) {
 	defer t.mutex.Unlock()
 	key := request.getListKey()
 	list := t.lists[key]
-	first := 0
-	for first < len(list) && list[first].getOwnerKey() != request.getOwnerKey() {
-		first++
-	}
-	end := first
-	for end < len(list) && list[end].getOwnerKey() == request.getOwnerKey() {
-		end++
-	}
+	first, end := findNeighbors(list, request)
 	owned := replaceRange(list[first:end], request)
 	if t.counts[request.Session] += len(owned) - (end - first); t.counts[request.Session] == 0 {
 		delete(t.counts, request.Session)
 	}
 	t.storeListLocked(key, slices.Replace(list, first, end, owned...))
+}
+
+// WouldSplit reports whether request lies strictly inside one of its owner's
+// locks, which is how an Unlock can add a range.
+func (t *Table) WouldSplit(request Held) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	list := t.lists[request.getListKey()]
+	first, end := findNeighbors(list, request)
+	return request.Lock.Family != protocol.FlockLock && first < end &&
+		list[first].Lock.Start < request.Lock.Start && request.Lock.End < list[first].Lock.End
+}
+
+// findNeighbors returns the bounds of the owner's locks that overlap or adjoin
+// request. If there are none, both are the index at which request belongs.
+func findNeighbors(list []Held, request Held) (first, end int) {
+	isOwned := func(index int) bool { return index < len(list) && list[index].getOwnerKey() == request.getOwnerKey() }
+	hasGap := func(lower, upper protocol.Lock) bool { return lower.End < upper.Start && upper.Start-lower.End > 1 }
+	for first < len(list) && !isOwned(first) {
+		first++
+	}
+	for isOwned(first) && hasGap(list[first].Lock, request.Lock) {
+		first++
+	}
+	for end = first; isOwned(end) && !hasGap(request.Lock, list[end].Lock); {
+		end++
+	}
+	return first, end
 }
 
 // replaceRange returns one owner's sorted locks after request.
