@@ -41,6 +41,8 @@ func (a *account) hasGroups(gids []uint32) bool {
 	return true
 }
 
+const passwdFieldCount, groupFieldCount = 7, 4
+
 // table is the text of a passwd(5) or group(5) file, and its name for errors.
 type table struct{ name, text string }
 
@@ -58,9 +60,9 @@ func (t table) parseRows(fieldCount int, parseRow func(fields []string) error) e
 		switch fields := strings.SplitN(row, ":", fieldCount+1); {
 		case strings.IndexByte(row, 0) >= 0:
 			err = errors.New("NUL byte: the file is damaged, or is not UTF-8")
-		case !strings.HasSuffix(line, "\n"):
+		case fieldCount == groupFieldCount && !strings.HasSuffix(line, "\n"):
 			// A truncated last member ("anna" to "ann") would name another user.
-			err = errors.New("no newline at the end of the line: the file may be half-written")
+			err = errors.New("no newline at the end of the line: the file may be half-written; if it is complete, add one")
 		case len(fields) != fieldCount:
 			err = fmt.Errorf("%d colon-separated fields, expected %d", strings.Count(row, ":")+1, fieldCount)
 		default:
@@ -90,7 +92,7 @@ func parseID(kind, text string) (uint32, error) {
 func parseAccounts(passwd, group table) (map[uint32]*account, error) {
 	accounts := map[uint32]*account{}
 	accountsByName := map[string][]*account{}
-	err := passwd.parseRows(7, func(fields []string) error {
+	err := passwd.parseRows(passwdFieldCount, func(fields []string) error {
 		uid, uidErr := parseID("uid", fields[2])
 		gid, gidErr := parseID("gid", fields[3])
 		if accounts[uid] == nil {
@@ -104,7 +106,7 @@ func parseAccounts(passwd, group table) (map[uint32]*account, error) {
 		return nil, err
 	}
 	delete(accountsByName, "") // An empty member list must not match an empty name.
-	err = group.parseRows(4, func(fields []string) error {
+	err = group.parseRows(groupFieldCount, func(fields []string) error {
 		gid, err := parseID("gid", fields[2])
 		for member := range strings.SplitSeq(fields[3], ",") {
 			for _, account := range accountsByName[strings.TrimSpace(member)] {

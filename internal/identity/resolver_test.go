@@ -92,7 +92,7 @@ func TestUnknownUserIsRefusedAndLoggedOnce(t *testing.T) {
 }
 
 func TestEditorConventionsGiveTheSameAccounts(t *testing.T) {
-	expected, err := parseAccounts(table{text: samplePasswd}, table{text: sampleGroup})
+	expected, err := parseAccounts(table{text: strings.TrimSuffix(samplePasswd, "\n")}, table{text: sampleGroup})
 	require.NoError(t, err)
 	for name, convert := range map[string]func(string) string{
 		"CRLF":            strings.NewReplacer("\n", "\r\n").Replace,
