@@ -6,7 +6,6 @@ package netdelay
 import (
 	"bytes"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
@@ -105,8 +104,6 @@ func waitUntil(due time.Time) {
 		if remaining > spinTime {
 			duration := unix.NsecToTimespec(int64(remaining - spinTime))
 			_ = unix.Nanosleep(&duration, nil) // EINTR repeats the loop.
-		} else {
-			runtime.Gosched()
 		}
 	}
 }
