@@ -1,0 +1,21 @@
+# Knowing when an unlinked file can be freed
+
+## Problem
+
+An unlinked file must live while any client can use it: through a descriptor, an O_PATH descriptor, or a system call between its LOOKUP and its OPEN. FUSE reports only the first. For the others the only signal is FORGET. One server has 8 million handles, a budget of 100 bytes each, and no grace period.
+
+## Options (reasoned, not built, except the last)
+
+1. **An open-handle table on the server, reasserted after a restart.** Needs a close RPC, misses O_PATH, and needs a timer for the lookup-to-open window. A timer is a wrong answer waiting for a paused process.
+2. **No state; ask every client about each orphan.** No per-handle memory at all. But 37,000 unlinks/s × 4,000 clients × 8 bytes is 1.2 GB/s, and one absent workstation delays every orphan by a lease.
+3. **A Bloom filter for each session.** 4,000 probes for each orphan, no deletion, and it cannot serve ETXTBSY or page invalidation.
+4. **Release with the tag of the latest grant.** Wrong: with grants 9 and 10 both counted and reply 9 still in flight, releasing 10 drops a hold that the client is about to use.
+5. **Counted holds for each connection**, like FUSE's nlookup. Within one connection every reply arrives or the connection dies, so counts are exact. A new connection restarts them by reassertion, which is also the restart path, so there is one mechanism and it runs on every reconnect. Chosen.
+
+## Consequences
+
+- The server's table follows the clients' kernel inode caches and not their opens, so the mount prunes idle inodes.
+- Entries belong to the session and carry a connection number. With one holder for each connection, a reconnect storm would have turned 8 million sole entries (24-byte slots) into shared ones (a 120-byte map each).
+- The same table, with other kinds, gives ETXTBSY and page invalidation.
+- ETXTBSY fails open when the other client does not answer. A linker's client that dies within the 20 ms release delay would otherwise make a finished binary unrunnable for a whole lease.
+- A local `rm` frees space at once, and ours a few round trips later. A call that gets ENOSPC just after an unlink therefore waits for the reaper and tries once more.
