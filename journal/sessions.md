@@ -18,4 +18,4 @@ The deadline is on CLOCK_BOOTTIME. A hypervisor that stops that clock during a p
 
 ## Rollback detection
 
-A bare log position is not enough: a new client can push the rolled-back log past the old position before an old client connects. The server keeps the end position of each start (epoch) and a random nonce. The nonce has an HMAC, so that a host cannot stop a volume by inventing an epoch, and so that after `accept-rollback` changes the secret, old witnesses are ignored.
+A bare log position is not enough: a new client can push the rolled-back log past the old position before an old client connects. The server keeps the end position of each start (epoch) and a random nonce. The witness has an HMAC, so that a host cannot stop a volume by inventing an epoch or a position (the first version sealed only the epoch), and so that after `accept-rollback` changes the secret, old witnesses are ignored.

@@ -69,7 +69,9 @@ func (c *Client) deliverReply(connection *connection, reply *protocol.Reply) {
 	defer c.mu.Unlock()
 	c.lastHeard = time.Now()
 	connection.observeClockLocked(reply.Clock, c.lastHeard)
-	c.witness.Position = max(c.witness.Position, reply.Position)
+	if reply.Position > c.witness.Position {
+		c.witness.Position, c.witness.Seal = reply.Position, reply.Seal
+	}
 	if reply.Recall != nil {
 		c.startRecallLocked(connection, reply.Recall)
 	} else if pending := c.calls[reply.Tag]; pending != nil {

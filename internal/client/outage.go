@@ -98,7 +98,7 @@ func (c *Client) settleAbandonedLocked(pending *call) {
 	case pending.reply.Status == protocol.StatusLate || pending.reply.Errno != 0:
 		outcome = "not applied"
 	}
-	c.logger.Warn("timed-out call settled", describeCall(&pending.request), "outcome", outcome)
+	c.logger.Warn("timed-out call settled", describeCall(&pending.request), slog.String("outcome", outcome))
 }
 
 func describeCall(request *protocol.Request) slog.Attr {

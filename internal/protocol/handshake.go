@@ -12,6 +12,7 @@ type Witness struct {
 	Epoch    uint64 // counts the volume's starts; zero if nothing was seen
 	Nonce    uint64 // random for each start
 	Position uint64 // durable log position
+	Seal     uint64 // authenticates the other fields
 }
 
 // Code implements codec.Message.
@@ -19,6 +20,7 @@ func (w *Witness) Code(c *codec.Codec) {
 	codec.Unsigned(c, &w.Epoch)
 	codec.Unsigned(c, &w.Nonce)
 	codec.Unsigned(c, &w.Position)
+	codec.Unsigned(c, &w.Seal)
 }
 
 // Hello is the first frame from a client. In every version, it starts with Version.

@@ -25,9 +25,10 @@ const (
 
 // Reply is the result of one call or, if Tag is zero, carries a Recall.
 type Reply struct {
-	Tag      uint64
-	Clock    time.Duration // the server's clock
-	Position uint64        // the durable log position, for Hello.Witness
+	Tag   uint64
+	Clock time.Duration // the server's clock
+	// Position and Seal update the connection's Witness.
+	Position, Seal uint64
 
 	Status Status
 	Errno  unix.Errno
@@ -58,6 +59,7 @@ func (r *Reply) Code(c *codec.Codec) {
 	codec.Unsigned(c, &r.Tag)
 	codec.Signed(c, &r.Clock)
 	codec.Unsigned(c, &r.Position)
+	codec.Unsigned(c, &r.Seal)
 	codec.Unsigned(c, &r.Status)
 	codec.Unsigned(c, &r.Errno)
 	for index := range codec.List(c, &r.Entries, MaxPathSize/2+1) {

@@ -147,7 +147,8 @@ func (c *connection) readRequests() error {
 
 func (c *connection) enqueueReply(reply *protocol.Reply) {
 	if c.volume.Err() == nil {
-		reply.Clock, reply.Position = c.volume.ReadClock(), c.volume.GetWitness().Position
+		witness := c.volume.GetWitness()
+		reply.Clock, reply.Position, reply.Seal = c.volume.ReadClock(), witness.Position, witness.Seal
 		c.stream.Enqueue(reply)
 	}
 }

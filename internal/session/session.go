@@ -12,12 +12,24 @@ import (
 	"nelmark.example/nelfs/internal/protocol"
 )
 
+// Open is the access that an open was checked for, and for whom.
+type Open struct {
+	Access, UID uint32
+}
+
+// Code implements codec.Message.
+func (o *Open) Code(c *codec.Codec) {
+	codec.Unsigned(c, &o.Access)
+	codec.Unsigned(c, &o.UID)
+}
+
 // Result is what a mutation returned.
 type Result struct {
 	IsLate        bool // it was refused without being executed
 	Errno         unix.Errno
 	File          protocol.FileID // the created or changed file, if any
 	Attributes    protocol.Attributes
+	Open          Open // zero unless the mutation opened File
 	Offset, Count uint64
 }
 
@@ -28,6 +40,7 @@ func (r *Result) Code(c *codec.Codec) {
 	r.File.Code(c)
 	if r.File != (protocol.FileID{}) {
 		r.Attributes.Code(c)
+		r.Open.Code(c)
 	}
 	codec.Unsigned(c, &r.Offset)
 	codec.Unsigned(c, &r.Count)

@@ -14,7 +14,7 @@ import (
 	"nelmark.example/nelfs/internal/protocol"
 )
 
-// Handle types, from include/linux/exportfs.h and fs/xfs/xfs_export.h.
+// Handle types, from enum fid_type and fs/xfs/xfs_export.h in the kernel.
 const (
 	handleInode32    = 0x01 // 32-bit inode, generation; on tmpfs: generation, 64-bit inode
 	handleXFSInode64 = 0x81 // 64-bit inode, generation

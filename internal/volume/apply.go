@@ -139,7 +139,7 @@ func (e *execution) finish(callErr error) (result session.Result, err error) {
 			return result, err
 		}
 		if callErr == nil && e.op != protocol.OpWrite && e.op != protocol.OpAllocate {
-			result.File, result.Attributes = e.target.ID, e.target.Attributes
+			result.File, result.Attributes, result.Open = e.target.ID, e.target.Attributes, e.open
 		}
 	}
 	if err := v.step("orphan-settled"); err != nil {

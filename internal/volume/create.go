@@ -12,9 +12,6 @@ import (
 
 func prepareCreate(p *plan) error {
 	request := p.call.Request
-	if request.Flags&protocol.FlagExecute != 0 {
-		return unix.EINVAL
-	}
 	if request.Target.Path == "" {
 		file, err := p.lockTarget()
 		if err != nil {
@@ -60,7 +57,7 @@ func (p *plan) prepareOpen(file *tree.File, checkSearch func() error) error {
 	if isTruncating {
 		p.intent.op, p.intent.isOpen, p.intent.change.Mask = protocol.OpSetAttributes, true, protocol.ChangeSize
 	} else {
-		p.unchanged = &session.Result{File: file.ID, Attributes: file.Attributes}
+		p.unchanged = &session.Result{File: file.ID, Attributes: file.Attributes, Open: p.intent.open}
 	}
 	return nil
 }

@@ -106,7 +106,7 @@ func (v *Volume) changeLock(call *Call) (session.Result, error) {
 	switch {
 	case request.Lock.Type == protocol.Unlock && lockCount == 0:
 		return result, nil
-	case request.Lock.Type != protocol.Unlock && lockCount >= MaxLockCount:
+	case lockCount >= MaxLockCount && (request.Lock.Type != protocol.Unlock || v.fileLocks.WouldSplit(request)):
 		return session.Result{Errno: unix.ENOLCK}, nil
 	}
 	defer v.admissions.leave(call)

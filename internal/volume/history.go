@@ -46,17 +46,16 @@ func (h *history) startEpoch(root protocol.FileID, position uint64) {
 		last := &h.epochs[len(h.epochs)-1]
 		last.Position, number = position, last.Epoch+1
 	}
-	var random [4]byte
-	_, _ = rand.Read(random[:])
-	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: h.makeNonce(number, binary.BigEndian.Uint32(random[:]))})
+	var nonce [8]byte
+	_, _ = rand.Read(nonce[:])
+	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: binary.BigEndian.Uint64(nonce[:])})
 	h.epochs = h.epochs[max(len(h.epochs)-maxEpochCount, 0):]
 }
 
-// makeNonce authenticates an epoch, so that a witness of one that a rollback
-// erased can be told from a witness of another volume.
-func (h *history) makeNonce(epoch uint64, random uint32) uint64 {
-	digest := h.deriveKey(fmt.Sprintf("epoch %d %d", epoch, random))
-	return uint64(random)<<32 | uint64(binary.BigEndian.Uint32(digest))
+// makeSeal authenticates a witness, so that one from a history that a rollback
+// erased can be told from one that is invented or of another volume.
+func (h *history) makeSeal(witness protocol.Witness) uint64 {
+	return binary.BigEndian.Uint64(h.deriveKey(fmt.Sprintf("witness %d %d %d", witness.Epoch, witness.Nonce, witness.Position)))
 }
 
 func (h *history) deriveKey(purpose string) []byte {
@@ -70,8 +69,14 @@ func (v *Volume) DeriveHostKey(host string) []byte { return v.history.deriveKey(
 
 // GetWitness returns the present point in the volume's history.
 func (v *Volume) GetWitness() protocol.Witness {
+	position := v.log.GetDurablePosition()
+	if cached := v.witness.Load(); cached != nil && cached.Position == position {
+		return *cached
+	}
 	witness := v.history.epochs[len(v.history.epochs)-1]
-	witness.Position = v.log.GetDurablePosition()
+	witness.Position = position
+	witness.Seal = v.history.makeSeal(witness)
+	v.witness.Store(&witness)
 	return witness
 }
 
@@ -79,11 +84,11 @@ func (v *Volume) GetWitness() protocol.Witness {
 // in its history that the disk lacks.
 func (v *Volume) checkWitness(host string, seen protocol.Witness) error {
 	epochs := v.history.epochs
-	if seen.Epoch < epochs[0].Epoch || seen.Nonce != v.history.makeNonce(seen.Epoch, uint32(seen.Nonce>>32)) {
+	if seen.Epoch < epochs[0].Epoch || seen.Seal != v.history.makeSeal(seen) {
 		return nil
 	}
 	index := slices.IndexFunc(epochs, func(epoch protocol.Witness) bool { return epoch.Epoch == seen.Epoch && epoch.Nonce == seen.Nonce })
-	if index == len(epochs)-1 || index >= 0 && seen.Position <= epochs[index].Position {
+	if index == len(epochs)-1 && seen.Position <= v.log.GetDurablePosition() || index >= 0 && seen.Position <= epochs[index].Position {
 		return nil
 	}
 	evidence := fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)

@@ -80,7 +80,14 @@ func (v *Volume) mutateTree(p *plan) (session.Result, error) {
 	if !ok {
 		return session.Result{Errno: unix.ENOSYS}, nil
 	}
-	p.intent.op = p.call.Request.Op
+	request := p.call.Request
+	p.intent.op = request.Op
+	if request.Op == protocol.OpCreate || request.Op == protocol.OpCreateTemporary {
+		if request.Flags&protocol.FlagExecute != 0 {
+			return session.Result{Errno: unix.EINVAL}, nil
+		}
+		p.intent.open = session.Open{Access: getOpenAccess(request), UID: request.Caller.UID}
+	}
 	err := operation.prepare(p)
 	p.closeFiles() // no descriptor is held while waiting for the log
 	switch {
@@ -155,7 +162,8 @@ func (c *Call) setResult(result session.Result) {
 	if !result.Attributes.IsDirectory() && (result.File != request.Target.Base.ID || request.Op == protocol.OpLink) {
 		c.grant(result.File, protocol.HoldReference)
 	}
-	if request.Op == protocol.OpCreate || request.Op == protocol.OpCreateTemporary {
+	// A request that only reuses the ID of an open gets no handle.
+	if result.Open == (session.Open{Access: getOpenAccess(request), UID: request.Caller.UID}) {
 		// If the user was removed since the first execution, so is the handle's access.
 		opener := request.Caller
 		if c.user != nil || c.resolveUser() == nil {

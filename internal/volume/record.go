@@ -88,6 +88,8 @@ type intent struct {
 	// orphan is the file that loses its last name or, in a link, gains its first.
 	orphan protocol.FileID
 
+	open session.Open // what the reply's handle may give
+
 	// The state of file before the mutation.
 	priorSize       uint64
 	priorChangeTime protocol.Timestamp
@@ -111,6 +113,7 @@ func (i *intent) Code(c *codec.Codec) {
 	i.source.Code(c)
 	i.file.Code(c)
 	i.orphan.Code(c)
+	i.open.Code(c)
 	codec.Unsigned(c, &i.priorSize)
 	i.priorChangeTime.Code(c)
 	c.Bool(&i.hadXattr)

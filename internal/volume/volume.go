@@ -11,12 +11,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/filelock"
 	"nelmark.example/nelfs/internal/hold"
 	"nelmark.example/nelfs/internal/keylock"
 	"nelmark.example/nelfs/internal/orphan"
+	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/session"
 	"nelmark.example/nelfs/internal/tree"
 	"nelmark.example/nelfs/internal/wal"
@@ -35,7 +37,8 @@ type Volume struct {
 	stateLock *os.File
 	tree      *tree.Tree
 	log       *wal.Log
-	history   history // constant once Open has returned
+	history   history                          // constant once Open has returned
+	witness   atomic.Pointer[protocol.Witness] // the latest result of GetWitness
 
 	sessions   *session.Table
 	fileLocks  *filelock.Table
