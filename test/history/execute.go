@@ -111,7 +111,14 @@ func countEntries(path string) (int, error) {
 		return 0, err
 	}
 	defer unix.Close(directory)
-	buffer := make([]byte, 4096) // A partition's directory fits one call.
+	// A partition's directory fits one getdents, unless a signal cuts that short.
+	var allSignals, previousMask unix.Sigset_t
+	allSignals.Val[0] = ^allSignals.Val[0]
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &allSignals, &previousMask); err != nil {
+		return 0, err
+	}
+	defer unix.PthreadSigmask(unix.SIG_SETMASK, &previousMask, nil) //nolint:errcheck // The same call just succeeded.
+	buffer := make([]byte, 4096)
 	length, err := unix.Getdents(directory, buffer)
 	_, _, names := unix.ParseDirent(buffer[:max(0, length)], -1, nil)
 	count := 0

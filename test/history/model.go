@@ -69,13 +69,12 @@ func (t *transition) expectResult(matches bool) {
 
 // checkParent requires the permissions in mask on the directory of path. The
 // directory that contains the partition permits everything.
-func (t *transition) checkParent(path Path, mask uint32) bool {
+func (t *transition) checkParent(path Path, mask uint32) {
 	if parentPath, isName := path.getParent(); isName {
 		parent := t.getFile(t.entries[parentPath])
 		t.failIf(parent == nil, unix.ENOENT)
 		t.failIf(parent != nil && !parent.permits(t.User, mask), unix.EACCES)
 	}
-	return t.hasError
 }
 
 // lookUp returns the file at path, which must exist.
@@ -163,7 +162,19 @@ func (t *transition) stat() {
 	if subject.inode == 0 {
 		subject.inode = t.Attributes.Inode
 	}
-	t.expectResult(t.Attributes == subject.getAttributes())
+	expected := subject.getAttributes()
+	if t.isOnRemovedDirectory() {
+		expected.Mode, expected.Owner = unix.S_IFDIR|t.Attributes.Mode&0o777, t.Attributes.Owner
+	}
+	t.expectResult(t.Attributes == expected)
+}
+
+// isOnRemovedDirectory selects the calls for which the model allows more than a
+// local disk does. The server cannot keep a removed directory, so its descriptor
+// shows the attributes that the mount saw last, and cannot change them.
+func (t *transition) isOnRemovedDirectory() bool {
+	subject := t.getSubject()
+	return t.Path == Descriptor && subject.hasType(unix.S_IFDIR) && subject.linkCount == 0
 }
 
 func (t *transition) access() {
@@ -246,6 +257,7 @@ func (t *transition) remove() {
 
 func (t *transition) chmod() {
 	subject := t.getSubject()
+	t.failIf(t.isOnRemovedDirectory() && t.Errno == unix.ENOENT, unix.ENOENT)
 	t.failIf(subject.hasType(unix.S_IFLNK), unix.ENOENT) // chmod follows it, and its target is absent.
 	if !t.failIf(t.User.UID != 0 && t.User.UID != subject.owner.UID, unix.EPERM) {
 		subject.mode = subject.mode&unix.S_IFMT | t.Mode
