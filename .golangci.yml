@@ -30,6 +30,11 @@ linters:
         # comes from fsync, never from close.
         - golang.org/x/sys/unix.Close
         - syscall.Close
+    misspell:
+      ignore-rules:
+        - exportfs
+    sloglint:
+      no-mixed-args: false
     nolintlint:
       require-explanation: true
       require-specific: true
