@@ -1,0 +1,221 @@
+package permission
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/test/testcluster"
+)
+
+const slapdConfig = `include /etc/ldap/schema/core.schema
+include /etc/ldap/schema/cosine.schema
+include /etc/ldap/schema/nis.schema
+moduleload back_mdb
+database mdb
+dbnosync
+suffix dc=test
+rootdn cn=admin,dc=test
+rootpw test
+directory %s
+`
+
+// nameServiceScript runs in a private mount namespace, so that this machine's
+// own NSS configuration stays as it is. It first drops its copies of the mounts
+// that other tests need to unmount.
+const nameServiceScript = `
+findmnt -rno TARGET,FSTYPE,SOURCE | awk '$2 ~ /^fuse/ || $3 ~ "^/dev/loop" { print $1 }' | sort -r | xargs -r umount -lcin
+set -e
+mount -nt tmpfs none /run
+mkdir /run/nslcd
+printf 'passwd: files ldap\ngroup: files ldap\n' >/run/nsswitch.conf
+printf 'uri %s\nbase dc=test\n' "$1" >/run/nslcd.conf
+chmod 600 /run/nslcd.conf
+mount -n --bind /run/nsswitch.conf /etc/nsswitch.conf
+mount -n --bind /run/nslcd.conf /etc/nslcd.conf
+exec nslcd --nofork
+`
+
+const (
+	leaveRender = "dn: cn=render,dc=test\nchangetype: modify\ndelete: memberUid\nmemberUid: ann\n"
+	joinRender  = "dn: cn=render,dc=test\nchangetype: modify\nadd: memberUid\nmemberUid: ann\n"
+	deleteAnn   = "dn: uid=ann,dc=test\nchangetype: delete\n"
+)
+
+var ann, bob = newUser(61001, renderGID), newUser(61002, renderGID)
+
+// ldapFixture is a cluster whose servers each reach one OpenLDAP server through
+// an NSS of their own. The operator works on client 0, and users on client 1.
+type ldapFixture struct {
+	*testcluster.Cluster
+	uri     string
+	daemons []*os.Process // nslcd, by server index
+	paths   []string      // a file that only the group render can open, by server index
+}
+
+func startDaemon(t *testing.T, unshareFlags uintptr, name string, arguments ...string) *os.Process {
+	command := exec.Command(name, arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unshareFlags, Pdeathsig: syscall.SIGKILL}
+	var output strings.Builder
+	command.Stdout, command.Stderr = &output, &output
+	require.NoError(t, command.Start(), "this test needs the packages slapd, ldap-utils, nslcd and libnss-ldapd")
+	t.Cleanup(func() {
+		_ = command.Process.Kill() // It may have exited.
+		if err := command.Wait(); t.Failed() {
+			t.Logf("%s: %v\n%s", name, err, &output)
+		}
+	})
+	return command.Process
+}
+
+func waitForSuccess(t *testing.T, command ...string) {
+	require.Eventually(t, func() bool { return exec.Command(command[0], command[1:]...).Run() == nil }, time.Minute, 20*time.Millisecond, "%q", command)
+}
+
+// buildEditCommand returns a command that applies an LDIF text.
+func (f *ldapFixture) buildEditCommand(t *testing.T, ldif string) []string {
+	path := filepath.Join(t.TempDir(), "change.ldif")
+	require.NoError(t, os.WriteFile(path, []byte(ldif), 0o600))
+	return []string{"ldapmodify", "-a", "-x", "-H", f.uri, "-D", "cn=admin,dc=test", "-w", "test", "-f", path}
+}
+
+// buildPrefix returns the prefix that runs a command with a server's NSS.
+func (f *ldapFixture) buildPrefix(server int, command ...string) []string {
+	return append([]string{"nsenter", "--mount", "--target", fmt.Sprint(f.daemons[server].Pid)}, command...)
+}
+
+func (f *ldapFixture) startDirectory(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	f.uri = "ldap://" + listener.Addr().String()
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(directory+"/slapd.conf", fmt.Appendf(nil, slapdConfig, directory), 0o600))
+	require.NoError(t, listener.Close())
+	startDaemon(t, 0, "slapd", "-d", "0", "-f", directory+"/slapd.conf", "-h", f.uri)
+
+	ldif := "dn: dc=test\nobjectClass: domain\ndc: test\n\n"
+	for name, account := range map[string]user{"ann": ann, "bob": bob} {
+		ldif += fmt.Sprintf("dn: uid=%s,dc=test\nobjectClass: account\nobjectClass: posixAccount\ncn: %[1]s\nuid: %[1]s\nuidNumber: %d\ngidNumber: %d\nhomeDirectory: /\n\n",
+			name, account.UID, account.GID)
+	}
+	ldif += fmt.Sprintf("dn: cn=render,dc=test\nobjectClass: posixGroup\ncn: render\ngidNumber: %d\nmemberUid: ann\nmemberUid: bob\n", renderGID)
+	waitForSuccess(t, f.buildEditCommand(t, ldif)...)
+}
+
+func startLDAPFixture(t *testing.T, serverCount int) *ldapFixture {
+	f := &ldapFixture{}
+	f.startDirectory(t)
+	for server := range serverCount {
+		f.daemons = append(f.daemons, startDaemon(t, unix.CLONE_NEWNS, "sh", "-c", nameServiceScript, "sh", f.uri))
+		waitForSuccess(t, f.buildPrefix(server, "getent", "passwd", "ann")...)
+	}
+	f.Cluster = testcluster.Start(t, testcluster.Options{Servers: serverCount, Proxy: true, RootHosts: []string{"client0"}})
+	for server := range serverCount {
+		node := fmt.Sprint("server", server)
+		var settings config.Server
+		_, err := config.Decode(f.GetConfigPath(node), &settings)
+		require.NoError(t, err)
+		settings.Identity, settings.PasswdFile, settings.GroupFile = config.IdentityDirectory, "", ""
+		settings.GetentCommand = f.buildPrefix(server, "getent")
+		require.NoError(t, config.Write(f.GetConfigPath(node), settings))
+		f.StopNode(node)
+		f.StartNode(node)
+		createFile(t, f.GetMountPath(0, server)+"/file", false, 0o060, 0, renderGID)
+		f.paths = append(f.paths, f.GetMountPath(1, server)+"/file")
+	}
+	f.expectAccess(t, ann, nil)
+	return f
+}
+
+// runCommand runs `nelfs identity` with a client's configuration, and has it
+// apply ldif unless that is empty.
+func (f *ldapFixture) runCommand(t *testing.T, client, ldif string, arguments ...string) (string, error) {
+	command := slices.Concat(f.buildPrefix(0, testcluster.GetBinaryPath(t), "identity", "--config", f.GetConfigPath(client)), arguments)
+	if ldif != "" {
+		command = slices.Concat(command, []string{"--"}, f.buildEditCommand(t, ldif))
+	}
+	output, err := exec.Command(command[0], command[1:]...).CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("%w: %s", err, output)
+	}
+	return string(output), err
+}
+
+func (f *ldapFixture) expectAccess(t *testing.T, caller user, expected error) {
+	for server, path := range f.paths {
+		require.Equal(t, expected, tryOpen(caller, path, unix.O_RDONLY), "uid %d on server %d", caller.UID, server)
+	}
+}
+
+func TestDirectoryRevocationAppliesToNextCall(t *testing.T) {
+	t.Parallel()
+	f := startLDAPFixture(t, 2)
+	f.expectAccess(t, newUser(61999, renderGID), unix.EACCES)
+	for _, path := range f.paths {
+		descriptor := openAs(t, ann, path, unix.O_RDWR)
+		membership := scenario{ann, func(isGranted bool) error {
+			if isGranted {
+				return getError(f.runCommand(t, "client0", joinRender, "apply"))
+			}
+			return getError(f.runCommand(t, "client0", leaveRender, "revoke", "ann", "render"))
+		}, []func() error{
+			func() error { return openAndClose(path, unix.O_RDONLY) },
+			func() error { return readByte(descriptor) },
+			func() error { return writeByte(descriptor) },
+		}}
+		var result tally
+		for range 10 {
+			require.NoError(t, membership.runRound(&result))
+		}
+		t.Logf("%+v", result)
+		require.Zero(t, result.LateSuccesses+result.IllegalRounds)
+	}
+
+	output, err := f.runCommand(t, "client0", deleteAnn, "revoke", "ann")
+	require.NoError(t, err)
+	require.Equal(t, 2, strings.Count(output, ": enforced\n"))
+	f.expectAccess(t, ann, unix.EACCES)
+	f.expectAccess(t, bob, nil)
+	require.ErrorContains(t, getError(f.runCommand(t, "client0", "", "revoke", "ann")), "give its numeric ID")
+	require.NoError(t, getError(f.runCommand(t, "client0", "", "revoke", fmt.Sprint(ann.UID))))
+	require.ErrorContains(t, getError(f.runCommand(t, "client0", deleteAnn, "apply")), "no server was contacted")
+}
+
+func TestServerThatMissedRevocationDoesNotServeOldCopy(t *testing.T) {
+	t.Parallel()
+	f := startLDAPFixture(t, 4)
+	// Server 1 is cut off from the operator, server 2 from the directory too,
+	// and server 3 is paused.
+	f.GetProxy(0, 1).SetBlocked(true, true)
+	f.GetProxy(0, 2).SetBlocked(true, true)
+	require.NoError(t, f.daemons[2].Signal(unix.SIGSTOP))
+	f.PauseNode("server3")
+	output, err := f.runCommand(t, "client0", leaveRender, "revoke", "ann", "render")
+	f.ResumeNode("server3")
+	require.Error(t, err)
+	require.Regexp(t, `server0 \S+ enforced\n.*3 of 4 servers did not confirm.*\nserver1 .*\nserver2 .*\nserver3 `, output)
+	f.expectAccess(t, ann, unix.EACCES)
+	f.paths = slices.Delete(f.paths, 2, 3)
+	f.expectAccess(t, bob, nil)
+}
+
+func TestCommandReportsWhatIsNotRevoked(t *testing.T) {
+	t.Parallel()
+	f := startLDAPFixture(t, 1)
+	squashed := make(chan error)
+	go func() { squashed <- getError(f.runCommand(t, "client1", "", "apply")) }()
+	_, err := f.runCommand(t, "client0", "", "revoke", "ann", "render")
+	require.ErrorContains(t, <-squashed, "this host must be in the server's root_hosts")
+	require.ErrorContains(t, err, "still grants what was revoked")
+}
