@@ -19,6 +19,12 @@ func (c *Connection) InvalidatePages(nodeID, offset, length uint64) {
 	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: int64(offset), Length: int64(length)})
 }
 
+// InvalidateAttributes keeps the kernel from storing the attributes of any reply
+// to a request that it has already sent. The callers still get them.
+func (c *Connection) InvalidateAttributes(nodeID uint64) {
+	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1})
+}
+
 // InvalidateEntry unhashes a name, so that its node is forgotten when its last
 // user goes. It waits for the lock of the parent directory.
 func (c *Connection) InvalidateEntry(parentID uint64, name string) {

@@ -10,6 +10,9 @@ import (
 
 func fillEntry(out *fuse.EntryOut, found *node, entry *protocol.Entry) {
 	*out = fuse.EntryOut{NodeId: found.id, Attr: convertAttributes(entry)}
+	if found.isLosingLink(entry) {
+		out.Nlink++ // stat shows the count of the GETATTR that follows
+	}
 }
 
 func convertAttributes(entry *protocol.Entry) fuse.Attr {
@@ -32,6 +35,9 @@ func (u *upcall) getAttributes() (*protocol.Entry, fuse.Status) {
 	case status.Ok():
 		entry := reply.GetLastEntry()
 		u.fs.nodes.setAttributes(u.node, &entry.Attributes)
+		if u.node.isLosingLink(entry) {
+			u.fs.device.InvalidateAttributes(u.node.id)
+		}
 		return entry, fuse.OK
 	case u.isRemovedDirectory(status):
 		entry := &protocol.Entry{Node: u.node.reference, Attributes: u.fs.nodes.getAttributes(u.node)}
@@ -40,11 +46,6 @@ func (u *upcall) getAttributes() (*protocol.Entry, fuse.Status) {
 	default:
 		return nil, status
 	}
-}
-
-// isRemovedDirectory interprets the status of a call on the upcall's node itself.
-func (u *upcall) isRemovedDirectory(status fuse.Status) bool {
-	return status == fuse.ENOENT && u.node.isDirectory
 }
 
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {

@@ -29,8 +29,10 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	request := directory.newRequest(protocol.OpReadDirectory, &in.InHeader)
 	request.Offset, request.Length = in.Offset, uint64(in.Size)
 	reply, status := fs.send(request)
-	if !status.Ok() {
-		return directory.node.translateStatus(status)
+	if status == statusStale { // it was removed
+		return fuse.ENOENT
+	} else if !status.Ok() {
+		return status
 	}
 	for _, entry := range reply.Listing {
 		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: entry.Inode, Mode: uint32(entry.Type) << 12, Off: entry.NextOffset}) {

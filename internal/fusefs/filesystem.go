@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"path/filepath"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -58,7 +59,10 @@ var protocolOptions = fuse.MountOptions{
 	DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 }
 
-func mountFileSystem(client volumeClient, source, mountpoint string, logger *slog.Logger) (*fileSystem, error) {
+// mountFileSystem mounts the volume at path within options.Mountpoint.
+func mountFileSystem(client volumeClient, path string, options Options) (*fileSystem, error) {
+	mountpoint := filepath.Join(options.Mountpoint, path)
+	logger := options.Logger.With("mountpoint", mountpoint)
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		client:        client,
@@ -71,7 +75,7 @@ func mountFileSystem(client volumeClient, source, mountpoint string, logger *slo
 	}
 	var err error
 	fs.device, err = fusedev.New(fs, fusedev.Options{
-		Source: source, Mountpoint: mountpoint, Flags: mountFlags, Protocol: protocolOptions, Logger: logger,
+		Source: "nelfs:" + path, Mountpoint: mountpoint, Flags: mountFlags, Protocol: protocolOptions, Logger: logger,
 	})
 	if err != nil {
 		return nil, err

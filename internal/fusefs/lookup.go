@@ -21,13 +21,14 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 	reply, status := u.send(newRequest(protocol.OpLookup, name.name))
 	if !status.Ok() {
-		u.thread.lastFound = foundFile{}
+		u.recordRenameLookup(name, protocol.FileID{})
 		return status
 	}
 	entry := reply.GetLastEntry()
-	isAlias := u.isSourceOfRename(name, entry.Node.ID)
+	// An alias node makes the kernel send RENAME, so that the server decides.
+	source, isAlias := u.recordRenameLookup(name, entry.Node.ID)
 	switch fileType := entry.Attributes.GetType(); {
-	case isAlias && u.isTargetOfExclusiveRename(name):
+	case isAlias && u.isExclusiveRename(source, name):
 		return fuse.ENOENT
 	case fileType == unix.S_IFDIR && !isAlias:
 		u.prepareMove(entry.Node.ID)
@@ -36,7 +37,11 @@ func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 			return status
 		}
 	}
-	fillEntry(out, u.fs.nodes.register(name, entry, reply, isAlias), entry)
+	found := u.fs.nodes.register(name, entry, reply, isAlias)
+	fillEntry(out, found, entry)
+	if found.isDirectory {
+		u.thread.lastDirectory = foundDirectory{found, *u.getSystemCall()}
+	}
 	return fuse.OK
 }
 

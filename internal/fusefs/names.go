@@ -69,6 +69,7 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name string) fuse.Status {
 	u := fs.beginUpcall(header)
 	defer u.end()
+	defer fs.nodes.beginRemoval(entryName{u.node, name})()
 	_, status := u.send(newRequest(op, name))
 	if status.Ok() {
 		fs.nodes.recordRemoval(entryName{u.node, name})
@@ -79,8 +80,9 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
-	u.thread.lastFound = foundFile{}
+	u.thread.renameLookups = renameLookups{}
 	newParent := fs.nodes.get(in.Newdir)
+	defer fs.nodes.beginRemoval(entryName{newParent, newName})()
 	request := newRequest(protocol.OpRename, oldName)
 	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.reference, Path: newName}
 	_, status := u.send(request)

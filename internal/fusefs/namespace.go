@@ -59,6 +59,7 @@ func Mount(options Options) (*Namespace, error) {
 	if err := unix.Mount("nelfs", mountpoint, "tmpfs", mountFlags, "mode=755"); err != nil {
 		return nil, fmt.Errorf("mount %s (this needs CAP_SYS_ADMIN): %w", mountpoint, err)
 	}
+	options.Mountpoint = mountpoint
 	namespace := &Namespace{mountpoint: mountpoint}
 	if err := namespace.mountVolumes(options); err != nil {
 		return nil, errors.Join(err, namespace.Unmount())
@@ -89,7 +90,7 @@ func (n *Namespace) mountVolumes(options Options) error {
 				return err
 			}
 		}
-		fileSystem, err := mountFileSystem(volume.Client, "nelfs:"+volume.Path, path, options.Logger.With("mountpoint", path))
+		fileSystem, err := mountFileSystem(volume.Client, volume.Path, options)
 		if err != nil {
 			return err
 		}

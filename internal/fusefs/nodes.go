@@ -20,6 +20,8 @@ type node struct {
 	isLinkable    atomic.Bool // from O_TMPFILE without O_EXCL, and not linked yet
 	isMovePending atomic.Bool // see directoryMove
 
+	removalEnd atomic.Int64 // see isLosingLink
+
 	// nodeTable.mu guards the rest.
 	lookupCount uint64
 	holds       protocol.HoldSet // HoldReference, unless it is a directory
@@ -35,15 +37,6 @@ type node struct {
 type entryName struct {
 	parent *node
 	name   string
-}
-
-// translateStatus turns the server's ESTALE for a directory that was removed
-// into what a local disk answers.
-func (n *node) translateStatus(status fuse.Status) fuse.Status {
-	if status == statusStale && n.isDirectory {
-		return fuse.ENOENT
-	}
-	return status
 }
 
 // nodeTable mirrors the kernel's inodes and, as far as upcalls show them, its

@@ -9,7 +9,8 @@ import (
 
 const (
 	// executeFlag is __FMODE_EXEC, which execve sets and open cannot.
-	executeFlag = 0x20
+	executeFlag           = 0x20
+	maxCreateAttemptCount = 16
 	// serverOpenFlags are the flags that affect the server's checks and results.
 	serverOpenFlags = unix.O_ACCMODE | unix.O_CREAT | unix.O_EXCL | unix.O_TRUNC | unix.O_APPEND | unix.O_NOATIME
 )
@@ -53,14 +54,7 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 	defer u.end()
 	request := newRequest(op, name)
 	request.OpenFlags, request.Mode, request.Umask = in.Flags&serverOpenFlags, in.Mode&0o7777, in.Umask
-	reply, status := u.send(request)
-	if reply != nil && reply.Errno == unix.ESTALE {
-		// Unless the directory is gone, the name has become a symlink or special
-		// file, and ESTALE makes the kernel walk again.
-		if _, status := u.send(newRequest(protocol.OpLookup, "")); status.Ok() {
-			return statusStale
-		}
-	}
+	reply, status := u.sendCreate(request)
 	if !status.Ok() {
 		return status
 	}
@@ -73,6 +67,26 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 	}
 	out.OpenOut = fuse.OpenOut{Fh: fs.addHandle(created, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
 	return fuse.OK
+}
+
+// sendCreate handles the server's ESTALE for a name that has become a symlink or
+// special file since its lookup. That makes the kernel walk again, but only once,
+// so it is passed on only while the name still is one.
+func (u *upcall) sendCreate(request *protocol.Request) (*protocol.Reply, fuse.Status) {
+	for range maxCreateAttemptCount {
+		reply, status := u.send(request)
+		if reply == nil || reply.Errno != unix.ESTALE {
+			return reply, status
+		}
+		reply, status = u.send(newRequest(protocol.OpLookup, request.Target.Path))
+		if reply == nil || reply.Errno == unix.ESTALE { // the directory is gone
+			return nil, status
+		}
+		if status.Ok() && reply.GetLastEntry().Attributes.GetType() != unix.S_IFREG {
+			break
+		}
+	}
+	return nil, statusStale
 }
 
 // Fsync needs no call, since every acknowledged write is durable.

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -21,6 +22,7 @@ const (
 	ownershipTime = time.Millisecond
 	// extendTimeout bounds the wait for a page that a waiting READ has locked.
 	extendTimeout        = 100 * time.Millisecond
+	maxClaimBackoff      = time.Second
 	maxParallelDropCount = 64
 )
 
@@ -31,12 +33,13 @@ const (
 type pageCache struct {
 	mu          sync.Mutex
 	isOwner     bool
+	isClaiming  bool   // a READ is trying to make this client the owner
 	recallCount uint64 // DropPages calls that have begun
 	activeCount int    // those that have not ended
 	// waiting are the READs that may be waiting for another client, which may be
 	// waiting for this one's DropPages. That must skip their locked pages.
 	waiting map[*fuse.ReadIn]struct{}
-	changed chan struct{} // closed when waiting grows or a DropPages ends
+	changed chan struct{} // closed when waiting grows, or a claim or DropPages ends
 }
 
 func (c *pageCache) getChangedLocked() <-chan struct{} {
@@ -44,6 +47,13 @@ func (c *pageCache) getChangedLocked() <-chan struct{} {
 		c.changed = make(chan struct{})
 	}
 	return c.changed
+}
+
+func (c *pageCache) waitLocked() {
+	changed := c.getChangedLocked()
+	c.mu.Unlock()
+	<-changed
+	c.mu.Lock()
 }
 
 func (c *pageCache) signalLocked() {
@@ -96,27 +106,34 @@ func (fs *fileSystem) readPages(source *handle, in *fuse.ReadIn, request *protoc
 // overlapped it. It returns no reply if another READ made this client the owner.
 func (fs *fileSystem) takeOwnershipLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagExclusive
-	for !c.isOwner {
-		if c.activeCount > 0 {
-			changed := c.getChangedLocked()
-			c.mu.Unlock()
-			<-changed
-			c.mu.Lock()
-			continue
+	for c.isClaiming && !c.isOwner {
+		c.waitLocked()
+	}
+	if c.isOwner {
+		return nil, fuse.OK
+	}
+	c.isClaiming = true
+	defer c.signalLocked()
+	defer func() { c.isClaiming = false }()
+	for backoff := time.Duration(0); ; {
+		for c.activeCount > 0 {
+			c.waitLocked()
 		}
-		recallCount := c.recallCount
+		recallCount, start := c.recallCount, time.Now()
 		c.mu.Unlock()
 		reply, status := fs.send(&request)
 		c.mu.Lock()
-		if !status.Ok() {
-			return nil, status
-		}
-		if c.recallCount == recallCount {
-			c.isOwner = true
+		if !status.Ok() || c.recallCount == recallCount {
+			c.isOwner = status.Ok()
 			return reply, status
 		}
+		// The recall may have come before the grant, for a claim that was ahead in
+		// the queue. Two clients that repeated at once would void each other for ever.
+		backoff = min(backoff+time.Since(start), maxClaimBackoff)
+		c.mu.Unlock()
+		time.Sleep(rand.N(backoff + 1))
+		c.mu.Lock()
 	}
-	return nil, fuse.OK
 }
 
 // DropPages implements client.Kernel.
@@ -167,8 +184,10 @@ func (fs *fileSystem) dropNodePages(cached *node) {
 	}
 	c.activeCount--
 	c.signalLocked()
+	// A hold would bring more recalls, each of which voids a claim.
+	shouldRefresh := reader != nil && !c.isClaiming
 	c.mu.Unlock()
-	if reader != nil {
+	if shouldRefresh {
 		fs.refreshSize(reader)
 	}
 }

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"path"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -12,42 +13,51 @@ import (
 // The kernel assumes that only its own renames move a file. This file keeps it
 // from drawing wrong conclusions when a lookup shows another client's rename.
 
-// foundFile is the result of a thread's previous lookup.
-type foundFile struct {
-	file       protocol.FileID
-	name       entryName
-	systemCall caller.SystemCall
+// renameLookups are the results of a thread's lookups in one rename system call,
+// in the order of each name's first. The kernel may look a name up twice.
+type renameLookups struct {
+	origin callOrigin
+	names  []entryName
+	files  []protocol.FileID // zero after a failure
 }
 
-// isSourceOfRename reports whether the caller is in a rename whose source was
-// also file. vfs_rename would return success without an upcall, although another
-// client may have made the same rename between the two lookups. Such a target
-// gets an alias node, so that the kernel sends RENAME and the server decides.
-func (u *upcall) isSourceOfRename(name entryName, file protocol.FileID) bool {
-	call, last := u.getSystemCall(), &u.thread.lastFound
-	if call.Kind == caller.KindRename && last.file == file && last.name != name && last.systemCall == *call {
-		return true
+// recordRenameLookup returns the earlier name under which the caller's rename has
+// found file too, if any. vfs_rename would then return success without an
+// upcall, although another client may have made the same rename in between.
+func (u *upcall) recordRenameLookup(name entryName, file protocol.FileID) (source entryName, isFound bool) {
+	if u.getSystemCall().Kind != caller.KindRename {
+		return entryName{}, false
 	}
-	*last = foundFile{file, name, *call}
-	return false
+	lookups := &u.thread.renameLookups
+	if lookups.origin != *u.getOrigin() || len(lookups.names) > protocol.MaxPathSize {
+		*lookups = renameLookups{origin: *u.getOrigin()}
+	}
+	index := slices.Index(lookups.names, name)
+	if index < 0 {
+		index = len(lookups.names)
+		lookups.names, lookups.files = append(lookups.names, name), append(lookups.files, file)
+	}
+	lookups.files[index] = file
+	if earlier := slices.Index(lookups.files, file); earlier < index {
+		return lookups.names[earlier], true
+	}
+	return entryName{}, false
 }
 
-// isTargetOfExclusiveRename reports whether name is the target of a
+// isExclusiveRename reports whether the caller renames source to target with
 // RENAME_NOREPLACE, which the kernel sends only if it finds no target.
-func (u *upcall) isTargetOfExclusiveRename(name entryName) bool {
-	call := u.getSystemCall()
-	return call.GetFlags()&unix.RENAME_NOREPLACE != 0 && path.Base(u.thread.ReadPaths(call)[1]) == name.name
+func (u *upcall) isExclusiveRename(source, target entryName) bool {
+	origin := u.getOrigin()
+	return origin.systemCall.GetFlags()&unix.RENAME_NOREPLACE != 0 &&
+		path.Base(origin.paths[0]) == source.name && path.Base(origin.paths[1]) == target.name
 }
 
 // directoryMove is a lookup that showed a known directory under a new parent.
 // The kernel then moves the directory's one dentry, which repairs getcwd and ".."
 // for its users. That fails with ESTALE while a rename or the old parent holds a
-// lock, and the kernel repeats the system call once. The move is pending until
+// lock, and the kernel repeats some system calls once. The move is pending until
 // that thread makes a request on the directory.
-type directoryMove struct {
-	directory  *node
-	systemCall caller.SystemCall
-}
+type directoryMove foundDirectory
 
 // prepareMove retires the node of a directory whose dentry the kernel could not
 // move below the upcall's node, so that the lookup succeeds with a new inode.
@@ -60,7 +70,9 @@ func (u *upcall) prepareMove(file protocol.FileID) {
 		return
 	}
 	move := directoryMove{directory, *call}
-	if call.Kind == caller.KindRename || u.thread.lastMove == move || directory.isAncestorLocked(u.node) {
+	// rename holds the lock itself, and mkdir, link and the like are not repeated.
+	mayFail := call.Kind == caller.KindRename || call.Kind == caller.KindOtherPath || call.Kind == caller.KindUnknown
+	if mayFail || u.thread.lastMove == move || directory.isAncestorLocked(u.node) {
 		nodes.retireLocked(directory)
 		return
 	}

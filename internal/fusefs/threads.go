@@ -18,9 +18,11 @@ type thread struct {
 	keepsFiles bool
 	wasUsed    bool // since the last closeIdleThreads; guarded by threadTable.mu
 
-	lastFound  foundFile
-	lastMove   directoryMove
-	splitWrite splitWrite
+	renameLookups  renameLookups
+	lastDirectory  foundDirectory
+	isWalkingAgain bool // see translateStatus
+	lastMove       directoryMove
+	splitWrite     splitWrite
 }
 
 type threadTable struct {

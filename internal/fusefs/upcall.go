@@ -16,6 +16,7 @@ type upcall struct {
 
 	systemCall    caller.SystemCall
 	hasSystemCall bool
+	origin        *callOrigin
 	replies       []*protocol.Reply // end releases the holds that are left in these
 }
 
@@ -37,6 +38,21 @@ func (u *upcall) getSystemCall() *caller.SystemCall {
 		u.systemCall, u.hasSystemCall = u.thread.ReadSystemCall(), true
 	}
 	return &u.systemCall
+}
+
+// callOrigin is everything that can be observed of a system call.
+type callOrigin struct {
+	owner      fuse.Owner
+	systemCall caller.SystemCall
+	paths      [2]string
+}
+
+func (u *upcall) getOrigin() *callOrigin {
+	if u.origin == nil {
+		call := u.getSystemCall()
+		u.origin = &callOrigin{u.header.Owner, *call, u.thread.ReadPaths(call)}
+	}
+	return u.origin
 }
 
 // getCaller returns the credentials that a request header carries.
@@ -78,7 +94,7 @@ func (u *upcall) send(request *protocol.Request) (reply *protocol.Reply, status 
 	if reply, status = u.fs.send(request); reply != nil {
 		u.replies = append(u.replies, reply)
 	}
-	return reply, u.node.translateStatus(status)
+	return reply, u.translateStatus(request, status)
 }
 
 // newRequest returns a request for the file at path below the upcall's node.

@@ -110,7 +110,7 @@ func (u *upcall) startSplitWrite(target *handle, first *protocol.Request) fuse.S
 	}
 	var status fuse.Status
 	split.written, status = u.fs.sendWrite(target, &whole)
-	split.isSent = true
+	split.isSent, split.remaining = true, uint64(len(whole.Data)) // the kernel stops at an unreadable page too
 	return status
 }
 

@@ -1,0 +1,176 @@
+package fusefs
+
+import (
+	"io"
+	"log"
+	"log/slog"
+	"net/rpc"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/client"
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/test/testcluster"
+)
+
+// TestMain turns the test binary into an observed mount. A mount in the test
+// process itself would deadlock with the tests' page faults and with their exit.
+func TestMain(m *testing.M) {
+	if len(os.Args) == 4 && os.Args[1] == "observe" {
+		if err := serveObserver(os.Args[2], os.Args[3]); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	m.Run()
+}
+
+type pipes struct {
+	io.Reader
+	io.WriteCloser
+}
+
+// Observer is the client of an observed mount, and its remote control.
+type Observer struct {
+	*client.Client
+	fs            *fileSystem
+	isUnreachable atomic.Bool
+	heldPath      atomic.Pointer[string]
+	held, resumed chan struct{}
+
+	mu             sync.Mutex
+	runningCount   int
+	roundTripCount int // calls that overlap count as one
+}
+
+func serveObserver(configPath, mountpoint string) error {
+	settings, err := config.LoadMount(configPath)
+	if err != nil {
+		return err
+	}
+	credentials, err := pki.LoadCredentials(settings.Source, settings.TLS, pki.RoleClient)
+	if err != nil {
+		return err
+	}
+	dial := credentials.NewDialer(settings.ClusterMap.Volumes["vol0"], settings.SimulatedDelay.Duration)
+	o := &Observer{held: make(chan struct{}), resumed: make(chan struct{})}
+	o.Client = client.New(client.Options{Volume: "vol0", MountName: "observed", Dial: dial, Logger: slog.New(slog.DiscardHandler)})
+	defer o.Close()
+	if o.fs, err = mountFileSystem(o, "/", Options{Mountpoint: mountpoint, Logger: slog.Default()}); err != nil {
+		return err
+	}
+	o.SetKernel(o.fs)
+	if err := rpc.Register(o); err != nil {
+		return err
+	}
+	input, inputWriter := io.Pipe()
+	go rpc.ServeConn(pipes{input, os.Stdout})
+	_, _ = io.Copy(inputWriter, os.Stdin) // until the test ends, however it does
+	return o.fs.device.Unmount()
+}
+
+func (o *Observer) Call(request *protocol.Request) (*protocol.Reply, error) {
+	if o.isUnreachable.Load() {
+		return nil, unix.ETIMEDOUT
+	}
+	o.mu.Lock()
+	if o.runningCount++; o.runningCount == 1 {
+		o.roundTripCount++
+	}
+	o.mu.Unlock()
+	reply, err := o.Client.Call(request)
+	o.mu.Lock()
+	o.runningCount--
+	o.mu.Unlock()
+	if path := o.heldPath.Load(); path != nil && *path == request.Target.Path && o.heldPath.CompareAndSwap(path, nil) {
+		o.held <- struct{}{}
+		<-o.resumed
+	}
+	return reply, err
+}
+
+// Control executes a command, and returns its number if it has one.
+func (o *Observer) Control(command [2]string, result *int) error {
+	switch command[0] {
+	case "hold":
+		o.heldPath.Store(&command[1])
+	case "wait":
+		<-o.held
+	case "resume":
+		o.resumed <- struct{}{}
+	case "disconnect", "reconnect":
+		o.isUnreachable.Store(command[0] == "disconnect")
+	case "drain":
+		o.fs.device.DrainReleases()
+	case "count nodes":
+		o.fs.nodes.mu.Lock()
+		defer o.fs.nodes.mu.Unlock()
+		*result = len(o.fs.nodes.byFile)
+	case "count round trips":
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		*result = o.roundTripCount
+	default:
+		return unix.EINVAL
+	}
+	return nil
+}
+
+// observedMount is a mount whose calls a test can count, hold back and fail.
+type observedMount struct {
+	t        *testing.T
+	observer *rpc.Client
+	path     string
+	remote   string // the same volume on an ordinary mount
+}
+
+// startObservedMount also locks the test to its thread, as a C program would be.
+func startObservedMount(t *testing.T, delay time.Duration) *observedMount {
+	runtime.LockOSThread()
+	cluster := testcluster.Start(t, testcluster.Options{Clients: 1, Identity: "client", Delay: delay})
+	m := &observedMount{t: t, path: filepath.Join(cluster.GetDirectory(), "observed"), remote: cluster.GetMountPath(0, 0)}
+	require.NoError(t, os.Mkdir(m.path, 0o755))
+	command := exec.Command("/proc/self/exe", "observe", cluster.GetConfigPath("client0"), m.path)
+	command.Stderr = os.Stderr
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	m.observer = rpc.NewClient(pipes{output, input})
+	t.Cleanup(func() {
+		m.observer.Close()
+		require.NoError(t, command.Wait())
+	})
+	m.control("drain") // answered once it is mounted
+	return m
+}
+
+func (m *observedMount) control(words ...string) (result int) {
+	var command [2]string
+	copy(command[:], words)
+	assert.NoError(m.t, m.observer.Call("Observer.Control", command, &result), words)
+	return result
+}
+
+// runDuringCall runs action while the reply to the mount's next call for path is held back.
+func (m *observedMount) runDuringCall(path string, action func()) {
+	m.control("hold", path)
+	go func() {
+		m.control("wait")
+		defer m.control("resume")
+		action()
+	}()
+}

@@ -1,0 +1,66 @@
+package fusefs
+
+import (
+	"math"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"nelmark.example/nelfs/internal/caller"
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// foundDirectory is the result of a lookup.
+type foundDirectory struct {
+	directory  *node
+	systemCall caller.SystemCall
+}
+
+// translateStatus handles the server's ESTALE for a directory that is gone. If
+// this system call has just found it by name, the name may now belong to another,
+// and ESTALE makes the kernel walk again, once. Otherwise it is a descriptor's or
+// a working directory, and the answer is ENOENT as on a local disk.
+func (u *upcall) translateStatus(request *protocol.Request, status fuse.Status) fuse.Status {
+	isStale := status == statusStale && u.node.isDirectory
+	if request.Target.Path == "" {
+		t := u.thread
+		if t.isWalkingAgain = isStale && !t.isWalkingAgain && t.lastDirectory == (foundDirectory{u.node, *u.getSystemCall()}); t.isWalkingAgain {
+			return statusStale
+		}
+		t.lastDirectory = foundDirectory{}
+	}
+	if isStale {
+		return fuse.ENOENT
+	}
+	return status
+}
+
+// isRemovedDirectory interprets the status of a call on the upcall's node itself.
+func (u *upcall) isRemovedDirectory(status fuse.Status) bool {
+	return status == fuse.ENOENT && u.node.isDirectory
+}
+
+// linkDropTime is how long the kernel may take to act on the reply to a removal.
+const linkDropTime = 200 * time.Millisecond
+
+var processStart = time.Now()
+
+// beginRemoval notes that an unlink or rename is removing name, and returns the
+// function to call when it replies. The kernel runs one at a time for each file.
+func (t *nodeTable) beginRemoval(name entryName) (end func()) {
+	t.mu.Lock()
+	removed := t.byName[name]
+	t.mu.Unlock()
+	if removed == nil || removed.isDirectory {
+		return func() {}
+	}
+	removed.removalEnd.Store(math.MaxInt64)
+	return func() { removed.removalEnd.Store(int64(time.Since(processStart) + linkDropTime)) }
+}
+
+// isLosingLink reports whether the kernel may yet subtract one from the link count
+// in entry, as the server already has. At zero it would refuse link(2) by itself.
+func (n *node) isLosingLink(entry *protocol.Entry) bool {
+	end := n.removalEnd.Load()
+	return end != 0 && entry.Attributes.LinkCount > 0 && int64(time.Since(processStart)) < end
+}

@@ -1,0 +1,90 @@
+package fusefs
+
+import (
+	"bytes"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestSplitAppendsLandContiguously(t *testing.T) {
+	first, second := startMounts(t)
+	const roundCount = 8
+	for name, shape := range map[string]struct{ partCount, partSize int }{"buffer": {1, 2_500_001}, "vector": {1000, 3}} {
+		size := shape.partCount * shape.partSize
+		var group sync.WaitGroup
+		for index, mount := range []string{first, second, first, second} {
+			descriptor := openFile(t, mount+"/"+name, unix.O_CREAT|unix.O_WRONLY|unix.O_APPEND)
+			parts := make([][]byte, shape.partCount)
+			for part := range parts {
+				parts[part] = bytes.Repeat([]byte{'a' + byte(index)}, shape.partSize)
+			}
+			group.Go(func() {
+				for range roundCount {
+					count, err := unix.Writev(descriptor, parts)
+					assert.NoError(t, err)
+					assert.Equal(t, size, count)
+				}
+			})
+		}
+		group.Wait()
+		content := readFile(t, first+"/"+name)
+		require.Equal(t, 4*roundCount*size, len(content))
+		for ; content != ""; content = content[size:] {
+			require.Equal(t, size, strings.Count(content[:size], content[:1]), "%s: an append was interleaved", name)
+		}
+	}
+}
+
+func TestSplitWriteStopsAtUnreadablePage(t *testing.T) {
+	first, second := startMounts(t)
+	const readableSize = 3 << 20
+	buffer, err := unix.Mmap(-1, 0, 4<<20, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	require.NoError(t, unix.Mprotect(buffer[readableSize:], unix.PROT_NONE))
+	descriptor := openFile(t, first+"/file", unix.O_CREAT|unix.O_WRONLY|unix.O_APPEND)
+	for round := range 2 {
+		count, err := unix.Write(descriptor, buffer)
+		require.NoError(t, err)
+		require.Equal(t, readableSize, count)
+		require.EqualValues(t, (round+1)*readableSize, statFile(t, second+"/file").Size)
+	}
+	require.NoError(t, unix.Munmap(buffer))
+}
+
+func TestSplitWriteObeysFileSizeLimit(t *testing.T) {
+	first, second := startMounts(t)
+	output, err := exec.Command("prlimit", "--fsize=3000000", "dd", "if=/dev/zero", "of="+first+"/file", "bs=8M", "count=1").CombinedOutput()
+	require.Error(t, err, "%s", output)
+	require.EqualValues(t, 3000000, statFile(t, second+"/file").Size)
+}
+
+func TestAppendFlagsOfOneCall(t *testing.T) {
+	first, second := startMounts(t)
+	plain, appending := openFile(t, first+"/file", unix.O_CREAT|unix.O_WRONLY), openFile(t, first+"/file", unix.O_WRONLY|unix.O_APPEND)
+	writeFile(t, second+"/file", "remote")
+	_, err := unix.Pwritev2(plain, [][]byte{[]byte("+end")}, 0, unix.RWF_APPEND)
+	require.NoError(t, err)
+	_, err = unix.Pwritev2(appending, [][]byte{[]byte("R")}, 0, unix.RWF_NOAPPEND)
+	require.NoError(t, err)
+	require.Equal(t, "Remote+end", readFile(t, second+"/file"))
+}
+
+func TestHandleFailsAfterWriteWithUnknownOutcome(t *testing.T) {
+	m := startObservedMount(t, 0)
+	descriptor, err := unix.Open(m.path+"/file", unix.O_CREAT|unix.O_WRONLY|unix.O_CLOEXEC, 0o644)
+	require.NoError(t, err)
+	m.control("disconnect")
+	_, err = unix.Write(descriptor, make([]byte, 3<<20))
+	require.ErrorIs(t, err, unix.ETIMEDOUT)
+	m.control("reconnect")
+	_, err = unix.Write(descriptor, []byte("later"))
+	require.ErrorIs(t, err, unix.EIO)
+	require.ErrorIs(t, unix.Fsync(descriptor), unix.EIO)
+	require.ErrorIs(t, unix.Close(descriptor), unix.EIO)
+}
