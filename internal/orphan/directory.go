@@ -26,9 +26,6 @@ const (
 	reserveName = "reserve"
 	reserveSize = 16 << 20
 	reserveStep = 1 << 20
-	// projectInheritFlag is FS_PROJINHERIT_FL. A directory with it refuses links
-	// to the files of other projects.
-	projectInheritFlag = 0x20000000
 )
 
 // Directory is the set of hidden links. The caller of Link and Unlink holds the
@@ -55,10 +52,9 @@ func OpenDirectory(path string) (_ *Directory, err error) {
 	if d.directory, err = os.Open(path); err != nil {
 		return nil, err
 	}
-	if flags, err := unix.IoctlGetUint32(d.getFD(), unix.FS_IOC_GETFLAGS); err == nil && flags&projectInheritFlag != 0 {
-		if err := unix.IoctlSetPointerInt(d.getFD(), unix.FS_IOC_SETFLAGS, int(flags&^projectInheritFlag)); err != nil {
-			return nil, fmt.Errorf("clear project inheritance on %q: %w", path, err)
-		}
+	// A directory with this flag refuses links to the files of other projects.
+	if err := tree.SetInodeFlag(d.getFD(), tree.ProjectInheritFlag, false); err != nil {
+		return nil, fmt.Errorf("clear project inheritance on %q: %w", path, err)
 	}
 	if d.reserve, err = os.OpenFile(filepath.Join(filepath.Dir(path), reserveName), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, err

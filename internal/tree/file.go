@@ -53,6 +53,24 @@ func (f *File) Stat() error {
 	return nil
 }
 
+// Inode flags, from include/uapi/linux/fs.h.
+const (
+	AppendOnlyFlag     = 0x20       // FS_APPEND_FL
+	ProjectInheritFlag = 0x20000000 // FS_PROJINHERIT_FL
+)
+
+// SetInodeFlag sets or clears one flag, like chattr. fd is not O_PATH.
+func SetInodeFlag(fd int, flag uint32, isSet bool) error {
+	flags, err := unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS)
+	if errors.Is(err, unix.ENOTTY) && !isSet { // tmpfs before Linux 6.0
+		return nil
+	}
+	if err != nil || (flags&flag != 0) == isSet {
+		return err
+	}
+	return unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(flags^flag))
+}
+
 // CheckAccess asks the kernel whether the thread's effective IDs have the access in mask.
 func (f *File) CheckAccess(mask uint32) error {
 	return unix.Faccessat2(f.FD, "", mask, unix.AT_EACCESS|unix.AT_EMPTY_PATH)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/identity"
+	"nelmark.example/nelfs/internal/keylock"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/session"
 	"nelmark.example/nelfs/internal/tree"
@@ -18,21 +19,25 @@ type execution struct {
 	fileSet
 	*intent
 	volume                       *Volume
-	parent, sourceParent, target *tree.File // those that the intent names
-	payload                      []byte     // of a write
-	count                        uint64     // bytes written or allocated
+	locks                        *[]keylock.Request // which the caller releases
+	parent, sourceParent, target *tree.File         // those that the intent names
+	payload                      []byte             // of a write
+	count                        uint64             // bytes written or allocated
+	isUnprotected                bool               // the target's append-only flag is cleared
 }
 
 // applyIntent brings the tree to the state after the intent, and makes that
 // durable. It serves live calls and recovery. The call's own failure is in the
 // result; an error means that the tree's state is unknown.
-func (v *Volume) applyIntent(id requestID, in *intent, isRecovering bool) (session.Result, error) {
+func (v *Volume) applyIntent(id requestID, in *intent, locks *[]keylock.Request, isRecovering bool) (session.Result, error) {
 	operation, ok := operations[in.op]
 	if !ok {
 		return session.Result{}, fmt.Errorf("unknown operation %v", in.op)
 	}
-	e := &execution{intent: in, volume: v, payload: in.data}
+	e := &execution{intent: in, volume: v, locks: locks, payload: in.data}
 	defer e.closeFiles()
+	// The repair of a torn write overwrites, which an append-only file refuses.
+	e.isUnprotected = isRecovering && in.op == protocol.OpWrite && in.isAppendOnly
 	callErr := e.openFiles()
 	if callErr == nil && in.stageID != 0 {
 		if e.payload, callErr = v.mapStage(id.session, in.stageID, in.length); callErr == nil {
@@ -40,9 +45,9 @@ func (v *Volume) applyIntent(id requestID, in *intent, isRecovering bool) (sessi
 		}
 	}
 	if callErr != nil {
-		// Live, nothing has changed yet. In recovery, only a file that was freed
-		// after the reply may be missing.
-		if isRecovering && !errors.Is(callErr, unix.ESTALE) {
+		// Live, nothing has changed yet. In recovery that holds only for a file that
+		// was freed after the reply, or that the live call could not open either.
+		if isRecovering && !errors.Is(callErr, unix.ESTALE) && !errors.Is(callErr, unix.EPERM) && !errors.Is(callErr, unix.ETXTBSY) {
 			return session.Result{}, callErr
 		}
 		return session.Result{Errno: toErrno(callErr)}, nil
@@ -83,6 +88,11 @@ func (e *execution) openFiles() (err error) {
 	open(&e.sourceParent, e.source.parent, unix.O_PATH)
 	switch {
 	case e.op == protocol.OpRename: // it needs only the ID
+	case e.isUnprotected: // finish sets the flag again, after a crash in between too
+		if open(&e.target, e.file, unix.O_RDONLY); err == nil {
+			err = tree.SetInodeFlag(e.target.FD, tree.AppendOnlyFlag, false)
+		}
+		open(&e.target, e.file, unix.O_RDWR)
 	case e.isOpen && e.isAppendOnly:
 		open(&e.target, e.file, unix.O_RDWR|unix.O_APPEND)
 	case e.isOpen:
@@ -111,6 +121,9 @@ func (e *execution) run(operation operation) error {
 	}
 	err := identity.RunAs(e.credentials, func() error { return operation.execute(e) })
 	if err == nil && e.op == protocol.OpCreateTemporary {
+		// The reaper must not see the file before its creator's hold. Only the end
+		// of a call on the inode number's previous file can delay this lock.
+		*e.locks = append(*e.locks, v.keys.LockAll(makeInodeLock(e.target.ID, keylock.Exclusive))...)
 		if err = v.orphans.Link(e.target); err == nil {
 			e.orphan = e.target.ID
 		}
@@ -121,6 +134,11 @@ func (e *execution) run(operation operation) error {
 // finish settles the orphan, syncs, and describes the outcome.
 func (e *execution) finish(callErr error) (result session.Result, err error) {
 	v := e.volume
+	if e.isUnprotected {
+		if err := tree.SetInodeFlag(e.target.FD, tree.AppendOnlyFlag, true); err != nil {
+			return result, err
+		}
+	}
 	// The hidden link stays exactly if the file is left without a name.
 	isOrphaned := e.orphan != (protocol.FileID{}) && (callErr == nil) != (e.op == protocol.OpLink)
 	if !isOrphaned {

@@ -1,12 +1,20 @@
 package volume
 
 import (
+	"bytes"
 	"errors"
+	"math"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/tree"
+)
+
+const (
+	accessACLName  = "system.posix_acl_access"
+	defaultACLName = "system.posix_acl_default"
 )
 
 func prepareSetAttributes(p *plan) error {
@@ -71,13 +79,36 @@ func executeSetAttributes(e *execution) error {
 }
 
 // areAttributesSet may be false for an applied change, which is harmless to
-// repeat. A truncation takes several transactions, so its size must match too.
+// repeat. An advanced ctime alone proves nothing: these system calls take several
+// journal transactions, and a power loss can keep only the first.
 func areAttributesSet(e *execution) (bool, error) {
 	hasChanged, err := e.hasTargetChanged()
-	if e.change.Mask == protocol.ChangeSize {
-		return e.target.Attributes.Size == e.change.Size && (hasChanged || e.change.Size != e.priorSize), err
+	if err != nil {
+		return false, err
 	}
-	return hasChanged, err
+	change, current := &e.change, &e.target.Attributes
+	const setGroupID = unix.S_ISGID | unix.S_IXGRP
+	hasSetID := current.Mode&unix.S_ISUID != 0 || current.Mode&setGroupID == setGroupID
+	switch change.Mask {
+	case protocol.ChangeMode: // the mode, and then the ACL
+		return hasChanged && !hasXattr(e.target.GetPath(), accessACLName), nil
+	case protocol.ChangeOwner: // the file capabilities, and then the owner and mode
+		isSet := func(actual, requested uint32) bool { return requested == actual || requested == math.MaxUint32 }
+		return hasChanged && isSet(current.UID, change.UID) && isSet(current.GID, change.GID) && !hasSetID, nil
+	case protocol.ChangeSize: // the size, and then the mtime and mode
+		if current.Size != change.Size {
+			return false, nil
+		}
+		if current.ModifyTime != e.priorModifyTime && (!hasSetID || e.credentials.UID == 0) {
+			return true, nil
+		}
+		if current.Size != e.priorSize { // it was permitted, and only ftruncate sets the mtime of an unchanged size
+			e.isOpen = true
+			e.target, err = e.add(e.volume.tree.OpenFile(e.file, unix.O_RDWR))
+		}
+		return false, err
+	}
+	return hasChanged, nil
 }
 
 func prepareChangeXattr(p *plan) error {
@@ -88,7 +119,12 @@ func prepareChangeXattr(p *plan) error {
 	}
 	in := &p.intent
 	in.xattrName, in.data, in.mode = request.Name, request.Data, request.Mode
-	in.hadXattr = hasXattr(file.GetPath(), in.xattrName)
+	// A flag whose condition holds is dropped, so that the call can be repeated.
+	if in.hadXattr = hasXattr(file.GetPath(), in.xattrName); in.hadXattr {
+		in.mode &^= unix.XATTR_REPLACE
+	} else {
+		in.mode &^= unix.XATTR_CREATE
+	}
 	return p.call.checkAsUser(func() error {
 		if fileType := file.Attributes.GetType(); strings.HasPrefix(in.xattrName, "user.") && (fileType == unix.S_IFREG || fileType == unix.S_IFDIR) {
 			// EPERM, for an immutable file or a sticky directory, is left to the system call.
@@ -98,6 +134,10 @@ func prepareChangeXattr(p *plan) error {
 		}
 		return nil
 	})
+}
+
+func readXattr(file *tree.File, name string) ([]byte, error) {
+	return readSized(func(buffer []byte) (int, error) { return unix.Getxattr(file.GetPath(), name, buffer) })
 }
 
 func hasXattr(path, name string) bool {
@@ -111,13 +151,17 @@ func executeSetXattr(e *execution) error {
 
 func executeRemoveXattr(e *execution) error { return unix.Removexattr(e.target.GetPath(), e.xattrName) }
 
-// isXattrChanged is exact for the calls that would fail if repeated: those
-// that add or remove the attribute. An ACL and its mode bits are set in separate
-// transactions on XFS, so an ACL is always set again; its flags are ignored.
-func isXattrChanged(e *execution) (bool, error) {
+// isXattrSet compares the value, because XFS commits the ctime first. It also
+// commits an ACL before its mode bits, so an ACL is always set again.
+func isXattrSet(e *execution) (bool, error) {
 	hasChanged, err := e.hasTargetChanged()
-	if e.op == protocol.OpSetXattr && strings.HasPrefix(e.xattrName, "system.posix_acl_") {
+	if err != nil || e.hadXattr && !hasChanged || e.xattrName == accessACLName {
 		return false, err
 	}
-	return hasChanged || hasXattr(e.target.GetPath(), e.xattrName) != e.hadXattr, err
+	value, err := readXattr(e.target, e.xattrName)
+	return err == nil && bytes.Equal(value, e.data), nil
+}
+
+func isXattrRemoved(e *execution) (bool, error) {
+	return e.hadXattr && !hasXattr(e.target.GetPath(), e.xattrName), nil
 }

@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"errors"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/identity"
@@ -154,4 +156,32 @@ func executeLink(e *execution) error { return e.target.Link(e.parent.FD, e.entry
 func isEntryPresent(e *execution) (bool, error) {
 	id, err := e.findEntry()
 	return id != protocol.FileID{}, err
+}
+
+// settleCreation is isEntryPresent for a new file, except that it removes one
+// that lacks the ACLs it inherits, which XFS commits after the name. Such a
+// file was never synced, so no client has seen it.
+func settleCreation(e *execution) (bool, error) {
+	const minimalACLSize = 4 + 3*8 // one that the mode bits express in full
+	if isPresent, err := isEntryPresent(e); !isPresent || e.mode&unix.S_IFMT == unix.S_IFLNK && e.op == protocol.OpMakeNode {
+		return isPresent, err
+	}
+	inherited, err := readXattr(e.parent, defaultACLName)
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EOPNOTSUPP) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	child, err := e.add(e.volume.tree.OpenChild(e.parent, e.entry.name))
+	if err != nil {
+		return false, err
+	}
+	isComplete, flags := len(inherited) <= minimalACLSize || hasXattr(child.GetPath(), accessACLName), 0
+	if e.op == protocol.OpMakeNode && e.mode&unix.S_IFMT == unix.S_IFDIR {
+		isComplete, flags = isComplete && hasXattr(child.GetPath(), defaultACLName), unix.AT_REMOVEDIR
+	}
+	if isComplete {
+		return true, nil
+	}
+	return false, unix.Unlinkat(e.parent.FD, e.entry.name, flags)
 }

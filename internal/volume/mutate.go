@@ -23,16 +23,16 @@ type operation struct {
 }
 
 var operations = map[protocol.Op]operation{
-	protocol.OpCreate:          {prepareCreate, executeCreate, isEntryPresent},
+	protocol.OpCreate:          {prepareCreate, executeCreate, settleCreation},
 	protocol.OpCreateTemporary: {prepareCreateTemporary, executeCreateTemporary, nil},
-	protocol.OpMakeNode:        {prepareMakeNode, executeMakeNode, isEntryPresent},
+	protocol.OpMakeNode:        {prepareMakeNode, executeMakeNode, settleCreation},
 	protocol.OpLink:            {prepareLink, executeLink, isEntryPresent},
 	protocol.OpUnlink:          {prepareRemove, executeRemove, isEntryAbsent},
 	protocol.OpRemoveDirectory: {prepareRemove, executeRemove, isEntryAbsent},
 	protocol.OpRename:          {prepareRename, executeRename, isRenamed},
 	protocol.OpSetAttributes:   {prepareSetAttributes, executeSetAttributes, areAttributesSet},
-	protocol.OpSetXattr:        {prepareChangeXattr, executeSetXattr, isXattrChanged},
-	protocol.OpRemoveXattr:     {prepareChangeXattr, executeRemoveXattr, isXattrChanged},
+	protocol.OpSetXattr:        {prepareChangeXattr, executeSetXattr, isXattrSet},
+	protocol.OpRemoveXattr:     {prepareChangeXattr, executeRemoveXattr, isXattrRemoved},
 	protocol.OpWrite:           {prepareWrite, executeWrite, isWritten},
 	protocol.OpAllocate:        {prepareAllocate, executeAllocate, nil},
 }
@@ -103,7 +103,7 @@ func (v *Volume) mutateTree(p *plan) (session.Result, error) {
 		return session.Result{IsLate: true}, nil
 	}
 	p.intent.credentials, p.intent.time = p.getCredentials(), time.Now().UnixNano()
-	result, err := v.commitIntent(p.call.getRequestID(), &p.intent)
+	result, err := v.commitIntent(p)
 	if err != nil {
 		return result, v.fail(err)
 	}
@@ -112,7 +112,8 @@ func (v *Volume) mutateTree(p *plan) (session.Result, error) {
 
 // commitIntent logs, applies and records a mutation whose locks are held. After
 // an error the reservation stays, so that no checkpoint drops the intent.
-func (v *Volume) commitIntent(id requestID, in *intent) (result session.Result, err error) {
+func (v *Volume) commitIntent(p *plan) (result session.Result, err error) {
+	id, in := p.call.getRequestID(), &p.intent
 	data := codec.Append(make([]byte, 0, len(in.data)+512), &record{id: id, intent: in})
 	reservation, err := v.log.Reserve(len(data)+maxOutcomeSize, 2)
 	if err != nil {
@@ -124,7 +125,7 @@ func (v *Volume) commitIntent(id requestID, in *intent) (result session.Result, 
 	if err := v.step("intent-flushed"); err != nil {
 		return result, err
 	}
-	if result, err = v.applyIntent(id, in, false); err != nil {
+	if result, err = v.applyIntent(id, in, &p.locks, false); err != nil {
 		return result, err
 	}
 

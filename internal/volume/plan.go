@@ -192,5 +192,5 @@ func (p *plan) lockOpenTarget() (*tree.File, error) {
 func (p *plan) setFile(file *tree.File) {
 	in := &p.intent
 	in.file, in.priorSize, in.priorChangeTime = file.ID, file.Attributes.Size, file.Attributes.ChangeTime
-	in.isAppendOnly = file.IsAppendOnly
+	in.priorModifyTime, in.isAppendOnly = file.Attributes.ModifyTime, file.IsAppendOnly
 }

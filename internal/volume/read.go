@@ -117,7 +117,7 @@ func (v *Volume) inspectTarget(call *Call, file *tree.File, isFinal bool) (err e
 	case protocol.OpGetUsage:
 		call.Reply.Usage, err = v.tree.GetUsage()
 	case protocol.OpGetXattr:
-		data, err = readSized(func(buffer []byte) (int, error) { return unix.Getxattr(file.GetPath(), request.Name, buffer) })
+		data, err = readXattr(file, request.Name)
 	case protocol.OpListXattrs:
 		data, err = readSized(func(buffer []byte) (int, error) { return unix.Listxattr(file.GetPath(), buffer) })
 	default:

@@ -93,6 +93,7 @@ type intent struct {
 	// The state of file before the mutation.
 	priorSize       uint64
 	priorChangeTime protocol.Timestamp
+	priorModifyTime protocol.Timestamp
 	hadXattr        bool
 	isAppendOnly    bool
 
@@ -116,6 +117,7 @@ func (i *intent) Code(c *codec.Codec) {
 	i.open.Code(c)
 	codec.Unsigned(c, &i.priorSize)
 	i.priorChangeTime.Code(c)
+	i.priorModifyTime.Code(c)
 	c.Bool(&i.hadXattr)
 	c.Bool(&i.isAppendOnly)
 	c.Bool(&i.isOpen)

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"nelmark.example/nelfs/internal/codec"
+	"nelmark.example/nelfs/internal/keylock"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/session"
 	"nelmark.example/nelfs/internal/wal"
@@ -20,7 +21,7 @@ type loggedIntent struct {
 }
 
 // recover rebuilds the volume's memory from the log, and completes the intents
-// that have no outcome. It changes the log only by its final checkpoint, so
+// that have no outcome. It changes the log only by its final checkpoints, so
 // after a crash it starts again from the same records.
 func (v *Volume) recover() (err error) {
 	unfinished := map[requestID]loggedIntent{}
@@ -52,15 +53,21 @@ func (v *Volume) recover() (err error) {
 
 	// They held compatible locks at the crash, so any order is a valid one.
 	for _, logged := range slices.SortedFunc(maps.Values(unfinished), func(a, b loggedIntent) int { return cmp.Compare(a.position, b.position) }) {
-		result, err := v.applyIntent(logged.record.id, logged.record.intent, true)
+		var locks []keylock.Request
+		result, err := v.applyIntent(logged.record.id, logged.record.intent, &locks, true)
+		v.keys.Unlock(locks...)
 		if err != nil {
 			return fmt.Errorf("complete the %v at log position %d: %w", logged.record.intent.op, logged.position, err)
 		}
 		v.applyRecord(&record{id: logged.record.id, outcome: &result})
 	}
 	v.history.startEpoch(v.tree.Root, v.log.GetDurablePosition())
-	if err := v.log.Checkpoint(); err != nil {
-		return err
+	// No record has these outcomes or this epoch. Both checkpoint files get them,
+	// since the log falls back to the older one if the newer is damaged.
+	for range 2 {
+		if err := v.log.Checkpoint(); err != nil {
+			return err
+		}
 	}
 	sessions := v.sessions.List()
 	for _, recovered := range sessions {

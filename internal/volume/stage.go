@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -57,13 +59,15 @@ func (v *Volume) stagePart(call *Call) error {
 // mapStage maps a stage of length bytes into memory.
 func (v *Volume) mapStage(session, stageID, length uint64) ([]byte, error) {
 	fd, err := unix.Open(v.getStagePath(session, stageID), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
+	if errors.Is(err, unix.ENOENT) {
 		return nil, unix.ESTALE
+	} else if err != nil {
+		return nil, err
 	}
 	stage := &tree.File{FD: fd}
 	defer stage.Close()
 	if err := stage.Stat(); err != nil || stage.Attributes.Size != length {
-		return nil, unix.ESTALE
+		return nil, cmp.Or(err, error(unix.ESTALE))
 	}
 	return unix.Mmap(fd, 0, int(length), unix.PROT_READ, unix.MAP_SHARED)
 }

@@ -2,7 +2,8 @@
 // docs/recovery.md argues why each step is safe.
 //
 // Lock order: a session slot, the admission gate, a file's pages, names, inodes,
-// and a log reservation. The holder of a reservation takes no further lock.
+// and a log reservation. The holder of a reservation takes no further lock,
+// except that of an inode which it has just created.
 package volume
 
 import (
@@ -130,6 +131,7 @@ func (v *Volume) Err() error {
 // the cause. A failed flush is never retried; only recovery can continue.
 func (v *Volume) fail(cause error) error {
 	v.stop(fmt.Errorf("the volume has stopped: %w; repair the cause and restart the server", cause))
+	v.log.Fail(v.stopCause) // calls may be waiting for the room that a failed one has reserved
 	return v.stopCause
 }
 

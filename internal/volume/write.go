@@ -37,15 +37,8 @@ func prepareWrite(p *plan) error {
 
 // executeWrite is idempotent, since the offset is fixed: it repairs a torn write.
 func executeWrite(e *execution) error {
-	skipped := uint64(0)
-	if e.isAppendOnly { // the file cannot be overwritten, so continue from its end
-		if err := e.target.Stat(); err != nil {
-			return err
-		}
-		skipped = min(e.target.Attributes.Size-e.priorSize, e.length)
-	}
-	count, err := e.target.WriteAt(e.payload[skipped:], e.offset+skipped)
-	e.count = skipped + uint64(count)
+	count, err := e.target.WriteAt(e.payload, e.offset)
+	e.count = uint64(count)
 	switch {
 	case err == nil:
 	case e.offset >= e.priorSize && e.undoExtension() == nil:
@@ -74,8 +67,8 @@ func isWritten(e *execution) (bool, error) {
 	if err := unix.Fadvise(e.target.FD, 0, 0, unix.FADV_DONTNEED); err != nil {
 		return false, err
 	}
-	hasChanged, err := e.hasTargetChanged()
-	if err != nil || !hasChanged && e.target.Attributes.Size == e.priorSize {
+	// An overwrite can reach the disk without its mtime and the removal of setuid.
+	if err := e.target.Stat(); err != nil || e.target.Attributes.ModifyTime == e.priorModifyTime && e.target.Attributes.Size == e.priorSize {
 		return false, err
 	}
 	buffer := make([]byte, min(len(e.payload), protocol.MaxDataSize))
