@@ -101,6 +101,7 @@ func TestCheckRejectsEachKindOfViolation(t *testing.T) {
 		"P3 stale data":      {after(Record{Call: Write, Data: "w"}), read("w"), read("o")},
 		"P3 stale absence":   {after(missing(NameYB), rename), statFile(NameYB, 7, 1, 1), missing(NameYB)},
 		"P3 stale listing":   {after(unlink), Record{Call: List, Path: NameXA}, Record{Call: List, Path: NameXA, Listed: 1}},
+		"P3 repeated entry":  {nil, Record{Call: List, Path: NameXA, Listed: 1}, Record{Call: List, Path: NameXA, Listed: 2}},
 		"P3 stale symlink":   {after(Record{Call: Symlink, Path: NameYA, Data: "new"}), Record{Call: Readlink, Path: NameYA, Data: "new"}, Record{Call: Readlink, Path: NameYA, Data: "old"}},
 		"P3 reverted effect": {append(during(appendTwo), makeRecord("B", 0, 5, read("onn"))), read("onn"), read("o")},
 		"P3 gap in a replacing rename": {

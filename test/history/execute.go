@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -111,21 +112,13 @@ func countEntries(path string) (int, error) {
 		return 0, err
 	}
 	defer unix.Close(directory)
-	// A partition's directory fits one getdents, unless a signal cuts that short.
-	var allSignals, previousMask unix.Sigset_t
-	allSignals.Val[0] = ^allSignals.Val[0]
-	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &allSignals, &previousMask); err != nil {
-		return 0, err
-	}
-	defer unix.PthreadSigmask(unix.SIG_SETMASK, &previousMask, nil) //nolint:errcheck // The same call just succeeded.
-	buffer := make([]byte, 4096)
-	length, err := unix.Getdents(directory, buffer)
-	_, _, names := unix.ParseDirent(buffer[:max(0, length)], -1, nil)
 	count := 0
-	for _, name := range names {
-		if name == filepath.Base(path) {
-			count++
+	for buffer := make([]byte, 4096); ; {
+		length, err := unix.Getdents(directory, buffer)
+		if err != nil || length == 0 {
+			return count, err
 		}
+		_, _, names := unix.ParseDirent(buffer[:length], -1, nil)
+		count += len(slices.DeleteFunc(names, func(name string) bool { return name != filepath.Base(path) }))
 	}
-	return count, err
 }

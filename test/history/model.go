@@ -183,7 +183,8 @@ func (t *transition) access() {
 
 func (t *transition) openParent() { t.checkParent(t.Path, unix.R_OK) }
 
-func (t *transition) list() { t.expectResult(t.Listed == min(1, int(t.entries[t.Path]))) }
+// list lets a scan omit or repeat only a name that is absent at some instant.
+func (t *transition) list() { t.expectResult((t.Listed == 1) == (t.entries[t.Path] != 0)) }
 
 // readlink needs one phase, because a symlink's target never changes.
 func (t *transition) readlink() {

@@ -1,0 +1,46 @@
+package fault_test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/test/testcluster"
+)
+
+var historyDuration = flag.Duration("history-duration", 20*time.Second, "how long the TestHistory tests record")
+
+// recordAndCheck requires a linearizable history in which no call timed out.
+// It calls disturb repeatedly while it records.
+func recordAndCheck(t *testing.T, options testcluster.Options, disturb func(cluster *testcluster.Cluster, index int)) {
+	const groupCount = 6
+	t.Parallel()
+	options.Clients = mountCount
+	cluster := startCluster(t, options)
+	recording := startRecording(t, getMountPaths(cluster, mountCount), groupCount)
+	for index, start := 0, time.Now(); time.Since(start) < *historyDuration; index++ {
+		disturb(cluster, index)
+	}
+	stopProcesses(t, recording.processes)
+	report := recording.verify(t)
+	require.Zero(t, report.UnknownOutcomes)
+	require.Positive(t, report.Denials)
+	requireNoOrphans(t, cluster)
+}
+
+// Without faults, calls race most often. Stale results (P3) and successes after
+// a revocation (P4) show here first.
+func TestHistoryWithoutFaults(t *testing.T) {
+	recordAndCheck(t, testcluster.Options{}, func(*testcluster.Cluster, int) { time.Sleep(time.Second) })
+}
+
+func TestHistoryUnderMixedFaults(t *testing.T) {
+	faults := []func(*testcluster.Cluster){restartServer, cutServerPower, cutConnections, pauseRandomNode}
+	recordAndCheck(t, testcluster.Options{Disk: "image", Proxy: true}, func(cluster *testcluster.Cluster, index int) {
+		waitForNextFault(t, cluster, index)
+		faults[rand.N(len(faults))](cluster)
+	})
+}

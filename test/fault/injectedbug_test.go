@@ -1,0 +1,87 @@
+package fault_test
+
+import (
+	"flag"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/test/injectedbug"
+)
+
+var injectBugs = flag.Bool("inject-bugs", false, "run TestInjectedBugsAreDetected")
+
+// Patterns for the output of a test that failed for the right reason.
+const (
+	wrongJobResult  = `panic: .*|not linearizable\s+.*|Not equal|should have \d+ item|expected \d+ bytes`
+	notLinearizable = `not linearizable\s+.*`
+)
+
+var injectedBugs = map[string]struct {
+	file, original, replacement string
+	symptoms                    map[string]string // by test name
+}{
+	"no duplicate detection": {
+		"session/session.go", "case sequence == slot.sequence:", "case false:",
+		map[string]string{"TestServerKills": wrongJobResult, "TestConnectionCuts": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
+	},
+	"replies are not recovered": {
+		"volume/recovery.go", "owner != nil && r.outcome != nil", "owner != nil && false",
+		map[string]string{"TestServerKills": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
+	},
+	"the tree is not synced": {
+		"volume/apply.go", "err := e.sync()", "err := error(nil)",
+		map[string]string{"TestPowerLoss": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
+	},
+	"the intent is not flushed": {
+		"volume/mutate.go", "v.log.Flush(reservation.Append(data))", "v.log.Flush(0 * reservation.Append(data))",
+		map[string]string{"TestPowerLoss": wrongJobResult},
+	},
+	"names are cached for 20 ms": {
+		"fusefs/attributes.go", "fuse.EntryOut{NodeId:", "fuse.EntryOut{EntryValidNsec: 20e6, NodeId:",
+		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
+	},
+	"attributes are cached for 20 ms": {
+		"fusefs/attributes.go", "fuse.EntryOut{NodeId:", "fuse.EntryOut{AttrValidNsec: 20e6, NodeId:",
+		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
+	},
+	"open checks only read permission": {
+		"volume/open.go", "file.CheckAccess(access)", "file.CheckAccess(unix.R_OK)",
+		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
+	},
+	"the deadline is ignored": {
+		"volume/admission.go", "g.clock() > call.Request.Deadline || ", "",
+		map[string]string{"TestUnreachableServer/requests-lost": "took effect after it had failed"},
+	},
+	"queued calls wait in turn": {
+		"client/call.go", "if !c.isAvailable() {", "if false {",
+		map[string]string{"TestUnreachableServer/kill": "have not returned"},
+	},
+	"orphans are freed before clients reassert": {
+		"volume/recovery.go", "AddSession(recovered.ID, true)", "AddSession(recovered.ID, false)",
+		map[string]string{"TestOrphanWaitsForAbsentHolder": "freed while it had a holder"},
+	},
+	"an ended session keeps its holds": {
+		"volume/connection.go", "v.holds.RemoveSession(ended.ID)", "",
+		map[string]string{"TestKilledClientLeaksNothing": "the orphan directory is empty"},
+	},
+}
+
+func TestInjectedBugsAreDetected(t *testing.T) {
+	if !*injectBugs {
+		t.Skip("takes minutes; run it with -inject-bugs")
+	}
+	for name, entry := range injectedBugs {
+		bug := injectedbug.Bug{File: entry.file, Original: entry.original, Replacement: entry.replacement}
+		for test, symptom := range entry.symptoms {
+			t.Run(name+"/"+test, func(t *testing.T) {
+				t.Parallel()
+				failure := bug.RequireFailure(t, "-run", test+"$", ".")
+				require.Regexp(t, symptom, failure)
+				t.Log(strings.Join(strings.Fields(regexp.MustCompile(symptom).FindString(failure)), " "))
+			})
+		}
+	}
+}

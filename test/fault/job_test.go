@@ -1,0 +1,175 @@
+package fault_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// jobVariable, if set in the environment, makes the test binary run as a job.
+const jobVariable = "NELFS_TEST_JOB"
+
+// The files that jobs share.
+const (
+	lockName    = "lock"
+	counterName = "counter"
+	logName     = "log"
+)
+
+// jobResult is what a job's calls were acknowledged to have done.
+type jobResult struct{ Iterations, Increments int }
+
+// job is a process that uses files as build tools do. Every call has exactly one
+// right result, which a lost or repeated call changes. It makes raw system
+// calls, because package os would repeat interrupted and short ones.
+type job struct {
+	name string
+	// directory and otherDirectory are the same directory on two mounts.
+	directory, otherDirectory string
+	log                       int // a descriptor of logName
+	// Both are unlinked. The first is held throughout, the second for one iteration.
+	permanentFile, temporaryFile *unlinkedFile
+	jobResult
+}
+
+// runJobProcess panics at the first wrong result. After SIGTERM it prints a jobResult.
+func runJobProcess(name, directory, otherDirectory string) {
+	ctx, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
+	defer stop()
+	j := &job{name: name, directory: directory, otherDirectory: otherDirectory}
+	j.log = mustGet(unix.Open(j.getPath(logName), unix.O_WRONLY|unix.O_APPEND, 0))
+	j.permanentFile, j.temporaryFile = j.createUnlinkedFile(), j.createUnlinkedFile()
+	mustSucceed(unix.Mkdir(j.getPath(name), 0o755))
+	for ; ctx.Err() == nil; j.Iterations++ {
+		j.incrementCounterIfUnlocked()
+		writeOnce(j.log, formatLogRecord(name, j.Iterations))
+		j.publishOutput()
+		j.useUnlinkedFiles()
+	}
+	mustSucceed(unix.Close(j.log))
+	mustSucceed(json.NewEncoder(os.Stdout).Encode(j.jobResult))
+}
+
+func (j *job) getPath(elements ...string) string {
+	return filepath.Join(j.directory, filepath.Join(elements...))
+}
+
+// incrementCounterIfUnlocked replaces the counter under an O_EXCL lock file.
+func (j *job) incrementCounterIfUnlocked() {
+	lock, err := unix.Open(j.getPath(lockName), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o644)
+	if err == unix.EEXIST {
+		mustGet(strconv.Atoi(readFile(j.getPath(counterName)))) // It is never missing or partial.
+		return
+	}
+	mustSucceed(err)
+	value := mustGet(strconv.Atoi(readFile(j.getPath(counterName))))
+	createFile(j.getPath("counter.new"), strconv.Itoa(value+1))
+	mustSucceed(unix.Rename(j.getPath("counter.new"), j.getPath(counterName)))
+	mustSucceed(unix.Unlink(j.getPath(lockName)))
+	mustSucceed(unix.Close(lock))
+	j.Increments++
+}
+
+// publishOutput leaves exactly one file, NAME/ITERATION, that holds ITERATION.
+func (j *job) publishOutput() {
+	iteration := strconv.Itoa(j.Iterations)
+	scratch := j.getPath(j.name, "scratch")
+	mustSucceed(unix.Mkdir(scratch, 0o755))
+	createFile(scratch+"/output", iteration)
+	createFile(scratch+"/other", "other")
+	mustSucceed(unix.Link(scratch+"/output", scratch+"/link"))
+	mustSucceed(unix.Renameat2(unix.AT_FDCWD, scratch+"/link", unix.AT_FDCWD, scratch+"/other", unix.RENAME_EXCHANGE))
+	mustSucceed(unix.Rename(scratch+"/other", j.getPath(j.name, iteration)))
+	mustSucceed(unix.Unlink(scratch + "/link"))
+	mustSucceed(unix.Unlink(scratch + "/output"))
+	mustSucceed(unix.Rmdir(scratch))
+}
+
+func (j *job) useUnlinkedFiles() {
+	size := 1000
+	if j.Iterations%16 == 15 {
+		size = 2500_000 // three FUSE requests
+	}
+	j.permanentFile.appendAndVerify([]byte{byte(j.Iterations)})
+	j.temporaryFile.appendAndVerify(bytes.Repeat([]byte{byte(j.Iterations) | 1}, size))
+	mustSucceed(unix.Close(j.temporaryFile.descriptor))
+	j.temporaryFile = j.createUnlinkedFile()
+}
+
+// unlinkedFile is an open file without a name, and its expected content.
+type unlinkedFile struct {
+	descriptor int
+	content    []byte
+}
+
+func (j *job) createUnlinkedFile() *unlinkedFile {
+	return createUnlinkedFile(j.directory, j.otherDirectory, j.name+".unlinked")
+}
+
+// createUnlinkedFile opens a file on one mount and unlinks it through another.
+func createUnlinkedFile(directory, otherDirectory, name string) *unlinkedFile {
+	file := &unlinkedFile{content: []byte(name)}
+	file.descriptor = mustGet(unix.Open(filepath.Join(directory, name), unix.O_RDWR|unix.O_CREAT|unix.O_EXCL|unix.O_APPEND|unix.O_CLOEXEC, 0o600))
+	writeOnce(file.descriptor, file.content)
+	mustSucceed(unix.Unlink(filepath.Join(otherDirectory, name)))
+	return file
+}
+
+func (f *unlinkedFile) appendAndVerify(data []byte) {
+	writeOnce(f.descriptor, data)
+	f.content = append(f.content, data...)
+	var stat unix.Stat_t
+	mustSucceed(unix.Fstat(f.descriptor, &stat))
+	content := make([]byte, len(f.content)+1)
+	content = content[:mustGet(unix.Pread(f.descriptor, content, 0))]
+	if stat.Nlink != 0 || stat.Size != int64(len(f.content)) || !bytes.Equal(content, f.content) {
+		panic(fmt.Sprintf("the unlinked file has st_nlink %d, st_size %d and %d readable bytes; expected the %d bytes written",
+			stat.Nlink, stat.Size, len(content), len(f.content)))
+	}
+}
+
+// formatLogRecord returns a line of up to three pages that starts with name.
+func formatLogRecord(name string, iteration int) []byte {
+	word := fmt.Appendf(nil, "%s %d ", name, iteration)
+	return append(bytes.Repeat(word, 1+iteration*iteration%1000), '\n')
+}
+
+func createFile(path, content string) {
+	descriptor := mustGet(unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o644))
+	writeOnce(descriptor, []byte(content))
+	mustSucceed(unix.Close(descriptor))
+}
+
+// readFile returns the content of a small file.
+func readFile(path string) string {
+	descriptor := mustGet(unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0))
+	content := make([]byte, 64)
+	length := mustGet(unix.Read(descriptor, content))
+	mustSucceed(unix.Close(descriptor))
+	return string(content[:length])
+}
+
+func writeOnce(descriptor int, data []byte) {
+	if length := mustGet(unix.Write(descriptor, data)); length != len(data) {
+		panic(fmt.Sprintf("wrote %d of %d bytes", length, len(data)))
+	}
+}
+
+// mustSucceed panics on an error. The stack trace identifies the call.
+func mustSucceed(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func mustGet[T any](value T, err error) T {
+	mustSucceed(err)
+	return value
+}
