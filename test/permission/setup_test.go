@@ -56,8 +56,9 @@ func (d *database) changeUsers(change func()) error {
 	members := map[uint32][]string{}
 	for uid, user := range d.users {
 		passwd = fmt.Appendf(passwd, "user%d:x:%[1]d:%d::/:/bin/sh\n", uid, user.GID)
+		name := fmt.Sprint("user", uid)
 		for _, gid := range user.Groups {
-			members[gid] = append(members[gid], fmt.Sprint("user", uid))
+			members[gid] = append(members[gid], name)
 		}
 	}
 	for gid, names := range members {
@@ -82,13 +83,15 @@ type fixture struct {
 	*database
 }
 
-func startFixture(t *testing.T, options testcluster.Options, users ...user) fixture {
+func startFixture(t testing.TB, options testcluster.Options, users ...user) fixture {
 	directory := filepath.Join(t.TempDir(), "etc") // The parent is a root directory for shadow-utils.
 	require.NoError(t, os.Mkdir(directory, 0o755))
 	d := &database{passwdFile: filepath.Join(directory, "passwd"), groupFile: filepath.Join(directory, "group"), users: map[uint32]user{}}
-	for _, added := range append(users, user{UID: nobodyID, GID: nobodyID}) {
-		require.NoError(t, d.setUser(added))
-	}
+	require.NoError(t, d.changeUsers(func() {
+		for _, added := range users {
+			d.users[added.UID] = added
+		}
+	}))
 	options.PasswdFile, options.GroupFile, options.RootHosts = d.passwdFile, d.groupFile, []string{"client0"}
 	return fixture{testcluster.Start(t, options), d}
 }
