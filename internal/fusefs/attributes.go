@@ -99,7 +99,9 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	if handleID, ok := in.GetFh(); ok && in.Valid&fuse.FATTR_SIZE != 0 {
 		request = fs.handles.get(handleID).newRequest(protocol.OpSetAttributes, &in.InHeader)
 	}
-	request.Change = convertChange(in)
+	if request.Change = convertChange(in); request.Change.Mask == protocol.ChangeTimes {
+		fs.writeBackPages(u.node) // a later writeback would change the mtime
+	}
 	reply, status := u.send(request)
 	if status.Ok() {
 		entry := reply.GetLastEntry()

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/protocol"
 )
@@ -27,7 +28,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 		return fuse.ENOENT
 	}
 	request := directory.newRequest(protocol.OpReadDirectory, &in.InHeader)
-	request.Offset, request.Length = in.Offset, uint64(in.Size)
+	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
 	reply, status := fs.send(request)
 	if status == statusStale { // it was removed
 		return fuse.ENOENT

@@ -34,11 +34,28 @@ func newOpenRequest(path string, flags uint32) *protocol.Request {
 func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
+	// The kernel makes this check only after the open, which has truncated by then.
+	if in.Flags&(unix.O_ACCMODE|unix.O_TRUNC) == unix.O_RDONLY|unix.O_TRUNC && fs.isRunning(u.node) {
+		return fuse.Status(unix.ETXTBSY)
+	}
 	reply, status := u.send(newOpenRequest("", in.Flags))
 	if status.Ok() {
 		*out = fuse.OpenOut{Fh: fs.addHandle(u.node, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
 	}
 	return status
+}
+
+// isRunning reports whether a process on this mount executes the file.
+func (fs *fileSystem) isRunning(file *node) bool {
+	fs.device.DrainReleases()
+	fs.nodes.mu.Lock()
+	defer fs.nodes.mu.Unlock()
+	for open := range file.handles {
+		if open.holds&protocol.HoldExecute != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {

@@ -154,6 +154,16 @@ func (fs *fileSystem) DropPages(files []protocol.FileID) {
 	_ = group.Wait() // no function fails
 }
 
+// writeBackPages sends the stores to this mount's shared mappings of a file.
+func (fs *fileSystem) writeBackPages(cached *node) {
+	if cached.isDirectory {
+		return
+	}
+	if _, reader, writer := fs.nodes.getPageCache(cached); reader != nil && writer != nil {
+		fs.dropNodePages(cached)
+	}
+}
+
 func (fs *fileSystem) dropNodePages(cached *node) {
 	c, reader, writer := fs.nodes.getPageCache(cached)
 	if writer != nil {

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/protocol"
 )
@@ -9,7 +10,7 @@ import (
 func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadResult, fuse.Status) {
 	source := fs.handles.get(in.Fh)
 	request := source.newRequest(protocol.OpRead, &in.InHeader)
-	request.Offset, request.Length = in.Offset, uint64(in.Size)
+	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
 	var reply *protocol.Reply
 	var status fuse.Status
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only direct reads name an owner
@@ -24,7 +25,9 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.R
 }
 
 func (fs *fileSystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	request := fs.handles.get(in.Fh).newRequest(protocol.OpSeek, &in.InHeader)
+	source := fs.handles.get(in.Fh)
+	fs.writeBackPages(source.node) // SEEK_DATA must not skip stores
+	request := source.newRequest(protocol.OpSeek, &in.InHeader)
 	request.Offset, request.Mode = in.Offset, in.Whence
 	reply, status := fs.send(request)
 	if status.Ok() {
