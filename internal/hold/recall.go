@@ -105,6 +105,15 @@ func (a *Account) InvalidatePages(file protocol.FileID, shouldWait bool) {
 	group.Wait()
 }
 
+// WriteBackPages returns once the stores to other sessions' shared mappings of file have arrived.
+func (a *Account) WriteBackPages(file protocol.FileID) {
+	for _, writer := range a.findOthers(file, protocol.HoldWrite) {
+		if slices.Contains(a.findOthers(file, protocol.HoldPages), writer) {
+			writer.recallPages(file)
+		}
+	}
+}
+
 func (a *Account) findOthers(file protocol.FileID, kind protocol.HoldSet) []*Account {
 	return slices.DeleteFunc(a.table.FindAccounts(file, kind), func(other *Account) bool { return other.holder == a.holder })
 }

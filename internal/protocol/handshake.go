@@ -31,6 +31,10 @@ type Hello struct {
 	Instance  uint64 // random for each client process
 	Attempt   uint64 // counts the Instance's connections; a later one fences earlier ones
 	Witness   Witness
+
+	// AcceptNumber is not sent: the server numbers connections as it accepts
+	// them, so a dead instance's precede those of its successor.
+	AcceptNumber uint64
 }
 
 // Code implements codec.Message.

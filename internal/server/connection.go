@@ -65,9 +65,9 @@ func (c *connection) SendRecall(recall *protocol.Recall) {
 	}
 }
 
-func (c *connection) serve() {
+func (c *connection) serve(acceptNumber uint64) {
 	defer c.cancel()
-	err := c.greet()
+	err := c.greet(acceptNumber)
 	if err == nil {
 		go c.watchVolume()
 		err = c.readRequests()
@@ -81,11 +81,12 @@ func (c *connection) serve() {
 }
 
 // greet answers the Hello.
-func (c *connection) greet() error {
+func (c *connection) greet(acceptNumber uint64) error {
 	timeout := time.AfterFunc(handshakeTimeout, c.cancel)
 	var hello protocol.Hello
 	err := c.stream.Read(&hello)
 	timeout.Stop()
+	hello.AcceptNumber = acceptNumber
 	// Another version's Hello need not decode beyond its first field.
 	if err != nil && (hello.Version == 0 || hello.Version == protocol.Version) {
 		return err

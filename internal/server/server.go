@@ -57,6 +57,8 @@ type Server struct {
 	ctx     context.Context // ends at Close, or once every volume has stopped
 	cancel  context.CancelCauseFunc
 
+	acceptCount atomic.Uint64
+
 	mu          sync.Mutex // orders connections.Add before connections.Wait
 	connections sync.WaitGroup
 }
@@ -112,7 +114,7 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 		socket, err := listener.Accept()
 		switch cause := context.Cause(s.ctx); {
 		case err == nil:
-			go s.serveTLS(tls.Server(socket, config))
+			go s.serveTLS(tls.Server(socket, config), s.acceptCount.Add(1))
 		case errors.Is(cause, errClosed):
 			return nil
 		case cause != nil:
@@ -126,7 +128,7 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 	}
 }
 
-func (s *Server) serveTLS(socket *tls.Conn) {
+func (s *Server) serveTLS(socket *tls.Conn, acceptNumber uint64) {
 	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
 	err := socket.HandshakeContext(ctx)
 	cancel()
@@ -136,11 +138,15 @@ func (s *Server) serveTLS(socket *tls.Conn) {
 		_ = socket.Close()
 		return
 	}
-	s.ServeConnection(socket, certificates[0].Subject.CommonName)
+	s.serveAccepted(socket, certificates[0].Subject.CommonName, acceptNumber)
 }
 
 // ServeConnection serves a stream whose peer is known to be host, until it ends.
 func (s *Server) ServeConnection(socket net.Conn, host string) {
+	s.serveAccepted(socket, host, s.acceptCount.Add(1))
+}
+
+func (s *Server) serveAccepted(socket net.Conn, host string, acceptNumber uint64) {
 	s.mu.Lock()
 	if s.ctx.Err() != nil {
 		s.mu.Unlock()
@@ -150,7 +156,7 @@ func (s *Server) ServeConnection(socket net.Conn, host string) {
 	s.connections.Add(1)
 	s.mu.Unlock()
 	defer s.connections.Done()
-	newConnection(s, socket, host).serve()
+	newConnection(s, socket, host).serve(acceptNumber)
 }
 
 // Close ends the connections, waits for running calls, and closes the volumes.

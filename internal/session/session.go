@@ -70,6 +70,9 @@ type slot struct {
 // Session is one client's slots and connection.
 type Session struct {
 	Identity
+	// AcceptNumber is that of the Hello that started the session, or zero after
+	// a restart. The volume's lock for the mount guards it.
+	AcceptNumber uint64
 
 	idleTicks atomic.Int64 // lease ticks since the client was last heard
 

@@ -33,6 +33,9 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 	defer v.keys.Unlock(v.lockMount(host, hello.MountName))
 	current, hostCount := v.sessions.FindByMount(host, hello.MountName)
 	if current != nil && current.Instance != hello.Instance {
+		if hello.AcceptNumber < current.AcceptNumber { // a delayed Hello of the predecessor
+			return nil, errors.New("a later instance of this mount has replaced this one")
+		}
 		if err := v.endSessionLocked(current); err != nil {
 			return nil, err
 		}
@@ -48,6 +51,7 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 			return nil, err
 		}
 		current = v.sessions.Get(identity.ID)
+		current.AcceptNumber = hello.AcceptNumber
 		v.holds.AddSession(identity.ID, false)
 	}
 	if !current.Attach(hello.Attempt, peer.Disconnect) {

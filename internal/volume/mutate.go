@@ -56,6 +56,9 @@ func (v *Volume) Mutate(call *Call) error {
 		if changesData(request) && request.Target.Path == "" && request.Flags&protocol.FlagPageCache == 0 {
 			defer v.keys.Unlock(v.takePages(call))
 		}
+		if request.Change != nil && request.Change.Mask == protocol.ChangeTimes && request.Target.Path == "" {
+			call.Account.WriteBackPages(v.GetBaseID(&request.Target)) // a later writeback would change the mtime
+		}
 		p := &plan{volume: v, call: call}
 		defer p.unlock()
 		result, err := v.mutateTree(p)

@@ -148,11 +148,14 @@ func (v *Volume) readOpenFile(call *Call, access uint32, mode keylock.Mode, read
 	if call.Request.Length > protocol.MaxDataSize {
 		return unix.E2BIG
 	}
-	file, err := v.openBase(&call.Request.Target, unix.O_RDONLY)
+	file, err := v.openBase(&call.Request.Target, unix.O_RDONLY|int(call.Request.OpenFlags&unix.O_NOATIME))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	if mode == keylock.Read && call.Request.Flags&protocol.FlagPageCache == 0 {
+		call.Account.WriteBackPages(file.ID)
+	}
 	lock := makeInodeLock(file.ID, mode)
 	v.keys.Lock(lock)
 	defer v.keys.Unlock(lock)
@@ -174,7 +177,8 @@ func readData(call *Call, file *tree.File) error {
 		call.grant(file.ID, protocol.HoldPages)
 	}
 	size := file.Attributes.Size
-	buffer := make([]byte, min(request.Length, size-min(size, request.Offset)))
+	// A read at the end of the file updates the atime too.
+	buffer := make([]byte, min(request.Length, max(1, size-min(size, request.Offset))))
 	count, err := file.ReadAt(buffer, request.Offset)
 	if err == nil {
 		call.Reply.Data = buffer[:count]
