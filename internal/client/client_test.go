@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/rpc"
+)
+
+// These tests script the server, for what test/simulation does not reach.
+
+// startClient connects a Client to a server that answers control calls itself,
+// and passes the others to answer. A nil reply is withheld.
+func startClient(t *testing.T, answer func(*protocol.Request) *protocol.Reply) *Client {
+	c := New(Options{Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context) (net.Conn, error) {
+		near, far := net.Pipe()
+		go serveScript(rpc.NewConn(far), answer)
+		return near, nil
+	}})
+	t.Cleanup(c.Close)
+	synctest.Wait()
+	return c
+}
+
+func serveScript(stream *rpc.Conn, answer func(*protocol.Request) *protocol.Reply) {
+	defer stream.Close()
+	err := stream.Read(new(protocol.Hello))
+	stream.Send(&protocol.Welcome{Session: 1, Lease: time.Minute})
+	for err == nil {
+		request, reply := new(protocol.Request), new(protocol.Reply)
+		if err = stream.Read(request); !request.Op.IsControl() {
+			reply = answer(request)
+		}
+		if reply != nil {
+			reply.Tag = request.Tag
+			stream.Send(reply)
+		}
+	}
+}
+
+func withholdReply(*protocol.Request) *protocol.Reply { return nil }
+
+func TestCallsFailQuicklyAfterOneTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, start := startClient(t, withholdReply), time.Now()
+		for range 1000 { // as callers that the kernel queued behind one inode lock
+			_, err := c.Call(&protocol.Request{Op: protocol.OpLookup})
+			require.ErrorIs(t, err, unix.ETIMEDOUT)
+		}
+		require.WithinRange(t, time.Now(), start.Add(CallTimeout), start.Add(30*time.Second))
+	})
+}
+
+func TestCloseFailsSentAndQueuedCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, start := startClient(t, withholdReply), time.Now()
+		var group sync.WaitGroup
+		for range 2 * maxReadCount {
+			for _, op := range []protocol.Op{protocol.OpLookup, protocol.OpUnlink} {
+				group.Go(func() {
+					_, err := c.Call(&protocol.Request{Op: op})
+					assert.ErrorIs(t, err, unix.EIO)
+				})
+			}
+		}
+		synctest.Wait()
+		c.Close()
+		group.Wait()
+		require.LessOrEqual(t, time.Since(start), goodbyeTimeout)
+	})
+}
+
+func TestWriteTimesOutIfServerStopsReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, func(*protocol.Request) *protocol.Reply {
+			<-t.Context().Done()
+			return nil
+		})
+		start := time.Now()
+		reply, err := c.Call(&protocol.Request{Op: protocol.OpWrite, Data: make([]byte, 4*protocol.MaxDataSize)})
+		require.NoError(t, err, "the outcome is known, since the commit was never sent")
+		require.Equal(t, unix.ETIMEDOUT, reply.Errno)
+		require.Equal(t, CallTimeout, time.Since(start))
+	})
+}
+
+func TestLockWaitOutlastsCallTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, start := startClient(t, withholdReply), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		require.ErrorIs(t, c.WaitForLock(ctx, &protocol.Request{}), unix.EINTR)
+		require.Equal(t, time.Hour, time.Since(start))
+	})
+}
+
+func TestLockWaitFailsIfServerFallsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, func(*protocol.Request) *protocol.Reply {
+			<-t.Context().Done()
+			return nil
+		})
+		start := time.Now()
+		require.ErrorIs(t, c.WaitForLock(t.Context(), &protocol.Request{}), unix.ETIMEDOUT)
+		require.LessOrEqual(t, time.Since(start), 30*time.Second)
+	})
+}
+
+func TestFailedPartPreventsCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, func(request *protocol.Request) *protocol.Reply {
+			assert.Equal(t, protocol.OpStage, request.Op)
+			if request.Offset == protocol.MaxDataSize {
+				return &protocol.Reply{Errno: unix.ENOSPC}
+			}
+			return &protocol.Reply{}
+		})
+		reply, err := c.Call(&protocol.Request{Op: protocol.OpWrite, Data: make([]byte, 3*protocol.MaxDataSize)})
+		require.NoError(t, err)
+		require.Equal(t, unix.ENOSPC, reply.Errno)
+	})
+}

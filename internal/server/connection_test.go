@@ -1,0 +1,146 @@
+package server
+
+import (
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/codec"
+	"nelmark.example/nelfs/internal/identity"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/rpc"
+	"nelmark.example/nelfs/internal/volume"
+)
+
+// These tests script the client, for frames that package client never sends.
+
+// runWithServer runs test in virtual time, against a volume that has one empty "file".
+func runWithServer(t *testing.T, test func(*testing.T, *Server)) {
+	t.Setenv("TMPDIR", "/dev/shm") // the volume needs ext4, XFS or tmpfs
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		options := volume.Options{
+			ExportDirectory: filepath.Join(directory, "export"), StateDirectory: filepath.Join(directory, "state"),
+			AllowUnsafeFileSystem: true, LogSize: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+		}
+		require.NoError(t, os.Mkdir(options.ExportDirectory, 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(options.ExportDirectory, "file"), nil, 0o644))
+		require.NoError(t, volume.Initialize(options))
+		s, err := New(Options{
+			Volumes: map[string]volume.Options{"volume": options}, Identity: identity.NewClientResolver(), RootHosts: []string{"*"}, Logger: options.Logger,
+		})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, s.Close()) }()
+		test(t, s)
+	})
+}
+
+type scriptedClient struct {
+	*rpc.Conn
+	t *testing.T
+}
+
+func dialServer(t *testing.T, s *Server) scriptedClient {
+	near, far := net.Pipe()
+	go s.ServeConnection(far, "host")
+	synctest.Wait()
+	return scriptedClient{rpc.NewConn(near), t}
+}
+
+func makeHello(instance uint64) *protocol.Hello {
+	return &protocol.Hello{Version: protocol.Version, Volume: "volume", Instance: instance, Attempt: 1}
+}
+
+// sendHello returns the refusal, if any.
+func (c scriptedClient) sendHello(hello codec.Message) string {
+	var welcome protocol.Welcome
+	c.Send(hello)
+	require.NoError(c.t, c.Read(&welcome))
+	return welcome.Refusal
+}
+
+func connectClient(t *testing.T, s *Server) scriptedClient {
+	c := dialServer(t, s)
+	require.Empty(t, c.sendHello(makeHello(1)))
+	return c
+}
+
+func (c scriptedClient) readReply() *protocol.Reply {
+	reply := new(protocol.Reply)
+	require.NoError(c.t, c.Read(reply))
+	return reply
+}
+
+func (c scriptedClient) call(request protocol.Request) *protocol.Reply {
+	request.Tag, request.Deadline = 1, math.MaxInt64
+	c.Send(&request)
+	return c.readReply()
+}
+
+func TestRefusalNamesItsCause(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *Server) {
+		// A FileID stands for another version's Hello: a version, and then unknown fields.
+		require.Contains(t, dialServer(t, s).sendHello(&protocol.FileID{Inode: 99}), "protocol version 99")
+		require.Contains(t, dialServer(t, s).sendHello(&protocol.Hello{Version: protocol.Version, Volume: "other"}), `no volume "other"`)
+	})
+}
+
+func TestSilentConnectionIsClosed(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *Server) {
+		start := time.Now()
+		require.ErrorIs(t, dialServer(t, s).Read(new(protocol.Welcome)), io.EOF)
+		require.Equal(t, handshakeTimeout, time.Since(start))
+	})
+}
+
+func TestDelayedHelloOfPredecessorKeepsSuccessor(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *Server) {
+		predecessor, successor := dialServer(t, s), connectClient(t, s)
+		require.NotEmpty(t, predecessor.sendHello(makeHello(2)))
+		require.Zero(t, successor.call(protocol.Request{Op: protocol.OpPing}).Errno)
+	})
+}
+
+func TestInvalidRequestsAreRefused(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *Server) {
+		c, file := connectClient(t, s), protocol.Location{Path: "file"}
+		require.Equal(t, unix.EINVAL, c.call(protocol.Request{Op: protocol.OpUnlink, Target: file, Slot: protocol.SlotCount, Sequence: 1}).Errno)
+		require.Equal(t, unix.EINVAL, c.call(protocol.Request{Op: protocol.OpUnlink, Target: file}).Errno, "sequence 0")
+		for _, op := range []protocol.Op{0, protocol.OpCreate - 1, math.MaxUint8} {
+			require.Equal(t, unix.ENOSYS, c.call(protocol.Request{Op: op, Sequence: 1}).Errno, op)
+		}
+		require.Zero(t, c.call(protocol.Request{Op: protocol.OpLookup, Target: file}).Errno)
+		c.Send(&protocol.Request{Op: protocol.OpPing})
+		require.ErrorIs(t, c.Read(new(protocol.Reply)), io.EOF, "tag 0")
+	})
+}
+
+func TestLockWaitsAreBoundedAndCanBeCanceled(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *Server) {
+		c := connectClient(t, s)
+		opened := c.call(protocol.Request{Op: protocol.OpOpen, Target: protocol.Location{Path: "file"}, OpenFlags: unix.O_RDWR})
+		request := protocol.Request{
+			Op: protocol.OpLock, Sequence: 1, Target: protocol.Location{Base: opened.GetLastEntry().Node}, Handle: opened.Handle,
+			Lock: &protocol.Lock{Type: protocol.WriteLock, Owner: 1},
+		}
+		require.Zero(t, c.call(request).Errno)
+		request.Op, request.Lock.Owner = protocol.OpWaitLock, 2
+		for request.Tag = 2; request.Tag < 2+protocol.MaxLockWaitCount; request.Tag++ {
+			c.Send(&request)
+			synctest.Wait()
+		}
+		require.Equal(t, unix.ENOLCK, c.call(request).Errno)
+
+		first, second := c.call(protocol.Request{Op: protocol.OpCancel, Offset: 2}), c.readReply()
+		require.Equal(t, map[uint64]unix.Errno{1: 0, 2: unix.EINTR}, map[uint64]unix.Errno{first.Tag: first.Errno, second.Tag: second.Errno})
+	})
+}
