@@ -92,7 +92,7 @@ func (c *Client) startCall(pending *call) {
 	isInline := len(c.calls) == 1 && len(pending.request.Data)+4*len(pending.request.Caller.Groups) < maxInlineSize &&
 		(pending.request.Handle == nil || 4*len(pending.request.Handle.Opener.Groups) < maxInlineSize)
 	switch {
-	case c.ctx.Err() != nil:
+	case c.isClosing.Load():
 		c.finishLocked(pending, nil, unix.EIO)
 	case connection != nil:
 		connection.enqueueLocked(pending)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/protocol"
@@ -26,12 +27,13 @@ type Options struct {
 
 // Client is one session with one volume. It is safe for concurrent use.
 type Client struct {
-	options  Options
-	logger   *slog.Logger
-	instance uint64
-	ctx      context.Context // ends at Close
-	cancel   context.CancelFunc
-	stopped  chan struct{} // closed when the connection loop has returned
+	options   Options
+	logger    *slog.Logger
+	instance  uint64
+	ctx       context.Context // ends at Close
+	cancel    context.CancelFunc
+	isClosing atomic.Bool
+	stopped   chan struct{} // closed when the connection loop has returned
 
 	// freeSlots has the slots whose last mutation is settled. readTokens bounds
 	// the other calls, so that the server never stops reading for their number.
@@ -84,6 +86,7 @@ const goodbyeTimeout = time.Second
 // Close ends the session, which releases its locks and holds. Calls in
 // progress fail with EIO.
 func (c *Client) Close() {
+	c.isClosing.Store(true)
 	c.mu.Lock()
 	connection := c.connection
 	c.mu.Unlock()

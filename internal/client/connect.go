@@ -25,7 +25,7 @@ const (
 func (c *Client) runConnections() {
 	defer close(c.stopped)
 	backoff, lastFailure := minBackoff, ""
-	for attempt := uint64(1); c.ctx.Err() == nil; attempt++ {
+	for attempt := uint64(1); !c.isClosing.Load(); attempt++ {
 		connection, err := c.connect(attempt)
 		if err == nil {
 			if lastFailure != "" {
@@ -34,7 +34,7 @@ func (c *Client) runConnections() {
 			err = c.serveConnection(connection)
 			backoff, lastFailure = minBackoff, ""
 		}
-		if c.ctx.Err() == nil && err.Error() != lastFailure {
+		if !c.isClosing.Load() && err.Error() != lastFailure {
 			lastFailure = err.Error()
 			c.logger.Warn("no connection to the server; retrying", "error", err)
 		}
@@ -92,8 +92,8 @@ func (c *Client) connect(attempt uint64) (*connection, error) {
 }
 
 // attachConnection makes connection current, retransmits the unanswered calls,
-// and returns the mutations among them and the holds to reassert.
-func (c *Client) attachConnection(connection *connection) (mutations []*call, holds []protocol.Hold) {
+// and returns the holds to reassert and what the end of the reassertion waits for.
+func (c *Client) attachConnection(connection *connection) (awaited []<-chan struct{}, holds []protocol.Hold) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	hasLostSession := c.session != 0 && c.session != connection.welcome.Session
@@ -111,12 +111,12 @@ func (c *Client) attachConnection(connection *connection) (mutations []*call, ho
 				c.finishLocked(pending, nil, unix.EIO)
 				continue
 			}
-			mutations = append(mutations, pending)
+			awaited = append(awaited, pending.done)
 		}
 		connection.enqueueLocked(pending)
 	}
 	go connection.stream.Flush()
-	return mutations, c.holds.restartCounts()
+	return append(awaited, c.holds.pageDrops...), c.holds.restartCounts()
 }
 
 // detachConnection fails the calls that were bound to connection.

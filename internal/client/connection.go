@@ -28,7 +28,8 @@ type connection struct {
 	clockReadAt time.Time
 	// confirmedAt is the latest send time of an answered call. Every Recall
 	// that the server sent before then has arrived.
-	confirmedAt time.Time
+	confirmedAt  time.Time
+	isReasserted bool
 }
 
 func (c *connection) observeClockLocked(serverClock time.Duration, now time.Time) {
@@ -51,10 +52,10 @@ func (c *connection) enqueueLocked(pending *call) {
 // serveConnection delivers replies until the connection fails.
 func (c *Client) serveConnection(connection *connection) error {
 	defer context.AfterFunc(c.ctx, connection.stream.Close)()
-	mutations, holds := c.attachConnection(connection)
+	pending, holds := c.attachConnection(connection)
 	defer c.detachConnection(connection)
 	go c.monitorConnection(connection)
-	go c.reportHolds(connection, mutations, holds)
+	go c.reportHolds(connection, pending, holds)
 	for {
 		reply := new(protocol.Reply)
 		if err := connection.stream.Read(reply); err != nil {

@@ -18,6 +18,8 @@ type holdCounts struct {
 type holdTable struct {
 	counts map[holdKey]holdCounts
 	pages  map[protocol.FileID]uint32 // granted counts of HoldPages
+	// pageDrops are closed when the pages that lost their lease are gone.
+	pageDrops []<-chan struct{}
 
 	// What the server has not been told yet, and the wake-up of reportHolds.
 	releases        []protocol.Hold

@@ -37,15 +37,17 @@ func (c *Client) SetKernel(kernel Kernel) {
 	c.kernel = kernel
 }
 
-func (c *Client) startRecallLocked(connection *connection, recall *protocol.Recall) {
+// startRecallLocked returns a channel that is closed once the kernel has done its part.
+func (c *Client) startRecallLocked(connection *connection, recall *protocol.Recall) <-chan struct{} {
 	if recall.Kind == protocol.HoldPages {
 		// Before the pages go: a page that is read after them needs a new hold.
 		for _, file := range recall.Files {
 			c.holds.releasePages(file)
 		}
 	}
-	kernel := c.kernel
+	kernel, done := c.kernel, make(chan struct{})
 	go func() {
+		defer close(done)
 		switch recall.Kind {
 		case protocol.HoldReference:
 			kernel.EvictFiles(recall.Files)
@@ -61,32 +63,54 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 			trigger(c.holds.recallsTrigger)
 		}
 	}()
+	return done
 }
 
 // dropAllPagesLocked runs when recalls may no longer be arriving.
 func (c *Client) dropAllPagesLocked() {
-	if len(c.holds.pages) > 0 {
-		c.startRecallLocked(nil, &protocol.Recall{Kind: protocol.HoldPages, Files: slices.Collect(maps.Keys(c.holds.pages))})
+	if len(c.holds.pages) == 0 {
+		return
+	}
+	c.holds.pageDrops = append(slices.DeleteFunc(c.holds.pageDrops, isClosed),
+		c.startRecallLocked(nil, &protocol.Recall{Kind: protocol.HoldPages, Files: slices.Collect(maps.Keys(c.holds.pages))}))
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
 	}
 }
 
-// reportHolds reasserts holds on a new connection, and then sends releases for
-// as long as it lasts. One goroutine does both, so that a release never
-// overtakes the reassertion that it returns.
-func (c *Client) reportHolds(connection *connection, retransmitted []*call, holds []protocol.Hold) {
-	for batch := range slices.Chunk(holds, protocol.MaxHoldsPerCall) {
-		<-c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Holds: batch}).done
-	}
-	// A create whose reply was lost is protected only by the previous
-	// connection's hold, until its retransmission has been granted a new one.
-	for _, pending := range retransmitted {
+// completeReassertion lets the server void the previous connection's holds once
+// pending has finished. Until then only those protect a create whose reply was
+// lost, and pages that are still being dropped.
+func (c *Client) completeReassertion(connection *connection, pending []<-chan struct{}) {
+	for _, done := range pending {
 		select {
-		case <-pending.done:
+		case <-done:
 		case <-connection.closed:
 			return
 		}
 	}
 	c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Flags: protocol.FlagComplete})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	connection.isReasserted = true
+	trigger(c.holds.releasesTrigger)
+}
+
+// reportHolds reasserts holds on a new connection, and then sends releases for
+// as long as it lasts. One goroutine does both, so that a release never
+// overtakes the reassertion that it returns.
+func (c *Client) reportHolds(connection *connection, pending []<-chan struct{}, holds []protocol.Hold) {
+	for batch := range slices.Chunk(holds, protocol.MaxHoldsPerCall) {
+		<-c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Holds: batch}).done
+	}
+	// Concurrently: a retransmitted call may be queued behind a recall to this client.
+	go c.completeReassertion(connection, pending)
 
 	c.mu.Lock()
 	releasesTrigger, recallsTrigger := c.holds.releasesTrigger, c.holds.recallsTrigger
@@ -116,6 +140,11 @@ func (c *Client) sendReleases(connection *connection) bool {
 	}
 	releases, recallNumbers := c.holds.releases, c.holds.recallNumbers
 	c.holds.releases, c.holds.recallNumbers = nil, nil
+	if !connection.isReasserted { // a release removes the previous connection's hold too
+		isReference := func(hold protocol.Hold) bool { return hold.Kind == protocol.HoldReference }
+		c.holds.releases = slices.DeleteFunc(slices.Clone(releases), func(hold protocol.Hold) bool { return !isReference(hold) })
+		releases = slices.DeleteFunc(releases, isReference)
+	}
 	c.mu.Unlock()
 	for batch := range slices.Chunk(releases, protocol.MaxHoldsPerCall) {
 		c.startBoundCall(connection, &protocol.Request{Op: protocol.OpRelease, Holds: batch})

@@ -37,6 +37,7 @@ func (t *Table) OpenAccount(session uint64, sendRecall func(*protocol.Recall)) *
 	if h == nil {
 		return nil
 	}
+	t.markPagesDroppedLocked(h)
 	t.lastNumber++
 	h.current = &Account{
 		table: t, holder: h, number: t.lastNumber, isFirst: h.current == nil, sendRecall: sendRecall,

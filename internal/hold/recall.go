@@ -15,6 +15,7 @@ const (
 	writebackTimeout = 20 * time.Second
 	// drainTimeout bounds the wait for a client to process its closes.
 	drainTimeout = 3 * time.Second
+	pollInterval = 5 * time.Millisecond
 )
 
 // SendRecall asks the client to release files, and does not wait.
@@ -91,16 +92,12 @@ func (a *Account) IsHeldByOthers(file protocol.FileID, kind protocol.HoldSet) bo
 	return false
 }
 
-// InvalidatePages makes other sessions drop their pages of file. If shouldWait,
-// it returns once each has done so or has lost its page lease.
-func (a *Account) InvalidatePages(file protocol.FileID, shouldWait bool) {
+// InvalidatePages returns once each other session has dropped its pages of file,
+// or has lost its page lease.
+func (a *Account) InvalidatePages(file protocol.FileID) {
 	var group sync.WaitGroup
 	for _, other := range a.findOthers(file, protocol.HoldPages) {
-		if shouldWait {
-			group.Go(func() { other.recallPages(file) })
-		} else {
-			other.SendRecall(protocol.HoldPages, []protocol.FileID{file})
-		}
+		group.Go(func() { other.recallPages(file) })
 	}
 	group.Wait()
 }
@@ -112,6 +109,29 @@ func (a *Account) WriteBackPages(file protocol.FileID) {
 			writer.recallPages(file)
 		}
 	}
+}
+
+// MayHaveUnknownPages reports whether a client that has not noticed a restart
+// may still be using pages under the previous process's lease.
+func (t *Table) MayHaveUnknownPages() bool {
+	if time.Since(t.createdAt) >= pageTimeout {
+		return false
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.pageHolderCount > 0
+}
+
+// WaitForUnknownPages blocks while MayHaveUnknownPages.
+func (t *Table) WaitForUnknownPages() {
+	for t.MayHaveUnknownPages() {
+		time.Sleep(pollInterval)
+	}
+}
+
+// HasOthers reports whether another session holds file as kind, without asking it.
+func (a *Account) HasOthers(file protocol.FileID, kind protocol.HoldSet) bool {
+	return len(a.findOthers(file, kind)) > 0
 }
 
 func (a *Account) findOthers(file protocol.FileID, kind protocol.HoldSet) []*Account {

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"math/bits"
 	"sync"
+	"time"
 
 	"nelmark.example/nelfs/internal/protocol"
 )
@@ -71,10 +72,11 @@ func (s *shard) remove(k key, holder uint32) {
 
 // holder is a session. Table.mu guards its fields.
 type holder struct {
-	index     uint32
-	current   *Account // nil until the session connects
-	validFrom uint32   // entries of accounts with a lower number are void
-	isUnknown bool     // it was recovered from the log and has not reasserted
+	index        uint32
+	current      *Account // nil until the session connects
+	validFrom    uint32   // entries of accounts with a lower number are void
+	isUnknown    bool     // it was recovered from the log and has not reasserted
+	mayHavePages bool     // of the previous process; it has not reconnected
 }
 
 // Listener is told when files may have lost their last HoldReference.
@@ -86,20 +88,22 @@ type Listener interface {
 
 // Table is the holds of one volume.
 type Table struct {
-	listener Listener
-	shards   [256]shard
+	listener  Listener
+	shards    [256]shard
+	createdAt time.Time
 
-	mu           sync.RWMutex
-	byIndex      map[uint32]*holder
-	bySession    map[uint64]*holder
-	lastNumber   uint32 // holders and accounts are numbered from one sequence
-	unknownCount int
-	hasVoid      bool // some entries await Sweep
+	mu              sync.RWMutex
+	byIndex         map[uint32]*holder
+	bySession       map[uint64]*holder
+	lastNumber      uint32 // holders and accounts are numbered from one sequence
+	unknownCount    int
+	pageHolderCount int  // holders that mayHavePages
+	hasVoid         bool // some entries await Sweep
 }
 
 // NewTable returns an empty table.
 func NewTable(listener Listener) *Table {
-	t := &Table{listener: listener, byIndex: map[uint32]*holder{}, bySession: map[uint64]*holder{}}
+	t := &Table{listener: listener, createdAt: time.Now(), byIndex: map[uint32]*holder{}, bySession: map[uint64]*holder{}}
 	for index := range t.shards {
 		t.shards[index].sole, t.shards[index].shared = map[key]entry{}, map[key]map[uint32]entry{}
 	}
@@ -109,14 +113,17 @@ func NewTable(listener Listener) *Table {
 func (t *Table) getShard(k key) *shard { return &t.shards[k.inodeLow*0x9e3779b1>>24] }
 
 // AddSession registers a session. One that isUnknown may hold any file until it reasserts.
-func (t *Table) AddSession(session uint64, isUnknown bool) {
+func (t *Table) AddSession(session uint64, isUnknown, mayHavePages bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.lastNumber++
-	h := &holder{index: t.lastNumber, isUnknown: isUnknown}
+	h := &holder{index: t.lastNumber, isUnknown: isUnknown, mayHavePages: mayHavePages}
 	t.byIndex[h.index], t.bySession[session] = h, h
 	if isUnknown {
 		t.unknownCount++
+	}
+	if mayHavePages {
+		t.pageHolderCount++
 	}
 }
 
@@ -127,6 +134,7 @@ func (t *Table) RemoveSession(session uint64) {
 		delete(t.bySession, session)
 		delete(t.byIndex, h.index)
 		t.markKnownLocked(h)
+		t.markPagesDroppedLocked(h)
 		t.hasVoid = true
 	}
 	t.mu.Unlock()
@@ -137,6 +145,13 @@ func (t *Table) markKnownLocked(h *holder) {
 	if h.isUnknown {
 		h.isUnknown = false
 		t.unknownCount--
+	}
+}
+
+func (t *Table) markPagesDroppedLocked(h *holder) {
+	if h.mayHavePages {
+		h.mayHavePages = false
+		t.pageHolderCount--
 	}
 }
 

@@ -26,6 +26,7 @@ type connection struct {
 	ctx         context.Context // ends with the connection
 	cancel      context.CancelFunc
 	callTokens  tokens
+	bulkTokens  tokens
 	activeCalls sync.WaitGroup
 	lockWaits   lockWaits
 
@@ -44,6 +45,7 @@ func newConnection(server *Server, socket net.Conn, host string) *connection {
 		isRootHost: slices.Contains(rootHosts, host) || slices.Contains(rootHosts, "*"),
 		logger:     server.options.Logger.With("host", host),
 		callTokens: make(tokens, protocol.MaxCallCount),
+		bulkTokens: make(tokens, maxBulkCount),
 		isWelcomed: make(chan struct{}),
 	}
 	c.ctx, c.cancel = context.WithCancel(server.ctx)

@@ -7,6 +7,13 @@ import (
 	"nelmark.example/nelfs/internal/volume"
 )
 
+// A connection runs only a few reads with large replies at a time. That bounds
+// the memory of a client that has stopped reading.
+const (
+	maxSmallReplySize = 32 << 10
+	maxBulkCount      = 16
+)
+
 // dispatch starts a call. It runs on the connection's reader.
 func (c *connection) dispatch(call *volume.Call) {
 	request := call.Request
@@ -77,19 +84,33 @@ func (c *connection) acquire(from tokens) bool {
 	}
 }
 
-// startCall waits for a token of the volume, and runs execute concurrently.
-// The token is returned before the reply is sent, which a slow client can delay.
+// startCall waits for a token of the volume, and runs execute concurrently. That
+// token is returned before anything that a client can delay.
 func (c *connection) startCall(call *volume.Call, volumeTokens tokens, execute func()) {
-	if !c.acquire(c.callTokens) || !c.acquire(volumeTokens) {
+	isBulk := call.Request.Length > maxSmallReplySize && !call.Request.Op.IsMutation()
+	if !c.acquire(c.callTokens) || isBulk && !c.acquire(c.bulkTokens) || !c.acquire(volumeTokens) {
 		return
+	}
+	hasToken := true
+	call.BeforeClientWait = func() {
+		if hasToken {
+			hasToken = false
+			<-volumeTokens
+		}
+		if isBulk && call.Reply.Data == nil { // the connection's reader must stay free for acknowledgements
+			isBulk = false
+			<-c.bulkTokens
+		}
 	}
 	c.activeCalls.Go(func() {
 		execute()
-		<-volumeTokens
+		call.BeforeClientWait()
 		call.InvalidatePages()
 		c.signer.signReply(&call.Reply)
 		c.sendReply(&call.Reply)
-		<-c.callTokens
+		if <-c.callTokens; isBulk {
+			<-c.bulkTokens
+		}
 	})
 }
 

@@ -74,6 +74,9 @@ type Session struct {
 	// a restart. The volume's lock for the mount guards it.
 	AcceptNumber uint64
 
+	// HasHadPages is durable before the client first gets pages to cache.
+	HasHadPages atomic.Bool
+
 	idleTicks atomic.Int64 // lease ticks since the client was last heard
 
 	mu         sync.Mutex // never held while blocking
@@ -183,6 +186,9 @@ func (s *Session) Code(c *codec.Codec) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.Identity.Code(c)
+	hasHadPages := s.HasHadPages.Load()
+	c.Bool(&hasHadPages)
+	s.HasHadPages.CompareAndSwap(false, hasHadPages)
 	for index := range s.slots {
 		slot := &s.slots[index]
 		if codec.Unsigned(c, &slot.sequence); slot.sequence != 0 {

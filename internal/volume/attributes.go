@@ -54,7 +54,7 @@ func prepareSetAttributes(p *plan) error {
 		}
 		return unix.EINVAL
 	})
-	if err == nil && change.Mask == protocol.ChangeSize && p.call.Account.IsHeldByOthers(file.ID, protocol.HoldExecute) {
+	if err == nil && change.Mask == protocol.ChangeSize && p.call.isHeldByOthers(file.ID, protocol.HoldExecute) {
 		return unix.ETXTBSY
 	}
 	return err

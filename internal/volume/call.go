@@ -26,6 +26,10 @@ type Call struct {
 	// ResolveUser consults the user database anew each time.
 	ResolveUser func(request *protocol.Request) (User, error)
 
+	// BeforeClientWait runs before the call waits for another client, whose
+	// answer may need the resources that this call holds. It may run repeatedly.
+	BeforeClientWait func()
+
 	user *User // from the latest ResolveUser that succeeded
 }
 
@@ -94,6 +98,20 @@ func (c *Call) checkOpener(file *tree.File) error {
 		return err
 	}
 	return c.checkAsUser(func() error { return file.CheckAccess(c.Request.Handle.Access) })
+}
+
+// isHeldByOthers reports whether another client has file open as kind, after asking it.
+func (c *Call) isHeldByOthers(file protocol.FileID, kind protocol.HoldSet) bool {
+	return c.mayWaitFor(file, kind) && c.Account.IsHeldByOthers(file, kind)
+}
+
+// mayWaitFor reports whether another client holds file as kind, and prepares to wait for it.
+func (c *Call) mayWaitFor(file protocol.FileID, kind protocol.HoldSet) bool {
+	hasOthers := c.Account.HasOthers(file, kind)
+	if hasOthers {
+		c.BeforeClientWait()
+	}
+	return hasOthers
 }
 
 func (c *Call) grant(file protocol.FileID, kinds protocol.HoldSet) {

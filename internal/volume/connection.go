@@ -52,7 +52,7 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 		}
 		current = v.sessions.Get(identity.ID)
 		current.AcceptNumber = hello.AcceptNumber
-		v.holds.AddSession(identity.ID, false)
+		v.holds.AddSession(identity.ID, false, false)
 	}
 	if !current.Attach(hello.Attempt, peer.Disconnect) {
 		return nil, errors.New("a later connection has replaced this one")

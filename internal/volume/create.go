@@ -53,7 +53,7 @@ func (p *plan) prepareOpen(file *tree.File, checkSearch func() error) error {
 		return err
 	}
 	isTruncating := request.OpenFlags&unix.O_TRUNC != 0
-	if (isTruncating || getOpenAccess(request)&unix.W_OK != 0) && p.call.Account.IsHeldByOthers(file.ID, protocol.HoldExecute) {
+	if (isTruncating || getOpenAccess(request)&unix.W_OK != 0) && p.call.isHeldByOthers(file.ID, protocol.HoldExecute) {
 		return unix.ETXTBSY
 	}
 	if isTruncating {

@@ -41,13 +41,14 @@ func (v *Volume) checkLockRequest(call *Call) (filelock.Held, error) {
 // drainConflicts waits for conflicting locks whose descriptors are already
 // closed. FUSE reports the last close asynchronously; POSIX locks end earlier,
 // in the close itself.
-func (v *Volume) drainConflicts(request filelock.Held) {
+func (v *Volume) drainConflicts(call *Call, request filelock.Held) {
 	isDrained := map[uint64]bool{}
 	for {
 		conflict, exists := v.fileLocks.FindConflict(request)
 		if !exists || isDrained[conflict.Session] || conflict.Lock.Family == protocol.PosixLock {
 			return
 		}
+		call.BeforeClientWait()
 		account := v.holds.GetAccount(conflict.Session)
 		if account == nil || !account.DrainReleases(conflict.File) {
 			return
@@ -61,7 +62,7 @@ func (v *Volume) testLock(call *Call) error {
 	if err != nil {
 		return err
 	}
-	v.drainConflicts(request)
+	v.drainConflicts(call, request)
 	if conflict, exists := v.fileLocks.FindConflict(request); exists {
 		if conflict.Session != request.Session {
 			conflict.Lock.PID = 0 // it names a process on another machine
@@ -89,7 +90,7 @@ func (v *Volume) changeLock(call *Call) (session.Result, error) {
 	if err != nil {
 		return session.Result{Errno: toErrno(err)}, nil
 	}
-	v.drainConflicts(request)
+	v.drainConflicts(call, request)
 	key := makeNameLock(request.File, "/locks", keylock.Exclusive) // no entry has a slash in its name
 	v.keys.Lock(key)
 	defer v.keys.Unlock(key)

@@ -57,7 +57,7 @@ func (v *Volume) Mutate(call *Call) error {
 			defer v.keys.Unlock(v.takePages(call))
 		}
 		if request.Change != nil && request.Change.Mask == protocol.ChangeTimes && request.Target.Path == "" {
-			call.Account.WriteBackPages(v.GetBaseID(&request.Target)) // a later writeback would change the mtime
+			call.writeBackPages(v.GetBaseID(&request.Target)) // a later writeback would change the mtime
 		}
 		p := &plan{volume: v, call: call}
 		defer p.unlock()

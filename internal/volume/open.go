@@ -65,8 +65,8 @@ func (c *Call) issueHandle(file protocol.FileID, opener protocol.Credentials) {
 // Each client's kernel handles its own. The reply keeps its holds either way.
 func (c *Call) checkTextBusy() error {
 	file, granted := c.Reply.GrantedFile, c.Reply.Granted
-	if granted&protocol.HoldWrite != 0 && c.Account.IsHeldByOthers(file, protocol.HoldExecute) ||
-		granted&protocol.HoldExecute != 0 && c.Account.IsHeldByOthers(file, protocol.HoldWrite) {
+	if granted&protocol.HoldWrite != 0 && c.isHeldByOthers(file, protocol.HoldExecute) ||
+		granted&protocol.HoldExecute != 0 && c.isHeldByOthers(file, protocol.HoldWrite) {
 		c.Reply.Handle = nil
 		return unix.ETXTBSY
 	}

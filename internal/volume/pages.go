@@ -25,9 +25,47 @@ func changesData(request *protocol.Request) bool {
 func (v *Volume) takePages(call *Call) keylock.Request {
 	file := v.GetBaseID(&call.Request.Target)
 	lock := makeNameLock(file, "/pages", keylock.Exclusive) // no entry has a slash in its name
+	call.mayWaitFor(file, protocol.HoldPages)
+	v.waitForUnknownPages(call)
 	v.keys.Lock(lock)
-	call.Account.InvalidatePages(file, true)
+	if call.mayWaitFor(file, protocol.HoldPages) {
+		call.Account.InvalidatePages(file)
+	}
 	return lock
+}
+
+// waitForUnknownPages delays a change to a file that predates this start, while
+// a client that caches pages may not have noticed the restart.
+func (v *Volume) waitForUnknownPages(call *Call) {
+	if !v.holds.MayHaveUnknownPages() {
+		return
+	}
+	file, err := v.openBase(&call.Request.Target, unix.O_PATH)
+	defer file.Close()
+	if err == nil && file.Stat() == nil && file.Attributes.BirthTime.Seconds <= v.startTime.Sec {
+		call.BeforeClientWait()
+		v.holds.WaitForUnknownPages()
+	}
+}
+
+// preparePageRead precedes a read into the page cache. It returns the locks to release afterwards.
+func (v *Volume) preparePageRead(call *Call) ([]keylock.Request, error) {
+	if !call.Session.HasHadPages.Load() {
+		if err := v.commitRecord(&record{id: requestID{session: call.Session.ID}, hasPages: true}); err != nil {
+			return nil, err
+		}
+	}
+	if call.Request.Flags&protocol.FlagExclusive == 0 {
+		return nil, nil
+	}
+	return []keylock.Request{v.takePages(call)}, nil
+}
+
+// writeBackPages returns once other clients' stores to their mappings of file have arrived.
+func (c *Call) writeBackPages(file protocol.FileID) {
+	if c.Account.HasOthers(file, protocol.HoldWrite) && c.mayWaitFor(file, protocol.HoldPages) {
+		c.Account.WriteBackPages(file)
+	}
 }
 
 // InvalidatePages makes other clients drop the pages that they read while the
@@ -41,6 +79,5 @@ func (c *Call) InvalidatePages() {
 	if len(reply.Entries) > 0 {
 		file = reply.GetLastEntry().Node.ID
 	}
-	// Writeback does not wait: it may be part of the other client's invalidation.
-	c.Account.InvalidatePages(file, request.Flags&protocol.FlagPageCache == 0)
+	c.Account.InvalidatePages(file)
 }

@@ -14,10 +14,7 @@ func (v *Volume) Read(call *Call) {
 	var err error
 	switch call.Request.Op {
 	case protocol.OpRead:
-		if call.Request.Flags&protocol.FlagExclusive != 0 && call.requireHandle(unix.R_OK|unix.X_OK) == nil {
-			defer v.keys.Unlock(v.takePages(call))
-		}
-		err = v.readOpenFile(call, unix.R_OK|unix.X_OK, keylock.Read, readData)
+		err = v.readFile(call)
 	case protocol.OpReadDirectory:
 		err = v.readOpenFile(call, unix.R_OK, keylock.List, readDirectory)
 	case protocol.OpSeek:
@@ -154,7 +151,7 @@ func (v *Volume) readOpenFile(call *Call, access uint32, mode keylock.Mode, read
 	}
 	defer file.Close()
 	if mode == keylock.Read && call.Request.Flags&protocol.FlagPageCache == 0 {
-		call.Account.WriteBackPages(file.ID)
+		call.writeBackPages(file.ID)
 	}
 	lock := makeInodeLock(file.ID, mode)
 	v.keys.Lock(lock)
@@ -163,6 +160,18 @@ func (v *Volume) readOpenFile(call *Call, access uint32, mode keylock.Mode, read
 		return err
 	}
 	return read(call, file)
+}
+
+func (v *Volume) readFile(call *Call) error {
+	const access = unix.R_OK | unix.X_OK
+	if call.Request.Flags&protocol.FlagPageCache != 0 && call.requireHandle(access) == nil {
+		locks, err := v.preparePageRead(call)
+		if err != nil {
+			return err
+		}
+		defer v.keys.Unlock(locks...)
+	}
+	return v.readOpenFile(call, access, keylock.Read, readData)
 }
 
 func readData(call *Call, file *tree.File) error {

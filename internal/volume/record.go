@@ -30,6 +30,7 @@ type requestID struct {
 //	lock and outcome  a file lock changed
 //	sessionStart      a session began
 //	isSessionEnd      the session id.session ended
+//	hasPages          that session began to cache pages
 type record struct {
 	id           requestID
 	intent       *intent
@@ -37,6 +38,7 @@ type record struct {
 	lock         *filelock.Held
 	sessionStart *session.Identity
 	isSessionEnd bool
+	hasPages     bool
 }
 
 func (r *record) Code(c *codec.Codec) {
@@ -56,6 +58,7 @@ func (r *record) Code(c *codec.Codec) {
 		r.sessionStart.Code(c)
 	}
 	c.Bool(&r.isSessionEnd)
+	c.Bool(&r.hasPages)
 }
 
 func codeHeldLock(c *codec.Codec, held *filelock.Held) {

@@ -71,7 +71,7 @@ func (v *Volume) recover() (err error) {
 	}
 	sessions := v.sessions.List()
 	for _, recovered := range sessions {
-		v.holds.AddSession(recovered.ID, true)
+		v.holds.AddSession(recovered.ID, true, recovered.HasHadPages.Load())
 	}
 	v.options.Logger.Info("volume recovered", "epoch", v.GetWitness().Epoch, "sessions", len(sessions), "completed_intents", len(unfinished))
 	return v.step("recovered")
@@ -87,6 +87,10 @@ func (v *Volume) applyRecord(r *record) {
 	case r.isSessionEnd:
 		v.fileLocks.RemoveSession(r.id.session)
 		v.sessions.Remove(r.id.session)
+	case r.hasPages:
+		if owner := v.sessions.Get(r.id.session); owner != nil {
+			owner.HasHadPages.Store(true)
+		}
 	default:
 		if r.lock != nil {
 			v.fileLocks.Apply(*r.lock)

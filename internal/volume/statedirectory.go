@@ -45,6 +45,10 @@ func Initialize(options Options) error {
 	if err := os.MkdirAll(options.StateDirectory, 0o700); err != nil {
 		return err
 	}
+	if err := options.checkLayout(); err != nil {
+		_ = os.Remove(options.StateDirectory) // a symlink may have put it in the export
+		return err
+	}
 	return createState(options)
 }
 

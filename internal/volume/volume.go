@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/filelock"
 	"nelmark.example/nelfs/internal/hold"
 	"nelmark.example/nelfs/internal/keylock"
@@ -35,6 +37,7 @@ var errClosed = errors.New("the volume is closed")
 // Volume is an exported tree with its log, sessions, locks and orphans.
 type Volume struct {
 	options   Options
+	startTime unix.Timespec // on the clock that stamps files
 	stateLock *os.File
 	tree      *tree.Tree
 	log       *wal.Log
@@ -66,6 +69,7 @@ func Open(options Options) (*Volume, error) {
 func open(options Options) (_ *Volume, err error) {
 	options.setDefaults()
 	v := &Volume{options: options, sessions: session.NewTable(), fileLocks: filelock.NewTable(), stopped: make(chan struct{})}
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME, &v.startTime) // fails only for an invalid clock
 	v.admissions.initialize(options.Clock)
 	defer func() {
 		if err != nil {

@@ -76,7 +76,7 @@ func isWritten(e *execution) (bool, error) {
 		expected := e.payload[done:min(done+len(buffer), len(e.payload))]
 		count, err := e.target.ReadAt(buffer[:len(expected)], e.offset+uint64(done))
 		if err != nil || !bytes.Equal(buffer[:count], expected) {
-			return false, err
+			return false, nil // unreadable bytes are written again too
 		}
 	}
 	return true, nil
