@@ -20,7 +20,7 @@ func (c *releaseCounter) OnBulkRelease()            {}
 func ignoreRecall(*protocol.Recall) {}
 
 func addClient(table *Table, session uint64, sendRecall func(*protocol.Recall)) *Account {
-	table.AddSession(session, false)
+	table.AddSession(session, false, false)
 	return table.OpenAccount(session, sendRecall)
 }
 

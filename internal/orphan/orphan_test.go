@@ -58,7 +58,7 @@ func TestHoldGrantedUnderInodeLockPreventsReaping(t *testing.T) {
 		directory, path := makeDirectory(t)
 		locks, lock := new(keylock.Table), keylock.Request{Key: keylock.Key{Inode: testFile.Inode}, Mode: keylock.Read}
 		reaper := NewReaper(directory, locks)
-		reaper.Holds.AddSession(1, false)
+		reaper.Holds.AddSession(1, false, false)
 		account := reaper.Holds.OpenAccount(1, func(*protocol.Recall) {})
 		locks.Lock(lock)
 		startReaper(t, reaper)
@@ -81,7 +81,7 @@ func TestHolderIsRecalledTwice(t *testing.T) {
 		directory, _ := makeDirectory(t)
 		reaper := NewReaper(directory, new(keylock.Table))
 		var recallCount atomic.Int32
-		reaper.Holds.AddSession(1, false)
+		reaper.Holds.AddSession(1, false, false)
 		reaper.Holds.OpenAccount(1, func(*protocol.Recall) { recallCount.Add(1) }).Grant(testFile, protocol.HoldReference)
 		startReaper(t, reaper)
 		reaper.Add(testFile)
