@@ -107,7 +107,7 @@ func TestUnansweredPageRecallIsBounded(t *testing.T) {
 			for index := range pingCount {
 				defer time.AfterFunc(time.Duration(index+1)*time.Second, holder.MarkHeard).Stop()
 			}
-			addClient(table, 2, ignoreRecall).InvalidatePages(testFile, true)
+			addClient(table, 2, ignoreRecall).InvalidatePages(testFile)
 			require.Equal(t, expected, time.Since(start))
 		})
 	}
