@@ -81,9 +81,10 @@ func SetUser(user User) error {
 // Run calls function in the Process and waits for it. An assertion that stops
 // function also stops the test.
 func (p *Process) Run(function func()) {
-	result := p.Start(func() error { function(); return nil })
+	returned := make(chan struct{})
+	p.calls <- func() { function(); close(returned) }
 	select {
-	case <-result:
+	case <-returned:
 	case <-p.done:
 		p.t.FailNow()
 	}

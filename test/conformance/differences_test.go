@@ -1,0 +1,174 @@
+package conformance
+
+import (
+	"errors"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/test/dirpair"
+	"nelmark.example/nelfs/test/testcluster"
+)
+
+// TestDifferences asserts both results of each row of docs/local-disk-differences.md.
+// When a kernel or nelfs removes a difference, its check fails: move the check
+// to another file and delete the row.
+func TestDifferences(t *testing.T) {
+	dirpair.Run(t, checkOffsetAfterAppendUsesCachedSize, checkKernelCopiesUseCachedSize, checkWorkingDirectoryAfterRemoteRename,
+		checkReadOnlyMappingSeesStoresAfterWriteback, checkDirectoryLocksAreLocal, checkFIFOsAndSocketsAreLocal, checkInotifyIsLocal,
+		checkLockOwnerOnOtherMount, checkErrorPrecedence, checkDotNeedsNoSearchPermission, checkPathDescriptorOfSpecialFile,
+		checkRemovedDirectoryIsReadOnly, checkUnsupportedCalls, checkMmapAloneKeepsAtime)
+}
+
+// requireDifference compares actual with the expected result on p's file system.
+func requireDifference[T any](t *testing.T, p pair, local, mounted, actual T) {
+	t.Helper()
+	require.Equal(t, map[bool]T{false: local, true: mounted}[p.Cluster != nil], actual)
+}
+
+func checkOffsetAfterAppendUsesCachedSize(t *testing.T, p pair) {
+	a := open(t, p.A+"/log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
+	b := open(t, p.B+"/log", unix.O_WRONLY|unix.O_APPEND)
+	write(t, a, "12345")
+	write(t, b, "67")
+	requireDifference(t, p, 7, 2, seek(t, b, 0, io.SeekCurrent))
+	require.EqualValues(t, 7, seek(t, b, 0, io.SeekEnd))
+}
+
+func checkKernelCopiesUseCachedSize(t *testing.T, p pair) {
+	a, b := openBoth(t, p, "")
+	destination := open(t, p.B+"/copy", unix.O_WRONLY|unix.O_CREAT)
+	write(t, a, "grown")
+	copyFromStart := func() int {
+		count, err := unix.CopyFileRange(b, new(int64), destination, nil, 100, 0)
+		require.NoError(t, err)
+		return count
+	}
+	requireDifference(t, p, 5, 0, copyFromStart())
+	memory := mapFile(t, b, 5, unix.MAP_PRIVATE)
+	requireDifference(t, p, false, true, catchFault(func() { memory[0]++ }) != nil)
+	fstat(t, b)
+	require.Equal(t, 5, copyFromStart())
+	requireMemory(t, memory[1:], "rown")
+}
+
+func checkWorkingDirectoryAfterRemoteRename(t *testing.T, p pair) {
+	runAs(t, alice, func() {
+		enterAndMove(t, p, p.A)
+		requireDifference(t, p, p.B+"/new/moved", p.B+"/old/work", getWorkingDirectory(t))
+		requireDifference(t, p, lstat(t, p.A+"/new").Ino, lstat(t, p.A+"/old").Ino, lstat(t, "..").Ino)
+		require.Equal(t, lstat(t, p.A+"/new/moved").Ino, lstat(t, ".").Ino)
+		lstat(t, p.B+"/new/moved")
+		requireMovedWorkingDirectory(t, p)
+	})
+}
+
+func checkReadOnlyMappingSeesStoresAfterWriteback(t *testing.T, p pair) {
+	writeFile(t, p.A+"/file", "old", 0o644)
+	writable := mapFile(t, open(t, p.A+"/file", unix.O_RDWR), 3, unix.MAP_SHARED)
+	store(t, writable, "new")
+	readOnly := mapFile(t, open(t, p.B+"/file", unix.O_RDONLY), 3, unix.MAP_PRIVATE)
+	if p.Cluster == nil { // On a mount, the kernel's periodic writeback decides.
+		requireMemory(t, readOnly, "new")
+	}
+	require.NoError(t, unix.Msync(writable, unix.MS_SYNC))
+	require.Eventually(t, func() bool { return string(readOnly) == "new" }, hangTimeout, hangTimeout/10000)
+}
+
+func checkDirectoryLocksAreLocal(t *testing.T, p pair) {
+	require.NoError(t, setFlock(open(t, p.A, unix.O_DIRECTORY), unix.F_WRLCK, false))
+	require.Equal(t, unix.EAGAIN, setFlock(open(t, p.A, unix.O_DIRECTORY), unix.F_WRLCK, false))
+	requireDifference[error](t, p, unix.EAGAIN, nil, setFlock(open(t, p.B, unix.O_DIRECTORY), unix.F_WRLCK, false))
+}
+
+func checkFIFOsAndSocketsAreLocal(t *testing.T, p pair) {
+	require.NoError(t, unix.Mkfifo(p.A+"/fifo", 0o644))
+	open(t, p.A+"/fifo", unix.O_RDONLY|unix.O_NONBLOCK)
+	requireDifference[error](t, p, nil, unix.ENXIO, tryOpen(p.B+"/fifo", unix.O_WRONLY|unix.O_NONBLOCK))
+	listenOnSocket(t, p.A+"/socket")
+	runAs(t, root, func() {
+		requireDifference[error](t, p, nil, unix.ECONNREFUSED, getError(connectToSocket(t, p.B+"/socket")))
+	})
+}
+
+func checkInotifyIsLocal(t *testing.T, p pair) {
+	watcher, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	require.NoError(t, err)
+	defer closeFile(t, watcher)
+	require.NoError(t, getError(unix.InotifyAddWatch(watcher, p.B, unix.IN_CREATE)))
+	makeDirectory(t, p.B+"/own", 0o755)
+	require.Contains(t, read(t, watcher), "own")
+	makeDirectory(t, p.A+"/remote", 0o755)
+	requireDifference[error](t, p, nil, unix.EAGAIN, getError(unix.Read(watcher, make([]byte, pageSize))))
+}
+
+func checkLockOwnerOnOtherMount(t *testing.T, p pair) {
+	require.NoError(t, startLocker(t, p.A).tryLock(setPosixLock, unix.F_WRLCK))
+	getOwner := func(directory string) int {
+		lock := unix.Flock_t{Type: unix.F_WRLCK}
+		require.NoError(t, unix.FcntlFlock(uintptr(open(t, directory+"/file", unix.O_RDWR)), unix.F_GETLK, &lock))
+		return int(lock.Pid)
+	}
+	require.Equal(t, os.Getpid(), getOwner(p.A))
+	requireDifference(t, p, os.Getpid(), 0, getOwner(p.B))
+}
+
+func checkErrorPrecedence(t *testing.T, p pair) {
+	makeDirectory(t, p.A+"/directory", 0o755)
+	require.NoError(t, unix.Chmod(p.A, 0o755))
+	runAs(t, alice, func() { requireDifference[error](t, p, unix.EACCES, unix.EISDIR, unix.Unlink(p.B+"/directory")) })
+}
+
+func checkDotNeedsNoSearchPermission(t *testing.T, p pair) {
+	makeDirectory(t, p.A+"/private", 0o700)
+	runAs(t, alice, func() {
+		requireDifference[error](t, p, unix.EACCES, nil, tryStat(p.B+"/private/."))
+		requireDifference[error](t, p, unix.EACCES, nil, tryStat(p.B+"/private/.."))
+		require.Equal(t, unix.EACCES, tryOpen(p.B+"/private/.", unix.O_RDONLY))
+	})
+}
+
+func checkPathDescriptorOfSpecialFile(t *testing.T, p pair) {
+	require.NoError(t, unix.Mkfifo(p.A+"/fifo", 0o644))
+	runAs(t, alice, func() { requireDifference[error](t, p, nil, unix.EACCES, tryOpen(p.B+"/fifo", unix.O_PATH)) })
+}
+
+func checkRemovedDirectoryIsReadOnly(t *testing.T, p pair) {
+	makeDirectory(t, p.A+"/directory", 0o755)
+	b := open(t, p.B+"/directory", unix.O_DIRECTORY)
+	require.NoError(t, errors.Join(unix.Chmod(p.A+"/directory", 0o700), unix.Rmdir(p.A+"/directory")))
+	requireDifference(t, p, 0o700, 0o755, fstat(t, b).Mode&0o777)
+	requireDifference[error](t, p, nil, unix.ENOENT, unix.Fchmod(b, 0o777))
+}
+
+func checkUnsupportedCalls(t *testing.T, p pair) {
+	a, _ := openBoth(t, p, makeZeros(2*pageSize))
+	for _, mode := range []uint32{unix.FALLOC_FL_INSERT_RANGE, unix.FALLOC_FL_COLLAPSE_RANGE} {
+		requireDifference[error](t, p, nil, unix.EOPNOTSUPP, unix.Fallocate(a, mode, 0, pageSize))
+	}
+	requireDifference[error](t, p, nil, unix.ENOTTY, getError(unix.IoctlGetInt(a, unix.FS_IOC_GETFLAGS)))
+	_, _, err := unix.NameToHandleAt(a, "", unix.AT_EMPTY_PATH)
+	requireDifference[error](t, p, nil, unix.EOPNOTSUPP, err)
+}
+
+func checkMmapAloneKeepsAtime(t *testing.T, p pair) {
+	a, b := openBoth(t, p, "data")
+	require.NoError(t, unix.Futimes(a, make([]unix.Timeval, 2)))
+	memory := mapFile(t, b, 4, unix.MAP_SHARED)
+	requireDifference(t, p, false, true, fstat(t, a).Atim.Sec == 0)
+	requireMemory(t, memory, "data")
+	require.NotZero(t, fstat(t, a).Atim.Sec)
+}
+
+func TestSetuidBitsAndDevicesHaveNoEffect(t *testing.T) {
+	p := dirpair.NewMounted(t, dirpair.StartCluster(t, testcluster.Options{}))
+	installProgram(t, "id", p.A+"/id", 0o4755)
+	output, err := runProgram(alice, p.B+"/id", "-u")
+	require.NoError(t, err)
+	require.Equal(t, "2001\n", output)
+	require.NoError(t, unix.Mknod(p.A+"/null", unix.S_IFCHR|0o666, int(unix.Mkdev(1, 3))))
+	require.Equal(t, unix.EACCES, tryOpen(p.B+"/null", unix.O_RDONLY))
+}
