@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"path"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/protocol"
@@ -80,8 +82,8 @@ type descriptor struct {
 	holds  protocol.HoldSet
 }
 
-func (c *Client) openFile(op protocol.Op, path string, flags uint32, expectedSize uint64) (descriptor, error) {
-	reply, err := c.checkFileSize(&protocol.Request{Op: op, Target: protocol.Location{Path: path}, OpenFlags: flags, Mode: 0o644}, expectedSize)
+func (c *Client) openFile(op protocol.Op, target protocol.Location, flags uint32, expectedSize uint64) (descriptor, error) {
+	reply, err := c.checkFileSize(&protocol.Request{Op: op, Target: target, OpenFlags: flags, Mode: 0o644}, expectedSize)
 	if err != nil {
 		return descriptor{}, err
 	}
@@ -109,7 +111,36 @@ type File struct {
 
 // Open opens the file of tree that has this index.
 func (c *Client) Open(tree *Tree, index int) (*File, error) {
-	opened, err := c.openFile(protocol.OpOpen, tree.GetPath(index), unix.O_RDONLY, tree.getSize(index))
+	return c.openAt(protocol.Location{Path: tree.GetPath(index)}, tree, index)
+}
+
+// OpenRange opens count files of tree, starting at the index first. It is much
+// faster than Open, because it walks to each directory once and pipelines the calls.
+func (c *Client) OpenRange(tree *Tree, first, count int) ([]*File, error) {
+	files := make([]*File, count)
+	var group errgroup.Group
+	group.SetLimit(64)
+	var directory protocol.Node
+	for index := first; index < first+count; index++ {
+		directoryPath, name := path.Split(tree.GetPath(index))
+		if index == first || index%filesPerDirectory == 0 {
+			reply, err := c.call(&protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Path: path.Clean(directoryPath)}}, 0)
+			if err != nil {
+				return nil, errors.Join(err, group.Wait())
+			}
+			directory = reply.GetLastEntry().Node
+		}
+		target := protocol.Location{Base: directory, Path: name}
+		group.Go(func() (err error) {
+			files[index-first], err = c.openAt(target, tree, index)
+			return err
+		})
+	}
+	return files, group.Wait()
+}
+
+func (c *Client) openAt(target protocol.Location, tree *Tree, index int) (*File, error) {
+	opened, err := c.openFile(protocol.OpOpen, target, unix.O_RDONLY, tree.getSize(index))
 	if err != nil {
 		return nil, err
 	}

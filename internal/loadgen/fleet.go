@@ -34,15 +34,15 @@ func NewFleet(tree *Tree, sessions []Session) (*Fleet, error) {
 	for index, session := range sessions {
 		fleet.Clients = append(fleet.Clients, &Client{session: session, directory: fmt.Sprintf("loadgen-%08x-%d", fleetID, index)})
 	}
-	return fleet, fleet.RunOnClients(func(_ int, client *Client) error {
+	return fleet, fleet.RunOnClients(256, func(_ int, client *Client) error {
 		return client.callPath(protocol.OpMakeNode, client.directory, unix.S_IFDIR|0o755, 0)
 	})
 }
 
-// RunOnClients calls run for each client, 256 at a time, and returns the first error.
-func (f *Fleet) RunOnClients(run func(index int, client *Client) error) error {
+// RunOnClients calls run for each client, concurrency at a time, and returns the first error.
+func (f *Fleet) RunOnClients(concurrency int, run func(index int, client *Client) error) error {
 	var group errgroup.Group
-	group.SetLimit(256)
+	group.SetLimit(concurrency)
 	for index, client := range f.Clients {
 		group.Go(func() error { return run(index, client) })
 	}
@@ -106,7 +106,7 @@ func (f *Fleet) RunClosedLoop(ctx context.Context, mix Mix, depth int, timeline 
 // Verify checks that the volume holds the effect of each acknowledged mutation
 // exactly once. No loop may be running.
 func (f *Fleet) Verify() error {
-	return f.RunOnClients(func(_ int, client *Client) (err error) {
+	return f.RunOnClients(256, func(_ int, client *Client) (err error) {
 		for _, idle := range client.idleMutators {
 			err = errors.Join(err, idle.verifyState())
 		}

@@ -61,7 +61,7 @@ func (m *mutator) runStep() (err error) {
 	switch m.completedCount % stepCount {
 	case stepCreate:
 		m.data = nil
-		m.file, err = m.client.openFile(protocol.OpCreate, m.firstPath, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL, 0)
+		m.file, err = m.client.openFile(protocol.OpCreate, protocol.Location{Path: m.firstPath}, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL, 0)
 		return err
 	case stepFirstAppend, stepSecondAppend:
 		return m.appendRecord()

@@ -75,7 +75,7 @@ func TestRestartWithOpenHandles(t *testing.T) {
 // createOrphans has two neighboring clients open each file of tree, and a third unlink it.
 func (h *harness) createOrphans(fleet *loadgen.Fleet, tree *loadgen.Tree) []*orphan {
 	orphans, clientCount := make([]*orphan, tree.FileCount), len(fleet.Clients)
-	require.NoError(h.t, fleet.RunOnClients(func(clientIndex int, unlinker *loadgen.Client) (err error) {
+	require.NoError(h.t, fleet.RunOnClients(256, func(clientIndex int, unlinker *loadgen.Client) (err error) {
 		for index := clientIndex; index < len(orphans) && err == nil; index += clientCount {
 			created, path := new(orphan), tree.GetPath(index)
 			orphans[index] = created
@@ -95,17 +95,12 @@ func (h *harness) createOrphans(fleet *loadgen.Fleet, tree *loadgen.Tree) []*orp
 // them open. It returns 1% of them.
 func openLinkedFiles(t *testing.T, fleet *loadgen.Fleet, tree *loadgen.Tree, countPerClient int) []*loadgen.File {
 	samples := make([][]*loadgen.File, len(fleet.Clients))
-	require.NoError(t, fleet.RunOnClients(func(clientIndex int, client *loadgen.Client) error {
-		for index := range countPerClient {
-			file, err := client.Open(tree, (clientIndex*countPerClient+index)%tree.FileCount)
-			if err != nil {
-				return err
-			}
-			if index%100 == 0 {
-				samples[clientIndex] = append(samples[clientIndex], file)
-			}
+	require.NoError(t, fleet.RunOnClients(4, func(clientIndex int, client *loadgen.Client) error {
+		files, err := client.OpenRange(tree, clientIndex*countPerClient%(tree.FileCount-countPerClient), countPerClient)
+		for index := 0; index < len(files); index += 100 {
+			samples[clientIndex] = append(samples[clientIndex], files[index])
 		}
-		return nil
+		return err
 	}))
 	return slices.Concat(samples...)
 }

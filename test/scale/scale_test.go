@@ -32,7 +32,8 @@ var (
 )
 
 const (
-	serverNode = "server0"
+	serverNode      = "server0"
+	sessionsPerHost = 20
 	// completionTimeout bounds every wait for something that must happen.
 	completionTimeout = 5 * time.Minute
 	timelineInterval  = 100 * time.Millisecond
@@ -58,8 +59,8 @@ type harness struct {
 	*testcluster.Cluster
 	t *testing.T
 	// sockets holds each session's latest *net.TCPConn, by mount name.
-	sockets   sync.Map
-	hostCount int
+	sockets      sync.Map
+	sessionCount int
 }
 
 // startHarness starts a server whose volume holds trees.
@@ -87,8 +88,8 @@ func (h *harness) useExport(use func(descriptor int)) {
 	use(int(export.Fd()))
 }
 
-// connectFleet starts clientCount sessions, each from a host with its own
-// certificate. If wrap is not nil, it is applied to each connection.
+// connectFleet starts clientCount sessions, each with its own TLS connection.
+// If wrap is not nil, it is applied to each connection.
 func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(net.Conn) net.Conn) *loadgen.Fleet {
 	var sessions []loadgen.Session
 	var clients []*client.Client
@@ -100,17 +101,17 @@ func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(ne
 		group.Wait()
 	})
 	for range clientCount {
-		h.hostCount++
-		host := fmt.Sprint("workstation", h.hostCount)
-		dial := h.NewDialer(host, 0)
+		// Issuing a certificate takes several flushes, so sessions share them.
+		mountName, dial := fmt.Sprint("mount", h.sessionCount), h.NewDialer(fmt.Sprint("host", h.sessionCount/sessionsPerHost), 0)
+		h.sessionCount++
 		session := client.New(client.Options{
-			Volume: "vol0", MountName: host, Logger: slog.New(slog.DiscardHandler),
+			Volume: "vol0", MountName: mountName, Logger: slog.New(slog.DiscardHandler),
 			Dial: func(ctx context.Context) (net.Conn, error) {
 				connection, err := dial(ctx)
 				if err != nil {
 					return nil, err
 				}
-				h.sockets.Store(host, connection.(*tls.Conn).NetConn())
+				h.sockets.Store(mountName, connection.(*tls.Conn).NetConn())
 				if wrap != nil {
 					return wrap(connection), nil
 				}
