@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"flag"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var injectAllBugs = flag.Bool("inject-bugs", false, "inject every bug, and not only the first")
+
+// maxDetectionSeeds bounds the search for a seed that exposes a bug.
+const maxDetectionSeeds = 2000
+
+// injectedBug is a patch to the product, and a pattern of the failure that it must cause.
+type injectedBug struct {
+	name, expectedFailure string
+	patch
+}
+
+const wrongEffect = "duplicate effect|wrong reply|not linearizable"
+
+var injectedBugs = []injectedBug{
+	{"a duplicate is executed again", wrongEffect, patch{"session/session.go", "case sequence == slot.sequence:", "case false:"}},
+	{"an old sequence number is executed", wrongEffect, patch{"session/session.go", "case sequence < slot.sequence, s.isEnded:", "case s.isEnded:"}},
+	{"a duplicate does not wait for the original", wrongEffect, patch{"session/session.go", "\ts.waitUntilSettledLocked(slot)\n\tswitch", "\tswitch"}},
+	{"checkpoints omit replies", wrongEffect, patch{"session/session.go", "slot := &s.slots[index]\n", "slot := &new(Session).slots[index]\n"}},
+	{"the lease is not renewed", "lost its session", patch{"server/connection.go", "c.link.Session.RenewLease()", ""}},
+	{"deadlines are ignored", "late effect|not linearizable", patch{"volume/admission.go", "g.clock() > call.Request.Deadline || ", ""}},
+	{"an abandoned call gets a new deadline", "late effect|not linearizable", patch{"client/connection.go", "pending.request.Deadline = 0", "pending.request.Deadline = c.serverClock + CallTimeout"}},
+	{"calls overtake an overdue mutation", "late effect|not linearizable", patch{"volume/admission.go", "if !isOverdue() {\n\t\treturn\n\t}\n\tg.mu.Lock()", "if true {\n\t\treturn\n\t}\n\tg.mu.Lock()"}},
+	{"the wait for a slot restarts the timeout", "timeout: ", patch{"client/call.go", "\tc.startCall(pending)\n", "\tc.startCall(pending)\n\ttimer.Reset(CallTimeout)\n"}},
+	{"calls are not retransmitted", "availability: |did not end", patch{"client/connect.go", "\t\tconnection.enqueueLocked(pending)\n", ""}},
+	{"an abandoned call leaks its slot", "leaked slot", patch{"client/call.go", "c.freeSlots <- pending.request.Slot", "if !pending.isAbandoned || pending.request.Slot != 7 { c.freeSlots <- pending.request.Slot }"}},
+	{"the log is not synced", wrongEffect + "|lost its session|recovery failed", patch{"wal/file.go", "}\n\treturn f.ring.Sync()", "}\n\treturn nil"}},
+	{"checkpoints omit locks", "two lock holders", patch{"volume/recovery.go", "state.locks = v.fileLocks.ListLocks()", ""}},
+	{"an ended session keeps its locks", "leaked lock", patch{"volume/recovery.go", "v.fileLocks.RemoveSession(r.id.session)", ""}},
+	{"a lost lock goes unnoticed", "lock fencing", patch{"server/authenticate.go", "request.LockSession != 0 &&", "false &&"}},
+	{"orphans are reaped before reassertion", "early reap", patch{"hold/table.go", "return t.unknownCount == 0", "return true"}},
+	{"a write does not wait for page recalls", "stale pages", patch{"hold/recall.go", "group.Go(func() { other.recallPages(file) })", "go other.recallPages(file)"}},
+	{"holds of an old connection stay", "leaked orphan", patch{"hold/account.go", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""}},
+	{"an abandoned call keeps its holds", "leaked orphan", patch{"client/call.go", "c.releaseLocked(reply.GrantedFile, reply.Granted)", ""}},
+}
+
+// TestInjectedBugsAreDetected shows that each check can fail.
+func TestInjectedBugsAreDetected(t *testing.T) {
+	bugs := injectedBugs[:1]
+	if *injectAllBugs {
+		bugs = injectedBugs
+	}
+	for _, bug := range bugs {
+		t.Run(bug.name, func(t *testing.T) {
+			pattern, isDetected := regexp.MustCompile("("+bug.expectedFailure+").*"), false
+			runSeeds(t, buildSimulator(t, bug.patch), maxDetectionSeeds, func(seed uint64, r result) bool {
+				if isDetected = pattern.MatchString(r.Failure); isDetected {
+					t.Logf("seed %d: %.120s", seed, pattern.FindString(r.Failure))
+				}
+				return !isDetected
+			})
+			require.True(t, isDetected, "none of %d seeds failed with %q", maxDetectionSeeds, bug.expectedFailure)
+		})
+	}
+}

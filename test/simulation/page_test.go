@@ -1,0 +1,55 @@
+package simulation
+
+import (
+	"time"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// pageCache stands for a kernel that has the append file mapped. It implements client.Kernel.
+type pageCache struct {
+	*mount
+	content    []byte // nil if nothing is cached
+	generation int    // counts invalidations
+}
+
+func (c *pageCache) EvictFiles([]protocol.FileID) {}
+func (c *pageCache) DrainReleases()               {}
+
+func (c *pageCache) DropPages([]protocol.FileID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.logEvent("%s drops its pages", c.name)
+	c.content = nil
+	c.generation++
+}
+
+// runPageReads reads the file into the cache once in each round.
+func (c *pageCache) runPageReads() {
+	file := c.openFixedFile(appendFileName)
+	if file == nil {
+		return
+	}
+	for c.waitForRound() {
+		c.sleep(c.drawDuration(choose(c.simulation, time.Millisecond, roundInterval)))
+		generation := c.generation
+		reply := c.call(file.bindRequest(protocol.Request{Op: protocol.OpRead, Flags: protocol.FlagPageCache, Length: protocol.MaxDataSize}))
+		// The kernel's invalidation waits for a read in progress, and then drops its pages too.
+		if reply.Errno == 0 && generation == c.generation {
+			c.content = reply.Data
+			c.counts["cached reads"]++
+		}
+	}
+	c.content = nil
+	c.releaseHolds(file.Reply)
+}
+
+// checkPages runs when an append at offset has returned on m. A mount's own
+// kernel invalidates its own writes.
+func (m *mount) checkPages(offset uint64) {
+	for _, h := range m.hosts {
+		if other := h.mount; other != m && !other.isKilled && other.pages.content != nil && uint64(len(other.pages.content)) <= offset {
+			m.reportViolation("stale pages: %s caches %d bytes after an append at offset %d returned on %s", other.name, len(other.pages.content), offset, m.name)
+		}
+	}
+}

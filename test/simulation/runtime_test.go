@@ -1,0 +1,76 @@
+package simulation
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// patch replaces the only occurrence of original in a source file.
+type patch struct{ file, original, replacement string }
+
+// synctest makes time deterministic, but not the Go runtime. These patches,
+// relative to GOROOT/src, remove the rest; see journal/simulation.md. They need
+// GOMAXPROCS=1 and no garbage collection, and never reach the product's binary.
+var runtimePatches = []patch{
+	// Map order. The number of these draws depends on inode numbers, so they get a constant.
+	{"runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"},
+	{"runtime/rand.go", "func rand() uint64 {", `func rand() uint64 { return 0x9e3779b97f4a7c15 }
+
+var scheduleState uint64
+
+//go:nosplit
+func drawSchedule(limit uint32) uint32 {
+	scheduleState = scheduleState*6364136223846793005 + 1442695040888963407
+	return uint32(scheduleState >> 32 * uint64(limit) >> 32)
+}
+
+func unusedRand() uint64 {`},
+	// The order of select cases, simultaneous timers and woken goroutines stays shuffled, reproducibly.
+	{"runtime/select.go", "j := cheaprandn(uint32(norder + 1))", "j := uint32(0)\nif getg().bubble != nil { j = drawSchedule(uint32(norder + 1)) }"},
+	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = drawSchedule(1 << 31)"},
+	{"runtime/proc.go", "if randomizeScheduler && next && randn(2) == 0 {", "if gp.bubble != nil && next && drawSchedule(2) == 0 {"},
+	// No preemption, and no other goroutine runs during a slow system call.
+	{"runtime/proc.go", "if retake(now) != 0 {", "if false {"},
+	// The product's session IDs and backoff.
+	{"math/rand/v2/rand.go", "\treturn runtime_rand()\n}", "\treturn fixedSource.Uint64()\n}\n\nvar fixedSource = NewPCG(1, 2)"},
+}
+
+var deterministicEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"}
+
+// buildSimulator compiles this package with runtimePatches and productPatches,
+// which are relative to internal/, and returns the path of the test binary.
+func buildSimulator(t *testing.T, productPatches ...patch) string {
+	goRoot, err := exec.CommandContext(t.Context(), "go", "env", "GOROOT").Output()
+	require.NoError(t, err)
+	productRoot, err := filepath.Abs("../../internal")
+	require.NoError(t, err)
+
+	directory, replacements := t.TempDir(), map[string]string{}
+	for root, patches := range map[string][]patch{filepath.Join(strings.TrimSpace(string(goRoot)), "src"): runtimePatches, productRoot: productPatches} {
+		for _, p := range patches {
+			path := filepath.Join(root, p.file)
+			current, isPatched := replacements[path]
+			if !isPatched {
+				current, replacements[path] = path, filepath.Join(directory, fmt.Sprint(len(replacements), ".go"))
+			}
+			source, err := os.ReadFile(current)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), p.original), "occurrences of %q in %s; update the patch", p.original, path)
+			require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), p.original, p.replacement, 1)), 0o600))
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath, binaryPath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "simulator")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-race=false", "-vet=off", "-overlay", overlayPath, "-o", binaryPath).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return binaryPath
+}

@@ -1,0 +1,167 @@
+// Package simulation runs the real client, server, volume and log in virtual
+// time, over a simulated network and log disk, under seeded faults. The tree is
+// a real directory on tmpfs, and so survives every crash.
+//
+// It observes the product only through calls, frames and volume.Options.
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/test/history"
+)
+
+const (
+	hostCount   = 4 // the last only reads
+	faultPeriod = 4 * time.Minute
+	lease       = volume.DefaultLease
+	// callLimit is the time in which every call must return.
+	callLimit = 30 * time.Second
+	// runLimit turns a wait that never ends into a failure.
+	runLimit = 30 * time.Minute
+)
+
+// simulation is one run. Its goroutines hold mu except while they block or run
+// the product, so that the harness reads as sequential code.
+type simulation struct {
+	mu        sync.Mutex
+	random    *rand.Rand
+	startedAt time.Time
+	logger    *slog.Logger
+
+	// Drawn once from the seed.
+	isMild                      bool // faults are short and never overlap, so no call may fail
+	networkLatency, diskLatency time.Duration
+	hasPageCaches               bool
+	lossPercent                 int
+	lockFamily                  protocol.LockFamily
+
+	server     serverMachine
+	hosts      [hostCount]*host
+	triggers   map[eventKind][]*trigger
+	faults     sync.WaitGroup
+	workers    sync.WaitGroup
+	isStopping bool // workers finish, and the network no longer duplicates
+
+	records                      []*history.Record
+	appends, mkdirs, parentStats []*callRecord
+	lockHolder                   *lockGrant // the latest grant, until its holder starts to unlock
+	nodes                        []issuedNode
+	isIssued                     map[protocol.FileID]bool
+
+	trace      bytes.Buffer
+	counts     map[string]int
+	violations []string
+}
+
+// runSimulation must run in a synctest bubble. directory is empty and on tmpfs.
+func runSimulation(t *testing.T, seed uint64, directory string) *simulation {
+	s := &simulation{
+		random: rand.New(rand.NewPCG(seed, 0)), startedAt: time.Now(), logger: slog.New(slog.DiscardHandler),
+		triggers: map[eventKind][]*trigger{}, isIssued: map[protocol.FileID]bool{}, counts: map[string]int{},
+	}
+	s.isMild = s.drawPercent(25)
+	s.hasPageCaches = s.drawPercent(40)
+	s.networkLatency = choose(s, 100*time.Microsecond, 2*time.Millisecond, 30*time.Millisecond)
+	s.diskLatency = choose(s, 50*time.Microsecond, 500*time.Microsecond, 3*time.Millisecond)
+	s.lossPercent = choose(s, 0, 1, 5)
+	s.lockFamily = choose(s, protocol.PosixLock, protocol.OpenFileLock, protocol.FlockLock)
+	defer time.AfterFunc(runLimit, func() {
+		panic(fmt.Sprintf("the run did not end within %v; violations: %q", runLimit, s.violations))
+	}).Stop()
+
+	export := filepath.Join(directory, "export")
+	require.NoError(t, os.MkdirAll(filepath.Join(export, parentName), 0o755))
+	for _, name := range []string{lockFileName, appendFileName} {
+		require.NoError(t, os.WriteFile(filepath.Join(export, name), nil, 0o644))
+	}
+	require.NoError(t, s.initializeVolume(export, filepath.Join(directory, "state")))
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.startServer()
+	for index := range s.hosts {
+		s.hosts[index] = &host{name: fmt.Sprint("host", index)}
+		s.startMount(s.hosts[index])
+	}
+	s.hosts[0].mount.createPartitions()
+	for _, h := range s.hosts {
+		h.mount.startWorkers()
+	}
+	s.injectFaults()
+	s.isStopping = true
+	s.runUnlocked(s.workers.Wait)
+	s.sleep(callLimit)
+	s.auditVolume()
+
+	for _, h := range s.hosts {
+		s.runUnlocked(h.mount.client.Close)
+	}
+	s.runUnlocked(func() { require.NoError(t, s.server.process.server.Close()) })
+	s.sleep(2 * lease) // synctest then reports any goroutine that has not ended
+	return s
+}
+
+// runUnlocked runs action, which may block, without mu.
+func (s *simulation) runUnlocked(action func()) {
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	action()
+}
+
+// startTask runs task on a new goroutine that holds mu.
+func (s *simulation) startTask(group *sync.WaitGroup, task func()) {
+	group.Go(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		task()
+	})
+}
+
+func (s *simulation) sleep(duration time.Duration) {
+	s.runUnlocked(func() { time.Sleep(duration) })
+}
+
+// waitForSignal returns when signal is ready, or after timeout.
+func (s *simulation) waitForSignal(signal <-chan struct{}, timeout time.Duration) {
+	s.runUnlocked(func() {
+		select {
+		case <-signal:
+		case <-time.After(timeout):
+		}
+	})
+}
+
+func (s *simulation) getTime() time.Duration { return time.Since(s.startedAt) }
+
+// logEvent adds a line to the trace. It must not contain inode numbers or file
+// times, which the kernel chooses.
+func (s *simulation) logEvent(format string, arguments ...any) {
+	fmt.Fprintf(&s.trace, "%13.9f %s\n", s.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+func (s *simulation) reportViolation(format string, arguments ...any) {
+	message := fmt.Sprintf(format, arguments...)
+	s.logEvent("VIOLATION %s", message)
+	s.violations = append(s.violations, fmt.Sprintf("%s (at %v)", message, s.getTime()))
+}
+
+func (s *simulation) drawPercent(percent int) bool { return s.random.IntN(100) < percent }
+
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return 1 + time.Duration(s.random.Int64N(int64(limit)))
+}
+
+func choose[T any](s *simulation, values ...T) T { return values[s.random.IntN(len(values))] }
