@@ -29,14 +29,21 @@ func convertAttributes(entry *protocol.Entry) fuse.Attr {
 
 // getAttributes returns the current attributes of the upcall's node. A removed
 // directory keeps its last ones, with no links.
-func (u *upcall) getAttributes() (*protocol.Entry, fuse.Status) {
+func (u *upcall) getAttributes(isForSeek bool) (*protocol.Entry, fuse.Status) {
 	reply, status := u.send(newRequest(protocol.OpLookup, ""))
 	switch {
 	case status.Ok():
 		entry := reply.GetLastEntry()
 		u.fs.nodes.setAttributes(u.node, &entry.Attributes)
-		if u.node.isLosingLink(entry) {
+		switch {
+		case !u.node.isLosingLink(entry):
+		case isForSeek: // it uses the kernel's copy of the size, and shows no link count
+			entry.Attributes.LinkCount++
+		default: // the kernel shows this reply and keeps nothing of it
 			u.fs.device.InvalidateAttributes(u.node.id)
+			if entry.Attributes.GetType() == unix.S_IFREG && entry.Attributes.Size > 0 {
+				u.fs.device.ExtendSize(u.node.id, entry.Attributes.Size)
+			}
 		}
 		return entry, fuse.OK
 	case u.isRemovedDirectory(status):
@@ -51,7 +58,7 @@ func (u *upcall) getAttributes() (*protocol.Entry, fuse.Status) {
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
-	entry, status := u.getAttributes()
+	entry, status := u.getAttributes(in.Flags()&fuse.FUSE_GETATTR_FH != 0)
 	if status.Ok() {
 		out.Attr = convertAttributes(entry)
 	}
@@ -61,7 +68,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 func (fs *fileSystem) Statx(_ <-chan struct{}, in *fuse.StatxIn, out *fuse.StatxOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
-	entry, status := u.getAttributes()
+	entry, status := u.getAttributes(false)
 	if !status.Ok() {
 		return status
 	}
@@ -89,7 +96,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	// An empty request is chown(-1, -1), or the kernel's wish to clear setuid bits
 	// before a change that will clear them on the server.
 	if in.Valid&^fuse.FATTR_FH == 0 && u.getSystemCall().Kind != caller.KindChangeOwner {
-		entry, status := u.getAttributes()
+		entry, status := u.getAttributes(false)
 		if status.Ok() {
 			out.Attr = convertAttributes(entry)
 		}
