@@ -7,7 +7,9 @@ package tree
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -74,11 +76,25 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 	default:
 		handle = order.AppendUint32(order.AppendUint32(handle, uint32(id.Inode)), id.Generation)
 	}
-	fd, err := unix.OpenByHandleAt(t.rootFD, unix.NewFileHandle(handleType, handle), flags|unix.O_CLOEXEC)
+	fd, err := openByHandle(t.rootFD, unix.NewFileHandle(handleType, handle), flags|unix.O_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
 	return &File{FD: fd, ID: id}, nil
+}
+
+// openByHandle retries ENOMEM, which ext4 gives instead of ESTALE while a create
+// is reusing the inode number (I_CREATING in find_inode_fast, fs/inode.c).
+func openByHandle(mountFD int, handle unix.FileHandle, flags int) (int, error) {
+	const maxDelay = 4 * time.Second
+	for delay := 50 * time.Microsecond; ; delay *= 2 {
+		fd, err := unix.OpenByHandleAt(mountFD, handle, flags)
+		if !errors.Is(err, unix.ENOMEM) || delay > maxDelay {
+			return fd, err
+		}
+		pause := unix.NsecToTimespec(int64(delay))
+		_ = unix.Nanosleep(&pause, nil) // an early wake-up only retries sooner
+	}
 }
 
 // OpenChild looks name up in directory with the calling thread's credentials.
