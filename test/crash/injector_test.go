@@ -95,7 +95,7 @@ func (i *injector) finishCrash() {
 	if i.machine.Stop(); i.mode != killProcess {
 		i.machine.Reboot()
 	}
-	i.machine.Options.OnStep, i.machine.Options.OpenLogFile = nil, nil
+	i.machine.InterceptSteps(nil)
 }
 
 // commitJournal does what another user's fsync would.

@@ -46,6 +46,7 @@ func New(t testing.TB, fileSystem string, mkfsArguments ...string) *Machine {
 	m.Options = volume.Options{
 		ExportDirectory: filepath.Join(m.Image.Mountpoint, "export"),
 		StateDirectory:  filepath.Join(m.Image.Mountpoint, "state"),
+		Logger:          slog.New(slog.DiscardHandler),
 	}
 	t.Cleanup(func() {
 		m.Stop()
@@ -66,7 +67,7 @@ func (m *Machine) Initialize() {
 		os.Mkdir(m.Options.ExportDirectory, 0), os.Chmod(m.Options.ExportDirectory, 0o777)))
 	require.NoError(m.t, volume.Initialize(volume.Options{
 		ExportDirectory: m.Options.ExportDirectory, StateDirectory: m.Options.StateDirectory,
-		AllowUnsafeFileSystem: m.Options.AllowUnsafeFileSystem, LogSize: m.Options.LogSize, Logger: slog.New(slog.DiscardHandler),
+		AllowUnsafeFileSystem: m.Options.AllowUnsafeFileSystem, LogSize: m.Options.LogSize, Logger: m.Options.Logger,
 	}))
 }
 
@@ -74,7 +75,7 @@ func (m *Machine) Initialize() {
 func (m *Machine) Start() (err error) {
 	m.server, err = server.New(server.Options{
 		Volumes: map[string]volume.Options{volumeName: m.Options}, Identity: identity.NewClientResolver(),
-		RootHosts: []string{"*"}, Logger: slog.New(slog.DiscardHandler),
+		RootHosts: []string{"*"}, Logger: m.Options.Logger,
 	})
 	return err
 }

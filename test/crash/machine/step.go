@@ -17,8 +17,12 @@ type Step struct {
 }
 
 // InterceptSteps makes the next Start call intercept at every step. An error
-// fails that step.
+// fails that step. A nil intercept removes the previous one.
 func (m *Machine) InterceptSteps(intercept func(Step) error) {
+	if intercept == nil {
+		m.Options.OnStep, m.Options.OpenLogFile = nil, nil
+		return
+	}
 	m.Options.OnStep = func(name string) error { return intercept(Step{Name: name}) }
 	m.Options.OpenLogFile = func(path string) (wal.File, error) {
 		file, err := wal.OpenFile(path)
