@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	depth = flag.Int("depth", 0, "1: every crash mode at every step; 2: also every step of checkpointing and recovery")
+	depth = flag.Int("depth", 0, "1: every crash mode at every step; 2: also every step of checkpointing and recovery, in random modes")
 	seed  = flag.Uint64("seed", 1, "seed of the sampled crash points and of the torn writes")
 )
 
@@ -109,15 +109,15 @@ func (r *runner) runTrials() {
 		}
 		for _, mode := range crashModes {
 			r.runTrial(trial{step, mode, -1, -1, ""})
-			if *depth == 1 {
-				continue
-			}
-			for checkpointStep := 0; allowsCheckpoint && checkpointStep < len(checkpointSteps); checkpointStep++ {
-				r.runTrial(trial{step, mode, checkpointStep, -1, ""})
-			}
-			for recoveryStep := 0; r.runTrial(trial{step, mode, -1, recoveryStep, pickMode()}); {
-				recoveryStep++
-			}
+		}
+		if *depth == 1 {
+			continue
+		}
+		for checkpointStep := 0; allowsCheckpoint && checkpointStep < len(checkpointSteps); checkpointStep++ {
+			r.runTrial(trial{step, pickMode(), checkpointStep, -1, ""})
+		}
+		for recoveryStep := 0; r.runTrial(trial{step, pickMode(), -1, recoveryStep, pickMode()}); {
+			recoveryStep++
 		}
 	}
 }

@@ -30,7 +30,7 @@ func TestUnsafeFileSystemIsRefused(t *testing.T) {
 		"nobarrier": func(t *testing.T, m *machine.Machine) {
 			require.NoError(t, errors.Join(m.Image.Unmount(), m.Image.Mount("nobarrier")))
 		},
-		"tmpfs": func(t *testing.T, m *machine.Machine) {
+		"tmpfs": func(_ *testing.T, m *machine.Machine) {
 			m.Options.ExportDirectory, m.Options.StateDirectory = m.Image.Path+".export", m.Image.Path+".state"
 			m.Options.AllowUnsafeFileSystem = true
 			m.Initialize()
