@@ -72,9 +72,10 @@ func (c *Client) connect(attempt uint64) (*connection, error) {
 	stream := rpc.NewConn(socket)
 	stop := context.AfterFunc(ctx, stream.Close)
 	c.mu.Lock()
+	c.holds.pageDrops = slices.DeleteFunc(c.holds.pageDrops, isClosed)
 	stream.Enqueue(&protocol.Hello{
 		Version: protocol.Version, Volume: c.options.Volume, MountName: c.options.MountName,
-		Instance: c.instance, Attempt: attempt, Witness: c.witness,
+		Instance: c.instance, Attempt: attempt, Witness: c.witness, HasPages: len(c.holds.pageDrops) > 0,
 	})
 	c.mu.Unlock()
 	sentAt := time.Now()

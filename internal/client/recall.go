@@ -39,10 +39,13 @@ func (c *Client) SetKernel(kernel Kernel) {
 
 // startRecallLocked returns a channel that is closed once the kernel has done its part.
 func (c *Client) startRecallLocked(connection *connection, recall *protocol.Recall) <-chan struct{} {
-	if recall.Kind == protocol.HoldPages {
-		// Before the pages go: a page that is read after them needs a new hold.
-		for _, file := range recall.Files {
-			c.holds.releasePages(file)
+	// Page holds are counted before the pages go, since a later read needs a new
+	// hold, and returned afterwards, since a write waits only for holders.
+	var pageHolds []protocol.Hold
+	for _, file := range recall.Files {
+		if count, ok := c.holds.pages[file]; ok && recall.Kind == protocol.HoldPages {
+			delete(c.holds.pages, file)
+			pageHolds = append(pageHolds, protocol.Hold{File: file, Kind: protocol.HoldPages, Count: count})
 		}
 	}
 	kernel, done := c.kernel, make(chan struct{})
@@ -58,7 +61,13 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if recall.Number != 0 && c.connection == connection {
+		if connection == nil || c.connection != connection {
+			return
+		}
+		for _, hold := range pageHolds {
+			c.holds.queueRelease(hold.File, hold.Kind, hold.Count)
+		}
+		if recall.Number != 0 {
 			c.holds.recallNumbers = append(c.holds.recallNumbers, recall.Number)
 			trigger(c.holds.recallsTrigger)
 		}
@@ -72,7 +81,7 @@ func (c *Client) dropAllPagesLocked() {
 		return
 	}
 	c.holds.pageDrops = append(slices.DeleteFunc(c.holds.pageDrops, isClosed),
-		c.startRecallLocked(nil, &protocol.Recall{Kind: protocol.HoldPages, Files: slices.Collect(maps.Keys(c.holds.pages))}))
+		c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages, Files: slices.Collect(maps.Keys(c.holds.pages))}))
 }
 
 func isClosed(channel <-chan struct{}) bool {

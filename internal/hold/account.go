@@ -37,7 +37,6 @@ func (t *Table) OpenAccount(session uint64, sendRecall func(*protocol.Recall)) *
 	if h == nil {
 		return nil
 	}
-	t.markPagesDroppedLocked(h)
 	t.lastNumber++
 	h.current = &Account{
 		table: t, holder: h, number: t.lastNumber, isFirst: h.current == nil, sendRecall: sendRecall,
@@ -106,6 +105,7 @@ func (a *Account) CompleteReassertion() {
 	mayHaveReleased := !a.isFirst || a.holder.isUnknown
 	a.holder.validFrom = max(a.holder.validFrom, a.number)
 	t.markKnownLocked(a.holder)
+	t.markPagesDroppedLocked(a.holder)
 	t.hasVoid = t.hasVoid || !a.isFirst
 	t.mu.Unlock()
 	if mayHaveReleased {

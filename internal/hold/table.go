@@ -76,7 +76,7 @@ type holder struct {
 	current      *Account // nil until the session connects
 	validFrom    uint32   // entries of accounts with a lower number are void
 	isUnknown    bool     // it was recovered from the log and has not reasserted
-	mayHavePages bool     // of the previous process; it has not reconnected
+	mayHavePages bool     // of the previous process; it has not reported them gone
 }
 
 // Listener is told when files may have lost their last HoldReference.
@@ -146,6 +146,13 @@ func (t *Table) markKnownLocked(h *holder) {
 		h.isUnknown = false
 		t.unknownCount--
 	}
+}
+
+// MarkPagesDropped notes that session has no pages of the previous process.
+func (t *Table) MarkPagesDropped(session uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.markPagesDroppedLocked(t.bySession[session])
 }
 
 func (t *Table) markPagesDroppedLocked(h *holder) {

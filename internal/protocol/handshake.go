@@ -31,6 +31,8 @@ type Hello struct {
 	Instance  uint64 // random for each client process
 	Attempt   uint64 // counts the Instance's connections; a later one fences earlier ones
 	Witness   Witness
+	// HasPages: pages from an earlier connection are still being dropped.
+	HasPages bool
 
 	// AcceptNumber is not sent: the server numbers connections as it accepts
 	// them, so a dead instance's precede those of its successor.
@@ -45,6 +47,7 @@ func (h *Hello) Code(c *codec.Codec) {
 	codec.Unsigned(c, &h.Instance)
 	codec.Unsigned(c, &h.Attempt)
 	h.Witness.Code(c)
+	c.Bool(&h.HasPages)
 }
 
 // Welcome is the first frame from a server. In every version, it starts with Refusal.

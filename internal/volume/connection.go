@@ -57,6 +57,9 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 	if !current.Attach(hello.Attempt, peer.Disconnect) {
 		return nil, errors.New("a later connection has replaced this one")
 	}
+	if !hello.HasPages {
+		v.holds.MarkPagesDropped(current.ID)
+	}
 	return &Connection{Session: current, Account: v.holds.OpenAccount(current.ID, peer.SendRecall), attempt: hello.Attempt}, nil
 }
 

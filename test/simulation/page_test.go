@@ -19,6 +19,7 @@ func (c *pageCache) DrainReleases()               {}
 func (c *pageCache) DropPages([]protocol.FileID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.sleep(c.drawDuration(choose(c.simulation, time.Millisecond, 100*time.Millisecond))) // as for writeback
 	c.logEvent("%s drops its pages", c.name)
 	c.content = nil
 	c.generation++
