@@ -132,6 +132,7 @@ func (c *Client) reportHolds(connection *connection, pending []<-chan struct{}, 
 		case <-recallsTrigger:
 		case <-releasesTrigger:
 			select {
+			case <-connection.closed:
 			case <-recallsTrigger:
 			case <-time.After(releaseDelay):
 			}
