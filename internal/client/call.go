@@ -22,6 +22,7 @@ const (
 // call is a request that has not been answered. Client.mu guards its fields.
 type call struct {
 	request protocol.Request
+	writer  *Writer   // nil unless it is a Writer's write
 	expiry  time.Time // when the caller gives up
 	sentAt  time.Time // zero if it was never sent
 	// isBound: the call has meaning only on the connection that carried it. It
@@ -36,6 +37,9 @@ type call struct {
 	err   error
 }
 
+// hasFailedWriter reports whether the call would write beyond bytes that were lost.
+func (c *call) hasFailedWriter() bool { return c.writer != nil && c.writer.hasFailed && !c.isAbandoned }
+
 // Call sends request and returns the reply, whose Errno is the result. An
 // error is ETIMEDOUT or EIO, and means that the outcome of a mutation is
 // unknown: it was applied once or never will be.
@@ -43,14 +47,22 @@ type call struct {
 // The caller must Release each hold in Reply.Granted except HoldPages. Call
 // keeps no reference to request.
 func (c *Client) Call(request *protocol.Request) (*protocol.Reply, error) {
-	expiry := time.Now().Add(CallTimeout)
-	if request.Op == protocol.OpWrite && len(request.Data) > protocol.MaxDataSize {
-		return c.writeStaged(request, expiry)
+	if request.Op == protocol.OpWrite && request.Flags&protocol.FlagDeferrable != 0 {
+		return &protocol.Reply{Errno: unix.EINVAL}, nil // only a Writer retains it
 	}
-	return c.callUntil(request, expiry)
+	return c.call(request, nil)
 }
 
-func (c *Client) callUntil(request *protocol.Request, expiry time.Time) (*protocol.Reply, error) {
+// call is Call for the writes of writer, which may be nil.
+func (c *Client) call(request *protocol.Request, writer *Writer) (*protocol.Reply, error) {
+	expiry := time.Now().Add(CallTimeout)
+	if request.Op == protocol.OpWrite && len(request.Data) > protocol.MaxDataSize {
+		return c.writeStaged(request, writer, expiry)
+	}
+	return c.callUntil(request, writer, expiry)
+}
+
+func (c *Client) callUntil(request *protocol.Request, writer *Writer, expiry time.Time) (*protocol.Reply, error) {
 	if errno := request.CheckLimits(); errno != 0 {
 		return &protocol.Reply{Errno: errno}, nil
 	}
@@ -60,7 +72,7 @@ func (c *Client) callUntil(request *protocol.Request, expiry time.Time) (*protoc
 	timer := time.NewTimer(time.Until(expiry))
 	defer timer.Stop()
 
-	pending := &call{request: *request, expiry: expiry, done: make(chan struct{})}
+	pending := &call{request: *request, writer: writer, expiry: expiry, done: make(chan struct{})}
 	freeSlots, readTokens := c.freeSlots, c.readTokens
 	if request.Op.IsMutation() {
 		readTokens = nil
@@ -92,7 +104,7 @@ func (c *Client) startCall(pending *call) {
 	isInline := len(c.calls) == 1 && len(pending.request.Data)+4*len(pending.request.Caller.Groups) < maxInlineSize &&
 		(pending.request.Handle == nil || 4*len(pending.request.Handle.Opener.Groups) < maxInlineSize)
 	switch {
-	case c.isClosing.Load():
+	case c.isClosing.Load(), pending.hasFailedWriter():
 		c.finishLocked(pending, nil, unix.EIO)
 	case connection != nil:
 		connection.enqueueLocked(pending)
@@ -137,6 +149,7 @@ func (c *Client) registerLocked(pending *call) {
 // acceptReplyLocked handles the reply to a call on the current connection.
 func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
 	c.holds.add(reply.GrantedFile, reply.Granted)
+	c.retainLocked(pending, reply)
 	switch {
 	case pending.isAbandoned:
 		c.releaseLocked(reply.GrantedFile, reply.Granted)

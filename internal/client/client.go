@@ -43,16 +43,18 @@ type Client struct {
 
 	// mu guards the fields below and those of each call and connection. It is
 	// never held during I/O, and is taken before the lock inside rpc.Conn.
-	mu         sync.Mutex
-	connection *connection // nil while disconnected
-	session    uint64
-	witness    protocol.Witness
-	lastHeard  time.Time        // when the last frame arrived
-	lastTag    uint64           // tags double as sequence numbers
-	calls      map[uint64]*call // unanswered calls by tag, abandoned ones included
-	outage     outage
-	holds      holdTable
-	kernel     Kernel
+	mu           sync.Mutex
+	connection   *connection // nil while disconnected
+	session      uint64
+	witness      protocol.Witness
+	lastHeard    time.Time        // when the last frame arrived
+	lastTag      uint64           // tags double as sequence numbers
+	calls        map[uint64]*call // unanswered calls by tag, abandoned ones included
+	retained     []retainedWrite  // in the order of their positions
+	retainedSize int
+	outage       outage
+	holds        holdTable
+	kernel       Kernel
 }
 
 // New returns a Client that connects, and reconnects, in the background.

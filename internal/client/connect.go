@@ -42,7 +42,7 @@ func (c *Client) runConnections() {
 		c.mu.Lock()
 		c.outage.notifyProbe()
 		limit := maxIdleBackoff
-		if len(c.calls) > 0 {
+		if len(c.calls)+len(c.retained) > 0 {
 			limit = maxBusyBackoff
 		}
 		c.mu.Unlock()
@@ -85,6 +85,9 @@ func (c *Client) connect(attempt uint64) (*connection, error) {
 	if welcome.Refusal != "" {
 		err = fmt.Errorf("the server refused the connection: %s", welcome.Refusal)
 	}
+	if err == nil {
+		err = c.replayWrites(stream, &welcome)
+	}
 	if err != nil {
 		return nil, err // cancel closes stream
 	}
@@ -102,13 +105,14 @@ func (c *Client) attachConnection(connection *connection) (awaited []<-chan stru
 		c.logger.Error("the session has ended; its locks are lost, and so are unlinked files that only it held open")
 	}
 	c.connection, c.session, c.witness = connection, connection.welcome.Session, connection.welcome.Witness
+	c.discardRetainedLocked(c.witness.Position)
 	c.lastHeard = time.Now()
 	connection.observeClockLocked(connection.welcome.Clock, c.lastHeard)
 	for _, tag := range slices.Sorted(maps.Keys(c.calls)) {
 		pending := c.calls[tag]
 		if pending.request.Op.IsMutation() {
-			if hasLostSession && !pending.sentAt.IsZero() {
-				// The new session has no record of whether it was executed.
+			// A new session has no record of whether it was executed.
+			if hasLostSession && !pending.sentAt.IsZero() || pending.hasFailedWriter() {
 				c.finishLocked(pending, nil, unix.EIO)
 				continue
 			}

@@ -72,6 +72,7 @@ func (c *Client) deliverReply(connection *connection, reply *protocol.Reply) {
 	connection.observeClockLocked(reply.Clock, c.lastHeard)
 	if reply.Position > c.witness.Position {
 		c.witness.Position, c.witness.Seal = reply.Position, reply.Seal
+		c.discardRetainedLocked(reply.Position)
 	}
 	if reply.Recall != nil {
 		c.startRecallLocked(connection, reply.Recall)
@@ -96,7 +97,7 @@ func (c *Client) monitorConnection(connection *connection) {
 		}
 		c.mu.Lock()
 		unconfirmed := time.Since(connection.confirmedAt)
-		isBusy := len(c.calls) > 0 || len(c.holds.pages) > 0
+		isBusy := len(c.calls)+len(c.retained) > 0 || len(c.holds.pages) > 0
 		if unconfirmed > protocol.PageLease-monitorInterval {
 			c.dropAllPagesLocked()
 		}

@@ -38,6 +38,6 @@ func (c *Client) WaitForLock(ctx context.Context, request *protocol.Request) err
 	silence := min(time.Since(c.lastHeard), silenceTimeout+2*monitorInterval)
 	c.mu.Unlock()
 	wait.Op = protocol.OpTestLock
-	_, err := c.callUntil(&wait, time.Now().Add(CallTimeout-silence))
+	_, err := c.callUntil(&wait, nil, time.Now().Add(CallTimeout-silence))
 	return err
 }

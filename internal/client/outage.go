@@ -74,7 +74,10 @@ func (c *Client) abandonCall(pending *call) bool {
 	// Keep only what a retransmission needs, in memory that the caller does not own.
 	request := &pending.request
 	request.Caller.Groups = slices.Clone(request.Caller.Groups)
-	request.Destination, request.Change, request.Lock, request.Data = nil, nil, nil, nil
+	request.Destination, request.Change, request.Lock = nil, nil, nil
+	if request.Flags&protocol.FlagDeferrable == 0 { // otherwise it is a copy, and may have to be retained
+		request.Data = nil
+	}
 	if request.Handle != nil {
 		handle := *request.Handle
 		handle.Opener.Groups = slices.Clone(handle.Opener.Groups)

@@ -15,7 +15,7 @@ const maxParallelStageCount = 8
 
 // writeStaged uploads a write that exceeds one frame, and then commits it with
 // one mutation, so that it lands contiguously or not at all.
-func (c *Client) writeStaged(request *protocol.Request, expiry time.Time) (*protocol.Reply, error) {
+func (c *Client) writeStaged(request *protocol.Request, writer *Writer, expiry time.Time) (*protocol.Reply, error) {
 	if len(request.Data) > protocol.MaxWriteSize {
 		return &protocol.Reply{Errno: unix.EFBIG}, nil
 	}
@@ -29,7 +29,7 @@ func (c *Client) writeStaged(request *protocol.Request, expiry time.Time) (*prot
 		part.Op, part.Offset = protocol.OpStage, uint64(offset)
 		part.Data = request.Data[offset:min(offset+protocol.MaxDataSize, len(request.Data))]
 		group.Go(func() error {
-			reply, err := c.callUntil(&part, expiry)
+			reply, err := c.callUntil(&part, nil, expiry)
 			if err != nil {
 				return err
 			}
@@ -39,5 +39,5 @@ func (c *Client) writeStaged(request *protocol.Request, expiry time.Time) (*prot
 	if errno, failed := errors.AsType[unix.Errno](group.Wait()); failed {
 		return &protocol.Reply{Errno: errno}, nil // known not to be applied
 	}
-	return c.callUntil(&commit, expiry)
+	return c.callUntil(&commit, writer, expiry)
 }

@@ -128,14 +128,14 @@ func (d *Directory) Unlink(id protocol.FileID) error {
 	return nil
 }
 
-// Sync makes the hidden links durable.
-func (d *Directory) Sync() error { return d.directory.Sync() }
-
 func (d *Directory) shrinkReserve() bool {
 	status, err := d.reserve.Stat()
 	return err == nil && status.Size() > 0 &&
 		d.reserve.Truncate(max(status.Size()-reserveStep, 0)) == nil && d.reserve.Sync() == nil
 }
+
+// ReleaseReserve lends the whole reserve to a recovery.
+func (d *Directory) ReleaseReserve() { _ = d.reserve.Truncate(0) }
 
 // RefillReserve takes back as much of the reserve as the disk has room for.
 func (d *Directory) RefillReserve() {

@@ -57,7 +57,7 @@ func TestHoldGrantedUnderInodeLockPreventsReaping(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory, path := makeDirectory(t)
 		locks, lock := new(keylock.Table), keylock.Request{Key: keylock.Key{Inode: testFile.Inode}, Mode: keylock.Read}
-		reaper := NewReaper(directory, locks)
+		reaper := NewReaper(directory, locks, directory.Unlink)
 		reaper.Holds.AddSession(1, false, false)
 		account := reaper.Holds.OpenAccount(1, func(*protocol.Recall) {})
 		locks.Lock(lock)
@@ -79,7 +79,7 @@ func TestHoldGrantedUnderInodeLockPreventsReaping(t *testing.T) {
 func TestHolderIsRecalledTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory, _ := makeDirectory(t)
-		reaper := NewReaper(directory, new(keylock.Table))
+		reaper := NewReaper(directory, new(keylock.Table), directory.Unlink)
 		var recallCount atomic.Int32
 		reaper.Holds.AddSession(1, false, false)
 		reaper.Holds.OpenAccount(1, func(*protocol.Recall) { recallCount.Add(1) }).Grant(testFile, protocol.HoldReference)

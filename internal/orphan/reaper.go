@@ -19,12 +19,12 @@ const (
 )
 
 // Reaper frees orphans. An orphan is freed only while every session's holds are
-// known and none refers to it. That needs no log record: a hidden link that
-// reappears after a power loss is found and freed again.
+// known and none refers to it.
 type Reaper struct {
 	Holds     *hold.Table
 	directory *Directory
 	locks     *keylock.Table
+	free      func(protocol.FileID) error
 	wake      chan struct{}
 
 	mu          sync.Mutex
@@ -36,8 +36,9 @@ type Reaper struct {
 }
 
 // NewReaper returns a Reaper and, as its Holds, the table that it listens to.
-func NewReaper(directory *Directory, locks *keylock.Table) *Reaper {
-	r := &Reaper{directory: directory, locks: locks, wake: make(chan struct{}, 1)}
+// free removes a hidden link; it is called with the inode locked.
+func NewReaper(directory *Directory, locks *keylock.Table, free func(protocol.FileID) error) *Reaper {
+	r := &Reaper{directory: directory, locks: locks, free: free, wake: make(chan struct{}, 1)}
 	r.Holds = hold.NewTable(r)
 	r.OnBulkRelease()
 	return r
@@ -154,10 +155,10 @@ func (r *Reaper) reapFile(file protocol.FileID) error {
 	lock := keylock.Request{Key: keylock.Key{Inode: file.Inode}, Mode: keylock.Exclusive}
 	r.locks.Lock(lock)
 	defer r.locks.Unlock(lock)
-	if isHeld() {
+	if isHeld() || !r.directory.Contains(file) {
 		return nil
 	}
-	return r.directory.Unlink(file)
+	return r.free(file)
 }
 
 // WaitForSpace waits for the files that were just unlinked or closed to be

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/codec"
@@ -90,6 +92,11 @@ type Timestamp struct {
 func (t *Timestamp) Code(c *codec.Codec) {
 	codec.Signed(c, &t.Seconds)
 	codec.Unsigned(c, &t.Nanoseconds)
+}
+
+// Compare orders timestamps as cmp.Compare does.
+func (t Timestamp) Compare(other Timestamp) int {
+	return cmp.Or(cmp.Compare(t.Seconds, other.Seconds), cmp.Compare(t.Nanoseconds, other.Nanoseconds))
 }
 
 // Attributes are the results of statx.

@@ -50,6 +50,16 @@ func (h *Hello) Code(c *codec.Codec) {
 	c.Bool(&h.HasPages)
 }
 
+// ReplayState says what a client must do with the writes that a restart lost.
+type ReplayState uint8
+
+// The replay states.
+const (
+	ReplayUnnecessary ReplayState = iota // the server has them
+	ReplayRequired                       // send each as an OpReplay, and then FlagComplete, before any other call
+	ReplayForfeited                      // the server has stopped waiting for them
+)
+
 // Welcome is the first frame from a server. In every version, it starts with Refusal.
 type Welcome struct {
 	Refusal string // if not empty, the cause and remedy; the connection ends
@@ -59,6 +69,10 @@ type Welcome struct {
 	Lease   time.Duration
 	Clock   time.Duration // the server's clock, meaningful on this connection only
 	Witness Witness
+	// LostPosition is where the log of Hello.Witness's epoch ended, or zero if
+	// that epoch is still running. Deferred writes from there on were lost.
+	LostPosition uint64
+	Replay       ReplayState
 }
 
 // Code implements codec.Message.
@@ -68,4 +82,6 @@ func (w *Welcome) Code(c *codec.Codec) {
 	codec.Signed(c, &w.Lease)
 	codec.Signed(c, &w.Clock)
 	w.Witness.Code(c)
+	codec.Unsigned(c, &w.LostPosition)
+	codec.Unsigned(c, &w.Replay)
 }

@@ -31,6 +31,8 @@ const (
 	OpTestLock                     // Handle, Lock: Lock, absent if nothing conflicts
 	OpWaitLock                     // Handle, Lock: returns when OpLock may succeed, or EDEADLK
 	OpStage                        // Handle, StageID, Offset, Data: part of a large write
+	OpSync                         // returns once the file's deferred writes are durable
+	OpReplay                       // Handle, Offset, Data, Change.ModifyTime: a deferred write that a restart lost; or FlagComplete
 )
 
 // Mutations. Each has a slot, a sequence number and a deadline.
@@ -56,6 +58,7 @@ var operationNames = map[Op]string{
 	OpLookup:       "lookup", OpAccess: "access", OpOpen: "open", OpReadLink: "readlink", OpRead: "read",
 	OpReadDirectory: "readdir", OpSeek: "lseek", OpGetUsage: "statfs", OpGetXattr: "getxattr",
 	OpListXattrs: "listxattr", OpTestLock: "testlock", OpWaitLock: "waitlock", OpStage: "stage",
+	OpSync: "sync", OpReplay: "replay",
 	OpCreate: "create", OpCreateTemporary: "tmpfile", OpMakeNode: "mknod", OpLink: "link", OpUnlink: "unlink",
 	OpRemoveDirectory: "rmdir", OpRename: "rename", OpSetAttributes: "setattr", OpWrite: "write",
 	OpAllocate: "fallocate", OpSetXattr: "setxattr", OpRemoveXattr: "removexattr", OpLock: "lock",
@@ -70,7 +73,7 @@ func (op Op) IsMutation() bool { return op >= OpCreate }
 // TakesHandle reports whether a request for op may have a Handle.
 func (op Op) TakesHandle() bool {
 	switch op {
-	case OpRead, OpReadDirectory, OpSeek, OpTestLock, OpWaitLock, OpStage, OpSetAttributes, OpWrite, OpAllocate, OpLock:
+	case OpRead, OpReadDirectory, OpSeek, OpTestLock, OpWaitLock, OpStage, OpReplay, OpSetAttributes, OpWrite, OpAllocate, OpLock:
 		return true
 	default:
 		return false
@@ -89,11 +92,12 @@ type Flags uint8
 
 // The flags of a Request.
 const (
-	FlagFollow    Flags = 1 << iota // a symlink in the last component gives StatusSymlink too
-	FlagExecute                     // the open is for exec: X_OK is checked instead of R_OK
-	FlagAppend                      // the server chooses the offset
-	FlagPageCache                   // the data enters the page cache, or is written back from it
-	FlagLinkable                    // Target came from OpCreateTemporary and never had a name
-	FlagComplete                    // this OpReassert is the last
-	FlagExclusive                   // with FlagPageCache: the pages may be dirtied, so other clients lose theirs first
+	FlagFollow     Flags = 1 << iota // a symlink in the last component gives StatusSymlink too
+	FlagExecute                      // the open is for exec: X_OK is checked instead of R_OK
+	FlagAppend                       // the server chooses the offset
+	FlagPageCache                    // the data enters the page cache, or is written back from it
+	FlagLinkable                     // Target came from OpCreateTemporary and never had a name
+	FlagComplete                     // this OpReassert or OpReplay is the last
+	FlagExclusive                    // with FlagPageCache: the pages may be dirtied, so other clients lose theirs first
+	FlagDeferrable                   // OpCreate, OpWrite: the client retains writes that are acknowledged before their flush
 )

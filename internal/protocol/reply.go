@@ -23,6 +23,12 @@ const (
 	StatusLate
 )
 
+// Deferral describes a write that was acknowledged before its flush.
+type Deferral struct {
+	Position uint64    // it is durable once Reply.Position is beyond this
+	Time     Timestamp // the mtime that it set
+}
+
 // Reply is the result of one call or, if Tag is zero, carries a Recall.
 type Reply struct {
 	Tag   uint64
@@ -44,6 +50,7 @@ type Reply struct {
 
 	Handle        *Handle
 	Offset, Count uint64
+	Deferral      *Deferral
 	Usage         *Usage
 	Lock          *Lock
 	Recall        *Recall
@@ -72,6 +79,10 @@ func (r *Reply) Code(c *codec.Codec) {
 	}
 	codec.Unsigned(c, &r.Offset)
 	codec.Unsigned(c, &r.Count)
+	if codec.Optional(c, &r.Deferral) {
+		codec.Unsigned(c, &r.Deferral.Position)
+		r.Deferral.Time.Code(c)
+	}
 	if codec.Optional(c, &r.Usage) {
 		r.Usage.Code(c)
 	}

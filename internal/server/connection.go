@@ -102,6 +102,7 @@ func (c *connection) greet(acceptNumber uint64) error {
 	c.signer = newSigner(c.volume.DeriveHostKey(c.host))
 	c.stream.Enqueue(&protocol.Welcome{
 		Session: c.link.Session.ID, Lease: c.volume.GetLease(), Clock: c.volume.ReadClock(), Witness: c.volume.GetWitness(),
+		LostPosition: c.link.LostPosition, Replay: c.link.Replay,
 	})
 	close(c.isWelcomed)
 	c.stream.Flush()

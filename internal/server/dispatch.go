@@ -27,6 +27,9 @@ func (c *connection) dispatch(call *volume.Call) {
 		c.sendReply(&call.Reply)
 	case request.Op == protocol.OpWaitLock:
 		c.startLockWait(call)
+	case request.Op == protocol.OpReplay: // in order, and without a token: the calls that wait for it may hold them all
+		c.volume.Replay(call)
+		c.sendReply(&call.Reply)
 	case request.Op.IsMutation():
 		c.startCall(call, c.volume.mutations, func() {
 			_ = c.volume.Mutate(call) // an error has stopped the volume, which suppresses the reply

@@ -31,6 +31,8 @@ type Result struct {
 	Attributes    protocol.Attributes
 	Open          Open // zero unless the mutation opened File
 	Offset, Count uint64
+	// Deferral is not stored: a result that is read from the disk is durable.
+	Deferral *protocol.Deferral
 }
 
 // Code implements codec.Message.
@@ -76,6 +78,8 @@ type Session struct {
 
 	// HasHadPages is durable before the client first gets pages to cache.
 	HasHadPages atomic.Bool
+	// ForfeitedEpoch is the latest epoch that stopped waiting for this session's replay.
+	ForfeitedEpoch atomic.Uint64
 
 	idleTicks atomic.Int64 // lease ticks since the client was last heard
 
@@ -189,6 +193,9 @@ func (s *Session) Code(c *codec.Codec) {
 	hasHadPages := s.HasHadPages.Load()
 	c.Bool(&hasHadPages)
 	s.HasHadPages.CompareAndSwap(false, hasHadPages)
+	forfeitedEpoch := s.ForfeitedEpoch.Load()
+	codec.Unsigned(c, &forfeitedEpoch)
+	s.ForfeitedEpoch.CompareAndSwap(0, forfeitedEpoch)
 	for index := range s.slots {
 		slot := &s.slots[index]
 		if codec.Unsigned(c, &slot.sequence); slot.sequence != 0 {

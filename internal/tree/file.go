@@ -15,8 +15,8 @@ import (
 // File is an open descriptor, often O_PATH, and the ID of its inode. Its
 // methods use the calling thread's credentials.
 type File struct {
-	FD int
-	ID protocol.FileID
+	FD           int
+	ID, KernelID protocol.FileID // they differ if the file has an Alias
 
 	// Set by Stat.
 	Attributes   protocol.Attributes
@@ -89,6 +89,13 @@ func (f *File) CheckRemoval(name string, child *File) error {
 		return err
 	}
 	return nil
+}
+
+// SetTimes is utimensat. Either time may be UTIME_NOW or UTIME_OMIT.
+func (f *File) SetTimes(accessTime, modifyTime protocol.Timestamp) error {
+	return unix.UtimesNanoAt(f.FD, "", []unix.Timespec{
+		{Sec: accessTime.Seconds, Nsec: int64(accessTime.Nanoseconds)}, {Sec: modifyTime.Seconds, Nsec: int64(modifyTime.Nanoseconds)},
+	}, unix.AT_EMPTY_PATH)
 }
 
 // Link gives the file a new name in directory.

@@ -1,8 +1,7 @@
 // Package tree reaches the inodes of a backing file system by file ID.
 //
 // A file ID is the inode number and generation, so it converts to and from the
-// kernel's file handle with no index. IDs with the top bit of Inode set are
-// reserved for files whose ID is assigned in the log.
+// kernel's file handle with no index, except for the few files in Aliases.
 package tree
 
 import (
@@ -25,6 +24,7 @@ const (
 // Tree is an exported directory.
 type Tree struct {
 	Root           protocol.FileID
+	Aliases        Aliases
 	rootFD         int
 	fileSystemType int64
 }
@@ -49,7 +49,7 @@ func (t *Tree) identifyRoot() (err error) {
 		return err
 	}
 	t.fileSystemType = status.Type
-	if t.Root, err = t.getID(t.rootFD); err != nil {
+	if t.Root, err = t.readKernelID(t.rootFD); err != nil {
 		return err
 	}
 	root, err := t.OpenFile(t.Root, unix.O_PATH)
@@ -66,6 +66,10 @@ func (t *Tree) Close() { _ = unix.Close(t.rootFD) }
 // OpenFile opens a file with the server's privilege, which the calling thread
 // must have. It gives ESTALE if the file no longer exists.
 func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
+	file := &File{ID: id, KernelID: t.Aliases.getKernelID(id)}
+	if id = file.KernelID; id.Inode&syntheticBit != 0 {
+		return nil, unix.ESTALE
+	}
 	order := binary.NativeEndian
 	handleType, handle := int32(handleInode32), make([]byte, 0, 12)
 	switch t.fileSystemType {
@@ -80,7 +84,8 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &File{FD: fd, ID: id}, nil
+	file.FD = fd
+	return file, nil
 }
 
 // openByHandle retries ENOMEM, which ext4 gives instead of ESTALE while a create
@@ -107,20 +112,29 @@ func (t *Tree) OpenChild(directory *File, name string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.AdoptFile(fd)
+	return t.adoptFile(fd)
 }
 
-// AdoptFile takes ownership of a descriptor on this file system.
-func (t *Tree) AdoptFile(fd int) (*File, error) {
-	id, err := t.getID(fd)
+// CreateUnnamed makes a regular file as if in directory, with the calling
+// thread's credentials and umask. It has no name, so a crash removes it.
+func (t *Tree) CreateUnnamed(directory *File, mode uint32) (*File, error) {
+	fd, err := unix.Openat(directory.FD, ".", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, mode&^unix.S_IFMT)
+	if err != nil {
+		return nil, err
+	}
+	return t.adoptFile(fd)
+}
+
+func (t *Tree) adoptFile(fd int) (*File, error) {
+	id, err := t.readKernelID(fd)
 	if err != nil {
 		_ = unix.Close(fd)
 		return nil, err
 	}
-	return &File{FD: fd, ID: id}, nil
+	return &File{FD: fd, ID: t.Aliases.getID(id), KernelID: id}, nil
 }
 
-func (t *Tree) getID(fd int) (protocol.FileID, error) {
+func (t *Tree) readKernelID(fd int) (protocol.FileID, error) {
 	handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
 	if err != nil {
 		return protocol.FileID{}, fmt.Errorf("name_to_handle_at: %w", err)

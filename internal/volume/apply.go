@@ -14,67 +14,77 @@ import (
 	"nelmark.example/nelfs/internal/tree"
 )
 
-// execution is a logged intent with its files open.
+// execution is a logged intent that is being applied.
 type execution struct {
-	fileSet
 	*intent
-	volume                       *Volume
-	locks                        *[]keylock.Request // which the caller releases
-	parent, sourceParent, target *tree.File         // those that the intent names
-	payload                      []byte             // of a write
-	count                        uint64             // bytes written or allocated
-	isUnprotected                bool               // the target's append-only flag is cleared
+	id           requestID
+	locks        *[]keylock.Request // which the caller releases
+	isRecovering bool
+	// target is the intent's file. A live create brings it along, without a name.
+	target *tree.File
+
+	fileSet
+	volume               *Volume
+	parent, sourceParent *tree.File
+	payload              []byte // of a write
+	count                uint64 // bytes written
+	isReordered          bool   // a directory got another mtime than the intent's
+	isUnprotected        bool   // the target's append-only flag is cleared
 }
 
-// applyIntent brings the tree to the state after the intent, and makes that
-// durable. It serves live calls and recovery. The call's own failure is in the
-// result; an error means that the tree's state is unknown.
-func (v *Volume) applyIntent(id requestID, in *intent, locks *[]keylock.Request, isRecovering bool) (session.Result, error) {
-	operation, ok := operations[in.op]
+// applyIntent brings the tree to the state after the intent, and returns its
+// outcome record. It serves live calls and recovery. The call's own failure is
+// in the record; an error means that the tree's state is unknown.
+func (v *Volume) applyIntent(e *execution) (*record, error) {
+	operation, ok := operations[e.op]
 	if !ok {
-		return session.Result{}, fmt.Errorf("unknown operation %v", in.op)
+		return nil, fmt.Errorf("unknown operation %v", e.op)
 	}
-	e := &execution{intent: in, volume: v, locks: locks, payload: in.data}
+	e.volume, e.payload = v, e.data
 	defer e.closeFiles()
 	// The repair of a torn write overwrites, which an append-only file refuses.
-	e.isUnprotected = isRecovering && in.op == protocol.OpWrite && in.isAppendOnly
+	e.isUnprotected = e.isRecovering && e.op == protocol.OpWrite && e.isAppendOnly
 	callErr := e.openFiles()
-	if callErr == nil && in.stageID != 0 {
-		if e.payload, callErr = v.mapStage(id.session, in.stageID, in.length); callErr == nil {
+	if callErr == nil && e.stageID != 0 {
+		if e.payload, callErr = v.mapStage(e.id.session, e.stageID, e.length); callErr == nil {
 			defer func() { _ = unix.Munmap(e.payload) }()
 		}
 	}
 	if callErr != nil {
 		// Live, nothing has changed yet. In recovery that holds only for a file that
 		// was freed after the reply, or that the live call could not open either.
-		if isRecovering && !errors.Is(callErr, unix.ESTALE) && !errors.Is(callErr, unix.EPERM) && !errors.Is(callErr, unix.ETXTBSY) {
-			return session.Result{}, callErr
+		if e.isRecovering && !errors.Is(callErr, unix.ESTALE) && !errors.Is(callErr, unix.EPERM) && !errors.Is(callErr, unix.ETXTBSY) {
+			return nil, callErr
 		}
-		return session.Result{Errno: toErrno(callErr)}, nil
+		return e.makeRecord(callErr), nil
 	}
 
 	isApplied := false
-	if isRecovering && operation.isApplied != nil {
+	if e.isRecovering && operation.isApplied != nil {
 		var err error
 		if isApplied, err = operation.isApplied(e); err != nil {
-			return session.Result{}, err
+			return nil, err
 		}
 	}
-	if isApplied {
-		e.count = in.length
-	} else {
+	if !isApplied {
 		callErr = e.run(operation)
-		if isDiskFull(callErr) && !isRecovering && v.reaper.WaitForSpace() {
+		if !e.isRecovering && v.hasFreedSpace(callErr) {
 			callErr = e.run(operation)
 		}
 	}
 	if err := cmp.Or(v.Err(), v.step("executed")); err != nil {
-		return session.Result{}, err
+		return nil, err
+	}
+	if err := cmp.Or(e.settleFiles(callErr), v.step("settled")); err != nil {
+		return nil, err
 	}
 	return e.finish(callErr)
 }
 
-func isDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+// hasFreedSpace reports whether err is a full disk that may since have room.
+func (v *Volume) hasFreedSpace(err error) bool {
+	return (errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)) && v.reaper.WaitForSpace()
+}
 
 // openFiles opens what the system call needs, with privilege. The user's access
 // to the directories above was checked in the plan.
@@ -84,11 +94,11 @@ func (e *execution) openFiles() (err error) {
 			*file, err = e.add(e.volume.tree.OpenFile(id, flags))
 		}
 	}
-	open(&e.parent, e.entry.parent, unix.O_RDONLY|unix.O_DIRECTORY)
+	open(&e.parent, e.entry.parent, unix.O_PATH)
 	open(&e.sourceParent, e.source.parent, unix.O_PATH)
 	switch {
-	case e.op == protocol.OpRename: // it needs only the ID
-	case e.isUnprotected: // finish sets the flag again, after a crash in between too
+	case e.op == protocol.OpRename, e.isCreation(): // they need only the ID
+	case e.isUnprotected: // settleFiles sets the flag again, after a crash in between too
 		if open(&e.target, e.file, unix.O_RDONLY); err == nil {
 			err = tree.SetInodeFlag(e.target.FD, tree.AppendOnlyFlag, false)
 		}
@@ -121,76 +131,122 @@ func (e *execution) run(operation operation) error {
 	}
 	err := identity.RunAs(e.credentials, func() error { return operation.execute(e) })
 	if err == nil && e.op == protocol.OpCreateTemporary {
+		v.tree.Aliases.Assign(e.target, protocol.FileID{})
 		// The reaper must not see the file before its creator's hold. Only the end
 		// of a call on the inode number's previous file can delay this lock.
-		*e.locks = append(*e.locks, v.keys.LockAll(makeInodeLock(e.target.ID, keylock.Exclusive))...)
-		if err = v.orphans.Link(e.target); err == nil {
-			e.orphan = e.target.ID
+		lock := makeInodeLock(e.target.ID, keylock.Exclusive)
+		v.keys.Lock(lock)
+		if err = v.orphans.Link(e.target); err != nil {
+			v.keys.Unlock(lock)
+			return err
 		}
+		e.orphan, *e.locks = e.target.ID, append(*e.locks, lock)
 	}
 	return err
 }
 
-// finish settles the orphan, syncs, and describes the outcome.
-func (e *execution) finish(callErr error) (result session.Result, err error) {
+// settleFiles completes, with privilege, what surrounds the system call: the
+// hidden link, the IDs of new and removed files, and the logged times.
+func (e *execution) settleFiles(callErr error) (err error) {
 	v := e.volume
 	if e.isUnprotected {
 		if err := tree.SetInodeFlag(e.target.FD, tree.AppendOnlyFlag, true); err != nil {
-			return result, err
+			return err
 		}
 	}
 	// The hidden link stays exactly if the file is left without a name.
-	isOrphaned := e.orphan != (protocol.FileID{}) && (callErr == nil) != (e.op == protocol.OpLink)
-	if !isOrphaned {
-		if err := v.orphans.Unlink(e.orphan); err != nil {
-			return result, err
-		}
-	}
-	result = session.Result{Errno: toErrno(callErr), Offset: e.offset, Count: e.count}
-	if callErr == nil && (e.op == protocol.OpCreate || e.op == protocol.OpMakeNode) {
-		if e.target, err = e.add(v.tree.OpenChild(e.parent, e.entry.name)); err != nil {
-			return result, err
-		}
-	}
-	if e.target != nil {
-		if err := v.stat(e.target); err != nil {
-			return result, err
-		}
-		if callErr == nil && e.op != protocol.OpWrite && e.op != protocol.OpAllocate {
-			result.File, result.Attributes, result.Open = e.target.ID, e.target.Attributes, e.open
-		}
-	}
-	if err := v.step("orphan-settled"); err != nil {
-		return result, err
-	}
-	if err := e.sync(); err != nil {
-		return result, fmt.Errorf("sync after %v: %w", e.op, err)
-	}
-	if isOrphaned && e.op != protocol.OpLink {
+	if (callErr == nil) == (e.op == protocol.OpLink) {
+		err = v.orphans.Unlink(e.orphan)
+	} else if e.orphan != (protocol.FileID{}) && callErr == nil {
 		v.reaper.Add(e.orphan)
 	}
-	return result, v.step("synced")
-}
-
-// sync makes the mutation durable. ext4 and XFS commit metadata in order, so
-// syncing the inode that changed last covers the others and the hidden link.
-func (e *execution) sync() error {
-	if e.target == nil {
-		return unix.Fsync(e.parent.FD)
+	if err != nil || callErr != nil {
+		return err
 	}
-	switch fileType := e.target.Attributes.GetType(); {
-	case e.isOpen:
-		return unix.Fsync(e.target.FD)
-	case fileType == unix.S_IFREG || fileType == unix.S_IFDIR:
-		file, err := e.add(e.volume.tree.OpenFile(e.target.ID, unix.O_RDONLY))
-		if err != nil {
+	v.tree.Aliases.Remove(e.removedDirectory)
+	if e.isCreation() && e.target == nil {
+		if e.target, err = e.add(v.tree.OpenChild(e.parent, e.entry.name)); err != nil {
 			return err
 		}
-		return unix.Fsync(file.FD)
-	case e.op == protocol.OpLink || e.op == protocol.OpMakeNode && fileType == unix.S_IFLNK:
-		return unix.Fsync(e.parent.FD)
 	}
-	return e.volume.tree.Sync() // these types cannot be opened for fsync
+	if e.op == protocol.OpMakeNode || e.op == protocol.OpCreate && e.isRecovering {
+		v.tree.Aliases.Assign(e.target, e.file)
+	}
+	if accessTime, modifyTime := e.getTimes(); accessTime != timeOmitted || modifyTime != timeOmitted {
+		return e.target.SetTimes(accessTime, modifyTime)
+	}
+	return nil
+}
+
+// makeRecord returns the outcome without what must be read from the tree.
+func (e *execution) makeRecord(callErr error) *record {
+	end := &record{id: e.id, outcome: &session.Result{Errno: toErrno(callErr), Offset: e.offset, Count: e.count}, effects: &effects{}}
+	switch {
+	case e.setsMark && callErr == nil && (e.op != protocol.OpWrite || e.count == e.length):
+		size, _ := e.getFinalSize()
+		end.mark = &mark{file: e.file, session: e.id.session, size: size, modifyTime: e.time}
+	case e.file != protocol.FileID{} && e.op != protocol.OpMakeNode:
+		end.mark = &mark{file: e.file}
+	}
+	return end
+}
+
+// finish describes the outcome, and syncs a change that redo could not repeat.
+func (e *execution) finish(callErr error) (*record, error) {
+	v, end := e.volume, e.makeRecord(callErr)
+	if callErr == nil {
+		if err := e.stampDirectories(&end.effects.stamps); err != nil {
+			return nil, err
+		}
+	}
+	if e.target == nil {
+		return end, nil
+	}
+	if callErr == nil && e.op != protocol.OpWrite && e.op != protocol.OpAllocate {
+		if err := v.stat(e.target); err != nil {
+			return nil, err
+		}
+		end.outcome.File, end.outcome.Attributes, end.outcome.Open = e.target.ID, e.target.Attributes, e.open
+		if e.isCreation() {
+			end.effects.kernelID = e.target.KernelID
+		}
+	}
+	// A write or truncation that failed may have had some of its effect.
+	isPartial := e.isOpen && (callErr != nil || e.op == protocol.OpWrite && e.count != e.length)
+	if end.effects.isSynced = e.isSynced && (callErr == nil || e.isOpen) || isPartial; !end.effects.isSynced {
+		return end, nil
+	}
+	return end, cmp.Or(e.syncTarget(), v.step("synced"))
+}
+
+// stampDirectories leaves the tree alone in recovery, which sets all mtimes at its end.
+func (e *execution) stampDirectories(stamps *[2]directoryStamp) (err error) {
+	for index, directory := range [...]*tree.File{e.parent, e.sourceParent} {
+		if directory == nil || e.op == protocol.OpCreateTemporary || index > 0 && directory.ID == e.parent.ID {
+			continue
+		}
+		stamps[index] = directoryStamp{directory.ID, e.time}
+		if !e.isRecovering {
+			if stamps[index].modifyTime, err = e.volume.stampDirectory(directory, e.time); err != nil {
+				return err
+			}
+			e.isReordered = e.isReordered || stamps[index].modifyTime != e.time
+		}
+	}
+	return nil
+}
+
+func (e *execution) syncTarget() (err error) {
+	file := e.target
+	if !e.isOpen && e.op != protocol.OpCreateTemporary { // it is O_PATH
+		if file, err = e.add(e.volume.tree.OpenFile(file.ID, unix.O_RDONLY)); err != nil {
+			return err
+		}
+	}
+	if err := unix.Fsync(file.FD); err != nil {
+		return fmt.Errorf("sync after %v: %w", e.op, err)
+	}
+	return nil
 }
 
 // findEntry returns the ID that the intent's name refers to, or the zero ID.
@@ -202,13 +258,4 @@ func (e *execution) findEntry() (protocol.FileID, error) {
 		return protocol.FileID{}, err
 	}
 	return child.ID, nil
-}
-
-// hasTargetChanged stats the target, and reports whether its ctime has advanced.
-// Only this intent can have done that. It may be false for an applied intent,
-// if the clock is coarse or was set back.
-func (e *execution) hasTargetChanged() (bool, error) {
-	err := e.target.Stat()
-	now, prior := e.target.Attributes.ChangeTime, e.priorChangeTime
-	return cmp.Or(cmp.Compare(now.Seconds, prior.Seconds), cmp.Compare(now.Nanoseconds, prior.Nanoseconds)) > 0, err
 }

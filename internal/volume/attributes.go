@@ -1,9 +1,7 @@
 package volume
 
 import (
-	"bytes"
 	"errors"
-	"math"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -13,8 +11,9 @@ import (
 )
 
 const (
-	accessACLName  = "system.posix_acl_access"
-	defaultACLName = "system.posix_acl_default"
+	accessACLName    = "system.posix_acl_access"
+	defaultACLName   = "system.posix_acl_default"
+	capabilitiesName = "security.capability"
 )
 
 func prepareSetAttributes(p *plan) error {
@@ -35,6 +34,8 @@ func prepareSetAttributes(p *plan) error {
 	if err != nil {
 		return err
 	}
+	// Whether such a truncate sets the mtime is up to the file system.
+	p.intent.isSynced = change.Mask == protocol.ChangeSize && change.Size == file.Attributes.Size
 	// The system call decides. These checks add the IDs that the database dropped.
 	err = p.call.checkAsUser(func() error {
 		switch change.Mask {
@@ -68,47 +69,11 @@ func executeSetAttributes(e *execution) error {
 	case change.Mask == protocol.ChangeOwner:
 		return unix.Fchownat(e.target.FD, "", int(change.UID), int(change.GID), unix.AT_EMPTY_PATH)
 	case change.Mask == protocol.ChangeTimes:
-		convert := func(t protocol.Timestamp) unix.Timespec {
-			return unix.Timespec{Sec: t.Seconds, Nsec: int64(t.Nanoseconds)}
-		}
-		return unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{convert(change.AccessTime), convert(change.ModifyTime)}, 0)
+		return e.target.SetTimes(change.AccessTime, change.ModifyTime)
 	case e.isOpen:
 		return unix.Ftruncate(e.target.FD, int64(change.Size))
 	}
 	return unix.Truncate(path, int64(change.Size))
-}
-
-// areAttributesSet may be false for an applied change, which is harmless to
-// repeat. An advanced ctime alone proves nothing: these system calls take several
-// journal transactions, and a power loss can keep only the first.
-func areAttributesSet(e *execution) (bool, error) {
-	hasChanged, err := e.hasTargetChanged()
-	if err != nil {
-		return false, err
-	}
-	change, current := &e.change, &e.target.Attributes
-	const setGroupID = unix.S_ISGID | unix.S_IXGRP
-	hasSetID := current.Mode&unix.S_ISUID != 0 || current.Mode&setGroupID == setGroupID
-	switch change.Mask {
-	case protocol.ChangeMode: // the mode, and then the ACL
-		return hasChanged && !hasXattr(e.target.GetPath(), accessACLName), nil
-	case protocol.ChangeOwner: // the file capabilities, and then the owner and mode
-		isSet := func(actual, requested uint32) bool { return requested == actual || requested == math.MaxUint32 }
-		return hasChanged && isSet(current.UID, change.UID) && isSet(current.GID, change.GID) && !hasSetID, nil
-	case protocol.ChangeSize: // the size, and then the mtime and mode
-		if current.Size != change.Size {
-			return false, nil
-		}
-		if current.ModifyTime != e.priorModifyTime && (!hasSetID || e.credentials.UID == 0) {
-			return true, nil
-		}
-		if current.Size != e.priorSize { // it was permitted, and only ftruncate sets the mtime of an unchanged size
-			e.isOpen = true
-			e.target, err = e.add(e.volume.tree.OpenFile(e.file, unix.O_RDWR))
-		}
-		return false, err
-	}
-	return hasChanged, nil
 }
 
 func prepareChangeXattr(p *plan) error {
@@ -150,17 +115,6 @@ func executeSetXattr(e *execution) error {
 }
 
 func executeRemoveXattr(e *execution) error { return unix.Removexattr(e.target.GetPath(), e.xattrName) }
-
-// isXattrSet compares the value, because XFS commits the ctime first. It also
-// commits an ACL before its mode bits, so an ACL is always set again.
-func isXattrSet(e *execution) (bool, error) {
-	hasChanged, err := e.hasTargetChanged()
-	if err != nil || e.hadXattr && !hasChanged || e.xattrName == accessACLName {
-		return false, err
-	}
-	value, err := readXattr(e.target, e.xattrName)
-	return err == nil && bytes.Equal(value, e.data), nil
-}
 
 func isXattrRemoved(e *execution) (bool, error) {
 	return e.hadXattr && !hasXattr(e.target.GetPath(), e.xattrName), nil

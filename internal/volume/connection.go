@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,7 +16,10 @@ import (
 type Connection struct {
 	Session *session.Session
 	Account *hold.Account
-	attempt uint64
+	// LostPosition and Replay are for the Welcome.
+	LostPosition uint64
+	Replay       protocol.ReplayState
+	attempt      uint64
 }
 
 // Peer is the other end of a Connection. Its methods must not block.
@@ -27,7 +31,8 @@ type Peer interface {
 // Connect resumes the session of hello's instance, or starts one and ends that
 // of the mount's previous instance. The caller must close the Account.
 func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connection, error) {
-	if err := errors.Join(v.Err(), v.checkWitness(host, hello.Witness)); err != nil {
+	lostPosition, err := v.checkWitness(host, hello.Witness)
+	if err := cmp.Or(err, v.Err()); err != nil {
 		return nil, err
 	}
 	defer v.keys.Unlock(v.lockMount(host, hello.MountName))
@@ -60,7 +65,10 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 	if !hello.HasPages {
 		v.holds.MarkPagesDropped(current.ID)
 	}
-	return &Connection{Session: current, Account: v.holds.OpenAccount(current.ID, peer.SendRecall), attempt: hello.Attempt}, nil
+	return &Connection{
+		Session: current, Account: v.holds.OpenAccount(current.ID, peer.SendRecall), attempt: hello.Attempt,
+		LostPosition: lostPosition, Replay: v.getReplayState(current, hello.Witness),
+	}, nil
 }
 
 // lockMount serializes the starts and ends of one mount's sessions. No file has inode 0.
@@ -82,6 +90,7 @@ func (v *Volume) endSessionLocked(ended *session.Session) error {
 	if err := v.commitRecord(&record{id: requestID{session: ended.ID}, isSessionEnd: true}); err != nil {
 		return err
 	}
+	v.marks.endReplay(ended.ID)
 	v.holds.RemoveSession(ended.ID)
 	return nil
 }

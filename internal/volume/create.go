@@ -34,7 +34,19 @@ func prepareCreate(p *plan) error {
 	case request.OpenFlags&unix.O_CREAT == 0:
 		return p.call.checkAsUser(b.checkPresent)
 	}
-	return p.prepareNewFile(b.checkCreation)
+	// The file is made now, without a name, so that the intent has its ID.
+	create := func() (err error) {
+		p.created, err = p.volume.createUnnamed(b.parent, &p.intent)
+		return err
+	}
+	if err = p.prepareNewFile(b.checkCreation, create); p.volume.hasFreedSpace(err) {
+		err = p.prepareNewFile(b.checkCreation, create)
+	}
+	if err == nil {
+		p.volume.tree.Aliases.Assign(p.created, protocol.FileID{})
+		p.intent.file = p.created.ID
+	}
+	return err
 }
 
 // prepareOpen handles an OpCreate whose file exists: it is a truncation, or no change.
@@ -64,18 +76,35 @@ func (p *plan) prepareOpen(file *tree.File, checkSearch func() error) error {
 	return nil
 }
 
-func (p *plan) prepareNewFile(check func() error) error {
+// prepareNewFile runs check and then create, if it is not nil, as the user.
+func (p *plan) prepareNewFile(check, create func() error) error {
 	if p.call.Account.IsFull() {
 		return unix.ENFILE
 	}
 	p.intent.mode, p.intent.umask = p.call.Request.Mode, p.call.Request.Umask&0o777
-	return p.call.checkAsUser(check)
+	return p.call.runAsUser(func(isFinal bool) error {
+		if err := check(); err != nil || !isFinal || create == nil {
+			return err
+		}
+		return create()
+	})
+}
+
+func (v *Volume) createUnnamed(directory *tree.File, in *intent) (file *tree.File, err error) {
+	err = identity.RunWithUmask(in.umask, func() error {
+		file, err = v.tree.CreateUnnamed(directory, in.mode)
+		return err
+	})
+	return file, err
 }
 
 func executeCreate(e *execution) error {
-	return identity.RunWithUmask(e.umask, func() error {
-		return unix.Mknodat(e.parent.FD, e.entry.name, unix.S_IFREG|e.mode&^unix.S_IFMT, 0)
-	})
+	if e.target == nil { // in recovery
+		if err := executeCreateTemporary(e); err != nil {
+			return err
+		}
+	}
+	return executeLink(e)
 }
 
 func prepareCreateTemporary(p *plan) error {
@@ -87,19 +116,14 @@ func prepareCreateTemporary(p *plan) error {
 	if err := directory.Stat(); err != nil {
 		return err
 	}
-	p.intent.entry.parent = directory.ID
-	return p.prepareNewFile((&binding{parent: directory}).checkCreation)
+	p.intent.entry.parent, p.intent.isSynced = directory.ID, true
+	return p.prepareNewFile((&binding{parent: directory}).checkCreation, nil)
 }
 
 // executeCreateTemporary may run twice: nobody holds the first file, so it is reaped.
-func executeCreateTemporary(e *execution) error {
-	return identity.RunWithUmask(e.umask, func() error {
-		fd, err := unix.Openat(e.parent.FD, ".", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, e.mode&^unix.S_IFMT)
-		if err == nil {
-			e.target, err = e.add(e.volume.tree.AdoptFile(fd))
-		}
-		return err
-	})
+func executeCreateTemporary(e *execution) (err error) {
+	e.target, err = e.add(e.volume.createUnnamed(e.parent, e.intent))
+	return err
 }
 
 func prepareMakeNode(p *plan) error {
@@ -108,7 +132,7 @@ func prepareMakeNode(p *plan) error {
 		return err
 	}
 	p.intent.device, p.intent.data = p.call.Request.Device, p.call.Request.Data
-	return p.prepareNewFile(b.checkCreation)
+	return p.prepareNewFile(b.checkCreation, nil)
 }
 
 func executeMakeNode(e *execution) error {
@@ -158,12 +182,12 @@ func isEntryPresent(e *execution) (bool, error) {
 	return id != protocol.FileID{}, err
 }
 
-// settleCreation is isEntryPresent for a new file, except that it removes one
-// that lacks the ACLs it inherits, which XFS commits after the name. Such a
-// file was never synced, so no client has seen it.
+// settleCreation is isEntryPresent for OpMakeNode, except that it removes a file
+// that lacks the ACLs it inherits, which XFS commits after the name. No later
+// change to that file can have reached the disk.
 func settleCreation(e *execution) (bool, error) {
 	const minimalACLSize = 4 + 3*8 // one that the mode bits express in full
-	if isPresent, err := isEntryPresent(e); !isPresent || e.mode&unix.S_IFMT == unix.S_IFLNK && e.op == protocol.OpMakeNode {
+	if isPresent, err := isEntryPresent(e); !isPresent || e.mode&unix.S_IFMT == unix.S_IFLNK {
 		return isPresent, err
 	}
 	inherited, err := readXattr(e.parent, defaultACLName)
@@ -177,7 +201,7 @@ func settleCreation(e *execution) (bool, error) {
 		return false, err
 	}
 	isComplete, flags := len(inherited) <= minimalACLSize || hasXattr(child.GetPath(), accessACLName), 0
-	if e.op == protocol.OpMakeNode && e.mode&unix.S_IFMT == unix.S_IFDIR {
+	if e.mode&unix.S_IFMT == unix.S_IFDIR {
 		isComplete, flags = isComplete && hasXattr(child.GetPath(), defaultACLName), unix.AT_REMOVEDIR
 	}
 	if isComplete {

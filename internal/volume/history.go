@@ -80,19 +80,21 @@ func (v *Volume) GetWitness() protocol.Witness {
 	return witness
 }
 
-// checkWitness stops the volume, across restarts too, if host has seen a point
-// in its history that the disk lacks.
-func (v *Volume) checkWitness(host string, seen protocol.Witness) error {
+// checkWitness returns the Welcome.LostPosition for a witness. It stops the volume,
+// across restarts too, if host has seen a point in its history that the disk lacks.
+func (v *Volume) checkWitness(host string, seen protocol.Witness) (lostPosition uint64, _ error) {
 	epochs := v.history.epochs
 	if seen.Epoch < epochs[0].Epoch || seen.Seal != v.history.makeSeal(seen) {
-		return nil
+		return 1, nil
 	}
 	index := slices.IndexFunc(epochs, func(epoch protocol.Witness) bool { return epoch.Epoch == seen.Epoch && epoch.Nonce == seen.Nonce })
-	if index == len(epochs)-1 && seen.Position <= v.log.GetDurablePosition() || index >= 0 && seen.Position <= epochs[index].Position {
-		return nil
+	if index == len(epochs)-1 && seen.Position <= v.log.GetDurablePosition() {
+		return 0, nil
+	} else if index >= 0 && seen.Position <= epochs[index].Position {
+		return epochs[index].Position, nil
 	}
 	evidence := fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)
 	v.stop(fmt.Errorf("the disk was rolled back: %s; %s", evidence, rollbackRemedy))
 	err := os.WriteFile(filepath.Join(v.options.StateDirectory, rollbackMarkerName), []byte(evidence), 0o600)
-	return errors.Join(v.Err(), err, v.tree.Sync())
+	return 0, errors.Join(v.Err(), err, v.tree.Sync())
 }

@@ -1,7 +1,7 @@
 package volume
 
 import (
-	"time"
+	"cmp"
 
 	"golang.org/x/sys/unix"
 
@@ -16,24 +16,24 @@ type operation struct {
 	prepare func(*plan) error
 	// execute makes the system call, on a thread with the user's credentials.
 	execute func(*execution) error
-	// isApplied tells recovery whether execute has taken its full effect. It is
-	// nil if the effect cannot be inspected. Recovery then repeats execute,
-	// which must be idempotent, and the reply waits for a flush of the outcome.
+	// isApplied tells recovery whether execute has taken its full effect, given
+	// that its names are as before or as after it. It is nil if execute can
+	// simply be repeated.
 	isApplied func(*execution) (bool, error)
 }
 
 var operations = map[protocol.Op]operation{
-	protocol.OpCreate:          {prepareCreate, executeCreate, settleCreation},
+	protocol.OpCreate:          {prepareCreate, executeCreate, isEntryPresent},
 	protocol.OpCreateTemporary: {prepareCreateTemporary, executeCreateTemporary, nil},
 	protocol.OpMakeNode:        {prepareMakeNode, executeMakeNode, settleCreation},
 	protocol.OpLink:            {prepareLink, executeLink, isEntryPresent},
 	protocol.OpUnlink:          {prepareRemove, executeRemove, isEntryAbsent},
 	protocol.OpRemoveDirectory: {prepareRemove, executeRemove, isEntryAbsent},
 	protocol.OpRename:          {prepareRename, executeRename, isRenamed},
-	protocol.OpSetAttributes:   {prepareSetAttributes, executeSetAttributes, areAttributesSet},
-	protocol.OpSetXattr:        {prepareChangeXattr, executeSetXattr, isXattrSet},
+	protocol.OpSetAttributes:   {prepareSetAttributes, executeSetAttributes, nil},
+	protocol.OpSetXattr:        {prepareChangeXattr, executeSetXattr, nil},
 	protocol.OpRemoveXattr:     {prepareChangeXattr, executeRemoveXattr, isXattrRemoved},
-	protocol.OpWrite:           {prepareWrite, executeWrite, isWritten},
+	protocol.OpWrite:           {prepareWrite, executeWrite, nil},
 	protocol.OpAllocate:        {prepareAllocate, executeAllocate, nil},
 }
 
@@ -61,7 +61,7 @@ func (v *Volume) Mutate(call *Call) error {
 		}
 		p := &plan{volume: v, call: call}
 		defer p.unlock()
-		result, err := v.mutateTree(p)
+		result, err := v.mutateTree(p, request.Op)
 		if isAnswered = err == nil; isAnswered {
 			call.setResult(result) // before the unlock, so that the holds precede any unlink
 		}
@@ -78,13 +78,13 @@ func (c *Call) getRequestID() requestID {
 }
 
 // mutateTree leaves p's locks for the caller to release.
-func (v *Volume) mutateTree(p *plan) (session.Result, error) {
-	operation, ok := operations[p.call.Request.Op]
+func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
+	operation, ok := operations[op]
 	if !ok {
 		return session.Result{Errno: unix.ENOSYS}, nil
 	}
 	request := p.call.Request
-	p.intent.op = request.Op
+	p.intent.op = op
 	if request.Op == protocol.OpCreate || request.Op == protocol.OpCreateTemporary {
 		if request.Flags&protocol.FlagExecute != 0 {
 			return session.Result{Errno: unix.EINVAL}, nil
@@ -92,7 +92,8 @@ func (v *Volume) mutateTree(p *plan) (session.Result, error) {
 		p.intent.open = session.Open{Access: getOpenAccess(request), UID: request.Caller.UID}
 	}
 	err := operation.prepare(p)
-	p.closeFiles() // no descriptor is held while waiting for the log
+	p.closeFiles()
+	defer p.created.Close()
 	switch {
 	case v.Err() != nil:
 		return session.Result{}, v.Err()
@@ -105,7 +106,6 @@ func (v *Volume) mutateTree(p *plan) (session.Result, error) {
 	if !v.admissions.admit(p.call) {
 		return session.Result{IsLate: true}, nil
 	}
-	p.intent.credentials, p.intent.time = p.getCredentials(), time.Now().UnixNano()
 	result, err := v.commitIntent(p)
 	if err != nil {
 		return result, v.fail(err)
@@ -113,49 +113,77 @@ func (v *Volume) mutateTree(p *plan) (session.Result, error) {
 	return result, nil
 }
 
+// completeIntent adds what every operation's intent has.
+func (v *Volume) completeIntent(p *plan) (err error) {
+	in, request := &p.intent, p.call.Request
+	_, changesData := in.getFinalSize()
+	in.credentials = p.getCredentials()
+	in.isSynced = in.isSynced || changesData && p.hasSideEffects
+	in.setsMark = changesData && !in.isSynced && request.Flags&protocol.FlagDeferrable != 0
+	if request.Op == protocol.OpReplay {
+		in.time = request.Change.ModifyTime
+		in.time.Nanoseconds %= 1e9
+		return nil
+	}
+	in.time, err = v.clock.read()
+	return err
+}
+
 // commitIntent logs, applies and records a mutation whose locks are held. After
 // an error the reservation stays, so that no checkpoint drops the intent.
-func (v *Volume) commitIntent(p *plan) (result session.Result, err error) {
+func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	id, in := p.call.getRequestID(), &p.intent
+	if err := v.completeIntent(p); err != nil {
+		return none, err
+	}
 	data := codec.Append(make([]byte, 0, len(in.data)+512), &record{id: id, intent: in})
 	reservation, err := v.log.Reserve(len(data)+maxOutcomeSize, 2)
 	if err != nil {
-		return result, err
+		return none, err
 	}
-	if err := v.log.Flush(reservation.Append(data)); err != nil {
-		return result, err
-	}
-	if err := v.step("intent-flushed"); err != nil {
-		return result, err
-	}
-	if result, err = v.applyIntent(id, in, &p.locks, false); err != nil {
-		return result, err
-	}
-
-	outcome := &record{id: id, outcome: &result}
-	position := reservation.Append(codec.Append(data[:0], outcome))
-	// Without the outcome, recovery finds a full success in the tree. Anything
-	// else it would attempt again, perhaps with a different result.
-	if result.Errno != 0 || result.Count != in.length || !in.isInspectable() {
+	position, isDeferred := v.marks.appendIntent(reservation, data, in, id.session)
+	if !isDeferred {
 		if err := v.log.Flush(position); err != nil {
-			return result, err
+			return none, err
 		}
 	}
-	if err := v.step("outcome-appended"); err != nil {
-		return result, err
+	if err := v.step("intent-logged"); err != nil {
+		return none, err
 	}
-	v.applyRecord(outcome)
+	e := &execution{id: id, intent: in, locks: &p.locks, target: p.created}
+	end, err := v.applyIntent(e)
+	if err != nil {
+		return none, err
+	}
+
+	position = v.appendRecord(reservation, codec.Append(data[:0], end), end)
+	if err := v.step("outcome-appended"); err != nil {
+		return none, err
+	}
+	if in.op != protocol.OpWrite { // recovery checks data by itself
+		if err := cmp.Or(v.marker.advance(position), v.step("marker-advanced")); err != nil {
+			return none, err
+		}
+	}
+	// Without the outcome, recovery repeats the intent. That need not give the
+	// same result after a failure, or for an ID or a time that the intent lacks.
+	if end.outcome.Errno != 0 || end.effects.isSynced || in.op == protocol.OpMakeNode || e.isReordered {
+		if err := v.log.Flush(position); err != nil {
+			return none, err
+		}
+	} else if isDeferred {
+		end.outcome.Deferral = &protocol.Deferral{Position: position, Time: in.time}
+	}
+	v.applyToSessions(end)
 	reservation.Release()
 	v.removeStage(id.session, in.stageID)
-	return result, nil
+	return *end.outcome, nil
 }
-
-func (i *intent) isInspectable() bool { return operations[i.op].isApplied != nil && i.stageID == 0 }
 
 // setResult fills the reply, for the first execution and for a duplicate alike.
 func (c *Call) setResult(result session.Result) {
 	request, reply := c.Request, &c.Reply
-	reply.Errno, reply.Offset, reply.Count = result.Errno, result.Offset, result.Count
+	reply.Errno, reply.Offset, reply.Count, reply.Deferral = result.Errno, result.Offset, result.Count, result.Deferral
 	if result.IsLate {
 		reply.Status = protocol.StatusLate
 	}

@@ -28,8 +28,10 @@ type Options struct {
 	// The remaining fields are for tests.
 	Clock              func() time.Duration
 	MaxSessionsPerHost int
-	LogSize            int64
-	OpenLogFile        func(path string) (wal.File, error)
+	// FlushDelay and SyncInterval pace the background flush of the log and sync of the tree.
+	FlushDelay, SyncInterval time.Duration
+	LogSize                  int64
+	OpenLogFile              func(path string) (wal.File, error)
 	// OnStep runs between the steps of mutations, checkpoints and recovery. An
 	// error stands for a failed flush, and stops the volume.
 	OnStep func(step string) error
@@ -39,6 +41,7 @@ func (o *Options) setDefaults() {
 	o.Lease = cmp.Or(o.Lease, DefaultLease)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.MaxSessionsPerHost = cmp.Or(o.MaxSessionsPerHost, 8192)
+	o.FlushDelay, o.SyncInterval = cmp.Or(o.FlushDelay, defaultFlushDelay), cmp.Or(o.SyncInterval, defaultSyncInterval)
 	if o.Clock == nil {
 		o.Clock = readBootClock
 	}

@@ -1,7 +1,9 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -34,11 +36,15 @@ func (s *fileSet) closeFiles() {
 // their directories, so its checks stay true until the outcome.
 type plan struct {
 	fileSet
-	volume    *Volume
-	call      *Call
-	locks     []keylock.Request
-	intent    intent
-	unchanged *session.Result // set if the call succeeds with no change
+	volume  *Volume
+	call    *Call
+	locks   []keylock.Request
+	intent  intent
+	created *tree.File // the file of an OpCreate, which has no name yet
+	// hasSideEffects: redo could not repeat a change to the data of the intent's
+	// file, which is append-only or would lose a mode bit.
+	hasSideEffects bool
+	unchanged      *session.Result // set if the call succeeds with no change
 }
 
 // binding is a locked name and the file that it refers to.
@@ -96,12 +102,12 @@ func (p *plan) resolve(location *protocol.Location) (*tree.File, error) {
 	}
 	var target *tree.File
 	err = p.call.runAsUser(func(isFinal bool) error {
-		return p.volume.walk(base, location.Path, func(file *tree.File, isLast bool) error {
+		return p.volume.walk(p.call, base, location.Path, func(file *tree.File, isLast bool) error {
 			if !isLast || !isFinal {
 				return nil
 			}
 			fd, err := unix.FcntlInt(uintptr(file.FD), unix.F_DUPFD_CLOEXEC, 0)
-			target, err = p.add(&tree.File{FD: fd, ID: file.ID}, err)
+			target, err = p.add(&tree.File{FD: fd, ID: file.ID, KernelID: file.KernelID}, err)
 			return err
 		})
 	})
@@ -145,13 +151,28 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 		addInode(b.parent, keylock.Parent)
 		addInode(b.child, keylock.Exclusive)
 	}
+	if movesDirectory(bindings) {
+		// Whether such renames form a cycle depends on their order, which redo must repeat.
+		p.locks = append(p.locks, v.keys.LockAll(makeNameLock(v.tree.Root, "/renames", keylock.Exclusive))...)
+	}
+	for _, file := range files {
+		if err := v.waitForReplay(p.call, file.ID); err != nil {
+			return err
+		}
+	}
 	p.locks = append(p.locks, v.keys.LockAll(inodes...)...)
 	for _, locked := range files {
-		if err := v.stat(locked); err != nil {
+		if err := cmp.Or(v.flushWrites(locked.ID, p.call.Session.ID), v.stat(locked)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func movesDirectory(bindings []*binding) bool {
+	return len(bindings) == 2 && bindings[0].parent.ID != bindings[1].parent.ID && slices.ContainsFunc(bindings, func(b *binding) bool {
+		return b.child != nil && b.child.Stat() == nil && b.child.Attributes.IsDirectory()
+	})
 }
 
 // lockName resolves and locks the name that the call creates or removes.
@@ -191,6 +212,6 @@ func (p *plan) lockOpenTarget() (*tree.File, error) {
 
 func (p *plan) setFile(file *tree.File) {
 	in := &p.intent
-	in.file, in.priorSize, in.priorChangeTime = file.ID, file.Attributes.Size, file.Attributes.ChangeTime
-	in.priorModifyTime, in.isAppendOnly = file.Attributes.ModifyTime, file.IsAppendOnly
+	in.file, in.priorSize, in.isAppendOnly = file.ID, file.Attributes.Size, file.IsAppendOnly
+	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
 }

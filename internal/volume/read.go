@@ -16,9 +16,11 @@ func (v *Volume) Read(call *Call) {
 	case protocol.OpRead:
 		err = v.readFile(call)
 	case protocol.OpReadDirectory:
-		err = v.readOpenFile(call, unix.R_OK, keylock.List, readDirectory)
+		err = v.readOpenFile(call, unix.R_OK, keylock.List, v.readDirectory)
 	case protocol.OpSeek:
 		err = v.readOpenFile(call, anyAccess, keylock.Read, seekData)
+	case protocol.OpSync:
+		err = v.syncFile(call)
 	case protocol.OpStage:
 		err = v.stagePart(call)
 	case protocol.OpTestLock:
@@ -44,7 +46,7 @@ func (v *Volume) readTarget(call *Call) error {
 		return v.readBase(call, base)
 	}
 	return call.runAsUser(func(isFinal bool) error {
-		return v.walk(base, request.Target.Path, func(file *tree.File, isLast bool) (err error) {
+		return v.walk(call, base, request.Target.Path, func(file *tree.File, isLast bool) (err error) {
 			if isFinal {
 				if !file.Attributes.IsDirectory() { // the walk ends here
 					if call.Account.IsFull() {
@@ -70,13 +72,14 @@ func (v *Volume) readTarget(call *Call) error {
 }
 
 func (v *Volume) readBase(call *Call, base *tree.File) error {
-	lock := makeInodeLock(base.ID, keylock.Read)
-	v.keys.Lock(lock)
+	lock, err := v.lockInode(call, base.ID, keylock.Read)
+	if err != nil {
+		return err
+	}
 	defer v.keys.Unlock(lock)
 	if err := v.stat(base); err != nil {
 		return err
 	}
-	var err error
 	switch call.Request.Op {
 	case protocol.OpLookup, protocol.OpReadLink, protocol.OpGetUsage: // these need no permission
 		if err = call.resolveUser(); err == nil {
@@ -153,8 +156,10 @@ func (v *Volume) readOpenFile(call *Call, access uint32, mode keylock.Mode, read
 	if mode == keylock.Read && call.Request.Flags&protocol.FlagPageCache == 0 {
 		call.writeBackPages(file.ID)
 	}
-	lock := makeInodeLock(file.ID, mode)
-	v.keys.Lock(lock)
+	lock, err := v.lockInode(call, file.ID, mode)
+	if err != nil {
+		return err
+	}
 	defer v.keys.Unlock(lock)
 	if err := call.checkOpener(file); err != nil {
 		return err
@@ -195,8 +200,9 @@ func readData(call *Call, file *tree.File) error {
 	return err
 }
 
-func readDirectory(call *Call, file *tree.File) (err error) {
+func (v *Volume) readDirectory(call *Call, file *tree.File) (err error) {
 	call.Reply.Listing, err = file.ReadDirectory(call.Request.Offset, call.Request.Length)
+	v.tree.Aliases.TranslateListing(call.Reply.Listing)
 	return err
 }
 

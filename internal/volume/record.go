@@ -7,14 +7,15 @@ import (
 	"nelmark.example/nelfs/internal/filelock"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/session"
+	"nelmark.example/nelfs/internal/tree"
 )
 
 // formatVersion covers the checkpoint and the records after it. Every start
 // writes a checkpoint, so a log never mixes versions.
-const formatVersion = 1
+const formatVersion = 2
 
 // maxOutcomeSize bounds the encoding of a record that has only an ID and an outcome.
-const maxOutcomeSize = 256
+const maxOutcomeSize = 384
 
 // requestID names a mutation.
 type requestID struct {
@@ -25,20 +26,29 @@ type requestID struct {
 
 // record is one entry of the log. The parts that are present give its meaning:
 //
-//	intent            a mutation is about to be executed
-//	outcome           that mutation is complete and durable in the tree
-//	lock and outcome  a file lock changed
-//	sessionStart      a session began
-//	isSessionEnd      the session id.session ended
-//	hasPages          that session began to cache pages
+//	intent               a mutation is about to be executed
+//	outcome and effects  it has been executed; mark is its change to the file's mark
+//	outcome and lock     a file lock changed
+//	sessionStart         a session began
+//	isSessionEnd         the session id.session ended
+//	hasPages             that session began to cache pages
+//	forfeitedEpoch       that session did not replay its writes in time
+//	freedOrphan          a hidden link was removed
+//	syncedPosition       the tree is durable up to that record
+//	marksExpireBefore    the marks last used before that position ended
 type record struct {
 	id           requestID
 	intent       *intent
 	outcome      *session.Result
+	effects      *effects
+	mark         *mark
 	lock         *filelock.Held
 	sessionStart *session.Identity
 	isSessionEnd bool
 	hasPages     bool
+	freedOrphan  protocol.FileID
+
+	forfeitedEpoch, syncedPosition, marksExpireBefore uint64
 }
 
 func (r *record) Code(c *codec.Codec) {
@@ -51,6 +61,12 @@ func (r *record) Code(c *codec.Codec) {
 	if codec.Optional(c, &r.outcome) {
 		r.outcome.Code(c)
 	}
+	if codec.Optional(c, &r.effects) {
+		r.effects.Code(c)
+	}
+	if codec.Optional(c, &r.mark) {
+		r.mark.Code(c)
+	}
 	if codec.Optional(c, &r.lock) {
 		codeHeldLock(c, r.lock)
 	}
@@ -59,6 +75,26 @@ func (r *record) Code(c *codec.Codec) {
 	}
 	c.Bool(&r.isSessionEnd)
 	c.Bool(&r.hasPages)
+	r.freedOrphan.Code(c)
+	for _, field := range [...]*uint64{&r.forfeitedEpoch, &r.syncedPosition, &r.marksExpireBefore} {
+		codec.Unsigned(c, field)
+	}
+}
+
+// effects is what redo needs of an execution beyond its reply.
+type effects struct {
+	isSynced bool            // the intent's file is durable, data included
+	kernelID protocol.FileID // of a new file
+	stamps   [2]directoryStamp
+}
+
+func (e *effects) Code(c *codec.Codec) {
+	c.Bool(&e.isSynced)
+	e.kernelID.Code(c)
+	for index := range e.stamps {
+		e.stamps[index].directory.Code(c)
+		e.stamps[index].modifyTime.Code(c)
+	}
 }
 
 func codeHeldLock(c *codec.Codec, held *filelock.Held) {
@@ -83,22 +119,24 @@ func (n *entryName) Code(c *codec.Codec) {
 type intent struct {
 	op          protocol.Op
 	credentials protocol.Credentials
-	time        int64 // nanoseconds since the Unix epoch, on the server
+	time        protocol.Timestamp // the mtime that it sets
+	// isSynced: redo cannot repeat it, so its file is synced before the outcome.
+	isSynced bool
+	setsMark bool // the session may defer its next writes to file
 
 	entry  entryName       // the name that is created, removed, or renamed to
 	source entryName       // the name that is renamed
-	file   protocol.FileID // the existing file that is changed, linked or renamed
+	file   protocol.FileID // the file that is changed, linked, renamed or, by OpCreate, created
 	// orphan is the file that loses its last name or, in a link, gains its first.
-	orphan protocol.FileID
+	orphan           protocol.FileID
+	removedDirectory protocol.FileID
 
 	open session.Open // what the reply's handle may give
 
 	// The state of file before the mutation.
-	priorSize       uint64
-	priorChangeTime protocol.Timestamp
-	priorModifyTime protocol.Timestamp
-	hadXattr        bool
-	isAppendOnly    bool
+	priorSize    uint64
+	hadXattr     bool
+	isAppendOnly bool
 
 	// The arguments, as in protocol.Request. A write's offset is final.
 	isOpen                          bool // the access to file was checked by an open
@@ -109,18 +147,23 @@ type intent struct {
 	data                            []byte
 }
 
+func (i *intent) isCreation() bool {
+	return i.op == protocol.OpCreate || i.op == protocol.OpMakeNode || i.op == protocol.OpCreateTemporary
+}
+
 func (i *intent) Code(c *codec.Codec) {
 	codec.Unsigned(c, &i.op)
 	i.credentials.Code(c)
-	codec.Signed(c, &i.time)
+	i.time.Code(c)
+	c.Bool(&i.isSynced)
+	c.Bool(&i.setsMark)
 	i.entry.Code(c)
 	i.source.Code(c)
 	i.file.Code(c)
 	i.orphan.Code(c)
+	i.removedDirectory.Code(c)
 	i.open.Code(c)
 	codec.Unsigned(c, &i.priorSize)
-	i.priorChangeTime.Code(c)
-	i.priorModifyTime.Code(c)
 	c.Bool(&i.hadXattr)
 	c.Bool(&i.isAppendOnly)
 	c.Bool(&i.isOpen)
@@ -140,6 +183,8 @@ type snapshot struct {
 	history  *history
 	sessions []*session.Session
 	locks    []filelock.Held
+	marks    []mark
+	aliases  []tree.Alias
 }
 
 func (s *snapshot) Code(c *codec.Codec) {
@@ -154,5 +199,11 @@ func (s *snapshot) Code(c *codec.Codec) {
 	}
 	for index := range codec.List(c, &s.locks, math.MaxInt32) {
 		codeHeldLock(c, &s.locks[index])
+	}
+	for index := range codec.List(c, &s.marks, math.MaxInt32) {
+		s.marks[index].Code(c)
+	}
+	for index := range codec.List(c, &s.aliases, math.MaxInt32) {
+		s.aliases[index].Code(c)
 	}
 }

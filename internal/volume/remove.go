@@ -30,11 +30,33 @@ func (b *binding) checkRemoval(isDirectory bool) error {
 	return unix.EISDIR
 }
 
-// planOrphan notes that b's file loses its last name, if it does.
-func (p *plan) planOrphan(b *binding) {
-	if b.child != nil && !b.child.Attributes.IsDirectory() && b.child.Attributes.LinkCount == 1 {
+// planRemoval notes that b's file loses its last name, if it does.
+func (p *plan) planRemoval(b *binding) {
+	switch {
+	case b.child == nil:
+	case b.child.Attributes.IsDirectory():
+		p.intent.removedDirectory = b.child.ID
+	case b.child.Attributes.LinkCount == 1:
 		p.intent.orphan = b.child.ID
 	}
+}
+
+// freeOrphan removes a hidden link for the reaper. That is logged so that redo
+// has the room which later changes took.
+func (v *Volume) freeOrphan(file protocol.FileID) error {
+	if v.Err() != nil { // a failed call may have left the file without its hold
+		return nil
+	}
+	if err := v.removeOrphan(file); err != nil {
+		return err
+	}
+	return v.logRecord(&record{freedOrphan: file, mark: &mark{file: file}}, v.marker.advance)
+}
+
+func (v *Volume) removeOrphan(file protocol.FileID) error {
+	err := v.orphans.Unlink(file)
+	v.tree.Aliases.Remove(file)
+	return err
 }
 
 func prepareRemove(p *plan) error {
@@ -42,7 +64,7 @@ func prepareRemove(p *plan) error {
 	if err != nil {
 		return err
 	}
-	p.planOrphan(b)
+	p.planRemoval(b)
 	return p.call.checkAsUser(func() error {
 		if err := b.checkPresent(); err != nil {
 			return err
@@ -88,7 +110,7 @@ func prepareRename(p *plan) error {
 	in := &p.intent
 	in.source, in.entry, in.file, in.mode = source.getEntryName(), destination.getEntryName(), source.child.ID, request.Mode
 	if request.Mode&unix.RENAME_EXCHANGE == 0 {
-		p.planOrphan(destination)
+		p.planRemoval(destination)
 	}
 	return nil
 }

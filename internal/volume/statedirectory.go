@@ -18,6 +18,8 @@ import (
 const (
 	orphanDirectoryName = "orphans"
 	stageDirectoryName  = "stages" // made last, so it marks a complete state directory
+	markerName          = "progress"
+	noteDirectoryName   = "aliases"
 	rollbackMarkerName  = "rolled-back"
 )
 

@@ -7,8 +7,10 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -51,6 +53,13 @@ type Volume struct {
 	orphans    *orphan.Directory
 	reaper     *orphan.Reaper
 	holds      *hold.Table
+	clock      fileClock
+	stampOrder stampOrder
+	marker     *progressMarker
+	marks      markTable
+	hasReplays atomic.Bool // false once no mark predates this start
+	backlog    backlog
+	isServing  bool
 
 	background sync.WaitGroup
 	stopOnce   sync.Once
@@ -71,6 +80,8 @@ func open(options Options) (_ *Volume, err error) {
 	v := &Volume{options: options, sessions: session.NewTable(), fileLocks: filelock.NewTable(), stopped: make(chan struct{})}
 	_ = unix.ClockGettime(unix.CLOCK_REALTIME, &v.startTime) // fails only for an invalid clock
 	v.admissions.initialize(options.Clock)
+	v.marks.initialize()
+	v.backlog.initialize()
 	defer func() {
 		if err != nil {
 			_ = v.Close()
@@ -85,12 +96,21 @@ func open(options Options) (_ *Volume, err error) {
 	if v.orphans, err = orphan.OpenDirectory(filepath.Join(options.StateDirectory, orphanDirectoryName)); err != nil {
 		return nil, err
 	}
-	v.reaper = orphan.NewReaper(v.orphans, &v.keys)
+	if v.marker, err = openProgressMarker(options.StateDirectory); err != nil {
+		return nil, err
+	}
+	if v.clock, err = openFileClock(); err != nil {
+		return nil, err
+	}
+	v.reaper = orphan.NewReaper(v.orphans, &v.keys, v.freeOrphan)
 	v.holds = v.reaper.Holds
 	if err := v.recover(); err != nil {
 		return nil, err
 	}
+	v.isServing = true
 	v.background.Go(v.runTicks)
+	v.background.Go(v.runFlusher)
+	v.background.Go(v.runSyncer)
 	v.background.Go(func() {
 		if err := v.reaper.Run(v.stopped); err != nil {
 			_ = v.fail(err)
@@ -99,14 +119,23 @@ func open(options Options) (_ *Volume, err error) {
 	return v, nil
 }
 
-// Close releases the volume's files. No call may be running. Sessions stay in
-// the log, so that their clients resume after a restart.
+// Close leaves the tree complete by itself. No call may be running. Sessions stay
+// in the log, so that their clients resume after a restart.
 func (v *Volume) Close() (err error) {
 	v.stop(errClosed)
 	v.background.Wait()
-	if v.log != nil {
-		err = v.log.Close()
+	if v.isServing && errors.Is(v.stopCause, errClosed) {
+		v.isServing = false
+		v.expireMarks(math.MaxUint64)
+		err = v.log.Checkpoint()
 	}
+	if v.log != nil {
+		err = cmp.Or(err, v.log.Close())
+	}
+	if v.marker != nil {
+		v.marker.file.Close()
+	}
+	v.clock.file.Close()
 	if v.orphans != nil {
 		v.orphans.Close()
 	}
@@ -155,6 +184,7 @@ func (v *Volume) GetLease() time.Duration { return v.options.Lease }
 func (v *Volume) runTicks() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	previousPosition := v.log.GetDurablePosition()
 	for tick := 1; ; tick++ {
 		select {
 		case <-v.stopped:
@@ -168,6 +198,12 @@ func (v *Volume) runTicks() {
 				expired.Disconnect()
 			})
 		}
+		if tick == replayTicks {
+			v.forfeitReplays()
+		}
+		position := v.log.GetDurablePosition()
+		v.expireMarks(previousPosition)
+		previousPosition = position
 		if tick%sweepTicks == 0 {
 			v.holds.Sweep()
 			v.sweepStages()

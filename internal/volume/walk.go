@@ -53,12 +53,12 @@ func (v *Volume) stat(file *tree.File) error {
 // visit, so the walk sees no half-done step; as in the kernel, the walk as a
 // whole is not atomic. It ends with ENOTDIR or errSymlink at an inner component
 // that is not a directory.
-func (v *Volume) walk(base *tree.File, path string, visit func(file *tree.File, isLast bool) error) error {
+func (v *Volume) walk(call *Call, base *tree.File, path string, visit func(file *tree.File, isLast bool) error) error {
 	var current *tree.File // nil while it is base, which the caller closes
 	defer func() { current.Close() }()
 	for directory := base; ; directory = current {
 		name, rest, hasMore := strings.Cut(path, "/")
-		child, err := v.visitChild(directory, name, !hasMore, visit)
+		child, err := v.visitChild(call, directory, name, !hasMore, visit)
 		current.Close()
 		current, path = child, rest
 		switch {
@@ -72,7 +72,7 @@ func (v *Volume) walk(base *tree.File, path string, visit func(file *tree.File, 
 	}
 }
 
-func (v *Volume) visitChild(directory *tree.File, name string, isLast bool, visit func(*tree.File, bool) error) (*tree.File, error) {
+func (v *Volume) visitChild(call *Call, directory *tree.File, name string, isLast bool, visit func(*tree.File, bool) error) (*tree.File, error) {
 	if err := checkName(name); err != nil {
 		return nil, err
 	}
@@ -83,8 +83,10 @@ func (v *Volume) visitChild(directory *tree.File, name string, isLast bool, visi
 	if err != nil {
 		return nil, err
 	}
-	inodeLock := makeInodeLock(child.ID, keylock.Read)
-	v.keys.Lock(inodeLock)
+	inodeLock, err := v.lockInode(call, child.ID, keylock.Read)
+	if err != nil {
+		return child, err
+	}
 	defer v.keys.Unlock(inodeLock)
 	if err := v.stat(child); err != nil {
 		return child, err

@@ -1,13 +1,15 @@
 package volume
 
 import (
-	"bytes"
-
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/session"
 )
+
+// minRedoSpace is the free space below which writes are synced, so that a redo
+// never needs the last blocks of the disk.
+const minRedoSpace = 16 << 20
 
 func prepareWrite(p *plan) error {
 	request, in := p.call.Request, &p.intent
@@ -17,7 +19,7 @@ func prepareWrite(p *plan) error {
 	}
 	in.offset, in.data, in.length = request.Offset, request.Data, uint64(len(request.Data))
 	if request.StageID != 0 {
-		in.stageID, in.data, in.length = request.StageID, nil, request.Length
+		in.stageID, in.data, in.length, in.isSynced = request.StageID, nil, request.Length, true
 	}
 	switch {
 	case request.Flags&protocol.FlagAppend != 0:
@@ -32,7 +34,11 @@ func prepareWrite(p *plan) error {
 	if in.length == 0 {
 		p.unchanged = &session.Result{Offset: in.offset}
 	}
-	return nil
+	usage, err := p.volume.tree.GetUsage()
+	if err == nil && usage.AvailableBlockCount*usage.BlockSize < minRedoSpace+in.length {
+		in.isSynced = true
+	}
+	return err
 }
 
 // executeWrite is idempotent, since the offset is fixed: it repairs a torn write.
@@ -57,37 +63,12 @@ func (e *execution) undoExtension() error {
 	return unix.Ftruncate(e.target.FD, int64(e.priorSize))
 }
 
-// isWritten compares the bytes, because a size does not prove that they landed.
-// Repeating an acknowledged write instead would change its mtime.
-func isWritten(e *execution) (bool, error) {
-	// After a failed flush, the page cache can hold clean pages that the disk lacks.
-	if err := unix.Fsync(e.target.FD); err != nil {
-		return false, err
-	}
-	if err := unix.Fadvise(e.target.FD, 0, 0, unix.FADV_DONTNEED); err != nil {
-		return false, err
-	}
-	// An overwrite can reach the disk without its mtime and the removal of setuid.
-	if err := e.target.Stat(); err != nil || e.target.Attributes.ModifyTime == e.priorModifyTime && e.target.Attributes.Size == e.priorSize {
-		return false, err
-	}
-	buffer := make([]byte, min(len(e.payload), protocol.MaxDataSize))
-	for done := 0; done < len(e.payload); done += len(buffer) {
-		expected := e.payload[done:min(done+len(buffer), len(e.payload))]
-		count, err := e.target.ReadAt(buffer[:len(expected)], e.offset+uint64(done))
-		if err != nil || !bytes.Equal(buffer[:count], expected) {
-			return false, nil // unreadable bytes are written again too
-		}
-	}
-	return true, nil
-}
-
 func prepareAllocate(p *plan) error {
 	request := p.call.Request
 	if request.Mode&^(unix.FALLOC_FL_KEEP_SIZE|unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
 		return unix.EOPNOTSUPP // the other modes are not idempotent, and FUSE does not send them
 	}
-	p.intent.mode, p.intent.offset, p.intent.length = request.Mode, request.Offset, request.Length
+	p.intent.mode, p.intent.offset, p.intent.length, p.intent.isSynced = request.Mode, request.Offset, request.Length, true
 	_, err := p.lockOpenTarget()
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -47,6 +48,8 @@ func New(t testing.TB, fileSystem string, mkfsArguments ...string) *Machine {
 		ExportDirectory: filepath.Join(m.Image.Mountpoint, "export"),
 		StateDirectory:  filepath.Join(m.Image.Mountpoint, "state"),
 		Logger:          slog.New(slog.DiscardHandler),
+		// Steps must not depend on timing, and nothing may become durable by luck.
+		FlushDelay: time.Hour, SyncInterval: time.Hour,
 	}
 	t.Cleanup(func() {
 		m.Stop()

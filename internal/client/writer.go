@@ -1,0 +1,166 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/rpc"
+)
+
+// maxRetainedSize bounds the bytes that wait to become durable. Beyond it, each
+// write waits for its flush.
+const maxRetainedSize = 32 << 20
+
+// Writer makes the writes of one open file. With FlagDeferrable, the server may
+// acknowledge one before it is durable. The client then retains it, and replays
+// it if the server restarts without it. Once a write is lost or has an unknown
+// outcome, every method gives EIO.
+type Writer struct {
+	client *Client
+
+	// Client.mu guards these.
+	retainedCount int
+	hasFailed     bool
+}
+
+// retainedWrite is an acknowledged write, as the OpReplay that repeats it.
+type retainedWrite struct {
+	writer   *Writer
+	request  protocol.Request
+	position uint64 // it is durable once the log is beyond this
+}
+
+// NewWriter returns a Writer. It needs no cleanup.
+func (c *Client) NewWriter() *Writer { return &Writer{client: c} }
+
+// Write is Call for an OpWrite.
+func (w *Writer) Write(request *protocol.Request) (*protocol.Reply, error) {
+	c, write := w.client, *request
+	c.mu.Lock()
+	hasFailed := w.hasFailed
+	if c.retainedSize+len(write.Data) > maxRetainedSize || len(write.Data) > protocol.MaxDataSize {
+		write.Flags &^= protocol.FlagDeferrable
+	}
+	c.mu.Unlock()
+	if hasFailed {
+		return nil, unix.EIO
+	}
+	if write.Flags&protocol.FlagDeferrable != 0 {
+		write.Data = bytes.Clone(write.Data)
+	}
+	reply, err := c.call(&write, w)
+	if err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		w.hasFailed = true
+	}
+	return reply, err
+}
+
+// Flush returns once this Writer's writes are durable, as close requires. It
+// makes a call only if some are not.
+func (w *Writer) Flush(file protocol.Node) error {
+	w.client.mu.Lock()
+	retainedCount := w.retainedCount
+	w.client.mu.Unlock()
+	if retainedCount == 0 {
+		return w.getError()
+	}
+	return w.Sync(file)
+}
+
+// Sync returns once every client's writes to file are durable, as fsync requires.
+func (w *Writer) Sync(file protocol.Node) error {
+	reply, err := w.client.Call(&protocol.Request{Op: protocol.OpSync, Target: protocol.Location{Base: file}})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(reply.GetError(), w.getError())
+}
+
+func (w *Writer) getError() error {
+	w.client.mu.Lock()
+	defer w.client.mu.Unlock()
+	if w.hasFailed {
+		return unix.EIO
+	}
+	return nil
+}
+
+// retainLocked keeps a write that reply has acknowledged before its flush.
+func (c *Client) retainLocked(pending *call, reply *protocol.Reply) {
+	if reply.Deferral == nil || pending.writer == nil || reply.Deferral.Position < c.witness.Position {
+		return
+	}
+	write := &pending.request
+	retained := retainedWrite{pending.writer, protocol.Request{
+		Op: protocol.OpReplay, Caller: write.Caller, Target: write.Target, Handle: write.Handle, Offset: reply.Offset,
+		Change: &protocol.AttributeChange{ModifyTime: reply.Deferral.Time}, Data: write.Data,
+	}, reply.Deferral.Position}
+	index, _ := slices.BinarySearchFunc(c.retained, retained, func(a, b retainedWrite) int { return cmp.Compare(a.position, b.position) })
+	c.retained = slices.Insert(c.retained, index, retained)
+	c.retainedSize += len(write.Data)
+	pending.writer.retainedCount++
+}
+
+// discardRetainedLocked forgets the writes before position.
+func (c *Client) discardRetainedLocked(position uint64) {
+	for len(c.retained) > 0 && c.retained[0].position < position {
+		c.retainedSize -= len(c.retained[0].request.Data)
+		c.retained[0].writer.retainedCount--
+		c.retained[0], c.retained = retainedWrite{}, c.retained[1:]
+	}
+}
+
+// replayWrites settles the retained writes with a server that has restarted. It
+// has the stream to itself: no other call may pass them.
+func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome) error {
+	c.mu.Lock()
+	var lost []retainedWrite
+	if welcome.LostPosition != 0 {
+		c.discardRetainedLocked(welcome.LostPosition)
+		lost = slices.Clone(c.retained)
+	}
+	isForfeited := welcome.Replay == protocol.ReplayForfeited || welcome.Session != c.session
+	c.mu.Unlock()
+
+	failedFiles := map[protocol.FileID]bool{}
+	if welcome.Replay == protocol.ReplayRequired {
+		for index := range lost {
+			lost[index].request.Tag = uint64(index + 1)
+			stream.Enqueue(&lost[index].request)
+		}
+		lastTag := uint64(len(lost) + 1)
+		stream.Enqueue(&protocol.Request{Tag: lastTag, Op: protocol.OpReplay, Flags: protocol.FlagComplete})
+		go stream.Flush()
+		for reply := (protocol.Reply{}); reply.Tag != lastTag; {
+			reply = protocol.Reply{}
+			if err := stream.Read(&reply); err != nil {
+				return fmt.Errorf("replay writes: %w", err)
+			}
+			if reply.Tag == lastTag {
+				isForfeited, welcome.Clock = reply.Errno != 0, reply.Clock
+			} else if reply.Errno != 0 && reply.Tag-1 < uint64(len(lost)) {
+				failedFiles[lost[reply.Tag-1].request.Target.Base.ID] = true
+			}
+		}
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, write := range lost {
+		if file := write.request.Target.Base.ID; (isForfeited || failedFiles[file]) && !write.writer.hasFailed {
+			write.writer.hasFailed = true
+			c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode)
+		}
+	}
+	if len(lost) > 0 {
+		c.discardRetainedLocked(lost[len(lost)-1].position + 1)
+	}
+	return nil
+}

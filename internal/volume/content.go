@@ -1,0 +1,175 @@
+package volume
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/tree"
+)
+
+const (
+	pageSize = 4096
+	// maxRestoreCount is the number of files that recovery reads at a time.
+	maxRestoreCount = 16
+)
+
+type extent struct {
+	offset uint64
+	data   []byte
+}
+
+// content is what the log says of a file's data since it was last synced. The
+// journal does not order data, so the marker says nothing of it: any page of
+// any of these writes may be missing or torn. Other bytes are as they were.
+type content struct {
+	writes     []extent // in order, without what later truncations cut off
+	size       uint64
+	modifyTime protocol.Timestamp
+}
+
+type contentTable map[protocol.FileID]*content
+
+// add takes finished changes in order.
+func (t contentTable) add(change loggedChange) {
+	in := change.intent
+	switch {
+	case in == nil:
+		delete(t, change.end.freedOrphan)
+		return
+	case change.end.effects.isSynced:
+		delete(t, in.file)
+		return
+	case change.end.outcome.Errno != 0:
+		return
+	}
+	if size, changesData := in.getFinalSize(); changesData {
+		c := cmp.Or(t[in.file], &content{})
+		t[in.file], c.size = c, size
+		if in.op == protocol.OpWrite {
+			c.writes = append(c.writes, extent{in.offset, in.data})
+		} else {
+			c.truncateWrites()
+		}
+	}
+	if _, modifyTime := in.getTimes(); t[in.file] != nil && modifyTime.Nanoseconds != unix.UTIME_OMIT {
+		t[in.file].modifyTime = modifyTime
+	}
+}
+
+func (c *content) truncateWrites() {
+	c.writes = slices.DeleteFunc(c.writes, func(write extent) bool { return write.offset >= c.size })
+	for index, write := range c.writes {
+		c.writes[index].data = write.data[:min(uint64(len(write.data)), c.size-write.offset)]
+	}
+}
+
+// getFinalSize returns the size that a successful create, write or truncation leaves.
+func (i *intent) getFinalSize() (size uint64, changesData bool) {
+	switch {
+	case i.op == protocol.OpWrite:
+		return max(i.priorSize, i.offset+i.length), true
+	case i.change.Mask == protocol.ChangeSize:
+		return i.change.Size, true
+	}
+	return 0, i.op == protocol.OpCreate
+}
+
+func (v *Volume) restoreContents(contents contentTable) error {
+	var group errgroup.Group
+	group.SetLimit(maxRestoreCount)
+	for id, expected := range contents {
+		group.Go(func() error {
+			if err := v.restoreContent(id, expected); err != nil && !errors.Is(err, unix.ESTALE) { // or else it was freed
+				return fmt.Errorf("restore the data of inode %d: %w", id.Inode, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// restoreContent changes only what differs, so a file that lost nothing keeps its ctime.
+func (v *Volume) restoreContent(id protocol.FileID, expected *content) error {
+	file, err := v.tree.OpenFile(id, unix.O_RDONLY|unix.O_NOATIME)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	damaged, err := expected.findDamagedPages(file)
+	if err := cmp.Or(err, file.Stat()); err != nil {
+		return err
+	}
+	if len(damaged) == 0 && file.Attributes.Size == expected.size && file.Attributes.ModifyTime == expected.modifyTime {
+		return nil
+	}
+	writable, err := v.tree.OpenFile(id, unix.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	defer writable.Close()
+	// A write removes file capabilities, which may have been set after the last one.
+	capabilities, _ := readXattr(file, capabilitiesName)
+	// XFS reports an earlier failure of writeback, once, from the next call that waits for any.
+	_ = unix.SyncFileRange(writable.FD, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+	if err := unix.Ftruncate(writable.FD, int64(expected.size)); err != nil {
+		return err
+	}
+	for _, page := range damaged {
+		if _, err := writable.WriteAt(page.data, page.offset); err != nil {
+			return err
+		}
+	}
+	if err := v.step("content-restored"); err != nil {
+		return err
+	}
+	if capabilities != nil {
+		err = unix.Fsetxattr(writable.FD, capabilitiesName, capabilities, 0)
+	}
+	return cmp.Or(err, writable.SetTimes(timeOmitted, expected.modifyTime))
+}
+
+// findDamagedPages returns the writes, in order, that repair the pages which the disk has wrong.
+func (c *content) findDamagedPages(file *tree.File) (damaged []extent, err error) {
+	if len(c.writes) == 0 {
+		return nil, nil
+	}
+	// After a failed flush, the page cache can hold clean pages that the disk lacks.
+	if err := unix.Fadvise(file.FD, 0, 0, unix.FADV_DONTNEED); err != nil {
+		return nil, err
+	}
+	type versions struct{ actual, expected []byte }
+	pages := map[uint64]versions{}
+	for _, write := range c.writes {
+		for offset, data := write.offset, write.data; len(data) > 0; {
+			start := offset - offset%pageSize
+			page, ok := pages[start]
+			if !ok {
+				page.expected = make([]byte, min(pageSize, c.size-start))
+				count, err := file.ReadAt(page.expected, start)
+				if errors.Is(err, unix.EIO) { // ext4 cannot read a page whose write failed, until it is rewritten
+					return c.writes, nil
+				} else if err != nil {
+					return nil, err
+				}
+				page.actual = bytes.Clone(page.expected[:count])
+				pages[start] = page
+			}
+			count := copy(page.expected[offset-start:], data)
+			offset, data = offset+uint64(count), data[count:]
+		}
+	}
+	for start, page := range pages {
+		if !bytes.Equal(page.actual, page.expected) {
+			damaged = append(damaged, extent{start, page.expected})
+		}
+	}
+	slices.SortFunc(damaged, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
+	return damaged, nil
+}

@@ -1,0 +1,188 @@
+package volume
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"nelmark.example/nelfs/internal/keylock"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/tree"
+	"nelmark.example/nelfs/internal/wal"
+)
+
+// loggedChange is a change to the tree that the log describes.
+type loggedChange struct {
+	id       requestID
+	intent   *intent      // nil if it freed an orphan, or if a checkpoint has dropped it
+	end      *record      // the outcome or the freeing; nil if it is unfinished
+	position wal.Position // of end, or else of the intent
+}
+
+// needsRedo reports whether a finished change beyond the marker must be repeated.
+func (c *loggedChange) needsRedo() bool {
+	if c.intent == nil {
+		return c.end.freedOrphan != protocol.FileID{}
+	}
+	return c.end.outcome.Errno == 0 && !c.intent.isSynced && c.intent.op != protocol.OpWrite
+}
+
+// redo brings the tree up to the log.
+type redo struct {
+	volume         *Volume
+	finished       []loggedChange // in the order of their ends, which respects every conflict
+	unfinished     map[requestID]loggedChange
+	syncedPosition wal.Position // the tree is durable up to this end
+	directoryTimes directoryTimes
+	notes          *aliasNotes
+	redoneCount    int
+}
+
+// addRecord takes the log's records in order.
+func (r *redo) addRecord(position wal.Position, next *record) {
+	switch {
+	case next.intent != nil:
+		r.unfinished[next.id] = loggedChange{id: next.id, intent: next.intent, position: position}
+	case next.effects != nil:
+		r.finished = append(r.finished, loggedChange{next.id, r.unfinished[next.id].intent, next, position})
+		delete(r.unfinished, next.id)
+	case next.freedOrphan != protocol.FileID{}:
+		r.finished = append(r.finished, loggedChange{end: next, position: position})
+	}
+	r.syncedPosition = max(r.syncedPosition, next.syncedPosition)
+}
+
+// run redoes the finished changes, and then completes the unfinished ones.
+func (r *redo) run() (err error) {
+	v := r.volume
+	if r.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.path); err != nil {
+		return err
+	}
+	if len(r.finished)+len(r.unfinished) > 0 {
+		v.orphans.ReleaseReserve()
+		// After a kill, what the tree shows may be in the page cache only.
+		if err := v.tree.Sync(); err != nil {
+			return err
+		}
+	}
+	if err := r.redoMetadata(); err != nil {
+		return err
+	}
+	contents := contentTable{}
+	for _, change := range r.finished {
+		isUnsynced := change.position > r.syncedPosition
+		if isUnsynced {
+			contents.add(change)
+		}
+		if change.end.effects != nil {
+			r.directoryTimes.add(change.intent, change.end, isUnsynced, false)
+		}
+	}
+	if err := v.restoreContents(contents); err != nil {
+		return err
+	}
+	if err := r.completeUnfinished(false); err != nil {
+		return err
+	}
+	v.orphans.RefillReserve() // the others were never acknowledged, so they may fail
+	if err := r.completeUnfinished(true); err != nil {
+		return err
+	}
+	if err := r.directoryTimes.restore(v.tree); err != nil {
+		return err
+	}
+	// Cut off the writes that were executed and never logged.
+	contents = contentTable{}
+	for _, m := range v.marks.list() {
+		contents[m.file] = &content{size: m.size, modifyTime: m.modifyTime}
+	}
+	return v.restoreContents(contents)
+}
+
+func (r *redo) redoMetadata() error {
+	v := r.volume
+	logEnd := v.log.GetDurablePosition()
+	distance, err := v.marker.read(logEnd)
+	if err != nil {
+		return err
+	}
+	applied := max(r.syncedPosition, uint64(max(int64(logEnd)+distance, 0)))
+	for _, change := range r.finished {
+		if change.position <= applied || !change.needsRedo() {
+			r.restoreAliases(change)
+			continue
+		}
+		if change.intent == nil {
+			err = v.removeOrphan(change.end.freedOrphan)
+		} else {
+			err = r.redoIntent(change)
+		}
+		if err := cmp.Or(err, v.step("redone")); err != nil {
+			return fmt.Errorf("redo the change at log position %d: %w", change.position, err)
+		}
+		if err := cmp.Or(v.marker.advance(change.position), v.step("marker-advanced")); err != nil {
+			return err
+		}
+		r.redoneCount++
+	}
+	return nil
+}
+
+// restoreAliases repeats, for a change that the tree has, what it did to the aliases.
+func (r *redo) restoreAliases(change loggedChange) {
+	aliases := &r.volume.tree.Aliases
+	switch {
+	case change.intent == nil:
+		aliases.Remove(change.end.freedOrphan)
+	case change.end.outcome.Errno != 0:
+	case change.intent.isCreation():
+		id := change.end.outcome.File
+		aliases.Bind(tree.Alias{ID: id, KernelID: cmp.Or(r.notes.kernelIDs[id], change.end.effects.kernelID)})
+	default:
+		aliases.Remove(change.intent.removedDirectory)
+	}
+}
+
+// redoIntent applies a logged success again, with the same file ID.
+func (r *redo) redoIntent(change loggedChange) error {
+	in, logged := change.intent, change.end.effects
+	if in.isCreation() {
+		in.file = change.end.outcome.File
+	}
+	end, err := r.applyIntent(change)
+	if err != nil {
+		return err
+	}
+	if end.outcome.Errno != 0 {
+		return fmt.Errorf("%v had succeeded, and now gives: %w", in.op, end.outcome.Errno)
+	}
+	if kernelID := end.effects.kernelID; kernelID != logged.kernelID {
+		return r.notes.add(tree.Alias{ID: in.file, KernelID: kernelID})
+	}
+	return nil
+}
+
+func (r *redo) applyIntent(change loggedChange) (*record, error) {
+	var locks []keylock.Request
+	defer func() { r.volume.keys.Unlock(locks...) }()
+	return r.volume.applyIntent(&execution{id: change.id, intent: change.intent, locks: &locks, isRecovering: true})
+}
+
+// completeUnfinished may take any order: they all held their locks at the crash.
+func (r *redo) completeUnfinished(isSynced bool) error {
+	for _, change := range slices.SortedFunc(maps.Values(r.unfinished), func(a, b loggedChange) int {
+		return cmp.Or(a.intent.time.Compare(b.intent.time), cmp.Compare(a.position, b.position))
+	}) {
+		if change.intent.isSynced != isSynced {
+			continue
+		}
+		end, err := r.applyIntent(change)
+		if err != nil {
+			return fmt.Errorf("complete the %v at log position %d: %w", change.intent.op, change.position, err)
+		}
+		r.volume.applyRecord(change.position, end)
+		r.directoryTimes.add(change.intent, end, true, true)
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+# One flush for each mutation
+
+## Problem
+
+The first design (the tag `baseline`) flushes the intent and then fsyncs the inode: a log flush plus a journal commit, 2.5 ms against 0.8 ms on a journaled image. Replying after the first flush means that a power loss takes acknowledged changes out of the tree, and recovery must put them back with the same IDs and mtimes.
+
+## Finding out what the tree lost
+
+1. **Reconcile to the final state**: compute each touched name's last binding and make it so. It needs no assumption about order, but directories must be parked and moved in a valid sequence, and an intent without an outcome that did reach the disk must not be undone first. It would have been a second implementation of every operation.
+2. **An xattr with a sequence number on each inode**, as in Ceph's FileStore. One more system call and journal write on every inode, visible to backup tools, and an unlink has no inode left to carry it.
+3. **One marker for the whole tree, committed in order with it.** Both file systems keep a prefix of the metadata changes, so a counter that is updated after each change names the prefix. Beyond it, a change's predecessors have all been redone or were never missing, so the first design's inspection ("does the name exist?") is exact, and the same code serves. Chosen.
+
+The marker is an mtime because utimensat is one small transaction on both file systems. An xattr replacement is several on XFS, a size makes XFS run its truncate path, and atime is changed by readers. Writes do not advance it, since data is checked separately.
+
+First bug: the checkpoint set the marker to "durable position minus one", which on a new log wrapped around and froze it. 128 of the crash scenarios failed, in every mode except "drop all unsynced data".
+
+## Data
+
+Rewriting every logged write is right but changes the ctime of every recent file on a mere kill, which makes a running `tar` fail. Detecting "same mount, page cache intact" was rejected: after a failed writeback the cache holds clean pages that the disk lacks. Recovery computes the expected pages, drops the cache, compares, and writes only what differs.
+
+The first design told whether a chmod was applied by its ctime. That breaks once redo itself advances ctimes, so attribute changes are now simply repeated. It removed 90 lines of inspection.
+
+## File IDs
+
+1. **An ID from the log for every new file, with an index.** Every lookup and every readdir entry pays an index lookup, the index grows with the tree, and it must be writable on a full disk.
+2. **The kernel's ID, with aliases only for files that redo made again.** The table is empty until a power loss, and then has at most one sync interval's files. The catch is that the client has seen an ID which the log may lack. For a regular file, O_TMPFILE gives the ID before the intent, and linkat is the logged step. Chosen.
+
+Directories and symlinks cannot be made without a name. Making them in a staging directory and renaming would need the parent's default ACL, setgid bit, project and flags to be imitated. They flush their outcome instead: two log flushes, still no journal commit. A standby's files will all need aliases, so mirroring must move this table from the checkpoint to an on-disk index; `tree.Aliases` is the only code that knows.
+
+## Times
+
+Go's clock runs up to a tick ahead of the kernel's file stamps, so `touch a; mkdir d` could make `d` older than `a`. The intent's time comes from touching a memfd, which is the kernel's own clock, multigrain floor included.
+
+Wrong guess: that a directory could keep the kernel's mtime, logged in the outcome and flushed within 10 ms. The crash test rightly failed: an acknowledged rename's directory mtime changed when power was cut before that flush. Directories now get the intent's time. Plain `max` would let a late change leave the mtime as it was, which hides a new entry from Python's import cache, so a late change takes the next nanosecond and flushes its outcome.
+
+## Deferred writes
+
+Executing after the flush, in the background, would turn ENOSPC into an error at close. Executing first needs an undo, and the only undo that needs no logged data is truncation, so only extending writes are deferred. An overwrite takes the one flush.
+
+The mark's end is one record each second for all idle files, and not a call at close. So closing a file whose writes are already durable costs no round trip.
