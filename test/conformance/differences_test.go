@@ -20,7 +20,8 @@ func TestDifferences(t *testing.T) {
 	dirpair.Run(t, checkOffsetAfterAppendUsesCachedSize, checkKernelCopiesUseCachedSize, checkWorkingDirectoryAfterRemoteRename,
 		checkReadOnlyMappingSeesStoresAfterWriteback, checkDirectoryLocksAreLocal, checkFIFOsAndSocketsAreLocal, checkInotifyIsLocal,
 		checkLockOwnerOnOtherMount, checkErrorPrecedence, checkDotNeedsNoSearchPermission, checkPathDescriptorOfSpecialFile,
-		checkRemovedDirectoryIsReadOnly, checkUnsupportedCalls, checkMmapAloneKeepsAtime)
+		checkRemovedDirectoryIsReadOnly, checkUnsupportedCalls, checkStickyDirectoryProtections, checkOpenerDecidesSetuidRemoval,
+		checkMmapAloneKeepsAtime)
 }
 
 // requireDifference compares actual with the expected result on p's file system.
@@ -152,6 +153,25 @@ func checkUnsupportedCalls(t *testing.T, p pair) {
 	requireDifference[error](t, p, nil, unix.ENOTTY, getError(unix.IoctlGetInt(a, unix.FS_IOC_GETFLAGS)))
 	_, _, err := unix.NameToHandleAt(a, "", unix.AT_EMPTY_PATH)
 	requireDifference[error](t, p, nil, unix.EOPNOTSUPP, err)
+}
+
+// This case of may_create_in_sticky is the one that depends on no sysctl.
+func checkStickyDirectoryProtections(t *testing.T, p pair) {
+	require.NoError(t, unix.Chmod(p.A, 0o1777))
+	runAs(t, alice, func() { require.NoError(t, unix.Mknod(p.A+"/socket", unix.S_IFSOCK|0o666, 0)) })
+	runAs(t, bob, func() {
+		requireDifference[error](t, p, unix.EACCES, unix.ENXIO, tryOpen(p.B+"/socket", unix.O_CREAT))
+	})
+}
+
+func checkOpenerDecidesSetuidRemoval(t *testing.T, p pair) {
+	writeFile(t, p.A+"/file", "", 0o4777)
+	runAs(t, alice, func() {
+		b := open(t, p.B+"/file", unix.O_WRONLY)
+		require.NoError(t, dirpair.SetUser(root))
+		write(t, b, "data")
+		requireDifference(t, p, unix.S_ISUID, 0, fstat(t, b).Mode&unix.S_ISUID)
+	})
 }
 
 func checkMmapAloneKeepsAtime(t *testing.T, p pair) {

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"errors"
 	"io"
 	"testing"
 
@@ -12,7 +13,7 @@ import (
 
 func TestVisibility(t *testing.T) {
 	dirpair.Run(t, checkNamesAreNotCached, checkAttributesAreNotCached, checkDataIsNotCached, checkEndOfFileIsNotCached,
-		checkListingIsNotCached, checkRecreatedNameIsANewFile)
+		checkEndOfFileAfterLosingALink, checkListingIsNotCached, checkRecreatedNameIsANewFile)
 }
 
 func checkNamesAreNotCached(t *testing.T, p pair) {
@@ -79,6 +80,18 @@ func checkEndOfFileIsNotCached(t *testing.T, p pair) {
 	// B's kernel has seen this size before, and must not skip the call.
 	require.NoError(t, unix.Ftruncate(b, 11))
 	require.EqualValues(t, 11, seek(t, a, 0, io.SeekEnd))
+}
+
+func checkEndOfFileAfterLosingALink(t *testing.T, p pair) {
+	a, b := openBoth(t, p, "")
+	require.NoError(t, errors.Join(unix.Link(p.B+"/file", p.B+"/link"), unix.Unlink(p.B+"/file")))
+	write(t, a, "grown")
+	require.EqualValues(t, 5, seek(t, b, 0, io.SeekEnd))
+	require.NoError(t, unix.Ftruncate(a, 2))
+	require.EqualValues(t, 2, seek(t, b, 0, io.SeekEnd))
+	writeAt(t, a, "new", pageSize)
+	require.EqualValues(t, 1, fstat(t, b).Nlink)
+	requireMemory(t, mapFile(t, b, 2*pageSize, unix.MAP_SHARED)[pageSize:], "new")
 }
 
 func checkListingIsNotCached(t *testing.T, p pair) {
