@@ -82,6 +82,11 @@ func (s *SystemCall) GetMask() uint32 {
 	return uint32(s.getArgument(signature.mask))
 }
 
+// HasOneDirectory reports whether a call's two paths, if relative, start from the same descriptor.
+func (s *SystemCall) HasOneDirectory() bool {
+	return signatures[s.Number].path == 1 || int32(s.Arguments[0]) == int32(s.Arguments[2])
+}
+
 // IsOpenFileLock reports whether a call that sent a lock request is an fcntl
 // for an open file description lock.
 func (s *SystemCall) IsOpenFileLock() bool {

@@ -35,6 +35,7 @@ type fileSystem struct {
 	client             volumeClient
 	device             *fusedev.Connection
 	logger             *slog.Logger
+	isForwarding       bool
 
 	nodes       *nodeTable
 	handles     handleTable
@@ -67,7 +68,8 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		client:        client,
 		logger:        logger,
-		nodes:         newNodeTable(),
+		isForwarding:  !options.DisableForwarding,
+		nodes:         newNodeTable(filepath.Base(mountpoint)),
 		handles:       handleTable{byID: map[uint64]*handle{}},
 		locks:         lockTable{byNode: map[*node]map[lockOwner]heldLock{}},
 		threads:       threadTable{byID: map[uint32]*thread{}},
@@ -84,7 +86,7 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 		return nil, err
 	}
 	go fs.runPeriodically(fs.evictUnusedNodes)
-	go fs.runPeriodically(fs.threads.closeIdleThreads)
+	go fs.runPeriodically(fs.closeIdleThreads)
 	go fs.runPeriodically(func() { fs.retryUnlocks() })
 	return fs, nil
 }
@@ -108,14 +110,17 @@ func (fs *fileSystem) runPeriodically(task func()) {
 // send makes one call. The reply is nil if the outcome is unknown.
 func (fs *fileSystem) send(request *protocol.Request) (*protocol.Reply, fuse.Status) {
 	reply, err := fs.client.Call(request)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, fuse.ToStatus(err)
-	case reply.Errno == unix.ENOSYS: // the kernel would stop asking, and permit every access(2)
-		return reply, fuse.ENOTSUP
-	default:
-		return reply, fuse.Status(reply.Errno)
 	}
+	return reply, getStatus(reply)
+}
+
+func getStatus(reply *protocol.Reply) fuse.Status {
+	if reply.Errno == unix.ENOSYS { // the kernel would stop asking, and permit every access(2)
+		return fuse.ENOTSUP
+	}
+	return fuse.Status(reply.Errno)
 }
 
 // releaseHolds releases the holds of reply that nothing has taken over.

@@ -57,7 +57,9 @@ func mapFile(t *testing.T, descriptor, size, protection int) []byte {
 	return mapping
 }
 
+const waitTimeout, waitInterval = time.Minute, 10 * time.Millisecond
+
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	require.Eventually(t, condition, time.Minute, 10*time.Millisecond, description)
+	require.Eventually(t, condition, waitTimeout, waitInterval, description)
 }

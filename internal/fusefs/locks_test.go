@@ -33,7 +33,7 @@ func TestLockEndsWhenCloseReturns(t *testing.T) {
 }
 
 func TestFailedUnlockIsRetried(t *testing.T) {
-	m := startObservedMount(t, 0)
+	m := startObservedMount(t)
 	for name, lock := range lockCalls {
 		require.NoError(t, os.WriteFile(m.remote+"/"+name, nil, 0o644))
 		descriptor, err := unix.Open(m.path+"/"+name, unix.O_RDWR|unix.O_CLOEXEC, 0)

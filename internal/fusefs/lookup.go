@@ -19,7 +19,8 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 }
 
 func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
-	reply, status := u.send(newRequest(protocol.OpLookup, name.name))
+	clock := u.fs.nodes.getClock()
+	reply, status := u.sendLookup(name.name)
 	if !status.Ok() {
 		u.recordRenameLookup(name, protocol.FileID{})
 		return status
@@ -31,13 +32,13 @@ func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 	case isAlias && u.isExclusiveRename(source, name):
 		return fuse.ENOENT
 	case fileType == unix.S_IFDIR && !isAlias:
-		u.prepareMove(entry.Node.ID)
+		u.prepareMove(name.name, entry.Node.ID)
 	case fileType == unix.S_IFIFO, fileType == unix.S_IFSOCK:
 		if status := u.authorizeSpecialFile(entry); !status.Ok() {
 			return status
 		}
 	}
-	found := u.fs.nodes.register(name, entry, reply, isAlias)
+	found := u.fs.nodes.register(name, reply, clock, isAlias)
 	fillEntry(out, found, entry)
 	if found.isDirectory {
 		u.thread.lastDirectory = foundDirectory{found, *u.getSystemCall()}
@@ -52,9 +53,8 @@ func (u *upcall) authorizeSpecialFile(entry *protocol.Entry) fuse.Status {
 	if mask == 0 {
 		return fuse.OK
 	}
-	credentials := getCaller(u.header)
-	var status fuse.Status
-	if credentials.Groups, status = u.readGroups(); status.Ok() {
+	credentials, status := u.readCredentials()
+	if status.Ok() {
 		var reply *protocol.Reply
 		request := &protocol.Request{Op: protocol.OpAccess, Caller: credentials, Target: protocol.Location{Base: entry.Node}, Mode: mask}
 		if reply, status = u.fs.send(request); reply != nil {

@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"math"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -32,9 +34,8 @@ func (fs *fileSystem) makeNode(header *fuse.InHeader, name string, request *prot
 
 // registerNewName gives the kernel the file that a mutation has named.
 func (fs *fileSystem) registerNewName(name entryName, reply *protocol.Reply, out *fuse.EntryOut) *node {
-	entry := reply.GetLastEntry()
-	named := fs.nodes.register(name, entry, reply, false)
-	fillEntry(out, named, entry)
+	named := fs.nodes.register(name, reply, math.MaxUint64, false)
+	fillEntry(out, named, reply.GetLastEntry())
 	return named
 }
 
@@ -81,13 +82,13 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
 	u.thread.renameLookups = renameLookups{}
-	newParent := fs.nodes.get(in.Newdir)
+	newParent, clock := fs.nodes.get(in.Newdir), fs.nodes.getClock()
 	defer fs.nodes.beginRemoval(entryName{newParent, newName})()
 	request := newRequest(protocol.OpRename, oldName)
 	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.reference, Path: newName}
 	_, status := u.send(request)
 	if status.Ok() {
-		fs.nodes.recordRename(entryName{u.node, oldName}, entryName{newParent, newName}, in.Flags&unix.RENAME_EXCHANGE != 0)
+		fs.nodes.recordRename(entryName{u.node, oldName}, entryName{newParent, newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
 	}
 	return status
 }

@@ -31,6 +31,9 @@ type Options struct {
 	Mountpoint string
 	Volumes    []Volume
 	Logger     *slog.Logger // nil selects slog.Default
+	// DisableForwarding makes each path component cost a round trip. It gains
+	// nothing; it is for comparisons (journal/whole-path-forwarding.md).
+	DisableForwarding bool
 }
 
 // Namespace is a read-only tmpfs with one FUSE connection for each volume

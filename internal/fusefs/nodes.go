@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/fusedev"
 	"nelmark.example/nelfs/internal/protocol"
@@ -29,6 +28,7 @@ type node struct {
 	name        entryName // the last one that the kernel was given
 	handles     map[*handle]struct{}
 	pages       *pageCache // nil until it is used
+	changedAt   uint64     // nodeTable.clock when name, or the attributes of a non-directory, last changed
 	idleSeconds int
 	isUnlinked  bool // it has no name on the server
 }
@@ -44,6 +44,7 @@ type entryName struct {
 // attributes of a removed directory.
 type nodeTable struct {
 	mu     sync.Mutex
+	clock  uint64
 	lastID uint64
 	byID   map[uint64]*node
 	// byFile has the node that a lookup returns. A node that is missing here is
@@ -52,8 +53,8 @@ type nodeTable struct {
 	byName map[entryName]*node
 }
 
-func newNodeTable() *nodeTable {
-	root := &node{id: fusedev.RootID, isDirectory: true, attributes: protocol.Attributes{Mode: unix.S_IFDIR}}
+func newNodeTable(rootName string) *nodeTable {
+	root := &node{id: fusedev.RootID, isDirectory: true, name: entryName{name: rootName}}
 	return &nodeTable{
 		lastID: fusedev.RootID,
 		// The kernel's ID for the root remains in the second directory of a rename.
@@ -69,11 +70,13 @@ func (t *nodeTable) get(id uint64) *node {
 	return t.byID[id]
 }
 
-// register counts one lookup of entry under name. The node takes over the
-// reply's reference if it has none. isAlias asks for a node that starts retired.
-func (t *nodeTable) register(name entryName, entry *protocol.Entry, reply *protocol.Reply, isAlias bool) *node {
+// register counts one lookup of reply's last entry under name, for an upcall that
+// began at clock. The node takes over the reply's reference if it has none.
+// isAlias asks for a node that starts retired.
+func (t *nodeTable) register(name entryName, reply *protocol.Reply, clock uint64, isAlias bool) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	entry := reply.GetLastEntry()
 	found := t.byFile[entry.Node.ID]
 	if found == nil || isAlias {
 		t.lastID++
@@ -87,8 +90,13 @@ func (t *nodeTable) register(name entryName, entry *protocol.Entry, reply *proto
 		found.holds = takeHolds(reply, protocol.HoldReference)
 	}
 	found.lookupCount++
-	found.attributes, found.idleSeconds = entry.Attributes, 0
-	t.setNameLocked(found, name)
+	found.idleSeconds = 0
+	t.setAttributesLocked(found, &entry.Attributes)
+	if found.isDirectory && found.changedAt > clock && found.name != name { // a rename has overtaken the reply
+		found.isMovePending.Store(true)
+	} else {
+		t.setNameLocked(found, name)
+	}
 	return found
 }
 
@@ -96,9 +104,20 @@ func (t *nodeTable) setNameLocked(named *node, name entryName) {
 	if named.name != name {
 		t.removeNameLocked(named)
 		named.name = name
+		t.markChangedLocked(named)
 	}
-	if name.parent != nil {
+	if name.parent != nil && t.byName[name] != named {
+		t.displaceLocked(name)
 		t.byName[name] = named
+	}
+}
+
+// displaceLocked takes name from its node. If a reply that a rename has overtaken
+// does so, the table misses that rename, and so no longer knows where the dentry is.
+func (t *nodeTable) displaceLocked(name entryName) {
+	if displaced := t.byName[name]; displaced != nil {
+		displaced.isMovePending.Store(displaced.isDirectory)
+		delete(t.byName, name)
 	}
 }
 
@@ -118,7 +137,7 @@ func (t *nodeTable) retireLocked(retired *node) {
 func (t *nodeTable) recordAbsence(name entryName) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	delete(t.byName, name)
+	t.displaceLocked(name)
 }
 
 // recordRemoval notes an unlink or rmdir.
@@ -137,25 +156,65 @@ func (t *nodeTable) recordRemovalLocked(name entryName) {
 	delete(t.byName, name)
 }
 
-// recordRename notes a rename.
-func (t *nodeTable) recordRename(from, to entryName, isExchange bool) {
+// recordRename notes a rename whose upcall began at clock.
+func (t *nodeTable) recordRename(from, to entryName, clock uint64, isExchange bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	source, target := t.byName[from], t.byName[to]
-	if !isExchange {
+	move := func(moved *node, name entryName) {
+		if moved == nil {
+			return
+		}
+		if moved.isDirectory && moved.changedAt > clock { // a lookup has given it this name meanwhile
+			moved.isMovePending.Store(true)
+		}
+		t.setNameLocked(moved, name)
+	}
+	delete(t.byName, from)
+	if isExchange {
+		move(target, from)
+	} else {
 		t.recordRemovalLocked(to)
-	} else if target != nil {
-		t.setNameLocked(target, from)
 	}
-	if source != nil {
-		t.setNameLocked(source, to)
-	}
+	move(source, to)
 }
 
 func (t *nodeTable) setAttributes(changed *node, attributes *protocol.Attributes) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.setAttributesLocked(changed, attributes)
+}
+
+func (t *nodeTable) setAttributesLocked(changed *node, attributes *protocol.Attributes) {
+	if !changed.isDirectory && changed.attributes != *attributes {
+		t.markChangedLocked(changed)
+	}
 	changed.attributes = *attributes
+}
+
+// recordResize notes a reply from which the kernel may derive a new size.
+func (t *nodeTable) recordResize(resized *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.markChangedLocked(resized)
+	resized.attributes = protocol.Attributes{}
+}
+
+func (t *nodeTable) markChangedLocked(changed *node) {
+	t.clock++
+	changed.changedAt = t.clock
+}
+
+func (t *nodeTable) getClock() uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.clock
+}
+
+func (t *nodeTable) getName(named *node) string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return named.name.name
 }
 
 func (t *nodeTable) getAttributes(known *node) protocol.Attributes {

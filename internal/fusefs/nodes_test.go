@@ -35,7 +35,7 @@ func TestRemovedDirectoryActsAsOnLocalDisk(t *testing.T) {
 }
 
 func TestUnlinkedFileIsForgottenAfterItsLastUser(t *testing.T) {
-	m := startObservedMount(t, 0)
+	m := startObservedMount(t)
 	writeFile(t, m.remote+"/unused", "")
 	writeFile(t, m.remote+"/open", "content")
 	statFile(t, m.path+"/unused")
@@ -57,7 +57,7 @@ func TestUnlinkedFileIsForgottenAfterItsLastUser(t *testing.T) {
 }
 
 func TestIdleFileIsForgotten(t *testing.T) {
-	m := startObservedMount(t, 0)
+	m := startObservedMount(t)
 	writeFile(t, m.remote+"/idle", "")
 	statFile(t, m.path+"/idle")
 	require.Equal(t, 1, m.control("count nodes"))
@@ -65,7 +65,7 @@ func TestIdleFileIsForgotten(t *testing.T) {
 }
 
 func TestOnlyOneOfTwoEqualRenamesSucceeds(t *testing.T) {
-	m := startObservedMount(t, 0)
+	m := startObservedMount(t)
 	for _, create := range []func(string) error{
 		func(path string) error { return os.WriteFile(path, nil, 0o644) },
 		func(path string) error { return os.Mkdir(path, 0o755) },
@@ -113,7 +113,7 @@ func TestDirectoryStaysUsableAfterRemoteMove(t *testing.T) {
 }
 
 func TestDirectorySurvivesRemovalOfItsSuccessor(t *testing.T) {
-	m := startObservedMount(t, 0)
+	m := startObservedMount(t)
 	writeFile(t, m.remote+"/d/file", "")
 	openFile(t, m.path+"/d", unix.O_PATH)
 	m.runDuringCall("d", func() {
@@ -125,14 +125,14 @@ func TestDirectorySurvivesRemovalOfItsSuccessor(t *testing.T) {
 }
 
 func TestCreateThatMeetsNewSymlinkFollowsIt(t *testing.T) {
-	m := startObservedMount(t, 0)
+	m := startObservedMount(t)
 	m.runDuringCall("name", func() { assert.NoError(t, os.Symlink("target", m.remote+"/name")) })
 	openFile(t, m.path+"/name", unix.O_CREAT|unix.O_WRONLY)
 	require.FileExists(t, m.remote+"/target")
 }
 
 func TestPathCallFollowsReplacementOfItsDirectory(t *testing.T) {
-	m := startObservedMount(t, 0)
+	m := startObservedMount(t)
 	writeFile(t, m.remote+"/new/file", "")
 	require.NoError(t, os.Mkdir(m.remote+"/d", 0o755))
 	m.runDuringCall("d", func() { assert.NoError(t, unix.Rename(m.remote+"/new", m.remote+"/d")) })
@@ -141,7 +141,7 @@ func TestPathCallFollowsReplacementOfItsDirectory(t *testing.T) {
 }
 
 func TestLinkSucceedsWhileAnotherNameIsUnlinked(t *testing.T) {
-	m := startObservedMount(t, 0)
+	m := startObservedMount(t)
 	writeFile(t, m.remote+"/x/kept", "")
 	require.NoError(t, os.Link(m.remote+"/x/kept", m.remote+"/removed"))
 	kept := openFile(t, m.path+"/x/kept", unix.O_RDONLY)
@@ -155,4 +155,18 @@ func TestLinkSucceedsWhileAnotherNameIsUnlinked(t *testing.T) {
 	})
 	require.NoError(t, unix.Unlink(m.path+"/removed"))
 	require.NoError(t, unix.Linkat(kept, "", unix.AT_FDCWD, m.path+"/x/new", unix.AT_EMPTY_PATH))
+}
+
+func TestLookupThatRenameOvertakesHidesNoMove(t *testing.T) {
+	m := startObservedMount(t)
+	writeFile(t, m.remote+"/x/d/file", "")
+	writeFile(t, m.remote+"/y/busy", "")
+	x, y := openFile(t, m.path+"/x", unix.O_PATH), openFile(t, m.path+"/y", unix.O_PATH)
+	openFile(t, m.path+"/x/d", unix.O_PATH)
+	m.runDuringCall("d", func() { assert.NoError(t, unix.Renameat(x, "d", y, "d")) })
+	_ = unix.Fstatat(x, "d", new(unix.Stat_t), 0) // either result is correct
+	require.NoError(t, os.Rename(m.remote+"/y/d", m.remote+"/x/e"))
+	// The kernel cannot move the dentry out of y while the unlink has locked that.
+	m.runDuringCall("busy", func() { assert.ErrorIs(t, unix.Mkdirat(x, "e", 0o755), unix.EEXIST) })
+	require.NoError(t, unix.Unlinkat(y, "busy", 0))
 }

@@ -9,10 +9,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -49,10 +47,7 @@ type Observer struct {
 	isUnreachable atomic.Bool
 	heldPath      atomic.Pointer[string]
 	held, resumed chan struct{}
-
-	mu             sync.Mutex
-	runningCount   int
-	roundTripCount int // calls that overlap count as one
+	callCount     atomic.Int64
 }
 
 func serveObserver(configPath, mountpoint string) error {
@@ -85,15 +80,10 @@ func (o *Observer) Call(request *protocol.Request) (*protocol.Reply, error) {
 	if o.isUnreachable.Load() {
 		return nil, unix.ETIMEDOUT
 	}
-	o.mu.Lock()
-	if o.runningCount++; o.runningCount == 1 {
-		o.roundTripCount++
+	if request.Op != protocol.OpRead {
+		o.callCount.Add(1)
 	}
-	o.mu.Unlock()
 	reply, err := o.Client.Call(request)
-	o.mu.Lock()
-	o.runningCount--
-	o.mu.Unlock()
 	if path := o.heldPath.Load(); path != nil && *path == request.Target.Path && o.heldPath.CompareAndSwap(path, nil) {
 		o.held <- struct{}{}
 		<-o.resumed
@@ -118,10 +108,8 @@ func (o *Observer) Control(command [2]string, result *int) error {
 		o.fs.nodes.mu.Lock()
 		defer o.fs.nodes.mu.Unlock()
 		*result = len(o.fs.nodes.byFile)
-	case "count round trips":
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		*result = o.roundTripCount
+	case "count calls": // reads aside
+		*result = int(o.callCount.Load())
 	default:
 		return unix.EINVAL
 	}
@@ -133,14 +121,15 @@ type observedMount struct {
 	t        *testing.T
 	observer *rpc.Client
 	path     string
+	export   string // the volume on the server's disk
 	remote   string // the same volume on an ordinary mount
 }
 
 // startObservedMount also locks the test to its thread, as a C program would be.
-func startObservedMount(t *testing.T, delay time.Duration) *observedMount {
+func startObservedMount(t *testing.T) *observedMount {
 	runtime.LockOSThread()
-	cluster := testcluster.Start(t, testcluster.Options{Clients: 1, Identity: "client", Delay: delay})
-	m := &observedMount{t: t, path: filepath.Join(cluster.GetDirectory(), "observed"), remote: cluster.GetMountPath(0, 0)}
+	cluster := testcluster.Start(t, testcluster.Options{Clients: 1, Identity: "client"})
+	m := &observedMount{t: t, path: filepath.Join(cluster.GetDirectory(), "observed"), remote: cluster.GetMountPath(0, 0), export: cluster.GetExportPath(0)}
 	require.NoError(t, os.Mkdir(m.path, 0o755))
 	command := exec.Command("/proc/self/exe", "observe", cluster.GetConfigPath("client0"), m.path)
 	command.Stderr = os.Stderr

@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"slices"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -39,6 +41,9 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		return fuse.Status(unix.ETXTBSY)
 	}
 	reply, status := u.send(newOpenRequest("", in.Flags))
+	if in.Flags&unix.O_TRUNC != 0 {
+		fs.nodes.recordResize(u.node)
+	}
 	if status.Ok() {
 		*out = fuse.OpenOut{Fh: fs.addHandle(u.node, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
 	}
@@ -131,4 +136,10 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 func (fs *fileSystem) DrainReleases() {
 	fs.device.DrainReleases()
 	fs.retryUnlocks()
+	// The kernel may have refused an open that was forwarded.
+	fs.threads.visitWaiting(func(_ uint32, thread *thread) {
+		if slices.ContainsFunc(thread.plan.steps, func(s step) bool { return s.reply.Granted&^protocol.HoldReference != 0 }) {
+			fs.discardSteps(&thread.plan)
+		}
+	})
 }

@@ -61,8 +61,9 @@ type directoryMove foundDirectory
 
 // prepareMove retires the node of a directory whose dentry the kernel could not
 // move below the upcall's node, so that the lookup succeeds with a new inode.
-func (u *upcall) prepareMove(file protocol.FileID) {
-	call, nodes := u.getSystemCall(), u.fs.nodes
+func (u *upcall) prepareMove(name string, file protocol.FileID) {
+	origin, nodes := u.getOrigin(), u.fs.nodes
+	call := &origin.systemCall
 	nodes.mu.Lock()
 	defer nodes.mu.Unlock()
 	directory := nodes.byFile[file]
@@ -70,8 +71,10 @@ func (u *upcall) prepareMove(file protocol.FileID) {
 		return
 	}
 	move := directoryMove{directory, *call}
-	// rename holds the lock itself, and mkdir, link and the like are not repeated.
-	mayFail := call.Kind == caller.KindRename || call.Kind == caller.KindOtherPath || call.Kind == caller.KindUnknown
+	// At a path's last component, rename holds the lock itself, and mkdir, link and
+	// the like are not repeated.
+	isLast := origin.paths[0] == "" || path.Base(origin.paths[0]) == name || path.Base(origin.paths[1]) == name
+	mayFail := isLast && (call.Kind == caller.KindRename || call.Kind == caller.KindOtherPath || call.Kind == caller.KindUnknown)
 	if mayFail || u.thread.lastMove == move || directory.isAncestorLocked(u.node) {
 		nodes.retireLocked(directory)
 		return

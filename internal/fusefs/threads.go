@@ -18,6 +18,7 @@ type thread struct {
 	keepsFiles bool
 	wasUsed    bool // since the last closeIdleThreads; guarded by threadTable.mu
 
+	plan           plan
 	renameLookups  renameLookups
 	lastDirectory  foundDirectory
 	isWalkingAgain bool // see translateStatus
@@ -55,19 +56,26 @@ func (t *threadTable) release(thread *thread) {
 }
 
 // closeIdleThreads forgets the threads that made no upcall since its last run.
-func (t *threadTable) closeIdleThreads() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for id, thread := range t.byID {
-		if !thread.mu.TryLock() {
-			continue
-		}
+func (fs *fileSystem) closeIdleThreads() {
+	fs.threads.visitWaiting(func(id uint32, thread *thread) {
 		if thread.wasUsed {
 			thread.wasUsed = false
 		} else if !thread.isInSplitWrite() {
+			fs.discardSteps(&thread.plan)
 			thread.Close()
-			delete(t.byID, id)
+			delete(fs.threads.byID, id)
 		}
-		thread.mu.Unlock()
+	})
+}
+
+// visitWaiting calls visit, with both locks held, for each thread that is not in an upcall.
+func (t *threadTable) visitWaiting(visit func(id uint32, thread *thread)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, thread := range t.byID {
+		if thread.mu.TryLock() {
+			visit(id, thread)
+			thread.mu.Unlock()
+		}
 	}
 }

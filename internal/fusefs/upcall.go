@@ -70,31 +70,48 @@ func needsGroups(request *protocol.Request) bool {
 	}
 }
 
-// readGroups returns the caller's current groups. Going on without them could
+// readCredentials adds the caller's current groups. Going on without them could
 // grant access (mode 0604), so only root may: a caller outside the mount's PID
 // namespace has thread ID zero.
-func (u *upcall) readGroups() ([]uint32, fuse.Status) {
-	groups, err := u.thread.ReadGroups()
-	if err != nil && u.header.Uid != 0 {
-		u.fs.logger.Warn("refused a caller whose groups are unknown", "uid", u.header.Uid, "error", err)
-		return nil, fuse.EACCES
+func (u *upcall) readCredentials() (protocol.Credentials, fuse.Status) {
+	credentials := getCaller(u.header)
+	var err error
+	if credentials.Groups, err = u.thread.ReadGroups(); err != nil && credentials.UID != 0 {
+		u.fs.logger.Warn("refused a caller whose groups are unknown", "uid", credentials.UID, "error", err)
+		return credentials, fuse.EACCES
 	}
-	return groups, fuse.OK
+	return credentials, fuse.OK
 }
 
-// send makes a call as the caller, on a path below the upcall's node. The reply
-// is nil if the server gave none.
-func (u *upcall) send(request *protocol.Request) (reply *protocol.Reply, status fuse.Status) {
+// send makes a call as the caller, on a path below the upcall's node, unless
+// this system call has made it already. The reply is nil if the server gave none.
+func (u *upcall) send(request *protocol.Request) (*protocol.Reply, fuse.Status) {
+	reply := u.takeStep(request)
+	if len(u.thread.plan.steps) == 0 && request.Op != protocol.OpReadLink {
+		u.thread.plan = plan{} // the walk is over
+	}
+	if reply != nil {
+		return u.acceptReply(request, reply)
+	}
+	return u.sendToServer(request)
+}
+
+func (u *upcall) acceptReply(request *protocol.Request, reply *protocol.Reply) (*protocol.Reply, fuse.Status) {
+	u.replies = append(u.replies, reply)
+	return reply, u.translateStatus(request, getStatus(reply))
+}
+
+func (u *upcall) sendToServer(request *protocol.Request) (reply *protocol.Reply, status fuse.Status) {
 	request.Target.Base, request.Caller = u.node.reference, getCaller(u.header)
 	if needsGroups(request) {
-		if request.Caller.Groups, status = u.readGroups(); !status.Ok() {
+		if request.Caller, status = u.readCredentials(); !status.Ok() {
 			return nil, status
 		}
 	}
-	if reply, status = u.fs.send(request); reply != nil {
-		u.replies = append(u.replies, reply)
+	if reply, status = u.fs.send(request); reply == nil {
+		return nil, status
 	}
-	return reply, u.translateStatus(request, status)
+	return u.acceptReply(request, reply)
 }
 
 // newRequest returns a request for the file at path below the upcall's node.

@@ -120,6 +120,7 @@ func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint
 		return 0, status
 	}
 	reply, status := fs.send(request)
+	fs.nodes.recordResize(target.node)
 	if reply == nil {
 		target.hasLostWrite.Store(true)
 	}
@@ -130,9 +131,11 @@ func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint
 }
 
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	request := fs.handles.get(in.Fh).newRequest(protocol.OpAllocate, &in.InHeader)
+	target := fs.handles.get(in.Fh)
+	request := target.newRequest(protocol.OpAllocate, &in.InHeader)
 	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
 	_, status := fs.send(request)
+	fs.nodes.recordResize(target.node)
 	return status
 }
 

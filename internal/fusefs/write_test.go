@@ -76,7 +76,7 @@ func TestAppendFlagsOfOneCall(t *testing.T) {
 }
 
 func TestHandleFailsAfterWriteWithUnknownOutcome(t *testing.T) {
-	m := startObservedMount(t, 0)
+	m := startObservedMount(t)
 	descriptor, err := unix.Open(m.path+"/file", unix.O_CREAT|unix.O_WRONLY|unix.O_CLOEXEC, 0o644)
 	require.NoError(t, err)
 	m.control("disconnect")
