@@ -15,10 +15,19 @@ func fillEntry(out *fuse.EntryOut, found *node, entry *protocol.Entry) {
 	}
 }
 
+// getBlockSize returns st_blksize, by which stdio and many tools size their
+// buffers. The server's 4 KiB would cost them a round trip for each.
+func getBlockSize(attributes *protocol.Attributes) uint32 {
+	if attributes.GetType() == unix.S_IFREG {
+		return 128 << 10
+	}
+	return attributes.BlockSize
+}
+
 func convertAttributes(entry *protocol.Entry) fuse.Attr {
 	a := &entry.Attributes
 	return fuse.Attr{
-		Ino: entry.Node.ID.Inode, Size: a.Size, Blocks: a.BlockCount, Blksize: a.BlockSize,
+		Ino: entry.Node.ID.Inode, Size: a.Size, Blocks: a.BlockCount, Blksize: getBlockSize(a),
 		Mode: a.Mode, Nlink: a.LinkCount, Owner: fuse.Owner{Uid: a.UID, Gid: a.GID},
 		Rdev:  uint32(a.Device), // the kernel's encoding is the lower half of unix.Mkdev's
 		Atime: uint64(a.AccessTime.Seconds), Atimensec: a.AccessTime.Nanoseconds,
@@ -78,7 +87,7 @@ func (fs *fileSystem) Statx(_ <-chan struct{}, in *fuse.StatxIn, out *fuse.Statx
 	a := &entry.Attributes
 	out.Statx = fuse.Statx{
 		Mask: unix.STATX_BASIC_STATS,
-		Ino:  entry.Node.ID.Inode, Size: a.Size, Blocks: a.BlockCount, Blksize: a.BlockSize,
+		Ino:  entry.Node.ID.Inode, Size: a.Size, Blocks: a.BlockCount, Blksize: getBlockSize(a),
 		Mode: uint16(a.Mode), Nlink: a.LinkCount, Uid: a.UID, Gid: a.GID,
 		RdevMajor: unix.Major(a.Device), RdevMinor: unix.Minor(a.Device),
 		Atime: convertTime(a.AccessTime), Mtime: convertTime(a.ModifyTime),

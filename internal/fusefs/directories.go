@@ -15,7 +15,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 		reply, status = &protocol.Reply{}, fuse.OK
 	}
 	if status.Ok() {
-		out.Fh = fs.addHandle(u.node, reply)
+		out.Fh = fs.addHandle(u.node, in.Flags, reply)
 	}
 	return status
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/client"
 	"nelmark.example/nelfs/internal/fusedev"
 	"nelmark.example/nelfs/internal/protocol"
 )
@@ -22,6 +23,7 @@ type volumeClient interface {
 	Call(request *protocol.Request) (*protocol.Reply, error)
 	WaitForLock(ctx context.Context, request *protocol.Request) error
 	Release(file protocol.FileID, kinds protocol.HoldSet)
+	NewWriter() *client.Writer
 }
 
 // fileSystem serves one volume. It implements fuse.RawFileSystem and
@@ -109,7 +111,10 @@ func (fs *fileSystem) runPeriodically(task func()) {
 
 // send makes one call. The reply is nil if the outcome is unknown.
 func (fs *fileSystem) send(request *protocol.Request) (*protocol.Reply, fuse.Status) {
-	reply, err := fs.client.Call(request)
+	return convertResult(fs.client.Call(request))
+}
+
+func convertResult(reply *protocol.Reply, err error) (*protocol.Reply, fuse.Status) {
 	if err != nil {
 		return nil, fuse.ToStatus(err)
 	}

@@ -6,18 +6,20 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"nelmark.example/nelfs/internal/client"
 	"nelmark.example/nelfs/internal/protocol"
 )
 
 // handle is an open file description, from its open until its RELEASE.
 type handle struct {
-	id     uint64 // never reused
-	node   *node
-	remote *protocol.Handle // nil for a directory that was already removed
-	holds  protocol.HoldSet // HoldWrite or HoldExecute
+	id           uint64 // never reused
+	node         *node
+	remote       *protocol.Handle // nil for a directory that was already removed
+	writer       *client.Writer
+	holds        protocol.HoldSet // HoldWrite or HoldExecute
+	deferralFlag protocol.Flags   // for copy_file_range, whose request has no open flags
 
 	lockSession   atomic.Uint64 // the session of its locks, or zero
-	hasLostWrite  atomic.Bool   // a write had an unknown outcome: writes, fsync and close give EIO
 	usesPageCache atomic.Bool
 }
 
@@ -53,8 +55,9 @@ func (t *handleTable) get(id uint64) *handle {
 }
 
 // addHandle records an open of opened, which takes over the holds that reply has for it.
-func (fs *fileSystem) addHandle(opened *node, reply *protocol.Reply) uint64 {
-	added := &handle{node: opened, remote: reply.Handle, holds: takeHolds(reply, protocol.HoldWrite|protocol.HoldExecute)}
+func (fs *fileSystem) addHandle(opened *node, openFlags uint32, reply *protocol.Reply) uint64 {
+	added := &handle{node: opened, remote: reply.Handle, writer: fs.client.NewWriter(), holds: takeHolds(reply, protocol.HoldWrite|protocol.HoldExecute)}
+	added.deferralFlag = getDeferralFlag(openFlags)
 	fs.handles.mu.Lock()
 	fs.handles.lastID++
 	added.id = fs.handles.lastID

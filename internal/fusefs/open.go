@@ -22,7 +22,7 @@ func newOpenRequest(path string, flags uint32) *protocol.Request {
 	request := newRequest(protocol.OpOpen, path)
 	request.OpenFlags = flags & serverOpenFlags &^ (unix.O_CREAT | unix.O_EXCL)
 	if flags&unix.O_TRUNC != 0 {
-		request.Op = protocol.OpCreate
+		request.Op, request.Flags = protocol.OpCreate, getDeferralFlag(flags)
 	}
 	if flags&executeFlag != 0 {
 		request.Flags = protocol.FlagExecute
@@ -45,7 +45,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		fs.nodes.recordResize(u.node)
 	}
 	if status.Ok() {
-		*out = fuse.OpenOut{Fh: fs.addHandle(u.node, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
+		*out = fuse.OpenOut{Fh: fs.addHandle(u.node, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
 	}
 	return status
 }
@@ -76,6 +76,9 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 	defer u.end()
 	request := newRequest(op, name)
 	request.OpenFlags, request.Mode, request.Umask = in.Flags&serverOpenFlags, in.Mode&0o7777, in.Umask
+	if op == protocol.OpCreate {
+		request.Flags = getDeferralFlag(in.Flags)
+	}
 	reply, status := u.sendCreate(request)
 	if !status.Ok() {
 		return status
@@ -87,7 +90,7 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 		created = fs.registerNewName(entryName{}, reply, &out.EntryOut)
 		created.isLinkable.Store(in.Flags&unix.O_EXCL == 0)
 	}
-	out.OpenOut = fuse.OpenOut{Fh: fs.addHandle(created, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
+	out.OpenOut = fuse.OpenOut{Fh: fs.addHandle(created, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
 	return fuse.OK
 }
 
@@ -111,18 +114,20 @@ func (u *upcall) sendCreate(request *protocol.Request) (*protocol.Reply, fuse.St
 	return nil, statusStale
 }
 
-// Fsync needs no call, since every acknowledged write is durable.
 func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return fs.handles.get(in.Fh).getWriteStatus()
+	synced := fs.handles.get(in.Fh)
+	return fuse.ToStatus(synced.writer.Sync(synced.node.reference))
 }
 
-// Flush comes at every close, and ends the closing process's POSIX locks on the file.
+// Flush comes at every close. It makes the handle's writes durable, and then ends
+// the closing process's POSIX locks on the file.
 func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	closed := fs.handles.get(in.Fh)
+	err := closed.writer.Flush(closed.node.reference)
 	fs.unlockOnClose(closed.node, func(owner lockOwner, _ heldLock) bool {
 		return owner == lockOwner{protocol.PosixLock, in.LockOwner}
 	})
-	return closed.getWriteStatus()
+	return fuse.ToStatus(err)
 }
 
 // Release comes some time after the last close, and ends the handle's other locks.

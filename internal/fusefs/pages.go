@@ -82,6 +82,13 @@ func (t *nodeTable) getPageCache(cached *node) (cache *pageCache, reader, writer
 	return cached.pages, reader, writer
 }
 
+// hasPages reports whether a node's page cache has ever been used.
+func (t *nodeTable) hasPages(cached *node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return cached.pages != nil
+}
+
 // readPages sends the request for a READ into the page cache.
 func (fs *fileSystem) readPages(source *handle, in *fuse.ReadIn, request *protocol.Request) (*protocol.Reply, fuse.Status) {
 	request.Flags = protocol.FlagPageCache
@@ -156,7 +163,7 @@ func (fs *fileSystem) DropPages(files []protocol.FileID) {
 
 // writeBackPages sends the stores to this mount's shared mappings of a file.
 func (fs *fileSystem) writeBackPages(cached *node) {
-	if cached.isDirectory {
+	if !fs.nodes.hasPages(cached) {
 		return
 	}
 	if _, reader, writer := fs.nodes.getPageCache(cached); reader != nil && writer != nil {

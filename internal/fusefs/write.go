@@ -32,11 +32,13 @@ func (t *thread) isInSplitWrite() bool {
 	return t.splitWrite.remaining > 0 && t.ReadSystemCall() == t.splitWrite.systemCall
 }
 
-func (h *handle) getWriteStatus() fuse.Status {
-	if h.hasLostWrite.Load() {
-		return fuse.EIO
+// getDeferralFlag returns FlagDeferrable unless a file's O_ flags ask for each
+// write to be durable. A WRITE request adds those of pwritev2 to them.
+func getDeferralFlag(openFlags uint32) protocol.Flags {
+	if openFlags&unix.O_ACCMODE == unix.O_RDONLY || openFlags&(unix.O_SYNC|unix.O_DSYNC|unix.O_DIRECT) != 0 {
+		return 0
 	}
-	return fuse.OK
+	return protocol.FlagDeferrable
 }
 
 func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -53,8 +55,9 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	}
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
+	request.Flags = getDeferralFlag(in.Flags)
 	if u.isAppend(in.Flags) {
-		request.Flags = protocol.FlagAppend
+		request.Flags |= protocol.FlagAppend
 	}
 	count, status := u.writeFragment(target, request)
 	return uint32(count), status
@@ -116,14 +119,12 @@ func (u *upcall) startSplitWrite(target *handle, first *protocol.Request) fuse.S
 
 // sendWrite returns the number of bytes written.
 func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint64, fuse.Status) {
-	if status := target.getWriteStatus(); !status.Ok() {
-		return 0, status
+	// A deferrable write must overlap no other. The kernel's inode lock covers all but writeback.
+	if fs.nodes.hasPages(target.node) {
+		request.Flags &^= protocol.FlagDeferrable
 	}
-	reply, status := fs.send(request)
+	reply, status := convertResult(target.writer.Write(request))
 	fs.nodes.recordResize(target.node)
-	if reply == nil {
-		target.hasLostWrite.Store(true)
-	}
 	if !status.Ok() {
 		return 0, status
 	}
@@ -153,7 +154,7 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 			break
 		}
 		write := target.newRequest(protocol.OpWrite, &in.InHeader)
-		write.Offset, write.Data = in.OffOut+copied, reply.Data
+		write.Offset, write.Data, write.Flags = in.OffOut+copied, reply.Data, target.deferralFlag
 		var count uint64
 		count, status = fs.sendWrite(target, write)
 		if copied += count; count < read.Length {

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/test/testcluster"
 )
 
 func TestSplitAppendsLandContiguously(t *testing.T) {
@@ -76,15 +78,42 @@ func TestAppendFlagsOfOneCall(t *testing.T) {
 }
 
 func TestHandleFailsAfterWriteWithUnknownOutcome(t *testing.T) {
-	m := startObservedMount(t)
-	descriptor, err := unix.Open(m.path+"/file", unix.O_CREAT|unix.O_WRONLY|unix.O_CLOEXEC, 0o644)
+	cluster := testcluster.Start(t, testcluster.Options{Clients: 1})
+	descriptor, err := unix.Open(cluster.GetMountPath(0, 0)+"/file", unix.O_CREAT|unix.O_WRONLY|unix.O_CLOEXEC, 0o644)
 	require.NoError(t, err)
-	m.control("disconnect")
-	_, err = unix.Write(descriptor, make([]byte, 3<<20))
+	cluster.PauseNode("server0")
+	_, err = unix.Write(descriptor, make([]byte, 1<<20))
 	require.ErrorIs(t, err, unix.ETIMEDOUT)
-	m.control("reconnect")
+	cluster.ResumeNode("server0")
+	waitUntil(t, "the server answers", func() bool { return unix.Fstat(descriptor, new(unix.Stat_t)) == nil })
 	_, err = unix.Write(descriptor, []byte("later"))
 	require.ErrorIs(t, err, unix.EIO)
 	require.ErrorIs(t, unix.Fsync(descriptor), unix.EIO)
 	require.ErrorIs(t, unix.Close(descriptor), unix.EIO)
+}
+
+func TestSyncedWritesSurviveLossOfMountAndPower(t *testing.T) {
+	for name, test := range map[string]struct {
+		openFlags, writeFlags int
+		finish                func(descriptor int) error
+	}{
+		"close":     {finish: func(descriptor int) error { return closeOnSuccess(unix.Dup(descriptor)) }},
+		"fsync":     {finish: unix.Fsync},
+		"O_DSYNC":   {openFlags: unix.O_DSYNC},
+		"RWF_DSYNC": {writeFlags: unix.RWF_DSYNC},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := testcluster.Start(t, testcluster.Options{})
+			descriptor := openFile(t, cluster.GetMountPath(0, 0)+"/file", unix.O_CREAT|unix.O_WRONLY|test.openFlags)
+			_, err := unix.Pwritev2(descriptor, [][]byte{[]byte(name)}, 0, test.writeFlags)
+			require.NoError(t, err)
+			if test.finish != nil {
+				require.NoError(t, test.finish(descriptor))
+			}
+			cluster.KillNode("client0")
+			cluster.CutPower("server0")
+			cluster.StartNode("server0")
+			require.Equal(t, name, readFile(t, cluster.GetMountPath(1, 0)+"/file"))
+		})
+	}
 }
