@@ -1,15 +1,19 @@
 # TEST_FLAGS goes to `go test`, for example: make test TEST_FLAGS=-race
 TEST_FLAGS ?=
 FUZZ_TIME ?= 60s
+SEEDS ?= 100000
 LINTER_VERSION := v2.16.0
 LINTER := bin/golangci-lint-$(LINTER_VERSION)/golangci-lint
 
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build demo prepare-test test test-revocation test-injected-bugs test-scale test-soak fuzz lint
+.PHONY: build demo prepare-test test test-differential test-history test-injected-bugs test-power-loss \
+	test-revocation test-scale test-soak simulate fuzz lint
 
 build:
-	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./test/history/nelfs-history
+	@scripts/prepare-machine build
+	@$(MAKE) --no-print-directory -C preload
 
 demo:
 	@scripts/prepare-machine demo
@@ -25,17 +29,31 @@ test: prepare-test
 # The test-* targets are the long versions of tests that `make test` runs briefly.
 LONG_TEST := go test -count=1 -timeout=3h -v
 
+test-differential: prepare-test
+	$(LONG_TEST) ./test/differential -run TestAgainstLocalDisk -rapid.checks=1000 -rapid.seed=0
+	$(LONG_TEST) ./test/preload -run IdenticalResults -preload.calls=100000
+
+test-history: prepare-test
+	$(LONG_TEST) ./test/fault -run TestHistory -history-duration=10m
+
+test-power-loss: prepare-test
+	$(LONG_TEST) ./test/fault -run TestPowerLoss -power-losses=125 -power-loss-clusters=4
+
 test-revocation: prepare-test
 	$(LONG_TEST) ./test/permission -run TestRevocationUnderLoad -revocation.calls=3000000
 
 test-injected-bugs: prepare-test
 	$(LONG_TEST) ./test/crash -run TestCheckersDetectInjectedBugs -inject-bugs
+	$(LONG_TEST) ./test/fault -run TestInjectedBugsAreDetected -inject-bugs -parallel=4
 
 test-scale: prepare-test
 	$(LONG_TEST) ./test/scale -full
 
 test-soak: prepare-test
 	$(LONG_TEST) ./test/scale -run TestSoak -soak=1h
+
+simulate: prepare-test
+	go test ./test/simulation -count=1 -timeout=0 -run TestSeeds -v -seeds $(SEEDS)
 
 # Runs each fuzz target in the repository for FUZZ_TIME.
 fuzz: prepare-test
@@ -46,6 +64,7 @@ fuzz: prepare-test
 lint: $(LINTER)
 	@scripts/prepare-machine lint
 	$(LINTER) run --allow-parallel-runners
+	$(MAKE) -C preload lint
 	shellcheck .ci/run scripts/*
 
 $(LINTER):

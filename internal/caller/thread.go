@@ -19,6 +19,7 @@ import (
 type Thread struct {
 	id              int
 	status, syscall procFile
+	namespaces      [len(namespaceNames)]procFile
 	buffer          []byte
 }
 
@@ -39,6 +40,9 @@ func NewThread(id uint32) *Thread {
 func (t *Thread) Close() {
 	t.status.close()
 	t.syscall.close()
+	for index := range t.namespaces {
+		t.namespaces[index].close()
+	}
 }
 
 func (f *procFile) close() {
@@ -48,6 +52,17 @@ func (f *procFile) close() {
 	}
 }
 
+func (t *Thread) getPath(file *procFile) string { return fmt.Sprintf("/proc/%d/%s", t.id, file.name) }
+
+// open opens file, unless it is open.
+func (t *Thread) open(file *procFile, flags int) (err error) {
+	if !file.isOpen {
+		file.descriptor, err = unix.Open(t.getPath(file), flags|unix.O_CLOEXEC, 0)
+		file.isOpen = err == nil
+	}
+	return err
+}
+
 // readFile returns the whole content of file, valid until the next read.
 func (t *Thread) readFile(file *procFile) ([]byte, error) {
 	if t.buffer == nil {
@@ -55,12 +70,8 @@ func (t *Thread) readFile(file *procFile) ([]byte, error) {
 	}
 	for {
 		wasOpen := file.isOpen
-		if !wasOpen {
-			descriptor, err := unix.Open(fmt.Sprintf("/proc/%d/%s", t.id, file.name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-			if err != nil {
-				return nil, err
-			}
-			file.descriptor, file.isOpen = descriptor, true
+		if err := t.open(file, unix.O_RDONLY); err != nil {
+			return nil, err
 		}
 		size, err := unix.Pread(file.descriptor, t.buffer, 0)
 		switch {

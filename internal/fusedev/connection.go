@@ -20,6 +20,9 @@ import (
 // uses fuse.FUSE_ROOT_ID, under which go-fuse would intercept its reserved name.
 const RootID = 2
 
+// FileSystemType is the type that the mount table shows.
+const FileSystemType = "fuse.nelfs"
+
 // Options configure a Connection.
 type Options struct {
 	Source, Mountpoint string
@@ -73,7 +76,7 @@ func (c *Connection) Mount() error {
 		}
 		data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,allow_other,max_read=%d",
 			descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid(), MaxDataSize)
-		return unix.Mount(c.options.Source, c.options.Mountpoint, "fuse.nelfs", c.options.Flags, data)
+		return unix.Mount(c.options.Source, c.options.Mountpoint, FileSystemType, c.options.Flags, data)
 	})
 	if err != nil {
 		c.close()

@@ -78,14 +78,18 @@ func (fs *fileSystem) Statx(_ <-chan struct{}, in *fuse.StatxIn, out *fuse.Statx
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
 	entry, status := u.getAttributes(false)
-	if !status.Ok() {
-		return status
+	if status.Ok() {
+		out.Statx = convertStatx(entry)
 	}
+	return status
+}
+
+func convertStatx(entry *protocol.Entry) fuse.Statx {
 	convertTime := func(t protocol.Timestamp) fuse.SxTime {
 		return fuse.SxTime{Sec: uint64(t.Seconds), Nsec: t.Nanoseconds}
 	}
 	a := &entry.Attributes
-	out.Statx = fuse.Statx{
+	out := fuse.Statx{
 		Mask: unix.STATX_BASIC_STATS,
 		Ino:  entry.Node.ID.Inode, Size: a.Size, Blocks: a.BlockCount, Blksize: getBlockSize(a),
 		Mode: uint16(a.Mode), Nlink: a.LinkCount, Uid: a.UID, Gid: a.GID,
@@ -96,7 +100,7 @@ func (fs *fileSystem) Statx(_ <-chan struct{}, in *fuse.StatxIn, out *fuse.Statx
 	if a.BirthTime != (protocol.Timestamp{}) {
 		out.Mask |= unix.STATX_BTIME
 	}
-	return fuse.OK
+	return out
 }
 
 func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -38,6 +39,7 @@ type fileSystem struct {
 	device             *fusedev.Connection
 	logger             *slog.Logger
 	isForwarding       bool
+	deviceNumber       atomic.Uint64 // st_dev
 
 	nodes       *nodeTable
 	handles     handleTable
@@ -87,6 +89,9 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 	if err := fs.device.Mount(); err != nil {
 		return nil, err
 	}
+	var root unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, mountpoint, unix.AT_STATX_DONT_SYNC, 0, &root) // zero only refuses libnelfs.so
+	fs.deviceNumber.Store(unix.Mkdev(root.Dev_major, root.Dev_minor))
 	go fs.runPeriodically(fs.evictUnusedNodes)
 	go fs.runPeriodically(fs.closeIdleThreads)
 	go fs.runPeriodically(func() { fs.retryUnlocks() })

@@ -137,15 +137,23 @@ func (u *upcall) addFinalOp(w *walk) (follows bool) {
 		flags, _ = u.thread.ReadOpenHowFlags(call)
 		fallthrough
 	case caller.KindOpen:
-		isExclusive := flags&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT|unix.O_EXCL
-		if !isExclusive && flags&(unix.O_PATH|unix.O_TRUNC|unix.O_TMPFILE&^unix.O_DIRECTORY) == 0 {
+		if isForwardableOpen(flags) {
 			w.finalOp, w.request = protocol.OpOpen, newOpenRequest(w.request.Target.Path, flags&^executeFlag)
 		}
-		return !isExclusive && flags&unix.O_NOFOLLOW == 0
+		return !isExclusiveOpen(flags) && flags&unix.O_NOFOLLOW == 0
 	default:
 		return false
 	}
 	return flags&unix.AT_SYMLINK_NOFOLLOW == 0
+}
+
+func isExclusiveOpen(flags uint32) bool {
+	return flags&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT|unix.O_EXCL
+}
+
+// isForwardableOpen reports whether the kernel sends an OPEN for an existing file, and that changes nothing.
+func isForwardableOpen(flags uint32) bool {
+	return !isExclusiveOpen(flags) && flags&(unix.O_PATH|unix.O_TRUNC|unix.O_TMPFILE&^unix.O_DIRECTORY) == 0
 }
 
 // sendWalks makes the calls at the same time. It fails only if one has no reply.

@@ -19,6 +19,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 }
 
 func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
+	if status, isAnswered := u.lookUpPredicted(name, out); isAnswered {
+		return status
+	}
 	clock := u.fs.nodes.getClock()
 	reply, status := u.sendLookup(name.name)
 	if !status.Ok() {

@@ -22,15 +22,16 @@ type node struct {
 	removalEnd atomic.Int64 // see isLosingLink
 
 	// nodeTable.mu guards the rest.
-	lookupCount uint64
-	holds       protocol.HoldSet // HoldReference, unless it is a directory
-	attributes  protocol.Attributes
-	name        entryName // the last one that the kernel was given
-	handles     map[*handle]struct{}
-	pages       *pageCache // nil until it is used
-	changedAt   uint64     // nodeTable.clock when name, or the attributes of a non-directory, last changed
-	idleSeconds int
-	isUnlinked  bool // it has no name on the server
+	lookupCount  uint64
+	holds        protocol.HoldSet // HoldReference, unless it is a directory
+	attributes   protocol.Attributes
+	name         entryName // the last one that the kernel was given
+	handles      map[*handle]struct{}
+	pages        *pageCache // nil until it is used
+	changedAt    uint64     // nodeTable.clock when name, or the attributes of a non-directory, last changed
+	hasHardLinks bool       // a directory in which the kernel may know a name that byName lacks
+	idleSeconds  int
+	isUnlinked   bool // it has no name on the server
 }
 
 // entryName identifies a directory entry of the kernel.
@@ -92,6 +93,9 @@ func (t *nodeTable) register(name entryName, reply *protocol.Reply, clock uint64
 	found.lookupCount++
 	found.idleSeconds = 0
 	t.setAttributesLocked(found, &entry.Attributes)
+	if previous := found.name; previous != name && previous.parent != nil && !found.isDirectory && entry.Attributes.LinkCount > 1 {
+		previous.parent.hasHardLinks = true
+	}
 	if found.isDirectory && found.changedAt > clock && found.name != name { // a rename has overtaken the reply
 		found.isMovePending.Store(true)
 	} else {

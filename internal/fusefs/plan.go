@@ -3,6 +3,8 @@ package fusefs
 import (
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/protocol"
 )
 
@@ -23,6 +25,7 @@ type plan struct {
 	origin    callOrigin
 	clock     uint64    // nodeTable.clock before the server was asked
 	lastTaken time.Time // when the previous step was
+	ticket    uint64    // if libnelfs.so made the plan, what identifies its openat
 	steps     []step
 	rest      route // where the walk continues after the steps
 }
@@ -52,13 +55,20 @@ func (u *upcall) takeStep(request *protocol.Request) *protocol.Reply {
 		return nil
 	}
 	next, now := &p.steps[0], time.Now()
-	if next.key != getStepKey(u.node.reference.ID, request) || now.Sub(p.lastTaken) > stepTimeout || p.origin != *u.getOrigin() ||
+	if next.key != getStepKey(u.node.reference.ID, request) || now.Sub(p.lastTaken) > stepTimeout || !u.isOriginOf(p) ||
 		u.fs.nodes.hasNewerState(entryName{u.node, request.Target.Path}, next.reply.Entries, p.clock) {
 		u.fs.discardSteps(p)
 		return nil
 	}
 	p.steps, p.lastTaken = p.steps[1:], now
 	return &next.reply
+}
+
+func (u *upcall) isOriginOf(p *plan) bool {
+	if p.ticket != 0 {
+		return p.origin.owner == u.header.Owner && u.hasTicket(unix.SYS_OPENAT, p.ticket)
+	}
+	return p.origin == *u.getOrigin()
 }
 
 // discardSteps makes the rest of the system call ask the server again.

@@ -6,7 +6,7 @@ import (
 	"nelmark.example/nelfs/internal/caller"
 )
 
-// maxOpenThreadCount bounds the threads whose two /proc files stay open.
+// maxOpenThreadCount bounds the threads whose /proc files stay open.
 const maxOpenThreadCount = 1024
 
 // thread is what one upcall of a thread leaves for its next.
@@ -19,6 +19,7 @@ type thread struct {
 	wasUsed    bool // since the last closeIdleThreads; guarded by threadTable.mu
 
 	plan           plan
+	prediction     prediction
 	renameLookups  renameLookups
 	lastDirectory  foundDirectory
 	isWalkingAgain bool // see translateStatus
@@ -60,7 +61,7 @@ func (fs *fileSystem) closeIdleThreads() {
 	fs.threads.visitWaiting(func(id uint32, thread *thread) {
 		if thread.wasUsed {
 			thread.wasUsed = false
-		} else if !thread.isInSplitWrite() {
+		} else if !thread.isInSplitWrite() && !thread.isInPredictedCall() {
 			fs.discardSteps(&thread.plan)
 			thread.Close()
 			delete(fs.threads.byID, id)

@@ -108,7 +108,12 @@ func (u *upcall) sendToServer(request *protocol.Request) (reply *protocol.Reply,
 			return nil, status
 		}
 	}
-	if reply, status = u.fs.send(request); reply == nil {
+	if p := u.getPrediction(); p != nil && request.Op.IsMutation() {
+		reply, status = u.sendPredicted(p, *request)
+	} else {
+		reply, status = u.fs.send(request)
+	}
+	if reply == nil {
 		return nil, status
 	}
 	return u.acceptReply(request, reply)

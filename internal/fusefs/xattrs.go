@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"strings"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/caller"
@@ -10,6 +12,9 @@ import (
 func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, value []byte) (uint32, fuse.Status) {
 	u := fs.beginUpcall(header)
 	defer u.end()
+	if text, isLibraryCall := strings.CutPrefix(name, libraryPrefix); isLibraryCall {
+		return u.answerLibrary(text, value)
+	}
 	// Before a chown or truncation the kernel looks for capabilities, and would
 	// remove them as the caller, who may not. The server's own call removes them.
 	if name == "security.capability" {

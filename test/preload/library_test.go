@@ -1,0 +1,145 @@
+package preload
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/test/testcluster"
+)
+
+const deepDirectory = "a/b/c/d/e/f/a"
+
+func TestRoundTripCounts(t *testing.T) {
+	f := startFixture(t)
+	f.runRemotely("mkdir -p " + deepDirectory + "; echo >" + deepDirectory + "/file; ln -s b/c a/link")
+	// Without path system calls, a right answer can come only from the one upcall.
+	ordinary, confined := f.startDriver(true), f.startDriver(true)
+	for _, process := range []*driver{ordinary, confined} {
+		process.requireResult("ok", "chdir 0 %s/a", f.local)
+		process.requireResult("ok", "base 0 %s", f.local)
+	}
+	confined.requireResult("ok", "forbid 0 -")
+	confined.requireResult("EPERM", "stat 0 /usr")
+	for _, test := range []struct {
+		process      *driver
+		line, result string
+		callCount    int64
+	}{
+		{confined, "stat 0 DEEP/file", "ok", 1},
+		{confined, "stat 0 DEEP/missing", "ENOENT", 1},
+		{confined, "stat 0 b/c/d", "ok", 1},
+		{confined, "lstat 0 ../a/link", "ok", 1},
+		{confined, "fstatat 0 a/b/c", "ok", 1},
+		{confined, "stat 0 link/d/e", "ok", 2},
+		{confined, "stat 0 b/c/../c/d", "ok", 2},
+		{confined, "faccessat 4 DEEP/file 0", "ok", 1},
+		{confined, "readlinkat 99 a/link", "ok", 1},
+		{confined, "readlinkat 99 DEEP/file", "EINVAL", 1},
+		{confined, "open 0 DEEP/missing", "ENOENT", 1},
+		{confined, "fopen 0 DEEP/missing r", "ENOENT", 1},
+		{confined, "opendir 0 DEEP/missing", "ENOENT", 1},
+		{ordinary, "statx 0 DEEP/file 4095", "ok", 1},
+		{ordinary, "realpath 0 DEEP/file", "ok", 1},
+		{ordinary, "realpath 0 b/c/missing", "ENOENT", 1},
+		{ordinary, "open 0 DEEP/file", "ok", 1},
+		{ordinary, "open 0 link/d/e", "ok", 2},
+		{ordinary, "fopen 0 DEEP/file r", "ok", 1},
+		{ordinary, "opendir 0 DEEP", "ok", 2}, // the C library adds an fstat
+		{ordinary, fmt.Sprint("open ", unix.O_CREAT|unix.O_EXCL, " DEEP/lock"), "ok", 1},
+		{ordinary, "write 0 DEEP/new", "ok", 2}, // one is the write
+		{ordinary, "mkdir 511 DEEP/child", "ok", 1},
+		{ordinary, "mkdir 511 b/c/d", "EEXIST", 1},
+		{ordinary, "rename 0 DEEP/new DEEP/child/renamed", "ok", 1},
+		{ordinary, "rename 0 DEEP/child/renamed DEEP/file", "ok", 1},
+		{ordinary, "unlink 0 DEEP/file", "ok", 1},
+		{ordinary, "unlink 0 b/c/missing", "ENOENT", 1},
+	} {
+		before := f.callCount.Load()
+		test.process.requireResult(test.result, "%s", strings.ReplaceAll(test.line, "DEEP", f.local+"/"+deepDirectory))
+		assert.Equal(t, test.callCount, f.callCount.Load()-before, test.line)
+	}
+}
+
+func TestChangesByAnotherClientApplyToTheNextCall(t *testing.T) {
+	f := startFixture(t)
+	f.runRemotely("mkdir -m 777 a a/b other")
+	process := f.startDriver(true)
+	process.requireResult("ok", "chdir 0 %s", f.local)
+	process.requireResult("ok", "user 1000 1000")
+	process.requireResult("ok", "write 0 a/b/file")
+
+	f.runRemotely("chmod 700 a")
+	for _, line := range []string{"unlink 0 a/b/file", "rename 0 a/b/file a/b/new", "mkdir 511 a/b/new", "write 0 a/b/new", "stat 0 a/b/file", "open 0 a/b/file"} {
+		process.requireResult("EACCES", "%s", line)
+	}
+	f.runRemotely("chmod 777 a; mv a/b old; mkdir -m 777 a/b")
+	process.requireResult("ENOENT", "unlink 0 a/b/file")
+	process.requireResult("ok", "write 0 a/b/second")
+	f.runRemotely("mv a/b/second old; rmdir a/b; ln -s ../other a/b")
+	process.requireResult("ok", "mkdir 511 a/b/third")
+	f.runRemotely("test -f old/file; test -f old/second; test -d other/third")
+}
+
+func TestCreateDoesNotTruncateRunningProgram(t *testing.T) {
+	f := startFixture(t)
+	f.runRemotely("cp /bin/sleep program")
+	running := exec.Command("sh", "-c", "exec "+f.local+"/program 1000")
+	require.NoError(t, running.Start())
+	defer func() { _, _ = running.Process.Kill(), running.Wait() }()
+	require.Eventually(t, func() bool {
+		link, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", running.Process.Pid))
+		return link == f.local+"/program"
+	}, waitTimeout, waitInterval)
+	f.runRemotely("mv program renamed")
+	f.startDriver(true).requireResult("ETXTBSY", "write 0 %s/renamed", f.local)
+	f.runRemotely("cmp /bin/sleep renamed")
+}
+
+func TestThreadsSignalsForkAndExec(t *testing.T) {
+	f := startFixture(t)
+	f.runRemotely("mkdir -p a/b; printf data >a/b/file; mkfifo a/b/fifo")
+	program, root := f.compileProgram("concurrency"), f.remote
+	runCommand(t, program, root)
+	runCommand(t, testcluster.GetBinaryPath(t), "run", "--library", f.library, "--", program, root)
+}
+
+func TestRunCommand(t *testing.T) {
+	f := startFixture(t)
+	// The cluster's directory has a link to the binary, beside the library.
+	binary := f.cluster.GetDirectory() + "/nelfs"
+	command := exec.Command(binary, "run", "--", binary, "run", "sh", "-c", `echo "$LD_PRELOAD $NELFS_VOLUMES"; exit 7`)
+	command.Env = append(os.Environ(), "LD_PRELOAD=libm.so.6")
+	output, _ := command.Output()
+	assert.Equal(t, 7, command.ProcessState.ExitCode())
+	assert.Regexp(t, "^libm.so.6:"+f.library+" .*"+f.local, string(output))
+
+	output, err := exec.Command(testcluster.GetBinaryPath(t), "run", "true").CombinedOutput()
+	require.Error(t, err)
+	assert.Contains(t, string(output), "make build")
+}
+
+// TestMalformedUpcallsAreRefused sends what the library never does.
+func TestMalformedUpcallsAreRefused(t *testing.T) {
+	root := testcluster.Start(t, testcluster.Options{Clients: 1}).GetMountPath(0, 0)
+	require.NoError(t, os.WriteFile(root+"/file", nil, 0o644))
+	reply := make([]byte, 4096)
+	for _, request := range []string{"", "4", "4.0.0.0.x.file", "fffffffff.0.0.0.0.file"} {
+		_, err := unix.Getxattr(root, "system.nelfs.1."+request, reply)
+		assert.ErrorIs(t, err, unix.ENOTSUP, request)
+	}
+	const declined = "\xfe\xff\xff\xff"
+	for _, request := range []string{"4.0.0.0.0.", "4.0.0.0.0.../vol0/file", "0.0.0.0.0.file", "ff.0.0.0.0.file", "a.0.0.0.0.file", "6.0.0.0.0."} {
+		_, err := unix.Getxattr(root, "system.nelfs.1."+request, reply)
+		require.NoError(t, err, request)
+		assert.Equal(t, declined, string(reply[4:8]), request)
+	}
+	_, err := unix.Getxattr(root, "system.nelfs.1.4.0.0.0.0.file", reply[:20])
+	assert.ErrorIs(t, err, unix.ENOTSUP)
+}
