@@ -19,7 +19,7 @@ import (
 func TestDifferences(t *testing.T) {
 	dirpair.Run(t, checkOffsetAfterAppendUsesCachedSize, checkKernelCopiesUseCachedSize, checkWorkingDirectoryAfterRemoteRename,
 		checkReadOnlyMappingSeesStoresAfterWriteback, checkDirectoryLocksAreLocal, checkFIFOsAndSocketsAreLocal, checkInotifyIsLocal,
-		checkLockOwnerOnOtherMount, checkErrorPrecedence, checkDotNeedsNoSearchPermission, checkPathDescriptorOfSpecialFile,
+		checkLockOwnerOnOtherMount, checkErrorPrecedence, checkLeadingDotNeedsNoSearchPermission, checkPathDescriptorOfSpecialFile,
 		checkRemovedDirectoryIsReadOnly, checkUnsupportedCalls, checkStickyDirectoryProtections, checkOpenerDecidesSetuidRemoval,
 		checkMmapAloneKeepsAtime)
 }
@@ -123,11 +123,14 @@ func checkErrorPrecedence(t *testing.T, p pair) {
 	runAs(t, alice, func() { requireDifference[error](t, p, unix.EACCES, unix.EISDIR, unix.Unlink(p.B+"/directory")) })
 }
 
-func checkDotNeedsNoSearchPermission(t *testing.T, p pair) {
+func checkLeadingDotNeedsNoSearchPermission(t *testing.T, p pair) {
 	makeDirectory(t, p.A+"/private", 0o700)
 	runAs(t, alice, func() {
-		requireDifference[error](t, p, unix.EACCES, nil, tryStat(p.B+"/private/."))
-		requireDifference[error](t, p, unix.EACCES, nil, tryStat(p.B+"/private/.."))
+		b := open(t, p.B+"/private", unix.O_PATH)
+		for _, name := range []string{".", ".."} {
+			requireDifference[error](t, p, unix.EACCES, nil, unix.Fstatat(b, name, new(unix.Stat_t), 0))
+			require.Equal(t, unix.EACCES, tryStat(p.B+"/private/"+name))
+		}
 		require.Equal(t, unix.EACCES, tryOpen(p.B+"/private/.", unix.O_RDONLY))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -122,12 +123,14 @@ func getChangedTimes(before, after unix.Stat_t) (initials string) {
 
 func checkBirthTime(t *testing.T, p pair) {
 	a, b := p.Join("file")
+	start := time.Now()
+	dirpair.WaitForClockTick()
 	require.NoError(t, tryOpen(a, unix.O_CREAT))
-	created := lstat(t, a).Mtim
+	end := time.Now()
 	dirpair.WaitForClockTick()
 	writeFile(t, a, "data", 0o644)
 	var status unix.Statx_t
 	require.NoError(t, unix.Statx(unix.AT_FDCWD, b, 0, unix.STATX_BTIME, &status))
 	require.NotZero(t, status.Mask&unix.STATX_BTIME)
-	require.Equal(t, created, unix.Timespec{Sec: status.Btime.Sec, Nsec: int64(status.Btime.Nsec)})
+	require.WithinRange(t, time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)), start, end)
 }
