@@ -1,6 +1,7 @@
 package security
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -86,6 +87,9 @@ func TestRandomRequests(t *testing.T) {
 	createFile(t, export+"/private/file", secretText, 0o666, ann)
 	require.NoError(t, os.Chmod(export+"/private", 0o700))
 	require.NoError(t, os.Symlink(outside.path, export+"/link"))
+	directory, err := os.Open(export)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close()))
 	p := startSession(t, cluster, "host")
 	g := &generator{Rand: rand.New(rand.NewPCG(*randomSeed, 0)), outsidePath: outside.path, nodes: []protocol.Node{{}}}
 	const poolSize = 16
@@ -116,8 +120,8 @@ func TestRandomRequests(t *testing.T) {
 		if reply.Handle != nil {
 			g.files = append(g.files[max(0, len(g.files)-poolSize):], getOpenFile(request.Caller, reply))
 		}
-		if index%5000 == 4999 { // Whatever was logged must also replay.
-			cluster.KillNode("server0")
+		if index%2000 == 1999 { // Whatever was logged must also replay.
+			pickValue(g, cluster.KillNode, cluster.CutPower)("server0")
 			cluster.StartNode("server0")
 			p = p.resumeSession(cluster, "host")
 		}
