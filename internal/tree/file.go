@@ -18,6 +18,11 @@ type File struct {
 	FD           int
 	ID, KernelID protocol.FileID // they differ if the file has an Alias
 
+	// Path, if not empty, leads from the directory FD to the file. Only Stat and
+	// CheckAccess work then.
+	Path       string
+	isBorrowed bool // FD belongs to another
+
 	// Set by Stat.
 	Attributes   protocol.Attributes
 	IsAppendOnly bool
@@ -25,7 +30,7 @@ type File struct {
 
 // Close closes the descriptor. A nil File is allowed.
 func (f *File) Close() {
-	if f != nil {
+	if f != nil && !f.isBorrowed {
 		_ = unix.Close(f.FD)
 	}
 }
@@ -37,7 +42,7 @@ func (f *File) GetPath() string { return "/proc/self/fd/" + strconv.Itoa(f.FD) }
 // Stat reads the file's attributes.
 func (f *File) Stat() error {
 	var status unix.Statx_t
-	if err := unix.Statx(f.FD, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status); err != nil {
+	if err := unix.Statx(f.FD, f.Path, unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status); err != nil {
 		return err
 	}
 	convert := func(t unix.StatxTimestamp) protocol.Timestamp {
@@ -73,7 +78,7 @@ func SetInodeFlag(fd int, flag uint32, isSet bool) error {
 
 // CheckAccess asks the kernel whether the thread's effective IDs have the access in mask.
 func (f *File) CheckAccess(mask uint32) error {
-	return unix.Faccessat2(f.FD, "", mask, unix.AT_EACCESS|unix.AT_EMPTY_PATH)
+	return unix.Faccessat2(f.FD, f.Path, mask, unix.AT_EACCESS|unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW)
 }
 
 // CheckRemoval asks the kernel whether the thread may remove child, which is

@@ -25,6 +25,7 @@ const (
 type Tree struct {
 	Root           protocol.FileID
 	Aliases        Aliases
+	mountID        int
 	rootFD         int
 	fileSystemType int64
 }
@@ -49,14 +50,16 @@ func (t *Tree) identifyRoot() (err error) {
 		return err
 	}
 	t.fileSystemType = status.Type
-	if t.Root, err = t.readKernelID(t.rootFD); err != nil {
-		return err
+	var mountID int
+	if t.Root, mountID, err = t.readKernelID(t.rootFD, ""); err != nil {
+		return fmt.Errorf("name_to_handle_at: %w", err)
 	}
 	root, err := t.OpenFile(t.Root, unix.O_PATH)
 	if err != nil {
 		return fmt.Errorf("open_by_handle_at: %w; the server must run as root, with CAP_DAC_READ_SEARCH", err)
 	}
 	root.Close()
+	t.mountID = mountID
 	return nil
 }
 
@@ -66,6 +69,9 @@ func (t *Tree) Close() { _ = unix.Close(t.rootFD) }
 // OpenFile opens a file with the server's privilege, which the calling thread
 // must have. It gives ESTALE if the file no longer exists.
 func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
+	if id == t.Root && flags == unix.O_PATH && t.mountID != 0 {
+		return &File{FD: t.rootFD, ID: id, KernelID: id, isBorrowed: true}, nil
+	}
 	file := &File{ID: id, KernelID: t.Aliases.getKernelID(id)}
 	if id = file.KernelID; id.Inode&syntheticBit != 0 {
 		return nil, unix.ESTALE
@@ -126,7 +132,7 @@ func (t *Tree) CreateUnnamed(directory *File, mode uint32) (*File, error) {
 }
 
 func (t *Tree) adoptFile(fd int) (*File, error) {
-	id, err := t.readKernelID(fd)
+	id, _, err := t.readKernelID(fd, "")
 	if err != nil {
 		_ = unix.Close(fd)
 		return nil, err
@@ -134,11 +140,25 @@ func (t *Tree) adoptFile(fd int) (*File, error) {
 	return &File{FD: fd, ID: t.Aliases.getID(id), KernelID: id}, nil
 }
 
-func (t *Tree) readKernelID(fd int) (protocol.FileID, error) {
-	handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
-	if err != nil {
-		return protocol.FileID{}, fmt.Errorf("name_to_handle_at: %w", err)
+// FindByPath identifies the file at path without opening it. The kernel follows
+// symlinks in all but the last component, so the caller must know those to be directories.
+func (t *Tree) FindByPath(base *File, path string) (File, error) {
+	id, mountID, err := t.readKernelID(base.FD, path)
+	if err == nil && mountID != t.mountID {
+		err = unix.EXDEV
 	}
+	return File{FD: base.FD, Path: path, isBorrowed: true, ID: t.Aliases.getID(id), KernelID: id}, err
+}
+
+func (t *Tree) readKernelID(fd int, path string) (id protocol.FileID, mountID int, err error) {
+	handle, mountID, err := unix.NameToHandleAt(fd, path, unix.AT_EMPTY_PATH)
+	if err == nil {
+		id, err = t.decodeHandle(handle)
+	}
+	return id, mountID, err
+}
+
+func (t *Tree) decodeHandle(handle unix.FileHandle) (protocol.FileID, error) {
 	order, words := binary.NativeEndian, handle.Bytes()
 	switch {
 	case t.fileSystemType == unix.TMPFS_MAGIC && len(words) == 12:

@@ -82,7 +82,10 @@ func (b *binding) checkCreation() error {
 	return b.parent.CheckAccess(unix.W_OK | unix.X_OK)
 }
 
-func (p *plan) unlock() { p.volume.keys.Unlock(p.locks...) }
+func (p *plan) unlock() {
+	p.volume.directories.expireAttributes(p.locks)
+	p.volume.keys.Unlock(p.locks...)
+}
 
 // getCredentials returns whom the intent runs as. A caller who inherited root's
 // descriptor writes without root's privilege, so that setuid bits are cleared.
@@ -145,6 +148,7 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 	}
 	addInode(file, keylock.Exclusive)
 	for _, b := range bindings {
+		v.directories.remove(b.getEntryName())
 		if b.child, b.lookupErr = p.add(v.tree.OpenChild(b.parent, b.name)); errors.Is(b.lookupErr, unix.ENOENT) {
 			b.lookupErr = nil
 		}

@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"errors"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/keylock"
@@ -46,15 +48,16 @@ func (v *Volume) readTarget(call *Call) error {
 		return v.readBase(call, base)
 	}
 	return call.runAsUser(func(isFinal bool) error {
+		if op := request.Op; isFinal && (op == protocol.OpLookup || op == protocol.OpAccess || op == protocol.OpOpen) {
+			if err := v.readKnownPath(call, base); !errors.Is(err, errUnknownPath) {
+				return err
+			}
+		}
 		return v.walk(call, base, request.Target.Path, func(file *tree.File, isLast bool) (err error) {
 			if isFinal {
-				if !file.Attributes.IsDirectory() { // the walk ends here
-					if call.Account.IsFull() {
-						return unix.ENFILE
-					}
-					call.grant(file.ID, protocol.HoldReference)
+				if err := call.addEntry(file); err != nil {
+					return err
 				}
-				reply.Entries = append(reply.Entries, makeEntry(file.ID, file.Attributes))
 			}
 			isFollowed := file.Attributes.GetType() == unix.S_IFLNK && (!isLast || request.Flags&protocol.FlagFollow != 0)
 			switch {
@@ -69,6 +72,18 @@ func (v *Volume) readTarget(call *Call) error {
 			return nil
 		})
 	})
+}
+
+// addEntry reports a locked component. One that is not a directory ends the walk.
+func (c *Call) addEntry(file *tree.File) error {
+	if !file.Attributes.IsDirectory() {
+		if c.Account.IsFull() {
+			return unix.ENFILE
+		}
+		c.grant(file.ID, protocol.HoldReference)
+	}
+	c.Reply.Entries = append(c.Reply.Entries, makeEntry(file.ID, file.Attributes))
+	return nil
 }
 
 func (v *Volume) readBase(call *Call, base *tree.File) error {

@@ -46,20 +46,21 @@ type Volume struct {
 	history   history                          // constant once Open has returned
 	witness   atomic.Pointer[protocol.Witness] // the latest result of GetWitness
 
-	sessions   *session.Table
-	fileLocks  *filelock.Table
-	keys       keylock.Table
-	admissions admissionGate
-	orphans    *orphan.Directory
-	reaper     *orphan.Reaper
-	holds      *hold.Table
-	clock      fileClock
-	stampOrder stampOrder
-	marker     *progressMarker
-	marks      markTable
-	hasReplays atomic.Bool // false once no mark predates this start
-	backlog    backlog
-	isServing  bool
+	sessions    *session.Table
+	fileLocks   *filelock.Table
+	keys        keylock.Table
+	directories directoryCache
+	admissions  admissionGate
+	orphans     *orphan.Directory
+	reaper      *orphan.Reaper
+	holds       *hold.Table
+	clock       fileClock
+	stampOrder  stampOrder
+	marker      *progressMarker
+	marks       markTable
+	hasReplays  atomic.Bool // false once no mark predates this start
+	backlog     backlog
+	isServing   bool
 
 	background sync.WaitGroup
 	stopOnce   sync.Once

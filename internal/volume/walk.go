@@ -91,5 +91,8 @@ func (v *Volume) visitChild(call *Call, directory *tree.File, name string, isLas
 	if err := v.stat(child); err != nil {
 		return child, err
 	}
+	if !isLast && child.Attributes.IsDirectory() {
+		v.directories.add(entryName{directory.ID, name}, child)
+	}
 	return child, visit(child, isLast)
 }

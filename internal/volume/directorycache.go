@@ -1,0 +1,110 @@
+package volume
+
+import (
+	"hash/maphash"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"nelmark.example/nelfs/internal/keylock"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/tree"
+)
+
+const (
+	directoryShardCount = 256
+	// maxDirectoriesPerShard bounds the cache to about 40 MB.
+	maxDirectoriesPerShard = 512
+)
+
+// knownDirectory is a name that refers to a directory.
+type knownDirectory struct {
+	id         protocol.FileID
+	isStale    atomic.Bool // it has left the cache, and the name may have changed
+	attributes atomic.Pointer[versionedAttributes]
+}
+
+type versionedAttributes struct {
+	protocol.Attributes
+	version uint64
+}
+
+type directoryShard struct {
+	mu     sync.RWMutex
+	byName map[entryName]*knownDirectory
+	_      [32]byte // one cache line for each shard
+}
+
+// directoryCache has the IDs and attributes of directories that walks have
+// passed. It is exact, because the server is the tree's only writer: a name is
+// added under its Read lock and removed by whoever locks it exclusively. It
+// holds no permission; the kernel still searches the whole path as the user.
+type directoryCache struct {
+	shards [directoryShardCount]directoryShard
+	// versions advance after each change to the inodes that hash to them.
+	versions [1 << 14]atomic.Uint64
+}
+
+var directorySeed = maphash.MakeSeed()
+
+func (c *directoryCache) getShard(name entryName) *directoryShard {
+	return &c.shards[(maphash.String(directorySeed, name.name)+name.parent.Inode)%directoryShardCount]
+}
+
+func (c *directoryCache) getVersion(inode uint64) *atomic.Uint64 {
+	return &c.versions[inode*0x9e3779b97f4a7c15>>50]
+}
+
+func (c *directoryCache) find(name entryName) *knownDirectory {
+	shard := c.getShard(name)
+	shard.mu.RLock()
+	defer shard.mu.RUnlock()
+	return shard.byName[name]
+}
+
+// add remembers a directory whose name the caller has locked. Its attributes
+// are read at their first use, after their version.
+func (c *directoryCache) add(name entryName, directory *tree.File) {
+	if c.find(name) != nil {
+		return
+	}
+	name.name = strings.Clone(name.name) // not the whole request's path
+	shard := c.getShard(name)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if shard.byName == nil {
+		shard.byName = map[entryName]*knownDirectory{}
+	}
+	if len(shard.byName) >= maxDirectoriesPerShard {
+		for random := range shard.byName {
+			shard.removeLocked(random)
+			break
+		}
+	}
+	shard.removeLocked(name)
+	shard.byName[name] = &knownDirectory{id: directory.ID}
+}
+
+// remove forgets a name that the caller has locked exclusively.
+func (c *directoryCache) remove(name entryName) {
+	shard := c.getShard(name)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	shard.removeLocked(name)
+}
+
+func (s *directoryShard) removeLocked(name entryName) {
+	if known := s.byName[name]; known != nil {
+		known.isStale.Store(true)
+		delete(s.byName, name)
+	}
+}
+
+// expireAttributes follows a mutation that held locks, and precedes its reply.
+func (c *directoryCache) expireAttributes(locks []keylock.Request) {
+	for _, lock := range locks {
+		if lock.Key.Name == "" {
+			c.getVersion(lock.Key.Inode).Add(1)
+		}
+	}
+}
