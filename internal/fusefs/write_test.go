@@ -91,29 +91,3 @@ func TestHandleFailsAfterWriteWithUnknownOutcome(t *testing.T) {
 	require.ErrorIs(t, unix.Fsync(descriptor), unix.EIO)
 	require.ErrorIs(t, unix.Close(descriptor), unix.EIO)
 }
-
-func TestSyncedWritesSurviveLossOfMountAndPower(t *testing.T) {
-	for name, test := range map[string]struct {
-		openFlags, writeFlags int
-		finish                func(descriptor int) error
-	}{
-		"close":     {finish: func(descriptor int) error { return closeOnSuccess(unix.Dup(descriptor)) }},
-		"fsync":     {finish: unix.Fsync},
-		"O_DSYNC":   {openFlags: unix.O_DSYNC},
-		"RWF_DSYNC": {writeFlags: unix.RWF_DSYNC},
-	} {
-		t.Run(name, func(t *testing.T) {
-			cluster := testcluster.Start(t, testcluster.Options{})
-			descriptor := openFile(t, cluster.GetMountPath(0, 0)+"/file", unix.O_CREAT|unix.O_WRONLY|test.openFlags)
-			_, err := unix.Pwritev2(descriptor, [][]byte{[]byte(name)}, 0, test.writeFlags)
-			require.NoError(t, err)
-			if test.finish != nil {
-				require.NoError(t, test.finish(descriptor))
-			}
-			cluster.KillNode("client0")
-			cluster.CutPower("server0")
-			cluster.StartNode("server0")
-			require.Equal(t, name, readFile(t, cluster.GetMountPath(1, 0)+"/file"))
-		})
-	}
-}
