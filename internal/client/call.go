@@ -37,8 +37,11 @@ type call struct {
 	err   error
 }
 
-// hasFailedWriter reports whether the call would write beyond bytes that were lost.
-func (c *call) hasFailedWriter() bool { return c.writer != nil && c.writer.hasFailed && !c.isAbandoned }
+// hasFailedWriter reports whether the call would write beyond bytes that may be
+// missing. One that the server may still be running must wait for its reply.
+func (c *call) hasFailedWriter() bool {
+	return c.writer != nil && !c.isAbandoned && (c.writer.hasLostWrites || c.writer.hasFailed && c.sentAt.IsZero())
+}
 
 // Call sends request and returns the reply, whose Errno is the result. An
 // error is ETIMEDOUT or EIO, and means that the outcome of a mutation is

@@ -130,3 +130,43 @@ func TestFailedPartPreventsCommit(t *testing.T) {
 		require.Equal(t, unix.ENOSPC, reply.Errno)
 	})
 }
+
+func resetConnection(c *Client) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.connection.stream.Close()
+}
+
+// The server may still execute the second write, so an early error would be followed by a late effect.
+func TestSentWriteOutlastsTimeoutOfItsWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, withholdReply)
+		writer := c.NewWriter()
+		go func() {
+			_, _ = writer.Write(&protocol.Request{Op: protocol.OpWrite})
+			resetConnection(c)
+		}()
+		time.Sleep(CallTimeout / 2)
+		start := time.Now()
+		_, err := writer.Write(&protocol.Request{Op: protocol.OpWrite})
+		require.ErrorIs(t, err, unix.ETIMEDOUT)
+		require.Equal(t, CallTimeout, time.Since(start))
+	})
+}
+
+// Until its reply, only the previous connection's hold protects the file of a create.
+func TestReassertionWaitsForRetransmittedMutation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, withholdReply)
+		isReasserted := func() bool {
+			time.Sleep(time.Second)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.connection.isReasserted
+		}
+		go func() { _, _ = c.Call(&protocol.Request{Op: protocol.OpCreate}) }()
+		require.True(t, isReasserted())
+		resetConnection(c)
+		require.False(t, isReasserted())
+	})
+}

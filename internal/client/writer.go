@@ -20,12 +20,16 @@ const maxRetainedSize = 32 << 20
 // acknowledge one before it is durable. The client then retains it, and replays
 // it if the server restarts without it. Once a write is lost or has an unknown
 // outcome, every method gives EIO.
+//
+// Deferrable writes to one file must not overlap in time, as the kernel's inode
+// lock ensures: replaying one whose predecessor's reply was lost leaves a hole.
 type Writer struct {
 	client *Client
 
 	// Client.mu guards these.
 	retainedCount int
 	hasFailed     bool
+	hasLostWrites bool // it has failed because of a restart, which also ended its running writes
 }
 
 // retainedWrite is an acknowledged write, as the OpReplay that repeats it.
@@ -154,8 +158,8 @@ func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome) error
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, write := range lost {
-		if file := write.request.Target.Base.ID; (isForfeited || failedFiles[file]) && !write.writer.hasFailed {
-			write.writer.hasFailed = true
+		if file := write.request.Target.Base.ID; (isForfeited || failedFiles[file]) && !write.writer.hasLostWrites {
+			write.writer.hasFailed, write.writer.hasLostWrites = true, true
 			c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode)
 		}
 	}
