@@ -72,7 +72,7 @@ func (c *Credentials) NewServerConfig() *tls.Config {
 // the handshake. A positive delay is added to each round trip.
 func (c *Credentials) NewDialer(route config.Route, delay time.Duration) func(context.Context) (net.Conn, error) {
 	return func(ctx context.Context) (net.Conn, error) {
-		socket, err := new(net.Dialer).DialContext(ctx, "tcp", route.Server)
+		socket, err := connectTCP(ctx, route.Server)
 		if err != nil {
 			return nil, err
 		}
