@@ -42,7 +42,7 @@ func (v *Volume) waitForUnknownPages(call *Call) {
 	}
 	file, err := v.openBase(&call.Request.Target, unix.O_PATH)
 	defer file.Close()
-	if err == nil && file.Stat() == nil && file.Attributes.BirthTime.Seconds <= v.startTime.Sec {
+	if err == nil && file.Stat() == nil && file.Attributes.BirthTime.Compare(protocol.Timestamp{Seconds: v.startTime.Sec, Nanoseconds: uint32(v.startTime.Nsec)}) <= 0 {
 		call.BeforeClientWait()
 		v.holds.WaitForUnknownPages()
 	}
