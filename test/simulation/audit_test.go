@@ -29,6 +29,9 @@ func (s *simulation) auditVolume() {
 	m.auditLock()
 	m.auditTree()
 	m.auditMkdirs()
+	for _, f := range s.writtenFiles {
+		m.auditWrittenFile(f)
+	}
 	file := m.openFixedFile(appendFileName)
 	m.auditAppends(file)
 	m.releaseHolds(file.Reply)

@@ -39,6 +39,11 @@ var injectedBugs = []injectedBug{
 	{"a lost lock goes unnoticed", "lock fencing", patch{"server/authenticate.go", "request.LockSession != 0 &&", "false &&"}},
 	{"orphans are reaped before reassertion", "early reap", patch{"hold/table.go", "return t.unknownCount == 0", "return true"}},
 	{"a write does not wait for page recalls", "stale pages", patch{"hold/recall.go", "group.Go(func() { other.recallPages(file) })", "go other.recallPages(file)"}},
+	{"other clients see deferred writes", "lost write", patch{"volume/deferred.go", "m.session != 0 && m.session != call.Session.ID {", "false {"}},
+	{"readers do not wait for a replay", "stale read|not linearizable", patch{"volume/deferred.go", "if !v.hasReplays.Load() ||", "if true ||"}},
+	{"a forfeit is not reported", "lost write", patch{"client/writer.go", "write.writer.hasFailed, write.writer.hasLostWrites = true, true", ""}},
+	{"close does not flush", "lost write", patch{"client/writer.go", "if retainedCount == 0 {", "if retainedCount >= 0 {"}},
+	{"unlogged writes stay in the tree", wrongEffect + "|damaged file", patch{"volume/redo.go", "range v.marks.list() {", "range v.marks.list()[:0] {"}},
 	{"holds of an old connection stay", "leaked orphan", patch{"hold/account.go", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""}},
 	{"an abandoned call keeps its holds", "leaked orphan", patch{"client/call.go", "c.releaseLocked(reply.GrantedFile, reply.Granted)", ""}},
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -13,6 +14,8 @@ const (
 	frameEvent eventKind = iota
 	helloEvent
 	diskEvent
+	deferralEvent // the server acknowledges a write before its flush
+	replayEvent   // a client replays such a write
 )
 
 type trigger struct {
@@ -56,6 +59,8 @@ var faults = []fault{
 	{"partitions", (*simulation).partitionHost},
 	{"server crashes", (*simulation).restartServer},
 	{"server crashes", (*simulation).restartServer},
+	{"crashes with deferred writes", (*simulation).loseDeferredWrites},
+	{"crashes with deferred writes", (*simulation).loseDeferredWrites},
 	{"server pauses", (*simulation).pauseServer},
 	{"disk hangs", (*simulation).hangDisk},
 	{"clock jumps", (*simulation).jumpClock},
@@ -169,6 +174,30 @@ func (s *simulation) restartServer(_ *host, duration time.Duration) {
 		s.extendStall(&l.queues[toClient].stalledUntil, s.drawDuration(choose(s, time.Millisecond, time.Second)))
 	}
 	s.startServer()
+}
+
+// loseDeferredWrites crashes the server before a flush, and may then disturb the replay.
+func (s *simulation) loseDeferredWrites(h *host, duration time.Duration) {
+	s.waitForEvent(deferralEvent, 1)
+	h = cmp.Or(s.lastWriter, h)
+	stall := s.drawDuration(choose(s, s.networkLatency, 10*s.networkLatency))
+	if s.drawPercent(70) {
+		s.hangDisk(h, stall)
+	} else {
+		s.sleep(stall)
+	}
+	disturb := choose(s, (*simulation).partitionHost, (*simulation).partitionHost, (*simulation).resetLink,
+		(*simulation).hangDisk, (*simulation).restartServer, (*simulation).restartMount)
+	if !s.isMild && s.drawPercent(70) {
+		s.startTask(&s.faults, func() {
+			if s.drawPercent(50) {
+				s.waitForEvent(replayEvent, 1)
+				s.sleep(s.drawDuration(3*s.networkLatency + 10*s.diskLatency))
+			}
+			disturb(s, h, choose(s, duration, 7*time.Second+s.drawDuration(6*time.Second))) // around the forfeit
+		})
+	}
+	s.restartServer(h, s.drawDuration(time.Second))
 }
 
 // restartMount kills a client. Its frames in flight may arrive after its successor's.

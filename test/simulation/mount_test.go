@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/client"
+	"nelmark.example/nelfs/internal/keylock"
 	"nelmark.example/nelfs/internal/protocol"
 )
 
@@ -21,13 +22,14 @@ type host struct {
 // mount is one client process, with an independent model of its lease.
 type mount struct {
 	*simulation
-	name      string
-	host      *host
-	client    *client.Client
-	pages     *pageCache
-	links     []*link
-	usedSlots [protocol.SlotCount]bool
-	isKilled  bool
+	name       string
+	host       *host
+	client     *client.Client
+	pages      *pageCache
+	links      []*link
+	usedSlots  [protocol.SlotCount]bool
+	inodeLocks keylock.Table
+	isKilled   bool
 
 	session        uint64        // from the latest Welcome that the server wrote
 	renewedAt      time.Duration // when the server last read a frame of session
@@ -73,27 +75,32 @@ func (m *mount) isEntitled(since time.Duration) bool {
 	return !m.isKilled && !m.mayHaveExpired && m.lastLossAt < since
 }
 
-// call makes one call, and checks the promises that concern its failure. An
-// unknown outcome gives an empty reply with ETIMEDOUT or EIO.
 func (m *mount) call(request protocol.Request) *protocol.Reply {
+	return m.checkCall(request.Op, false, func() (*protocol.Reply, error) { return m.client.Call(&request) })
+}
+
+// checkCall makes one call, and checks the promises that concern its failure.
+// An unknown outcome gives an empty reply with ETIMEDOUT or EIO. EIO requires a
+// lost session, or a Writer.
+func (m *mount) checkCall(op protocol.Op, hasWriter bool, call func() (*protocol.Reply, error)) *protocol.Reply {
 	var reply *protocol.Reply
 	var err error
 	start := m.getTime()
-	m.runUnlocked(func() { reply, err = m.client.Call(&request) })
+	m.runUnlocked(func() { reply, err = call() })
 	if m.isKilled {
 		return &protocol.Reply{Errno: unix.EIO}
 	}
 	m.counts["calls"]++
 	if duration := m.getTime() - start; duration > callLimit {
-		m.reportViolation("timeout: %v on %s returned after %v", request.Op, m.name, duration)
+		m.reportViolation("timeout: %v on %s returned after %v", op, m.name, duration)
 	}
 	if err == nil {
 		return reply
 	}
 	m.counts["unknown outcomes"]++
 	errno, _ := errors.AsType[unix.Errno](err)
-	if m.isMild || errno != unix.ETIMEDOUT && (errno != unix.EIO || m.lastLossAt < 0) {
-		m.reportViolation("availability: %v on %s failed with %v after %v", request.Op, m.name, err, m.getTime()-start)
+	if m.isMild || errno != unix.ETIMEDOUT && (errno != unix.EIO || m.lastLossAt < 0 && !hasWriter) {
+		m.reportViolation("availability: %v on %s failed with %v after %v", op, m.name, err, m.getTime()-start)
 	}
 	return &protocol.Reply{Errno: errno}
 }
@@ -111,11 +118,15 @@ type callRecord struct {
 	reply      *protocol.Reply
 }
 
-// recordCall adds a call to records, and then makes it.
 func (m *mount) recordCall(records *[]*callRecord, request protocol.Request) *protocol.Reply {
+	return m.recordReply(records, func() *protocol.Reply { return m.call(request) })
+}
+
+// recordReply adds a call to records, and then makes it.
+func (m *mount) recordReply(records *[]*callRecord, call func() *protocol.Reply) *protocol.Reply {
 	record := &callRecord{start: m.getTime()}
 	*records = append(*records, record)
-	record.reply = m.call(request)
+	record.reply = call()
 	record.end = m.getEffectLimit(record.start)
 	return record.reply
 }
@@ -177,6 +188,7 @@ func (m *mount) waitForRound() bool {
 func (m *mount) startWorkers() {
 	if m.host == m.hosts[hostCount-1] {
 		m.startTask(&m.workers, m.runParentStats)
+		m.startTask(&m.workers, m.runWrittenFileReads)
 		return
 	}
 	for index := range 2 * partitionCount {
@@ -185,6 +197,7 @@ func (m *mount) startWorkers() {
 	m.startTask(&m.workers, m.runAppends)
 	m.startTask(&m.workers, m.runLocks)
 	m.startTask(&m.workers, m.runMkdirs)
+	m.startTask(&m.workers, m.runWriters)
 	if m.hasPageCaches {
 		m.startTask(&m.workers, m.pages.runPageReads)
 	}

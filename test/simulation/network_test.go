@@ -189,6 +189,10 @@ func (l *link) sendRequest(frame []byte) {
 	var request protocol.Request
 	l.decodeFrame(frame, &request)
 	m.logEvent("%s link %d > %v tag %d slot %d deadline %v holds %d", m.name, l.number, request.Op, request.Tag, request.Slot, request.Deadline, len(request.Holds))
+	if request.Op == protocol.OpReplay && request.Flags&protocol.FlagComplete == 0 {
+		m.counts["replayed writes"]++
+		m.noteEvent(replayEvent)
+	}
 	if request.Op.IsMutation() {
 		m.usedSlots[request.Slot] = true
 		// Holds are counted for each reply, so a request that grants one is never duplicated.
@@ -224,6 +228,11 @@ func (l *link) sendReply(frame []byte) {
 	m.logEvent("%s link %d < tag %d status %d errno %d recall %t", m.name, l.number, reply.Tag, reply.Status, reply.Errno, reply.Recall != nil)
 	if reply.Status == protocol.StatusLate {
 		m.counts["late replies"]++
+	}
+	if reply.Deferral != nil {
+		m.counts["deferred writes"]++
+		m.lastWriter = m.host
+		m.noteEvent(deferralEvent)
 	}
 	for _, entry := range reply.Entries {
 		if !entry.Attributes.IsDirectory() && !m.isIssued[entry.Node.ID] {

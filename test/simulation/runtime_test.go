@@ -38,6 +38,12 @@ func unusedRand() uint64 {`},
 	{"runtime/proc.go", "if randomizeScheduler && next && randn(2) == 0 {", "if gp.bubble != nil && next && drawSchedule(2) == 0 {"},
 	// No preemption, and no other goroutine runs during a slow system call.
 	{"runtime/proc.go", "if retake(now) != 0 {", "if false {"},
+	// Inode numbers, generations and file times come from the kernel. Padded to five
+	// bytes, which decoders accept, they do not change the sizes of log records.
+	{"encoding/binary/varint.go", "func AppendUvarint(buf []byte, x uint64) []byte {", `func AppendUvarint(buf []byte, x uint64) []byte {
+	if x >= 1<<14 {
+		buf, x = append(buf, byte(x)|0x80, byte(x>>7)|0x80, byte(x>>14)|0x80, byte(x>>21)|0x80), x>>28
+	}`},
 	// The product's session IDs and backoff.
 	{"math/rand/v2/rand.go", "\treturn runtime_rand()\n}", "\treturn fixedSource.Uint64()\n}\n\nvar fixedSource = NewPCG(1, 2)"},
 }

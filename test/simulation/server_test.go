@@ -4,9 +4,12 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/identity"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/wal"
 	"nelmark.example/nelfs/internal/wal/memdisk"
 )
 
@@ -77,7 +80,10 @@ func (s *simulation) startServer() {
 
 func (s *simulation) getServerOptions(p *serverProcess) server.Options {
 	options := s.server.options
-	options.OpenLogFile = s.server.disk.OpenFile
+	options.OpenLogFile = func(path string) (wal.File, error) {
+		waitForFileClockTick()
+		return s.server.disk.OpenFile(path)
+	}
 	options.OnStep = func(step string) error { return s.accessDisk(p, step) }
 	s.server.disk.Intercept = func(operation memdisk.Operation, _ string) error { return s.accessDisk(p, string(operation)) }
 	rate, base := choose(s, 0.98, 1, 1.02), s.getTime()
@@ -88,6 +94,16 @@ func (s *simulation) getServerOptions(p *serverProcess) server.Options {
 	}
 	return server.Options{
 		Volumes: map[string]volume.Options{volumeName: options}, Identity: identity.NewClientResolver(), RootHosts: []string{"*"}, Logger: s.logger,
+	}
+}
+
+// waitForFileClockTick spends real time until the kernel's stamps on files are
+// later than the present, so that they compare the same way in every run.
+func waitForFileClockTick() {
+	var start, stamp unix.Timespec
+	for _ = unix.ClockGettime(unix.CLOCK_REALTIME, &start); stamp.Nano() <= start.Nano(); {
+		_ = unix.Nanosleep(&unix.Timespec{Nsec: 500_000}, nil)
+		_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &stamp)
 	}
 }
 

@@ -50,6 +50,7 @@ type simulation struct {
 
 	server     serverMachine
 	hosts      [hostCount]*host
+	lastWriter *host // of the latest deferred write
 	triggers   map[eventKind][]*trigger
 	faults     sync.WaitGroup
 	workers    sync.WaitGroup
@@ -57,6 +58,7 @@ type simulation struct {
 
 	records                      []*history.Record
 	appends, mkdirs, parentStats []*callRecord
+	writtenFiles                 []*writtenFile
 	lockHolder                   *lockGrant // the latest grant, until its holder starts to unlock
 	nodes                        []issuedNode
 	isIssued                     map[protocol.FileID]bool

@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/client"
+	"nelmark.example/nelfs/internal/keylock"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/test/history"
 )
@@ -37,6 +39,7 @@ type treeWorker struct {
 	*mount
 	workerName, partition string
 	file                  *openFile
+	writer                *client.Writer // of file; nil if its writes are not deferrable
 }
 
 func (m *mount) newTreeWorker(index int) *treeWorker {
@@ -130,16 +133,22 @@ func (w *treeWorker) execute(r history.Record) *history.Record {
 	r.Worker, r.Partition, r.Start = w.workerName, w.partition, int64(w.getTime())
 	w.records = append(w.records, &r)
 	if r.Call == history.Close {
+		if node := w.file.GetLastEntry().Node; w.writer != nil {
+			w.checkCall(protocol.OpSync, true, func() (*protocol.Reply, error) { return nil, w.writer.Flush(node) })
+		}
 		w.releaseHolds(w.file.Reply)
-		w.file, r.End = nil, r.Start
+		w.file, w.writer, r.End = nil, nil, int64(w.getTime())
 		return &r
 	}
 	start := w.getTime()
-	reply := w.call(w.makeRequest(&r))
+	reply := w.send(w.makeRequest(&r))
 	r.End, r.Errno = int64(w.getEffectLimit(start)), reply.Errno
 	w.logEvent("%v", &r)
 	if r.Errno == 0 && r.Call == history.Open {
 		w.file = &openFile{reply, start}
+		if w.isMild { // otherwise writes may be forfeited, which the model does not allow
+			w.writer = w.client.NewWriter()
+		}
 		return &r
 	}
 	w.releaseHolds(reply)
@@ -164,6 +173,18 @@ func (w *treeWorker) execute(r history.Record) *history.Record {
 		}
 	}
 	return &r
+}
+
+// send makes a call. As the kernel does, it lets one write to a file run at a time.
+func (w *treeWorker) send(request protocol.Request) *protocol.Reply {
+	if request.Op != protocol.OpWrite || w.writer == nil {
+		return w.call(request)
+	}
+	lock := keylock.Request{Key: keylock.Key{Inode: request.Target.Base.ID.Inode}, Mode: keylock.Exclusive}
+	w.runUnlocked(func() { w.inodeLocks.Lock(lock) })
+	defer w.inodeLocks.Unlock(lock)
+	request.Flags |= protocol.FlagDeferrable
+	return w.checkCall(request.Op, true, func() (*protocol.Reply, error) { return w.writer.Write(&request) })
 }
 
 func (w *treeWorker) closeFile() {

@@ -1,0 +1,83 @@
+# Deterministic simulation
+
+## Problem
+
+Exactly-once calls, leases, holds and page recalls fail only in rare orders of
+events, and their timeouts are 25 and 60 s. Tests through real mounts reach few
+of those orders, and cannot repeat one. `test/simulation` runs the real client,
+server, volume and log in `testing/synctest`: about six virtual minutes, 40
+faults and 5,000 calls for each seed, in about a second of one core.
+
+## One seed, one trace
+
+synctest fixes time, but not the order of woken goroutines, `select` cases,
+simultaneous timers or maps, nor `math/rand/v2`, nor the handoff of the
+processor during a slow system call.
+
+| Option | Verdict |
+|---|---|
+| Make the core a state machine with messages in and out | Not built: a rewrite, and the locks and goroutines that it would remove are what needs testing. |
+| Inject random sources and sort map iterations in the product | Not built: it leaves the scheduler and `select` random. |
+| Patch the Go runtime of the test binary through `-overlay` | Chosen: a few replacements in `runtime_test.go`. |
+
+The patched runtime still shuffles goroutines, cases and timers, from a fixed
+generator. Map seeds get a constant and not a draw, because the number of maps
+depends on the kernel's inode numbers. Each seed has its own process. A Go
+release that moves one of those lines fails the build with its name.
+
+The kernel still supplies inode numbers, generations and file times. With redo,
+2 of 50 seeds diverged. The first guess was that these values change the sizes of
+log records, so varints are now padded to five bytes; 9 of 200 still diverged.
+The cause was the server comparing a file's birth with its own start in whole
+real seconds. It now compares nanoseconds, and the harness lets the kernel's
+clock tick at each start: 0 of 200. The padding was kept, since a record's size
+decides whether a torn batch survives, but its own gain was not measured.
+
+## Checks
+
+- Names and data: the Porcupine model of `test/history`.
+- Unique appends, up to 80 in flight on a mount: once if acknowledged, at the
+  acknowledged offset, never twice, never behind a later call.
+- Unique mkdirs against their parent's link count, read by a mount that never mutates.
+- Deferred writes: a whole prefix survives, with everything synced or seen by another client.
+- Locks, orphans and sessions against an independent model of the lease.
+- A cached copy of a file is gone before another client's write returns.
+- Every call returns within 30 s. In a quarter of the seeds faults last at most
+  10 s and do not overlap, and no call may fail at all.
+- At the end: all 64 slots work, the lock is free, every file is freed, and no goroutine remains.
+
+Faults start at the nth frame or disk access and not at a time, because calls
+are in flight for a tiny share of the time.
+
+## Bugs found
+
+| Bug | Failing seeds | Fix |
+|---|---|---|
+| A killed mount's delayed Hello ended its successor's session: two lock holders | 42 of 600 | Connections are numbered at accept. |
+| After a reconnect, a recall's acknowledgement waited for a retransmitted write, which waited for the recall: 20 s, then ETIMEDOUT | 38 of 400 | Acknowledge during the reassertion. |
+| A restarted server ignored its predecessor's page leases | 30 of 1,200 | Writes to older files wait for those clients, 4 s at most. |
+| Page holds were returned before the pages were gone | 31 of 600 | Return them afterwards. |
+| A reconnection counted as having dropped the pages | 7 of 1,000 | `Hello.HasPages`. |
+| A forfeit unblocked files before it was durable, so a crash revived writes that had been seen absent | 2 of 2,500 | Remove the marks after the flush. |
+
+The third to fifth were invisible while the model was too kind: resets reached
+clients the instant that the server restarted, and pages were dropped in no time.
+
+## Injected bugs that were not detected
+
+- Removing the wait for overdue mutations survived 2,000 seeds. Every observer
+  locked the name or inode, or was failing fast itself. The read-only mount and
+  the parent's link count were added, and seed 2 detects it.
+- Resending a mutation in a new session survived 2,000 seeds. A lease outlasts a
+  call, so such a call is already abandoned and has deadline 0. It was removed from the list.
+- Ending the reassertion before a retransmitted create is answered was not
+  detected before the search was stopped: the duplicate precedes that frame, so
+  the window is tiny. It was removed from the list, and is not covered.
+
+## Not simulated
+
+The tree is on tmpfs and never loses a write, so redo into a tree that lost
+changes is left to `test/crash`. A paused server's timers keep running. Sockets
+have unbounded buffers, and there is no TLS, FUSE, staged write or user other
+than root. Requests that grant holds are not duplicated on one connection: TLS
+rules that out, and the counts rely on it.
