@@ -39,6 +39,7 @@ decides whether a torn batch survives, but its own gain was not measured.
 - Unique appends, up to 80 in flight on a mount: once if acknowledged, at the
   acknowledged offset, never twice, never behind a later call.
 - Unique mkdirs against their parent's link count, read by a mount that never mutates.
+- Exchanges of two directories against lookups of a four-component path through them.
 - Deferred writes: a whole prefix survives, with everything synced or seen by another client.
 - Locks, orphans and sessions against an independent model of the lease.
 - A cached copy of a file is gone before another client's write returns.

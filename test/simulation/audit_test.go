@@ -29,6 +29,7 @@ func (s *simulation) auditVolume() {
 	m.auditLock()
 	m.auditTree()
 	m.auditMkdirs()
+	m.auditExchanges()
 	for _, f := range s.writtenFiles {
 		m.auditWrittenFile(f)
 	}

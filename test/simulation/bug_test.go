@@ -44,6 +44,8 @@ var injectedBugs = []injectedBug{
 	{"a forfeit is not reported", "lost write", patch{"client/writer.go", "write.writer.hasFailed, write.writer.hasLostWrites = true, true", ""}},
 	{"close does not flush", "lost write", patch{"client/writer.go", "if retainedCount == 0 {", "if retainedCount >= 0 {"}},
 	{"unlogged writes stay in the tree", wrongEffect + "|damaged file", patch{"volume/redo.go", "range v.marks.list() {", "range v.marks.list()[:0] {"}},
+	{"a renamed directory stays cached", "mixed path", patch{"volume/plan.go", "v.directories.remove(b.getEntryName())", ""}},
+	{"cached attributes never expire", "late effect", patch{"volume/plan.go", "p.volume.directories.expireAttributes(p.locks)", ""}},
 	{"holds of an old connection stay", "leaked orphan", patch{"hold/account.go", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""}},
 	{"an abandoned call keeps its holds", "leaked orphan", patch{"client/call.go", "c.releaseLocked(reply.GrantedFile, reply.Granted)", ""}},
 }

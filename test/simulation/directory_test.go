@@ -28,7 +28,8 @@ func (m *mount) runMkdirs() {
 // runParentStats runs on a mount that never mutates, so a hung disk does not make its calls fail at once.
 func (m *mount) runParentStats() {
 	for ; !m.isStopping && !m.isKilled; m.sleep(m.drawDuration(2 * time.Second)) {
-		m.recordCall(&m.parentStats, protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Path: parentName}})
+		path := choose(m.simulation, parentName, parentName+"/absent") // the first entry is the parent either way
+		m.recordCall(&m.parentStats, protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Path: path}})
 	}
 }
 
@@ -53,7 +54,7 @@ func (m *mount) auditMkdirs() {
 				returnedCount++
 			}
 		}
-		if seenCount := stat.reply.GetLastEntry().Attributes.LinkCount - 2; seenCount < returnedCount {
+		if seenCount := stat.reply.Entries[0].Attributes.LinkCount - 2; seenCount < returnedCount {
 			m.reportViolation("late effect: a stat at %v saw %d of the %d subdirectories whose mkdir had returned", stat.start, seenCount, returnedCount)
 		}
 	}

@@ -197,6 +197,7 @@ func (m *mount) startWorkers() {
 	m.startTask(&m.workers, m.runAppends)
 	m.startTask(&m.workers, m.runLocks)
 	m.startTask(&m.workers, m.runMkdirs)
+	m.startTask(&m.workers, m.runExchanges)
 	m.startTask(&m.workers, m.runWriters)
 	if m.hasPageCaches {
 		m.startTask(&m.workers, m.pages.runPageReads)

@@ -58,6 +58,7 @@ type simulation struct {
 
 	records                      []*history.Record
 	appends, mkdirs, parentStats []*callRecord
+	exchanges, exchangeLookups   []*callRecord
 	writtenFiles                 []*writtenFile
 	lockHolder                   *lockGrant // the latest grant, until its holder starts to unlock
 	nodes                        []issuedNode
@@ -89,6 +90,7 @@ func runSimulation(t *testing.T, seed uint64, directory string) *simulation {
 	for _, name := range []string{lockFileName, appendFileName} {
 		require.NoError(t, os.WriteFile(filepath.Join(export, name), nil, 0o644))
 	}
+	require.NoError(t, createExchangedDirectories(export))
 	require.NoError(t, s.initializeVolume(export, filepath.Join(directory, "state")))
 
 	s.mu.Lock()
