@@ -27,7 +27,7 @@ func (t *Thread) Gather(data []byte, regions ...unix.RemoteIovec) []byte {
 // readString returns the C string at address, or "" if it is not a valid path.
 // It touches no page beyond the string's last, which might be expensive to fault.
 func (t *Thread) readString(address uint64) string {
-	var buffer [unix.PathMax]byte
+	buffer := t.getBuffer()
 	pageSize := uint64(os.Getpagesize())
 	for length := uint64(0); address != 0 && length < unix.PathMax; {
 		// Most paths fit the first read, which is kept short.

@@ -20,7 +20,7 @@ type SystemCall struct {
 
 // sleepTimeout bounds the wait for a thread that has queued its request, but
 // was preempted before it went to sleep.
-const sleepTimeout = time.Second
+const sleepTimeout = 10 * time.Second
 
 // ReadSystemCall returns the system call in which the thread is blocked.
 func (t *Thread) ReadSystemCall() SystemCall {
@@ -34,7 +34,7 @@ func (t *Thread) ReadSystemCall() SystemCall {
 		case attempt < 16:
 			runtime.Gosched()
 		default:
-			time.Sleep(50 * time.Microsecond)
+			time.Sleep(max(50*time.Microsecond, time.Since(start)/8))
 		}
 	}
 	return SystemCall{}
@@ -80,6 +80,11 @@ func (s *SystemCall) GetMask() uint32 {
 		return signature.impliedMask
 	}
 	return uint32(s.getArgument(signature.mask))
+}
+
+// IsLink reports whether the call is link or linkat.
+func (s *SystemCall) IsLink() bool {
+	return s.Kind == KindOtherPath && signatures[s.Number].secondPath != 0
 }
 
 // HasOneDirectory reports whether a call's two paths, if relative, start from the same descriptor.

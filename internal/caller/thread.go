@@ -63,17 +63,22 @@ func (t *Thread) open(file *procFile, flags int) (err error) {
 	return err
 }
 
+// getBuffer returns scratch space for at least a path.
+func (t *Thread) getBuffer() []byte {
+	if t.buffer == nil {
+		t.buffer = make([]byte, unix.PathMax)
+	}
+	return t.buffer
+}
+
 // readFile returns the whole content of file, valid until the next read.
 func (t *Thread) readFile(file *procFile) ([]byte, error) {
-	if t.buffer == nil {
-		t.buffer = make([]byte, 4096)
-	}
 	for {
 		wasOpen := file.isOpen
 		if err := t.open(file, unix.O_RDONLY); err != nil {
 			return nil, err
 		}
-		size, err := unix.Pread(file.descriptor, t.buffer, 0)
+		size, err := unix.Pread(file.descriptor, t.getBuffer(), 0)
 		switch {
 		case errors.Is(err, unix.ESRCH) && wasOpen: // the ID now belongs to another thread
 			file.close()

@@ -10,7 +10,7 @@ import (
 
 func fillEntry(out *fuse.EntryOut, found *node, entry *protocol.Entry) {
 	*out = fuse.EntryOut{NodeId: found.id, Attr: convertAttributes(entry)}
-	if found.isLosingLink(entry) {
+	if found.isLosingLink(entry) || found.mayGainLink(entry) {
 		out.Nlink++ // stat shows the count of the GETATTR that follows
 	}
 }

@@ -1,8 +1,11 @@
 package fusefs
 
-import "nelmark.example/nelfs/internal/protocol"
+import (
+	"nelmark.example/nelfs/internal/fusedev"
+	"nelmark.example/nelfs/internal/protocol"
+)
 
-// maxIdleSeconds is how long the kernel keeps an unused file. Each costs the
+// maxIdleSeconds is how long the kernel keeps an unused node. A file's costs the
 // server a hold, and with zero timeouts saves no round trip.
 const maxIdleSeconds = 10
 
@@ -41,7 +44,7 @@ func (t *nodeTable) collectUnused() (ids []uint64, names []entryName) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, file := range t.byID {
-		if file.isDirectory {
+		if file.id == fusedev.RootID {
 			continue
 		}
 		file.idleSeconds++

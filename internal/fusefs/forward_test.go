@@ -87,6 +87,13 @@ func TestCallCounts(t *testing.T) {
 	}
 }
 
+func TestWithoutForwardingEachComponentIsOneCall(t *testing.T) {
+	m := startObservedMount(t, "plain")
+	writeFile(t, m.remote+"/a/b/c/d/e/f/g/file", "")
+	statFile(t, m.path+"/a/b/c/d/e/f/g/file")
+	require.Equal(t, 9, m.control("count calls"))
+}
+
 func TestRenameWalksBothPathsInOneRoundTrip(t *testing.T) {
 	m := startObservedMount(t)
 	writeFile(t, m.remote+"/a/b/source", "")

@@ -42,6 +42,9 @@ func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 		}
 	}
 	found := u.fs.nodes.register(name, reply, clock, isAlias)
+	if !found.isDirectory && u.getSystemCall().IsLink() {
+		found.beginLink()
+	}
 	fillEntry(out, found, entry)
 	if found.isDirectory {
 		u.thread.lastDirectory = foundDirectory{found, *u.getSystemCall()}

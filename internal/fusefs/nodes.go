@@ -20,6 +20,7 @@ type node struct {
 	isMovePending atomic.Bool // see directoryMove
 
 	removalEnd atomic.Int64 // see isLosingLink
+	linkEnd    atomic.Int64 // see mayGainLink
 
 	// nodeTable.mu guards the rest.
 	lookupCount  uint64

@@ -58,9 +58,9 @@ func TestUnlinkedFileIsForgottenAfterItsLastUser(t *testing.T) {
 
 func TestIdleFileIsForgotten(t *testing.T) {
 	m := startObservedMount(t)
-	writeFile(t, m.remote+"/idle", "")
-	statFile(t, m.path+"/idle")
-	require.Equal(t, 1, m.control("count nodes"))
+	writeFile(t, m.remote+"/d/idle", "")
+	statFile(t, m.path+"/d/idle")
+	require.Equal(t, 2, m.control("count nodes"))
 	waitUntil(t, "the idle file is forgotten (this needs Linux 6.18)", func() bool { return m.control("count nodes") == 0 })
 }
 
@@ -169,4 +169,19 @@ func TestLookupThatRenameOvertakesHidesNoMove(t *testing.T) {
 	// The kernel cannot move the dentry out of y while the unlink has locked that.
 	m.runDuringCall("busy", func() { assert.ErrorIs(t, unix.Mkdirat(x, "e", 0o755), unix.EEXIST) })
 	require.NoError(t, unix.Unlinkat(y, "busy", 0))
+}
+
+func TestLinkReachesServerAfterSourceGainedAndLostName(t *testing.T) {
+	m := startObservedMount(t)
+	writeFile(t, m.remote+"/x/source", "")
+	from, to := openFile(t, m.path+"/x", unix.O_PATH), openFile(t, m.path, unix.O_PATH)
+	isUnlinked := make(chan struct{})
+	m.runDuringCall("target", func() {
+		// The unlink's lookup finds one name, and its removal leaves one.
+		m.runDuringCall("source", func() { assert.NoError(t, os.Link(m.remote+"/x/source", m.remote+"/kept")) })
+		assert.NoError(t, unix.Unlinkat(from, "source", 0))
+		close(isUnlinked)
+	})
+	require.NoError(t, unix.Linkat(from, "source", to, "target", 0))
+	<-isUnlinked
 }

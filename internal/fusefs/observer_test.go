@@ -9,6 +9,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -26,8 +29,8 @@ import (
 // TestMain turns the test binary into an observed mount. A mount in the test
 // process itself would deadlock with the tests' page faults and with their exit.
 func TestMain(m *testing.M) {
-	if len(os.Args) == 4 && os.Args[1] == "observe" {
-		if err := serveObserver(os.Args[2], os.Args[3]); err != nil {
+	if len(os.Args) >= 4 && os.Args[1] == "observe" {
+		if err := serveObserver(os.Args[2], Options{Mountpoint: os.Args[3], Logger: slog.Default(), DisableForwarding: slices.Contains(os.Args[4:], "plain")}); err != nil {
 			log.Fatal(err)
 		}
 		return
@@ -46,11 +49,13 @@ type Observer struct {
 	fs            *fileSystem
 	isUnreachable atomic.Bool
 	heldPath      atomic.Pointer[string]
-	held, resumed chan struct{}
+	held          chan chan struct{} // closing the element resumes the call
+	resumers      sync.Map           // those elements, by the number that "wait" returned
+	lastHold      atomic.Int64
 	callCount     atomic.Int64
 }
 
-func serveObserver(configPath, mountpoint string) error {
+func serveObserver(configPath string, options Options) error {
 	settings, err := config.LoadMount(configPath)
 	if err != nil {
 		return err
@@ -60,10 +65,10 @@ func serveObserver(configPath, mountpoint string) error {
 		return err
 	}
 	dial := credentials.NewDialer(settings.ClusterMap.Volumes["vol0"], settings.SimulatedDelay.Duration)
-	o := &Observer{held: make(chan struct{}), resumed: make(chan struct{})}
+	o := &Observer{held: make(chan chan struct{})}
 	o.Client = client.New(client.Options{Volume: "vol0", MountName: "observed", Dial: dial, Logger: slog.New(slog.DiscardHandler)})
 	defer o.Close()
-	if o.fs, err = mountFileSystem(o, "/", Options{Mountpoint: mountpoint, Logger: slog.Default()}); err != nil {
+	if o.fs, err = mountFileSystem(o, "/", options); err != nil {
 		return err
 	}
 	o.SetKernel(o.fs)
@@ -85,8 +90,9 @@ func (o *Observer) Call(request *protocol.Request) (*protocol.Reply, error) {
 	}
 	reply, err := o.Client.Call(request)
 	if path := o.heldPath.Load(); path != nil && *path == request.Target.Path && o.heldPath.CompareAndSwap(path, nil) {
-		o.held <- struct{}{}
-		<-o.resumed
+		resumed := make(chan struct{})
+		o.held <- resumed
+		<-resumed
 	}
 	return reply, err
 }
@@ -97,9 +103,12 @@ func (o *Observer) Control(command [2]string, result *int) error {
 	case "hold":
 		o.heldPath.Store(&command[1])
 	case "wait":
-		<-o.held
+		resumed := <-o.held
+		*result = int(o.lastHold.Add(1))
+		o.resumers.Store(strconv.Itoa(*result), resumed)
 	case "resume":
-		o.resumed <- struct{}{}
+		resumed, _ := o.resumers.LoadAndDelete(command[1])
+		close(resumed.(chan struct{}))
 	case "disconnect", "reconnect":
 		o.isUnreachable.Store(command[0] == "disconnect")
 	case "drain":
@@ -126,12 +135,12 @@ type observedMount struct {
 }
 
 // startObservedMount also locks the test to its thread, as a C program would be.
-func startObservedMount(t *testing.T) *observedMount {
+func startObservedMount(t *testing.T, modes ...string) *observedMount {
 	runtime.LockOSThread()
 	cluster := testcluster.Start(t, testcluster.Options{Clients: 1, Identity: "client"})
 	m := &observedMount{t: t, path: filepath.Join(cluster.GetDirectory(), "observed"), remote: cluster.GetMountPath(0, 0), export: cluster.GetExportPath(0)}
 	require.NoError(t, os.Mkdir(m.path, 0o755))
-	command := exec.Command("/proc/self/exe", "observe", cluster.GetConfigPath("client0"), m.path)
+	command := exec.Command("/proc/self/exe", append([]string{"observe", cluster.GetConfigPath("client0"), m.path}, modes...)...)
 	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
@@ -158,8 +167,7 @@ func (m *observedMount) control(words ...string) (result int) {
 func (m *observedMount) runDuringCall(path string, action func()) {
 	m.control("hold", path)
 	go func() {
-		m.control("wait")
-		defer m.control("resume")
+		defer m.control("resume", strconv.Itoa(m.control("wait")))
 		action()
 	}()
 }

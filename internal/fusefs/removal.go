@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/caller"
+	"nelmark.example/nelfs/internal/client"
 	"nelmark.example/nelfs/internal/protocol"
 )
 
@@ -61,6 +62,17 @@ func (t *nodeTable) beginRemoval(name entryName) (end func()) {
 // isLosingLink reports whether the kernel may yet subtract one from the link count
 // in entry, as the server already has. At zero it would refuse link(2) by itself.
 func (n *node) isLosingLink(entry *protocol.Entry) bool {
-	end := n.removalEnd.Load()
-	return end != 0 && entry.Attributes.LinkCount > 0 && int64(time.Since(processStart)) < end
+	return entry.Attributes.LinkCount > 0 && isBefore(n.removalEnd.Load())
 }
+
+// beginLink notes that link(2) has looked the node up. It may then wait for a lock
+// for as long as a call lasts, and can fail without another upcall.
+func (n *node) beginLink() { n.linkEnd.Store(int64(time.Since(processStart) + client.CallTimeout)) }
+
+// mayGainLink reports whether link(2) may yet check the kernel's link count. A
+// removal must not take that to zero, since another client may have added a name.
+func (n *node) mayGainLink(entry *protocol.Entry) bool {
+	return entry.Attributes.LinkCount > 0 && isBefore(n.linkEnd.Load())
+}
+
+func isBefore(end int64) bool { return end != 0 && int64(time.Since(processStart)) < end }

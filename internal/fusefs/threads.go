@@ -9,14 +9,18 @@ import (
 // maxOpenThreadCount bounds the threads whose /proc files stay open.
 const maxOpenThreadCount = 1024
 
+// maxCallGapSeconds bounds the time between two upcalls of one system call that
+// must find each other's state: a later part of a split write would be written twice.
+const maxCallGapSeconds = 600
+
 // thread is what one upcall of a thread leaves for its next.
 type thread struct {
 	// mu is held during each upcall, and guards the rest. Only callers outside
 	// the PID namespace, who share the ID zero, would contend for it.
 	mu sync.Mutex
 	*caller.Thread
-	keepsFiles bool
-	wasUsed    bool // since the last closeIdleThreads; guarded by threadTable.mu
+	keepsFiles  bool
+	idleSeconds int // guarded by threadTable.mu
 
 	plan           plan
 	prediction     prediction
@@ -43,7 +47,7 @@ func (t *threadTable) acquire(id uint32) *thread {
 			t.byID[id] = found
 		}
 	}
-	found.wasUsed = true
+	found.idleSeconds = 0
 	t.mu.Unlock()
 	found.mu.Lock()
 	return found
@@ -56,14 +60,16 @@ func (t *threadTable) release(thread *thread) {
 	thread.mu.Unlock()
 }
 
-// closeIdleThreads forgets the threads that made no upcall since its last run.
+// closeIdleThreads runs once a second, and forgets the threads that made no upcall
+// since its last run. It does not inspect them, since that waits for one that is running.
 func (fs *fileSystem) closeIdleThreads() {
 	fs.threads.visitWaiting(func(id uint32, thread *thread) {
-		if thread.wasUsed {
-			thread.wasUsed = false
-		} else if !thread.isInSplitWrite() && !thread.isInPredictedCall() {
-			fs.discardSteps(&thread.plan)
-			thread.Close()
+		if thread.idleSeconds++; thread.idleSeconds < 2 {
+			return
+		}
+		fs.discardSteps(&thread.plan)
+		thread.Close()
+		if thread.idleSeconds > maxCallGapSeconds || thread.splitWrite.remaining == 0 && len(thread.prediction.unverified) == 0 {
 			delete(fs.threads.byID, id)
 		}
 	})

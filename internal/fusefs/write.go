@@ -27,11 +27,6 @@ type splitWrite struct {
 	written    uint64 // bytes that the server wrote and the kernel has not been told of
 }
 
-// isInSplitWrite reports whether the thread is alive and between two requests of one write.
-func (t *thread) isInSplitWrite() bool {
-	return t.splitWrite.remaining > 0 && t.ReadSystemCall() == t.splitWrite.systemCall
-}
-
 // getDeferralFlag returns FlagDeferrable unless a file's O_ flags ask for each
 // write to be durable. A WRITE request adds those of pwritev2 to them.
 func getDeferralFlag(openFlags uint32) protocol.Flags {
@@ -76,7 +71,9 @@ func (u *upcall) isAppend(openFlags uint32) bool {
 // writeFragment handles one WRITE request of a system call.
 func (u *upcall) writeFragment(target *handle, request *protocol.Request) (count uint64, status fuse.Status) {
 	split, size := &u.thread.splitWrite, uint64(len(request.Data))
-	if split.remaining < size || split.handle != target || split.nextOffset != request.Offset || split.systemCall != *u.getSystemCall() {
+	call := *u.getSystemCall()
+	isOtherCall := call != split.systemCall && call != caller.SystemCall{}
+	if split.remaining < size || split.handle != target || split.nextOffset != request.Offset || isOtherCall {
 		status = u.startSplitWrite(target, request)
 	}
 	if split.isSent {
