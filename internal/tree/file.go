@@ -35,6 +35,15 @@ func (f *File) Close() {
 	}
 }
 
+// Duplicate returns a File with its own descriptor.
+func (f *File) Duplicate() (*File, error) {
+	fd, err := unix.FcntlInt(uintptr(f.FD), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &File{FD: fd, ID: f.ID, KernelID: f.KernelID}, nil
+}
+
 // GetPath returns a path that resolves to this inode, even if it is a symlink
 // or has no name, for system calls that refuse O_PATH descriptors.
 func (f *File) GetPath() string { return "/proc/self/fd/" + strconv.Itoa(f.FD) }

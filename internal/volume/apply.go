@@ -28,6 +28,7 @@ type execution struct {
 	parent, sourceParent *tree.File
 	payload              []byte // of a write
 	count                uint64 // bytes written
+	hasSynced            bool   // the target
 	isReordered          bool   // a directory got another mtime than the intent's
 	isUnprotected        bool   // the target's append-only flag is cleared
 }
@@ -213,10 +214,15 @@ func (e *execution) finish(callErr error) (*record, error) {
 	}
 	// A write or truncation that failed may have had some of its effect.
 	isPartial := e.isOpen && (callErr != nil || e.op == protocol.OpWrite && e.count != e.length)
-	if end.effects.isSynced = e.isSynced && (callErr == nil || e.isOpen) || isPartial; !end.effects.isSynced {
-		return end, nil
+	e.hasSynced = e.isSynced && (callErr == nil || e.isOpen) || isPartial
+	end.effects.isSynced = e.hasSynced || e.isUnlogged
+	if !e.hasSynced && e.isUnlogged && v.unlogged.add(e.target) != nil { // no descriptor is free
+		e.hasSynced = true
 	}
-	return end, cmp.Or(e.syncTarget(), v.step("synced"))
+	if e.hasSynced {
+		return end, cmp.Or(e.syncTarget(), v.step("synced"))
+	}
+	return end, nil
 }
 
 // stampDirectories leaves the tree alone in recovery, which sets all mtimes at its end.

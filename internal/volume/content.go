@@ -16,8 +16,8 @@ import (
 
 const (
 	pageSize = 4096
-	// maxRestoreCount is the number of files that recovery reads at a time.
-	maxRestoreCount = 16
+	// maxParallelFileCount is the number of files that are restored or synced at a time.
+	maxParallelFileCount = 16
 )
 
 type extent struct {
@@ -83,7 +83,7 @@ func (i *intent) getFinalSize() (size uint64, changesData bool) {
 
 func (v *Volume) restoreContents(contents contentTable) error {
 	var group errgroup.Group
-	group.SetLimit(maxRestoreCount)
+	group.SetLimit(maxParallelFileCount)
 	for id, expected := range contents {
 		group.Go(func() error {
 			if err := v.restoreContent(id, expected); err != nil && !errors.Is(err, unix.ESTALE) { // or else it was freed

@@ -87,10 +87,16 @@ func (t *markTable) appendRecord(reservation *wal.Reservation, data []byte, r *r
 	return position
 }
 
+// isDeferrable reports whether the intent is an extension, the only write that
+// can be undone without its record, by a client that retains it.
+func (i *intent) isDeferrable() bool {
+	return i.op == protocol.OpWrite && i.setsMark && i.offset >= i.priorSize
+}
+
 // appendIntent appends data, which is the encoding of in, and reports whether
-// in may be executed before it is durable. Only an extension can be undone.
+// in may be executed before it is durable.
 func (t *markTable) appendIntent(reservation *wal.Reservation, data []byte, in *intent, session uint64) (position wal.Position, isDeferred bool) {
-	if in.op != protocol.OpWrite || !in.setsMark || in.offset < in.priorSize {
+	if !in.isDeferrable() {
 		return reservation.Append(data), false
 	}
 	// Shared, since an append may copy a megabyte. The intent sets the mark again

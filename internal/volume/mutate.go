@@ -120,6 +120,7 @@ func (v *Volume) completeIntent(p *plan) (err error) {
 	in.credentials = p.getCredentials()
 	in.isSynced = in.isSynced || changesData && p.hasSideEffects
 	in.setsMark = changesData && !in.isSynced && request.Flags&protocol.FlagDeferrable != 0
+	in.isUnlogged = in.isDeferrable() && len(in.data) >= minUnloggedSize
 	if request.Op == protocol.OpReplay {
 		in.time = request.Change.ModifyTime
 		in.time.Nanoseconds %= 1e9
@@ -136,7 +137,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	if err := v.completeIntent(p); err != nil {
 		return none, err
 	}
-	data := codec.Append(make([]byte, 0, len(in.data)+512), &record{id: id, intent: in})
+	data := codec.Append(make([]byte, 0, 512), &record{id: id, intent: in})
 	reservation, err := v.log.Reserve(len(data)+maxOutcomeSize, 2)
 	if err != nil {
 		return none, err
@@ -167,11 +168,11 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	}
 	// Without the outcome, recovery repeats the intent. That need not give the
 	// same result after a failure, or for an ID or a time that the intent lacks.
-	if end.outcome.Errno != 0 || end.effects.isSynced || in.op == protocol.OpMakeNode || e.isReordered {
+	if end.outcome.Errno != 0 || e.hasSynced || in.op == protocol.OpMakeNode || e.isReordered {
 		if err := v.log.Flush(position); err != nil {
 			return none, err
 		}
-	} else if isDeferred {
+	} else if isDeferred || in.isUnlogged {
 		end.outcome.Deferral = &protocol.Deferral{Position: position, Time: in.time}
 	}
 	v.applyToSessions(end)

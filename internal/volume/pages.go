@@ -41,8 +41,11 @@ func (v *Volume) waitForUnknownPages(call *Call) {
 		return
 	}
 	file, err := v.openBase(&call.Request.Target, unix.O_PATH)
+	if err != nil {
+		return // the call reports it
+	}
 	defer file.Close()
-	if err == nil && file.Stat() == nil && file.Attributes.BirthTime.Compare(protocol.Timestamp{Seconds: v.startTime.Sec, Nanoseconds: uint32(v.startTime.Nsec)}) <= 0 {
+	if file.Stat() == nil && file.Attributes.BirthTime.Compare(v.startTime) <= 0 {
 		call.BeforeClientWait()
 		v.holds.WaitForUnknownPages()
 	}

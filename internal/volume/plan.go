@@ -109,8 +109,8 @@ func (p *plan) resolve(location *protocol.Location) (*tree.File, error) {
 			if !isLast || !isFinal {
 				return nil
 			}
-			fd, err := unix.FcntlInt(uintptr(file.FD), unix.F_DUPFD_CLOEXEC, 0)
-			target, err = p.add(&tree.File{FD: fd, ID: file.ID, KernelID: file.KernelID}, err)
+			var err error
+			target, err = p.add(file.Duplicate())
 			return err
 		})
 	})
@@ -217,5 +217,6 @@ func (p *plan) lockOpenTarget() (*tree.File, error) {
 func (p *plan) setFile(file *tree.File) {
 	in := &p.intent
 	in.file, in.priorSize, in.isAppendOnly = file.ID, file.Attributes.Size, file.IsAppendOnly
+	in.priorModifyTime = file.Attributes.ModifyTime
 	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
 }

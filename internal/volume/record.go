@@ -121,8 +121,9 @@ type intent struct {
 	credentials protocol.Credentials
 	time        protocol.Timestamp // the mtime that it sets
 	// isSynced: redo cannot repeat it, so its file is synced before the outcome.
-	isSynced bool
-	setsMark bool // the session may defer its next writes to file
+	isSynced   bool
+	isUnlogged bool // the record omits data; see unloggedFiles
+	setsMark   bool // the session may defer its next writes to file
 
 	entry  entryName       // the name that is created, removed, or renamed to
 	source entryName       // the name that is renamed
@@ -134,9 +135,10 @@ type intent struct {
 	open session.Open // what the reply's handle may give
 
 	// The state of file before the mutation.
-	priorSize    uint64
-	hadXattr     bool
-	isAppendOnly bool
+	priorSize       uint64
+	priorModifyTime protocol.Timestamp
+	hadXattr        bool
+	isAppendOnly    bool
 
 	// The arguments, as in protocol.Request. A write's offset is final.
 	isOpen                          bool // the access to file was checked by an open
@@ -157,6 +159,8 @@ func (i *intent) Code(c *codec.Codec) {
 	i.time.Code(c)
 	c.Bool(&i.isSynced)
 	c.Bool(&i.setsMark)
+	c.Bool(&i.isUnlogged)
+	i.priorModifyTime.Code(c)
 	i.entry.Code(c)
 	i.source.Code(c)
 	i.file.Code(c)
@@ -174,7 +178,9 @@ func (i *intent) Code(c *codec.Codec) {
 	}
 	i.change.Code(c)
 	c.String(&i.xattrName, protocol.MaxNameSize)
-	c.Bytes(&i.data, protocol.MaxDataSize)
+	if !i.isUnlogged {
+		c.Bytes(&i.data, protocol.MaxDataSize)
+	}
 }
 
 // snapshot is the content of a checkpoint.

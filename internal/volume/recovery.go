@@ -54,6 +54,7 @@ func (v *Volume) recover() (err error) {
 func (v *Volume) replayLog(r *redo) (err error) {
 	options := v.options.getLogOptions()
 	options.Snapshot = v.takeSnapshot
+	options.BeforeWrite = v.syncUnloggedFiles
 	options.OnFailure = func(err error) { _ = v.fail(err) }
 	v.log, err = wal.Open(options, v.restoreSnapshot, func(position wal.Position, data []byte) error {
 		next := new(record)

@@ -177,6 +177,10 @@ func (r *redo) completeUnfinished(isSynced bool) error {
 		if change.intent.isSynced != isSynced {
 			continue
 		}
+		if in := change.intent; in.isUnlogged { // it is undone, and its client replays or retransmits it
+			r.volume.applyRecord(change.position, &record{mark: &mark{file: in.file, session: change.id.session, size: in.priorSize, modifyTime: in.priorModifyTime}})
+			continue
+		}
 		end, err := r.applyIntent(change)
 		if err != nil {
 			return fmt.Errorf("complete the %v at log position %d: %w", change.intent.op, change.position, err)

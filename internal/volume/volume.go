@@ -17,8 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"nelmark.example/nelfs/internal/filelock"
 	"nelmark.example/nelfs/internal/hold"
 	"nelmark.example/nelfs/internal/keylock"
@@ -39,7 +37,7 @@ var errClosed = errors.New("the volume is closed")
 // Volume is an exported tree with its log, sessions, locks and orphans.
 type Volume struct {
 	options   Options
-	startTime unix.Timespec // on the clock that stamps files
+	startTime protocol.Timestamp
 	stateLock *os.File
 	tree      *tree.Tree
 	log       *wal.Log
@@ -59,6 +57,7 @@ type Volume struct {
 	marker      *progressMarker
 	marks       markTable
 	hasReplays  atomic.Bool // false once no mark predates this start
+	unlogged    unloggedFiles
 	backlog     backlog
 	isServing   bool
 
@@ -79,7 +78,6 @@ func Open(options Options) (*Volume, error) {
 func open(options Options) (_ *Volume, err error) {
 	options.setDefaults()
 	v := &Volume{options: options, sessions: session.NewTable(), fileLocks: filelock.NewTable(), stopped: make(chan struct{})}
-	_ = unix.ClockGettime(unix.CLOCK_REALTIME, &v.startTime) // fails only for an invalid clock
 	v.admissions.initialize(options.Clock)
 	v.marks.initialize()
 	v.backlog.initialize()
@@ -101,6 +99,9 @@ func open(options Options) (_ *Volume, err error) {
 		return nil, err
 	}
 	if v.clock, err = openFileClock(); err != nil {
+		return nil, err
+	}
+	if v.startTime, err = v.clock.read(); err != nil {
 		return nil, err
 	}
 	v.reaper = orphan.NewReaper(v.orphans, &v.keys, v.freeOrphan)
@@ -132,6 +133,9 @@ func (v *Volume) Close() (err error) {
 	}
 	if v.log != nil {
 		err = cmp.Or(err, v.log.Close())
+	}
+	for _, file := range v.unlogged.takeAll() {
+		file.Close()
 	}
 	if v.marker != nil {
 		v.marker.file.Close()

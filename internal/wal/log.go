@@ -36,6 +36,9 @@ type Options struct {
 	// was replayed, or whose reservation was released, before the call began.
 	// It must not wait for a goroutine that is blocked in Reserve.
 	Snapshot func() ([]byte, error)
+	// BeforeWrite, if set, runs once a batch is complete and before it is
+	// written. An error is a failed flush.
+	BeforeWrite func() error
 	// OnFailure, if set, is called once, in a goroutine of its own, when a
 	// write, flush or checkpoint fails.
 	OnFailure func(error)
@@ -203,7 +206,13 @@ func (l *Log) flushLocked(position Position) error {
 		batch, start, end := l.batch, l.batchStart, l.getEndLocked()
 		l.flushing, l.batchStart, l.batch, l.spare = true, end, l.spare, nil
 		l.mutex.Unlock()
-		err := l.files.writeBatch(batch, start)
+		var err error
+		if l.options.BeforeWrite != nil {
+			err = l.options.BeforeWrite()
+		}
+		if err == nil {
+			err = l.files.writeBatch(batch, start)
+		}
 		l.mutex.Lock()
 		if err == nil {
 			l.durable.Store(end)
