@@ -52,7 +52,7 @@ Plain `getent` over SSSD 2.8 still showed a removed membership, and did so with 
 
 ## Evidence
 
-`make test-revocation` at commit 4e1b268, in 21 minutes on an overloaded machine: 9,568 revocations of seven kinds under 3,001,914 calls from two mounts. 90,169 calls overlapped a revocation and 899,631 followed one. None of those that followed succeeded, and Porcupine accepted every round. `FuzzFrames` ran 1.6 million inputs with no failure.
+`make test-revocation` at commit 4e1b268, in 21 minutes on an overloaded machine: 9,568 revocations of seven kinds under 3,001,914 calls from two mounts. 90,169 calls overlapped a revocation and 899,631 followed one. None of those that followed succeeded, and Porcupine accepted every round. The same run at commit 2a17f90, with redo, also had no violation: 9,438 revocations, 3,001,936 calls, 893,169 of them after a revocation. `FuzzFrames` ran 1.6 million inputs with no failure.
 
 The checker reports violations against servers that ignore their database and against a client that reuses one verdict; both are permanent tests. Each of these edits to the product made its test fail: accepting `..`, following symlinks, comparing 15 of an authenticator's 16 bytes, one key for all hosts, sessions not bound to a host, no repeated open check, no second pass for dropped groups, a refresh that discards nothing, and a lease ten times as long.
 
