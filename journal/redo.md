@@ -27,11 +27,15 @@ The first design told whether a chmod was applied by its ctime. That breaks once
 
 Directories and symlinks cannot be made without a name. Making them in a staging directory and renaming would need the parent's default ACL, setgid bit, project and flags to be imitated. They flush their outcome instead: two log flushes, still no journal commit. A standby's files will all need aliases, so mirroring must move this table from the checkpoint to an on-disk index; `tree.Aliases` is the only code that knows.
 
+Wrong guess: that a kernel ID is never issued twice. ext4 draws generations at random, but XFS adds one to the inode's last, so after a power loss it issues the lost files' IDs again, to other files. The power-loss test through real mounts found it as a directory's mtime landing on a file; the same confusion could have put one file's data in another. Tombstones for lost IDs would grow with every power loss. On XFS the ID now includes 32 bits of the birth time, at the cost of one statx for each open by ID.
+
 ## Times
 
 Go's clock runs up to a tick ahead of the kernel's file stamps, so `touch a; mkdir d` could make `d` older than `a`. The intent's time comes from touching a memfd, which is the kernel's own clock, multigrain floor included.
 
 Wrong guess: that a directory could keep the kernel's mtime, logged in the outcome and flushed within 10 ms. The crash test rightly failed: an acknowledged rename's directory mtime changed when power was cut before that flush. Directories now get the intent's time. Plain `max` would let a late change leave the mtime as it was, which hides a new entry from Python's import cache, so a late change takes the next nanosecond and flushes its outcome.
+
+XFS also sets the mtime of a directory that RENAME_EXCHANGE moves to another parent, and ext4 does not. The power-loss history found that time changing in a redo; it is now one of the logged stamps.
 
 ## Deferred writes
 

@@ -25,7 +25,7 @@ type key struct {
 func makeKey(file protocol.FileID, kind protocol.HoldSet) key {
 	// Inode numbers have at most 56 bits, and the flag in the top bit.
 	high := uint32(file.Inode >> 32)
-	return key{uint32(file.Inode), high ^ uint32(bits.TrailingZeros8(uint8(kind)))<<28, file.Generation}
+	return key{uint32(file.Inode), high ^ uint32(bits.TrailingZeros8(uint8(kind)))<<28, uint32(file.Generation ^ file.Generation>>32)}
 }
 
 type entry struct {

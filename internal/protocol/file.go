@@ -13,7 +13,7 @@ import (
 // same time never share an Inode.
 type FileID struct {
 	Inode      uint64
-	Generation uint32
+	Generation uint64
 }
 
 // Code implements codec.Message.

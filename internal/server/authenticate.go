@@ -37,7 +37,7 @@ func (s *signer) sign(file protocol.FileID, handle *protocol.Handle) protocol.Au
 	state, _ := s.states.Get().(*signerState)
 	defer s.states.Put(state)
 	order := binary.LittleEndian
-	input := order.AppendUint32(order.AppendUint64(state.buffer[:0], file.Inode), file.Generation)
+	input := order.AppendUint64(order.AppendUint64(state.buffer[:0], file.Inode), file.Generation)
 	if handle != nil {
 		input = order.AppendUint32(order.AppendUint32(order.AppendUint32(input, handle.Access), handle.Opener.UID), handle.Opener.GID)
 		for _, group := range handle.Opener.Groups {

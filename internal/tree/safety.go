@@ -31,6 +31,7 @@ func CheckFileSystem(directory string) error {
 	var cause error
 	switch status.Type {
 	case unix.XFS_SUPER_MAGIC:
+		cause = checkXFS(directory)
 	case unix.EXT4_SUPER_MAGIC:
 		cause = checkExt4(directory)
 	case unix.TMPFS_MAGIC:
@@ -42,6 +43,14 @@ func CheckFileSystem(directory string) error {
 		return fmt.Errorf("%q: %w: %w", directory, ErrUnsafeFileSystem, cause)
 	}
 	return nil
+}
+
+func checkXFS(directory string) error {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, directory, 0, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME != 0 {
+		return err
+	}
+	return errors.New("XFS version 4 has no birth times, which file IDs need; copy the tree to a new file system")
 }
 
 func checkExt4(directory string) error {

@@ -1,10 +1,13 @@
 // Package tree reaches the inodes of a backing file system by file ID.
 //
 // A file ID is the inode number and generation, so it converts to and from the
-// kernel's file handle with no index, except for the few files in Aliases.
+// kernel's file handle with no index, except for the few files in Aliases. On XFS
+// the upper half of Generation comes from the birth time: XFS counts generations
+// up, so after a power loss it issues those of the lost files again.
 package tree
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -76,21 +79,25 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 	if id = file.KernelID; id.Inode&syntheticBit != 0 {
 		return nil, unix.ESTALE
 	}
-	order := binary.NativeEndian
+	order, generation := binary.NativeEndian, uint32(id.Generation)
 	handleType, handle := int32(handleInode32), make([]byte, 0, 12)
 	switch t.fileSystemType {
 	case unix.XFS_SUPER_MAGIC:
-		handleType, handle = handleXFSInode64, order.AppendUint32(order.AppendUint64(handle, id.Inode), id.Generation)
+		handleType, handle = handleXFSInode64, order.AppendUint32(order.AppendUint64(handle, id.Inode), generation)
 	case unix.TMPFS_MAGIC:
-		handle = order.AppendUint32(order.AppendUint32(order.AppendUint32(handle, id.Generation), uint32(id.Inode)), uint32(id.Inode>>32))
+		handle = order.AppendUint32(order.AppendUint32(order.AppendUint32(handle, generation), uint32(id.Inode)), uint32(id.Inode>>32))
 	default:
-		handle = order.AppendUint32(order.AppendUint32(handle, uint32(id.Inode)), id.Generation)
+		handle = order.AppendUint32(order.AppendUint32(handle, uint32(id.Inode)), generation)
 	}
 	fd, err := openByHandle(t.rootFD, unix.NewFileHandle(handleType, handle), flags|unix.O_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
 	file.FD = fd
+	if birth, err := t.readBirth(fd, ""); err != nil || birth != id.Generation>>32 {
+		file.Close()
+		return nil, cmp.Or(err, error(unix.ESTALE))
+	}
 	return file, nil
 }
 
@@ -155,21 +162,41 @@ func (t *Tree) readKernelID(fd int, path string) (id protocol.FileID, mountID in
 	if err == nil {
 		id, err = t.decodeHandle(handle)
 	}
+	if err != nil {
+		return id, mountID, err
+	}
+	birth, err := t.readBirth(fd, path)
+	id.Generation |= birth << 32
 	return id, mountID, err
+}
+
+// readBirth returns the upper half of a file's Generation.
+func (t *Tree) readBirth(fd int, path string) (uint64, error) {
+	if t.fileSystemType != unix.XFS_SUPER_MAGIC {
+		return 0, nil
+	}
+	file := File{FD: fd, Path: path}
+	err := file.Stat()
+	birth := file.Attributes.BirthTime
+	return uint64(uint32(birth.Seconds)*1e9 + birth.Nanoseconds), err
 }
 
 func (t *Tree) decodeHandle(handle unix.FileHandle) (protocol.FileID, error) {
 	order, words := binary.NativeEndian, handle.Bytes()
 	switch {
 	case t.fileSystemType == unix.TMPFS_MAGIC && len(words) == 12:
-		return protocol.FileID{Inode: uint64(order.Uint32(words[4:])) | uint64(order.Uint32(words[8:]))<<32, Generation: order.Uint32(words)}, nil
+		return protocol.FileID{Inode: uint64(order.Uint32(words[4:])) | uint64(order.Uint32(words[8:]))<<32, Generation: uint64(order.Uint32(words))}, nil
 	case handle.Type() == handleXFSInode64 && len(words) == 12:
-		return protocol.FileID{Inode: order.Uint64(words), Generation: order.Uint32(words[8:])}, nil
+		return protocol.FileID{Inode: order.Uint64(words), Generation: uint64(order.Uint32(words[8:]))}, nil
 	case handle.Type() == handleInode32 && len(words) == 8:
-		return protocol.FileID{Inode: uint64(order.Uint32(words)), Generation: order.Uint32(words[4:])}, nil
+		return protocol.FileID{Inode: uint64(order.Uint32(words)), Generation: uint64(order.Uint32(words[4:]))}, nil
 	}
 	return protocol.FileID{}, fmt.Errorf("unsupported file handle type %#x; use ext4 or XFS", handle.Type())
 }
+
+// ModifiesExchangedDirectories reports whether RENAME_EXCHANGE sets the mtime of
+// a directory that gets another parent (xfs_dir_exchange_children).
+func (t *Tree) ModifiesExchangedDirectories() bool { return t.fileSystemType == unix.XFS_SUPER_MAGIC }
 
 // Sync makes everything on the file system durable.
 func (t *Tree) Sync() error { return unix.Syncfs(t.rootFD) }

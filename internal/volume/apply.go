@@ -26,6 +26,7 @@ type execution struct {
 	fileSet
 	volume               *Volume
 	parent, sourceParent *tree.File
+	moved                [2]*tree.File
 	payload              []byte // of a write
 	count                uint64 // bytes written
 	hasSynced            bool   // the target
@@ -97,6 +98,9 @@ func (e *execution) openFiles() (err error) {
 	}
 	open(&e.parent, e.entry.parent, unix.O_PATH)
 	open(&e.sourceParent, e.source.parent, unix.O_PATH)
+	for index, id := range e.movedDirectories {
+		open(&e.moved[index], id, unix.O_PATH)
+	}
 	switch {
 	case e.op == protocol.OpRename, e.isCreation(): // they need only the ID
 	case e.isUnprotected: // settleFiles sets the flag again, after a crash in between too
@@ -226,8 +230,8 @@ func (e *execution) finish(callErr error) (*record, error) {
 }
 
 // stampDirectories leaves the tree alone in recovery, which sets all mtimes at its end.
-func (e *execution) stampDirectories(stamps *[2]directoryStamp) (err error) {
-	for index, directory := range [...]*tree.File{e.parent, e.sourceParent} {
+func (e *execution) stampDirectories(stamps *[4]directoryStamp) (err error) {
+	for index, directory := range [...]*tree.File{e.parent, e.sourceParent, e.moved[0], e.moved[1]} {
 		if directory == nil || e.op == protocol.OpCreateTemporary || index > 0 && directory.ID == e.parent.ID {
 			continue
 		}

@@ -15,7 +15,7 @@ import (
 const formatVersion = 2
 
 // maxOutcomeSize bounds the encoding of a record that has only an ID and an outcome.
-const maxOutcomeSize = 384
+const maxOutcomeSize = 512
 
 // requestID names a mutation.
 type requestID struct {
@@ -85,15 +85,17 @@ func (r *record) Code(c *codec.Codec) {
 type effects struct {
 	isSynced bool            // the intent's file is durable, data included
 	kernelID protocol.FileID // of a new file
-	stamps   [2]directoryStamp
+	stamps   [4]directoryStamp
 }
 
 func (e *effects) Code(c *codec.Codec) {
 	c.Bool(&e.isSynced)
 	e.kernelID.Code(c)
 	for index := range e.stamps {
-		e.stamps[index].directory.Code(c)
-		e.stamps[index].modifyTime.Code(c)
+		stamp := &e.stamps[index]
+		if stamp.directory.Code(c); stamp.directory != (protocol.FileID{}) {
+			stamp.modifyTime.Code(c)
+		}
 	}
 }
 
@@ -131,6 +133,8 @@ type intent struct {
 	// orphan is the file that loses its last name or, in a link, gains its first.
 	orphan           protocol.FileID
 	removedDirectory protocol.FileID
+	// movedDirectories get a new parent and, for their "..", a new mtime.
+	movedDirectories [2]protocol.FileID
 
 	open session.Open // what the reply's handle may give
 
@@ -166,6 +170,9 @@ func (i *intent) Code(c *codec.Codec) {
 	i.file.Code(c)
 	i.orphan.Code(c)
 	i.removedDirectory.Code(c)
+	for index := range i.movedDirectories {
+		i.movedDirectories[index].Code(c)
+	}
 	i.open.Code(c)
 	codec.Unsigned(c, &i.priorSize)
 	c.Bool(&i.hadXattr)

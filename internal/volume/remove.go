@@ -5,6 +5,7 @@ import (
 
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/session"
+	"nelmark.example/nelfs/internal/tree"
 )
 
 // checkPresent gives the errors of looking the name up as the user.
@@ -111,6 +112,12 @@ func prepareRename(p *plan) error {
 	in.source, in.entry, in.file, in.mode = source.getEntryName(), destination.getEntryName(), source.child.ID, request.Mode
 	if request.Mode&unix.RENAME_EXCHANGE == 0 {
 		p.planRemoval(destination)
+	} else if source.parent.ID != destination.parent.ID && p.volume.tree.ModifiesExchangedDirectories() {
+		for index, moved := range [...]*tree.File{source.child, destination.child} {
+			if moved.Attributes.IsDirectory() {
+				in.movedDirectories[index] = moved.ID
+			}
+		}
 	}
 	return nil
 }

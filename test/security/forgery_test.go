@@ -17,7 +17,7 @@ import (
 func getFileID(t *testing.T, path string) protocol.FileID {
 	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, 0)
 	require.NoError(t, err)
-	return protocol.FileID{Inode: uint64(binary.NativeEndian.Uint32(handle.Bytes())), Generation: binary.NativeEndian.Uint32(handle.Bytes()[4:])}
+	return protocol.FileID{Inode: uint64(binary.NativeEndian.Uint32(handle.Bytes())), Generation: uint64(binary.NativeEndian.Uint32(handle.Bytes()[4:]))}
 }
 
 // listAlterations returns each value that differs from original in one bit of its encoding.
