@@ -18,36 +18,32 @@ import (
 const AnonymousID = 65534
 
 // signer authenticates the nodes and handles of one host and volume.
+// A sync.Pool of states would miss on most calls with thousands of connections.
 type signer struct {
-	states sync.Pool // of *signerState
-}
-
-type signerState struct {
+	mu     sync.Mutex
 	mac    hash.Hash
 	buffer []byte
 }
 
-func newSigner(key []byte) *signer {
-	return &signer{states: sync.Pool{New: func() any { return &signerState{mac: hmac.New(sha256.New, key)} }}}
-}
+func newSigner(key []byte) *signer { return &signer{mac: hmac.New(sha256.New, key)} }
 
 // sign returns the authenticator of a node or, if handle is not nil, of a
 // handle on it. The two inputs differ in length.
 func (s *signer) sign(file protocol.FileID, handle *protocol.Handle) protocol.Authenticator {
-	state, _ := s.states.Get().(*signerState)
-	defer s.states.Put(state)
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	order := binary.LittleEndian
-	input := order.AppendUint64(order.AppendUint64(state.buffer[:0], file.Inode), file.Generation)
+	input := order.AppendUint64(order.AppendUint64(s.buffer[:0], file.Inode), file.Generation)
 	if handle != nil {
 		input = order.AppendUint32(order.AppendUint32(order.AppendUint32(input, handle.Access), handle.Opener.UID), handle.Opener.GID)
 		for _, group := range handle.Opener.Groups {
 			input = order.AppendUint32(input, group)
 		}
 	}
-	state.mac.Reset()
-	state.mac.Write(input)
-	state.buffer = state.mac.Sum(input[:0])
-	return protocol.Authenticator(state.buffer)
+	s.mac.Reset()
+	s.mac.Write(input)
+	s.buffer = s.mac.Sum(input[:0])
+	return protocol.Authenticator(s.buffer)
 }
 
 func (s *signer) isAuthentic(claimed protocol.Authenticator, file protocol.FileID, handle *protocol.Handle) bool {
