@@ -27,6 +27,7 @@ type connection struct {
 	cancel      context.CancelFunc
 	callTokens  tokens
 	bulkTokens  tokens
+	backlog     chan *volume.Call // small reads that wait for a read token
 	activeCalls sync.WaitGroup
 	lockWaits   lockWaits
 
@@ -46,6 +47,7 @@ func newConnection(server *Server, socket net.Conn, host string) *connection {
 		logger:     server.options.Logger.With("host", host),
 		callTokens: make(tokens, protocol.MaxCallCount),
 		bulkTokens: make(tokens, maxBulkCount),
+		backlog:    make(chan *volume.Call, maxBatchSize-1),
 		isWelcomed: make(chan struct{}),
 	}
 	c.ctx, c.cancel = context.WithCancel(server.ctx)
@@ -72,6 +74,7 @@ func (c *connection) serve(acceptNumber uint64) {
 	err := c.greet(acceptNumber)
 	if err == nil {
 		go c.watchVolume()
+		c.activeCalls.Go(c.drainBacklog)
 		err = c.readRequests()
 		c.cancel()
 		c.link.Account.Close()

@@ -34,6 +34,8 @@ func (c *connection) dispatch(call *volume.Call) {
 		c.startCall(call, c.volume.mutations, func() {
 			_ = c.volume.Mutate(call) // an error has stopped the volume, which suppresses the reply
 		})
+	case request.Length <= maxSmallReplySize && len(request.Data) == 0:
+		c.startSmallRead(call)
 	default:
 		c.startCall(call, c.volume.reads, func() { c.volume.Read(call) })
 	}
