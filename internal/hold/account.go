@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,14 +64,17 @@ func (a *Account) Grant(file protocol.FileID, kinds protocol.HoldSet) {
 		k := makeKey(file, kind)
 		shard := a.table.getShard(k)
 		shard.mu.Lock()
-		e, exists := shard.get(k, a.holder.index)
-		if !exists || e.account < a.number {
-			e = entry{holder: a.holder.index, account: a.number}
+		index, exists := shard.find(k, a.holder.index)
+		if !exists {
+			shard.entries = slices.Insert(shard.entries, index, entry{key: k, holder: a.holder.index})
+		}
+		e := &shard.entries[index]
+		if e.account < a.number {
+			e.account, e.count = a.number, 0
 			a.count.Add(1)
 		}
 		if e.account == a.number { // otherwise the connection has been replaced
 			e.count++
-			shard.put(k, e)
 		}
 		shard.mu.Unlock()
 	}
@@ -81,19 +85,16 @@ func (a *Account) Release(hold protocol.Hold) {
 	k := makeKey(hold.File, hold.Kind)
 	shard := a.table.getShard(k)
 	shard.mu.Lock()
-	e, exists := shard.get(k, a.holder.index)
-	exists = exists && e.account == a.number
-	e.count -= hold.Count // both sides count modulo 2^32
-	switch {
-	case !exists:
-	case e.count != 0:
-		shard.put(k, e)
-	default:
-		shard.remove(k, a.holder.index)
-		a.count.Add(-1)
+	isLast := false
+	if index, exists := shard.find(k, a.holder.index); exists && shard.entries[index].account == a.number {
+		shard.entries[index].count -= hold.Count // both sides count modulo 2^32
+		if isLast = shard.entries[index].count == 0; isLast {
+			shard.setEntries(slices.Delete(shard.entries, index, index+1))
+			a.count.Add(-1)
+		}
 	}
 	shard.mu.Unlock()
-	if exists && e.count == 0 && hold.Kind == protocol.HoldReference {
+	if isLast && hold.Kind == protocol.HoldReference {
 		a.table.listener.OnRelease(hold.File)
 	}
 }

@@ -66,10 +66,7 @@ func TestSweepFreesOnlyVoidEntries(t *testing.T) {
 	table.Sweep()
 	entryCount := 0
 	for index := range table.shards {
-		entryCount += len(table.shards[index].sole)
-		for _, entries := range table.shards[index].shared {
-			entryCount += len(entries)
-		}
+		entryCount += len(table.shards[index].entries)
 	}
 	require.Equal(t, 2, entryCount)
 	require.Equal(t, []*Account{table.GetAccount(2)}, table.FindAccounts(testFile, protocol.HoldReference))

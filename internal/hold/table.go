@@ -9,66 +9,12 @@
 package hold
 
 import (
-	"maps"
-	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
 	"nelmark.example/nelfs/internal/protocol"
 )
-
-// key and entry have no pointers and 4-byte alignment: a map slot takes 24 bytes.
-type key struct {
-	inodeLow, inodeHighAndKind, generation uint32
-}
-
-func makeKey(file protocol.FileID, kind protocol.HoldSet) key {
-	// Inode numbers have at most 56 bits, and the flag in the top bit.
-	high := uint32(file.Inode >> 32)
-	return key{uint32(file.Inode), high ^ uint32(bits.TrailingZeros8(uint8(kind)))<<28, uint32(file.Generation ^ file.Generation>>32)}
-}
-
-type entry struct {
-	holder  uint32 // holder.index
-	account uint32 // Account.number
-	count   uint32
-}
-
-// A key is in sole or in shared, never in both.
-type shard struct {
-	mu     sync.Mutex
-	sole   map[key]entry
-	shared map[key]map[uint32]entry // by holder.index
-}
-
-func (s *shard) get(k key, holder uint32) (entry, bool) {
-	if e, ok := s.sole[k]; ok {
-		return e, e.holder == holder
-	}
-	e, ok := s.shared[k][holder]
-	return e, ok
-}
-
-func (s *shard) put(k key, e entry) {
-	if entries := s.shared[k]; entries != nil {
-		entries[e.holder] = e
-	} else if other, ok := s.sole[k]; ok && other.holder != e.holder {
-		delete(s.sole, k)
-		s.shared[k] = map[uint32]entry{other.holder: other, e.holder: e}
-	} else {
-		s.sole[k] = e
-	}
-}
-
-// remove deletes an entry that exists.
-func (s *shard) remove(k key, holder uint32) {
-	entries := s.shared[k]
-	delete(entries, holder)
-	if len(entries) == 0 {
-		delete(s.shared, k)
-		delete(s.sole, k)
-	}
-}
 
 // holder is a session. Table.mu guards its fields.
 type holder struct {
@@ -89,7 +35,7 @@ type Listener interface {
 // Table is the holds of one volume.
 type Table struct {
 	listener  Listener
-	shards    [256]shard
+	shards    [1 << shardBits]shard
 	createdAt time.Time
 
 	mu              sync.RWMutex
@@ -103,14 +49,10 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable(listener Listener) *Table {
-	t := &Table{listener: listener, createdAt: time.Now(), byIndex: map[uint32]*holder{}, bySession: map[uint64]*holder{}}
-	for index := range t.shards {
-		t.shards[index].sole, t.shards[index].shared = map[key]entry{}, map[key]map[uint32]entry{}
-	}
-	return t
+	return &Table{listener: listener, createdAt: time.Now(), byIndex: map[uint32]*holder{}, bySession: map[uint64]*holder{}}
 }
 
-func (t *Table) getShard(k key) *shard { return &t.shards[k.inodeLow*0x9e3779b1>>24] }
+func (t *Table) getShard(k key) *shard { return &t.shards[k.inodeLow*0x9e3779b1>>(32-shardBits)] }
 
 // AddSession registers a session. One that isUnknown may hold any file until it reasserts.
 func (t *Table) AddSession(session uint64, isUnknown, mayHavePages bool) {
@@ -175,18 +117,12 @@ func (t *Table) FindAccounts(file protocol.FileID, kind protocol.HoldSet) (accou
 	shard := t.getShard(k)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	add := func(e entry) {
+	for index, _ := shard.find(k, 0); index < len(shard.entries) && shard.entries[index].key == k; index++ {
 		t.mu.RLock()
-		defer t.mu.RUnlock()
-		if t.isValidLocked(e) {
+		if e := shard.entries[index]; t.isValidLocked(e) {
 			accounts = append(accounts, t.byIndex[e.holder].current)
 		}
-	}
-	if e, ok := shard.sole[k]; ok {
-		add(e)
-	}
-	for _, e := range shard.shared[k] {
-		add(e)
+		t.mu.RUnlock()
 	}
 	return accounts
 }
@@ -217,11 +153,7 @@ func (t *Table) Sweep() {
 		shard := &t.shards[index]
 		shard.mu.Lock()
 		t.mu.RLock()
-		maps.DeleteFunc(shard.sole, func(_ key, e entry) bool { return !t.isValidLocked(e) })
-		maps.DeleteFunc(shard.shared, func(_ key, entries map[uint32]entry) bool {
-			maps.DeleteFunc(entries, func(_ uint32, e entry) bool { return !t.isValidLocked(e) })
-			return len(entries) == 0
-		})
+		shard.setEntries(slices.DeleteFunc(shard.entries, func(e entry) bool { return !t.isValidLocked(e) }))
 		t.mu.RUnlock()
 		shard.mu.Unlock()
 	}
