@@ -12,9 +12,16 @@ import (
 	"nelmark.example/nelfs/internal/pki"
 )
 
+// heapBallast keeps the garbage collector from running after every few megabytes
+// while the heap is small. It is never touched, so it is not resident itself.
+var heapBallast []byte //nolint:unused // Only the collector reads it.
+
+const heapBallastSize = 64 << 20
+
 // startDaemon does the setup that the server and the mount share. It returns a
 // logger and credentials whose revocation list is enforced until ctx ends.
 func startDaemon(ctx context.Context, source config.Source, process config.Process, role pki.Role) (*slog.Logger, *pki.Credentials, error) {
+	heapBallast = make([]byte, heapBallastSize)
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	slog.SetDefault(logger)
 	credentials, err := pki.LoadCredentials(source, process.TLS, role)
