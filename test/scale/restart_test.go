@@ -108,6 +108,7 @@ func openLinkedFiles(t *testing.T, fleet *loadgen.Fleet, tree *loadgen.Tree, cou
 // measureRestart closes sentinel while the server is down. The server may free
 // it only after every client has reasserted its handles, which dates that moment.
 func (h *harness) measureRestart(name string, fleet *loadgen.Fleet, crash func(*harness), sentinel *orphan, orphans []*orphan) {
+	h.useImage(func(*os.File) {}) // an early flush keeps the outage short
 	start := time.Now()
 	background := h.startOpenLoop(fleet, loadgen.BuildMix, getBackgroundRate())
 	time.Sleep(selectSize(300*time.Millisecond, 3*time.Second))
@@ -141,13 +142,18 @@ func (h *harness) measureRestart(name string, fleet *loadgen.Fleet, crash func(*
 	h.t.Logf("%s: new calls from serving until all reasserted: %v", name, background.Summarize(servingAt, reassertedAt))
 }
 
-// evictImageFromPageCache empties the cache below the loop device, which a remount leaves warm.
-func (h *harness) evictImageFromPageCache() {
+// useImage flushes the file below the server's loop device, and passes it to use.
+func (h *harness) useImage(use func(*os.File)) {
 	image, err := os.Open(filepath.Join(h.GetDirectory(), serverNode, "disk.img"))
 	require.NoError(h.t, err)
 	defer image.Close()
 	require.NoError(h.t, image.Sync())
-	require.NoError(h.t, unix.Fadvise(int(image.Fd()), 0, 0, unix.FADV_DONTNEED))
+	use(image)
+}
+
+// evictImageFromPageCache empties the cache below the loop device, which a remount leaves warm.
+func (h *harness) evictImageFromPageCache() {
+	h.useImage(func(image *os.File) { require.NoError(h.t, unix.Fadvise(int(image.Fd()), 0, 0, unix.FADV_DONTNEED)) })
 }
 
 // countAllocated returns the number of orphans whose inode still exists on the server's disk.
