@@ -6,6 +6,7 @@ package scale_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -129,8 +130,9 @@ func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(ne
 func (h *harness) resetConnections() {
 	for _, value := range h.sockets.Range {
 		socket := value.(*net.TCPConn)
-		require.NoError(h.t, socket.SetLinger(0))
-		require.NoError(h.t, socket.Close())
+		if err := errors.Join(socket.SetLinger(0), socket.Close()); err != nil {
+			require.ErrorIs(h.t, err, net.ErrClosed) // the client gave up on the silent server first
+		}
 	}
 }
 
