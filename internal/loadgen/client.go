@@ -1,7 +1,6 @@
 package loadgen
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"path"
@@ -74,6 +73,24 @@ func (c *Client) checkFileSize(request *protocol.Request, expectedSize uint64) (
 	return reply, nil
 }
 
+// ListDirectory returns the names in path, in the server's order.
+func (c *Client) ListDirectory(path string) (names []string, err error) {
+	opened, err := c.call(&protocol.Request{Op: protocol.OpOpen, Target: protocol.Location{Path: path}, OpenFlags: unix.O_DIRECTORY}, 0)
+	if err != nil {
+		return nil, err
+	}
+	request := &protocol.Request{Op: protocol.OpReadDirectory, Target: protocol.Location{Base: opened.GetLastEntry().Node}, Handle: opened.Handle, Length: 32 << 10}
+	for {
+		reply, err := c.call(request, 0)
+		if err != nil || len(reply.Listing) == 0 {
+			return names, err
+		}
+		for _, entry := range reply.Listing {
+			names, request.Offset = append(names, entry.Name), entry.NextOffset
+		}
+	}
+}
+
 // descriptor is an open file with its holds.
 type descriptor struct {
 	client *Client
@@ -94,10 +111,10 @@ func (c *Client) openFile(op protocol.Op, target protocol.Location, flags uint32
 func (d descriptor) Close() { d.client.session.Release(d.node.ID, d.holds) }
 
 // checkData reads length bytes from offset 0.
-func (d descriptor) checkData(length int, expected []byte) error {
+func (d descriptor) checkData(length int, isExpected func(data []byte) bool) error {
 	reply, err := d.client.call(&protocol.Request{Op: protocol.OpRead, Target: protocol.Location{Base: d.node}, Handle: d.handle, Length: uint64(length)}, 0)
-	if err == nil && !bytes.Equal(reply.Data, expected) {
-		return fmt.Errorf("%w: the %d bytes read from inode %d differ from the %d bytes expected", ErrWrongAnswer, len(reply.Data), d.node.ID.Inode, len(expected))
+	if err == nil && !isExpected(reply.Data) {
+		return fmt.Errorf("%w: the %d bytes read from inode %d differ from its content", ErrWrongAnswer, len(reply.Data), d.node.ID.Inode)
 	}
 	return err
 }
@@ -148,4 +165,6 @@ func (c *Client) openAt(target protocol.Location, tree *Tree, index int) (*File,
 }
 
 // Verify reads and checks the file's data.
-func (f *File) Verify() error { return f.checkData(f.tree.DataSize, f.tree.generateData(f.index)) }
+func (f *File) Verify() error {
+	return f.checkData(f.tree.DataSize, func(data []byte) bool { return f.tree.isData(f.index, data) })
+}

@@ -71,7 +71,7 @@ func (m *mutator) runStep() (err error) {
 			Op: protocol.OpRename, Mode: unix.RENAME_NOREPLACE,
 			Target: protocol.Location{Path: m.firstPath}, Destination: &protocol.Location{Path: m.secondPath},
 		}, 0)
-		return errors.Join(err, m.file.checkData(len(m.data)+1, m.data))
+		return errors.Join(err, m.file.checkData(len(m.data)+1, func(data []byte) bool { return bytes.Equal(data, m.data) }))
 	case stepMakeDirectory:
 		return m.client.callPath(protocol.OpMakeNode, m.firstPath, unix.S_IFDIR|0o755, 0)
 	case stepUnlink:

@@ -19,8 +19,8 @@ const filesPerDirectory = 1000
 type Tree struct {
 	Name      string // of the top directory
 	FileCount int
-	// The first DataFileCount files start with DataSize bytes of data. All
-	// other bytes are holes, so that millions of files fit on a small disk.
+	// The first DataFileCount files start with DataSize bytes of data, a multiple
+	// of 8. All other bytes are holes, so that millions of files fit on a small disk.
 	DataFileCount, DataSize int
 }
 
@@ -32,13 +32,29 @@ func (t Tree) GetPath(index int) string {
 // getSize differs for every file, so that attributes identify the file.
 func (t Tree) getSize(index int) uint64 { return uint64(t.DataSize + index) }
 
-// generateData returns the first DataSize bytes of a file.
-func (t Tree) generateData(index int) []byte {
-	data := make([]byte, t.DataSize)
-	for offset := 0; index < t.DataFileCount && offset+8 <= len(data); offset += 8 {
-		binary.LittleEndian.PutUint64(data[offset:], uint64(index+1)<<32|uint64(offset))
+// getWord returns the eight bytes of a file at offset.
+func (t Tree) getWord(index, offset int) uint64 {
+	if index >= t.DataFileCount {
+		return 0
+	}
+	return uint64(index+1)<<32 | uint64(offset)
+}
+
+func (t Tree) generateData(index int) (data []byte) {
+	for offset := 0; offset < t.DataSize; offset += 8 {
+		data = binary.LittleEndian.AppendUint64(data, t.getWord(index, offset))
 	}
 	return data
+}
+
+// isData reports whether data is the first DataSize bytes of a file. It does not allocate.
+func (t Tree) isData(index int, data []byte) bool {
+	for offset := 0; offset+8 <= len(data); offset += 8 {
+		if binary.LittleEndian.Uint64(data[offset:]) != t.getWord(index, offset) {
+			return false
+		}
+	}
+	return len(data) == t.DataSize
 }
 
 // Create writes the tree directly into exportDirectory, whose server must not be running.

@@ -12,7 +12,9 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/exec"
 	"regexp"
+	"runtime"
 	"strconv"
 	"sync"
 	"testing"
@@ -27,9 +29,11 @@ import (
 )
 
 var (
-	isFullSize   = flag.Bool("full", false, "run at full size: 4,000 clients and 8 million handles")
-	fullSizeRate = flag.Float64("rate", 4200, "background calls/s at full size; the default is 250,000 over 60 servers")
-	pprofAddress = flag.String("server-pprof", "", "loopback `address` on which the server serves profiles")
+	isFullSize        = flag.Bool("full", false, "run at full size: 4,000 clients and 8 million handles")
+	fullSizeRate      = flag.Float64("rate", 4200, "background calls/s at full size; the default is 250,000 over 60 servers")
+	fullSizeFileCount = flag.Int("files", 100_000, "files in the working set at full size")
+	serverCPUCount    = flag.Int("server-cpus", 0, "give the server this many CPUs, and the clients the rest; 0 shares all")
+	pprofAddress      = flag.String("server-pprof", "", "loopback `address` on which the server serves profiles")
 )
 
 const (
@@ -52,7 +56,7 @@ func getClientCount() int { return selectSize(16, 4000) }
 func getBackgroundRate() float64 { return selectSize(100, *fullSizeRate) }
 
 func newWorkingSet() *loadgen.Tree {
-	return &loadgen.Tree{Name: "working-set", FileCount: selectSize(200, 100_000), DataFileCount: selectSize(100, 10_000), DataSize: 16 << 10}
+	return &loadgen.Tree{Name: "working-set", FileCount: selectSize(200, *fullSizeFileCount), DataFileCount: selectSize(100, 10_000), DataSize: 16 << 10}
 }
 
 // harness is one server without mounts.
@@ -79,6 +83,27 @@ func startHarness(t *testing.T, trees ...*loadgen.Tree) *harness {
 	}
 	h.StartNode(serverNode)
 	return h
+}
+
+// partitionCPUs applies -server-cpus to the running server and to this process.
+func (h *harness) partitionCPUs() {
+	if *serverCPUCount == 0 {
+		return
+	}
+	for pid, cpus := range map[int]string{
+		h.GetPID(serverNode): fmt.Sprintf("0-%d", *serverCPUCount-1),
+		os.Getpid():          fmt.Sprintf("%d-%d", *serverCPUCount, runtime.NumCPU()-1),
+	} {
+		output, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", cpus, strconv.Itoa(pid)).CombinedOutput()
+		require.NoError(h.t, err, "%s", output)
+	}
+}
+
+// readCPUTime returns the user and system time of a process.
+func (h *harness) readCPUTime(pid int) time.Duration {
+	var now unix.Timespec
+	require.NoError(h.t, unix.ClockGettime(int32(^pid<<3|2), &now)) // the clock ID of clock_getcpuclockid
+	return time.Duration(now.Nano())
 }
 
 // useExport does not leave the export open, because that would block CutPower.

@@ -17,29 +17,6 @@ import (
 
 var soakDuration = flag.Duration("soak", 3*time.Second, "duration of TestSoak")
 
-// TestMixes finds each mix's maximum rate, and then its open-loop latency at half of that.
-func TestMixes(t *testing.T) {
-	tree := newWorkingSet()
-	h := startHarness(t, tree)
-	fleet := h.connectFleet(tree, getClientCount(), nil)
-	duration := selectSize(500*time.Millisecond, 10*time.Second)
-	measureLoad := func(description string, started *load) (rate float64) {
-		start := time.Now()
-		time.Sleep(duration)
-		started.stopLoad()
-		summary := started.Summarize(start, time.Now().Add(timelineInterval))
-		require.Positive(t, summary.Count)
-		rate = float64(summary.Count) / time.Since(start).Seconds()
-		t.Logf("%s: %.0f calls/s: %v", description, rate, summary)
-		return rate
-	}
-	for name, mix := range map[string]loadgen.Mix{"build": loadgen.BuildMix, "render": loadgen.RenderMix} {
-		maximumRate := measureLoad(name+" mix, closed loop", h.startClosedLoop(fleet, mix, 1))
-		measureLoad(name+" mix, open loop", h.startOpenLoop(fleet, mix, maximumRate/2))
-	}
-	require.NoError(t, fleet.Verify())
-}
-
 // TestSoak checks that the server's memory, descriptors and state on disk stop
 // growing: the second half's peak may exceed the first half's by a quarter,
 // plus an allowance for the noise of a short run.

@@ -1,0 +1,106 @@
+package scale_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/bench/histogram"
+	"nelmark.example/nelfs/internal/loadgen"
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// measureLoad stops started after a warm-up and a measured period, and returns its rate.
+func (h *harness) measureLoad(description string, fleet *loadgen.Fleet, started *load) (rate float64) {
+	duration, serverPID := selectSize(300*time.Millisecond, 4*time.Second), h.GetPID(serverNode)
+	time.Sleep(duration / 4)
+	start, serverTime, clientTime := time.Now(), h.readCPUTime(serverPID), h.readCPUTime(os.Getpid())
+	initialCount, _ := fleet.GetCounts()
+	time.Sleep(duration)
+	completedCount := 0
+	h.waitUntil("a call has completed", func() bool {
+		completedCount, _ = fleet.GetCounts()
+		return completedCount > initialCount
+	})
+	end, callCount := time.Now(), time.Duration(completedCount-initialCount)
+	serverTime, clientTime = h.readCPUTime(serverPID)-serverTime, h.readCPUTime(os.Getpid())-clientTime
+	started.stopLoad()
+	require.NoError(h.t, fleet.Verify())
+
+	rate, summary := float64(callCount)/end.Sub(start).Seconds(), started.Summarize(start, end)
+	h.t.Logf("%s: %.0f calls/s, p50 %v, p99 %v; CPU per call: server %v, clients %v", description, rate,
+		histogram.Round(summary.P50), histogram.Round(summary.P99), histogram.Round(serverTime/callCount), histogram.Round(clientTime/callCount))
+	return rate
+}
+
+// TestHotServer finds each mix's maximum rate, and then its open-loop latency at half of that.
+func TestHotServer(t *testing.T) {
+	tree := newWorkingSet()
+	h := startHarness(t, tree)
+	fleet := h.connectFleet(tree, getClientCount(), nil)
+	h.partitionCPUs()
+	for name, mix := range map[string]loadgen.Mix{"build": loadgen.BuildMix, "render": loadgen.RenderMix} {
+		h.measureLoad(name+" mix, 16 in flight per client", fleet, h.startClosedLoop(fleet, mix, 16))
+		maximumRate := h.measureLoad(name+" mix, 1 in flight per client", fleet, h.startClosedLoop(fleet, mix, 1))
+		h.measureLoad(name+" mix, open loop", fleet, h.startOpenLoop(fleet, mix, maximumRate/2))
+	}
+}
+
+func TestMutationRate(t *testing.T) {
+	h := startHarness(t)
+	h.partitionCPUs()
+	for _, clientCount := range []int{1, selectSize(4, 64), getClientCount()} {
+		fleet := h.connectFleet(newWorkingSet(), clientCount, nil)
+		h.measureLoad(fmt.Sprint(clientCount, " callers"), fleet, h.startClosedLoop(fleet, loadgen.Mix{}, 1))
+	}
+}
+
+// TestBulkReads reads one file in calls of 1 MiB, so its rates are in MiB/s.
+func TestBulkReads(t *testing.T) {
+	tree := &loadgen.Tree{Name: "large", FileCount: 1, DataFileCount: 1, DataSize: protocol.MaxDataSize}
+	h := startHarness(t, tree)
+	h.partitionCPUs()
+	for _, clientCount := range []int{1, selectSize(2, 32)} {
+		fleet := h.connectFleet(tree, clientCount, nil)
+		h.measureLoad(fmt.Sprint(clientCount, " clients"), fleet, h.startClosedLoop(fleet, loadgen.Mix{Read: 100}, 4))
+	}
+}
+
+// TestLargeDirectory shows how listing time, start-up time and memory grow with the number of files.
+func TestLargeDirectory(t *testing.T) {
+	h := startHarness(t)
+	lister := h.connectFleet(newWorkingSet(), 1, nil).Clients[0]
+	for _, entryCount := range []int{0, selectSize(200, 100_000), selectSize(2000, 1_000_000)} {
+		h.StopNode(serverNode)
+		name := fmt.Sprint("entries-", entryCount)
+		directory, expected := filepath.Join(h.GetExportPath(0), name), map[string]int{".": 1, "..": 1}
+		require.NoError(t, os.Mkdir(directory, 0o755))
+		for index := range entryCount {
+			entry := fmt.Sprintf("frame.%07d.exr", index)
+			require.NoError(t, unix.Mknod(filepath.Join(directory, entry), unix.S_IFREG|0o644, 0))
+			expected[entry] = 1
+		}
+		h.useExport(func(descriptor int) { require.NoError(t, unix.Syncfs(descriptor)) })
+		start := time.Now()
+		h.StartNode(serverNode)
+		t.Logf("%d more files: started in %v with %v", entryCount, histogram.Round(time.Since(start)), h.readUsage())
+
+		_, err := lister.ListDirectory("") // waits for the reconnection
+		require.NoError(t, err)
+		start = time.Now()
+		names, err := lister.ListDirectory(name)
+		require.NoError(t, err)
+		t.Logf("%d entries: listed in %v", entryCount, histogram.Round(time.Since(start)))
+		actual := map[string]int{}
+		for _, listed := range names {
+			actual[listed]++
+		}
+		require.True(t, maps.Equal(expected, actual), "%d names were listed, expected each of %d once", len(names), len(expected))
+	}
+}
