@@ -22,6 +22,16 @@ var nobody = protocol.Credentials{UID: 65534, GID: 65534}
 type Session interface {
 	Call(*protocol.Request) (*protocol.Reply, error)
 	Release(protocol.FileID, protocol.HoldSet)
+	Close()
+}
+
+// CloseSessions closes in parallel, since each Close waits for the server.
+func CloseSessions(sessions []Session) {
+	var group sync.WaitGroup
+	for _, session := range sessions {
+		group.Go(session.Close)
+	}
+	group.Wait()
 }
 
 // Client is one simulated workstation. It is safe for concurrent use.

@@ -17,6 +17,8 @@ type Mix struct {
 var (
 	BuildMix  = Mix{FailedOpen: 63, Open: 7, Stat: 10, Read: 10}
 	RenderMix = Mix{Stat: 65, Access: 20, Read: 14}
+	// Mixes has both by name.
+	Mixes = map[string]Mix{"build": BuildMix, "render": RenderMix}
 )
 
 // readsPerFile is the mean number of reads after which a client opens another

@@ -24,6 +24,11 @@ type Tree struct {
 	DataFileCount, DataSize int
 }
 
+// NewWorkingSet returns the tree that the mixes read: 16 KiB from each file.
+func NewWorkingSet(fileCount int) *Tree {
+	return &Tree{Name: "working-set", FileCount: fileCount, DataFileCount: 10_000, DataSize: 16 << 10}
+}
+
 // GetPath returns a file's path relative to the volume's root.
 func (t Tree) GetPath(index int) string {
 	return fmt.Sprintf("%s/show/sequence/shot/assets/published/%d/%d", t.Name, index/filesPerDirectory, index)

@@ -17,6 +17,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,7 +57,7 @@ func getClientCount() int { return selectSize(16, 4000) }
 func getBackgroundRate() float64 { return selectSize(100, *fullSizeRate) }
 
 func newWorkingSet() *loadgen.Tree {
-	return &loadgen.Tree{Name: "working-set", FileCount: selectSize(200, *fullSizeFileCount), DataFileCount: selectSize(100, 10_000), DataSize: 16 << 10}
+	return loadgen.NewWorkingSet(selectSize(200, *fullSizeFileCount))
 }
 
 // harness is one server without mounts.
@@ -64,8 +65,9 @@ type harness struct {
 	*testcluster.Cluster
 	t *testing.T
 	// sockets holds each session's latest *net.TCPConn, by mount name.
-	sockets      sync.Map
-	sessionCount int
+	sockets         sync.Map
+	sessionCount    int
+	lastConnectedAt atomic.Pointer[time.Time]
 }
 
 // startHarness starts a server whose volume holds trees.
@@ -118,14 +120,7 @@ func (h *harness) useExport(use func(descriptor int)) {
 // If wrap is not nil, it is applied to each connection.
 func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(net.Conn) net.Conn) *loadgen.Fleet {
 	var sessions []loadgen.Session
-	var clients []*client.Client
-	h.t.Cleanup(func() {
-		var group sync.WaitGroup
-		for _, session := range clients {
-			group.Go(session.Close)
-		}
-		group.Wait()
-	})
+	h.t.Cleanup(func() { loadgen.CloseSessions(sessions) })
 	for range clientCount {
 		// Issuing a certificate takes several flushes, so sessions share them.
 		mountName, dial := fmt.Sprint("mount", h.sessionCount), h.NewDialer(fmt.Sprint("host", h.sessionCount/sessionsPerHost), 0)
@@ -138,13 +133,14 @@ func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(ne
 					return nil, err
 				}
 				h.sockets.Store(mountName, connection.(*tls.Conn).NetConn())
+				h.lastConnectedAt.Store(new(time.Now()))
 				if wrap != nil {
 					return wrap(connection), nil
 				}
 				return connection, nil
 			},
 		})
-		clients, sessions = append(clients, session), append(sessions, session)
+		sessions = append(sessions, session)
 	}
 	fleet, err := loadgen.NewFleet(tree, sessions)
 	require.NoError(h.t, err)

@@ -19,7 +19,7 @@ import (
 // measureLoad stops started after a warm-up and a measured period, and returns its rate.
 func (h *harness) measureLoad(description string, fleet *loadgen.Fleet, started *load) (rate float64) {
 	duration, serverPID := selectSize(300*time.Millisecond, 4*time.Second), h.GetPID(serverNode)
-	time.Sleep(duration / 4)
+	time.Sleep(duration * 3 / 4) // both heaps grow to their working size
 	start, serverTime, clientTime := time.Now(), h.readCPUTime(serverPID), h.readCPUTime(os.Getpid())
 	initialCount, _ := fleet.GetCounts()
 	time.Sleep(duration)
@@ -45,7 +45,7 @@ func TestHotServer(t *testing.T) {
 	h := startHarness(t, tree)
 	fleet := h.connectFleet(tree, getClientCount(), nil)
 	h.partitionCPUs()
-	for name, mix := range map[string]loadgen.Mix{"build": loadgen.BuildMix, "render": loadgen.RenderMix} {
+	for name, mix := range loadgen.Mixes {
 		h.measureLoad(name+" mix, 16 in flight per client", fleet, h.startClosedLoop(fleet, mix, 16))
 		maximumRate := h.measureLoad(name+" mix, 1 in flight per client", fleet, h.startClosedLoop(fleet, mix, 1))
 		h.measureLoad(name+" mix, open loop", fleet, h.startOpenLoop(fleet, mix, maximumRate/2))
