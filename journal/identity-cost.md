@@ -32,8 +32,21 @@ The check meets the target at the stated size, but partly because `setgroups` in
 
 The first measurement showed the checking server 18–33% **faster** (137–150 against 182–192 µs with 16 groups). Its user database enlarged a tiny heap, so it collected garbage less often. The benchmark now gives both servers the same memory limit.
 
-## Removing the sort (not in the server)
+## Selecting groups
 
-- **io_uring personalities** switch to registered credentials by pointer. A C prototype that opened one name as 1,000 users with 1,000 groups each took 5.2–5.8 µs for each open, against 357–396 µs with `setgroups` and `setresuid`, and was denied in the same 10% of calls. This would also remove the 12 µs of `setresuid` and `setresgid` from every lookup. It needs the walk to go through a ring, a bounded table of personalities, and the present path for `faccessat2` and for hosts that disable io_uring. It is the next step.
-- **Passing only the groups that occur on the path** needs each inode's ACL, and a chgrp between that inspection and the kernel's check would give a wrong verdict. Rejected without being built.
+The kernel asks only for an inode's group and the groups in its ACL, so a user with more than 32 groups now runs with just those. The objection below, a chgrp between the inspection and the check, is met in two ways. A mutation and a path's last component hold their inodes' locks. For the directories above, a counter of directory chowns and xattr changes makes the call fall back to the general walk, with all groups, if one overlaps it.
+
+`BenchmarkDepth8`, two users alternating, CPU µs for each call inside the volume, one run at load 175:
+
+| | No groups | 1,000, all set | 1,000, selected |
+|---|---|---|---|
+| open | 37 | 584 | 81 |
+| ENOENT | 30 | 541 | 40 |
+
+What remains is reading two ACLs through `/proc/self/fd`, and a second switch for the last component. Paths that the directory cache lacks, and the directories above a whole-path mutation, still pay the sort.
+
+## Other ways to remove the sort
+
+- **io_uring personalities** switch to registered credentials by pointer. A C prototype that opened one name as 1,000 users with 1,000 groups each took 5.2–5.8 µs for each open, against 357–396 µs with `setgroups` and `setresuid`, and was denied in the same 10% of calls. This would also remove the 12 µs of `setresuid` and `setresgid` from every lookup. It needs the walk to go through a ring, a bounded table of personalities, and the present path for `faccessat2` and for hosts that disable io_uring.
+- **Passing only the groups that occur on the path** needs each inode's ACL, and a chgrp between that inspection and the kernel's check would give a wrong verdict. Rejected at first, and then built as above.
 - **A thread for each user** costs a 100 µs handoff and 10,000 threads. Rejected without being built.

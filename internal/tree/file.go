@@ -18,8 +18,8 @@ type File struct {
 	FD           int
 	ID, KernelID protocol.FileID // they differ if the file has an Alias
 
-	// Path, if not empty, leads from the directory FD to the file. Only Stat and
-	// CheckAccess work then.
+	// Path, if not empty, leads from the directory FD to the file. Only Stat,
+	// CheckAccess and GetPath work then.
 	Path       string
 	isBorrowed bool // FD belongs to another
 
@@ -46,7 +46,13 @@ func (f *File) Duplicate() (*File, error) {
 
 // GetPath returns a path that resolves to this inode, even if it is a symlink
 // or has no name, for system calls that refuse O_PATH descriptors.
-func (f *File) GetPath() string { return "/proc/self/fd/" + strconv.Itoa(f.FD) }
+func (f *File) GetPath() string {
+	path := "/proc/self/fd/" + strconv.Itoa(f.FD)
+	if f.Path != "" {
+		path += "/" + f.Path
+	}
+	return path
+}
 
 // Stat reads the file's attributes.
 func (f *File) Stat() error {

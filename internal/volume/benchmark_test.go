@@ -2,12 +2,9 @@ package volume
 
 import (
 	"fmt"
-	"log/slog"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,55 +13,6 @@ import (
 
 	"nelmark.example/nelfs/internal/protocol"
 )
-
-type silentPeer struct{}
-
-func (silentPeer) SendRecall(*protocol.Recall) {}
-func (silentPeer) Disconnect()                 {}
-
-// testVolume makes calls as user 1000, without a server or a network.
-type testVolume struct {
-	*Volume
-	t           testing.TB
-	clientCount atomic.Uint64
-}
-
-func openTestVolume(t testing.TB) *testVolume {
-	directory := t.TempDir()
-	options := Options{
-		ExportDirectory: filepath.Join(directory, "export"), StateDirectory: filepath.Join(directory, "state"),
-		AllowUnsafeFileSystem: true, Lease: time.Hour, Logger: slog.New(slog.DiscardHandler),
-	}
-	require.NoError(t, os.Mkdir(options.ExportDirectory, 0o755))
-	require.NoError(t, os.Chown(options.ExportDirectory, 1000, 1000))
-	require.NoError(t, Initialize(options))
-	v, err := Open(options)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, v.Close()) })
-	return &testVolume{Volume: v, t: t}
-}
-
-// connect returns a function that makes one call at a time in a new session.
-func (v *testVolume) connect() func(protocol.Request) *protocol.Reply {
-	hello := &protocol.Hello{MountName: fmt.Sprint(v.clientCount.Add(1)), Attempt: 1}
-	connection, err := v.Connect("host", hello, silentPeer{})
-	require.NoError(v.t, err)
-	var user User
-	user.Granted = protocol.Credentials{UID: 1000, GID: 1000}
-	resolveUser := func(*protocol.Request) (User, error) { return user, nil }
-	var sequence uint64
-	return func(request protocol.Request) *protocol.Reply {
-		call := &Call{Connection: connection, Request: &request, ResolveUser: resolveUser, BeforeClientWait: func() {}}
-		if !request.Op.IsMutation() {
-			v.Read(call)
-			return &call.Reply
-		}
-		sequence++
-		request.Sequence, request.Deadline, request.Caller = sequence, math.MaxInt64, user.Granted
-		require.NoError(v.t, v.Mutate(call))
-		return &call.Reply
-	}
-}
 
 func readCPUTime() time.Duration {
 	var usage unix.Rusage
@@ -94,12 +42,18 @@ func BenchmarkDepth8(b *testing.B) {
 		name, suffix string
 		op           protocol.Op
 		expected     unix.Errno
-	}{{"stat", "", protocol.OpLookup, 0}, {"open", "", protocol.OpOpen, 0}, {"missing", ".h", protocol.OpOpen, unix.ENOENT}} {
+		groupCount   int
+	}{
+		{"stat", "", protocol.OpLookup, 0, 0}, {"open", "", protocol.OpOpen, 0, 0}, {"missing", ".h", protocol.OpOpen, unix.ENOENT, 0},
+		{"open-1000-groups", "", protocol.OpOpen, 0, 1000}, {"missing-1000-groups", ".h", protocol.OpOpen, unix.ENOENT, 1000},
+	} {
 		b.Run(test.name, func(b *testing.B) {
 			runParallel(b, func(iterations *testing.PB) {
-				call, popularity := v.connect(), rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 1, uint64(len(paths)-1))
-				for iterations.Next() {
-					reply := call(protocol.Request{Op: test.op, Target: protocol.Location{Path: paths[popularity.Uint64()] + test.suffix}})
+				// Two users alternate, so that a thread never has the right groups already.
+				calls := [...]func(protocol.Request) *protocol.Reply{v.connect(makeGroups(test.groupCount)...), v.connect(makeGroups(test.groupCount)...)}
+				popularity := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 1, uint64(len(paths)-1))
+				for index := 0; iterations.Next(); index++ {
+					reply := calls[index%2](protocol.Request{Op: test.op, Target: protocol.Location{Path: paths[popularity.Uint64()] + test.suffix}})
 					if reply.Errno != test.expected || len(reply.Entries) < 7 {
 						b.Errorf("errno %v with %d entries", reply.Errno, len(reply.Entries))
 					}

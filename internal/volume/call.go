@@ -30,7 +30,8 @@ type Call struct {
 	// answer may need the resources that this call holds. It may run repeatedly.
 	BeforeClientWait func()
 
-	user *User // from the latest ResolveUser that succeeded
+	user           *User    // from the latest ResolveUser that succeeded
+	relevantGroups []uint32 // for selectGroups, once every file that the call checks is locked
 }
 
 // errSymlink ends a walk at a symlink, which the client's kernel resolves.
@@ -71,11 +72,11 @@ func (c *Call) runAsUser(action func(isFinal bool) error) error {
 		return err
 	}
 	if claimed := c.user.Claimed; claimed != nil {
-		if err := identity.RunAs(*claimed, func() error { return action(false) }); errors.Is(err, unix.EACCES) {
+		if err := identity.RunAs(selectGroups(*claimed, c.relevantGroups), func() error { return action(false) }); errors.Is(err, unix.EACCES) {
 			return err
 		}
 	}
-	return identity.RunAs(c.user.Granted, func() error { return action(true) })
+	return identity.RunAs(selectGroups(c.user.Granted, c.relevantGroups), func() error { return action(true) })
 }
 
 // checkAsUser is runAsUser for a check that has no results.

@@ -19,14 +19,15 @@ const (
 
 // knownDirectory is a name that refers to a directory.
 type knownDirectory struct {
-	id         protocol.FileID
-	isStale    atomic.Bool // it has left the cache, and the name may have changed
-	attributes atomic.Pointer[versionedAttributes]
+	id          protocol.FileID
+	isStale     atomic.Bool // it has left the cache, and the name may have changed
+	description atomic.Pointer[directoryDescription]
 }
 
-type versionedAttributes struct {
-	protocol.Attributes
-	version uint64
+type directoryDescription struct {
+	version    uint64
+	attributes protocol.Attributes
+	groups     []uint32 // from appendFileGroups; nil if no call has needed them
 }
 
 type directoryShard struct {
@@ -43,6 +44,9 @@ type directoryCache struct {
 	shards [directoryShardCount]directoryShard
 	// versions advance after each change to the inodes that hash to them.
 	versions [1 << 14]atomic.Uint64
+	// groupChanges counts the mutations that may change a directory's groups. One
+	// finishes after its directory's version has advanced.
+	groupChanges struct{ started, finished atomic.Uint64 }
 }
 
 var directorySeed = maphash.MakeSeed()

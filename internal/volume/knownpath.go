@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/identity"
 	"nelmark.example/nelfs/internal/keylock"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/tree"
@@ -22,52 +23,117 @@ var errUnknownPath = errors.New("the path needs a walk")
 // path at once, as the user. That is confined only while each directory is
 // still at its name, so every result is discarded unless isCurrent afterwards.
 type knownPath struct {
+	cache       *directoryCache
 	base        *tree.File
 	path        string
 	directories []*knownDirectory
 	last        entryName // the component after them
 	lastEnd     int       // its end in path
+
+	entries []protocol.Entry // of directories
+	// For a user with many groups: those that the checks can ask for, which
+	// holds until cache.groupChanges.started moves on from groupChangeCount.
+	selectsGroups    bool
+	groups           []uint32
+	groupChangeCount uint64
 }
 
-func (v *Volume) findKnownPath(base *tree.File, path string, directories []*knownDirectory) knownPath {
-	p := knownPath{base: base, path: path, directories: directories, last: entryName{parent: base.ID}}
-	for rest := path; ; {
+func (p *knownPath) findDirectories() {
+	p.last.parent = p.base.ID
+	for rest := p.path; ; {
 		var hasMore bool
 		p.last.name, rest, hasMore = strings.Cut(rest, "/")
 		p.lastEnd += len(p.last.name)
 		if !hasMore {
-			return p
+			return
 		}
-		known := v.directories.find(p.last)
+		known := p.cache.find(p.last)
 		if known == nil {
-			return p
+			return
 		}
 		p.directories, p.last.parent, p.lastEnd = append(p.directories, known), known.id, p.lastEnd+1
 	}
 }
 
 func (p *knownPath) isCurrent() bool {
-	return !slices.ContainsFunc(p.directories, func(known *knownDirectory) bool { return known.isStale.Load() })
+	return (!p.selectsGroups || p.cache.groupChanges.started.Load() == p.groupChangeCount) &&
+		!slices.ContainsFunc(p.directories, func(known *knownDirectory) bool { return known.isStale.Load() })
 }
 
-// readKnownPath executes a lookup, access or open on a thread that has the
-// user's credentials, if at most its last component is outside the cache.
+// describeDirectories fills entries, with room for one more, and groups.
+func (p *knownPath) describeDirectories() (err error) {
+	if p.selectsGroups {
+		p.groupChangeCount = p.cache.groupChanges.finished.Load() // less than started during a change
+		if err = p.base.Stat(); err == nil {
+			p.groups, err = appendFileGroups(nil, p.base)
+		}
+	}
+	p.entries = make([]protocol.Entry, 0, len(p.directories)+1)
+	for index, end := 0, -1; index < len(p.directories) && err == nil; index++ {
+		end += 1 + strings.IndexByte(p.path[end+1:], '/')
+		known := p.directories[index]
+		version, described := p.cache.getVersion(known.id.Inode).Load(), known.description.Load()
+		if described == nil || described.version != version || p.selectsGroups && described.groups == nil {
+			if described, err = p.describeDirectory(p.path[:end], version); err != nil {
+				return err
+			}
+			known.description.Store(described)
+		}
+		if p.entries = append(p.entries, makeEntry(known.id, described.attributes)); p.selectsGroups {
+			p.groups = append(p.groups, described.groups...)
+		}
+	}
+	return err
+}
+
+func (p *knownPath) describeDirectory(path string, version uint64) (*directoryDescription, error) {
+	directory := tree.File{FD: p.base.FD, Path: path}
+	err := directory.Stat()
+	described := &directoryDescription{version: version, attributes: directory.Attributes}
+	if err == nil && p.selectsGroups {
+		described.groups, err = appendFileGroups(nil, &directory)
+	}
+	if err != nil || !p.isCurrent() {
+		return nil, errUnknownPath
+	}
+	return described, nil
+}
+
+// readKnownPath executes a lookup, access or open, if at most the last
+// component of its path is outside the cache.
 func (v *Volume) readKnownPath(call *Call, base *tree.File) error {
+	if op := call.Request.Op; op != protocol.OpLookup && op != protocol.OpAccess && op != protocol.OpOpen {
+		return errUnknownPath
+	}
+	if err := call.resolveUser(); err != nil {
+		return err
+	}
+	user := call.user.Granted
 	var storage [16]*knownDirectory
-	p := v.findKnownPath(base, call.Request.Target.Path, storage[:0])
-	if checkName(p.last.name) != nil {
+	p := &knownPath{cache: &v.directories, base: base, path: call.Request.Target.Path, directories: storage[:0], selectsGroups: hasManyGroups(&user)}
+	if p.findDirectories(); call.user.Claimed != nil || checkName(p.last.name) != nil || p.describeDirectories() != nil {
 		return errUnknownPath
 	}
-	entries, err := v.describeDirectories(&p)
-	if err != nil {
-		return errUnknownPath
+	if p.selectsGroups { // the last file's groups are known only between the two checks
+		return v.readLastComponent(call, p, func(check func() error) error { return identity.RunAs(selectGroups(user, p.groups), check) })
 	}
+	return identity.RunAs(user, func() error {
+		return v.readLastComponent(call, p, func(check func() error) error { return check() })
+	})
+}
+
+// readLastComponent makes each check through runAsUser.
+func (v *Volume) readLastComponent(call *Call, p *knownPath, runAsUser func(check func() error) error) error {
 	nameLock := makeNameLock(p.last.parent, p.last.name, keylock.Read)
 	v.keys.Lock(nameLock)
 	defer v.keys.Unlock(nameLock)
-	file, err := v.tree.FindByPath(base, p.path[:p.lastEnd])
+	var file tree.File
+	err := runAsUser(func() (err error) {
+		file, err = v.tree.FindByPath(p.base, p.path[:p.lastEnd])
+		return err
+	})
 	if errors.Is(err, unix.ENOENT) && p.isCurrent() {
-		call.Reply.Entries = entries
+		call.Reply.Entries = p.entries
 		return err
 	}
 	if err != nil || p.lastEnd < len(p.path) || !p.isCurrent() {
@@ -82,11 +148,17 @@ func (v *Volume) readKnownPath(call *Call, base *tree.File) error {
 	if v.stat(&file) != nil || file.Attributes.GetType() == unix.S_IFLNK {
 		return errUnknownPath
 	}
-	checkErr := v.inspectTarget(call, &file, false)
-	if !p.isCurrent() {
+	var checkErr error
+	if call.Request.Op != protocol.OpLookup {
+		if p.selectsGroups {
+			p.groups, err = appendFileGroups(p.groups, &file)
+		}
+		checkErr = runAsUser(func() error { return v.inspectTarget(call, &file, false) })
+	}
+	if err != nil || !p.isCurrent() {
 		return errUnknownPath
 	}
-	call.Reply.Entries = entries
+	call.Reply.Entries = p.entries
 	if err := call.addEntry(&file); err != nil {
 		return err
 	}
@@ -94,24 +166,4 @@ func (v *Volume) readKnownPath(call *Call, base *tree.File) error {
 		call.issueHandle(file.ID, call.user.Granted)
 	}
 	return checkErr
-}
-
-// describeDirectories returns the entries of the known directories, with room for one more.
-func (v *Volume) describeDirectories(p *knownPath) ([]protocol.Entry, error) {
-	entries := make([]protocol.Entry, 0, len(p.directories)+1)
-	end := -1
-	for _, known := range p.directories {
-		end += 1 + strings.IndexByte(p.path[end+1:], '/')
-		version, attributes := v.directories.getVersion(known.id.Inode).Load(), known.attributes.Load()
-		if attributes == nil || attributes.version != version {
-			directory := tree.File{FD: p.base.FD, Path: p.path[:end]}
-			if err := directory.Stat(); err != nil || !p.isCurrent() {
-				return nil, errUnknownPath
-			}
-			attributes = &versionedAttributes{directory.Attributes, version}
-			known.attributes.Store(attributes)
-		}
-		entries = append(entries, makeEntry(known.id, attributes.Attributes))
-	}
-	return entries, nil
 }

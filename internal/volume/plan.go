@@ -44,6 +44,7 @@ type plan struct {
 	// hasSideEffects: redo could not repeat a change to the data of the intent's
 	// file, which is append-only or would lose a mode bit.
 	hasSideEffects bool
+	changesGroups  bool            // see directoryCache.groupChanges
 	unchanged      *session.Result // set if the call succeeds with no change
 }
 
@@ -84,6 +85,9 @@ func (b *binding) checkCreation() error {
 
 func (p *plan) unlock() {
 	p.volume.directories.expireAttributes(p.locks)
+	if p.changesGroups {
+		p.volume.directories.groupChanges.finished.Add(1)
+	}
 	p.volume.keys.Unlock(p.locks...)
 }
 
@@ -94,7 +98,7 @@ func (p *plan) getCredentials() protocol.Credentials {
 	if p.call.Request.Handle != nil && granted.UID == 0 && caller.UID != 0 {
 		return protocol.Credentials{UID: caller.UID, GID: caller.GID}
 	}
-	return granted
+	return selectGroups(granted, p.call.relevantGroups)
 }
 
 // resolve walks to a file as the user. It must precede every lock.
@@ -170,7 +174,7 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 			return err
 		}
 	}
-	return nil
+	return p.findRelevantGroups(files)
 }
 
 func movesDirectory(bindings []*binding) bool {
@@ -218,5 +222,10 @@ func (p *plan) setFile(file *tree.File) {
 	in := &p.intent
 	in.file, in.priorSize, in.isAppendOnly = file.ID, file.Attributes.Size, file.IsAppendOnly
 	in.priorModifyTime = file.Attributes.ModifyTime
+	change := p.call.Request.Change
+	if file.Attributes.IsDirectory() && (change == nil || change.Mask == protocol.ChangeOwner) {
+		p.changesGroups = true
+		p.volume.directories.groupChanges.started.Add(1)
+	}
 	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
 }

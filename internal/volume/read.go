@@ -47,12 +47,10 @@ func (v *Volume) readTarget(call *Call) error {
 	if request.Target.Path == "" {
 		return v.readBase(call, base)
 	}
+	if err := v.readKnownPath(call, base); !errors.Is(err, errUnknownPath) {
+		return err
+	}
 	return call.runAsUser(func(isFinal bool) error {
-		if op := request.Op; isFinal && (op == protocol.OpLookup || op == protocol.OpAccess || op == protocol.OpOpen) {
-			if err := v.readKnownPath(call, base); !errors.Is(err, errUnknownPath) {
-				return err
-			}
-		}
 		return v.walk(call, base, request.Target.Path, func(file *tree.File, isLast bool) (err error) {
 			if isFinal {
 				if err := call.addEntry(file); err != nil {
@@ -101,6 +99,11 @@ func (v *Volume) readBase(call *Call, base *tree.File) error {
 			err = v.inspectTarget(call, base, true)
 		}
 	default:
+		if hasManyGroups(&call.Request.Caller) {
+			if call.relevantGroups, err = appendFileGroups(nil, base); err != nil {
+				return err
+			}
+		}
 		err = call.runAsUser(func(isFinal bool) error { return v.inspectTarget(call, base, isFinal) })
 	}
 	if call.user != nil {

@@ -26,7 +26,15 @@ var users = []dirpair.User{
 	{},
 	{UID: 2001, GID: 3001},
 	{UID: 2002, GID: 3002, Groups: []uint32{3001}},
-	{UID: 2003, GID: 3003, Groups: []uint32{3002, 3004}},
+	{UID: 2003, GID: 3003, Groups: append([]uint32{3002, 3004}, makeUnusedGroups()...)},
+}
+
+// makeUnusedGroups returns so many groups that the server selects among them.
+func makeUnusedGroups() (groups []uint32) {
+	for index := range uint32(64) {
+		groups = append(groups, 4000+index)
+	}
+	return groups
 }
 
 // view holds three paths of one directory. Reading the disk directly leaves the
