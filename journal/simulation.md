@@ -5,8 +5,8 @@
 Exactly-once calls, leases, holds and page recalls fail only in rare orders of
 events, and their timeouts are 25 and 60 s. Tests through real mounts reach few
 of those orders, and cannot repeat one. `test/simulation` runs the real client,
-server, volume and log in `testing/synctest`: about six virtual minutes, 40
-faults and 5,000 calls for each seed, in about a second of one core.
+server, volume and log in `testing/synctest`: about six virtual minutes, 35
+faults and 6,000 calls for each seed, in about a second of one core.
 
 ## One seed, one trace
 
@@ -33,6 +33,13 @@ real seconds. It now compares nanoseconds, and the harness lets the kernel's
 clock tick at each start: 0 of 200. The padding was kept, since a record's size
 decides whether a torn batch survives, but its own gain was not measured.
 
+Later 1 of 100 diverged, half of the time, just after a crash. The likely cause
+is that a context cancels its children in the order of their addresses. Interface
+keys now hash to a constant, and each run has its own tmpfs and so the same inode
+numbers. With both, that seed repeated 8 of 8 times, and 0 of 250 diverged.
+Generations and file times are still real, so a new divergence most likely means
+that the product has begun to branch on them.
+
 ## Checks
 
 - Names and data: the Porcupine model of `test/history`.
@@ -40,7 +47,7 @@ decides whether a torn batch survives, but its own gain was not measured.
   acknowledged offset, never twice, never behind a later call.
 - Unique mkdirs against their parent's link count, read by a mount that never mutates.
 - Exchanges of two directories against lookups of a four-component path through them.
-- Deferred writes: a whole prefix survives, with everything synced or seen by another client.
+- Deferred writes of 4 bytes and 256 KiB: a whole prefix survives, with everything synced or seen by another client.
 - Locks, orphans and sessions against an independent model of the lease.
 - A cached copy of a file is gone before another client's write returns.
 - Every call returns within 30 s. In a quarter of the seeds faults last at most
@@ -73,12 +80,12 @@ clients the instant that the server restarted, and pages were dropped in no time
   call, so such a call is already abandoned and has deadline 0. It was removed from the list.
 - Ending the reassertion before a retransmitted create is answered was not
   detected before the search was stopped: the duplicate precedes that frame, so
-  the window is tiny. It was removed from the list, and is not covered.
+  the window is tiny. A unit test of the client covers it instead.
 
 ## Not simulated
 
 The tree is on tmpfs and never loses a write, so redo into a tree that lost
-changes is left to `test/crash`. A paused server's timers keep running. Sockets
+changes, and a missing sync of a large write's file, are left to `test/crash`. A paused server's timers keep running. Sockets
 have unbounded buffers, and there is no TLS, FUSE, staged write or user other
 than root. Requests that grant holds are not duplicated on one connection: TLS
 rules that out, and the counts rely on it.

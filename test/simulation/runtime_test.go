@@ -32,6 +32,8 @@ func drawSchedule(limit uint32) uint32 {
 }
 
 func unusedRand() uint64 {`},
+	// A context cancels its children in the order of a map whose keys are addresses.
+	{"runtime/alg.go", "func interhash(p unsafe.Pointer, h uintptr) uintptr {", "func interhash(p unsafe.Pointer, h uintptr) uintptr { return h }\n\nfunc unusedHash(p unsafe.Pointer, h uintptr) uintptr {"},
 	// The order of select cases, simultaneous timers and woken goroutines stays shuffled, reproducibly.
 	{"runtime/select.go", "j := cheaprandn(uint32(norder + 1))", "j := uint32(0)\nif getg().bubble != nil { j = drawSchedule(uint32(norder + 1)) }"},
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = drawSchedule(1 << 31)"},

@@ -20,6 +20,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/history"
 )
@@ -76,7 +77,12 @@ func runSeed(ctx context.Context, simulator string, seed uint64) (r result) {
 	if err != nil {
 		return result{Failure: err.Error()}
 	}
-	defer os.RemoveAll(directory)
+	defer os.Remove(directory)
+	// A file system of its own gives every run the same inode numbers.
+	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, ""); err != nil {
+		return result{Failure: fmt.Sprintf("mount tmpfs on %s, which needs root: %v", directory, err)}
+	}
+	defer func() { _ = unix.Unmount(directory, unix.MNT_DETACH) }()
 	ctx, cancel := context.WithTimeout(ctx, processTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, simulator, "-test.run=^TestOneRun$", fmt.Sprint("-seed=", seed), "-run-directory="+directory)

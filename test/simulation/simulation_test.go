@@ -46,6 +46,7 @@ type simulation struct {
 	networkLatency, diskLatency time.Duration
 	hasPageCaches               bool
 	lossPercent                 int
+	largeWritePercent           int
 	lockFamily                  protocol.LockFamily
 
 	server     serverMachine
@@ -80,6 +81,7 @@ func runSimulation(t *testing.T, seed uint64, directory string) *simulation {
 	s.networkLatency = choose(s, 100*time.Microsecond, 2*time.Millisecond, 30*time.Millisecond)
 	s.diskLatency = choose(s, 50*time.Microsecond, 500*time.Microsecond, 3*time.Millisecond)
 	s.lossPercent = choose(s, 0, 1, 5)
+	s.largeWritePercent = choose(s, 0, 0, 0, 25)
 	s.lockFamily = choose(s, protocol.PosixLock, protocol.OpenFileLock, protocol.FlockLock)
 	defer time.AfterFunc(runLimit, func() {
 		panic(fmt.Sprintf("the run did not end within %v; violations: %q", runLimit, s.violations))

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,11 +18,25 @@ type writtenFile struct {
 	name        string
 	mount       *mount
 	writes      []*callRecord
+	content     []byte        // the tokens of writes
+	sizes       []int         // of content before each write
 	syncedCount int           // writes before the latest successful Sync or Flush
 	reads       []*callRecord // by other mounts
 }
 
-func makeToken(index int) []byte { return fmt.Appendf(nil, "%0*d", tokenSize, index) }
+// largeTokenSize takes the server's path for payloads that stay out of the log.
+const largeTokenSize = 256 << 10
+
+// addToken returns the data of the next write, and its offset.
+func (f *writtenFile) addToken() (token []byte, offset uint64) {
+	token, size := fmt.Appendf(nil, "%0*d", tokenSize, len(f.sizes)), len(f.content)
+	if size < 2*largeTokenSize && f.mount.drawPercent(f.mount.largeWritePercent) {
+		f.mount.counts["large writes"]++
+		token = bytes.Repeat(token, largeTokenSize/tokenSize)
+	}
+	f.content, f.sizes = append(f.content, token...), append(f.sizes, size)
+	return token, uint64(size)
+}
 
 func (m *mount) runWriters() {
 	for m.waitForRound() {
@@ -51,9 +66,10 @@ func (m *mount) writeTokens(f *writtenFile, file *openFile) {
 		}
 		return reply.Errno == 0
 	}
-	for index := range 1 + m.random.IntN(8) {
+	for range 1 + m.random.IntN(8) {
+		token, offset := f.addToken()
 		request := file.bindRequest(protocol.Request{
-			Op: protocol.OpWrite, Offset: uint64(index * tokenSize), Data: makeToken(index),
+			Op: protocol.OpWrite, Offset: offset, Data: token,
 			Flags: protocol.FlagDeferrable | choose(m.simulation, 0, protocol.FlagAppend),
 		})
 		reply := m.recordReply(&f.writes, func() *protocol.Reply {
@@ -76,7 +92,7 @@ func (m *mount) readWrittenFile(f *writtenFile) *protocol.Reply {
 	if opened.Errno != 0 {
 		return opened
 	}
-	return m.call((&openFile{Reply: opened}).bindRequest(protocol.Request{Op: protocol.OpRead, Length: 4096}))
+	return m.call((&openFile{Reply: opened}).bindRequest(protocol.Request{Op: protocol.OpRead, Length: protocol.MaxDataSize}))
 }
 
 func (m *mount) runWrittenFileReads() {
@@ -90,14 +106,11 @@ func (m *mount) runWrittenFileReads() {
 
 // countTokens checks that data is a sequence of whole writes from the first on.
 func (m *mount) countTokens(f *writtenFile, data []byte) int {
-	var expected []byte
-	for index := range f.writes {
-		expected = append(expected, makeToken(index)...)
+	count, isBoundary := slices.BinarySearch(f.sizes, len(data))
+	if !bytes.HasPrefix(f.content, data) || !isBoundary && len(data) != len(f.content) {
+		m.reportViolation("damaged file: %s of %s has %d bytes, %.40q, after writes at %v", f.name, f.mount.name, len(data), data, f.sizes)
 	}
-	if len(data)%tokenSize != 0 || !bytes.HasPrefix(expected, data) {
-		m.reportViolation("damaged file: %s of %s has %q after %d writes", f.name, f.mount.name, data, len(f.writes))
-	}
-	return len(data) / tokenSize
+	return count
 }
 
 func (m *mount) auditWrittenFile(f *writtenFile) {
