@@ -115,11 +115,6 @@ func (u *upcall) getPrediction() *prediction {
 	return p
 }
 
-// isInPredictedCall reports whether the kernel may still hold an unverified directory for the thread.
-func (t *thread) isInPredictedCall() bool {
-	return len(t.prediction.unverified) > 0 && t.ReadSystemCall() == t.prediction.systemCall
-}
-
 // lookUpPredicted returns false if the server must answer the LOOKUP.
 func (u *upcall) lookUpPredicted(name entryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
 	p := u.getPrediction()

@@ -53,7 +53,7 @@ func TestRoundTripCounts(t *testing.T) {
 		{ordinary, "fopen 0 DEEP/file r", "ok", 1},
 		{ordinary, "opendir 0 DEEP", "ok", 2}, // the C library adds an fstat
 		{ordinary, fmt.Sprint("open ", unix.O_CREAT|unix.O_EXCL, " DEEP/lock"), "ok", 1},
-		{ordinary, "write 0 DEEP/new", "ok", 2}, // one is the write
+		{ordinary, "fopen 0 DEEP/new w", "ok", 1},
 		{ordinary, "mkdir 511 DEEP/child", "ok", 1},
 		{ordinary, "mkdir 511 b/c/d", "EEXIST", 1},
 		{ordinary, "rename 0 DEEP/new DEEP/child/renamed", "ok", 1},
