@@ -17,6 +17,8 @@ const (
 	maxReadCount   = 128
 	// maxInlineSize is a request size that always fits in an empty socket buffer.
 	maxInlineSize = 4096
+	// spinTimeout is how long a caller polls for its reply before it sleeps.
+	spinTimeout = 400 * time.Microsecond
 )
 
 // call is a request that has not been answered. Client.mu guards its fields.
@@ -88,7 +90,9 @@ func (c *Client) callUntil(request *protocol.Request, writer *Writer, expiry tim
 	case <-timer.C:
 		return nil, unix.ETIMEDOUT
 	}
-	c.startCall(pending)
+	if connection := c.startCall(pending); connection != nil {
+		connection.receiver.PollUntil(spinTimeout, func() bool { return isClosed(pending.done) })
+	}
 	select {
 	case <-pending.done:
 	case <-timer.C:
@@ -99,7 +103,8 @@ func (c *Client) callUntil(request *protocol.Request, writer *Writer, expiry tim
 	return pending.reply, pending.err
 }
 
-func (c *Client) startCall(pending *call) {
+// startCall returns the connection that carries the call, or nil.
+func (c *Client) startCall(pending *call) *connection {
 	c.mu.Lock()
 	connection := c.connection
 	c.registerLocked(pending)
@@ -122,6 +127,7 @@ func (c *Client) startCall(pending *call) {
 	default:
 		go connection.stream.Flush()
 	}
+	return connection
 }
 
 // startBoundCall sends request on connection and no other.

@@ -19,9 +19,10 @@ const (
 
 // connection is one stream to the server. Client.mu guards the fields below closed.
 type connection struct {
-	stream  *rpc.Conn
-	welcome protocol.Welcome
-	closed  chan struct{}
+	stream   *rpc.Conn
+	receiver *rpc.Receiver
+	welcome  protocol.Welcome
+	closed   chan struct{}
 
 	// The server's clock showed at least serverClock at the local time clockReadAt.
 	serverClock time.Duration
@@ -52,17 +53,24 @@ func (c *connection) enqueueLocked(pending *call) {
 // serveConnection delivers replies until the connection fails.
 func (c *Client) serveConnection(connection *connection) error {
 	defer context.AfterFunc(c.ctx, connection.stream.Close)()
+	connection.receiver = c.newReceiver(connection)
 	pending, holds := c.attachConnection(connection)
 	defer c.detachConnection(connection)
 	go c.monitorConnection(connection)
 	go c.reportHolds(connection, pending, holds)
-	for {
-		reply := new(protocol.Reply)
-		if err := connection.stream.Read(reply); err != nil {
-			return fmt.Errorf("connection lost: %w", err)
+	return fmt.Errorf("connection lost: %w", connection.receiver.Run())
+}
+
+func (c *Client) newReceiver(connection *connection) *rpc.Receiver {
+	reply := new(protocol.Reply)
+	return rpc.NewReceiver(connection.stream, func() error {
+		err := connection.stream.Read(reply)
+		if err == nil {
+			c.deliverReply(connection, reply)
+			reply = new(protocol.Reply)
 		}
-		c.deliverReply(connection, reply)
-	}
+		return err
+	})
 }
 
 func (c *Client) deliverReply(connection *connection, reply *protocol.Reply) {

@@ -58,6 +58,9 @@ func Wrap(connection net.Conn, delay time.Duration) net.Conn {
 	return delayed
 }
 
+// NetConn returns the connection from which Read reads directly.
+func (c *delayedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *delayedConn) Write(data []byte) (int, error) {
 	select {
 	case <-c.done:

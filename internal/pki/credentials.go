@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/netdelay"
+	"nelmark.example/nelfs/internal/rpc"
 )
 
 // Credentials are one host's certificate and its means of verifying peers.
@@ -47,12 +48,13 @@ func LoadCredentials(source config.Source, files config.TLS, role Role) (*Creden
 // newConfig returns the configuration for either end of connection.
 func (c *Credentials) newConfig(connection net.Conn) *tls.Config {
 	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{c.certificate},
-		RootCAs:                c.roots,
-		ClientCAs:              c.roots,
-		ClientAuth:             tls.RequireAndVerifyClientCert,
-		SessionTicketsDisabled: true,
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{c.certificate},
+		RootCAs:                     c.roots,
+		ClientCAs:                   c.roots,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true, // small records help only a reader of partial frames
 		VerifyConnection: func(state tls.ConnectionState) error {
 			return c.revocations.admitPeer(connection, state.PeerCertificates[0])
 		},
@@ -78,7 +80,7 @@ func (c *Credentials) NewDialer(route config.Route, delay time.Duration) func(co
 		}
 		tlsConfig := c.newConfig(socket)
 		tlsConfig.ServerName = route.ServerName
-		connection := tls.Client(netdelay.Wrap(socket, delay), tlsConfig)
+		connection := tls.Client(netdelay.Wrap(rpc.WrapSocket(socket), delay), tlsConfig)
 		if err := connection.HandshakeContext(ctx); err != nil {
 			connection.Close()
 			return nil, fmt.Errorf("TLS handshake with %s: %w", route.Server, err)

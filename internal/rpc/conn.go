@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	headerSize = 4
+	headerSize    = 4
+	maxRecordSize = 16 << 10 // of TLS
 	// maxBacklogSize is the amount of unwritten output at which WaitForSpace blocks.
 	maxBacklogSize = 4 << 20
 )
@@ -28,7 +29,9 @@ var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // write share the next one.
 type Conn struct {
 	stream net.Conn
+	socket *socket // nil unless stream comes from WrapSocket
 	input  *bufio.Reader
+	frame  []byte // the part of a frame that has been read
 
 	mu        sync.Mutex // never held during I/O
 	hasSpace  sync.Cond
@@ -39,25 +42,31 @@ type Conn struct {
 
 // NewConn takes ownership of stream.
 func NewConn(stream net.Conn) *Conn {
-	c := &Conn{stream: stream, input: bufio.NewReader(stream)}
+	c := &Conn{stream: stream, socket: findSocket(stream), input: bufio.NewReader(stream)}
 	c.hasSpace.L = &c.mu
 	return c
 }
 
-// Read decodes the next frame into message, which owns the frame's memory.
+// Read decodes the next frame into message, which owns the frame's memory. After
+// errWouldBlock, the next call continues with the same frame.
 func (c *Conn) Read(message codec.Message) error {
-	header, err := c.input.Peek(headerSize)
-	if err != nil {
+	if c.frame == nil {
+		header, err := c.input.Peek(headerSize)
+		if err != nil {
+			return err
+		}
+		size := binary.BigEndian.Uint32(header)
+		if size > protocol.MaxFrameSize {
+			return fmt.Errorf("%w: frame size %d exceeds the limit of %d", codec.ErrMalformed, size, protocol.MaxFrameSize)
+		}
+		c.frame = make([]byte, 0, headerSize+size)
+	}
+	size, err := io.ReadFull(c.input, c.frame[len(c.frame):cap(c.frame)])
+	if c.frame = c.frame[:len(c.frame)+size]; err != nil {
 		return err
 	}
-	size := binary.BigEndian.Uint32(header)
-	if size > protocol.MaxFrameSize {
-		return fmt.Errorf("%w: frame size %d exceeds the limit of %d", codec.ErrMalformed, size, protocol.MaxFrameSize)
-	}
-	frame := make([]byte, headerSize+size)
-	if _, err := io.ReadFull(c.input, frame); err != nil {
-		return err
-	}
+	frame := c.frame
+	c.frame = nil
 	return codec.Decode(frame[headerSize:], message)
 }
 
@@ -90,7 +99,7 @@ func (c *Conn) Flush() {
 	c.hasSpace.Broadcast()
 	c.mu.Unlock()
 
-	if _, err := c.stream.Write(*output); err != nil {
+	if err := c.write(*output); err != nil {
 		c.Close()
 	}
 	*output = (*output)[:0]
@@ -102,6 +111,14 @@ func (c *Conn) Flush() {
 		go c.Flush()
 	}
 	c.mu.Unlock()
+}
+
+func (c *Conn) write(frames []byte) error {
+	if c.socket != nil && len(frames) > maxRecordSize {
+		return c.socket.writeBatched(c.stream, frames)
+	}
+	_, err := c.stream.Write(frames)
+	return err
 }
 
 // Send is Enqueue followed by Flush.

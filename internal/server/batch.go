@@ -48,6 +48,7 @@ func (c *connection) drainBacklog() {
 // call token for each call.
 func (c *connection) startBatch(batch []*volume.Call) {
 	c.activeCalls.Go(func() {
+		defer c.pollIfIdle()
 		defer c.stream.Flush()
 		// A call that waits for a client must delay no other call, so it hands
 		// the token and the rest of the batch to a new goroutine.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 type connection struct {
 	server      *Server
 	stream      *rpc.Conn
+	receiver    *rpc.Receiver
 	host        string
 	isRootHost  bool
 	logger      *slog.Logger
@@ -136,10 +138,10 @@ func (c *connection) watchVolume() {
 
 // readRequests reads no further while the client is over its limits, which is the backpressure.
 func (c *connection) readRequests() error {
-	for c.ctx.Err() == nil {
+	request := new(protocol.Request)
+	c.receiver = rpc.NewReceiver(c.stream, func() error {
 		c.stream.WaitForSpace()
-		request := new(protocol.Request)
-		if err := c.stream.Read(request); err != nil {
+		if err := cmp.Or(c.ctx.Err(), c.stream.Read(request)); err != nil {
 			return err
 		}
 		if request.Tag == 0 {
@@ -148,8 +150,10 @@ func (c *connection) readRequests() error {
 		c.link.Session.RenewLease()
 		c.link.Account.MarkHeard()
 		c.dispatch(&volume.Call{Connection: c.link, Request: request, Reply: protocol.Reply{Tag: request.Tag}})
-	}
-	return nil
+		request = new(protocol.Request)
+		return nil
+	})
+	return c.receiver.Run()
 }
 
 func (c *connection) enqueueReply(reply *protocol.Reply) {

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/protocol"
@@ -13,6 +15,9 @@ const (
 	maxSmallReplySize = 32 << 10
 	maxBulkCount      = 16
 )
+
+// spinTimeout is how long a connection polls for its next request before it sleeps.
+const spinTimeout = 300 * time.Microsecond
 
 // dispatch starts a call. It runs on the connection's reader.
 func (c *connection) dispatch(call *volume.Call) {
@@ -116,7 +121,16 @@ func (c *connection) startCall(call *volume.Call, volumeTokens tokens, execute f
 		if <-c.callTokens; isBulk {
 			<-c.bulkTokens
 		}
+		c.pollIfIdle()
 	})
+}
+
+// pollIfIdle follows a reply, since a client that makes one call at a time sends
+// its next soon. The caller holds no token.
+func (c *connection) pollIfIdle() {
+	if len(c.callTokens) == 0 {
+		c.receiver.PollUntil(spinTimeout, func() bool { return len(c.callTokens) > 0 })
+	}
 }
 
 // startReassertion paces reassertions, without delaying the client's other calls.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/identity"
+	"nelmark.example/nelfs/internal/rpc"
 	"nelmark.example/nelfs/internal/volume"
 )
 
@@ -114,7 +115,7 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 		socket, err := listener.Accept()
 		switch cause := context.Cause(s.ctx); {
 		case err == nil:
-			go s.serveTLS(tls.Server(socket, config), s.acceptCount.Add(1))
+			go s.serveTLS(tls.Server(rpc.WrapSocket(socket), config), s.acceptCount.Add(1))
 		case errors.Is(cause, errClosed):
 			return nil
 		case cause != nil:
