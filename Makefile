@@ -7,7 +7,7 @@ LINTER := bin/golangci-lint-$(LINTER_VERSION)/golangci-lint
 
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build demo prepare-test test test-differential test-history test-injected-bugs test-power-loss \
+.PHONY: build demo prepare-test test test-differential test-history test-injected-bugs test-io-uring test-power-loss \
 	test-revocation test-scale test-soak simulate fuzz lint
 
 build:
@@ -35,6 +35,11 @@ test-differential: prepare-test
 
 test-history: prepare-test
 	$(LONG_TEST) ./test/fault -run TestHistory -history-duration=10m
+
+# Switches FUSE over io_uring on for the whole machine while it runs.
+test-io-uring: prepare-test
+	scripts/with-io-uring go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/fusefs \
+		./test/conformance ./test/differential ./test/fault ./test/permission ./test/preload ./test/programs
 
 test-power-loss: prepare-test
 	$(LONG_TEST) ./test/fault -run TestPowerLoss -power-losses=125 -power-loss-clusters=4

@@ -39,7 +39,7 @@ func runMount(ctx context.Context, configPath string) error {
 	if err := checkMountpoint(settings); err != nil {
 		return settings.Source.WrapError("mountpoint", err)
 	}
-	options := fusefs.Options{Mountpoint: settings.Mountpoint, Logger: logger}
+	options := fusefs.Options{Mountpoint: settings.Mountpoint, Logger: logger, DisableIOUring: settings.DisableIOUring}
 	for name, route := range settings.ClusterMap.Volumes {
 		options.Volumes = append(options.Volumes, fusefs.Volume{Path: route.Path, Client: client.New(client.Options{
 			Volume:    name,

@@ -2,11 +2,12 @@ package caller
 
 import (
 	"bytes"
-	"runtime"
 	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/spin"
 )
 
 // SystemCall is the register state with which a thread entered the kernel. It
@@ -32,7 +33,7 @@ func (t *Thread) ReadSystemCall() SystemCall {
 		case !bytes.HasPrefix(line, []byte("running")):
 			return parseSystemCall(line)
 		case attempt < 16:
-			runtime.Gosched()
+			spin.Yield() // with io_uring, it may be waiting for this CPU
 		default:
 			time.Sleep(max(50*time.Microsecond, time.Since(start)/8))
 		}

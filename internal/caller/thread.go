@@ -114,3 +114,11 @@ func (t *Thread) ReadGroups() ([]uint32, error) {
 	}
 	return groups, nil
 }
+
+// IsUninterruptible reports whether the thread is in a sleep that ordinary signals do not end.
+func IsUninterruptible(id uint32) bool {
+	thread := NewThread(id)
+	defer thread.Close()
+	status, _ := thread.readFile(&thread.status)
+	return bytes.Contains(status, []byte("\nState:\tD"))
+}

@@ -18,6 +18,7 @@ type Mount struct {
 	// SimulatedDelay is added to every round trip. It is zero by default; set it
 	// to measure the effect of a slower network (journal/local-cluster.md).
 	SimulatedDelay Duration   `toml:"simulated_delay"`
+	DisableIOUring bool       `toml:"disable_io_uring,omitempty"`
 	ClusterMap     ClusterMap `toml:"-"`
 }
 

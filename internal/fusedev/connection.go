@@ -1,7 +1,7 @@
 // Package fusedev connects a fuse.RawFileSystem to the kernel through
-// /dev/fuse. go-fuse decodes and dispatches the requests. The loop is here
-// because go-fuse's own reserves a name in the root directory, and cannot tell
-// when the kernel's queue holds no more RELEASE requests.
+// io_uring or /dev/fuse. go-fuse decodes and dispatches the requests. The loops
+// are here because go-fuse's own has no io_uring, reserves a name in the root
+// directory, and cannot tell when the kernel holds no more RELEASE requests.
 package fusedev
 
 import (
@@ -29,6 +29,7 @@ type Options struct {
 	Flags              uintptr // MS_ flags
 	Protocol           fuse.MountOptions
 	Logger             *slog.Logger
+	DisableIOUring     bool
 }
 
 // Connection is one mounted FUSE file system.
@@ -36,11 +37,13 @@ type Connection struct {
 	options Options
 	device  *os.File
 	raw     syscall.RawConn // keeps the descriptor from being closed during a call
+	rings   ringSet
 	server  *fuse.ProtocolServer
 
-	readerCount atomic.Int32 // workers that are not handling a request
-	done        chan struct{}
-	closeOnce   sync.Once
+	readerCount  atomic.Int32 // workers that wait for a request
+	capabilities chan uint64  // gets the result of INIT
+	done         chan struct{}
+	closeOnce    sync.Once
 
 	// receiveMu is held shared from the read of a request until it is counted in
 	// releases, and exclusively to replace releases.
@@ -55,16 +58,21 @@ func New(fileSystem fuse.RawFileSystem, options Options) (*Connection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/fuse: %w", err)
 	}
+	if canUseRings(&options) {
+		options.Protocol.ExtraCapabilities |= fuse.CAP_OVER_IO_URING
+	}
 	options.Protocol.MaxWrite = MaxDataSize
 	options.Protocol.Logger = slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn)
 	c := &Connection{
-		options:  options,
-		device:   os.NewFile(uintptr(descriptor), "/dev/fuse"),
-		server:   fuse.NewProtocolServer(fileSystem, &options.Protocol),
-		done:     make(chan struct{}),
-		releases: new(sync.WaitGroup),
+		options:      options,
+		device:       os.NewFile(uintptr(descriptor), "/dev/fuse"),
+		capabilities: make(chan uint64, 1),
+		server:       fuse.NewProtocolServer(fileSystem, &options.Protocol),
+		done:         make(chan struct{}),
+		releases:     new(sync.WaitGroup),
 	}
 	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
+	c.rings.connection = c
 	return c, nil
 }
 
@@ -82,8 +90,26 @@ func (c *Connection) Mount() error {
 		c.close()
 		return fmt.Errorf("mount %s (this needs CAP_SYS_ADMIN): %w", c.options.Mountpoint, err)
 	}
-	c.startWorker()
+	if err := c.startServing(); err != nil {
+		_ = unix.Unmount(c.options.Mountpoint, unix.MNT_FORCE|unix.MNT_DETACH) // err says more
+		c.close()
+		return fmt.Errorf("mount %s: %w", c.options.Mountpoint, err)
+	}
 	return nil
+}
+
+func (c *Connection) startServing() error {
+	c.startWorker()
+	select {
+	case <-c.done:
+		return unix.ENODEV
+	case capabilities := <-c.capabilities:
+		if capabilities&fuse.CAP_OVER_IO_URING == 0 {
+			return nil
+		}
+		c.options.Logger.Info("using FUSE over io_uring")
+		return c.rings.start()
+	}
 }
 
 // Unmount detaches the file system. Its remaining users get ENOTCONN.

@@ -82,6 +82,7 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 	var err error
 	fs.device, err = fusedev.New(fs, fusedev.Options{
 		Source: "nelfs:" + path, Mountpoint: mountpoint, Flags: mountFlags, Protocol: protocolOptions, Logger: logger,
+		DisableIOUring: options.DisableIOUring,
 	})
 	if err != nil {
 		return nil, err

@@ -34,6 +34,9 @@ type Options struct {
 	// DisableForwarding makes each path component cost a round trip. It gains
 	// nothing; it is for comparisons (journal/whole-path-forwarding.md).
 	DisableForwarding bool
+	// DisableIOUring selects /dev/fuse even where the kernel offers io_uring. It
+	// saves two threads per CPU and is slower (journal/upcall-transport.md).
+	DisableIOUring bool
 }
 
 // Namespace is a read-only tmpfs with one FUSE connection for each volume
