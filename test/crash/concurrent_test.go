@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/crash/machine"
 )
@@ -61,13 +60,7 @@ func (r *runner) runConcurrentRound(references []reference) (intermediateCount i
 	injector.setTrigger(triggerAt(r.random.IntN(2 * len(scenarios))))
 	for _, index := range r.random.Perm(len(fixtures)) {
 		f := fixtures[index]
-		group.Go(func() {
-			// The process outlives its disk, and can report EIO for a call that it
-			// had not logged yet. A machine without power sends nothing.
-			if reply, err := f.client.Send(*f.call.request); err == nil && (reply.Errno != unix.EIO || !injector.isCrashed.Load()) {
-				f.call.reply = reply
-			}
-		})
+		group.Go(func() { f.call.reply, _ = f.client.Send(*f.call.request) })
 	}
 	group.Wait()
 	injector.finishCrash()

@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	accessACL  = "system.posix_acl_access"
-	defaultACL = "system.posix_acl_default"
+	accessACL      = "system.posix_acl_access"
+	capabilityName = "security.capability"
+	defaultACL     = "system.posix_acl_default"
 )
 
 // initialTime is the mtime of every file that a fixture starts with.

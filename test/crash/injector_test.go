@@ -48,20 +48,25 @@ type injector struct {
 	t       *testing.T
 	machine *machine.Machine
 	mode    crashMode
-	random  *rand.Rand
 
 	trigger   atomic.Pointer[trigger]
-	once      sync.Once
-	isCrashed atomic.Bool
+	isCrashed atomic.Bool // set under mu
+
+	mu     sync.Mutex // held while the injector uses the disk or random
+	random *rand.Rand
 }
 
 // newInjector takes effect at the machine's next Start.
 func newInjector(t *testing.T, m *machine.Machine, mode crashMode, random *rand.Rand) *injector {
 	i := &injector{t: t, machine: m, mode: mode, random: random}
 	m.InterceptSteps(func(step machine.Step) error {
-		if shouldCrash := i.trigger.Load(); !i.isCrashed.Load() && shouldCrash != nil && (*shouldCrash)(step) {
-			i.crash(step)
-		}
+		var group sync.WaitGroup
+		group.Go(func() { // the step's own thread may have a user's credentials
+			if shouldCrash := i.trigger.Load(); !i.isCrashed.Load() && shouldCrash != nil && (*shouldCrash)(step) {
+				i.crash(step)
+			}
+		})
+		group.Wait()
 		if i.isCrashed.Load() {
 			return errCrashed
 		}
@@ -73,20 +78,23 @@ func newInjector(t *testing.T, m *machine.Machine, mode crashMode, random *rand.
 func (i *injector) setTrigger(shouldCrash trigger) { i.trigger.Store(&shouldCrash) }
 
 func (i *injector) crash(step machine.Step) {
-	i.once.Do(func() {
-		i.isCrashed.Store(true)
-		switch i.mode {
-		case killProcess:
-			return
-		case keepUnsynced:
-			assert.NoError(i.t, i.machine.Sync())
-		case keepMetadata:
-			assert.NoError(i.t, i.commitJournal())
-		case tearUnsynced:
-			assert.NoError(i.t, errors.Join(i.tearLogWrite(step), i.writeRandomPages(), i.commitJournal()))
-		}
-		assert.NoError(i.t, i.machine.Image.ShutDown())
-	})
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.isCrashed.Swap(true) {
+		return
+	}
+	i.machine.Disconnect() // a call that has no step left must not report the dead disk's errors
+	switch i.mode {
+	case killProcess:
+		return
+	case keepUnsynced:
+		assert.NoError(i.t, i.machine.Sync())
+	case keepMetadata:
+		assert.NoError(i.t, i.commitJournal())
+	case tearUnsynced:
+		assert.NoError(i.t, errors.Join(i.tearLogWrite(step), i.writeRandomPages(), i.commitJournal()))
+	}
+	assert.NoError(i.t, i.machine.Image.ShutDown())
 }
 
 // finishCrash leaves the machine ready for a Start that does not crash.
@@ -100,11 +108,11 @@ func (i *injector) finishCrash() {
 
 // commitJournal does what another user's fsync would.
 func (i *injector) commitJournal() error {
-	file, err := os.CreateTemp(i.machine.Options.ExportDirectory, "unrelated")
+	root, err := os.Open(i.machine.Image.Mountpoint)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(root.Chmod(0o755), root.Sync(), root.Close())
 }
 
 func (i *injector) tearLogWrite(step machine.Step) error {
@@ -133,15 +141,15 @@ func (i *injector) writeRandomPages() error {
 	includesLastPage := i.random.IntN(2) == 0
 	writeBack := func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
-			return err
+			return nil // a running call has removed it
 		}
-		file, err := os.Open(path)
+		file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_NOATIME, 0)
 		if err != nil {
-			return err
+			return nil // likewise
 		}
 		defer file.Close()
 		status, err := file.Stat()
-		if err != nil || status.Size() == 0 {
+		if err != nil || status.Size() == 0 || !status.Mode().IsRegular() {
 			return err
 		}
 		if includesLastPage {

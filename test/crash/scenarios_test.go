@@ -100,8 +100,9 @@ var scenarios = []scenario{
 }
 
 var (
-	newOwner = protocol.AttributeChange{Mask: protocol.ChangeOwner, UID: 3000, GID: 3000}
-	now      = protocol.Timestamp{Nanoseconds: unix.UTIME_NOW}
+	capability = [20]byte{3: 2, 4: 1} // revision 2, CAP_CHOWN permitted
+	newOwner   = protocol.AttributeChange{Mask: protocol.ChangeOwner, UID: 3000, GID: 3000}
+	now        = protocol.Timestamp{Nanoseconds: unix.UTIME_NOW}
 )
 
 func setAccessACL(f *fixture) error {
@@ -114,8 +115,7 @@ func setDefaultACL(f *fixture) error {
 
 // setPrivileges adds what a write or chown removes in a transaction of its own.
 func setPrivileges(f *fixture) error {
-	capability := [20]byte{3: 2, 4: 1} // revision 2, CAP_CHOWN permitted
-	return errors.Join(unix.Chmod(f.getPath("file"), 0o4755), unix.Setxattr(f.getPath("file"), "security.capability", capability[:], 0))
+	return errors.Join(unix.Chmod(f.getPath("file"), 0o4755), unix.Setxattr(f.getPath("file"), capabilityName, capability[:], 0))
 }
 
 func runAsRoot(makeRequest requestMaker) requestMaker {

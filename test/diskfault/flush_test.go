@@ -143,5 +143,7 @@ func TestHungCallThatFailsStopsTheVolume(t *testing.T) {
 	require.Less(t, len(replies), cap(replies), "the log was truncated above an unfinished intent")
 	failure <- unix.EIO
 	group.Wait()
+	hang := time.AfterFunc(time.Minute, func() { panic("--- FAIL: the server does not stop") })
+	defer hang.Stop()
 	m.Stop()
 }

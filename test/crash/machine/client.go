@@ -42,10 +42,10 @@ func (m *Machine) NewClient(mountName string) *Client {
 }
 
 // Connect opens a new connection. The error is the server's refusal.
-func (c *Client) Connect() error {
-	var serverSocket net.Conn
-	c.socket, serverSocket = net.Pipe()
-	go c.machine.server.ServeConnection(serverSocket, "host")
+func (c *Client) Connect() (err error) {
+	if c.socket, err = c.machine.network.dial(c.machine.t.Context()); err != nil {
+		return err
+	}
 	c.stream = rpc.NewConn(c.socket)
 	c.hello.Attempt++
 	c.send(&c.hello)

@@ -33,8 +33,9 @@ type Machine struct {
 	Image   loopimage.Image
 	Options volume.Options // for the next Initialize or Start
 
-	t      testing.TB
-	server *server.Server // nil while it is stopped
+	t       testing.TB
+	server  *server.Server // nil while it is stopped
+	network network
 }
 
 // New formats and mounts an image, which has no volume yet.
@@ -80,13 +81,14 @@ func (m *Machine) Start() (err error) {
 		Volumes: map[string]volume.Options{volumeName: m.Options}, Identity: identity.NewClientResolver(),
 		RootHosts: []string{"*"}, Logger: m.Options.Logger,
 	})
+	m.network.setServer(m.server)
 	return err
 }
 
 // Stop closes the server, if it is running. After an injected failure that
 // writes nothing more, like the end of a killed process.
 func (m *Machine) Stop() {
-	if m.server != nil {
+	if m.Disconnect(); m.server != nil {
 		_ = m.server.Close() // it repeats the injected failure
 		m.server = nil
 	}

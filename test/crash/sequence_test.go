@@ -1,0 +1,105 @@
+package crash
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/test/crash/machine"
+)
+
+var crashCount = flag.Int("crashes", 25, "crashes in each run of TestCrashesDuringRandomSequences")
+
+// Workers run random, dependent mutations through the product's client, each
+// in its own directory, and repeat them on a server that never crashes. The
+// crashing server commits its journal and writes pages back at random steps, so
+// a power loss takes an arbitrary suffix of the changes, of which many were
+// acknowledged. No worker may notice: results and trees must stay equal, and
+// file IDs and mtimes stable.
+func TestCrashesDuringRandomSequences(t *testing.T) {
+	for _, fileSystem := range machine.FileSystems {
+		for _, workerCount := range []int{1, 6} {
+			t.Run(fmt.Sprint(fileSystem, "/workers=", workerCount), func(t *testing.T) {
+				t.Parallel()
+				runSequences(t, fileSystem, workerCount)
+			})
+		}
+	}
+}
+
+func runSequences(t *testing.T, fileSystem string, workerCount int) {
+	random := newRandom(t)
+	m, mirror := machine.New(t, fileSystem), machine.New(t, fileSystem)
+	m.Options.LogSize, mirror.Options.LogSize = 2<<20, 8<<20
+	m.Initialize()
+	mirror.Initialize()
+	require.NoError(t, mirror.Start())
+
+	var (
+		isDone    atomic.Bool
+		callCount atomic.Int64
+		inodes    sync.Map
+		group     sync.WaitGroup
+	)
+	for index := range workerCount {
+		w := newWorker(t, m, mirror, fmt.Sprint("worker", index), rand.New(rand.NewPCG(random.Uint64(), 0)), &inodes)
+		group.Go(func() {
+			for !isDone.Load() && !t.Failed() {
+				w.runCall()
+				callCount.Add(1)
+			}
+			w.compareStates()
+		})
+	}
+	defer group.Wait()
+	defer isDone.Store(true)
+
+	recoveryCrashCount := 0
+	for range *crashCount {
+		m.Options.FlushDelay, m.Options.SyncInterval = pick(random, time.Hour, time.Millisecond), pick(random, time.Hour, time.Hour, 20*time.Millisecond)
+		injector := newInjector(t, m, pick(random, crashModes...), random)
+		injector.setTrigger(injector.makeRandomTrigger(random.IntN(pick(random, 30, 300, 2000))))
+		if err := m.Start(); err != nil {
+			if !assert.True(t, injector.isCrashed.Load(), "recovery failed: %v", err) {
+				return
+			}
+			recoveryCrashCount++
+		}
+		for start := time.Now(); !injector.isCrashed.Load() && !t.Failed(); time.Sleep(time.Millisecond) {
+			require.Less(t, time.Since(start), 2*time.Minute, "the workers make no progress")
+		}
+		if t.Failed() {
+			return
+		}
+		injector.finishCrash()
+	}
+	require.NoError(t, m.Start())
+	t.Logf("%d calls and %d crashes, of which %d in recovery; -seed %d", callCount.Load(), *crashCount, recoveryCrashCount, *seed)
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// makeRandomTrigger fires at the step with the given index. Before that, it
+// makes some of the unsynced changes durable, as the kernel may at any time.
+func (i *injector) makeRandomTrigger(index int) trigger {
+	isAtIndex, interval := triggerAt(index), pick(i.random, 10, 100, 1000)
+	return func(step machine.Step) bool {
+		i.mu.Lock()
+		defer i.mu.Unlock()
+		switch choice := i.random.IntN(2 * interval); {
+		case i.isCrashed.Load():
+		case choice == 0:
+			assert.NoError(i.t, i.commitJournal())
+		case choice == 1:
+			assert.NoError(i.t, i.writeRandomPages())
+		}
+		return isAtIndex(step)
+	}
+}
