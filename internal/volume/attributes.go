@@ -84,6 +84,8 @@ func prepareChangeXattr(p *plan) error {
 	}
 	in := &p.intent
 	in.xattrName, in.data, in.mode = request.Name, request.Data, request.Mode
+	// A repair of the file's earlier writes would remove its capabilities.
+	in.isSynced = in.xattrName == capabilitiesName && file.Attributes.GetType() == unix.S_IFREG
 	// A flag whose condition holds is dropped, so that the call can be repeated.
 	if in.hadXattr = hasXattr(file.GetPath(), in.xattrName); in.hadXattr {
 		in.mode &^= unix.XATTR_REPLACE

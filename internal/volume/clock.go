@@ -46,6 +46,8 @@ func (i *intent) getTimes() (accessTime, modifyTime protocol.Timestamp) {
 		return t
 	}
 	switch {
+	case i.change.Mask == protocol.ChangeSize && i.change.Size != i.priorSize: // XFS commits the size before the mtime
+		return timeOmitted, i.time
 	case i.isSynced: // the kernel's own times are durable
 	case i.isCreation():
 		return i.time, i.time

@@ -15,10 +15,13 @@ import (
 )
 
 const (
-	pageSize = 4096
+	pageSize     = 4096
+	maxBlockSize = 64 << 10 // of ext4 and XFS
 	// maxParallelFileCount is the number of files that are restored or synced at a time.
 	maxParallelFileCount = 16
 )
+
+var zeroBlock [maxBlockSize]byte
 
 type extent struct {
 	offset uint64
@@ -55,7 +58,10 @@ func (t contentTable) add(change loggedChange) {
 		if in.op == protocol.OpWrite {
 			c.writes = append(c.writes, extent{in.offset, in.data})
 		} else {
+			// The truncation zeroed the rest of its last block, and that is data too.
 			c.truncateWrites()
+			start := min(size, in.priorSize)
+			c.writes = append(c.writes, extent{start, zeroBlock[:-start%maxBlockSize]})
 		}
 	}
 	if _, modifyTime := in.getTimes(); t[in.file] != nil && modifyTime.Nanoseconds != unix.UTIME_OMIT {
@@ -64,7 +70,7 @@ func (t contentTable) add(change loggedChange) {
 }
 
 func (c *content) truncateWrites() {
-	c.writes = slices.DeleteFunc(c.writes, func(write extent) bool { return write.offset >= c.size })
+	c.writes = slices.DeleteFunc(c.writes, func(write extent) bool { return write.offset >= c.size || len(write.data) == 0 })
 	for index, write := range c.writes {
 		c.writes[index].data = write.data[:min(uint64(len(write.data)), c.size-write.offset)]
 	}
@@ -114,8 +120,6 @@ func (v *Volume) restoreContent(id protocol.FileID, expected *content) error {
 		return err
 	}
 	defer writable.Close()
-	// A write removes file capabilities, which may have been set after the last one.
-	capabilities, _ := readXattr(file, capabilitiesName)
 	// XFS reports an earlier failure of writeback, once, from the next call that waits for any.
 	_ = unix.SyncFileRange(writable.FD, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
 	if err := unix.Ftruncate(writable.FD, int64(expected.size)); err != nil {
@@ -129,15 +133,12 @@ func (v *Volume) restoreContent(id protocol.FileID, expected *content) error {
 	if err := v.step("content-restored"); err != nil {
 		return err
 	}
-	if capabilities != nil {
-		err = unix.Fsetxattr(writable.FD, capabilitiesName, capabilities, 0)
-	}
-	return cmp.Or(err, writable.SetTimes(timeOmitted, expected.modifyTime))
+	return writable.SetTimes(timeOmitted, expected.modifyTime)
 }
 
 // findDamagedPages returns the writes, in order, that repair the pages which the disk has wrong.
 func (c *content) findDamagedPages(file *tree.File) (damaged []extent, err error) {
-	if len(c.writes) == 0 {
+	if c.truncateWrites(); len(c.writes) == 0 {
 		return nil, nil
 	}
 	// After a failed flush, the page cache can hold clean pages that the disk lacks.

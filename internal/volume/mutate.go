@@ -156,6 +156,12 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	if err != nil {
 		return none, err
 	}
+	if p.syncsTree {
+		end.syncedPosition = v.backlog.lastPosition.Load()
+		if err := v.syncTree(); err != nil {
+			return none, err
+		}
+	}
 
 	position = v.appendRecord(reservation, codec.Append(data[:0], end), end)
 	if err := v.step("outcome-appended"); err != nil {
@@ -168,7 +174,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	}
 	// Without the outcome, recovery repeats the intent. That need not give the
 	// same result after a failure, or for an ID or a time that the intent lacks.
-	if end.outcome.Errno != 0 || e.hasSynced || in.op == protocol.OpMakeNode || e.isReordered {
+	if end.outcome.Errno != 0 || e.hasSynced || p.syncsTree || in.op == protocol.OpMakeNode || e.isReordered {
 		if err := v.log.Flush(position); err != nil {
 			return none, err
 		}

@@ -45,6 +45,7 @@ type plan struct {
 	// file, which is append-only or would lose a mode bit.
 	hasSideEffects bool
 	changesGroups  bool            // see directoryCache.groupChanges
+	syncsTree      bool            // the whole tree is synced before the outcome
 	unchanged      *session.Result // set if the call succeeds with no change
 }
 
@@ -228,4 +229,7 @@ func (p *plan) setFile(file *tree.File) {
 		p.volume.directories.groupChanges.started.Add(1)
 	}
 	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
+	if m, _ := p.volume.marks.find(file.ID); m.session == 0 && changesData(p.call.Request) { // a marked file has no capabilities
+		p.hasSideEffects = p.hasSideEffects || hasXattr(file.GetPath(), capabilitiesName)
+	}
 }

@@ -28,6 +28,13 @@ func (c *loggedChange) needsRedo() bool {
 	return c.end.outcome.Errno == 0 && !c.intent.isSynced && c.intent.op != protocol.OpWrite
 }
 
+// hasFailedRemoval reports whether the change made a hidden link and removed it
+// again. If only the link survived, the reaper would free the ID and the logged
+// data of a file that has a name.
+func (c *loggedChange) hasFailedRemoval() bool {
+	return c.intent != nil && c.end.outcome.Errno != 0 && c.intent.op != protocol.OpLink
+}
+
 // redo brings the tree up to the log.
 type redo struct {
 	volume         *Volume
@@ -82,11 +89,11 @@ func (r *redo) run() (err error) {
 	if err := v.restoreContents(contents); err != nil {
 		return err
 	}
-	if err := r.completeUnfinished(false); err != nil {
+	if err := r.completeUnfinished(true); err != nil {
 		return err
 	}
 	v.orphans.RefillReserve() // the others were never acknowledged, so they may fail
-	if err := r.completeUnfinished(true); err != nil {
+	if err := r.completeUnfinished(false); err != nil {
 		return err
 	}
 	if err := r.directoryTimes.restore(v.tree); err != nil {
@@ -109,6 +116,11 @@ func (r *redo) redoMetadata() error {
 	}
 	applied := max(r.syncedPosition, uint64(max(int64(logEnd)+distance, 0)))
 	for _, change := range r.finished {
+		if change.position > applied && change.hasFailedRemoval() {
+			if err := v.orphans.Unlink(change.intent.orphan); err != nil {
+				return err
+			}
+		}
 		if change.position <= applied || !change.needsRedo() {
 			r.restoreAliases(change)
 			continue
@@ -133,13 +145,12 @@ func (r *redo) redoMetadata() error {
 func (r *redo) restoreAliases(change loggedChange) {
 	aliases := &r.volume.tree.Aliases
 	switch {
-	case change.intent == nil:
+	case change.end.effects == nil:
 		aliases.Remove(change.end.freedOrphan)
-	case change.end.outcome.Errno != 0:
-	case change.intent.isCreation():
+	case change.end.effects.kernelID != protocol.FileID{}:
 		id := change.end.outcome.File
 		aliases.Bind(tree.Alias{ID: id, KernelID: cmp.Or(r.notes.kernelIDs[id], change.end.effects.kernelID)})
-	default:
+	case change.intent != nil && change.end.outcome.Errno == 0:
 		aliases.Remove(change.intent.removedDirectory)
 	}
 }
@@ -170,11 +181,13 @@ func (r *redo) applyIntent(change loggedChange) (*record, error) {
 }
 
 // completeUnfinished may take any order: they all held their locks at the crash.
-func (r *redo) completeUnfinished(isSynced bool) error {
+// Those that may have been acknowledged come first, so that a new file without
+// a logged ID cannot take the inode number of one that has.
+func (r *redo) completeUnfinished(mayBeAcknowledged bool) error {
 	for _, change := range slices.SortedFunc(maps.Values(r.unfinished), func(a, b loggedChange) int {
 		return cmp.Or(a.intent.time.Compare(b.intent.time), cmp.Compare(a.position, b.position))
 	}) {
-		if change.intent.isSynced != isSynced {
+		if flushesOutcome := change.intent.isSynced || change.intent.op == protocol.OpMakeNode; flushesOutcome == mayBeAcknowledged {
 			continue
 		}
 		if in := change.intent; in.isUnlogged { // it is undone, and its client replays or retransmits it
