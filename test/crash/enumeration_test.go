@@ -29,15 +29,17 @@ var (
 const (
 	// machineCount is the number of images in use at a time.
 	machineCount             = 16
-	typicalRecoveryStepCount = 14
+	typicalRecoveryStepCount = 24
 )
 
 // checkpointSteps are prefixes of step names. The last follows the checkpoint.
-var checkpointSteps = []string{"snapshot-taken", "write checkpoint", "sync checkpoint", "write log"}
+var checkpointSteps = []string{"snapshot-taken", "tree-synced", "write checkpoint", "sync checkpoint", "write log"}
 
 // trial is one run of a scenario.
 type trial struct {
-	step int // an index in reference.steps, or its length for a crash after the reply
+	// step is an index in reference.steps. The next index is after the reply,
+	// and the one beyond that is after another call has flushed the log.
+	step int
 	mode crashMode
 	// checkpointStep, if not negative, makes the call stop at step while the log
 	// fills up. The crash then comes at this index in checkpointSteps.
@@ -93,9 +95,9 @@ func TestCrashAtEveryStep(t *testing.T) {
 // crash in a checkpoint and in recovery.
 func (r *runner) runTrials() {
 	pickMode := func() crashMode { return crashModes[r.random.IntN(len(crashModes))] }
-	for step := range len(r.expected.steps) + 1 {
+	for step := range len(r.expected.steps) + 2 {
 		// A call that stops within its flush keeps every other call from logging.
-		allowsCheckpoint := step == len(r.expected.steps) || !strings.HasSuffix(r.expected.steps[step], " log")
+		allowsCheckpoint := step == len(r.expected.steps) || step < len(r.expected.steps) && !strings.HasSuffix(r.expected.steps[step], " log")
 		if *depth == 0 {
 			sampled := trial{step, pickMode(), -1, -1, pickMode()}
 			if allowsCheckpoint && r.random.IntN(3) == 0 {
@@ -196,7 +198,7 @@ func (r *runner) runTrial(trial trial) (hasRecoveryCrashed bool) {
 func (r *runner) callUntilCrash(f *fixture, injector *injector, trial trial) *state {
 	isAtStep := triggerAt(trial.step)
 	injector.setTrigger(func(step machine.Step) bool {
-		if !isAtStep(step) {
+		if trial.step >= len(r.expected.steps) || !isAtStep(step) {
 			return false
 		}
 		r.fillLog(f, injector, trial)
@@ -211,6 +213,9 @@ func (r *runner) callUntilCrash(f *fixture, injector *injector, trial trial) *st
 	require.NoError(r.t, err)
 	f.call.reply = reply
 	acknowledged := f.describeState()
+	if trial.step > len(r.expected.steps) {
+		f.observer.MustCall(newLockRequest(f.observerFile, protocol.OpLock, protocol.WriteLock))
+	}
 	r.fillLog(f, injector, trial)
 	return &acknowledged
 }

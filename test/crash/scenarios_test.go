@@ -80,6 +80,7 @@ var scenarios = []scenario{
 	{name: "staged append", makeRequest: write("file", appendOffset, protocol.MaxDataSize+largeSize)},
 	{name: "overwrite", makeRequest: write("file", 5000, largeSize), logSize: largeLogSize, fileSize: 2 * largeSize},
 	{name: "overwrite of a setuid file", makeRequest: write("file", 10, 100), setUp: setPrivileges},
+	{name: "overwrite of a file with capabilities", makeRequest: write("file", 10, 100), setUp: setCapabilities},
 	{name: "write across the end", makeRequest: write("file", 5000, largeSize), logSize: largeLogSize},
 	{name: "write beyond the end", makeRequest: write("file", 50_000, largeSize), logSize: largeLogSize},
 	{name: "write beyond the size limit", makeRequest: write("file", math.MaxInt64-10, 100), err: unix.EINVAL},
@@ -92,6 +93,7 @@ var scenarios = []scenario{
 	{name: "replace xattr", makeRequest: changeXattr(protocol.OpSetXattr, "user.old", unix.XATTR_REPLACE, makeData(5, 2000))},
 	{name: "remove xattr", makeRequest: changeXattr(protocol.OpRemoveXattr, "user.old", 0, nil)},
 	{name: "remove missing xattr", makeRequest: changeXattr(protocol.OpRemoveXattr, "user.new", 0, nil), err: unix.ENODATA},
+	{name: "set capabilities", makeRequest: runAsRoot(changeXattr(protocol.OpSetXattr, capabilityName, 0, capability[:]))},
 	{name: "set ACL", makeRequest: changeXattr(protocol.OpSetXattr, accessACL, 0, makeACL(7))},
 	{name: "remove ACL", makeRequest: changeXattr(protocol.OpRemoveXattr, accessACL, 0, nil), setUp: setAccessACL},
 
@@ -115,7 +117,11 @@ func setDefaultACL(f *fixture) error {
 
 // setPrivileges adds what a write or chown removes in a transaction of its own.
 func setPrivileges(f *fixture) error {
-	return errors.Join(unix.Chmod(f.getPath("file"), 0o4755), unix.Setxattr(f.getPath("file"), capabilityName, capability[:], 0))
+	return errors.Join(unix.Chmod(f.getPath("file"), 0o4755), setCapabilities(f))
+}
+
+func setCapabilities(f *fixture) error {
+	return unix.Setxattr(f.getPath("file"), capabilityName, capability[:], 0)
 }
 
 func runAsRoot(makeRequest requestMaker) requestMaker {

@@ -24,17 +24,18 @@ var crashCount = flag.Int("crashes", 25, "crashes in each run of TestCrashesDuri
 // acknowledged. No worker may notice: results and trees must stay equal, and
 // file IDs and mtimes stable.
 func TestCrashesDuringRandomSequences(t *testing.T) {
+	hasFailed := t.Failed // a failure of one run ends the others
 	for _, fileSystem := range machine.FileSystems {
 		for _, workerCount := range []int{1, 6} {
 			t.Run(fmt.Sprint(fileSystem, "/workers=", workerCount), func(t *testing.T) {
 				t.Parallel()
-				runSequences(t, fileSystem, workerCount)
+				runSequences(t, fileSystem, workerCount, hasFailed)
 			})
 		}
 	}
 }
 
-func runSequences(t *testing.T, fileSystem string, workerCount int) {
+func runSequences(t *testing.T, fileSystem string, workerCount int, hasFailed func() bool) {
 	random := newRandom(t)
 	m, mirror := machine.New(t, fileSystem), machine.New(t, fileSystem)
 	m.Options.LogSize, mirror.Options.LogSize = 2<<20, 8<<20
@@ -63,20 +64,18 @@ func runSequences(t *testing.T, fileSystem string, workerCount int) {
 
 	recoveryCrashCount := 0
 	for range *crashCount {
+		if hasFailed() {
+			break
+		}
 		m.Options.FlushDelay, m.Options.SyncInterval = pick(random, time.Hour, time.Millisecond), pick(random, time.Hour, time.Hour, 20*time.Millisecond)
 		injector := newInjector(t, m, pick(random, crashModes...), random)
 		injector.setTrigger(injector.makeRandomTrigger(random.IntN(pick(random, 30, 300, 2000))))
 		if err := m.Start(); err != nil {
-			if !assert.True(t, injector.isCrashed.Load(), "recovery failed: %v", err) {
-				return
-			}
+			require.True(t, injector.isCrashed.Load(), "recovery failed: %v", err)
 			recoveryCrashCount++
 		}
 		for start := time.Now(); !injector.isCrashed.Load() && !t.Failed(); time.Sleep(time.Millisecond) {
 			require.Less(t, time.Since(start), 2*time.Minute, "the workers make no progress")
-		}
-		if t.Failed() {
-			return
 		}
 		injector.finishCrash()
 	}

@@ -152,7 +152,11 @@ func (w *worker) generateFileRequest(request *protocol.Request, anyName string) 
 	case 3:
 		request.Op, request.Destination, request.Flags = protocol.OpLink, &protocol.Location{Path: anyName}, protocol.FlagLinkable
 	default:
-		request.Op, request.Flags, request.Data = protocol.OpWrite, protocol.FlagDeferrable, makeData(byte(random.Int()), 1+random.IntN(pick(random, 100, 10_000)))
+		size := 1 + random.IntN(pick(random, 100, 10_000))
+		if random.IntN(30) == 0 {
+			size += largeSize
+		}
+		request.Op, request.Flags, request.Data = protocol.OpWrite, protocol.FlagDeferrable, makeData(byte(random.Int()), size)
 		if choice < 10 {
 			request.Offset = random.Uint64N(40_000)
 		} else {
@@ -234,7 +238,9 @@ func (v *view) describeFile(states []fileState, node protocol.Node, name string)
 	}
 	switch a.GetType() {
 	case unix.S_IFREG:
-		description += describeData(readOpenFile(protocol.OpRead, 0, protocol.MaxDataSize).Data)
+		for offset := uint64(0); offset <= a.Size; offset += protocol.MaxDataSize {
+			description += describeData(readOpenFile(protocol.OpRead, offset, protocol.MaxDataSize).Data)
+		}
 	case unix.S_IFLNK:
 		description += describeData(v.read(protocol.Request{Op: protocol.OpReadLink}, node).Data)
 	case unix.S_IFDIR:

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/loopimage"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
@@ -143,7 +144,10 @@ func TestHungCallThatFailsStopsTheVolume(t *testing.T) {
 	require.Less(t, len(replies), cap(replies), "the log was truncated above an unfinished intent")
 	failure <- unix.EIO
 	group.Wait()
-	hang := time.AfterFunc(time.Minute, func() { panic("--- FAIL: the server does not stop") })
+	hang := time.AfterFunc(time.Minute, func() {
+		_ = loopimage.DetachMounts(filepath.Dir(m.Image.Path)) // the cleanup would hang too
+		panic("--- FAIL: the server does not stop")
+	})
 	defer hang.Stop()
 	m.Stop()
 }

@@ -1,0 +1,150 @@
+package crash
+
+import (
+	"fmt"
+	"os/exec"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/test/crash/machine"
+)
+
+// These tests need an interleaving that random runs rarely produce.
+
+// startEmptyVolume returns a running server whose injector has no trigger yet.
+func startEmptyVolume(t *testing.T, fileSystem string, mode crashMode) (*machine.Machine, *injector) {
+	m := machine.New(t, fileSystem)
+	m.Options.LogSize = 4 << 20
+	m.Initialize()
+	injector := newInjector(t, m, mode, newRandom(t))
+	require.NoError(t, m.Start())
+	return m, injector
+}
+
+// A create's intent has an inode number that the power loss frees, and an
+// earlier mknod, which has none yet, could take it in recovery.
+func TestUnfinishedCreationsGetDistinctInodeNumbers(t *testing.T) {
+	for _, fileSystem := range machine.FileSystems {
+		t.Run(fileSystem, func(t *testing.T) {
+			m, injector := startEmptyVolume(t, fileSystem, dropUnsynced)
+			first, second := m.NewClient("first"), m.NewClient("second")
+			var isPaused atomic.Bool
+			paused, resumed := make(chan struct{}), make(chan struct{})
+			injector.setTrigger(func(step machine.Step) bool {
+				if step.Name == "intent-logged" && !isPaused.Swap(true) {
+					close(paused)
+					<-resumed
+				}
+				return false
+			})
+			mknod := machine.NewRequest(protocol.OpMakeNode, "fifo")
+			mknod.Mode = unix.S_IFIFO
+			go func() { _, _ = first.Send(*first.Number(mknod, 0)) }()
+			<-paused
+			file := second.Open("file", 0)
+			injector.crash(machine.Step{})
+			close(resumed)
+			injector.finishCrash()
+
+			require.NoError(t, m.Start())
+			second.Resume()
+			require.Equal(t, file.Node, second.LookUp("file").Node)
+			require.NotEqual(t, file.Node.ID.Inode, second.LookUp("fifo").Node.ID.Inode)
+		})
+	}
+}
+
+// The journal commits a rename's hidden link, and not its removal after the rename has failed.
+func TestFailedRenameLeavesNoHiddenLink(t *testing.T) {
+	m, injector := startEmptyVolume(t, "xfs", dropUnsynced)
+	client := m.NewClient("client")
+	mkdir := machine.NewRequest(protocol.OpMakeNode, "project")
+	mkdir.Mode = unix.S_IFDIR | 0o755
+	client.MustCall(mkdir)
+	output, err := exec.Command("chattr", "+P", "-p", "1", m.GetPath("project")).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	client.Open("source", 0)
+	client.Open("project/victim", 0)
+	injector.setTrigger(func(step machine.Step) bool { return step.Name == "orphan-linked" && injector.commitJournal() != nil })
+	rename := machine.NewRequest(protocol.OpRename, "source")
+	rename.Destination = &protocol.Location{Path: "project/victim"}
+	require.Equal(t, unix.EXDEV, client.Call(rename).Errno)
+	injector.finishCrash()
+	require.Equal(t, 1, m.CountOrphans())
+
+	require.NoError(t, m.Start())
+	require.Zero(t, m.CountOrphans())
+}
+
+// Writes that were acknowledged before their flush come back from their client.
+// If it stays away, readers see whole writes only, and it gets EIO.
+func TestDeferredWritesAreReplayedOrReported(t *testing.T) {
+	t.Parallel()
+	for _, fileSystem := range machine.FileSystems {
+		for _, mode := range []crashMode{keepUnsynced, tearUnsynced} {
+			for _, size := range []int{5000, largeSize} {
+				for _, writerReturns := range []bool{true, false} {
+					t.Run(fmt.Sprint(fileSystem, "/", mode, "/size=", size, "/returns=", writerReturns), func(t *testing.T) {
+						t.Parallel()
+						checkDeferredWrites(t, fileSystem, mode, size, writerReturns)
+					})
+				}
+			}
+		}
+	}
+}
+
+func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, size int, writerReturns bool) {
+	m, injector := startEmptyVolume(t, fileSystem, mode)
+	var isOffline atomic.Bool
+	reader := m.NewClient("reader")
+	writer := &view{t: t, client: m.NewProductClient("writer", func() bool { return !isOffline.Load() })}
+	create := machine.NewRequest(protocol.OpCreate, "file")
+	create.OpenFlags, create.Mode, create.Flags = unix.O_RDWR|unix.O_CREAT, 0o644, protocol.FlagDeferrable
+	writer.runMutation(*create, -1)
+	file := writer.files[0]
+	var writes [][]byte
+	for index := range 3 {
+		writes = append(writes, makeData(byte(index), size))
+		request := file.NewAppend(writes[index])
+		request.Flags |= protocol.FlagDeferrable
+		reply, err := file.writer.Write(request)
+		require.NoError(t, err)
+		require.NotNil(t, reply.Deferral)
+		if index == 0 {
+			require.NoError(t, file.writer.Sync(file.Node))
+		}
+	}
+	isOffline.Store(true)
+	injector.finishCrash()
+	require.NoError(t, m.Start())
+
+	// The reader arrives first.
+	if writerReturns {
+		time.AfterFunc(200*time.Millisecond, func() { isOffline.Store(false) })
+	} else {
+		writes = writes[:1]
+	}
+	reader.Resume()
+	readFile := func() string { return describeData(reader.ReadFile(reader.Open("file", 0))) }
+	expected := describeData(slices.Concat(writes...))
+	require.Equal(t, expected, readFile())
+
+	// What the reader saw is final.
+	m.CutPower()
+	require.NoError(t, m.Start())
+	isOffline.Store(false)
+	if err := file.writer.Flush(file.Node); writerReturns {
+		require.NoError(t, err)
+	} else {
+		require.ErrorIs(t, err, unix.EIO)
+	}
+	reader.Resume()
+	require.Equal(t, expected, readFile())
+}
