@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -94,7 +95,7 @@ func (j *job) publishOutput() {
 
 func (j *job) useUnlinkedFiles() {
 	size := 1000
-	if j.Iterations%16 == 15 {
+	if rand.N(16) == 0 {
 		size = 2500_000 // three FUSE requests
 	}
 	j.permanentFile.appendAndVerify([]byte{byte(j.Iterations)})

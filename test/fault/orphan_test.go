@@ -53,6 +53,11 @@ func (o *orphan) closeDescriptor() {
 	o.descriptor = -1
 }
 
+func (o *orphan) pauseHolder() {
+	o.PauseNode(holderNode)
+	o.t.Cleanup(func() { o.ResumeNode(holderNode) }) // Otherwise closeDescriptor would block after a failure.
+}
+
 func (o *orphan) getFreeSpace() int64 {
 	var usage unix.Statfs_t
 	require.NoError(o.t, unix.Statfs(o.GetExportPath(0), &usage))
@@ -122,7 +127,7 @@ func TestOrphanLivesUntilUnmapped(t *testing.T) {
 // After a restart, the server does not know what the paused client holds.
 func TestOrphanWaitsForAbsentHolder(t *testing.T) {
 	o := createOrphan(t, 0, unix.O_RDONLY)
-	o.PauseNode(holderNode)
+	o.pauseHolder()
 	restartServer(o.Cluster)
 	require.NoError(t, os.WriteFile(o.GetMountPath(1, 0)+"/other", nil, 0o644), "there is no grace period")
 	o.requireRetained()
@@ -158,7 +163,7 @@ func TestOrphanIsFreedWhenHolderExpires(t *testing.T) {
 	o := createOrphan(t, shortLease, unix.O_RDONLY)
 	lastCall := time.Now()
 	require.NoError(t, unix.Fstat(o.descriptor, new(unix.Stat_t)))
-	o.PauseNode(holderNode)
+	o.pauseHolder()
 	o.waitUntilFreed()
 	require.GreaterOrEqual(t, time.Since(lastCall), shortLease, "the orphan was freed before the lease ended")
 

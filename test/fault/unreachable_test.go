@@ -81,8 +81,8 @@ func freezeDiskAndCutConnections(t *testing.T, cluster *testcluster.Cluster) (th
 }
 
 // waveDelays are the times, from the start of the outage, at which a set of
-// probes starts: well before, just before and after the first one times out.
-var waveDelays = []time.Duration{0, 0, 0, 8 * time.Second, 16 * time.Second, 24 * time.Second, 27 * time.Second}
+// probes starts: twenty at once, and others until after the first ones time out.
+var waveDelays = append(make([]time.Duration, 20), 8*time.Second, 16*time.Second, 24*time.Second, 27*time.Second)
 
 // probe is one system call during an outage.
 type probe struct {
