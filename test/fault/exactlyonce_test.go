@@ -11,9 +11,11 @@ import (
 var (
 	killCount      = flag.Int("kills", 200, "how often TestServerKills kills the server")
 	cutCount       = flag.Int("cuts", 200, "how often TestConnectionCuts cuts connections")
-	powerLossCount = flag.Int("power-losses", 24, "power losses on each cluster of TestPowerLoss")
+	powerLossCount = flag.Int("power-losses", 24, "power losses on each cluster")
 	clusterCount   = flag.Int("power-loss-clusters", 1, "clusters for each file system in TestPowerLoss")
 )
+
+var fileSystems = []string{"ext4", "xfs"}
 
 // runFaults calls injectFault faultCount times at random moments under load,
 // and requires that every call succeeded and took effect exactly once.
@@ -44,7 +46,7 @@ func TestConnectionCuts(t *testing.T) {
 func TestPowerLoss(t *testing.T) {
 	t.Parallel()
 	for index := range *clusterCount {
-		for _, fileSystem := range []string{"ext4", "xfs"} {
+		for _, fileSystem := range fileSystems {
 			t.Run(fmt.Sprint(fileSystem, "-", index), func(t *testing.T) {
 				options := testcluster.Options{Disk: "image", FileSystem: fileSystem}
 				runFaults(t, options, *powerLossCount, cutServerPower)

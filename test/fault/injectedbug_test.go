@@ -28,16 +28,24 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestServerKills": wrongJobResult, "TestConnectionCuts": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
 	},
 	"replies are not recovered": {
-		"volume/recovery.go", "owner != nil && r.outcome != nil", "owner != nil && false",
+		"volume/recovery.go", "case r.outcome != nil:", "case false:",
 		map[string]string{"TestServerKills": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
 	},
-	"the tree is not synced": {
-		"volume/apply.go", "err := e.sync()", "err := error(nil)",
+	"data is not restored": {
+		"volume/redo.go", "contents.add(change)", "",
 		map[string]string{"TestPowerLoss": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
 	},
 	"the intent is not flushed": {
-		"volume/mutate.go", "v.log.Flush(reservation.Append(data))", "v.log.Flush(0 * reservation.Append(data))",
+		"volume/mutate.go", "if !isDeferred {", "if false {",
 		map[string]string{"TestPowerLoss": wrongJobResult},
+	},
+	"deferred writes are not retained": {
+		"client/writer.go", "if reply.Deferral == nil ||", "if true ||",
+		map[string]string{"TestPowerLoss": wrongJobResult},
+	},
+	"close does not flush": {
+		"fusefs/open.go", "closed.writer.Flush(closed.node.reference)", "error(nil)",
+		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": `has \d+ bytes; expected .*`},
 	},
 	"names are cached for 20 ms": {
 		"fusefs/attributes.go", "fuse.EntryOut{NodeId:", "fuse.EntryOut{EntryValidNsec: 20e6, NodeId:",
@@ -60,7 +68,7 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestUnreachableServer/kill": "have not returned"},
 	},
 	"orphans are freed before clients reassert": {
-		"volume/recovery.go", "AddSession(recovered.ID, true)", "AddSession(recovered.ID, false)",
+		"volume/recovery.go", "AddSession(recovered.ID, true", "AddSession(recovered.ID, false",
 		map[string]string{"TestOrphanWaitsForAbsentHolder": "freed while it had a holder"},
 	},
 	"an ended session keeps its holds": {

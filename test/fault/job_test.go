@@ -25,7 +25,22 @@ const (
 )
 
 // jobResult is what a job's calls were acknowledged to have done.
-type jobResult struct{ Iterations, Increments int }
+type jobResult struct {
+	Iterations, Increments int
+	Outputs                []fileVersion // by iteration
+}
+
+// fileVersion is what a build tool compares to tell whether a file has changed.
+type fileVersion struct {
+	Inode      uint64
+	ModifyTime int64
+}
+
+func getFileVersion(path string) fileVersion {
+	var stat unix.Stat_t
+	mustSucceed(unix.Stat(path, &stat))
+	return fileVersion{stat.Ino, stat.Mtim.Nano()}
+}
 
 // job is a process that uses files as build tools do. Every call has exactly one
 // right result, which a lost or repeated call changes. It makes raw system
@@ -84,6 +99,7 @@ func (j *job) publishOutput() {
 	scratch := j.getPath(j.name, "scratch")
 	mustSucceed(unix.Mkdir(scratch, 0o755))
 	createFile(scratch+"/output", iteration)
+	j.Outputs = append(j.Outputs, getFileVersion(scratch+"/output"))
 	createFile(scratch+"/other", "other")
 	mustSucceed(unix.Link(scratch+"/output", scratch+"/link"))
 	mustSucceed(unix.Renameat2(unix.AT_FDCWD, scratch+"/link", unix.AT_FDCWD, scratch+"/other", unix.RENAME_EXCHANGE))

@@ -82,7 +82,7 @@ func (l *load) verify(t *testing.T, exportPath string) {
 		total.Iterations += result.Iterations
 		total.Increments += result.Increments
 	}
-	t.Logf("jobs: %+v", total)
+	t.Logf("jobs: %d iterations, %d increments", total.Iterations, total.Increments)
 	require.Positive(t, total.Increments)
 	for _, directory := range []string{l.directories[0], filepath.Join(exportPath, jobsDirectory)} {
 		require.Len(t, mustGet(os.ReadDir(directory)), len(results)+2, "no lock or temporary file remains")
@@ -92,6 +92,7 @@ func (l *load) verify(t *testing.T, exportPath string) {
 			verifyOutputs(t, filepath.Join(directory, name), result.Iterations)
 		}
 	}
+	verifyVersions(t, l.directories[0], results)
 	require.Zero(t, l.recording.verify(t).UnknownOutcomes, "no call may fail")
 }
 
@@ -106,6 +107,20 @@ func verifyLog(t *testing.T, path string, results map[string]jobResult) {
 	}
 	for name, result := range results {
 		require.Equal(t, result.Iterations, recordCounts[name], "records of %s in %s", name, path)
+	}
+}
+
+// verifyVersions requires that each output has the st_ino and mtime that its job
+// saw, although recovery may have created it again, and that no two share an st_ino.
+func verifyVersions(t *testing.T, directory string, results map[string]jobResult) {
+	pathsByInode := map[uint64]string{}
+	for name, result := range results {
+		for iteration, expected := range result.Outputs {
+			path := filepath.Join(directory, name, strconv.Itoa(iteration))
+			require.Equal(t, expected, getFileVersion(path), path)
+			require.Empty(t, pathsByInode[expected.Inode], "it has the st_ino of %s", path)
+			pathsByInode[expected.Inode] = path
+		}
 	}
 }
 

@@ -75,6 +75,7 @@ type step struct {
 	ordinal     int32 // among the worker's steps
 	applyPhase  func(*transition)
 	isLast      bool
+	mayBeLost   bool // see markUnsyncedWrites
 }
 
 // getSuccessors returns the states that can follow current through the step.
@@ -93,7 +94,7 @@ func (s *step) getSuccessors(current *state) []any {
 	t := transition{Record: s.record, state: next, worker: &next.workers[s.workerIndex], id: s.id}
 	s.applyPhase(&t)
 	switch {
-	case s.record.IsOutcomeUnknown() && !t.hasError:
+	case s.record.IsOutcomeUnknown() && !t.hasError, s.mayBeLost:
 		return []any{s.advance(next, false), s.advance(current.clone(), true)}
 	case s.record.IsOutcomeUnknown() || t.matchesErrno:
 		return []any{s.advance(next, true)}
@@ -167,12 +168,29 @@ func (s *search) addSteps(record *Record, id fileID) []*step {
 	if record.Call == Stat && record.IsOutcomeUnknown() {
 		return nil // A worker polls with these during an outage. They constrain nothing.
 	}
+	if record.IsOutcomeUnknown() && slices.Contains([]Call{Write, Append, Sync, Close}, record.Call) {
+		markUnsyncedWrites(s.steps[workerIndex])
+	}
 	steps, callPhases := s.steps[workerIndex], getPhases(record)
 	for index, phase := range callPhases {
-		steps = append(steps, &step{record, id, workerIndex, int32(len(steps)), phase, index == len(callPhases)-1})
+		steps = append(steps, &step{record, id, workerIndex, int32(len(steps)), phase, index == len(callPhases)-1, false})
 	}
 	s.steps[workerIndex] = steps
 	return steps[len(steps)-len(callPhases):]
+}
+
+// markUnsyncedWrites runs when a descriptor reports that writes may be lost.
+// That covers those since its open or its last successful fsync.
+func markUnsyncedWrites(precedingSteps []*step) {
+	for _, step := range slices.Backward(precedingSteps) {
+		switch r := step.record; {
+		case r.Errno != 0:
+		case r.Call == Open || r.Call == Sync:
+			return
+		case r.Call == Write || r.Call == Append:
+			step.mayBeLost = true
+		}
+	}
 }
 
 func (s *search) noteProgress(reached *state) {

@@ -33,7 +33,12 @@ func callAs(user User, r Record) Record {
 }
 
 func statFile(path Path, inode, linkCount uint64, blockCount int64) Record {
-	return Record{Call: Stat, Path: path, Attributes: Attributes{inode, unix.S_IFREG | 0o666, User{}, linkCount, blockCount * blockSize}}
+	return Record{Call: Stat, Path: path, Attributes: Attributes{inode, unix.S_IFREG | 0o666, User{}, linkCount, blockCount * blockSize, 0}}
+}
+
+func withModifyTime(modifyTime int64, r Record) Record {
+	r.Attributes.ModifyTime = modifyTime
+	return r
 }
 
 // checkAfterSetup checks records in a partition where, before time 0, worker A
@@ -84,7 +89,15 @@ func TestCheckRejectsEachKindOfViolation(t *testing.T) {
 		"P1 size before data":     {during(appendTwo), read("o"), read("o..")},
 		"P1 half of a rename":     {after(failWith(unix.EIO, rename), statFile(NameYB, 7, 1, 1)), missing(NameXA), statFile(NameXA, 7, 1, 1)},
 		"P1 changed inode number": {after(statFile(NameXA, 7, 1, 1)), statFile(NameXA, 7, 1, 1), statFile(NameXA, 8, 1, 1)},
-		"P1 visible orphan link":  {after(unlink), statFile(Descriptor, 7, 0, 1), statFile(Descriptor, 7, 1, 1)},
+		"P1 shared inode number":  {after(createLock, statFile(NameXA, 7, 1, 1)), statFile(NameYA, 8, 1, 0), statFile(NameYA, 7, 1, 0)},
+		"P1 changed mtime": {
+			after(withModifyTime(1, statFile(NameXA, 7, 1, 1)), appendTwo, withModifyTime(2, statFile(NameXA, 7, 1, 3))),
+			withModifyTime(2, statFile(NameXA, 7, 1, 3)), withModifyTime(3, statFile(NameXA, 7, 1, 3)),
+		},
+		"P1 lost synced write": {
+			after(Record{Call: Sync}, appendTwo, failWith(unix.EIO, Record{Call: Close})), read("o"), read(""),
+		},
+		"P1 visible orphan link": {after(unlink), statFile(Descriptor, 7, 0, 1), statFile(Descriptor, 7, 1, 1)},
 
 		"P2 repeated create":           {nil, createLock, failWith(unix.EEXIST, createLock)},
 		"P2 repeated unlink":           {nil, unlink, failWith(unix.ENOENT, unlink)},

@@ -95,7 +95,7 @@ func (w *Worker) getAttributes(r *Record, path string) (attributes Attributes, e
 	} else {
 		err = unix.Lstat(path, &stat)
 	}
-	attributes = Attributes{Inode: stat.Ino, Mode: stat.Mode, Owner: User{stat.Uid, stat.Gid}}
+	attributes = Attributes{Inode: stat.Ino, Mode: stat.Mode, Owner: User{stat.Uid, stat.Gid}, ModifyTime: stat.Mtim.Nano()}
 	if stat.Mode&unix.S_IFMT != unix.S_IFDIR {
 		attributes.Links = uint64(stat.Nlink) //nolint:unconvert // 32 bits on some architectures
 	}

@@ -1,6 +1,11 @@
 package history
 
-import "golang.org/x/sys/unix"
+import (
+	"cmp"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
 
 // phases is the sequential specification. A system call is not atomic even on a
 // local disk: the kernel resolves a path, and then acts on the file that it
@@ -10,9 +15,9 @@ var phases = map[Call][]func(*transition){
 	Open:     {(*transition).resolveOrCreate, (*transition).open},
 	Close:    {(*transition).close},
 	Read:     {(*transition).read},
-	Write:    {(*transition).write},
-	Append:   {(*transition).write},
-	Truncate: {(*transition).truncate},
+	Write:    {(*transition).touch, (*transition).write},
+	Append:   {(*transition).touch, (*transition).write},
+	Truncate: {(*transition).touch, (*transition).truncate},
 	Sync:     {func(*transition) {}},
 	Stat:     {(*transition).resolve, (*transition).stat},
 	Access:   {(*transition).resolve, (*transition).access},
@@ -32,8 +37,8 @@ var phases = map[Call][]func(*transition){
 func getPhases(record *Record) []func(*transition) {
 	all := phases[record.Call]
 	switch {
-	case record.Path == Descriptor:
-		return all[len(all)-1:]
+	case record.Path == Descriptor && (record.Call == Stat || record.Call == Chmod || record.Call == Chown):
+		return all[1:]
 	case record.Call == Rename && (record.Errno == unix.ENOTDIR || record.Errno == unix.EISDIR):
 		// The client's kernel reports these from two separate lookups.
 		return []func(*transition){(*transition).resolve, (*transition).compareRenameTypes}
@@ -126,7 +131,7 @@ func (t *transition) open() {
 			return
 		}
 		if t.Flags&unix.O_TRUNC != 0 {
-			subject.data = ""
+			subject.resize(0)
 		}
 	}
 	if t.Errno == 0 {
@@ -142,31 +147,33 @@ func (t *transition) read() {
 	}
 }
 
+// touch is a phase of its own, because the kernel updates the mtime before the size.
+func (t *transition) touch() { t.getSubject().modifyTime = 0 }
+
 func (t *transition) write() {
 	subject, offset := t.getSubject(), t.Offset
 	if t.Call == Append {
 		offset = len(subject.data)
 	}
-	subject.extend(offset + len(t.Data))
+	subject.resize(max(len(subject.data), offset+len(t.Data)))
 	subject.data = subject.data[:offset] + t.Data + subject.data[offset+len(t.Data):]
 }
 
-func (t *transition) truncate() {
-	subject := t.getSubject()
-	subject.extend(t.Offset)
-	subject.data = subject.data[:t.Offset]
-}
+func (t *transition) truncate() { t.getSubject().resize(t.Offset) }
 
 func (t *transition) stat() {
 	subject := t.getSubject()
-	if subject.inode == 0 {
-		subject.inode = t.Attributes.Inode
-	}
+	subject.inode = cmp.Or(subject.inode, t.Attributes.Inode)
+	subject.modifyTime = cmp.Or(subject.modifyTime, t.Attributes.ModifyTime)
+	sharesInode := subject.linkCount > 0 && slices.ContainsFunc(t.files, func(other file) bool {
+		return other.id != subject.id && other.linkCount > 0 && other.inode == subject.inode
+	})
 	expected := subject.getAttributes()
 	if t.isOnRemovedDirectory() {
 		expected.Mode, expected.Owner = unix.S_IFDIR|t.Attributes.Mode&0o777, t.Attributes.Owner
+		expected.ModifyTime = t.Attributes.ModifyTime
 	}
-	t.expectResult(t.Attributes == expected)
+	t.expectResult(t.Attributes == expected && !sharesInode)
 }
 
 // isOnRemovedDirectory selects the calls for which the model allows more than a
@@ -233,7 +240,9 @@ func (t *transition) rename() {
 func (t *transition) checkReparenting(moved *file) {
 	sourceParent, _ := t.Path.getParent()
 	targetParent, _ := t.Target.getParent()
-	t.failIf(sourceParent != targetParent && moved.hasType(unix.S_IFDIR) && !moved.permits(t.User, unix.W_OK), unix.EACCES)
+	if sourceParent != targetParent && moved.hasType(unix.S_IFDIR) && !t.failIf(!moved.permits(t.User, unix.W_OK), unix.EACCES) {
+		moved.modifyTime = 0 // XFS updates it.
+	}
 }
 
 func (t *transition) checkTypes(source, target *file) {

@@ -67,13 +67,15 @@ func (p Path) getParent() (Path, bool) {
 	return DirectoryX + (p-NameXA)/2, p >= NameXA
 }
 
-// Attributes is the part of stat's result that the model predicts.
+// Attributes is the part of stat's result that the model constrains.
 type Attributes struct {
 	Inode uint64
 	Mode  uint32
 	Owner User
 	Links uint64 // 0 for a directory, whose count depends on the file system
 	Size  int64  // 0 unless the file is regular
+	// ModifyTime, in nanoseconds, must stay the same until the file changes.
+	ModifyTime int64
 }
 
 // Record is one system call with its arguments and result.
@@ -128,7 +130,8 @@ func (r *Record) String() string {
 }
 
 func (a Attributes) String() string {
-	return fmt.Sprintf("inode %d, mode %#o, owner %v, %d links, %d bytes", a.Inode, a.Mode, a.Owner, a.Links, a.Size)
+	return fmt.Sprintf("inode %d, mode %#o, owner %v, %d links, %d bytes, mtime %d",
+		a.Inode, a.Mode, a.Owner, a.Links, a.Size, a.ModifyTime)
 }
 
 // ReadRecords decodes a sequence of JSON records, as a Worker writes them.

@@ -14,12 +14,13 @@ import (
 type fileID int32
 
 type file struct {
-	id        fileID
-	inode     uint64 // st_ino; 0 until a call has observed it
-	mode      uint32
-	owner     User
-	linkCount uint64
-	data      string
+	id         fileID
+	inode      uint64 // st_ino; 0 until a call has observed it
+	modifyTime int64  // 0 until a call has observed it after the last change
+	mode       uint32
+	owner      User
+	linkCount  uint64
+	data       string
 }
 
 // workerState is what the kernel holds for one process.
@@ -86,6 +87,9 @@ func (s *state) setEntry(path Path, id fileID) {
 		next.linkCount++
 	}
 	s.entries[path] = id
+	if parent, isName := path.getParent(); isName {
+		s.getFile(s.entries[parent]).modifyTime = 0
+	}
 }
 
 func (s *state) removeUnreachableFiles() {
@@ -135,7 +139,7 @@ func (f *file) permits(user User, mask uint32) bool {
 }
 
 func (f *file) getAttributes() Attributes {
-	attributes := Attributes{Inode: f.inode, Mode: f.mode, Owner: f.owner}
+	attributes := Attributes{Inode: f.inode, Mode: f.mode, Owner: f.owner, ModifyTime: f.modifyTime}
 	if !f.hasType(unix.S_IFDIR) {
 		attributes.Links = f.linkCount
 	}
@@ -145,7 +149,8 @@ func (f *file) getAttributes() Attributes {
 	return attributes
 }
 
-// extend pads the file with holes to at least blockCount blocks.
-func (f *file) extend(blockCount int) {
-	f.data += strings.Repeat(string(holeBlock), max(0, blockCount-len(f.data)))
+// resize truncates the file or pads it with holes.
+func (f *file) resize(blockCount int) {
+	f.data = (f.data + strings.Repeat(string(holeBlock), max(0, blockCount-len(f.data))))[:blockCount]
+	f.modifyTime = 0
 }
