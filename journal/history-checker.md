@@ -1,0 +1,49 @@
+# Checking recorded histories
+
+## Problem
+
+A test with one right answer for each call cannot contain races, and races are where a remote file system gives wrong answers: the client's kernel decides from lookups that another client has already made obsolete. We needed to run conflicting calls freely and judge the results afterwards, for millions of calls, with some outcomes unknown.
+
+## Options
+
+1. **A register for each name.** It scales best, and says nothing of rename, link, descriptors or permissions. Reasoned only.
+2. **One atomic step for each system call.** It rejects a local disk: `stat` can find a file by name and then report zero links. Reasoned from `fs/namei.c`.
+3. **Project each call onto independent objects** (name, data, mode). It needs to know which file a call reached, which a failed or timed-out call does not tell. Reasoned only.
+4. **A whole small file system, with each call split into phases** (resolve, then act). Each phase is a Porcupine operation that spans the call, and a counter in the state keeps a worker's phases in order. Chosen.
+
+That counter also keeps program order when a clock error widens the intervals, so the same checker serves several machines.
+
+## Scale
+
+- Porcupine clones a bitset of the partition's length for each visited state, so memory is quadratic in a partition. A worker starts the next partition after 400 calls, and the others follow when they see its directory. Rotating by time was the first idea; it needs clocks, and ends a partition during an outage, just when its state matters.
+- An abandoned partition could lose an effect unseen, so an audit reads every file after the last fault.
+- A mutation with an unknown outcome doubles the states, and a mount in an outage fails thousands of calls at once. A worker therefore polls with `stat` after its first timeout.
+- With four workers to a partition, 1,266,435 calls with a clock error of 4 ms took 25 s (43 s of CPU time).
+
+A timed-out call keeps its real end time, unlike the usual treatment that leaves it open for ever. That one choice is the check for late effects.
+
+## Wrong guesses
+
+- **"A local disk passes."** Four concurrent workers on ext4 failed within a second: `stat` and `read` see half of a write there. nelfs locks the inode and does better, so the model stayed strict, and the test against a local disk makes its workers take turns.
+- **"A two-entry directory fits one getdents."** A signal cuts it short. Blocking signals in the worker was the first fix and not enough, since the server's own getdents is cut short too. The workload now reads to the end.
+- **"mtime and size change together."** With `ftruncate` running on the same mount, 167 of 2,834 `stat` calls paired one size with two mtimes; through another mount, none of 3,161. ext4 also updates the mtime first, so that became a phase of its own.
+
+## What it found
+
+All were fixed.
+
+| Wrong answer | Rate | Cause |
+|---|---|---|
+| `rename` returned 0 and did nothing | 1 in 8,000 calls | The kernel found the same file under both names, at different instants, and sent no request |
+| `mkdir`, `symlink` and `link` gave ESTALE | 1 in 10,000 | A directory had moved to another parent, and these calls do not repeat their lookup |
+| `chmod` gave ENOENT for a name that always existed | 1 in 100,000 | Another directory was renamed over it after the lookup |
+| `open(O_CREAT)` gave ENOENT | seen once | The server's "walk again" for a new symlink was taken for a removed parent |
+| `link` gave ENOENT, in two ways | 1 in 100,000 | The kernel decremented a stale link count to zero |
+| `stat` gave ENOMEM | 1 in 1.3 million | ext4's `open_by_handle_at` while a create reuses the inode number |
+| `link` gave ESTALE | 1 in 1.7 million | A lookup's reply overtook the record of a rename |
+
+The last two appeared only in the long runs on separate machines. None of the seven needs a fault.
+
+## The checker can fail
+
+`TestCheckRejectsEachKindOfViolation` has 36 pairs of a legal history and an illegal variant. Another test changes one result at a time in a recorded history, and each change must be rejected. [fault-tests.md](fault-tests.md) lists the bugs that were compiled into the product.
