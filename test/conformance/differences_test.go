@@ -13,15 +13,16 @@ import (
 	"nelmark.example/nelfs/test/testcluster"
 )
 
-// TestDifferences asserts both results of each row of docs/local-disk-differences.md.
+// TestDifferences asserts both results for the rows of docs/local-disk-differences.md.
 // When a kernel or nelfs removes a difference, its check fails: move the check
 // to another file and delete the row.
 func TestDifferences(t *testing.T) {
-	dirpair.Run(t, checkOffsetAfterAppendUsesCachedSize, checkKernelCopiesUseCachedSize, checkWorkingDirectoryAfterRemoteRename,
+	dirpair.Run(t, checkOffsetAfterAppendUsesCachedSize, checkKernelCopiesUseCachedSize, checkLinkOfDescriptorUsesCachedMode,
+		checkWorkingDirectoryAfterRemoteRename,
 		checkReadOnlyMappingSeesStoresAfterWriteback, checkDirectoryLocksAreLocal, checkFIFOsAndSocketsAreLocal, checkInotifyIsLocal,
 		checkLockOwnerOnOtherMount, checkErrorPrecedence, checkLeadingDotNeedsNoSearchPermission, checkPathDescriptorOfSpecialFile,
 		checkRemovedDirectoryIsReadOnly, checkUnsupportedCalls, checkStickyDirectoryProtections, checkOpenerDecidesSetuidRemoval,
-		checkMmapAloneKeepsAtime)
+		checkMmapAloneKeepsAtime, checkFileSystemProperties)
 }
 
 // requireDifference compares actual with the expected result on p's file system.
@@ -43,6 +44,9 @@ func checkKernelCopiesUseCachedSize(t *testing.T, p pair) {
 	a, b := openBoth(t, p, "")
 	destination := open(t, p.B+"/copy", unix.O_WRONLY|unix.O_CREAT)
 	write(t, a, "grown")
+	count, err := unix.IoctlGetInt(b, unix.TIOCINQ) // FIONREAD
+	require.NoError(t, err)
+	requireDifference(t, p, 5, 0, count)
 	copyFromStart := func() int {
 		count, err := unix.CopyFileRange(b, new(int64), destination, nil, 100, 0)
 		require.NoError(t, err)
@@ -54,6 +58,19 @@ func checkKernelCopiesUseCachedSize(t *testing.T, p pair) {
 	fstat(t, b)
 	require.Equal(t, 5, copyFromStart())
 	requireMemory(t, memory[1:], "rown")
+}
+
+func checkLinkOfDescriptorUsesCachedMode(t *testing.T, p pair) {
+	setting, err := os.ReadFile("/proc/sys/fs/protected_hardlinks")
+	require.NoError(t, err)
+	writeFile(t, p.A+"/file", "", 0o4777)
+	runAs(t, alice, func() {
+		b := open(t, p.B+"/file", unix.O_RDONLY)
+		write(t, open(t, p.A+"/file", unix.O_WRONLY), "clears the setuid bit")
+		requireDifference(t, p, nil, map[string]error{"1\n": unix.EPERM}[string(setting)], linkDescriptor(b, p.B+"/link"))
+		fstat(t, b)
+		require.NoError(t, linkDescriptor(b, p.B+"/second"))
+	})
 }
 
 func checkWorkingDirectoryAfterRemoteRename(t *testing.T, p pair) {
@@ -184,6 +201,12 @@ func checkMmapAloneKeepsAtime(t *testing.T, p pair) {
 	requireDifference(t, p, false, true, fstat(t, a).Atim.Sec == 0)
 	requireMemory(t, memory, "data")
 	require.NotZero(t, fstat(t, a).Atim.Sec)
+}
+
+func checkFileSystemProperties(t *testing.T, p pair) {
+	a, _ := openBoth(t, p, "")
+	requireDifference(t, p, pageSize, 128<<10, fstat(t, a).Blksize)
+	requireDifference(t, p, unix.EXT4_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC, getUsage(t, p.A).Type)
 }
 
 func TestSetuidBitsAndDevicesHaveNoEffect(t *testing.T) {

@@ -17,7 +17,11 @@ import (
 const maxFileSize = 300 << 10
 
 // stepClock turns a timestamp into the number of the step that produced it.
-type stepClock struct{ startTimes []int64 }
+type stepClock struct {
+	startTimes []int64
+	// isMtimeOnly leaves out the times that a server's recovery cannot restore.
+	isMtimeOnly bool
+}
 
 func (c *stepClock) startStep() {
 	c.startTimes = append(c.startTimes, time.Now().UnixNano())
@@ -35,9 +39,12 @@ func (c *stepClock) describeTime(timestamp unix.StatxTimestamp) string {
 
 // describeStatus leaves out st_blocks, which depends on when the disk allocates.
 func (c *stepClock) describeStatus(s *unix.Statx_t) string {
-	return fmt.Sprintf("mode=%#o owner=%d:%d links=%d size=%d device=%d:%d atime=%s mtime=%s ctime=%s btime=%s",
-		s.Mode, s.Uid, s.Gid, s.Nlink, s.Size, s.Rdev_major, s.Rdev_minor,
-		c.describeTime(s.Atime), c.describeTime(s.Mtime), c.describeTime(s.Ctime), c.describeTime(s.Btime))
+	description := fmt.Sprintf("mode=%#o owner=%d:%d links=%d size=%d device=%d:%d mtime=%s",
+		s.Mode, s.Uid, s.Gid, s.Nlink, s.Size, s.Rdev_major, s.Rdev_minor, c.describeTime(s.Mtime))
+	if c.isMtimeOnly {
+		return description
+	}
+	return fmt.Sprintf("%s atime=%s ctime=%s btime=%s", description, c.describeTime(s.Atime), c.describeTime(s.Ctime), c.describeTime(s.Btime))
 }
 
 func getStatus(directory int, path string, flags int) (status unix.Statx_t, err error) {
@@ -118,6 +125,9 @@ type observer struct {
 }
 
 func (o *observer) describeFile(status *unix.Statx_t) string {
+	if o.clock.isMtimeOnly {
+		return o.clock.describeStatus(status)
+	}
 	identity := fmt.Sprint(status.Ino, status.Btime)
 	if !slices.Contains(o.files, identity) {
 		o.files = append(o.files, identity)

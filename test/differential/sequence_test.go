@@ -65,8 +65,7 @@ type sequence struct {
 	trace              []string
 }
 
-func startSequence(t *rapid.T, referenceParent, subjectParent view) *sequence {
-	clock := &stepClock{}
+func startSequence(t *rapid.T, referenceParent, subjectParent view, clock *stepClock) *sequence {
 	clock.startStep()
 	s := &sequence{reference: startSide(t, referenceParent, clock), subject: startSide(t, subjectParent, clock), clock: clock}
 	s.tree = s.compareTrees(t, s.subject.disk)
@@ -113,6 +112,18 @@ func (s *sequence) runStep(t *rapid.T) (name, errno string) {
 	}
 	s.tree = s.compareTrees(t, s.subject.disk)
 	return name, expected.errno
+}
+
+// drawCrash sometimes restarts the server. It then compares the tree through a
+// mount, which waits for the writes that clients replay.
+func (s *sequence) drawCrash(t *rapid.T, crash func(isPowerLoss bool)) {
+	if index := (&drawer{t: t}).drawIndex(200); index >= 195 {
+		isPowerLoss := index > 195
+		s.trace = append(s.trace, fmt.Sprintf("step %d: server crash, with power loss: %t", len(s.trace)+1, isPowerLoss))
+		s.clock.startStep()
+		crash(isPowerLoss)
+		s.compareTrees(t, s.subject.a)
+	}
 }
 
 // finish compares what both mounts show, after all descriptors are closed.
