@@ -42,3 +42,33 @@ XFS also sets the mtime of a directory that RENAME_EXCHANGE moves to another par
 Executing after the flush, in the background, would turn ENOSPC into an error at close. Executing first needs an undo, and the only undo that needs no logged data is truncation, so only extending writes are deferred. An overwrite takes the one flush.
 
 The mark's end is one record each second for all idle files, and not a call at close. So closing a file whose writes are already durable costs no round trip.
+
+## Both designs, measured
+
+The first design is commit 86e2383 and the tag `baseline`; 872263c replaced it. `nelfs bench` through a plain mount, one caller, on an idle 32-vCPU machine with a journaled ext4 image; three alternating runs each. Deferred writes were not yet used by the mount, so this is redo alone.
+
+| | fsync for each mutation | Redo |
+|---|---|---|
+| create, write, close, rename | 5.88, 5.91, 6.14 ms | 3.79, 3.91, 3.94 ms |
+| append | 1.43, 1.45, 1.60 ms | 0.81, 0.84, 0.86 ms |
+| unlink | 1.78, 1.95, 2.03 ms | 1.32, 1.32, 1.33 ms |
+| sequential write | 79, 156, 178 MiB/s | 200, 203, 212 MiB/s |
+
+Each mutation saves 0.6 to 0.7 ms, the journal commit. That is 1.5 to 1.8 times and not the 3 to 5 of the prototypes, because here a round trip through the mount costs about as much as a flush. Deferring then took the append to 0.36 to 0.43 ms, one round trip.
+
+Redo costs recovery time in proportion to the last 5 s of changes, ctimes that advance after a power loss, and a tree that is incomplete between a power loss and the server's next start. We keep redo.
+
+## Large writes
+
+A deferred write's payload went to the disk twice, and filled the log every 32 MiB. Logging a checksum instead would have needed a second kind of durability mark for the client to wait for. Instead the log syncs such files before it writes their outcomes, so a log position keeps its meaning and the client did not change.
+
+512 MiB in 1 MiB writes, commits 421d722 and b7add2f, three alternating runs each:
+
+| | Payload in the log | Not in the log |
+|---|---|---|
+| Written to the device | 996, 1,025, 1,025 MiB | 515 MiB each |
+| Rate | 254, 258, 259 MiB/s | 262, 280, 281 MiB/s |
+| p99 of a write | 12.5 to 12.7 ms | 8.7 to 9.8 ms |
+| Reading it back | 353, 386, 387 MiB/s | 278, 281, 309 MiB/s |
+
+The disk was not the limit there, so the rate rose by only 8%. The slower read that followed was not explained; the change does not touch reads. The cost is a journal commit in other callers' flushes while a large write is pending.
