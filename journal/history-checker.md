@@ -34,7 +34,7 @@ All were fixed.
 
 | Wrong answer | Rate | Cause |
 |---|---|---|
-| `rename` returned 0 and did nothing | 1 in 8,000 calls | The kernel found the same file under both names, at different instants, and sent no request |
+| `rename` returned 0 and did nothing | 1 in 25,000 calls | The kernel found the same file under both names, at different instants, and sent no request |
 | `mkdir`, `symlink` and `link` gave ESTALE | 1 in 10,000 | A directory had moved to another parent, and these calls do not repeat their lookup |
 | `chmod` gave ENOENT for a name that always existed | 1 in 100,000 | Another directory was renamed over it after the lookup |
 | `open(O_CREAT)` gave ENOENT | seen once | The server's "walk again" for a new symlink was taken for a removed parent |
