@@ -119,11 +119,9 @@ func prepareRename(p *plan) error {
 			}
 		}
 	}
-	// These have effects that the log does not describe. A whiteout is a new inode,
-	// and changes an mtime on ext4 even if it fails. XFS gives an exchanged
-	// directory a new mtime if its parent changes.
-	p.syncsTree = request.Mode&unix.RENAME_WHITEOUT != 0 ||
-		request.Mode&unix.RENAME_EXCHANGE != 0 && movesDirectory([]*binding{source, destination})
+	// The log does not describe a whiteout, which is a new inode, and on ext4
+	// changes its directory's mtime even if the rename fails.
+	p.syncsTree = request.Mode&unix.RENAME_WHITEOUT != 0
 	return nil
 }
 

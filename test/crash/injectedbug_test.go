@@ -56,7 +56,7 @@ var sequenceBugs = []injectedBug{
 	{"directory mtimes are not restored", "volume/directorytime.go", "if !expected.isUnsynced {", "if true {"},
 	{"background sync covers too much", "volume/syncer.go", "&record{syncedPosition: position}", "&record{syncedPosition: max(position, b.lastPosition.Load())}"},
 	{"payload outside the log is not synced", "volume/unlogged.go", "return unix.Fsync(file.FD)", "return unix.Fadvise(file.FD, 0, 0, 0)"},
-	{"whiteout and exchange do not sync", "volume/mutate.go", "if p.syncsTree {", "if false {"},
+	{"whiteout does not sync", "volume/mutate.go", "if p.syncsTree {", "if false {"},
 }
 
 // interleavingBugs each have a test of their own.

@@ -1,6 +1,7 @@
 package crash
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -32,6 +33,8 @@ type worker struct {
 
 	// previous is the last compared pair of each file, by its ID in the mirror.
 	previous map[protocol.FileID][2]fileState
+	// mirrorIDs has every ID ever compared, so that none can be issued twice.
+	mirrorIDs map[protocol.FileID]protocol.FileID
 	// inodes has the latest protocol.Node seen with each inode number, by any worker.
 	inodes *sync.Map
 }
@@ -57,8 +60,9 @@ func newWorker(t *testing.T, m, mirror *machine.Machine, directory string, rando
 	}
 	return &worker{
 		t: t, random: random, directory: directory, mirrorExport: os.DirFS(mirror.Options.ExportDirectory), inodes: inodes,
-		actual:   &view{t: t, client: m.NewProductClient(directory, nil)},
-		expected: &view{t: t, client: mirror.NewProductClient(directory, nil)},
+		mirrorIDs: map[protocol.FileID]protocol.FileID{},
+		actual:    &view{t: t, client: m.NewProductClient(directory, nil)},
+		expected:  &view{t: t, client: mirror.NewProductClient(directory, nil)},
 	}
 }
 
@@ -295,7 +299,8 @@ func (w *worker) compareStates() {
 				require.Equal(t, earlier[1].Attributes.ModifyTime, file.Attributes.ModifyTime, "the mtime of %s changed\n%s", file.name, history)
 			}
 		}
-		current[id] = [2]fileState{mirrored, file}
+		require.Equal(t, id, cmp.Or(w.mirrorIDs[file.Node.ID], id), "%s has the ID of an earlier file\n%s", file.name, history)
+		w.mirrorIDs[file.Node.ID], current[id] = id, [2]fileState{mirrored, file}
 		w.requireUniqueInode(file)
 	}
 	w.previous = current
