@@ -204,6 +204,14 @@ func (e *execution) finish(callErr error) (*record, error) {
 			return nil, err
 		}
 	}
+	if callErr == nil && e.makesWhiteout() {
+		whiteout, err := e.add(v.tree.OpenChild(e.sourceParent, e.source.name))
+		if err != nil {
+			return nil, err
+		}
+		v.tree.Aliases.Assign(whiteout, protocol.FileID{})
+		end.effects.newFile = tree.Alias{ID: whiteout.ID, KernelID: whiteout.KernelID}
+	}
 	if e.target == nil {
 		return end, nil
 	}
@@ -213,7 +221,7 @@ func (e *execution) finish(callErr error) (*record, error) {
 		}
 		end.outcome.File, end.outcome.Attributes, end.outcome.Open = e.target.ID, e.target.Attributes, e.open
 		if e.isCreation() {
-			end.effects.kernelID = e.target.KernelID
+			end.effects.newFile = tree.Alias{ID: e.target.ID, KernelID: e.target.KernelID}
 		}
 	}
 	// A write or truncation that failed may have had some of its effect.

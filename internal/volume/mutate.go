@@ -156,7 +156,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	if err != nil {
 		return none, err
 	}
-	if p.syncsTree {
+	if in.makesWhiteout() {
 		end.syncedPosition = v.backlog.lastPosition.Load()
 		if err := v.syncTree(); err != nil {
 			return none, err
@@ -174,7 +174,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	}
 	// Without the outcome, recovery repeats the intent. That need not give the
 	// same result after a failure, or for an ID or a time that the intent lacks.
-	if end.outcome.Errno != 0 || e.hasSynced || p.syncsTree || in.op == protocol.OpMakeNode || e.isReordered {
+	if end.outcome.Errno != 0 || e.hasSynced || in.makesWhiteout() || in.op == protocol.OpMakeNode || e.isReordered {
 		if err := v.log.Flush(position); err != nil {
 			return none, err
 		}

@@ -45,7 +45,6 @@ type plan struct {
 	// file, which is append-only or would lose a mode bit.
 	hasSideEffects bool
 	changesGroups  bool            // see directoryCache.groupChanges
-	syncsTree      bool            // the whole tree is synced before the outcome
 	unchanged      *session.Result // set if the call succeeds with no change
 }
 

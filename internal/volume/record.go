@@ -83,14 +83,14 @@ func (r *record) Code(c *codec.Codec) {
 
 // effects is what redo needs of an execution beyond its reply.
 type effects struct {
-	isSynced bool            // the intent's file is durable, data included
-	kernelID protocol.FileID // of a new file
+	isSynced bool       // the intent's file is durable, data included
+	newFile  tree.Alias // zero if there is none
 	stamps   [4]directoryStamp
 }
 
 func (e *effects) Code(c *codec.Codec) {
 	c.Bool(&e.isSynced)
-	e.kernelID.Code(c)
+	e.newFile.Code(c)
 	for index := range e.stamps {
 		stamp := &e.stamps[index]
 		if stamp.directory.Code(c); stamp.directory != (protocol.FileID{}) {

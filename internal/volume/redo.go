@@ -147,11 +147,13 @@ func (r *redo) restoreAliases(change loggedChange) {
 	switch {
 	case change.end.effects == nil:
 		aliases.Remove(change.end.freedOrphan)
-	case change.end.effects.kernelID != protocol.FileID{}:
-		id := change.end.outcome.File
-		aliases.Bind(tree.Alias{ID: id, KernelID: cmp.Or(r.notes.kernelIDs[id], change.end.effects.kernelID)})
-	case change.intent != nil && change.end.outcome.Errno == 0:
-		aliases.Remove(change.intent.removedDirectory)
+	case change.end.outcome.Errno == 0:
+		if change.intent != nil {
+			aliases.Remove(change.intent.removedDirectory)
+		}
+		if logged := change.end.effects.newFile; logged != (tree.Alias{}) {
+			aliases.Bind(tree.Alias{ID: logged.ID, KernelID: cmp.Or(r.notes.kernelIDs[logged.ID], logged.KernelID)})
+		}
 	}
 }
 
@@ -168,8 +170,8 @@ func (r *redo) redoIntent(change loggedChange) error {
 	if end.outcome.Errno != 0 {
 		return fmt.Errorf("%v had succeeded, and now gives: %w", in.op, end.outcome.Errno)
 	}
-	if kernelID := end.effects.kernelID; kernelID != logged.kernelID {
-		return r.notes.add(tree.Alias{ID: in.file, KernelID: kernelID})
+	if end.effects.newFile != logged.newFile {
+		return r.notes.add(end.effects.newFile)
 	}
 	return nil
 }

@@ -119,10 +119,14 @@ func prepareRename(p *plan) error {
 			}
 		}
 	}
-	// The log does not describe a whiteout, which is a new inode, and on ext4
-	// changes its directory's mtime even if the rename fails.
-	p.syncsTree = request.Mode&unix.RENAME_WHITEOUT != 0
+	// Redo could not give a whiteout its ID again. On ext4 the attempt to make one
+	// also changes the directory's mtime if the rename fails.
+	in.isSynced = in.makesWhiteout()
 	return nil
+}
+
+func (i *intent) makesWhiteout() bool {
+	return i.op == protocol.OpRename && i.mode&unix.RENAME_WHITEOUT != 0
 }
 
 func isSameFile(source, destination *binding) bool {

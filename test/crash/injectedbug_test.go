@@ -47,7 +47,7 @@ var callBugs = []injectedBug{
 var sequenceBugs = []injectedBug{
 	{"marker does not advance", "volume/mutate.go", "v.marker.advance(position), ", ""},
 	{"redo does not advance the marker", "volume/redo.go", "v.marker.advance(change.position), ", ""},
-	{"redo notes no alias", "volume/redo.go", "kernelID != logged.kernelID", "kernelID != logged.kernelID && false"},
+	{"redo notes no alias", "volume/redo.go", "!= logged.newFile {", "!= logged.newFile && false {"},
 	{"checkpoint omits aliases", "volume/recovery.go", "v.tree.Aliases.Bind(alias)", "_ = alias"},
 	{"new file takes an alias's inode number", "tree/alias.go", "for logged == (protocol.FileID{}) &&", "for false &&"},
 	{"listing ignores aliases", "tree/alias.go", "listing[index].Inode = alias.ID.Inode", "_ = alias"},
@@ -56,13 +56,14 @@ var sequenceBugs = []injectedBug{
 	{"directory mtimes are not restored", "volume/directorytime.go", "if !expected.isUnsynced {", "if true {"},
 	{"background sync covers too much", "volume/syncer.go", "&record{syncedPosition: position}", "&record{syncedPosition: max(position, b.lastPosition.Load())}"},
 	{"payload outside the log is not synced", "volume/unlogged.go", "return unix.Fsync(file.FD)", "return unix.Fadvise(file.FD, 0, 0, 0)"},
-	{"whiteout does not sync", "volume/mutate.go", "if p.syncsTree {", "if false {"},
+	{"whiteout does not sync", "volume/mutate.go", "if in.makesWhiteout() {", "if false {"},
 }
 
 // interleavingBugs each have a test of their own.
 var interleavingBugs = []injectedBug{
 	{"orphans are freed before the reassertion", "volume/recovery.go", "AddSession(recovered.ID, true,", "AddSession(recovered.ID, false,"},
 	{"mknod is completed before create", "volume/redo.go", "change.intent.isSynced || change.intent.op == protocol.OpMakeNode", "change.intent.isSynced"},
+	{"whiteout gets no ID", "volume/apply.go", "v.tree.Aliases.Assign(whiteout, protocol.FileID{})", ""},
 	{"failed rename keeps its hidden link", "volume/redo.go", "&& change.hasFailedRemoval()", "&& false"},
 	{"readers do not wait for the replay", "volume/deferred.go", "if !v.hasReplays.Load() ||", "if true ||"},
 	{"unlogged writes are not cut off", "volume/redo.go", "range v.marks.list() {", "range v.marks.list()[:0] {"},
@@ -84,11 +85,11 @@ func TestCheckersDetectInjectedBugs(t *testing.T) {
 		t.Skip("takes minutes; run it with -inject-bugs")
 	}
 	for arguments, bugs := range map[string][]injectedBug{
-		"../../internal/wal":                              logBugs,
-		". -run=Concurrent|AtEveryStep$":                  callBugs,
-		". -run=RandomSequences -crashes=1000":            sequenceBugs,
-		". -run=^Test(Orphan|Unfinished|Failed|Deferred)": interleavingBugs,
-		"../diskfault":                                    diskFaultBugs,
+		"../../internal/wal":                                       logBugs,
+		". -run=Concurrent|AtEveryStep$":                           callBugs,
+		". -run=RandomSequences -crashes=1000":                     sequenceBugs,
+		". -run=^Test(Orphan|Unfinished|Whiteout|Failed|Deferred)": interleavingBugs,
+		"../diskfault":                                             diskFaultBugs,
 	} {
 		for _, bug := range bugs {
 			t.Run(bug.name, func(t *testing.T) {

@@ -2,6 +2,7 @@ package crash
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"sync/atomic"
@@ -58,6 +59,33 @@ func TestUnfinishedCreationsGetDistinctInodeNumbers(t *testing.T) {
 			require.NotEqual(t, file.Node.ID.Inode, second.LookUp("fifo").Node.ID.Inode)
 		})
 	}
+}
+
+// Redo gives a file another kernel inode, and the next new inode is its old one.
+func TestWhiteoutGetsADistinctInodeNumber(t *testing.T) {
+	m, injector := startEmptyVolume(t, "ext4", dropUnsynced)
+	client := m.NewClient("client")
+	file := client.Open("file", 0)
+	injector.finishCrash()
+	occupant := m.GetPath("occupant")
+	require.NoError(t, os.WriteFile(occupant, nil, 0o600))
+	require.NoError(t, m.Start())
+	require.NoError(t, os.Remove(occupant))
+	require.NoError(t, m.Sync())
+	client.Resume()
+	rename := machine.NewRequest(protocol.OpRename, "file")
+	rename.Destination, rename.Mode = &protocol.Location{Path: "moved"}, unix.RENAME_WHITEOUT
+	client.MustCall(rename)
+	var status unix.Stat_t
+	require.NoError(t, unix.Lstat(m.GetPath("file"), &status))
+	require.Equal(t, file.Node.ID.Inode, status.Ino, "the test needs the whiteout to reuse the inode")
+
+	whiteout := client.LookUp("file").Node
+	require.NotEqual(t, file.Node.ID.Inode, whiteout.ID.Inode)
+	m.CutPower()
+	require.NoError(t, m.Start())
+	client.Resume()
+	require.Equal(t, whiteout, client.LookUp("file").Node)
 }
 
 // The journal commits a rename's hidden link, and not its removal after the rename has failed.

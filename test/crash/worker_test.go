@@ -311,6 +311,6 @@ func (w *worker) compareStates() {
 func (w *worker) requireUniqueInode(file fileState) {
 	if other, exists := w.inodes.Swap(file.Node.ID.Inode, file.Node); exists && other != file.Node {
 		reply := w.actual.call(&protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Base: other.(protocol.Node)}})
-		require.True(w.t, reply.Errno == unix.ESTALE || reply.GetLastEntry().Attributes.LinkCount == 0, "%s shares its inode number with %v", file.name, other)
+		require.True(w.t, reply.Errno == unix.ESTALE || reply.GetLastEntry().Attributes.LinkCount == 0, "%s (%s) shares its inode number with %v", file.name, file.description, other)
 	}
 }
