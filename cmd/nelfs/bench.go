@@ -22,7 +22,8 @@ func init() {
 Each run uses new random data in a temporary subdirectory, which is removed afterwards.
 The table shows each case's median run and the range of its rates. A sequential operation
 moves 1 MiB. TIME RATIO is the time in DIRECTORY divided by the time in that row's directory.
-The build case needs make and cc. A failed call or a wrong answer ends the command with 1.
+The libc and build cases need cc and make; only they are affected by "nelfs run".
+A failed call or a wrong answer ends the command with 1.
 
 Cases: ` + strings.Join(bench.GetCaseNames(), ", "),
 		Example: "  nelfs bench /mnt/nelfs/vol0 --compare /var/tmp --cases stat-depth-8,build",

@@ -47,8 +47,8 @@ func TestEveryCasePassesOnLocalDisk(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{
-		"stat-depth-1", "stat-depth-8", "failed-open", "open-read-close", "create-rename", "append", "unlink",
-		"readdir", "stat-parallel", "sequential-write", "sequential-read", "build-full", "build-no-op",
+		"stat-depth-1", "stat-depth-8", "failed-open", "open-read-close", "libc-stat", "libc-failed-open", "libc-open-read-close",
+		"create-rename", "append", "unlink", "readdir", "stat-parallel", "sequential-write", "sequential-read", "build-full", "build-no-op",
 	}, names)
 	for index, line := range strings.Split(strings.TrimSpace(progress.String()), "\n") {
 		require.True(t, strings.HasSuffix(line, options.Directories[index%2]), "the directories must alternate: %s", line)
@@ -115,6 +115,23 @@ func TestWrongAnswersAreDetected(t *testing.T) {
 				require.ErrorIs(t, err, errWrongAnswer)
 			})
 		}
+	}
+}
+
+func TestWrongAnswersThroughLibcAreDetected(t *testing.T) {
+	for operation, suffix := range map[string]string{"stat": "", "failed-open": ".h"} {
+		calls := systemCalls
+		calls.open = func(directory int, path string, flags int, mode uint32) (int, error) {
+			descriptor, err := unix.Openat(directory, path, flags, mode)
+			if suffix == "" { // the file gets an extra byte
+				_, _ = unix.Write(descriptor, []byte{0})
+			} else {
+				_ = unix.Linkat(directory, path, directory, path+suffix, 0)
+			}
+			return descriptor, err
+		}
+		_, err := runCases(t.Context(), newOptions(t, "libc"), calls)
+		require.ErrorContains(t, err, "wrong answer: "+operation)
 	}
 }
 

@@ -30,6 +30,7 @@ var cases = []struct {
 	{"stat-depth-8", newLookupCase(8, checkAttributes)},
 	{"failed-open", newLookupCase(8, func(w *workspace, f file) error { return w.checkAbsent(f.path + ".h") })},
 	{"open-read-close", newLookupCase(8, func(w *workspace, f file) error { return w.checkContent(f.path, f.data) })},
+	{"libc", runLibc},
 	{"create-rename", runCreateRename},
 	{"append", runAppend},
 	{"unlink", runUnlink},

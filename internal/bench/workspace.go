@@ -81,10 +81,13 @@ func (w *workspace) addMeasurement(suffix string) *measurement {
 func (m *measurement) timeOperation(operation func() error) error {
 	start := time.Now()
 	err := operation()
-	latency := time.Since(start)
+	m.addLatency(time.Since(start))
+	return err
+}
+
+func (m *measurement) addLatency(latency time.Duration) {
 	m.latencies.Record(latency)
 	m.elapsed += latency
-	return err
 }
 
 func (m *measurement) summarize() Sample {
