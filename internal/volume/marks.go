@@ -30,10 +30,10 @@ func (m *mark) Code(c *codec.Codec) {
 }
 
 // markTable is the marks. It changes in the order of the log: a record that
-// changes it is appended under mu, which is taken before the log's own mutex.
-// So a write that finds its mark here also finds it after any crash.
+// changes it is applied under the log's mutex, which is taken before mu. So a
+// write that finds its mark here also finds it after any crash.
 type markTable struct {
-	mu    sync.RWMutex
+	mu    sync.Mutex // an RWMutex, or one held while waiting for the log, forms a convoy
 	files map[protocol.FileID]mark
 	// replays has the sessions whose marks predate this start. Each channel is
 	// closed when that session has replayed its writes, or has forfeited them.
@@ -80,11 +80,7 @@ func (t *markTable) appendRecord(reservation *wal.Reservation, data []byte, r *r
 	if r.mark == nil && r.marksExpireBefore == 0 {
 		return reservation.Append(data)
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	position := reservation.Append(data)
-	t.applyLocked(position, r)
-	return position
+	return reservation.AppendWith(data, func(position wal.Position) { t.replayRecord(position, r) })
 }
 
 // isDeferrable reports whether the intent is an extension, the only write that
@@ -99,31 +95,32 @@ func (t *markTable) appendIntent(reservation *wal.Reservation, data []byte, in *
 	if !in.isDeferrable() {
 		return reservation.Append(data), false
 	}
-	// Shared, since an append may copy a megabyte. The intent sets the mark again
-	// if it expires afterwards.
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return reservation.Append(data), t.files[in.file].session == session
+	// The intent sets the mark again if it expires afterwards.
+	position = reservation.AppendWith(data, func(wal.Position) {
+		m, _ := t.find(in.file)
+		isDeferred = m.session == session
+	})
+	return position, isDeferred
 }
 
 // find returns the file's mark, and the channel that its users wait on, or nil.
 func (t *markTable) find(file protocol.FileID) (mark, <-chan struct{}) {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	m := t.files[file]
 	return m, t.replays[m.session]
 }
 
 func (t *markTable) list() []mark {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	return slices.Collect(maps.Values(t.files))
 }
 
 // canExpire reports whether there are marks, and no replay that needs them.
 func (t *markTable) canExpire() bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	return len(t.files) > 0 && len(t.replays) == 0
 }
 
@@ -139,14 +136,14 @@ func (t *markTable) awaitReplays() {
 }
 
 func (t *markTable) listAwaited() []uint64 {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	return slices.Sorted(maps.Keys(t.replays))
 }
 
 func (t *markTable) isAwaited(session uint64) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	return t.replays[session] != nil
 }
 

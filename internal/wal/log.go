@@ -54,7 +54,7 @@ type Log struct {
 	files   files
 	durable atomic.Uint64 // End of the last durable batch; written under mutex
 
-	// mutex guards the fields below, and is never held across I/O or a callback.
+	// mutex guards the fields below, and is never held across I/O, or a callback other than onAppend.
 	mutex   sync.Mutex
 	changed sync.Cond // broadcast when flushing, checkpointing or err changes
 
@@ -153,7 +153,11 @@ func (l *Log) makeRoomLocked() {
 
 // Append copies record into the log's buffer and returns its position. It never
 // blocks. It panics if the record exceeds the reservation or MaxRecordSize.
-func (r *Reservation) Append(record []byte) Position {
+func (r *Reservation) Append(record []byte) Position { return r.AppendWith(record, func(Position) {}) }
+
+// AppendWith is Append, and calls onAppend before any later record is appended.
+// onAppend runs under the log's mutex: it must be brief, and must not use the log.
+func (r *Reservation) AppendWith(record []byte, onAppend func(Position)) Position {
 	l := r.log
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -170,7 +174,9 @@ func (r *Reservation) Append(record []byte) Position {
 		l.batch = append(allocateAligned(2 * size)[:0], l.batch...)
 	}
 	l.batch = append(binary.LittleEndian.AppendUint32(l.batch[:offset], uint32(len(record))), record...)
-	return l.batchStart + uint64(offset)
+	position := l.batchStart + uint64(offset)
+	onAppend(position)
+	return position
 }
 
 // Release returns the unused room and the pin. A second call does nothing.
