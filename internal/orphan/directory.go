@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -34,8 +32,9 @@ type Directory struct {
 	directory *os.File
 	reserve   *os.File
 
-	mu    sync.RWMutex
-	files map[protocol.FileID]struct{} // mirrors the directory's entries
+	// files mirrors the directory's entries, by protocol.FileID. Every stat reads
+	// it; behind an RWMutex, those readers and the unlinks formed a convoy.
+	files sync.Map
 }
 
 // OpenDirectory opens or creates the directory at path.
@@ -43,7 +42,7 @@ func OpenDirectory(path string) (_ *Directory, err error) {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	d := &Directory{files: map[protocol.FileID]struct{}{}}
+	d := new(Directory)
 	defer func() {
 		if err != nil {
 			d.Close()
@@ -69,7 +68,7 @@ func OpenDirectory(path string) (_ *Directory, err error) {
 		if _, err := fmt.Sscanf(name, nameFormat, &id.Inode, &id.Generation); err != nil {
 			return nil, fmt.Errorf("%q in %q is not an orphan; move it elsewhere", name, path)
 		}
-		d.files[id] = struct{}{}
+		d.files.Store(id, nil)
 	}
 	return d, nil
 }
@@ -86,17 +85,16 @@ func formatName(id protocol.FileID) string { return fmt.Sprintf(nameFormat, id.I
 
 // Contains reports whether id has a hidden link.
 func (d *Directory) Contains(id protocol.FileID) bool {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	_, ok := d.files[id]
+	_, ok := d.files.Load(id)
 	return ok
 }
 
 // List returns the files that have a hidden link.
-func (d *Directory) List() []protocol.FileID {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	return slices.Collect(maps.Keys(d.files))
+func (d *Directory) List() (files []protocol.FileID) {
+	for id := range d.files.Range {
+		files = append(files, id.(protocol.FileID))
+	}
+	return files
 }
 
 // Link gives file a hidden link, unless it has one.
@@ -108,9 +106,7 @@ func (d *Directory) Link(file *tree.File) error {
 	if err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.files[file.ID] = struct{}{}
+	d.files.Store(file.ID, nil)
 	return nil
 }
 
@@ -122,9 +118,7 @@ func (d *Directory) Unlink(id protocol.FileID) error {
 	if err := unix.Unlinkat(d.getFD(), formatName(id), 0); err != nil {
 		return fmt.Errorf("remove orphan %s: %w", formatName(id), err)
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	delete(d.files, id)
+	d.files.Delete(id)
 	return nil
 }
 
