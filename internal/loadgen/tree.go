@@ -30,22 +30,22 @@ func NewWorkingSet(fileCount int) *Tree {
 }
 
 // GetPath returns a file's path relative to the volume's root.
-func (t Tree) GetPath(index int) string {
+func (t *Tree) GetPath(index int) string {
 	return fmt.Sprintf("%s/show/sequence/shot/assets/published/%d/%d", t.Name, index/filesPerDirectory, index)
 }
 
 // getSize differs for every file, so that attributes identify the file.
-func (t Tree) getSize(index int) uint64 { return uint64(t.DataSize + index) }
+func (t *Tree) getSize(index int) uint64 { return uint64(t.DataSize + index) }
 
 // getWord returns the eight bytes of a file at offset.
-func (t Tree) getWord(index, offset int) uint64 {
+func (t *Tree) getWord(index, offset int) uint64 {
 	if index >= t.DataFileCount {
 		return 0
 	}
 	return uint64(index+1)<<32 | uint64(offset)
 }
 
-func (t Tree) generateData(index int) (data []byte) {
+func (t *Tree) generateData(index int) (data []byte) {
 	for offset := 0; offset < t.DataSize; offset += 8 {
 		data = binary.LittleEndian.AppendUint64(data, t.getWord(index, offset))
 	}
@@ -53,7 +53,7 @@ func (t Tree) generateData(index int) (data []byte) {
 }
 
 // isData reports whether data is the first DataSize bytes of a file. It does not allocate.
-func (t Tree) isData(index int, data []byte) bool {
+func (t *Tree) isData(index int, data []byte) bool {
 	for offset := 0; offset+8 <= len(data); offset += 8 {
 		if binary.LittleEndian.Uint64(data[offset:]) != t.getWord(index, offset) {
 			return false
@@ -63,7 +63,7 @@ func (t Tree) isData(index int, data []byte) bool {
 }
 
 // Create writes the tree directly into exportDirectory, whose server must not be running.
-func (t Tree) Create(exportDirectory string) error {
+func (t *Tree) Create(exportDirectory string) error {
 	var group errgroup.Group
 	group.SetLimit(8)
 	for first := 0; first < t.FileCount; first += filesPerDirectory {
@@ -79,7 +79,7 @@ func (t Tree) Create(exportDirectory string) error {
 	return group.Wait()
 }
 
-func (t Tree) createFile(exportDirectory string, index int) error {
+func (t *Tree) createFile(exportDirectory string, index int) error {
 	file, err := os.Create(filepath.Join(exportDirectory, t.GetPath(index)))
 	if err != nil {
 		return err
