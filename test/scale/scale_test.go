@@ -64,7 +64,7 @@ func newWorkingSet() *loadgen.Tree {
 type harness struct {
 	*testcluster.Cluster
 	t *testing.T
-	// sockets holds each session's latest *net.TCPConn, by mount name.
+	// sockets holds each session's latest TCP socket, by mount name.
 	sockets         sync.Map
 	sessionCount    int
 	lastConnectedAt atomic.Pointer[time.Time]
@@ -150,7 +150,10 @@ func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(ne
 // resetConnections sends RST on every session's connection.
 func (h *harness) resetConnections() {
 	for _, value := range h.sockets.Range {
-		socket := value.(*net.TCPConn)
+		socket := value.(interface {
+			SetLinger(seconds int) error
+			Close() error
+		})
 		if err := errors.Join(socket.SetLinger(0), socket.Close()); err != nil {
 			require.ErrorIs(h.t, err, net.ErrClosed) // the client gave up on the silent server first
 		}

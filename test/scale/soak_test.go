@@ -1,6 +1,7 @@
 package scale_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"io/fs"
@@ -15,7 +16,7 @@ import (
 	"nelmark.example/nelfs/internal/loadgen"
 )
 
-var soakDuration = flag.Duration("soak", 3*time.Second, "duration of TestSoak")
+var soakDuration = flag.Duration("soak", 0, "duration of TestSoak; by default 3 s, or 2 minutes at full size")
 
 // TestSoak checks that the server's memory, descriptors and state on disk stop
 // growing: the second half's peak may exceed the first half's by a quarter,
@@ -25,7 +26,7 @@ func TestSoak(t *testing.T) {
 	tree := newWorkingSet()
 	h := startHarness(t, tree)
 	fleet := h.connectFleet(tree, getClientCount(), nil)
-	start, interval := time.Now(), *soakDuration/sampleCount
+	start, interval := time.Now(), cmp.Or(*soakDuration, selectSize(3*time.Second, 2*time.Minute))/sampleCount
 	background := h.startLoad(interval, func(ctx context.Context, timeline *loadgen.Timeline) error {
 		return fleet.RunOpenLoop(ctx, loadgen.BuildMix, getBackgroundRate(), timeline)
 	})
