@@ -87,7 +87,7 @@ func TestCheckersDetectInjectedBugs(t *testing.T) {
 	for arguments, bugs := range map[string][]injectedBug{
 		"../../internal/wal":                                       logBugs,
 		". -run=Concurrent|AtEveryStep$":                           callBugs,
-		". -run=RandomSequences -crashes=1000":                     sequenceBugs,
+		". -run=RandomSequences -crashes=400":                      sequenceBugs,
 		". -run=^Test(Orphan|Unfinished|Whiteout|Failed|Deferred)": interleavingBugs,
 		"../diskfault":                                             diskFaultBugs,
 	} {

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/crash/machine"
 )
@@ -53,8 +55,9 @@ func runSequences(t *testing.T, fileSystem string, workerCount int, hasFailed fu
 		w := newWorker(t, m, mirror, fmt.Sprint("worker", index), rand.New(rand.NewPCG(random.Uint64(), 0)), &inodes)
 		group.Go(func() {
 			for !isDone.Load() && !t.Failed() {
-				w.runCall()
-				callCount.Add(1)
+				if w.runCall() {
+					callCount.Add(1)
+				}
 			}
 			w.compareStates()
 		})
@@ -69,8 +72,8 @@ func runSequences(t *testing.T, fileSystem string, workerCount int, hasFailed fu
 		}
 		m.Options.FlushDelay, m.Options.SyncInterval = pick(random, time.Hour, time.Millisecond), pick(random, time.Hour, time.Hour, 20*time.Millisecond)
 		injector := newInjector(t, m, pick(random, crashModes...), random)
-		injector.setTrigger(injector.makeRandomTrigger(random.IntN(pick(random, 30, 300, 2000))))
-		if err := m.Start(); err != nil {
+		injector.setTrigger(injector.makeRandomTrigger(random.IntN(pick(random, 60, 300, 2000))))
+		if err := startWithOccupiedInodes(t, m, random.IntN(3)); err != nil {
 			require.True(t, injector.isCrashed.Load(), "recovery failed: %v", err)
 			recoveryCrashCount++
 		}
@@ -80,7 +83,21 @@ func runSequences(t *testing.T, fileSystem string, workerCount int, hasFailed fu
 		injector.finishCrash()
 	}
 	require.NoError(t, m.Start())
+	if hasFailed() {
+		return
+	}
 	t.Logf("%d calls and %d crashes, of which %d in recovery; -seed %d", callCount.Load(), *crashCount, recoveryCrashCount, *seed)
+}
+
+// startWithOccupiedInodes takes free inodes during recovery, so that the files
+// which it creates again get other numbers, and later files get their old ones.
+func startWithOccupiedInodes(t *testing.T, m *machine.Machine, count int) error {
+	for range count {
+		occupant, err := os.OpenFile(m.GetPath("worker0"), unix.O_TMPFILE|os.O_RDWR, 0o600)
+		require.NoError(t, err)
+		defer occupant.Close()
+	}
+	return m.Start()
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

@@ -29,6 +29,7 @@ type worker struct {
 	directory        string
 	mirrorExport     fs.FS
 	actual, expected *view
+	callCount        int
 	history          []string // the latest calls, for failure messages
 
 	// previous is the last compared pair of each file, by its ID in the mirror.
@@ -67,7 +68,7 @@ func newWorker(t *testing.T, m, mirror *machine.Machine, directory string, rando
 }
 
 // runCall makes one random call, and sometimes compares the states.
-func (w *worker) runCall() {
+func (w *worker) runCall() (isSent bool) {
 	if w.random.IntN(25) == 0 {
 		w.compareStates()
 	}
@@ -76,14 +77,26 @@ func (w *worker) runCall() {
 		w.actual.closeFile(index)
 		w.expected.closeFile(index)
 		w.history = append(w.history, fmt.Sprint("close ", index))
-		return
+		return false
 	}
 	request, fileIndex := w.generateRequest()
+	// Most of the time nothing commits the journal, so that a crash takes a long chain.
+	if w.callCount++; w.callCount/100%4 != 0 && leadsToSync(request) {
+		return false
+	}
 	description := fmt.Sprintf("%v %s %v file=%d mode=%o flags=%x offset=%d size=%d %s %+v", request.Op, request.Target.Path,
 		request.Destination, fileIndex, request.Mode, request.OpenFlags, request.Offset, len(request.Data), request.Name, request.Change)
 	expected := w.expected.runMutation(*request, fileIndex)
 	w.history = append(w.history[max(len(w.history)-60, 0):], description+" => "+expected)
 	require.Equal(w.t, expected, w.actual.runMutation(*request, fileIndex), strings.Join(w.history, "\n"))
+	return true
+}
+
+func leadsToSync(request *protocol.Request) bool {
+	return request.Op == protocol.OpCreateTemporary || request.Op == protocol.OpAllocate ||
+		request.Op == protocol.OpRename && request.Mode == unix.RENAME_WHITEOUT ||
+		request.Name == capabilityName || len(request.Data) > largeSize ||
+		request.Change != nil && request.Change.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
 }
 
 // generateRequest uses few names, so that they are reused. fileIndex is the
