@@ -267,3 +267,30 @@ func TestUnlinkWorksInsideAProject(t *testing.T) {
 	client.MustCall(machine.NewRequest(protocol.OpUnlink, "project/file"))
 	require.Equal(t, "data", string(client.ReadFile(file)))
 }
+
+// Redo needs as much room as the lost changes had, although the disk was full
+// before the first of them freed it.
+func TestRedoWorksOnAFullDisk(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
+		client := m.NewClient("client")
+		shrinkDisk(t, m, client, 40<<20)
+		fillDisk(t, m, client, "old")
+		restartServer(t, m, client)
+		client.MustCall(machine.NewRequest(protocol.OpUnlink, "old"))
+		client.ReleaseHolds()
+
+		var names []string
+		for index := range 200 {
+			names = append(names, fmt.Sprint("file", index))
+			client.MustCall(client.Open(names[index], 0).NewAppend(makeData(5000)))
+			client.MustCall(newMakeNode(fmt.Sprint("directory", index), unix.S_IFDIR, ""))
+		}
+		before := listTree(t, m)
+		m.CutPower()
+		restartServer(t, m, client)
+		require.Equal(t, before, listTree(t, m))
+		for _, name := range names {
+			requireContent(t, m, name, makeData(5000))
+		}
+	})
+}
