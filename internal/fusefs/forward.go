@@ -103,12 +103,13 @@ func (o *callOrigin) hasCommonStart() bool {
 func (u *upcall) newWalk(r route) *walk {
 	w := &walk{route: r, count: r.cut()}
 	w.request = newRequest(protocol.OpLookup, strings.Join(r.names[:w.count], "/"))
-	follows := w.count < len(r.names) || r.ending != endsWithName
+	follows := w.count < len(r.names) || r.ending == endsWithDot
 	switch {
 	case r.searchesLast(w.count): // the kernel would not check this
 		w.request.Op, w.request.Mode = protocol.OpAccess, unix.X_OK
 	case w.count == len(r.names):
-		follows = u.addFinalOp(w) || follows
+		// A wrong guess would set the symlink's atime: mkdir and rename ignore a final slash.
+		follows = u.addFinalOp(w) || w.finalOp != 0 && r.ending == endsWithSlash
 	}
 	if follows {
 		w.request.Flags |= protocol.FlagFollow
@@ -140,7 +141,7 @@ func (u *upcall) addFinalOp(w *walk) (follows bool) {
 		if isForwardableOpen(flags) {
 			w.finalOp, w.request = protocol.OpOpen, newOpenRequest(w.request.Target.Path, flags&^executeFlag)
 		}
-		return !isExclusiveOpen(flags) && flags&unix.O_NOFOLLOW == 0
+		return !isExclusiveOpen(flags) && flags&unix.O_NOFOLLOW == 0 && (flags&unix.O_CREAT == 0 || w.route.ending != endsWithSlash)
 	default:
 		return false
 	}

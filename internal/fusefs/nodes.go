@@ -19,6 +19,9 @@ type node struct {
 	isLinkable    atomic.Bool // from O_TMPFILE without O_EXCL, and not linked yet
 	isMovePending atomic.Bool // see directoryMove
 
+	activeWriteCount  atomic.Int32 // see excludePages
+	startedWriteCount atomic.Uint64
+
 	removalEnd atomic.Int64 // see isLosingLink
 	linkEnd    atomic.Int64 // see mayGainLink
 

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -36,10 +37,10 @@ type pageCache struct {
 	isClaiming  bool   // a READ is trying to make this client the owner
 	recallCount uint64 // DropPages calls that have begun
 	activeCount int    // those that have not ended
-	// waiting are the READs that may be waiting for another client, which may be
-	// waiting for this one's DropPages. That must skip their locked pages.
+	// waiting are the READs that may be waiting for a write, or for another client,
+	// which may be waiting for this one's DropPages. Both must skip their locked pages.
 	waiting map[*fuse.ReadIn]struct{}
-	changed chan struct{} // closed when waiting grows, or a claim or DropPages ends
+	changed chan struct{} // closed when waiting grows, or a claim, DropPages or write ends
 }
 
 func (c *pageCache) getChangedLocked() <-chan struct{} {
@@ -95,18 +96,53 @@ func (fs *fileSystem) readPages(source *handle, in *fuse.ReadIn, request *protoc
 	source.usesPageCache.Store(true)
 	c, _, writer := fs.nodes.getPageCache(source.node)
 	c.mu.Lock()
-	if writer != nil && !c.isOwner {
+	for writer != nil && (!c.isOwner || source.node.activeWriteCount.Load() > 0) {
 		c.waiting[in] = struct{}{}
 		c.signalLocked()
+		writeCount := c.waitForWritesLocked(source.node)
 		reply, status := fs.takeOwnershipLocked(c, *request)
 		delete(c.waiting, in)
-		if reply != nil || !status.Ok() {
+		// A write that began meanwhile has skipped this READ, whose data may precede it.
+		if !status.Ok() || reply != nil && source.node.startedWriteCount.Load() == writeCount {
 			c.mu.Unlock()
 			return reply, status
 		}
 	}
 	c.mu.Unlock()
 	return fs.send(request)
+}
+
+// waitForWritesLocked returns the node's startedWriteCount at a time when no write was active.
+func (c *pageCache) waitForWritesLocked(cached *node) uint64 {
+	for ; ; c.waitLocked() {
+		if writeCount := cached.startedWriteCount.Load(); cached.activeWriteCount.Load() == 0 {
+			return writeCount
+		}
+	}
+}
+
+// excludePages keeps a byte range, to the end if length is zero, out of the page
+// cache until end is called. The kernel drops the range before it sends a write,
+// but a fault can read it again before the write reaches the server. Once
+// dirtied and written back, that page would undo the write.
+func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end func()) {
+	// The counts come first: a READ either sees them, or is seen by hasPages.
+	written.activeWriteCount.Add(1)
+	written.startedWriteCount.Add(1)
+	withCache := func(action func(*pageCache)) {
+		if !fs.nodes.hasPages(written) {
+			return
+		}
+		c, _, _ := fs.nodes.getPageCache(written)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		action(c)
+	}
+	withCache(func(c *pageCache) { fs.invalidateLocked(c, written, pageRange{offset, length}) })
+	return func() {
+		written.activeWriteCount.Add(-1)
+		withCache((*pageCache).signalLocked)
+	}
 }
 
 // takeOwnershipLocked sends request as an exclusive read until no recall has
@@ -180,25 +216,7 @@ func (fs *fileSystem) dropNodePages(cached *node) {
 	c.isOwner = false
 	c.recallCount++
 	c.activeCount++
-	// A pass can block on the page of a READ that has not arrived yet. It is then
-	// left to finish by itself, and a new one skips that page too.
-	for isComplete := false; !isComplete; {
-		skipped, changed, done := slices.Collect(maps.Keys(c.waiting)), c.getChangedLocked(), make(chan struct{})
-		ranges := getRangesBetween(skipped)
-		c.mu.Unlock()
-		go func() {
-			for _, pages := range ranges {
-				fs.device.InvalidatePages(cached.id, pages.offset, pages.length)
-			}
-			close(done)
-		}()
-		select {
-		case <-done:
-			isComplete = true
-		case <-changed:
-		}
-		c.mu.Lock()
-	}
+	fs.invalidateLocked(c, cached, pageRange{})
 	c.activeCount--
 	c.signalLocked()
 	// A hold would bring more recalls, each of which voids a claim.
@@ -209,8 +227,49 @@ func (fs *fileSystem) dropNodePages(cached *node) {
 	}
 }
 
-// pageRange is whole pages of a file. A zero length extends to the end.
+// invalidateLocked writes back and drops the pages in within, except those of
+// waiting READs. It releases c.mu meanwhile.
+func (fs *fileSystem) invalidateLocked(c *pageCache, cached *node, within pageRange) {
+	// A pass can block on the page of a READ that has not arrived yet. It is then
+	// left to finish by itself, and a new one skips that page too.
+	for isComplete := false; !isComplete; {
+		skipped, changed, done := slices.Collect(maps.Keys(c.waiting)), c.getChangedLocked(), make(chan struct{})
+		ranges := getRangesBetween(skipped)
+		c.mu.Unlock()
+		go func() {
+			for _, pages := range ranges {
+				if pages, ok := pages.intersect(within); ok {
+					fs.device.InvalidatePages(cached.id, pages.offset, pages.length)
+				}
+			}
+			close(done)
+		}()
+		select {
+		case <-done:
+			isComplete = true
+		case <-changed:
+		}
+		c.mu.Lock()
+	}
+}
+
+// pageRange is the pages that a range of bytes touches. A zero length extends to the end.
 type pageRange struct{ offset, length uint64 }
+
+func (r pageRange) getEnd() uint64 {
+	if r.length == 0 {
+		return math.MaxInt64
+	}
+	return r.offset + r.length
+}
+
+func (r pageRange) intersect(other pageRange) (common pageRange, ok bool) {
+	offset, end := max(r.offset, other.offset), min(r.getEnd(), other.getEnd())
+	if end == math.MaxInt64 {
+		return pageRange{offset, 0}, true
+	}
+	return pageRange{offset, end - offset}, offset < end
+}
 
 // getRangesBetween returns the pages that none of reads covers.
 func getRangesBetween(reads []*fuse.ReadIn) (ranges []pageRange) {

@@ -116,6 +116,13 @@ func (u *upcall) startSplitWrite(target *handle, first *protocol.Request) fuse.S
 
 // sendWrite returns the number of bytes written.
 func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint64, fuse.Status) {
+	if request.Flags&protocol.FlagPageCache == 0 {
+		length := uint64(len(request.Data))
+		if request.Flags&protocol.FlagAppend != 0 {
+			length = 0
+		}
+		defer fs.excludePages(target.node, request.Offset, length)()
+	}
 	// A deferrable write must overlap no other. The kernel's inode lock covers all but writeback.
 	if fs.nodes.hasPages(target.node) {
 		request.Flags &^= protocol.FlagDeferrable
@@ -130,6 +137,7 @@ func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint
 
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	target := fs.handles.get(in.Fh)
+	defer fs.excludePages(target.node, in.Offset, in.Length)()
 	request := target.newRequest(protocol.OpAllocate, &in.InHeader)
 	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
 	_, status := fs.send(request)

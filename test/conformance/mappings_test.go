@@ -21,7 +21,7 @@ func TestMappings(t *testing.T) {
 		checkStoresSurviveChmodAndUnlink, checkMappingAgreesWithOwnDescriptor, checkNewMappingIsCurrent,
 		checkExistingMappingSeesWrites, checkMappingOfGrownFile, checkMappingBeyondTruncatedEnd, checkPrivateMapping,
 		checkReadSeesStoresWithoutMsync, checkStoreKeepsOtherClientsWrite, checkSharedMappingsAreCoherent,
-		checkAtomicInstructionsOnSharedMappings, checkWriteFromMappingOfSameFile)
+		checkAtomicInstructionsOnSharedMappings, checkWriteFromMappingOfSameFile, checkWritesRaceWithStoresToSamePage)
 }
 
 func mapFile(t *testing.T, fd, size, flags int) []byte {
@@ -202,6 +202,28 @@ func checkAtomicInstructionsOnSharedMappings(t *testing.T, p pair) {
 	})
 	for _, offset := range []int{0, pageSize} {
 		require.EqualValues(t, workerCount*incrementCount, atomic.LoadUint32((*uint32)(unsafe.Pointer(&memories[0][offset]))))
+	}
+}
+
+// A page that is read just before a write reaches the server, and then dirtied,
+// must not undo that write when it is written back.
+func checkWritesRaceWithStoresToSamePage(t *testing.T, p pair) {
+	const pageCount = 150
+	a, b := openBoth(t, p, makeZeros(pageCount*pageSize))
+	memory := mapFile(t, a, pageCount*pageSize, unix.MAP_SHARED)
+	require.NoError(t, unix.Madvise(memory, unix.MADV_RANDOM))
+	for index := range pageCount {
+		offset, fd := index*pageSize, []int{a, a, b}[index%3]
+		runWorkers(t, p, 2, func(worker int, _ string) error {
+			if worker == 0 {
+				return getError(unix.Pwrite(fd, []byte("write"), int64(offset)))
+			}
+			return catchFault(func() { copy(memory[offset+5:], "store") })
+		})
+	}
+	require.NoError(t, unix.Munmap(memory))
+	for index := range pageCount {
+		require.Equal(t, "writestore", readAt(t, b, 10, int64(index*pageSize)), "page %d", index)
 	}
 }
 

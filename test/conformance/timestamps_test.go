@@ -15,7 +15,7 @@ import (
 
 func TestTimestamps(t *testing.T) {
 	dirpair.Run(t, checkExplicitTimesAreExact, checkMtimeSetBeforeCloseStays, checkOneClockOrdersAllFiles, checkWhichTimesChange,
-		checkMtimeSetAfterStoresStays, checkBirthTime)
+		checkMtimeSetAfterStoresStays, checkBirthTime, checkUnfollowedSymlinkKeepsAtime)
 }
 
 func setTimes(path string, accessTime, modifyTime unix.Timespec) error {
@@ -119,6 +119,17 @@ func getChangedTimes(before, after unix.Stat_t) (initials string) {
 		}
 	}
 	return initials
+}
+
+// A trailing slash follows a symlink only in calls that do not create or remove its name.
+func checkUnfollowedSymlinkKeepsAtime(t *testing.T, p pair) {
+	a, b := p.Join("link")
+	old := unix.Timespec{Sec: 1000}
+	require.NoError(t, errors.Join(unix.Symlink(".", a), setTimes(a, old, old)))
+	for index, err := range []error{unix.Mkdir(b+"/", 0o755), unix.Rmdir(b + "/"), unix.Unlink(b + "/"), unix.Rename(b+"/", b+"2")} {
+		require.Error(t, err, "call %d", index)
+	}
+	require.Equal(t, old, lstat(t, a).Atim)
 }
 
 func checkBirthTime(t *testing.T, p pair) {
