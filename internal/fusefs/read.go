@@ -7,7 +7,7 @@ import (
 	"nelmark.example/nelfs/internal/protocol"
 )
 
-func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadResult, fuse.Status) {
+func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, output []byte) (fuse.ReadResult, fuse.Status) {
 	source := fs.handles.get(in.Fh)
 	request := source.newRequest(protocol.OpRead, &in.InHeader)
 	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
@@ -21,7 +21,8 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.R
 	if !status.Ok() {
 		return nil, status
 	}
-	return fuse.ReadResultData(reply.Data), fuse.OK
+	defer reply.Recycle()
+	return fuse.ReadResultData(output[:copy(output, reply.Data)]), fuse.OK
 }
 
 func (fs *fileSystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {

@@ -20,7 +20,9 @@ func fillValue(value reflect.Value, counter *uint64) {
 		fillValue(value.Elem(), counter)
 	case reflect.Struct:
 		for _, field := range value.Fields() {
-			fillValue(field, counter)
+			if field.CanSet() { // unexported fields are not encoded
+				fillValue(field, counter)
+			}
 		}
 	case reflect.Slice:
 		value.Set(reflect.MakeSlice(value.Type(), 2, 2))

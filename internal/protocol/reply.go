@@ -56,6 +56,8 @@ type Reply struct {
 	Recall        *Recall
 	Listing       []DirectoryEntry // empty at the end of the directory
 	Data          []byte
+
+	buffer *[maxPooledSize]byte // see Allocate
 }
 
 // GetLastEntry returns the last element of Entries, which must not be empty.

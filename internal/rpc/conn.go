@@ -48,7 +48,7 @@ func NewConn(stream net.Conn) *Conn {
 }
 
 // Read decodes the next frame into message, which owns the frame's memory. After
-// errWouldBlock, the next call continues with the same frame.
+// errWouldBlock, the next call continues, and must have the same message.
 func (c *Conn) Read(message codec.Message) error {
 	if c.frame == nil {
 		header, err := c.input.Peek(headerSize)
@@ -59,7 +59,11 @@ func (c *Conn) Read(message codec.Message) error {
 		if size > protocol.MaxFrameSize {
 			return fmt.Errorf("%w: frame size %d exceeds the limit of %d", codec.ErrMalformed, size, protocol.MaxFrameSize)
 		}
-		c.frame = make([]byte, 0, headerSize+size)
+		if reply, ok := message.(*protocol.Reply); ok {
+			c.frame = reply.Allocate(int(headerSize + size))[:0]
+		} else {
+			c.frame = make([]byte, 0, headerSize+size)
+		}
 	}
 	size, err := io.ReadFull(c.input, c.frame[len(c.frame):cap(c.frame)])
 	if c.frame = c.frame[:len(c.frame)+size]; err != nil {

@@ -16,6 +16,9 @@ type Receiver struct {
 
 	mu  sync.Mutex // held during receive
 	err error      // once it is set, receive is not called again
+
+	pollerMu    sync.Mutex
+	pollerCount int
 }
 
 // NewReceiver takes over the reading of conn. receive calls conn.Read once, and
@@ -55,15 +58,35 @@ func (r *Receiver) PollUntil(timeout time.Duration, isDone func() bool) {
 	if r.conn.socket == nil {
 		return
 	}
+	isPolling := false
 	spin.Until(timeout, func() bool {
-		if r.mu.TryLock() {
-			// It must leave nothing in a buffer, of which Run would not learn.
-			for r.receiveLocked() {
-			}
-			r.mu.Unlock()
+		if !isPolling {
+			isPolling = true
+			r.changePollerCount(1)
 		}
+		r.poll()
 		return isDone()
 	})
+	if isPolling {
+		r.changePollerCount(-1)
+	}
+}
+
+// poll receives all that has arrived, since Run would not learn of what is left in a buffer.
+func (r *Receiver) poll() {
+	if r.mu.TryLock() {
+		defer r.mu.Unlock()
+		for r.receiveLocked() {
+		}
+	}
+}
+
+func (r *Receiver) changePollerCount(change int) {
+	r.pollerMu.Lock()
+	defer r.pollerMu.Unlock()
+	if r.pollerCount += change; r.pollerCount == 0 || r.pollerCount == change {
+		r.conn.socket.suppressWakeUps(r.pollerCount > 0)
+	}
 }
 
 // receiveLocked reports whether it received a message.

@@ -98,6 +98,18 @@ func (s *socket) readNow(buffer []byte) (size int, err error) {
 	return size, nil
 }
 
+// suppressWakeUps keeps small messages from waking a thread that waits for the
+// socket. When that ends, the kernel wakes it if there is data; see tcp_set_rcvlowat.
+func (s *socket) suppressWakeUps(isSuppressed bool) {
+	threshold := 1
+	if isSuppressed {
+		threshold = maxRecordSize
+	}
+	_ = s.raw.Control(func(descriptor uintptr) { // both fail only after Close
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, threshold)
+	})
+}
+
 func (s *socket) Write(data []byte) (int, error) {
 	s.writeMu.Lock()
 	defer s.writeMu.Unlock()

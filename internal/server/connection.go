@@ -161,6 +161,7 @@ func (c *connection) enqueueReply(reply *protocol.Reply) {
 		witness := c.volume.GetWitness()
 		reply.Clock, reply.Position, reply.Seal = c.volume.ReadClock(), witness.Position, witness.Seal
 		c.stream.Enqueue(reply)
+		reply.Recycle()
 	}
 }
 

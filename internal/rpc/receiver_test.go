@@ -1,0 +1,78 @@
+package rpc
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// connectTLS returns both ends of a loopback connection, with httptest's certificate.
+func connectTLS(t *testing.T) (near, far *Conn) {
+	certificates := httptest.NewTLSServer(nil)
+	defer certificates.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	dialed, dialErr := net.Dial("tcp", listener.Addr().String())
+	accepted, acceptErr := listener.Accept()
+	require.NoError(t, errors.Join(dialErr, acceptErr))
+	config := certificates.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	config.ServerName = "127.0.0.1"
+	client, server := tls.Client(WrapSocket(dialed), config), tls.Server(WrapSocket(accepted), certificates.TLS)
+	go func() { assert.NoError(t, server.Handshake()) }()
+	require.NoError(t, client.Handshake())
+	near, far = NewConn(client), NewConn(server)
+	t.Cleanup(near.Close)
+	t.Cleanup(far.Close)
+	return near, far
+}
+
+// TestReceiverDeliversWhatPollersLeave stops polling before, during and after
+// the arrival of frames of every size. Nothing else follows to wake Run.
+func TestReceiverDeliversWhatPollersLeave(t *testing.T) {
+	near, far := connectTLS(t)
+	received, reply := make(chan *protocol.Reply, 1), new(protocol.Reply)
+	receiver := NewReceiver(near, func() error {
+		err := near.Read(reply)
+		if err == nil {
+			received <- reply
+			reply = new(protocol.Reply)
+		}
+		return err
+	})
+	ended := make(chan error, 1)
+	go func() { ended <- receiver.Run() }()
+
+	for tag := range uint64(500) {
+		data := bytes.Repeat([]byte{byte(tag)}, 1+rand.N(protocol.MaxDataSize>>rand.N(20)))
+		receiver.changePollerCount(1)
+		go far.Send(&protocol.Reply{Tag: tag, Data: data})
+		for range rand.N(4) {
+			receiver.poll()
+			time.Sleep(rand.N(100 * time.Microsecond))
+		}
+		receiver.changePollerCount(-1)
+		select {
+		case actual := <-received:
+			require.Equal(t, tag, actual.Tag)
+			require.True(t, bytes.Equal(data, actual.Data))
+			actual.Recycle()
+		case <-time.After(time.Minute):
+			require.FailNow(t, "a frame was not delivered", "%d bytes", len(data))
+		}
+	}
+	far.Close()
+	require.ErrorIs(t, <-ended, io.EOF)
+}
