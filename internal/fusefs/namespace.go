@@ -35,7 +35,7 @@ type Options struct {
 	// nothing; it is for comparisons (journal/whole-path-forwarding.md).
 	DisableForwarding bool
 	// DisableIOUring selects /dev/fuse even where the kernel offers io_uring. It
-	// saves two threads per CPU and is slower (journal/upcall-transport.md).
+	// saves a thread per CPU, and an upcall takes longer (journal/upcall-transport.md).
 	DisableIOUring bool
 }
 

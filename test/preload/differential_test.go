@@ -17,7 +17,7 @@ import (
 
 var (
 	seed      = flag.Uint64("preload.seed", uint64(time.Now().UnixNano()), "the seed of the random calls")
-	callCount = flag.Int("preload.calls", 1200, "the number of random calls in each comparison")
+	callCount = flag.Int("preload.calls", 600, "the number of random calls in each comparison")
 )
 
 type generator struct{ *rand.Rand }

@@ -40,7 +40,9 @@ func startFixture(t *testing.T) *fixture {
 	cluster := testcluster.Start(t, testcluster.Options{Clients: 1, Identity: "client"})
 	directory := cluster.GetDirectory()
 	f := &fixture{t: t, cluster: cluster, local: directory + "/counted/vol0", remote: cluster.GetMountPath(0, 0), library: directory + "/libnelfs.so"}
-	runCommand(t, "make", "-C", "../../preload", "OUTPUT="+f.library)
+	built := testcluster.GetBinaryPath(t) + ".so" // make builds it once
+	runCommand(t, "make", "-C", "../../preload", "OUTPUT="+built)
+	runCommand(t, "install", "-m", "755", built, f.library)
 	dial := cluster.NewDialer("counted", 0)
 	volume := client.New(client.Options{Volume: "vol0", MountName: "counted", Dial: func(ctx context.Context) (net.Conn, error) {
 		connection, err := dial(ctx)
