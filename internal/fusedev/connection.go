@@ -35,14 +35,12 @@ type Options struct {
 // Connection is one mounted FUSE file system.
 type Connection struct {
 	options Options
-	files   [2]*os.File     // of raw and poller
-	raw     syscall.RawConn // /dev/fuse; keeps the descriptor from being closed during a call
-	poller  syscall.RawConn // an epoll descriptor that waits for raw
+	device  *os.File
+	raw     syscall.RawConn // keeps the descriptor from being closed during a call
 	rings   ringSet
 	server  *fuse.ProtocolServer
 
 	readerCount  atomic.Int32 // workers that wait for a request
-	isPolling    atomic.Bool  // a worker spins for a request
 	capabilities chan uint64  // gets the result of INIT
 	done         chan struct{}
 	closeOnce    sync.Once
@@ -60,11 +58,6 @@ func New(fileSystem fuse.RawFileSystem, options Options) (*Connection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/fuse: %w", err)
 	}
-	poller, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		unix.Close(descriptor)
-		return nil, os.NewSyscallError("epoll_create1", err)
-	}
 	if canUseRings(&options) {
 		options.Protocol.ExtraCapabilities |= fuse.CAP_OVER_IO_URING
 	}
@@ -72,14 +65,13 @@ func New(fileSystem fuse.RawFileSystem, options Options) (*Connection, error) {
 	options.Protocol.Logger = slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn)
 	c := &Connection{
 		options:      options,
-		files:        [2]*os.File{os.NewFile(uintptr(descriptor), "/dev/fuse"), os.NewFile(uintptr(poller), "epoll")},
+		device:       os.NewFile(uintptr(descriptor), "/dev/fuse"),
 		capabilities: make(chan uint64, 1),
 		server:       fuse.NewProtocolServer(fileSystem, &options.Protocol),
 		done:         make(chan struct{}),
 		releases:     new(sync.WaitGroup),
 	}
-	c.raw, _ = c.files[0].SyscallConn() // fails only for a nil file
-	c.poller, _ = c.files[1].SyscallConn()
+	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
 	c.rings.connection = c
 	return c, nil
 }
@@ -107,30 +99,7 @@ func (c *Connection) Mount() error {
 }
 
 func (c *Connection) startServing() error {
-	if useNetpoll {
-		var d int
-		c.useDevice(func(descriptor int) error {
-			d, _ = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
-			return nil
-		})
-		c.files[0].Close()
-		c.files[0] = os.NewFile(uintptr(d), "x")
-		c.raw, _ = c.files[0].SyscallConn()
-	}
-	// The device cannot be polled before it is mounted.
-	err := c.useDevice(func(descriptor int) error {
-		if useNetpoll {
-			return nil
-		}
-		return useFile(c.poller, func(poller int) error {
-			return os.NewSyscallError("epoll_ctl", unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}))
-		})
-	})
-	if err != nil {
-		return err
-	}
-	c.readerCount.Add(1)
-	go c.runWorker()
+	c.startWorker()
 	select {
 	case <-c.done:
 		return unix.ENODEV
@@ -162,19 +131,15 @@ func (c *Connection) Done() <-chan struct{} { return c.done }
 
 func (c *Connection) close() {
 	c.closeOnce.Do(func() {
-		for _, file := range c.files {
-			file.Close()
-		}
+		c.device.Close()
 		close(c.done)
 	})
 }
 
-func (c *Connection) useDevice(use func(descriptor int) error) error { return useFile(c.raw, use) }
-
-// useFile calls use with the descriptor, or returns ENODEV after close.
-func useFile(file syscall.RawConn, use func(descriptor int) error) error {
+// useDevice calls use with the descriptor, or returns ENODEV after close.
+func (c *Connection) useDevice(use func(descriptor int) error) error {
 	var err error
-	if file.Control(func(descriptor uintptr) { err = use(int(descriptor)) }) != nil {
+	if c.raw.Control(func(descriptor uintptr) { err = use(int(descriptor)) }) != nil {
 		return unix.ENODEV
 	}
 	return err

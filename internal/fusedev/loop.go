@@ -2,24 +2,18 @@ package fusedev
 
 import (
 	"errors"
-	"os"
 	"sync"
-	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-
-	"nelmark.example/nelfs/internal/spin"
 )
 
 const (
 	// MaxDataSize is the largest READ or WRITE.
 	MaxDataSize = 1 << 20
-	// maxReaderCount bounds the workers that sleep until a request arrives.
-	maxReaderCount = 4
-	// spinTimeout is how long a worker polls for the next request before it sleeps.
-	spinTimeout = 100 * time.Microsecond
+	// maxReaderCount bounds the idle workers, all of which wake for each request.
+	maxReaderCount = 2
 
 	inHeaderSize  = uint32(unsafe.Sizeof(fuse.InHeader{}))
 	outHeaderSize = uint32(unsafe.Sizeof(fuse.OutHeader{}))
@@ -31,10 +25,6 @@ const (
 	interruptOpcode   = 36
 	notifyReplyOpcode = 41
 )
-
-var useNetpoll = os.Getenv("X_NETPOLL") != ""
-
-var usePoll, noUp = os.Getenv("X_POLL") != "", os.Getenv("X_NOUP") != ""
 
 type buffer [MaxDataSize + 4096]byte
 
@@ -51,19 +41,18 @@ func (r request) getHeader() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Poi
 // runWorker handles requests on the goroutine that read them. There is always
 // another reader meanwhile and no limit on workers, because a handler may wait
 // for a later request: an unlock, or the READ for a page of its caller's memory.
-// The caller has counted it in readerCount.
 func (c *Connection) runWorker() {
+	input := bufferPool.Get().(*buffer)
+	defer bufferPool.Put(input)
 	for {
-		input, next, err := c.waitForRequest()
-		if c.readerCount.Add(-1) == 0 && err == nil {
-			c.readerCount.Add(1)
-			go c.runWorker()
+		next, err := c.waitForRequest(input)
+		if err == nil && c.readerCount.Add(-1) == 0 {
+			c.startWorker()
 		}
-		for err == nil {
+		// Under load a worker goes from one request to the next without a handoff.
+		for ; err == nil; next, err = c.receive(input) {
 			c.handleRequest(next, input)
-			next, err = c.pollForRequest(input)
 		}
-		bufferPool.Put(input)
 		if !errors.Is(err, unix.EAGAIN) {
 			if !errors.Is(err, unix.ENODEV) {
 				c.options.Logger.Error("cannot read from /dev/fuse", "error", err)
@@ -77,11 +66,16 @@ func (c *Connection) runWorker() {
 	}
 }
 
+func (c *Connection) startWorker() {
+	c.readerCount.Add(1)
+	go c.runWorker()
+}
+
 // becomeReader counts the worker as a reader, unless there are enough.
 func (c *Connection) becomeReader() bool {
 	for {
 		count := c.readerCount.Load()
-		if count >= maxReaderCount || usePoll && count >= 2 || useNetpoll {
+		if count >= maxReaderCount {
 			return false
 		}
 		if c.readerCount.CompareAndSwap(count, count+1) {
@@ -90,49 +84,16 @@ func (c *Connection) becomeReader() bool {
 	}
 }
 
-// waitForRequest holds no buffer while it sleeps. The readers share one epoll
-// descriptor, so that a request wakes one of them, the latest.
-func (c *Connection) waitForRequest() (input *buffer, next request, err error) {
-	if useNetpoll {
-		if c.raw.Read(func(uintptr) bool {
-			input = bufferPool.Get().(*buffer)
-			if next, err = c.receive(input); errors.Is(err, unix.EAGAIN) {
-				bufferPool.Put(input)
-				return false
-			}
-			return true
-		}) != nil {
-			return new(buffer), next, unix.ENODEV
-		}
-		return
-	}
+func (c *Connection) waitForRequest(input *buffer) (request, error) {
 	for {
-		_ = useFile(c.poller, func(descriptor int) error { // the read reports any error
-			if usePoll {
-				return c.useDevice(func(d int) error { unix.Poll([]unix.PollFd{{Fd: int32(d), Events: unix.POLLIN}}, -1); return nil })
-			}
-			_, err := unix.EpollWait(descriptor, make([]unix.EpollEvent, 1), -1)
+		_ = c.useDevice(func(descriptor int) error { // the read reports any error
+			_, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, -1)
 			return err
 		})
-		input = bufferPool.Get().(*buffer)
-		if next, err = c.receive(input); !errors.Is(err, unix.EAGAIN) {
-			return input, next, err
+		if next, err := c.receive(input); !errors.Is(err, unix.EAGAIN) {
+			return next, err
 		}
-		bufferPool.Put(input)
 	}
-}
-
-// pollForRequest returns a request that arrives soon, or EAGAIN.
-func (c *Connection) pollForRequest(input *buffer) (next request, err error) {
-	isDone := func() bool {
-		next, err = c.receive(input)
-		return !errors.Is(err, unix.EAGAIN)
-	}
-	if !isDone() && !noUp && !c.rings.isActive.Load() && c.isPolling.CompareAndSwap(false, true) {
-		spin.Until(spinTimeout, isDone)
-		c.isPolling.Store(false)
-	}
-	return next, err
 }
 
 // receive reads one request, or returns EAGAIN.
