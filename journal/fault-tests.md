@@ -34,7 +34,7 @@ Each is compiled in through a build overlay (`make test-injected-bugs`); the pro
 | The intent is not flushed | power loss | ENOTEMPTY from a job's rmdir |
 | Data is not restored | power loss, mixed history | An empty counter file; a stale read |
 | Deferred writes are not retained | power loss | 14 of 15 bytes in an unlinked file |
-| `close` does not flush | loss of server and client | 10,500 of 12,000 bytes |
+| `close`, or `fsync`, does not flush | loss of server and client | 10,500 of 12,000 bytes; 4,500 of 6,000 |
 | Names, or attributes, are cached for 20 ms | history | A stale `stat` |
 | `open` checks only read permission | history | A forbidden open succeeds |
 | The deadline is ignored | requests lost | A call took effect after it had failed |

@@ -16,6 +16,7 @@ var injectBugs = flag.Bool("inject-bugs", false, "run TestInjectedBugsAreDetecte
 // Patterns for the output of a test that failed for the right reason.
 const (
 	wrongJobResult  = `panic: .*|not linearizable\s+.*|Not equal|should have \d+ item|expected \d+ bytes`
+	lostSyncedWrite = `has \d+ bytes; expected .*`
 	notLinearizable = `not linearizable\s+.*`
 )
 
@@ -45,7 +46,11 @@ var injectedBugs = map[string]struct {
 	},
 	"close does not flush": {
 		"fusefs/open.go", "closed.writer.Flush(closed.node.reference)", "error(nil)",
-		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": `has \d+ bytes; expected .*`},
+		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
+	},
+	"fsync does not flush": {
+		"fusefs/open.go", "synced.writer.Sync(synced.node.reference)", "func(any) error { return nil }(synced)",
+		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"names are cached for 20 ms": {
 		"fusefs/attributes.go", "fuse.EntryOut{NodeId:", "fuse.EntryOut{EntryValidNsec: 20e6, NodeId:",
