@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -152,4 +153,32 @@ func TestMalformedUpcallsAreRefused(t *testing.T) {
 	}
 	_, err := unix.Getxattr(root, "system.nelfs.1.4.0.0.0.0.file", reply[:20])
 	assert.ErrorIs(t, err, unix.ENOTSUP)
+}
+
+// TestExactlyOneOfTwoClientsWins races mutations whose lookups both mounts predict.
+func TestExactlyOneOfTwoClientsWins(t *testing.T) {
+	f := startFixture(t)
+	f.runRemotely("mkdir -p a/b")
+	processes := []*driver{f.startDriver(true), f.startDriver(true)}
+	processes[0].requireResult("ok", "chdir 0 %s", f.local)
+	processes[1].requireResult("ok", "chdir 0 %s", f.remote)
+	for round := range 50 {
+		for _, step := range []struct{ line, failure, name string }{
+			{fmt.Sprint("open ", unix.O_CREAT|unix.O_EXCL, " a/b/job"), "EEXIST", "a/b/job"},
+			{"rename 0 a/b/job a/claimed", "ENOENT", "a/claimed"},
+			{"unlink 0 a/claimed", "ENOENT", "a/b"},
+			{fmt.Sprint("mkdir 511 a/b/", round), "EEXIST", "a/b"},
+		} {
+			results := make([]string, len(processes))
+			var group sync.WaitGroup
+			for index, process := range processes {
+				group.Go(func() { results[index] = getResult(process.execute("%s", step.line)) })
+			}
+			group.Wait()
+			require.ElementsMatch(t, []string{"ok", step.failure}, results, step.line)
+			for _, process := range processes {
+				process.requireResult("ok", "keep %d %s", unix.O_PATH, step.name)
+			}
+		}
+	}
 }
