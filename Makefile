@@ -7,7 +7,7 @@ LINTER := bin/golangci-lint-$(LINTER_VERSION)/golangci-lint
 
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build demo prepare-test test test-differential test-history test-injected-bugs test-io-uring test-power-loss \
+.PHONY: build demo prepare-test test test-crash test-differential test-history test-injected-bugs test-io-uring test-power-loss \
 	test-revocation test-scale test-soak simulate fuzz lint
 
 build:
@@ -28,6 +28,9 @@ test: prepare-test
 
 # The test-* targets are the long versions of tests that `make test` runs briefly.
 LONG_TEST := go test -count=1 -timeout=3h -v
+
+test-crash: prepare-test
+	$(LONG_TEST) ./test/crash -depth 2 -rounds 100 -crashes 1000
 
 test-differential: prepare-test
 	$(LONG_TEST) ./test/differential -run TestAgainstLocalDisk -rapid.checks=1000 -rapid.seed=0
