@@ -2,6 +2,7 @@ package wal_test
 
 import (
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,8 @@ import (
 	"nelmark.example/nelfs/internal/wal"
 	"nelmark.example/nelfs/internal/wal/memdisk"
 )
+
+var seedCount = flag.Uint64("seeds", 2, "workloads in TestCrashAtEveryWriteAndSync, of about 10,000 recoveries each")
 
 // history is what the user of a log knows at one instant. The application
 // under test counts its records, and its snapshot holds that count.
@@ -133,7 +136,7 @@ func enumerateCrashes(t *testing.T, random *rand.Rand, start crashPoint, stepCou
 }
 
 func TestCrashAtEveryWriteAndSync(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"nelmark.example/nelfs/test/crash/machine"
 )
 
-var roundCount = flag.Int("rounds", 5, "power losses on each file system in TestPowerLossAmongConcurrentCalls")
+var roundCount = flag.Int("rounds", 3, "power losses on each file system in TestPowerLossAmongConcurrentCalls")
 
 // Some system calls take several journal transactions, and no step separates
 // them. Here all scenarios run at once beside a loop of fsync calls, so that

@@ -40,6 +40,10 @@ var callBugs = []injectedBug{
 	{"checkpoint omits locks", "volume/recovery.go", "= v.fileLocks.ListLocks(),", "= nil,"},
 	{"unlink makes no orphan", "volume/remove.go", "p.intent.orphan = b.child.ID", ""},
 	{"orphans are never freed", "orphan/reaper.go", "return r.free(file)", "return nil"},
+}
+
+// capabilityBugs show only at one step and in one mode, which the samples may miss.
+var capabilityBugs = []injectedBug{
 	{"write keeps capabilities", "volume/plan.go", "|| hasXattr(file.GetPath(), capabilitiesName)", "|| false"},
 }
 
@@ -89,7 +93,8 @@ func TestCheckersDetectInjectedBugs(t *testing.T) {
 		". -run=Concurrent|AtEveryStep$":                           callBugs,
 		". -run=RandomSequences -crashes=400":                      sequenceBugs,
 		". -run=^Test(Orphan|Unfinished|Whiteout|Failed|Deferred)": interleavingBugs,
-		"../diskfault":                                             diskFaultBugs,
+		". -run=AtEveryStep$//capabilities -depth=1":               capabilityBugs,
+		"../diskfault": diskFaultBugs,
 	} {
 		for _, bug := range bugs {
 			t.Run(bug.name, func(t *testing.T) {

@@ -49,6 +49,7 @@ func New(t testing.TB, fileSystem string, mkfsArguments ...string) *Machine {
 		ExportDirectory: filepath.Join(m.Image.Mountpoint, "export"),
 		StateDirectory:  filepath.Join(m.Image.Mountpoint, "state"),
 		Logger:          slog.New(slog.DiscardHandler),
+		Lease:           time.Hour, // a Client sends no pings
 		// Steps must not depend on timing, and nothing may become durable by luck.
 		FlushDelay: time.Hour, SyncInterval: time.Hour,
 	}
