@@ -19,3 +19,9 @@ An unlinked file must live while any client can use it: through a descriptor, an
 - The same table, with other kinds, gives ETXTBSY and page invalidation.
 - ETXTBSY fails open when the other client does not answer. A linker's client that dies within the 20 ms release delay would otherwise make a finished binary unrunnable for a whole lease.
 - A local `rm` frees space at once, and ours a few round trips later. A call that gets ENOSPC just after an unlink therefore waits for the reaper and tries once more.
+
+## Dirty pages of a paused client
+
+Wrong guess: that a page lease is enough, because a client that loses its server drops its pages. Dropping a dirty page writes it back. The independent check paused a client with a dirty mapping, let another write and fsync one byte of that page, and saw the late writeback undo it, with no error anywhere.
+
+Refusing the late writeback would have lost the paused client's stores after 4 s, silently if it had already closed the file. Comparing mtimes fails on the client's own concurrent writebacks. Ownership of writable pages is now logged and outlasts a silence, like a lock: others wait until the owner answers or its session ends, and only then is its writeback refused.

@@ -71,7 +71,7 @@ func buildMountName(mountpoint string) string {
 }
 
 // checkMountpoint refuses to cover the mount of a running process. That of a
-// dead one gives ENOTCONN, and fusefs.Mount detaches it.
+// dead one gives ENOTCONN, and fusefs.Mount covers it.
 func checkMountpoint(settings *config.Mount) error {
 	if _, err := os.Stat(settings.Mountpoint); errors.Is(err, os.ErrNotExist) {
 		return err

@@ -112,7 +112,7 @@ func (c *Client) startCall(pending *call) *connection {
 	isInline := len(c.calls) == 1 && len(pending.request.Data)+4*len(pending.request.Caller.Groups) < maxInlineSize &&
 		(pending.request.Handle == nil || 4*len(pending.request.Handle.Opener.Groups) < maxInlineSize)
 	switch {
-	case c.isClosing.Load(), pending.hasFailedWriter():
+	case c.isClosing.Load(), pending.hasFailedWriter(), c.isStaleWritebackLocked(pending):
 		c.finishLocked(pending, nil, unix.EIO)
 	case connection != nil:
 		connection.enqueueLocked(pending)

@@ -32,6 +32,7 @@ type Client struct {
 	instance  uint64
 	ctx       context.Context // ends at Close
 	cancel    context.CancelFunc
+	lossCount atomic.Uint64
 	isClosing atomic.Bool
 	stopped   chan struct{} // closed when the connection loop has returned
 
@@ -52,6 +53,7 @@ type Client struct {
 	calls        map[uint64]*call // unanswered calls by tag, abandoned ones included
 	retained     []retainedWrite  // in the order of their positions
 	retainedSize int
+	losses       map[protocol.FileID]*writeLoss
 	outage       outage
 	holds        holdTable
 	kernel       Kernel
@@ -71,6 +73,7 @@ func New(options Options) *Client {
 		readTokens:  make(chan struct{}, maxReadCount),
 		dialTrigger: make(chan struct{}, 1),
 		calls:       map[uint64]*call{},
+		losses:      map[protocol.FileID]*writeLoss{},
 		holds:       newHoldTable(),
 		kernel:      noKernel{},
 	}

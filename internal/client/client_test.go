@@ -170,3 +170,24 @@ func TestReassertionWaitsForRetransmittedMutation(t *testing.T) {
 		require.False(t, isReasserted())
 	})
 }
+
+func TestFsyncReportsLostWritesOnOtherDescriptors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, func(*protocol.Request) *protocol.Reply {
+			return &protocol.Reply{Deferral: &protocol.Deferral{Position: 100}}
+		})
+		file, otherFile := protocol.Node{ID: protocol.FileID{Inode: 1}}, protocol.Node{ID: protocol.FileID{Inode: 2}}
+		writer, sibling := c.NewWriter(), c.NewWriter()
+		_, err := writer.Write(&protocol.Request{Op: protocol.OpWrite, Flags: protocol.FlagDeferrable, Target: protocol.Location{Base: file}})
+		require.NoError(t, err)
+		require.NoError(t, c.replayWrites(nil, &protocol.Welcome{Session: 1, LostPosition: 50, Replay: protocol.ReplayForfeited}))
+
+		require.NoError(t, c.NewWriter().Sync(otherFile))
+		require.ErrorIs(t, c.NewWriter().Sync(file), unix.EIO, "opened later, before any report")
+		require.NoError(t, c.NewWriter().Sync(file), "opened after a report")
+		require.ErrorIs(t, sibling.Sync(file), unix.EIO)
+		require.NoError(t, sibling.Sync(file), "a loss is reported once")
+		require.ErrorIs(t, writer.Sync(file), unix.EIO)
+		require.ErrorIs(t, writer.Sync(file), unix.EIO, "the writer's own failure is permanent")
+	})
+}

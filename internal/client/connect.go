@@ -103,6 +103,7 @@ func (c *Client) attachConnection(connection *connection) (awaited []<-chan stru
 	hasLostSession := c.session != 0 && c.session != connection.welcome.Session
 	if hasLostSession {
 		c.logger.Error("the session has ended; its locks are lost, and so are unlinked files that only it held open")
+		c.holds.stalePageDrops = slices.Clone(c.holds.pageDrops)
 	}
 	c.connection, c.session, c.witness = connection, connection.welcome.Session, connection.welcome.Witness
 	c.discardRetainedLocked(c.witness.Position)
@@ -112,7 +113,7 @@ func (c *Client) attachConnection(connection *connection) (awaited []<-chan stru
 		pending := c.calls[tag]
 		if pending.request.Op.IsMutation() {
 			// A new session has no record of whether it was executed.
-			if hasLostSession && !pending.sentAt.IsZero() || pending.hasFailedWriter() {
+			if hasLostSession && !pending.sentAt.IsZero() || pending.hasFailedWriter() || c.isStaleWritebackLocked(pending) {
 				c.finishLocked(pending, nil, unix.EIO)
 				continue
 			}

@@ -20,6 +20,8 @@ type holdTable struct {
 	pages  map[protocol.FileID]uint32 // granted counts of HoldPages
 	// pageDrops are closed when the pages that lost their lease are gone.
 	pageDrops []<-chan struct{}
+	// stalePageDrops are those of pages from a session that has ended.
+	stalePageDrops []<-chan struct{}
 
 	// What the server has not been told yet, and the wake-up of reportHolds.
 	releases        []protocol.Hold

@@ -84,6 +84,16 @@ func (c *Client) dropAllPagesLocked() {
 		c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages, Files: slices.Collect(maps.Keys(c.holds.pages))}))
 }
 
+// isStaleWritebackLocked reports whether a call may write back a page that this
+// client lost with its session, and so undo other clients' writes.
+func (c *Client) isStaleWritebackLocked(pending *call) bool {
+	if pending.request.Op != protocol.OpWrite || pending.request.Flags&protocol.FlagPageCache == 0 {
+		return false
+	}
+	c.holds.stalePageDrops = slices.DeleteFunc(c.holds.stalePageDrops, isClosed)
+	return len(c.holds.stalePageDrops) > 0
+}
+
 func isClosed(channel <-chan struct{}) bool {
 	select {
 	case <-channel:

@@ -27,9 +27,18 @@ type Writer struct {
 	client *Client
 
 	// Client.mu guards these.
+	seenLoss      uint64 // the latest writeLoss.number that predates it or that it has reported
 	retainedCount int
 	hasFailed     bool
 	hasLostWrites bool // it has failed because of a restart, which also ended its running writes
+}
+
+// writeLoss is the latest loss of a file's writes. As with the kernel's
+// writeback errors, fsync reports it once on each descriptor that was open, and
+// on a later one if none has.
+type writeLoss struct {
+	number     uint64
+	isReported bool
 }
 
 // retainedWrite is an acknowledged write, as the OpReplay that repeats it.
@@ -40,7 +49,7 @@ type retainedWrite struct {
 }
 
 // NewWriter returns a Writer. It needs no cleanup.
-func (c *Client) NewWriter() *Writer { return &Writer{client: c} }
+func (c *Client) NewWriter() *Writer { return &Writer{client: c, seenLoss: c.lossCount.Load()} }
 
 // Write is Call for an OpWrite.
 func (w *Writer) Write(request *protocol.Request) (*protocol.Reply, error) {
@@ -84,7 +93,18 @@ func (w *Writer) Sync(file protocol.Node) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(reply.GetError(), w.getError())
+	return cmp.Or(reply.GetError(), w.reportLoss(file.ID), w.getError())
+}
+
+func (w *Writer) reportLoss(file protocol.FileID) error {
+	w.client.mu.Lock()
+	defer w.client.mu.Unlock()
+	loss := w.client.losses[file]
+	if loss == nil || loss.isReported && loss.number <= w.seenLoss {
+		return nil
+	}
+	loss.isReported, w.seenLoss = true, max(w.seenLoss, loss.number)
+	return unix.EIO
 }
 
 func (w *Writer) getError() error {
@@ -160,6 +180,7 @@ func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome) error
 	for _, write := range lost {
 		if file := write.request.Target.Base.ID; (isForfeited || failedFiles[file]) && !write.writer.hasLostWrites {
 			write.writer.hasFailed, write.writer.hasLostWrites = true, true
+			c.losses[file] = &writeLoss{number: c.lossCount.Add(1)}
 			c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode)
 		}
 	}

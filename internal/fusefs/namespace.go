@@ -57,13 +57,17 @@ func Mount(options Options) (*Namespace, error) {
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(options.Volumes, func(volume Volume) bool { return isDeadMount(mountpoint + volume.Path) }) {
-		if err := detach(mountpoint); err != nil {
-			return nil, err
+	// New connections cover the dead ones, so that no call meanwhile finds an empty directory.
+	isDead := func(volume Volume) bool { return isDeadMount(mountpoint + volume.Path) }
+	if slices.ContainsFunc(options.Volumes, func(volume Volume) bool { return !isDead(volume) }) {
+		if slices.ContainsFunc(options.Volumes, isDead) { // the cluster map has changed
+			if err := detach(mountpoint); err != nil {
+				return nil, err
+			}
 		}
-	}
-	if err := unix.Mount("nelfs", mountpoint, "tmpfs", mountFlags, "mode=755"); err != nil {
-		return nil, fmt.Errorf("mount %s (this needs CAP_SYS_ADMIN): %w", mountpoint, err)
+		if err := mountRoot(mountpoint, options.Volumes); err != nil {
+			return nil, fmt.Errorf("mount %s (this needs CAP_SYS_ADMIN): %w", mountpoint, err)
+		}
 	}
 	options.Mountpoint = mountpoint
 	namespace := &Namespace{mountpoint: mountpoint}
@@ -85,28 +89,45 @@ func detach(mountpoint string) error {
 	return nil
 }
 
+// mountRoot mounts the tmpfs once it has the volumes' directories and is read-only.
+func mountRoot(mountpoint string, volumes []Volume) error {
+	context, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("fsopen", err)
+	}
+	defer unix.Close(context)
+	if err := errors.Join(unix.FsconfigSetString(context, "source", "nelfs"), unix.FsconfigSetString(context, "mode", "755"), unix.FsconfigCreate(context)); err != nil {
+		return os.NewSyscallError("fsconfig", err)
+	}
+	root, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOSUID)
+	if err != nil {
+		return os.NewSyscallError("fsmount", err)
+	}
+	defer unix.Close(root)
+	rootPath := fmt.Sprintf("/proc/self/fd/%d", root)
+	for _, volume := range volumes {
+		path := filepath.Join(rootPath, volume.Path)
+		err = errors.Join(err, os.MkdirAll(path, 0o755))
+		for directory := path; directory != rootPath; directory = filepath.Dir(directory) {
+			err = errors.Join(err, os.Chmod(directory, 0o755)) // whatever the umask
+		}
+	}
+	if err := errors.Join(err, unix.MountSetattr(root, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})); err != nil {
+		return err
+	}
+	return os.NewSyscallError("move_mount", unix.MoveMount(root, "", unix.AT_FDCWD, mountpoint, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS))
+}
+
 func (n *Namespace) mountVolumes(options Options) error {
 	for _, volume := range options.Volumes {
-		path := filepath.Join(n.mountpoint, volume.Path)
-		if err := os.MkdirAll(path, 0o755); err != nil {
-			return err
-		}
-		for directory := path; len(directory) > len(n.mountpoint); directory = filepath.Dir(directory) {
-			if err := os.Chmod(directory, 0o755); err != nil { // whatever the umask
-				return err
-			}
-		}
 		fileSystem, err := mountFileSystem(volume.Client, volume.Path, options)
 		if err != nil {
 			return err
 		}
 		volume.Client.SetKernel(fileSystem)
 		n.fileSystems = append(n.fileSystems, fileSystem)
-		if path == n.mountpoint {
-			return nil // the only volume covers the tmpfs
-		}
 	}
-	return os.NewSyscallError("remount", unix.Mount("", n.mountpoint, "", unix.MS_REMOUNT|unix.MS_RDONLY|mountFlags, ""))
+	return nil
 }
 
 // Wait returns when every volume has been unmounted, by Unmount or by umount(8).
@@ -121,6 +142,9 @@ func (n *Namespace) Unmount() error {
 	var err error
 	for _, fileSystem := range n.fileSystems {
 		err = errors.Join(err, fileSystem.device.Unmount())
+	}
+	for err == nil && isDeadMount(n.mountpoint) { // predecessors of a volume at the root
+		err = detach(n.mountpoint)
 	}
 	if detachErr := detach(n.mountpoint); !errors.Is(detachErr, unix.EINVAL) { // EINVAL: already unmounted
 		err = errors.Join(err, detachErr)

@@ -61,20 +61,20 @@ func (a *Account) DrainReleases(file protocol.FileID) bool {
 	return false
 }
 
-// recallPages waits until the client has dropped its pages of file, or has been
-// silent for so long that it has dropped them by itself.
-func (a *Account) recallPages(file protocol.FileID) {
+// RecallPages waits until the client has dropped its pages of file, or has been
+// silent for so long that it no longer uses them. It returns true in the first case.
+func (a *Account) RecallPages(file protocol.FileID) bool {
 	number, acknowledged := a.startRecall(protocol.HoldPages, file)
 	defer a.Acknowledge(number)
 	for limit := time.Now().Add(writebackTimeout); ; {
 		leaseEnd := a.openedAt.Add(time.Duration(a.lastHeard.Load()) + pageTimeout)
 		remaining := min(time.Until(leaseEnd), time.Until(limit))
 		if remaining <= 0 {
-			return
+			return false
 		}
 		select {
 		case <-acknowledged:
-			return
+			return true
 		case <-time.After(remaining):
 		}
 	}
@@ -97,7 +97,7 @@ func (a *Account) IsHeldByOthers(file protocol.FileID, kind protocol.HoldSet) bo
 func (a *Account) InvalidatePages(file protocol.FileID) {
 	var group sync.WaitGroup
 	for _, other := range a.findOthers(file, protocol.HoldPages) {
-		group.Go(func() { other.recallPages(file) })
+		group.Go(func() { other.RecallPages(file) })
 	}
 	group.Wait()
 }
@@ -106,7 +106,7 @@ func (a *Account) InvalidatePages(file protocol.FileID) {
 func (a *Account) WriteBackPages(file protocol.FileID) {
 	for _, writer := range a.findOthers(file, protocol.HoldWrite) {
 		if slices.Contains(a.findOthers(file, protocol.HoldPages), writer) {
-			writer.recallPages(file)
+			writer.RecallPages(file)
 		}
 	}
 }

@@ -127,6 +127,15 @@ func (t *Table) FindAccounts(file protocol.FileID, kind protocol.HoldSet) (accou
 	return accounts
 }
 
+// MayHold reports whether session holds file as kind, or has yet to reassert.
+func (t *Table) MayHold(session uint64, file protocol.FileID, kind protocol.HoldSet) bool {
+	t.mu.RLock()
+	h := t.bySession[session]
+	isUnknown := h != nil && h.isUnknown
+	t.mu.RUnlock()
+	return isUnknown || slices.ContainsFunc(t.FindAccounts(file, kind), func(account *Account) bool { return account.holder == h })
+}
+
 // GetAccount returns the latest account of session, or nil.
 func (t *Table) GetAccount(session uint64) *Account {
 	t.mu.RLock()

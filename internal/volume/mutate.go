@@ -54,7 +54,11 @@ func (v *Volume) Mutate(call *Call) error {
 			return v.changeLock(call)
 		}
 		if changesData(request) && request.Target.Path == "" && request.Flags&protocol.FlagPageCache == 0 {
-			defer v.keys.Unlock(v.takePages(call))
+			lock, err := v.takePages(call)
+			defer v.keys.Unlock(lock)
+			if err != nil {
+				return session.Result{Errno: toErrno(err)}, v.Err()
+			}
 		}
 		if request.Change != nil && request.Change.Mask == protocol.ChangeTimes && request.Target.Path == "" {
 			call.writeBackPages(v.GetBaseID(&request.Target)) // a later writeback would change the mtime

@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"time"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/keylock"
@@ -18,20 +20,28 @@ func changesData(request *protocol.Request) bool {
 		request.Op == protocol.OpSetAttributes && request.Change != nil && request.Change.Mask == protocol.ChangeSize
 }
 
+// makePagesLock returns the lock that precedes all others. Writeback and plain
+// page reads, which a client must finish to drop its pages, never take it.
+func makePagesLock(file protocol.FileID) keylock.Request {
+	return makeNameLock(file, "/pages", keylock.Exclusive) // no entry has a slash in its name
+}
+
 // takePages makes other clients write back and drop their pages of the call's
-// base, and keeps them from taking any until the returned lock is released.
-// That lock precedes all others. Writeback and plain page reads, which a client
-// must finish to drop its pages, never take it.
-func (v *Volume) takePages(call *Call) keylock.Request {
-	file := v.GetBaseID(&call.Request.Target)
-	lock := makeNameLock(file, "/pages", keylock.Exclusive) // no entry has a slash in its name
-	call.mayWaitFor(file, protocol.HoldPages)
+// base, and keeps them from taking any until the returned lock is released,
+// which the caller does after an error too.
+func (v *Volume) takePages(call *Call) (keylock.Request, error) {
+	file, deadline := v.GetBaseID(&call.Request.Target), time.Now().Add(ownerTimeout)
+	if owner := v.pageOwners.get(file); !call.mayWaitFor(file, protocol.HoldPages) && owner != 0 && owner != call.Session.ID {
+		call.BeforeClientWait()
+	}
 	v.waitForUnknownPages(call)
+	lock := makePagesLock(file)
 	v.keys.Lock(lock)
-	if call.mayWaitFor(file, protocol.HoldPages) {
+	err := v.evictPageOwner(call, file, deadline)
+	if err == nil && call.mayWaitFor(file, protocol.HoldPages) {
 		call.Account.InvalidatePages(file)
 	}
-	return lock
+	return lock, err
 }
 
 // waitForUnknownPages delays a change to a file that predates this start, while
@@ -51,7 +61,8 @@ func (v *Volume) waitForUnknownPages(call *Call) {
 	}
 }
 
-// preparePageRead precedes a read into the page cache. It returns the locks to release afterwards.
+// preparePageRead precedes a read into the page cache. It returns the locks to
+// release afterwards, after an error too.
 func (v *Volume) preparePageRead(call *Call) ([]keylock.Request, error) {
 	if !call.Session.HasHadPages.Load() {
 		if err := v.commitRecord(&record{id: requestID{session: call.Session.ID}, hasPages: true}); err != nil {
@@ -61,7 +72,11 @@ func (v *Volume) preparePageRead(call *Call) ([]keylock.Request, error) {
 	if call.Request.Flags&protocol.FlagExclusive == 0 {
 		return nil, nil
 	}
-	return []keylock.Request{v.takePages(call)}, nil
+	lock, err := v.takePages(call)
+	if owner := (pageOwner{v.GetBaseID(&call.Request.Target), call.Session.ID}); err == nil && v.pageOwners.get(owner.file) != owner.session {
+		err = v.commitRecord(&record{pageOwner: &owner})
+	}
+	return []keylock.Request{lock}, err
 }
 
 // writeBackPages returns once other clients' stores to their mappings of file have arrived.

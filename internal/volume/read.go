@@ -189,10 +189,10 @@ func (v *Volume) readFile(call *Call) error {
 	const access = unix.R_OK | unix.X_OK
 	if call.Request.Flags&protocol.FlagPageCache != 0 && call.requireHandle(access) == nil {
 		locks, err := v.preparePageRead(call)
+		defer v.keys.Unlock(locks...)
 		if err != nil {
 			return err
 		}
-		defer v.keys.Unlock(locks...)
 	}
 	return v.readOpenFile(call, access, keylock.Read, readData)
 }

@@ -33,6 +33,7 @@ type requestID struct {
 //	isSessionEnd         the session id.session ended
 //	hasPages             that session began to cache pages
 //	forfeitedEpoch       that session did not replay its writes in time
+//	pageOwner            a file's pages got another owner, or none
 //	freedOrphan          a hidden link was removed
 //	syncedPosition       the tree is durable up to that record
 //	marksExpireBefore    the marks last used before that position ended
@@ -43,6 +44,7 @@ type record struct {
 	effects      *effects
 	mark         *mark
 	lock         *filelock.Held
+	pageOwner    *pageOwner
 	sessionStart *session.Identity
 	isSessionEnd bool
 	hasPages     bool
@@ -69,6 +71,9 @@ func (r *record) Code(c *codec.Codec) {
 	}
 	if codec.Optional(c, &r.lock) {
 		codeHeldLock(c, r.lock)
+	}
+	if codec.Optional(c, &r.pageOwner) {
+		r.pageOwner.Code(c)
 	}
 	if codec.Optional(c, &r.sessionStart) {
 		r.sessionStart.Code(c)
@@ -192,12 +197,13 @@ func (i *intent) Code(c *codec.Codec) {
 
 // snapshot is the content of a checkpoint.
 type snapshot struct {
-	version  uint32
-	history  *history
-	sessions []*session.Session
-	locks    []filelock.Held
-	marks    []mark
-	aliases  []tree.Alias
+	version    uint32
+	history    *history
+	sessions   []*session.Session
+	locks      []filelock.Held
+	marks      []mark
+	pageOwners []pageOwner
+	aliases    []tree.Alias
 }
 
 func (s *snapshot) Code(c *codec.Codec) {
@@ -215,6 +221,9 @@ func (s *snapshot) Code(c *codec.Codec) {
 	}
 	for index := range codec.List(c, &s.marks, math.MaxInt32) {
 		s.marks[index].Code(c)
+	}
+	for index := range codec.List(c, &s.pageOwners, math.MaxInt32) {
+		s.pageOwners[index].Code(c)
 	}
 	for index := range codec.List(c, &s.aliases, math.MaxInt32) {
 		s.aliases[index].Code(c)

@@ -83,6 +83,8 @@ func (v *Volume) applyToSessions(r *record) {
 		v.fileLocks.Apply(*r.lock)
 	}
 	switch {
+	case r.pageOwner != nil:
+		v.pageOwners.apply(*r.pageOwner)
 	case r.sessionStart != nil:
 		v.sessions.Add(&session.Session{Identity: *r.sessionStart})
 	case r.isSessionEnd:
@@ -104,6 +106,7 @@ func (v *Volume) takeSnapshot() ([]byte, error) {
 	// Sessions first: a lock or mark whose session is missing then has records to replay.
 	state := snapshot{version: formatVersion, history: &v.history, sessions: v.sessions.List()}
 	state.locks, state.marks, state.aliases = v.fileLocks.ListLocks(), v.marks.list(), v.tree.Aliases.List()
+	state.pageOwners = v.pageOwners.list()
 	data := codec.Append(nil, &state)
 	if err := v.step("snapshot-taken"); err != nil {
 		return nil, err
@@ -136,6 +139,9 @@ func (v *Volume) restoreSnapshot(data []byte) error {
 	}
 	for _, m := range state.marks {
 		v.marks.replayRecord(m.position, &record{mark: &m})
+	}
+	for _, owner := range state.pageOwners {
+		v.pageOwners.apply(owner)
 	}
 	for _, alias := range state.aliases {
 		v.tree.Aliases.Bind(alias)

@@ -58,6 +58,7 @@ type Volume struct {
 	marks       markTable
 	hasReplays  atomic.Bool // false once no mark predates this start
 	unlogged    unloggedFiles
+	pageOwners  pageOwners
 	backlog     backlog
 	isServing   bool
 
@@ -101,18 +102,20 @@ func open(options Options) (_ *Volume, err error) {
 	if v.clock, err = openFileClock(); err != nil {
 		return nil, err
 	}
-	if v.startTime, err = v.clock.read(); err != nil {
-		return nil, err
-	}
 	v.reaper = orphan.NewReaper(v.orphans, &v.keys, v.freeOrphan)
 	v.holds = v.reaper.Holds
 	if err := v.recover(); err != nil {
+		return nil, err
+	}
+	// After recovery: a file that it creates again is not new.
+	if v.startTime, err = v.clock.read(); err != nil {
 		return nil, err
 	}
 	v.isServing = true
 	v.background.Go(v.runTicks)
 	v.background.Go(v.runFlusher)
 	v.background.Go(v.runSyncer)
+	v.background.Go(v.runOwnerSweeper)
 	v.background.Go(func() {
 		if err := v.reaper.Run(v.stopped); err != nil {
 			_ = v.fail(err)
