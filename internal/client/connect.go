@@ -122,7 +122,7 @@ func (c *Client) attachConnection(connection *connection) (awaited []<-chan stru
 		connection.enqueueLocked(pending)
 	}
 	go connection.stream.Flush()
-	return append(awaited, c.holds.pageDrops...), c.holds.restartCounts()
+	return awaited, c.holds.restartCounts()
 }
 
 // detachConnection fails the calls that were bound to connection.

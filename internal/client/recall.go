@@ -103,16 +103,33 @@ func isClosed(channel <-chan struct{}) bool {
 	}
 }
 
-// completeReassertion lets the server void the previous connection's holds once
-// pending has finished. Until then only those protect a create whose reply was
-// lost, and pages that are still being dropped.
-func (c *Client) completeReassertion(connection *connection, pending []<-chan struct{}) {
-	for _, done := range pending {
+// waitForAll returns false if the connection ends before all channels are closed.
+func (c *connection) waitForAll(channels []<-chan struct{}) bool {
+	for _, done := range channels {
 		select {
 		case <-done:
-		case <-connection.closed:
-			return
+		case <-c.closed:
+			return false
 		}
+	}
+	return true
+}
+
+// completeReassertion lets the server void the previous connection's holds once
+// its pages are gone and the pending calls have finished. Until then only those
+// holds protect a create whose reply was lost.
+func (c *Client) completeReassertion(connection *connection, pending []<-chan struct{}) {
+	c.mu.Lock()
+	pageDrops := slices.Clone(c.holds.pageDrops)
+	c.mu.Unlock()
+	if !connection.waitForAll(pageDrops) {
+		return
+	}
+	if len(pageDrops) > 0 { // at once: after a restart, a retransmitted write waits for this
+		c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Flags: protocol.FlagPageCache})
+	}
+	if !connection.waitForAll(pending) {
+		return
 	}
 	c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Flags: protocol.FlagComplete})
 	c.mu.Lock()

@@ -90,11 +90,11 @@ func (t *Table) markKnownLocked(h *holder) {
 	}
 }
 
-// MarkPagesDropped notes that session has no pages of the previous process.
-func (t *Table) MarkPagesDropped(session uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.markPagesDroppedLocked(t.bySession[session])
+// MarkPagesDropped notes that the session has no pages of the previous process.
+func (a *Account) MarkPagesDropped() {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	a.table.markPagesDroppedLocked(a.holder)
 }
 
 func (t *Table) markPagesDroppedLocked(h *holder) {

@@ -8,7 +8,7 @@ type Op uint8
 // Calls that manage the connection. They have no Target.
 const (
 	OpPing         Op = iota + 1 // renews the lease and reads the server's clock
-	OpReassert                   // adds Holds; FlagComplete ends the reassertion
+	OpReassert                   // adds Holds; FlagPageCache: earlier connections' pages are gone; FlagComplete ends the reassertion
 	OpRelease                    // removes Holds; Offset acknowledges a Recall
 	OpCancel                     // ends the OpWaitLock whose tag is Offset
 	OpGoodbye                    // ends the session

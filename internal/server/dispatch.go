@@ -57,6 +57,9 @@ func (c *connection) dispatchControl(call *volume.Call) {
 			c.startReassertion(call)
 			return
 		}
+		if request.Flags&protocol.FlagPageCache != 0 {
+			account.MarkPagesDropped()
+		}
 		if request.Flags&protocol.FlagComplete != 0 {
 			account.CompleteReassertion()
 		}

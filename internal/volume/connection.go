@@ -62,11 +62,12 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 	if !current.Attach(hello.Attempt, peer.Disconnect) {
 		return nil, errors.New("a later connection has replaced this one")
 	}
+	account := v.holds.OpenAccount(current.ID, peer.SendRecall)
 	if !hello.HasPages {
-		v.holds.MarkPagesDropped(current.ID)
+		account.MarkPagesDropped()
 	}
 	return &Connection{
-		Session: current, Account: v.holds.OpenAccount(current.ID, peer.SendRecall), attempt: hello.Attempt,
+		Session: current, Account: account, attempt: hello.Attempt,
 		LostPosition: lostPosition, Replay: v.getReplayState(current, hello.Witness),
 	}, nil
 }

@@ -78,3 +78,26 @@ func TestExpiredOwnerCannotWriteBack(t *testing.T) {
 	require.ErrorIs(t, unix.Msync(m.memory, unix.MS_SYNC), unix.EIO)
 	m.requireContent(".......B")
 }
+
+// The write waits for its own client's pages to go, so that report must not wait for the write.
+func TestWriteSurvivesRestartsBesideMapping(t *testing.T) {
+	m := createDirtyMapping(t, 0)
+	path := filepath.Join(m.cluster.GetMountPath(0, 0), "other")
+	require.NoError(t, os.WriteFile(path, []byte("."), 0o644))
+	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_SYNC|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(fd)
+	m.cluster.KillNode(server)
+	written := make(chan error, 1)
+	go func() {
+		_, err := unix.Pwrite(fd, []byte("B"), 0)
+		written <- err
+	}()
+	for len(written) == 0 { // each run is shorter than the page lease
+		m.cluster.StartNode(server)
+		time.Sleep(2 * time.Second)
+		m.cluster.KillNode(server)
+	}
+	m.cluster.StartNode(server)
+	require.NoError(t, <-written)
+}
