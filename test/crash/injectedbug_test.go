@@ -42,11 +42,6 @@ var callBugs = []injectedBug{
 	{"orphans are never freed", "orphan/reaper.go", "return r.free(file)", "return nil"},
 }
 
-// capabilityBugs show only at one step and in one mode, which the samples may miss.
-var capabilityBugs = []injectedBug{
-	{"write keeps capabilities", "volume/plan.go", "|| hasXattr(file.GetPath(), capabilitiesName)", "|| false"},
-}
-
 // sequenceBugs need dependent mutations.
 var sequenceBugs = []injectedBug{
 	{"marker does not advance", "volume/mutate.go", "v.marker.advance(position), ", ""},
@@ -56,11 +51,9 @@ var sequenceBugs = []injectedBug{
 	{"new file takes an alias's inode number", "tree/alias.go", "for logged == (protocol.FileID{}) &&", "for false &&"},
 	{"listing ignores aliases", "tree/alias.go", "listing[index].Inode = alias.ID.Inode", "_ = alias"},
 	{"size proves a write", "volume/content.go", "!bytes.Equal(page.actual, page.expected)", "len(page.actual) < len(page.expected)"},
-	{"truncation zeroes nothing", "volume/content.go", "zeroBlock[:-start%maxBlockSize]", "nil"},
 	{"directory mtimes are not restored", "volume/directorytime.go", "if !expected.isUnsynced {", "if true {"},
 	{"background sync covers too much", "volume/syncer.go", "&record{syncedPosition: position}", "&record{syncedPosition: max(position, b.lastPosition.Load())}"},
 	{"payload outside the log is not synced", "volume/unlogged.go", "return unix.Fsync(file.FD)", "return unix.Fadvise(file.FD, 0, 0, 0)"},
-	{"whiteout does not sync", "volume/mutate.go", "if in.makesWhiteout() {", "if false {"},
 }
 
 // interleavingBugs each have a test of their own.
@@ -68,6 +61,9 @@ var interleavingBugs = []injectedBug{
 	{"orphans are freed before the reassertion", "volume/recovery.go", "AddSession(recovered.ID, true,", "AddSession(recovered.ID, false,"},
 	{"mknod is completed before create", "volume/redo.go", "change.intent.isSynced || change.intent.op == protocol.OpMakeNode", "change.intent.isSynced"},
 	{"whiteout gets no ID", "volume/apply.go", "v.tree.Aliases.Assign(whiteout, protocol.FileID{})", ""},
+	{"write keeps capabilities", "volume/plan.go", "|| hasXattr(file.GetPath(), capabilitiesName)", "|| false"},
+	{"whiteout does not sync", "volume/mutate.go", "if in.makesWhiteout() {", "if false {"},
+	{"truncation zeroes nothing", "volume/content.go", "zeroBlock[:-start%maxBlockSize]", "nil"},
 	{"failed rename keeps its hidden link", "volume/redo.go", "&& change.hasFailedRemoval()", "&& false"},
 	{"readers do not wait for the replay", "volume/deferred.go", "if !v.hasReplays.Load() ||", "if true ||"},
 	{"unlogged writes are not cut off", "volume/redo.go", "range v.marks.list() {", "range v.marks.list()[:0] {"},
@@ -89,11 +85,10 @@ func TestCheckersDetectInjectedBugs(t *testing.T) {
 		t.Skip("takes minutes; run it with -inject-bugs")
 	}
 	for arguments, bugs := range map[string][]injectedBug{
-		"../../internal/wal":                                       logBugs,
-		". -run=Concurrent|AtEveryStep$":                           callBugs,
-		". -run=RandomSequences -crashes=400":                      sequenceBugs,
-		". -run=^Test(Orphan|Unfinished|Whiteout|Failed|Deferred)": interleavingBugs,
-		". -run=AtEveryStep$//capabilities -depth=1":               capabilityBugs,
+		"../../internal/wal":                                                 logBugs,
+		". -run=Concurrent|AtEveryStep$":                                     callBugs,
+		". -run=RandomSequences -crashes=400":                                sequenceBugs,
+		". -run=^Test(Orphan|Unfinished|Whiteout|Writeback|Failed|Deferred)": interleavingBugs,
 		"../diskfault": diskFaultBugs,
 	} {
 		for _, bug := range bugs {

@@ -134,10 +134,14 @@ func (i *injector) tearLogWrite(step machine.Step) error {
 	return errors.Join(readErr, err, unix.Munmap(torn))
 }
 
+func writeBackPage(file *os.File, offset int64) error {
+	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
+	return unix.SyncFileRange(int(file.Fd()), offset, 1, flags)
+}
+
 // writeRandomPages writes back one random page of each file and, in half of
 // the crashes, its last page, which makes the final size durable.
 func (i *injector) writeRandomPages() error {
-	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
 	includesLastPage := i.random.IntN(2) == 0
 	writeBack := func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
@@ -153,9 +157,9 @@ func (i *injector) writeRandomPages() error {
 			return err
 		}
 		if includesLastPage {
-			err = unix.SyncFileRange(int(file.Fd()), status.Size()-1, 1, flags)
+			err = writeBackPage(file, status.Size()-1)
 		}
-		return errors.Join(err, unix.SyncFileRange(int(file.Fd()), i.random.Int64N(status.Size()), 1, flags))
+		return errors.Join(err, writeBackPage(file, i.random.Int64N(status.Size())))
 	}
 	options := &i.machine.Options
 	return errors.Join(filepath.WalkDir(options.ExportDirectory, writeBack), filepath.WalkDir(filepath.Join(options.StateDirectory, "orphans"), writeBack))

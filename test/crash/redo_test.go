@@ -1,6 +1,7 @@
 package crash
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -108,6 +109,43 @@ func TestFailedRenameLeavesNoHiddenLink(t *testing.T) {
 
 	require.NoError(t, m.Start())
 	require.Zero(t, m.CountOrphans())
+}
+
+// Writeback takes one page of a file, out of order with its other changes.
+func TestWritebackOfOnePage(t *testing.T) {
+	for name, c := range map[string]struct {
+		setUp          func(*fixture) error
+		first, second  requestMaker
+		pageOffset     int64
+		commitsJournal bool
+	}{
+		// The redone mtime hides the write, whose removal of the capabilities was lost.
+		"overwrite and utimens": {setCapabilities, write("file", 10, 100), change("file", protocol.AttributeChange{Mask: protocol.ChangeTimes}), 0, false},
+		// The size is durable, and the zeros after the truncation are not.
+		"truncate and write beyond the end": {nil, truncateOpenFile("file", 5000), write("file", 500_000, 100), 500_000, true},
+	} {
+		for _, fileSystem := range machine.FileSystems {
+			t.Run(name+"/"+fileSystem, func(t *testing.T) {
+				m := machine.New(t, fileSystem)
+				f, injector := (&runner{t: t, machine: m, scenario: scenario{makeRequest: c.first, setUp: c.setUp, logSize: largeLogSize}}).startFixture(dropUnsynced)
+				f.client.MustCall(f.call.request)
+				f.client.MustCall(c.second(f))
+				f.observer.MustCall(newLockRequest(f.observerFile, protocol.OpLock, protocol.WriteLock)) // flushes the log
+				acknowledged := f.describeState()
+				file, err := os.Open(f.getPath("file"))
+				require.NoError(t, err)
+				require.NoError(t, errors.Join(writeBackPage(file, c.pageOffset), file.Close()))
+				if c.commitsJournal {
+					require.NoError(t, injector.commitJournal())
+				}
+				injector.finishCrash()
+
+				require.NoError(t, m.Start())
+				f.resumeClients()
+				require.Equal(t, acknowledged, f.describeState())
+			})
+		}
+	}
 }
 
 // Writes that were acknowledged before their flush come back from their client.

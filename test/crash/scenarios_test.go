@@ -71,7 +71,7 @@ var scenarios = []scenario{
 	{name: "touch", makeRequest: change("file", protocol.AttributeChange{Mask: protocol.ChangeTimes, AccessTime: now, ModifyTime: now})},
 	{name: "truncate down", makeRequest: change("file", protocol.AttributeChange{Mask: protocol.ChangeSize, Size: 5000}), setUp: setPrivileges},
 	{name: "truncate up", makeRequest: change("file", protocol.AttributeChange{Mask: protocol.ChangeSize, Size: 50_000})},
-	{name: "ftruncate of an orphan", makeRequest: truncateOrphan},
+	{name: "ftruncate of an orphan", makeRequest: truncateOpenFile("orphan", 2)},
 
 	{name: "append", makeRequest: write("file", appendOffset, 100)},
 	{name: "append to an orphan", makeRequest: write("orphan", appendOffset, largeSize), logSize: largeLogSize},
@@ -183,10 +183,12 @@ func change(name string, attributes protocol.AttributeChange) requestMaker {
 	}
 }
 
-func truncateOrphan(f *fixture) *protocol.Request {
-	request := f.openFiles["orphan"].NewRequest(protocol.OpSetAttributes)
-	request.Change = &protocol.AttributeChange{Mask: protocol.ChangeSize, Size: 2}
-	return request
+func truncateOpenFile(name string, size uint64) requestMaker {
+	return func(f *fixture) *protocol.Request {
+		request := f.openFiles[name].NewRequest(protocol.OpSetAttributes)
+		request.Change = &protocol.AttributeChange{Mask: protocol.ChangeSize, Size: size}
+		return request
+	}
 }
 
 const appendOffset = math.MaxUint64
