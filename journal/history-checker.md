@@ -30,7 +30,7 @@ A timed-out call keeps its real end time, unlike the usual treatment that leaves
 
 ## What it found
 
-All were fixed.
+These seven were fixed.
 
 | Wrong answer | Rate | Cause |
 |---|---|---|
@@ -43,6 +43,8 @@ All were fixed.
 | `link` gave ESTALE | 1 in 1.7 million | A lookup's reply overtook the record of a rename |
 
 The last two appeared only in the long runs on separate machines. None of the seven needs a fault.
+
+A 14-minute run on the redo design then checked 1,758,493 calls without faults, with 308,169 denials and no violation, and 568,241 calls under mixed faults, with two. `chmod` gave ENOENT and `open(O_CREAT|O_NOFOLLOW)` gave ESTALE. In both, the third or fourth race above happened twice within one system call, and the kernel repeats a call only once.
 
 ## The checker can fail
 
