@@ -66,7 +66,7 @@ func (a *Account) Grant(file protocol.FileID, kinds protocol.HoldSet) {
 		shard.mu.Lock()
 		index, exists := shard.find(k, a.holder.index)
 		if !exists {
-			shard.entries = slices.Insert(shard.entries, index, entry{key: k, holder: a.holder.index})
+			shard.insert(index, entry{key: k, holder: a.holder.index})
 		}
 		e := &shard.entries[index]
 		if e.account < a.number {

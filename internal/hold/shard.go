@@ -45,6 +45,14 @@ func (s *shard) find(k key, holder uint32) (index int, exists bool) {
 	})
 }
 
+// insert grows the slice by an eighth. The doubling of append would leave a third of all memory unused.
+func (s *shard) insert(index int, e entry) {
+	if count := len(s.entries); count == cap(s.entries) {
+		s.entries = append(slices.Grow([]entry(nil), count+count/8+2), s.entries...)
+	}
+	s.entries = slices.Insert(s.entries, index, e)
+}
+
 // setEntries returns the memory of a shard that has become mostly empty.
 func (s *shard) setEntries(entries []entry) {
 	if s.entries = entries; len(entries) < cap(entries)/4 {

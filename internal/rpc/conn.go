@@ -21,8 +21,20 @@ const (
 	maxBacklogSize = 4 << 20
 )
 
-// outputBuffers is shared, so that an idle connection owns no output buffer.
-var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// The output buffers are shared, so that an idle connection owns none. In a
+// single pool, one bulk reader would grow every buffer to megabytes in turn.
+var smallBuffers, largeBuffers = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
+
+const maxSmallBufferSize = 128 << 10
+
+func newBuffer() any { return new([]byte) }
+
+func selectPool(size int) *sync.Pool {
+	if size > maxSmallBufferSize {
+		return &largeBuffers
+	}
+	return &smallBuffers
+}
 
 // Conn is a framed connection. One goroutine may Read while any number send.
 // Frames are written in Enqueue order, and frames that are enqueued during a
@@ -33,11 +45,12 @@ type Conn struct {
 	input  *bufio.Reader
 	frame  []byte // the part of a frame that has been read
 
-	mu        sync.Mutex // never held during I/O
-	hasSpace  sync.Cond
-	output    *[]byte // frames not yet handed to stream; nil if there are none
-	isWriting bool
-	isClosed  bool
+	mu            sync.Mutex // never held during I/O
+	hasSpace      sync.Cond
+	output        *[]byte // frames not yet handed to stream; nil if there are none
+	lastWriteSize int     // predicts the size of the next output
+	isWriting     bool
+	isClosed      bool
 }
 
 // NewConn takes ownership of stream.
@@ -82,7 +95,7 @@ func (c *Conn) Enqueue(message codec.Message) {
 		return
 	}
 	if c.output == nil {
-		c.output, _ = outputBuffers.Get().(*[]byte)
+		c.output, _ = selectPool(c.lastWriteSize).Get().(*[]byte)
 	}
 	start := len(*c.output)
 	*c.output = codec.Append(append(*c.output, 0, 0, 0, 0), message)
@@ -99,7 +112,7 @@ func (c *Conn) Flush() {
 		c.mu.Unlock()
 		return
 	}
-	c.output, c.isWriting = nil, true
+	c.output, c.isWriting, c.lastWriteSize = nil, true, len(*output)
 	c.hasSpace.Broadcast()
 	c.mu.Unlock()
 
@@ -107,7 +120,7 @@ func (c *Conn) Flush() {
 		c.Close()
 	}
 	*output = (*output)[:0]
-	outputBuffers.Put(output)
+	selectPool(cap(*output)).Put(output)
 
 	c.mu.Lock()
 	c.isWriting = false

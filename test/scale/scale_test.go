@@ -68,6 +68,7 @@ type harness struct {
 	sockets         sync.Map
 	sessionCount    int
 	lastConnectedAt atomic.Pointer[time.Time]
+	firstFailure    atomic.Pointer[error] // of any load; it ends every wait
 }
 
 // startHarness starts a server whose volume holds trees.
@@ -171,7 +172,13 @@ type load struct {
 func (h *harness) startLoad(interval time.Duration, run func(context.Context, *loadgen.Timeline) error) *load {
 	ctx, cancel := context.WithCancel(h.t.Context())
 	started := &load{loadgen.NewTimeline(interval), h.t, cancel, make(chan error, 1)}
-	go func() { started.result <- run(ctx, started.Timeline) }()
+	go func() {
+		err := run(ctx, started.Timeline)
+		if err != nil {
+			h.firstFailure.CompareAndSwap(nil, &err)
+		}
+		started.result <- err
+	}()
 	return started
 }
 
@@ -198,6 +205,9 @@ func (l *load) stopLoad() {
 func (h *harness) waitUntil(description string, condition func() bool) {
 	h.t.Helper()
 	for start := time.Now(); !condition(); time.Sleep(20 * time.Millisecond) {
+		if failure := h.firstFailure.Load(); failure != nil {
+			require.NoError(h.t, *failure, "while waiting until %s", description)
+		}
 		require.Less(h.t, time.Since(start), completionTimeout, "timeout waiting until %s", description)
 	}
 }
