@@ -1,0 +1,47 @@
+# Restarting with 8 million open handles
+
+4,000 clients hold 2,000 files each: a million linked files with about eight
+holders, and 100,000 unlinked ones with two. docs/benchmarks.md has the current
+figures.
+
+## The test
+
+- The client does not report the end of its reassertion. The test closes one
+  orphan while the server is down, and the server may free it only once every
+  client has reasserted, so its disappearance dates that moment.
+- `open_by_handle_at` on the server's disk tells whether each orphan's inode
+  exists. Free-space counts alone would be confused by the fresh traffic.
+- A remount leaves the loop device's backing file cached, so the cold case evicts
+  that too. The first version flushed the image during the outage. On a busy
+  disk a read then timed out, probably because that made the outage exceed 25 s.
+- Opening by whole path, one call at a time, would have taken about 8 minutes.
+  Pipelined opens from a directory node take one.
+
+## Memory
+
+The target is 100 bytes for each handle. Resident memory is about twice the live
+heap, so the table may take about 40. Live bytes for each of 8 million holds, and
+the time of a grant on a busy machine:
+
+| Holders of each file | 1 | 2 | 9 | 4,000 |
+|---|---|---|---|---|
+| A map of files, and a map for each shared file | 55, 1.4 µs | 150, 2.6 µs | 49, 1.5 µs | 37, 1.4 µs |
+| A map of files, and a slice for each shared file (2 million holds) | 56, 1.5 µs | 89, 2.2 µs | 31, 1.4 µs | 15, 3.5 µs |
+| 65,536 sorted slices, no maps (chosen) | 25, 1.3 µs | 25, 1.5 µs | 31, 1.4 µs | 25, 6.2 µs |
+
+The sorted slices are also the least code. They cost 2 MiB for an empty volume,
+and a file with 4,000 holders moves 48 KB on each grant.
+
+Resident bytes for each handle in the whole test were 105 and 139 with maps (before
+and after a restart). With slices that doubled they were 78 to 88 in one run and
+89 to 115 in the next, so the slices now grow by an eighth.
+
+## Latency
+
+The first correct read comes as soon as the log is replayed. The p99 of new calls
+is set by the reconnection, not by the reassertion: 4,000 TLS handshakes take about
+a second when both ends share the machine, and each client's calls wait for its own.
+With a cold cache, calls also wait for inodes and directories from the disk.
+
+On a busy machine that gave the server one or two cores, reassertion took 155 s
+instead of 7 s, and every handle still read correctly.

@@ -1,0 +1,68 @@
+# The pause storm
+
+4,000 clients have 64 calls in flight each, and the server stops for 10 s. A call
+times out after 25 s, so a server that cannot drain about 310,000 calls in 15 s
+turns a pause into errors. The target is normal latency within 5 s.
+docs/benchmarks.md has the current figures.
+
+"Idle" figures come from an otherwise idle 32-vCPU virtual machine on a shared
+host, and "busy" ones from the same type at a load average of 100 or more.
+
+## The test
+
+- The storm is a closed loop, which runs before the pause, so that mutations are
+  executing when it comes. An open loop of 4,200 calls/s runs throughout, and
+  dates the recovery: the first second whose p50 and p99 are within twice normal.
+- Each mutation is one step of a cycle in which no step is idempotent. A test of
+  the generator executes each step twice, and drops it, and sees both detected.
+- Creating 256,000 goroutines takes seconds, during which the first ones complete
+  a million calls. The oldest calls have therefore waited before the pause.
+
+## What limited the drain, in order
+
+| Step | Build mix, calls/s | Drain |
+|---|---|---|
+| An fsync for each mutation, busy | 17,000 | 15.9 s with connections kept; **calls timed out** after a reset and after a restart |
+| The same, idle | 34,200, 37,100, 36,500 | 10.9 s kept, 10.5 s restarted |
+| + one HMAC state for each connection | 33,400, 35,100, 35,900 | |
+| + batches of small reads | 44,100, 44,900, 48,200 | |
+| + a 64 MiB heap ballast | 33,200, 46,000, 45,900 | 11.5 s kept, 9.5 s restarted |
+| 48 read tokens instead of 256 (rejected) | 41,500, 35,400, 40,600 | |
+| Redo, the directory cache, and no convoy on the marks | | 4.4 s reset |
+
+- **Wrong guess: the read path.** The profile was flat, at 310 µs for each call,
+  so we batched reads. That gained 28% in the mix and halved the clients' CPU
+  time, but hardly moved the drain: a connection's reader waits for a mutation
+  token, and a tenth of the calls are mutations. 45% of a mutation's CPU time was
+  hundreds of threads waking in `jbd2_log_wait_commit`.
+- **The HMAC state** gained no throughput, and 4 to 10% of the CPU time. A
+  `sync.Pool` for each of 4,000 connections is emptied by the collector faster
+  than it is reused.
+- **The ballast** gains nothing with 4,000 connections, whose heap is large
+  anyway. It is for a server with a few.
+- **Redo alone did not fix it.** Goroutine dumps showed 400 of 512 mutations
+  waiting for the marks' RWMutex, whose holder waited for the log's mutex. Go's
+  RWMutex never spins and alternates readers and writers, so each handover cost
+  a thread wake-up. Changing the marks under the log's mutex took 4,000 callers
+  from 20,500 to 32,300 mutations/s (one idle run each). The next dump showed the
+  same on the set of orphans, which is now a `sync.Map`; that change was not
+  measured alone.
+- **Batching needs its own queue.** Taking the frames that are already buffered
+  cannot work, because `tls.Conn.Read` returns one record, and so one request.
+
+## Memory
+
+Replies stay in their slots, about 50 MiB for 4,000 sessions. The peak was far
+higher, 0.9 to 1.6 GiB, and one client that flooded 1 MiB reads took the server to
+1.8 GiB. All connections shared one pool of output buffers, and a large writer
+grew whichever buffer it drew. There are now two pools.
+
+## Open
+
+- A restart adds recovery and 4,000 TLS handshakes before the drain begins.
+- A reader that waits for a mutation token does not see pings. A client can then
+  count 12 s of silence during a 10 s pause, and reconnect needlessly.
+- On a busy machine the full-size storm still fails with timeouts. One idle run,
+  during which the host withheld 370 vCPU-seconds, did not end within 4 minutes.
+  Its output was lost. Its CPU use fits a storm that had failed before the pause
+  while the test waited for saturation; the test now reports that at once.
