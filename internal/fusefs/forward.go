@@ -109,7 +109,7 @@ func (u *upcall) newWalk(r route) *walk {
 		w.request.Op, w.request.Mode = protocol.OpAccess, unix.X_OK
 	case w.count == len(r.names):
 		// A wrong guess would set the symlink's atime: mkdir and rename ignore a final slash.
-		follows = u.addFinalOp(w) || w.finalOp != 0 && r.ending == endsWithSlash
+		follows = u.addFinalOp(w)
 	}
 	if follows {
 		w.request.Flags |= protocol.FlagFollow

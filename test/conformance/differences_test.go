@@ -19,7 +19,7 @@ import (
 func TestDifferences(t *testing.T) {
 	dirpair.Run(t, checkOffsetAfterAppendUsesCachedSize, checkKernelCopiesUseCachedSize, checkLinkOfDescriptorUsesCachedMode,
 		checkWorkingDirectoryAfterRemoteRename,
-		checkReadOnlyMappingSeesStoresAfterWriteback, checkDirectoryLocksAreLocal, checkFIFOsAndSocketsAreLocal, checkInotifyIsLocal,
+		checkRenameUsesOldAncestors, checkReadOnlyMappingSeesStoresAfterWriteback, checkDirectoryLocksAreLocal, checkFIFOsAndSocketsAreLocal, checkInotifyIsLocal,
 		checkLockOwnerOnOtherMount, checkErrorPrecedence, checkLeadingDotNeedsNoSearchPermission, checkPathDescriptorOfSpecialFile,
 		checkRemovedDirectoryIsReadOnly, checkUnsupportedCalls, checkStickyDirectoryProtections, checkOpenerDecidesSetuidRemoval,
 		checkMmapAloneKeepsAtime, checkFileSystemProperties)
@@ -81,6 +81,13 @@ func checkWorkingDirectoryAfterRemoteRename(t *testing.T, p pair) {
 		require.Equal(t, lstat(t, p.A+"/new/moved").Ino, lstat(t, ".").Ino)
 		lstat(t, p.B+"/new/moved")
 		requireMovedWorkingDirectory(t, p)
+	})
+}
+
+func checkRenameUsesOldAncestors(t *testing.T, p pair) {
+	runAs(t, alice, func() {
+		enterAndMove(t, p, p.A)
+		requireDifference[error](t, p, nil, unix.EINVAL, unix.Rename(p.B+"/old", "former parent"))
 	})
 }
 

@@ -126,10 +126,15 @@ func checkUnfollowedSymlinkKeepsAtime(t *testing.T, p pair) {
 	a, b := p.Join("link")
 	old := unix.Timespec{Sec: 1000}
 	require.NoError(t, errors.Join(unix.Symlink(".", a), setTimes(a, old, old)))
-	for index, err := range []error{unix.Mkdir(b+"/", 0o755), unix.Rmdir(b + "/"), unix.Unlink(b + "/"), unix.Rename(b+"/", b+"2")} {
+	for index, err := range []error{
+		unix.Mkdir(b+"/", 0o755), unix.Rmdir(b + "/"), unix.Unlink(b + "/"), unix.Rename(b+"/", b+"2"), tryOpen(b+"/", unix.O_CREAT),
+	} {
 		require.Error(t, err, "call %d", index)
 	}
 	require.Equal(t, old, lstat(t, a).Atim)
+	require.Equal(t, lstat(t, p.A).Ino, lstat(t, b+"/").Ino)
+	require.NoError(t, tryOpen(b+"/", unix.O_NOFOLLOW))
+	require.Equal(t, unix.EINVAL, getError(unix.Readlink(b+"/", make([]byte, 1))))
 }
 
 func checkBirthTime(t *testing.T, p pair) {

@@ -112,6 +112,7 @@ var generators = map[string]func(d *drawer) call{
 		return withoutValue(func(p *process) error { return unix.Unlinkat(l.getBase(p), l.path, unix.AT_REMOVEDIR) })
 	},
 	"rename": func(d *drawer) call {
+		d.isPathOnly = true // After a remote rename, the kernel has old ancestors for a descriptor.
 		source, l, flags := d.drawExisting(), d.drawLocation(0, 50), choose[uint](d, "flags %d", 0, 0, unix.RENAME_NOREPLACE, unix.RENAME_EXCHANGE)
 		return withoutValue(func(p *process) error {
 			return unix.Renameat2(source.getBase(p), source.path, l.getBase(p), l.path, flags)

@@ -22,6 +22,7 @@ type drawer struct {
 	reference     *process // the calling process on the local disk
 	user          dirpair.User
 	arguments     []string
+	isPathOnly    bool // locations start at the working directory
 	isSlotMissing bool // the call needs a descriptor, and the process has none
 }
 
@@ -137,7 +138,7 @@ func (d *drawer) drawLocation(fileType uint16, newPercent int) location {
 	name := string(rune('a' + d.drawIndex(8)))
 	slot, percentile, variant := d.drawIndex(slotCount), d.drawIndex(100), d.drawIndex(20)
 	switch slots := d.listSlots(isLinkedDirectory); {
-	case variant >= 17 && len(slots) > 0:
+	case variant >= 17 && len(slots) > 0 && !d.isPathOnly:
 		l.slot, l.path = findSuccessor(slots, slot), name
 	case variant == 16: // The path may lead through files and symlinks.
 	case percentile < newPercent:

@@ -44,7 +44,10 @@ func (c *stepClock) describeStatus(s *unix.Statx_t) string {
 	if c.isMtimeOnly {
 		return description
 	}
-	return fmt.Sprintf("%s atime=%s ctime=%s btime=%s", description, c.describeTime(s.Atime), c.describeTime(s.Ctime), c.describeTime(s.Btime))
+	if s.Mode&unix.S_IFMT != unix.S_IFLNK { // A mispredicted walk reads a symlink.
+		description += " atime=" + c.describeTime(s.Atime)
+	}
+	return fmt.Sprintf("%s ctime=%s btime=%s", description, c.describeTime(s.Ctime), c.describeTime(s.Btime))
 }
 
 func getStatus(directory int, path string, flags int) (status unix.Statx_t, err error) {
