@@ -1,0 +1,71 @@
+# Crash testing
+
+Killing a loaded server at random hits the long steps, mostly the flush, and rarely the microseconds
+between two system calls. [docs/crash-testing.md](../docs/crash-testing.md) describes what was built
+instead. This entry has the choices, and the bugs that each method found.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| The disk | A model of the file system; a recording block device; real images and the shutdown ioctl | Real images. Most bugs below were wrong beliefs about ext4 and XFS, which a model would have shared. This kernel has no NBD or ublk, and a FUSE-backed image served by the test itself can hang the test's exit. |
+| The crash | SIGKILL of a child; errors from every later step, in one process | One process. A trial costs about 60 ms of CPU, a fifth of it in mounts. Real kills are covered by the fault tests. |
+| The oracle | A model of each operation; the same server without a crash | The same server. The differential test already compares that with a local disk. Because the checks use only the protocol and the export, they ran unchanged when redo replaced the first design. |
+| The reply table | Retransmit; retransmit with an expired deadline | Expired. A plain retransmission of a forgotten chmod looks like a remembered one. |
+
+## Bugs in the first design (flush the intent, fsync the inode)
+
+| Bug | Found by |
+|---|---|
+| chmod with an ACL: the mode was durable and the mask was not, and the advanced ctime passed for "applied" | Reading; the concurrent test |
+| XFS: a new file without the ACL that it inherits | Reading; the concurrent test |
+| truncate, and an overwrite, with the old mtime or setuid bit | Reading; the concurrent test |
+| XFS commits the ctime of a setxattr before the attribute | Reading only |
+| A torn append to an append-only file kept its zeros | Reading; every mode at every step |
+| The reaper freed a new `O_TMPFILE` before its first hold, and after a failed flush | Every mode at every step; `-depth 2` |
+| An old intent ran again after a fallback to the older checkpoint | Reading |
+| Calls that waited for log space hung after a failure | Reading |
+| After a real write error ext4 fails reads of those pages, so the server never restarted | The failing device |
+
+The main wrong guess was that a system call is one journal transaction. 5,000 trials at step
+boundaries could not show otherwise. With an `fsync` loop beside 60 concurrent calls, each of four
+seeds failed within 40 power losses.
+
+## Bugs in redo
+
+| Bug | Found by |
+|---|---|
+| XFS: truncate to 5,000, write at 500,000, write back that page, and bytes 5,000 to 8,191 are the old ones | Reading; random sequences |
+| File capabilities survived a write | Reading; random sequences |
+| A directory's mtime went back after a failed whiteout (ext4) or an exchange (XFS) | Random sequences |
+| A whiteout took the `st_ino` of a file that redo had created again | Random sequences |
+| An unfinished mknod took the `st_ino` of an unfinished create | Reading |
+| A failed rename left a hidden link on a file with a name | Reading |
+
+The review assumed that XFS generations are random, and so missed that XFS issues the IDs of lost
+files again. That was found elsewhere; the sequences now check for it.
+
+Two weaknesses are known from reading, and were not reproduced. An orphan is freed just before that is
+logged, so a change that took its inode or blocks can precede the record; redo then needs one more
+free inode, or the reserve file's space. On XFS, a security label is committed after the name of a new
+directory, symlink or device, as an ACL is, and recovery does not inspect it.
+
+## What the injected bugs showed about the tests
+
+- With the background flush off, a single mutation's outcome was never durable, so the scenarios
+  rarely reached redo at all. A crash point after a later flush fixed that.
+- The random mix often synced (`fallocate`, `O_TMPFILE`), so chains were short, and redo tended to get
+  the same inode numbers again. Three quarters of the calls now avoid syncs, and the test occupies
+  inodes during recovery.
+- A failure with a bug compiled in proves nothing unless the test passes without it. One round of
+  "detections" was a mistake in the harness, and two more were real bugs on main. That round was repeated.
+- Three bugs took random runs minutes or were missed, and got a test each. The one for the truncation
+  passed at first with its bug, probably because XFS flushes a truncated file when it is next closed.
+  With `ftruncate`, whose own close comes first, it fails.
+
+## False alarms
+
+- `getdents` returns early when a signal is pending, and Go sends many. A short listing is not the end.
+- The process outlives its simulated power loss, and reported the dead disk's EIO to clients. The
+  injector now cuts the connections first.
+- A log flush can run on a thread that has a user's credentials, so hooks use another goroutine.
