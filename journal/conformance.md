@@ -59,4 +59,4 @@ The results are in `docs/local-disk-differences.md`.
 - fsx and fsstress call `sync` and drop the machine's caches. Both were changed to leave other file systems alone, and xfstests ran in its own mount and PID namespaces.
 - generic/344 and 346 first timed out, with no error in their output so far, and were nearly written off as slow. With a longer limit they showed lost writes; after the fix both pass, in 490 s. The six tests that still have no result deserve a run on an idle machine.
 - After an fsstress run of 1,500 operations per process, both mounts and the export had equal names, attributes and checksums. The run of 2,500 left 37 GB of sparse files, and its comparison was abandoned.
-- The counts combine runs on several commits of one morning, all with redo except the time limits of 069 and 127. Only generic/344, 346, 020, 486 and 732 and the 75,121 random calls ran after the fix for the lost write.
+- The counts combine runs on several commits of one morning, all with redo except the time limits of 069 and 127. Only generic/344, 346, 020, 486 and 732, the 75,121 random calls, and a run on XFS (pjdfstest, 12,000 fsx operations and 4,000 of fsstress) ran after the fix for the lost write.
