@@ -25,3 +25,7 @@ An unlinked file must live while any client can use it: through a descriptor, an
 Wrong guess: that a page lease is enough, because a client that loses its server drops its pages. Dropping a dirty page writes it back. The independent check paused a client with a dirty mapping, let another write and fsync one byte of that page, and saw the late writeback undo it, with no error anywhere.
 
 Refusing the late writeback would have lost the paused client's stores after 4 s, silently if it had already closed the file. Comparing mtimes fails on the client's own concurrent writebacks. Ownership of writable pages is now logged and outlasts a silence, like a lock: others wait until the owner answers or its session ends, and only then is its writeback refused.
+
+## The reserve on a full disk
+
+The hidden link can need a new directory block, so a 16 MiB file gives up 1 MiB at a time. At first it simply truncated and tried again. A client that kept writing took the rest of each megabyte, and after 16 of those `rm` failed with ENOSPC, at the 1,889th of 2,000 open files. Calls that allocate now wait while the reserve is lent, and it takes back what the link did not use.

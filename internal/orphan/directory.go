@@ -21,9 +21,10 @@ const (
 	nameFormat = "%x-%x"
 	// The reserve file gives up its blocks, one step at a time, when the
 	// directory must grow on a full disk.
-	reserveName = "reserve"
-	reserveSize = 16 << 20
-	reserveStep = 1 << 20
+	reserveName   = "reserve"
+	reserveSize   = 16 << 20
+	reserveStep   = 1 << 20
+	minRefillStep = 4096
 )
 
 // Directory is the set of hidden links. The caller of Link and Unlink holds the
@@ -31,6 +32,7 @@ const (
 type Directory struct {
 	directory *os.File
 	reserve   *os.File
+	spaceMu   sync.RWMutex // exclusive while the reserve has lent blocks; held only for system calls
 
 	// files mirrors the directory's entries, by protocol.FileID. Every stat reads
 	// it; behind an RWMutex, those readers and the unlinks formed a convoy.
@@ -100,14 +102,27 @@ func (d *Directory) List() (files []protocol.FileID) {
 // Link gives file a hidden link, unless it has one.
 func (d *Directory) Link(file *tree.File) error {
 	err := file.Link(d.getFD(), formatName(file.ID))
-	for errors.Is(err, unix.ENOSPC) && d.shrinkReserve() {
-		err = file.Link(d.getFD(), formatName(file.ID))
+	if errors.Is(err, unix.ENOSPC) {
+		d.spaceMu.Lock()
+		for errors.Is(err, unix.ENOSPC) && d.shrinkReserve() {
+			err = file.Link(d.getFD(), formatName(file.ID))
+		}
+		d.RefillReserve()
+		d.spaceMu.Unlock()
 	}
 	if err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}
 	d.files.Store(file.ID, nil)
 	return nil
+}
+
+// UseSpace runs system calls that may allocate blocks, at a time when they
+// cannot take those that the reserve has lent to a hidden link.
+func (d *Directory) UseSpace(allocate func() error) error {
+	d.spaceMu.RLock()
+	defer d.spaceMu.RUnlock()
+	return allocate()
 }
 
 // Unlink removes the hidden link of id, if it has one.
@@ -133,7 +148,16 @@ func (d *Directory) ReleaseReserve() { _ = d.reserve.Truncate(0) }
 
 // RefillReserve takes back as much of the reserve as the disk has room for.
 func (d *Directory) RefillReserve() {
-	if status, err := d.reserve.Stat(); err == nil && status.Size() < reserveSize {
-		_ = unix.Fallocate(int(d.reserve.Fd()), 0, 0, reserveSize)
+	status, err := d.reserve.Stat()
+	if err != nil {
+		return
+	}
+	for size, step := status.Size(), int64(reserveSize); size < reserveSize && step >= minRefillStep; {
+		step = min(step, reserveSize-size)
+		if unix.Fallocate(int(d.reserve.Fd()), 0, size, step) == nil {
+			size += step
+		} else {
+			step /= 2
+		}
 	}
 }

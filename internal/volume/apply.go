@@ -83,6 +83,11 @@ func (v *Volume) applyIntent(e *execution) (*record, error) {
 	return e.finish(callErr)
 }
 
+// runAllocating is RunAs for system calls that may allocate blocks.
+func (v *Volume) runAllocating(credentials protocol.Credentials, action func() error) error {
+	return v.orphans.UseSpace(func() error { return identity.RunAs(credentials, action) })
+}
+
 // hasFreedSpace reports whether err is a full disk that may since have room.
 func (v *Volume) hasFreedSpace(err error) bool {
 	return (errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)) && v.reaper.WaitForSpace()
@@ -134,7 +139,7 @@ func (e *execution) run(operation operation) error {
 			return v.fail(err)
 		}
 	}
-	err := identity.RunAs(e.credentials, func() error { return operation.execute(e) })
+	err := v.runAllocating(e.credentials, func() error { return operation.execute(e) })
 	if err == nil && e.op == protocol.OpCreateTemporary {
 		v.tree.Aliases.Assign(e.target, protocol.FileID{})
 		// The reaper must not see the file before its creator's hold. Only the end

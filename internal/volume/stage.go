@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/identity"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/tree"
 )
@@ -44,7 +43,7 @@ func (v *Volume) stagePart(call *Call) error {
 	stage := &tree.File{FD: fd}
 	defer stage.Close()
 	// As the user, who may not use the file system's reserved blocks.
-	err = identity.RunAs(call.user.Granted, func() error {
+	err = v.runAllocating(call.user.Granted, func() error {
 		_, err := stage.WriteAt(request.Data, request.Offset)
 		return err
 	})
