@@ -44,7 +44,7 @@ These seven were fixed.
 
 The last two appeared only in the long runs on separate machines. None of the seven needs a fault.
 
-A 14-minute run on the redo design then checked 1,758,493 calls without faults, with 308,169 denials and no violation, and 568,241 calls under mixed faults, with two. `chmod` gave ENOENT and `open(O_CREAT|O_NOFOLLOW)` gave ESTALE. In both, the third or fourth race above happened twice within one system call, and the kernel repeats a call only once.
+A 14-minute run on the redo design then checked 1,758,493 calls without faults, with 308,169 denials and no violation, and 568,241 calls under mixed faults, with two. `chmod` gave ENOENT and `open(O_CREAT|O_NOFOLLOW)` gave ESTALE. In both, the third or fourth race above happened twice within one system call, and the kernel repeats a call only once. The mount now answers both itself. `open(O_CREAT)` without `O_NOFOLLOW` still gives ESTALE if a symlink or special file appears under its name in both attempts.
 
 ## The checker can fail
 

@@ -123,6 +123,9 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		fs.writeBackPages(u.node) // a later writeback would change the mtime
 	}
 	reply, status := u.send(request)
+	if status == fuse.ENOENT && u.hasLostDirectory {
+		return u.changeLostDirectory(request.Change, out)
+	}
 	if status.Ok() {
 		entry := reply.GetLastEntry()
 		fs.nodes.setAttributes(u.node, &entry.Attributes)

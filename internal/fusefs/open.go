@@ -79,7 +79,7 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 	if op == protocol.OpCreate {
 		request.Flags = getDeferralFlag(in.Flags)
 	}
-	reply, status := u.sendCreate(request)
+	reply, status := u.sendCreate(request, in.Flags)
 	if !status.Ok() {
 		return status
 	}
@@ -96,8 +96,8 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 
 // sendCreate handles the server's ESTALE for a name that has become a symlink or
 // special file since its lookup. That makes the kernel walk again, but only once,
-// so it is passed on only while the name still is one.
-func (u *upcall) sendCreate(request *protocol.Request) (*protocol.Reply, fuse.Status) {
+// so it is passed on only while the name still is one that the kernel must open.
+func (u *upcall) sendCreate(request *protocol.Request, openFlags uint32) (*protocol.Reply, fuse.Status) {
 	for range maxCreateAttemptCount {
 		reply, status := u.send(request)
 		if reply == nil || reply.Errno != unix.ESTALE {
@@ -107,8 +107,14 @@ func (u *upcall) sendCreate(request *protocol.Request) (*protocol.Reply, fuse.St
 		if reply == nil || reply.Errno == unix.ESTALE { // the directory is gone
 			return nil, status
 		}
-		if status.Ok() && reply.GetLastEntry().Attributes.GetType() != unix.S_IFREG {
-			break
+		if !status.Ok() {
+			continue
+		}
+		switch fileType := reply.GetLastEntry().Attributes.GetType(); {
+		case fileType == unix.S_IFLNK && openFlags&unix.O_NOFOLLOW != 0:
+			return nil, fuse.Status(unix.ELOOP)
+		case fileType != unix.S_IFREG && fileType != unix.S_IFDIR:
+			return nil, statusStale
 		}
 	}
 	return nil, statusStale

@@ -1,7 +1,9 @@
 package fusefs
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -25,7 +27,8 @@ func (u *upcall) translateStatus(request *protocol.Request, status fuse.Status) 
 	isStale := status == statusStale && u.node.isDirectory
 	if request.Target.Path == "" {
 		t := u.thread
-		if t.isWalkingAgain = isStale && !t.isWalkingAgain && t.lastDirectory == (foundDirectory{u.node, *u.getSystemCall()}); t.isWalkingAgain {
+		u.hasLostDirectory = isStale && t.lastDirectory == (foundDirectory{u.node, *u.getSystemCall()})
+		if t.isWalkingAgain = u.hasLostDirectory && !t.isWalkingAgain; t.isWalkingAgain {
 			return statusStale
 		}
 		t.lastDirectory = foundDirectory{}
@@ -39,6 +42,27 @@ func (u *upcall) translateStatus(request *protocol.Request, status fuse.Status) 
 // isRemovedDirectory interprets the status of a call on the upcall's node itself.
 func (u *upcall) isRemovedDirectory(status fuse.Status) bool {
 	return status == fuse.ENOENT && u.node.isDirectory
+}
+
+// changeLostDirectory answers a change to a directory that was removed after its
+// lookup in the second walk too. A local disk would change the removed directory,
+// so only the permission matters.
+func (u *upcall) changeLostDirectory(change *protocol.AttributeChange, out *fuse.AttrOut) fuse.Status {
+	const unchanged = math.MaxUint32
+	credentials, status := u.readCredentials()
+	entry := &protocol.Entry{Node: u.node.reference, Attributes: u.fs.nodes.getAttributes(u.node)}
+	owner, group := entry.Attributes.UID, entry.Attributes.GID
+	isPermitted := credentials.UID == owner
+	if change.Mask == protocol.ChangeOwner {
+		isPermitted = isPermitted && (change.UID == unchanged || change.UID == owner) &&
+			slices.Contains(append(credentials.Groups, credentials.GID, group, unchanged), change.GID)
+	}
+	if !isPermitted && credentials.UID != 0 {
+		return cmp.Or(status, fuse.EPERM)
+	}
+	entry.Attributes.LinkCount = 0
+	out.Attr = convertAttributes(entry)
+	return status
 }
 
 // linkDropTime is how long the kernel may take to act on the reply to a removal.

@@ -14,10 +14,11 @@ type upcall struct {
 	node   *node
 	thread *thread
 
-	systemCall    caller.SystemCall
-	hasSystemCall bool
-	origin        *callOrigin
-	replies       []*protocol.Reply // end releases the holds that are left in these
+	systemCall       caller.SystemCall
+	hasSystemCall    bool
+	origin           *callOrigin
+	hasLostDirectory bool              // node is a directory that was removed after this system call found it
+	replies          []*protocol.Reply // end releases the holds that are left in these
 }
 
 func (fs *fileSystem) beginUpcall(header *fuse.InHeader) *upcall {

@@ -1,0 +1,51 @@
+package fusefs
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// The kernel repeats a system call only once after ESTALE. In these tests,
+// another client wins the race in both attempts.
+
+// runDuringCalls is runDuringCall for as many consecutive calls as there are actions.
+func (m *observedMount) runDuringCalls(path string, actions ...func()) {
+	if len(actions) > 0 {
+		m.runDuringCall(path, func() {
+			actions[0]()
+			m.runDuringCalls(path, actions[1:]...)
+		})
+	}
+}
+
+func TestAttributeChangeMeetsTwoReplacementsOfItsDirectory(t *testing.T) {
+	m := startObservedMount(t)
+	replace := func() {
+		assert.NoError(t, os.Mkdir(m.remote+"/new", 0o755))
+		assert.NoError(t, unix.Rename(m.remote+"/new", m.remote+"/d"))
+	}
+	replace()
+	m.runDuringCalls("d", replace, replace, replace) // The second attempt looks the name up twice.
+	require.NoError(t, unix.Chmod(m.path+"/d", 0o700))
+	require.EqualValues(t, unix.S_IFDIR|0o755, statFile(t, m.remote+"/d").Mode, "the change went to a removed directory")
+
+	require.NoError(t, unix.Setfsuid(1000))
+	defer func() { require.NoError(t, unix.Setfsuid(0)) }()
+	m.runDuringCalls("d", replace, replace, replace, replace)
+	require.Equal(t, unix.EPERM, unix.Chmod(m.path+"/d", 0o700))
+}
+
+func TestCreateWithNoFollowMeetsTwoNewSymlinks(t *testing.T) {
+	m := startObservedMount(t)
+	create := func() { assert.NoError(t, os.Symlink("target", m.remote+"/name")) }
+	remove := func() { assert.NoError(t, os.Remove(m.remote+"/name")) }
+	// During the lookup, the create, the lookup that explains its failure, and the next lookup.
+	m.runDuringCalls("name", create, func() {}, remove, create)
+	_, err := unix.Open(m.path+"/name", unix.O_CREAT|unix.O_WRONLY|unix.O_NOFOLLOW, 0o644)
+	_, _ = os.Lstat(m.path + "/name") // It runs the last action, if open has not.
+	require.Equal(t, unix.ELOOP, err)
+}
