@@ -68,3 +68,10 @@ A program that seeks through stdio in a large file may now read more for each se
 The tests that hold back replies first ran the mount inside the test process. A page fault in one test blocked the garbage collector and with it the mount, and the process could not exit while its own requests were unanswered. The mount now runs in a child.
 
 A test that cut the power after `close` also passed with `close` and `fsync` disabled, because the log is flushed soon anyway. It was removed.
+
+## A killed mount
+
+The independent check found two faults around a mount's death.
+
+- Its successor detached the dead mount and then mounted a writable tmpfs and the volumes. For up to 70 ms existing files gave ENOENT, and root's `mkdir` succeeded in the tmpfs. The new connections now cover the dead ones.
+- A thread inside NOTIFY_INVAL_INODE waits unkillably for its page's writeback, and keeps `/dev/fuse` open, so after SIGKILL the kernel never aborted the connection. A pipe to a watchdog would stay open for the same reason, the kernel's request timeout would also end lock waits, and `umount -f` can expose the empty directory. The watchdog gets the parent-death signal of a locked thread, and writes to the connections' abort files.

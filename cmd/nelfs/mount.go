@@ -53,6 +53,15 @@ func runMount(ctx context.Context, configPath string) error {
 	if err != nil {
 		return settings.Source.WrapError("mountpoint", err)
 	}
+	var paths []string
+	for _, volume := range options.Volumes {
+		paths = append(paths, filepath.Join(settings.Mountpoint, volume.Path))
+	}
+	stopWatchdog, err := startWatchdog(paths)
+	if err != nil {
+		return errors.Join(fmt.Errorf("start the watchdog: %w", err), namespace.Unmount())
+	}
+	defer stopWatchdog()
 	notifyReady(logger, "mountpoint", settings.Mountpoint)
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {

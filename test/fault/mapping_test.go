@@ -101,3 +101,14 @@ func TestWriteSurvivesRestartsBesideMapping(t *testing.T) {
 	m.cluster.StartNode(server)
 	require.NoError(t, <-written)
 }
+
+func TestMountKilledDuringWritebackLeavesNoCallerHanging(t *testing.T) {
+	m := createDirtyMapping(t, 0)
+	m.cluster.PauseNode(server)
+	time.Sleep(6 * time.Second) // the mount loses its page lease, and waits for its writeback
+	m.cluster.KillNode("client0")
+	m.cluster.ResumeNode(server)
+	require.ErrorIs(t, unix.Stat(filepath.Join(m.cluster.GetMountPath(0, 0), "file"), new(unix.Stat_t)), unix.ENOTCONN)
+	m.cluster.StartNode("client0")
+	require.FileExists(t, filepath.Join(m.cluster.GetMountPath(0, 0), "file"))
+}
