@@ -49,6 +49,19 @@ One run with `--delay 30ms` on a loaded machine, in ms per operation.
 
 The render figures average only two random assets each.
 
+## Calls on the volume
+
+From `strace -f`. Redis, traced on a local disk at `-O0`, makes 130,000 calls in its tree. Before any compilation, one
+`cc -MM` over all sources makes 44,208 failed opens, 2,289 successful ones, 2,382 `fstat`s and 2,289 reads, in series.
+`ld` adds 11,000. At 106 µs those take 6.6 s, so no uncached design reaches 1.5× the local 8.3 s here. At the measured
+latencies, `cc -MM` alone explains about 13 s of the 19 s that `nelfs run` adds.
+
+`git status` under `nelfs run` makes 25,272 library upcalls, 2,279 `fstat`s and 4,473 `getdents`. Each of about 2,200
+directories costs five serial round trips: `open`, `fstat`, two `getdents`, and the open of `.gitignore`.
+
+The Python import makes 3,606 library upcalls. Each module costs an `open`, two `fstat`s, two reads, and a `TCGETS`
+ioctl that is an upcall without a round trip.
+
 ## Wrong guesses
 
 - We expected Redis to be compile-bound and to take 15 s. The 100 s timeout ended all three rounds before the other jobs.
