@@ -24,7 +24,7 @@ An unlinked file must live while any client can use it: through a descriptor, an
 
 Wrong guess: that a page lease is enough, because a client that loses its server drops its pages. Dropping a dirty page writes it back. The independent check paused a client with a dirty mapping, let another write and fsync one byte of that page, and saw the late writeback undo it, with no error anywhere.
 
-Refusing the late writeback would have lost the paused client's stores after 4 s, silently if it had already closed the file. Comparing mtimes fails on the client's own concurrent writebacks. Ownership of writable pages is now logged and outlasts a silence, like a lock: others wait until the owner answers or its session ends, and only then is its writeback refused.
+Refusing the late writeback would have lost the paused client's stores after 4 s, silently if it had already closed the file. Comparing mtimes fails on the client's own concurrent writebacks. Ownership of writable pages is now logged and outlasts a silence, like a lock: others wait until the owner answers or its session ends, and only then is its writeback refused. The first fix refused it only for drops that the client had started itself; the repeated check caught a drop started by a recall that had waited in the socket.
 
 ## The reserve on a full disk
 

@@ -191,3 +191,34 @@ func TestFsyncReportsLostWritesOnOtherDescriptors(t *testing.T) {
 		require.ErrorIs(t, writer.Sync(file), unix.EIO, "the writer's own failure is permanent")
 	})
 }
+
+// slowKernel drops pages only when isDropped is closed.
+type slowKernel struct {
+	noKernel
+	isDropped chan struct{}
+}
+
+func (k slowKernel) DropPages([]protocol.FileID) { <-k.isDropped }
+
+// A recall that waited in the socket of a paused client starts a drop that outlives the session.
+func TestRecalledPageIsNotWrittenBackInANewSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, func(*protocol.Request) *protocol.Reply { return new(protocol.Reply) })
+		kernel := slowKernel{isDropped: make(chan struct{})}
+		c.SetKernel(kernel)
+		c.mu.Lock()
+		c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages, Files: []protocol.FileID{{Inode: 1}}})
+		c.session++ // the next Welcome then names another session
+		c.mu.Unlock()
+		resetConnection(c)
+		time.Sleep(time.Second)
+
+		writeback := &protocol.Request{Op: protocol.OpWrite, Flags: protocol.FlagPageCache}
+		_, staleErr := c.Call(writeback)
+		close(kernel.isDropped)
+		synctest.Wait()
+		_, freshErr := c.Call(writeback)
+		require.ErrorIs(t, staleErr, unix.EIO)
+		require.NoError(t, freshErr)
+	})
+}

@@ -18,7 +18,7 @@ type holdCounts struct {
 type holdTable struct {
 	counts map[holdKey]holdCounts
 	pages  map[protocol.FileID]uint32 // granted counts of HoldPages
-	// pageDrops are closed when the pages that lost their lease are gone.
+	// pageDrops are closed when the pages that have left the pages map are gone.
 	pageDrops []<-chan struct{}
 	// stalePageDrops are those of pages from a session that has ended.
 	stalePageDrops []<-chan struct{}

@@ -37,8 +37,7 @@ func (c *Client) SetKernel(kernel Kernel) {
 	c.kernel = kernel
 }
 
-// startRecallLocked returns a channel that is closed once the kernel has done its part.
-func (c *Client) startRecallLocked(connection *connection, recall *protocol.Recall) <-chan struct{} {
+func (c *Client) startRecallLocked(connection *connection, recall *protocol.Recall) {
 	// Page holds are counted before the pages go, since a later read needs a new
 	// hold, and returned afterwards, since a write waits only for holders.
 	var pageHolds []protocol.Hold
@@ -49,6 +48,9 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 		}
 	}
 	kernel, done := c.kernel, make(chan struct{})
+	if recall.Kind == protocol.HoldPages {
+		c.holds.pageDrops = append(slices.DeleteFunc(c.holds.pageDrops, isClosed), done)
+	}
 	go func() {
 		defer close(done)
 		switch recall.Kind {
@@ -72,16 +74,13 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 			trigger(c.holds.recallsTrigger)
 		}
 	}()
-	return done
 }
 
 // dropAllPagesLocked runs when recalls may no longer be arriving.
 func (c *Client) dropAllPagesLocked() {
-	if len(c.holds.pages) == 0 {
-		return
+	if len(c.holds.pages) > 0 {
+		c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages, Files: slices.Collect(maps.Keys(c.holds.pages))})
 	}
-	c.holds.pageDrops = append(slices.DeleteFunc(c.holds.pageDrops, isClosed),
-		c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages, Files: slices.Collect(maps.Keys(c.holds.pages))}))
 }
 
 // isStaleWritebackLocked reports whether a call may write back a page that this
