@@ -73,7 +73,7 @@ lint: $(LINTER)
 	@scripts/prepare-machine lint
 	$(LINTER) run --allow-parallel-runners
 	$(MAKE) -C preload lint
-	shellcheck .ci/run scripts/*
+	shellcheck .ci/run scripts/* bench/time-jobs
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)

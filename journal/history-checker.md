@@ -49,3 +49,7 @@ A 14-minute run on the redo design then checked 1,758,493 calls without faults, 
 ## The checker can fail
 
 `TestCheckRejectsEachKindOfViolation` has 36 pairs of a legal history and an illegal variant. Another test changes one result at a time in a recorded history, and each change must be rejected. [fault-tests.md](fault-tests.md) lists the bugs that were compiled into the product.
+
+## Lost writes are a suffix
+
+The model first let each unsynced write of a failed descriptor be lost independently. Simulated histories with long runs of such writes then had 2^n states, and three seeds in a thousand searched for minutes; it looked like a livelock in the product until a stack showed Porcupine. Once one write is lost, the descriptor's later ones are too. Modelling that is stricter, and gives n+1 states.

@@ -90,11 +90,16 @@ func (s *step) getSuccessors(current *state) []any {
 	if s.record.Path == Descriptor && worker.descriptor == 0 {
 		return nil
 	}
+	if s.mayBeLost && worker.hasLostWrite {
+		return []any{s.loseWrite(current)}
+	}
 	next := current.clone()
 	t := transition{Record: s.record, state: next, worker: &next.workers[s.workerIndex], id: s.id}
 	s.applyPhase(&t)
 	switch {
-	case s.record.IsOutcomeUnknown() && !t.hasError, s.mayBeLost:
+	case s.mayBeLost:
+		return []any{s.advance(next, false), s.loseWrite(current)}
+	case s.record.IsOutcomeUnknown() && !t.hasError:
 		return []any{s.advance(next, false), s.advance(current.clone(), true)}
 	case s.record.IsOutcomeUnknown() || t.matchesErrno:
 		return []any{s.advance(next, true)}
@@ -104,12 +109,23 @@ func (s *step) getSuccessors(current *state) []any {
 	return []any{s.advance(next, false)}
 }
 
+// loseWrite skips the step. The descriptor's later unsynced writes are then lost
+// too, as the file ends at a whole write; n writes have n+1 outcomes and not 2^n.
+func (s *step) loseWrite(current *state) *state {
+	next := current.clone()
+	next.workers[s.workerIndex].hasLostWrite = true
+	return s.advance(next, true)
+}
+
 func (s *step) advance(next *state, failed bool) *state {
 	worker := &next.workers[s.workerIndex]
 	worker.nextStep++
 	worker.failed = failed && !s.isLast
 	if failed || s.isLast {
 		worker.resolved = 0
+	}
+	if s.record.Call == Close || s.record.Call == Open && s.record.Errno == 0 {
+		worker.hasLostWrite = false
 	}
 	next.removeUnreachableFiles()
 	return next

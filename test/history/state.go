@@ -25,8 +25,9 @@ type file struct {
 
 // workerState is what the kernel holds for one process.
 type workerState struct {
-	nextStep   int32  // keeps the worker's calls, and their phases, in order
-	descriptor fileID // the open file
+	nextStep     int32  // keeps the worker's calls, and their phases, in order
+	descriptor   fileID // the open file
+	hasLostWrite bool   // through descriptor
 	// The remaining fields are zero between calls.
 	resolved fileID // the file that the call's lookup found
 	failed   bool   // an earlier phase ended the call
