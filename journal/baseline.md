@@ -2,7 +2,9 @@
 
 The first complete system: a plain FUSE mount with one round trip per path
 component, and a log flush plus an fsync for each mutation. Later changes state
-their gain against these figures. Measured at commit e920e01.
+their gain against these figures. The tag `baseline` is commit c93f6aa. The figures
+were measured three commits before it, at e920e01; the product differs only by a
+retry of `open_by_handle_at` and a fix to the cached size of an unlinked file.
 
 ## Method
 

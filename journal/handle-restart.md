@@ -34,7 +34,8 @@ and a file with 4,000 holders moves 48 KB on each grant.
 
 Resident bytes for each handle in the whole test were 105 and 139 with maps (before
 and after a restart). With slices that doubled they were 78 to 88 in one run and
-89 to 115 in the next, so the slices now grow by an eighth.
+89 to 115 in the next, so the slices now grow by an eighth. That gave 87 to 104. The
+result depends on where the collector is in its cycle; a lower GOGC was not tried.
 
 ## Latency
 

@@ -25,7 +25,7 @@ memory is slow to fault in on this virtual machine. The tests now warm up for 3 
 
 60 virtual machines with one vCPU ran a server each, and 17 with eight ran
 `nelfs load`. The network was a user-space tunnel with a round trip of about 2 ms.
-On a saturated server `nelfs` got 31% of the vCPU, 105 µs for each call; the host
+On a saturated server `nelfs` got 31% of the vCPU, about 110 µs for each call; the host
 withheld 26%, and the tunnel and the kernel took the rest.
 
 With 68 connections to each server and 16 calls in flight on each, in 5 s intervals:

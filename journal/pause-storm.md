@@ -35,7 +35,7 @@ host, and "busy" ones from the same type at a load average of 100 or more.
   time, but hardly moved the drain: a connection's reader waits for a mutation
   token, and a tenth of the calls are mutations. 45% of a mutation's CPU time was
   hundreds of threads waking in `jbd2_log_wait_commit`.
-- **The HMAC state** gained no throughput, and 4 to 10% of the CPU time. A
+- **The HMAC state** gained no throughput, and 3 to 11% of the CPU time. A
   `sync.Pool` for each of 4,000 connections is emptied by the collector faster
   than it is reused.
 - **The ballast** gains nothing with 4,000 connections, whose heap is large
@@ -55,7 +55,9 @@ host, and "busy" ones from the same type at a load average of 100 or more.
 Replies stay in their slots, about 50 MiB for 4,000 sessions. The peak was far
 higher, 0.9 to 1.6 GiB, and one client that flooded 1 MiB reads took the server to
 1.8 GiB. All connections shared one pool of output buffers, and a large writer
-grew whichever buffer it drew. There are now two pools.
+grew whichever buffer it drew. With two pools the flood peaks at 0.9 GiB. We
+expected the same cause in the storm, but its peak stayed at 1.5 GiB, and has not
+been profiled. It was 0.5 GiB before batching and redo.
 
 ## Open
 
