@@ -43,6 +43,8 @@ Executing after the flush, in the background, would turn ENOSPC into an error at
 
 The mark's end is one record each second for all idle files, and not a call at close. So closing a file whose writes are already durable costs no round trip.
 
+On a nearly full disk a write is synced and removes its mark. The independent check found that a replayed write did so too, after which the server took the later ones for present and acknowledged them. A replay now always keeps the mark. A replay that fails also removes it, so the client records that error when the reply arrives, and not when the last one does. If the reply itself is lost with its connection, the error goes unreported; closing that needs the failure in the log.
+
 ## Both designs, measured
 
 The first design is commit 86e2383 and the tag `baseline`; 872263c replaced it. `nelfs bench` through a plain mount, one caller, on an idle 32-vCPU machine with a journaled ext4 image; three alternating runs each. Deferred writes were not yet used by the mount, so this is redo alone.

@@ -153,7 +153,6 @@ func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome) error
 	isForfeited := welcome.Replay == protocol.ReplayForfeited || welcome.Session != c.session
 	c.mu.Unlock()
 
-	failedFiles := map[protocol.FileID]bool{}
 	if welcome.Replay == protocol.ReplayRequired {
 		for index := range lost {
 			lost[index].request.Tag = uint64(index + 1)
@@ -170,22 +169,43 @@ func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome) error
 			if reply.Tag == lastTag {
 				isForfeited, welcome.Clock = reply.Errno != 0, reply.Clock
 			} else if reply.Errno != 0 && reply.Tag-1 < uint64(len(lost)) {
-				failedFiles[lost[reply.Tag-1].request.Target.Base.ID] = true
+				// Recorded now, since the server will not repeat the error if this connection ends.
+				c.recordFailedReplay(lost, lost[reply.Tag-1].request.Target.Base.ID)
 			}
 		}
 	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, write := range lost {
-		if file := write.request.Target.Base.ID; (isForfeited || failedFiles[file]) && !write.writer.hasLostWrites {
-			write.writer.hasFailed, write.writer.hasLostWrites = true, true
-			c.losses[file] = &writeLoss{number: c.lossCount.Add(1)}
-			c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode)
+	if isForfeited {
+		for _, write := range lost {
+			c.recordLossLocked(write)
 		}
 	}
 	if len(lost) > 0 {
 		c.discardRetainedLocked(lost[len(lost)-1].position + 1)
 	}
 	return nil
+}
+
+// recordLossLocked makes the Writer of a write that is lost give EIO.
+func (c *Client) recordLossLocked(write retainedWrite) {
+	if write.writer.hasLostWrites {
+		return
+	}
+	file := write.request.Target.Base.ID
+	write.writer.hasFailed, write.writer.hasLostWrites = true, true
+	c.losses[file] = &writeLoss{number: c.lossCount.Add(1)}
+	c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode)
+}
+
+// recordFailedReplay records the loss of each of writes that is to file.
+func (c *Client) recordFailedReplay(writes []retainedWrite, file protocol.FileID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, write := range writes {
+		if write.request.Target.Base.ID == file {
+			c.recordLossLocked(write)
+		}
+	}
 }

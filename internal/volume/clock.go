@@ -48,7 +48,7 @@ func (i *intent) getTimes() (accessTime, modifyTime protocol.Timestamp) {
 	switch {
 	case i.change.Mask == protocol.ChangeSize && i.change.Size != i.priorSize: // XFS commits the size before the mtime
 		return timeOmitted, i.time
-	case i.isSynced: // the kernel's own times are durable
+	case i.isSynced && !i.setsMark: // the kernel's own times are durable
 	case i.isCreation():
 		return i.time, i.time
 	case i.op == protocol.OpWrite, i.change.Mask == protocol.ChangeSize:

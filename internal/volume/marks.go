@@ -86,7 +86,7 @@ func (t *markTable) appendRecord(reservation *wal.Reservation, data []byte, r *r
 // isDeferrable reports whether the intent is an extension, the only write that
 // can be undone without its record, by a client that retains it.
 func (i *intent) isDeferrable() bool {
-	return i.op == protocol.OpWrite && i.setsMark && i.offset >= i.priorSize
+	return i.op == protocol.OpWrite && i.setsMark && !i.isSynced && i.offset >= i.priorSize
 }
 
 // appendIntent appends data, which is the encoding of in, and reports whether

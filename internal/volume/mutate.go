@@ -123,7 +123,7 @@ func (v *Volume) completeIntent(p *plan) (err error) {
 	_, changesData := in.getFinalSize()
 	in.credentials = p.getCredentials()
 	in.isSynced = in.isSynced || changesData && p.hasSideEffects
-	in.setsMark = changesData && !in.isSynced && request.Flags&protocol.FlagDeferrable != 0
+	in.setsMark = changesData && (!in.isSynced || request.Op == protocol.OpReplay) && request.Flags&protocol.FlagDeferrable != 0
 	in.isUnlogged = in.isDeferrable() && len(in.data) >= minUnloggedSize
 	if request.Op == protocol.OpReplay {
 		in.time = request.Change.ModifyTime

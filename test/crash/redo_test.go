@@ -158,7 +158,7 @@ func TestDeferredWritesAreReplayedOrReported(t *testing.T) {
 				for _, writerReturns := range []bool{true, false} {
 					t.Run(fmt.Sprint(fileSystem, "/", mode, "/size=", size, "/returns=", writerReturns), func(t *testing.T) {
 						t.Parallel()
-						checkDeferredWrites(t, fileSystem, mode, size, writerReturns)
+						checkDeferredWrites(t, fileSystem, mode, replayCase{size: size, writerReturns: writerReturns})
 					})
 				}
 			}
@@ -166,7 +166,34 @@ func TestDeferredWritesAreReplayedOrReported(t *testing.T) {
 	}
 }
 
-func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, size int, writerReturns bool) {
+// On a nearly full disk, each replayed write is synced. It must keep the file's
+// mark, without which the next one counts as present.
+func TestDeferredWritesAreReplayedOnANearlyFullDisk(t *testing.T) {
+	t.Parallel()
+	for _, fileSystem := range machine.FileSystems {
+		t.Run(fileSystem, func(t *testing.T) {
+			t.Parallel()
+			checkDeferredWrites(t, fileSystem, keepUnsynced, replayCase{size: 5000, writerReturns: true, isNearlyFull: true})
+		})
+	}
+}
+
+type replayCase struct {
+	size                        int // of each write
+	writerReturns, isNearlyFull bool
+}
+
+// leaveFreeSpace allocates all but size bytes of the file system at mountpoint.
+func leaveFreeSpace(t *testing.T, mountpoint string, size int64) {
+	var usage unix.Statfs_t
+	require.NoError(t, unix.Statfs(mountpoint, &usage))
+	filler, err := unix.Open(mountpoint+"/filler", unix.O_CREAT|unix.O_WRONLY, 0o600)
+	require.NoError(t, err)
+	require.NoError(t, unix.Fallocate(filler, 0, 0, int64(usage.Bavail)*usage.Bsize-size))
+	require.NoError(t, unix.Close(filler))
+}
+
+func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, c replayCase) {
 	m, injector := startEmptyVolume(t, fileSystem, mode)
 	var isOffline atomic.Bool
 	reader := m.NewClient("reader")
@@ -177,7 +204,7 @@ func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, size i
 	file := writer.files[0]
 	var writes [][]byte
 	for index := range 3 {
-		writes = append(writes, makeData(byte(index), size))
+		writes = append(writes, makeData(byte(index), c.size))
 		request := file.NewAppend(writes[index])
 		request.Flags |= protocol.FlagDeferrable
 		reply, err := file.writer.Write(request)
@@ -190,9 +217,12 @@ func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, size i
 	isOffline.Store(true)
 	injector.finishCrash()
 	require.NoError(t, m.Start())
+	if c.isNearlyFull {
+		leaveFreeSpace(t, m.Image.Mountpoint, 8<<20)
+	}
 
 	// The reader arrives first.
-	if writerReturns {
+	if c.writerReturns {
 		time.AfterFunc(200*time.Millisecond, func() { isOffline.Store(false) })
 	} else {
 		writes = writes[:1]
@@ -206,7 +236,7 @@ func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, size i
 	m.CutPower()
 	require.NoError(t, m.Start())
 	isOffline.Store(false)
-	if err := file.writer.Flush(file.Node); writerReturns {
+	if err := file.writer.Flush(file.Node); c.writerReturns {
 		require.NoError(t, err)
 	} else {
 		require.ErrorIs(t, err, unix.EIO)
