@@ -31,6 +31,7 @@ LONG_TEST := go test -count=1 -timeout=3h -v
 
 test-crash: prepare-test
 	$(LONG_TEST) ./test/crash -depth 2 -rounds 100 -crashes 1000
+	$(LONG_TEST) ./internal/wal -seeds 20
 
 test-differential: prepare-test
 	$(LONG_TEST) ./test/differential -run TestAgainstLocalDisk -rapid.checks=1000 -rapid.seed=0
@@ -58,7 +59,7 @@ test-scale: prepare-test
 	$(LONG_TEST) ./test/scale -full
 
 test-soak: prepare-test
-	$(LONG_TEST) ./test/scale -run TestSoak -soak=1h
+	$(LONG_TEST) ./test/scale -run TestSoak -full -rate=1000 -soak=1h
 
 simulate: prepare-test
 	go test ./test/simulation -count=1 -timeout=0 -run TestSeeds -v -seeds $(SEEDS)

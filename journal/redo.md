@@ -43,7 +43,7 @@ Executing after the flush, in the background, would turn ENOSPC into an error at
 
 The mark's end is one record each second for all idle files, and not a call at close. So closing a file whose writes are already durable costs no round trip.
 
-On a nearly full disk a write is synced and removes its mark. The independent check found that a replayed write did so too, after which the server took the later ones for present and acknowledged them. A replay now always keeps the mark. A replay that fails also removes it, so the client records that error when the reply arrives, and not when the last one does. If the reply itself is lost with its connection, the error goes unreported; closing that needs the failure in the log.
+On a nearly full disk a write is synced and removes its mark. The independent check found that a replayed write did so too, after which the server took the later ones for present and acknowledged them. A replay now always keeps the mark. A replay that fails also removes it, and a reset connection would have hidden that error. So a failure now forfeits the session's whole replay, in the log. Reporting it for each file would spare the other files, but on a full disk they fail too. A second power loss between the failure's record and the forfeit's would still hide it; closing that needs both in one record.
 
 ## Both designs, measured
 

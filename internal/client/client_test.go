@@ -222,25 +222,3 @@ func TestRecalledPageIsNotWrittenBackInANewSession(t *testing.T) {
 		require.NoError(t, freshErr)
 	})
 }
-
-func TestFailedReplayIsReportedIfItsConnectionEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startClient(t, func(*protocol.Request) *protocol.Reply {
-			return &protocol.Reply{Deferral: &protocol.Deferral{Position: 100}}
-		})
-		writer := c.NewWriter()
-		_, err := writer.Write(&protocol.Request{Op: protocol.OpWrite, Flags: protocol.FlagDeferrable})
-		require.NoError(t, err)
-
-		near, far := net.Pipe()
-		go func() {
-			server := rpc.NewConn(far)
-			defer server.Close()
-			assert.NoError(t, server.Read(new(protocol.Request))) // the write
-			assert.NoError(t, server.Read(new(protocol.Request))) // FlagComplete
-			server.Send(&protocol.Reply{Tag: 1, Errno: unix.ENOSPC})
-		}()
-		require.Error(t, c.replayWrites(rpc.NewConn(near), &protocol.Welcome{Session: 1, LostPosition: 50, Replay: protocol.ReplayRequired}))
-		require.ErrorIs(t, writer.Flush(protocol.Node{}), unix.EIO)
-	})
-}

@@ -161,51 +161,27 @@ func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome) error
 		lastTag := uint64(len(lost) + 1)
 		stream.Enqueue(&protocol.Request{Tag: lastTag, Op: protocol.OpReplay, Flags: protocol.FlagComplete})
 		go stream.Flush()
-		for reply := (protocol.Reply{}); reply.Tag != lastTag; {
+		var reply protocol.Reply
+		for reply.Tag != lastTag {
 			reply = protocol.Reply{}
 			if err := stream.Read(&reply); err != nil {
 				return fmt.Errorf("replay writes: %w", err)
 			}
-			if reply.Tag == lastTag {
-				isForfeited, welcome.Clock = reply.Errno != 0, reply.Clock
-			} else if reply.Errno != 0 && reply.Tag-1 < uint64(len(lost)) {
-				// Recorded now, since the server will not repeat the error if this connection ends.
-				c.recordFailedReplay(lost, lost[reply.Tag-1].request.Target.Base.ID)
-			}
 		}
+		isForfeited, welcome.Clock = reply.Errno != 0, reply.Clock // the last fails if any has
 	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if isForfeited {
-		for _, write := range lost {
-			c.recordLossLocked(write)
+	for _, write := range lost {
+		if file := write.request.Target.Base.ID; isForfeited && !write.writer.hasLostWrites {
+			write.writer.hasFailed, write.writer.hasLostWrites = true, true
+			c.losses[file] = &writeLoss{number: c.lossCount.Add(1)}
+			c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode)
 		}
 	}
 	if len(lost) > 0 {
 		c.discardRetainedLocked(lost[len(lost)-1].position + 1)
 	}
 	return nil
-}
-
-// recordLossLocked makes the Writer of a write that is lost give EIO.
-func (c *Client) recordLossLocked(write retainedWrite) {
-	if write.writer.hasLostWrites {
-		return
-	}
-	file := write.request.Target.Base.ID
-	write.writer.hasFailed, write.writer.hasLostWrites = true, true
-	c.losses[file] = &writeLoss{number: c.lossCount.Add(1)}
-	c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode)
-}
-
-// recordFailedReplay records the loss of each of writes that is to file.
-func (c *Client) recordFailedReplay(writes []retainedWrite, file protocol.FileID) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, write := range writes {
-		if write.request.Target.Base.ID == file {
-			c.recordLossLocked(write)
-		}
-	}
 }

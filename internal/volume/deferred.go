@@ -87,22 +87,30 @@ func (v *Volume) Replay(call *Call) {
 			v.marks.endReplay(writer.ID)
 		}
 	case replayed == nil || m.session != writer.ID || request.Offset < m.size: // the file has it
-	case request.Handle == nil || request.Change == nil:
-		call.setError(unix.EINVAL)
-	default:
-		// The write was permitted when it was acknowledged.
-		call.ResolveUser = func(*protocol.Request) (user User, _ error) {
-			user.Granted = request.Handle.Opener
-			return user, nil
-		}
-		request.Slot, request.Sequence, request.Deadline, request.Flags = 0, 0, math.MaxInt64, protocol.FlagDeferrable
-		p := &plan{volume: v, call: call}
-		defer p.unlock()
-		result, _ := v.mutateTree(p, protocol.OpWrite) // an error has stopped the volume
-		if call.Reply.Errno = result.Errno; result.Errno == 0 && result.Count != uint64(len(request.Data)) {
-			call.setError(unix.EIO)
-		}
+	case !v.replayWrite(call):
+		// The failure has removed the mark, so a repetition would count as present.
+		// The forfeit reports it, even if this reply is lost.
+		v.forfeitReplayLocked(writer)
+		call.setError(unix.EIO)
 	}
+}
+
+// replayWrite executes one lost write, and reports whether all of it was written.
+func (v *Volume) replayWrite(call *Call) bool {
+	request := call.Request
+	if request.Handle == nil || request.Change == nil {
+		return false
+	}
+	// The write was permitted when it was acknowledged.
+	call.ResolveUser = func(*protocol.Request) (user User, _ error) {
+		user.Granted = request.Handle.Opener
+		return user, nil
+	}
+	request.Slot, request.Sequence, request.Deadline, request.Flags = 0, 0, math.MaxInt64, protocol.FlagDeferrable
+	p := &plan{volume: v, call: call}
+	defer p.unlock()
+	result, _ := v.mutateTree(p, protocol.OpWrite) // an error has stopped the volume
+	return result.Errno == 0 && result.Count == uint64(len(request.Data))
 }
 
 // forfeitReplays gives up on the writers that have not come back. Their files
@@ -110,16 +118,18 @@ func (v *Volume) Replay(call *Call) {
 func (v *Volume) forfeitReplays() {
 	for _, id := range v.marks.listAwaited() {
 		if writer := v.sessions.Get(id); writer != nil {
-			v.forfeitReplay(writer)
+			lock := v.lockMount(writer.Host, writer.MountName)
+			v.forfeitReplayLocked(writer)
+			v.keys.Unlock(lock)
 		}
 	}
 	v.hasReplays.Store(false)
 }
 
-func (v *Volume) forfeitReplay(writer *session.Session) {
-	defer v.keys.Unlock(v.lockMount(writer.Host, writer.MountName))
+// forfeitReplayLocked ends a replay as failed. The caller has locked the mount.
+func (v *Volume) forfeitReplayLocked(writer *session.Session) {
 	if v.marks.isAwaited(writer.ID) && v.commitRecord(&record{id: requestID{session: writer.ID}, forfeitedEpoch: v.GetWitness().Epoch}) == nil {
-		v.options.Logger.Warn("a writer did not return; writes that it had not synced may be lost", "host", writer.Host, "mount", writer.MountName)
+		v.options.Logger.Warn("a writer did not complete its replay; writes that it had not synced may be lost", "host", writer.Host, "mount", writer.MountName)
 		v.marks.endReplay(writer.ID)
 	}
 }

@@ -167,20 +167,26 @@ func TestDeferredWritesAreReplayedOrReported(t *testing.T) {
 }
 
 // On a nearly full disk, each replayed write is synced. It must keep the file's
-// mark, without which the next one counts as present.
-func TestDeferredWritesAreReplayedOnANearlyFullDisk(t *testing.T) {
+// mark, without which the next one counts as present. One that fails gives EIO.
+func TestDeferredWritesAreReplayedOrReportedOnAFullDisk(t *testing.T) {
 	t.Parallel()
 	for _, fileSystem := range machine.FileSystems {
-		t.Run(fileSystem, func(t *testing.T) {
-			t.Parallel()
-			checkDeferredWrites(t, fileSystem, keepUnsynced, replayCase{size: 5000, writerReturns: true, isNearlyFull: true})
-		})
+		for _, c := range []replayCase{
+			{size: 5000, writerReturns: true, freeSpace: 8 << 20},
+			{size: protocol.MaxDataSize, writerReturns: true, freeSpace: 512 << 10},
+		} {
+			t.Run(fmt.Sprint(fileSystem, "/free=", c.freeSpace), func(t *testing.T) {
+				t.Parallel()
+				checkDeferredWrites(t, fileSystem, keepUnsynced, c)
+			})
+		}
 	}
 }
 
 type replayCase struct {
-	size                        int // of each write
-	writerReturns, isNearlyFull bool
+	size          int // of each write
+	writerReturns bool
+	freeSpace     int // in bytes, after the restart; zero leaves the disk empty
 }
 
 // leaveFreeSpace allocates all but size bytes of the file system at mountpoint.
@@ -217,14 +223,16 @@ func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, c repl
 	isOffline.Store(true)
 	injector.finishCrash()
 	require.NoError(t, m.Start())
-	if c.isNearlyFull {
-		leaveFreeSpace(t, m.Image.Mountpoint, 8<<20)
+	if c.freeSpace != 0 {
+		leaveFreeSpace(t, m.Image.Mountpoint, int64(c.freeSpace))
 	}
+	isReplayed := c.writerReturns && (c.freeSpace == 0 || c.freeSpace > c.size)
 
 	// The reader arrives first.
 	if c.writerReturns {
 		time.AfterFunc(200*time.Millisecond, func() { isOffline.Store(false) })
-	} else {
+	}
+	if !isReplayed {
 		writes = writes[:1]
 	}
 	reader.Resume()
@@ -236,7 +244,7 @@ func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, c repl
 	m.CutPower()
 	require.NoError(t, m.Start())
 	isOffline.Store(false)
-	if err := file.writer.Flush(file.Node); c.writerReturns {
+	if err := file.writer.Flush(file.Node); isReplayed {
 		require.NoError(t, err)
 	} else {
 		require.ErrorIs(t, err, unix.EIO)
