@@ -25,6 +25,7 @@ prepare-test:
 
 test: prepare-test
 	go test -count=1 -timeout=30m $(TEST_FLAGS) ./...
+	go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/fusedev -io-uring
 
 # The test-* targets are the long versions of tests that `make test` runs briefly.
 LONG_TEST := go test -count=1 -timeout=3h -v

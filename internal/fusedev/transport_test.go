@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"os"
@@ -21,6 +22,10 @@ import (
 )
 
 const waitTimeout, waitInterval = time.Minute, 5 * time.Millisecond
+
+// The setting is machine-wide, and another package's mount fails if it is reset
+// during that mount's start. So `make test` passes this flag in a separate run.
+var canEnableRings = flag.Bool("io-uring", false, "also test io_uring, by setting the fuse module's enable_uring during each mount")
 
 // testFileSystem has one file under every name. A lookup of "block…" waits for unblocked.
 type testFileSystem struct {
@@ -84,6 +89,9 @@ func runOnBothTransports(t *testing.T, test func(t *testing.T, mount func() *tes
 
 func mountTestFileSystem(t *testing.T, usesRings bool) *testFileSystem {
 	if usesRings {
+		if !*canEnableRings {
+			t.Skip("needs -io-uring, and no other FUSE mount starting on this machine")
+		}
 		previous, err := os.ReadFile(ringSettingPath)
 		if errors.Is(err, os.ErrNotExist) {
 			t.Skipf("this kernel has no FUSE over io_uring: %v", err)
