@@ -20,7 +20,7 @@ const (
 	// machine (journal/local-cluster.md).
 	spinTime = 250 * time.Microsecond
 	// drainTimeout bounds how long Close waits for a peer that does not read.
-	drainTimeout = 100 * time.Millisecond
+	drainTimeout = 2 * time.Second
 )
 
 type segment struct {

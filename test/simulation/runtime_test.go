@@ -43,7 +43,7 @@ func unusedRand() uint64 {`},
 	// Inode numbers, generations and file times come from the kernel. Padded to five
 	// bytes, which decoders accept, they do not change the sizes of log records.
 	{"encoding/binary/varint.go", "func AppendUvarint(buf []byte, x uint64) []byte {", `func AppendUvarint(buf []byte, x uint64) []byte {
-	if x >= 1<<14 {
+	if x >= 1<<7 {
 		buf, x = append(buf, byte(x)|0x80, byte(x>>7)|0x80, byte(x>>14)|0x80, byte(x>>21)|0x80), x>>28
 	}`},
 	// The product's session IDs and backoff.

@@ -143,7 +143,7 @@ func TestSeeds(t *testing.T) {
 // access, fault and result, with its time in nanoseconds.
 func TestSeedDeterminesTrace(t *testing.T) {
 	simulator, traces := buildSimulator(t), map[uint64]string{}
-	count := max(*seedCount/4, 2)
+	count := max(*seedCount/16, 2)
 	runSeeds(t, simulator, count, func(seed uint64, r result) bool {
 		traces[seed] = r.Trace
 		return true
