@@ -1,6 +1,6 @@
 // Package scale_test runs one real server against thousands of generated
 // clients. The tests assert correctness only and log their figures. They run at
-// a small size unless -full is given; docs/benchmarks.md has the results.
+// a small size unless -full is given; docs/server-benchmarks.md has the results.
 package scale_test
 
 import (
@@ -12,9 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"os/exec"
 	"regexp"
-	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -30,11 +28,11 @@ import (
 )
 
 var (
-	isFullSize        = flag.Bool("full", false, "run at full size: 4,000 clients and 8 million handles")
-	fullSizeRate      = flag.Float64("rate", 4200, "background calls/s at full size; the default is 250,000 over 60 servers")
-	fullSizeFileCount = flag.Int("files", 100_000, "files in the working set at full size")
-	serverCPUCount    = flag.Int("server-cpus", 0, "give the server this many CPUs, and the clients the rest; 0 shares all")
-	pprofAddress      = flag.String("server-pprof", "", "loopback `address` on which the server serves profiles")
+	isFullSize          = flag.Bool("full", false, "run at full size: 4,000 clients and 8 million handles")
+	fullSizeRate        = flag.Float64("rate", 4200, "background calls/s at full size; the default is 250,000 over 60 servers")
+	fullSizeFileCount   = flag.Int("files", 100_000, "files in the working set at full size")
+	fullSizeClientCount = flag.Int("clients", 4000, "clients at full size")
+	pprofAddress        = flag.String("server-pprof", "", "loopback `address` on which the server serves profiles")
 )
 
 const (
@@ -52,7 +50,7 @@ func selectSize[T any](small, full T) T {
 	return small
 }
 
-func getClientCount() int { return selectSize(16, 4000) }
+func getClientCount() int { return selectSize(16, *fullSizeClientCount) }
 
 func getBackgroundRate() float64 { return selectSize(100, *fullSizeRate) }
 
@@ -73,7 +71,7 @@ type harness struct {
 
 // startHarness starts a server whose volume holds trees.
 func startHarness(t *testing.T, trees ...*loadgen.Tree) *harness {
-	h := &harness{Cluster: testcluster.Start(t, testcluster.Options{Clients: testcluster.NoClients}), t: t}
+	h := &harness{Cluster: startCluster(t, testcluster.Options{Clients: testcluster.NoClients}), t: t}
 	h.StopNode(serverNode)
 	for _, tree := range trees {
 		require.NoError(t, tree.Create(h.GetExportPath(0)))
@@ -86,20 +84,6 @@ func startHarness(t *testing.T, trees ...*loadgen.Tree) *harness {
 	}
 	h.StartNode(serverNode)
 	return h
-}
-
-// partitionCPUs applies -server-cpus to the running server and to this process.
-func (h *harness) partitionCPUs() {
-	if *serverCPUCount == 0 {
-		return
-	}
-	for pid, cpus := range map[int]string{
-		h.GetPID(serverNode): fmt.Sprintf("0-%d", *serverCPUCount-1),
-		os.Getpid():          fmt.Sprintf("%d-%d", *serverCPUCount, runtime.NumCPU()-1),
-	} {
-		output, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", cpus, strconv.Itoa(pid)).CombinedOutput()
-		require.NoError(h.t, err, "%s", output)
-	}
 }
 
 // readCPUTime returns the user and system time of a process.

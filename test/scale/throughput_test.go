@@ -44,7 +44,6 @@ func TestHotServer(t *testing.T) {
 	tree := newWorkingSet()
 	h := startHarness(t, tree)
 	fleet := h.connectFleet(tree, getClientCount(), nil)
-	h.partitionCPUs()
 	for name, mix := range loadgen.Mixes {
 		h.measureLoad(name+" mix, 16 in flight per client", fleet, h.startClosedLoop(fleet, mix, 16))
 		maximumRate := h.measureLoad(name+" mix, 1 in flight per client", fleet, h.startClosedLoop(fleet, mix, 1))
@@ -54,7 +53,6 @@ func TestHotServer(t *testing.T) {
 
 func TestMutationRate(t *testing.T) {
 	h := startHarness(t)
-	h.partitionCPUs()
 	for _, clientCount := range []int{1, selectSize(4, 64), getClientCount()} {
 		fleet := h.connectFleet(newWorkingSet(), clientCount, nil)
 		h.measureLoad(fmt.Sprint(clientCount, " callers"), fleet, h.startClosedLoop(fleet, loadgen.Mix{}, 1))
@@ -65,7 +63,6 @@ func TestMutationRate(t *testing.T) {
 func TestBulkReads(t *testing.T) {
 	tree := &loadgen.Tree{Name: "large", FileCount: 1, DataFileCount: 1, DataSize: protocol.MaxDataSize}
 	h := startHarness(t, tree)
-	h.partitionCPUs()
 	for _, clientCount := range []int{1, selectSize(2, 32)} {
 		fleet := h.connectFleet(tree, clientCount, nil)
 		h.measureLoad(fmt.Sprint(clientCount, " clients"), fleet, h.startClosedLoop(fleet, loadgen.Mix{Read: 100}, 4))
