@@ -1,0 +1,4 @@
+package fusedev
+
+// GetMountpoint returns where the connection is mounted.
+func (c *Connection) GetMountpoint() string { return c.options.Mountpoint }

@@ -1,0 +1,38 @@
+package hold
+
+import (
+	"time"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// GetCount returns the number of distinct holds. A nil Account has none.
+func (a *Account) GetCount() int64 {
+	if a == nil {
+		return 0
+	}
+	return a.count.Load()
+}
+
+// IsConnected reports whether the account's connection is open. A nil Account has none.
+func (a *Account) IsConnected() bool {
+	if a == nil {
+		return false
+	}
+	select {
+	case <-a.closed:
+		return false
+	default:
+		return true
+	}
+}
+
+// IsResponsive reports whether the client answers a recall within drainTimeout.
+func (a *Account) IsResponsive() bool { return a.IsConnected() && a.DrainReleases(protocol.FileID{}) }
+
+// WaitForPageLease returns once a client that gets no further reply has stopped using its pages.
+func (a *Account) WaitForPageLease() {
+	if a != nil {
+		time.Sleep(time.Until(a.openedAt.Add(time.Duration(a.lastHeard.Load()) + pageTimeout)))
+	}
+}
