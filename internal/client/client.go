@@ -23,6 +23,8 @@ type Options struct {
 	// Dial opens an authenticated connection to the volume's server.
 	Dial   func(context.Context) (net.Conn, error)
 	Logger *slog.Logger // nil selects slog.Default
+	// Monitor, if not nil, counts the calls. One process's clients share it.
+	Monitor *Monitor
 }
 
 // Client is one session with one volume. It is safe for concurrent use.
@@ -57,6 +59,7 @@ type Client struct {
 	outage       outage
 	holds        holdTable
 	kernel       Kernel
+	diagnostics  diagnostics
 }
 
 // New returns a Client that connects, and reconnects, in the background.
@@ -81,6 +84,7 @@ func New(options Options) *Client {
 	for slot := range uint32(protocol.SlotCount) {
 		c.freeSlots <- slot
 	}
+	c.startMonitoring()
 	go c.runConnections()
 	return c
 }
