@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/metrics"
 	"nelmark.example/nelfs/internal/protocol"
 )
 
@@ -59,7 +60,9 @@ func (c *Client) Call(request *protocol.Request) (*protocol.Reply, error) {
 }
 
 // call is Call for the writes of writer, which may be nil.
-func (c *Client) call(request *protocol.Request, writer *Writer) (*protocol.Reply, error) {
+func (c *Client) call(request *protocol.Request, writer *Writer) (reply *protocol.Reply, err error) {
+	start := metrics.ReadClock()
+	defer func() { c.recordCall(request, reply, err, start) }()
 	expiry := time.Now().Add(CallTimeout)
 	if request.Op == protocol.OpWrite && len(request.Data) > protocol.MaxDataSize {
 		return c.writeStaged(request, writer, expiry)
@@ -72,6 +75,7 @@ func (c *Client) callUntil(request *protocol.Request, writer *Writer, expiry tim
 		return &protocol.Reply{Errno: errno}, nil
 	}
 	if !c.isAvailable() {
+		c.logRefusal(request)
 		return nil, unix.ETIMEDOUT
 	}
 	timer := time.NewTimer(time.Until(expiry))
@@ -88,6 +92,7 @@ func (c *Client) callUntil(request *protocol.Request, writer *Writer, expiry tim
 	case pending.request.Slot = <-freeSlots:
 	case readTokens <- struct{}{}:
 	case <-timer.C:
+		c.logUnexecuted(request)
 		return nil, unix.ETIMEDOUT
 	}
 	if connection := c.startCall(pending); connection != nil {
@@ -172,6 +177,7 @@ func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
 		c.connection.enqueueLocked(pending)
 		go c.connection.stream.Flush()
 	default:
+		c.logUnexecutedLocked(&pending.request)
 		c.finishLocked(pending, nil, unix.ETIMEDOUT)
 	}
 }
