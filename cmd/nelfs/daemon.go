@@ -18,25 +18,40 @@ var heapBallast []byte //nolint:unused // Only the collector reads it.
 
 const heapBallastSize = 64 << 20
 
-// startDaemon does the setup that the server and the mount share. It returns a
-// logger and credentials whose revocation list is enforced until ctx ends.
+// startDaemon is prepareDaemon followed by startProfiler.
 func startDaemon(ctx context.Context, source config.Source, process config.Process, role pki.Role) (*slog.Logger, *pki.Credentials, error) {
+	logger, credentials, err := prepareDaemon(ctx, source, process, role)
+	if err != nil {
+		return nil, nil, err
+	}
+	return logger, credentials, startProfiler(source, process, logger)
+}
+
+// prepareDaemon does the setup that the server and the mount share, and binds no
+// port. It returns a logger and credentials whose revocation list is enforced
+// until ctx ends.
+func prepareDaemon(ctx context.Context, source config.Source, process config.Process, role pki.Role) (*slog.Logger, *pki.Credentials, error) {
 	heapBallast = make([]byte, heapBallastSize)
-	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	logger := process.NewLogger()
 	slog.SetDefault(logger)
 	credentials, err := pki.LoadCredentials(source, process.TLS, role)
 	if err != nil {
 		return nil, nil, err
 	}
 	go credentials.EnforceRevocations(ctx, logger)
-	if process.PprofListen != "" {
-		listener, err := net.Listen("tcp", process.PprofListen)
-		if err != nil {
-			return nil, nil, source.WrapError("pprof_listen", err)
-		}
-		go func() { logger.Error("pprof stopped", "error", http.Serve(listener, nil)) }()
-	}
 	return logger, credentials, nil
+}
+
+func startProfiler(source config.Source, process config.Process, logger *slog.Logger) error {
+	if process.PprofListen == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", process.PprofListen)
+	if err != nil {
+		return source.WrapError("pprof_listen", err)
+	}
+	go func() { logger.Error("pprof stopped", "error", http.Serve(listener, nil)) }()
+	return nil
 }
 
 // notifyReady tells the supervisor, if any, that this process serves. systemd

@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"nelmark.example/nelfs/internal/config"
 )
 
 var rootCommand = &cobra.Command{
@@ -32,8 +34,14 @@ func main() {
 	}
 }
 
-// addCommandGroup adds a command that only holds subcommands.
+// addCommandGroup returns the command that only holds the subcommands of name.
+// The first call adds it.
 func addCommandGroup(name, short string) *cobra.Command {
+	for _, command := range rootCommand.Commands() {
+		if command.Name() == name {
+			return command
+		}
+	}
 	// cobra rejects an unknown subcommand only if its parent is runnable.
 	command := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
 	command.DisableFlagsInUseLine = true
@@ -46,4 +54,10 @@ func addRequiredFlag(command *cobra.Command, name, usage string) *string {
 	value := command.PersistentFlags().String(name, "", usage)
 	cobra.CheckErr(command.MarkPersistentFlagRequired(name))
 	return value
+}
+
+// addConfigFlag adds --config to command and its subcommands. The default is the
+// file with the given name in the configuration directory.
+func addConfigFlag(command *cobra.Command, name string) *string {
+	return command.PersistentFlags().String("config", config.GetDefaultPath(name), "the configuration `FILE`")
 }

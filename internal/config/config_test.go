@@ -32,11 +32,17 @@ cluster_map = "map.toml"
 ` + tlsTable,
 	"map.toml": `[volumes.a]
 path = "/projects/a/"
-server = "one.example:7440"
+servers = ["one.example", "two"]
 [volumes.b]
 path = "/projects/a-b"
-server = "[::1]:7440"
-server_name = "two"
+servers = ["two"]
+[servers."one.example"]
+address = "one.example:7440"
+[servers.two]
+address = "[::1]:7440"
+[servers.two.volumes.b]
+export_directory = "/srv/b"
+state_directory = "/srv/b.nelfs"
 `,
 }
 
@@ -66,10 +72,11 @@ func TestLoadFillsDefaultsAndResolvesPaths(t *testing.T) {
 	require.Empty(t, server.PprofListen)
 	require.Equal(t, directory+"/file", server.TLS.Key)
 	require.Equal(t, map[string]ServerVolume{"a": {ExportDirectory: directory + "/export", StateDirectory: directory + "/state"}}, server.Volumes)
-	require.Equal(t, map[string]Route{
-		"a": {Path: "/projects/a", Server: "one.example:7440", ServerName: "one.example"},
-		"b": {Path: "/projects/a-b", Server: "[::1]:7440", ServerName: "two"},
-	}, mount.ClusterMap.Volumes)
+	require.Equal(t, "/projects/a", mount.ClusterMap.Volumes["a"].Path)
+	require.Equal(t, []Endpoint{{"one.example", "one.example:7440"}, {"two", "[::1]:7440"}}, mount.ClusterMap.ListEndpoints("a"))
+	require.Equal(t, "[::1]:7441", GetControlAddress(mount.ClusterMap.GetEndpoint("two").Address))
+	require.Equal(t, server.Volumes, server.ListVolumes("one.example", mount.ClusterMap))
+	require.Equal(t, "/srv/b", server.ListVolumes("two", mount.ClusterMap)["b"].ExportDirectory)
 }
 
 func TestEncodingsGiveTheSameResult(t *testing.T) {
@@ -115,15 +122,22 @@ func TestErrorsNameFileLineKeyAndCause(t *testing.T) {
 		{`"export"`, `"file"`, `server.toml:10: volumes.a.export_directory`, `not a directory`},
 		{`"state"`, `"export/state"`, `server.toml:11: volumes.a.state_directory`, `must be outside`},
 		{`"state"`, "\"state\"\nallow_unsafe_file_system = \"yes\"", `server.toml:12: volumes.a.allow_unsafe_file_system`, `expected true or false`},
-		{`mountpoint = "/mnt/nelfs"`, ``, `mount.toml: mountpoint`, `required`},
+		{`mountpoint = "/mnt/nelfs"`, `log_format = "xml"`, `mount.toml:1: log_format`, `expected "text" or "json"`},
+		{`mountpoint = "/mnt/nelfs"`, `log_level = "all"`, `mount.toml:1: log_level`, `expected "debug"`},
+		{`mountpoint = "/mnt/nelfs"`, `metrics_listen = "7448"`, `mount.toml:1: metrics_listen`, `expected HOST:PORT`},
 		{`"map.toml"`, `"absent"`, `mount.toml:2: cluster_map`, `no such file`},
-		{cleanFiles["map.toml"], ``, `map.toml: volumes`, `at least one`},
+		{cleanFiles["map.toml"], ``, `map.toml: servers`, `at least one`},
 		{`"/projects/a/"`, `"projects"`, `map.toml:2: volumes.a.path`, `absolute path`},
 		{`"/projects/a/"`, `"/"`, `map.toml:5: volumes.b.path`, `must be outside "/"`},
-		{`"one.example:7440"`, `":7440"`, `map.toml:3: volumes.a.server`, `no host`},
+		{`"one.example:7440"`, `":7440"`, `map.toml:8: servers.one.example.address`, `no host`},
+		{`["two"]`, `["three"]`, `map.toml:6: volumes.b.servers`, `no [servers."three"] table`},
+		{`["two"]`, `["two", "two"]`, `map.toml:6: volumes.b.servers`, `listed twice`},
+		{`servers = ["two"]`, ``, `map.toml:4: volumes.b.servers`, `required`},
+		{`"/srv/b.nelfs"`, `"/srv/b/state"`, `map.toml:13: servers.two.volumes.b.state_directory`, `must be outside`},
+		{`[volumes.a]`, "format = 2\nnew_key = 1\n[volumes.a]", `map.toml:1: format`, `upgrade nelfs`},
 		{`"/projects/a-b"`, `"/projects/a"`, `map.toml:5: volumes.b.path`, `volumes.a.path`},
-		{`server_name = "two"`, "[volumes.c]\npath = \"/projects/a/c\"\nserver = \"c:1\"", `map.toml:8: volumes.c.path`, `volumes.a.path`},
-		{`server_name = "two"`, strings.Repeat("#", maxFileSize), `map.toml`, `exceeds the limit`},
+		{`[servers."one`, "[volumes.c]\npath = \"/projects/a/c\"\nservers = [\"two\"]\n[servers.\"one", `map.toml:8: volumes.c.path`, `volumes.a.path`},
+		{`[servers.two]`, strings.Repeat("#", MaxFileSize), `map.toml`, `exceeds the limit`},
 	} {
 		t.Run(testCase.location, func(t *testing.T) {
 			directory := t.TempDir()

@@ -1,13 +1,6 @@
 package config
 
-import (
-	"cmp"
-	"errors"
-	"fmt"
-	"maps"
-	"path"
-	"slices"
-)
+import "errors"
 
 // Mount is the configuration of `nelfs mount`.
 type Mount struct {
@@ -17,21 +10,9 @@ type Mount struct {
 	ClusterMapFile string `toml:"cluster_map"`
 	// SimulatedDelay is added to every round trip. It is zero by default; set it
 	// to measure the effect of a slower network (journal/local-cluster.md).
-	SimulatedDelay Duration   `toml:"simulated_delay"`
+	SimulatedDelay Duration   `toml:"simulated_delay,omitempty"`
 	DisableIOUring bool       `toml:"disable_io_uring,omitempty"`
 	ClusterMap     ClusterMap `toml:"-"`
-}
-
-// ClusterMap routes each volume of the shared namespace to its server.
-type ClusterMap struct {
-	Volumes map[string]Route `toml:"volumes"`
-}
-
-// Route locates one volume.
-type Route struct {
-	Path       string `toml:"path"`                  // in the namespace, such as "/projects/a"
-	Server     string `toml:"server"`                // HOST:PORT
-	ServerName string `toml:"server_name,omitempty"` // in the server's certificate; HOST by default
 }
 
 // LoadMount reads and validates a mount file and the cluster map that it names.
@@ -40,11 +21,13 @@ func LoadMount(file string) (*Mount, error) {
 	mount := &Mount{}
 	source, err := Decode(file, mount)
 	if err != nil {
-		return nil, err
+		return nil, addRemedy(err, "enroll this host with `nelfs join TOKEN`")
 	}
 	mount.Source = source
+	if mount.Mountpoint != "" { // mount.nelfs is given its own.
+		mount.Mountpoint = source.getAbsolutePath(mount.Mountpoint)
+	}
 	if err := errors.Join(
-		source.resolvePath("mountpoint", &mount.Mountpoint),
 		source.resolvePath("cluster_map", &mount.ClusterMapFile, checkReadable),
 		source.CheckDuration("simulated_delay", mount.SimulatedDelay),
 		mount.validate(source),
@@ -53,43 +36,4 @@ func LoadMount(file string) (*Mount, error) {
 	}
 	mount.ClusterMap, err = LoadClusterMap(mount.ClusterMapFile)
 	return mount, err
-}
-
-// LoadClusterMap reads and validates a cluster map, and fills in the defaults.
-func LoadClusterMap(file string) (ClusterMap, error) {
-	var clusterMap ClusterMap
-	source, err := Decode(file, &clusterMap)
-	if err != nil {
-		return clusterMap, err
-	}
-	if len(clusterMap.Volumes) == 0 {
-		return clusterMap, source.WrapError("volumes", errNoVolumes)
-	}
-	var errs []error
-	paths := map[string]string{}
-	for _, name := range slices.Sorted(maps.Keys(clusterMap.Volumes)) {
-		route, key := clusterMap.Volumes[name], "volumes."+name
-		host, err := splitAddress(route.Server)
-		if err == nil && host == "" {
-			err = fmt.Errorf("address %q has no host", route.Server)
-		}
-		errs = append(errs,
-			source.WrapError(key, checkVolumeName(name)),
-			source.WrapError(key+".path", checkNamespacePath(route.Path)),
-			source.WrapError(key+".server", err),
-		)
-		route.Path, route.ServerName = path.Clean(route.Path), cmp.Or(route.ServerName, host)
-		clusterMap.Volumes[name], paths[key+".path"] = route, route.Path
-	}
-	if err := errors.Join(errs...); err != nil {
-		return clusterMap, err
-	}
-	return clusterMap, source.checkDisjoint(paths)
-}
-
-func checkNamespacePath(namespacePath string) error {
-	if !path.IsAbs(namespacePath) {
-		return fmt.Errorf(`expected an absolute path such as "/projects", got %q`, namespacePath)
-	}
-	return nil
 }

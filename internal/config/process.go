@@ -3,10 +3,12 @@ package config
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 )
 
@@ -15,7 +17,11 @@ type Process struct {
 	// PprofListen serves net/http/pprof. It is off by default because the
 	// endpoint has no authentication; set it while profiling.
 	PprofListen string `toml:"pprof_listen,omitempty"`
-	TLS         TLS    `toml:"tls"`
+	// MetricsListen serves /metrics, /healthz and /readyz over plain HTTP.
+	MetricsListen string `toml:"metrics_listen,omitempty"`
+	LogFormat     string `toml:"log_format,omitempty"` // "text" (default) or "json"
+	LogLevel      string `toml:"log_level,omitempty"`  // a key of logLevels
+	TLS           TLS    `toml:"tls"`
 }
 
 // TLS names the PEM files that authenticate a host and its peers.
@@ -27,22 +33,47 @@ type TLS struct {
 }
 
 func (p *Process) validate(source Source) error {
-	var pprofError error
+	errs := []error{p.TLS.validate(source)}
 	if address, err := netip.ParseAddrPort(p.PprofListen); p.PprofListen != "" && (err != nil || !address.Addr().IsLoopback()) {
-		pprofError = fmt.Errorf(`expected a loopback address such as "127.0.0.1:6060", got %q`, p.PprofListen)
+		errs = append(errs, source.WrapError("pprof_listen", fmt.Errorf(`expected a loopback address such as "127.0.0.1:6060", got %q`, p.PprofListen)))
 	}
+	if _, err := splitAddress(p.MetricsListen); p.MetricsListen != "" {
+		errs = append(errs, source.WrapError("metrics_listen", err))
+	}
+	if !slices.Contains([]string{"", "text", "json"}, p.LogFormat) {
+		errs = append(errs, source.WrapError("log_format", fmt.Errorf(`expected "text" or "json", got %q`, p.LogFormat)))
+	}
+	if _, ok := logLevels[p.LogLevel]; !ok {
+		errs = append(errs, source.WrapError("log_level", fmt.Errorf(`expected "debug", "info", "warn" or "error", got %q`, p.LogLevel)))
+	}
+	return errors.Join(errs...)
+}
+
+var logLevels = map[string]slog.Level{"": slog.LevelInfo, "debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}
+
+// NewLogger returns a logger for standard error, with LogFormat and LogLevel.
+func (p *Process) NewLogger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: logLevels[p.LogLevel]}
+	if p.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+func (t *TLS) validate(source Source) error {
 	return errors.Join(
-		source.WrapError("pprof_listen", pprofError),
-		source.resolvePath("tls.ca", &p.TLS.CA, checkReadable),
-		source.resolvePath("tls.revocation_list", &p.TLS.RevocationList, checkReadable),
-		source.resolvePath("tls.certificate", &p.TLS.Certificate, checkReadable),
-		source.resolvePath("tls.key", &p.TLS.Key, checkReadable),
+		source.resolvePath("tls.ca", &t.CA, checkReadable),
+		source.resolvePath("tls.revocation_list", &t.RevocationList, checkReadable),
+		source.resolvePath("tls.certificate", &t.Certificate, checkReadable),
+		source.resolvePath("tls.key", &t.Key, checkReadable),
 	)
 }
 
 func checkReadable(path string) error {
 	file, err := os.Open(path)
-	if err != nil {
+	if errors.Is(err, os.ErrPermission) {
+		return fmt.Errorf("%w; run this command as root", err)
+	} else if err != nil {
 		return err
 	}
 	return file.Close()
@@ -60,13 +91,21 @@ func splitAddress(address string) (string, error) {
 	return host, nil
 }
 
+// CheckAddress validates the HOST:PORT that other hosts connect to.
+func CheckAddress(address string) error {
+	host, err := splitAddress(address)
+	if err == nil && host == "" {
+		return fmt.Errorf("address %q has no host", address)
+	}
+	return err
+}
+
 var volumeNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 
-func checkVolumeName(name string) error {
+// CheckVolumeName validates the name of a volume.
+func CheckVolumeName(name string) error {
 	if !volumeNamePattern.MatchString(name) {
 		return errors.New("a volume name consists of 1 to 64 letters, digits, underscores and hyphens")
 	}
 	return nil
 }
-
-var errNoVolumes = errors.New("at least one [volumes.NAME] table is required")

@@ -21,14 +21,18 @@ const (
 type Server struct {
 	Source Source `toml:"-"`
 	Process
-	Listen        string                  `toml:"listen"`
-	Identity      string                  `toml:"identity,omitempty"`
-	PasswdFile    string                  `toml:"passwd_file,omitempty"`
-	GroupFile     string                  `toml:"group_file,omitempty"`
-	GetentCommand []string                `toml:"getent_command,omitempty"`
-	RootHosts     []string                `toml:"root_hosts,omitempty"`
-	Lease         Duration                `toml:"lease"`
-	Volumes       map[string]ServerVolume `toml:"volumes"`
+	Listen         string                  `toml:"listen"`
+	Identity       string                  `toml:"identity,omitempty"`
+	PasswdFile     string                  `toml:"passwd_file,omitempty"`
+	GroupFile      string                  `toml:"group_file,omitempty"`
+	GetentCommand  []string                `toml:"getent_command,omitempty"`
+	RootHosts      []string                `toml:"root_hosts,omitempty"`
+	Lease          Duration                `toml:"lease"`
+	Volumes        map[string]ServerVolume `toml:"volumes,omitempty"`
+	ClusterMapFile string                  `toml:"cluster_map,omitempty"`
+	// AuthorityDirectory is set on the one server that the map names as its authority.
+	AuthorityDirectory string     `toml:"authority_directory,omitempty"`
+	ClusterMap         ClusterMap `toml:"-"` // zero without ClusterMapFile
 }
 
 // ServerVolume is one directory tree that a server exports.
@@ -43,7 +47,7 @@ func LoadServer(path string) (*Server, error) {
 	server := &Server{Identity: IdentityServer}
 	source, err := Decode(path, server)
 	if err != nil {
-		return nil, err
+		return nil, addRemedy(err, "create a cluster with `nelfs init`, or join one with `nelfs join TOKEN`")
 	}
 	server.Source = source
 	_, listenError := splitAddress(server.Listen)
@@ -52,8 +56,46 @@ func LoadServer(path string) (*Server, error) {
 		server.validateIdentity(),
 		source.CheckDuration("lease", server.Lease),
 		server.validate(source),
-		server.validateVolumes(),
+		source.checkVolumes("", server.Volumes, checkDirectory),
+		server.loadClusterMap(),
 	)
+}
+
+// ListVolumes returns the volumes of the server file, and those that clusterMap
+// assigns to this server, whose certificate has the given name.
+func (s *Server) ListVolumes(name string, clusterMap ClusterMap) map[string]ServerVolume {
+	volumes := map[string]ServerVolume{}
+	maps.Copy(volumes, clusterMap.Servers[name].Volumes)
+	maps.Copy(volumes, s.Volumes)
+	return volumes
+}
+
+// ListRootHosts returns the root hosts of the server file and of clusterMap.
+func (s *Server) ListRootHosts(clusterMap ClusterMap) []string {
+	return slices.Concat(s.RootHosts, clusterMap.RootHosts)
+}
+
+func (s *Server) loadClusterMap() (err error) {
+	if s.ClusterMapFile == "" && s.AuthorityDirectory == "" {
+		if len(s.Volumes) == 0 {
+			return s.Source.WrapError("volumes", errors.New("at least one [volumes.NAME] table is required without cluster_map"))
+		}
+		return nil
+	}
+	if err := s.Source.resolvePath("cluster_map", &s.ClusterMapFile, checkReadable); err != nil {
+		return err
+	}
+	if s.ClusterMap, err = LoadClusterMap(s.ClusterMapFile); err != nil {
+		return err
+	}
+	// The authority does not know these names, and would give them to any host with a token.
+	if s.ClusterMap.Authority != "" && len(s.RootHosts) > 0 && !slices.Contains(s.RootHosts, "*") {
+		return s.Source.WrapError("root_hosts", errors.New("the cluster map lists the root hosts; remove this key and run `nelfs host grant-root NAME`"))
+	}
+	if s.AuthorityDirectory == "" {
+		return nil
+	}
+	return s.Source.resolvePath("authority_directory", &s.AuthorityDirectory, checkDirectory)
 }
 
 func (s *Server) validateIdentity() error {
@@ -74,26 +116,25 @@ func (s *Server) validateIdentity() error {
 	return nil
 }
 
-func (s *Server) validateVolumes() error {
-	if len(s.Volumes) == 0 {
-		return s.Source.WrapError("volumes", errNoVolumes)
-	}
+// checkVolumes validates one server's volumes, whose keys start with prefix, and
+// makes their paths absolute.
+func (s Source) checkVolumes(prefix string, volumes map[string]ServerVolume, exportChecks ...func(string) error) error {
 	var errs []error
 	directories := map[string]string{}
-	for _, name := range slices.Sorted(maps.Keys(s.Volumes)) {
-		volume, key := s.Volumes[name], "volumes."+name
+	for _, name := range slices.Sorted(maps.Keys(volumes)) {
+		volume, key := volumes[name], prefix+"volumes."+name
 		errs = append(errs,
-			s.Source.WrapError(key, checkVolumeName(name)),
-			s.Source.resolvePath(key+".export_directory", &volume.ExportDirectory, checkDirectory),
-			s.Source.resolvePath(key+".state_directory", &volume.StateDirectory),
+			s.WrapError(key, CheckVolumeName(name)),
+			s.resolvePath(key+".export_directory", &volume.ExportDirectory, exportChecks...),
+			s.resolvePath(key+".state_directory", &volume.StateDirectory),
 		)
 		directories[key+".export_directory"], directories[key+".state_directory"] = volume.ExportDirectory, volume.StateDirectory
-		s.Volumes[name] = volume
+		volumes[name] = volume
 	}
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	return s.Source.checkDisjoint(directories)
+	return s.checkDisjoint(directories)
 }
 
 func checkDirectory(path string) error {

@@ -1,6 +1,6 @@
-// Package config reads the three TOML files of a deployment: the server file,
-// the mount file and the cluster map. Unknown keys are errors, and relative
-// paths are relative to the file that contains them.
+// Package config reads the TOML files of a deployment: the server file, the
+// mount file, the administrator file and the cluster map. Unknown keys are
+// errors, and relative paths are relative to the file that contains them.
 package config
 
 import (
@@ -8,8 +8,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -18,19 +16,14 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
-const (
-	maxFileSize = 1 << 20
-	maxKeyDepth = 3 // parts in the longest key: volumes.NAME.KEY
-)
+const maxKeyDepth = 5 // parts in the longest key: servers.NAME.volumes.NAME.KEY
 
 // The decoder words a type mismatch in terms of Go; these translate it.
 var (
 	typeErrorPattern = regexp.MustCompile(`^cannot decode TOML (.+) into .* (\S+)$`)
-	typeNames        = map[string]string{"string": "a string in quotes", "[]string": "an array of strings", "bool": "true or false"}
+	typeNames        = map[string]string{"string": "a string in quotes", "[]string": "an array of strings", "bool": "true or false", "int": "an integer", "uint64": "an integer"}
 )
 
 // Source is the file that a configuration came from. It formats errors as
@@ -42,24 +35,19 @@ type Source struct {
 
 // Decode reads the TOML file at path into target, and rejects unknown keys.
 func Decode(path string, target any) (Source, error) {
-	path, err := filepath.Abs(path)
+	path, text, err := readText(path)
 	if err != nil {
 		return Source{}, err
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return Source{}, err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
-	if err != nil {
-		return Source{}, err
-	}
-	if len(text) > maxFileSize {
-		return Source{}, fmt.Errorf("%s: file exceeds the limit of %d bytes", path, maxFileSize)
+	return decodeText(path, text, target)
+}
+
+func decodeText(path string, text []byte, target any) (Source, error) {
+	if len(text) > MaxFileSize {
+		return Source{}, fmt.Errorf("%s: file exceeds the limit of %d bytes", path, MaxFileSize)
 	}
 	source := Source{path: path, lines: indexLines(text)}
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := decodeError.Position()
 		key, cause := strings.Join(decodeError.Key(), "."), strings.TrimPrefix(decodeError.Error(), "toml: ")
@@ -76,15 +64,6 @@ func Decode(path string, target any) (Source, error) {
 		return source, fmt.Errorf("%s: %w", path, err)
 	}
 	return source, nil
-}
-
-// Write stores value at path as TOML.
-func Write(path string, value any) error {
-	text, err := toml.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, text, 0o644)
 }
 
 // indexLines maps each table and key of text to its line. The decoder keeps no
@@ -122,6 +101,8 @@ func indexLines(text []byte) map[string]int {
 func (s Source) WrapError(key string, cause error) error {
 	if cause == nil {
 		return nil
+	} else if s.path == "" {
+		return fmt.Errorf("%s: %w", key, cause)
 	}
 	for prefix := strings.ToLower(key); prefix != ""; prefix = prefix[:max(0, strings.LastIndexByte(prefix, '.'))] {
 		if line, ok := s.lines[prefix]; ok {
@@ -133,15 +114,19 @@ func (s Source) WrapError(key string, cause error) error {
 
 var errRequired = errors.New("a value is required")
 
+func (s Source) getAbsolutePath(path string) string {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path)
+	}
+	return filepath.Join(filepath.Dir(s.path), path)
+}
+
 // resolvePath makes the required *path absolute, then applies each check to it.
 func (s Source) resolvePath(key string, path *string, checks ...func(string) error) error {
 	if *path == "" {
 		return s.WrapError(key, errRequired)
 	}
-	if !filepath.IsAbs(*path) {
-		*path = filepath.Join(filepath.Dir(s.path), *path)
-	}
-	*path = filepath.Clean(*path)
+	*path = s.getAbsolutePath(*path)
 	for _, check := range checks {
 		if err := check(*path); err != nil {
 			return s.WrapError(key, err)

@@ -1,24 +1,15 @@
-// Package pki issues certificates and builds the mutual TLS 1.3 configurations
-// that use them. A certificate names one host and has one role, so a client's
-// key cannot impersonate a server, nor a server's key a client.
 package pki
 
 import (
 	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"math/big"
-	"net"
 	"os"
 	"path/filepath"
-	"regexp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,32 +18,20 @@ import (
 )
 
 const (
-	validityYears = 10
-	clockSkew     = 24 * time.Hour // a new certificate is backdated by this much
+	year              = 365 * 24 * time.Hour
+	authorityLifetime = 30 * year
+	manualLifetime    = 10 * year // nothing renews a certificate that Issue made
 )
-
-// Role is the side of a connection that a certificate authenticates.
-type Role string
-
-// The two roles.
-const (
-	RoleServer Role = "server"
-	RoleClient Role = "client"
-)
-
-var keyUsages = map[Role]x509.ExtKeyUsage{RoleServer: x509.ExtKeyUsageServerAuth, RoleClient: x509.ExtKeyUsageClientAuth}
-
-// hostPattern admits DNS names and IP addresses that fit a common name.
-var hostPattern = regexp.MustCompile(`^[A-Za-z0-9:][A-Za-z0-9._:-]{0,63}$`)
 
 // Authority is a certificate authority kept in a directory:
 //
-//	ca.crt, ca.key                 its own certificate and key
-//	ca.crl                         the revocation list
-//	ROLE/HOST.crt, ROLE/HOST.key   each certificate that is not revoked
+//	ca.crt, ca.key   its own certificate and key
+//	ca.crl           the revocation list
+//	ROLE/HOST.crt    each host's latest certificate
+//	ROLE/HOST.key    its key, only if Issue generated it
 //
-// Changes hold flock on the directory. A certificate is written after its key,
-// so its presence means that both are complete.
+// Issue and Revoke hold flock on the directory. A certificate is written after
+// its key, so its presence means that both are complete.
 type Authority struct{ Directory string }
 
 // GetFiles returns the paths of the files that host needs in role.
@@ -68,67 +47,59 @@ func (a Authority) getPath(extension string) string {
 // Initialize creates the authority with an empty revocation list. The error is
 // os.ErrExist if the directory already holds one.
 func (a Authority) Initialize() error {
-	for role := range keyUsages {
+	for _, role := range Roles {
 		if err := os.MkdirAll(filepath.Join(a.Directory, string(role)), 0o700); err != nil {
 			return err
 		}
 	}
-	lock, err := a.lockDirectory()
+	lock, err := LockDirectory(a.Directory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "nelfs CA " + rand.Text()[:8]},
-		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
-		BasicConstraintsValid: true,
-		IsCA:                  true,
-		MaxPathLenZero:        true,
-	}
-	issuer, err := createCertificate(template, nil, a.getPath("crt"), a.getPath("key"))
+	return createKeyPair(a.getPath("crt"), a.getPath("key"), func(key crypto.Signer) (*x509.Certificate, error) {
+		template := &x509.Certificate{
+			Subject:               pkix.Name{CommonName: "nelfs CA " + rand.Text()[:8]},
+			KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign | x509.KeyUsageDigitalSignature,
+			BasicConstraintsValid: true,
+			IsCA:                  true,
+			MaxPathLenZero:        true,
+		}
+		certificate, err := Issuer{template, key}.sign(template, key.Public(), authorityLifetime)
+		if err != nil {
+			return nil, err
+		}
+		return certificate, a.writeRevocationList(Issuer{certificate, key}, RevocationList{})
+	})
+}
+
+// LoadIssuer reads the authority's certificate and key.
+func (a Authority) LoadIssuer() (Issuer, error) {
+	pair, err := tls.LoadX509KeyPair(a.getPath("crt"), a.getPath("key"))
 	if err != nil {
-		return err
+		return Issuer{}, fmt.Errorf("load the certificate authority in %s: %w", a.Directory, err)
 	}
-	return a.writeRevocationList(issuer, nil)
+	return Issuer{pair.Leaf, pair.PrivateKey.(crypto.Signer)}, nil
 }
 
 // Issue creates a key and a certificate for host. The error is os.ErrExist if
 // host already has a certificate for role that is not revoked.
 func (a Authority) Issue(role Role, host string) error {
-	return a.changeHost(role, host, func(issuer *tls.Certificate, files config.TLS) error {
-		template := &x509.Certificate{
-			Subject:     pkix.Name{CommonName: host},
-			KeyUsage:    x509.KeyUsageDigitalSignature,
-			ExtKeyUsage: []x509.ExtKeyUsage{keyUsages[role]},
-		}
-		if address := net.ParseIP(host); address != nil {
-			template.IPAddresses = []net.IP{address}
-		} else {
-			template.DNSNames = []string{host}
-		}
-		_, err := createCertificate(template, issuer, files.Certificate, files.Key)
-		return err
+	return a.changeHost(role, host, func(issuer Issuer, list RevocationList, files config.TLS) error {
+		return createKeyPair(files.Certificate, files.Key, func(key crypto.Signer) (*x509.Certificate, error) {
+			return issuer.Certify(list, Host{role, host}, key.Public(), manualLifetime)
+		})
 	})
 }
 
 // Revoke adds host's certificate to the revocation list and then deletes it
 // with its key, so that Issue can replace it.
 func (a Authority) Revoke(role Role, host string) error {
-	return a.changeHost(role, host, func(issuer *tls.Certificate, files config.TLS) error {
-		certificate, err := readCertificate(files.Certificate)
-		if err != nil {
+	return a.changeHost(role, host, func(issuer Issuer, list RevocationList, files config.TLS) error {
+		if _, err := os.Stat(files.Certificate); err != nil {
 			return err
 		}
-		text, err := os.ReadFile(files.RevocationList)
-		if err != nil {
-			return err
-		}
-		list, err := parseRevocationList(files.RevocationList, text, issuer.Leaf)
-		if err != nil {
-			return err
-		}
-		entry := x509.RevocationListEntry{SerialNumber: certificate.SerialNumber, RevocationTime: time.Now()}
-		if err := a.writeRevocationList(issuer, append(list.RevokedCertificateEntries, entry)); err != nil {
+		if err := a.writeRevocationList(issuer, list, Host{role, host}); err != nil {
 			return err
 		}
 		return errors.Join(os.Remove(files.Certificate), os.RemoveAll(files.Key))
@@ -136,27 +107,33 @@ func (a Authority) Revoke(role Role, host string) error {
 }
 
 // changeHost validates role and host, and calls change under the lock.
-func (a Authority) changeHost(role Role, host string, change func(*tls.Certificate, config.TLS) error) error {
-	if _, ok := keyUsages[role]; !ok {
-		return fmt.Errorf(`role: expected "server" or "client", got %q`, role)
+func (a Authority) changeHost(role Role, host string, change func(Issuer, RevocationList, config.TLS) error) error {
+	if err := (Host{role, host}).Check(); err != nil {
+		return err
 	}
-	if !hostPattern.MatchString(host) {
-		return fmt.Errorf("host: expected a DNS name or an IP address of at most 64 characters, got %q", host)
-	}
-	lock, err := a.lockDirectory()
+	lock, err := LockDirectory(a.Directory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	issuer, err := tls.LoadX509KeyPair(a.getPath("crt"), a.getPath("key"))
+	issuer, err := a.LoadIssuer()
 	if err != nil {
-		return fmt.Errorf("load the certificate authority in %s: %w", a.Directory, err)
+		return err
 	}
-	return change(&issuer, a.GetFiles(role, host))
+	text, err := os.ReadFile(a.getPath("crl"))
+	if err != nil {
+		return err
+	}
+	list, err := ParseRevocationList(a.getPath("crl"), text, issuer.Certificate)
+	if err != nil {
+		return err
+	}
+	return change(issuer, list, a.GetFiles(role, host))
 }
 
-func (a Authority) lockDirectory() (*os.File, error) {
-	directory, err := os.Open(a.Directory)
+// LockDirectory holds an exclusive flock on path until the result is closed.
+func LockDirectory(path string) (*os.File, error) {
+	directory, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -166,98 +143,29 @@ func (a Authority) lockDirectory() (*os.File, error) {
 	return directory, nil
 }
 
-func (a Authority) writeRevocationList(issuer *tls.Certificate, entries []x509.RevocationListEntry) error {
-	list, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
-		Number:                    big.NewInt(int64(len(entries))),
-		ThisUpdate:                time.Now(),
-		NextUpdate:                issuer.Leaf.NotAfter,
-		RevokedCertificateEntries: entries,
-	}, issuer.Leaf, issuer.PrivateKey.(crypto.Signer))
+func (a Authority) writeRevocationList(issuer Issuer, list RevocationList, added ...Host) error {
+	text, err := issuer.Revoke(list, added...)
 	if err != nil {
 		return err
 	}
-	return writePEM(a.getPath("crl"), "X509 CRL", list, 0o644)
+	return config.ReplaceFile(a.getPath("crl"), text, 0o644)
 }
 
-// createCertificate generates a key, has issuer sign template for it, and
-// writes both. With a nil issuer the certificate is self-signed.
-func createCertificate(template *x509.Certificate, issuer *tls.Certificate, certificatePath, keyPath string) (*tls.Certificate, error) {
+// createKeyPair generates a key, calls certify for its certificate, and writes both.
+func createKeyPair(certificatePath, keyPath string, certify func(crypto.Signer) (*x509.Certificate, error)) error {
 	if _, err := os.Stat(certificatePath); err == nil {
-		return nil, fmt.Errorf("%s: %w", certificatePath, os.ErrExist)
+		return fmt.Errorf("%s: %w", certificatePath, os.ErrExist)
 	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	if issuer == nil {
-		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
-	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-clockSkew), time.Now().AddDate(validityYears, 0, 0)
-	encodedCertificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
-	if err != nil {
-		return nil, err
-	}
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return nil, err
-	}
-	if err := writePEM(keyPath, "PRIVATE KEY", encodedKey, 0o600); err != nil {
-		return nil, err
-	}
-	if err := writePEM(certificatePath, "CERTIFICATE", encodedCertificate, 0o644); err != nil {
-		return nil, err
-	}
-	certificate, err := x509.ParseCertificate(encodedCertificate)
-	return &tls.Certificate{Leaf: certificate, PrivateKey: key}, err
-}
-
-// writePEM replaces the file at path atomically and durably.
-func writePEM(path, blockType string, data []byte, mode os.FileMode) error {
-	directory, err := os.Open(filepath.Dir(path))
+	key, keyText, err := GenerateKey()
 	if err != nil {
 		return err
 	}
-	defer directory.Close()
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	certificate, err := certify(key)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: data}), file.Sync(), file.Close()); err != nil {
+	if err := config.ReplaceFile(keyPath, keyText, 0o600); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return directory.Sync()
-}
-
-// decodePEM returns the content of the first PEM block of text, or nil.
-func decodePEM(text []byte) []byte {
-	if block, _ := pem.Decode(text); block != nil {
-		return block.Bytes
-	}
-	return nil
-}
-
-func readCertificate(path string) (*x509.Certificate, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := x509.ParseCertificate(decodePEM(text))
-	if err != nil {
-		return nil, fmt.Errorf("%s is not a PEM certificate: %w", path, err)
-	}
-	return certificate, nil
-}
-
-func parseRevocationList(path string, text []byte, issuer *x509.Certificate) (*x509.RevocationList, error) {
-	list, err := x509.ParseRevocationList(decodePEM(text))
-	if err == nil {
-		err = list.CheckSignatureFrom(issuer)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s is not a PEM revocation list of %q: %w", path, issuer.Subject.CommonName, err)
-	}
-	return list, nil
+	return config.ReplaceFile(certificatePath, EncodeCertificate(certificate), 0o644)
 }

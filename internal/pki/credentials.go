@@ -6,6 +6,8 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/config"
@@ -15,7 +17,10 @@ import (
 
 // Credentials are one host's certificate and its means of verifying peers.
 type Credentials struct {
-	certificate tls.Certificate
+	Files  config.TLS
+	Issuer *x509.Certificate
+
+	certificate atomic.Pointer[tls.Certificate]
 	roots       *x509.CertPool
 	revocations *revocationChecker
 }
@@ -23,68 +28,134 @@ type Credentials struct {
 // LoadCredentials reads files, and checks that the certificate is valid for
 // role. Errors are attributed to the keys of source, which may be zero.
 func LoadCredentials(source config.Source, files config.TLS, role Role) (*Credentials, error) {
-	issuer, err := readCertificate(files.CA)
+	issuer, err := ReadCertificate(files.CA)
 	if err != nil {
 		return nil, source.WrapError("tls.ca", err)
 	}
-	credentials := &Credentials{roots: x509.NewCertPool(), revocations: newRevocationChecker(files.RevocationList, issuer)}
-	credentials.roots.AddCert(issuer)
-	leaf, err := readCertificate(files.Certificate)
-	if err != nil {
-		return nil, source.WrapError("tls.certificate", err)
+	c := &Credentials{Files: files, Issuer: issuer, roots: x509.NewCertPool(), revocations: newRevocationChecker(files.RevocationList, issuer)}
+	c.roots.AddCert(issuer)
+	if err := c.loadCertificate(source, role); err != nil {
+		return nil, err
 	}
-	if _, err := leaf.Verify(x509.VerifyOptions{Roots: credentials.roots, KeyUsages: []x509.ExtKeyUsage{keyUsages[role]}}); err != nil {
-		return nil, source.WrapError("tls.certificate", fmt.Errorf("%s is not a valid %s certificate: %w", files.Certificate, role, err))
-	}
-	if credentials.certificate, err = tls.LoadX509KeyPair(files.Certificate, files.Key); err != nil {
-		return nil, source.WrapError("tls.key", err)
-	}
-	if err := credentials.revocations.reloadList(); err != nil {
+	if err := c.revocations.reloadList(); err != nil {
 		return nil, source.WrapError("tls.revocation_list", err)
 	}
-	return credentials, nil
+	return c, nil
 }
 
-// newConfig returns the configuration for either end of connection.
-func (c *Credentials) newConfig(connection net.Conn) *tls.Config {
+// ReloadCertificate makes new connections use the certificate that is now in
+// the files. After an error they keep the previous one.
+func (c *Credentials) ReloadCertificate() error {
+	return c.loadCertificate(config.Source{}, GetRole(c.GetCertificate()))
+}
+
+func (c *Credentials) loadCertificate(source config.Source, role Role) error {
+	leaf, err := ReadCertificate(c.Files.Certificate)
+	if err != nil {
+		return source.WrapError("tls.certificate", err)
+	}
+	if GetRole(leaf) != role {
+		err = fmt.Errorf("its role is %q", GetRole(leaf))
+	} else if _, err = leaf.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+		err = fmt.Errorf("%w; check this host's clock, or enroll it again", err)
+	}
+	if err != nil {
+		return source.WrapError("tls.certificate", fmt.Errorf("%s is not a valid %s certificate: %w", c.Files.Certificate, role, err))
+	}
+	pair, err := tls.LoadX509KeyPair(c.Files.Certificate, c.Files.Key)
+	if err != nil {
+		return source.WrapError("tls.key", err)
+	}
+	// A joining host knows only the hash of the issuer's certificate.
+	pair.Certificate = append(pair.Certificate, c.Issuer.Raw)
+	c.certificate.Store(&pair)
+	return nil
+}
+
+// GetCertificate returns the certificate that new connections use.
+func (c *Credentials) GetCertificate() *x509.Certificate { return c.certificate.Load().Leaf }
+
+// GetName returns the name in this host's certificate.
+func (c *Credentials) GetName() string { return c.GetCertificate().Subject.CommonName }
+
+// newConfig returns the configuration for either end of connection, whose peer
+// must have one of roles. If connection is not nil, revoking the peer closes it.
+func (c *Credentials) newConfig(connection net.Conn, roles ...Role) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{c.certificate},
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
 		RootCAs:                     c.roots,
 		ClientCAs:                   c.roots,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true, // small records help only a reader of partial frames
 		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return nil // Only NewControlConfig lets a handshake get this far.
+			}
+			if peer := GetHost(state.PeerCertificates[0]); !slices.Contains(roles, peer.Role) {
+				return fmt.Errorf("the peer is %v; expected a role in %v", peer, roles)
+			}
 			return c.revocations.admitPeer(connection, state.PeerCertificates[0])
 		},
 	}
 }
 
-// NewServerConfig returns a configuration that admits only clients with a valid
-// certificate that is not revoked.
-func (c *Credentials) NewServerConfig() *tls.Config {
+// NewServerConfig returns a configuration that admits only peers with a valid
+// certificate that is not revoked, and has one of roles: RoleClient by default.
+func (c *Credentials) NewServerConfig(roles ...Role) *tls.Config {
+	if len(roles) == 0 {
+		roles = []Role{RoleClient}
+	}
+	return c.newServerConfig(tls.RequireAndVerifyClientCert, roles)
+}
+
+// NewControlConfig is NewServerConfig for all roles, and also admits peers
+// without a certificate, so that they can enroll.
+func (c *Credentials) NewControlConfig() *tls.Config {
+	return c.newServerConfig(tls.VerifyClientCertIfGiven, Roles)
+}
+
+func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, roles []Role) *tls.Config {
 	return &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return c.newConfig(hello.Conn), nil },
+		MinVersion: tls.VersionTLS13,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			tlsConfig := c.newConfig(hello.Conn, roles...)
+			tlsConfig.ClientAuth = clientAuth
+			return tlsConfig, nil
+		},
 	}
 }
 
-// NewDialer returns a function that connects to route's server and completes
-// the handshake. A positive delay is added to each round trip.
+// NewClientConfig returns a configuration for a library that makes its own
+// connections to the named server. A revocation does not close them at this end.
+func (c *Credentials) NewClientConfig(serverName string) *tls.Config {
+	tlsConfig := c.newConfig(nil, RoleServer)
+	tlsConfig.ServerName = serverName
+	return tlsConfig
+}
+
+// Dial connects to a server and completes the handshake. A positive delay is
+// added to each round trip.
+func (c *Credentials) Dial(ctx context.Context, server config.Endpoint, delay time.Duration) (net.Conn, error) {
+	socket, err := connectTCP(ctx, server.Address)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig := c.newConfig(socket, RoleServer)
+	tlsConfig.ServerName = server.Name
+	connection := tls.Client(netdelay.Wrap(rpc.WrapSocket(socket), delay), tlsConfig)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		connection.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", server.Address, err)
+	}
+	return connection, nil
+}
+
+// NewDialer returns a function that calls Dial for route's first server.
 func (c *Credentials) NewDialer(route config.Route, delay time.Duration) func(context.Context) (net.Conn, error) {
 	return func(ctx context.Context) (net.Conn, error) {
-		socket, err := connectTCP(ctx, route.Server)
-		if err != nil {
-			return nil, err
-		}
-		tlsConfig := c.newConfig(socket)
-		tlsConfig.ServerName = route.ServerName
-		connection := tls.Client(netdelay.Wrap(rpc.WrapSocket(socket), delay), tlsConfig)
-		if err := connection.HandshakeContext(ctx); err != nil {
-			connection.Close()
-			return nil, fmt.Errorf("TLS handshake with %s: %w", route.Server, err)
-		}
-		return connection, nil
+		return c.Dial(ctx, config.Endpoint{Name: route.ServerName, Address: route.Server}, delay)
 	}
 }

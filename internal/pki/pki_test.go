@@ -29,8 +29,8 @@ func issueCredentials(t *testing.T, authority Authority, role Role, host string)
 	return credentials
 }
 
-// startEchoServer returns the route to a server named "store" that echoes its input.
-func startEchoServer(t *testing.T, credentials *Credentials) config.Route {
+// startEchoServer returns the endpoint of a server named "store" that echoes its input.
+func startEchoServer(t *testing.T, credentials *Credentials) config.Endpoint {
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", credentials.NewServerConfig())
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -47,7 +47,7 @@ func startEchoServer(t *testing.T, credentials *Credentials) config.Route {
 			}()
 		}
 	}()
-	return config.Route{Server: listener.Addr().String(), ServerName: "store"}
+	return config.Endpoint{Name: "store", Address: listener.Addr().String()}
 }
 
 func exchangeByte(connection net.Conn) error {
@@ -60,8 +60,8 @@ func exchangeByte(connection net.Conn) error {
 
 // dialAndExchange includes an exchange, because a TLS 1.3 client learns of its
 // rejection only at its first read.
-func dialAndExchange(t *testing.T, credentials *Credentials, route config.Route) (net.Conn, error) {
-	connection, err := credentials.NewDialer(route, 0)(t.Context())
+func dialAndExchange(t *testing.T, credentials *Credentials, endpoint config.Endpoint) (net.Conn, error) {
+	connection, err := credentials.Dial(t.Context(), endpoint, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -73,56 +73,56 @@ func dialAndExchange(t *testing.T, credentials *Credentials, route config.Route)
 func TestHandshakeChecksAuthorityRoleAndName(t *testing.T) {
 	authority := createAuthority(t)
 	server, client := issueCredentials(t, authority, RoleServer, "store"), issueCredentials(t, authority, RoleClient, "store")
-	route := startEchoServer(t, server)
-	connection, err := dialAndExchange(t, client, route)
+	endpoint := startEchoServer(t, server)
+	connection, err := dialAndExchange(t, client, endpoint)
 	require.NoError(t, err)
 	require.EqualValues(t, tls.VersionTLS13, connection.(*tls.Conn).ConnectionState().Version)
 
 	_, err = dialAndExchange(t, client, startEchoServer(t, client))
 	require.ErrorContains(t, err, "incompatible key usage", "a client certificate as a server")
-	_, err = dialAndExchange(t, server, route)
+	_, err = dialAndExchange(t, server, endpoint)
 	require.Error(t, err, "a server certificate as a client")
-	_, err = dialAndExchange(t, client, config.Route{Server: route.Server, ServerName: "other"})
+	_, err = dialAndExchange(t, client, config.Endpoint{Name: "other", Address: endpoint.Address})
 	require.ErrorContains(t, err, "not other")
 
-	foreign := *client
-	foreign.certificate = issueCredentials(t, createAuthority(t), RoleClient, "store").certificate
-	_, err = dialAndExchange(t, &foreign, route)
+	foreign := issueCredentials(t, authority, RoleClient, "other")
+	foreign.certificate.Store(issueCredentials(t, createAuthority(t), RoleClient, "store").certificate.Load())
+	_, err = dialAndExchange(t, foreign, endpoint)
 	require.Error(t, err, "another authority's certificate")
 
 	outdated := client.newConfig(nil)
-	outdated.ServerName, outdated.MinVersion, outdated.MaxVersion = route.ServerName, tls.VersionTLS12, tls.VersionTLS12
-	_, err = tls.Dial("tcp", route.Server, outdated)
+	outdated.ServerName, outdated.MinVersion, outdated.MaxVersion = endpoint.Name, tls.VersionTLS12, tls.VersionTLS12
+	_, err = tls.Dial("tcp", endpoint.Address, outdated)
 	require.ErrorContains(t, err, "protocol version")
 }
 
 func TestRevocationAppliesToOpenAndNewConnections(t *testing.T) {
 	authority := createAuthority(t)
-	route := startEchoServer(t, issueCredentials(t, authority, RoleServer, "store"))
+	endpoint := startEchoServer(t, issueCredentials(t, authority, RoleServer, "store"))
 	revoked := issueCredentials(t, authority, RoleClient, "one")
-	revokedConnection, err := dialAndExchange(t, revoked, route)
+	revokedConnection, err := dialAndExchange(t, revoked, endpoint)
 	require.NoError(t, err)
-	otherConnection, err := dialAndExchange(t, issueCredentials(t, authority, RoleClient, "two"), route)
+	otherConnection, err := dialAndExchange(t, issueCredentials(t, authority, RoleClient, "two"), endpoint)
 	require.NoError(t, err)
 
 	require.NoError(t, authority.Revoke(RoleClient, "one"))
-	_, err = dialAndExchange(t, revoked, route)
+	_, err = dialAndExchange(t, revoked, endpoint)
 	require.ErrorContains(t, err, "bad certificate")
 	_, err = revokedConnection.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 	require.NoError(t, exchangeByte(otherConnection))
 
 	replacement := issueCredentials(t, authority, RoleClient, "one")
-	_, err = dialAndExchange(t, replacement, route)
+	_, err = dialAndExchange(t, replacement, endpoint)
 	require.NoError(t, err)
 	require.NoError(t, authority.Revoke(RoleServer, "store"))
-	_, err = dialAndExchange(t, replacement, route)
+	_, err = dialAndExchange(t, replacement, endpoint)
 	require.ErrorContains(t, err, `host "store" is revoked`)
 }
 
 func TestInvalidRevocationListAdmitsNobody(t *testing.T) {
 	authority := createAuthority(t)
-	route := startEchoServer(t, issueCredentials(t, authority, RoleServer, "store"))
+	endpoint := startEchoServer(t, issueCredentials(t, authority, RoleServer, "store"))
 	client := issueCredentials(t, authority, RoleClient, "one")
 	path := client.revocations.path
 	valid, err := os.ReadFile(path)
@@ -135,11 +135,11 @@ func TestInvalidRevocationListAdmitsNobody(t *testing.T) {
 
 	for _, text := range [][]byte{nil, valid[:len(valid)/2], foreign} {
 		require.NoError(t, os.WriteFile(path, text, 0o644))
-		_, err = dialAndExchange(t, client, route)
+		_, err = dialAndExchange(t, client, endpoint)
 		require.ErrorContains(t, err, "bad certificate")
 	}
 	require.NoError(t, os.WriteFile(path, valid, 0o644))
-	_, err = dialAndExchange(t, client, route)
+	_, err = dialAndExchange(t, client, endpoint)
 	require.NoError(t, err)
 }
 

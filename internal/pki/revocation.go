@@ -23,49 +23,51 @@ type revocationChecker struct {
 	path   string
 	issuer *x509.Certificate
 
-	mutex       sync.Mutex      // guards the fields below
-	text        []byte          // the content of path that revoked was built from
-	revoked     map[string]bool // by serial number; nil before the first load
+	mutex       sync.Mutex // guards the fields below
+	text        []byte     // the content of path that list was built from; nil before the first load
+	list        RevocationList
 	connections map[net.Conn]peer
 }
 
-type peer struct{ host, serialNumber string }
+type peer struct {
+	host       Host
+	enrollment enrollmentID
+}
 
 func newRevocationChecker(path string, issuer *x509.Certificate) *revocationChecker {
 	return &revocationChecker{path: path, issuer: issuer, connections: map[net.Conn]peer{}}
 }
 
-// reloadList brings revoked up to date. The caller holds the mutex or is the
+// reloadList brings list up to date. The caller holds the mutex or is the
 // only user.
 func (r *revocationChecker) reloadList() error {
 	text, err := os.ReadFile(r.path)
-	if err != nil || (r.revoked != nil && bytes.Equal(text, r.text)) {
+	if err != nil || (r.text != nil && bytes.Equal(text, r.text)) {
 		return err
 	}
-	list, err := parseRevocationList(r.path, text, r.issuer)
+	list, err := ParseRevocationList(r.path, text, r.issuer)
 	if err != nil {
 		return err
 	}
-	r.text, r.revoked = text, map[string]bool{}
-	for _, entry := range list.RevokedCertificateEntries {
-		r.revoked[entry.SerialNumber.String()] = true
-	}
+	r.text, r.list = text, list
 	return nil
 }
 
 // admitPeer checks certificate against the current file, and registers
-// connection for later checks.
+// connection, unless it is nil, for later checks.
 func (r *revocationChecker) admitPeer(connection net.Conn, certificate *x509.Certificate) error {
-	candidate := peer{certificate.Subject.CommonName, certificate.SerialNumber.String()}
+	candidate := peer{GetHost(certificate), getEnrollmentID(certificate.SerialNumber)}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.reloadList(); err != nil {
 		return err
 	}
-	if r.revoked[candidate.serialNumber] {
-		return fmt.Errorf("the certificate of host %q is revoked", candidate.host)
+	if r.list.IsRevoked(certificate) {
+		return fmt.Errorf("the certificate of host %q is revoked", candidate.host.Name)
 	}
-	r.connections[connection] = candidate
+	if connection != nil {
+		r.connections[connection] = candidate
+	}
 	return nil
 }
 
@@ -78,8 +80,8 @@ func (r *revocationChecker) closeRevoked(logger *slog.Logger) error {
 	for connection, peer := range r.connections {
 		if isClosed(connection) {
 			delete(r.connections, connection)
-		} else if r.revoked[peer.serialNumber] {
-			logger.Warn("closing the connection of a revoked certificate", "host", peer.host)
+		} else if r.list.revoked[peer.enrollment] {
+			logger.Warn("closing the connection of a revoked certificate", "host", peer.host.Name)
 			connection.Close()
 			delete(r.connections, connection)
 		}
@@ -94,6 +96,22 @@ func isClosed(connection net.Conn) bool {
 	}
 	raw, err := socket.SyscallConn()
 	return err != nil || raw.Control(func(uintptr) {}) != nil
+}
+
+// CloseRevoked does at once what EnforceRevocations does periodically.
+func (c *Credentials) CloseRevoked(logger *slog.Logger) error {
+	return c.revocations.closeRevoked(logger)
+}
+
+// CloseConnections closes every connection to or from host.
+func (c *Credentials) CloseConnections(host Host) {
+	c.revocations.mutex.Lock()
+	defer c.revocations.mutex.Unlock()
+	for connection, peer := range c.revocations.connections {
+		if peer.host == host {
+			connection.Close()
+		}
+	}
 }
 
 // EnforceRevocations closes each connection whose peer's certificate appears in
