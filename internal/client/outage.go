@@ -1,7 +1,6 @@
 package client
 
 import (
-	"log/slog"
 	"slices"
 	"time"
 
@@ -71,6 +70,7 @@ func (c *Client) abandonCall(pending *call) bool {
 	}
 	pending.isAbandoned = true
 	c.outage.abandonedCount++
+	c.logAbandonedLocked(pending)
 	// Keep only what a retransmission needs, in memory that the caller does not own.
 	request := &pending.request
 	request.Caller.Groups = slices.Clone(request.Caller.Groups)
@@ -83,7 +83,6 @@ func (c *Client) abandonCall(pending *call) bool {
 		handle.Opener.Groups = slices.Clone(handle.Opener.Groups)
 		request.Handle = &handle
 	}
-	c.logger.Error("call timed out; calls to this volume fail until the server answers it", describeCall(request))
 	return true
 }
 
@@ -91,20 +90,5 @@ func (c *Client) settleAbandonedLocked(pending *call) {
 	if c.outage.abandonedCount--; c.outage.abandonedCount == 0 {
 		c.outage.notifyProbe()
 	}
-	if !pending.request.Op.IsMutation() {
-		return
-	}
-	outcome := "applied"
-	switch {
-	case pending.reply == nil:
-		outcome = "unknown"
-	case pending.reply.Status == protocol.StatusLate || pending.reply.Errno != 0:
-		outcome = "not applied"
-	}
-	c.logger.Warn("timed-out call settled", describeCall(&pending.request), slog.String("outcome", outcome))
-}
-
-func describeCall(request *protocol.Request) slog.Attr {
-	return slog.Group("call", "op", request.Op.String(), "uid", request.Caller.UID,
-		"base_inode", request.Target.Base.ID.Inode, "path", request.Target.Path)
+	c.logOutcomeLocked(pending)
 }
