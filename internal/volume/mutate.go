@@ -45,8 +45,9 @@ func (v *Volume) Mutate(call *Call) error {
 		call.setError(unix.EINVAL)
 		return nil
 	}
-	isAnswered := false
+	isAnswered, isDuplicate := false, true
 	result, err := call.Session.Execute(request.Slot, request.Sequence, func() (session.Result, error) {
+		isDuplicate = false
 		if v.admissions.waitForOverdue(); v.admissions.isLate(call) {
 			return session.Result{IsLate: true}, nil
 		}
@@ -71,6 +72,9 @@ func (v *Volume) Mutate(call *Call) error {
 		}
 		return result, err
 	})
+	if isDuplicate && !result.IsLate {
+		v.monitor.duplicateCount.Add(1)
+	}
 	if err == nil && !isAnswered {
 		call.setResult(result)
 	}

@@ -60,6 +60,7 @@ type Volume struct {
 	unlogged    unloggedFiles
 	pageOwners  pageOwners
 	backlog     backlog
+	monitor     monitor
 	isServing   bool
 
 	background sync.WaitGroup
@@ -200,6 +201,7 @@ func (v *Volume) runTicks() {
 		case <-ticker.C:
 		}
 		for _, expired := range v.sessions.Tick(int64(v.options.Lease / tickInterval)) {
+			v.monitor.expiryCount.Add(1)
 			v.options.Logger.Warn("session lease expired", "host", expired.Host, "mount", expired.MountName)
 			v.background.Go(func() {
 				_ = v.EndSession(expired) // an error has stopped the volume

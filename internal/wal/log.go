@@ -8,6 +8,8 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+
+	"nelmark.example/nelfs/internal/metrics"
 )
 
 // MaxRecordSize is the size limit of one record.
@@ -53,6 +55,8 @@ type Log struct {
 	options Options
 	files   files
 	durable atomic.Uint64 // End of the last durable batch; written under mutex
+
+	flushTimer, checkpointTimer metrics.Timer
 
 	// mutex guards the fields below, and is never held across I/O, or a callback other than onAppend.
 	mutex   sync.Mutex
@@ -212,6 +216,7 @@ func (l *Log) flushLocked(position Position) error {
 		batch, start, end := l.batch, l.batchStart, l.getEndLocked()
 		l.flushing, l.batchStart, l.batch, l.spare = true, end, l.spare, nil
 		l.mutex.Unlock()
+		l.flushTimer.Start()
 		var err error
 		if l.options.BeforeWrite != nil {
 			err = l.options.BeforeWrite()
@@ -219,6 +224,7 @@ func (l *Log) flushLocked(position Position) error {
 		if err == nil {
 			err = l.files.writeBatch(batch, start)
 		}
+		l.flushTimer.Stop()
 		l.mutex.Lock()
 		if err == nil {
 			l.durable.Store(end)
@@ -279,6 +285,8 @@ func (l *Log) runCheckpoint() error {
 }
 
 func (l *Log) persistSnapshot(start Position) error {
+	l.checkpointTimer.Start()
+	defer l.checkpointTimer.Stop()
 	snapshot, err := l.options.Snapshot()
 	if err != nil {
 		return err
