@@ -65,6 +65,7 @@ type harness struct {
 	// sockets holds each session's latest TCP socket, by mount name.
 	sockets         sync.Map
 	sessionCount    int
+	dialCount       atomic.Int64
 	lastConnectedAt atomic.Pointer[time.Time]
 	firstFailure    atomic.Pointer[error] // of any load; it ends every wait
 }
@@ -113,6 +114,7 @@ func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(ne
 		session := client.New(client.Options{
 			Volume: "vol0", MountName: mountName, Logger: slog.New(slog.DiscardHandler),
 			Dial: func(ctx context.Context) (net.Conn, error) {
+				h.dialCount.Add(1)
 				connection, err := dial(ctx)
 				if err != nil {
 					return nil, err
