@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/protocol"
 )
 
@@ -36,7 +38,9 @@ type Client struct {
 	cancel    context.CancelFunc
 	lossCount atomic.Uint64
 	isClosing atomic.Bool
-	stopped   chan struct{} // closed when the connection loop has returned
+	// stopConnections returns once runConnections has, which alone uses attempt until then.
+	stopConnections func()
+	attempt         uint64
 
 	// freeSlots has the slots whose last mutation is settled. readTokens bounds
 	// the other calls, so that the server never stops reading for their number.
@@ -64,6 +68,12 @@ type Client struct {
 
 // New returns a Client that connects, and reconnects, in the background.
 func New(options Options) *Client {
+	c := newClient(options)
+	c.startConnections()
+	return c
+}
+
+func newClient(options Options) *Client {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
@@ -71,7 +81,6 @@ func New(options Options) *Client {
 		options:     options,
 		logger:      options.Logger.With("volume", options.Volume),
 		instance:    rand.Uint64(),
-		stopped:     make(chan struct{}),
 		freeSlots:   make(chan uint32, protocol.SlotCount),
 		readTokens:  make(chan struct{}, maxReadCount),
 		dialTrigger: make(chan struct{}, 1),
@@ -85,8 +94,17 @@ func New(options Options) *Client {
 		c.freeSlots <- slot
 	}
 	c.startMonitoring()
-	go c.runConnections()
 	return c
+}
+
+func (c *Client) startConnections() {
+	ctx, cancel := context.WithCancel(c.ctx)
+	var loop sync.WaitGroup
+	loop.Go(func() { c.runConnections(ctx) })
+	c.stopConnections = func() {
+		cancel()
+		loop.Wait()
+	}
 }
 
 // goodbyeTimeout bounds Close. If it passes, the session ends with its lease.
@@ -106,7 +124,12 @@ func (c *Client) Close() {
 		}
 	}
 	c.cancel()
-	<-c.stopped
+	c.stopConnections()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, pending := range c.calls {
+		c.finishLocked(pending, nil, unix.EIO)
+	}
 }
 
 // trigger wakes the receiver of a channel with capacity one, without blocking.

@@ -21,20 +21,23 @@ const (
 	maxIdleBackoff = 2 * time.Second
 )
 
-// runConnections keeps one connection open until Close.
-func (c *Client) runConnections() {
-	defer close(c.stopped)
+// runConnections keeps one connection open until Close, or until ctx ends.
+func (c *Client) runConnections(ctx context.Context) {
 	backoff, lastFailure := minBackoff, ""
-	for attempt := uint64(1); !c.isClosing.Load(); attempt++ {
-		connection, err := c.connect(attempt)
+	isRunning := func() bool { return !c.isClosing.Load() && ctx.Err() == nil }
+	for isRunning() {
+		c.attempt++
+		connection, err := c.connect(ctx, c.attempt)
 		if err == nil {
 			if lastFailure != "" {
 				c.logger.Info("connected")
 			}
+			stop := context.AfterFunc(ctx, connection.stream.Close)
 			err = c.serveConnection(connection)
+			stop()
 			backoff, lastFailure = minBackoff, ""
 		}
-		if !c.isClosing.Load() && err.Error() != lastFailure {
+		if isRunning() && err.Error() != lastFailure {
 			lastFailure = err.Error()
 			c.logger.Warn("no connection to the server; retrying", "error", err)
 		}
@@ -51,19 +54,14 @@ func (c *Client) runConnections() {
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
 		case <-c.dialTrigger:
 			backoff = minBackoff
-		case <-c.ctx.Done():
+		case <-ctx.Done():
 		}
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, pending := range c.calls {
-		c.finishLocked(pending, nil, unix.EIO)
 	}
 }
 
 // connect dials the server and exchanges Hello and Welcome.
-func (c *Client) connect(attempt uint64) (*connection, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, silenceTimeout)
+func (c *Client) connect(ctx context.Context, attempt uint64) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
 	socket, err := c.options.Dial(ctx)
 	if err != nil {
