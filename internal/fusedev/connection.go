@@ -49,6 +49,11 @@ type Connection struct {
 	// releases, and exclusively to replace releases.
 	receiveMu sync.RWMutex
 	releases  *sync.WaitGroup // unfinished RELEASE requests
+
+	// These serve a handoff to another process.
+	gate            gate
+	unansweredCount atomic.Int32 // requests that were read from /dev/fuse
+	initRequest     []byte
 }
 
 // New opens a connection that is not mounted yet.
@@ -61,6 +66,10 @@ func New(fileSystem fuse.RawFileSystem, options Options) (*Connection, error) {
 	if canUseRings(&options) {
 		options.Protocol.ExtraCapabilities |= fuse.CAP_OVER_IO_URING
 	}
+	return newConnection(fileSystem, options, descriptor), nil
+}
+
+func newConnection(fileSystem fuse.RawFileSystem, options Options, descriptor int) *Connection {
 	options.Protocol.MaxWrite = MaxDataSize
 	options.Protocol.Logger = slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn)
 	c := &Connection{
@@ -70,10 +79,11 @@ func New(fileSystem fuse.RawFileSystem, options Options) (*Connection, error) {
 		server:       fuse.NewProtocolServer(fileSystem, &options.Protocol),
 		done:         make(chan struct{}),
 		releases:     new(sync.WaitGroup),
+		gate:         newGate(),
 	}
 	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
 	c.rings.connection = c
-	return c, nil
+	return c
 }
 
 // Mount mounts the file system for all users and starts serving it.

@@ -53,11 +53,12 @@ const (
 	receivedRequest
 )
 
-func newEntry(q *queue) (*entry, error) {
+// newEntry maps an entry at address, or anywhere if that is zero.
+func newEntry(q *queue, address uintptr) (*entry, error) {
 	pageSize := os.Getpagesize()
-	memory, err := unix.Mmap(-1, 0, pageSize+MaxDataSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	memory, err := mapEntryMemory(address)
 	if err != nil {
-		return nil, os.NewSyscallError("mmap", err)
+		return nil, err
 	}
 	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // fails if there are none anyway
 	e := &entry{queue: q, memory: memory, header: (*entryHeader)(unsafe.Pointer(&memory[0])), payload: memory[pageSize:]}

@@ -109,6 +109,7 @@ func (c *Connection) receiveLocked(input *buffer) (next request, err error) {
 		if err == nil {
 			next.message = input[:size]
 			c.countReleaseLocked(&next)
+			c.unansweredCount.Add(1)
 		}
 		return err
 	})
@@ -130,13 +131,13 @@ func (c *Connection) dispatchRequest(next request, input, output [][]byte) int {
 	if header := next.getHeader(); header.NodeId == fuse.FUSE_ROOT_ID {
 		header.NodeId = RootID
 	}
-	size, _ := c.server.HandleRequest(input, output)
-	return size
+	return c.passGate(next.getHeader(), input, output)
 }
 
 // handleRequest answers a request from /dev/fuse. output may be the request's
 // buffer: go-fuse has copied all that it needs before it writes any.
 func (c *Connection) handleRequest(next request, output *buffer) {
+	defer c.unansweredCount.Add(-1)
 	opcode := next.getHeader().Opcode
 	size := c.dispatchRequest(next, [][]byte{next.message}, [][]byte{output[:]})
 	if size == 0 {

@@ -127,6 +127,9 @@ func (p *processor) runDispatcher(started chan<- error) {
 }
 
 func (p *processor) submit(e *entry, command uint32) {
+	if e.queue.withhold(e, command) {
+		return
+	}
 	submission := e.prepareCommand(command)
 	p.entries[submission.UserData] = e
 	p.ring.Enqueue(&submission)

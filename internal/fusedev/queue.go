@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +25,7 @@ type queue struct {
 	entries      []*entry
 	handlerCount int // entries in the state receivedRequest
 	workerCount  int
+	collection   *collection // nil except during a pause
 	// The current sweep waits for awaitedCount events: its last kick, and each awaited entry.
 	awaitedCount int
 	lastKick     uint64
@@ -33,7 +35,7 @@ type queue struct {
 
 // addEntry runs on the dispatcher. The caller has added to rings.entryCount.
 func (q *queue) addEntry() {
-	e, err := newEntry(q)
+	e, err := newEntry(q, 0)
 	if err != nil {
 		q.rings.connection.options.Logger.Error("cannot add an io_uring entry", "cpu", q.processor.cpu, "error", err)
 		q.rings.entryCount.Done()
@@ -56,7 +58,7 @@ func (q *queue) removeEntry(e *entry, cause unix.Errno) {
 	q.entries = slices.DeleteFunc(q.entries, func(other *entry) bool { return other == e })
 	q.endWaitLocked(&e.isAwaited)
 	q.mu.Unlock()
-	_ = unix.Munmap(e.memory) // it is a whole mapping
+	_ = unix.MunmapPtr(unsafe.Pointer(e.header), uintptr(len(e.memory))) // it is a whole mapping
 	q.rings.entryCount.Done()
 }
 

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -33,6 +32,8 @@ type ringSet struct {
 	queues        []*queue
 	probeThreadID atomic.Uint32 // the thread whose LOOKUP finds the probe file
 	isActive      atomic.Bool   // the kernel uses the rings
+
+	inheritedWatchList *os.File // has the probe's watch, if another process created that
 }
 
 // openWatchList returns the inotify descriptor whose watches keep the probe
@@ -56,29 +57,43 @@ func canUseRings(options *Options) bool {
 
 // start registers an entry for each CPU. The kernel holds requests back until then.
 func (r *ringSet) start() error {
-	err := r.connection.useDevice(func(descriptor int) (err error) {
-		r.descriptor, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
-		return err
-	})
-	if err != nil {
+	if err := r.createQueues(); err != nil {
 		return err
 	}
-	processors, _ := startProcessors()
-	r.entryCount.Add(len(processors))
-	for _, p := range processors {
-		q := &queue{rings: r, processor: p}
-		r.queues = append(r.queues, q)
-		p.post(q.addEntry)
-	}
-	go func() {
-		r.entryCount.Wait()
-		unix.Close(r.descriptor)
-	}()
+	r.fillEmptyQueues()
 	if err := r.createProbe(); err != nil {
 		return err
 	}
 	r.drainQueues() // kicks have had no effect so far
 	return nil
+}
+
+func (r *ringSet) createQueues() error {
+	processors, err := startProcessors()
+	if err != nil {
+		return err
+	}
+	for _, p := range processors {
+		r.queues = append(r.queues, &queue{rings: r, processor: p})
+	}
+	return r.connection.useDevice(func(descriptor int) (err error) {
+		r.descriptor, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+		return err
+	})
+}
+
+// fillEmptyQueues registers a first entry where there is none. No dispatcher uses the queues yet.
+func (r *ringSet) fillEmptyQueues() {
+	for _, q := range r.queues {
+		if len(q.entries) == 0 {
+			r.entryCount.Add(1)
+			q.processor.post(q.addEntry)
+		}
+	}
+	go func() {
+		r.entryCount.Wait()
+		unix.Close(r.descriptor)
+	}()
 }
 
 func (r *ringSet) createProbe() error {
@@ -133,9 +148,7 @@ func (c *Connection) watchForInterrupt(header fuse.InHeader) (stop func()) {
 			case <-time.After(delay):
 			}
 			if caller.IsUninterruptible(header.Pid) {
-				interrupt := fuse.InterruptIn{InHeader: fuse.InHeader{Opcode: interruptOpcode}, Unique: header.Unique}
-				message := unsafe.Slice((*byte)(unsafe.Pointer(&interrupt)), unsafe.Sizeof(interrupt))
-				c.server.HandleRequest([][]byte{message}, [][]byte{make([]byte, outHeaderSize)})
+				c.interruptHandler(header.Unique)
 			}
 		}
 	}()
