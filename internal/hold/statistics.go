@@ -36,3 +36,19 @@ func (a *Account) WaitForPageLease() {
 		time.Sleep(time.Until(a.openedAt.Add(time.Duration(a.lastHeard.Load()) + pageTimeout)))
 	}
 }
+
+// FindSessions returns the sessions that hold file as kind.
+func (t *Table) FindSessions(file protocol.FileID, kind protocol.HoldSet) (sessions []uint64) {
+	isHolder := map[*holder]bool{}
+	for _, account := range t.FindAccounts(file, kind) {
+		isHolder[account.holder] = true
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for session, candidate := range t.bySession {
+		if isHolder[candidate] {
+			sessions = append(sessions, session)
+		}
+	}
+	return sessions
+}

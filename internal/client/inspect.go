@@ -1,0 +1,38 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// State describes a Client.
+type State struct {
+	Volume, Server string
+	Path           string // local path of the volume's root
+	IsConnected    bool
+	// PendingCount is the unanswered calls, of which AbandonedCount have timed out.
+	PendingCount, AbandonedCount int
+	BusySlotCount, HoldCount     int
+	RetainedSize                 int // bytes that were acknowledged and are not yet durable
+}
+
+// ListClients returns the state of each open Client, in the order of their volumes.
+func (m *Monitor) ListClients() (states []State) {
+	for listed := range m.clients.Range {
+		states = append(states, listed.(*Client).readState())
+	}
+	slices.SortFunc(states, func(a, b State) int { return cmp.Compare(a.Volume, b.Volume) })
+	return states
+}
+
+func (c *Client) readState() State {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return State{
+		Volume: c.options.Volume, Server: c.diagnostics.server, Path: c.findPathLocked(&protocol.Location{}), IsConnected: c.connection != nil,
+		PendingCount: len(c.calls), AbandonedCount: len(c.diagnostics.abandoned), BusySlotCount: protocol.SlotCount - len(c.freeSlots),
+		HoldCount: len(c.holds.counts), RetainedSize: c.retainedSize,
+	}
+}

@@ -1,0 +1,149 @@
+package volume
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/filelock"
+	"nelmark.example/nelfs/internal/metrics"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/session"
+	"nelmark.example/nelfs/internal/tree"
+	"nelmark.example/nelfs/internal/wal"
+)
+
+// This file answers administrators. It takes no lock on a name or inode, so it
+// works while calls hang, and its results may be a moment old.
+
+// Statistics describe a volume. The counters start when it is opened.
+type Statistics struct {
+	Calls *metrics.Counts
+	Log   wal.Statistics
+	Usage protocol.Usage
+
+	SessionCount, ConnectedCount, BusySlotCount int
+	HoldCount                                   int64
+	OrphanCount, LockCount, LockWaitCount       int
+	DuplicateCount, ExpiryCount, EvictionCount  uint64
+}
+
+// ReadStatistics takes time linear in the number of sessions and orphans.
+func (v *Volume) ReadStatistics() Statistics {
+	statistics := Statistics{
+		Calls: v.monitor.calls.ReadCounts(), Log: v.log.ReadStatistics(), OrphanCount: len(v.orphans.List()),
+		DuplicateCount: v.monitor.duplicateCount.Load(), ExpiryCount: v.monitor.expiryCount.Load(), EvictionCount: v.monitor.evictionCount.Load(),
+	}
+	statistics.LockCount, statistics.LockWaitCount = v.fileLocks.Count()
+	if usage, err := v.tree.GetUsage(); err == nil {
+		statistics.Usage = *usage
+	}
+	for _, state := range v.ListSessions() {
+		statistics.SessionCount++
+		statistics.BusySlotCount += state.BusySlotCount
+		statistics.HoldCount += state.HoldCount
+		if state.IsConnected {
+			statistics.ConnectedCount++
+		}
+	}
+	return statistics
+}
+
+// GetFlushAge returns how long the log's running flush has taken, or zero.
+func (v *Volume) GetFlushAge() time.Duration { return v.log.ReadStatistics().FlushAge }
+
+// WatchCalls passes each answered call to watcher, which must not block, until stop is called.
+func (v *Volume) WatchCalls(watcher func(*session.Session, metrics.Call)) (stop func()) {
+	return v.monitor.calls.Watch(watcher)
+}
+
+// SessionState describes a session.
+type SessionState struct {
+	*session.Session
+	IsConnected              bool
+	Silence                  time.Duration // since the client was last heard
+	BusySlotCount, LockCount int
+	HoldCount                int64
+}
+
+// ListSessions returns every session.
+func (v *Volume) ListSessions() []SessionState {
+	sessions := v.sessions.List()
+	states := make([]SessionState, len(sessions))
+	for index, listed := range sessions {
+		activity, account := listed.ReadActivity(), v.holds.GetAccount(listed.ID)
+		states[index] = SessionState{
+			Session: listed, IsConnected: account.IsConnected(), Silence: time.Duration(activity.IdleTicks) * tickInterval,
+			BusySlotCount: activity.BusySlotCount, LockCount: v.fileLocks.CountLocks(listed.ID), HoldCount: account.GetCount(),
+		}
+	}
+	return states
+}
+
+// ListLocks returns the locks that are held, and the requests that wait.
+func (v *Volume) ListLocks() (held, waiting []filelock.Held) {
+	return v.fileLocks.ListLocks(), v.fileLocks.ListWaiting()
+}
+
+// FindHolders returns, by session ID, how clients use file. isComplete is false
+// while a session that outlived a restart has not said what it holds.
+func (v *Volume) FindHolders(file protocol.FileID) (holders map[uint64]protocol.HoldSet, isComplete bool) {
+	holders = map[uint64]protocol.HoldSet{}
+	for kind := protocol.HoldReference; kind <= protocol.HoldPages; kind <<= 1 {
+		for _, id := range v.holds.FindSessions(file, kind) {
+			holders[id] |= kind
+		}
+	}
+	return holders, v.holds.IsComplete()
+}
+
+// FindFile looks up a path below the root with the server's privilege, and follows no symlink.
+func (v *Volume) FindFile(path string) (id protocol.FileID, err error) {
+	file, err := v.tree.OpenFile(v.tree.Root, unix.O_PATH)
+	for _, name := range slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" }) {
+		if err = cmp.Or(err, checkName(name)); err != nil {
+			break
+		}
+		var child *tree.File
+		child, err = v.tree.OpenChild(file, name)
+		file.Close()
+		file = child
+	}
+	defer file.Close()
+	if err != nil {
+		return id, err
+	}
+	return file.ID, nil
+}
+
+// FindPath returns one of the file's paths below the root. If it has none that
+// the kernel's name cache knows, the result gives its inode number.
+func (v *Volume) FindPath(id protocol.FileID) string {
+	if id == (protocol.FileID{}) || id == v.tree.Root {
+		return ""
+	}
+	root, _ := v.readKernelPath(v.tree.Root)
+	path, err := v.readKernelPath(id)
+	if relative, relativeErr := filepath.Rel(root, path); cmp.Or(err, relativeErr) == nil && filepath.IsLocal(relative) {
+		return relative
+	}
+	if err != nil || v.orphans.Contains(id) {
+		return fmt.Sprintf("<deleted inode %d>", id.Inode)
+	}
+	return fmt.Sprintf("<inode %d>", id.Inode)
+}
+
+func (v *Volume) readKernelPath(id protocol.FileID) (string, error) {
+	file, err := v.tree.OpenFile(id, unix.O_PATH)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	return os.Readlink(file.GetPath())
+}
