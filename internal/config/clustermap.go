@@ -25,6 +25,8 @@ type ClusterMap struct {
 	// Authority names the server that signs the map. It is empty in a map that
 	// is written by hand, which no process replaces.
 	Authority string `toml:"authority,omitempty"`
+	// CertificateLifetime applies to the certificates that the authority issues.
+	CertificateLifetime Duration `toml:"certificate_lifetime,omitempty"`
 	// RootHosts are the clients whose root user no server squashes.
 	RootHosts []string `toml:"root_hosts,omitempty"`
 	// Coordinators name the servers that embed etcd, unless EtcdEndpoints
@@ -40,6 +42,8 @@ type ClusterMap struct {
 // MapServer describes one server. Its key is the name in its certificate.
 type MapServer struct {
 	Address string `toml:"address"` // HOST:PORT
+	// IsRevoked marks a server whose replacement has not joined yet.
+	IsRevoked bool `toml:"revoked,omitempty"`
 	// Volumes are served in addition to those of the server's own file.
 	Volumes map[string]ServerVolume `toml:"volumes,omitempty"`
 }
@@ -64,6 +68,22 @@ func GetControlAddress(address string) string {
 	host, port, _ := net.SplitHostPort(address)
 	number, _ := strconv.Atoi(port)
 	return net.JoinHostPort(host, strconv.Itoa(number+1))
+}
+
+// Clone returns a copy that shares nothing with m, and has no nil map.
+func (m ClusterMap) Clone() ClusterMap {
+	clone := m
+	clone.RootHosts, clone.Coordinators, clone.EtcdEndpoints = slices.Clone(m.RootHosts), slices.Clone(m.Coordinators), slices.Clone(m.EtcdEndpoints)
+	clone.Servers, clone.Volumes = map[string]MapServer{}, map[string]Route{}
+	for name, server := range m.Servers {
+		server.Volumes = maps.Collect(maps.All(server.Volumes))
+		clone.Servers[name] = server
+	}
+	for name, route := range m.Volumes {
+		route.Servers = slices.Clone(route.Servers)
+		clone.Volumes[name] = route
+	}
+	return clone
 }
 
 // GetEndpoint returns the endpoint of the named server.
@@ -140,7 +160,7 @@ func (m ClusterMap) validateServers(source Source) error {
 	if len(m.Servers) == 0 {
 		return source.WrapError("servers", errors.New("at least one [servers.NAME] table is required"))
 	}
-	errs := []error{source.WrapError("coordinators", m.checkServerNames(m.Coordinators))}
+	errs := []error{source.WrapError("coordinators", m.checkServerNames(m.Coordinators)), source.CheckDuration("certificate_lifetime", m.CertificateLifetime)}
 	if m.Authority != "" {
 		errs = append(errs, source.WrapError("authority", m.checkServerNames([]string{m.Authority})))
 	}

@@ -25,7 +25,7 @@ func LoadMount(file string) (*Mount, error) {
 	}
 	mount.Source = source
 	if mount.Mountpoint != "" { // mount.nelfs is given its own.
-		mount.Mountpoint = source.getAbsolutePath(mount.Mountpoint)
+		mount.Mountpoint = source.GetAbsolutePath(mount.Mountpoint)
 	}
 	if err := errors.Join(
 		source.resolvePath("cluster_map", &mount.ClusterMapFile, checkReadable),

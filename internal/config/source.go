@@ -114,7 +114,8 @@ func (s Source) WrapError(key string, cause error) error {
 
 var errRequired = errors.New("a value is required")
 
-func (s Source) getAbsolutePath(path string) string {
+// GetAbsolutePath resolves a path that is relative to the file.
+func (s Source) GetAbsolutePath(path string) string {
 	if filepath.IsAbs(path) {
 		return filepath.Clean(path)
 	}
@@ -126,7 +127,7 @@ func (s Source) resolvePath(key string, path *string, checks ...func(string) err
 	if *path == "" {
 		return s.WrapError(key, errRequired)
 	}
-	*path = s.getAbsolutePath(*path)
+	*path = s.GetAbsolutePath(*path)
 	for _, check := range checks {
 		if err := check(*path); err != nil {
 			return s.WrapError(key, err)

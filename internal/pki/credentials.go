@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -50,9 +51,18 @@ func (c *Credentials) ReloadCertificate() error {
 }
 
 func (c *Credentials) loadCertificate(source config.Source, role Role) error {
-	leaf, err := ReadCertificate(c.Files.Certificate)
+	// One read of a file that holds both keeps them consistent during a renewal.
+	text, err := os.ReadFile(c.Files.Certificate)
+	keyText := text
+	if err == nil && c.Files.Key != c.Files.Certificate {
+		keyText, err = os.ReadFile(c.Files.Key)
+	}
 	if err != nil {
-		return source.WrapError("tls.certificate", err)
+		return source.WrapError("tls", err)
+	}
+	leaf, err := x509.ParseCertificate(DecodePEM(text))
+	if err != nil {
+		return source.WrapError("tls.certificate", fmt.Errorf("%s is not a PEM certificate: %w", c.Files.Certificate, err))
 	}
 	if GetRole(leaf) != role {
 		err = fmt.Errorf("its role is %q", GetRole(leaf))
@@ -62,7 +72,7 @@ func (c *Credentials) loadCertificate(source config.Source, role Role) error {
 	if err != nil {
 		return source.WrapError("tls.certificate", fmt.Errorf("%s is not a valid %s certificate: %w", c.Files.Certificate, role, err))
 	}
-	pair, err := tls.LoadX509KeyPair(c.Files.Certificate, c.Files.Key)
+	pair, err := tls.X509KeyPair(text, keyText)
 	if err != nil {
 		return source.WrapError("tls.key", err)
 	}

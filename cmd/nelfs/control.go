@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"nelmark.example/nelfs/internal/authority"
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/control"
+	"nelmark.example/nelfs/internal/pki"
+)
+
+// startControl serves a server's control API until ctx ends. It first updates
+// settings.ClusterMap from the other servers, so that a server that was down
+// admits no host that was revoked meanwhile.
+func startControl(ctx context.Context, settings *config.Server, credentials *pki.Credentials, logger *slog.Logger) (_ *control.Server, err error) {
+	var follower *control.Follower
+	if settings.ClusterMapFile != "" {
+		if follower, err = control.NewFollower(settings.ClusterMapFile, credentials, logger); err != nil {
+			return nil, err
+		}
+		follower.CatchUp(ctx)
+		settings.ClusterMap = follower.GetMap().ClusterMap
+	}
+	server := control.NewServer(credentials, follower)
+	if settings.AuthorityDirectory != "" {
+		if err := authority.Register(server, settings.AuthorityDirectory, logger); err != nil {
+			return nil, settings.Source.WrapError("authority_directory", err)
+		}
+	}
+	listener, err := net.Listen("tcp", config.GetControlAddress(settings.Listen))
+	if err != nil {
+		return nil, settings.Source.WrapError("listen", fmt.Errorf("%w; the control API needs the port after this one", err))
+	}
+	go server.Serve(ctx, listener, logger)
+	// An administrator's certificate on this host is renewed even if no command uses it.
+	if admin, err := control.LoadAdmin(settings.Source.GetAbsolutePath("admin.toml"), logger); err == nil {
+		go admin.Follow(ctx, admin.GetMap().ClusterMap, func(config.ClusterMap) {})
+	}
+	return server, nil
+}
+
+// followServerMap is followClusterMap for a server. After onChange, it closes the
+// connections of each host that gained or lost root, which then reconnects.
+func followServerMap(ctx context.Context, server *control.Server, known config.ClusterMap, credentials *pki.Credentials, onChange func(config.ClusterMap)) {
+	if server.Follower == nil {
+		return
+	}
+	server.Follower.Follow(ctx, known, func(current config.ClusterMap) {
+		onChange(current)
+		for _, name := range slices.Concat(known.RootHosts, current.RootHosts) {
+			if slices.Contains(known.RootHosts, name) != slices.Contains(current.RootHosts, name) {
+				credentials.CloseConnections(pki.Host{Role: pki.RoleClient, Name: name})
+			}
+		}
+		known = current
+	})
+}
+
+// followClusterMap runs control.Follower.Follow for the map in file.
+func followClusterMap(ctx context.Context, file string, known config.ClusterMap, credentials *pki.Credentials, logger *slog.Logger, onChange func(config.ClusterMap)) {
+	follower, err := control.NewFollower(file, credentials, logger)
+	if err != nil {
+		logger.Error("the cluster map and the certificate are not refreshed; correct the file and restart", "error", err)
+		return
+	}
+	follower.Follow(ctx, known, onChange)
+}
+
+// addFollowerFlag adds --config for the administrator file. The result loads that
+// file, and brings its map and certificate up to date.
+func addFollowerFlag(command *cobra.Command) func() (*control.Follower, error) {
+	path := addConfigFlag(command, "admin.toml")
+	return func() (*control.Follower, error) {
+		ctx, logger := rootCommand.Context(), slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+		follower, err := control.LoadAdmin(*path, logger)
+		if err != nil {
+			return nil, err
+		}
+		follower.CatchUp(ctx)
+		if err := follower.Renew(ctx); err != nil {
+			logger.Warn("cannot renew the administrator's certificate", "error", err)
+		}
+		return follower, nil
+	}
+}
+
+// addAdminFlag is addFollowerFlag for a command that leaves the map as it is.
+func addAdminFlag(command *cobra.Command) func() (*control.Client, error) {
+	load := addFollowerFlag(command)
+	return func() (*control.Client, error) {
+		follower, err := load()
+		if err != nil {
+			return nil, err
+		}
+		return follower.NewClient(), nil
+	}
+}

@@ -1,0 +1,158 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync"
+	"time"
+
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/pki"
+)
+
+// filePollInterval is how often Follow looks for changes that another process made.
+const filePollInterval = time.Second
+
+// Follower keeps one host's copy of the cluster map current. Several processes
+// can follow the same file: each replaces it under flock on its directory, and
+// only with a later version.
+type Follower struct {
+	file        string
+	credentials *pki.Credentials
+	logger      *slog.Logger
+
+	mutex sync.Mutex // guards the fields below; taken after the flock
+	text  []byte     // the content of file that current was built from
+	// current is never modified in place. If its signature is invalid, it has no
+	// Text and its Version is 0, so that any signed map replaces it.
+	current SignedMap
+	changed chan struct{} // closed when current is replaced
+}
+
+// NewFollower reads the cluster map in file.
+func NewFollower(file string, credentials *pki.Credentials, logger *slog.Logger) (*Follower, error) {
+	f := &Follower{file: file, credentials: credentials, logger: logger, changed: make(chan struct{})}
+	return f, f.reload()
+}
+
+// GetMap returns the current map, which the caller must not modify.
+func (f *Follower) GetMap() SignedMap {
+	current, _ := f.subscribe()
+	return current
+}
+
+// NewClient returns a client for the current map.
+func (f *Follower) NewClient() *Client { return NewClient(f.credentials, f.GetMap().ClusterMap) }
+
+func (f *Follower) subscribe() (SignedMap, <-chan struct{}) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.current, f.changed
+}
+
+// reload brings current up to date with the file.
+func (f *Follower) reload() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	text, err := os.ReadFile(f.file)
+	if err != nil || (f.text != nil && bytes.Equal(text, f.text)) {
+		return err
+	}
+	current, verifyErr := VerifyMap(f.credentials.Issuer, text)
+	if verifyErr != nil {
+		if current.ClusterMap, err = config.LoadClusterMap(f.file); err != nil {
+			return err
+		}
+		if current.Version = 0; current.Authority != "" {
+			f.logger.Warn("the next map from a server replaces this one", "file", f.file, "error", verifyErr)
+		}
+	}
+	f.text, f.current = text, current
+	close(f.changed)
+	f.changed = make(chan struct{})
+	return nil
+}
+
+// Install stores a signed map unless this host has it or a later one. When it
+// returns nil, no connection of a host that the map revokes is open.
+func (f *Follower) Install(text []byte) error {
+	signed, err := VerifyMap(f.credentials.Issuer, text)
+	if err != nil {
+		return err
+	}
+	lock, err := pki.LockDirectory(filepath.Dir(f.file))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	isDamaged := f.reload() != nil
+	switch current := f.GetMap(); {
+	case signed.Version > current.Version, signed.Version == current.Version && isDamaged:
+		if err := signed.Store(f.file, f.credentials.Files.RevocationList); err != nil {
+			return err
+		}
+		if err := f.reload(); err != nil {
+			return err
+		}
+	case signed.Version == current.Version && !bytes.Equal(text, current.Text):
+		return fmt.Errorf("this host has another cluster map with version %d, so the authority was restored while it was unreachable; "+
+			"repeat the changes that the authority lacks", signed.Version)
+	}
+	return f.credentials.CloseRevoked(f.logger)
+}
+
+// mapRequest asks for a map whose version exceeds After, within Wait. The reply
+// is its text, or null.
+type mapRequest struct {
+	After uint64
+	Wait  time.Duration
+}
+
+func (f *Follower) serveMap(request *http.Request, input mapRequest) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(request.Context(), min(input.Wait, maxMapWait))
+	defer cancel()
+	for {
+		current, changed := f.subscribe()
+		if current.Version > input.After {
+			return current.Text, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, nil
+		}
+	}
+}
+
+// Follow refreshes the map and renews this host's certificate until ctx ends. It
+// calls onChange, one call at a time, with each map that differs from the
+// previous one, starting from known.
+func (f *Follower) Follow(ctx context.Context, known config.ClusterMap, onChange func(config.ClusterMap)) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { f.repeat(ctx, "refresh the cluster map", 0, f.fetchNext) })
+	group.Go(func() {
+		f.repeat(ctx, "renew this host's certificate", filePollInterval, func(ctx context.Context, _ int) error { return f.Renew(ctx) })
+	})
+	group.Go(func() {
+		f.repeat(ctx, "read the cluster map", filePollInterval, func(context.Context, int) error { return f.reload() })
+	})
+	for ctx.Err() == nil {
+		current, changed := f.subscribe()
+		if !reflect.DeepEqual(current.ClusterMap, known) {
+			known = current.ClusterMap
+			f.logger.Info("the cluster map changed", "version", known.Version, "servers", len(known.Servers), "volumes", len(known.Volumes))
+			onChange(known)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
