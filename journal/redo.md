@@ -43,7 +43,9 @@ Executing after the flush, in the background, would turn ENOSPC into an error at
 
 The mark's end is one record each second for all idle files, and not a call at close. So closing a file whose writes are already durable costs no round trip.
 
-On a nearly full disk a write is synced and removes its mark. The independent check found that a replayed write did so too, after which the server took the later ones for present and acknowledged them. A replay now always keeps the mark. A replay that fails also removes it, and a reset connection would have hidden that error. So a failure now forfeits the session's whole replay, in the log. Reporting it for each file would spare the other files, but on a full disk they fail too. A second power loss between the failure's record and the forfeit's would still hide it; closing that needs both in one record.
+On a nearly full disk a write is synced and removes its mark. The independent check found that a replayed write did so too, after which the server took the later ones for present and acknowledged them. A replay now always keeps the mark. A replay that fails also removes it, and a reset connection would have hidden that error. So a failure now forfeits the session's whole replay, in the log. Reporting it for each file would spare the other files, but on a full disk they fail too. A second power loss between the failure's record and the forfeit's still hid it. The first idea was to put both in one record. The simpler rule is that a write which wrote nothing leaves the mark alone, and that a synced write keeps it too: the replay then starts again after any crash, and needs no special case. The test crashes at `replay-failed`, and failed before this change.
+
+Redo takes changes in the order of their outcomes, so it could come to a create before the concurrent rmdir that had freed the last inode, get ENOSPC, and refuse to start. A reserve of 512 inodes would cost that many creates at each recovery. Instead a creation syncs the tree while fewer than 1,024 inodes are free, as writes do on a nearly full disk.
 
 ## Both designs, measured
 

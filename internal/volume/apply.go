@@ -195,6 +195,7 @@ func (e *execution) makeRecord(callErr error) *record {
 	case e.setsMark && callErr == nil && (e.op != protocol.OpWrite || e.count == e.length):
 		size, _ := e.getFinalSize()
 		end.mark = &mark{file: e.file, session: e.id.session, size: size, modifyTime: e.time}
+	case e.op == protocol.OpWrite && e.count == 0: // the mark still describes the file
 	case e.file != protocol.FileID{} && e.op != protocol.OpMakeNode:
 		end.mark = &mark{file: e.file}
 	}

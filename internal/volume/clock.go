@@ -37,6 +37,12 @@ func (c fileClock) read() (protocol.Timestamp, error) {
 	return file.Attributes.ModifyTime, err
 }
 
+// hasLoggedTime reports whether the intent's time replaces the kernel's. A synced
+// change needs none, but a write gets it anyway, so that it can carry a mark.
+func (i *intent) hasLoggedTime() bool {
+	return !i.isSynced || i.op == protocol.OpWrite && !i.isAppendOnly
+}
+
 // getTimes returns the times that a successful intent leaves on its file.
 func (i *intent) getTimes() (accessTime, modifyTime protocol.Timestamp) {
 	resolve := func(t protocol.Timestamp) protocol.Timestamp {
@@ -48,7 +54,7 @@ func (i *intent) getTimes() (accessTime, modifyTime protocol.Timestamp) {
 	switch {
 	case i.change.Mask == protocol.ChangeSize && i.change.Size != i.priorSize: // XFS commits the size before the mtime
 		return timeOmitted, i.time
-	case i.isSynced && !i.setsMark: // the kernel's own times are durable
+	case !i.hasLoggedTime():
 	case i.isCreation():
 		return i.time, i.time
 	case i.op == protocol.OpWrite, i.change.Mask == protocol.ChangeSize:

@@ -12,6 +12,10 @@ import (
 	"nelmark.example/nelfs/internal/tree"
 )
 
+// minRedoInodeCount is the number of free inodes below which a creation syncs the
+// tree. Redo may come to it before a concurrent removal that freed its inode.
+const minRedoInodeCount = 1024
+
 func prepareCreate(p *plan) error {
 	request := p.call.Request
 	if request.Target.Path == "" {
@@ -81,6 +85,11 @@ func (p *plan) prepareNewFile(check, create func() error) error {
 	if p.call.Account.IsFull() {
 		return unix.ENFILE
 	}
+	usage, err := p.volume.tree.GetUsage()
+	if err != nil {
+		return err
+	}
+	p.isShortOfInodes = usage.FileCount != 0 && usage.FreeFileCount < minRedoInodeCount
 	p.intent.mode, p.intent.umask = p.call.Request.Mode, p.call.Request.Umask&0o777
 	return p.call.runAsUser(func(isFinal bool) error {
 		if err := check(); err != nil || !isFinal || create == nil {

@@ -88,8 +88,11 @@ func (v *Volume) Replay(call *Call) {
 		}
 	case replayed == nil || m.session != writer.ID || request.Offset < m.size: // the file has it
 	case !v.replayWrite(call):
-		// The failure has removed the mark, so a repetition would count as present.
-		// The forfeit reports it, even if this reply is lost.
+		// The file keeps its mark, so after a crash here the replay starts again.
+		// The forfeit reports the failure, even if this reply is lost.
+		if err := v.step("replay-failed"); err != nil {
+			_ = v.fail(err)
+		}
 		v.forfeitReplayLocked(writer)
 		call.setError(unix.EIO)
 	}

@@ -127,7 +127,7 @@ func (v *Volume) completeIntent(p *plan) (err error) {
 	_, changesData := in.getFinalSize()
 	in.credentials = p.getCredentials()
 	in.isSynced = in.isSynced || changesData && p.hasSideEffects
-	in.setsMark = changesData && (!in.isSynced || request.Op == protocol.OpReplay) && request.Flags&protocol.FlagDeferrable != 0
+	in.setsMark = changesData && in.hasLoggedTime() && !p.hasSideEffects && request.Flags&protocol.FlagDeferrable != 0
 	in.isUnlogged = in.isDeferrable() && len(in.data) >= minUnloggedSize
 	if request.Op == protocol.OpReplay {
 		in.time = request.Change.ModifyTime
@@ -164,7 +164,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	if err != nil {
 		return none, err
 	}
-	if in.makesWhiteout() {
+	if in.makesWhiteout() || p.isShortOfInodes {
 		end.syncedPosition = v.backlog.lastPosition.Load()
 		if err := v.syncTree(); err != nil {
 			return none, err

@@ -43,9 +43,10 @@ type plan struct {
 	created *tree.File // the file of an OpCreate, which has no name yet
 	// hasSideEffects: redo could not repeat a change to the data of the intent's
 	// file, which is append-only or would lose a mode bit.
-	hasSideEffects bool
-	changesGroups  bool            // see directoryCache.groupChanges
-	unchanged      *session.Result // set if the call succeeds with no change
+	hasSideEffects  bool
+	isShortOfInodes bool            // see minRedoInodeCount
+	changesGroups   bool            // see directoryCache.groupChanges
+	unchanged       *session.Result // set if the call succeeds with no change
 }
 
 // binding is a locked name and the file that it refers to.

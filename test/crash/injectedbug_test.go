@@ -62,7 +62,9 @@ var interleavingBugs = []injectedBug{
 	{"mknod is completed before create", "volume/redo.go", "change.intent.isSynced || change.intent.op == protocol.OpMakeNode", "change.intent.isSynced"},
 	{"whiteout gets no ID", "volume/apply.go", "v.tree.Aliases.Assign(whiteout, protocol.FileID{})", ""},
 	{"write keeps capabilities", "volume/plan.go", "|| hasXattr(file.GetPath(), capabilitiesName)", "|| false"},
-	{"whiteout does not sync", "volume/mutate.go", "if in.makesWhiteout() {", "if false {"},
+	{"whiteout does not sync", "volume/mutate.go", "if in.makesWhiteout() || p.", "if p."},
+	{"creation of the last inodes does not sync", "volume/mutate.go", "|| p.isShortOfInodes", ""},
+	{"failed replay removes the mark", "volume/apply.go", "e.op == protocol.OpWrite && e.count == 0:", "false:"},
 	{"truncation zeroes nothing", "volume/content.go", "zeroBlock[:-start%maxBlockSize]", "nil"},
 	{"failed rename keeps its hidden link", "volume/redo.go", "&& change.hasFailedRemoval()", "&& false"},
 	{"readers do not wait for the replay", "volume/deferred.go", "if !v.hasReplays.Load() ||", "if true ||"},
@@ -85,10 +87,10 @@ func TestCheckersDetectInjectedBugs(t *testing.T) {
 		t.Skip("takes minutes; run it with -inject-bugs")
 	}
 	for arguments, bugs := range map[string][]injectedBug{
-		"../../internal/wal":                                                 logBugs,
-		". -run=Concurrent|AtEveryStep$":                                     callBugs,
-		". -run=RandomSequences -crashes=400":                                sequenceBugs,
-		". -run=^Test(Orphan|Unfinished|Whiteout|Writeback|Failed|Deferred)": interleavingBugs,
+		"../../internal/wal":                  logBugs,
+		". -run=Concurrent|AtEveryStep$":      callBugs,
+		". -run=RandomSequences -crashes=400": sequenceBugs,
+		". -run=^Test(Orphan|Unfinished|Whiteout|Writeback|Failed|Deferred|Redo)": interleavingBugs,
 		"../diskfault": diskFaultBugs,
 	} {
 		for _, bug := range bugs {

@@ -62,6 +62,46 @@ func TestUnfinishedCreationsGetDistinctInodeNumbers(t *testing.T) {
 	}
 }
 
+// A create takes the last inode, which an rmdir with a later outcome has freed.
+func TestRedoNeedsNoFreeInode(t *testing.T) {
+	m := machine.New(t, "ext4", "-N", "128")
+	m.Initialize()
+	injector := newInjector(t, m, dropUnsynced, newRandom(t))
+	require.NoError(t, m.Start())
+	first, second := m.NewClient("first"), m.NewClient("second")
+	for index, errno := 0, unix.Errno(0); errno != unix.ENOSPC; index++ {
+		mkdir := machine.NewRequest(protocol.OpMakeNode, fmt.Sprint(index))
+		mkdir.Mode = unix.S_IFDIR | 0o755
+		errno = first.Call(mkdir).Errno
+		require.Contains(t, []unix.Errno{0, unix.ENOSPC}, errno)
+	}
+	require.NoError(t, m.Sync())
+	var isPaused atomic.Bool
+	paused, resumed, removed := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	injector.setTrigger(func(step machine.Step) bool {
+		if step.Name == "executed" && !isPaused.Swap(true) {
+			close(paused)
+			<-resumed
+		}
+		return false
+	})
+	go func() {
+		defer close(removed)
+		_, _ = first.Send(*first.Number(machine.NewRequest(protocol.OpRemoveDirectory, "0"), 0))
+	}()
+	<-paused
+	file := second.Open("1/file", 0)
+	close(resumed)
+	<-removed
+	second.MustCall(newLockRequest(file, protocol.OpLock, protocol.WriteLock)) // flushes the log
+	injector.finishCrash()
+
+	require.NoError(t, m.Start())
+	second.Resume()
+	require.Equal(t, file.Node, second.LookUp("1/file").Node)
+	require.NoDirExists(t, m.GetPath("0"))
+}
+
 // Redo gives a file another kernel inode, and the next new inode is its old one.
 func TestWhiteoutGetsADistinctInodeNumber(t *testing.T) {
 	m, injector := startEmptyVolume(t, "ext4", dropUnsynced)
@@ -174,8 +214,9 @@ func TestDeferredWritesAreReplayedOrReportedOnAFullDisk(t *testing.T) {
 		for _, c := range []replayCase{
 			{size: 5000, writerReturns: true, freeSpace: 8 << 20},
 			{size: protocol.MaxDataSize, writerReturns: true, freeSpace: 512 << 10},
+			{size: protocol.MaxDataSize, writerReturns: true, freeSpace: 512 << 10, crashStep: "replay-failed"},
 		} {
-			t.Run(fmt.Sprint(fileSystem, "/free=", c.freeSpace), func(t *testing.T) {
+			t.Run(fmt.Sprint(fileSystem, "/free=", c.freeSpace, "/", c.crashStep), func(t *testing.T) {
 				t.Parallel()
 				checkDeferredWrites(t, fileSystem, keepUnsynced, c)
 			})
@@ -186,7 +227,8 @@ func TestDeferredWritesAreReplayedOrReportedOnAFullDisk(t *testing.T) {
 type replayCase struct {
 	size          int // of each write
 	writerReturns bool
-	freeSpace     int // in bytes, after the restart; zero leaves the disk empty
+	freeSpace     int    // in bytes, after the restart; zero leaves the disk empty
+	crashStep     string // of a second crash, during the replay
 }
 
 // leaveFreeSpace allocates all but size bytes of the file system at mountpoint.
@@ -222,9 +264,25 @@ func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, c repl
 	}
 	isOffline.Store(true)
 	injector.finishCrash()
+	hasCrashed := make(chan struct{})
+	m.InterceptSteps(func(step machine.Step) error {
+		if step.Name != c.crashStep {
+			return nil
+		}
+		isOffline.Store(true)
+		close(hasCrashed)
+		return unix.EIO
+	})
 	require.NoError(t, m.Start())
 	if c.freeSpace != 0 {
 		leaveFreeSpace(t, m.Image.Mountpoint, int64(c.freeSpace))
+	}
+	if c.crashStep != "" {
+		isOffline.Store(false)
+		<-hasCrashed
+		m.Stop()
+		m.InterceptSteps(nil)
+		require.NoError(t, m.Start())
 	}
 	isReplayed := c.writerReturns && (c.freeSpace == 0 || c.freeSpace > c.size)
 
