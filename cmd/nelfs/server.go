@@ -16,8 +16,8 @@ import (
 )
 
 func init() {
-	command := &cobra.Command{Use: "server --config FILE", Short: "Serve volumes until SIGTERM", Args: cobra.NoArgs}
-	configPath := addRequiredFlag(command, "config", "the server `FILE`")
+	command := &cobra.Command{Use: "server", Short: "Serve volumes until SIGTERM", Args: cobra.NoArgs}
+	configPath := addConfigFlag(command, "server.toml")
 	command.RunE = func(command *cobra.Command, _ []string) error { return runServer(command.Context(), *configPath) }
 	rootCommand.AddCommand(command)
 }
@@ -31,10 +31,6 @@ func runServer(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
-	options, err := buildServerOptions(settings, logger)
-	if err != nil {
-		return err
-	}
 	// Listening before recovery queues the clients that reconnect meanwhile,
 	// instead of sending them into a longer backoff.
 	listener, err := net.Listen("tcp", settings.Listen)
@@ -42,12 +38,23 @@ func runServer(ctx context.Context, configPath string) error {
 		return settings.Source.WrapError("listen", err)
 	}
 	defer listener.Close()
+	controlServer, err := startControl(ctx, settings, credentials, logger)
+	if err != nil {
+		return err
+	}
+	options, err := buildServerOptions(settings, credentials.GetName(), logger)
+	if err != nil {
+		return err
+	}
 	service, err := server.New(options)
 	if err != nil {
 		return err
 	}
+	go followServerMap(ctx, controlServer, settings.ClusterMap, credentials, func(clusterMap config.ClusterMap) {
+		service.SetRootHosts(settings.ListRootHosts(clusterMap))
+	})
 	result := make(chan error, 1)
-	go func() { result <- service.Serve(listener, credentials.NewServerConfig()) }()
+	go func() { result <- service.Serve(listener, credentials.NewServerConfig(), nil) }()
 	notifyReady(logger, "address", listener.Addr())
 	select {
 	case err = <-result:
@@ -57,15 +64,15 @@ func runServer(ctx context.Context, configPath string) error {
 	return errors.Join(err, service.Close())
 }
 
-func buildServerOptions(settings *config.Server, logger *slog.Logger) (options server.Options, err error) {
+func buildServerOptions(settings *config.Server, name string, logger *slog.Logger) (options server.Options, err error) {
 	options = server.Options{
 		Volumes:   map[string]volume.Options{},
 		Identity:  identity.NewClientResolver(),
-		RootHosts: settings.RootHosts,
+		RootHosts: settings.ListRootHosts(settings.ClusterMap),
 		Lease:     settings.Lease.Duration,
 		Logger:    logger,
 	}
-	for name, serverVolume := range settings.Volumes {
+	for name, serverVolume := range settings.ListVolumes(name, settings.ClusterMap) {
 		options.Volumes[name] = buildVolumeOptions(serverVolume)
 	}
 	switch settings.Identity {

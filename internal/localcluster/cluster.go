@@ -50,6 +50,12 @@ func (c *Cluster) GetAuthority() pki.Authority {
 	return pki.Authority{Directory: filepath.Join(c.Directory, "ca")}
 }
 
+// GetAdminPath returns the --config file of administrators' commands.
+func (c *Cluster) GetAdminPath() string { return filepath.Join(c.Directory, "admin.toml") }
+
+// GetMapPath returns the cluster map that has the servers' own addresses.
+func (c *Cluster) GetMapPath() string { return filepath.Join(c.Directory, "map.toml") }
+
 // ListServers returns the server nodes in index order.
 func (c *Cluster) ListServers() []Node { return c.listRole(pki.RoleServer, c.Settings.Servers) }
 
@@ -136,7 +142,7 @@ func (c *Cluster) changeSettings(settings Settings) error {
 }
 
 func (c *Cluster) startAll(ctx context.Context, warnings io.Writer) error {
-	if err := errors.Join(c.grantSearchPermission(warnings), ignoreError(c.GetAuthority().Initialize(), os.ErrExist)); err != nil {
+	if err := errors.Join(c.grantSearchPermission(warnings), c.provisionAdmin()); err != nil {
 		return err
 	}
 	startDeadNode := func(node Node) error {

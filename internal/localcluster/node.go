@@ -47,6 +47,9 @@ func (n Node) getPath(elements ...string) string {
 // GetConfigPath returns the node's server file or mount file.
 func (n Node) GetConfigPath() string { return n.getPath("config.toml") }
 
+// GetMapPath returns the node's cluster map.
+func (n Node) GetMapPath() string { return n.getPath("map.toml") }
+
 // GetLogPath returns the file that every run of the node appends its output to.
 func (n Node) GetLogPath() string { return n.getPath("log") }
 
@@ -62,15 +65,15 @@ func (n Node) GetVolumeName() string { return "vol" + strconv.Itoa(n.Index) }
 // GetMountpoint returns the root of a client's namespace.
 func (n Node) GetMountpoint() string { return filepath.Join(n.ClusterDirectory, "mnt", n.GetName()) }
 
-// GetRoute returns the cluster map entry of a server's volume. The address is a
-// 34-bit hash of the node's directory: a host in 127.0.0.0/8 and a port below
-// the ephemeral range. It therefore stays reserved while the server is dead.
-func (n Node) GetRoute() config.Route {
+// GetEndpoint returns where a server listens. The address is a 34-bit hash of the
+// node's directory: a host in 127.0.0.0/8 and a port below the ephemeral range.
+// It therefore stays reserved while the server is dead.
+func (n Node) GetEndpoint() config.Endpoint {
 	const firstPort, portCount = 17408, 1024
 	hash := sha256.Sum256([]byte(n.getPath()))
 	host := netip.AddrFrom4([4]byte{127, 1 + hash[0]%254, hash[1], hash[2]})
 	address := netip.AddrPortFrom(host, firstPort+binary.BigEndian.Uint16(hash[3:])%portCount)
-	return config.Route{Path: "/" + n.GetVolumeName(), Server: address.String(), ServerName: n.GetName()}
+	return config.Endpoint{Name: n.GetName(), Address: address.String()}
 }
 
 // startProcess runs the node in its own session, and returns when it reports

@@ -47,6 +47,9 @@ func (c *Cluster) provisionNode(node Node, warnings io.Writer) error {
 	if err := errors.Join(os.MkdirAll(node.getPath(), 0o755), ignoreError(authority.Issue(node.Role, node.GetName()), os.ErrExist)); err != nil {
 		return err
 	}
+	if err := config.Write(node.GetMapPath(), c.buildMap(c.Settings.Proxies[node.GetName()])); err != nil {
+		return err
+	}
 	process := config.Process{TLS: authority.GetFiles(node.Role, node.GetName())}
 	if node.Role == pki.RoleServer {
 		return c.provisionServer(node, process, warnings)
@@ -63,12 +66,13 @@ func (c *Cluster) provisionServer(node Node, process config.Process, warnings io
 		return err
 	}
 	server := config.Server{
-		Process:   process,
-		Listen:    node.GetRoute().Server,
-		Identity:  c.Settings.Identity,
-		RootHosts: c.Settings.RootHosts,
-		Lease:     c.Settings.Lease,
-		Volumes:   map[string]config.ServerVolume{node.GetVolumeName(): serverVolume},
+		Process:        process,
+		Listen:         node.GetEndpoint().Address,
+		ClusterMapFile: node.GetMapPath(),
+		Identity:       c.Settings.Identity,
+		RootHosts:      c.Settings.RootHosts,
+		Lease:          c.Settings.Lease,
+		Volumes:        map[string]config.ServerVolume{node.GetVolumeName(): serverVolume},
 	}
 	if server.Identity == config.IdentityServer {
 		server.PasswdFile, server.GroupFile = c.Settings.PasswdFile, c.Settings.GroupFile
@@ -105,21 +109,35 @@ func prepareVolume(node Node, warnings io.Writer) (config.ServerVolume, error) {
 }
 
 func (c *Cluster) provisionClient(node Node, process config.Process) error {
-	clusterMap := config.ClusterMap{Volumes: map[string]config.Route{}}
-	for _, server := range c.ListServers() {
-		route := server.GetRoute()
-		route.Server = cmp.Or(c.Settings.Proxies[node.GetName()][server.GetName()], route.Server)
-		clusterMap.Volumes[server.GetVolumeName()] = route
-	}
 	mount := config.Mount{
 		Process:        process,
 		Mountpoint:     node.GetMountpoint(),
-		ClusterMapFile: node.getPath("map.toml"),
+		ClusterMapFile: node.GetMapPath(),
 		SimulatedDelay: c.Settings.Delay,
 	}
+	return errors.Join(os.MkdirAll(mount.Mountpoint, 0o755), config.Write(node.GetConfigPath(), mount))
+}
+
+// provisionAdmin creates the certificate authority, and what administrators' commands need.
+func (c *Cluster) provisionAdmin() error {
+	authority := c.GetAuthority()
+	if err := ignoreError(authority.Initialize(), os.ErrExist); err != nil {
+		return err
+	}
+	admin := config.Admin{ClusterMapFile: c.GetMapPath(), TLS: authority.GetFiles(pki.RoleAdmin, "admin")}
 	return errors.Join(
-		os.MkdirAll(mount.Mountpoint, 0o755),
-		config.Write(mount.ClusterMapFile, clusterMap),
-		config.Write(node.GetConfigPath(), mount),
+		ignoreError(authority.Issue(pki.RoleAdmin, "admin"), os.ErrExist),
+		config.Write(admin.ClusterMapFile, c.buildMap(nil)),
+		config.Write(c.GetAdminPath(), admin),
 	)
+}
+
+// buildMap returns the cluster map, with the addresses in proxies instead of the servers' own.
+func (c *Cluster) buildMap(proxies map[string]string) config.ClusterMap {
+	clusterMap := config.ClusterMap{Servers: map[string]config.MapServer{}, Volumes: map[string]config.Route{}}
+	for _, server := range c.ListServers() {
+		clusterMap.Servers[server.GetName()] = config.MapServer{Address: cmp.Or(proxies[server.GetName()], server.GetEndpoint().Address)}
+		clusterMap.Volumes[server.GetVolumeName()] = config.Route{Path: "/" + server.GetVolumeName(), Servers: []string{server.GetName()}}
+	}
+	return clusterMap
 }

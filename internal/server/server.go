@@ -8,8 +8,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,71 +36,65 @@ const (
 
 // Options configure a Server.
 type Options struct {
+	// Volumes are opened by New and closed by Close. The server stops with the
+	// last of them. A volume whose owner outlives it is added with Attach.
 	Volumes  map[string]volume.Options
 	Identity *identity.Resolver
 	// RootHosts are the hosts whose root user is not squashed; "*" is every host.
 	RootHosts []string
-	Lease     time.Duration // for volumes that set none
+	Lease     time.Duration // for Volumes that set none
 	Logger    *slog.Logger  // nil selects slog.Default
 }
 
-type tokens chan struct{}
+// Handler serves an authenticated connection from the named host, and closes it.
+type Handler func(socket net.Conn, host string)
 
-// servedVolume is a volume and its limits, or the reason why it did not open.
-type servedVolume struct {
-	*volume.Volume
-	openErr                     error
-	reads, mutations, reasserts tokens
-}
+type tokens chan struct{}
 
 // Server serves volumes.
 type Server struct {
 	options Options
-	volumes map[string]*servedVolume
-	ctx     context.Context // ends at Close, or once every volume has stopped
+	owned   []*volume.Volume // those of Options.Volumes
+	ctx     context.Context  // ends at Close, or once every owned volume has stopped
 	cancel  context.CancelCauseFunc
 
 	acceptCount atomic.Uint64
 
-	mu          sync.Mutex // orders connections.Add before connections.Wait
+	// mu guards volumes and options.RootHosts, and orders each WaitGroup's Add before its Wait.
+	mu          sync.Mutex
+	volumes     map[string]*servedVolume
 	connections sync.WaitGroup
 }
 
 var errClosed = errors.New("the server is closed")
 
-// New recovers the volumes. One that cannot be opened refuses its clients with
-// the cause, and is an error only if no volume is left.
+// New recovers Options.Volumes. One that cannot be opened refuses its clients
+// with the cause, and is an error only if no volume is left.
 func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Server{options: options, volumes: map[string]*servedVolume{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	var opening sync.WaitGroup
-	for name, volumeOptions := range options.Volumes {
-		served := &servedVolume{reads: make(tokens, maxReadCount), mutations: make(tokens, maxMutationCount), reasserts: make(tokens, maxReassertCount)}
-		s.volumes[name] = served
-		volumeOptions.Lease = cmp.Or(volumeOptions.Lease, options.Lease)
-		volumeOptions.Logger = cmp.Or(volumeOptions.Logger, options.Logger.With("volume", name))
-		opening.Go(func() { served.Volume, served.openErr = volume.Open(volumeOptions) })
-	}
-	opening.Wait()
-
 	var runningCount atomic.Int64
-	runningCount.Store(int64(len(s.volumes)))
+	runningCount.Store(int64(len(options.Volumes)))
 	onStop := func(name string, cause error) {
 		if runningCount.Add(-1) == 0 {
 			s.cancel(fmt.Errorf("volume %s: %w", name, cause))
-		} else if s.ctx.Err() == nil {
-			options.Logger.Error("volume is not served", "volume", name, "error", cause)
 		}
 	}
-	for name, served := range s.volumes {
-		if served.openErr != nil {
-			onStop(name, served.openErr)
+	for name, volumeOptions := range options.Volumes {
+		volumeOptions.Lease = cmp.Or(volumeOptions.Lease, options.Lease)
+		volumeOptions.Logger = cmp.Or(volumeOptions.Logger, options.Logger.With("volume", name))
+		opened, err := volume.Open(volumeOptions)
+		if err != nil {
+			s.Detach(name, err)
+			onStop(name, err)
 			continue
 		}
+		s.owned = append(s.owned, opened)
+		s.Attach(name, opened)
 		go func() {
-			<-served.Done()
-			onStop(name, served.Err())
+			<-opened.Done()
+			onStop(name, opened.Err())
 		}()
 	}
 	if s.ctx.Err() != nil {
@@ -107,15 +103,30 @@ func New(options Options) (*Server, error) {
 	return s, nil
 }
 
+// SetRootHosts replaces Options.RootHosts for new connections.
+func (s *Server) SetRootHosts(hosts []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.options.RootHosts = hosts
+}
+
+func (s *Server) isRootHost(host string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Contains(s.options.RootHosts, host) || slices.Contains(s.options.RootHosts, "*")
+}
+
 // Serve accepts mutual TLS connections. A host's name is its certificate's
-// common name. Serve returns nil after Close, and otherwise the cause.
-func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
+// common name. A connection that negotiates an application protocol (ALPN) goes
+// to its entry in handlers, and any other is a client's. Serve returns nil after
+// Close, and otherwise the cause.
+func (s *Server) Serve(listener net.Listener, config *tls.Config, handlers map[string]Handler) error {
 	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
 	for {
 		socket, err := listener.Accept()
 		switch cause := context.Cause(s.ctx); {
 		case err == nil:
-			go s.serveTLS(tls.Server(rpc.WrapSocket(socket), config), s.acceptCount.Add(1))
+			go s.serveTLS(tls.Server(rpc.WrapSocket(socket), config), s.acceptCount.Add(1), handlers)
 		case errors.Is(cause, errClosed):
 			return nil
 		case cause != nil:
@@ -129,17 +140,23 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 	}
 }
 
-func (s *Server) serveTLS(socket *tls.Conn, acceptNumber uint64) {
+func (s *Server) serveTLS(socket *tls.Conn, acceptNumber uint64, handlers map[string]Handler) {
 	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
 	err := socket.HandshakeContext(ctx)
 	cancel()
-	certificates := socket.ConnectionState().PeerCertificates
-	if err != nil || len(certificates) == 0 {
+	state := socket.ConnectionState()
+	switch {
+	case errors.Is(err, io.EOF), errors.Is(err, unix.ECONNRESET): // A client abandons its attempt once another server has answered.
+	case err != nil || len(state.PeerCertificates) == 0:
 		s.options.Logger.Warn("refused a connection without a valid certificate", "address", socket.RemoteAddr().String(), "error", err)
-		_ = socket.Close()
+	case state.NegotiatedProtocol == "":
+		s.serveAccepted(socket, state.PeerCertificates[0].Subject.CommonName, acceptNumber)
+		return
+	case handlers[state.NegotiatedProtocol] != nil:
+		handlers[state.NegotiatedProtocol](socket, state.PeerCertificates[0].Subject.CommonName)
 		return
 	}
-	s.serveAccepted(socket, certificates[0].Subject.CommonName, acceptNumber)
+	_ = socket.Close()
 }
 
 // ServeConnection serves a stream whose peer is known to be host, until it ends.
@@ -157,19 +174,19 @@ func (s *Server) serveAccepted(socket net.Conn, host string, acceptNumber uint64
 	s.connections.Add(1)
 	s.mu.Unlock()
 	defer s.connections.Done()
-	newConnection(s, socket, host).serve(acceptNumber)
+	c := newConnection(s, socket, host)
+	c.serve(acceptNumber)
+	c.releaseVolume()
 }
 
-// Close ends the connections, waits for running calls, and closes the volumes.
+// Close ends the connections, waits for running calls, and closes Options.Volumes.
 func (s *Server) Close() (err error) {
 	s.mu.Lock()
 	s.cancel(errClosed)
 	s.mu.Unlock()
 	s.connections.Wait()
-	for _, served := range s.volumes {
-		if served.Volume != nil {
-			err = errors.Join(err, served.Close())
-		}
+	for _, owned := range s.owned {
+		err = errors.Join(err, owned.Close())
 	}
 	return err
 }

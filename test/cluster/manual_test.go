@@ -56,7 +56,7 @@ func TestManualSetup(t *testing.T) {
 	require.NoError(t, os.Mkdir(directory+"/mnt", 0o755))
 	writeFile(t, directory+"/disk/projects/existing", "served in place")
 
-	address := localcluster.Node{ClusterDirectory: directory, Role: pki.RoleServer}.GetRoute().Server
+	address := localcluster.Node{ClusterDirectory: directory, Role: pki.RoleServer}.GetEndpoint().Address
 	host, _, _ := strings.Cut(address, ":")
 	pprofAddress, authority := host+":16060", directory+"/ca"
 	serverPath, mountPath := directory+"/server.toml", directory+"/mount.toml"
@@ -67,7 +67,7 @@ pprof_listen = %q
 export_directory = "disk/projects"
 state_directory = "disk/state"
 `, address, pprofAddress)+requireNelfs(t, "ca", "issue", "--dir", authority, "server", host))
-	writeFile(t, directory+"/map.toml", fmt.Sprintf("[volumes.projects]\npath = \"/studio/projects\"\nserver = %q\n", address))
+	writeFile(t, directory+"/map.toml", fmt.Sprintf("[servers.%[1]q]\naddress = %[2]q\n[volumes.projects]\npath = \"/studio/projects\"\nservers = [%[1]q]\n", host, address))
 	writeFile(t, mountPath, "mountpoint = \"mnt\"\ncluster_map = \"map.toml\"\n"+requireNelfs(t, "ca", "issue", "--dir", authority, "client", "workstation"))
 
 	_, err := runNelfs(t, "server", "--config", serverPath)

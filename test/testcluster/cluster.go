@@ -151,9 +151,12 @@ func (c *Cluster) GetImage(server int) loopimage.Image {
 // it is, and Up writes it again.
 func (c *Cluster) GetConfigPath(node string) string { return c.findNode(node).GetConfigPath() }
 
+// GetAdminPath returns the --config file of administrators' commands.
+func (c *Cluster) GetAdminPath() string { return c.local.GetAdminPath() }
+
 // GetAddress returns the address that a server listens on.
 func (c *Cluster) GetAddress(server int) string {
-	return c.local.ListServers()[server].GetRoute().Server
+	return c.local.ListServers()[server].GetEndpoint().Address
 }
 
 // GetAuthority returns the certificate authority, whose revocation list all nodes read.
@@ -258,5 +261,7 @@ func (c *Cluster) NewDialer(host string, server int) func(context.Context) (net.
 	}
 	credentials, err := pki.LoadCredentials(config.Source{}, authority.GetFiles(pki.RoleClient, host), pki.RoleClient)
 	require.NoError(c.t, err)
-	return credentials.NewDialer(c.local.ListServers()[server].GetRoute(), c.local.Settings.Delay.Duration)
+	return func(ctx context.Context) (net.Conn, error) {
+		return credentials.Dial(ctx, c.local.ListServers()[server].GetEndpoint(), c.local.Settings.Delay.Duration)
+	}
 }

@@ -32,7 +32,7 @@ func (c *Cluster) startProxies() {
 	for _, client := range c.local.ListClients() {
 		addresses := map[string]string{}
 		for _, server := range c.local.ListServers() {
-			proxy, err := startProxy(server.GetRoute().Server)
+			proxy, err := startProxy(server.GetEndpoint().Address)
 			require.NoError(c.t, err)
 			c.t.Cleanup(proxy.close)
 			c.proxies[[2]int{client.Index, server.Index}], addresses[server.GetName()] = proxy, proxy.listener.Addr().String()

@@ -1,0 +1,74 @@
+package server
+
+import (
+	"sync"
+
+	"nelmark.example/nelfs/internal/volume"
+)
+
+// servedVolume is a volume and its limits, or the reason why it is not served.
+type servedVolume struct {
+	*volume.Volume
+	openErr                     error
+	reads, mutations, reasserts tokens
+
+	connections map[*connection]bool // guarded by Server.mu
+	running     sync.WaitGroup       // counts connections
+}
+
+// Attach serves v under name, until Detach. The caller still owns v.
+func (s *Server) Attach(name string, v *volume.Volume) {
+	s.replaceVolume(name, &servedVolume{
+		Volume: v, connections: map[*connection]bool{},
+		reads: make(tokens, maxReadCount), mutations: make(tokens, maxMutationCount), reasserts: make(tokens, maxReassertCount),
+	})
+}
+
+// Detach ends the connections of the named volume, and returns once their calls
+// have. Later clients are refused with cause; nil makes the name unknown.
+func (s *Server) Detach(name string, cause error) {
+	if cause == nil {
+		s.replaceVolume(name, nil)
+	} else {
+		s.replaceVolume(name, &servedVolume{openErr: cause})
+	}
+}
+
+func (s *Server) replaceVolume(name string, next *servedVolume) {
+	s.mu.Lock()
+	previous := s.volumes[name]
+	if s.volumes[name] = next; next == nil {
+		delete(s.volumes, name)
+	}
+	if previous == nil {
+		s.mu.Unlock()
+		return
+	}
+	for c := range previous.connections {
+		c.cancel()
+	}
+	s.mu.Unlock()
+	previous.running.Wait()
+}
+
+// acquireVolume returns the named volume or nil, and makes Detach end c.
+func (c *connection) acquireVolume(name string) *servedVolume {
+	c.server.mu.Lock()
+	defer c.server.mu.Unlock()
+	served := c.server.volumes[name]
+	if served != nil && served.Volume != nil {
+		served.connections[c] = true
+		served.running.Add(1)
+	}
+	return served
+}
+
+// releaseVolume follows the end of the connection's calls.
+func (c *connection) releaseVolume() {
+	c.server.mu.Lock()
+	defer c.server.mu.Unlock()
+	if c.volume != nil && c.volume.connections[c] {
+		delete(c.volume.connections, c)
+		c.volume.running.Done()
+	}
+}
