@@ -5,15 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"slices"
-
-	"github.com/spf13/cobra"
 
 	"nelmark.example/nelfs/internal/authority"
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/control"
 	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/provision"
 )
 
 // startControl serves a server's control API until ctx ends. It first updates
@@ -29,6 +27,9 @@ func startControl(ctx context.Context, settings *config.Server, credentials *pki
 		settings.ClusterMap = follower.GetMap().ClusterMap
 	}
 	server := control.NewServer(credentials, follower)
+	if follower != nil {
+		provision.RegisterVolumeRoutes(server, settings, credentials.GetName())
+	}
 	if settings.AuthorityDirectory != "" {
 		if err := authority.Register(server, settings.AuthorityDirectory, logger); err != nil {
 			return nil, settings.Source.WrapError("authority_directory", err)
@@ -71,34 +72,4 @@ func followClusterMap(ctx context.Context, file string, known config.ClusterMap,
 		return
 	}
 	follower.Follow(ctx, known, onChange)
-}
-
-// addFollowerFlag adds --config for the administrator file. The result loads that
-// file, and brings its map and certificate up to date.
-func addFollowerFlag(command *cobra.Command) func() (*control.Follower, error) {
-	path := addConfigFlag(command, "admin.toml")
-	return func() (*control.Follower, error) {
-		ctx, logger := rootCommand.Context(), slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-		follower, err := control.LoadAdmin(*path, logger)
-		if err != nil {
-			return nil, err
-		}
-		follower.CatchUp(ctx)
-		if err := follower.Renew(ctx); err != nil {
-			logger.Warn("cannot renew the administrator's certificate", "error", err)
-		}
-		return follower, nil
-	}
-}
-
-// addAdminFlag is addFollowerFlag for a command that leaves the map as it is.
-func addAdminFlag(command *cobra.Command) func() (*control.Client, error) {
-	load := addFollowerFlag(command)
-	return func() (*control.Client, error) {
-		follower, err := load()
-		if err != nil {
-			return nil, err
-		}
-		return follower.NewClient(), nil
-	}
 }

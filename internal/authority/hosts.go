@@ -2,6 +2,7 @@ package authority
 
 import (
 	"cmp"
+	"crypto"
 	"crypto/x509"
 	"fmt"
 	"net/http"
@@ -77,15 +78,14 @@ func parseRequest(encoded []byte) (*x509.CertificateRequest, error) {
 	return request, request.CheckSignature()
 }
 
-// certify issues and records a certificate, and returns its PEM form.
-func (s *Service) certify(host pki.Host, request *x509.CertificateRequest) ([]byte, error) {
-	current := s.follower.GetMap()
-	certificate, err := s.issuer.Certify(current.Revocations, host, request.PublicKey, cmp.Or(current.CertificateLifetime.Duration, DefaultCertificateLifetime))
+// Certify issues a certificate, records it in files, and returns its PEM form.
+func Certify(files pki.Authority, issuer pki.Issuer, current control.SignedMap, host pki.Host, key crypto.PublicKey) ([]byte, error) {
+	certificate, err := issuer.Certify(current.Revocations, host, key, current.CertificateLifetime.Duration)
 	if err != nil {
 		return nil, err
 	}
 	text := pki.EncodeCertificate(certificate)
-	return text, config.ReplaceFile(s.files.GetFiles(host.Role, host.Name).Certificate, text, 0o644)
+	return text, config.ReplaceFile(files.GetFiles(host.Role, host.Name).Certificate, text, 0o644)
 }
 
 // join is idempotent for one key, so a host that lost the reply can ask again.
@@ -118,7 +118,7 @@ func (s *Service) join(httpRequest *http.Request, input JoinRequest) (reply Join
 		return reply, fmt.Errorf("--address: %w", err)
 	}
 	// The record comes before the map, so that a repeated request finds its key.
-	if reply.Certificate, err = s.certify(host, request); err != nil {
+	if reply.Certificate, err = Certify(s.files, s.issuer, s.follower.GetMap(), host, request.PublicKey); err != nil {
 		return reply, err
 	}
 	s.logger.Info("enrolled a host", "role", host.Role, "name", host.Name, "token", token.ID, "address", httpRequest.RemoteAddr)
@@ -136,7 +136,7 @@ func (s *Service) renew(httpRequest *http.Request, encoded []byte) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return s.certify(control.GetPeer(httpRequest), request)
+	return Certify(s.files, s.issuer, s.follower.GetMap(), control.GetPeer(httpRequest), request.PublicKey)
 }
 
 func (s *Service) listHosts(*http.Request, any) (hosts []HostRecord, err error) {

@@ -51,11 +51,25 @@ type MapServer struct {
 // Route locates one volume.
 type Route struct {
 	Path string `toml:"path"` // in the namespace, such as "/projects/a"
+	// ID tells a volume from a removed one with the same name. The authority's
+	// maps have the Version that added it.
+	ID uint64 `toml:"id,omitempty"`
 	// Servers hold a replica each. The first is the volume's first primary.
 	Servers    []string `toml:"servers,omitempty"`
 	Server     string   `toml:"server,omitempty"`      // HOST:PORT of the first server
 	ServerName string   `toml:"server_name,omitempty"` // in its certificate; HOST by default
+
+	// ParseClusterMap derives these from the route's key and from Servers.
+	Name      string     `toml:"-" json:"-"`
+	Endpoints []Endpoint `toml:"-" json:"-"`
 }
+
+const (
+	// MaxReplicaCount is a primary and a standby.
+	MaxReplicaCount = 2
+	// CoordinatorCount is the smallest etcd cluster that outlives one of its members.
+	CoordinatorCount = 3
+)
 
 // Endpoint is what a host needs to connect to a server.
 type Endpoint struct{ Name, Address string }
@@ -80,7 +94,7 @@ func (m ClusterMap) Clone() ClusterMap {
 		clone.Servers[name] = server
 	}
 	for name, route := range m.Volumes {
-		route.Servers = slices.Clone(route.Servers)
+		route.Servers, route.Endpoints = slices.Clone(route.Servers), slices.Clone(route.Endpoints)
 		clone.Volumes[name] = route
 	}
 	return clone
@@ -121,7 +135,7 @@ func LoadClusterMap(file string) (ClusterMap, error) {
 // start with origin. It does not verify the signature.
 func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 	m := ClusterMap{Servers: map[string]MapServer{}, Volumes: map[string]Route{}}
-	source, err := decodeText(origin, text, &m)
+	source, err := decodeTOML(origin, text, &m)
 	if m.Format > MapFormat { // It explains any unknown key.
 		return m, source.WrapError("format", fmt.Errorf("this program reads format %d, not %d; upgrade nelfs", MapFormat, m.Format))
 	} else if err != nil {
@@ -132,7 +146,7 @@ func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 	for _, name := range slices.Sorted(maps.Keys(m.Volumes)) {
 		route, key := m.Volumes[name], "volumes."+name
 		if len(route.Servers) == 0 && route.Server != "" {
-			host, err := splitAddress(route.Server)
+			host, err := SplitAddress(route.Server)
 			errs = append(errs, source.WrapError(key+".server", err))
 			route.Servers = []string{cmp.Or(route.ServerName, host)}
 			m.Servers[route.Servers[0]] = MapServer{Address: route.Server}
@@ -145,9 +159,12 @@ func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 		errs = append(errs,
 			source.WrapError(key, CheckVolumeName(name)),
 			source.WrapError(key+".path", checkNamespacePath(route.Path)),
-			source.WrapError(key+".servers", m.checkServerNames(route.Servers)),
+			source.WrapError(key+".servers", m.checkServerNames(route.Servers, MaxReplicaCount)),
 		)
-		route.Path = path.Clean(route.Path)
+		if len(route.Servers) > 1 && len(m.Coordinators)+len(m.EtcdEndpoints) == 0 {
+			errs = append(errs, source.WrapError(key+".servers", errors.New("a mirrored volume needs coordinators or etcd_endpoints")))
+		}
+		route.Name, route.Path, route.Endpoints = name, path.Clean(route.Path), m.getEndpoints(route.Servers)
 		m.Volumes[name], paths[key+".path"] = route, route.Path
 	}
 	if err := errors.Join(append(errs, m.validateServers(source))...); err != nil {
@@ -160,9 +177,9 @@ func (m ClusterMap) validateServers(source Source) error {
 	if len(m.Servers) == 0 {
 		return source.WrapError("servers", errors.New("at least one [servers.NAME] table is required"))
 	}
-	errs := []error{source.WrapError("coordinators", m.checkServerNames(m.Coordinators)), source.CheckDuration("certificate_lifetime", m.CertificateLifetime)}
+	errs := []error{source.WrapError("coordinators", m.checkServerNames(m.Coordinators, CoordinatorCount)), source.CheckDuration("certificate_lifetime", m.CertificateLifetime)}
 	if m.Authority != "" {
-		errs = append(errs, source.WrapError("authority", m.checkServerNames([]string{m.Authority})))
+		errs = append(errs, source.WrapError("authority", m.checkServerNames([]string{m.Authority}, 1)))
 	}
 	if len(m.Coordinators) > 0 && len(m.EtcdEndpoints) > 0 {
 		errs = append(errs, source.WrapError("etcd_endpoints", errors.New("it excludes coordinators; remove one of the two")))
@@ -174,7 +191,10 @@ func (m ClusterMap) validateServers(source Source) error {
 	return errors.Join(errs...)
 }
 
-func (m ClusterMap) checkServerNames(names []string) error {
+func (m ClusterMap) checkServerNames(names []string, maxCount int) error {
+	if len(names) > maxCount {
+		return fmt.Errorf("expected at most %d servers, got %q", maxCount, names)
+	}
 	for index, name := range names {
 		if _, ok := m.Servers[name]; !ok {
 			return fmt.Errorf("there is no [servers.%q] table", name)

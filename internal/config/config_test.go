@@ -30,7 +30,8 @@ state_directory = "state"
 	"mount.toml": `mountpoint = "/mnt/nelfs"
 cluster_map = "map.toml"
 ` + tlsTable,
-	"map.toml": `[volumes.a]
+	"map.toml": `coordinators = ["two"]
+[volumes.a]
 path = "/projects/a/"
 servers = ["one.example", "two"]
 [volumes.b]
@@ -127,16 +128,18 @@ func TestErrorsNameFileLineKeyAndCause(t *testing.T) {
 		{`mountpoint = "/mnt/nelfs"`, `metrics_listen = "7448"`, `mount.toml:1: metrics_listen`, `expected HOST:PORT`},
 		{`"map.toml"`, `"absent"`, `mount.toml:2: cluster_map`, `no such file`},
 		{cleanFiles["map.toml"], ``, `map.toml: servers`, `at least one`},
-		{`"/projects/a/"`, `"projects"`, `map.toml:2: volumes.a.path`, `absolute path`},
-		{`"/projects/a/"`, `"/"`, `map.toml:5: volumes.b.path`, `must be outside "/"`},
-		{`"one.example:7440"`, `":7440"`, `map.toml:8: servers.one.example.address`, `no host`},
-		{`["two"]`, `["three"]`, `map.toml:6: volumes.b.servers`, `no [servers."three"] table`},
-		{`["two"]`, `["two", "two"]`, `map.toml:6: volumes.b.servers`, `listed twice`},
-		{`servers = ["two"]`, ``, `map.toml:4: volumes.b.servers`, `required`},
-		{`"/srv/b.nelfs"`, `"/srv/b/state"`, `map.toml:13: servers.two.volumes.b.state_directory`, `must be outside`},
-		{`[volumes.a]`, "format = 2\nnew_key = 1\n[volumes.a]", `map.toml:1: format`, `upgrade nelfs`},
-		{`"/projects/a-b"`, `"/projects/a"`, `map.toml:5: volumes.b.path`, `volumes.a.path`},
-		{`[servers."one`, "[volumes.c]\npath = \"/projects/a/c\"\nservers = [\"two\"]\n[servers.\"one", `map.toml:8: volumes.c.path`, `volumes.a.path`},
+		{`"/projects/a/"`, `"projects"`, `map.toml:3: volumes.a.path`, `absolute path`},
+		{`"/projects/a/"`, `"/"`, `map.toml:6: volumes.b.path`, `must be outside "/"`},
+		{`"one.example:7440"`, `":7440"`, `map.toml:9: servers.one.example.address`, `no host`},
+		{`servers = ["two"]`, `servers = ["three"]`, `map.toml:7: volumes.b.servers`, `no [servers."three"] table`},
+		{`coordinators = ["two"]`, ``, `map.toml:4: volumes.a.servers`, `needs coordinators`},
+		{`example", "two"]`, `example", "two", "three"]`, `map.toml:4: volumes.a.servers`, `at most 2`},
+		{`servers = ["two"]`, `servers = ["two", "two"]`, `map.toml:7: volumes.b.servers`, `listed twice`},
+		{`servers = ["two"]`, ``, `map.toml:5: volumes.b.servers`, `required`},
+		{`"/srv/b.nelfs"`, `"/srv/b/state"`, `map.toml:14: servers.two.volumes.b.state_directory`, `must be outside`},
+		{`[volumes.a]`, "format = 2\nnew_key = 1\n[volumes.a]", `map.toml:2: format`, `upgrade nelfs`},
+		{`"/projects/a-b"`, `"/projects/a"`, `map.toml:6: volumes.b.path`, `volumes.a.path`},
+		{`[servers."one`, "[volumes.c]\npath = \"/projects/a/c\"\nservers = [\"two\"]\n[servers.\"one", `map.toml:9: volumes.c.path`, `volumes.a.path`},
 		{`[servers.two]`, strings.Repeat("#", MaxFileSize), `map.toml`, `exceeds the limit`},
 	} {
 		t.Run(testCase.location, func(t *testing.T) {

@@ -32,8 +32,13 @@ func readText(path string) (string, []byte, error) {
 		return "", nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaxFileSize+1))
+	text, err := DecodeText(file)
 	return path, text, err
+}
+
+// DecodeText reads up to one byte more than MaxFileSize, honoring a byte order mark.
+func DecodeText(reader io.Reader) ([]byte, error) {
+	return io.ReadAll(io.LimitReader(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), MaxFileSize+1))
 }
 
 // addRemedy adds to the error of a file that is missing or unreadable.

@@ -37,7 +37,7 @@ func (p *Process) validate(source Source) error {
 	if address, err := netip.ParseAddrPort(p.PprofListen); p.PprofListen != "" && (err != nil || !address.Addr().IsLoopback()) {
 		errs = append(errs, source.WrapError("pprof_listen", fmt.Errorf(`expected a loopback address such as "127.0.0.1:6060", got %q`, p.PprofListen)))
 	}
-	if _, err := splitAddress(p.MetricsListen); p.MetricsListen != "" {
+	if _, err := SplitAddress(p.MetricsListen); p.MetricsListen != "" {
 		errs = append(errs, source.WrapError("metrics_listen", err))
 	}
 	if !slices.Contains([]string{"", "text", "json"}, p.LogFormat) {
@@ -79,8 +79,8 @@ func checkReadable(path string) error {
 	return file.Close()
 }
 
-// splitAddress validates a required HOST:PORT and returns its host.
-func splitAddress(address string) (string, error) {
+// SplitAddress validates a required HOST:PORT and returns its host.
+func SplitAddress(address string) (string, error) {
 	if address == "" {
 		return "", errRequired
 	}
@@ -93,7 +93,7 @@ func splitAddress(address string) (string, error) {
 
 // CheckAddress validates the HOST:PORT that other hosts connect to.
 func CheckAddress(address string) error {
-	host, err := splitAddress(address)
+	host, err := SplitAddress(address)
 	if err == nil && host == "" {
 		return fmt.Errorf("address %q has no host", address)
 	}

@@ -30,9 +30,30 @@ type Server struct {
 	Lease          Duration                `toml:"lease"`
 	Volumes        map[string]ServerVolume `toml:"volumes,omitempty"`
 	ClusterMapFile string                  `toml:"cluster_map,omitempty"`
+	// CoordinatorDirectory holds the embedded etcd's data, if this server is a coordinator.
+	CoordinatorDirectory string   `toml:"coordinator_directory,omitempty"`
+	EtcdTLS              *EtcdTLS `toml:"etcd_tls,omitempty"`
 	// AuthorityDirectory is set on the one server that the map names as its authority.
 	AuthorityDirectory string     `toml:"authority_directory,omitempty"`
 	ClusterMap         ClusterMap `toml:"-"` // zero without ClusterMapFile
+}
+
+// EtcdTLS names the PEM files for connecting to an external etcd.
+type EtcdTLS struct {
+	CA          string `toml:"ca"`
+	Certificate string `toml:"certificate"`
+	Key         string `toml:"key"`
+}
+
+func (t *EtcdTLS) validate(source Source) error {
+	if t == nil {
+		return nil
+	}
+	return errors.Join(
+		source.resolvePath("etcd_tls.ca", &t.CA, checkReadable),
+		source.resolvePath("etcd_tls.certificate", &t.Certificate, checkReadable),
+		source.resolvePath("etcd_tls.key", &t.Key, checkReadable),
+	)
 }
 
 // ServerVolume is one directory tree that a server exports.
@@ -44,19 +65,21 @@ type ServerVolume struct {
 
 // LoadServer reads and validates a server file, and fills in the defaults.
 func LoadServer(path string) (*Server, error) {
-	server := &Server{Identity: IdentityServer}
+	server := &Server{Identity: IdentityServer, CoordinatorDirectory: "/var/lib/nelfs/etcd"}
 	source, err := Decode(path, server)
 	if err != nil {
 		return nil, addRemedy(err, "create a cluster with `nelfs init`, or join one with `nelfs join TOKEN`")
 	}
 	server.Source = source
-	_, listenError := splitAddress(server.Listen)
+	_, listenError := SplitAddress(server.Listen)
 	return server, errors.Join(
 		source.WrapError("listen", listenError),
 		server.validateIdentity(),
 		source.CheckDuration("lease", server.Lease),
 		server.validate(source),
 		source.checkVolumes("", server.Volumes, checkDirectory),
+		source.resolvePath("coordinator_directory", &server.CoordinatorDirectory),
+		server.EtcdTLS.validate(source),
 		server.loadClusterMap(),
 	)
 }
@@ -98,10 +121,18 @@ func (s *Server) loadClusterMap() (err error) {
 	return s.Source.resolvePath("authority_directory", &s.AuthorityDirectory, checkDirectory)
 }
 
+// CheckIdentity validates a value of Server.Identity.
+func CheckIdentity(identity string) error {
+	if !slices.Contains([]string{IdentityServer, IdentityDirectory, IdentityClient}, identity) {
+		return fmt.Errorf(`expected "server", "directory" or "client", got %q`, identity)
+	}
+	return nil
+}
+
 func (s *Server) validateIdentity() error {
 	switch {
-	case !slices.Contains([]string{IdentityServer, IdentityDirectory, IdentityClient}, s.Identity):
-		return s.Source.WrapError("identity", fmt.Errorf(`expected "server", "directory" or "client", got %q`, s.Identity))
+	case CheckIdentity(s.Identity) != nil:
+		return s.Source.WrapError("identity", CheckIdentity(s.Identity))
 	case s.Identity != IdentityDirectory && s.GetentCommand != nil:
 		return s.Source.WrapError("getent_command", fmt.Errorf("it has no effect with identity = %q", s.Identity))
 	case s.Identity == IdentityServer:
@@ -115,6 +146,9 @@ func (s *Server) validateIdentity() error {
 	}
 	return nil
 }
+
+// CheckVolumes validates one server's volumes, whose paths are absolute.
+func CheckVolumes(volumes map[string]ServerVolume) error { return Source{}.checkVolumes("", volumes) }
 
 // checkVolumes validates one server's volumes, whose keys start with prefix, and
 // makes their paths absolute.

@@ -39,10 +39,10 @@ func Decode(path string, target any) (Source, error) {
 	if err != nil {
 		return Source{}, err
 	}
-	return decodeText(path, text, target)
+	return decodeTOML(path, text, target)
 }
 
-func decodeText(path string, text []byte, target any) (Source, error) {
+func decodeTOML(path string, text []byte, target any) (Source, error) {
 	if len(text) > MaxFileSize {
 		return Source{}, fmt.Errorf("%s: file exceeds the limit of %d bytes", path, MaxFileSize)
 	}

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	routeGetMap = "GET /v1/map"
+	// RouteGetMap takes a mapRequest, from any role.
+	RouteGetMap = "GET /v1/map"
 	routePutMap = "PUT /v1/map"
 	// RouteRenew takes a PKCS #10 request, and returns a certificate for its key
 	// and the caller's identity. Only the authority serves it.
@@ -27,6 +28,9 @@ const (
 	// maxMapWait is how long a host waits at one server for a change, and so
 	// bounds how long a stale server can hold it back.
 	maxMapWait = time.Minute
+	// PropagationDelay is how long after Publish a mount has the map, unless it is
+	// waiting at a server that it can no longer reach.
+	PropagationDelay = 2 * time.Second
 	// catchUpTimeout is what unreachable servers add to a server's start or a command.
 	catchUpTimeout = 2 * time.Second
 	publishTimeout = 10 * time.Second
@@ -79,6 +83,9 @@ func (f *Follower) fetchNext(ctx context.Context, failureCount int) error {
 		}
 		return nil
 	}
+	if failureCount > 0 {
+		_ = f.credentials.ReloadCertificate() // A revoked host may have joined again.
+	}
 	source, wait := sources[0], maxMapWait
 	if authority := current.GetEndpoint(current.Authority); pki.GetRole(f.credentials.GetCertificate()) == pki.RoleServer && slices.Contains(sources, authority) {
 		if failureCount%2 == 0 {
@@ -95,7 +102,7 @@ func (f *Follower) fetchNext(ctx context.Context, failureCount int) error {
 func (f *Follower) fetch(ctx context.Context, source config.Endpoint, wait time.Duration) error {
 	var text []byte
 	after := f.GetMap().Version
-	if err := f.NewClient().Call(ctx, source, routeGetMap, mapRequest{After: after, Wait: wait}, &text); err != nil || text == nil {
+	if err := f.NewClient().Call(ctx, source, RouteGetMap, mapRequest{After: after, Wait: wait}, &text); err != nil || text == nil {
 		return err
 	}
 	if err := f.Install(text); err != nil {

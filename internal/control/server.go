@@ -43,7 +43,7 @@ type Server struct {
 func NewServer(credentials *pki.Credentials, follower *Follower) *Server {
 	s := &Server{Follower: follower, credentials: credentials}
 	if follower != nil {
-		s.Handle(routeGetMap, JSON(follower.serveMap), pki.Roles...)
+		s.Handle(RouteGetMap, JSON(follower.serveMap), pki.Roles...)
 		s.Handle(routePutMap, JSON(func(_ *http.Request, text []byte) (any, error) { return nil, follower.Install(text) }), pki.RoleAdmin)
 	}
 	s.routes.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {

@@ -61,7 +61,7 @@ func encodeMap(clusterMap config.ClusterMap) ([]byte, error) {
 	clusterMap.Signature, clusterMap.Format = "", config.MapFormat
 	clusterMap.Volumes = maps.Clone(clusterMap.Volumes)
 	for name, route := range clusterMap.Volumes {
-		clusterMap.Volumes[name] = config.Route{Path: route.Path, Servers: route.Servers}
+		clusterMap.Volumes[name] = config.Route{Path: route.Path, ID: route.ID, Servers: route.Servers}
 	}
 	body, err := toml.Marshal(clusterMap)
 	return append([]byte("# The authority signs this file. An edited copy is replaced from the servers.\n"), body...), err

@@ -147,14 +147,14 @@ func (c *Credentials) NewClientConfig(serverName string) *tls.Config {
 }
 
 // Dial connects to a server and completes the handshake. A positive delay is
-// added to each round trip.
-func (c *Credentials) Dial(ctx context.Context, server config.Endpoint, delay time.Duration) (net.Conn, error) {
+// added to each round trip. protocols are offered through ALPN.
+func (c *Credentials) Dial(ctx context.Context, server config.Endpoint, delay time.Duration, protocols ...string) (net.Conn, error) {
 	socket, err := connectTCP(ctx, server.Address)
 	if err != nil {
 		return nil, err
 	}
 	tlsConfig := c.newConfig(socket, RoleServer)
-	tlsConfig.ServerName = server.Name
+	tlsConfig.ServerName, tlsConfig.NextProtos = server.Name, protocols
 	connection := tls.Client(netdelay.Wrap(rpc.WrapSocket(socket), delay), tlsConfig)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		connection.Close()

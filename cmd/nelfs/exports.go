@@ -1,0 +1,100 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/provision"
+)
+
+func init() {
+	group := addCommandGroup("volume", "Add, remove and administer volumes")
+
+	var template provision.Replica
+	var path string
+	add := addAdminCommand(group, "add NAME SERVER:/DIRECTORY [STANDBY:/DIRECTORY]", "Serve an existing tree in place; with a standby, mirror it", 0, func(admin administrator, arguments []string) error {
+		name := arguments[0]
+		return admin.addReplicas(template, name, arguments[1:], func(clusterMap *config.ClusterMap) error {
+			if _, ok := clusterMap.Volumes[name]; ok {
+				return fmt.Errorf("volume %q already exists; see `nelfs volume list`", name)
+			}
+			clusterMap.Volumes[name] = config.Route{Path: cmp.Or(path, "/"+name), ID: clusterMap.Version + 1}
+			return config.CheckVolumeName(name)
+		})
+	})
+	add.Args = cobra.RangeArgs(2, 1+config.MaxReplicaCount)
+	add.Flags().StringVar(&path, "path", "", "the `PATH` at which it appears below each mountpoint (default /NAME)")
+	add.Flags().BoolVar(&template.KeepsState, "keep-state", false, "continue from the state directory of a removed volume")
+	addReplicaFlags(add, &template)
+
+	addReplicaFlags(addAdminCommand(group, "add-replica NAME SERVER:/DIRECTORY", "Give a volume a standby, which catches up online", 2, func(admin administrator, arguments []string) error {
+		return admin.addStandby(template, arguments[0], arguments[1])
+	}), &template)
+
+	addAdminCommand(group, "remove NAME", "Stop serving a volume; its files stay on its servers", 1, func(admin administrator, arguments []string) error {
+		return admin.removeReplicas(arguments[0])
+	})
+
+	addAdminCommand(group, "list", "List the volumes and their directories", 0, func(admin administrator, _ []string) error {
+		clusterMap := admin.GetMap()
+		writeTable("NAME\tPATH\tREPLICAS", slices.Sorted(maps.Keys(clusterMap.Volumes)), func(name string) []any {
+			var locations []string
+			for _, server := range clusterMap.Volumes[name].Servers {
+				locations = append(locations, strings.TrimSuffix(server+":"+clusterMap.Servers[server].Volumes[name].ExportDirectory, ":"))
+			}
+			return []any{name, clusterMap.Volumes[name].Path, strings.Join(locations, " ")}
+		})
+		return nil
+	})
+
+	var etcdEndpoints []string
+	set := addAdminCommand(addCommandGroup("coordinator", "Administer the etcd cluster that decides on failover"), "set {SERVER SERVER SERVER | --etcd URL,...}",
+		"Select the servers that embed etcd, or an external etcd", 0, func(admin administrator, servers []string) error {
+			return admin.changeMap(func(clusterMap *config.ClusterMap) error {
+				return provision.SetCoordinators(clusterMap, servers, etcdEndpoints)
+			})
+		})
+	set.Flags().StringSliceVar(&etcdEndpoints, "etcd", nil, "the client `URLS` of an external etcd")
+	set.Args = func(command *cobra.Command, servers []string) error {
+		if len(etcdEndpoints) > 0 {
+			return cobra.ExactArgs(0)(command, servers)
+		}
+		return cobra.ExactArgs(config.CoordinatorCount)(command, servers)
+	}
+}
+
+func addReplicaFlags(command *cobra.Command, template *provision.Replica) {
+	command.Flags().StringVar(&template.StateDirectory, "state-directory", "", "the `DIRECTORY` for the log, on the tree's mount but outside the tree (default: the tree's path with .nelfs appended)")
+	command.Flags().BoolVar(&template.AllowUnsafeFileSystem, "allow-unsafe-file-system", false, "accept a file system on which a power loss can lose or half-apply calls")
+}
+
+// addReplicas adds a replica like template at each SERVER:/DIRECTORY of locations.
+func (a administrator) addReplicas(template provision.Replica, volume string, locations []string, edit func(*config.ClusterMap) error) (err error) {
+	var replicas []provision.Replica
+	for _, location := range locations {
+		if template.Server, template.ExportDirectory, err = provision.ParseLocation(location); err != nil {
+			return err
+		}
+		template.Volume = volume
+		replicas, template.IsStandby = append(replicas, template), true
+	}
+	return a.reportChange(provision.AddReplicas(a.ctx, a.Follower, replicas, edit))
+}
+
+func (a administrator) addStandby(template provision.Replica, volume, location string) error {
+	template.IsStandby = true
+	return a.addReplicas(template, volume, []string{location}, func(*config.ClusterMap) error { return nil })
+}
+
+// removeReplicas changes the map with provision.RemoveReplicas.
+func (a administrator) removeReplicas(volume string, servers ...string) error {
+	return a.changeMap(func(clusterMap *config.ClusterMap) error {
+		return provision.RemoveReplicas(clusterMap, volume, servers...)
+	})
+}
