@@ -36,3 +36,6 @@ func (c *Client) readState() State {
 		HoldCount: len(c.holds.counts), RetainedSize: c.retainedSize,
 	}
 }
+
+// IsAvailable reports whether a new call would go to the server.
+func (s State) IsAvailable() bool { return s.IsConnected && s.AbandonedCount == 0 }

@@ -147,3 +147,6 @@ func (v *Volume) readKernelPath(id protocol.FileID) (string, error) {
 	defer file.Close()
 	return os.Readlink(file.GetPath())
 }
+
+// CheckState returns the reason why Open would refuse the volume's directories. It changes nothing.
+func CheckState(options Options) error { return options.checkState() }
