@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"nelmark.example/nelfs/internal/client"
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/exporter"
+	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/trace"
+)
+
+// startMountMonitoring serves metrics and `nelfs trace` until ctx ends. The
+// result belongs in each client.Options. Its failures never stop a mount.
+func startMountMonitoring(ctx context.Context, mountpoint string, process config.Process, credentials *pki.Credentials, logger *slog.Logger) *client.Monitor {
+	monitor := new(client.Monitor)
+	if err := trace.Serve(ctx, mountpoint, monitor); err != nil {
+		logger.Warn("`nelfs trace` is unavailable", "error", err, "remedy", "allow this process AF_UNIX sockets, and restart it")
+	}
+	startExporter(ctx, process, exporter.Mount{Monitor: monitor}, credentials, logger)
+	return monitor
+}
+
+func startExporter(ctx context.Context, process config.Process, source exporter.Source, credentials *pki.Credentials, logger *slog.Logger) {
+	if process.MetricsListen != "" {
+		go exporter.Serve(ctx, process.MetricsListen, exporter.NewHandler(source, credentials.GetCertificate), logger)
+	}
+}
