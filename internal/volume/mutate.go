@@ -115,6 +115,7 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 		return session.Result{IsLate: true}, nil
 	}
 	result, err := v.commitIntent(p)
+	v.expireListedNames(&p.intent)
 	if err != nil {
 		return result, v.fail(err)
 	}

@@ -218,12 +218,6 @@ func readData(call *Call, file *tree.File) error {
 	return err
 }
 
-func (v *Volume) readDirectory(call *Call, file *tree.File) (err error) {
-	call.Reply.Listing, err = file.ReadDirectory(call.Request.Offset, call.Request.Length)
-	v.tree.Aliases.TranslateListing(call.Reply.Listing)
-	return err
-}
-
 func seekData(call *Call, file *tree.File) error {
 	if call.Request.Mode != unix.SEEK_DATA && call.Request.Mode != unix.SEEK_HOLE {
 		return unix.EINVAL

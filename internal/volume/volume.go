@@ -48,6 +48,7 @@ type Volume struct {
 	fileLocks   *filelock.Table
 	keys        keylock.Table
 	directories directoryCache
+	listings    listingCache
 	admissions  admissionGate
 	orphans     *orphan.Directory
 	reaper      *orphan.Reaper
@@ -216,6 +217,7 @@ func (v *Volume) runTicks() {
 		previousPosition = position
 		if tick%sweepTicks == 0 {
 			v.holds.Sweep()
+			v.listings.sweep()
 			v.sweepStages()
 		}
 	}
