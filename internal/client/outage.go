@@ -21,6 +21,7 @@ type outage struct {
 	abandonedCount int
 	changed        chan struct{} // closed when it ends or a dial fails; nil if no probe waits
 	nextProbe      time.Time
+	limit          systemCallLimit
 }
 
 func (o *outage) notifyProbe() {

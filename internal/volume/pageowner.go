@@ -67,7 +67,8 @@ func (v *Volume) evictPageOwner(call *Call, file protocol.FileID, deadline time.
 	}
 	call.BeforeClientWait()
 	for v.mayHaveDirtyPages(pageOwner{file, owner}) {
-		if time.Now().After(deadline) {
+		// A client that gave up on an unanswered call would fail its calls to other files too.
+		if time.Now().After(deadline) || call.Request.Op.IsMutation() && v.admissions.isLate(call) {
 			return unix.ETIMEDOUT
 		}
 		if account := v.holds.GetAccount(owner); account != nil && account.RecallPages(file) {
