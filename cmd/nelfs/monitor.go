@@ -4,10 +4,14 @@ import (
 	"context"
 	"log/slog"
 
+	"nelmark.example/nelfs/internal/admin"
 	"nelmark.example/nelfs/internal/client"
 	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/control"
+	"nelmark.example/nelfs/internal/doctor"
 	"nelmark.example/nelfs/internal/exporter"
 	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/trace"
 )
 
@@ -20,6 +24,19 @@ func startMountMonitoring(ctx context.Context, mountpoint string, process config
 	}
 	startExporter(ctx, process, exporter.Mount{Monitor: monitor}, credentials, logger)
 	return monitor
+}
+
+// startServerMonitoring serves metrics and the administrators' requests until ctx ends.
+func startServerMonitoring(ctx context.Context, settings *config.Server, credentials *pki.Credentials, routes *control.Server, service *server.Server, logger *slog.Logger) {
+	diagnose := func() []doctor.Finding {
+		var clusterMap config.ClusterMap
+		if routes.Follower != nil {
+			clusterMap = routes.Follower.GetMap().ClusterMap
+		}
+		return append(diagnoseServer(settings, credentials.GetName(), clusterMap), doctor.CheckClock(), doctor.CheckCertificate(credentials.GetCertificate(), settings.TLS.Key))
+	}
+	(&admin.Service{ListVolumes: service.ListVolumes, GetCertificate: credentials.GetCertificate, Diagnose: diagnose}).Register(routes)
+	startExporter(ctx, settings.Process, exporter.Server{ListVolumes: service.ListVolumes}, credentials, logger)
 }
 
 func startExporter(ctx context.Context, process config.Process, source exporter.Source, credentials *pki.Credentials, logger *slog.Logger) {

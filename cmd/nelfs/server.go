@@ -50,6 +50,7 @@ func runServer(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
+	startServerMonitoring(ctx, settings, credentials, controlServer, service, logger)
 	go followServerMap(ctx, controlServer, settings.ClusterMap, credentials, func(clusterMap config.ClusterMap) {
 		service.SetRootHosts(settings.ListRootHosts(clusterMap))
 	})

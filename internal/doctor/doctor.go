@@ -2,7 +2,10 @@
 // slow, and gives the remedy for each finding. It changes nothing.
 package doctor
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Level says how bad a Finding is.
 type Level string
@@ -38,4 +41,9 @@ func (f Finding) raiseIf(isProblem bool, level Level, remedy string) Finding {
 // NewFailure returns the Finding for an error.
 func NewFailure(check string, cause error, remedy string) Finding {
 	return Finding{Failure, check, cause.Error(), remedy}
+}
+
+// SelectProblems returns the findings that are not OK, in a slice that is never nil.
+func SelectProblems(findings []Finding) []Finding {
+	return slices.DeleteFunc(append([]Finding{}, findings...), func(finding Finding) bool { return finding.Level == OK })
 }

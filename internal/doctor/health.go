@@ -27,7 +27,7 @@ const clockRemedy = "run chrony or systemd-timesyncd on every host: make compare
 // CheckClockOffset judges by how much a server's clock is ahead of this host's.
 func CheckClockOffset(server string, offset time.Duration) Finding {
 	if offset.Abs() <= maxClockOffset {
-		return newFinding("clock", "no server's clock is known to differ by more than %v", maxClockOffset)
+		return newFinding("clock", "servers that are not named here agree with this host within %v", maxClockOffset)
 	}
 	return Finding{Warning, "clock", fmt.Sprintf("the clock of %s differs from this host's by %+.1f s", server, offset.Seconds()), clockRemedy}
 }

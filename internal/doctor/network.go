@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/client"
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/pki"
 )
@@ -20,25 +20,32 @@ import (
 // a certificate only after the client has finished its handshake.
 const refusalDelay = 250 * time.Millisecond
 
-// CheckReachability connects to each server's port for calls, as a mount would, and starts no session.
-func CheckReachability(ctx context.Context, credentials *pki.Credentials, servers []config.Endpoint, timeout time.Duration) []Finding {
+// CheckReachability connects to each server's port for calls, as a mount would, and starts no
+// session. It also returns a map of the servers that accept this host.
+func CheckReachability(ctx context.Context, credentials *pki.Credentials, clusterMap config.ClusterMap, timeout time.Duration) ([]Finding, config.ClusterMap) {
+	servers, reachable := clusterMap.ListServers(), config.ClusterMap{Servers: map[string]config.MapServer{}}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	findings := make([]Finding, len(servers))
 	var dials sync.WaitGroup
 	for index, server := range servers {
 		dials.Go(func() {
+			findings[index].Level = OK
 			if err := probeServer(ctx, credentials, server); err != nil {
-				findings[index] = ExplainConnectionError(server, err)
+				findings[index] = explainConnectionError(server, err)
 			}
 		})
 	}
 	dials.Wait()
-	findings = slices.DeleteFunc(findings, func(finding Finding) bool { return finding.Level == "" })
-	if len(findings) < len(servers) {
-		findings = append(findings, newFinding("network", "%d of %d servers accept this host", len(servers)-len(findings), len(servers)))
+	for index, server := range servers {
+		if findings[index].Level == OK {
+			reachable.Servers[server.Name] = clusterMap.Servers[server.Name]
+		}
 	}
-	return findings
+	if findings = SelectProblems(findings); len(reachable.Servers) > 0 {
+		findings = append(findings, newFinding("network", "%d of %d servers accept this host", len(reachable.Servers), len(servers)))
+	}
+	return findings, reachable
 }
 
 func probeServer(ctx context.Context, credentials *pki.Credentials, server config.Endpoint) error {
@@ -60,8 +67,7 @@ func probeServer(ctx context.Context, credentials *pki.Credentials, server confi
 	}
 }
 
-// ExplainConnectionError returns the Finding for a failure to reach server.
-func ExplainConnectionError(server config.Endpoint, err error) Finding {
+func explainConnectionError(server config.Endpoint, err error) Finding {
 	_, isNameError := errors.AsType[*net.DNSError](err)
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	operation, isNetworkError := errors.AsType[*net.OpError](err)
@@ -79,4 +85,20 @@ func ExplainConnectionError(server config.Endpoint, err error) Finding {
 		remedy = "check that the machine is up and not overloaded, and that firewalls pass that port and the next"
 	}
 	return NewFailure("network", fmt.Errorf("server %v: %w", server, err), remedy)
+}
+
+// CheckClients judges the connections of a running mount process.
+func CheckClients(states []client.State) (findings []Finding) {
+	for _, state := range states {
+		switch {
+		case !state.IsConnected:
+			findings = append(findings, Finding{Failure, "mount", "volume " + state.Volume + " has no connection", "repair any network failure below; otherwise the mount's log has the server's refusal"})
+		case state.AbandonedCount > 0:
+			findings = append(findings, Finding{
+				Failure, "mount", fmt.Sprintf("volume %s has %d timed-out calls that %s has not answered", state.Volume, state.AbandonedCount, state.Server),
+				"check that server's disk with `nelfs status`",
+			})
+		}
+	}
+	return append(findings, newFinding("mount", "%d of %d volumes answer", len(states)-len(findings), len(states)))
 }

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"nelmark.example/nelfs/internal/admin"
+	"nelmark.example/nelfs/internal/trace"
+)
+
+func init() {
+	addClusterQuery(&cobra.Command{
+		Use:   "holders PATH",
+		Short: "Show which mounts use a file, and its locks",
+		Long: `Show which mounts use a file, and its locks. PATH is on a mount of this host, or in the
+cluster's namespace, and has no symlinks.
+
+A "reference" is an open descriptor, or a lookup in the last few seconds. "write" and "execute" are
+opens that exclude each other, and "pages" is a mapping. Directories have no holders.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, cluster *admin.Cluster, arguments []string, printJSON bool) error {
+		volume, name, err := locatePath(ctx, cluster, arguments[0])
+		if err != nil {
+			return err
+		}
+		users, err := cluster.FindHolders(ctx, volume, name)
+		if err != nil {
+			return err
+		}
+		if printJSON {
+			writeJSONLine(users)
+			return nil
+		}
+		writeTable("HOST\tMOUNTPOINT\tCONNECTED\tUSES", users.Holders, func(holder admin.Holder) []any {
+			return []any{holder.Host, holder.Mountpoint, holder.IsConnected, strings.Join(holder.Uses, ", ")}
+		})
+		if !users.IsComplete {
+			fmt.Println("Some mounts have not reported their files since the server started; `nelfs clients` shows which are not connected.")
+		}
+		if len(users.Locks) > 0 {
+			fmt.Println()
+			writeLocks(users.LockList)
+		}
+		return nil
+	})
+
+	command := &cobra.Command{Use: "locks [HOST]", Short: "List the file locks, and the requests that wait for them", Args: cobra.MaximumNArgs(1)}
+	getSelection := addSelectionFlags(command)
+	addClusterQuery(command, func(ctx context.Context, cluster *admin.Cluster, hosts []string, printJSON bool) error {
+		list, err := cluster.ListLocks(ctx, getSelection(hosts))
+		switch {
+		case list.Locks == nil:
+		case printJSON:
+			writeJSONLine(list)
+		default:
+			writeLocks(list)
+		}
+		return err
+	})
+}
+
+// locatePath returns the volume of a local or namespace path, and the rest of the path.
+func locatePath(ctx context.Context, cluster *admin.Cluster, path string) (volume, rest string, err error) {
+	if path, err = filepath.Abs(path); err != nil {
+		return "", "", err
+	}
+	mount, err := trace.FindMount(ctx, path)
+	if err != nil {
+		return cluster.FindVolume(path)
+	}
+	states, err := mount.ListVolumes(ctx)
+	for _, state := range states {
+		if rest, isWithin := admin.CutDirectory(path, state.Path); isWithin {
+			return state.Volume, rest, nil
+		}
+	}
+	if err != nil {
+		return "", "", fmt.Errorf("%w; give the path in the cluster's namespace instead", err)
+	}
+	return cluster.FindVolume(path)
+}
+
+func writeLocks(list admin.LockList) {
+	writeTable("HOST\tPID\tSTATE\tFAMILY\tTYPE\tRANGE\tPATH", list.Locks, func(lock admin.Lock) []any {
+		return []any{lock.Host, lock.PID, map[bool]string{false: "held", true: "waiting"}[lock.IsWaiting], lock.Family, lock.Type, lock.Range, lock.Path}
+	})
+	if list.OmittedCount > 0 {
+		fmt.Printf("%d more are omitted; name a host, or use `nelfs holders PATH`.\n", list.OmittedCount)
+	}
+}
