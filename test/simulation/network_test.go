@@ -113,7 +113,7 @@ func (l *link) truncate(to direction, isSilent bool) {
 
 // endpoint is the net.Conn at one end of a link.
 type endpoint struct {
-	net.Conn // nil; the product needs only Read, Write and Close
+	net.Conn // nil; the product needs only the methods below
 	link     *link
 	input    direction
 }
@@ -163,6 +163,8 @@ func (e *endpoint) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func (e *endpoint) RemoteAddr() net.Addr { return &net.UnixAddr{Name: "simulated"} }
+
 func (e *endpoint) Close() error {
 	e.link.mount.mu.Lock()
 	defer e.link.mount.mu.Unlock()
@@ -188,7 +190,8 @@ func (l *link) sendRequest(frame []byte) {
 	}
 	var request protocol.Request
 	l.decodeFrame(frame, &request)
-	m.logEvent("%s link %d > %v tag %d slot %d deadline %v holds %d", m.name, l.number, request.Op, request.Tag, request.Slot, request.Deadline, len(request.Holds))
+	m.logEvent("%s link %d > %v tag %d slot %d deadline %v holds %d, %d bytes",
+		m.name, l.number, request.Op, request.Tag, request.Slot, request.Deadline, len(request.Holds), len(frame))
 	if request.Op == protocol.OpReplay && request.Flags&protocol.FlagComplete == 0 {
 		m.counts["replayed writes"]++
 		m.noteEvent(replayEvent)
@@ -225,7 +228,7 @@ func (l *link) sendReply(frame []byte) {
 	}
 	var reply protocol.Reply
 	l.decodeFrame(frame, &reply)
-	m.logEvent("%s link %d < tag %d status %d errno %d recall %t", m.name, l.number, reply.Tag, reply.Status, reply.Errno, reply.Recall != nil)
+	m.logEvent("%s link %d < tag %d status %d errno %d recall %t, %d bytes", m.name, l.number, reply.Tag, reply.Status, reply.Errno, reply.Recall != nil, len(frame))
 	if reply.Status == protocol.StatusLate {
 		m.counts["late replies"]++
 	}

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
@@ -57,6 +58,7 @@ func TestOneRun(t *testing.T) {
 		require.NoError(t, err)
 		defer os.RemoveAll(directory)
 	}
+	cryptotest.SetGlobalRandom(t, *firstSeed) // nonces and seals are varints, so they decide the sizes of frames
 	var s *simulation
 	synctest.Test(t, func(t *testing.T) { s = runSimulation(t, *firstSeed, directory) })
 	encoded, err := json.Marshal(result{Trace: s.trace.String(), Counts: s.counts})
@@ -143,7 +145,7 @@ func TestSeeds(t *testing.T) {
 // access, fault and result, with its time in nanoseconds.
 func TestSeedDeterminesTrace(t *testing.T) {
 	simulator, traces := buildSimulator(t), map[uint64]string{}
-	count := max(*seedCount/16, 2)
+	count := max(*seedCount/4, 2)
 	runSeeds(t, simulator, count, func(seed uint64, r result) bool {
 		traces[seed] = r.Trace
 		return true

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -82,7 +83,8 @@ func (s *simulation) getServerOptions(p *serverProcess) server.Options {
 	options := s.server.options
 	options.OpenLogFile = func(path string) (wal.File, error) {
 		waitForFileClockTick()
-		return s.server.disk.OpenFile(path)
+		file, err := s.server.disk.OpenFile(path)
+		return &tracedFile{file, s}, err
 	}
 	options.OnStep = func(step string) error { return s.accessDisk(p, step) }
 	s.server.disk.Intercept = func(operation memdisk.Operation, _ string) error { return s.accessDisk(p, string(operation)) }
@@ -95,6 +97,23 @@ func (s *simulation) getServerOptions(p *serverProcess) server.Options {
 	return server.Options{
 		Volumes: map[string]volume.Options{volumeName: options}, Identity: identity.NewClientResolver(), RootHosts: []string{"*"}, Logger: s.logger,
 	}
+}
+
+// tracedFile adds the exact size of each log frame to the trace. A size matters
+// only when it crosses a sector, so a run could otherwise hide that it varies.
+type tracedFile struct {
+	wal.File
+	simulation *simulation
+}
+
+func (f *tracedFile) WriteAt(data []byte, offset int64) (int, error) {
+	const lengthOffset = 40 // in the header that package wal describes
+	if magic := string(data[:4]); magic == "NBAT" || magic == "NCKP" {
+		f.simulation.mu.Lock()
+		f.simulation.logEvent("%s of %d bytes", magic, binary.LittleEndian.Uint64(data[lengthOffset:]))
+		f.simulation.mu.Unlock()
+	}
+	return f.File.WriteAt(data, offset)
 }
 
 // waitForFileClockTick spends real time until the kernel's stamps on files are
