@@ -53,7 +53,6 @@ func (c *Client) runConnections(ctx context.Context) {
 		select {
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
 		case <-c.dialTrigger:
-			backoff = minBackoff
 		case <-ctx.Done():
 		}
 	}

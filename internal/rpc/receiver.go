@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -31,26 +32,36 @@ func NewReceiver(conn *Conn, receive func() error) *Receiver {
 }
 
 // Run receives until the connection fails.
-func (r *Receiver) Run() error {
-	receiveAll := func() (hasFailed bool) {
+func (r *Receiver) Run() error { return r.RunUntil(func() bool { return false }) }
+
+// RunUntil receives until isDone or a failure. It calls isDone whenever all that
+// has arrived is received, after a failure too. Calls must not overlap.
+func (r *Receiver) RunUntil(isDone func() bool) (err error) {
+	s := r.conn.socket
+	isOver := func() bool { // false once the socket is known to be empty
+		for {
+			r.mu.Lock()
+			r.receiveArrivedLocked()
+			// A drained socket may still have the end of the stream, and no further wake-up.
+			mayHaveMore := s == nil || s.isDrained
+			err = r.err
+			r.mu.Unlock()
+			if isDone() || err != nil {
+				return true
+			} else if !mayHaveMore {
+				return false
+			}
+		}
+	}
+	if s == nil {
+		isOver()
+	} else if waitErr := s.raw.Read(func(uintptr) bool { return isOver() }); waitErr != nil { // again whenever data arrives
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		for r.receiveLocked() {
-		}
-		return r.err != nil
+		r.err = cmp.Or(r.err, waitErr)
+		return r.err
 	}
-	var err error
-	if r.conn.socket == nil {
-		receiveAll()
-	} else {
-		err = r.conn.socket.raw.Read(func(uintptr) bool { return receiveAll() }) // again whenever data arrives
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.err == nil {
-		r.err = err
-	}
-	return r.err
+	return err
 }
 
 // PollUntil receives on the calling goroutine until isDone or timeout, if a CPU is free for that.
@@ -76,8 +87,17 @@ func (r *Receiver) PollUntil(timeout time.Duration, isDone func() bool) {
 func (r *Receiver) poll() {
 	if r.mu.TryLock() {
 		defer r.mu.Unlock()
-		for r.receiveLocked() {
-		}
+		r.receiveArrivedLocked()
+	}
+}
+
+// receiveArrivedLocked waits for one message if the stream cannot be polled.
+func (r *Receiver) receiveArrivedLocked() {
+	s := r.conn.socket
+	if s != nil {
+		s.isDrained = false
+	}
+	for r.receiveLocked() && s != nil {
 	}
 }
 

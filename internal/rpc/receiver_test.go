@@ -18,16 +18,21 @@ import (
 	"nelmark.example/nelfs/internal/protocol"
 )
 
-// connectTLS returns both ends of a loopback connection, with httptest's certificate.
-func connectTLS(t *testing.T) (near, far *Conn) {
-	certificates := httptest.NewTLSServer(nil)
-	defer certificates.Close()
+func connectTCP(t *testing.T) (dialed, accepted net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	dialed, dialErr := net.Dial("tcp", listener.Addr().String())
 	accepted, acceptErr := listener.Accept()
 	require.NoError(t, errors.Join(dialErr, acceptErr))
+	return dialed, accepted
+}
+
+// connectTLS returns both ends of a loopback connection, with httptest's certificate.
+func connectTLS(t *testing.T) (near, far *Conn) {
+	certificates := httptest.NewTLSServer(nil)
+	defer certificates.Close()
+	dialed, accepted := connectTCP(t)
 	config := certificates.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.ServerName = "127.0.0.1"
 	client, server := tls.Client(WrapSocket(dialed), config), tls.Server(WrapSocket(accepted), certificates.TLS)
@@ -75,4 +80,21 @@ func TestReceiverDeliversWhatPollersLeave(t *testing.T) {
 	}
 	far.Close()
 	require.ErrorIs(t, <-ended, io.EOF)
+}
+
+// TestReceiverSeesEndBehindFrame has one wake-up announce both a frame and the end of the stream.
+func TestReceiverSeesEndBehindFrame(t *testing.T) {
+	dialed, accepted := connectTCP(t)
+	near, frameCount := NewConn(WrapSocket(accepted)), 0
+	NewConn(dialed).Send(&protocol.Reply{})
+	require.NoError(t, dialed.Close())
+	require.Eventually(t, near.socket.hasPeerClosed, time.Minute, time.Millisecond)
+	require.NoError(t, accepted.SetReadDeadline(time.Now().Add(time.Minute)))
+	require.ErrorIs(t, NewReceiver(near, func() (err error) {
+		if err = near.Read(new(protocol.Reply)); err == nil {
+			frameCount++
+		}
+		return err
+	}).Run(), io.EOF)
+	require.Equal(t, 1, frameCount)
 }

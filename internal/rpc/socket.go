@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,11 +32,13 @@ type socket struct {
 	// The reader owns these.
 	isPolled   bool
 	isBehind   bool // the last read filled its buffer
+	isDrained  bool // the last read left nothing, so the next gives errWouldBlock without a system call
 	inputBatch *[batchSize]byte
 	input      []byte // the unread part of inputBatch
 
-	writeMu sync.Mutex
-	output  []byte // not nil while writes are batched
+	writeMu     sync.Mutex
+	output      []byte // not nil while writes are batched
+	beforeWrite func() // see AdmitHandshake
 }
 
 // WrapSocket returns the connection on which to run the TLS of a Conn.
@@ -83,19 +86,46 @@ func (s *socket) Read(buffer []byte) (size int, err error) {
 }
 
 func (s *socket) readNow(buffer []byte) (size int, err error) {
-	if closeErr := s.raw.Control(func(descriptor uintptr) { size, err = unix.Read(int(descriptor), buffer) }); closeErr != nil {
-		return 0, closeErr
-	}
-	s.isBehind = size == len(buffer)
-	switch {
-	case errors.Is(err, unix.EAGAIN):
+	if s.isDrained {
 		return 0, errWouldBlock
-	case err != nil:
-		return 0, os.NewSyscallError("read", err)
+	}
+	var errno unix.Errno
+	if err := s.raw.Control(func(descriptor uintptr) { size, errno = transfer(unix.SYS_RECVFROM, descriptor, buffer, 0) }); err != nil {
+		return 0, err
+	}
+	s.isBehind, s.isDrained = size == len(buffer), size > 0 && size < len(buffer)
+	switch {
+	case errno == unix.EAGAIN:
+		return 0, errWouldBlock
+	case errno != 0:
+		return 0, os.NewSyscallError("recv", errno)
 	case size == 0:
 		return 0, io.EOF
 	}
 	return size, nil
+}
+
+// transfer is recv or send on a non-blocking socket. It does not tell the
+// scheduler, which would hand the P to another thread during a 20 µs send.
+func transfer(number, descriptor uintptr, buffer []byte, flags uintptr) (int, unix.Errno) {
+	size, _, errno := unix.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags, 0, 0)
+	return max(int(size), 0), errno
+}
+
+// writeNow writes all of data. It blocks only if the socket's buffer is full.
+func (s *socket) writeNow(data []byte) (size int, err error) {
+	var errno unix.Errno
+	if err := s.raw.Control(func(descriptor uintptr) { size, errno = transfer(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL) }); err != nil {
+		return 0, err
+	}
+	if errno != 0 && errno != unix.EAGAIN {
+		return 0, os.NewSyscallError("send", errno)
+	}
+	if size == len(data) {
+		return size, nil
+	}
+	remainder, err := s.TCPConn.Write(data[size:])
+	return size + remainder, err
 }
 
 // suppressWakeUps keeps small messages from waking a thread that waits for the
@@ -113,13 +143,17 @@ func (s *socket) suppressWakeUps(isSuppressed bool) {
 func (s *socket) Write(data []byte) (int, error) {
 	s.writeMu.Lock()
 	defer s.writeMu.Unlock()
+	if s.beforeWrite != nil {
+		s.beforeWrite()
+		s.beforeWrite = nil
+	}
 	if len(s.output)+len(data) > batchSize {
 		if err := s.flushLocked(); err != nil {
 			return 0, err
 		}
 	}
 	if len(data) > cap(s.output) {
-		return s.TCPConn.Write(data)
+		return s.writeNow(data)
 	}
 	s.output = append(s.output, data...)
 	return len(data), nil
@@ -127,7 +161,7 @@ func (s *socket) Write(data []byte) (int, error) {
 
 func (s *socket) flushLocked() (err error) {
 	if len(s.output) > 0 {
-		_, err = s.TCPConn.Write(s.output)
+		_, err = s.writeNow(s.output)
 		s.output = s.output[:0]
 	}
 	return err

@@ -1,0 +1,54 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxHandshakeWait is half of a client's connection timeout, so an admitted
+// handshake has time to finish. Without that limit, the oldest one in a long
+// queue is always about to be abandoned (journal/connection-storm.md).
+var maxHandshakeWait = 6 * time.Second
+
+// handshakeTokens leaves half of the process's CPUs to established connections.
+var handshakeTokens = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+
+var errPeerClosed = errors.New("the peer closed the connection before its handshake began")
+
+// AdmitHandshake belongs in GetConfigForClient, which precedes all public-key
+// operations. It admits the handshakes on sockets from WrapSocket in order of
+// arrival, and refuses those that could not finish. A handshake returns its
+// token with its first write, so no peer can delay another.
+func AdmitHandshake(hello *tls.ClientHelloInfo) error {
+	s := findSocket(hello.Conn)
+	if s == nil || len(hello.SupportedProtos) > 0 { // a failover needs the servers' own protocols just when all clients reconnect
+		return nil
+	}
+	select {
+	case handshakeTokens <- struct{}{}:
+	case <-time.After(maxHandshakeWait):
+		return fmt.Errorf("the server is overloaded: a handshake waited %v for CPU time; its client will retry", maxHandshakeWait)
+	}
+	s.beforeWrite = sync.OnceFunc(func() { <-handshakeTokens })
+	context.AfterFunc(hello.Context(), s.beforeWrite)
+	if s.hasPeerClosed() {
+		return errPeerClosed
+	}
+	return nil
+}
+
+func (s *socket) hasPeerClosed() bool {
+	events := []unix.PollFd{{Events: unix.POLLRDHUP}}
+	err := s.raw.Control(func(descriptor uintptr) {
+		events[0].Fd = int32(descriptor)
+		_, _ = unix.Poll(events, 0) // after an error the handshake proceeds
+	})
+	return err != nil || events[0].Revents != 0
+}
