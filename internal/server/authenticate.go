@@ -1,6 +1,8 @@
 package server
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -17,28 +19,40 @@ import (
 // AnonymousID is the uid and gid of a squashed root. It needs no passwd entry.
 const AnonymousID = 65534
 
-// signer authenticates the nodes and handles of one host and volume.
-// A sync.Pool of states would miss on most calls with thousands of connections.
+// signer authenticates the nodes and handles of one host and volume. A file ID
+// is exactly one AES block, so its encryption is a MAC; a reply has one for each
+// component of its path. A handle has any length, and gets an HMAC.
 type signer struct {
+	nodeCipher cipher.Block
+
+	// A sync.Pool of states would miss on most calls with thousands of connections.
 	mu     sync.Mutex
 	mac    hash.Hash
 	buffer []byte
 }
 
-func newSigner(key []byte) *signer { return &signer{mac: hmac.New(sha256.New, key)} }
+func newSigner(key []byte) *signer {
+	mac := hmac.New(sha256.New, key)
+	// No handle is empty, so no client gets any part of this HMAC. AES accepts its size.
+	nodeCipher, _ := aes.NewCipher(mac.Sum(nil))
+	return &signer{nodeCipher: nodeCipher, mac: mac}
+}
 
-// sign returns the authenticator of a node or, if handle is not nil, of a
-// handle on it. The two inputs differ in length.
-func (s *signer) sign(file protocol.FileID, handle *protocol.Handle) protocol.Authenticator {
+func (s *signer) signNode(node *protocol.Node) {
+	block := node.Authenticator[:]
+	binary.LittleEndian.PutUint64(block, node.ID.Inode)
+	binary.LittleEndian.PutUint64(block[8:], node.ID.Generation)
+	s.nodeCipher.Encrypt(block, block)
+}
+
+func (s *signer) signHandle(file protocol.FileID, handle *protocol.Handle) protocol.Authenticator {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	order := binary.LittleEndian
 	input := order.AppendUint64(order.AppendUint64(s.buffer[:0], file.Inode), file.Generation)
-	if handle != nil {
-		input = order.AppendUint32(order.AppendUint32(order.AppendUint32(input, handle.Access), handle.Opener.UID), handle.Opener.GID)
-		for _, group := range handle.Opener.Groups {
-			input = order.AppendUint32(input, group)
-		}
+	input = order.AppendUint32(order.AppendUint32(order.AppendUint32(input, handle.Access), handle.Opener.UID), handle.Opener.GID)
+	for _, group := range handle.Opener.Groups {
+		input = order.AppendUint32(input, group)
 	}
 	s.mac.Reset()
 	s.mac.Write(input)
@@ -46,18 +60,23 @@ func (s *signer) sign(file protocol.FileID, handle *protocol.Handle) protocol.Au
 	return protocol.Authenticator(s.buffer)
 }
 
-func (s *signer) isAuthentic(claimed protocol.Authenticator, file protocol.FileID, handle *protocol.Handle) bool {
-	expected := s.sign(file, handle)
-	return hmac.Equal(claimed[:], expected[:])
+func (s *signer) isAuthenticNode(claimed protocol.Node) bool {
+	expected := protocol.Node{ID: claimed.ID}
+	s.signNode(&expected)
+	return hmac.Equal(claimed.Authenticator[:], expected.Authenticator[:])
+}
+
+func (s *signer) isAuthenticHandle(file protocol.FileID, claimed *protocol.Handle) bool {
+	expected := s.signHandle(file, claimed)
+	return hmac.Equal(claimed.Authenticator[:], expected[:])
 }
 
 func (s *signer) signReply(reply *protocol.Reply) {
 	for index := range reply.Entries {
-		node := &reply.Entries[index].Node
-		node.Authenticator = s.sign(node.ID, nil)
+		s.signNode(&reply.Entries[index].Node)
 	}
 	if reply.Handle != nil {
-		reply.Handle.Authenticator = s.sign(reply.GetLastEntry().Node.ID, reply.Handle)
+		reply.Handle.Authenticator = s.signHandle(reply.GetLastEntry().Node.ID, reply.Handle)
 	}
 }
 
@@ -65,7 +84,7 @@ func (s *signer) signReply(reply *protocol.Reply) {
 // so it may precede the reply table.
 func (c *connection) authenticate(request *protocol.Request) unix.Errno {
 	for _, location := range [...]*protocol.Location{&request.Target, request.Destination} {
-		if location != nil && location.Base != (protocol.Node{}) && !c.signer.isAuthentic(location.Base.Authenticator, location.Base.ID, nil) {
+		if location != nil && location.Base != (protocol.Node{}) && !c.signer.isAuthenticNode(location.Base) {
 			return unix.ESTALE
 		}
 	}
@@ -73,7 +92,7 @@ func (c *connection) authenticate(request *protocol.Request) unix.Errno {
 		if !request.Op.TakesHandle() {
 			return unix.EINVAL
 		}
-		if !c.signer.isAuthentic(handle.Authenticator, c.volume.GetBaseID(&request.Target), handle) {
+		if !c.signer.isAuthenticHandle(c.volume.GetBaseID(&request.Target), handle) {
 			return unix.ESTALE
 		}
 	}

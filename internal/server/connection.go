@@ -7,11 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/codec"
+	"nelmark.example/nelfs/internal/metrics"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/rpc"
 	"nelmark.example/nelfs/internal/volume"
@@ -29,9 +30,13 @@ type connection struct {
 	cancel      context.CancelFunc
 	callTokens  tokens
 	bulkTokens  tokens
-	backlog     chan *volume.Call // small reads that wait for a read token
 	activeCalls sync.WaitGroup
 	lockWaits   lockWaits
+
+	// receivedTask is left by dispatch for the worker that is receiving.
+	receivedTask         atomic.Pointer[task]
+	hasReader, hasPoller atomic.Bool // a worker waits for the socket; a worker polls it
+	pollPolicy           pollPolicy
 
 	// Set by the handshake.
 	volume *servedVolume
@@ -42,14 +47,12 @@ type connection struct {
 }
 
 func newConnection(server *Server, socket net.Conn, host string) *connection {
-	rootHosts := server.options.RootHosts
 	c := &connection{
 		server: server, stream: rpc.NewConn(socket), host: host,
-		isRootHost: slices.Contains(rootHosts, host) || slices.Contains(rootHosts, "*"),
+		isRootHost: server.isRootHost(host),
 		logger:     server.options.Logger.With("host", host),
 		callTokens: make(tokens, protocol.MaxCallCount),
 		bulkTokens: make(tokens, maxBulkCount),
-		backlog:    make(chan *volume.Call, maxBatchSize-1),
 		isWelcomed: make(chan struct{}),
 	}
 	c.ctx, c.cancel = context.WithCancel(server.ctx)
@@ -73,18 +76,21 @@ func (c *connection) SendRecall(recall *protocol.Recall) {
 
 func (c *connection) serve(acceptNumber uint64) {
 	defer c.cancel()
-	err := c.greet(acceptNumber)
-	if err == nil {
-		go c.watchVolume()
-		c.activeCalls.Go(c.drainBacklog)
-		err = c.readRequests()
+	if err := c.greet(acceptNumber); err != nil {
+		if errors.Is(err, codec.ErrMalformed) {
+			c.logger.Warn("closed a connection after a malformed Hello", "error", err)
+		}
+		return
+	}
+	c.receiver = c.newReceiver()
+	c.startWorker(nil)
+	select {
+	case <-c.volume.Done():
 		c.cancel()
-		c.link.Account.Close()
-		c.activeCalls.Wait()
+	case <-c.ctx.Done():
 	}
-	if errors.Is(err, codec.ErrMalformed) {
-		c.logger.Warn("closed a connection after a malformed frame", "error", err)
-	}
+	c.link.Account.Close()
+	c.activeCalls.Wait()
 }
 
 // greet answers the Hello.
@@ -115,7 +121,7 @@ func (c *connection) greet(acceptNumber uint64) error {
 }
 
 func (c *connection) connect(hello *protocol.Hello) (err error) {
-	c.volume = c.server.volumes[hello.Volume]
+	c.volume = c.acquireVolume(hello.Volume)
 	switch {
 	case hello.Version != protocol.Version:
 		return fmt.Errorf("the client has protocol version %d and the server %d; upgrade the older one", hello.Version, protocol.Version)
@@ -128,32 +134,24 @@ func (c *connection) connect(hello *protocol.Hello) (err error) {
 	return err
 }
 
-func (c *connection) watchVolume() {
-	select {
-	case <-c.volume.Done():
-		c.cancel()
-	case <-c.ctx.Done():
-	}
-}
-
-// readRequests reads no further while the client is over its limits, which is the backpressure.
-func (c *connection) readRequests() error {
-	request := new(protocol.Request)
-	c.receiver = rpc.NewReceiver(c.stream, func() error {
-		c.stream.WaitForSpace()
-		if err := cmp.Or(c.ctx.Err(), c.stream.Read(request)); err != nil {
+func (c *connection) newReceiver() *rpc.Receiver {
+	resolveUser := c.resolveUser
+	return rpc.NewReceiver(c.stream, func() error {
+		call := volume.NewCall()
+		if err := cmp.Or(c.ctx.Err(), c.stream.Read(call.Request)); err != nil {
+			call.Recycle()
 			return err
 		}
-		if request.Tag == 0 {
+		if call.Request.Tag == 0 {
 			return fmt.Errorf("%w: a request has tag 0", codec.ErrMalformed)
 		}
+		call.Connection, call.ResolveUser, call.Reply.Tag, call.Arrival = c.link, resolveUser, call.Request.Tag, metrics.ReadClock()
 		c.link.Session.RenewLease()
 		c.link.Account.MarkHeard()
-		c.dispatch(&volume.Call{Connection: c.link, Request: request, Reply: protocol.Reply{Tag: request.Tag}})
-		request = new(protocol.Request)
+		c.pollPolicy.noteRequest(call.Arrival)
+		c.dispatch(call)
 		return nil
 	})
-	return c.receiver.Run()
 }
 
 func (c *connection) enqueueReply(reply *protocol.Reply) {
@@ -165,7 +163,12 @@ func (c *connection) enqueueReply(reply *protocol.Reply) {
 	}
 }
 
-func (c *connection) sendReply(reply *protocol.Reply) {
-	c.enqueueReply(reply)
+func (c *connection) enqueueResult(call *volume.Call) {
+	c.volume.RecordCall(call, call.Arrival)
+	c.enqueueReply(&call.Reply)
+}
+
+func (c *connection) sendReply(call *volume.Call) {
+	c.enqueueResult(call)
 	c.stream.Flush()
 }

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"time"
-
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/protocol"
@@ -16,33 +14,68 @@ const (
 	maxBulkCount      = 16
 )
 
-// spinTimeout is how long a connection polls for its next request before it sleeps.
-const spinTimeout = 300 * time.Microsecond
+// maxBriefSize is the largest read or deferred write that is not expected to block.
+const maxBriefSize = 128 << 10
 
-// dispatch starts a call. It runs on the connection's reader.
+// dispatch starts a call, or leaves it in receivedTask. Its calls do not overlap.
 func (c *connection) dispatch(call *volume.Call) {
 	request := call.Request
-	if request.Op.IsControl() {
-		c.dispatchControl(call)
-		return
+	isSmallRead := !request.Op.IsControl() && !request.Op.IsMutation() && !mayWait(request.Op) && request.Length <= maxSmallReplySize
+	if !request.Op.IsControl() {
+		call.Reply.Errno = c.authenticate(request)
 	}
-	call.ResolveUser = c.resolveUser
-	switch call.Reply.Errno = c.authenticate(request); {
+	if previous := c.receivedTask.Swap(nil); previous != nil {
+		if isSmallRead && call.Reply.Errno == 0 && previous.isBatch && previous.count < maxBatchSize && c.callTokens.tryAcquire() {
+			previous.add(call)
+			c.receivedTask.Store(previous)
+			return
+		}
+		c.startWorker(previous) // what follows may block
+	}
+	c.stream.WaitForSpace()
+	switch {
+	case request.Op.IsControl():
+		c.dispatchControl(call)
 	case call.Reply.Errno != 0:
-		c.sendReply(&call.Reply)
+		c.sendReply(call)
 	case request.Op == protocol.OpWaitLock:
 		c.startLockWait(call)
 	case request.Op == protocol.OpReplay: // in order, and without a token: the calls that wait for it may hold them all
 		c.volume.Replay(call)
-		c.sendReply(&call.Reply)
+		c.sendReply(call)
 	case request.Op.IsMutation():
-		c.startCall(call, c.volume.mutations, func() {
-			_ = c.volume.Mutate(call) // an error has stopped the volume, which suppresses the reply
-		})
-	case request.Length <= maxSmallReplySize && len(request.Data) == 0:
-		c.startSmallRead(call)
+		isDeferrable := request.Op == protocol.OpWrite && request.Flags&protocol.FlagDeferrable != 0
+		c.admitTask(call, &task{volumeTokens: c.volume.mutations, isBrief: isDeferrable && len(request.Data) <= maxBriefSize})
 	default:
-		c.startCall(call, c.volume.reads, func() { c.volume.Read(call) })
+		c.admitTask(call, &task{
+			volumeTokens: c.volume.reads, isBatch: isSmallRead, isBulk: request.Length > maxSmallReplySize,
+			isBrief: !mayWait(request.Op) && request.Length <= maxBriefSize,
+		})
+	}
+}
+
+// mayWait reports whether op, which is not a mutation, usually waits for a disk, a lock or the user database.
+func mayWait(op protocol.Op) bool {
+	return op == protocol.OpWaitLock || op == protocol.OpStage || op == protocol.OpSync || op == protocol.OpReplay || op == protocol.OpRefreshUsers
+}
+
+// admitTask waits for t's tokens, which is the backpressure.
+func (c *connection) admitTask(call *volume.Call, t *task) {
+	if c.acquire(c.callTokens) && (!t.isBulk || c.acquire(c.bulkTokens)) && c.acquire(t.volumeTokens) {
+		t.connection = c
+		t.add(call)
+		c.receivedTask.Store(t)
+	}
+}
+
+func (c *connection) execute(call *volume.Call) {
+	switch op := call.Request.Op; {
+	case op == protocol.OpRefreshUsers:
+		c.refreshUsers(call)
+	case op.IsMutation():
+		_ = c.volume.Mutate(call) // an error has stopped the volume, which suppresses the reply
+	default:
+		c.volume.Read(call)
 	}
 }
 
@@ -74,65 +107,33 @@ func (c *connection) dispatchControl(call *volume.Call) {
 		_ = c.volume.EndSession(c.link.Session) // an error has stopped the volume
 		defer c.cancel()
 	case protocol.OpRefreshUsers:
-		c.startCall(call, c.volume.reads, func() { c.refreshUsers(call) })
+		c.admitTask(call, &task{volumeTokens: c.volume.reads})
 		return
 	default:
 		call.Reply.Errno = unix.ENOSYS
 	}
-	c.sendReply(&call.Reply)
+	c.sendReply(call)
+}
+
+func (t tokens) tryAcquire() bool {
+	select {
+	case t <- struct{}{}:
+		return true
+	default:
+		return false
+	}
 }
 
 // acquire takes a token, and returns false if the connection ends first.
 func (c *connection) acquire(from tokens) bool {
-	select {
-	case from <- struct{}{}:
+	if from.tryAcquire() {
 		return true
-	default:
 	}
 	select {
 	case from <- struct{}{}:
 		return true
 	case <-c.ctx.Done():
 		return false
-	}
-}
-
-// startCall waits for a token of the volume, and runs execute concurrently. That
-// token is returned before anything that a client can delay.
-func (c *connection) startCall(call *volume.Call, volumeTokens tokens, execute func()) {
-	isBulk := call.Request.Length > maxSmallReplySize && !call.Request.Op.IsMutation()
-	if !c.acquire(c.callTokens) || isBulk && !c.acquire(c.bulkTokens) || !c.acquire(volumeTokens) {
-		return
-	}
-	hasToken := true
-	call.BeforeClientWait = func() {
-		if hasToken {
-			hasToken = false
-			<-volumeTokens
-		}
-		if isBulk && call.Reply.Data == nil { // the connection's reader must stay free for acknowledgements
-			isBulk = false
-			<-c.bulkTokens
-		}
-	}
-	c.activeCalls.Go(func() {
-		execute()
-		call.BeforeClientWait()
-		call.InvalidatePages()
-		c.signer.signReply(&call.Reply)
-		c.sendReply(&call.Reply)
-		if <-c.callTokens; isBulk {
-			<-c.bulkTokens
-		}
-		c.pollIfIdle()
-	})
-}
-
-// pollIfIdle follows a reply, since a client that makes one call at a time sends
-// its next soon. The caller holds no token.
-func (c *connection) pollIfIdle() {
-	if len(c.callTokens) == 0 {
-		c.receiver.PollUntil(spinTimeout, func() bool { return len(c.callTokens) > 0 })
 	}
 }
 
@@ -145,7 +146,7 @@ func (c *connection) startReassertion(call *volume.Call) {
 		if c.acquire(c.volume.reasserts) {
 			c.volume.Reassert(c.link, call.Request.Holds)
 			<-c.volume.reasserts
-			c.sendReply(&call.Reply)
+			c.sendReply(call)
 		}
 		<-c.callTokens
 	})

@@ -57,7 +57,7 @@ func (c *connection) startLockWait(call *volume.Call) {
 	if !c.lockWaits.add(call.Request.Tag, lockWait{cancel, make(chan struct{})}) {
 		cancel()
 		call.Reply.Errno = unix.ENOLCK
-		c.sendReply(&call.Reply)
+		c.sendReply(call)
 		return
 	}
 	c.activeCalls.Go(func() {
@@ -65,7 +65,7 @@ func (c *connection) startLockWait(call *volume.Call) {
 		c.volume.WaitForLock(ctx, call)
 		c.lockWaits.remove(call.Request.Tag)
 		if c.ctx.Err() == nil { // otherwise the client must wait again, and not see EINTR
-			c.sendReply(&call.Reply)
+			c.sendReply(call)
 		}
 	})
 }

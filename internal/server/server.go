@@ -59,6 +59,7 @@ type Server struct {
 	cancel  context.CancelCauseFunc
 
 	acceptCount atomic.Uint64
+	watchdog    watchdog
 
 	// mu guards volumes and options.RootHosts, and orders each WaitGroup's Add before its Wait.
 	mu          sync.Mutex

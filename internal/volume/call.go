@@ -2,6 +2,8 @@ package volume
 
 import (
 	"errors"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +25,7 @@ type Call struct {
 	*Connection
 	Request *protocol.Request
 	Reply   protocol.Reply
+	Arrival time.Duration // metrics.ReadClock when the request was read
 	// ResolveUser consults the user database anew each time.
 	ResolveUser func(request *protocol.Request) (User, error)
 
@@ -32,6 +35,47 @@ type Call struct {
 
 	user           *User    // from the latest ResolveUser that succeeded
 	relevantGroups []uint32 // for selectGroups, once every file that the call checks is locked
+
+	// These spare most reads every allocation.
+	requestStorage protocol.Request
+	userStorage    User
+	entryStorage   []protocol.Entry
+	dataStorage    *[maxPooledDataSize]byte
+}
+
+const maxPooledDataSize, pooledEntryCount = 32 << 10, 16
+
+var (
+	calls       = sync.Pool{New: func() any { return &Call{entryStorage: make([]protocol.Entry, 0, pooledEntryCount)} }}
+	dataBuffers = sync.Pool{New: func() any { return new([maxPooledDataSize]byte) }}
+)
+
+// NewCall returns a Call with an empty Request.
+func NewCall() *Call {
+	c, _ := calls.Get().(*Call)
+	c.Request = &c.requestStorage
+	return c
+}
+
+// Recycle ends all use of a Call from NewCall, and of its request and reply. Calling it is optional.
+func (c *Call) Recycle() {
+	if c.Request.Op.IsMutation() { // the log's records may refer to parts of it
+		return
+	}
+	if c.dataStorage != nil {
+		dataBuffers.Put(c.dataStorage)
+	}
+	*c = Call{entryStorage: c.entryStorage}
+	calls.Put(c)
+}
+
+// allocateData returns size bytes, not zeroed, for Reply.Data. It may be called once.
+func (c *Call) allocateData(size int) []byte {
+	if size > maxPooledDataSize || c.Request != &c.requestStorage {
+		return c.Reply.Allocate(size)
+	}
+	c.dataStorage, _ = dataBuffers.Get().(*[maxPooledDataSize]byte)
+	return c.dataStorage[:size]
 }
 
 // errSymlink ends a walk at a symlink, which the client's kernel resolves.
@@ -59,7 +103,8 @@ func toErrno(err error) unix.Errno {
 func (c *Call) resolveUser() error {
 	user, err := c.ResolveUser(c.Request)
 	if err == nil {
-		c.user = &user
+		c.userStorage = user
+		c.user = &c.userStorage
 	}
 	return err
 }

@@ -68,7 +68,7 @@ func (p *knownPath) describeDirectories() (err error) {
 			p.groups, err = appendFileGroups(nil, p.base)
 		}
 	}
-	p.entries = make([]protocol.Entry, 0, len(p.directories)+1)
+	p.entries = slices.Grow(p.entries, len(p.directories)+1)
 	for index, end := 0, -1; index < len(p.directories) && err == nil; index++ {
 		end += 1 + strings.IndexByte(p.path[end+1:], '/')
 		known := p.directories[index]
@@ -110,7 +110,7 @@ func (v *Volume) readKnownPath(call *Call, base *tree.File) error {
 	}
 	user := call.user.Granted
 	var storage [16]*knownDirectory
-	p := &knownPath{cache: &v.directories, base: base, path: call.Request.Target.Path, directories: storage[:0], selectsGroups: hasManyGroups(&user)}
+	p := &knownPath{cache: &v.directories, base: base, path: call.Request.Target.Path, directories: storage[:0], entries: call.entryStorage, selectsGroups: hasManyGroups(&user)}
 	if p.findDirectories(); call.user.Claimed != nil || checkName(p.last.name) != nil || p.describeDirectories() != nil {
 		return errUnknownPath
 	}

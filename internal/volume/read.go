@@ -210,7 +210,7 @@ func readData(call *Call, file *tree.File) error {
 	}
 	size := file.Attributes.Size
 	// A read at the end of the file updates the atime too.
-	buffer := call.Reply.Allocate(int(min(request.Length, max(1, size-min(size, request.Offset)))))
+	buffer := call.allocateData(int(min(request.Length, max(1, size-min(size, request.Offset)))))
 	count, err := file.ReadAt(buffer, request.Offset)
 	if err == nil {
 		call.Reply.Data = buffer[:count]

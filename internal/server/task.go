@@ -1,0 +1,142 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"nelmark.example/nelfs/internal/metrics"
+	"nelmark.example/nelfs/internal/volume"
+)
+
+// The goroutine that receives a call also executes it, because waking another
+// costs more than most calls (journal/hot-server.md). Meanwhile nobody may be
+// reading the connection. So a task that is likely to block first starts another
+// reader, and the watchdog does that for one that blocks unexpectedly.
+
+const (
+	// maxBatchSize small reads that arrive together share a token and a socket write.
+	maxBatchSize = 8
+	// slowCallDuration suggests that a call waited for the disk, and that the rest of its batch will too.
+	slowCallDuration = 150 * time.Microsecond
+)
+
+// task is calls that one goroutine executes in order. Each has a call token.
+type task struct {
+	connection   *connection
+	volumeTokens tokens // the task has one of these, unless this is nil
+	isBulk       bool   // it has a bulk token
+	isBatch      bool   // further small reads may join it before it runs
+	isBrief      bool   // it is not expected to block
+
+	mu           sync.Mutex
+	calls        [maxBatchSize]*volume.Call
+	count        int
+	startedCount int
+	isDone       bool
+
+	// The watchdog owns these.
+	nextWatched   *task
+	observedCount int
+}
+
+func (t *task) add(call *volume.Call) {
+	t.calls[t.count] = call
+	t.count++
+}
+
+// takeCall returns nil once every call has started.
+func (t *task) takeCall() *volume.Call {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.startedCount == t.count {
+		return nil
+	}
+	t.startedCount++
+	return t.calls[t.startedCount-1]
+}
+
+func (t *task) run() {
+	c := t.connection
+	if t.isBrief {
+		c.server.watchdog.watch(t)
+	} else {
+		c.ensureReader()
+	}
+	beforeClientWait, now := t.prepareToWait, metrics.ReadClock()
+	for call := t.takeCall(); call != nil; call = t.takeCall() {
+		call.BeforeClientWait = beforeClientWait
+		if c.execute(call); call.Request.Op.IsMutation() {
+			t.releaseToken()
+			call.InvalidatePages()
+		}
+		c.signer.signReply(&call.Reply)
+		c.enqueueResult(call)
+		call.Recycle()
+		<-c.callTokens
+		start := now
+		if now = metrics.ReadClock(); t.isBatch && now-start > slowCallDuration {
+			t.mu.Lock()
+			t.distributeLocked()
+			t.mu.Unlock()
+		}
+	}
+	t.releaseToken()
+	c.stream.Flush()
+	t.releaseBulkToken()
+	c.pollPolicy.noteReply(now)
+	t.mu.Lock()
+	t.isDone = true
+	t.mu.Unlock()
+}
+
+// releaseToken precedes anything that a client can delay.
+func (t *task) releaseToken() {
+	if t.volumeTokens != nil {
+		<-t.volumeTokens
+		t.volumeTokens = nil
+	}
+}
+
+func (t *task) releaseBulkToken() {
+	if t.isBulk {
+		<-t.connection.bulkTokens
+		t.isBulk = false
+	}
+}
+
+// prepareToWait gives up all that another call, or the answer of a client, may need.
+func (t *task) prepareToWait() {
+	t.releaseToken()
+	t.releaseBulkToken()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.detachLocked()
+}
+
+// detachLocked leaves the task only its running call. It never blocks.
+func (t *task) detachLocked() {
+	c := t.connection
+	t.distributeLocked()
+	c.ensureReader()
+	if t.startedCount > 1 {
+		go c.stream.Flush()
+	}
+}
+
+// distributeLocked gives each call that has not started a task of its own.
+func (t *task) distributeLocked() {
+	c, remaining := t.connection, t.calls[t.startedCount:t.count]
+	if t.count = t.startedCount; len(remaining) == 0 {
+		return
+	}
+	c.activeCalls.Go(func() {
+		for _, call := range remaining {
+			if !c.acquire(c.volume.reads) {
+				return
+			}
+			single := &task{connection: c, volumeTokens: c.volume.reads}
+			single.add(call)
+			c.startWorker(single)
+		}
+	})
+}
