@@ -4,16 +4,24 @@ FUZZ_TIME ?= 60s
 SEEDS ?= 100000
 LINTER_VERSION := v2.16.0
 LINTER := bin/golangci-lint-$(LINTER_VERSION)/golangci-lint
+NFPM_VERSION := v2.48.0
+NFPM := bin/nfpm-$(NFPM_VERSION)/nfpm
+# `make package` writes here. VERSION=1.2.3 replaces the version that git gives.
+DIST ?= dist
 
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build demo prepare-test test test-crash test-differential test-history test-injected-bugs test-io-uring test-power-loss \
+.PHONY: build package demo prepare-test test test-crash test-differential test-history test-injected-bugs test-io-uring test-power-loss \
 	test-revocation test-scale test-soak simulate fuzz lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./test/history/nelfs-history
 	@scripts/prepare-machine build
 	@$(MAKE) --no-print-directory -C preload
+
+package: $(NFPM)
+	@scripts/prepare-machine build
+	packaging/build $(NFPM) $(DIST)
 
 demo:
 	@scripts/prepare-machine demo
@@ -75,7 +83,10 @@ lint: $(LINTER)
 	@scripts/prepare-machine lint
 	$(LINTER) run --allow-parallel-runners
 	$(MAKE) -C preload lint
-	shellcheck .ci/run scripts/* bench/time-jobs
+	shellcheck .ci/run scripts/* packaging/build packaging/postinstall packaging/preremove bench/time-jobs
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)
+
+$(NFPM):
+	GOBIN=$(abspath $(@D)) go install github.com/goreleaser/nfpm/v2/cmd/nfpm@$(NFPM_VERSION)

@@ -32,7 +32,9 @@ type Follower struct {
 	// current is never modified in place. If its signature is invalid, it has no
 	// Text and its Version is 0, so that any signed map replaces it.
 	current SignedMap
-	changed chan struct{} // closed when current is replaced
+	// appliedVersion is that of the last map that Follow's caller has acted on.
+	appliedVersion uint64
+	changed        chan struct{} // closed when current or appliedVersion changes
 }
 
 // NewFollower reads the cluster map in file.
@@ -43,18 +45,13 @@ func NewFollower(file string, credentials *pki.Credentials, logger *slog.Logger)
 
 // GetMap returns the current map, which the caller must not modify.
 func (f *Follower) GetMap() SignedMap {
-	current, _ := f.subscribe()
-	return current
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.current
 }
 
 // NewClient returns a client for the current map.
 func (f *Follower) NewClient() *Client { return NewClient(f.credentials, f.GetMap().ClusterMap) }
-
-func (f *Follower) subscribe() (SignedMap, <-chan struct{}) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.current, f.changed
-}
 
 // reload brings current up to date with the file.
 func (f *Follower) reload() error {
@@ -74,9 +71,30 @@ func (f *Follower) reload() error {
 		}
 	}
 	f.text, f.current = text, current
+	f.broadcastLocked()
+	return nil
+}
+
+func (f *Follower) broadcastLocked() {
 	close(f.changed)
 	f.changed = make(chan struct{})
-	return nil
+}
+
+// waitUntil returns once condition, which runs under the mutex, holds or ctx ends.
+func (f *Follower) waitUntil(ctx context.Context, condition func() bool) error {
+	for {
+		f.mutex.Lock()
+		isMet, changed := condition(), f.changed
+		f.mutex.Unlock()
+		if isMet {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // Install stores a signed map unless this host has it or a later one. When it
@@ -117,17 +135,19 @@ type mapRequest struct {
 func (f *Follower) serveMap(request *http.Request, input mapRequest) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), min(input.Wait, maxMapWait))
 	defer cancel()
-	for {
-		current, changed := f.subscribe()
-		if current.Version > input.After {
-			return current.Text, nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil, nil
-		}
+	if f.waitUntil(ctx, func() bool { return f.current.Version > input.After }) != nil {
+		return nil, nil
 	}
+	return f.GetMap().Text, nil
+}
+
+// applyMap returns once this server has acted on the map in text.
+func (f *Follower) applyMap(request *http.Request, text []byte) (any, error) {
+	if err := f.Install(text); err != nil {
+		return nil, err
+	}
+	version := f.GetMap().Version
+	return nil, f.waitUntil(request.Context(), func() bool { return f.appliedVersion >= version })
 }
 
 // Follow refreshes the map and renews this host's certificate until ctx ends. It
@@ -143,16 +163,19 @@ func (f *Follower) Follow(ctx context.Context, known config.ClusterMap, onChange
 	group.Go(func() {
 		f.repeat(ctx, "read the cluster map", filePollInterval, func(context.Context, int) error { return f.reload() })
 	})
-	for ctx.Err() == nil {
-		current, changed := f.subscribe()
+	for {
+		current := f.GetMap()
 		if !reflect.DeepEqual(current.ClusterMap, known) {
 			known = current.ClusterMap
 			f.logger.Info("the cluster map changed", "version", known.Version, "servers", len(known.Servers), "volumes", len(known.Volumes))
 			onChange(known)
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		f.mutex.Lock()
+		f.appliedVersion = known.Version
+		f.broadcastLocked()
+		f.mutex.Unlock()
+		if f.waitUntil(ctx, func() bool { return !reflect.DeepEqual(f.current.ClusterMap, known) }) != nil {
+			return
 		}
 	}
 }

@@ -74,14 +74,10 @@ func (f *Follower) listSources(clusterMap config.ClusterMap) []config.Endpoint {
 // fetchNext waits at one server for a later map. Servers prefer the authority
 // and clients spread over all servers, so a change takes at most two hops.
 func (f *Follower) fetchNext(ctx context.Context, failureCount int) error {
-	current, changed := f.subscribe()
+	current := f.GetMap()
 	sources := f.listSources(current.ClusterMap)
 	if len(sources) == 0 {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-		return nil
+		return f.waitUntil(ctx, func() bool { return len(f.listSources(f.current.ClusterMap)) > 0 })
 	}
 	if failureCount > 0 {
 		_ = f.credentials.ReloadCertificate() // A revoked host may have joined again.
@@ -134,7 +130,7 @@ func (f *Follower) CatchUp(ctx context.Context) {
 	group.Wait()
 }
 
-// Publish has every server install the current map. The error names each server
+// Publish has every server install and act on the current map. The error names each server
 // that did not confirm.
 func (f *Follower) Publish(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
