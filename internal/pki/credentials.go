@@ -22,6 +22,7 @@ type Credentials struct {
 	Issuer *x509.Certificate
 
 	certificate atomic.Pointer[tls.Certificate]
+	resumption  atomic.Pointer[resumption]
 	roots       *x509.CertPool
 	revocations *revocationChecker
 }
@@ -133,7 +134,10 @@ func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, roles []Rol
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			tlsConfig := c.newConfig(hello.Conn, roles...)
 			tlsConfig.ClientAuth = clientAuth
-			return tlsConfig, nil
+			if clientAuth == tls.RequireAndVerifyClientCert {
+				c.issueTickets(tlsConfig)
+			}
+			return tlsConfig, rpc.AdmitHandshake(hello)
 		},
 	}
 }
@@ -155,6 +159,7 @@ func (c *Credentials) Dial(ctx context.Context, server config.Endpoint, delay ti
 	}
 	tlsConfig := c.newConfig(socket, RoleServer)
 	tlsConfig.ServerName, tlsConfig.NextProtos = server.Name, protocols
+	c.useTickets(tlsConfig)
 	connection := tls.Client(netdelay.Wrap(rpc.WrapSocket(socket), delay), tlsConfig)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		connection.Close()
