@@ -1,108 +1,147 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"os"
+	"log/slog"
 	"path/filepath"
-	"slices"
-	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/client"
 	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/fusefs"
+	"nelmark.example/nelfs/internal/mounttable"
 	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/workstation"
 )
 
+type mountArguments struct {
+	configPath                  *string
+	source, mountpoint, options string
+	isInBackground              bool // the parent is mount.nelfs
+	handoffVersion              int  // if not zero, the parent is the predecessor
+}
+
 func init() {
-	command := &cobra.Command{Use: "mount --config FILE", Short: "Mount a cluster's namespace until SIGTERM or umount", Args: cobra.NoArgs}
-	configPath := addRequiredFlag(command, "config", "the mount `FILE`")
-	command.RunE = func(command *cobra.Command, _ []string) error { return runMount(command.Context(), *configPath) }
-	rootCommand.AddCommand(command)
+	command := &cobra.Command{
+		Use:   "mount [--source nelfs:/PATH] [-o OPTIONS] [MOUNTPOINT]",
+		Short: "Mount a cluster's namespace until SIGTERM or umount",
+		Long: "Mount a cluster's namespace, or a part of it, and stay in the foreground until SIGTERM or umount.\n" +
+			"MOUNTPOINT is by default that of the configuration file. `mount -t nelfs` does the same in the background.",
+		Args: cobra.MaximumNArgs(1),
+	}
+	arguments := mountArguments{configPath: addConfigFlag(command, "mount.toml")}
+	flags := command.Flags()
+	flags.StringVar(&arguments.source, "source", "nelfs:/", "the `SOURCE`: a directory of the namespace")
+	flags.StringVarP(&arguments.options, "options", "o", "", "comma-separated `OPTIONS`: ro, noexec, sync, nosymfollow")
+	flags.BoolVar(&arguments.isInBackground, backgroundFlag, false, "")
+	flags.IntVar(&arguments.handoffVersion, workstation.TakeOverFlag, 0, "")
+	cobra.CheckErr(errors.Join(flags.MarkHidden(backgroundFlag), flags.MarkHidden(workstation.TakeOverFlag)))
+	command.RunE = func(command *cobra.Command, positional []string) error {
+		if len(positional) > 0 {
+			arguments.mountpoint = positional[0]
+		}
+		return runMount(command.Context(), arguments)
+	}
+	rootCommand.AddCommand(command, &cobra.Command{
+		Use: workstation.WatchdogCommand + " FILE_COUNT", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, positional []string) error { return workstation.RunWatchdog(positional[0]) },
+	})
 }
 
-func runMount(ctx context.Context, configPath string) error {
-	settings, err := config.LoadMount(configPath)
-	if err != nil {
-		return err
-	}
-	logger, credentials, err := startDaemon(ctx, settings.Source, settings.Process, pki.RoleClient)
-	if err != nil {
-		return err
-	}
-	// This comes before any connection, which would end a live predecessor's sessions.
-	if err := checkMountpoint(settings); err != nil {
-		return settings.Source.WrapError("mountpoint", err)
-	}
-	options := fusefs.Options{Mountpoint: settings.Mountpoint, Logger: logger, DisableIOUring: settings.DisableIOUring}
-	for name, route := range settings.ClusterMap.Volumes {
-		options.Volumes = append(options.Volumes, fusefs.Volume{Path: route.Path, Client: client.New(client.Options{
-			Volume:    name,
-			MountName: buildMountName(settings.Mountpoint),
-			Dial:      credentials.NewDialer(route, settings.SimulatedDelay.Duration),
-			Logger:    logger,
-		})})
-	}
-	defer closeClients(options.Volumes)
-	namespace, err := fusefs.Mount(options)
-	if err != nil {
-		return settings.Source.WrapError("mountpoint", err)
-	}
-	var paths []string
-	for _, volume := range options.Volumes {
-		paths = append(paths, filepath.Join(settings.Mountpoint, volume.Path))
-	}
-	stopWatchdog, err := startWatchdog(paths)
-	if err != nil {
-		return errors.Join(fmt.Errorf("start the watchdog: %w", err), namespace.Unmount())
-	}
-	defer stopWatchdog()
-	notifyReady(logger, "mountpoint", settings.Mountpoint)
-	ctx, cancel := context.WithCancel(ctx)
-	go func() {
-		namespace.Wait()
-		cancel()
-	}()
-	<-ctx.Done()
-	logger.Info("stopping")
-	return namespace.Unmount()
-}
-
-// buildMountName fits a mountpoint of any length into protocol.MaxNameSize.
-func buildMountName(mountpoint string) string {
-	hash := sha256.Sum256([]byte(mountpoint))
-	return fmt.Sprintf("%s#%x", mountpoint[:min(len(mountpoint), 200)], hash[:8])
-}
-
-// checkMountpoint refuses to cover the mount of a running process. That of a
-// dead one gives ENOTCONN, and fusefs.Mount covers it.
-func checkMountpoint(settings *config.Mount) error {
-	if _, err := os.Stat(settings.Mountpoint); errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	for _, route := range settings.ClusterMap.Volumes {
-		path := filepath.Join(settings.Mountpoint, route.Path)
-		var fileSystem unix.Statfs_t
-		switch err := unix.Statfs(path, &fileSystem); {
-		case err == nil && fileSystem.Type == unix.FUSE_SUPER_MAGIC:
-			return fmt.Errorf("%s is already mounted by a running process", path)
-		case err != nil && !slices.Contains([]error{unix.ENOENT, unix.ENOTCONN, unix.ECONNABORTED}, err):
-			return &os.PathError{Op: "statfs", Path: path, Err: err}
+func runMount(ctx context.Context, arguments mountArguments) (err error) {
+	var parent *workstation.Parent
+	if arguments.isInBackground || arguments.handoffVersion != 0 {
+		if parent, err = workstation.OpenParent(); err != nil {
+			return err
 		}
 	}
-	return nil
+	process, err := startMount(ctx, arguments, parent)
+	switch {
+	case err != nil && parent != nil:
+		return parent.Report(err)
+	case err != nil:
+		return err
+	case arguments.isInBackground:
+		parent.Detach()
+	}
+	return process.Run(ctx)
 }
 
-// closeClients runs in parallel, since each unreachable server costs a timeout.
-func closeClients(volumes []fusefs.Volume) {
-	var group sync.WaitGroup
-	for _, volume := range volumes {
-		group.Go(volume.Client.Close)
+func startMount(ctx context.Context, arguments mountArguments, parent *workstation.Parent) (process *workstation.Process, _ error) {
+	settings, err := config.LoadMount(*arguments.configPath)
+	if err != nil {
+		return nil, err
 	}
-	group.Wait()
+	logger, credentials, err := prepareDaemon(ctx, settings.Source, settings.Process, pki.RoleClient)
+	if err != nil {
+		return nil, err
+	}
+	if arguments.handoffVersion == 0 { // a successor is given the canonical path, which may lead elsewhere by now
+		if arguments.mountpoint, err = resolveMountpoint(arguments.mountpoint, settings); err != nil {
+			return nil, err
+		}
+	}
+	options := workstation.Options{Settings: settings, Logger: logger, Monitor: startMountMonitoring(ctx, arguments.mountpoint, settings.Process, credentials, logger)}
+	if options.ConfigFile, err = filepath.Abs(*arguments.configPath); err != nil {
+		return nil, err
+	}
+	options.NewDialer = func(clusterMap config.ClusterMap, volume string) workstation.Dialer {
+		return credentials.NewDialer(clusterMap.Volumes[volume], settings.SimulatedDelay.Duration)
+	}
+	listen := func() error { return startProfiler(settings.Source, settings.Process, logger) }
+	if parent != nil {
+		defer func() { go retryListening(listen, logger) }()
+	} else if err := listen(); err != nil {
+		return nil, err
+	}
+	if arguments.handoffVersion != 0 {
+		if process, err = workstation.TakeOver(options, parent, arguments.handoffVersion); err != nil {
+			return nil, err
+		}
+		logger.Info("took the mount over", "mountpoint", arguments.mountpoint)
+	} else {
+		if process, err = mountAnew(options, arguments); err != nil {
+			return nil, err
+		}
+		notifyReady(logger, "mountpoint", arguments.mountpoint)
+	}
+	go followClusterMap(ctx, settings.ClusterMapFile, settings.ClusterMap, credentials, logger, process.SetClusterMap)
+	return process, nil
+}
+
+// resolveMountpoint returns the canonical path of argument or, without one, of the configured mountpoint.
+func resolveMountpoint(argument string, settings *config.Mount) (string, error) {
+	path, err := mounttable.ResolvePath(cmp.Or(argument, settings.Mountpoint))
+	switch {
+	case err == nil:
+		return path, nil
+	case argument != "":
+		return "", fmt.Errorf("%w; the mountpoint must be an existing directory", err)
+	case settings.Mountpoint == "":
+		return "", settings.Source.WrapError("mountpoint", errors.New("it is not set; set it, or name a directory on the command line"))
+	}
+	return "", settings.Source.WrapError("mountpoint", fmt.Errorf("%w; create the directory", err))
+}
+
+func mountAnew(options workstation.Options, arguments mountArguments) (*workstation.Process, error) {
+	mountOptions, err := workstation.ParseMountOptions(arguments.options, arguments.isInBackground) // mount.nelfs has checked them
+	if err != nil {
+		return nil, err
+	}
+	return workstation.Start(options, arguments.source, arguments.mountpoint, mountOptions.Flags)
+}
+
+// retryListening waits for a predecessor to give up its ports. Another mount
+// with the same configuration file keeps them, which must not end this one.
+func retryListening(listen func() error, logger *slog.Logger) {
+	err := listen()
+	for start := time.Now(); err != nil && time.Since(start) < 10*time.Second; err = listen() {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if err != nil {
+		logger.Warn("this mount serves no profiles; give it a configuration file with a port of its own", "error", err)
+	}
 }

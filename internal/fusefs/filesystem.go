@@ -2,8 +2,10 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -25,6 +27,8 @@ type volumeClient interface {
 	WaitForLock(ctx context.Context, request *protocol.Request) error
 	Release(file protocol.FileID, kinds protocol.HoldSet)
 	NewWriter() *client.Writer
+	TakeStall() bool
+	SetOldestStart(start *time.Time)
 }
 
 // fileSystem serves one volume. It implements fuse.RawFileSystem and
@@ -40,11 +44,13 @@ type fileSystem struct {
 	logger             *slog.Logger
 	isForwarding       bool
 	deviceNumber       atomic.Uint64 // st_dev
+	root               subdirectory
 
 	nodes       *nodeTable
 	handles     handleTable
 	locks       lockTable
 	threads     threadTable
+	calls       *callTable
 	writeMemory *semaphore.Weighted // bytes copied from callers for whole writes
 }
 
@@ -64,8 +70,9 @@ var protocolOptions = fuse.MountOptions{
 	DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 }
 
-// mountFileSystem mounts the volume at path within options.Mountpoint.
-func mountFileSystem(client volumeClient, path string, options Options) (*fileSystem, error) {
+// newFileSystem returns the file system for the volume at path within
+// options.Mountpoint, and the options for its connection.
+func newFileSystem(client volumeClient, path string, options Options) (*fileSystem, fusedev.Options) {
 	mountpoint := filepath.Join(options.Mountpoint, path)
 	logger := options.Logger.With("mountpoint", mountpoint)
 	fs := &fileSystem{
@@ -73,30 +80,47 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 		client:        client,
 		logger:        logger,
 		isForwarding:  !options.DisableForwarding,
+		root:          subdirectory{path: options.Subdirectory},
 		nodes:         newNodeTable(filepath.Base(mountpoint)),
 		handles:       handleTable{byID: map[uint64]*handle{}},
 		locks:         lockTable{byNode: map[*node]map[lockOwner]heldLock{}},
 		threads:       threadTable{byID: map[uint32]*thread{}},
+		calls:         newCallTable(),
 		writeMemory:   semaphore.NewWeighted(protocol.MaxWriteSize),
 	}
-	var err error
-	fs.device, err = fusedev.New(fs, fusedev.Options{
-		Source: "nelfs:" + path, Mountpoint: mountpoint, Flags: mountFlags, Protocol: protocolOptions, Logger: logger,
+	return fs, fusedev.Options{
+		Source: options.getSource(path), Mountpoint: mountpoint, Flags: options.Flags | mountFlags, Protocol: protocolOptions, Logger: logger,
 		DisableIOUring: options.DisableIOUring,
-	})
+	}
+}
+
+// mountFileSystem mounts the volume at path within options.Mountpoint.
+func mountFileSystem(client volumeClient, path string, options Options) (*fileSystem, error) {
+	fs, deviceOptions := newFileSystem(client, path, options)
+	err := fs.checkRoot()
 	if err != nil {
+		return nil, err
+	}
+	if fs.device, err = fusedev.New(fs, deviceOptions); err != nil {
 		return nil, err
 	}
 	if err := fs.device.Mount(); err != nil {
 		return nil, err
 	}
 	var root unix.Statx_t
-	_ = unix.Statx(unix.AT_FDCWD, mountpoint, unix.AT_STATX_DONT_SYNC, 0, &root) // zero only refuses libnelfs.so
+	if err := unix.Statx(unix.AT_FDCWD, deviceOptions.Mountpoint, unix.AT_STATX_DONT_SYNC, 0, &root); err != nil { // makes no upcall
+		return nil, errors.Join(&os.PathError{Op: "statx", Path: deviceOptions.Mountpoint, Err: err}, fs.device.Unmount())
+	}
 	fs.deviceNumber.Store(unix.Mkdev(root.Dev_major, root.Dev_minor))
+	fs.startPeriodicTasks()
+	return fs, nil
+}
+
+func (fs *fileSystem) startPeriodicTasks() {
 	go fs.runPeriodically(fs.evictUnusedNodes)
 	go fs.runPeriodically(fs.closeIdleThreads)
+	go fs.runPeriodically(fs.limitCallAge)
 	go fs.runPeriodically(func() { fs.retryUnlocks() })
-	return fs, nil
 }
 
 // runPeriodically calls task once a second until the volume is unmounted, and
@@ -117,7 +141,7 @@ func (fs *fileSystem) runPeriodically(task func()) {
 
 // send makes one call. The reply is nil if the outcome is unknown.
 func (fs *fileSystem) send(request *protocol.Request) (*protocol.Reply, fuse.Status) {
-	return convertResult(fs.client.Call(request))
+	return convertResult(fs.call(request))
 }
 
 func convertResult(reply *protocol.Reply, err error) (*protocol.Reply, fuse.Status) {

@@ -4,33 +4,44 @@
 package fusefs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/client"
+	"nelmark.example/nelfs/internal/fusedev"
+	"nelmark.example/nelfs/internal/mounttable"
 )
 
 // mountFlags has MS_NODEV because the kernel would open a device node without
 // any permission check.
 const mountFlags = unix.MS_NODEV | unix.MS_NOSUID
 
+// SourcePrefix starts the source of every mount in the mount table.
+const SourcePrefix = "nelfs:"
+
 // Volume is one part of the namespace.
 type Volume struct {
-	Path   string // absolute within the namespace, and not below another volume's
+	Path   string // absolute within the mountpoint, and not below another volume's
 	Client *client.Client
 }
 
 // Options configure a Namespace.
 type Options struct {
 	Mountpoint string
+	Source     string  // for the mount table; "nelfs:/" by default
+	Flags      uintptr // MS_ flags of each volume
 	Volumes    []Volume
-	Logger     *slog.Logger // nil selects slog.Default
+	// Subdirectory, if not empty, is the directory to show of the only volume, whose Path is "/".
+	Subdirectory string
+	Logger       *slog.Logger // nil selects slog.Default
 	// DisableForwarding makes each path component cost a round trip. It gains
 	// nothing; it is for comparisons (journal/whole-path-forwarding.md).
 	DisableForwarding bool
@@ -39,115 +50,253 @@ type Options struct {
 	DisableIOUring bool
 }
 
+// getSource returns the source of the mount at path. That of the mountpoint is
+// Source unchanged, by which `mount -a` knows that it is mounted.
+func (o *Options) getSource(path string) string {
+	source := cmp.Or(o.Source, SourcePrefix+"/")
+	if path == "/" {
+		return source
+	}
+	return filepath.Join(source, path)
+}
+
 // Namespace is a read-only tmpfs with one FUSE connection for each volume
-// mounted in it. Each volume therefore has its own st_dev, request queue and
-// rename lock, and walking to a volume costs no upcall.
+// mounted in it, or just the connection of a volume whose Path is "/". Each
+// volume therefore has its own st_dev, request queue and rename lock, and walking
+// to a volume costs no upcall. It is not safe for concurrent use.
+//
+// Anybody may unmount a part of it and mount something else there. So it keeps
+// no mount busy, and checks the device at a path before it changes that mount.
 type Namespace struct {
-	mountpoint  string
-	fileSystems []*fileSystem
+	options Options // without Volumes
+	root    *root   // nil without a tmpfs
+	volumes []*mountedVolume
+	ended   chan struct{} // see Ended
+}
+
+type mountedVolume struct {
+	Volume
+	fs *fileSystem
+}
+
+func newNamespace(options Options) *Namespace {
+	options.Logger, options.Volumes = cmp.Or(options.Logger, slog.Default()), nil
+	return &Namespace{options: options, ended: make(chan struct{}, 1)}
 }
 
 // Mount mounts the namespace, in place of one whose process has died. It does
 // not wait for any server.
-func Mount(options Options) (*Namespace, error) {
-	if options.Logger == nil {
-		options.Logger = slog.Default()
+func Mount(options Options) (_ *Namespace, err error) {
+	if options.Mountpoint, err = mounttable.ResolvePath(options.Mountpoint); err != nil {
+		return nil, err
 	}
-	mountpoint, err := filepath.Abs(options.Mountpoint)
+	n := newNamespace(options)
+	isReused, err := n.replacePredecessor(options.Volumes)
 	if err != nil {
 		return nil, err
 	}
-	// New connections cover the dead ones, so that no call meanwhile finds an empty directory.
-	isDead := func(volume Volume) bool { return isDeadMount(mountpoint + volume.Path) }
-	if slices.ContainsFunc(options.Volumes, func(volume Volume) bool { return !isDead(volume) }) {
-		if slices.ContainsFunc(options.Volumes, isDead) { // the cluster map has changed
-			if err := detach(mountpoint); err != nil {
-				return nil, err
-			}
-		}
-		if err := mountRoot(mountpoint, options.Volumes); err != nil {
-			return nil, fmt.Errorf("mount %s (this needs CAP_SYS_ADMIN): %w", mountpoint, err)
+	if len(options.Volumes) != 1 || options.Volumes[0].Path != "/" {
+		if n.root, err = openRoot(options.Mountpoint, options.getSource("/"), isReused); err != nil {
+			return nil, fmt.Errorf("mount %s (this needs CAP_SYS_ADMIN): %w", options.Mountpoint, err)
 		}
 	}
-	options.Mountpoint = mountpoint
-	namespace := &Namespace{mountpoint: mountpoint}
-	if err := namespace.mountVolumes(options); err != nil {
-		return nil, errors.Join(err, namespace.Unmount())
+	for _, volume := range options.Volumes {
+		if err := n.Add(volume); err != nil {
+			return nil, errors.Join(err, n.Unmount())
+		}
 	}
-	return namespace, nil
+	return n, nil
 }
 
+// CheckMountpoint returns an error if a running process serves the canonical mountpoint.
+func CheckMountpoint(mountpoint string) error {
+	_, err := listDeadMounts(mountpoint)
+	return err
+}
+
+// listDeadMounts returns what a dead process has left at mountpoint, the top mount there last.
+func listDeadMounts(mountpoint string) ([]mounttable.Mount, error) {
+	table, err := mounttable.Read()
+	top, _ := table.FindTop(mountpoint)
+	if err != nil || !strings.HasPrefix(top.Source, SourcePrefix) {
+		return nil, err
+	}
+	mounts := append(table.ListDescendants(top), top)
+	for _, mount := range mounts {
+		if mount.Type == fusedev.FileSystemType && !isDeadMount(mount.Path) {
+			return nil, fmt.Errorf("%s is already mounted by a running process; unmount it first, or run `nelfs upgrade` to replace that process", mount.Path)
+		}
+	}
+	return mounts, nil
+}
+
+// isDeadMount makes an upcall that needs no server.
 func isDeadMount(path string) bool {
-	err := unix.Statfs(path, new(unix.Statfs_t))
+	_, err := unix.Getxattr(path, libraryPrefix, nil)
 	return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
 }
 
-func detach(mountpoint string) error {
-	if err := unix.Unmount(mountpoint, unix.MNT_DETACH); err != nil {
-		return fmt.Errorf("unmount %s: %w", mountpoint, err)
+// replacePredecessor keeps a dead process's mounts if volumes cover them all,
+// so that no call meanwhile finds an empty directory, and otherwise detaches them.
+func (n *Namespace) replacePredecessor(volumes []Volume) (isReused bool, _ error) {
+	dead, err := listDeadMounts(n.options.Mountpoint)
+	if len(dead) == 0 {
+		return false, err
+	}
+	isDirect := len(volumes) == 1 && volumes[0].Path == "/"
+	isCovered := func(mount mounttable.Mount) bool {
+		if mount.Type != fusedev.FileSystemType {
+			return !isDirect && mount.Source == n.options.getSource("/")
+		}
+		return slices.ContainsFunc(volumes, func(volume Volume) bool { return n.getPath(volume) == mount.Path })
+	}
+	if !slices.ContainsFunc(dead, func(mount mounttable.Mount) bool { return !isCovered(mount) }) {
+		return true, nil
+	}
+	return false, unmount(n.options.Mountpoint, unix.MNT_DETACH)
+}
+
+func (n *Namespace) getPath(volume Volume) string {
+	return filepath.Join(n.options.Mountpoint, volume.Path)
+}
+
+func unmount(path string, flags int) error {
+	if err := unix.Unmount(path, flags); err != nil {
+		return &os.PathError{Op: "unmount", Path: path, Err: err}
 	}
 	return nil
 }
 
-// mountRoot mounts the tmpfs once it has the volumes' directories and is read-only.
-func mountRoot(mountpoint string, volumes []Volume) error {
-	context, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return os.NewSyscallError("fsopen", err)
-	}
-	defer unix.Close(context)
-	if err := errors.Join(unix.FsconfigSetString(context, "source", "nelfs"), unix.FsconfigSetString(context, "mode", "755"), unix.FsconfigCreate(context)); err != nil {
-		return os.NewSyscallError("fsconfig", err)
-	}
-	root, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOSUID)
-	if err != nil {
-		return os.NewSyscallError("fsmount", err)
-	}
-	defer unix.Close(root)
-	rootPath := fmt.Sprintf("/proc/self/fd/%d", root)
-	for _, volume := range volumes {
-		path := filepath.Join(rootPath, volume.Path)
-		err = errors.Join(err, os.MkdirAll(path, 0o755))
-		for directory := path; directory != rootPath; directory = filepath.Dir(directory) {
-			err = errors.Join(err, os.Chmod(directory, 0o755)) // whatever the umask
-		}
-	}
-	if err := errors.Join(err, unix.MountSetattr(root, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})); err != nil {
-		return err
-	}
-	return os.NewSyscallError("move_mount", unix.MoveMount(root, "", unix.AT_FDCWD, mountpoint, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS))
+// findTop returns the visible mount at path, or the zero Mount.
+func findTop(path string) mounttable.Mount {
+	table, _ := mounttable.Read() // Mount has read it, so /proc is there
+	top, _ := table.FindTop(path)
+	return top
 }
 
-func (n *Namespace) mountVolumes(options Options) error {
-	for _, volume := range options.Volumes {
-		fileSystem, err := mountFileSystem(volume.Client, volume.Path, options)
-		if err != nil {
+func (v *mountedVolume) isAttached() bool {
+	select {
+	case <-v.fs.device.Done(): // its device number may be another's by now
+		return false
+	default:
+		return findTop(v.fs.device.GetMountpoint()).Device == v.fs.deviceNumber.Load()
+	}
+}
+
+// HasRoot reports whether the namespace's tmpfs is at its mountpoint, so that volumes can be added.
+func (n *Namespace) HasRoot() bool {
+	return n.root != nil && findTop(n.options.Mountpoint).Device == n.root.device
+}
+
+// Add mounts a volume.
+func (n *Namespace) Add(volume Volume) error {
+	if n.root != nil {
+		if err := n.root.makeDirectory(volume.Path); err != nil {
 			return err
 		}
-		volume.Client.SetKernel(fileSystem)
-		n.fileSystems = append(n.fileSystems, fileSystem)
+	}
+	fs, err := mountFileSystem(volume.Client, volume.Path, n.options)
+	if err == nil {
+		n.register(&mountedVolume{volume, fs})
+	}
+	return err
+}
+
+func (n *Namespace) register(volume *mountedVolume) {
+	volume.Client.SetKernel(volume.fs)
+	n.volumes = append(n.volumes, volume)
+	go func() {
+		<-volume.fs.device.Done()
+		select {
+		case n.ended <- struct{}{}:
+		default:
+		}
+	}()
+}
+
+// Remove unmounts the volume at path, or gives EBUSY while it is in use.
+func (n *Namespace) Remove(path string) error {
+	for _, volume := range n.volumes {
+		if volume.Path == path && volume.isAttached() {
+			if err := unmount(n.getPath(volume.Volume), 0); err != nil {
+				return err
+			}
+			defer n.root.removeDirectory(path)
+			return detachDeadMounts(n.getPath(volume.Volume))
+		}
 	}
 	return nil
 }
 
-// Wait returns when every volume has been unmounted, by Unmount or by umount(8).
-func (n *Namespace) Wait() {
-	for _, fileSystem := range n.fileSystems {
-		<-fileSystem.device.Done()
+// detachDeadMounts removes the connections at path that have been aborted, or that crashed processes have left.
+func detachDeadMounts(path string) error {
+	for findTop(path).Type == fusedev.FileSystemType && isDeadMount(path) {
+		if err := unmount(path, unix.MNT_DETACH); err != nil && findTop(path).Type == fusedev.FileSystemType {
+			return err
+		}
 	}
+	return nil
+}
+
+// ListVolumes returns the volumes that TakeEnded has not.
+func (n *Namespace) ListVolumes() (volumes []Volume) {
+	for _, volume := range n.volumes {
+		volumes = append(volumes, volume.Volume)
+	}
+	return volumes
+}
+
+// ListDevices returns the st_dev of each volume.
+func (n *Namespace) ListDevices() (devices []uint64) {
+	for _, volume := range n.volumes {
+		devices = append(devices, volume.fs.deviceNumber.Load())
+	}
+	return devices
+}
+
+// Ended returns a channel that gets a value when TakeEnded may have a result.
+func (n *Namespace) Ended() <-chan struct{} { return n.ended }
+
+// TakeEnded forgets and returns the volumes that are no longer mounted anywhere, nor in use.
+func (n *Namespace) TakeEnded() (ended []Volume) {
+	n.volumes = slices.DeleteFunc(n.volumes, func(volume *mountedVolume) bool {
+		select {
+		case <-volume.fs.device.Done():
+			ended = append(ended, volume.Volume)
+			return true
+		default:
+			return false
+		}
+	})
+	return ended
+}
+
+// Remount gives every volume, and those added later, other MS_ flags.
+func (n *Namespace) Remount(flags uintptr) error {
+	for _, volume := range n.volumes {
+		if path := n.getPath(volume.Volume); volume.isAttached() {
+			if err := unix.Mount("", path, "", unix.MS_REMOUNT|mountFlags|flags, ""); err != nil {
+				return fmt.Errorf("remount %s: %w; `fuser -vm` lists the processes that write to it", path, err)
+			}
+		}
+	}
+	n.options.Flags = flags
+	return nil
 }
 
 // Unmount removes the namespace. Programs that still use it get ENOTCONN.
-func (n *Namespace) Unmount() error {
-	var err error
-	for _, fileSystem := range n.fileSystems {
-		err = errors.Join(err, fileSystem.device.Unmount())
+func (n *Namespace) Unmount() (err error) {
+	for _, volume := range n.volumes {
+		if volume.isAttached() {
+			err = errors.Join(err, volume.fs.device.Unmount())
+		}
 	}
-	for err == nil && isDeadMount(n.mountpoint) { // predecessors of a volume at the root
-		err = detach(n.mountpoint)
+	if n.root == nil {
+		return errors.Join(err, detachDeadMounts(n.options.Mountpoint))
 	}
-	if detachErr := detach(n.mountpoint); !errors.Is(detachErr, unix.EINVAL) { // EINVAL: already unmounted
-		err = errors.Join(err, detachErr)
+	defer n.root.file.Close()
+	if n.HasRoot() {
+		err = errors.Join(err, unmount(n.options.Mountpoint, unix.MNT_DETACH))
 	}
 	return err
 }

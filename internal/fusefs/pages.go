@@ -297,13 +297,5 @@ func (fs *fileSystem) refreshSize(reader *handle) {
 	if !status.Ok() || reply.GetLastEntry().Attributes.Size <= fs.nodes.getAttributes(reader.node).Size {
 		return
 	}
-	done := make(chan struct{})
-	go func() {
-		fs.device.ExtendSize(reader.node.id, reply.GetLastEntry().Attributes.Size)
-		close(done)
-	}()
-	select {
-	case <-done:
-	case <-time.After(extendTimeout):
-	}
+	waitWithTimeout(func() { fs.device.ExtendSize(reader.node.id, reply.GetLastEntry().Attributes.Size) }, extendTimeout)
 }

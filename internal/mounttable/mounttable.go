@@ -20,13 +20,21 @@ type Mount struct {
 	ID, ParentID int
 	Device       uint64
 	Path, Type   string
+	Source       string
 	Options      []string // of the mount and of its superblock
 }
 
 var escapePattern = regexp.MustCompile(`\\[0-7]{3}`)
 
+func unescape(field string) string {
+	return escapePattern.ReplaceAllStringFunc(field, func(escape string) string {
+		value, _ := strconv.ParseUint(escape[1:], 8, 8)
+		return string([]byte{byte(value)})
+	})
+}
+
 // Read returns all mounts.
-func Read() ([]Mount, error) {
+func Read() (Table, error) {
 	content, err := os.ReadFile(tablePath)
 	if err != nil {
 		return nil, err
@@ -43,10 +51,7 @@ func Read() ([]Mount, error) {
 		}
 		mount.Device, mount.Type = unix.Mkdev(major, minor), superblockFields[0]
 		mount.Options = strings.Split(fields[5]+","+superblockFields[2], ",")
-		mount.Path = escapePattern.ReplaceAllStringFunc(fields[4], func(escape string) string {
-			value, _ := strconv.ParseUint(escape[1:], 8, 8)
-			return string([]byte{byte(value)})
-		})
+		mount.Path, mount.Source = unescape(fields[4]), unescape(superblockFields[1])
 		mounts = append(mounts, mount)
 	}
 	return mounts, nil

@@ -1,4 +1,4 @@
-package main
+package workstation
 
 import (
 	"errors"
@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"syscall"
 
-	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,17 +21,16 @@ import (
 // connections as soon as the mount begins to die.
 
 const (
-	watchdogCommand     = "mount-watchdog"
-	parentDeathSignal   = syscall.SIGUSR1
-	firstAbortFileIndex = 3
+	// WatchdogCommand is the subcommand that must call RunWatchdog with its argument.
+	WatchdogCommand   = "mount-watchdog"
+	parentDeathSignal = syscall.SIGUSR1
+	// firstExtraDescriptor is where a child finds exec.Cmd.ExtraFiles.
+	firstExtraDescriptor = 3
 )
 
-func init() {
-	rootCommand.AddCommand(&cobra.Command{Use: watchdogCommand + " FILE_COUNT", Hidden: true, Args: cobra.ExactArgs(1), RunE: runWatchdog})
-}
-
-func runWatchdog(_ *cobra.Command, arguments []string) error {
-	fileCount, err := strconv.Atoi(arguments[0])
+// RunWatchdog waits for its parent's death, and then writes to the abort files that it has inherited.
+func RunWatchdog(fileCountText string) error {
+	fileCount, err := strconv.Atoi(fileCountText)
 	if err != nil {
 		return err
 	}
@@ -43,24 +41,24 @@ func runWatchdog(_ *cobra.Command, arguments []string) error {
 	}
 	<-parentDeath
 	for index := range fileCount {
-		_, writeErr := unix.Write(firstAbortFileIndex+index, []byte("1"))
+		_, writeErr := unix.Write(firstExtraDescriptor+index, []byte("1"))
 		err = errors.Join(err, writeErr)
 	}
 	return err
 }
 
-// startWatchdog returns once the FUSE mounts at paths are watched.
-func startWatchdog(paths []string) (stop func(), err error) {
-	command := exec.Command("/proc/self/exe", watchdogCommand, strconv.Itoa(len(paths)))
-	command.Args[0], command.Dir, command.Stderr = "nelfs", "/", os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: parentDeathSignal, Setpgid: true}
-	command.ExtraFiles, err = openAbortFiles(paths)
-	for _, file := range command.ExtraFiles {
+// startWatchdog returns once the FUSE connections of devices are watched.
+func startWatchdog(devices []uint64) (stop func(), err error) {
+	files, err := openAbortFiles(devices)
+	for _, file := range files {
 		defer file.Close()
 	}
 	if err != nil {
 		return nil, err
 	}
+	command := exec.Command("/proc/self/exe", WatchdogCommand, strconv.Itoa(len(files)))
+	command.Args[0], command.Dir, command.Stderr, command.ExtraFiles = "nelfs", "/", os.Stderr, files
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: parentDeathSignal, Setpgid: true}
 	ready, err := command.StdoutPipe()
 	if err != nil {
 		return nil, err
@@ -89,7 +87,7 @@ func startWatchdog(paths []string) (stop func(), err error) {
 
 // openAbortFiles opens the connections' abort files in a private instance of
 // fusectl, which need not be mounted anywhere.
-func openAbortFiles(paths []string) (files []*os.File, _ error) {
+func openAbortFiles(devices []uint64) (files []*os.File, _ error) {
 	context, err := unix.Fsopen("fusectl", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("fsopen(fusectl)", err)
@@ -103,13 +101,11 @@ func openAbortFiles(paths []string) (files []*os.File, _ error) {
 		return nil, os.NewSyscallError("fsmount", err)
 	}
 	defer unix.Close(root)
-	for _, path := range paths {
-		var status unix.Statx_t
-		if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &status); err != nil { // makes no upcall
-			return files, &os.PathError{Op: "statx", Path: path, Err: err}
-		}
-		file, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d/%d/abort", root, status.Dev_minor), os.O_WRONLY, 0)
-		if err != nil {
+	for _, device := range devices {
+		file, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d/%d/abort", root, unix.Minor(device)), os.O_WRONLY, 0)
+		if errors.Is(err, os.ErrNotExist) { // it has just been unmounted
+			continue
+		} else if err != nil {
 			return files, err
 		}
 		files = append(files, file)

@@ -1,0 +1,222 @@
+package fusefs
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"nelmark.example/nelfs/internal/caller"
+	"nelmark.example/nelfs/internal/client"
+)
+
+// A system call must end within 30 s of its start, which no request shows: the
+// call may have made earlier ones, or waited in the kernel behind others. So
+// while the server stalls, the mount looks for the threads that are
+// blocked on the volume, and gives the client the start of the oldest call.
+// See journal/system-call-deadline.md.
+
+const (
+	maxStallDetectionDelay = client.StallTime + time.Second
+	// scanDelay precedes each scan of all threads.
+	scanDelay = 4 * time.Second
+	// maxAssumedAge keeps a scan that is slow from failing calls during a 10 s pause.
+	maxAssumedAge = 12 * time.Second
+	// maxCallAge restarts the age of a call that no outage has ended: it is making progress.
+	maxCallAge = 30 * time.Second
+	// maxRepeatCount is how often one call is assumed to make one kind of request on one node.
+	maxRepeatCount = 8
+	// inspectionTimeout bounds the wait for /proc files, which execve can keep locked.
+	inspectionTimeout = 200 * time.Millisecond
+)
+
+const (
+	forgetOpcode, batchForgetOpcode = 2, 42
+	readOpcode, writeOpcode         = 15, 16
+	releaseOpcode, releaseDirOpcode = 18, 29
+	lockWaitOpcode, interruptOpcode = 33, 36
+)
+
+type requestKind struct {
+	opcode uint32
+	nodeID uint64
+}
+
+// slowCall is a system call that a stall has delayed.
+type slowCall struct {
+	start      time.Time
+	invocation caller.Invocation
+	// isOnVolume: it has made a request, or its arguments name the volume. Otherwise
+	// its thread may be blocked on something else, which must not fail calls here.
+	isOnVolume              bool
+	isIdentified            bool // invocation is set
+	isInspecting, hasWorked bool
+	requestCounts           map[requestKind]int
+}
+
+func (c *slowCall) restart(start time.Time) { c.start, c.requestCounts = start, map[requestKind]int{} }
+
+// callTable has the threads that wait for the volume, by their IDs.
+type callTable struct {
+	mu           sync.Mutex
+	activeCounts map[uint32]int       // unanswered requests
+	slowCalls    map[uint32]*slowCall // empty unless the server has stalled
+	lastStall    time.Time
+	// unscannedSince is the earliest time from which a stall may have delayed a
+	// call that slowCalls lacks, or zero. A scan is pending unless it is zero.
+	unscannedSince time.Time
+}
+
+func newCallTable() *callTable {
+	return &callTable{activeCounts: map[uint32]int{}, slowCalls: map[uint32]*slowCall{}}
+}
+
+// hasTimeLimit reports whether a system call with a time limit waits for the request.
+func hasTimeLimit(header *fuse.InHeader) bool {
+	switch header.Opcode {
+	case forgetOpcode, batchForgetOpcode, releaseOpcode, releaseDirOpcode, lockWaitOpcode, interruptOpcode:
+		return false
+	default:
+		return header.Pid != 0
+	}
+}
+
+// BeginRequest implements fusedev.RequestObserver.
+func (fs *fileSystem) BeginRequest(header fuse.InHeader) {
+	if !hasTimeLimit(&header) {
+		return
+	}
+	t := fs.calls
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.activeCounts[header.Pid]++
+	call := t.slowCalls[header.Pid]
+	if call == nil {
+		return
+	}
+	call.isOnVolume, call.hasWorked = true, true
+	if (header.Opcode == readOpcode || header.Opcode == writeOpcode) && call.invocation.IsCountedTransfer() {
+		return
+	}
+	kind := requestKind{header.Opcode, header.NodeId}
+	if call.requestCounts[kind]++; call.requestCounts[kind] > maxRepeatCount { // a loop of identical calls
+		call.restart(time.Now())
+	}
+}
+
+// EndRequest implements fusedev.RequestObserver.
+func (fs *fileSystem) EndRequest(header fuse.InHeader) {
+	if !hasTimeLimit(&header) {
+		return
+	}
+	t := fs.calls
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.activeCounts[header.Pid]--; t.activeCounts[header.Pid] == 0 {
+		delete(t.activeCounts, header.Pid)
+	}
+}
+
+// limitCallAge runs once a second.
+func (fs *fileSystem) limitCallAge() {
+	t, now, hasStalled := fs.calls, time.Now(), fs.client.TakeStall()
+	var inspections sync.WaitGroup
+	t.mu.Lock()
+	if hasStalled {
+		t.lastStall = now
+		if t.unscannedSince.IsZero() {
+			t.unscannedSince = now.Add(-maxStallDetectionDelay)
+			time.AfterFunc(scanDelay, t.addQueuedCalls)
+		}
+		t.addSlowCallsLocked(nil)
+	}
+	for id, call := range t.slowCalls {
+		if !call.isInspecting {
+			call.isInspecting = true
+			inspections.Go(func() { fs.inspectCall(id, call, now) })
+		}
+	}
+	isIdle := len(t.slowCalls) == 0
+	t.mu.Unlock()
+	if !isIdle {
+		waitWithTimeout(inspections.Wait, inspectionTimeout)
+	}
+	fs.client.SetOldestStart(t.findOldestStart())
+}
+
+// addQueuedCalls finds the calls that wait in the kernel, and repeats while the server stalls.
+func (t *callTable) addQueuedCalls() {
+	queued, scanStart := caller.ListUninterruptible()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.addSlowCallsLocked(queued)
+	if t.unscannedSince = (time.Time{}); scanStart.Sub(t.lastStall) < maxStallDetectionDelay {
+		t.unscannedSince = scanStart
+		time.AfterFunc(scanDelay, t.addQueuedCalls)
+	}
+}
+
+// waitWithTimeout leaves wait running in the background if it has not returned in time.
+func waitWithTimeout(wait func(), timeout time.Duration) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		wait()
+	}()
+	select {
+	case <-done:
+	case <-time.After(timeout):
+	}
+}
+
+// addSlowCallsLocked assumes the earliest start for each call that it has not seen.
+func (t *callTable) addSlowCallsLocked(queued []uint32) {
+	start := time.Now().Add(-min(time.Since(t.unscannedSince), maxAssumedAge))
+	for _, id := range slices.AppendSeq(slices.Clone(queued), maps.Keys(t.activeCounts)) {
+		if t.slowCalls[id] == nil {
+			t.slowCalls[id] = &slowCall{isOnVolume: t.activeCounts[id] > 0}
+			t.slowCalls[id].restart(start)
+		}
+	}
+}
+
+// inspectCall removes a call that has ended, or replaces it by its thread's next.
+func (fs *fileSystem) inspectCall(id uint32, call *slowCall, now time.Time) {
+	thread := caller.NewThread(id)
+	defer thread.Close()
+	invocation, isAsleep := thread.ReadInvocation()
+	isQueued := caller.IsUninterruptible(id)
+	startsOnVolume := isAsleep && isQueued && thread.StartsOn(&invocation.SystemCall, fs.deviceNumber.Load(), fs.device.GetMountpoint())
+
+	t := fs.calls
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	isActive := t.activeCounts[id] > 0
+	// A thread that is between two requests is running, and has made one since the last inspection.
+	if invocation.IsFault || !isActive && !isQueued && !call.hasWorked || now.Sub(call.start) > maxCallAge {
+		delete(t.slowCalls, id)
+		return
+	}
+	if isAsleep {
+		if call.isIdentified && invocation != call.invocation {
+			call.restart(now.Add(-time.Second))
+			call.isOnVolume = false
+		}
+		call.invocation, call.isIdentified = invocation, true
+	}
+	call.isOnVolume = call.isOnVolume || isActive || startsOnVolume
+	call.isInspecting, call.hasWorked = false, false
+}
+
+func (t *callTable) findOldestStart() (oldest *time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, call := range t.slowCalls {
+		if start := call.start; call.isOnVolume && (oldest == nil || start.Before(*oldest)) {
+			oldest = &start
+		}
+	}
+	return oldest
+}

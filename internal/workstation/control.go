@@ -1,0 +1,196 @@
+package workstation
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Each mount process listens on the abstract socket "@nelfs/mount/HASH/INDEX".
+// HASH stands for its mountpoint, and INDEX is the lowest that is free. Several
+// processes have one mountpoint after `umount --lazy`, or in different mount
+// namespaces; INDEX keeps them from ending each other's sessions, and still lets
+// a restarted process end its predecessor's.
+//
+// A connection carries one request and one reply in JSON, between processes of
+// root. Every version must read those of all earlier ones.
+
+const socketPrefix = "@nelfs/mount/"
+
+type controlRequest struct {
+	Operation  string  `json:"operation"`
+	Executable string  `json:"executable,omitempty"` // for upgradeOperation
+	Flags      uintptr `json:"flags,omitempty"`      // for remountOperation
+
+	connection net.Conn
+}
+
+const (
+	upgradeOperation = "upgrade"
+	remountOperation = "remount"
+)
+
+type controlReply struct {
+	Mountpoint string        `json:"mountpoint"`
+	Error      string        `json:"error,omitempty"`
+	PID        int           `json:"pid,omitempty"`         // of the successor
+	Duration   time.Duration `json:"duration_ns,omitempty"` // of the handoff
+}
+
+type controlSocket struct {
+	file     *os.File // for a successor
+	listener net.Listener
+}
+
+func getSocketPrefix(mountpoint string) string {
+	hash := sha256.Sum256([]byte(mountpoint))
+	return fmt.Sprintf("%s%x/", socketPrefix, hash[:8])
+}
+
+func listenForControl(mountpoint string) (*controlSocket, error) {
+	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socket", err)
+	}
+	for index := 0; ; index++ {
+		err := unix.Bind(descriptor, &unix.SockaddrUnix{Name: fmt.Sprint(getSocketPrefix(mountpoint), index)})
+		if err == nil {
+			return openControlSocket(descriptor)
+		} else if !errors.Is(err, unix.EADDRINUSE) {
+			return nil, os.NewSyscallError("bind", err)
+		}
+	}
+}
+
+func openControlSocket(descriptor int) (_ *controlSocket, err error) {
+	s := &controlSocket{file: os.NewFile(uintptr(descriptor), "control socket")}
+	s.listener, err = net.FileListener(s.file)
+	return s, err
+}
+
+// getMountName returns a name for sessions that fits into protocol.MaxNameSize.
+func (s *controlSocket) getMountName(mountpoint string) string {
+	return mountpoint[:min(len(mountpoint), 200)] + "#" + strings.TrimPrefix(s.listener.Addr().String(), socketPrefix)
+}
+
+func getPeer(connection net.Conn) (peer *unix.Ucred, err error) {
+	raw, err := connection.(*net.UnixConn).SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // it is open
+			peer, err = unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
+		})
+	}
+	return peer, err
+}
+
+// serve makes this process the one that clients see as their peer, and returns their requests.
+func (s *controlSocket) serve() <-chan controlRequest {
+	_ = unix.Listen(int(s.file.Fd()), unix.SOMAXCONN) // it is a bound stream socket
+	requests := make(chan controlRequest)
+	go func() {
+		for {
+			connection, err := s.listener.Accept()
+			if err != nil { // out of descriptors
+				time.Sleep(retryInterval)
+				continue
+			}
+			go func() {
+				request := controlRequest{connection: connection}
+				if peer, err := getPeer(connection); err != nil || peer.Uid != 0 || json.NewDecoder(connection).Decode(&request) != nil {
+					connection.Close()
+					return
+				}
+				requests <- request
+			}()
+		}
+	}()
+	return requests
+}
+
+func (p *Process) handleRequest(ctx context.Context, request controlRequest) (isReplaced bool, err error) {
+	defer request.connection.Close()
+	reply := controlReply{Mountpoint: p.mountpoint}
+	switch request.Operation {
+	case upgradeOperation:
+		isReplaced, err = p.handOver(ctx, request.Executable, &reply)
+	case remountOperation:
+		err = p.namespace.Remount(request.Flags)
+	default:
+		err = fmt.Errorf("the mount process does not know the operation %q; run `nelfs upgrade` first", request.Operation)
+	}
+	if err != nil {
+		p.options.Logger.Error("request failed", "operation", request.Operation, "error", err)
+		reply.Error = err.Error()
+	}
+	_ = json.NewEncoder(request.connection).Encode(reply) // the command may have been interrupted
+	return isReplaced, err
+}
+
+// remoteProcess is a connection to a mount process.
+type remoteProcess struct {
+	net.Conn
+	pid int
+}
+
+var socketPattern = regexp.MustCompile(`(?m) (` + socketPrefix + `[0-9a-f]+/\d+)$`)
+
+// connectToProcesses returns root's mount processes in this mount namespace whose sockets start with prefix.
+func connectToProcesses(prefix string) (processes []remoteProcess, _ error) {
+	if os.Geteuid() != 0 {
+		return nil, errors.New("only root may control a mount; use sudo")
+	}
+	table, err := os.ReadFile("/proc/net/unix")
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, match := range socketPattern.FindAllSubmatch(table, -1) {
+		if name := string(match[1]); strings.HasPrefix(name, prefix) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) { // accepted sockets have the name too
+		connection, err := net.Dial("unix", name)
+		if err != nil { // it has just exited
+			continue
+		}
+		if peer, err := getPeer(connection); err == nil && peer.Uid == 0 && readMountNamespace(peer.Pid) == readMountNamespace("self") {
+			processes = append(processes, remoteProcess{connection, int(peer.Pid)})
+		} else {
+			connection.Close()
+		}
+	}
+	return processes, nil
+}
+
+func readMountNamespace(process any) string {
+	name, _ := os.Readlink(fmt.Sprintf("/proc/%v/ns/mnt", process)) // empty for a process that has exited
+	return name
+}
+
+// controlTimeout exceeds the sum of a handoff's timeouts.
+const controlTimeout = 90 * time.Second
+
+func (r remoteProcess) call(request controlRequest) (reply controlReply, err error) {
+	err = errors.Join(r.SetDeadline(time.Now().Add(controlTimeout)), json.NewEncoder(r).Encode(request))
+	if err == nil {
+		err = json.NewDecoder(r).Decode(&reply)
+	}
+	if err != nil {
+		return reply, fmt.Errorf("mount process %d did not answer: %w; check that it is not stopped, and try again", r.pid, err)
+	} else if reply.Error != "" {
+		return reply, fmt.Errorf("%s: %s", reply.Mountpoint, reply.Error)
+	}
+	return reply, nil
+}
