@@ -47,6 +47,19 @@ func init() {
 
 func newMountHelper() *cobra.Command {
 	command := &cobra.Command{Use: "mount.nelfs nelfs:/PATH MOUNTPOINT", Short: "Mount in the background, for mount(8)", Args: cobra.ExactArgs(2)}
+	command.Long = `Mount a directory of a cluster's namespace, and serve it from a background process. mount(8) runs this for the type nelfs.
+It does not wait for servers. The exit status is 32 if the mount fails.
+
+Options, besides the generic ones of mount(8):
+
+    ro, noexec, sync, nosymfollow   as on a local disk; every mount is nosuid and nodev
+    config=FILE                     the mount file; /etc/nelfs/mount.toml by default
+    log=FILE                        the log; the journal by default, or else /var/log/nelfs-mount.log
+
+Lines of /etc/fstab for every volume, and for a part of one:
+
+    nelfs:/                 /mnt/nelfs   nelfs  _netdev     0 0
+    nelfs:/projects/assets  /mnt/assets  nelfs  ro,_netdev  0 0`
 	list := command.Flags().StringP("options", "o", "", "comma-separated `OPTIONS`")
 	isSloppy := command.Flags().BoolP("sloppy", "s", false, "ignore unknown options")
 	isFake := command.Flags().BoolP("fake", "f", false, "only check the options")
@@ -75,6 +88,8 @@ func newMountHelper() *cobra.Command {
 
 func newUnmountHelper() *cobra.Command {
 	command := &cobra.Command{Use: "umount.nelfs MOUNTPOINT", Short: "Unmount a mountpoint with its volumes, for umount(8)", Args: cobra.ExactArgs(1)}
+	command.Long = `Unmount a mountpoint of mount.nelfs together with the volumes below it, which ends its process and sessions. umount(8) runs this.
+If a volume is in use, nothing is unmounted and the exit status is 32.`
 	isLazy := command.Flags().BoolP("lazy", "l", false, "detach now, and end when no program uses the mount")
 	isForced := command.Flags().BoolP("force", "f", false, "fail the calls in progress")
 	command.Flags().BoolP("read-only", "r", false, "ignored")
