@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"nelmark.example/nelfs/test/testcluster"
+	"nelmark.example/nelfs/test/workload"
 )
 
 var (
@@ -22,16 +23,16 @@ var fileSystems = []string{"ext4", "xfs"}
 func runFaults(t *testing.T, options testcluster.Options, faultCount int, injectFault func(*testcluster.Cluster)) {
 	t.Parallel()
 	options.Servers, options.Clients = 1, mountCount
-	cluster := startCluster(t, options)
-	load := startLoad(t, getMountPaths(cluster, mountCount))
+	cluster := workload.StartCluster(t, options)
+	load := workload.StartLoad(t, getMountPaths(cluster, mountCount))
 	for index := range faultCount {
 		waitForNextFault(t, cluster, index)
 		injectFault(cluster)
-		load.requireRunning(t)
+		load.RequireRunning(t)
 	}
-	load.stop(t)
+	load.Stop(t)
 	injectFault(cluster) // The last acknowledged calls must survive one too.
-	load.verify(t, cluster.GetExportPath(0))
+	load.Verify(t, cluster.GetExportPath(0))
 	requireNoOrphans(t, cluster)
 }
 

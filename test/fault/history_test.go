@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/test/testcluster"
+	"nelmark.example/nelfs/test/workload"
 )
 
 var historyDuration = flag.Duration("history-duration", 20*time.Second, "how long the TestHistory tests record")
@@ -19,13 +20,13 @@ func recordAndCheck(t *testing.T, options testcluster.Options, disturb func(clus
 	const groupCount = 6
 	t.Parallel()
 	options.Clients = mountCount
-	cluster := startCluster(t, options)
-	recording := startRecording(t, getMountPaths(cluster, mountCount), groupCount)
+	cluster := workload.StartCluster(t, options)
+	recording := workload.StartRecording(t, getMountPaths(cluster, mountCount), groupCount)
 	for index, start := 0, time.Now(); time.Since(start) < *historyDuration; index++ {
 		disturb(cluster, index)
 	}
-	stopProcesses(t, recording.processes)
-	report := recording.verify(t)
+	workload.StopProcesses(t, recording.Processes)
+	report := recording.Verify(t)
 	require.Zero(t, report.UnknownOutcomes)
 	require.Positive(t, report.Denials)
 	requireNoOrphans(t, cluster)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/testcluster"
+	"nelmark.example/nelfs/test/workload"
 )
 
 // dirtyMapping is a file of eight dots, in which client0 has stored "A" at
@@ -23,7 +24,7 @@ type dirtyMapping struct {
 }
 
 func createDirtyMapping(t *testing.T, lease time.Duration) *dirtyMapping {
-	cluster := startCluster(t, testcluster.Options{Servers: 1, Clients: 2, Lease: lease})
+	cluster := workload.StartCluster(t, testcluster.Options{Servers: 1, Clients: 2, Lease: lease})
 	m := &dirtyMapping{t: t, cluster: cluster, path: filepath.Join(cluster.GetMountPath(1, 0), "file")}
 	require.NoError(t, os.WriteFile(m.path, []byte("........"), 0o644))
 	fd, err := unix.Open(filepath.Join(cluster.GetMountPath(0, 0), "file"), unix.O_RDWR|unix.O_CLOEXEC, 0)

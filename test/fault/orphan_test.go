@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/testcluster"
+	"nelmark.example/nelfs/test/workload"
 )
 
 const (
@@ -42,7 +43,7 @@ func createOrphan(t *testing.T, lease time.Duration, openFlags int) *orphan {
 	o := &orphan{Cluster: testcluster.Start(t, testcluster.Options{Disk: "image", Lease: lease}), t: t}
 	o.freeSpace = o.getFreeSpace()
 	require.NoError(t, os.WriteFile(o.GetMountPath(1, 0)+"/file", orphanContent, 0o644))
-	o.descriptor = mustGet(unix.Open(o.GetMountPath(0, 0)+"/file", openFlags|unix.O_CLOEXEC, 0))
+	o.descriptor = workload.MustGet(unix.Open(o.GetMountPath(0, 0)+"/file", openFlags|unix.O_CLOEXEC, 0))
 	t.Cleanup(o.closeDescriptor)
 	require.NoError(t, os.Remove(o.GetMountPath(1, 0)+"/file"))
 	return o
@@ -79,13 +80,13 @@ func (o *orphan) requireReadable() {
 }
 
 func (o *orphan) waitUntilFreed() {
-	waitUntil(o.t, reapTimeout, "the orphan's space is free", o.isFreed)
+	workload.WaitUntil(o.t, reapTimeout, "the orphan's space is free", o.isFreed)
 	requireNoOrphans(o.t, o.Cluster)
 }
 
 func requireNoOrphans(t *testing.T, cluster *testcluster.Cluster) {
-	waitUntil(t, reapTimeout, "the orphan directory is empty", func() bool {
-		return len(mustGet(os.ReadDir(filepath.Join(cluster.GetStatePath(0), "orphans")))) == 0
+	workload.WaitUntil(t, reapTimeout, "the orphan directory is empty", func() bool {
+		return len(workload.MustGet(os.ReadDir(filepath.Join(cluster.GetStatePath(0), "orphans")))) == 0
 	})
 }
 
@@ -99,7 +100,7 @@ func TestOrphanLivesUntilLastClose(t *testing.T) {
 				o.requireRetained()
 				o.requireReadable()
 			}
-			second := mustGet(unix.Open(fmt.Sprint("/proc/self/fd/", o.descriptor), openFlags|unix.O_CLOEXEC, 0))
+			second := workload.MustGet(unix.Open(fmt.Sprint("/proc/self/fd/", o.descriptor), openFlags|unix.O_CLOEXEC, 0))
 			o.closeDescriptor()
 			o.descriptor = second
 			o.requireRetained()
@@ -112,14 +113,14 @@ func TestOrphanLivesUntilLastClose(t *testing.T) {
 
 func TestOrphanLivesUntilUnmapped(t *testing.T) {
 	o := createOrphan(t, 0, unix.O_RDONLY)
-	mapping := mustGet(unix.Mmap(o.descriptor, 0, orphanSize, unix.PROT_READ, unix.MAP_PRIVATE))
+	mapping := workload.MustGet(unix.Mmap(o.descriptor, 0, orphanSize, unix.PROT_READ, unix.MAP_PRIVATE))
 	o.closeDescriptor()
 	restartServer(o.Cluster)
 	o.requireRetained()
 	// Through a system call, a failed page fault is an error and not SIGBUS.
 	copyPath := filepath.Join(t.TempDir(), "copy")
 	require.NoError(t, os.WriteFile(copyPath, mapping, 0o600))
-	require.True(t, bytes.Equal(orphanContent, mustGet(os.ReadFile(copyPath))))
+	require.True(t, bytes.Equal(orphanContent, workload.MustGet(os.ReadFile(copyPath))))
 	require.NoError(t, unix.Munmap(mapping))
 	o.waitUntilFreed()
 }
@@ -194,23 +195,25 @@ func TestKilledClientLeaksNothing(t *testing.T) {
 	t.Parallel()
 	const restartCount, jobCount = 20, 8
 	cluster := testcluster.Start(t, testcluster.Options{})
-	countDescriptors := func() int { return len(mustGet(os.ReadDir(fmt.Sprintf("/proc/%d/fd", cluster.GetPID(server))))) }
+	countDescriptors := func() int {
+		return len(workload.MustGet(os.ReadDir(fmt.Sprintf("/proc/%d/fd", cluster.GetPID(server)))))
+	}
 	initialDescriptorCount := countDescriptors()
 	for restart := range restartCount {
 		directory := fmt.Sprint(cluster.GetMountPath(0, 0), "/", restart)
-		jobs := startJobs(t, []string{directory}, jobCount)
-		locked := mustGet(os.OpenFile(cluster.GetMountPath(0, 0)+"/locked", os.O_RDWR|os.O_CREATE, 0o644))
+		jobs := workload.StartJobs(t, []string{directory}, jobCount)
+		locked := workload.MustGet(os.OpenFile(cluster.GetMountPath(0, 0)+"/locked", os.O_RDWR|os.O_CREATE, 0o644))
 		require.NoError(t, unix.Flock(int(locked.Fd()), unix.LOCK_EX|unix.LOCK_NB), "the predecessor's lock has ended")
 		cluster.KillNode(holderNode)
 		for _, job := range jobs {
-			<-job.exited
-			require.ErrorAs(t, job.err, new(*exec.ExitError), "calls on a dead mount fail")
+			<-job.Exited
+			require.ErrorAs(t, job.Err, new(*exec.ExitError), "calls on a dead mount fail")
 		}
 		_ = locked.Close() // Its mount is dead.
 		cluster.StartNode(holderNode)
 	}
 	requireNoOrphans(t, cluster)
-	waitUntil(t, reapTimeout, fmt.Sprintf("the server has %d descriptors again", initialDescriptorCount), func() bool {
+	workload.WaitUntil(t, reapTimeout, fmt.Sprintf("the server has %d descriptors again", initialDescriptorCount), func() bool {
 		return countDescriptors() <= initialDescriptorCount
 	})
 }

@@ -12,10 +12,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/testcluster"
+	"nelmark.example/nelfs/test/workload"
 )
 
 func TestReplacedMountNeverShowsAnEmptyDirectory(t *testing.T) {
-	cluster := startCluster(t, testcluster.Options{Servers: 1, Clients: 1})
+	cluster := workload.StartCluster(t, testcluster.Options{Servers: 1, Clients: 1})
 	path := filepath.Join(cluster.GetMountPath(0, 0), "file")
 	require.NoError(t, os.WriteFile(path, nil, 0o644))
 	var isDone atomic.Bool

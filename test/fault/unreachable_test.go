@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/testcluster"
+	"nelmark.example/nelfs/test/workload"
 )
 
 // outage makes server0 unreachable for client0.
@@ -55,7 +56,7 @@ var outages = map[string]outage{
 // freezeDisk blocks every write to the server's disk image.
 func freezeDisk(t *testing.T, cluster *testcluster.Cluster) (thaw func()) {
 	const ioctlFreeze, ioctlThaw = 0xc0045877, 0xc0045878 // FIFREEZE and FITHAW
-	export := mustGet(os.Open(cluster.GetExportPath(0)))
+	export := workload.MustGet(os.Open(cluster.GetExportPath(0)))
 	var stat unix.Stat_t
 	require.NoError(t, unix.Fstat(int(export.Fd()), &stat))
 	image, err := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/loop/backing_file", unix.Major(stat.Dev), unix.Minor(stat.Dev)))
@@ -102,9 +103,9 @@ type probeResult struct {
 // that the kernel queues them behind each other's inode locks.
 func prepareProbes(t *testing.T, directory string, wave int, dataDescriptor int) []probe {
 	getPath := func(prefix string) string { return fmt.Sprint(directory, "/", prefix, wave) }
-	createFile(getPath("to-rename"), "")
-	createFile(getPath("to-unlink"), "")
-	log := mustGet(unix.Open(directory+"/log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND|unix.O_CLOEXEC, 0o644))
+	workload.CreateFile(getPath("to-rename"), "")
+	workload.CreateFile(getPath("to-unlink"), "")
+	log := workload.MustGet(unix.Open(directory+"/log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND|unix.O_CLOEXEC, 0o644))
 	t.Cleanup(func() { unix.Close(log) })
 	open := func(path string, flags int) error {
 		descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o644)
@@ -137,7 +138,7 @@ func takeSnapshot(t *testing.T, directory string) (snapshot []string) {
 		}
 		return err
 	}))
-	appends := strings.Fields(readFile(directory + "/log"))
+	appends := strings.Fields(workload.ReadFile(directory + "/log"))
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(appends))), len(appends), "an append was applied twice")
 	return append(snapshot, appends...)
 }
@@ -153,19 +154,19 @@ func TestUnreachableServer(t *testing.T) {
 }
 
 func runOutage(t *testing.T, outage outage) {
-	cluster := startCluster(t, testcluster.Options{Servers: 2, Clients: 2, Disk: "image", Proxy: true})
+	cluster := workload.StartCluster(t, testcluster.Options{Servers: 2, Clients: 2, Disk: "image", Proxy: true})
 	directory, observedDirectory := cluster.GetMountPath(0, 0)+"/probes", cluster.GetMountPath(1, 0)+"/probes"
 	require.NoError(t, os.MkdirAll(directory+"/subdirectory", 0o755))
-	createFile(directory+"/data", "data")
-	dataDescriptor := mustGet(unix.Open(directory+"/data", unix.O_RDONLY|unix.O_CLOEXEC, 0))
+	workload.CreateFile(directory+"/data", "data")
+	dataDescriptor := workload.MustGet(unix.Open(directory+"/data", unix.O_RDONLY|unix.O_CLOEXEC, 0))
 	defer unix.Close(dataDescriptor)
-	unlinked := createUnlinkedFile(directory, observedDirectory, "unlinked")
-	defer unix.Close(unlinked.descriptor)
+	unlinked := workload.CreateUnlinkedFile(directory, observedDirectory, "unlinked")
+	defer unix.Close(unlinked.Descriptor)
 	var waves [][]probe
 	for wave := range waveDelays {
 		waves = append(waves, prepareProbes(t, directory, wave, dataDescriptor))
 	}
-	recording := startRecording(t, getMountPaths(cluster, 2), 1)
+	recording := workload.StartRecording(t, getMountPaths(cluster, 2), 1)
 
 	endOutage := outage.begin(t, cluster)
 	runProbes(t, waves, outage.allowsReads, cluster.GetMountPath(0, 1))
@@ -180,11 +181,11 @@ func runOutage(t *testing.T, outage outage) {
 
 	waitForMount(t, directory)
 	require.NoError(t, unix.Fstat(dataDescriptor, new(unix.Stat_t)))
-	unlinked.appendAndVerify([]byte("after the outage"))
+	unlinked.AppendAndVerify([]byte("after the outage"))
 	time.Sleep(2 * time.Second) // for late effects, and for the workers to observe them
 	require.Equal(t, afterFailures, takeSnapshot(t, directory), "a call took effect after it had failed")
-	stopProcesses(t, recording.processes)
-	require.Positive(t, recording.verify(t).UnknownOutcomes)
+	workload.StopProcesses(t, recording.Processes)
+	require.Positive(t, recording.Verify(t).UnknownOutcomes)
 }
 
 // runProbes requires that every probe fails in time, and that otherVolume
@@ -202,7 +203,7 @@ func runProbes(t *testing.T, waves [][]probe, allowsReads bool, otherVolume stri
 			})
 		}
 	}
-	timeout := time.After(slices.Max(waveDelays) + callTimeLimit)
+	timeout := time.After(slices.Max(waveDelays) + workload.CallTimeLimit)
 	time.Sleep(time.Second)
 	for index := range 10 {
 		require.NoError(t, os.WriteFile(fmt.Sprint(otherVolume, "/", index), []byte("unaffected"), 0o644))
@@ -214,12 +215,12 @@ func runProbes(t *testing.T, waves [][]probe, allowsReads bool, otherVolume stri
 		select {
 		case p := <-results:
 			longest = max(longest, p.duration)
-			assert.LessOrEqual(t, p.duration, callTimeLimit, "%s of wave %d", p.name, p.wave)
+			assert.LessOrEqual(t, p.duration, workload.CallTimeLimit, "%s of wave %d", p.name, p.wave)
 			if p.err != nil || p.isMutation || !allowsReads {
 				assert.Contains(t, []error{unix.ETIMEDOUT, unix.EIO}, p.err, "%s of wave %d", p.name, p.wave)
 			}
 		case <-timeout:
-			t.Fatalf("%d calls have not returned after %v", pendingCount, callTimeLimit)
+			t.Fatalf("%d calls have not returned after %v", pendingCount, workload.CallTimeLimit)
 		}
 	}
 	t.Logf("%d probes; the longest took %v", cap(results), longest)
@@ -227,5 +228,5 @@ func runProbes(t *testing.T, waves [][]probe, allowsReads bool, otherVolume stri
 
 // waitForMount returns when a mount has recovered from an outage.
 func waitForMount(t *testing.T, path string) {
-	waitUntil(t, callTimeLimit, path+" works again", func() bool { return unix.Stat(path, new(unix.Stat_t)) == nil })
+	workload.WaitUntil(t, workload.CallTimeLimit, path+" works again", func() bool { return unix.Stat(path, new(unix.Stat_t)) == nil })
 }

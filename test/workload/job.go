@@ -1,4 +1,4 @@
-package fault_test
+package workload
 
 import (
 	"bytes"
@@ -38,7 +38,7 @@ type fileVersion struct {
 
 func getFileVersion(path string) fileVersion {
 	var stat unix.Stat_t
-	mustSucceed(unix.Stat(path, &stat))
+	MustSucceed(unix.Stat(path, &stat))
 	return fileVersion{stat.Ino, stat.Mtim.Nano()}
 }
 
@@ -51,7 +51,7 @@ type job struct {
 	directory, otherDirectory string
 	log                       int // a descriptor of logName
 	// Both are unlinked. The first is held throughout, the second for one iteration.
-	permanentFile, temporaryFile *unlinkedFile
+	permanentFile, temporaryFile *UnlinkedFile
 	jobResult
 }
 
@@ -60,17 +60,17 @@ func runJobProcess(name, directory, otherDirectory string) {
 	ctx, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
 	defer stop()
 	j := &job{name: name, directory: directory, otherDirectory: otherDirectory}
-	j.log = mustGet(unix.Open(j.getPath(logName), unix.O_WRONLY|unix.O_APPEND, 0))
+	j.log = MustGet(unix.Open(j.getPath(logName), unix.O_WRONLY|unix.O_APPEND, 0))
 	j.permanentFile, j.temporaryFile = j.createUnlinkedFile(), j.createUnlinkedFile()
-	mustSucceed(unix.Mkdir(j.getPath(name), 0o755))
+	MustSucceed(unix.Mkdir(j.getPath(name), 0o755))
 	for ; ctx.Err() == nil; j.Iterations++ {
 		j.incrementCounterIfUnlocked()
 		writeOnce(j.log, formatLogRecord(name, j.Iterations))
 		j.publishOutput()
 		j.useUnlinkedFiles()
 	}
-	mustSucceed(unix.Close(j.log))
-	mustSucceed(json.NewEncoder(os.Stdout).Encode(j.jobResult))
+	MustSucceed(unix.Close(j.log))
+	MustSucceed(json.NewEncoder(os.Stdout).Encode(j.jobResult))
 }
 
 func (j *job) getPath(elements ...string) string {
@@ -81,15 +81,15 @@ func (j *job) getPath(elements ...string) string {
 func (j *job) incrementCounterIfUnlocked() {
 	lock, err := unix.Open(j.getPath(lockName), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o644)
 	if err == unix.EEXIST {
-		mustGet(strconv.Atoi(readFile(j.getPath(counterName)))) // It is never missing or partial.
+		MustGet(strconv.Atoi(ReadFile(j.getPath(counterName)))) // It is never missing or partial.
 		return
 	}
-	mustSucceed(err)
-	value := mustGet(strconv.Atoi(readFile(j.getPath(counterName))))
-	createFile(j.getPath("counter.new"), strconv.Itoa(value+1))
-	mustSucceed(unix.Rename(j.getPath("counter.new"), j.getPath(counterName)))
-	mustSucceed(unix.Unlink(j.getPath(lockName)))
-	mustSucceed(unix.Close(lock))
+	MustSucceed(err)
+	value := MustGet(strconv.Atoi(ReadFile(j.getPath(counterName))))
+	CreateFile(j.getPath("counter.new"), strconv.Itoa(value+1))
+	MustSucceed(unix.Rename(j.getPath("counter.new"), j.getPath(counterName)))
+	MustSucceed(unix.Unlink(j.getPath(lockName)))
+	MustSucceed(unix.Close(lock))
 	j.Increments++
 }
 
@@ -97,16 +97,16 @@ func (j *job) incrementCounterIfUnlocked() {
 func (j *job) publishOutput() {
 	iteration := strconv.Itoa(j.Iterations)
 	scratch := j.getPath(j.name, "scratch")
-	mustSucceed(unix.Mkdir(scratch, 0o755))
-	createFile(scratch+"/output", iteration)
+	MustSucceed(unix.Mkdir(scratch, 0o755))
+	CreateFile(scratch+"/output", iteration)
 	j.Outputs = append(j.Outputs, getFileVersion(scratch+"/output"))
-	createFile(scratch+"/other", "other")
-	mustSucceed(unix.Link(scratch+"/output", scratch+"/link"))
-	mustSucceed(unix.Renameat2(unix.AT_FDCWD, scratch+"/link", unix.AT_FDCWD, scratch+"/other", unix.RENAME_EXCHANGE))
-	mustSucceed(unix.Rename(scratch+"/other", j.getPath(j.name, iteration)))
-	mustSucceed(unix.Unlink(scratch + "/link"))
-	mustSucceed(unix.Unlink(scratch + "/output"))
-	mustSucceed(unix.Rmdir(scratch))
+	CreateFile(scratch+"/other", "other")
+	MustSucceed(unix.Link(scratch+"/output", scratch+"/link"))
+	MustSucceed(unix.Renameat2(unix.AT_FDCWD, scratch+"/link", unix.AT_FDCWD, scratch+"/other", unix.RENAME_EXCHANGE))
+	MustSucceed(unix.Rename(scratch+"/other", j.getPath(j.name, iteration)))
+	MustSucceed(unix.Unlink(scratch + "/link"))
+	MustSucceed(unix.Unlink(scratch + "/output"))
+	MustSucceed(unix.Rmdir(scratch))
 }
 
 func (j *job) useUnlinkedFiles() {
@@ -114,38 +114,39 @@ func (j *job) useUnlinkedFiles() {
 	if rand.N(16) == 0 {
 		size = 2500_000 // three FUSE requests
 	}
-	j.permanentFile.appendAndVerify([]byte{byte(j.Iterations)})
-	j.temporaryFile.appendAndVerify(bytes.Repeat([]byte{byte(j.Iterations) | 1}, size))
-	mustSucceed(unix.Close(j.temporaryFile.descriptor))
+	j.permanentFile.AppendAndVerify([]byte{byte(j.Iterations)})
+	j.temporaryFile.AppendAndVerify(bytes.Repeat([]byte{byte(j.Iterations) | 1}, size))
+	MustSucceed(unix.Close(j.temporaryFile.Descriptor))
 	j.temporaryFile = j.createUnlinkedFile()
 }
 
-// unlinkedFile is an open file without a name, and its expected content.
-type unlinkedFile struct {
-	descriptor int
+// UnlinkedFile is an open file without a name, and its expected content.
+type UnlinkedFile struct {
+	Descriptor int
 	content    []byte
 }
 
-func (j *job) createUnlinkedFile() *unlinkedFile {
-	return createUnlinkedFile(j.directory, j.otherDirectory, j.name+".unlinked")
+func (j *job) createUnlinkedFile() *UnlinkedFile {
+	return CreateUnlinkedFile(j.directory, j.otherDirectory, j.name+".unlinked")
 }
 
-// createUnlinkedFile opens a file on one mount and unlinks it through another.
-func createUnlinkedFile(directory, otherDirectory, name string) *unlinkedFile {
-	file := &unlinkedFile{content: []byte(name)}
-	file.descriptor = mustGet(unix.Open(filepath.Join(directory, name), unix.O_RDWR|unix.O_CREAT|unix.O_EXCL|unix.O_APPEND|unix.O_CLOEXEC, 0o600))
-	writeOnce(file.descriptor, file.content)
-	mustSucceed(unix.Unlink(filepath.Join(otherDirectory, name)))
+// CreateUnlinkedFile opens a file on one mount and unlinks it through another.
+func CreateUnlinkedFile(directory, otherDirectory, name string) *UnlinkedFile {
+	file := &UnlinkedFile{content: []byte(name)}
+	file.Descriptor = MustGet(unix.Open(filepath.Join(directory, name), unix.O_RDWR|unix.O_CREAT|unix.O_EXCL|unix.O_APPEND|unix.O_CLOEXEC, 0o600))
+	writeOnce(file.Descriptor, file.content)
+	MustSucceed(unix.Unlink(filepath.Join(otherDirectory, name)))
 	return file
 }
 
-func (f *unlinkedFile) appendAndVerify(data []byte) {
-	writeOnce(f.descriptor, data)
+// AppendAndVerify panics unless the file then has exactly the bytes that were written.
+func (f *UnlinkedFile) AppendAndVerify(data []byte) {
+	writeOnce(f.Descriptor, data)
 	f.content = append(f.content, data...)
 	var stat unix.Stat_t
-	mustSucceed(unix.Fstat(f.descriptor, &stat))
+	MustSucceed(unix.Fstat(f.Descriptor, &stat))
 	content := make([]byte, len(f.content)+1)
-	content = content[:mustGet(unix.Pread(f.descriptor, content, 0))]
+	content = content[:MustGet(unix.Pread(f.Descriptor, content, 0))]
 	if stat.Nlink != 0 || stat.Size != int64(len(f.content)) || !bytes.Equal(content, f.content) {
 		panic(fmt.Sprintf("the unlinked file has st_nlink %d, st_size %d and %d readable bytes; expected the %d bytes written",
 			stat.Nlink, stat.Size, len(content), len(f.content)))
@@ -158,35 +159,37 @@ func formatLogRecord(name string, iteration int) []byte {
 	return append(bytes.Repeat(word, 1+iteration*iteration%1000), '\n')
 }
 
-func createFile(path, content string) {
-	descriptor := mustGet(unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o644))
+// CreateFile panics if path exists.
+func CreateFile(path, content string) {
+	descriptor := MustGet(unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o644))
 	writeOnce(descriptor, []byte(content))
-	mustSucceed(unix.Close(descriptor))
+	MustSucceed(unix.Close(descriptor))
 }
 
-// readFile returns the content of a small file.
-func readFile(path string) string {
-	descriptor := mustGet(unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0))
+// ReadFile returns the content of a small file.
+func ReadFile(path string) string {
+	descriptor := MustGet(unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0))
 	content := make([]byte, 64)
-	length := mustGet(unix.Read(descriptor, content))
-	mustSucceed(unix.Close(descriptor))
+	length := MustGet(unix.Read(descriptor, content))
+	MustSucceed(unix.Close(descriptor))
 	return string(content[:length])
 }
 
 func writeOnce(descriptor int, data []byte) {
-	if length := mustGet(unix.Write(descriptor, data)); length != len(data) {
+	if length := MustGet(unix.Write(descriptor, data)); length != len(data) {
 		panic(fmt.Sprintf("wrote %d of %d bytes", length, len(data)))
 	}
 }
 
-// mustSucceed panics on an error. The stack trace identifies the call.
-func mustSucceed(err error) {
+// MustSucceed panics on an error. The stack trace identifies the call.
+func MustSucceed(err error) {
 	if err != nil {
 		panic(err)
 	}
 }
 
-func mustGet[T any](value T, err error) T {
-	mustSucceed(err)
+// MustGet is MustSucceed for a call with a result.
+func MustGet[T any](value T, err error) T {
+	MustSucceed(err)
 	return value
 }

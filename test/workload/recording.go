@@ -1,4 +1,4 @@
-package fault_test
+package workload
 
 import (
 	"encoding/json"
@@ -14,36 +14,36 @@ import (
 	"nelmark.example/nelfs/test/history"
 )
 
-// callTimeLimit is promise P5.
-const callTimeLimit = 30 * time.Second
+// CallTimeLimit is promise P5.
+const CallTimeLimit = 30 * time.Second
 
 const workersPerGroup = 4
 
-// recording is a running workload of nelfs-history processes.
-type recording struct {
+// Recording is a running workload of nelfs-history processes.
+type Recording struct {
 	mountPath   string
 	directory   string // for the record files; `go test -artifacts` keeps it
 	groups      []string
 	recordFiles []string
-	processes   []*process
+	Processes   []*Process
 }
 
-// startRecording spreads the workers of each group over mountPaths, which show
+// StartRecording spreads the workers of each group over mountPaths, which show
 // one volume. It returns when every worker has made calls.
-func startRecording(t *testing.T, mountPaths []string, groupCount int) *recording {
-	r := &recording{mountPath: mountPaths[0], directory: t.ArtifactDir()}
+func StartRecording(t *testing.T, mountPaths []string, groupCount int) *Recording {
+	r := &Recording{mountPath: mountPaths[0], directory: t.ArtifactDir()}
 	for groupIndex := range groupCount {
 		group := fmt.Sprint("group", groupIndex)
 		r.groups = append(r.groups, group)
 		for workerIndex := range workersPerGroup {
 			mountIndex := (groupIndex + workerIndex) % len(mountPaths)
 			name := fmt.Sprintf("%s-worker%d-mount%d", group, workerIndex, mountIndex)
-			r.processes = append(r.processes, startProcess(t, r.newCommand("record", group, mountPaths[mountIndex], name)))
+			r.Processes = append(r.Processes, StartProcess(t, r.newCommand("record", group, mountPaths[mountIndex], name)))
 		}
 	}
 	for index, path := range r.recordFiles {
-		waitUntil(t, time.Minute, path+" has records", func() bool {
-			r.processes[index].requireRunning(t)
+		WaitUntil(t, time.Minute, path+" has records", func() bool {
+			r.Processes[index].RequireRunning(t)
 			info, err := os.Stat(path)
 			return err == nil && info.Size() > 0
 		})
@@ -51,25 +51,25 @@ func startRecording(t *testing.T, mountPaths []string, groupCount int) *recordin
 	return r
 }
 
-func (r *recording) newCommand(verb, group, mountPath, workerName string) *exec.Cmd {
+func (r *Recording) newCommand(verb, group, mountPath, workerName string) *exec.Cmd {
 	recordFile := filepath.Join(r.directory, workerName)
 	r.recordFiles = append(r.recordFiles, recordFile)
 	return exec.Command(historyProgram, verb, "--group", group, mountPath, recordFile)
 }
 
-// verify audits the files and checks the history of a stopped recording.
-func (r *recording) verify(t *testing.T) history.Report {
+// Verify audits the files and checks the history of a stopped recording.
+func (r *Recording) Verify(t *testing.T) history.Report {
 	for _, group := range r.groups {
 		output, err := r.newCommand("audit", group, r.mountPath, group+"-audit").CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
-	check := startProcess(t, exec.Command(historyProgram, append([]string{"check"}, r.recordFiles...)...))
-	<-check.exited
+	check := StartProcess(t, exec.Command(historyProgram, append([]string{"check"}, r.recordFiles...)...))
+	<-check.Exited
 	t.Logf("history: %s", &check.stdout)
-	require.NoError(t, check.err, "%s", &check.stderr)
+	require.NoError(t, check.Err, "%s", &check.stderr)
 
 	var report history.Report
 	require.NoError(t, json.Unmarshal(check.stdout.Bytes(), &report))
-	require.LessOrEqual(t, report.LongestCall, callTimeLimit)
+	require.LessOrEqual(t, report.LongestCall, CallTimeLimit)
 	return report
 }
