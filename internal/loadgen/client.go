@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,29 @@ type Client struct {
 	idleMutators []*mutator
 	mutatorCount int
 	currentFile  *File // the target of reads: the file that was opened last
+
+	cacheMutex  sync.Mutex
+	cachedFiles []protocol.FileID // each has a HoldReference
+}
+
+// inodeCacheSize references are returned at a time. A mount keeps the reference
+// from a lookup until its kernel evicts the inode, which it does in batches.
+const inodeCacheSize = 64
+
+// release gives up holds, and keeps a reference in the inode cache.
+func (c *Client) release(file protocol.FileID, holds protocol.HoldSet, isCached bool) {
+	if !isCached || holds != protocol.HoldReference {
+		c.session.Release(file, holds)
+		return
+	}
+	c.cacheMutex.Lock()
+	defer c.cacheMutex.Unlock()
+	if c.cachedFiles = append(c.cachedFiles, file); len(c.cachedFiles) == inodeCacheSize {
+		for _, evicted := range c.cachedFiles {
+			c.session.Release(evicted, holds)
+		}
+		c.cachedFiles = c.cachedFiles[:0]
+	}
 }
 
 // call requires expectedErrno. It keeps the reply's holds only if the reply has a Handle.
@@ -50,7 +74,8 @@ func (c *Client) call(request *protocol.Request, expectedErrno unix.Errno) (*pro
 	request.Caller = nobody
 	reply, err := c.session.Call(request)
 	if err == nil && reply.Handle == nil && reply.Granted != 0 {
-		c.session.Release(reply.GrantedFile, reply.Granted)
+		// Only the mutators' files are unlinked, upon which a mount evicts them.
+		c.release(reply.GrantedFile, reply.Granted, !strings.HasPrefix(request.Target.Path, c.directory))
 	}
 	if err == nil && reply.Errno != expectedErrno {
 		err = fmt.Errorf("%w: errno %d (%w), expected %d", ErrWrongAnswer, int(reply.Errno), reply.Errno, int(expectedErrno))
@@ -123,10 +148,14 @@ func (d descriptor) Close() { d.client.session.Release(d.node.ID, d.holds) }
 // checkData reads length bytes from offset 0.
 func (d descriptor) checkData(length int, isExpected func(data []byte) bool) error {
 	reply, err := d.client.call(&protocol.Request{Op: protocol.OpRead, Target: protocol.Location{Base: d.node}, Handle: d.handle, Length: uint64(length)}, 0)
-	if err == nil && !isExpected(reply.Data) {
+	if err != nil {
+		return err
+	}
+	defer reply.Recycle()
+	if !isExpected(reply.Data) {
 		return fmt.Errorf("%w: the %d bytes read from inode %d differ from its content", ErrWrongAnswer, len(reply.Data), d.node.ID.Inode)
 	}
-	return err
+	return nil
 }
 
 // File is a file of a Tree that is open for reading.

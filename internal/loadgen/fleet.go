@@ -22,15 +22,16 @@ const maxInFlightCount = 1_000_000
 
 // Fleet is a set of clients that read one Tree. Its methods may run concurrently, except Verify.
 type Fleet struct {
-	Clients []*Client
-	tree    *Tree
+	Clients    []*Client
+	tree       *Tree
+	popularity *rand.Zipf // its source has no state, so it is safe for concurrent use
 
 	startedCount, completedCount atomic.Int64
 }
 
 // NewFleet creates one directory in the volume's root for each session's mutations.
 func NewFleet(tree *Tree, sessions []Session) (*Fleet, error) {
-	fleet, fleetID := &Fleet{tree: tree}, rand.Uint32()
+	fleet, fleetID := &Fleet{tree: tree, popularity: rand.NewZipf(rand.New(globalSource{}), 1.01, 1, uint64(tree.FileCount-1))}, rand.Uint32()
 	for index, session := range sessions {
 		fleet.Clients = append(fleet.Clients, &Client{session: session, directory: fmt.Sprintf("loadgen-%08x-%d", fleetID, index)})
 	}
@@ -39,11 +40,15 @@ func NewFleet(tree *Tree, sessions []Session) (*Fleet, error) {
 	})
 }
 
-// RunOnClients calls run for each client, concurrency at a time, and returns the first error.
+// RunOnClients calls run for each client, concurrency at a time, until the first
+// error. Going on would add a call timeout for each group of clients.
 func (f *Fleet) RunOnClients(concurrency int, run func(index int, client *Client) error) error {
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(concurrency)
 	for index, client := range f.Clients {
+		if ctx.Err() != nil {
+			break
+		}
 		group.Go(func() error { return run(index, client) })
 	}
 	return group.Wait()
@@ -58,8 +63,7 @@ func (f *Fleet) GetCounts() (completedCount, inFlightCount int) {
 func (f *Fleet) runOperation(client *Client, mix Mix, scheduled time.Time, timeline *Timeline) error {
 	f.startedCount.Add(1)
 	defer f.completedCount.Add(1)
-	index := rand.NewZipf(rand.New(globalSource{}), 1.01, 1, uint64(f.tree.FileCount-1)).Uint64()
-	err := client.runOperation(mix, f.tree, int(index))
+	err := client.runOperation(mix, f.tree, int(f.popularity.Uint64()))
 	timeline.getInterval(scheduled).Record(time.Since(scheduled))
 	return err
 }

@@ -11,14 +11,15 @@ import (
 // Mix gives the percentage of each operation. The remainder are mutations.
 type Mix struct {
 	FailedOpen, Open, Stat, Access, Read int
+	Ping                                 int // a call that does no work, which measures the transport
 }
 
 // The traffic of traced C builds (10% mutations) and of render farms (1%).
 var (
 	BuildMix  = Mix{FailedOpen: 63, Open: 7, Stat: 10, Read: 10}
 	RenderMix = Mix{Stat: 65, Access: 20, Read: 14}
-	// Mixes has both by name.
-	Mixes = map[string]Mix{"build": BuildMix, "render": RenderMix}
+	// Mixes has both by name, and stats and pings alone.
+	Mixes = map[string]Mix{"build": BuildMix, "render": RenderMix, "stat": {Stat: 100}, "ping": {Ping: 100}}
 )
 
 // readsPerFile is the mean number of reads after which a client opens another
@@ -45,6 +46,8 @@ func (c *Client) runOperation(mix Mix, tree *Tree, index int) error {
 		return c.callPath(protocol.OpAccess, tree.GetPath(index), unix.R_OK, 0)
 	case isChosen(mix.Read):
 		return c.readCurrentFile(tree, index)
+	case isChosen(mix.Ping):
+		return c.callPath(protocol.OpPing, "", 0, 0)
 	default:
 		return c.runMutation()
 	}
@@ -60,7 +63,7 @@ func (c *Client) replaceCurrentFile(tree *Tree, index int) (*File, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.currentFile != nil {
-		c.currentFile.Close()
+		c.release(c.currentFile.node.ID, c.currentFile.holds, true)
 	}
 	c.currentFile = file
 	return file, nil

@@ -12,8 +12,7 @@ type Timeline struct {
 	start    time.Time
 	interval time.Duration
 
-	mutex     sync.Mutex
-	intervals []*histogram.Histogram // guarded by mutex; the elements synchronize themselves
+	intervals sync.Map // of *histogram.Histogram, by index
 }
 
 // NewTimeline starts a timeline now. Each interval takes 30 KB.
@@ -23,12 +22,12 @@ func NewTimeline(interval time.Duration) *Timeline {
 
 func (t *Timeline) getInterval(instant time.Time) *histogram.Histogram {
 	index := int(instant.Sub(t.start) / t.interval)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for len(t.intervals) <= index {
-		t.intervals = append(t.intervals, new(histogram.Histogram))
+	value, exists := t.intervals.Load(index)
+	if !exists {
+		value, _ = t.intervals.LoadOrStore(index, new(histogram.Histogram))
 	}
-	return t.intervals[index]
+	interval, _ := value.(*histogram.Histogram)
+	return interval
 }
 
 // Summarize describes the completed operations that were scheduled between

@@ -3,10 +3,10 @@ package loadgen
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"os"
 	"path"
 	"path/filepath"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -20,7 +20,7 @@ type Tree struct {
 	Name      string // of the top directory
 	FileCount int
 	// The first DataFileCount files start with DataSize bytes of data, a multiple
-	// of 8. All other bytes are holes, so that millions of files fit on a small disk.
+	// of 16. All other bytes are holes, so that millions of files fit on a small disk.
 	DataFileCount, DataSize int
 }
 
@@ -31,7 +31,7 @@ func NewWorkingSet(fileCount int) *Tree {
 
 // GetPath returns a file's path relative to the volume's root.
 func (t *Tree) GetPath(index int) string {
-	return fmt.Sprintf("%s/show/sequence/shot/assets/published/%d/%d", t.Name, index/filesPerDirectory, index)
+	return t.Name + "/show/sequence/shot/assets/published/" + strconv.Itoa(index/filesPerDirectory) + "/" + strconv.Itoa(index)
 }
 
 // getSize differs for every file, so that attributes identify the file.
@@ -54,12 +54,14 @@ func (t *Tree) generateData(index int) (data []byte) {
 
 // isData reports whether data is the first DataSize bytes of a file. It does not allocate.
 func (t *Tree) isData(index int, data []byte) bool {
-	for offset := 0; offset+8 <= len(data); offset += 8 {
-		if binary.LittleEndian.Uint64(data[offset:]) != t.getWord(index, offset) {
-			return false
-		}
+	if len(data) != t.DataSize {
+		return false
 	}
-	return len(data) == t.DataSize
+	order, expected, difference := binary.LittleEndian, t.getWord(index, 0), uint64(0)
+	for step := t.getWord(index, 8) - expected; len(data) >= 16; data, expected = data[16:], expected+2*step {
+		difference |= (order.Uint64(data) ^ expected) | (order.Uint64(data[8:]) ^ (expected + step))
+	}
+	return difference == 0
 }
 
 // Create writes the tree directly into exportDirectory, whose server must not be running.

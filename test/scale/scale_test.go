@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/bench/histogram"
 	"nelmark.example/nelfs/internal/client"
 	"nelmark.example/nelfs/internal/loadgen"
 	"nelmark.example/nelfs/test/testcluster"
@@ -42,6 +44,13 @@ const (
 	completionTimeout = 5 * time.Minute
 	timelineInterval  = 100 * time.Millisecond
 )
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); *isFullSize {
+		debug.SetGCPercent(300) // one collection stalls the clients of 4,000 machines at once
+	}
+	m.Run()
+}
 
 func selectSize[T any](small, full T) T {
 	if *isFullSize {
@@ -66,6 +75,7 @@ type harness struct {
 	sockets         sync.Map
 	sessionCount    int
 	dialCount       atomic.Int64
+	connectedCount  atomic.Int64 // sessions that have completed a handshake
 	lastConnectedAt atomic.Pointer[time.Time]
 	firstFailure    atomic.Pointer[error] // of any load; it ends every wait
 }
@@ -107,6 +117,7 @@ func (h *harness) useExport(use func(descriptor int)) {
 func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(net.Conn) net.Conn) *loadgen.Fleet {
 	var sessions []loadgen.Session
 	h.t.Cleanup(func() { loadgen.CloseSessions(sessions) })
+	allCreated := make(chan struct{})
 	for range clientCount {
 		// Issuing a certificate takes several flushes, so sessions share them.
 		mountName, dial := fmt.Sprint("mount", h.sessionCount), h.NewDialer(fmt.Sprint("host", h.sessionCount/sessionsPerHost), 0)
@@ -114,12 +125,19 @@ func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(ne
 		session := client.New(client.Options{
 			Volume: "vol0", MountName: mountName, Logger: slog.New(slog.DiscardHandler),
 			Dial: func(ctx context.Context) (net.Conn, error) {
+				select {
+				case <-allCreated:
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
 				h.dialCount.Add(1)
 				connection, err := dial(ctx)
 				if err != nil {
 					return nil, err
 				}
-				h.sockets.Store(mountName, connection.(*tls.Conn).NetConn())
+				if _, hadSocket := h.sockets.Swap(mountName, connection.(*tls.Conn).NetConn()); !hadSocket {
+					h.connectedCount.Add(1)
+				}
 				h.lastConnectedAt.Store(new(time.Now()))
 				if wrap != nil {
 					return wrap(connection), nil
@@ -128,6 +146,12 @@ func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(ne
 			},
 		})
 		sessions = append(sessions, session)
+	}
+	start, initialDialCount := time.Now(), h.dialCount.Load()
+	close(allCreated)
+	h.waitUntil("every client has connected", func() bool { return int(h.connectedCount.Load()) == h.sessionCount })
+	if clientCount == getClientCount() {
+		h.t.Logf("%d new clients connected within %v, after %d dials", clientCount, histogram.Round(time.Since(start)), h.dialCount.Load()-initialDialCount)
 	}
 	fleet, err := loadgen.NewFleet(tree, sessions)
 	require.NoError(h.t, err)

@@ -1,10 +1,12 @@
 package scale_test
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 	"nelmark.example/nelfs/internal/loadgen"
 	"nelmark.example/nelfs/internal/protocol"
 )
+
+var hotMixes = flag.String("mixes", "render,build", "the mixes of TestHotServer")
 
 // measureLoad stops started after a warm-up and a measured period, and returns its rate.
 func (h *harness) measureLoad(description string, fleet *loadgen.Fleet, started *load) (rate float64) {
@@ -39,16 +43,21 @@ func (h *harness) measureLoad(description string, fleet *loadgen.Fleet, started 
 	return rate
 }
 
-// TestHotServer finds each mix's maximum rate, and then its open-loop latency at half of that.
+// TestHotServer finds each mix's maximum rate, and then its open-loop latency at fractions of that.
 func TestHotServer(t *testing.T) {
 	tree := newWorkingSet()
 	h := startHarness(t, tree)
 	fleet := h.connectFleet(tree, getClientCount(), nil)
-	for name, mix := range loadgen.Mixes {
-		h.measureLoad(name+" mix, 16 in flight per client", fleet, h.startClosedLoop(fleet, mix, 16))
+	for name := range strings.SplitSeq(*hotMixes, ",") {
+		mix, exists := loadgen.Mixes[name]
+		require.True(t, exists, "-mixes: no mix %q", name)
 		maximumRate := h.measureLoad(name+" mix, 1 in flight per client", fleet, h.startClosedLoop(fleet, mix, 1))
-		h.measureLoad(name+" mix, open loop", fleet, h.startOpenLoop(fleet, mix, maximumRate/2))
+		for _, divisor := range selectSize([]float64{2}, []float64{4, 2}) {
+			h.measureLoad(name+" mix, open loop", fleet, h.startOpenLoop(fleet, mix, maximumRate/divisor))
+		}
+		h.measureLoad(name+" mix, 16 in flight per client", fleet, h.startClosedLoop(fleet, mix, 16))
 	}
+	t.Log("server:", h.readUsage())
 }
 
 func TestMutationRate(t *testing.T) {
