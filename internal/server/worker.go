@@ -9,7 +9,8 @@ import (
 )
 
 // spinTimeout is how long a connection polls for its next request before it sleeps.
-const spinTimeout = 300 * time.Microsecond
+// Through a mount, a serial client leaves 300 to 400 µs between its requests.
+const spinTimeout = time.Millisecond
 
 // pollPolicy polls only for a client whose requests closely follow its replies.
 // Its races lose no more than a sample.
@@ -24,7 +25,7 @@ func (p *pollPolicy) noteReply(now time.Duration) { p.lastReply.Store(int64(now)
 
 func (p *pollPolicy) noteRequest(now time.Duration) {
 	change := int32(-1)
-	if now-time.Duration(p.lastReply.Load()) < 2*spinTimeout { // without polling, the gap includes a wake-up
+	if now-time.Duration(p.lastReply.Load()) < spinTimeout {
 		change = 1
 	}
 	p.score.Store(min(max(p.score.Load()+change, 0), maxPollScore))
