@@ -18,7 +18,7 @@ import (
 // Thread is a thread of this PID namespace. It is not safe for concurrent use.
 type Thread struct {
 	id              int
-	status, syscall procFile
+	status, syscall, stat procFile
 	namespaces      [len(namespaceNames)]procFile
 	buffer          []byte
 }
@@ -33,13 +33,14 @@ type procFile struct {
 
 // NewThread returns the thread whose ID is id. Close releases its descriptors.
 func NewThread(id uint32) *Thread {
-	return &Thread{id: int(id), status: procFile{name: "status"}, syscall: procFile{name: "syscall"}}
+	return &Thread{id: int(id), status: procFile{name: "status"}, syscall: procFile{name: "syscall"}, stat: procFile{name: "stat"}}
 }
 
 // Close closes the thread's files. A later call opens them again.
 func (t *Thread) Close() {
 	t.status.close()
 	t.syscall.close()
+	t.stat.close()
 	for index := range t.namespaces {
 		t.namespaces[index].close()
 	}
@@ -121,4 +122,18 @@ func IsUninterruptible(id uint32) bool {
 	defer thread.Close()
 	status, _ := thread.readFile(&thread.status)
 	return bytes.Contains(status, []byte("\nState:\tD"))
+}
+
+// ReadCPU returns the CPU on which the thread last ran.
+func (t *Thread) ReadCPU() (int, error) {
+	const fieldIndex = 36 // of "processor", after the name; see proc_pid_stat(5)
+	stat, err := t.readFile(&t.stat)
+	if err != nil {
+		return 0, err
+	}
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) <= fieldIndex {
+		return 0, fmt.Errorf("/proc/%d/stat has only %d fields after the name", t.id, len(fields))
+	}
+	return strconv.Atoi(string(fields[fieldIndex]))
 }

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -16,18 +18,23 @@ const (
 	// on the server. It absorbs the difference between the two clocks' rates.
 	deadlineMargin = time.Second
 	maxReadCount   = 128
-	// maxInlineSize is a request size that always fits in an empty socket buffer.
-	maxInlineSize = 4096
-	// spinTimeout is how long a caller polls for its reply before it sleeps.
-	spinTimeout = 400 * time.Microsecond
+	// maxInlineSize is a total size of requests that fits in a socket's default send buffer.
+	maxInlineSize = 16 << 10
+	// fixedRequestSize bounds an encoded request without its variable parts.
+	fixedRequestSize = 384
+	// spinTimeout is how long a caller polls for its reply before it sleeps,
+	// unless the last maxSlowCount calls of its kind took longer.
+	spinTimeout  = 1500 * time.Microsecond
+	maxSlowCount = 4
 )
 
 // call is a request that has not been answered. Client.mu guards its fields.
 type call struct {
-	request protocol.Request
-	writer  *Writer   // nil unless it is a Writer's write
-	expiry  time.Time // when the caller gives up
-	sentAt  time.Time // zero if it was never sent
+	request  protocol.Request
+	writer   *Writer   // nil unless it is a Writer's write
+	expiry   time.Time // when the caller gives up
+	sentAt   time.Time // zero if it was never sent
+	sentSize int       // its share of connection.unansweredSize
 	// isBound: the call has meaning only on the connection that carried it. It
 	// has no timeout, slot or token, and fails when that connection ends.
 	isBound bool
@@ -38,6 +45,20 @@ type call struct {
 	done  chan struct{} // closed once reply or err is set
 	reply *protocol.Reply
 	err   error
+}
+
+// estimateSize returns an upper bound for the encoded request.
+func (c *call) estimateSize() int {
+	request := &c.request
+	size := fixedRequestSize + len(request.Data) + len(request.Name) + len(request.Target.Path) + 4*len(request.Caller.Groups) +
+		int(unsafe.Sizeof(protocol.Hold{}))*len(request.Holds)
+	if request.Destination != nil {
+		size += len(request.Destination.Path)
+	}
+	if request.Handle != nil {
+		size += 4 * len(request.Handle.Opener.Groups)
+	}
+	return size
 }
 
 // hasFailedWriter reports whether the call would write beyond bytes that may be
@@ -78,34 +99,64 @@ func (c *Client) callUntil(request *protocol.Request, writer *Writer, expiry tim
 		c.logRefusal(request)
 		return nil, unix.ETIMEDOUT
 	}
-	timer := time.NewTimer(time.Until(expiry))
-	defer timer.Stop()
-
 	pending := &call{request: *request, writer: writer, expiry: expiry, done: make(chan struct{})}
+	timeout := c.startTimeout(pending)
+	defer timeout.stop()
+	if !c.admitCall(pending, timeout) {
+		c.logUnexecuted(request)
+		return nil, unix.ETIMEDOUT
+	}
+	isDone := func() bool { return isClosed(pending.done) }
+	if connection := c.startCall(pending); connection != nil {
+		start, slowCount := time.Now(), connection.getSlowCount(request.Op)
+		if slowCount.Load() < maxSlowCount {
+			connection.receiver.PollUntil(spinTimeout, isDone)
+		}
+		defer func() { recordLatency(slowCount, time.Since(start)) }()
+	}
+	if !isDone() {
+		select {
+		case <-pending.done:
+		case <-timeout.getExpired():
+			if c.abandonCall(pending) {
+				return nil, unix.ETIMEDOUT
+			}
+		}
+	}
+	return pending.reply, pending.err
+}
+
+// recordLatency counts the consecutive calls for which polling was, or would have been, in vain.
+func recordLatency(slowCount *atomic.Int32, latency time.Duration) {
+	if latency > spinTimeout {
+		slowCount.Store(min(slowCount.Load()+1, maxSlowCount))
+	} else if slowCount.Load() != 0 {
+		slowCount.Store(0)
+	}
+}
+
+// admitCall takes a slot or a read token, and returns false if the call expires first.
+func (c *Client) admitCall(pending *call, timeout *callTimeout) bool {
 	freeSlots, readTokens := c.freeSlots, c.readTokens
-	if request.Op.IsMutation() {
+	if pending.request.Op.IsMutation() {
 		readTokens = nil
 	} else {
 		freeSlots = nil
 	}
+	select { // first without the timer
+	case pending.request.Slot = <-freeSlots:
+		return true
+	case readTokens <- struct{}{}:
+		return true
+	default:
+	}
 	select {
 	case pending.request.Slot = <-freeSlots:
 	case readTokens <- struct{}{}:
-	case <-timer.C:
-		c.logUnexecuted(request)
-		return nil, unix.ETIMEDOUT
+	case <-timeout.getExpired():
+		return false
 	}
-	if connection := c.startCall(pending); connection != nil {
-		connection.receiver.PollUntil(spinTimeout, func() bool { return isClosed(pending.done) })
-	}
-	select {
-	case <-pending.done:
-	case <-timer.C:
-		if c.abandonCall(pending) {
-			return nil, unix.ETIMEDOUT
-		}
-	}
-	return pending.reply, pending.err
+	return true
 }
 
 // startCall returns the connection that carries the call, or nil.
@@ -113,17 +164,16 @@ func (c *Client) startCall(pending *call) *connection {
 	c.mu.Lock()
 	connection := c.connection
 	c.registerLocked(pending)
-	// The caller writes the frame itself only if that cannot block past its timeout.
-	isInline := len(c.calls) == 1 && len(pending.request.Data)+4*len(pending.request.Caller.Groups) < maxInlineSize &&
-		(pending.request.Handle == nil || 4*len(pending.request.Handle.Opener.Groups) < maxInlineSize)
 	switch {
 	case c.isClosing.Load(), pending.hasFailedWriter(), c.isStaleWritebackLocked(pending):
 		c.finishLocked(pending, nil, unix.EIO)
 	case connection != nil:
 		connection.enqueueLocked(pending)
-	case len(c.calls) == 1:
+	default:
 		trigger(c.dialTrigger)
 	}
+	// The caller writes the frame itself only if that cannot block past its timeout.
+	isInline := connection != nil && connection.unansweredSize <= maxInlineSize
 	c.mu.Unlock()
 	switch {
 	case connection == nil:

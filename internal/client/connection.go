@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/protocol"
@@ -19,10 +20,11 @@ const (
 
 // connection is one stream to the server. Client.mu guards the fields below closed.
 type connection struct {
-	stream   *rpc.Conn
-	receiver *rpc.Receiver
-	welcome  protocol.Welcome
-	closed   chan struct{}
+	stream     *rpc.Conn
+	receiver   *rpc.Receiver
+	welcome    protocol.Welcome
+	slowCounts [2]atomic.Int32 // see getSlowCount
+	closed     chan struct{}
 
 	// The server's clock showed at least serverClock at the local time clockReadAt.
 	serverClock time.Duration
@@ -31,6 +33,16 @@ type connection struct {
 	// that the server sent before then has arrived.
 	confirmedAt  time.Time
 	isReasserted bool
+	// unansweredSize bounds the bytes that may still be in the socket's send buffer.
+	unansweredSize int
+}
+
+// getSlowCount returns the counter of recordLatency for the calls that wait for the disk, or for the others.
+func (c *connection) getSlowCount(op protocol.Op) *atomic.Int32 {
+	if op.IsMutation() || op == protocol.OpSync {
+		return &c.slowCounts[1]
+	}
+	return &c.slowCounts[0]
 }
 
 func (c *connection) observeClockLocked(serverClock time.Duration, now time.Time) {
@@ -47,6 +59,8 @@ func (c *connection) enqueueLocked(pending *call) {
 		pending.request.Deadline = c.serverClock + pending.expiry.Sub(c.clockReadAt) - deadlineMargin
 	}
 	pending.sentAt = time.Now()
+	pending.sentSize = pending.estimateSize()
+	c.unansweredSize += pending.sentSize
 	c.stream.Enqueue(&pending.request)
 }
 
@@ -88,6 +102,7 @@ func (c *Client) deliverReply(connection *connection, reply *protocol.Reply) {
 		if pending.sentAt.After(connection.confirmedAt) {
 			connection.confirmedAt = pending.sentAt
 		}
+		connection.unansweredSize -= pending.sentSize
 		c.acceptReplyLocked(pending, reply)
 	}
 }

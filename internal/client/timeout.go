@@ -58,13 +58,22 @@ const (
 
 // startTimeout may shorten pending.expiry. The caller must stop the result.
 func (c *Client) startTimeout(pending *call) *callTimeout {
-	t := &callTimeout{expired: make(chan struct{}), client: c, pending: pending, ownExpiry: pending.expiry}
+	t := &callTimeout{client: c, pending: pending, ownExpiry: pending.expiry}
 	if c.outage.limit.oldestStart.Load() != nil {
 		pending.expiry = time.Now().Add(min(minTimeout, time.Until(t.ownExpiry)))
 		t.extend()
 	}
-	t.timer = time.AfterFunc(StallTime, t.check)
 	return t
+}
+
+// getExpired returns a channel that is closed at the expiry. Only a call that
+// sleeps needs the timer, whose start can wake an idle thread.
+func (t *callTimeout) getExpired() <-chan struct{} {
+	if t.timer == nil {
+		t.expired = make(chan struct{})
+		t.timer = time.AfterFunc(StallTime, t.check)
+	}
+	return t.expired
 }
 
 func (t *callTimeout) extend() {
@@ -97,6 +106,9 @@ func (t *callTimeout) check() {
 }
 
 func (t *callTimeout) stop() {
+	if t.timer == nil {
+		return
+	}
 	if t.timer.Stop(); t.state.Swap(timeoutStopped) == timeoutStalled {
 		t.client.mu.Lock()
 		defer t.client.mu.Unlock()

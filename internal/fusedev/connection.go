@@ -40,8 +40,11 @@ type Connection struct {
 	rings   ringSet
 	server  *fuse.ProtocolServer
 
-	readerCount  atomic.Int32 // workers that wait for a request
-	capabilities chan uint64  // gets the result of INIT
+	observer RequestObserver // may be nil
+
+	readers      readerSet
+	follower     follower
+	capabilities chan uint64 // gets the result of INIT
 	done         chan struct{}
 	closeOnce    sync.Once
 
@@ -83,6 +86,8 @@ func newConnection(fileSystem fuse.RawFileSystem, options Options, descriptor in
 	}
 	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
 	c.rings.connection = c
+	c.observer, _ = fileSystem.(RequestObserver)
+	c.readers.wakeFD, _ = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK) // -1 costs only time
 	return c
 }
 
@@ -143,6 +148,7 @@ func (c *Connection) close() {
 	c.closeOnce.Do(func() {
 		c.device.Close()
 		close(c.done)
+		go c.readers.closeWhenUnused()
 	})
 }
 

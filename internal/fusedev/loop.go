@@ -12,8 +12,6 @@ import (
 const (
 	// MaxDataSize is the largest READ or WRITE.
 	MaxDataSize = 1 << 20
-	// maxReaderCount bounds the idle workers, all of which wake for each request.
-	maxReaderCount = 2
 
 	inHeaderSize  = uint32(unsafe.Sizeof(fuse.InHeader{}))
 	outHeaderSize = uint32(unsafe.Sizeof(fuse.OutHeader{}))
@@ -37,64 +35,6 @@ type request struct {
 }
 
 func (r request) getHeader() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r.message[0])) }
-
-// runWorker handles requests on the goroutine that read them. There is always
-// another reader meanwhile and no limit on workers, because a handler may wait
-// for a later request: an unlock, or the READ for a page of its caller's memory.
-func (c *Connection) runWorker() {
-	input := bufferPool.Get().(*buffer)
-	defer bufferPool.Put(input)
-	for {
-		next, err := c.waitForRequest(input)
-		if err == nil && c.readerCount.Add(-1) == 0 {
-			c.startWorker()
-		}
-		// Under load a worker goes from one request to the next without a handoff.
-		for ; err == nil; next, err = c.receive(input) {
-			c.handleRequest(next, input)
-		}
-		if !errors.Is(err, unix.EAGAIN) {
-			if !errors.Is(err, unix.ENODEV) {
-				c.options.Logger.Error("cannot read from /dev/fuse", "error", err)
-			}
-			c.close()
-			return
-		}
-		if !c.becomeReader() {
-			return
-		}
-	}
-}
-
-func (c *Connection) startWorker() {
-	c.readerCount.Add(1)
-	go c.runWorker()
-}
-
-// becomeReader counts the worker as a reader, unless there are enough.
-func (c *Connection) becomeReader() bool {
-	for {
-		count := c.readerCount.Load()
-		if count >= maxReaderCount {
-			return false
-		}
-		if c.readerCount.CompareAndSwap(count, count+1) {
-			return true
-		}
-	}
-}
-
-func (c *Connection) waitForRequest(input *buffer) (request, error) {
-	for {
-		_ = c.useDevice(func(descriptor int) error { // the read reports any error
-			_, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, -1)
-			return err
-		})
-		if next, err := c.receive(input); !errors.Is(err, unix.EAGAIN) {
-			return next, err
-		}
-	}
-}
 
 // receive reads one request, or returns EAGAIN.
 func (c *Connection) receive(input *buffer) (request, error) {
@@ -131,12 +71,20 @@ func (c *Connection) dispatchRequest(next request, input, output [][]byte) int {
 	if header := next.getHeader(); header.NodeId == fuse.FUSE_ROOT_ID {
 		header.NodeId = RootID
 	}
+	if c.observer != nil {
+		c.observer.BeginRequest(*next.getHeader())
+		defer c.observer.EndRequest(*next.getHeader())
+	}
 	return c.passGate(next.getHeader(), input, output)
 }
 
 // handleRequest answers a request from /dev/fuse. output may be the request's
 // buffer: go-fuse has copied all that it needs before it writes any.
 func (c *Connection) handleRequest(next request, output *buffer) {
+	c.handleRequestWith(next, output, c.write)
+}
+
+func (c *Connection) handleRequestWith(next request, output *buffer, write func(reply []byte) error) {
 	defer c.unansweredCount.Add(-1)
 	opcode := next.getHeader().Opcode
 	size := c.dispatchRequest(next, [][]byte{next.message}, [][]byte{output[:]})
@@ -144,7 +92,7 @@ func (c *Connection) handleRequest(next request, output *buffer) {
 		return
 	}
 	// ENOENT and ENODEV mean that the kernel no longer waits for the reply.
-	if err := c.write(output[:size]); err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) {
+	if err := write(output[:size]); err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) {
 		c.options.Logger.Error("the kernel refused a reply", "opcode", opcode, "error", err)
 	}
 	if opcode == initOpcode {

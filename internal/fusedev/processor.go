@@ -80,9 +80,7 @@ func countCPUs(name string) (count int, err error) {
 
 // pinThread moves the calling thread to the CPU, and returns false if that is offline.
 func (p *processor) pinThread() bool {
-	var only unix.CPUSet
-	only.Set(p.cpu)
-	return unix.SchedSetaffinity(0, &only) == nil
+	return pinThread(p.cpu)
 }
 
 // post makes the dispatcher call task, after it has taken all completions so far.
@@ -92,7 +90,7 @@ func (p *processor) post(task func()) {
 	isFirst := len(p.tasks) == 1
 	p.mu.Unlock()
 	if isFirst {
-		_, _ = unix.Write(p.eventFD, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // an eventfd takes any small value
+		signalEvent(p.eventFD)
 	}
 }
 

@@ -119,7 +119,7 @@ func mountTestFileSystem(t *testing.T, usesRings bool) *testFileSystem {
 // pinToCPU ends the goroutine's thread with it. It leaves the thread unpinned if the CPU is not allowed.
 func pinToCPU(cpu int) {
 	runtime.LockOSThread()
-	(&processor{cpu: cpu}).pinThread()
+	pinThread(cpu)
 }
 
 // checkOpenAndClose requires that the RELEASE has been handled after a drain.
@@ -230,7 +230,7 @@ func TestManyVolumesShareThreadsAndEndCleanly(t *testing.T) {
 			})
 		}
 		group.Wait()
-		assert.Less(t, countEntries("/proc/self/task")-threadCount, (maxReaderCount+1)*volumeCount+(maxWorkerCount+4)*runtime.NumCPU())
+		assert.Less(t, countEntries("/proc/self/task")-threadCount, (minReaderCount+1)*volumeCount+(maxWorkerCount+4)*runtime.NumCPU())
 		for _, fs := range volumes {
 			require.NoError(t, fs.connection.Unmount())
 		}
