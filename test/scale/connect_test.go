@@ -21,7 +21,7 @@ func TestConnectionStorm(t *testing.T) {
 		name       string
 		disconnect func()
 	}{
-		{"connections reset", func() { h.PauseNode(serverNode); h.resetConnections(); h.ResumeNode(serverNode) }},
+		{"connections reset", func() { h.PauseNode(serverNode); h.resetConnections(h.sessionCount); h.ResumeNode(serverNode) }},
 		{"server restarted", func() { h.KillNode(serverNode); h.StartNode(serverNode) }},
 	} {
 		start, initialDialCount, clientTime := time.Now(), h.dialCount.Load(), h.readCPUTime(os.Getpid())

@@ -2,6 +2,7 @@ package scale_test
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
@@ -37,9 +38,9 @@ func startCluster(t *testing.T, options testcluster.Options) *testcluster.Cluste
 			clientCPUs.Clear(cpu)
 		}
 	}
-	t.Cleanup(func() { setProcessAffinity(t, &allCPUs) })
-	setProcessAffinity(t, &serverCPUs)
-	defer setProcessAffinity(t, &clientCPUs)
+	t.Cleanup(func() { setAffinity(t, os.Getpid(), &allCPUs) })
+	setAffinity(t, os.Getpid(), &serverCPUs)
+	defer setAffinity(t, os.Getpid(), &clientCPUs)
 	for range *competitorCount {
 		competitor := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done")
 		competitor.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL} // the scheduler may share by session
@@ -49,8 +50,8 @@ func startCluster(t *testing.T, options testcluster.Options) *testcluster.Cluste
 	return testcluster.Start(t, options)
 }
 
-func setProcessAffinity(t *testing.T, cpus *unix.CPUSet) {
-	threads, err := os.ReadDir("/proc/self/task")
+func setAffinity(t *testing.T, pid int, cpus *unix.CPUSet) {
+	threads, err := os.ReadDir(fmt.Sprint("/proc/", pid, "/task"))
 	require.NoError(t, err)
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())

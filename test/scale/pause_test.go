@@ -21,7 +21,7 @@ func TestPauseStorm(t *testing.T) {
 		resume func(*harness)
 	}{
 		{"connections kept", func(h *harness) { h.ResumeNode(serverNode) }},
-		{"connections reset", func(h *harness) { h.resetConnections(); h.ResumeNode(serverNode) }},
+		{"connections reset", func(h *harness) { h.resetConnections(h.sessionCount); h.ResumeNode(serverNode) }},
 		{"server restarted", func(h *harness) { h.KillNode(serverNode); h.StartNode(serverNode) }},
 	} {
 		t.Run(scenario.name, func(t *testing.T) { runPauseStorm(t, scenario.resume) })

@@ -25,7 +25,8 @@ const (
 
 // orphan is an unlinked file that two clients hold open.
 type orphan struct {
-	holders [2]*loadgen.File
+	holders       [2]*loadgen.File
+	holderIndexes [2]int // of their clients
 	// kernelHandle finds the inode on the server's disk, until its space is freed.
 	kernelHandle unix.FileHandle
 }
@@ -81,7 +82,8 @@ func (h *harness) createOrphans(fleet *loadgen.Fleet, tree *loadgen.Tree) []*orp
 			orphans[index] = created
 			var results [3]error
 			for holder := range created.holders {
-				created.holders[holder], results[holder] = fleet.Clients[(clientIndex+1+holder)%clientCount].Open(tree, index)
+				created.holderIndexes[holder] = (clientIndex + 1 + holder) % clientCount
+				created.holders[holder], results[holder] = fleet.Clients[created.holderIndexes[holder]].Open(tree, index)
 			}
 			created.kernelHandle, _, results[2] = unix.NameToHandleAt(unix.AT_FDCWD, filepath.Join(h.GetExportPath(0), path), 0)
 			err = errors.Join(errors.Join(results[:]...), unlinker.Unlink(path))
@@ -95,7 +97,7 @@ func (h *harness) createOrphans(fleet *loadgen.Fleet, tree *loadgen.Tree) []*orp
 // them open. It returns 1% of them.
 func openLinkedFiles(t *testing.T, fleet *loadgen.Fleet, tree *loadgen.Tree, countPerClient int) []*loadgen.File {
 	samples := make([][]*loadgen.File, len(fleet.Clients))
-	require.NoError(t, fleet.RunOnClients(4, func(clientIndex int, client *loadgen.Client) error {
+	require.NoError(t, fleet.RunOnClients(32, func(clientIndex int, client *loadgen.Client) error {
 		files, err := client.OpenRange(tree, clientIndex*countPerClient%(tree.FileCount-countPerClient), countPerClient)
 		for index := 0; index < len(files); index += 100 {
 			samples[clientIndex] = append(samples[clientIndex], files[index])

@@ -71,18 +71,32 @@ func newWorkingSet() *loadgen.Tree {
 type harness struct {
 	*testcluster.Cluster
 	t *testing.T
-	// sockets holds each session's latest TCP socket, by mount name.
+	// sockets holds each session's latest TCP socket, by its index.
 	sockets         sync.Map
 	sessionCount    int
 	dialCount       atomic.Int64
 	connectedCount  atomic.Int64 // sessions that have completed a handshake
+	deadCount       atomic.Int64 // the sessions with a lower index cannot connect
 	lastConnectedAt atomic.Pointer[time.Time]
 	firstFailure    atomic.Pointer[error] // of any load; it ends every wait
 }
 
 // startHarness starts a server whose volume holds trees.
 func startHarness(t *testing.T, trees ...*loadgen.Tree) *harness {
-	h := &harness{Cluster: startCluster(t, testcluster.Options{Clients: testcluster.NoClients}), t: t}
+	return startHarnessWith(t, testcluster.Options{}, trees...)
+}
+
+// startHarnessWith puts trees on every server.
+func startHarnessWith(t *testing.T, options testcluster.Options, trees ...*loadgen.Tree) *harness {
+	options.Clients = testcluster.NoClients
+	h := &harness{Cluster: startCluster(t, options), t: t}
+	for server := 1; server < options.Servers; server++ {
+		h.StopNode(fmt.Sprint("server", server))
+		for _, tree := range trees {
+			require.NoError(t, tree.Create(h.GetExportPath(server)))
+		}
+		h.StartNode(fmt.Sprint("server", server))
+	}
 	h.StopNode(serverNode)
 	for _, tree := range trees {
 		require.NoError(t, tree.Create(h.GetExportPath(0)))
@@ -115,27 +129,34 @@ func (h *harness) useExport(use func(descriptor int)) {
 // connectFleet starts clientCount sessions, each with its own TLS connection.
 // If wrap is not nil, it is applied to each connection.
 func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(net.Conn) net.Conn) *loadgen.Fleet {
+	return h.connectFleetTo(0, tree, clientCount, wrap)
+}
+
+func (h *harness) connectFleetTo(server int, tree *loadgen.Tree, clientCount int, wrap func(net.Conn) net.Conn) *loadgen.Fleet {
 	var sessions []loadgen.Session
 	h.t.Cleanup(func() { loadgen.CloseSessions(sessions) })
 	allCreated := make(chan struct{})
 	for range clientCount {
 		// Issuing a certificate takes several flushes, so sessions share them.
-		mountName, dial := fmt.Sprint("mount", h.sessionCount), h.NewDialer(fmt.Sprint("host", h.sessionCount/sessionsPerHost), 0)
+		index, dial := h.sessionCount, h.NewDialer(fmt.Sprint("host", h.sessionCount/sessionsPerHost), server)
 		h.sessionCount++
 		session := client.New(client.Options{
-			Volume: "vol0", MountName: mountName, Logger: slog.New(slog.DiscardHandler),
+			Volume: fmt.Sprint("vol", server), MountName: fmt.Sprint("mount", index), Logger: slog.New(slog.DiscardHandler),
 			Dial: func(ctx context.Context) (net.Conn, error) {
 				select {
 				case <-allCreated:
 				case <-ctx.Done():
 					return nil, ctx.Err()
 				}
+				if index < int(h.deadCount.Load()) {
+					return nil, unix.ENETDOWN
+				}
 				h.dialCount.Add(1)
 				connection, err := dial(ctx)
 				if err != nil {
 					return nil, err
 				}
-				if _, hadSocket := h.sockets.Swap(mountName, connection.(*tls.Conn).NetConn()); !hadSocket {
+				if _, hadSocket := h.sockets.Swap(index, connection.(*tls.Conn).NetConn()); !hadSocket {
 					h.connectedCount.Add(1)
 				}
 				h.lastConnectedAt.Store(new(time.Now()))
@@ -158,9 +179,10 @@ func (h *harness) connectFleet(tree *loadgen.Tree, clientCount int, wrap func(ne
 	return fleet
 }
 
-// resetConnections sends RST on every session's connection.
-func (h *harness) resetConnections() {
-	for _, value := range h.sockets.Range {
+// resetConnections sends RST on the connections of the first count sessions.
+func (h *harness) resetConnections(count int) {
+	for index := range count {
+		value, _ := h.sockets.Load(index)
 		socket := value.(interface {
 			SetLinger(seconds int) error
 			Close() error

@@ -18,11 +18,18 @@ import (
 	"nelmark.example/nelfs/internal/protocol"
 )
 
-var hotMixes = flag.String("mixes", "render,build", "the mixes of TestHotServer")
+var (
+	hotMixes         = flag.String("mixes", "render,build", "the mixes of TestHotServer")
+	fullSizeDuration = flag.Duration("duration", 4*time.Second, "how long each throughput is measured at full size")
+)
 
 // measureLoad stops started after a warm-up and a measured period, and returns its rate.
 func (h *harness) measureLoad(description string, fleet *loadgen.Fleet, started *load) (rate float64) {
-	duration, serverPID := selectSize(300*time.Millisecond, 4*time.Second), h.GetPID(serverNode)
+	return h.measureProcess(h.GetPID(serverNode), description, fleet, started)
+}
+
+func (h *harness) measureProcess(serverPID int, description string, fleet *loadgen.Fleet, started *load) (rate float64) {
+	duration := selectSize(300*time.Millisecond, *fullSizeDuration)
 	time.Sleep(duration * 3 / 4) // both heaps grow to their working size
 	start, serverTime, clientTime := time.Now(), h.readCPUTime(serverPID), h.readCPUTime(os.Getpid())
 	initialCount, _ := fleet.GetCounts()
