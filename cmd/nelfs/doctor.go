@@ -158,11 +158,10 @@ func diagnoseMountProcess(ctx context.Context, mountpoint string) (findings []do
 	if mountpoint == "" {
 		return nil
 	}
-	mount, err := trace.FindMount(ctx, mountpoint)
-	if err != nil {
+	states, err := trace.ListVolumes(ctx, mountpoint)
+	if errors.Is(err, trace.ErrNoMount) {
 		return []doctor.Finding{{Level: doctor.Warning, Check: "mount", Detail: "no process serves " + mountpoint, Remedy: "run `systemctl start nelfs-mount`, or `nelfs mount`"}}
 	}
-	states, err := mount.ListVolumes(ctx)
 	if err != nil {
 		return []doctor.Finding{doctor.NewFailure("mount", err, "resume or restart that process")}
 	}

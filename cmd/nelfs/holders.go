@@ -9,7 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"nelmark.example/nelfs/internal/admin"
-	"nelmark.example/nelfs/internal/trace"
+	"nelmark.example/nelfs/internal/fusefs"
+	"nelmark.example/nelfs/internal/mounttable"
 )
 
 func init() {
@@ -23,11 +24,11 @@ A "reference" is an open descriptor, or a lookup in the last few seconds. "write
 opens that exclude each other, and "pages" is a mapping. Directories have no holders.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, cluster *admin.Cluster, arguments []string, printJSON bool) error {
-		volume, name, err := locatePath(ctx, cluster, arguments[0])
+		path, err := findNamespacePath(arguments[0])
 		if err != nil {
 			return err
 		}
-		users, err := cluster.FindHolders(ctx, volume, name)
+		users, err := cluster.FindHolders(ctx, path)
 		if err != nil {
 			return err
 		}
@@ -63,25 +64,22 @@ opens that exclude each other, and "pages" is a mapping. Directories have no hol
 	})
 }
 
-// locatePath returns the volume of a local or namespace path, and the rest of the path.
-func locatePath(ctx context.Context, cluster *admin.Cluster, path string) (volume, rest string, err error) {
-	if path, err = filepath.Abs(path); err != nil {
-		return "", "", err
-	}
-	mount, err := trace.FindMount(ctx, path)
+// findNamespacePath translates a path on a mount of this host, and returns any
+// other as it is. It makes no call on the mount, which may be hung.
+func findNamespacePath(path string) (string, error) {
+	path, err := filepath.Abs(path)
 	if err != nil {
-		return cluster.FindVolume(path)
+		return "", err
 	}
-	states, err := mount.ListVolumes(ctx)
-	for _, state := range states {
-		if rest, isWithin := admin.CutDirectory(path, state.Path); isWithin {
-			return state.Volume, rest, nil
+	table, err := mounttable.Read()
+	for directory := path; ; directory = filepath.Dir(directory) {
+		mount, exists := table.FindTop(directory)
+		if source, isNelfs := strings.CutPrefix(mount.Source, fusefs.SourcePrefix); isNelfs {
+			return filepath.Join(source, strings.TrimPrefix(path, directory)), nil
+		} else if exists || directory == "/" {
+			return path, err
 		}
 	}
-	if err != nil {
-		return "", "", fmt.Errorf("%w; give the path in the cluster's namespace instead", err)
-	}
-	return cluster.FindVolume(path)
 }
 
 func writeLocks(list admin.LockList) {

@@ -31,17 +31,13 @@ is told how many; it never delays a call.`,
 		if filter.Path, err = filepath.Abs(arguments[0]); err != nil {
 			return err
 		}
-		mount, err := trace.FindMount(command.Context(), filter.Path)
-		if err != nil {
-			return err
-		}
 		onStart := func() {
 			command.PrintErrf("tracing %s at %s\n", map[bool]string{true: "all calls", false: "your calls"}[os.Geteuid() == 0], makePrintable(filter.Path))
 		}
 		if *printJSON {
-			return mount.WatchCalls(command.Context(), filter, onStart, func(event trace.Event) { writeJSONLine(event) })
+			return trace.WatchCalls(command.Context(), filter, onStart, func(event trace.Event) { writeJSONLine(event) })
 		}
-		return mount.WatchCalls(command.Context(), filter, onStart, writeEvent)
+		return trace.WatchCalls(command.Context(), filter, onStart, writeEvent)
 	}
 	rootCommand.AddCommand(command)
 }

@@ -165,24 +165,22 @@ func (s *Service) findHolders(_ *http.Request, request holdersRequest) (*FileUse
 	return users, nil
 }
 
-// CutDirectory returns the rest of a clean absolute path that is directory or lies below it.
-func CutDirectory(name, directory string) (rest string, isWithin bool) {
-	rest, isWithin = strings.CutPrefix(name+"/", strings.TrimSuffix(directory, "/")+"/")
-	return strings.TrimSuffix(rest, "/"), isWithin
-}
-
-// FindVolume splits a path in the cluster's namespace.
-func (c *Cluster) FindVolume(name string) (volume, rest string, _ error) {
+// findVolume splits a path in the cluster's namespace.
+func (c *Cluster) findVolume(name string) (volume, rest string, _ error) {
 	for volume, route := range c.Client.ClusterMap.Volumes {
-		if rest, isWithin := CutDirectory(path.Clean(name), route.Path); isWithin {
-			return volume, rest, nil
+		if rest, isWithin := strings.CutPrefix(path.Clean(name)+"/", strings.TrimSuffix(route.Path, "/")+"/"); isWithin {
+			return volume, strings.TrimSuffix(rest, "/"), nil
 		}
 	}
 	return "", "", fmt.Errorf("%q is in no volume; give a path on a mount of this host, or below a PATH that `nelfs status` lists", name)
 }
 
-// FindHolders returns who uses the file at name within volume.
-func (c *Cluster) FindHolders(ctx context.Context, volume, name string) (*FileUsers, error) {
+// FindHolders returns who uses the file at a path in the cluster's namespace.
+func (c *Cluster) FindHolders(ctx context.Context, namespacePath string) (*FileUsers, error) {
+	volume, name, err := c.findVolume(namespacePath)
+	if err != nil {
+		return nil, err
+	}
 	var failures []error
 	for _, result := range askServers[*FileUsers](ctx, c, volume, routeHolders, holdersRequest{volume, []byte(name)}, 0) {
 		if users := result.value; users != nil {

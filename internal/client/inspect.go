@@ -10,7 +10,6 @@ import (
 // State describes a Client.
 type State struct {
 	Volume, Server string
-	Path           string // local path of the volume's root
 	IsConnected    bool
 	// PendingCount is the unanswered calls, of which AbandonedCount have timed out.
 	PendingCount, AbandonedCount int
@@ -31,8 +30,8 @@ func (c *Client) readState() State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return State{
-		Volume: c.options.Volume, Server: c.diagnostics.server, Path: c.findPathLocked(&protocol.Location{}), IsConnected: c.connection != nil,
-		PendingCount: len(c.calls), AbandonedCount: len(c.diagnostics.abandoned), BusySlotCount: protocol.SlotCount - len(c.freeSlots),
+		Volume: c.options.Volume, Server: c.diagnostics.server, IsConnected: c.connection != nil,
+		PendingCount: len(c.calls), AbandonedCount: c.outage.abandonedCount, BusySlotCount: protocol.SlotCount - len(c.freeSlots),
 		HoldCount: len(c.holds.counts), RetainedSize: c.retainedSize,
 	}
 }

@@ -106,7 +106,10 @@ func (c *Client) logAbandonedLocked(pending *call) {
 
 // logOutcomeLocked logs what became of an abandoned mutation.
 func (c *Client) logOutcomeLocked(pending *call) {
-	description := c.diagnostics.abandoned[pending]
+	description, isKnown := c.diagnostics.abandoned[pending]
+	if !isKnown { // it timed out in the process before an upgrade
+		description = c.describeCallLocked(&pending.request)
+	}
 	delete(c.diagnostics.abandoned, pending)
 	if !pending.request.Op.IsMutation() {
 		return

@@ -14,7 +14,7 @@ func (fs *fileSystem) FindPath(file protocol.FileID) (string, bool) {
 	nodes.mu.Lock()
 	defer nodes.mu.Unlock()
 	current := nodes.byFile[file]
-	if file == (protocol.FileID{}) {
+	if root := fs.root.reference.Load(); file == (protocol.FileID{}) || root != nil && root.ID == file {
 		current = nodes.byID[fusedev.RootID]
 	}
 	var names []string

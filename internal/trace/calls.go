@@ -98,9 +98,9 @@ func describeOp(request *protocol.Request) string {
 
 // WatchCalls calls onStart once no later call can be missed, and then onEvent
 // for each selected call, until ctx ends.
-func (m Mount) WatchCalls(ctx context.Context, filter Filter, onStart func(), onEvent func(Event)) error {
+func WatchCalls(ctx context.Context, filter Filter, onStart func(), onEvent func(Event)) error {
 	query := url.Values{"path": {filter.Path}, "min_duration": {filter.MinDuration.String()}, "errors": {fmt.Sprint(filter.IsErrorOnly)}}
-	stream, err := m.openStream(ctx, "/calls?"+query.Encode())
+	stream, err := openStream(ctx, filter.Path, "/calls?"+query.Encode())
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (m Mount) WatchCalls(ctx context.Context, filter Filter, onStart func(), on
 		if err := decoder.Decode(&event); ctx.Err() != nil {
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("the process of %q has ended or was upgraded: %w; run this command again", m.Mountpoint, err)
+			return fmt.Errorf("the mount process of %q has ended or was upgraded: %w; run this command again", filter.Path, err)
 		}
 		onEvent(event)
 	}

@@ -3,11 +3,13 @@ package trace
 import (
 	"net"
 	"sync"
+
+	"nelmark.example/nelfs/internal/localsocket"
 )
 
 // maxConnectionsPerUser bounds what one user can take from the mount: descriptors,
 // and time on the call path.
-const maxConnectionsPerUser = 4
+const maxConnectionsPerUser = 8
 
 // uidKey is the context key of the peer's uid.
 type uidKey struct{}
@@ -20,8 +22,7 @@ type peerListener struct {
 }
 
 type peerConnection struct {
-	net.Conn
-	uid     uint32
+	localsocket.Connection
 	release func()
 }
 
@@ -37,16 +38,18 @@ func (l *peerListener) addCount(uid uint32, delta int) int {
 
 func (l *peerListener) Accept() (net.Conn, error) {
 	for {
-		connection, err := l.Listener.Accept()
+		socket, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		uid, err := readPeerUID(connection)
-		peer := &peerConnection{connection, uid, sync.OnceFunc(func() { l.addCount(uid, -1) })}
-		if count := l.addCount(uid, 1); err == nil && (uid == 0 || count <= maxConnectionsPerUser) {
-			return peer, nil
+		if connection, err := localsocket.Identify(socket); err == nil {
+			uid := connection.Peer.Uid
+			if count := l.addCount(uid, 1); uid == 0 || count <= maxConnectionsPerUser {
+				return &peerConnection{connection, sync.OnceFunc(func() { l.addCount(uid, -1) })}, nil
+			}
+			l.addCount(uid, -1)
 		}
-		_ = peer.Close()
+		_ = socket.Close()
 	}
 }
 

@@ -7,48 +7,29 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"nelmark.example/nelfs/internal/client"
+	"nelmark.example/nelfs/internal/localsocket"
 )
 
 const requestTimeout = 3 * time.Second
 
-// getSocketPrefix is followed by random text in a socket's name. So no user can
+// socketService begins a socket's name, and random text ends it. So no user can
 // take the name first, and an upgraded mount need not wait for its predecessor.
-func getSocketPrefix(mountpoint string) string {
-	hash := sha256.Sum256([]byte(mountpoint))
-	return fmt.Sprintf("@nelfs-mount-%x-", hash[:12])
-}
-
-func readPeerUID(connection net.Conn) (uint32, error) {
-	raw, err := connection.(*net.UnixConn).SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var peer *unix.Ucred
-	controlErr := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) })
-	if err := cmp.Or(controlErr, err); err != nil {
-		return 0, err
-	}
-	return peer.Uid, nil
-}
+const socketService = "@nelfs/trace/"
 
 // Serve starts to answer for the absolute mountpoint, until ctx ends.
 func Serve(ctx context.Context, mountpoint string, monitor *client.Monitor) error {
-	listener, err := net.Listen("unix", getSocketPrefix(mountpoint)+rand.Text())
+	listener, err := net.Listen("unix", localsocket.GetPrefix(socketService, mountpoint)+rand.Text())
 	if err != nil {
 		return err
 	}
@@ -60,7 +41,7 @@ func Serve(ctx context.Context, mountpoint string, monitor *client.Monitor) erro
 	server := &http.Server{
 		Handler: routes, ReadHeaderTimeout: requestTimeout, MaxHeaderBytes: 16 << 10,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, uidKey{}, connection.(*peerConnection).uid)
+			return context.WithValue(ctx, uidKey{}, connection.(*peerConnection).Peer.Uid)
 		},
 	}
 	server.SetKeepAlivesEnabled(false)
@@ -69,69 +50,58 @@ func Serve(ctx context.Context, mountpoint string, monitor *client.Monitor) erro
 	return nil
 }
 
-// Mount is a running mount process.
-type Mount struct {
-	Mountpoint string
-	socketName string
-}
-
 // ErrNoMount is the error for a path that no running mount process serves.
 var ErrNoMount = errors.New("no running nelfs mount")
 
-// FindMount returns the process whose mountpoint is the clean absolute path, or
-// its nearest ancestor. It makes no call on the mount, which may be hung.
-func FindMount(ctx context.Context, path string) (Mount, error) {
-	sockets, err := os.ReadFile("/proc/net/unix")
-	if err != nil {
-		return Mount{}, err
-	}
+// dialMount connects to the process whose mountpoint is the clean absolute path,
+// or its nearest ancestor. It makes no call on the mount, which may be hung.
+func dialMount(path string) (net.Conn, error) {
 	for mountpoint := path; ; mountpoint = filepath.Dir(mountpoint) {
-		prefix := getSocketPrefix(mountpoint)
-		for name := range strings.FieldsSeq(string(sockets)) {
-			if mount := (Mount{mountpoint, name}); strings.HasPrefix(name, prefix) {
-				if connection, err := mount.dial(ctx, "", ""); err == nil {
-					return mount, connection.Close()
+		connections, err := localsocket.ConnectToRoot(localsocket.GetPrefix(socketService, mountpoint))
+		if err != nil {
+			return nil, err
+		}
+		if len(connections) > 0 {
+			// After `umount --lazy` the previous process remains. The later one usually has the higher ID.
+			latest := slices.MaxFunc(connections, func(a, b localsocket.Connection) int { return cmp.Compare(a.Peer.Pid, b.Peer.Pid) })
+			for _, connection := range connections {
+				if connection != latest {
+					_ = connection.Close()
 				}
 			}
+			return latest, nil
 		}
 		if mountpoint == "/" {
-			return Mount{}, fmt.Errorf("%w contains %q; give a path without symlinks below a mountpoint that `findmnt -t fuse.nelfs` lists", ErrNoMount, path)
+			return nil, fmt.Errorf("%w contains %q; give a path without symlinks below a mountpoint that `findmnt -t fuse.nelfs` lists", ErrNoMount, path)
 		}
 	}
 }
 
-// dial refuses a socket that is not root's, since any user can create one with a similar name.
-func (m Mount) dial(ctx context.Context, _, _ string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "unix", m.socketName)
-	if err != nil {
-		return nil, err
-	}
-	if uid, err := readPeerUID(connection); err != nil || uid != 0 {
-		_ = connection.Close()
-		return nil, cmp.Or(err, fmt.Errorf("socket %s belongs to uid %d, not to root", m.socketName, uid))
-	}
-	return connection, nil
-}
-
-func (m Mount) openStream(ctx context.Context, target string) (io.ReadCloser, error) {
+func openStream(ctx context.Context, path, target string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://mount"+target, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := (&http.Transport{DialContext: m.dial, ResponseHeaderTimeout: requestTimeout}).RoundTrip(request)
-	if err != nil {
-		return nil, fmt.Errorf("the process of %q does not answer: %w; it is stopped, or this user has %d connections to it already", m.Mountpoint, err, maxConnectionsPerUser)
+	transport := &http.Transport{
+		DialContext:           func(context.Context, string, string) (net.Conn, error) { return dialMount(path) },
+		ResponseHeaderTimeout: requestTimeout,
 	}
-	if response.StatusCode != http.StatusOK {
+	switch response, err := transport.RoundTrip(request); {
+	case errors.Is(err, ErrNoMount):
+		return nil, err
+	case err != nil:
+		return nil, fmt.Errorf("the mount process of %q does not answer: %w; it is stopped, or this user has %d connections to it already", path, err, maxConnectionsPerUser)
+	case response.StatusCode != http.StatusOK:
 		_ = response.Body.Close()
-		return nil, fmt.Errorf("the process of %q answers %q; use the version of nelfs that it runs", m.Mountpoint, response.Status)
+		return nil, fmt.Errorf("the mount process of %q answers %q; use the version of nelfs that it runs", path, response.Status)
+	default:
+		return response.Body, nil
 	}
-	return response.Body, nil
 }
 
-// ListVolumes returns the state of each volume's client.
-func (m Mount) ListVolumes(ctx context.Context) (states []client.State, _ error) {
-	stream, err := m.openStream(ctx, "/volumes")
+// ListVolumes returns the state of each client of the mount that contains the clean absolute path.
+func ListVolumes(ctx context.Context, path string) (states []client.State, _ error) {
+	stream, err := openStream(ctx, path, "/volumes")
 	if err != nil {
 		return nil, err
 	}
