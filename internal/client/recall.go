@@ -11,6 +11,9 @@ import (
 // releaseDelay batches releases, which no caller waits for.
 const releaseDelay = 20 * time.Millisecond
 
+// reassertBatchSize bounds what a restarted server keeps of each client that waits for its turn.
+const reassertBatchSize = 256
+
 // Kernel is the user of a Client's holds. Its methods run on background
 // goroutines, and may block and make calls.
 type Kernel interface {
@@ -141,7 +144,7 @@ func (c *Client) completeReassertion(connection *connection, pending []<-chan st
 // as long as it lasts. One goroutine does both, so that a release never
 // overtakes the reassertion that it returns.
 func (c *Client) reportHolds(connection *connection, pending []<-chan struct{}, holds []protocol.Hold) {
-	for batch := range slices.Chunk(holds, protocol.MaxHoldsPerCall) {
+	for batch := range slices.Chunk(holds, reassertBatchSize) {
 		<-c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Holds: batch}).done
 	}
 	// Concurrently: a retransmitted call may be queued behind a recall to this client.
