@@ -13,8 +13,8 @@ import (
 func init() {
 	command := addCommandGroup("cluster", "Run a whole cluster on this machine")
 	directory := addRequiredFlag(command, "dir", "`DIR` holds the cluster's configuration, disks, logs and mounts")
-	addCommand := func(use, short string, argumentCount int, run func(*cobra.Command, *localcluster.Cluster, []string) error) {
-		command.AddCommand(&cobra.Command{
+	addCommand := func(use, short string, argumentCount int, run func(*cobra.Command, *localcluster.Cluster, []string) error) *cobra.Command {
+		subcommand := &cobra.Command{
 			Use: use, Short: short, Args: cobra.ExactArgs(argumentCount),
 			RunE: func(command *cobra.Command, arguments []string) error {
 				cluster, err := localcluster.Open(*directory)
@@ -23,13 +23,20 @@ func init() {
 				}
 				return run(command, cluster, arguments)
 			},
-		})
+		}
+		command.AddCommand(subcommand)
+		return subcommand
 	}
 	command.AddCommand(newClusterUpCommand(directory))
+	var skipsWait bool
 	addCommand("start --dir DIR NODE", "Start a dead node, and return when it serves", 1,
 		func(command *cobra.Command, cluster *localcluster.Cluster, arguments []string) error {
-			return cluster.StartNode(command.Context(), arguments[0])
-		})
+			err := cluster.StartNode(command.Context(), arguments[0])
+			if err == nil && !skipsWait {
+				cluster.WaitForReplicas(command.Context(), arguments[0], os.Stderr)
+			}
+			return err
+		}).Flags().BoolVar(&skipsWait, "no-wait", false, "do not wait for a mirrored server's replicas to catch up")
 	addCommand("power-loss --dir DIR NODE", "Kill a server and discard its unsynced writes", 1,
 		func(_ *cobra.Command, cluster *localcluster.Cluster, arguments []string) error {
 			return cluster.CutPower(arguments[0])
@@ -48,7 +55,7 @@ func newClusterUpCommand(directory *string) *cobra.Command {
 	settings, flags := localcluster.NewSettings(), command.Flags()
 	flags.IntVar(&settings.Servers, "servers", settings.Servers, "number of servers, with one volume each")
 	flags.IntVar(&settings.Clients, "clients", settings.Clients, "number of mounts")
-	flags.IntVar(&settings.Replicas, "replicas", settings.Replicas, "copies of each volume")
+	flags.IntVar(&settings.Replicas, "replicas", settings.Replicas, "copies of each volume: 1, or 2 with failover")
 	flags.StringVar(&settings.Identity, "identity", settings.Identity, "who decides a caller's groups: server or client")
 	flags.StringVar(&settings.PasswdFile, "passwd-file", "", "the servers' passwd `file` (default /etc/passwd)")
 	flags.StringVar(&settings.GroupFile, "group-file", "", "the servers' group `file` (default /etc/group)")

@@ -5,21 +5,27 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/coordinator"
+	"nelmark.example/nelfs/internal/failover"
 	"nelmark.example/nelfs/internal/identity"
 	"nelmark.example/nelfs/internal/pki"
 	"nelmark.example/nelfs/internal/server"
-	"nelmark.example/nelfs/internal/volume"
 )
 
 func init() {
 	command := &cobra.Command{Use: "server", Short: "Serve volumes until SIGTERM", Args: cobra.NoArgs}
 	configPath := addConfigFlag(command, "server.toml")
 	command.RunE = func(command *cobra.Command, _ []string) error { return runServer(command.Context(), *configPath) }
-	rootCommand.AddCommand(command)
+	rootCommand.AddCommand(command, &cobra.Command{
+		Use: coordinator.ProcessCommand, Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error { return coordinator.RunProcess(arguments[0]) },
+	})
 }
 
 func runServer(ctx context.Context, configPath string) error {
@@ -42,45 +48,100 @@ func runServer(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
-	options, err := buildServerOptions(settings, credentials.GetName(), logger)
+	resolver, err := buildResolver(settings)
+	if err != nil {
+		return settings.Source.WrapError("identity", err)
+	}
+	service, err := server.New(server.Options{Identity: resolver, Logger: logger})
 	if err != nil {
 		return err
 	}
-	service, err := server.New(options)
+	etcd, err := newCoordinator(settings, credentials, logger)
 	if err != nil {
 		return err
 	}
-	startServerMonitoring(ctx, settings, credentials, controlServer, service, logger)
-	go followServerMap(ctx, controlServer, settings.ClusterMap, credentials, func(clusterMap config.ClusterMap) {
+	manager := newManager(settings, credentials, service, etcd, logger)
+	configure := func(clusterMap config.ClusterMap) {
 		service.SetRootHosts(settings.ListRootHosts(clusterMap))
-	})
+		etcd.Configure(clusterMap)
+		manager.Configure(settings.ListVolumes(credentials.GetName(), clusterMap), clusterMap)
+	}
+	configure(settings.ClusterMap)
+	failover.Register(controlServer, manager, etcd)
+	startServerMonitoring(ctx, settings, credentials, controlServer, service, logger)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var following sync.WaitGroup
+	following.Go(func() { followServerMap(ctx, controlServer, settings.ClusterMap, credentials, configure) })
 	result := make(chan error, 1)
-	go func() { result <- service.Serve(listener, credentials.NewServerConfig(), nil) }()
-	notifyReady(logger, "address", listener.Addr())
+	go func() {
+		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(service, manager, etcd))
+	}()
+	if len(manager.Failure()) == 0 {
+		notifyReady(logger, "address", listener.Addr())
+	}
 	select {
 	case err = <-result:
+	case err = <-manager.Failure():
 	case <-ctx.Done():
 		logger.Info("stopping")
 	}
+	cancel()
+	following.Wait()
+	// Volumes are handed over through etcd, whose traffic passes through the listener.
+	err = errors.Join(err, manager.Close())
+	etcd.Close()
 	return errors.Join(err, service.Close())
 }
 
-func buildServerOptions(settings *config.Server, name string, logger *slog.Logger) (options server.Options, err error) {
-	options = server.Options{
-		Volumes:   map[string]volume.Options{},
-		Identity:  identity.NewClientResolver(),
-		RootHosts: settings.ListRootHosts(settings.ClusterMap),
-		Lease:     settings.Lease.Duration,
-		Logger:    logger,
-	}
-	for name, serverVolume := range settings.ListVolumes(name, settings.ClusterMap) {
-		options.Volumes[name] = buildVolumeOptions(serverVolume)
-	}
+func buildResolver(settings *config.Server) (*identity.Resolver, error) {
 	switch settings.Identity {
 	case config.IdentityServer:
-		options.Identity, err = identity.NewServerResolver(settings.PasswdFile, settings.GroupFile)
+		return identity.NewServerResolver(settings.PasswdFile, settings.GroupFile)
 	case config.IdentityDirectory:
-		options.Identity, err = identity.NewDirectoryResolver(settings.GetentCommand)
+		return identity.NewDirectoryResolver(settings.GetentCommand)
 	}
-	return options, settings.Source.WrapError("identity", err)
+	return identity.NewClientResolver(), nil
+}
+
+func newCoordinator(settings *config.Server, credentials *pki.Credentials, logger *slog.Logger) (_ *coordinator.Coordinator, err error) {
+	options := coordinator.Options{
+		Name: credentials.GetName(), Directory: settings.CoordinatorDirectory, Logger: logger,
+		Dial: func(ctx context.Context, server config.Endpoint, protocol string) (net.Conn, error) {
+			return credentials.DialProtocol(ctx, server, 0, protocol)
+		},
+	}
+	if files := settings.EtcdTLS; files != nil {
+		options.ExternalTLS, err = transport.TLSInfo{TrustedCAFile: files.CA, CertFile: files.Certificate, KeyFile: files.Key}.ClientConfig()
+	}
+	return coordinator.New(options), settings.Source.WrapError("etcd_tls", err)
+}
+
+func newManager(settings *config.Server, credentials *pki.Credentials, service *server.Server, store failover.Store, logger *slog.Logger) *failover.Manager {
+	return failover.NewManager(failover.Options{
+		Name: credentials.GetName(), Store: store, Logger: logger,
+		Dial: func(ctx context.Context, server config.Endpoint) (net.Conn, error) {
+			return credentials.DialProtocol(ctx, server, 0, pki.ProtocolReplica)
+		},
+		NewStorage: func(name string, serverVolume config.ServerVolume) failover.Storage {
+			options := buildVolumeOptions(serverVolume)
+			options.Lease, options.Logger = settings.Lease.Duration, logger.With("volume", name)
+			return failover.Disk{Name: name, Options: options, Server: service}
+		},
+	})
+}
+
+func buildHandlers(service *server.Server, manager *failover.Manager, etcd *coordinator.Coordinator) map[string]server.Handler {
+	handlers := map[string]server.Handler{
+		pki.ProtocolReplica: manager.ServeStandby,
+		pki.ProtocolPrimary: func(socket net.Conn, host string) {
+			if manager.AdmitClient(socket) == nil {
+				service.ServeConnection(socket, host)
+			}
+		},
+	}
+	for _, protocol := range []string{pki.ProtocolEtcdClient, pki.ProtocolEtcdPeer, pki.ProtocolEtcdState} {
+		handlers[protocol] = func(socket net.Conn, _ string) { etcd.ServeConnection(socket, protocol) }
+	}
+	return handlers
 }

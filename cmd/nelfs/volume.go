@@ -17,7 +17,7 @@ func init() {
 		command.RunE = func(_ *cobra.Command, arguments []string) error {
 			return changeLocalVolume(*configPath, arguments[0], action)
 		}
-		addCommandGroup("volume", "Administer volumes").AddCommand(command)
+		addCommandGroup("volume", "Add, remove and administer volumes").AddCommand(command)
 	}
 	addCommand("init", "Create a volume's state directory on this server; the exported tree is left as it is", volume.Initialize)
 	addCommand("accept-rollback", "Serve a stopped server's volume again after its disk went back in time, accepting the loss", volume.AcceptRollback)

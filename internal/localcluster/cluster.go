@@ -56,8 +56,25 @@ func (c *Cluster) GetAdminPath() string { return filepath.Join(c.Directory, "adm
 // GetMapPath returns the cluster map that has the servers' own addresses.
 func (c *Cluster) GetMapPath() string { return filepath.Join(c.Directory, "map.toml") }
 
-// ListServers returns the server nodes in index order.
-func (c *Cluster) ListServers() []Node { return c.listRole(pki.RoleServer, c.Settings.Servers) }
+// ListServers returns the server nodes in index order. Two mirrored servers get a
+// third without a volume, so that etcd survives the loss of either.
+func (c *Cluster) ListServers() []Node {
+	if c.Settings.Replicas > 1 {
+		return c.listRole(pki.RoleServer, max(c.Settings.Servers, config.CoordinatorCount))
+	}
+	return c.ListFirstPrimaries()
+}
+
+// ListFirstPrimaries returns one server for each volume, which has its index.
+func (c *Cluster) ListFirstPrimaries() []Node { return c.listRole(pki.RoleServer, c.Settings.Servers) }
+
+// ListReplicas returns the servers of a volume, starting with its first primary.
+func (c *Cluster) ListReplicas(volume int) (servers []Node) {
+	for offset := range c.Settings.Replicas {
+		servers = append(servers, Node{c.Directory, pki.RoleServer, (volume + offset) % c.Settings.Servers})
+	}
+	return servers
+}
 
 // ListClients returns the client nodes in index order.
 func (c *Cluster) ListClients() []Node { return c.listRole(pki.RoleClient, c.Settings.Clients) }
@@ -134,6 +151,10 @@ func (c *Cluster) changeSettings(settings Settings) error {
 	if hasData && (settings.Disk != c.Settings.Disk || settings.FileSystem != c.Settings.FileSystem) {
 		return fmt.Errorf("%s was created with --disk %s --file-system %s, which cannot change", c.Directory, c.Settings.Disk, c.Settings.FileSystem)
 	}
+	// A volume's latest data may be on its second server.
+	if hasData && c.Settings.Replicas > 1 && (settings.Replicas != c.Settings.Replicas || settings.Servers != c.Settings.Servers) {
+		return fmt.Errorf("%s has mirrored volumes with --servers %d --replicas %d, which cannot change", c.Directory, c.Settings.Servers, c.Settings.Replicas)
+	}
 	if err := c.stopAll(); err != nil { // Killed nodes leave mounts.
 		return err
 	}
@@ -158,11 +179,16 @@ func (c *Cluster) startAll(ctx context.Context, warnings io.Writer) error {
 	if err := forEachNode(c.ListServers(), startDeadNode); err != nil {
 		return err
 	}
+	if c.Settings.Replicas > 1 {
+		if err := c.waitForSync(ctx, ListNames(c.ListServers()), warnings); err != nil {
+			return err
+		}
+	}
 	return forEachNode(c.ListClients(), func(client Node) error {
 		if err := startDeadNode(client); err != nil {
 			return err
 		}
-		return forEachNode(c.ListServers(), func(server Node) error { return probeVolume(ctx, client, server) })
+		return forEachNode(c.ListFirstPrimaries(), func(server Node) error { return probeVolume(ctx, client, server) })
 	})
 }
 
@@ -187,6 +213,11 @@ func (c *Cluster) StartNode(ctx context.Context, name string) error {
 		}
 		if err := c.mountDisk(node); err != nil {
 			return err
+		}
+		if c.Settings.Replicas > 1 {
+			if _, err := c.createExports(node); err != nil {
+				return err
+			}
 		}
 		return node.startProcess(ctx)
 	})

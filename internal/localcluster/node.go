@@ -53,13 +53,22 @@ func (n Node) GetMapPath() string { return n.getPath("map.toml") }
 // GetLogPath returns the file that every run of the node appends its output to.
 func (n Node) GetLogPath() string { return n.getPath("log") }
 
-// GetExportPath returns the root of a server's volume.
-func (n Node) GetExportPath() string { return n.getPath("disk", "export") }
+// GetReplicaPaths returns the directories of a server's copy of the given volume.
+func (n Node) GetReplicaPaths(volume int) config.ServerVolume {
+	parent := n.getPath("disk")
+	if volume != n.Index {
+		parent = filepath.Join(parent, "standby")
+	}
+	return config.ServerVolume{ExportDirectory: filepath.Join(parent, "export"), StateDirectory: filepath.Join(parent, "state")}
+}
 
-// GetStatePath returns the state directory of a server's volume.
-func (n Node) GetStatePath() string { return n.getPath("disk", "state") }
+// GetExportPath returns the root of a server's own volume.
+func (n Node) GetExportPath() string { return n.GetReplicaPaths(n.Index).ExportDirectory }
 
-// GetVolumeName returns the name of a server's volume.
+// GetStatePath returns the state directory of a server's own volume.
+func (n Node) GetStatePath() string { return n.GetReplicaPaths(n.Index).StateDirectory }
+
+// GetVolumeName returns the name of the volume whose first primary is this server.
 func (n Node) GetVolumeName() string { return "vol" + strconv.Itoa(n.Index) }
 
 // GetMountpoint returns the root of a client's namespace.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/pki"
@@ -50,7 +51,7 @@ func (c *Cluster) provisionNode(node Node, warnings io.Writer) error {
 	if err := config.Write(node.GetMapPath(), c.buildMap(c.Settings.Proxies[node.GetName()])); err != nil {
 		return err
 	}
-	process := config.Process{TLS: authority.GetFiles(node.Role, node.GetName())}
+	process := config.Process{MetricsListen: node.GetMetricsAddress(), TLS: authority.GetFiles(node.Role, node.GetName())}
 	if node.Role == pki.RoleServer {
 		return c.provisionServer(node, process, warnings)
 	}
@@ -61,18 +62,19 @@ func (c *Cluster) provisionServer(node Node, process config.Process, warnings io
 	if err := c.mountDisk(node); err != nil {
 		return err
 	}
-	serverVolume, err := prepareVolume(node, warnings)
+	volumes, err := c.prepareVolumes(node, warnings)
 	if err != nil {
 		return err
 	}
 	server := config.Server{
-		Process:        process,
-		Listen:         node.GetEndpoint().Address,
-		ClusterMapFile: node.GetMapPath(),
-		Identity:       c.Settings.Identity,
-		RootHosts:      c.Settings.RootHosts,
-		Lease:          c.Settings.Lease,
-		Volumes:        map[string]config.ServerVolume{node.GetVolumeName(): serverVolume},
+		Process:              process,
+		Listen:               node.GetEndpoint().Address,
+		ClusterMapFile:       node.GetMapPath(),
+		Identity:             c.Settings.Identity,
+		RootHosts:            c.Settings.RootHosts,
+		Lease:                c.Settings.Lease,
+		Volumes:              volumes,
+		CoordinatorDirectory: node.getPath("disk", "etcd"),
 	}
 	if server.Identity == config.IdentityServer {
 		server.PasswdFile, server.GroupFile = c.Settings.PasswdFile, c.Settings.GroupFile
@@ -80,32 +82,52 @@ func (c *Cluster) provisionServer(node Node, process config.Process, warnings io
 	return config.Write(node.GetConfigPath(), server)
 }
 
-// prepareVolume initializes the volume only the first time, so that a server
-// whose disk was emptied later refuses to start.
-func prepareVolume(node Node, warnings io.Writer) (config.ServerVolume, error) {
-	settings := config.ServerVolume{ExportDirectory: node.GetExportPath(), StateDirectory: node.GetStatePath()}
-	if err := os.MkdirAll(settings.ExportDirectory, 0o755); err != nil {
-		return settings, err
+// prepareVolumes initializes the server's own volume only the first time, so that
+// it never serves from a disk that was emptied later.
+func (c *Cluster) prepareVolumes(node Node, warnings io.Writer) (map[string]config.ServerVolume, error) {
+	volumes, err := c.createExports(node)
+	if err != nil || len(volumes) == 0 {
+		return volumes, err
 	}
-	err := volume.CheckFileSystem(settings.ExportDirectory)
-	if errors.Is(err, volume.ErrUnsafeFileSystem) {
+	if err = volume.CheckFileSystem(node.GetExportPath()); errors.Is(err, volume.ErrUnsafeFileSystem) {
 		fmt.Fprintf(warnings, "warning: %s runs with allow_unsafe_file_system: %v\n", node.GetName(), err)
-		settings.AllowUnsafeFileSystem, err = true, nil
+		for name, settings := range volumes {
+			settings.AllowUnsafeFileSystem = true
+			volumes[name] = settings
+		}
+	} else if err != nil {
+		return nil, err
 	}
-	if err != nil || node.isProvisioned() {
-		return settings, err
+	if node.isProvisioned() {
+		return volumes, nil
 	}
-	root, err := os.Open(settings.ExportDirectory)
+	own := volumes[node.GetVolumeName()]
+	root, err := os.Open(own.ExportDirectory)
 	if err != nil {
-		return settings, err
+		return nil, err
 	}
 	options := volume.Options{
-		ExportDirectory:       settings.ExportDirectory,
-		StateDirectory:        settings.StateDirectory,
-		AllowUnsafeFileSystem: settings.AllowUnsafeFileSystem,
+		ExportDirectory:       own.ExportDirectory,
+		StateDirectory:        own.StateDirectory,
+		AllowUnsafeFileSystem: own.AllowUnsafeFileSystem,
 		Logger:                slog.New(slog.DiscardHandler),
 	}
-	return settings, errors.Join(root.Chmod(os.ModeSticky|0o777), root.Sync(), root.Close(), ignoreError(volume.Initialize(options), os.ErrExist))
+	return volumes, errors.Join(root.Chmod(os.ModeSticky|0o777), root.Sync(), root.Close(), ignoreError(volume.Initialize(options), os.ErrExist))
+}
+
+// createExports returns the node's replicas by volume name, and creates the
+// export directories that a new disk lacks.
+func (c *Cluster) createExports(node Node) (map[string]config.ServerVolume, error) {
+	volumes := map[string]config.ServerVolume{}
+	for _, first := range c.ListFirstPrimaries() {
+		if slices.Contains(c.ListReplicas(first.Index), node) {
+			volumes[first.GetVolumeName()] = node.GetReplicaPaths(first.Index)
+			if err := os.MkdirAll(volumes[first.GetVolumeName()].ExportDirectory, 0o755); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return volumes, nil
 }
 
 func (c *Cluster) provisionClient(node Node, process config.Process) error {
@@ -137,7 +159,16 @@ func (c *Cluster) buildMap(proxies map[string]string) config.ClusterMap {
 	clusterMap := config.ClusterMap{Servers: map[string]config.MapServer{}, Volumes: map[string]config.Route{}}
 	for _, server := range c.ListServers() {
 		clusterMap.Servers[server.GetName()] = config.MapServer{Address: cmp.Or(proxies[server.GetName()], server.GetEndpoint().Address)}
-		clusterMap.Volumes[server.GetVolumeName()] = config.Route{Path: "/" + server.GetVolumeName(), Servers: []string{server.GetName()}}
+		if c.Settings.Replicas > 1 && server.Index < config.CoordinatorCount {
+			clusterMap.Coordinators = append(clusterMap.Coordinators, server.GetName())
+		}
+	}
+	for _, first := range c.ListFirstPrimaries() {
+		route := config.Route{Path: "/" + first.GetVolumeName()}
+		for _, server := range c.ListReplicas(first.Index) {
+			route.Servers = append(route.Servers, server.GetName())
+		}
+		clusterMap.Volumes[first.GetVolumeName()] = route
 	}
 	return clusterMap
 }

@@ -34,7 +34,7 @@ type Settings struct {
 	ImageSize int64           `toml:"image_size"` // in bytes; applies to new images
 	Lease     config.Duration `toml:"lease"`
 	RootHosts []string        `toml:"root_hosts"`
-	// Proxies holds, by client and server name, an address that the client
+	// Proxies holds, by node and server name, an address that the node
 	// connects to instead of the server's own.
 	Proxies map[string]map[string]string `toml:"proxies,omitempty"`
 }
@@ -54,8 +54,10 @@ func (s *Settings) validate() error {
 		return fmt.Errorf("--servers: expected 1 to %d, got %d", maxNodeCount, s.Servers)
 	case s.Clients < 0 || s.Clients > maxNodeCount:
 		return fmt.Errorf("--clients: expected 0 to %d, got %d", maxNodeCount, s.Clients)
-	case s.Replicas != 1:
-		return fmt.Errorf("--replicas: expected 1, got %d: this version has no mirrored volumes", s.Replicas)
+	case s.Replicas < 1 || s.Replicas > config.MaxReplicaCount:
+		return fmt.Errorf("--replicas: expected 1 or 2, got %d", s.Replicas)
+	case s.Replicas > s.Servers:
+		return fmt.Errorf("--replicas %d needs as many --servers, got %d", s.Replicas, s.Servers)
 	case s.Identity != config.IdentityServer && s.Identity != config.IdentityClient:
 		return fmt.Errorf("--identity: expected server or client, got %q", s.Identity)
 	case s.Disk != DiskImage && s.Disk != DiskDirectory:

@@ -167,10 +167,3 @@ func (c *Credentials) Dial(ctx context.Context, server config.Endpoint, delay ti
 	}
 	return connection, nil
 }
-
-// NewDialer returns a function that calls Dial for route's first server.
-func (c *Credentials) NewDialer(route config.Route, delay time.Duration) func(context.Context) (net.Conn, error) {
-	return func(ctx context.Context) (net.Conn, error) {
-		return c.Dial(ctx, config.Endpoint{Name: route.ServerName, Address: route.Server}, delay)
-	}
-}

@@ -279,7 +279,7 @@ func TestInvalidOptionsCreateNothing(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "cluster")
 	for arguments, expected := range map[string]string{
-		"up --replicas 2":          "--replicas: expected 1, got 2",
+		"up --replicas 3":          "--replicas: expected 1 or 2, got 3",
 		"up --servers 0":           "--servers: expected 1 to",
 		"up --clients -1":          "--clients: expected 0 to",
 		"up --identity ldap":       "--identity: expected server or client",

@@ -29,9 +29,10 @@ import (
 )
 
 // Options select a cluster. A zero field means the default of `nelfs cluster
-// up`, except that there is one server.
+// up`, except that an unmirrored cluster has one server.
 type Options struct {
 	Servers    int
+	Replicas   int
 	Clients    int // 2 by default; NoClients for none
 	Identity   string
 	PasswdFile string
@@ -43,6 +44,8 @@ type Options struct {
 	Lease      time.Duration
 	RootHosts  []string // hosts whose root is not squashed; nil means all
 	Proxy      bool     // route each client's connections through a Proxy
+	// ServerProxy routes the connections between servers through a Proxy for each Channel.
+	ServerProxy bool
 }
 
 // NoClients is the value of Options.Clients for a cluster without mounts.
@@ -53,7 +56,7 @@ type Cluster struct {
 	t        testing.TB
 	local    *localcluster.Cluster
 	launcher *launcher
-	proxies  map[[2]int]*Proxy // by client and server index
+	proxies  map[proxyKey]*Proxy
 }
 
 // Start returns once every mount works.
@@ -66,8 +69,12 @@ func Start(t testing.TB, options Options) *Cluster {
 	directory, err = filepath.EvalSymlinks(directory)
 	require.NoError(t, err)
 	c := &Cluster{t: t, local: &localcluster.Cluster{Directory: directory, Settings: options.buildSettings()}}
+	c.proxies, c.local.Settings.Proxies = map[proxyKey]*Proxy{}, map[string]map[string]string{}
 	if options.Proxy {
-		c.startProxies()
+		c.startProxies(c.local.ListClients())
+	}
+	if options.ServerProxy {
+		c.startProxies(c.local.ListServers())
 	}
 	require.NoError(t, config.Write(localcluster.GetSettingsPath(directory), c.local.Settings))
 	c.launcher, err = startLauncher(binary, directory)
@@ -83,7 +90,10 @@ func Start(t testing.TB, options Options) *Cluster {
 
 func (o Options) buildSettings() localcluster.Settings {
 	settings := localcluster.NewSettings()
-	settings.Servers = cmp.Or(o.Servers, 1)
+	if settings.Replicas = cmp.Or(o.Replicas, 1); settings.Replicas == 1 {
+		settings.Servers = 1
+	}
+	settings.Servers = cmp.Or(o.Servers, settings.Servers)
 	settings.Clients = max(0, cmp.Or(o.Clients, settings.Clients))
 	settings.Identity = cmp.Or(o.Identity, settings.Identity)
 	settings.PasswdFile, settings.GroupFile = o.PasswdFile, o.GroupFile
@@ -221,7 +231,8 @@ func (c *Cluster) ResumeNode(node string) {
 	c.sendSignal(node, syscall.SIGCONT)
 }
 
-// StartNode starts a dead node, and returns when it serves.
+// StartNode starts a dead node, and returns when it serves. Mirrored volumes
+// need not have a primary by then; see WaitForSync.
 func (c *Cluster) StartNode(node string) {
 	c.t.Helper()
 	require.NoError(c.t, c.TryStartNode(node))
@@ -229,7 +240,7 @@ func (c *Cluster) StartNode(node string) {
 
 // TryStartNode is StartNode for a node that may refuse to start. The error
 // includes the node's output.
-func (c *Cluster) TryStartNode(node string) error { return c.launcher.run("start", node) }
+func (c *Cluster) TryStartNode(node string) error { return c.launcher.run("start", "--no-wait "+node) }
 
 // CutPower kills a server and discards its unsynced writes. Afterwards its disk
 // is mounted and its process is dead. Hold no file open below GetExportPath or
@@ -255,13 +266,31 @@ func (c *Cluster) Up() {
 // certificate issued to host. It applies Options.Delay and uses no Proxy.
 func (c *Cluster) NewDialer(host string, server int) func(context.Context) (net.Conn, error) {
 	c.t.Helper()
+	credentials := c.loadCredentials(host)
+	return func(ctx context.Context) (net.Conn, error) {
+		return credentials.Dial(ctx, c.local.ListServers()[server].GetEndpoint(), c.local.Settings.Delay.Duration)
+	}
+}
+
+// NewVolumeDialer is NewDialer for whichever server is the volume's primary.
+func (c *Cluster) NewVolumeDialer(host string, volume int) func(context.Context) (net.Conn, error) {
+	c.t.Helper()
+	clusterMap, err := config.LoadClusterMap(c.local.GetMapPath())
+	require.NoError(c.t, err)
+	return c.loadCredentials(host).NewDialer(clusterMap.Volumes[c.getVolumeName(volume)], c.local.Settings.Delay.Duration)
+}
+
+func (c *Cluster) getVolumeName(volume int) string {
+	return c.local.ListServers()[volume].GetVolumeName()
+}
+
+func (c *Cluster) loadCredentials(host string) *pki.Credentials {
+	c.t.Helper()
 	authority := c.GetAuthority()
 	if err := authority.Issue(pki.RoleClient, host); !errors.Is(err, os.ErrExist) {
 		require.NoError(c.t, err)
 	}
 	credentials, err := pki.LoadCredentials(config.Source{}, authority.GetFiles(pki.RoleClient, host), pki.RoleClient)
 	require.NoError(c.t, err)
-	return func(ctx context.Context) (net.Conn, error) {
-		return credentials.Dial(ctx, c.local.ListServers()[server].GetEndpoint(), c.local.Settings.Delay.Duration)
-	}
+	return credentials
 }

@@ -47,15 +47,16 @@ func GetBinaryPath(t testing.TB) string {
 	return path
 }
 
-// launcherScript runs one `nelfs cluster` command per input line, and ends each
+// launcherScript runs nelfs with the quoted arguments of each input line, and ends each
 // command's output with a NUL and its exit status. At the end of input it
 // removes the cluster.
 const launcherScript = `
 trap : PIPE
 directory=$2
 ln "$1" "$directory/nelfs" 2>/dev/null || cp "$1" "$directory/nelfs"
-while read -r command node; do
-	output=$("$directory/nelfs" cluster "$command" --dir "$directory" $node 2>&1 </dev/null)
+while read -r arguments; do
+	eval "set -- $arguments"
+	output=$("$directory/nelfs" "$@" 2>&1 </dev/null)
 	printf '%s\0%s\n' "$output" "$?"
 done
 "$directory/nelfs" cluster down --dir "$directory" && rm -rf --one-file-system "$directory"
@@ -66,10 +67,11 @@ done
 // And a child of the test process would inherit descriptors on the mounts, whose
 // close at exec can block on the very node that the child is to start.
 type launcher struct {
-	command *exec.Cmd
-	mutex   sync.Mutex // held for one exchange on input and output
-	input   io.WriteCloser
-	output  *bufio.Reader
+	directory string
+	command   *exec.Cmd
+	mutex     sync.Mutex // held for one exchange on input and output
+	input     io.WriteCloser
+	output    *bufio.Reader
 }
 
 func startLauncher(binary, directory string) (*launcher, error) {
@@ -82,22 +84,28 @@ func startLauncher(binary, directory string) (*launcher, error) {
 	if err := errors.Join(inputError, outputError); err != nil {
 		return nil, err
 	}
-	return &launcher{command: command, input: input, output: bufio.NewReader(output)}, command.Start()
+	return &launcher{directory: directory, command: command, input: input, output: bufio.NewReader(output)}, command.Start()
 }
 
-// run executes `nelfs cluster COMMAND --dir DIR [NODE]`.
-func (l *launcher) run(command, node string) error {
+// run executes `nelfs cluster COMMAND --dir DIR [ARGUMENTS]`.
+func (l *launcher) run(command, arguments string) error {
+	_, err := l.runNelfs(append([]string{"cluster", command, "--dir", l.directory}, strings.Fields(arguments)...)...)
+	return err
+}
+
+func (l *launcher) runNelfs(arguments ...string) (string, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if _, err := fmt.Fprintln(l.input, command, node); err != nil {
-		return err
+	if _, err := fmt.Fprintf(l.input, "'%s'\n", strings.Join(arguments, "' '")); err != nil {
+		return "", err
 	}
 	output, outputError := l.output.ReadString(0)
 	status, statusError := l.output.ReadString('\n')
+	output = strings.TrimSuffix(output, "\x00")
 	if err := errors.Join(outputError, statusError); err != nil || status == "0\n" {
-		return err
+		return output, err
 	}
-	return fmt.Errorf("nelfs cluster %s %s: exit status %s%s", command, node, status, strings.TrimSuffix(output, "\x00"))
+	return output, fmt.Errorf("nelfs %s: exit status %s%s", strings.Join(arguments, " "), status, output)
 }
 
 // close returns once the cluster's directory is removed.

@@ -1,19 +1,22 @@
 package testcluster
 
 import (
+	"bytes"
+	"io"
 	"net"
 	"sync"
 
 	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/internal/localcluster"
 )
 
-// Proxy relays the TCP connections from one client to one server, and injects
+// Proxy relays the TCP connections from one node to one server, and injects
 // network faults into them. It runs in the test process, so start programs with
 // `sh -c 'cd DIRECTORY && exec ...'`: exec.Cmd.Dir on a proxied mount makes file
 // calls during vfork, when a garbage collection would stop the proxy.
 type Proxy struct {
-	listener net.Listener
-	target   string
+	target string
 
 	mutex   sync.Mutex
 	changed sync.Cond // signals a change of blocked or links
@@ -27,45 +30,113 @@ type link [2]*net.TCPConn
 
 const directionToServer, directionToClient = 0, 1
 
-func (c *Cluster) startProxies() {
-	c.proxies, c.local.Settings.Proxies = map[[2]int]*Proxy{}, map[string]map[string]string{}
-	for _, client := range c.local.ListClients() {
+// Channel is one kind of traffic between two servers.
+type Channel int
+
+// A client's traffic is not divided, and counts as the first.
+const (
+	ChannelReplication Channel = iota
+	ChannelEtcd
+)
+
+type proxyKey struct {
+	source  string // the node that dials
+	server  int
+	channel Channel
+}
+
+func (c *Cluster) startProxies(sources []localcluster.Node) {
+	for _, source := range sources {
 		addresses := map[string]string{}
 		for _, server := range c.local.ListServers() {
-			proxy, err := startProxy(server.GetEndpoint().Address)
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(c.t, err)
-			c.t.Cleanup(proxy.close)
-			c.proxies[[2]int{client.Index, server.Index}], addresses[server.GetName()] = proxy, proxy.listener.Addr().String()
+			var channels [2]*Proxy
+			for channel := range channels {
+				proxy := &Proxy{target: server.GetEndpoint().Address, links: map[*link]bool{}}
+				proxy.changed.L = &proxy.mutex
+				c.t.Cleanup(proxy.ResetConnections)
+				channels[channel], c.proxies[proxyKey{source.GetName(), server.Index, Channel(channel)}] = proxy, proxy
+			}
+			c.t.Cleanup(func() { listener.Close() })
+			go acceptConnections(listener, channels)
+			addresses[server.GetName()] = listener.Addr().String()
 		}
-		c.local.Settings.Proxies[client.GetName()] = addresses
+		c.local.Settings.Proxies[source.GetName()] = addresses
+	}
+}
+
+// acceptConnections tells the channel from the ClientHello, whose ALPN is not encrypted.
+func acceptConnections(listener net.Listener, channels [2]*Proxy) {
+	for {
+		source, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			hello := make([]byte, 16<<10)
+			size, _ := source.Read(hello) // The relay's next read fails too.
+			channel := ChannelReplication
+			if bytes.Contains(hello[:size], []byte("nelfs-etcd")) {
+				channel = ChannelEtcd
+			}
+			channels[channel].relayConnection(source.(*net.TCPConn), hello[:size])
+		}()
 	}
 }
 
 // GetProxy returns the proxy between a client and a server. It needs Options.Proxy.
 func (c *Cluster) GetProxy(client, server int) *Proxy {
 	c.t.Helper()
-	proxy := c.proxies[[2]int{client, server}]
+	proxy := c.proxies[proxyKey{source: c.local.ListClients()[client].GetName(), server: server}]
 	require.NotNil(c.t, proxy, "no proxy from client %d to server %d: set Options.Proxy", client, server)
 	return proxy
 }
 
-func startProxy(target string) (*Proxy, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
+// GetServerProxy returns the proxy of the connections that server from dials. The
+// standby dials the primary. It needs Options.ServerProxy.
+func (c *Cluster) GetServerProxy(from, to int, channel Channel) *Proxy {
+	c.t.Helper()
+	proxy := c.proxies[proxyKey{c.local.ListServers()[from].GetName(), to, channel}]
+	require.NotNil(c.t, proxy, "no proxy from server %d to server %d: set Options.ServerProxy", from, to)
+	return proxy
+}
+
+// SetServersBlocked holds back everything that server from sends to server to,
+// whichever of them dialed, on the given channels or else on both.
+func (c *Cluster) SetServersBlocked(from, to int, isBlocked bool, channels ...Channel) {
+	c.t.Helper()
+	if len(channels) == 0 {
+		channels = []Channel{ChannelReplication, ChannelEtcd}
 	}
-	proxy := &Proxy{listener: listener, target: target, links: map[*link]bool{}}
-	proxy.changed.L = &proxy.mutex
-	go func() {
-		for {
-			client, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go proxy.relayConnection(client.(*net.TCPConn))
+	for _, channel := range channels {
+		c.GetServerProxy(from, to, channel).setDirectionBlocked(directionToServer, isBlocked)
+		c.GetServerProxy(to, from, channel).setDirectionBlocked(directionToClient, isBlocked)
+	}
+}
+
+// IsolateServer blocks both directions between server and all other servers and,
+// with Options.Proxy, all clients. Administrators' commands still reach it.
+func (c *Cluster) IsolateServer(server int, isIsolated bool) {
+	c.t.Helper()
+	for other := range c.local.ListServers() {
+		if other != server {
+			c.SetServersBlocked(server, other, isIsolated)
+			c.SetServersBlocked(other, server, isIsolated)
 		}
-	}()
-	return proxy, nil
+	}
+	for _, client := range c.local.ListClients() {
+		if proxy := c.proxies[proxyKey{source: client.GetName(), server: server}]; proxy != nil {
+			proxy.SetBlocked(isIsolated, isIsolated)
+		}
+	}
+}
+
+func (p *Proxy) setDirectionBlocked(direction int, isBlocked bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.blocked[direction] = isBlocked
+	p.changed.Broadcast()
 }
 
 // SetBlocked holds back data and end-of-stream in the given directions, on
@@ -93,12 +164,7 @@ func (p *Proxy) ResetConnections() {
 	p.changed.Broadcast()
 }
 
-func (p *Proxy) close() {
-	p.listener.Close()
-	p.ResetConnections()
-}
-
-func (p *Proxy) relayConnection(client *net.TCPConn) {
+func (p *Proxy) relayConnection(client *net.TCPConn, received []byte) {
 	defer client.Close()
 	server, err := net.Dial("tcp", p.target)
 	if err != nil {
@@ -111,16 +177,18 @@ func (p *Proxy) relayConnection(client *net.TCPConn) {
 	p.mutex.Unlock()
 
 	var group sync.WaitGroup
-	group.Go(func() { p.relayDirection(sockets, directionToServer) })
-	p.relayDirection(sockets, directionToClient)
+	group.Go(func() {
+		p.relayDirection(sockets, directionToServer, io.MultiReader(bytes.NewReader(received), client))
+	})
+	p.relayDirection(sockets, directionToClient, server)
 	group.Wait()
 	p.mutex.Lock()
 	delete(p.links, sockets)
 	p.mutex.Unlock()
 }
 
-func (p *Proxy) relayDirection(sockets *link, direction int) {
-	source, destination := sockets[direction], sockets[1-direction]
+func (p *Proxy) relayDirection(sockets *link, direction int, source io.Reader) {
+	destination := sockets[1-direction]
 	buffer := make([]byte, 64<<10)
 	for {
 		count, readError := source.Read(buffer)

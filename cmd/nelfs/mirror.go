@@ -1,0 +1,224 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"nelmark.example/nelfs/internal/control"
+	"nelmark.example/nelfs/internal/failover"
+	"nelmark.example/nelfs/internal/failover/replica"
+	"nelmark.example/nelfs/internal/provision"
+)
+
+// switchTimeout bounds each wait of a command that expects no copying.
+const switchTimeout = 15 * time.Second
+
+func init() {
+	group := addCommandGroup("volume", "Add, remove and administer volumes")
+	addAdminCommand(group, "switch NAME [SERVER]", "Make a volume's standby its primary; with SERVER, only if that is not the primary already", 0,
+		func(admin administrator, arguments []string) error {
+			return admin.switchPrimary(arguments[0], append(arguments, "")[1])
+		}).Args = cobra.RangeArgs(1, 2)
+
+	addAdminCommand(group, "wait-sync [NAME]", "Show the progress until a volume's standby, or every standby and coordinator, is in sync", 0,
+		func(admin administrator, arguments []string) (err error) {
+			if len(arguments) > 0 {
+				_, err = admin.waitForSync(admin.ctx, arguments[0])
+			} else {
+				_, err = failover.WaitForSurvey(admin.ctx, admin.NewClient(), slices.Collect(maps.Keys(admin.GetMap().Servers)), os.Stdout, failover.Survey.CheckAll)
+			}
+			return err
+		}).Args = cobra.MaximumNArgs(1)
+
+	addAdminCommand(group, "compare NAME", "Verify that a volume's two replicas are identical, while it is in use", 1,
+		func(admin administrator, arguments []string) error { return admin.compareReplicas(arguments[0]) })
+
+	var acceptsLoss bool
+	addAdminCommand(group, "force-primary NAME SERVER", "Serve a volume from a stale replica, or after etcd has lost its record", 2,
+		func(admin administrator, arguments []string) error {
+			return admin.forcePrimary(arguments[0], arguments[1], acceptsLoss)
+		}).Flags().BoolVar(&acceptsLoss, "accept-data-loss", false, "discard the calls that this replica lacks, and end every session")
+
+	addAdminCommand(group, "remove-replica NAME SERVER", "Stop mirroring a volume on a server, switching away from it if needed; its files stay", 2,
+		func(admin administrator, arguments []string) error {
+			return admin.retireReplica(arguments[0], arguments[1])
+		})
+
+	var template provision.Replica
+	addReplicaFlags(addAdminCommand(group, "move NAME SERVER:/DIRECTORY", "Move an unmirrored volume to another server while it is in use", 2,
+		func(admin administrator, arguments []string) error {
+			return admin.moveVolume(template, arguments[0], arguments[1])
+		}), &template)
+
+	addAdminCommand(addCommandGroup("coordinator", "Administer the etcd cluster that decides on failover"), "recover SERVER",
+		"Continue etcd from one coordinator, after the other two have lost their disks for good", 1,
+		func(admin administrator, arguments []string) error {
+			if !slices.Contains(admin.GetMap().Coordinators, arguments[0]) {
+				return fmt.Errorf("SERVER: expected one of the coordinators %v, got %q", admin.GetMap().Coordinators, arguments[0])
+			}
+			return admin.callServer(admin.ctx, arguments[0], failover.RecoverRoute, nil, nil)
+		})
+}
+
+func (a administrator) callServer(ctx context.Context, server, route string, input, output any) error {
+	return a.NewClient().Call(ctx, a.GetMap().GetEndpoint(server), route, input, output)
+}
+
+// listReplicas returns the two servers of a mirrored volume, which must include server unless that is empty.
+func (a administrator) listReplicas(volume, server string) ([]string, error) {
+	switch servers := a.GetMap().Volumes[volume].Servers; {
+	case len(servers) == 0:
+		return nil, fmt.Errorf("there is no volume %q; see `nelfs volume list`", volume)
+	case len(servers) == 1:
+		return nil, fmt.Errorf("volume %q is not mirrored; see `nelfs volume add-replica`", volume)
+	case server != "" && !slices.Contains(servers, server):
+		return nil, fmt.Errorf("volume %q is on %v, not on %q", volume, servers, server)
+	default:
+		return servers, nil
+	}
+}
+
+// waitForSync returns the status of the primary.
+func (a administrator) waitForSync(ctx context.Context, volume string) (failover.Status, error) {
+	servers, err := a.listReplicas(volume, "")
+	if err != nil {
+		return failover.Status{}, err
+	}
+	survey, err := failover.WaitForSurvey(ctx, a.NewClient(), servers, os.Stdout, func(survey failover.Survey) error { return survey.CheckSync(volume) })
+	_, status, _ := survey.FindPrimary(volume) // CheckSync has the same error.
+	return status, err
+}
+
+// waitForPrimary waits until server serves the volume in at least minEpoch.
+func (a administrator) waitForPrimary(volume, server string, minEpoch uint64) error {
+	ctx, cancel := context.WithTimeout(a.ctx, switchTimeout)
+	defer cancel()
+	_, err := failover.WaitForSurvey(ctx, a.NewClient(), []string{server}, io.Discard, func(survey failover.Survey) error {
+		if status := survey.Servers[server].Volumes[volume]; status.Role != failover.RolePrimary || status.Epoch < minEpoch {
+			return errors.Join(survey.Errors[server], fmt.Errorf("%s has not become the primary of %s; it is %v", server, volume, status))
+		}
+		return nil
+	})
+	if err == nil {
+		fmt.Printf("%s is the primary of %s.\n", server, volume)
+	}
+	return err
+}
+
+// switchPrimary makes target the primary, or the standby if target is empty.
+func (a administrator) switchPrimary(volume, target string) error {
+	servers, err := a.listReplicas(volume, target)
+	if err != nil {
+		return err
+	}
+	if primary, status, err := failover.TakeSurvey(a.ctx, a.NewClient(), servers).FindPrimary(volume); err == nil && primary == target && status.Error == "" {
+		return a.waitForPrimary(volume, target, 0)
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, switchTimeout)
+	defer cancel()
+	primary, err := a.waitForSync(ctx, volume)
+	if err != nil {
+		return err
+	} else if target != "" && primary.Peer != target {
+		return a.waitForPrimary(volume, target, 0)
+	}
+	if err := a.callServer(a.ctx, getOther(servers, primary.Peer), failover.SwitchRoute, volume, nil); err != nil {
+		return err
+	}
+	return a.waitForPrimary(volume, primary.Peer, primary.Epoch+1)
+}
+
+func getOther(pair []string, server string) string { return pair[1-slices.Index(pair, server)] }
+
+func (a administrator) compareReplicas(volume string) error {
+	ctx, cancel := context.WithTimeout(a.ctx, switchTimeout)
+	defer cancel()
+	primary, err := a.waitForSync(ctx, volume)
+	if err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(a.ctx, math.MaxInt64) // It reads both trees in full.
+	defer cancel()
+	var report replica.Report
+	if err := a.callServer(ctx, primary.Peer, failover.CompareRoute, volume, &report); err != nil {
+		return err
+	}
+	for _, difference := range report.Differences {
+		fmt.Println(difference)
+	}
+	if len(report.Differences) > 0 {
+		return fmt.Errorf("the replicas of %s differ; see docs/mirroring.md", volume)
+	}
+	fmt.Printf("The replicas of %s are identical: %d files and %d bytes.\n", volume, report.FileCount, report.ByteCount)
+	if report.BusyCount > 0 {
+		fmt.Printf("%d files kept changing, and were not compared.\n", report.BusyCount)
+	}
+	return nil
+}
+
+func (a administrator) forcePrimary(volume, server string, acceptsLoss bool) error {
+	servers, err := a.listReplicas(volume, server)
+	if err != nil {
+		return err
+	}
+	survey, other := failover.TakeSurvey(a.ctx, a.NewClient(), servers), getOther(servers, server)
+	own, others := survey.Servers[server].Volumes[volume], survey.Servers[other].Volumes[volume]
+	switch {
+	case survey.Errors[server] != nil:
+		return survey.Errors[server]
+	case others.Role == failover.RolePrimary && (own.Role != failover.RolePrimary || others.Epoch >= own.Epoch):
+		return fmt.Errorf("%s serves %s; use `nelfs volume switch`, or stop that server first", other, volume)
+	case own.Role == failover.RolePrimary:
+	case own.IsInSync || others.IsInSync:
+		return fmt.Errorf("%s has an in-sync replica, which takes over by itself once etcd has a majority", volume)
+	case !acceptsLoss:
+		return fmt.Errorf("the replica on %s may lack acknowledged calls, and the one on %s will be overwritten with it; "+
+			"make sure that %[2]s is not serving, and repeat this with --accept-data-loss", server, other)
+	}
+	if err := a.callServer(a.ctx, server, failover.ForceRoute, volume, nil); err != nil {
+		return err
+	}
+	return a.waitForPrimary(volume, server, own.Epoch+1)
+}
+
+// retireReplica removes the replica on server once the other one is the primary.
+func (a administrator) retireReplica(volume, server string) error {
+	servers, err := a.listReplicas(volume, server)
+	if err == nil {
+		err = a.switchPrimary(volume, getOther(servers, server))
+	}
+	if err != nil {
+		return err
+	}
+	return a.removeReplicas(volume, server)
+}
+
+// moveVolume continues where an interrupted move has stopped.
+func (a administrator) moveVolume(template provision.Replica, volume, location string) error {
+	target, _, err := provision.ParseLocation(location)
+	if err != nil {
+		return err
+	}
+	if servers := a.GetMap().Volumes[volume].Servers; len(servers) < 2 {
+		err = a.addStandby(template, volume, location)
+	} else if servers[1] != target {
+		err = fmt.Errorf("volume %q is mirrored; move a replica with `nelfs volume remove-replica` and `add-replica`", volume)
+	}
+	if err != nil {
+		return err
+	}
+	time.Sleep(control.PropagationDelay) // Mounts must know the new server.
+	if _, err := a.waitForSync(a.ctx, volume); err != nil {
+		return err
+	}
+	return a.retireReplica(volume, a.GetMap().Volumes[volume].Servers[0])
+}

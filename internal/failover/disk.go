@@ -1,0 +1,70 @@
+package failover
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/failover/replica"
+	"nelmark.example/nelfs/internal/server"
+	"nelmark.example/nelfs/internal/volume"
+)
+
+const markerName = "mirrored"
+
+// Disk is the Storage of a real volume.
+type Disk struct {
+	Name    string
+	Options volume.Options
+	Server  *server.Server
+	// CatchUpRate is in bytes per second; zero selects the default.
+	CatchUpRate int64
+}
+
+// Open implements Storage.
+func (d Disk) Open() (Volume, error) {
+	opened, err := volume.Open(d.Options)
+	return diskVolume{opened, d}, err
+}
+
+// OpenStandby implements Storage.
+func (d Disk) OpenStandby() (Standby, error) {
+	return nil, errors.New("this version has no mirrored volumes")
+}
+
+// AcceptRollback implements Storage.
+func (d Disk) AcceptRollback() error { return volume.AcceptRollback(d.Options) }
+
+// Detach implements Storage.
+func (d Disk) Detach(cause error) { d.Server.Detach(d.Name, cause) }
+
+// ReadMarker implements Storage.
+func (d Disk) ReadMarker() (string, error) {
+	key, err := os.ReadFile(filepath.Join(d.Options.StateDirectory, markerName))
+	if errors.Is(err, os.ErrNotExist) {
+		return "", nil
+	}
+	return string(key), err
+}
+
+// WriteMarker implements Storage. It needs no free space if the marker is unchanged.
+func (d Disk) WriteMarker(key string) error {
+	if current, err := d.ReadMarker(); err != nil || current == key {
+		return err
+	}
+	return config.ReplaceFile(filepath.Join(d.Options.StateDirectory, markerName), []byte(key), 0o600)
+}
+
+type diskVolume struct {
+	*volume.Volume
+	disk Disk
+}
+
+func (v diskVolume) Attach() { v.disk.Server.Attach(v.disk.Name, v.Volume) }
+
+func (v diskVolume) GetReplicaID() uint64 { panic("this version has no mirrored volumes") }
+func (v diskVolume) Fail(error) error     { panic("this version has no mirrored volumes") }
+func (v diskVolume) NewPrimary(replica.Membership) Primary {
+	panic("this version has no mirrored volumes")
+}
