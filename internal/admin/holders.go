@@ -69,7 +69,7 @@ func indexSessions(served servedVolume) map[uint64]volume.SessionState {
 // addLocks adds the volume's locks that isSelected accepts.
 func (l *LockList) addLocks(served servedVolume, isSelected func(filelock.Held, Mount) bool) {
 	held, waiting := served.Volume.ListLocks()
-	sessions, limit := indexSessions(served), len(l.Locks)+maxLockCount
+	sessions, findPath, limit := indexSessions(served), served.Volume.NewPathFinder(), len(l.Locks)+maxLockCount
 	for index, listed := range slices.Concat(held, waiting) {
 		owner, exists := sessions[listed.Session]
 		if !exists || !isSelected(listed, describeMount(owner.Session)) {
@@ -80,7 +80,7 @@ func (l *LockList) addLocks(served servedVolume, isSelected func(filelock.Held, 
 			continue
 		}
 		l.Locks = append(l.Locks, Lock{
-			Mount: describeMount(owner.Session), Volume: served.Name, Path: metrics.EscapeName(served.Volume.FindPath(listed.File)), PID: listed.Lock.PID,
+			Mount: describeMount(owner.Session), Volume: served.Name, Path: metrics.EscapeName(findPath(listed.File)), PID: listed.Lock.PID,
 			Family: [...]string{protocol.PosixLock: "posix", protocol.OpenFileLock: "ofd", protocol.FlockLock: "flock"}[listed.Lock.Family],
 			Type:   [...]string{protocol.ReadLock: "read", protocol.WriteLock: "write"}[listed.Lock.Type],
 			Range:  formatRange(listed.Lock), IsWaiting: index >= len(held),

@@ -189,7 +189,7 @@ func watchCalls(ctx context.Context, served servedVolume, query *TopQuery) *volu
 // sampleVolume returns a Top whose paths are relative to the volume.
 func sampleVolume(ctx context.Context, served servedVolume, query *TopQuery) Top {
 	sample := watchCalls(ctx, served, query)
-	users, paths, basePaths := tally[string]{}, tally[string]{}, map[protocol.FileID]string{}
+	users, paths, findPath := tally[string]{}, tally[string]{}, served.Volume.NewPathFinder()
 	for uid, load := range sample.users {
 		if uid == otherUID {
 			users.add(otherName, load)
@@ -198,12 +198,7 @@ func sampleVolume(ctx context.Context, served servedVolume, query *TopQuery) Top
 		}
 	}
 	for location, load := range sample.locations {
-		base, isKnown := basePaths[location.base]
-		if !isKnown {
-			base = served.Volume.FindPath(location.base)
-			basePaths[location.base] = base
-		}
-		name := path.Join(base, location.path)
+		name := path.Join(findPath(location.base), location.path)
 		if components := strings.SplitN(name, "/", query.Depth+1); query.Depth > 0 && len(components) > query.Depth {
 			name = path.Join(components[:query.Depth]...)
 		}

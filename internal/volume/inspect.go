@@ -122,21 +122,27 @@ func (v *Volume) FindFile(path string) (id protocol.FileID, err error) {
 	return file.ID, nil
 }
 
-// FindPath returns one of the file's paths below the root. If it has none that
-// the kernel's name cache knows, the result gives its inode number.
-func (v *Volume) FindPath(id protocol.FileID) string {
-	if id == (protocol.FileID{}) || id == v.tree.Root {
-		return ""
-	}
+// NewPathFinder returns a function that gives one of a file's paths below the
+// root, and remembers it. If the kernel's name cache has none, the result has the
+// inode number instead.
+func (v *Volume) NewPathFinder() func(protocol.FileID) string {
 	root, _ := v.readKernelPath(v.tree.Root)
-	path, err := v.readKernelPath(id)
-	if relative, relativeErr := filepath.Rel(root, path); cmp.Or(err, relativeErr) == nil && filepath.IsLocal(relative) {
-		return relative
+	paths := map[protocol.FileID]string{{}: "", v.tree.Root: ""}
+	return func(id protocol.FileID) string {
+		if path, isKnown := paths[id]; isKnown {
+			return path
+		}
+		path, err := v.readKernelPath(id)
+		switch relative, relativeErr := filepath.Rel(root, path); {
+		case err != nil || v.orphans.Contains(id) && !filepath.IsLocal(relative):
+			paths[id] = fmt.Sprintf("<deleted inode %d>", id.Inode)
+		case relativeErr != nil || !filepath.IsLocal(relative):
+			paths[id] = fmt.Sprintf("<inode %d>", id.Inode)
+		default:
+			paths[id] = relative
+		}
+		return paths[id]
 	}
-	if err != nil || v.orphans.Contains(id) {
-		return fmt.Sprintf("<deleted inode %d>", id.Inode)
-	}
-	return fmt.Sprintf("<inode %d>", id.Inode)
 }
 
 func (v *Volume) readKernelPath(id protocol.FileID) (string, error) {
