@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -196,7 +197,11 @@ func TestKilledClientLeaksNothing(t *testing.T) {
 	const restartCount, jobCount = 20, 8
 	cluster := testcluster.Start(t, testcluster.Options{})
 	countDescriptors := func() int {
-		return len(workload.MustGet(os.ReadDir(fmt.Sprintf("/proc/%d/fd", cluster.GetPID(server)))))
+		links := workload.MustGet(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", cluster.GetPID(server))))
+		return len(slices.DeleteFunc(links, func(link string) bool {
+			target, _ := os.Readlink(link)
+			return target == "/proc/loadavg" // internal/spin opens it at its first use
+		}))
 	}
 	initialDescriptorCount := countDescriptors()
 	for restart := range restartCount {

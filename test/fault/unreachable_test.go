@@ -1,13 +1,11 @@
 package fault_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,26 +47,8 @@ var outages = map[string]outage{
 	"partition":      newPartition(true, true),
 	"requests-lost":  newPartition(true, false),
 	"replies-lost":   newPartition(false, true),
-	"hung-disk":      {allowsReads: true, begin: freezeDisk},
+	"hung-disk":      {allowsReads: true, begin: func(_ *testing.T, cluster *testcluster.Cluster) func() { return cluster.FreezeDisk(0) }},
 	"hung-disk-cuts": {allowsReads: true, begin: freezeDiskAndCutConnections},
-}
-
-// freezeDisk blocks every write to the server's disk image.
-func freezeDisk(t *testing.T, cluster *testcluster.Cluster) (thaw func()) {
-	const ioctlFreeze, ioctlThaw = 0xc0045877, 0xc0045878 // FIFREEZE and FITHAW
-	export := workload.MustGet(os.Open(cluster.GetExportPath(0)))
-	var stat unix.Stat_t
-	require.NoError(t, unix.Fstat(int(export.Fd()), &stat))
-	image, err := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/loop/backing_file", unix.Major(stat.Dev), unix.Minor(stat.Dev)))
-	require.NoError(t, err, "only a loop device may be frozen")
-	require.True(t, strings.HasPrefix(export.Name(), filepath.Dir(string(image))+"/"), "%s is not the server's image", image)
-
-	require.NoError(t, unix.IoctlSetInt(int(export.Fd()), ioctlFreeze, 0))
-	thaw = sync.OnceFunc(func() {
-		assert.NoError(t, errors.Join(unix.IoctlSetInt(int(export.Fd()), ioctlThaw, 0), export.Close()))
-	})
-	t.Cleanup(thaw)
-	return thaw
 }
 
 // freezeDiskAndCutConnections makes the client retransmit to a server that
@@ -78,7 +58,7 @@ func freezeDiskAndCutConnections(t *testing.T, cluster *testcluster.Cluster) (th
 		timer := time.AfterFunc(delay, cluster.GetProxy(0, 0).ResetConnections)
 		t.Cleanup(func() { timer.Stop() })
 	}
-	return freezeDisk(t, cluster)
+	return cluster.FreezeDisk(0)
 }
 
 // waveDelays are the times, from the start of the outage, at which a set of
