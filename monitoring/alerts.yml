@@ -75,6 +75,45 @@ groups:
           summary: Volume {{ $labels.volume }} has {{ $value | humanizePercentage }} of its bytes or inodes free.
           remedy: Delete files or grow the file system. Unlinked files take space until their last close.
 
+      - alert: NelfsVolumeFailed
+        expr: nelfs_server_role{role="failed"}
+        labels: {severity: critical}
+        annotations:
+          summary: Volume {{ $labels.volume }} has stopped on {{ $labels.instance }}.
+          remedy: "`nelfs status` gives the cause. Repair it, and the server opens the volume again."
+
+      - alert: NelfsNoPrimary
+        expr: count by (volume) (nelfs_server_role) unless count by (volume) (nelfs_server_role{role=~"primary|unmirrored"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No server serves volume {{ $labels.volume }}.
+          remedy: Run `nelfs status`. Start the server that has the current copy, and a majority of the coordinators.
+
+      - alert: NelfsMirrorDegraded
+        expr: nelfs_server_standby_in_sync == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Volume {{ $labels.volume }} has no standby that could take over from {{ $labels.instance }}.
+          remedy: Start its other server, and watch it catch up with `nelfs volume wait-sync`.
+
+      - alert: NelfsReplicationLag
+        expr: nelfs_server_replication_lag_seconds > 1 and nelfs_server_standby_in_sync == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The standby of volume {{ $labels.volume }} is {{ $value | humanizeDuration }} behind.
+          remedy: Check the standby's disk, and the network between the two servers.
+
+      - alert: NelfsCoordinatorWithoutLeader
+        expr: nelfs_server_coordinator_has_leader == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: etcd on {{ $labels.instance }} has no leader, so no standby can take over.
+          remedy: Start a majority of the coordinators, which `nelfs status` lists.
+
       - alert: NelfsCertificateExpiring
         expr: nelfs_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

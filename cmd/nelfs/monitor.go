@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/control"
 	"nelmark.example/nelfs/internal/doctor"
 	"nelmark.example/nelfs/internal/exporter"
+	"nelmark.example/nelfs/internal/failover"
 	"nelmark.example/nelfs/internal/pki"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/trace"
@@ -27,7 +28,7 @@ func startMountMonitoring(ctx context.Context, mountpoint string, process config
 }
 
 // startServerMonitoring serves metrics and the administrators' requests until ctx ends.
-func startServerMonitoring(ctx context.Context, settings *config.Server, credentials *pki.Credentials, routes *control.Server, service *server.Server, logger *slog.Logger) {
+func startServerMonitoring(ctx context.Context, settings *config.Server, credentials *pki.Credentials, routes *control.Server, service *server.Server, getMirrors func() failover.ServerStatus, logger *slog.Logger) {
 	diagnose := func() []doctor.Finding {
 		var clusterMap config.ClusterMap
 		if routes.Follower != nil {
@@ -35,8 +36,8 @@ func startServerMonitoring(ctx context.Context, settings *config.Server, credent
 		}
 		return append(diagnoseServer(settings, credentials.GetName(), clusterMap), doctor.CheckClock(), doctor.CheckCertificate(credentials.GetCertificate(), settings.TLS.Key))
 	}
-	(&admin.Service{ListVolumes: service.ListVolumes, GetCertificate: credentials.GetCertificate, Diagnose: diagnose}).Register(routes)
-	startExporter(ctx, settings.Process, exporter.Server{ListVolumes: service.ListVolumes}, credentials, logger)
+	(&admin.Service{ListVolumes: service.ListVolumes, GetMirrors: getMirrors, GetCertificate: credentials.GetCertificate, Diagnose: diagnose}).Register(routes)
+	startExporter(ctx, settings.Process, exporter.Server{ListVolumes: service.ListVolumes, GetMirrors: getMirrors}, credentials, logger)
 }
 
 func startExporter(ctx context.Context, process config.Process, source exporter.Source, credentials *pki.Credentials, logger *slog.Logger) {

@@ -66,9 +66,9 @@ func runServer(ctx context.Context, configPath string) error {
 		etcd.Configure(clusterMap)
 		manager.Configure(settings.ListVolumes(credentials.GetName(), clusterMap), clusterMap)
 	}
+	// Before configure, so that a long recovery does not look like a dead process.
+	startServerMonitoring(ctx, settings, credentials, controlServer, service, failover.Register(controlServer, manager, etcd), logger)
 	configure(settings.ClusterMap)
-	failover.Register(controlServer, manager, etcd)
-	startServerMonitoring(ctx, settings, credentials, controlServer, service, logger)
 
 	ctx, cancel := context.WithCancel(ctx)
 	var following sync.WaitGroup

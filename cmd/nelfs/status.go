@@ -69,11 +69,11 @@ func writeStatus(status *admin.Status) {
 			okCount++
 		}
 		if volume.State == admin.StateUnavailable {
-			return []any{volume.Name, volume.Path, volume.State, "-", "-", "-", "-", "-", strings.Join(replicas, ", ")}
+			return []any{volume.Name, volume.Path, volume.State, "-", "-", "-", "-", "-", strings.Join(replicas, "; ")}
 		}
 		return []any{
 			volume.Name, volume.Path, volume.State, fmt.Sprintf("%d/%d", volume.ConnectedCount, volume.SessionCount), volume.HoldCount, volume.LockCount,
-			formatSize(float64(volume.AvailableSize)), formatSize(float64(volume.Size)), strings.Join(replicas, ", "),
+			formatSize(float64(volume.AvailableSize)), formatSize(float64(volume.Size)), strings.Join(replicas, "; "),
 		}
 	})
 	fmt.Println()

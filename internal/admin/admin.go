@@ -17,6 +17,7 @@ import (
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/control"
 	"nelmark.example/nelfs/internal/doctor"
+	"nelmark.example/nelfs/internal/failover"
 	"nelmark.example/nelfs/internal/metrics"
 	"nelmark.example/nelfs/internal/pki"
 	"nelmark.example/nelfs/internal/session"
@@ -38,6 +39,7 @@ const (
 // Service is a server's end.
 type Service struct {
 	ListVolumes    func() map[string]*volume.Volume // those whose calls it answers now
+	GetMirrors     func() failover.ServerStatus
 	GetCertificate func() *x509.Certificate
 	Diagnose       func() []doctor.Finding
 }

@@ -1,14 +1,17 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"nelmark.example/nelfs/internal/doctor"
+	"nelmark.example/nelfs/internal/failover"
 	"nelmark.example/nelfs/internal/metrics"
 	"nelmark.example/nelfs/internal/protocol"
 )
@@ -29,13 +32,14 @@ type Activity struct {
 type serverReport struct {
 	Time, CertificateExpiry time.Time
 	Uptime                  time.Duration
+	Mirrors                 failover.ServerStatus
 	Activities              map[string]*Activity
 	Usages                  map[string]protocol.Usage
 }
 
 func (s *Service) readStatus(*http.Request, struct{}) (serverReport, error) {
 	report := serverReport{
-		CertificateExpiry: s.GetCertificate().NotAfter, Uptime: metrics.ReadClock(),
+		CertificateExpiry: s.GetCertificate().NotAfter, Uptime: metrics.ReadClock(), Mirrors: s.GetMirrors(),
 		Activities: map[string]*Activity{}, Usages: map[string]protocol.Usage{},
 	}
 	for name, served := range s.ListVolumes() {
@@ -61,14 +65,21 @@ type ServerStatus struct {
 	Coordinator       string        `json:"coordinator,omitempty"` // its part in etcd
 }
 
-// Replica describes one server's copy of a volume.
+// Replica describes one server's copy of a volume. Its Role is empty if the server lacks it.
 type Replica struct {
 	Server string `json:"server"`
-	Role   string `json:"role"` // that of failover.Status, or "unreachable" or "absent"
-	// Lag is how far its standby is behind, on a primary.
-	Lag time.Duration `json:"lag_ns"`
-	// Progress is the fraction of a catch-up that is done.
-	Progress float64 `json:"progress"`
+	failover.Status
+}
+
+// RoleUnreachable is the Role of a Replica whose server does not answer.
+const RoleUnreachable = "unreachable"
+
+func (r Replica) String() string {
+	if r.Role == failover.RoleUnmirrored {
+		return r.Server
+	}
+	r.Error = "" // it is among the problems
+	return r.Server + ": " + r.Status.String()
 }
 
 // The states of a volume.
@@ -102,13 +113,14 @@ func (s *Status) addProblem(level doctor.Level, check, remedy, format string, ar
 
 // ReadStatus asks every server at once, so dead ones cost one Timeout together.
 func (c *Cluster) ReadStatus(ctx context.Context) *Status {
-	status, reports := &Status{Volumes: []VolumeStatus{}}, map[string]*serverReport{}
+	status, reports, survey := &Status{Volumes: []VolumeStatus{}}, map[string]*serverReport{}, failover.NewSurvey(c.Client.ClusterMap)
 	for _, result := range askServers[*serverReport](ctx, c, "", routeStatus, nil, 0) {
 		server := ServerStatus{Name: result.server.Name, Address: result.server.Address}
 		if result.err != nil {
 			status.Problems = append(status.Problems, newUnreachableFinding(result.err))
 		} else {
 			reports[server.Name], server.ClockOffset = result.value, result.getClockOffset(result.value.Time)
+			survey.Servers[server.Name] = result.value.Mirrors
 			status.describeServer(&server, result.value)
 		}
 		status.Servers = append(status.Servers, server)
@@ -116,7 +128,7 @@ func (c *Cluster) ReadStatus(ctx context.Context) *Status {
 	routes := c.Client.ClusterMap.Volumes
 	for _, name := range slices.Sorted(maps.Keys(routes)) {
 		volume := VolumeStatus{Name: name, Path: c.joinPath(name, "")}
-		status.describeVolume(&volume, routes[name].Servers, reports)
+		status.describeVolume(&volume, routes[name].Servers, reports, survey)
 		status.Volumes = append(status.Volumes, volume)
 	}
 	status.Problems = doctor.SelectProblems(status.Problems)
@@ -126,31 +138,54 @@ func (c *Cluster) ReadStatus(ctx context.Context) *Status {
 func (s *Status) describeServer(server *ServerStatus, report *serverReport) {
 	server.IsUp, server.Uptime, server.CertificateExpiry = true, report.Uptime, report.CertificateExpiry
 	s.Problems = append(s.Problems, doctor.CheckClockOffset(server.Name, server.ClockOffset), doctor.CheckExpiry(server.Name, server.CertificateExpiry))
+	switch member := report.Mirrors.Coordinator; {
+	case member == nil:
+	case !member.HasLeader:
+		server.Coordinator = "no leader"
+		s.addProblem(doctor.Warning, "coordinator", "start a majority of the coordinators; until then no standby can take over",
+			"etcd on %s: %s", server.Name, cmp.Or(member.Error, "it has no leader"))
+	case member.IsLeader:
+		server.Coordinator = "leader"
+	case member.IsVoter:
+		server.Coordinator = "voter"
+	default:
+		server.Coordinator = "learner"
+	}
 }
 
-func (s *Status) describeVolume(volume *VolumeStatus, servers []string, reports map[string]*serverReport) {
+func (s *Status) describeVolume(volume *VolumeStatus, servers []string, reports map[string]*serverReport, survey failover.Survey) {
 	for _, server := range servers {
-		replica, report := Replica{Server: server, Role: "unreachable"}, reports[server]
-		if report != nil && report.Activities[volume.Name] != nil {
-			volume.Server, volume.Activity, replica.Role = server, *report.Activities[volume.Name], "serving"
+		replica := Replica{server, failover.Status{Role: RoleUnreachable}}
+		if report := reports[server]; report != nil {
+			replica.Status = report.Mirrors.Volumes[volume.Name]
+		}
+		switch {
+		case replica.Role == "":
+			s.addProblem(doctor.Failure, "volume", "check that its server file has cluster_map or this volume, and read its log", "%s does not know volume %s", server, volume.Name)
+		case replica.Role == failover.RoleFailed:
+			s.addProblem(doctor.Failure, "volume", "run `nelfs doctor` on "+server, "%s has stopped on %s: %s", volume.Name, server, replica.Error)
+		case replica.Error != "":
+			s.addProblem(doctor.Warning, "mirror", "repair any failure listed here, and read the log of "+server, "%s on %s: %s", volume.Name, server, replica.Error)
 		}
 		volume.Replicas = append(volume.Replicas, replica)
 	}
-	switch {
-	case volume.Server == "":
+	primary, _, err := survey.FindPrimary(volume.Name)
+	if err != nil || reports[primary].Activities[volume.Name] == nil {
 		volume.State = StateUnavailable
-		s.addProblem(doctor.Failure, "volume", fmt.Sprintf("repair %v; meanwhile calls wait for 25 s and then fail", servers), "no server that answers serves %s", volume.Name)
+		s.addProblem(doctor.Failure, "volume", "repair "+strings.Join(servers, " or ")+", or let its recovery finish; calls wait for 25 s and then fail",
+			"no server that answers serves %s", volume.Name)
 		return
-	case volume.FlushAge > doctor.MaxFlushAge:
+	}
+	volume.State, volume.Server, volume.Activity = StateOK, primary, *reports[primary].Activities[volume.Name]
+	if len(servers) > 1 && survey.CheckSync(volume.Name) != nil {
+		volume.State = StateDegraded
+		s.addProblem(doctor.Warning, "mirror", "start its other server, and watch it catch up with `nelfs volume wait-sync "+volume.Name+"`",
+			"%s has no standby that could take over from %s", volume.Name, primary)
+	}
+	if volume.FlushAge > doctor.MaxFlushAge {
 		volume.State = StateStalled
 		s.addProblem(doctor.Failure, "disk", "read that server's kernel log; thaw the file system if it is frozen",
-			"the log of %s on %s has waited %v for a flush", volume.Name, volume.Server, volume.FlushAge.Round(time.Second))
-	default:
-		volume.State = StateOK
+			"the log of %s on %s has waited %v for a flush", volume.Name, primary, volume.FlushAge.Round(time.Second))
 	}
-	s.Problems = append(s.Problems, doctor.CheckSpace(volume.Name, reports[volume.Server].Usages[volume.Name]))
-}
-
-func (r Replica) String() string {
-	return fmt.Sprintf("%s (%s)", r.Server, r.Role)
+	s.Problems = append(s.Problems, doctor.CheckSpace(volume.Name, reports[primary].Usages[volume.Name]))
 }

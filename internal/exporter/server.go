@@ -2,15 +2,22 @@ package exporter
 
 import (
 	"nelmark.example/nelfs/internal/doctor"
+	"nelmark.example/nelfs/internal/failover"
 	"nelmark.example/nelfs/internal/volume"
 )
 
 // Server is the Source for a server.
 type Server struct {
 	ListVolumes func() map[string]*volume.Volume // those whose calls it answers now
+	GetMirrors  func() failover.ServerStatus
 }
 
 func (s Server) listProblems() (problems []string) {
+	for name, replica := range s.GetMirrors().Volumes {
+		if replica.Role == failover.RoleFailed || replica.Role == failover.RoleWaiting || replica.Role == failover.RoleCatchingUp {
+			problems = append(problems, "volume "+name+" is "+replica.Role+"; `nelfs status` gives the cause")
+		}
+	}
 	for name, served := range s.ListVolumes() {
 		if served.GetFlushAge() > doctor.MaxFlushAge {
 			problems = append(problems, "volume "+name+" waits for its disk; read the kernel's log")
@@ -23,6 +30,26 @@ func (s Server) collect(out *samples) {
 	out = out.withPrefix("server_")
 	for name, served := range s.ListVolumes() {
 		out.withLabel("volume", name).addVolume(served.ReadStatistics())
+	}
+	mirrors := s.GetMirrors()
+	for name, replica := range mirrors.Volumes {
+		out.withLabel("volume", name).addReplica(replica)
+	}
+	if member := mirrors.Coordinator; member != nil {
+		out.addFlag("coordinator_has_leader", "Whether this server's etcd member knows a leader.", member.HasLeader)
+	}
+}
+
+func (s *samples) addReplica(replica failover.Status) {
+	s.withLabel("role", replica.Role).addGauge("role", "Present for the role that this server's copy of the volume has.", 1)
+	if replica.Peer == "" {
+		return
+	}
+	s.addCounter("takeovers_total", "Times that this server has taken the volume over.", replica.TakeoverCount)
+	s.addGauge("catch_up_remaining_bytes", "What a catch-up has found, and has yet to copy.", float64(replica.TotalByteCount-min(replica.ByteCount, replica.TotalByteCount)))
+	if replica.Role == failover.RolePrimary {
+		s.addFlag("standby_in_sync", "Whether this primary's standby can take over.", replica.IsInSync)
+		s.addGauge("replication_lag_seconds", "How far this primary's standby is behind.", replica.Lag.Seconds())
 	}
 }
 
