@@ -6,6 +6,7 @@ package orphan
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -61,18 +62,27 @@ func OpenDirectory(path string) (_ *Directory, err error) {
 		return nil, err
 	}
 	d.RefillReserve()
+	return d, d.Load()
+}
+
+// Load reads the set from the disk. No other call may be running.
+func (d *Directory) Load() error {
+	if _, err := d.directory.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
 	names, err := d.directory.Readdirnames(0)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	d.files.Clear()
 	for _, name := range names {
 		var id protocol.FileID
 		if _, err := fmt.Sscanf(name, nameFormat, &id.Inode, &id.Generation); err != nil {
-			return nil, fmt.Errorf("%q in %q is not an orphan; move it elsewhere", name, path)
+			return fmt.Errorf("%q in %q is not an orphan; move it elsewhere", name, d.directory.Name())
 		}
 		d.files.Store(id, nil)
 	}
-	return d, nil
+	return nil
 }
 
 // Close releases the directory's descriptors.
@@ -83,7 +93,8 @@ func (d *Directory) Close() {
 
 func (d *Directory) getFD() int { return int(d.directory.Fd()) }
 
-func formatName(id protocol.FileID) string { return fmt.Sprintf(nameFormat, id.Inode, id.Generation) }
+// FormatName returns the name of the hidden link of id.
+func FormatName(id protocol.FileID) string { return fmt.Sprintf(nameFormat, id.Inode, id.Generation) }
 
 // Contains reports whether id has a hidden link.
 func (d *Directory) Contains(id protocol.FileID) bool {
@@ -101,11 +112,11 @@ func (d *Directory) List() (files []protocol.FileID) {
 
 // Link gives file a hidden link, unless it has one.
 func (d *Directory) Link(file *tree.File) error {
-	err := file.Link(d.getFD(), formatName(file.ID))
+	err := file.Link(d.getFD(), FormatName(file.ID))
 	if errors.Is(err, unix.ENOSPC) {
 		d.spaceMu.Lock()
 		for errors.Is(err, unix.ENOSPC) && d.shrinkReserve() {
-			err = file.Link(d.getFD(), formatName(file.ID))
+			err = file.Link(d.getFD(), FormatName(file.ID))
 		}
 		d.RefillReserve()
 		d.spaceMu.Unlock()
@@ -130,8 +141,8 @@ func (d *Directory) Unlink(id protocol.FileID) error {
 	if !d.Contains(id) {
 		return nil
 	}
-	if err := unix.Unlinkat(d.getFD(), formatName(id), 0); err != nil {
-		return fmt.Errorf("remove orphan %s: %w", formatName(id), err)
+	if err := unix.Unlinkat(d.getFD(), FormatName(id), 0); err != nil {
+		return fmt.Errorf("remove orphan %s: %w", FormatName(id), err)
 	}
 	d.files.Delete(id)
 	return nil

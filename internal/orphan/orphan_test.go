@@ -67,11 +67,11 @@ func TestHoldGrantedUnderInodeLockPreventsReaping(t *testing.T) {
 		account.Grant(testFile, protocol.HoldReference)
 		locks.Unlock(lock)
 		time.Sleep(time.Minute)
-		require.FileExists(t, filepath.Join(path, formatName(testFile)))
+		require.FileExists(t, filepath.Join(path, FormatName(testFile)))
 
 		account.Release(protocol.Hold{File: testFile, Kind: protocol.HoldReference, Count: 1})
 		require.True(t, reaper.WaitForSpace())
-		require.NoFileExists(t, filepath.Join(path, formatName(testFile)))
+		require.NoFileExists(t, filepath.Join(path, FormatName(testFile)))
 		require.False(t, reaper.WaitForSpace())
 	})
 }

@@ -24,8 +24,8 @@ type File struct {
 	isBorrowed bool // FD belongs to another
 
 	// Set by Stat.
-	Attributes   protocol.Attributes
-	IsAppendOnly bool
+	Attributes                protocol.Attributes
+	IsAppendOnly, IsImmutable bool
 }
 
 // Close closes the descriptor. A nil File is allowed.
@@ -64,6 +64,7 @@ func (f *File) Stat() error {
 		return protocol.Timestamp{Seconds: t.Sec, Nanoseconds: t.Nsec}
 	}
 	f.IsAppendOnly = status.Attributes&unix.STATX_ATTR_APPEND != 0
+	f.IsImmutable = status.Attributes&unix.STATX_ATTR_IMMUTABLE != 0
 	f.Attributes = protocol.Attributes{
 		Mode: uint32(status.Mode), LinkCount: status.Nlink, UID: status.Uid, GID: status.Gid, BlockSize: status.Blksize,
 		Device: unix.Mkdev(status.Rdev_major, status.Rdev_minor), Size: status.Size, BlockCount: status.Blocks,

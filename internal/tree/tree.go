@@ -1,7 +1,7 @@
 // Package tree reaches the inodes of a backing file system by file ID.
 //
 // A file ID is the inode number and generation, so it converts to and from the
-// kernel's file handle with no index, except for the few files in Aliases. On XFS
+// kernel's file handle with no index, except for the files in Aliases. On XFS
 // the upper half of Generation comes from the birth time: XFS counts generations
 // up, so after a power loss it issues those of the lost files again.
 package tree
@@ -28,6 +28,7 @@ const (
 type Tree struct {
 	Root           protocol.FileID
 	Aliases        Aliases
+	rootKernelID   protocol.FileID
 	mountID        int
 	rootFD         int
 	fileSystemType int64
@@ -62,23 +63,40 @@ func (t *Tree) identifyRoot() (err error) {
 		return fmt.Errorf("open_by_handle_at: %w; the server must run as root, with CAP_DAC_READ_SEARCH", err)
 	}
 	root.Close()
-	t.mountID = mountID
+	t.mountID, t.rootKernelID = mountID, t.Root
 	return nil
 }
 
+// ResolveRoot sets Root from the aliases. No other call may be running.
+func (t *Tree) ResolveRoot() { t.Root = t.Aliases.getID(t.rootKernelID) }
+
+// AssignRoot gives the export directory the ID that another replica's has. No other call may be running.
+func (t *Tree) AssignRoot(id protocol.FileID) {
+	t.Aliases.Bind(Alias{id, t.rootKernelID})
+	t.ResolveRoot()
+}
+
+// GetFileSystemType returns the magic number from statfs.
+func (t *Tree) GetFileSystemType() int64 { return t.fileSystemType }
+
 // Close releases the export directory.
-func (t *Tree) Close() { _ = unix.Close(t.rootFD) }
+func (t *Tree) Close() {
+	t.Aliases.close()
+	_ = unix.Close(t.rootFD)
+}
 
 // OpenFile opens a file with the server's privilege, which the calling thread
 // must have. It gives ESTALE if the file no longer exists.
 func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 	if id == t.Root && flags == unix.O_PATH && t.mountID != 0 {
-		return &File{FD: t.rootFD, ID: id, KernelID: id, isBorrowed: true}, nil
+		return &File{FD: t.rootFD, ID: id, KernelID: t.rootKernelID, isBorrowed: true}, nil
 	}
-	file := &File{ID: id, KernelID: t.Aliases.getKernelID(id)}
-	if id = file.KernelID; id.Inode&syntheticBit != 0 {
+	kernelID, exists := t.Aliases.getKernelID(id)
+	if !exists {
 		return nil, unix.ESTALE
 	}
+	file := &File{ID: id, KernelID: kernelID}
+	id = kernelID
 	order, generation := binary.NativeEndian, uint32(id.Generation)
 	handleType, handle := int32(handleInode32), make([]byte, 0, 12)
 	switch t.fileSystemType {
@@ -97,6 +115,12 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 	if birth, err := t.readBirth(fd, ""); err != nil || birth != id.Generation>>32 {
 		file.Close()
 		return nil, cmp.Or(err, error(unix.ESTALE))
+	}
+	if generation == 0 { // to ext4, it matches any (ext4_nfs_get_inode)
+		if actual, _, err := t.readKernelID(fd, ""); err != nil || actual != id {
+			file.Close()
+			return nil, cmp.Or(err, error(unix.ESTALE))
+		}
 	}
 	return file, nil
 }
@@ -124,6 +148,15 @@ func (t *Tree) OpenChild(directory *File, name string) (*File, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	return t.adoptFile(fd)
+}
+
+// OpenDirectory opens a directory outside the export, on the same mount.
+func (t *Tree) OpenDirectory(path string) (*File, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open %q: %w", path, err)
 	}
 	return t.adoptFile(fd)
 }

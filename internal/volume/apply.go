@@ -19,7 +19,8 @@ type execution struct {
 	*intent
 	id           requestID
 	locks        *[]keylock.Request // which the caller releases
-	isRecovering bool
+	isRecovering bool               // or following a primary
+	newID        protocol.FileID    // of the file that it creates, if that is logged
 	// target is the intent's file. A live create brings it along, without a name.
 	target *tree.File
 
@@ -141,7 +142,7 @@ func (e *execution) run(operation operation) error {
 	}
 	err := v.runAllocating(e.credentials, func() error { return operation.execute(e) })
 	if err == nil && e.op == protocol.OpCreateTemporary {
-		v.tree.Aliases.Assign(e.target, protocol.FileID{})
+		v.tree.Aliases.Assign(e.target, e.newID)
 		// The reaper must not see the file before its creator's hold. Only the end
 		// of a call on the inode number's previous file can delay this lock.
 		lock := makeInodeLock(e.target.ID, keylock.Exclusive)
@@ -167,7 +168,7 @@ func (e *execution) settleFiles(callErr error) (err error) {
 	// The hidden link stays exactly if the file is left without a name.
 	if (callErr == nil) == (e.op == protocol.OpLink) {
 		err = v.orphans.Unlink(e.orphan)
-	} else if e.orphan != (protocol.FileID{}) && callErr == nil {
+	} else if e.orphan != (protocol.FileID{}) && callErr == nil && !e.isRecovering { // a start reviews every orphan
 		v.reaper.Add(e.orphan)
 	}
 	if err != nil || callErr != nil {
@@ -215,7 +216,10 @@ func (e *execution) finish(callErr error) (*record, error) {
 		if err != nil {
 			return nil, err
 		}
-		v.tree.Aliases.Assign(whiteout, protocol.FileID{})
+		if err := whiteout.SetTimes(e.time, e.time); err != nil {
+			return nil, err
+		}
+		v.tree.Aliases.Assign(whiteout, e.newID)
 		end.effects.newFile = tree.Alias{ID: whiteout.ID, KernelID: whiteout.KernelID}
 	}
 	if e.target == nil {
@@ -237,10 +241,12 @@ func (e *execution) finish(callErr error) (*record, error) {
 	if !e.hasSynced && e.isUnlogged && v.unlogged.add(e.target) != nil { // no descriptor is free
 		e.hasSynced = true
 	}
-	if e.hasSynced {
-		return end, cmp.Or(e.syncTarget(), v.step("synced"))
+	if !e.hasSynced {
+		return end, nil
 	}
-	return end, nil
+	err := e.target.Stat()
+	end.effects.mode, end.effects.modifyTime = e.target.Attributes.Mode, e.target.Attributes.ModifyTime
+	return end, cmp.Or(err, e.syncTarget(), v.step("synced"))
 }
 
 // stampDirectories leaves the tree alone in recovery, which sets all mtimes at its end.

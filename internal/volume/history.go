@@ -46,16 +46,42 @@ func (h *history) startEpoch(root protocol.FileID, position uint64) {
 		last := &h.epochs[len(h.epochs)-1]
 		last.Position, number = position, last.Epoch+1
 	}
-	var nonce [8]byte
-	_, _ = rand.Read(nonce[:])
-	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: binary.BigEndian.Uint64(nonce[:])})
+	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: makeRandomID()})
 	h.epochs = h.epochs[max(len(h.epochs)-maxEpochCount, 0):]
+}
+
+// makeRandomID returns a number other than zero.
+func makeRandomID() uint64 {
+	var id [8]byte
+	_, _ = rand.Read(id[:])
+	return binary.BigEndian.Uint64(id[:]) | 1<<63
 }
 
 // makeSeal authenticates a witness, so that one from a history that a rollback
 // erased can be told from one that is invented or of another volume.
 func (h *history) makeSeal(witness protocol.Witness) uint64 {
 	return binary.BigEndian.Uint64(h.deriveKey(fmt.Sprintf("witness %d %d %d", witness.Epoch, witness.Nonce, witness.Position)))
+}
+
+// makeWitness returns a point in the last epoch.
+func (h *history) makeWitness(position uint64) protocol.Witness {
+	witness := h.epochs[len(h.epochs)-1]
+	witness.Position = position
+	witness.Seal = h.makeSeal(witness)
+	return witness
+}
+
+// findEnd reports whether the history, whose last epoch has reached lastPosition,
+// contains seen. end is where the epoch of seen ended, or zero if it is the last.
+func (h *history) findEnd(seen protocol.Witness, lastPosition uint64) (end uint64, isContained bool) {
+	switch index := slices.IndexFunc(h.epochs, func(epoch protocol.Witness) bool { return epoch.Epoch == seen.Epoch && epoch.Nonce == seen.Nonce }); index {
+	case -1:
+		return 0, false
+	case len(h.epochs) - 1:
+		return 0, seen.Position <= lastPosition
+	default:
+		return h.epochs[index].Position, seen.Position <= h.epochs[index].Position
+	}
 }
 
 func (h *history) deriveKey(purpose string) []byte {
@@ -73,9 +99,7 @@ func (v *Volume) GetWitness() protocol.Witness {
 	if cached := v.witness.Load(); cached != nil && cached.Position == position {
 		return *cached
 	}
-	witness := v.history.epochs[len(v.history.epochs)-1]
-	witness.Position = position
-	witness.Seal = v.history.makeSeal(witness)
+	witness := v.history.makeWitness(position)
 	v.witness.Store(&witness)
 	return witness
 }
@@ -83,15 +107,11 @@ func (v *Volume) GetWitness() protocol.Witness {
 // checkWitness returns the Welcome.LostPosition for a witness. It stops the volume,
 // across restarts too, if host has seen a point in its history that the disk lacks.
 func (v *Volume) checkWitness(host string, seen protocol.Witness) (lostPosition uint64, _ error) {
-	epochs := v.history.epochs
-	if seen.Epoch < epochs[0].Epoch || seen.Seal != v.history.makeSeal(seen) {
+	if seen.Epoch < v.history.epochs[0].Epoch || seen.Seal != v.history.makeSeal(seen) {
 		return 1, nil
 	}
-	index := slices.IndexFunc(epochs, func(epoch protocol.Witness) bool { return epoch.Epoch == seen.Epoch && epoch.Nonce == seen.Nonce })
-	if index == len(epochs)-1 && seen.Position <= v.log.GetDurablePosition() {
-		return 0, nil
-	} else if index >= 0 && seen.Position <= epochs[index].Position {
-		return epochs[index].Position, nil
+	if end, isContained := v.history.findEnd(seen, v.log.GetDurablePosition()); isContained {
+		return end, nil
 	}
 	evidence := fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)
 	v.stop(fmt.Errorf("the disk was rolled back: %s; %s", evidence, rollbackRemedy))

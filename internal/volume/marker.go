@@ -46,11 +46,11 @@ func openProgressMarker(stateDirectory string) (*progressMarker, error) {
 	return &progressMarker{path: path, file: &tree.File{FD: fd}}, nil
 }
 
-// read returns the stored position, which may be beyond logEnd, as a distance from it.
-func (m *progressMarker) read(logEnd wal.Position) (int64, error) {
+// read returns the stored position, which is near logEnd and may be beyond it.
+func (m *progressMarker) read(logEnd wal.Position) (wal.Position, error) {
 	err := m.file.Stat()
 	distance := (uint64(m.file.Attributes.ModifyTime.Seconds) - logEnd + markerModulus/2) % markerModulus
-	return int64(distance) - markerModulus/2, err
+	return uint64(max(int64(logEnd+distance)-markerModulus/2, 0)), err
 }
 
 // advance records that every outcome up to position has been executed.
@@ -64,18 +64,19 @@ func (m *progressMarker) advance(position wal.Position) error {
 	return m.file.SetTimes(timeOmitted, protocol.Timestamp{Seconds: int64(position % markerModulus)})
 }
 
-// aliasNotes keeps the aliases that a recovery makes, until its checkpoint has
+// aliasNotes keeps the aliases that a recovery or a standby makes, until its checkpoint has
 // them. Each is a name in a directory, so that it reaches the disk in order with
 // the tree and the marker; and a hard link, so that it needs no inode.
 type aliasNotes struct {
 	directory string
-	anchor    string // the file that the next note links to
-	kernelIDs map[protocol.FileID]protocol.FileID
+	// The next note links to anchor, which is firstAnchor or, once that has too many links, a note.
+	anchor, firstAnchor string
+	kernelIDs           map[protocol.FileID]protocol.FileID
 }
 
 // readAliasNotes loads the notes of a recovery that was interrupted.
 func readAliasNotes(stateDirectory, anchor string) (*aliasNotes, error) {
-	n := &aliasNotes{directory: filepath.Join(stateDirectory, noteDirectoryName), anchor: anchor, kernelIDs: map[protocol.FileID]protocol.FileID{}}
+	n := &aliasNotes{directory: filepath.Join(stateDirectory, noteDirectoryName), anchor: anchor, firstAnchor: anchor, kernelIDs: map[protocol.FileID]protocol.FileID{}}
 	if err := os.MkdirAll(n.directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -95,6 +96,11 @@ func (n *aliasNotes) getPath(id, kernelID protocol.FileID) string {
 }
 
 func (n *aliasNotes) add(alias tree.Alias) error {
+	if earlier, ok := n.kernelIDs[alias.ID]; ok && earlier != alias.KernelID {
+		if err := n.remove([]tree.Alias{{ID: alias.ID, KernelID: earlier}}); err != nil {
+			return err
+		}
+	}
 	n.kernelIDs[alias.ID] = alias.KernelID
 	path := n.getPath(alias.ID, alias.KernelID)
 	err := os.Link(n.anchor, path)
@@ -107,9 +113,22 @@ func (n *aliasNotes) add(alias tree.Alias) error {
 	return err
 }
 
-func (n *aliasNotes) removeAll() (err error) {
+func (n *aliasNotes) list() (aliases []tree.Alias) {
 	for id, kernelID := range n.kernelIDs {
-		err = errors.Join(err, os.Remove(n.getPath(id, kernelID)))
+		aliases = append(aliases, tree.Alias{ID: id, KernelID: kernelID})
+	}
+	return aliases
+}
+
+// remove skips an alias that has no note.
+func (n *aliasNotes) remove(aliases []tree.Alias) (err error) {
+	for _, alias := range aliases {
+		if path := n.getPath(alias.ID, alias.KernelID); n.kernelIDs[alias.ID] == alias.KernelID {
+			if delete(n.kernelIDs, alias.ID); path == n.anchor {
+				n.anchor = n.firstAnchor
+			}
+			err = errors.Join(err, os.Remove(path))
+		}
 	}
 	return err
 }

@@ -54,6 +54,7 @@ func (v *Volume) Mutate(call *Call) error {
 		if request.Op == protocol.OpLock {
 			return v.changeLock(call)
 		}
+		v.waitForCopy()
 		if changesData(request) && request.Target.Path == "" && request.Flags&protocol.FlagPageCache == 0 {
 			lock, err := v.takePages(call)
 			defer v.keys.Unlock(lock)
@@ -129,7 +130,6 @@ func (v *Volume) completeIntent(p *plan) (err error) {
 	in.credentials = p.getCredentials()
 	in.isSynced = in.isSynced || changesData && p.hasSideEffects
 	in.setsMark = changesData && in.hasLoggedTime() && !p.hasSideEffects && request.Flags&protocol.FlagDeferrable != 0
-	in.isUnlogged = in.isDeferrable() && len(in.data) >= minUnloggedSize
 	if request.Op == protocol.OpReplay {
 		in.time = request.Change.ModifyTime
 		in.time.Nanoseconds %= 1e9
@@ -146,8 +146,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	if err := v.completeIntent(p); err != nil {
 		return none, err
 	}
-	data := codec.Append(make([]byte, 0, 512), &record{id: id, intent: in})
-	reservation, err := v.log.Reserve(len(data)+maxOutcomeSize, 2)
+	data, reservation, err := v.reserveIntent(id, in)
 	if err != nil {
 		return none, err
 	}
@@ -165,6 +164,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	if err != nil {
 		return none, err
 	}
+	v.trackChange(in)
 	if in.makesWhiteout() || p.isShortOfInodes {
 		end.syncedPosition = v.backlog.lastPosition.Load()
 		if err := v.syncTree(); err != nil {

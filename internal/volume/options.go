@@ -28,6 +28,8 @@ type Options struct {
 	// The remaining fields are for tests.
 	Clock              func() time.Duration
 	MaxSessionsPerHost int
+	MaxAliasChanges    int
+	PairingMargin      time.Duration
 	// FlushDelay and SyncInterval pace the background flush of the log and sync of the tree.
 	FlushDelay, SyncInterval time.Duration
 	LogSize                  int64
@@ -42,6 +44,7 @@ func (o *Options) setDefaults() {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.MaxSessionsPerHost = cmp.Or(o.MaxSessionsPerHost, 8192)
 	o.FlushDelay, o.SyncInterval = cmp.Or(o.FlushDelay, defaultFlushDelay), cmp.Or(o.SyncInterval, defaultSyncInterval)
+	o.MaxAliasChanges, o.PairingMargin = cmp.Or(o.MaxAliasChanges, defaultMaxAliasChanges), cmp.Or(o.PairingMargin, defaultPairingMargin)
 	if o.Clock == nil {
 		o.Clock = readBootClock
 	}

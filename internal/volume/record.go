@@ -1,18 +1,19 @@
 package volume
 
 import (
-	"math"
+	"fmt"
 
 	"nelmark.example/nelfs/internal/codec"
 	"nelmark.example/nelfs/internal/filelock"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/session"
 	"nelmark.example/nelfs/internal/tree"
+	"nelmark.example/nelfs/internal/wal"
 )
 
 // formatVersion covers the checkpoint and the records after it. Every start
 // writes a checkpoint, so a log never mixes versions.
-const formatVersion = 2
+const formatVersion = 3
 
 // maxOutcomeSize bounds the encoding of a record that has only an ID and an outcome.
 const maxOutcomeSize = 512
@@ -37,6 +38,8 @@ type requestID struct {
 //	freedOrphan          a hidden link was removed
 //	syncedPosition       the tree is durable up to that record
 //	marksExpireBefore    the marks last used before that position ended
+//	stagePart            a part of a stage, for the standby
+//	shipped              on a standby: a part of the primary's log
 type record struct {
 	id           requestID
 	intent       *intent
@@ -49,6 +52,8 @@ type record struct {
 	isSessionEnd bool
 	hasPages     bool
 	freedOrphan  protocol.FileID
+	stagePart    *stagePart
+	shipped      *ShippedBatch
 
 	forfeitedEpoch, syncedPosition, marksExpireBefore uint64
 }
@@ -84,17 +89,39 @@ func (r *record) Code(c *codec.Codec) {
 	for _, field := range [...]*uint64{&r.forfeitedEpoch, &r.syncedPosition, &r.marksExpireBefore} {
 		codec.Unsigned(c, field)
 	}
+	if codec.Optional(c, &r.stagePart) {
+		r.stagePart.Code(c)
+	}
+	if codec.Optional(c, &r.shipped) {
+		r.shipped.code(c)
+	}
+}
+
+// decodeRecord returns a record that refers to data.
+func decodeRecord(position wal.Position, data []byte) (*record, error) {
+	r := new(record)
+	if err := codec.Decode(data, r); err != nil || r.id.slot >= protocol.SlotCount || r.effects != nil && r.outcome == nil {
+		return nil, fmt.Errorf("%w: the record at position %d is invalid", wal.ErrCorrupt, position)
+	}
+	return r, nil
 }
 
 // effects is what redo needs of an execution beyond its reply.
 type effects struct {
-	isSynced bool       // the intent's file is durable, data included
-	newFile  tree.Alias // zero if there is none
-	stamps   [4]directoryStamp
+	isSynced bool // the intent's file is durable, data included
+	// Of a synced file, whose kernel may have chosen them.
+	mode       uint32
+	modifyTime protocol.Timestamp
+
+	newFile tree.Alias // zero if there is none
+	stamps  [4]directoryStamp
 }
 
 func (e *effects) Code(c *codec.Codec) {
-	c.Bool(&e.isSynced)
+	if c.Bool(&e.isSynced); e.isSynced {
+		codec.Unsigned(c, &e.mode)
+		e.modifyTime.Code(c)
+	}
 	e.newFile.Code(c)
 	for index := range e.stamps {
 		stamp := &e.stamps[index]
@@ -192,40 +219,5 @@ func (i *intent) Code(c *codec.Codec) {
 	c.String(&i.xattrName, protocol.MaxNameSize)
 	if !i.isUnlogged {
 		c.Bytes(&i.data, protocol.MaxDataSize)
-	}
-}
-
-// snapshot is the content of a checkpoint.
-type snapshot struct {
-	version    uint32
-	history    *history
-	sessions   []*session.Session
-	locks      []filelock.Held
-	marks      []mark
-	pageOwners []pageOwner
-	aliases    []tree.Alias
-}
-
-func (s *snapshot) Code(c *codec.Codec) {
-	if codec.Unsigned(c, &s.version); s.version != formatVersion {
-		return
-	}
-	s.history.Code(c)
-	for index := range codec.List(c, &s.sessions, math.MaxInt32) {
-		if codec.Optional(c, &s.sessions[index]) {
-			s.sessions[index].Code(c)
-		}
-	}
-	for index := range codec.List(c, &s.locks, math.MaxInt32) {
-		codeHeldLock(c, &s.locks[index])
-	}
-	for index := range codec.List(c, &s.marks, math.MaxInt32) {
-		s.marks[index].Code(c)
-	}
-	for index := range codec.List(c, &s.pageOwners, math.MaxInt32) {
-		s.pageOwners[index].Code(c)
-	}
-	for index := range codec.List(c, &s.aliases, math.MaxInt32) {
-		s.aliases[index].Code(c)
 	}
 }

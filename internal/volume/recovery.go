@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
-	"nelmark.example/nelfs/internal/codec"
-	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/session"
 	"nelmark.example/nelfs/internal/wal"
 )
@@ -16,8 +13,9 @@ import (
 // it. It changes the log only by its final checkpoints, so after a crash it
 // starts again from the same records.
 func (v *Volume) recover() (err error) {
-	r := &redo{volume: v, unfinished: map[requestID]loggedChange{}, directoryTimes: directoryTimes{}}
-	if err := v.replayLog(r); errors.Is(err, wal.ErrCorrupt) {
+	r := newRedo(v)
+	batches, err := v.replayLog(r)
+	if errors.Is(err, wal.ErrCorrupt) {
 		return fmt.Errorf("state directory %q: %w; %s", v.options.StateDirectory, err, rollbackRemedy)
 	} else if err != nil {
 		return fmt.Errorf("state directory %q: %w", v.options.StateDirectory, err)
@@ -26,46 +24,54 @@ func (v *Volume) recover() (err error) {
 		return fmt.Errorf("export directory %q is not the directory that state directory %q belongs to; %s",
 			v.options.ExportDirectory, v.options.StateDirectory, rollbackRemedy)
 	}
-	if err := r.run(); err != nil {
+	if v.follower != nil {
+		r, err = v.follower.redo, v.follower.recover(batches)
+	} else if err = r.run(); err == nil {
+		v.history.startEpoch(v.tree.Root, v.log.GetDurablePosition())
+	}
+	if err != nil {
 		return fmt.Errorf("recover export directory %q: %w", v.options.ExportDirectory, err)
 	}
-	v.history.startEpoch(v.tree.Root, v.log.GetDurablePosition())
-	// No record has this epoch or what redo found. Both checkpoint files get them,
-	// since the log falls back to the older one if the newer is damaged.
+	return r.endRecovery()
+}
+
+// endRecovery saves a new epoch and what redo found, which no record has. Both
+// checkpoint files get them, since the log falls back to the older one if the newer is damaged.
+func (r *redo) endRecovery() error {
+	v := r.volume
 	for range 2 {
 		if err := v.log.Checkpoint(); err != nil {
 			return err
 		}
 	}
-	if err := r.notes.removeAll(); err != nil {
+	if err := r.notes.remove(r.notes.list()); err != nil {
 		return err
 	}
-	sessions := v.sessions.List()
-	for _, recovered := range sessions {
-		v.holds.AddSession(recovered.ID, true, recovered.HasHadPages.Load())
-	}
-	v.marks.awaitReplays()
-	v.hasReplays.Store(len(v.marks.listAwaited()) > 0)
-	v.options.Logger.Info("volume recovered", "epoch", v.GetWitness().Epoch, "sessions", len(sessions),
-		"redone_changes", r.redoneCount, "completed_intents", len(r.unfinished))
+	v.options.Logger.Info("volume recovered", "sessions", len(v.sessions.List()), "redone_changes", r.redoneCount, "unfinished_intents", len(r.unfinished))
 	return v.step("recovered")
 }
 
-func (v *Volume) replayLog(r *redo) (err error) {
+// replayLog gives a primary's records to r, and returns a standby's.
+func (v *Volume) replayLog(r *redo) (batches []receivedBatch, err error) {
 	options := v.options.getLogOptions()
 	options.Snapshot = v.takeSnapshot
 	options.BeforeWrite = v.syncUnloggedFiles
+	options.Mirror = v.shipBatch
 	options.OnFailure = func(err error) { _ = v.fail(err) }
 	v.log, err = wal.Open(options, v.restoreSnapshot, func(position wal.Position, data []byte) error {
-		next := new(record)
-		if err := codec.Decode(bytes.Clone(data), next); err != nil || next.id.slot >= protocol.SlotCount || next.effects != nil && next.outcome == nil {
-			return fmt.Errorf("%w: the record at position %d is invalid", wal.ErrCorrupt, position)
+		// A record of the other role predates the checkpoint, which reflects it.
+		switch next, err := decodeRecord(position, bytes.Clone(data)); {
+		case err != nil:
+			return err
+		case next.shipped != nil:
+			batches = append(batches, receivedBatch{next.shipped, position})
+		case v.follower == nil:
+			r.addRecord(position, next)
+			v.applyRecord(position, next)
 		}
-		r.addRecord(position, next)
-		v.applyRecord(position, next)
 		return nil
 	})
-	return err
+	return batches, err
 }
 
 // applyRecord brings the memory state up to a durable record. Replaying
@@ -98,53 +104,4 @@ func (v *Volume) applyToSessions(r *record) {
 	case r.outcome != nil:
 		owner.Record(r.id.slot, r.id.sequence, *r.outcome)
 	}
-}
-
-// takeSnapshot runs beside calls. It syncs the tree last, so that the tree has
-// every change that the snapshot reflects or the log is about to drop.
-func (v *Volume) takeSnapshot() ([]byte, error) {
-	// Sessions first: a lock or mark whose session is missing then has records to replay.
-	state := snapshot{version: formatVersion, history: &v.history, sessions: v.sessions.List()}
-	state.locks, state.marks, state.aliases = v.fileLocks.ListLocks(), v.marks.list(), v.tree.Aliases.List()
-	state.pageOwners = v.pageOwners.list()
-	data := codec.Append(nil, &state)
-	if err := v.step("snapshot-taken"); err != nil {
-		return nil, err
-	}
-	// This keeps the marker near the log's end. After a recovery it may also move
-	// back, since the positions of lost records are used again.
-	if err := v.marker.advance(v.log.GetDurablePosition()); err != nil {
-		return nil, err
-	}
-	return data, v.syncTree()
-}
-
-func (v *Volume) restoreSnapshot(data []byte) error {
-	if len(data) == 0 { // a new volume
-		return nil
-	}
-	state := snapshot{history: &v.history}
-	err := codec.Decode(data, &state)
-	if state.version != formatVersion {
-		return fmt.Errorf("the state has format version %d, and this nelfs reads version %d; upgrade nelfs", state.version, formatVersion)
-	}
-	if err != nil || slices.Contains(state.sessions, nil) {
-		return fmt.Errorf("%w: the checkpoint is invalid", wal.ErrCorrupt)
-	}
-	for _, restored := range state.sessions {
-		v.sessions.Add(restored)
-	}
-	for _, held := range state.locks {
-		v.fileLocks.Apply(held)
-	}
-	for _, m := range state.marks {
-		v.marks.replayRecord(m.position, &record{mark: &m})
-	}
-	for _, owner := range state.pageOwners {
-		v.pageOwners.apply(owner)
-	}
-	for _, alias := range state.aliases {
-		v.tree.Aliases.Bind(alias)
-	}
-	return nil
 }

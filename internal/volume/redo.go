@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/keylock"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/tree"
@@ -44,6 +46,10 @@ type redo struct {
 	directoryTimes directoryTimes
 	notes          *aliasNotes
 	redoneCount    int
+}
+
+func newRedo(v *Volume) *redo {
+	return &redo{volume: v, unfinished: map[requestID]loggedChange{}, directoryTimes: directoryTimes{}}
 }
 
 // addRecord takes the log's records in order.
@@ -89,14 +95,7 @@ func (r *redo) run() (err error) {
 	if err := v.restoreContents(contents); err != nil {
 		return err
 	}
-	if err := r.completeUnfinished(true); err != nil {
-		return err
-	}
-	v.orphans.RefillReserve() // the others were never acknowledged, so they may fail
-	if err := r.completeUnfinished(false); err != nil {
-		return err
-	}
-	if err := r.directoryTimes.restore(v.tree); err != nil {
+	if err := r.completeAllUnfinished(); err != nil {
 		return err
 	}
 	// Cut off the writes that were executed and never logged.
@@ -109,12 +108,11 @@ func (r *redo) run() (err error) {
 
 func (r *redo) redoMetadata() error {
 	v := r.volume
-	logEnd := v.log.GetDurablePosition()
-	distance, err := v.marker.read(logEnd)
+	applied, err := v.marker.read(v.log.GetDurablePosition())
 	if err != nil {
 		return err
 	}
-	applied := max(r.syncedPosition, uint64(max(int64(logEnd)+distance, 0)))
+	applied = max(applied, r.syncedPosition)
 	for _, change := range r.finished {
 		if change.position > applied && change.hasFailedRemoval() {
 			if err := v.orphans.Unlink(change.intent.orphan); err != nil {
@@ -159,36 +157,60 @@ func (r *redo) restoreAliases(change loggedChange) {
 
 // redoIntent applies a logged success again, with the same file ID.
 func (r *redo) redoIntent(change loggedChange) error {
-	in, logged := change.intent, change.end.effects
-	if in.isCreation() {
-		in.file = change.end.outcome.File
+	own, err := r.repeatSuccess(change)
+	if err == nil && own != change.end.effects.newFile {
+		return r.notes.add(own)
 	}
-	end, err := r.applyIntent(change)
-	if err != nil {
-		return err
-	}
-	if end.outcome.Errno != 0 {
-		return fmt.Errorf("%v had succeeded, and now gives: %w", in.op, end.outcome.Errno)
-	}
-	if end.effects.newFile != logged.newFile {
-		return r.notes.add(end.effects.newFile)
-	}
-	return nil
+	return err
 }
 
-func (r *redo) applyIntent(change loggedChange) (*record, error) {
+// repeatSuccess returns the IDs of the new file, if there is one.
+func (r *redo) repeatSuccess(change loggedChange) (tree.Alias, error) {
+	in, newID := change.intent, change.end.effects.newFile.ID
+	if in.isCreation() {
+		in.file = newID
+	}
+	end, err := r.applyIntent(change, newID)
+	switch {
+	case err != nil:
+		return tree.Alias{}, err
+	case end.outcome.Errno != 0:
+		return tree.Alias{}, fmt.Errorf("%v had succeeded, and now gives: %w", in.op, end.outcome.Errno)
+	case end.outcome.Count != change.end.outcome.Count:
+		return tree.Alias{}, fmt.Errorf("%v had written %d bytes, and now writes %d: %w", in.op, change.end.outcome.Count, end.outcome.Count, unix.ENOSPC)
+	}
+	return end.effects.newFile, nil
+}
+
+func (r *redo) applyIntent(change loggedChange, newID protocol.FileID) (*record, error) {
 	var locks []keylock.Request
 	defer func() { r.volume.keys.Unlock(locks...) }()
-	return r.volume.applyIntent(&execution{id: change.id, intent: change.intent, locks: &locks, isRecovering: true})
+	return r.volume.applyIntent(&execution{id: change.id, intent: change.intent, locks: &locks, isRecovering: true, newID: newID})
+}
+
+func (r *redo) listUnfinished() []loggedChange {
+	return slices.SortedFunc(maps.Values(r.unfinished), func(a, b loggedChange) int {
+		return cmp.Or(a.intent.time.Compare(b.intent.time), cmp.Compare(a.position, b.position), cmp.Compare(a.id.session, b.id.session), cmp.Compare(a.id.slot, b.id.slot))
+	})
+}
+
+// completeAllUnfinished also sets the directories' mtimes.
+func (r *redo) completeAllUnfinished() error {
+	if err := r.completeUnfinished(true); err != nil {
+		return err
+	}
+	r.volume.orphans.RefillReserve() // the others were never acknowledged, so they may fail
+	if err := r.completeUnfinished(false); err != nil {
+		return err
+	}
+	return r.directoryTimes.restore(r.volume.tree)
 }
 
 // completeUnfinished may take any order: they all held their locks at the crash.
 // Those that may have been acknowledged come first, so that a new file without
 // a logged ID cannot take the inode number of one that has.
 func (r *redo) completeUnfinished(mayBeAcknowledged bool) error {
-	for _, change := range slices.SortedFunc(maps.Values(r.unfinished), func(a, b loggedChange) int {
-		return cmp.Or(a.intent.time.Compare(b.intent.time), cmp.Compare(a.position, b.position))
-	}) {
+	for _, change := range r.listUnfinished() {
 		if flushesOutcome := change.intent.isSynced || change.intent.op == protocol.OpMakeNode; flushesOutcome == mayBeAcknowledged {
 			continue
 		}
@@ -196,7 +218,7 @@ func (r *redo) completeUnfinished(mayBeAcknowledged bool) error {
 			r.volume.applyRecord(change.position, &record{mark: &mark{file: in.file, session: change.id.session, size: in.priorSize, modifyTime: in.priorModifyTime}})
 			continue
 		}
-		end, err := r.applyIntent(change)
+		end, err := r.applyIntent(change, protocol.FileID{})
 		if err != nil {
 			return fmt.Errorf("complete the %v at log position %d: %w", change.intent.op, change.position, err)
 		}

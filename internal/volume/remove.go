@@ -51,7 +51,10 @@ func (v *Volume) freeOrphan(file protocol.FileID) error {
 	if err := v.removeOrphan(file); err != nil {
 		return err
 	}
-	return v.logRecord(&record{freedOrphan: file, mark: &mark{file: file}}, v.marker.advance)
+	return v.logRecord(&record{freedOrphan: file, mark: &mark{file: file}}, func(position uint64) error {
+		v.trackChange(&intent{orphan: file})
+		return v.marker.advance(position)
+	})
 }
 
 func (v *Volume) removeOrphan(file protocol.FileID) error {

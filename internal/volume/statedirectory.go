@@ -16,11 +16,14 @@ import (
 
 // Names in the state directory, beside the log's.
 const (
-	orphanDirectoryName = "orphans"
-	stageDirectoryName  = "stages" // made last, so it marks a complete state directory
-	markerName          = "progress"
-	noteDirectoryName   = "aliases"
-	rollbackMarkerName  = "rolled-back"
+	orphanDirectoryName   = "orphans"
+	stageDirectoryName    = "stages" // made last, so it marks a complete state directory
+	markerName            = "progress"
+	noteDirectoryName     = "aliases"
+	aliasIndexName        = "alias-index"
+	detachedDirectoryName = "detached"
+	pairingName           = "pairing"
+	rollbackMarkerName    = "rolled-back"
 )
 
 const (
@@ -37,7 +40,9 @@ func CheckFileSystem(directory string) error { return tree.CheckFileSystem(direc
 
 // Initialize creates the state of a new volume. It does not read or change the
 // exported tree. The error wraps fs.ErrExist if there is state already.
-func Initialize(options Options) error {
+func Initialize(options Options) error { return initialize(options, false) }
+
+func initialize(options Options, isStandby bool) error {
 	if _, err := os.Stat(filepath.Join(options.StateDirectory, stageDirectoryName)); err == nil {
 		return fmt.Errorf("state directory %q is already initialized: %w", options.StateDirectory, fs.ErrExist)
 	}
@@ -51,7 +56,7 @@ func Initialize(options Options) error {
 		_ = os.Remove(options.StateDirectory) // a symlink may have put it in the export
 		return err
 	}
-	return createState(options)
+	return createState(options, isStandby)
 }
 
 // AcceptRollback starts a new history from the tree as it is, after a rollback,
@@ -61,16 +66,18 @@ func AcceptRollback(options Options) error {
 		return err
 	}
 	// Complete the unfinished calls if the log still allows it.
-	if v, err := open(options); err == nil {
-		_ = v.Close()
+	if v, err := load(options, false); err == nil {
+		if v, err = newStandby(v).Promote(); err == nil {
+			_ = v.Close()
+		}
 	}
-	if err := createState(options); err != nil {
+	if err := createState(options, false); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(options.StateDirectory, rollbackMarkerName))
 }
 
-func createState(options Options) error {
+func createState(options Options, isStandby bool) error {
 	if err := options.checkLayout(); err != nil {
 		return err
 	}
@@ -81,7 +88,7 @@ func createState(options Options) error {
 	if err := errors.Join(wal.Create(options.getLogOptions()), lock.Close()); err != nil {
 		return err
 	}
-	v, err := open(options)
+	v, err := load(options, isStandby)
 	if err != nil {
 		return err
 	}

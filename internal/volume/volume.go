@@ -64,6 +64,13 @@ type Volume struct {
 	monitor     monitor
 	isServing   bool
 
+	replicaID uint64
+	mirroring
+	pairing pairingState
+	// roleMu orders snapshots with changes of role, and guards follower, which is nil on a primary.
+	roleMu   sync.Mutex
+	follower *follower
+
 	background sync.WaitGroup
 	stopOnce   sync.Once
 	stopped    chan struct{}
@@ -75,14 +82,30 @@ func Open(options Options) (*Volume, error) {
 	if err := options.checkState(); err != nil {
 		return nil, err
 	}
-	return open(options)
+	v, err := load(options, false)
+	if err != nil {
+		return nil, err
+	}
+	if v.follower != nil {
+		err = fmt.Errorf("state directory %q is a standby's, which may be out of date; serve it as a mirrored volume or, to accept the loss, run `nelfs volume accept-rollback`",
+			options.StateDirectory)
+	} else if err = v.start(); err == nil {
+		return v, nil
+	}
+	_ = v.Close()
+	return nil, err
 }
 
-func open(options Options) (_ *Volume, err error) {
+// load recovers a replica in either role. isNewStandby gives the role of one that has no checkpoint yet.
+func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	options.setDefaults()
 	v := &Volume{options: options, sessions: session.NewTable(), fileLocks: filelock.NewTable(), stopped: make(chan struct{})}
 	v.admissions.initialize(options.Clock)
 	v.marks.initialize()
+	v.leaseEnd.Store(int64(NoLease))
+	if v.replicaID = makeRandomID(); isNewStandby {
+		v.follower = newFollower(v, &followerState{})
+	}
 	v.backlog.initialize()
 	defer func() {
 		if err != nil {
@@ -106,13 +129,20 @@ func open(options Options) (_ *Volume, err error) {
 	}
 	v.reaper = orphan.NewReaper(v.orphans, &v.keys, v.freeOrphan)
 	v.holds = v.reaper.Holds
-	if err := v.recover(); err != nil {
-		return nil, err
-	}
+	return v, v.recover()
+}
+
+// start makes a recovered primary serve.
+func (v *Volume) start() (err error) {
 	// After recovery: a file that it creates again is not new.
 	if v.startTime, err = v.clock.read(); err != nil {
-		return nil, err
+		return err
 	}
+	for _, recovered := range v.sessions.List() {
+		v.holds.AddSession(recovered.ID, true, recovered.HasHadPages.Load())
+	}
+	v.marks.awaitReplays()
+	v.hasReplays.Store(len(v.marks.listAwaited()) > 0)
 	v.isServing = true
 	v.background.Go(v.runTicks)
 	v.background.Go(v.runFlusher)
@@ -123,7 +153,7 @@ func open(options Options) (_ *Volume, err error) {
 			_ = v.fail(err)
 		}
 	})
-	return v, nil
+	return nil
 }
 
 // Close leaves the tree complete by itself. No call may be running. Sessions stay
@@ -218,7 +248,7 @@ func (v *Volume) runTicks() {
 		if tick%sweepTicks == 0 {
 			v.holds.Sweep()
 			v.listings.sweep()
-			v.sweepStages()
+			v.sweepStages(maxStageAge)
 		}
 	}
 }

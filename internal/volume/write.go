@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"errors"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/protocol"
@@ -74,7 +76,13 @@ func prepareAllocate(p *plan) error {
 }
 
 func executeAllocate(e *execution) error {
-	err := unix.Fallocate(e.target.FD, e.mode, int64(e.offset), int64(e.length))
+	var err error
+	if e.mode&^unix.FALLOC_FL_KEEP_SIZE == unix.FALLOC_FL_ZERO_RANGE { // XFS zeroes first, and may then find no room
+		err = unix.Fallocate(e.target.FD, unix.FALLOC_FL_KEEP_SIZE, int64(e.offset), int64(e.length))
+	}
+	if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) {
+		err = unix.Fallocate(e.target.FD, e.mode, int64(e.offset), int64(e.length))
+	}
 	if err != nil {
 		_ = e.undoExtension() // ext4 extends the file as it goes; only an append-only file keeps that
 	}

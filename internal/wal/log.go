@@ -41,6 +41,10 @@ type Options struct {
 	// BeforeWrite, if set, runs once a batch is complete and before it is
 	// written. An error is a failed flush.
 	BeforeWrite func() error
+	// Mirror, if set, gets each batch before it is written; the payload is valid
+	// only during the call. The batch counts as durable once wait, which runs after
+	// the write and may be nil, has returned. An error is a failed flush.
+	Mirror func(Batch) (wait func() error)
 	// OnFailure, if set, is called once, in a goroutine of its own, when a
 	// write, flush or checkpoint fails.
 	OnFailure func(error)
@@ -60,7 +64,7 @@ type Log struct {
 
 	// mutex guards the fields below, and is never held across I/O, or a callback other than onAppend.
 	mutex   sync.Mutex
-	changed sync.Cond // broadcast when flushing, checkpointing or err changes
+	changed sync.Cond // broadcast when flushing, checkpointing or err changes, or pins during a pause
 
 	// head <= every pin <= batchStart, and head <= durable <= batchStart.
 	// getEndLocked() + reservedSize + blockSize <= head + ringSize; the last
@@ -72,6 +76,7 @@ type Log struct {
 	reservedSize uint64
 	pins         list.List      // of *Reservation, by ascending position
 	waiters      []*Reservation // in order of arrival
+	pauseCount   int            // no reservation is granted unless it is zero
 
 	flushing      bool
 	checkpointing bool   // held by a checkpoint or by Close
@@ -125,7 +130,7 @@ func (l *Log) getEndLocked() Position {
 }
 
 func (l *Log) grantLocked(r *Reservation) bool {
-	if l.getEndLocked()+l.reservedSize+r.getSize()+blockSize > l.head+l.files.ringSize {
+	if l.pauseCount > 0 || l.getEndLocked()+l.reservedSize+r.getSize()+blockSize > l.head+l.files.ringSize {
 		return false
 	}
 	l.reservedSize += r.getSize()
@@ -149,7 +154,7 @@ func (l *Log) makeRoomLocked() {
 		l.waiters = l.waiters[1:]
 	}
 	unpinnedSize := l.getOldestPinLocked(l.getEndLocked()) - l.head
-	if l.err == nil && !l.checkpointing && !l.closed && (unpinnedSize >= l.files.ringSize/2 || unpinnedSize > 0 && len(l.waiters) > 0) {
+	if l.err == nil && !l.checkpointing && !l.closed && (unpinnedSize >= l.files.ringSize/2 || unpinnedSize > 0 && len(l.waiters) > 0 && l.pauseCount == 0) {
 		l.checkpointing = true
 		go func() { _ = l.runCheckpoint() }() // a failure is sticky and goes to OnFailure
 	}
@@ -194,6 +199,9 @@ func (r *Reservation) Release() {
 	l.reservedSize -= r.getSize()
 	l.pins.Remove(r.pin)
 	r.byteCount, r.recordCount, r.pin = 0, 0, nil
+	if l.pauseCount > 0 {
+		l.changed.Broadcast()
+	}
 	l.makeRoomLocked()
 }
 
@@ -217,13 +225,7 @@ func (l *Log) flushLocked(position Position) error {
 		l.flushing, l.batchStart, l.batch, l.spare = true, end, l.spare, nil
 		l.mutex.Unlock()
 		l.flushTimer.Start()
-		var err error
-		if l.options.BeforeWrite != nil {
-			err = l.options.BeforeWrite()
-		}
-		if err == nil {
-			err = l.files.writeBatch(batch, start)
-		}
+		err := l.writeBatch(batch, start, end)
 		l.flushTimer.Stop()
 		l.mutex.Lock()
 		if err == nil {
@@ -238,6 +240,22 @@ func (l *Log) flushLocked(position Position) error {
 		l.changed.Broadcast()
 	}
 	return l.err
+}
+
+func (l *Log) writeBatch(batch []byte, start, end Position) error {
+	if l.options.BeforeWrite != nil {
+		if err := l.options.BeforeWrite(); err != nil {
+			return err
+		}
+	}
+	var wait func() error
+	if l.options.Mirror != nil {
+		wait = l.options.Mirror(Batch{Start: start + headerSize, End: end, Payload: batch[headerSize:]})
+	}
+	if err := l.files.writeBatch(batch, start); err != nil || wait == nil {
+		return err
+	}
+	return wait()
 }
 
 // GetDurablePosition returns a position above every durable record and below

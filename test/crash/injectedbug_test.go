@@ -37,7 +37,7 @@ var callBugs = []injectedBug{
 	{"append-only flag is lost", "volume/apply.go", "tree.AppendOnlyFlag, true)", "tree.AppendOnlyFlag, false)"},
 	{"stage is not synced", "volume/stage.go", "unix.O_DSYNC|", ""},
 	{"checkpoint omits replies", "session/session.go", "slot := &s.slots[index]\n\t\tif codec", "slot := new(s.slots[index])\n\t\tif codec"},
-	{"checkpoint omits locks", "volume/recovery.go", "= v.fileLocks.ListLocks(),", "= nil,"},
+	{"checkpoint omits locks", "volume/snapshot.go", "= v.fileLocks.ListLocks(),", "= nil,"},
 	{"unlink makes no orphan", "volume/remove.go", "p.intent.orphan = b.child.ID", ""},
 	{"orphans are never freed", "orphan/reaper.go", "return r.free(file)", "return nil"},
 }
@@ -46,8 +46,8 @@ var callBugs = []injectedBug{
 var sequenceBugs = []injectedBug{
 	{"marker does not advance", "volume/mutate.go", "v.marker.advance(position), ", ""},
 	{"redo does not advance the marker", "volume/redo.go", "v.marker.advance(change.position), ", ""},
-	{"redo notes no alias", "volume/redo.go", "!= logged.newFile {", "!= logged.newFile && false {"},
-	{"checkpoint omits aliases", "volume/recovery.go", "v.tree.Aliases.Bind(alias)", "_ = alias"},
+	{"redo notes no alias", "volume/redo.go", "err == nil && own != change", "false && own != change"},
+	{"checkpoint omits aliases", "tree/aliasindex.go", "t.setLocked(change.key, change.alias)", "_ = change"},
 	{"new file takes an alias's inode number", "tree/alias.go", "for logged == (protocol.FileID{}) &&", "for false &&"},
 	{"listing ignores aliases", "tree/alias.go", "listing[index].Inode = alias.ID.Inode", "_ = alias"},
 	{"size proves a write", "volume/content.go", "!bytes.Equal(page.actual, page.expected)", "len(page.actual) < len(page.expected)"},
@@ -58,9 +58,9 @@ var sequenceBugs = []injectedBug{
 
 // interleavingBugs each have a test of their own.
 var interleavingBugs = []injectedBug{
-	{"orphans are freed before the reassertion", "volume/recovery.go", "AddSession(recovered.ID, true,", "AddSession(recovered.ID, false,"},
+	{"orphans are freed before the reassertion", "volume/volume.go", "AddSession(recovered.ID, true,", "AddSession(recovered.ID, false,"},
 	{"mknod is completed before create", "volume/redo.go", "change.intent.isSynced || change.intent.op == protocol.OpMakeNode", "change.intent.isSynced"},
-	{"whiteout gets no ID", "volume/apply.go", "v.tree.Aliases.Assign(whiteout, protocol.FileID{})", ""},
+	{"whiteout gets no ID", "volume/apply.go", "v.tree.Aliases.Assign(whiteout, e.newID)", ""},
 	{"write keeps capabilities", "volume/plan.go", "|| hasXattr(file.GetPath(), capabilitiesName)", "|| false"},
 	{"whiteout does not sync", "volume/mutate.go", "if in.makesWhiteout() || p.", "if p."},
 	{"creation of the last inodes does not sync", "volume/mutate.go", "|| p.isShortOfInodes", ""},

@@ -1,0 +1,82 @@
+package volume
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"nelmark.example/nelfs/internal/orphan"
+	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/treecopy"
+)
+
+// ChangeTracker collects what changes in a primary while a replica copies it.
+// A change is added after it is made, and before its reservation is released.
+type ChangeTracker struct {
+	volume  *Volume
+	limiter *rate.Limiter
+
+	mu      sync.Mutex
+	changes treecopy.Changes
+}
+
+// TrackChanges replaces any earlier ChangeTracker.
+func (v *Volume) TrackChanges() *ChangeTracker {
+	t := &ChangeTracker{volume: v, limiter: rate.NewLimiter(rate.Inf, 1)}
+	v.tracker.Store(t)
+	return t
+}
+
+// Stop ends the tracking, and the limit on mutations.
+func (t *ChangeTracker) Stop() { t.volume.tracker.CompareAndSwap(t, nil) }
+
+// LimitMutations slows the volume's mutations, for a copy that cannot keep up with them.
+func (t *ChangeTracker) LimitMutations(perSecond rate.Limit) { t.limiter.SetLimit(perSecond) }
+
+// Take returns the changes since the last call.
+func (t *ChangeTracker) Take() (changes treecopy.Changes) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	changes, t.changes = t.changes, changes
+	return changes
+}
+
+// waitForCopy precedes a mutation's locks.
+func (v *Volume) waitForCopy() {
+	if t := v.tracker.Load(); t != nil {
+		_ = t.limiter.Wait(context.Background()) // fails only for a context
+	}
+}
+
+// trackChange takes an intent that has been executed, even if it failed.
+func (v *Volume) trackChange(in *intent) {
+	t := v.tracker.Load()
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := &t.changes
+	c.Count++
+	for _, name := range [...]entryName{in.entry, in.source} {
+		if name.name != "" {
+			c.AddName(name.parent, name.name)
+		}
+	}
+	if in.orphan != (protocol.FileID{}) {
+		c.AddName(treecopy.OrphanDirectory, orphan.FormatName(in.orphan))
+	}
+	for _, directory := range in.movedDirectories {
+		c.AddFile(directory, treecopy.Range{})
+	}
+	var data treecopy.Range
+	switch { // from the old end on, since a hole must replace whatever the copy has there
+	case in.op == protocol.OpWrite, in.op == protocol.OpAllocate:
+		start := min(in.offset, treecopy.EndOfFile)
+		data = treecopy.Range{Offset: min(start, in.priorSize), End: start + min(in.length, treecopy.EndOfFile-start)}
+	case in.change.Mask == protocol.ChangeSize:
+		data = treecopy.Range{Offset: min(in.change.Size, in.priorSize), End: treecopy.EndOfFile}
+	}
+	c.AddFile(in.file, data)
+}
