@@ -24,6 +24,8 @@ type Account struct {
 	openedAt   time.Time
 	closed     chan struct{}
 
+	overdueRefresh atomic.Uint64 // the Recall.Number of the latest refresh that timed out
+
 	mu         sync.Mutex
 	lastRecall uint64
 	recalls    map[uint64]chan struct{} // unacknowledged, by Recall.Number

@@ -2,7 +2,8 @@ package protocol
 
 import "nelmark.example/nelfs/internal/codec"
 
-// HoldSet is a set of ways in which a client uses a file other than a directory.
+// HoldSet is a set of ways in which a client uses a file. Only OpLocate grants
+// a hold on a directory.
 // The server counts the holds that it grants on each connection, and the client
 // returns the same counts. A new connection starts from none, and the client
 // reasserts what it still has.
@@ -15,6 +16,10 @@ const (
 	HoldExecute                       // being executed: writing gives ETXTBSY
 	HoldPages                         // in the client's page cache
 )
+
+// RecallRefresh is a Recall.Kind that is no hold: the files were resized, or the
+// directories moved or removed. It goes to the holders of a HoldReference.
+const RecallRefresh HoldSet = 1 << 7
 
 // Hold is a number of holds of one kind on one file.
 type Hold struct {
@@ -36,8 +41,8 @@ type Recall struct {
 	// the client has released what it can.
 	Number uint64
 	// Kind is HoldReference for files that lost their last name, HoldPages for
-	// files that changed, and otherwise asks for every close that has returned
-	// to a program to take effect, its unlocks included.
+	// files that changed, or RecallRefresh. Any other asks for every close that
+	// has returned to a program to take effect, its unlocks included.
 	Kind  HoldSet
 	Files []FileID
 }

@@ -33,6 +33,7 @@ const (
 	OpStage                        // Handle, StageID, Offset, Data: part of a large write
 	OpSync                         // returns once the file's deferred writes are durable
 	OpReplay                       // Handle, Offset, Data, Change.ModifyTime: a deferred write that a restart lost; or FlagComplete
+	OpLocate                       // Destination: Data is the directory's path below Destination.Base; grants a HoldReference
 )
 
 // Mutations. Each has a slot, a sequence number and a deadline.
@@ -58,7 +59,7 @@ var operationNames = map[Op]string{
 	OpLookup:       "lookup", OpAccess: "access", OpOpen: "open", OpReadLink: "readlink", OpRead: "read",
 	OpReadDirectory: "readdir", OpSeek: "lseek", OpGetUsage: "statfs", OpGetXattr: "getxattr",
 	OpListXattrs: "listxattr", OpTestLock: "testlock", OpWaitLock: "waitlock", OpStage: "stage",
-	OpSync: "sync", OpReplay: "replay",
+	OpSync: "sync", OpReplay: "replay", OpLocate: "locate",
 	OpCreate: "create", OpCreateTemporary: "tmpfile", OpMakeNode: "mknod", OpLink: "link", OpUnlink: "unlink",
 	OpRemoveDirectory: "rmdir", OpRename: "rename", OpSetAttributes: "setattr", OpWrite: "write",
 	OpAllocate: "fallocate", OpSetXattr: "setxattr", OpRemoveXattr: "removexattr", OpLock: "lock",

@@ -46,6 +46,7 @@ func (v *Volume) Mutate(call *Call) error {
 		return nil
 	}
 	isAnswered, isDuplicate := false, true
+	var changes changeSet
 	result, err := call.Session.Execute(request.Slot, request.Sequence, func() (session.Result, error) {
 		isDuplicate = false
 		if v.admissions.waitForOverdue(); v.admissions.isLate(call) {
@@ -69,6 +70,7 @@ func (v *Volume) Mutate(call *Call) error {
 		defer p.unlock()
 		result, err := v.mutateTree(p, request.Op)
 		if isAnswered = err == nil; isAnswered {
+			changes = p.changes
 			call.setResult(result) // before the unlock, so that the holds precede any unlink
 		}
 		return result, err
@@ -79,6 +81,7 @@ func (v *Volume) Mutate(call *Call) error {
 	if err == nil && !isAnswered {
 		call.setResult(result)
 	}
+	call.refreshOthers(changes)
 	return err
 }
 
@@ -101,6 +104,7 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 		p.intent.open = session.Open{Access: getOpenAccess(request), UID: request.Caller.UID}
 	}
 	err := operation.prepare(p)
+	p.noteChanges()
 	p.closeFiles()
 	defer p.created.Close()
 	switch {

@@ -44,7 +44,8 @@ type plan struct {
 	// hasSideEffects: redo could not repeat a change to the data of the intent's
 	// file, which is append-only or would lose a mode bit.
 	hasSideEffects  bool
-	isShortOfInodes bool            // see minRedoInodeCount
+	isShortOfInodes bool // see minRedoInodeCount
+	changes         changeSet
 	changesGroups   bool            // see directoryCache.groupChanges
 	unchanged       *session.Result // set if the call succeeds with no change
 }

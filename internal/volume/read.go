@@ -25,6 +25,8 @@ func (v *Volume) Read(call *Call) {
 		err = v.syncFile(call)
 	case protocol.OpStage:
 		err = v.stagePart(call)
+	case protocol.OpLocate:
+		err = v.locateDirectory(call)
 	case protocol.OpTestLock:
 		err = v.testLock(call)
 	default:
