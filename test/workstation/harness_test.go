@@ -27,6 +27,8 @@ import (
 	"nelmark.example/nelfs/test/testcluster"
 )
 
+// The tests are not parallel: one's child would share another's descriptors until its exec.
+
 const isolatedVariable = "NELFS_TEST_ISOLATED"
 
 func TestMain(m *testing.M) {

@@ -17,7 +17,6 @@ func (f *fixture) waitForMounts(expected ...string) {
 }
 
 func TestVolumesFollowTheMap(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.writeFile(f.cluster.GetMountPath(0, 1)+"/file", "content")
 	routes := maps.Clone(f.clusterMap.Volumes)
@@ -62,7 +61,6 @@ func TestVolumesFollowTheMap(t *testing.T) {
 }
 
 func TestSessionFollowsAServerToItsNewAddress(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.mount("nelfs:/vol0")
 	locked := f.lockFile(f.mountpoint, "locked")

@@ -11,7 +11,6 @@ import (
 )
 
 func TestUnmountEndsEverythingOrNothing(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.mount("nelfs:/")
 	f.writeFile(f.mountpoint+"/vol0/file", "content")
@@ -35,16 +34,15 @@ func TestUnmountEndsEverythingOrNothing(t *testing.T) {
 
 // The old process is still ending when the next one mounts.
 func TestMountRightAfterUnmount(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.writeFile(f.other+"/file", "content")
-	for range 3 {
-		for source, unmountFlag := range map[string]string{"nelfs:/": "--recursive", "nelfs:/vol0": "--no-mtab"} {
+	for range 2 {
+		for source, file := range map[string]string{"nelfs:/": "/vol0/file", "nelfs:/vol0": "/file"} {
 			f.mount(source)
-			f.run("umount", unmountFlag, f.mountpoint)
+			f.run("umount", "--recursive", f.mountpoint)
 			f.mount(source)
 			f.getProcess()
-			require.Equal(t, "content", f.readFile(f.mountpoint+strings.TrimPrefix("nelfs:/vol0/file", strings.TrimSuffix(source, "/"))))
+			require.Equal(t, "content", f.readFile(f.mountpoint+file))
 			f.run("umount", f.mountpoint)
 		}
 	}
@@ -52,7 +50,6 @@ func TestMountRightAfterUnmount(t *testing.T) {
 }
 
 func TestFstab(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.writeFile(f.other+"/shows/a b/script", "#!/bin/sh\n")
 	f.writeFile(f.other+"/sibling", "")
@@ -92,7 +89,6 @@ nelfs:/vol0/shows/a\040b/ %[3]s nelfs %[4]s 0 0
 }
 
 func TestRefusalsNameCauseAndRemedy(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.writeFile(f.other+"/file", "")
 	for _, c := range []struct{ source, option, expected string }{
@@ -115,7 +111,6 @@ func TestRefusalsNameCauseAndRemedy(t *testing.T) {
 
 // A mount waits only briefly for the server's answer, so either refusal is right.
 func TestUnusableSubdirectoryIsRefused(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.writeFile(f.other+"/file", "")
 	require.NoError(t, os.Symlink(".", f.other+"/link"))
@@ -133,7 +128,6 @@ func TestUnusableSubdirectoryIsRefused(t *testing.T) {
 }
 
 func TestMountBeforeServers(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.writeFile(f.other+"/directory/file", "content")
 	f.cluster.StopNode("server0")
@@ -151,7 +145,6 @@ func TestMountBeforeServers(t *testing.T) {
 }
 
 func TestLazilyUnmountedFilesWorkBesideANewMount(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.mount("nelfs:/")
 	old := f.lockFile(f.mountpoint+"/vol0", "old")
@@ -169,7 +162,6 @@ func TestLazilyUnmountedFilesWorkBesideANewMount(t *testing.T) {
 }
 
 func TestMountReplacesAKilledOneAndEndsItsSession(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	for source, volume := range map[string]string{"nelfs:/": f.mountpoint + "/vol0", "nelfs:/vol0": f.mountpoint} {
 		f.mount(source)

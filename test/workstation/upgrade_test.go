@@ -28,7 +28,6 @@ func (f *fixture) mapFile(file *os.File) []byte {
 }
 
 func TestUpgradeKeepsWhatProgramsHold(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.mount("nelfs:/")
 	volume := f.mountpoint + "/vol0"
@@ -105,7 +104,6 @@ func (f *fixture) startLockWait(path string) *exec.Cmd {
 }
 
 func TestLockWaitsOutlastUpgrades(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.mount("nelfs:/vol0")
 	holder := f.lockFile(f.other, "file")
@@ -121,24 +119,27 @@ func TestLockWaitsOutlastUpgrades(t *testing.T) {
 }
 
 func TestSuccessorReplaysWritesThatTheServerLost(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.mount("nelfs:/vol0")
-	file := f.open(f.mountpoint+"/file", unix.O_WRONLY|unix.O_CREAT)
-	for range 100 {
-		_, err := file.WriteString("0123456789")
-		require.NoError(t, err)
+	file := f.open(f.mountpoint+"/file", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
+	for range 5 {
+		pid := f.cluster.GetPID("server0")
+		for range 20 {
+			_, err := file.WriteString("0123456789")
+			require.NoError(t, err)
+		}
+		require.NoError(t, unix.Kill(pid, unix.SIGSTOP)) // nearly always before its next flush
+		f.cluster.CutPower("server0")
+		// A child's exec would close the file, and so wait for the writes.
+		require.NoError(t, workstation.Upgrade(f.binary, []string{f.mountpoint}, 0, io.Discard))
+		f.cluster.StartNode("server0")
+		require.NoError(t, file.Sync())
 	}
-	f.cluster.CutPower("server0")
-	f.upgrade()
-	f.cluster.StartNode("server0")
-	require.NoError(t, file.Close())
 	require.Equal(t, strings.Repeat("0123456789", 100), f.readFile(f.other+"/file"))
 }
 
 // The upgrade waits for the call's timeout, and serves the other volume meanwhile.
 func TestUpgradeDuringAnOutage(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.mount("nelfs:/")
 	file := f.open(f.mountpoint+"/vol0/file", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND|unix.O_SYNC)
@@ -195,7 +196,6 @@ func (f *fixture) upgradeToFaultySuccessor(fault string) error {
 }
 
 func TestFailedUpgradeLeavesTheOldProcessServing(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.mount("nelfs:/")
 	pid := f.getProcess()
@@ -220,7 +220,6 @@ func TestFailedUpgradeLeavesTheOldProcessServing(t *testing.T) {
 
 // This is the exchange of `systemctl reload` for a unit of Type=notify.
 func TestSupervisorLearnsTheNewProcess(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	socket, err := net.ListenPacket("unixgram", f.directory+"/notify")
 	require.NoError(t, err)
