@@ -2,18 +2,17 @@ package workstation
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"os"
-	"regexp"
-	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/localsocket"
 )
 
 // Each mount process listens on the abstract socket "@nelfs/mount/HASH/INDEX".
@@ -53,8 +52,7 @@ type controlSocket struct {
 }
 
 func getSocketPrefix(mountpoint string) string {
-	hash := sha256.Sum256([]byte(mountpoint))
-	return fmt.Sprintf("%s%x/", socketPrefix, hash[:8])
+	return localsocket.GetPrefix(socketPrefix, mountpoint)
 }
 
 func listenForControl(mountpoint string) (*controlSocket, error) {
@@ -83,16 +81,6 @@ func (s *controlSocket) getMountName(mountpoint string) string {
 	return mountpoint[:min(len(mountpoint), 200)] + "#" + strings.TrimPrefix(s.listener.Addr().String(), socketPrefix)
 }
 
-func getPeer(connection net.Conn) (peer *unix.Ucred, err error) {
-	raw, err := connection.(*net.UnixConn).SyscallConn()
-	if err == nil {
-		_ = raw.Control(func(descriptor uintptr) { // it is open
-			peer, err = unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
-		})
-	}
-	return peer, err
-}
-
 // serve makes this process the one that clients see as their peer, and returns their requests.
 func (s *controlSocket) serve() <-chan controlRequest {
 	_ = unix.Listen(int(s.file.Fd()), unix.SOMAXCONN) // it is a bound stream socket
@@ -106,7 +94,7 @@ func (s *controlSocket) serve() <-chan controlRequest {
 			}
 			go func() {
 				request := controlRequest{connection: connection}
-				if peer, err := getPeer(connection); err != nil || peer.Uid != 0 || json.NewDecoder(connection).Decode(&request) != nil {
+				if client, err := localsocket.Identify(connection); err != nil || client.Peer.Uid != 0 || json.NewDecoder(connection).Decode(&request) != nil {
 					connection.Close()
 					return
 				}
@@ -142,36 +130,20 @@ type remoteProcess struct {
 	pid int
 }
 
-var socketPattern = regexp.MustCompile(`(?m) (` + socketPrefix + `[0-9a-f]+/\d+)$`)
-
 // connectToProcesses returns root's mount processes in this mount namespace whose sockets start with prefix.
 func connectToProcesses(prefix string) (processes []remoteProcess, _ error) {
 	if os.Geteuid() != 0 {
 		return nil, errors.New("only root may control a mount; use sudo")
 	}
-	table, err := os.ReadFile("/proc/net/unix")
-	if err != nil {
-		return nil, err
-	}
-	var names []string
-	for _, match := range socketPattern.FindAllSubmatch(table, -1) {
-		if name := string(match[1]); strings.HasPrefix(name, prefix) {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) { // accepted sockets have the name too
-		connection, err := net.Dial("unix", name)
-		if err != nil { // it has just exited
-			continue
-		}
-		if peer, err := getPeer(connection); err == nil && peer.Uid == 0 && readMountNamespace(peer.Pid) == readMountNamespace("self") {
-			processes = append(processes, remoteProcess{connection, int(peer.Pid)})
+	connections, err := localsocket.ConnectToRoot(prefix)
+	for _, connection := range connections {
+		if readMountNamespace(connection.Peer.Pid) == readMountNamespace("self") {
+			processes = append(processes, remoteProcess{connection.Conn, int(connection.Peer.Pid)})
 		} else {
 			connection.Close()
 		}
 	}
-	return processes, nil
+	return processes, err
 }
 
 func readMountNamespace(process any) string {
