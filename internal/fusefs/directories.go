@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"math"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -26,6 +28,9 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	directory := fs.handles.get(in.Fh)
 	if directory.remote == nil {
 		return fuse.ENOENT
+	}
+	if in.Offset == math.MaxInt64 { // ext4's end marker, after which it lists nothing more, whatever changes
+		return fuse.OK
 	}
 	request := directory.newRequest(protocol.OpReadDirectory, &in.InHeader)
 	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
