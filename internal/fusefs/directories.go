@@ -29,7 +29,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	if directory.remote == nil {
 		return fuse.ENOENT
 	}
-	if in.Offset == math.MaxInt64 { // ext4's end marker, after which it lists nothing more, whatever changes
+	if in.Offset == math.MaxInt64 { // the end marker, after which the server lists nothing more
 		return fuse.OK
 	}
 	request := directory.newRequest(protocol.OpReadDirectory, &in.InHeader)

@@ -62,7 +62,9 @@ func TestHandoffConsidersEveryField(t *testing.T) {
 			return false
 		}
 		treatment, exists := considered[name]
-		assert.True(t, exists, "an upgrade loses %s; carry it in its package's handoff*.go if a system call or the session needs it, and list it in %s", name, file)
+		if !exists {
+			t.Errorf("an upgrade loses %s; carry it in its package's handoff*.go if a system call or the session needs it, and list it in %s", name, file)
+		}
 		delete(considered, name)
 		return treatment == "carried"
 	})
