@@ -75,7 +75,7 @@ func runServer(ctx context.Context, configPath string) error {
 	following.Go(func() { followServerMap(ctx, controlServer, settings.ClusterMap, credentials, configure) })
 	result := make(chan error, 1)
 	go func() {
-		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(service, manager, etcd))
+		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(manager, etcd))
 	}()
 	if len(manager.Failure()) == 0 {
 		notifyReady(logger, "address", listener.Addr())
@@ -131,17 +131,19 @@ func newManager(settings *config.Server, credentials *pki.Credentials, service *
 	})
 }
 
-func buildHandlers(service *server.Server, manager *failover.Manager, etcd *coordinator.Coordinator) map[string]server.Handler {
+func buildHandlers(manager *failover.Manager, etcd *coordinator.Coordinator) map[string]server.Handler {
 	handlers := map[string]server.Handler{
-		pki.ProtocolReplica: manager.ServeStandby,
-		pki.ProtocolPrimary: func(socket net.Conn, host string) {
-			if manager.AdmitClient(socket) == nil {
-				service.ServeConnection(socket, host)
-			}
+		pki.ProtocolPrimary: func(socket net.Conn, _ string) bool { return manager.AdmitClient(socket) == nil },
+		pki.ProtocolReplica: func(socket net.Conn, host string) bool {
+			manager.ServeStandby(socket, host)
+			return false
 		},
 	}
 	for _, protocol := range []string{pki.ProtocolEtcdClient, pki.ProtocolEtcdPeer, pki.ProtocolEtcdState} {
-		handlers[protocol] = func(socket net.Conn, _ string) { etcd.ServeConnection(socket, protocol) }
+		handlers[protocol] = func(socket net.Conn, _ string) bool {
+			etcd.ServeConnection(socket, protocol)
+			return false
+		}
 	}
 	return handlers
 }

@@ -144,6 +144,44 @@ func TestStaleReplicaServesOnlyWhenForced(t *testing.T) {
 	}
 }
 
+// The primary cannot reach etcd, and renews its lease while the standby's claim is under way.
+func TestLateClaimWaitsForTheLease(t *testing.T) {
+	for _, isUnknown := range []bool{false, true} {
+		runModel(t, 0, func(_ *testing.T, m *model) {
+			m.change(func() { m.isLinkCut, m.servers["a"].isStoreCut = true, true })
+			time.Sleep(time.Second)
+			m.change(func() { m.lateDelay, m.isLateUnknown = time.Second, isUnknown })
+			time.Sleep(replica.LeaseDuration - time.Second + tickInterval)
+			m.change(func() { m.isLinkCut = false })
+			m.requireRoles(RolePrimary, RolePrimary)
+		})
+	}
+}
+
+func TestDeposedPrimaryGetsNoLeaseFromARolledBackSuccessor(t *testing.T) {
+	runModel(t, 0, func(_ *testing.T, m *model) {
+		m.change(func() { m.isLinkCut, m.servers["a"].isStoreCut = true, true })
+		m.requireRoles(RolePrimary, RolePrimary)
+		m.stop("b", true)
+		m.change(func() { m.servers["b"].disk.writeCount, m.isLinkCut = m.servers["a"].disk.writeCount, false })
+		m.start("b")
+		m.requireRoles(RolePrimary, RoleWaiting)
+	})
+}
+
+func TestRemovalOfAStandbyVoidsALateAddition(t *testing.T) {
+	runModel(t, 0, func(t *testing.T, m *model) {
+		m.stop("b", true)
+		m.requireRoles(RolePrimary, "")
+		membership := m.servers["a"].process.manager.getRoles()["volume"].getState().term
+		m.change(func() { m.lateDelay, m.isLateUnknown = tickInterval, true })
+		require.Error(t, membership.SetStandby(t.Context(), "b", 2))
+		require.NoError(t, membership.SetStandby(t.Context(), "", 0))
+		time.Sleep(settleTime)
+		m.change(func() { require.Zero(t, m.record.Standby) })
+	})
+}
+
 func TestPrimaryOutlastsItsRecord(t *testing.T) {
 	runModel(t, 0, func(t *testing.T, m *model) {
 		require.LessOrEqual(t, m.measurePause(func() { m.change(func() { m.record = coordinator.Record{} }) }), tickInterval)

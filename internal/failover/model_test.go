@@ -36,9 +36,12 @@ type model struct {
 	record       coordinator.Record
 	revision     int
 	isStoreFlaky bool // writes can fail, and land later
-	isLinkCut    bool
-	writeCount   uint64
-	lastWrite    time.Time
+	// lateDelay, unless it is zero, makes the next write land that late, and its outcome unknown if isLateUnknown.
+	lateDelay     time.Duration
+	isLateUnknown bool
+	isLinkCut     bool
+	writeCount    uint64
+	lastWrite     time.Time
 }
 
 type modelDisk struct {
@@ -131,6 +134,11 @@ func (p *modelProcess) UpdateRecord(ctx context.Context, _ string, change func(*
 		} else if err := change(&changed); err != nil || changed == current {
 			return current, err
 		}
+		p.change(func() {
+			if p.lateDelay != 0 {
+				delay, isUnknown, p.lateDelay = p.lateDelay, p.isLateUnknown, 0
+			}
+		})
 		swap := func() bool {
 			time.Sleep(delay)
 			defer p.lock()()
@@ -175,7 +183,11 @@ func (p *modelProcess) open() (*modelReplica, error) {
 
 func (p *modelProcess) Open() (Volume, error)         { return p.open() }
 func (p *modelProcess) OpenStandby() (Standby, error) { return p.open() }
-func (p *modelProcess) Detach(error)                  { p.change(func() { p.attached = nil }) }
+
+func (p *modelProcess) Detach(error) {
+	time.Sleep(tickInterval) // Running calls finish.
+	p.change(func() { p.attached = nil })
+}
 
 func (p *modelProcess) AcceptRollback() error {
 	p.change(func() { p.server.disk.isComplete, p.writeCount = true, p.server.disk.writeCount })
@@ -237,6 +249,9 @@ func (r *modelReplica) canReach(f *modelFollower) bool {
 }
 
 func (r *modelReplica) answerCalls() {
+	if r.canReach(r.synced) {
+		r.synced.lastGrant, r.leaseEnd = time.Now(), time.Now().Add(replica.LeaseDuration)
+	}
 	if r.Err() != nil || r.synced != nil && time.Now().After(r.leaseEnd) {
 		return
 	}
@@ -310,7 +325,9 @@ func (p modelPrimary) ServeConnection(socket net.Conn, server string) {
 	var f *modelFollower
 	p.change(func() {
 		if process := p.servers[server].process; process != nil {
-			f, p.standby = process.follower, process.follower
+			if f, p.standby = process.follower, process.follower; f != nil && p.synced != nil && p.synced.id == f.id {
+				p.synced = f
+			}
 		}
 	})
 	_, _ = io.Copy(io.Discard, socket)

@@ -47,7 +47,8 @@ type Options struct {
 }
 
 // Handler serves an authenticated connection from the named host, and closes it.
-type Handler func(socket net.Conn, host string)
+// If it returns true instead, the connection goes on as a client's.
+type Handler func(socket net.Conn, host string) (isClient bool)
 
 type tokens chan struct{}
 
@@ -150,11 +151,8 @@ func (s *Server) serveTLS(socket *tls.Conn, acceptNumber uint64, handlers map[st
 	case errors.Is(err, io.EOF), errors.Is(err, unix.ECONNRESET): // A client abandons its attempt once another server has answered.
 	case err != nil || len(state.PeerCertificates) == 0:
 		s.options.Logger.Warn("refused a connection without a valid certificate", "address", socket.RemoteAddr().String(), "error", err)
-	case state.NegotiatedProtocol == "":
-		s.serveAccepted(socket, state.PeerCertificates[0].Subject.CommonName, acceptNumber)
-		return
-	case handlers[state.NegotiatedProtocol] != nil:
-		handlers[state.NegotiatedProtocol](socket, state.PeerCertificates[0].Subject.CommonName)
+	case state.NegotiatedProtocol == "" || handlers[state.NegotiatedProtocol] != nil:
+		s.serveAccepted(socket, state.PeerCertificates[0].Subject.CommonName, acceptNumber, handlers[state.NegotiatedProtocol])
 		return
 	}
 	_ = socket.Close()
@@ -162,10 +160,18 @@ func (s *Server) serveTLS(socket *tls.Conn, acceptNumber uint64, handlers map[st
 
 // ServeConnection serves a stream whose peer is known to be host, until it ends.
 func (s *Server) ServeConnection(socket net.Conn, host string) {
-	s.serveAccepted(socket, host, s.acceptCount.Add(1))
+	s.ServeAdmitted(socket, host, nil)
 }
 
-func (s *Server) serveAccepted(socket net.Conn, host string, acceptNumber uint64) {
+// ServeAdmitted is ServeConnection for a stream that handler, unless it is nil, serves first.
+func (s *Server) ServeAdmitted(socket net.Conn, host string, handler Handler) {
+	s.serveAccepted(socket, host, s.acceptCount.Add(1), handler)
+}
+
+func (s *Server) serveAccepted(socket net.Conn, host string, acceptNumber uint64, handler Handler) {
+	if handler != nil && !handler(socket, host) {
+		return
+	}
 	s.mu.Lock()
 	if s.ctx.Err() != nil {
 		s.mu.Unlock()
