@@ -173,6 +173,7 @@ func TestRemovalOfAStandbyVoidsALateAddition(t *testing.T) {
 	runModel(t, 0, func(t *testing.T, m *model) {
 		m.stop("b", true)
 		m.requireRoles(RolePrimary, "")
+		time.Sleep(floorInterval / 2) // A write of the floor would void it too.
 		membership := m.servers["a"].process.manager.getRoles()["volume"].getState().term
 		m.change(func() { m.lateDelay, m.isLateUnknown = tickInterval, true })
 		require.Error(t, membership.SetStandby(t.Context(), "b", 2))
