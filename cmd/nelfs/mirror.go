@@ -15,8 +15,8 @@ import (
 
 	"nelmark.example/nelfs/internal/control"
 	"nelmark.example/nelfs/internal/failover"
-	"nelmark.example/nelfs/internal/failover/replica"
 	"nelmark.example/nelfs/internal/provision"
+	"nelmark.example/nelfs/internal/replica"
 )
 
 // switchTimeout bounds each wait of a command that expects no copying.

@@ -42,6 +42,9 @@ type peerState struct {
 	Coordinators []string          `json:"coordinators"`
 	HasData      bool              `json:"has_data"`
 	IsRunning    bool              `json:"is_running"`
+	IsVoter      bool              `json:"is_voter"`
+
+	index int // in the receiver's list of coordinators
 }
 
 func (m *member) getGenerationPath() string {
@@ -98,6 +101,7 @@ func (m *member) advanceGeneration(step uint64) error {
 // exchangeState is the same at both ends of socket.
 func (m *member) exchangeState(socket net.Conn) (peer peerState, err error) {
 	own := peerState{Coordinators: m.coordinator.getMap().Coordinators, HasData: hasData(m.coordinator.options.Directory), IsRunning: m.isRunning.Load()}
+	own.IsVoter = m.status.Load().IsVoter
 	if m.directory.Load() == nil {
 		return peer, errors.New("the generations are not loaded")
 	}
@@ -117,7 +121,7 @@ func (m *member) exchangeStates(ctx context.Context, coordinators []string) (pee
 	defer cancel()
 	var group sync.WaitGroup
 	var mu sync.Mutex
-	for _, server := range coordinators {
+	for index, server := range coordinators {
 		if server == m.name {
 			continue
 		}
@@ -130,6 +134,7 @@ func (m *member) exchangeStates(ctx context.Context, coordinators []string) (pee
 			if peer, err := m.exchangeState(socket); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
+				peer.index = index
 				peers = append(peers, peer)
 			}
 		})

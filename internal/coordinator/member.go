@@ -43,6 +43,7 @@ type member struct {
 	coordinator *Coordinator
 	name        string
 	logger      *slog.Logger
+	startedAt   time.Time
 	cancel      context.CancelFunc
 	done        chan struct{}
 
@@ -61,7 +62,7 @@ type member struct {
 func startMember(c *Coordinator) *member {
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &member{
-		coordinator: c, name: c.options.Name, logger: c.options.Logger, cancel: cancel, done: make(chan struct{}),
+		coordinator: c, name: c.options.Name, logger: c.options.Logger, startedAt: time.Now(), cancel: cancel, done: make(chan struct{}),
 		relays: map[string]net.Listener{}, generations: generations{Seen: map[string]uint64{}},
 	}
 	m.status.Store(&MemberStatus{})
@@ -77,7 +78,7 @@ func (m *member) close() {
 func (m *member) run(ctx context.Context) {
 	defer close(m.done)
 	lastRun, lastLogged := time.Now(), ""
-	for delay := retryDelay; ctx.Err() == nil; delay = min(delay+retryDelay, maxRetryDelay) {
+	for delay := retryDelay; ctx.Err() == nil; delay = min(delay+delay/8, maxRetryDelay) {
 		options, err := m.prepareStart(ctx)
 		if err == nil {
 			start := time.Now()
@@ -161,6 +162,11 @@ func (m *member) prepareStart(ctx context.Context) (options processOptions, err 
 	case isEmpty, m.isRolledBack():
 		if runningCount == 0 || !isListed {
 			return options, errors.New("its data is missing or old, so it waits for a majority of the other coordinators")
+		}
+		// Raft drops one of two concurrent changes of membership, which costs a timeout.
+		if time.Since(m.startedAt) < requestTimeout &&
+			slices.ContainsFunc(peers, func(peer peerState) bool { return !peer.IsVoter && peer.index < slices.Index(coordinators, m.name) }) {
+			return options, errors.New("it lets another coordinator join first")
 		}
 		return options, m.rejoin(ctx, &options)
 	case (runningCount > len(coordinators)/2 || runningCount > 0 && m.hasCrashed) && m.commitBarrier(ctx) == nil && m.hasCrashed:

@@ -59,12 +59,12 @@ func (m *member) startRelays() error {
 		m.relays[server] = listener
 		go func() {
 			for {
-				local, err := listener.Accept()
-				if err == nil {
+				switch local, err := listener.Accept(); {
+				case err == nil:
 					go m.relayOutbound(local, server)
-				} else if errors.Is(err, net.ErrClosed) {
+				case errors.Is(err, net.ErrClosed):
 					return
-				} else {
+				default:
 					time.Sleep(retryDelay) // There are no descriptors left.
 				}
 			}

@@ -5,8 +5,8 @@ import (
 
 	"nelmark.example/nelfs/internal/control"
 	"nelmark.example/nelfs/internal/coordinator"
-	"nelmark.example/nelfs/internal/failover/replica"
 	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/replica"
 )
 
 // Routes of the control API. Those that concern one volume take its name as input.

@@ -1,12 +1,14 @@
 package failover
 
 import (
+	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 
 	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/failover/replica"
+	"nelmark.example/nelfs/internal/replica"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/volume"
 )
@@ -28,9 +30,13 @@ func (d Disk) Open() (Volume, error) {
 	return diskVolume{opened, d}, err
 }
 
-// OpenStandby implements Storage.
+// OpenStandby implements Storage. A new machine or disk has no directories yet.
 func (d Disk) OpenStandby() (Standby, error) {
-	return nil, errors.New("this version has no mirrored volumes")
+	if err := os.MkdirAll(d.Options.ExportDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	opened, err := volume.OpenStandby(d.Options)
+	return diskStandby{opened, d}, err
 }
 
 // AcceptRollback implements Storage.
@@ -63,8 +69,20 @@ type diskVolume struct {
 
 func (v diskVolume) Attach() { v.disk.Server.Attach(v.disk.Name, v.Volume) }
 
-func (v diskVolume) GetReplicaID() uint64 { panic("this version has no mirrored volumes") }
-func (v diskVolume) Fail(error) error     { panic("this version has no mirrored volumes") }
-func (v diskVolume) NewPrimary(replica.Membership) Primary {
-	panic("this version has no mirrored volumes")
+func (v diskVolume) NewPrimary(membership replica.Membership) Primary {
+	return replica.NewPrimary(v.Volume, membership, v.disk.Options.Logger)
+}
+
+type diskStandby struct {
+	*volume.Standby
+	disk Disk
+}
+
+func (s diskStandby) Promote() (Volume, error) {
+	promoted, err := s.Standby.Promote()
+	return diskVolume{promoted, s.disk}, err
+}
+
+func (s diskStandby) NewFollower(dial func(context.Context) (net.Conn, error)) Follower {
+	return replica.NewFollower(s.Standby, replica.FollowerOptions{Dial: dial, BytesPerSecond: s.disk.CatchUpRate, Logger: s.disk.Options.Logger})
 }

@@ -13,7 +13,7 @@ import (
 
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/coordinator"
-	"nelmark.example/nelfs/internal/failover/replica"
+	"nelmark.example/nelfs/internal/replica"
 )
 
 var seedCount = flag.Uint64("seeds", 40, "number of random fault sequences")
@@ -136,6 +136,7 @@ func TestStaleReplicaServesOnlyWhenForced(t *testing.T) {
 				require.ErrorIs(t, manager.Switch(t.Context(), "volume"), errNotPrimary)
 				m.setServers("a", "b")
 				m.servers["a"].process.configure()
+				m.change(func() { m.writeCount = m.servers["a"].disk.writeCount }) // The loss is accepted.
 				require.NoError(t, manager.Force(t.Context(), "volume"))
 				m.start("b")
 				m.requireRoles(RolePrimary, RoleStandby)

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/coordinator"
-	"nelmark.example/nelfs/internal/failover/replica"
 	"nelmark.example/nelfs/internal/locate"
+	"nelmark.example/nelfs/internal/replica"
 )
 
 const (
@@ -29,8 +30,9 @@ type candidate struct {
 	follower  Follower  // nil until a record has been read
 	startedAt time.Time // of follower
 
-	minEpoch                  atomic.Uint64 // of a primary to follow
-	isConnected, wasConnected atomic.Bool
+	minEpoch        atomic.Uint64 // of a primary to follow
+	connectionCount atomic.Int64
+	wasConnected    atomic.Bool
 }
 
 // follow keeps standby up to date until it may serve. It then returns its record,
@@ -106,9 +108,6 @@ func (c *candidate) startFollowing(record coordinator.Record) error {
 }
 
 func (c *candidate) dialPrimary(ctx context.Context) (net.Conn, error) {
-	if c.isConnected.Swap(false) {
-		c.wakeUp()
-	}
 	// The timeout lets a change of the map or of minEpoch take effect.
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -117,11 +116,33 @@ func (c *candidate) dialPrimary(ctx context.Context) (net.Conn, error) {
 		return nil, errors.New("the volume has no other server")
 	}
 	socket, err := locate.Search{Volume: c.name, Servers: []config.Endpoint{peer}, Dial: c.manager.options.Dial}.Connect(ctx, c.minEpoch.Load())
-	if err == nil {
-		c.isConnected.Store(true)
-		c.wasConnected.Store(true)
+	if err != nil {
+		return nil, err
 	}
-	return socket, err
+	c.connectionCount.Add(1)
+	c.wasConnected.Store(true)
+	return &countedConn{socket, sync.OnceFunc(func() {
+		c.connectionCount.Add(-1)
+		c.wakeUp() // The primary may have released the volume.
+	})}, nil
+}
+
+type countedConn struct {
+	net.Conn
+	onEnd func()
+}
+
+func (c *countedConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	if err != nil {
+		c.onEnd()
+	}
+	return size, err
+}
+
+func (c *countedConn) Close() error {
+	c.onEnd()
+	return c.Conn.Close()
 }
 
 // fencePrimary returns nil once the previous primary cannot answer a call.
@@ -144,17 +165,20 @@ func (c *candidate) fencePrimary(record coordinator.Record) error {
 	return nil
 }
 
+// isInSync spares a following standby CanServe, which would stall the primary's log.
 func (c *candidate) isInSync(record coordinator.Record) bool {
-	return (record.Primary == c.self || record.Standby == c.self) && c.standby.CanServe(record.Floor)
+	return (record.Primary == c.self || record.Standby == c.self) && (c.follower.GetStatus().IsFollowing || c.standby.CanServe(record.Floor))
 }
 
 func (c *candidate) getPollDelay(record coordinator.Record, err error) time.Duration {
 	switch {
 	case err != nil, record.Epoch == 0 && !c.hasMarker: // etcd or the first server is starting.
 		return 5 * urgentPollInterval
+	case c.connectionCount.Load() > 0 && !c.isInSync(record): // Its status is to show the end of the catch-up soon.
+		return 5 * urgentPollInterval
 	case !c.isInSync(record):
 		return pollInterval
-	case c.isConnected.Load():
+	case c.connectionCount.Load() > 0:
 		return min(pollInterval, max(urgentPollInterval, replica.LeaseDuration-c.follower.GetSilence()))
 	}
 	return urgentPollInterval
@@ -174,7 +198,7 @@ func (c *candidate) publishState(record coordinator.Record, err error) {
 	}
 	if next.IsInSync && record.Primary != c.self {
 		next.Role = RoleStandby
-	} else if c.isConnected.Load() {
+	} else if c.connectionCount.Load() > 0 {
 		next.Role, next.IsInSync = RoleCatchingUp, false
 	}
 	c.setState(next)

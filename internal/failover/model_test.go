@@ -14,8 +14,8 @@ import (
 
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/coordinator"
-	"nelmark.example/nelfs/internal/failover/replica"
 	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/replica"
 )
 
 const (
@@ -95,7 +95,7 @@ func (m *model) stop(name string, isCrash bool) {
 	if p := m.servers[name].process; p != nil {
 		m.change(func() { p.isDead = isCrash })
 		if isCrash {
-			go p.manager.Close() //nolint:errcheck // A dead process has no result.
+			go p.manager.Close()
 		} else if err := p.manager.Close(); err != nil {
 			m.t.Error(err)
 		}
@@ -190,7 +190,7 @@ func (p *modelProcess) Detach(error) {
 }
 
 func (p *modelProcess) AcceptRollback() error {
-	p.change(func() { p.server.disk.isComplete, p.writeCount = true, p.server.disk.writeCount })
+	p.change(func() { p.server.disk.isComplete = true })
 	return nil
 }
 

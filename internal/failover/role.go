@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/coordinator"
+	"nelmark.example/nelfs/internal/protocol"
 )
 
 const (
@@ -161,18 +162,18 @@ func (r *role) waitWhileNotServing(ctx context.Context, timer <-chan time.Time, 
 
 // forcePrimary makes the closed disk the only in-sync replica, whatever it lacks.
 func (r *role) forcePrimary(ctx context.Context) error {
-	if _, err := r.updateRecord(ctx, func(*coordinator.Record) error { return nil }); err != nil {
+	record, err := r.updateRecord(ctx, func(*coordinator.Record) error { return nil })
+	if err != nil {
 		return err // The history stays as it is while etcd is down.
 	}
-	if err := r.storage.AcceptRollback(); err != nil {
-		return err
+	// Without a record the copy may well be current, and then its sessions go on.
+	self, err := r.inspectCopy()
+	if err != nil || record.Epoch != 0 {
+		if err = r.storage.AcceptRollback(); err == nil {
+			self, err = r.inspectCopy()
+		}
 	}
-	standby, err := r.storage.OpenStandby()
 	if err != nil {
-		return err
-	}
-	self := r.identify(standby)
-	if err := standby.Close(); err != nil {
 		return err
 	}
 	_, err = r.updateRecord(ctx, func(record *coordinator.Record) error {
@@ -181,6 +182,18 @@ func (r *role) forcePrimary(ctx context.Context) error {
 	})
 	r.logger.Warn("an administrator forced this replica to be the primary", "error", err)
 	return err
+}
+
+// inspectCopy returns an error unless the closed disk has a complete copy.
+func (r *role) inspectCopy() (self coordinator.Replica, err error) {
+	standby, err := r.storage.OpenStandby()
+	if err != nil {
+		return self, err
+	}
+	if self = r.identify(standby); !standby.CanServe(protocol.Witness{}) {
+		err = errors.New("the copy is incomplete")
+	}
+	return self, errors.Join(err, standby.Close())
 }
 
 func (r *role) updateRecord(ctx context.Context, change func(*coordinator.Record) error) (coordinator.Record, error) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/coordinator"
-	"nelmark.example/nelfs/internal/failover/replica"
+	"nelmark.example/nelfs/internal/replica"
 )
 
 // floorInterval is how often a primary records its position, and so how far back

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"nelmark.example/nelfs/internal/failover/replica"
+	"nelmark.example/nelfs/internal/replica"
 )
 
 // Values of Status.Role.

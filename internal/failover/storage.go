@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/coordinator"
-	"nelmark.example/nelfs/internal/failover/replica"
 	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/replica"
 )
 
 // Store is etcd, as coordinator.Coordinator offers it.

@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"nelmark.example/nelfs/internal/coordinator"
-	"nelmark.example/nelfs/internal/failover/replica"
+	"nelmark.example/nelfs/internal/replica"
 )
 
 var errRecordLost = errors.New("etcd has lost the volume's record, so no failover is possible; run `nelfs volume force-primary` for this server")

@@ -110,10 +110,10 @@ func (s Search) findPrimary(ctx context.Context, minEpoch uint64) answer {
 			}
 			errs[found.index] = fmt.Errorf("%s: %w", s.Servers[found.index].Name, found.err)
 		case <-ctx.Done():
-			return answer{err: errors.Join(append(errs, fmt.Errorf("none of %v is the primary: %w", s.Servers, ctx.Err()))...)}
+			return answer{err: errors.Join(errors.Join(errs...), fmt.Errorf("none of %v is the primary: %w", s.Servers, ctx.Err()))}
 		}
 	}
-	return answer{err: errors.Join(append(errs, errors.New("no server of the volume is reachable"))...)}
+	return answer{err: errors.Join(errs...)}
 }
 
 func (s Search) repeatRequest(ctx context.Context, index int, minEpoch uint64, answers chan<- answer) {

@@ -148,7 +148,7 @@ func (s *Server) serveTLS(socket *tls.Conn, acceptNumber uint64, handlers map[st
 	cancel()
 	state := socket.ConnectionState()
 	switch {
-	case errors.Is(err, io.EOF), errors.Is(err, unix.ECONNRESET): // A client abandons its attempt once another server has answered.
+	case errors.Is(err, io.EOF), errors.Is(err, unix.ECONNRESET), s.ctx.Err() != nil: // A client abandons its attempt once another server has answered.
 	case err != nil || len(state.PeerCertificates) == 0:
 		s.options.Logger.Warn("refused a connection without a valid certificate", "address", socket.RemoteAddr().String(), "error", err)
 	case state.NegotiatedProtocol == "" || handlers[state.NegotiatedProtocol] != nil:
