@@ -52,7 +52,8 @@ func runServer(ctx context.Context, configPath string) error {
 	if err != nil {
 		return settings.Source.WrapError("identity", err)
 	}
-	service, err := server.New(server.Options{Identity: resolver, Logger: logger})
+	ready := make(chan struct{})
+	service, err := server.New(server.Options{Identity: resolver, Logger: logger, Ready: ready})
 	if err != nil {
 		return err
 	}
@@ -68,15 +69,16 @@ func runServer(ctx context.Context, configPath string) error {
 	}
 	// Before configure, so that a long recovery does not look like a dead process.
 	startServerMonitoring(ctx, settings, credentials, controlServer, service, failover.Register(controlServer, manager, etcd), logger)
-	configure(settings.ClusterMap)
-
-	ctx, cancel := context.WithCancel(ctx)
-	var following sync.WaitGroup
-	following.Go(func() { followServerMap(ctx, controlServer, settings.ClusterMap, credentials, configure) })
 	result := make(chan error, 1)
 	go func() {
 		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(manager, etcd))
 	}()
+	configure(settings.ClusterMap)
+	close(ready)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var following sync.WaitGroup
+	following.Go(func() { followServerMap(ctx, controlServer, settings.ClusterMap, credentials, configure) })
 	if len(manager.Failure()) == 0 {
 		notifyReady(logger, "address", listener.Addr())
 	}

@@ -44,6 +44,9 @@ type Options struct {
 	RootHosts []string
 	Lease     time.Duration // for Volumes that set none
 	Logger    *slog.Logger  // nil selects slog.Default
+	// Ready, if not nil, delays every connection after its TLS handshake until it
+	// is closed. A restart then does thousands of handshakes during its recovery.
+	Ready <-chan struct{}
 }
 
 // Handler serves an authenticated connection from the named host, and closes it.
@@ -146,6 +149,12 @@ func (s *Server) serveTLS(socket *tls.Conn, acceptNumber uint64, handlers map[st
 	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
 	err := socket.HandshakeContext(ctx)
 	cancel()
+	if err == nil && s.options.Ready != nil {
+		select {
+		case <-s.options.Ready:
+		case <-s.ctx.Done():
+		}
+	}
 	state := socket.ConnectionState()
 	switch {
 	case errors.Is(err, io.EOF), errors.Is(err, unix.ECONNRESET), s.ctx.Err() != nil: // A client abandons its attempt once another server has answered.
