@@ -7,7 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +21,9 @@ import (
 
 // maxInFlightCount bounds an open loop's memory when the server cannot keep up.
 const maxInFlightCount = 1_000_000
+
+// maxSchedulerRate is the operations per second that one goroutine starts. Starting one takes up to 10 µs.
+const maxSchedulerRate = 10_000
 
 // Fleet is a set of clients that read one Tree. Its methods may run concurrently, except Verify.
 type Fleet struct {
@@ -80,14 +85,24 @@ func (globalSource) Uint64() uint64 { return rand.Uint64() }
 func (f *Fleet) RunOpenLoop(ctx context.Context, mix Mix, rate float64, timeline *Timeline) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxInFlightCount)
-	for next := time.Now(); ctx.Err() == nil; next = next.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second))) {
-		// An idle Go runtime rounds time.Sleep up to 1 ms, which would count as latency.
-		for delay := time.Until(next); delay > 0; delay = time.Until(next) {
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(delay))), nil) // the loop handles EINTR
-		}
-		scheduled, client := next, f.Clients[rand.N(len(f.Clients))]
-		group.Go(func() error { return f.runOperation(client, mix, scheduled, timeline) })
+	schedulerCount, sleep := math.Ceil(rate/maxSchedulerRate), time.Sleep
+	if schedulerCount == 1 { // an idle Go runtime rounds time.Sleep up to 1 ms, which would count as latency
+		sleep = func(delay time.Duration) { _ = unix.Nanosleep(new(unix.NsecToTimespec(int64(delay))), nil) } // the loop handles EINTR
 	}
+	meanInterval := schedulerCount / rate * float64(time.Second)
+	var schedulers sync.WaitGroup
+	for range int(schedulerCount) {
+		schedulers.Go(func() {
+			for next := time.Now(); ctx.Err() == nil; next = next.Add(time.Duration(rand.ExpFloat64() * meanInterval)) {
+				for delay := time.Until(next); delay > 0; delay = time.Until(next) {
+					sleep(delay)
+				}
+				scheduled, client := next, f.Clients[rand.N(len(f.Clients))]
+				group.Go(func() error { return f.runOperation(client, mix, scheduled, timeline) })
+			}
+		})
+	}
+	schedulers.Wait()
 	return group.Wait()
 }
 

@@ -3,8 +3,8 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
+	"io"
 	"runtime"
 	"sync"
 	"time"
@@ -20,7 +20,7 @@ var maxHandshakeWait = 6 * time.Second
 // handshakeTokens leaves half of the process's CPUs to established connections.
 var handshakeTokens = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
-var errPeerClosed = errors.New("the peer closed the connection before its handshake began")
+var errPeerClosed = fmt.Errorf("the peer closed the connection before its handshake began: %w", io.EOF)
 
 // AdmitHandshake belongs in GetConfigForClient, which precedes all public-key
 // operations. It admits the handshakes on sockets from WrapSocket in order of
@@ -28,7 +28,7 @@ var errPeerClosed = errors.New("the peer closed the connection before its handsh
 // token with its first write, so no peer can delay another.
 func AdmitHandshake(hello *tls.ClientHelloInfo) error {
 	s := findSocket(hello.Conn)
-	if s == nil || len(hello.SupportedProtos) > 0 { // a failover needs the servers' own protocols just when all clients reconnect
+	if s == nil {
 		return nil
 	}
 	select {

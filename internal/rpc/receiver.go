@@ -66,7 +66,7 @@ func (r *Receiver) RunUntil(isDone func() bool) (err error) {
 
 // PollUntil receives on the calling goroutine until isDone or timeout, if a CPU is free for that.
 func (r *Receiver) PollUntil(timeout time.Duration, isDone func() bool) {
-	if r.conn.socket == nil {
+	if r.conn.socket == nil || IsSaturated() {
 		return
 	}
 	isPolling := false

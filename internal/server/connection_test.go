@@ -24,13 +24,15 @@ import (
 // These tests script the client, for frames that package client never sends.
 
 // runWithServer runs test in virtual time, against a volume that has one empty "file".
-func runWithServer(t *testing.T, test func(*testing.T, *Server)) {
+func runWithServer(t *testing.T, test func(*testing.T, *Server)) { runWithSteps(t, nil, test) }
+
+func runWithSteps(t *testing.T, onStep func(string) error, test func(*testing.T, *Server)) {
 	t.Setenv("TMPDIR", "/dev/shm") // the volume needs ext4, XFS or tmpfs
 	directory := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		options := volume.Options{
 			ExportDirectory: filepath.Join(directory, "export"), StateDirectory: filepath.Join(directory, "state"),
-			AllowUnsafeFileSystem: true, LogSize: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+			AllowUnsafeFileSystem: true, LogSize: 1 << 20, OnStep: onStep, Logger: slog.New(slog.DiscardHandler),
 		}
 		require.NoError(t, os.Mkdir(options.ExportDirectory, 0o755))
 		require.NoError(t, os.WriteFile(filepath.Join(options.ExportDirectory, "file"), nil, 0o644))
@@ -142,5 +144,25 @@ func TestLockWaitsAreBoundedAndCanBeCanceled(t *testing.T) {
 
 		first, second := c.call(protocol.Request{Op: protocol.OpCancel, Offset: 2}), c.readReply()
 		require.Equal(t, map[uint64]unix.Errno{1: 0, 2: unix.EINTR}, map[uint64]unix.Errno{first.Tag: first.Errno, second.Tag: second.Errno})
+	})
+}
+
+// TestBlockedCallDelaysNoOtherCall blocks a lookup, which runs on its connection's only goroutine.
+func TestBlockedCallDelaysNoOtherCall(t *testing.T) {
+	runWithSteps(t, func(step string) error {
+		if step == "intent-logged" {
+			time.Sleep(time.Minute)
+		}
+		return nil
+	}, func(t *testing.T, s *Server) {
+		c, other, file := connectClient(t, s), dialServer(t, s), protocol.Location{Path: "file"}
+		hello := makeHello(2)
+		hello.MountName = "other"
+		require.Empty(t, other.sendHello(hello))
+		other.Send(&protocol.Request{Tag: 1, Op: protocol.OpUnlink, Target: file, Sequence: 1, Deadline: math.MaxInt64})
+		synctest.Wait()
+		c.Send(&protocol.Request{Tag: 2, Op: protocol.OpLookup, Target: file})
+		require.EqualValues(t, 1, c.call(protocol.Request{Op: protocol.OpLookup}).Tag)
+		require.Equal(t, unix.ENOENT, c.readReply().Errno)
 	})
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"sync"
-	"time"
 
 	"nelmark.example/nelfs/internal/metrics"
 	"nelmark.example/nelfs/internal/volume"
@@ -13,12 +12,8 @@ import (
 // reading the connection. So a task that is likely to block first starts another
 // reader, and the watchdog does that for one that blocks unexpectedly.
 
-const (
-	// maxBatchSize small reads that arrive together share a token and a socket write.
-	maxBatchSize = 8
-	// slowCallDuration suggests that a call waited for the disk, and that the rest of its batch will too.
-	slowCallDuration = 150 * time.Microsecond
-)
+// maxBatchSize small reads that arrive together share a token and a socket write.
+const maxBatchSize = 8
 
 // task is calls that one goroutine executes in order. Each has a call token.
 type task struct {
@@ -36,7 +31,8 @@ type task struct {
 
 	// The watchdog owns these.
 	nextWatched   *task
-	observedCount int
+	observedCount int // startedCount at the last check
+	stalledTicks  int
 }
 
 func (t *task) add(call *volume.Call) {
@@ -62,7 +58,7 @@ func (t *task) run() {
 	} else {
 		c.ensureReader()
 	}
-	beforeClientWait, now := t.prepareToWait, metrics.ReadClock()
+	beforeClientWait := t.prepareToWait
 	for call := t.takeCall(); call != nil; call = t.takeCall() {
 		call.BeforeClientWait = beforeClientWait
 		if c.execute(call); call.Request.Op.IsMutation() {
@@ -73,17 +69,11 @@ func (t *task) run() {
 		c.enqueueResult(call)
 		call.Recycle()
 		<-c.callTokens
-		start := now
-		if now = metrics.ReadClock(); t.isBatch && now-start > slowCallDuration {
-			t.mu.Lock()
-			t.distributeLocked()
-			t.mu.Unlock()
-		}
 	}
 	t.releaseToken()
 	c.stream.Flush()
 	t.releaseBulkToken()
-	c.pollPolicy.noteReply(now)
+	c.pollPolicy.noteReply(metrics.ReadClock())
 	t.mu.Lock()
 	t.isDone = true
 	t.mu.Unlock()

@@ -3,10 +3,16 @@ package server
 import (
 	"sync/atomic"
 	"time"
+
+	"nelmark.example/nelfs/internal/rpc"
 )
 
-// watchdogInterval bounds, doubled, how long a blocked call delays its connection's other calls.
-const watchdogInterval = time.Millisecond
+const (
+	// watchdogInterval bounds, doubled, how long a blocked call delays its connection's other calls.
+	watchdogInterval = time.Millisecond
+	// In a saturated process a stalled task is usually waiting for a CPU, and detaching it only adds work.
+	saturatedStallTicks = 20
+)
 
 // watchdog detaches brief tasks that have stopped making progress. A timer for
 // each task would wake a thread for each. The zero value is ready to use, and it
@@ -52,7 +58,10 @@ func (t *task) checkProgress() bool {
 	case t.isDone:
 		return false
 	case t.startedCount == 0 || t.startedCount != t.observedCount:
-		t.observedCount = t.startedCount
+		t.observedCount, t.stalledTicks = t.startedCount, 0
+		return true
+	case t.stalledTicks < saturatedStallTicks && rpc.IsSaturated():
+		t.stalledTicks++
 		return true
 	}
 	t.detachLocked()

@@ -48,6 +48,7 @@ func runPauseStorm(t *testing.T, resume func(*harness)) {
 		return completedCount-initialCount >= selectSize(2000, 20_000) && inFlightCount >= getClientCount()*callsPerClient
 	})
 	h.PauseNode(serverNode)
+	t.Log("paused", histogram.Round(time.Since(stormStart)), "after the storm began")
 	time.Sleep(selectSize(time.Second, 10*time.Second))
 	storm.cancel()
 	_, inFlightCount := fleet.GetCounts()
@@ -55,6 +56,7 @@ func runPauseStorm(t *testing.T, resume func(*harness)) {
 
 	resumedAt := time.Now()
 	resume(h)
+	t.Log("serving", histogram.Round(time.Since(resumedAt)), "after the resume")
 	storm.stopLoad()
 	t.Logf("%d calls were in flight; the storm's last one completed %v after the resume", inFlightCount, histogram.Round(time.Since(resumedAt)))
 	time.Sleep(observation)
