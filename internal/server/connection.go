@@ -68,7 +68,7 @@ func (c *connection) Disconnect() { c.cancel() }
 func (c *connection) SendRecall(recall *protocol.Recall) {
 	select {
 	case <-c.isWelcomed:
-		c.enqueueReply(&protocol.Reply{Recall: recall})
+		c.enqueueFrame(&protocol.Reply{Recall: recall})
 		go c.stream.Flush()
 	default:
 	}
@@ -130,6 +130,9 @@ func (c *connection) connect(hello *protocol.Hello) (err error) {
 	case c.volume.openErr != nil:
 		return c.volume.openErr
 	}
+	if err := c.volume.WaitForLease(); err != nil { // a deposed primary must not judge the client's witness
+		return err
+	}
 	c.link, err = c.volume.Connect(c.host, hello, c)
 	return err
 }
@@ -154,7 +157,14 @@ func (c *connection) newReceiver() *rpc.Receiver {
 	})
 }
 
+// enqueueReply waits while another replica could be taking over.
 func (c *connection) enqueueReply(reply *protocol.Reply) {
+	if c.volume.WaitForLease() == nil {
+		c.enqueueFrame(reply)
+	}
+}
+
+func (c *connection) enqueueFrame(reply *protocol.Reply) {
 	if c.volume.Err() == nil {
 		witness := c.volume.GetWitness()
 		reply.Clock, reply.Position, reply.Seal = c.volume.ReadClock(), witness.Position, witness.Seal
