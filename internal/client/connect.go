@@ -39,7 +39,8 @@ func (c *Client) runConnections(ctx context.Context) {
 		}
 		if isRunning() && err.Error() != lastFailure {
 			lastFailure = err.Error()
-			c.logger.Warn("no connection to the server; retrying", "error", err)
+			c.logger.Warn("no connection to the server; retrying", "error", err,
+				"remedy", "if this persists, run `nelfs doctor` on this host")
 		}
 
 		c.mu.Lock()
@@ -99,7 +100,8 @@ func (c *Client) attachConnection(connection *connection) (awaited []<-chan stru
 	defer c.mu.Unlock()
 	hasLostSession := c.session != 0 && c.session != connection.welcome.Session
 	if hasLostSession {
-		c.logger.Error("the session has ended; its locks are lost, and so are unlinked files that only it held open")
+		c.logger.Error("the session has ended; its locks are lost, and so are unlinked files that only it held open",
+			"remedy", "restart the programs that get EIO; the server's log says whether the lease expired or an administrator evicted this mount")
 		c.holds.stalePageDrops = slices.Clone(c.holds.pageDrops)
 	}
 	c.connection, c.session, c.witness = connection, connection.welcome.Session, connection.welcome.Witness

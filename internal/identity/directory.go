@@ -124,7 +124,8 @@ func (s *directorySource) runLookup(uid uint32, entry *directoryEntry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil && entry.err == nil && !errors.Is(err, ErrNotFound) {
-		slog.Error("name service lookup failed", "uid", uid, "error", err)
+		slog.Error("name service lookup failed", "uid", uid, "error", err,
+			"remedy", "check SSSD or nslcd with `getent passwd UID` on this server")
 	}
 	// A failure may be a short outage, so the previous account keeps its lease.
 	if entry.err, entry.renewal = err, time.Now().Add(retryInterval); err == nil {

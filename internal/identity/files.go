@@ -172,7 +172,7 @@ func (f *watchedFile) readTable() (table, fileVersion, error) {
 			return table{name: f.path, text: text.String()}, before, nil
 		}
 	}
-	return table{}, fileVersion{}, fmt.Errorf("%s: modified in place during each of %d reads", f.path, maxReadAttempts)
+	return table{}, fileVersion{}, fmt.Errorf("%s: modified in place during each of %d reads; replace it by a rename", f.path, maxReadAttempts)
 }
 
 // waitForClockTick returns once a new write would get a ctime other than

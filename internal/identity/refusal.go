@@ -26,7 +26,8 @@ func (l *refusalLog) refuseUser(uid uint32, database string) error {
 	}
 	if !l.logged[uid] && len(l.logged) < maxLoggedUsers {
 		l.logged[uid] = true
-		slog.Warn("refusing a uid that the user database does not list", "uid", uid, "database", database)
+		slog.Warn("refusing a uid that the user database does not list", "uid", uid, "database", database,
+			"remedy", "add the user on this server, with the uid that the client has")
 	}
 	return fmt.Errorf("uid %d is not in %s: %w", uid, database, unix.EACCES)
 }

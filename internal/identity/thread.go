@@ -33,7 +33,7 @@ func checkProcess() error {
 		return os.NewSyscallError("prctl(PR_GET_SECUREBITS)", err)
 	}
 	if os.Getuid() != 0 || os.Geteuid() != 0 || secureBits&secureNoSetuidFixup != 0 {
-		return errors.New("running a call as its user requires uid 0 without SECBIT_NO_SETUID_FIXUP")
+		return errors.New("running a call as its user requires uid 0 without SECBIT_NO_SETUID_FIXUP; start the server as root, without systemd's SecureBits")
 	}
 	return nil
 }

@@ -78,7 +78,8 @@ func (c *connection) serve(acceptNumber uint64) {
 	defer c.cancel()
 	if err := c.greet(acceptNumber); err != nil {
 		if errors.Is(err, codec.ErrMalformed) {
-			c.logger.Warn("closed a connection after a malformed Hello", "error", err)
+			c.logger.Warn("closed a connection after a malformed Hello", "error", err,
+				"remedy", "run the same version of nelfs on both hosts")
 		}
 		return
 	}

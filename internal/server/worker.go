@@ -68,7 +68,8 @@ func (c *connection) receiveTask() (t *task) {
 	defer c.hasReader.Store(false)
 	if err := c.receiver.RunUntil(takeTask); err != nil {
 		if errors.Is(err, codec.ErrMalformed) && c.ctx.Err() == nil {
-			c.logger.Warn("closed a connection after a malformed frame", "error", err)
+			c.logger.Warn("closed a connection after a malformed frame", "error", err,
+				"remedy", "run the same version of nelfs on both hosts")
 		}
 		c.cancel()
 	}

@@ -39,7 +39,7 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 	current, hostCount := v.sessions.FindByMount(host, hello.MountName)
 	if current != nil && current.Instance != hello.Instance {
 		if hello.AcceptNumber < current.AcceptNumber { // a delayed Hello of the predecessor
-			return nil, errors.New("a later instance of this mount has replaced this one")
+			return nil, errors.New("a later instance of this mount has replaced this one; stop this process, or enroll each machine under a name of its own")
 		}
 		if err := v.endSessionLocked(current); err != nil {
 			return nil, err
@@ -49,7 +49,7 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 	}
 	if current == nil {
 		if hostCount >= v.options.MaxSessionsPerHost {
-			return nil, fmt.Errorf("host %q has reached the limit of %d sessions", host, v.options.MaxSessionsPerHost)
+			return nil, fmt.Errorf("host %q has reached the limit of %d sessions; unmount some, or end dead ones with `nelfs evict`", host, v.options.MaxSessionsPerHost)
 		}
 		identity := session.Identity{ID: rand.Uint64() | 1, Host: host, MountName: hello.MountName, Instance: hello.Instance}
 		if err := v.commitRecord(&record{sessionStart: &identity}); err != nil {
