@@ -49,6 +49,7 @@ until interrupted; otherwise it prints one sample.`,
 		_, err := unix.IoctlGetTermios(unix.Stdout, unix.TCGETS)
 		isLive := err == nil && !printJSON && *sampleCount == 0
 		for count := uint(1); ; count++ {
+			intervalEnd := time.After(query.Duration)
 			top, err := cluster.SampleCalls(ctx, query)
 			switch {
 			case ctx.Err() != nil:
@@ -67,6 +68,10 @@ until interrupted; otherwise it prints one sample.`,
 				return err
 			} else if err != nil {
 				fmt.Fprintln(os.Stderr, "nelfs:", err)
+				select { // dead servers refuse at once
+				case <-intervalEnd:
+				case <-ctx.Done():
+				}
 			}
 		}
 	})

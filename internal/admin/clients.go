@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"nelmark.example/nelfs/internal/control"
 	"nelmark.example/nelfs/internal/volume"
 )
 
@@ -94,7 +95,7 @@ type Eviction struct {
 	Error     string `json:"error,omitempty"`
 }
 
-func (s *Service) evictClients(_ *http.Request, request evictionRequest) ([]Eviction, error) {
+func (s *Service) evictClients(origin *http.Request, request evictionRequest) ([]Eviction, error) {
 	if request.Host == "" {
 		return nil, errors.New("an eviction needs a host; `nelfs clients` lists the hosts")
 	}
@@ -110,7 +111,7 @@ func (s *Service) evictClients(_ *http.Request, request evictionRequest) ([]Evic
 				continue
 			}
 			evictions.Go(func() {
-				if err := served.Volume.Evict(listed.Session, request.IsForced); errors.Is(err, volume.ErrClientAlive) {
+				if err := served.Volume.Evict(listed.Session, request.IsForced, control.GetPeer(origin).Name); errors.Is(err, volume.ErrClientAlive) {
 					result.Error = err.Error() + "; unmount it, or use --force and let its programs lose their locks"
 				} else if err != nil {
 					result.Error = err.Error()

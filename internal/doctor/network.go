@@ -42,10 +42,11 @@ func CheckReachability(ctx context.Context, credentials *pki.Credentials, cluste
 			reachable.Servers[server.Name] = clusterMap.Servers[server.Name]
 		}
 	}
-	if findings = SelectProblems(findings); len(reachable.Servers) > 0 {
-		findings = append(findings, newFinding("network", "%d of %d servers accept this host", len(reachable.Servers), len(servers)))
+	problems := SelectProblems(findings)
+	if len(reachable.Servers) > 0 {
+		problems = append(problems, newFinding("network", "%d of %d servers accept this host", len(reachable.Servers), len(servers)))
 	}
-	return findings, reachable
+	return problems, reachable
 }
 
 func probeServer(ctx context.Context, credentials *pki.Credentials, server config.Endpoint) error {

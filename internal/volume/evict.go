@@ -16,7 +16,7 @@ var ErrClientAlive = errors.New("the client is alive")
 // Evict ends a session before its lease does, with the same effects: its locks
 // and unlinked files go, and a client that returns gets a new session. Unless
 // isForced, the client must first fail to answer.
-func (v *Volume) Evict(evicted *session.Session, isForced bool) error {
+func (v *Volume) Evict(evicted *session.Session, isForced bool, administrator string) error {
 	if !isForced && v.isAlive(evicted) {
 		return ErrClientAlive
 	}
@@ -25,11 +25,11 @@ func (v *Volume) Evict(evicted *session.Session, isForced bool) error {
 	// Writers stop waiting for this client's pages once the session is gone.
 	v.holds.GetAccount(evicted.ID).WaitForPageLease()
 	v.holds.WaitForUnknownPages()
-	if err := v.EndSession(evicted); err != nil {
+	if err := v.runInspection(func() error { return v.EndSession(evicted) }); err != nil {
 		return err
 	}
 	v.monitor.evictionCount.Add(1)
-	v.options.Logger.Warn("session evicted by an administrator", "host", evicted.Host, "mount", evicted.MountName, "is_forced", isForced)
+	v.options.Logger.Warn("session evicted by an administrator", "host", evicted.Host, "mount", evicted.MountName, "is_forced", isForced, "by", administrator)
 	return nil
 }
 

@@ -1,11 +1,10 @@
 package volume
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -41,9 +40,13 @@ func (v *Volume) ReadStatistics() Statistics {
 		DuplicateCount: v.monitor.duplicateCount.Load(), ExpiryCount: v.monitor.expiryCount.Load(), EvictionCount: v.monitor.evictionCount.Load(),
 	}
 	statistics.LockCount, statistics.LockWaitCount = v.fileLocks.Count()
-	if usage, err := v.tree.GetUsage(); err == nil {
-		statistics.Usage = *usage
-	}
+	_ = v.runInspection(func() error { // Usage stays zero
+		usage, err := v.tree.GetUsage()
+		if err == nil {
+			statistics.Usage = *usage
+		}
+		return err
+	})
 	for _, state := range v.ListSessions() {
 		statistics.SessionCount++
 		statistics.BusySlotCount += state.BusySlotCount
@@ -104,22 +107,35 @@ func (v *Volume) FindHolders(file protocol.FileID) (holders map[uint64]protocol.
 }
 
 // FindFile looks up a path below the root with the server's privilege, and follows no symlink.
-func (v *Volume) FindFile(path string) (id protocol.FileID, err error) {
-	file, err := v.tree.OpenFile(v.tree.Root, unix.O_PATH)
-	for _, name := range slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" }) {
-		if err = cmp.Or(err, checkName(name)); err != nil {
-			break
+func (v *Volume) FindFile(path string) (protocol.FileID, error) {
+	id := v.tree.Root
+	for name := range strings.FieldsFuncSeq(path, func(character rune) bool { return character == '/' }) {
+		if err := checkName(name); err != nil {
+			return id, err
 		}
-		var child *tree.File
-		child, err = v.tree.OpenChild(file, name)
-		file.Close()
-		file = child
+		if err := v.inspectFile(id, func(directory *tree.File) error {
+			child, err := v.tree.OpenChild(directory, name)
+			if err == nil {
+				id = child.ID
+				child.Close()
+			}
+			return err
+		}); err != nil {
+			return id, err
+		}
 	}
-	defer file.Close()
-	if err != nil {
-		return id, err
-	}
-	return file.ID, nil
+	return id, nil
+}
+
+func (v *Volume) inspectFile(id protocol.FileID, action func(*tree.File) error) error {
+	return v.runInspection(func() error {
+		file, err := v.tree.OpenFile(id, unix.O_PATH)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return action(file)
+	})
 }
 
 // NewPathFinder returns a function that gives one of a file's paths below the
@@ -134,7 +150,7 @@ func (v *Volume) NewPathFinder() func(protocol.FileID) string {
 		}
 		path, err := v.readKernelPath(id)
 		switch relative, relativeErr := filepath.Rel(root, path); {
-		case err != nil || v.orphans.Contains(id) && !filepath.IsLocal(relative):
+		case errors.Is(err, unix.ESTALE) || v.orphans.Contains(id) && !filepath.IsLocal(relative):
 			paths[id] = fmt.Sprintf("<deleted inode %d>", id.Inode)
 		case relativeErr != nil || !filepath.IsLocal(relative):
 			paths[id] = fmt.Sprintf("<inode %d>", id.Inode)
@@ -145,13 +161,12 @@ func (v *Volume) NewPathFinder() func(protocol.FileID) string {
 	}
 }
 
-func (v *Volume) readKernelPath(id protocol.FileID) (string, error) {
-	file, err := v.tree.OpenFile(id, unix.O_PATH)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	return os.Readlink(file.GetPath())
+func (v *Volume) readKernelPath(id protocol.FileID) (path string, err error) {
+	err = v.inspectFile(id, func(file *tree.File) (err error) {
+		path, err = os.Readlink(file.GetPath())
+		return err
+	})
+	return path, err
 }
 
 // CheckState returns the reason why Open would refuse the volume's directories. It changes nothing.

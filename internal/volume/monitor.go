@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,18 @@ import (
 type monitor struct {
 	calls                                      metrics.Monitor[*session.Session]
 	duplicateCount, expiryCount, evictionCount atomic.Uint64
+	inspections                                sync.RWMutex // shared while an administrator's request uses the tree or the log
+}
+
+// runInspection runs action unless the volume has stopped. Unlike a call, an
+// administrator's request may outlast the server's use of the volume.
+func (v *Volume) runInspection(action func() error) error {
+	v.monitor.inspections.RLock()
+	defer v.monitor.inspections.RUnlock()
+	if err := v.Err(); err != nil {
+		return err
+	}
+	return action()
 }
 
 // RecordCall counts an answered call whose request arrived when metrics.ReadClock returned start.

@@ -101,6 +101,7 @@ func TestEvictionFreesOnlyADeadClientsLock(t *testing.T) {
 	evictions := c.runAdmin(0, "evict", "client0")
 	require.Equal(t, 2, strings.Count(evictions.output, "evicted"))
 	waiter.readUntil("locked")
+	require.Regexp(t, `session evicted.* host=client0 .* by=admin`, c.ReadLog("server1"))
 	require.Empty(t, queryAdmin[[]admin.ClientState](c, 0, "clients", "client0"))
 	c.ResumeNode("client0")
 	fmt.Fprintln(holder.input)

@@ -47,7 +47,7 @@ func (c cluster) startPrometheus(servers, clients []string) prometheus {
 	running := startProcess(t, exec.CommandContext(t.Context(), "prometheus", "--config.file", directory+"/prometheus.yml",
 		"--storage.tsdb.path", directory+"/data", "--web.listen-address", address), "Server is ready")
 	go func() {
-		for running.lines.Scan() { //nolint:revive // A full pipe would block it.
+		for running.lines.Scan() { // a full pipe would block it
 		}
 	}()
 	return prometheus("http://" + address)
