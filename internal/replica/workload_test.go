@@ -17,11 +17,6 @@ import (
 	"nelmark.example/nelfs/test/crash/machine"
 )
 
-type silentPeer struct{}
-
-func (silentPeer) SendRecall(*protocol.Recall) {}
-func (silentPeer) Disconnect()                 {}
-
 // caller makes one call at a time, without a server.
 type caller struct {
 	volume     *volume.Volume
@@ -29,10 +24,19 @@ type caller struct {
 	sequence   uint64
 }
 
-func newCaller(t *testing.T, v *volume.Volume, mountName string) *caller {
-	connection, err := v.Connect("host", &protocol.Hello{MountName: mountName, Instance: rand.Uint64(), Attempt: 1}, silentPeer{})
+func (c *caller) SendRecall(recall *protocol.Recall) { go c.connection.Account.Acknowledge(recall.Number) }
+func (c *caller) Disconnect()                        {}
+
+func connect(v *volume.Volume, mountName string) (c *caller, err error) {
+	c = &caller{volume: v}
+	c.connection, err = v.Connect("host", &protocol.Hello{MountName: mountName, Instance: rand.Uint64(), Attempt: 1}, c)
+	return c, err
+}
+
+func newCaller(t testing.TB, v *volume.Volume, mountName string) *caller {
+	c, err := connect(v, mountName)
 	require.NoError(t, err)
-	return &caller{volume: v, connection: connection}
+	return c
 }
 
 func (c *caller) call(request *protocol.Request) *protocol.Reply {
@@ -155,16 +159,15 @@ func startWorkload(t *testing.T, v *volume.Volume) *workload {
 	for index := range 6 {
 		w.callers.Go(func() {
 			for !w.isStopped.Load() {
-				connection, err := v.Connect("host", &protocol.Hello{MountName: fmt.Sprint(index), Instance: rand.Uint64(), Attempt: 1}, silentPeer{})
+				c, err := connect(v, fmt.Sprint(index))
 				if err != nil {
 					return
 				}
-				c := &caller{volume: v, connection: connection}
 				for count := 0; count < 100 && !w.isStopped.Load(); count++ {
 					c.mutateAtRandom()
 					w.callCount.Add(1)
 				}
-				_ = v.EndSession(connection.Session) // an error has stopped the volume
+				_ = v.EndSession(c.connection.Session) // an error has stopped the volume
 			}
 		})
 	}
