@@ -17,10 +17,10 @@ import (
 
 // Thread is a thread of this PID namespace. It is not safe for concurrent use.
 type Thread struct {
-	id              int
+	id                    int
 	status, syscall, stat procFile
-	namespaces      [len(namespaceNames)]procFile
-	buffer          []byte
+	namespaces            [len(namespaceNames)]procFile
+	buffer                []byte
 }
 
 // procFile is a file under /proc/TID. It stays open, since that saves a third

@@ -52,7 +52,8 @@ func (a *attachment) Ship(batch *volume.ShippedBatch) (wait func() error) {
 	return func() error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		for a.isWriting = false; !a.isFlushed && p.standby == a && p.waitLocked(nil); {
+		for a.isWriting = false; !a.isFlushed && p.standby == a && p.volume.Err() == nil; {
+			p.waitLocked(nil)
 		}
 		return p.volume.Err()
 	}

@@ -35,7 +35,7 @@ func (m *fakeMembership) SetStandby(_ context.Context, _ string, replicaID uint6
 
 // pair is a primary, and a standby that may be stopped, each on its own disk.
 type pair struct {
-	t          *testing.T
+	t          testing.TB
 	disks      [2]*machine.Machine // the primary's, then the standby's
 	membership *fakeMembership
 	volume     *volume.Volume
@@ -48,7 +48,7 @@ type pair struct {
 	sockets []net.Conn
 }
 
-func newPair(t *testing.T, fileSystem string) *pair {
+func newPair(t testing.TB, fileSystem string) *pair {
 	p := &pair{t: t}
 	for index := range p.disks {
 		disk := machine.New(t, fileSystem)

@@ -163,7 +163,7 @@ func TestPrimaryGoesOnAloneOnlyOnceThatIsRecorded(t *testing.T) {
 	_, ok := c.create("pair")
 	require.True(t, ok, "a healthy pair needs no etcd")
 
-	for index, recover := range []func(){func() { p.resetConnections(false) }, func() { p.membership.isDown.Store(false) }} {
+	for index, repair := range []func(){func() { p.resetConnections(false) }, func() { p.membership.isDown.Store(false) }} {
 		p.resetConnections(true)
 		p.waitUntil("the lease has ended", func() bool { return p.follower.GetSilence() > LeaseDuration })
 		results := make(chan bool, 2)
@@ -174,8 +174,9 @@ func TestPrimaryGoesOnAloneOnlyOnceThatIsRecorded(t *testing.T) {
 			t.Fatal("the primary answered while the standby could have taken over")
 		case <-time.After(flushTimeout + time.Second):
 		}
-		recover()
-		require.True(t, <-results && <-results)
+		repair()
+		require.True(t, <-results)
+		require.True(t, <-results)
 		require.Equal(t, index == 1, p.membership.standbyID.Load() == 0)
 	}
 }

@@ -24,8 +24,10 @@ type caller struct {
 	sequence   uint64
 }
 
-func (c *caller) SendRecall(recall *protocol.Recall) { go c.connection.Account.Acknowledge(recall.Number) }
-func (c *caller) Disconnect()                        {}
+func (c *caller) SendRecall(recall *protocol.Recall) {
+	go c.connection.Account.Acknowledge(recall.Number)
+}
+func (c *caller) Disconnect() {}
 
 func connect(v *volume.Volume, mountName string) (c *caller, err error) {
 	c = &caller{volume: v}

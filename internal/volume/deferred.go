@@ -132,7 +132,8 @@ func (v *Volume) forfeitReplays() {
 // forfeitReplayLocked ends a replay as failed. The caller has locked the mount.
 func (v *Volume) forfeitReplayLocked(writer *session.Session) {
 	if v.marks.isAwaited(writer.ID) && v.commitRecord(&record{id: requestID{session: writer.ID}, forfeitedEpoch: v.GetWitness().Epoch}) == nil {
-		v.options.Logger.Warn("a writer did not complete its replay; writes that it had not synced may be lost", "host", writer.Host, "mount", writer.MountName)
+		v.options.Logger.Warn("a writer did not complete its replay; writes that it had not synced may be lost", "host", writer.Host, "mount", writer.MountName,
+			"remedy", "write those files again; that host's log names them")
 		v.marks.endReplay(writer.ID)
 	}
 }

@@ -233,7 +233,8 @@ func (v *Volume) runTicks() {
 		}
 		for _, expired := range v.sessions.Tick(int64(v.options.Lease / tickInterval)) {
 			v.monitor.expiryCount.Add(1)
-			v.options.Logger.Warn("session lease expired", "host", expired.Host, "mount", expired.MountName)
+			v.options.Logger.Warn("session lease expired", "host", expired.Host, "mount", expired.MountName,
+				"remedy", "none, if that host is off; otherwise restart its programs that had locks")
 			v.background.Go(func() {
 				_ = v.EndSession(expired) // an error has stopped the volume
 				expired.Disconnect()

@@ -114,7 +114,7 @@ func (f *files) readFileHeader() error {
 	h, ok := decodeHeader(block, logMagic)
 	switch {
 	case ok && h.Version != formatVersion:
-		return fmt.Errorf("log has format version %d, and this program reads version %d", h.Version, formatVersion)
+		return fmt.Errorf("log has format version %d, and this program reads version %d; run the version of nelfs that wrote it", h.Version, formatVersion)
 	case !ok || h.End < minimumRingSize || h.End%blockSize != 0:
 		return newCorruptionError("the file header of %s is damaged", logFileName)
 	}
