@@ -11,7 +11,10 @@ import (
 	"nelmark.example/nelfs/internal/protocol"
 )
 
-const maxParallelStageCount = 8
+const (
+	maxParallelStageCount = 8
+	maxStageAttemptCount  = 3
+)
 
 // writeStaged uploads a write that exceeds one frame, and then commits it with
 // one mutation, so that it lands contiguously or not at all.
@@ -19,6 +22,15 @@ func (c *Client) writeStaged(request *protocol.Request, writer *Writer, expiry t
 	if len(request.Data) > protocol.MaxWriteSize {
 		return &protocol.Reply{Errno: unix.EFBIG}, nil
 	}
+	for attempt := 1; ; attempt++ {
+		// ESTALE: nothing was written, because some parts went to a former primary.
+		if reply, err := c.stageAndCommit(request, writer, expiry); err != nil || reply.Errno != unix.ESTALE || attempt == maxStageAttemptCount {
+			return reply, err
+		}
+	}
+}
+
+func (c *Client) stageAndCommit(request *protocol.Request, writer *Writer, expiry time.Time) (*protocol.Reply, error) {
 	commit := *request
 	commit.StageID, commit.Length, commit.Data = rand.Uint64()|1, uint64(len(request.Data)), nil
 
