@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/metrics"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/rpc"
 )
@@ -177,7 +178,8 @@ func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome) error
 		if file := write.request.Target.Base.ID; isForfeited && !write.writer.hasLostWrites {
 			write.writer.hasFailed, write.writer.hasLostWrites = true, true
 			c.losses[file] = &writeLoss{number: c.lossCount.Add(1)}
-			c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode)
+			c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode,
+				"path", metrics.EscapeName(c.findPathLocked(&write.request.Target)), "uid", write.request.Caller.UID, "remedy", "write the file again")
 		}
 	}
 	if len(lost) > 0 {
