@@ -31,7 +31,12 @@ type outage struct {
 func newPartition(blockToServer, blockToClient bool) outage {
 	return outage{isPartition: true, begin: func(_ *testing.T, cluster *testcluster.Cluster) func() {
 		cluster.GetProxy(0, 0).SetBlocked(blockToServer, blockToClient)
-		return func() { cluster.GetProxy(0, 0).SetBlocked(false, false) }
+		return func() {
+			// The withheld requests arrive first: after a new connection the server would refuse them for that reason alone.
+			cluster.GetProxy(0, 0).SetBlocked(false, true)
+			time.Sleep(time.Second)
+			cluster.GetProxy(0, 0).SetBlocked(false, false)
+		}
 	}}
 }
 
