@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/tree"
 )
 
 const (
@@ -101,10 +100,6 @@ func prepareChangeXattr(p *plan) error {
 		}
 		return nil
 	})
-}
-
-func readXattr(file *tree.File, name string) ([]byte, error) {
-	return readSized(func(buffer []byte) (int, error) { return unix.Getxattr(file.GetPath(), name, buffer) })
 }
 
 func hasXattr(path, name string) bool {

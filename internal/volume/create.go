@@ -199,7 +199,7 @@ func settleCreation(e *execution) (bool, error) {
 	if isPresent, err := isEntryPresent(e); !isPresent || e.mode&unix.S_IFMT == unix.S_IFLNK {
 		return isPresent, err
 	}
-	inherited, err := readXattr(e.parent, defaultACLName)
+	inherited, err := e.parent.ReadXattr(defaultACLName)
 	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EOPNOTSUPP) {
 		return true, nil
 	} else if err != nil {

@@ -29,7 +29,7 @@ func appendFileGroups(groups []uint32, file *tree.File) ([]uint32, error) {
 	// From include/uapi/linux/posix_acl_xattr.h: a version, and entries of a tag, permissions and an ID.
 	const headerSize, entrySize, groupTag = 4, 8, 0x08
 	groups = append(groups, file.Attributes.GID)
-	acl, err := readXattr(file, accessACLName)
+	acl, err := file.ReadXattr(accessACLName)
 	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EOPNOTSUPP) {
 		return groups, nil
 	}

@@ -137,9 +137,9 @@ func (v *Volume) inspectTarget(call *Call, file *tree.File, isFinal bool) (err e
 	case protocol.OpGetUsage:
 		call.Reply.Usage, err = v.tree.GetUsage()
 	case protocol.OpGetXattr:
-		data, err = readXattr(file, request.Name)
+		data, err = file.ReadXattr(request.Name)
 	case protocol.OpListXattrs:
-		data, err = readSized(func(buffer []byte) (int, error) { return unix.Listxattr(file.GetPath(), buffer) })
+		data, err = file.ListXattrs()
 	default:
 		return unix.ENOSYS
 	}
@@ -147,17 +147,6 @@ func (v *Volume) inspectTarget(call *Call, file *tree.File, isFinal bool) (err e
 		call.Reply.Data = data
 	}
 	return err
-}
-
-// readSized runs a system call that reports its result's size for an empty buffer.
-func readSized(read func(buffer []byte) (int, error)) ([]byte, error) {
-	size, err := read(nil)
-	if err != nil || size == 0 {
-		return nil, err
-	}
-	buffer := make([]byte, size)
-	size, err = read(buffer)
-	return buffer[:max(size, 0)], err
 }
 
 // readOpenFile runs read on the file of a handle that has any of the bits in access.
