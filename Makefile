@@ -11,7 +11,7 @@ DIST ?= dist
 
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build package demo prepare-test test test-crash test-differential test-history test-injected-bugs test-io-uring test-power-loss \
+.PHONY: build package demo prepare-test test test-crash test-deploy-scale test-differential test-history test-injected-bugs test-io-uring test-power-loss \
 	test-revocation test-scale test-soak simulate fuzz lint
 
 build:
@@ -41,6 +41,9 @@ LONG_TEST := go test -count=1 -timeout=3h -v
 test-crash: prepare-test
 	$(LONG_TEST) ./test/crash -depth 2 -rounds 100 -crashes 1000
 	$(LONG_TEST) ./internal/wal -seeds 20
+
+test-deploy-scale: prepare-test
+	$(LONG_TEST) ./test/deploy -run TestLargeCluster -deploy.servers=60 -deploy.clients=4000
 
 test-differential: prepare-test
 	$(LONG_TEST) ./test/differential -run TestAgainstLocalDisk -rapid.checks=1000 -rapid.seed=0

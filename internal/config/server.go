@@ -33,6 +33,8 @@ type Server struct {
 	// CoordinatorDirectory holds the embedded etcd's data, if this server is a coordinator.
 	CoordinatorDirectory string   `toml:"coordinator_directory,omitempty"`
 	EtcdTLS              *EtcdTLS `toml:"etcd_tls,omitempty"`
+	// CatchUpRate limits the copy to a standby that is behind. 0 selects the default.
+	CatchUpRate int64 `toml:"catch_up_bytes_per_second,omitempty"`
 	// AuthorityDirectory is set on the one server that the map names as its authority.
 	AuthorityDirectory string     `toml:"authority_directory,omitempty"`
 	ClusterMap         ClusterMap `toml:"-"` // zero without ClusterMapFile
@@ -72,7 +74,12 @@ func LoadServer(path string) (*Server, error) {
 	}
 	server.Source = source
 	_, listenError := SplitAddress(server.Listen)
+	var rateError error
+	if server.CatchUpRate < 0 {
+		rateError = fmt.Errorf("expected a positive number, or 0 for the default, got %d", server.CatchUpRate)
+	}
 	return server, errors.Join(
+		source.WrapError("catch_up_bytes_per_second", rateError),
 		source.WrapError("listen", listenError),
 		server.validateIdentity(),
 		source.CheckDuration("lease", server.Lease),
@@ -179,18 +186,22 @@ func checkDirectory(path string) error {
 	return err
 }
 
-// checkDisjoint reports a path that equals or lies inside another. paths maps
+// checkDisjoint reports each path that equals or lies inside another. paths maps
 // each key to its clean absolute path.
 func (s Source) checkDisjoint(paths map[string]string) error {
 	getPrefix := func(key string) string { return strings.TrimSuffix(paths[key], "/") + "/" }
-	// In this order, a path that contains others directly precedes one of them.
+	// In this order, a path directly precedes those that it contains.
 	keys := slices.SortedFunc(maps.Keys(paths), func(a, b string) int {
 		return cmp.Or(strings.Compare(getPrefix(a), getPrefix(b)), strings.Compare(a, b))
 	})
-	for index := 1; index < len(keys); index++ {
-		if outer, inner := keys[index-1], keys[index]; strings.HasPrefix(getPrefix(inner), getPrefix(outer)) {
-			return s.WrapError(inner, fmt.Errorf("%q must be outside %q (%s)", paths[inner], paths[outer], outer))
+	var errs []error
+	outer := ""
+	for _, key := range keys {
+		if outer != "" && strings.HasPrefix(getPrefix(key), getPrefix(outer)) {
+			errs = append(errs, s.WrapError(key, fmt.Errorf("%q must be outside %q (%s)", paths[key], paths[outer], outer)))
+		} else {
+			outer = key
 		}
 	}
-	return nil
+	return errors.Join(errs...)
 }

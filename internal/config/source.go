@@ -23,7 +23,7 @@ const maxKeyDepth = 5 // parts in the longest key: servers.NAME.volumes.NAME.KEY
 // The decoder words a type mismatch in terms of Go; these translate it.
 var (
 	typeErrorPattern = regexp.MustCompile(`^cannot decode TOML (.+) into .* (\S+)$`)
-	typeNames        = map[string]string{"string": "a string in quotes", "[]string": "an array of strings", "bool": "true or false", "int": "an integer", "uint64": "an integer"}
+	typeNames        = map[string]string{"string": "a string in quotes", "[]string": "an array of strings", "bool": "true or false", "int": "an integer", "int64": "an integer", "uint64": "an integer"}
 )
 
 // Source is the file that a configuration came from. It formats errors as

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"nelmark.example/nelfs/internal/config"
@@ -12,6 +13,9 @@ import (
 // RouteChangeMap takes a config.ClusterMap with the Version that it was derived
 // from, and returns the text of the next signed map. Only the authority serves it.
 const RouteChangeMap = "POST /v1/map"
+
+// maxChangeAttempts lets that many administrators change the map at the same time.
+const maxChangeAttempts = 100
 
 // LoadAdmin returns the follower of the administrator file at path.
 func LoadAdmin(path string, logger *slog.Logger) (*Follower, error) {
@@ -38,7 +42,7 @@ func (f *Follower) PreviewChange(edit func(*config.ClusterMap) error) (config.Cl
 // ChangeMap has the authority sign the result of edit, and publishes it. edit
 // runs again if somebody else changes the map first.
 func (f *Follower) ChangeMap(ctx context.Context, edit func(*config.ClusterMap) error) error {
-	for {
+	for attempt := 1; ; attempt++ {
 		clusterMap, err := f.PreviewChange(edit)
 		if err != nil {
 			return err
@@ -46,8 +50,9 @@ func (f *Follower) ChangeMap(ctx context.Context, edit func(*config.ClusterMap) 
 		if err := f.RequestChange(ctx, RouteChangeMap, clusterMap); !errors.Is(err, ErrConflict) {
 			return err
 		}
-		if f.CatchUp(ctx); f.GetMap().Version == clusterMap.Version {
-			return errors.New("the authority's cluster map is older than this host's; start another server, from which it catches up")
+		f.CatchUp(ctx) // This also updates an authority that is behind.
+		if attempt == maxChangeAttempts {
+			return fmt.Errorf("%w, %d times; repeat the command", ErrConflict, attempt)
 		}
 	}
 }

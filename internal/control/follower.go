@@ -3,7 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
-	"fmt"
+	"errors"
 	"log/slog"
 	"net/http"
 	"os"
@@ -97,6 +97,8 @@ func (f *Follower) waitUntil(ctx context.Context, condition func() bool) error {
 	}
 }
 
+var errDiverged = errors.New("the authority was restored and made a change before it had caught up; check `nelfs host list` and `nelfs volume list`, and repeat what is missing")
+
 // Install stores a signed map unless this host has it or a later one. When it
 // returns nil, no connection of a host that the map revokes is open.
 func (f *Follower) Install(text []byte) error {
@@ -112,33 +114,42 @@ func (f *Follower) Install(text []byte) error {
 	isDamaged := f.reload() != nil
 	switch current := f.GetMap(); {
 	case signed.Version > current.Version, signed.Version == current.Version && isDamaged:
+		if !signed.Revocations.Contains(current.Revocations) {
+			f.logger.Error("a later cluster map lacks a revocation", "error", errDiverged)
+		}
 		if err := signed.Store(f.file, f.credentials.Files.RevocationList); err != nil {
 			return err
 		}
 		if err := f.reload(); err != nil {
 			return err
 		}
-	case signed.Version == current.Version && !bytes.Equal(text, current.Text):
-		return fmt.Errorf("this host has another cluster map with version %d, so the authority was restored while it was unreachable; "+
-			"repeat the changes that the authority lacks", signed.Version)
+	case signed.Version == current.Version && !bytes.Equal(text, current.Text), !current.Revocations.Contains(signed.Revocations):
+		return errDiverged
 	}
 	return f.credentials.CloseRevoked(f.logger)
 }
 
-// mapRequest asks for a map whose version exceeds After, within Wait. The reply
-// is its text, or null.
+// mapRequest asks for a reply once the server's version differs from Version, or after Wait.
 type mapRequest struct {
-	After uint64
-	Wait  time.Duration
+	Version uint64
+	Wait    time.Duration
 }
 
-func (f *Follower) serveMap(request *http.Request, input mapRequest) ([]byte, error) {
+// mapReply has the server's version, and its map if that is later than the request's.
+type mapReply struct {
+	Version uint64
+	Text    []byte
+}
+
+func (f *Follower) serveMap(request *http.Request, input mapRequest) (mapReply, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), min(input.Wait, maxMapWait))
 	defer cancel()
-	if f.waitUntil(ctx, func() bool { return f.current.Version > input.After }) != nil {
-		return nil, nil
+	_ = f.waitUntil(ctx, func() bool { return f.current.Version != input.Version })
+	current := f.GetMap()
+	if current.Version <= input.Version {
+		current.Text = nil
 	}
-	return f.GetMap().Text, nil
+	return mapReply{current.Version, current.Text}, nil
 }
 
 // applyMap returns once this server has acted on the map in text.

@@ -92,19 +92,23 @@ func (f *Follower) fetchNext(ctx context.Context, failureCount int) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait+requestTimeout)
 	defer cancel()
-	return f.fetch(ctx, source, wait)
+	return f.exchangeMaps(ctx, source, wait)
 }
 
-func (f *Follower) fetch(ctx context.Context, source config.Endpoint, wait time.Duration) error {
-	var text []byte
-	after := f.GetMap().Version
-	if err := f.NewClient().Call(ctx, source, RouteGetMap, mapRequest{After: after, Wait: wait}, &text); err != nil || text == nil {
+// exchangeMaps leaves this host and source with the later of their two maps. That
+// is also how a restored authority learns of servers that joined after its backup.
+func (f *Follower) exchangeMaps(ctx context.Context, source config.Endpoint, wait time.Duration) error {
+	current, client := f.GetMap(), f.NewClient()
+	var reply mapReply
+	if err := client.Call(ctx, source, RouteGetMap, mapRequest{current.Version, wait}, &reply); err != nil || reply.Version == current.Version {
 		return err
+	} else if reply.Version < current.Version {
+		return client.Call(ctx, source, routePutMap, current.Text, nil)
 	}
-	if err := f.Install(text); err != nil {
+	if err := f.Install(reply.Text); err != nil {
 		return fmt.Errorf("%v: %w", source, err)
-	} else if f.GetMap().Version == after {
-		return fmt.Errorf("%v sent a cluster map that is not later than version %d", source, after)
+	} else if f.GetMap().Version == current.Version {
+		return fmt.Errorf("%v sent a cluster map that is not later than version %d", source, current.Version)
 	}
 	return nil
 }
@@ -119,13 +123,13 @@ func (f *Follower) CatchUp(ctx context.Context) {
 	if authority := current.GetEndpoint(current.Authority); slices.Contains(sources, authority) {
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout/2)
 		defer cancel()
-		if f.fetch(ctx, authority, 0) == nil {
+		if f.exchangeMaps(ctx, authority, 0) == nil {
 			return
 		}
 	}
 	var group sync.WaitGroup
 	for _, source := range sources {
-		group.Go(func() { _ = f.fetch(ctx, source, 0) })
+		group.Go(func() { _ = f.exchangeMaps(ctx, source, 0) })
 	}
 	group.Wait()
 }

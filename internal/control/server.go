@@ -44,7 +44,7 @@ func NewServer(credentials *pki.Credentials, follower *Follower) *Server {
 	s := &Server{Follower: follower, credentials: credentials}
 	if follower != nil {
 		s.Handle(RouteGetMap, JSON(follower.serveMap), pki.Roles...)
-		s.Handle(routePutMap, JSON(follower.applyMap), pki.RoleAdmin)
+		s.Handle(routePutMap, JSON(follower.applyMap), pki.Roles...) // The signature is the authorization.
 	}
 	s.routes.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, fmt.Sprintf("this server does not offer %s %q; check its version and its server file", request.Method, request.URL.Path), http.StatusNotFound)

@@ -63,6 +63,16 @@ func (l RevocationList) IsRevoked(certificate *x509.Certificate) bool {
 	return l.revoked[getEnrollmentID(certificate.SerialNumber)]
 }
 
+// Contains reports whether the list covers all that other does.
+func (l RevocationList) Contains(other RevocationList) bool {
+	for enrollment := range other.revoked {
+		if !l.revoked[enrollment] {
+			return false
+		}
+	}
+	return true
+}
+
 // WasRevoked reports whether the list covers any enrollment of host.
 func (l RevocationList) WasRevoked(host Host) bool {
 	return l.revoked[getEnrollmentID(buildSerialNumber(host, 0))]
