@@ -41,7 +41,7 @@ func startControl(ctx context.Context, settings *config.Server, credentials *pki
 	}
 	go server.Serve(ctx, listener, logger)
 	// An administrator's certificate on this host is renewed even if no command uses it.
-	if admin, err := control.LoadAdmin(settings.Source.GetAbsolutePath("admin.toml"), logger); err == nil {
+	if admin, err := control.LoadAdmin(settings.Source.GetAbsolutePath("admin.toml"), logger.With("role", pki.RoleAdmin)); err == nil {
 		go admin.Follow(ctx, admin.GetMap().ClusterMap, func(config.ClusterMap) {})
 	}
 	return server, nil
