@@ -57,10 +57,13 @@ func (r *revocationChecker) reloadList() error {
 // connection, unless it is nil, for later checks.
 func (r *revocationChecker) admitPeer(connection net.Conn, certificate *x509.Certificate) error {
 	candidate := peer{GetHost(certificate), getEnrollmentID(certificate.SerialNumber)}
+	text, err := os.ReadFile(r.path) // outside the mutex, which thousands of handshakes would queue for
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if err := r.reloadList(); err != nil {
-		return err
+	if err != nil || !bytes.Equal(text, r.text) {
+		if err := r.reloadList(); err != nil {
+			return err
+		}
 	}
 	if r.list.IsRevoked(certificate) {
 		return fmt.Errorf("the certificate of host %q is revoked", candidate.host.Name)
