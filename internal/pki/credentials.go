@@ -137,6 +137,9 @@ func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, roles []Rol
 			if clientAuth == tls.RequireAndVerifyClientCert {
 				c.issueTickets(tlsConfig)
 			}
+			if !slices.Contains(roles, RoleClient) { // A failover needs the servers' own connections just when all clients reconnect.
+				return tlsConfig, nil
+			}
 			return tlsConfig, rpc.AdmitHandshake(hello)
 		},
 	}
