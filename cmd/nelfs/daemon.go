@@ -68,6 +68,7 @@ func notifyReady(logger *slog.Logger, attributes ...any) {
 		_, err = socket.Write([]byte("READY=1"))
 	}
 	if err != nil {
-		logger.Warn("cannot notify the supervisor", "error", err)
+		logger.Warn("cannot notify the supervisor", "error", err,
+			"remedy", "unset NOTIFY_SOCKET unless a supervisor listens there")
 	}
 }

@@ -60,7 +60,7 @@ func enforceChange(ctx context.Context, configFile string, names, edit []string)
 	}
 	results := revocation.Enforce(ctx, servers, revoked)
 	if ctx.Err() != nil {
-		return errors.New("interrupted: servers may still use their old copies")
+		return errors.New("interrupted: servers may still use their old copies; repeat this command")
 	}
 	var failures []error
 	for index, err := range results {

@@ -76,7 +76,7 @@ func VerifyMap(issuer *x509.Certificate, text []byte) (signed SignedMap, err err
 	}
 	message := append([]byte(signatureContext), bytes.TrimPrefix(text, line)...)
 	if issuer.CheckSignature(x509.ECDSAWithSHA256, message, signature) != nil {
-		return signed, fmt.Errorf("the cluster map is not signed by %q: it was edited, or belongs to another cluster", issuer.Subject.CommonName)
+		return signed, fmt.Errorf("the cluster map is not signed by %q: it was edited, or belongs to another cluster; copy a server's map over it", issuer.Subject.CommonName)
 	}
 	signed.Text = text
 	if signed.ClusterMap, err = config.ParseClusterMap(mapOrigin, text); err != nil {

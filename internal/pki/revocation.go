@@ -66,7 +66,7 @@ func (r *revocationChecker) admitPeer(connection net.Conn, certificate *x509.Cer
 		}
 	}
 	if r.list.IsRevoked(certificate) {
-		return fmt.Errorf("the certificate of host %q is revoked", candidate.host.Name)
+		return fmt.Errorf("the certificate of host %q is revoked; to admit it, enroll it again with a new token", candidate.host.Name)
 	}
 	if connection != nil {
 		r.connections[connection] = candidate
