@@ -19,7 +19,7 @@ import (
 )
 
 // waitTimeout only keeps a broken test from hanging.
-const waitTimeout = 2 * time.Minute
+const waitTimeout = time.Minute
 
 var checkout, _ = filepath.Abs("../..")
 

@@ -36,6 +36,12 @@ func createSharedDirectory(t *testing.T) string {
 	return shared
 }
 
+func readManual(t *testing.T) string {
+	text, err := os.ReadFile(filepath.Join(checkout, "docs/deployment.md"))
+	require.NoError(t, err)
+	return string(text)
+}
+
 // attachDisk mounts a new file system at /srv/disk1. Its image is /shared/NAME.img.
 func (m *machine) attachDisk(fileSystem string) {
 	m.run(fmt.Sprintf(`mkdir -p /srv/disk1
