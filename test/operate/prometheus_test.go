@@ -99,8 +99,9 @@ func readDashboardQueries(t *testing.T) (queries []string) {
 }
 
 func TestEveryDashboardQueryHasData(t *testing.T) {
-	c := startCluster(t, testcluster.Options{Servers: 2, Proxy: true})
-	p := c.startPrometheus([]string{"server0", "server1"}, []string{"client0", "client1"})
+	c := startCluster(t, testcluster.Options{Servers: 3, Replicas: 2})
+	c.WaitForSync()
+	p := c.startPrometheus([]string{"server0", "server1", "server2"}, []string{"client0", "client1"})
 	startProcess(t, newShell(t, `cd "$1"; echo ready; while :; do echo data >file; cat file >/dev/null; rm file; sleep 0.05; done`, c.GetMountPath(0, 0)), "ready")
 	for _, expression := range readDashboardQueries(t) {
 		p.waitForData(t, expression)
@@ -114,8 +115,11 @@ func TestEveryDashboardQueryHasData(t *testing.T) {
 		linter.Stdin = strings.NewReader(page)
 		require.Zero(t, runCommand(t, linter).exitCode)
 	}
+}
 
-	// Each gauge follows its cause.
+func TestEachGaugeFollowsItsCause(t *testing.T) {
+	c := startCluster(t, testcluster.Options{Servers: 2, Proxy: true})
+	p := c.startPrometheus([]string{"server0", "server1"}, []string{"client0", "client1"})
 	root := c.GetMountPath(1, 1)
 	holder := startProcess(t, newShell(t, holdLock, root+"/held"), "locked")
 	startProcess(t, newShell(t, `echo ready; exec flock "$1" true`, c.GetMountPath(0, 1)+"/held"), "ready")
@@ -184,6 +188,44 @@ func TestAlertsFireAndTimeoutsAreLoggedUnderRealFaults(t *testing.T) {
 		require.Empty(t, p.query(t, `ALERTS{severity="critical"}`))
 	})
 	runShell(t, `test -d "$1/directory/$3"; test ! -e "$2/directory/$3"; test ! -s "$2/directory/file"`, c.GetMountPath(1, 2), c.GetMountPath(1, 1), hostileName)
+}
+
+func TestStatusAndAlertsFollowAFailover(t *testing.T) {
+	c := startCluster(t, testcluster.Options{Servers: 3, Replicas: 2})
+	c.WaitForSync()
+	p := c.startPrometheus([]string{"server0", "server1", "server2"}, []string{"client0", "client1"})
+	require.Regexp(t, `vol0 +/vol0 +ok .* server0: primary; server1: standby`, c.runAdmin(0, "status").output)
+	startProcess(t, newShell(t, holdLock, c.GetMountPath(0, 0)+"/file"), "locked")
+
+	c.KillNode("server0")
+	p.waitForData(t, `nelfs_server_takeovers_total{volume="vol0"} == 1 and on (volume) nelfs_server_connected_sessions == 2`)
+	p.waitForData(t, `count(ALERTS{alertname="NelfsMirrorDegraded", volume=~"vol0|vol2"}) == 2`)
+	require.Regexp(t, `vol0 +/vol0 +degraded .* server0: unreachable; server1: primary\nvol1 +/vol1 +ok `, c.runAdmin(1, "status").output)
+	require.Equal(t, "client0", queryAdmin[admin.FileUsers](c, 0, "holders", "/vol0/file").Locks[0].Host)
+
+	c.StartNode("server0")
+	c.WaitForSync()
+	waitUntil(t, func(t *assert.CollectT) { require.Empty(t, p.query(t, `ALERTS{alertname=~"NelfsMirrorDegraded|NelfsServerDown"}`)) })
+	require.Regexp(t, `vol0 +/vol0 +ok .* server0: standby; server1: primary`, c.runAdmin(0, "status").output)
+
+	// server0 cannot take vol0 over without a majority of the coordinators.
+	c.KillNode("server2")
+	c.KillNode("server1")
+	p.waitForData(t, `ALERTS{alertstate="firing", alertname="NelfsNoPrimary", volume="vol0"}`)
+	p.waitForData(t, `ALERTS{alertstate="firing", alertname="NelfsCoordinatorWithoutLeader"}`)
+	require.Regexp(t, `(?s)server0 [^\n]* no leader.*vol0 +/vol0 +unavailable`, c.runAdmin(1, "status").output)
+}
+
+func TestFailedVolumeRaisesItsAlert(t *testing.T) {
+	c := startCluster(t, testcluster.Options{Servers: 3, Replicas: 2, Clients: 1})
+	c.WaitForSync()
+	p := c.startPrometheus([]string{"server0", "server1", "server2"}, []string{"client0"})
+	c.StopNode("server0")
+	runShell(t, `mv "$1" "$1.moved"; touch "$1"`, c.GetStatePath(0))
+	c.StartNode("server0")
+	p.waitForData(t, `ALERTS{alertstate="firing", alertname="NelfsVolumeFailed", volume="vol0"}`)
+	c.waitForPage("server0", "/readyz", 503, "vol0 is failed")
+	require.Regexp(t, `FAILED +volume +vol0 has stopped on server0: .*not a directory`, c.runAdmin(1, "status").output)
 }
 
 // TestRemainingAlerts covers the rules whose faults take minutes or years, with recorded series.
