@@ -214,7 +214,8 @@ func (t *callTable) findOldestStart() (oldest *time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, call := range t.slowCalls {
-		if start := call.start; call.isOnVolume && (oldest == nil || start.Before(*oldest)) {
+		// A call's inspection, which removes it, can be blocked by another file system for ever.
+		if start := call.start; call.isOnVolume && time.Since(start) <= maxCallAge && (oldest == nil || start.Before(*oldest)) {
 			oldest = &start
 		}
 	}
