@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <pthread.h>
 #include <stdarg.h>
+#include <stdatomic.h>
 #include <string.h>
 #include <sys/syscall.h>
 
@@ -20,6 +21,18 @@ static int open_with_ticket(int directory_fd, const char *path, int flags, mode_
 
 static bool is_temporary(int flags) { return (flags & O_TMPFILE & ~O_DIRECTORY) != 0; }
 
+// The upcall spares a failed open the kernel's walk, and is one more for an open
+// that succeeds. So it is left out after MAX_SUCCESS_COUNT successes in a row.
+#define MAX_SUCCESS_COUNT 8
+static atomic_uchar success_count;
+
+static int count_result(int fd) {
+    unsigned char count = atomic_load_explicit(&success_count, memory_order_relaxed);
+    if (fd < 0 || count < MAX_SUCCESS_COUNT)
+        atomic_store_explicit(&success_count, fd < 0 ? 0 : (unsigned char)(count + 1), memory_order_relaxed);
+    return fd;
+}
+
 static int forward_open(int directory_fd, const char *path, int flags, mode_t mode) {
     struct location location;
     struct reply_header reply;
@@ -28,9 +41,11 @@ static int forward_open(int directory_fd, const char *path, int flags, mode_t mo
     struct request request = {.operation = (flags & O_CREAT) != 0 ? OP_CREATE : OP_OPEN, .flags = (uint32_t)flags};
     if (request.operation == OP_OPEN && strchr(location.rest, '/') == NULL) // the kernel's first upcall does as well
         return DECLINED;
+    if (request.operation == OP_OPEN && atomic_load_explicit(&success_count, memory_order_relaxed) == MAX_SUCCESS_COUNT)
+        return count_result(get_next()->openat(directory_fd, path, flags));
     pthread_testcancel();
     int result = send_request(&location, request, &reply, sizeof reply);
-    return result < 0 ? result : open_with_ticket(directory_fd, path, flags, mode, reply.ticket);
+    return count_result(result < 0 ? result : open_with_ticket(directory_fd, path, flags, mode, reply.ticket));
 }
 
 static int open_path(int directory_fd, const char *path, int flags, mode_t mode) {

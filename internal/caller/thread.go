@@ -33,7 +33,7 @@ type procFile struct {
 
 // NewThread returns the thread whose ID is id. Close releases its descriptors.
 func NewThread(id uint32) *Thread {
-	return &Thread{id: int(id), status: procFile{name: "status"}, syscall: procFile{name: "syscall"}, stat: procFile{name: "stat"}}
+	return &Thread{id: int(id), status: procFile{name: "status"}, syscall: procFile{name: "syscall"}, stat: procFile{name: fmt.Sprintf("task/%d/stat", id)}} // /proc/TID/stat sums all threads
 }
 
 // Close closes the thread's files. A later call opens them again.

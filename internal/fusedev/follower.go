@@ -19,6 +19,9 @@ const (
 	minStreakLength = 16
 	// followTimeout is how long the follower keeps a CPU that its caller has left.
 	followTimeout = 100 * time.Microsecond
+	// A move to the caller's CPU costs what moveCost upcalls there save. The follower
+	// gives up at a loss of maxBalance, as with a caller that often sleeps elsewhere.
+	moveCost, maxBalance = 4, 16
 	// graceTime is how long other readers leave a request to the follower.
 	graceTime = 40 * time.Microsecond
 )
@@ -98,15 +101,22 @@ func (c *Connection) followCaller(id uint32, first request, input *buffer) (next
 	thread := caller.NewThread(id)
 	defer thread.Close()
 
-	isBesideCaller := false
+	isBesideCaller, balance := false, 0
+	defer func() {
+		if balance <= 0 {
+			f.streakLength.Store(0)
+		}
+	}()
 	writeReply := func(reply []byte) error {
 		setPolicy(unix.SCHED_IDLE)
 		defer setPolicy(unix.SCHED_NORMAL)
 		return c.write(reply)
 	}
 	for next = first; ; {
-		if !isBesideCaller && !moveToThread(thread, usableCPUs) {
-			f.streakLength.Store(0)
+		if isBesideCaller {
+			balance = min(balance+1, maxBalance)
+		} else if balance -= moveCost; balance < -maxBalance || !moveToThread(thread, usableCPUs) {
+			balance = 0
 			return next, nil
 		}
 		if header := next.getHeader(); header.Pid == id && header.Opcode != releaseOpcode {

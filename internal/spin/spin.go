@@ -12,12 +12,12 @@ import (
 )
 
 // A yield that takes longer than maxYieldTime has given the CPU to a thread that
-// needed it, or the hypervisor has taken it. No thread then spins for minBackoff,
-// or for twice the last backoff if that ended less than repeatTime ago.
+// needed it. No thread then spins for minBackoff, or for twice the last backoff
+// if that ended less than repeatTime ago.
 const (
 	maxYieldTime           = time.Millisecond
-	minBackoff, maxBackoff = time.Millisecond, 256 * time.Millisecond
-	repeatTime             = 20 * time.Millisecond
+	minBackoff, maxBackoff = 4 * time.Millisecond, 512 * time.Millisecond
+	repeatTime             = 50 * time.Millisecond
 )
 
 var (
@@ -42,11 +42,15 @@ func Until(timeout time.Duration, isDone func() bool) bool {
 	}
 	spinnerCount.Add(1)
 	defer spinnerCount.Add(-1)
-	for deadline := time.Since(processStart) + timeout; !isDone(); {
+	deadline, switchCount := time.Since(processStart)+timeout, int64(-1)
+	for !isDone() {
+		if switchCount < 0 {
+			switchCount = getSwitchCount()
+		}
 		start := time.Since(processStart)
 		Yield()
 		now := time.Since(processStart)
-		if now-start > maxYieldTime {
+		if now-start > maxYieldTime && getSwitchCount() != switchCount { // otherwise the hypervisor took the time
 			startBackoff(start, now)
 		}
 		if now > deadline || int64(now) < backoffEnd.Load() {
@@ -54,6 +58,13 @@ func Until(timeout time.Duration, isDone func() bool) bool {
 		}
 	}
 	return true
+}
+
+// getSwitchCount returns how often the calling thread has lost its CPU to another.
+func getSwitchCount() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_THREAD, &usage) // fails only for invalid arguments
+	return usage.Nivcsw
 }
 
 func startBackoff(yieldStart, now time.Duration) {
