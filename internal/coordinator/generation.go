@@ -60,7 +60,7 @@ func (m *member) loadGenerations() error {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%s: %w; remove its directory to join etcd anew", m.getGenerationPath(), err)
 	} else if loaded.Format != generationFormat {
-		return fmt.Errorf("%s: this program reads format %d, not %d", m.getGenerationPath(), generationFormat, loaded.Format)
+		return fmt.Errorf("%s: this program reads format %d, not %d; run the version of nelfs that wrote it, or a later one", m.getGenerationPath(), generationFormat, loaded.Format)
 	}
 	m.mu.Lock()
 	m.generations.Own = loaded.Own

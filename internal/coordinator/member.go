@@ -115,7 +115,7 @@ func (m *member) openDirectory() error {
 	}
 	// The sockets have no other access control.
 	if err = directory.Chmod(0o700); err == nil && unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
-		err = fmt.Errorf("another process uses coordinator_directory %s", path)
+		err = fmt.Errorf("another process uses coordinator_directory %s; stop it, or give each server its own", path)
 	}
 	if err == nil {
 		err = m.loadGenerations()

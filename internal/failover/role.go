@@ -105,7 +105,7 @@ func (r *role) runOnce(ctx context.Context) error {
 	case err != nil:
 		return err
 	case marker != "" && a.key == "":
-		return fmt.Errorf("%s holds a replica that may be stale, and the cluster map does not give the volume to this server", r.settings.StateDirectory)
+		return fmt.Errorf("%s holds a replica that may be stale, and the cluster map does not give the volume to this server; remove the volume from the server file, or add this replica to the map again", r.settings.StateDirectory)
 	case a.peer.Name == "" && (marker == "" || marker != a.key):
 		opened, err := r.storage.Open()
 		if err != nil {

@@ -135,7 +135,7 @@ func (s *service) stopMirroring(ctx context.Context) error {
 func (s *service) prepareCommand(ctx context.Context, isForce bool) error {
 	switch {
 	case s.term == nil:
-		return errors.New("the volume is not mirrored")
+		return errors.New("the volume is not mirrored; give it a standby with `nelfs volume add-replica`")
 	case !isForce && !s.term.primary.GetStatus().IsInSync:
 		return errors.New("the standby is not in sync; see `nelfs volume wait-sync`")
 	case !isForce:

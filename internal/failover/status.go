@@ -84,7 +84,7 @@ func (m *Manager) Compare(ctx context.Context, name string) (replica.Report, err
 func (m *Manager) findMirrored(name string) (*role, error) {
 	r := m.getRoles()[name]
 	if r == nil || r.getAssignment().key == "" || r.getState().Role == RoleUnmirrored {
-		return nil, fmt.Errorf("this server has no mirrored volume %q", name)
+		return nil, fmt.Errorf("this server has no mirrored volume %q; `nelfs status` lists the replicas", name)
 	}
 	return r, nil
 }

@@ -149,11 +149,11 @@ func Up(ctx context.Context, directory string, settings Settings, warnings io.Wr
 func (c *Cluster) changeSettings(settings Settings) error {
 	hasData := c.ListServers()[0].isProvisioned()
 	if hasData && (settings.Disk != c.Settings.Disk || settings.FileSystem != c.Settings.FileSystem) {
-		return fmt.Errorf("%s was created with --disk %s --file-system %s, which cannot change", c.Directory, c.Settings.Disk, c.Settings.FileSystem)
+		return fmt.Errorf("%s was created with --disk %s --file-system %s, which cannot change; use another --dir", c.Directory, c.Settings.Disk, c.Settings.FileSystem)
 	}
 	// A volume's latest data may be on its second server.
 	if hasData && c.Settings.Replicas > 1 && (settings.Replicas != c.Settings.Replicas || settings.Servers != c.Settings.Servers) {
-		return fmt.Errorf("%s has mirrored volumes with --servers %d --replicas %d, which cannot change", c.Directory, c.Settings.Servers, c.Settings.Replicas)
+		return fmt.Errorf("%s has mirrored volumes with --servers %d --replicas %d, which cannot change; use another --dir", c.Directory, c.Settings.Servers, c.Settings.Replicas)
 	}
 	if err := c.stopAll(); err != nil { // Killed nodes leave mounts.
 		return err

@@ -137,7 +137,7 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config, handlers map[s
 		case cause != nil:
 			return cause
 		case errors.Is(err, unix.EMFILE), errors.Is(err, unix.ENFILE), errors.Is(err, unix.ENOBUFS), errors.Is(err, unix.ENOMEM):
-			s.options.Logger.Error("cannot accept a connection", "error", err)
+			s.options.Logger.Error("cannot accept a connection", "error", err, "remedy", "raise the server's LimitNOFILE, or free memory")
 			time.Sleep(acceptRetryPeriod)
 		default:
 			return err
@@ -159,7 +159,8 @@ func (s *Server) serveTLS(socket *tls.Conn, acceptNumber uint64, handlers map[st
 	switch {
 	case errors.Is(err, io.EOF), errors.Is(err, unix.ECONNRESET), s.ctx.Err() != nil: // A client abandons its attempt once another server has answered.
 	case err != nil || len(state.PeerCertificates) == 0:
-		s.options.Logger.Warn("refused a connection without a valid certificate", "address", socket.RemoteAddr().String(), "error", err)
+		s.options.Logger.Warn("refused a connection without a valid certificate", "address", socket.RemoteAddr().String(), "error", err,
+			"remedy", "if that host belongs to the cluster, run `nelfs doctor` on it")
 	case state.NegotiatedProtocol == "" || handlers[state.NegotiatedProtocol] != nil:
 		s.serveAccepted(socket, state.PeerCertificates[0].Subject.CommonName, acceptNumber, handlers[state.NegotiatedProtocol])
 		return
