@@ -181,8 +181,7 @@ func (a administrator) forcePrimary(volume, server string, acceptsLoss bool) err
 	case own.IsInSync || others.IsInSync:
 		return fmt.Errorf("%s has an in-sync replica, which takes over by itself once etcd has a majority", volume)
 	case !acceptsLoss:
-		return fmt.Errorf("the replica on %s may lack acknowledged calls, and the one on %s will be overwritten with it; "+
-			"make sure that %[2]s is not serving, and repeat this with --accept-data-loss", server, other)
+		return fmt.Errorf("the replica on %s may lack acknowledged calls; make sure that %s is not serving, and repeat this with --accept-data-loss", server, other)
 	}
 	if err := a.callServer(a.ctx, server, failover.ForceRoute, volume, nil); err != nil {
 		return err

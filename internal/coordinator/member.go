@@ -89,7 +89,8 @@ func (m *member) run(ctx context.Context) {
 		m.status.Store(&MemberStatus{Error: err.Error()})
 		if ctx.Err() == nil && time.Since(lastRun) > quietPeriod && err.Error() != lastLogged && !errors.Is(err, errNotListed) {
 			lastLogged = err.Error()
-			m.logger.Warn("this server's etcd member is not running; retrying", "error", err)
+			m.logger.Warn("this server's etcd member is not running; retrying", "error", err,
+				"remedy", "start the other coordinators; if two have lost their disks, run `nelfs coordinator recover`")
 		}
 		sleep(ctx, delay)
 	}
@@ -334,8 +335,9 @@ func (m *member) removeUnlisted(ctx context.Context, coordinators []string) {
 		return !member.IsLearner && slices.ContainsFunc(coordinators, func(server string) bool { return getPeerURL(server) == member.PeerURLs[0] })
 	})
 	if len(members) > 0 && memberCount-len(members) == len(coordinators) {
-		_, err := pool.getPreferred().MemberRemove(ctx, members[0].ID)
-		m.logger.Info("removing a former coordinator from etcd", "error", err)
+		if _, err := pool.getPreferred().MemberRemove(ctx, members[0].ID); err == nil {
+			m.logger.Info("removed a former coordinator from etcd")
+		}
 	}
 }
 

@@ -180,7 +180,9 @@ func (r *role) forcePrimary(ctx context.Context) error {
 		*record = coordinator.Record{Epoch: record.Epoch + 1, Primary: self, MayHaveLease: true}
 		return nil
 	})
-	r.logger.Warn("an administrator forced this replica to be the primary", "error", err)
+	if err == nil {
+		r.logger.Warn("an administrator forced this replica to be the primary")
+	}
 	return err
 }
 
@@ -242,7 +244,7 @@ func (r *role) setState(next state) {
 	r.state = next
 	r.mu.Unlock()
 	if next.Error != previous.Error && next.Error != "" && next.Role != RoleFailed {
-		r.logger.Warn("mirroring is impaired", "role", next.Role, "cause", next.Error)
+		r.logger.Warn("mirroring is impaired", "role", next.Role, "cause", next.Error, "remedy", "see `nelfs status`")
 	}
 	if next.Role != previous.Role && next.Epoch != 0 {
 		r.logger.Info("role changed", "role", next.Role, "epoch", next.Epoch)
