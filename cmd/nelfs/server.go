@@ -128,7 +128,7 @@ func newManager(settings *config.Server, credentials *pki.Credentials, service *
 		NewStorage: func(name string, serverVolume config.ServerVolume) failover.Storage {
 			options := buildVolumeOptions(serverVolume)
 			options.Lease, options.Logger = settings.Lease.Duration, logger.With("volume", name)
-			return failover.Disk{Name: name, Options: options, Server: service}
+			return failover.Disk{Name: name, Options: options, Server: service, CatchUpRate: settings.CatchUpRate}
 		},
 	})
 }
