@@ -83,7 +83,7 @@ func (t *nodeTable) register(name entryName, reply *protocol.Reply, clock uint64
 	defer t.mu.Unlock()
 	entry := reply.GetLastEntry()
 	found := t.byFile[entry.Node.ID]
-	if found == nil || isAlias {
+	if found == nil || isAlias || found.reference != entry.Node { // A restored volume has new authenticators.
 		t.lastID++
 		found = &node{id: t.lastID, reference: entry.Node, isDirectory: entry.Attributes.IsDirectory()}
 		t.byID[found.id] = found
