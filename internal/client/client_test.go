@@ -182,13 +182,13 @@ func TestFsyncReportsLostWritesOnOtherDescriptors(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, c.replayWrites(nil, &protocol.Welcome{Session: 1, LostPosition: 50, Replay: protocol.ReplayForfeited}))
 
-		require.NoError(t, c.NewWriter().Sync(otherFile))
-		require.ErrorIs(t, c.NewWriter().Sync(file), unix.EIO, "opened later, before any report")
-		require.NoError(t, c.NewWriter().Sync(file), "opened after a report")
-		require.ErrorIs(t, sibling.Sync(file), unix.EIO)
-		require.NoError(t, sibling.Sync(file), "a loss is reported once")
-		require.ErrorIs(t, writer.Sync(file), unix.EIO)
-		require.ErrorIs(t, writer.Sync(file), unix.EIO, "the writer's own failure is permanent")
+		require.NoError(t, c.NewWriter().Sync(otherFile, 0))
+		require.ErrorIs(t, c.NewWriter().Sync(file, 0), unix.EIO, "opened later, before any report")
+		require.NoError(t, c.NewWriter().Sync(file, 0), "opened after a report")
+		require.ErrorIs(t, sibling.Sync(file, 0), unix.EIO)
+		require.NoError(t, sibling.Sync(file, 0), "a loss is reported once")
+		require.ErrorIs(t, writer.Sync(file, 0), unix.EIO)
+		require.ErrorIs(t, writer.Sync(file, 0), unix.EIO, "the writer's own failure is permanent")
 	})
 }
 

@@ -78,19 +78,20 @@ func (w *Writer) Write(request *protocol.Request) (*protocol.Reply, error) {
 
 // Flush returns once this Writer's writes are durable, as close requires. It
 // makes a call only if some are not.
-func (w *Writer) Flush(file protocol.Node) error {
+func (w *Writer) Flush(file protocol.Node, uid uint32) error {
 	w.client.mu.Lock()
 	retainedCount := w.retainedCount
 	w.client.mu.Unlock()
 	if retainedCount == 0 {
 		return w.getError()
 	}
-	return w.Sync(file)
+	return w.Sync(file, uid)
 }
 
 // Sync returns once every client's writes to file are durable, as fsync requires.
-func (w *Writer) Sync(file protocol.Node) error {
-	reply, err := w.client.Call(&protocol.Request{Op: protocol.OpSync, Target: protocol.Location{Base: file}})
+// uid only attributes the call in logs and traces.
+func (w *Writer) Sync(file protocol.Node, uid uint32) error {
+	reply, err := w.client.Call(&protocol.Request{Op: protocol.OpSync, Caller: protocol.Credentials{UID: uid}, Target: protocol.Location{Base: file}})
 	if err != nil {
 		return err
 	}

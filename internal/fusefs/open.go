@@ -122,14 +122,14 @@ func (u *upcall) sendCreate(request *protocol.Request, openFlags uint32) (*proto
 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	synced := fs.handles.get(in.Fh)
-	return fuse.ToStatus(synced.writer.Sync(synced.node.reference))
+	return fuse.ToStatus(synced.writer.Sync(synced.node.reference, in.Uid))
 }
 
 // Flush comes at every close. It makes the handle's writes durable, and then ends
 // the closing process's POSIX locks on the file.
 func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	closed := fs.handles.get(in.Fh)
-	err := closed.writer.Flush(closed.node.reference)
+	err := closed.writer.Flush(closed.node.reference, in.Uid)
 	fs.unlockOnClose(closed.node, func(owner lockOwner, _ heldLock) bool {
 		return owner == lockOwner{protocol.PosixLock, in.LockOwner}
 	})

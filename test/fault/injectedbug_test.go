@@ -45,11 +45,11 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestPowerLoss": wrongJobResult},
 	},
 	"close does not flush": {
-		"fusefs/open.go", "closed.writer.Flush(closed.node.reference)", "error(nil)",
+		"fusefs/open.go", "closed.writer.Flush(closed.node.reference, in.Uid)", "error(nil)",
 		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"fsync does not flush": {
-		"fusefs/open.go", "synced.writer.Sync(synced.node.reference)", "func(any) error { return nil }(synced)",
+		"fusefs/open.go", "synced.writer.Sync(synced.node.reference, in.Uid)", "func(any) error { return nil }(synced)",
 		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"names are cached for 20 ms": {
