@@ -15,6 +15,7 @@ import (
 	"nelmark.example/nelfs/internal/failover"
 	"nelmark.example/nelfs/internal/identity"
 	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/revocation"
 	"nelmark.example/nelfs/internal/server"
 )
 
@@ -52,6 +53,7 @@ func runServer(ctx context.Context, configPath string) error {
 	if err != nil {
 		return settings.Source.WrapError("identity", err)
 	}
+	revocation.Register(controlServer, resolver)
 	ready := make(chan struct{})
 	service, err := server.New(server.Options{Identity: resolver, Logger: logger, Ready: ready})
 	if err != nil {
