@@ -6,12 +6,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/failover"
 	"nelmark.example/nelfs/internal/pki"
 	"nelmark.example/nelfs/internal/volume"
 )
 
+// localAction changes a volume on this server, whose route has replicaCount servers.
+type localAction func(options volume.Options, replicaCount int) error
+
 func init() {
-	addCommand := func(name, short string, action func(volume.Options) error) {
+	addCommand := func(name, short string, action localAction) {
 		command := &cobra.Command{Use: name + " VOLUME", Short: short, Args: cobra.ExactArgs(1)}
 		configPath := addConfigFlag(command, "server.toml")
 		command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -19,11 +23,22 @@ func init() {
 		}
 		addCommandGroup("volume", "Add, remove and administer volumes").AddCommand(command)
 	}
-	addCommand("init", "Create a volume's state directory on this server; the exported tree is left as it is", volume.Initialize)
-	addCommand("accept-rollback", "Serve a stopped server's volume again after its disk went back in time, accepting the loss", volume.AcceptRollback)
+	addCommand("init", "Create a volume's state directory on this server; the exported tree is left as it is",
+		func(options volume.Options, _ int) error { return volume.Initialize(options) })
+	addCommand("accept-rollback", "Serve a stopped server's volume again after its disk went back in time, accepting the loss", acceptRollback)
 }
 
-func changeLocalVolume(configPath, name string, action func(volume.Options) error) error {
+func acceptRollback(options volume.Options, replicaCount int) error {
+	if replicaCount > 1 {
+		return errors.New("it is mirrored; start the server, and run `nelfs volume force-primary` unless the other replica serves")
+	}
+	if err := volume.AcceptRollback(options); err != nil {
+		return err
+	}
+	return failover.Disk{Options: options}.WriteMarker("") // The disk may date from when the volume was mirrored.
+}
+
+func changeLocalVolume(configPath, name string, action localAction) error {
 	settings, err := config.LoadServer(configPath)
 	if err != nil {
 		return err
@@ -34,7 +49,7 @@ func changeLocalVolume(configPath, name string, action func(volume.Options) erro
 	}
 	serverVolume, ok := settings.ListVolumes(pki.GetHost(certificate).Name, settings.ClusterMap)[name]
 	if err = errors.New("no such volume"); ok {
-		err = action(buildVolumeOptions(serverVolume))
+		err = action(buildVolumeOptions(serverVolume), len(settings.ClusterMap.Volumes[name].Servers))
 	}
 	return settings.Source.WrapError("volumes."+name, err)
 }

@@ -191,6 +191,8 @@ func (c *candidate) publishState(record coordinator.Record, err error) {
 		next.Epoch, next.IsInSync, next.Error = previous.Epoch, previous.IsInSync, err.Error()
 	case c.isInSync(record):
 		next.IsInSync = true
+	case c.getAssignment().peer.Name == "":
+		next.Error = "this copy was mirrored and may be stale; list the other server in the cluster map again, or stop this server and run `nelfs volume accept-rollback`"
 	case record.Epoch == 0 && (c.hasMarker || c.getAssignment().isFirst):
 		next.Error = "etcd has no record of the volume, and this copy is empty or may be stale; run `nelfs volume force-primary` for the server with the latest one"
 	case record.Primary.Server == c.self.Server && record.Standby == coordinator.Replica{}:
