@@ -21,7 +21,7 @@ const (
 	// DefaultBytesPerSecond limits a catch-up or a verification.
 	DefaultBytesPerSecond = 200 << 20
 
-	joinTimeout  = 5 * time.Second
+	joinTimeout  = 3 * membershipTimeout
 	renewTimeout = 800 * time.Millisecond // of a standby that is following; it then redials
 	// After a failed catch-up, the next waits from minRetryDelay up to maxRetryDelay.
 	minRetryDelay = 50 * time.Millisecond

@@ -21,7 +21,7 @@ const (
 	flushTimeout         = 3 * time.Second
 
 	reviewInterval    = 50 * time.Millisecond
-	membershipTimeout = time.Second
+	membershipTimeout = 3 * time.Second // covers an election
 )
 
 // ErrDeposed is the result of SetStandby once another epoch has begun.

@@ -272,7 +272,7 @@ func readXattrs(file *tree.File) (map[string][]byte, error) {
 	xattrs := map[string][]byte{}
 	names, err := file.ListXattrs()
 	for name := range strings.SplitSeq(string(names), "\x00") {
-		if name == "" {
+		if name == "" || strings.HasPrefix(name, "trusted.SGI_ACL_") { // XFS lists each ACL under both names
 			continue
 		}
 		if value, readErr := file.ReadXattr(name); readErr == nil {

@@ -161,6 +161,8 @@ func (v *Volume) start() (err error) {
 func (v *Volume) Close() (err error) {
 	v.stop(errClosed)
 	v.background.Wait()
+	v.monitor.inspections.Lock()
+	defer v.monitor.inspections.Unlock()
 	if v.isServing && errors.Is(v.stopCause, errClosed) {
 		v.isServing = false
 		v.expireMarks(math.MaxUint64)

@@ -205,7 +205,9 @@ func TestStatusAndAlertsFollowAFailover(t *testing.T) {
 
 	c.StartNode("server0")
 	c.WaitForSync()
-	waitUntil(t, func(t *assert.CollectT) { require.Empty(t, p.query(t, `ALERTS{alertname=~"NelfsMirrorDegraded|NelfsServerDown"}`)) })
+	waitUntil(t, func(t *assert.CollectT) {
+		require.Empty(t, p.query(t, `ALERTS{alertname=~"NelfsMirrorDegraded|NelfsServerDown"}`))
+	})
 	require.Regexp(t, `vol0 +/vol0 +ok .* server0: standby; server1: primary`, c.runAdmin(0, "status").output)
 
 	// server0 cannot take vol0 over without a majority of the coordinators.
