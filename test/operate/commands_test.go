@@ -156,12 +156,14 @@ func TestTraceShowsEachUserOnlyItsOwnCalls(t *testing.T) {
 	own := startProcess(t, asNobody(c.newCommand("trace", root)), "tracing your calls")
 
 	runShell(t, `touch "$3/other-volume"; mkdir -m 700 "$1/private"; cd "$1/private"; echo data >"$2"; mv "$2" renamed; ! rmdir "$1/private"`, root, hostileName, c.GetMountPath(0, 1))
-	require.Zero(t, runCommand(t, asNobody(newShell(t, `mkdir "$1/public"`, root))).exitCode)
+	require.Zero(t, runCommand(t, asNobody(newShell(t, `echo data >"$1/own"; sync "$1/own"; mkdir "$1/public"`, root))).exitCode)
 	lines := all.readUntil("65534 mkdir")
 	require.Regexp(t, `\d\.\d{3}ms +0 write +5B +`+root+`/private/a\\x1b`, lines)
 	require.Contains(t, lines, escapedName+" -> "+root+"/private/renamed\n")
 	require.NotRegexp(t, "other-volume|\x1b", lines)
-	require.NotContains(t, own.readUntil("65534 mkdir"), "private")
+	ownLines := own.readUntil("65534 mkdir")
+	require.Contains(t, ownLines, "65534 sync")
+	require.NotContains(t, ownLines, "private")
 
 	for line := range strings.Lines(failures.readUntil("ENOTEMPTY")) {
 		var event trace.Event
