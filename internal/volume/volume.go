@@ -233,6 +233,9 @@ func (v *Volume) runTicks() {
 			return
 		case <-ticker.C:
 		}
+		if v.WaitForLease() != nil { // a client cannot be heard meanwhile, so that time does not count
+			return
+		}
 		for _, expired := range v.sessions.Tick(int64(v.options.Lease / tickInterval)) {
 			v.monitor.expiryCount.Add(1)
 			v.options.Logger.Warn("session lease expired", "host", expired.Host, "mount", expired.MountName,
