@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -71,8 +72,33 @@ func TestMutationRate(t *testing.T) {
 	h := startHarness(t)
 	for _, clientCount := range []int{1, selectSize(4, 64), getClientCount()} {
 		fleet := h.connectFleet(newWorkingSet(), clientCount, nil)
+		start, before := time.Now(), h.readDiskCounts()
 		h.measureLoad(fmt.Sprint(clientCount, " callers"), fleet, h.startClosedLoop(fleet, loadgen.Mix{}, 1))
+		after := h.readDiskCounts()
+		completedCount, _ := fleet.GetCounts()
+		flushCount := max(after.flushCount-before.flushCount, 1)
+		t.Logf("disk: %.0f flushes/s of %v each; %d bytes written per mutation", float64(flushCount)/time.Since(start).Seconds(),
+			histogram.Round((after.flushTime-before.flushTime)/time.Duration(flushCount)), (after.byteCount-before.byteCount)/completedCount)
 	}
+}
+
+type diskCounts struct {
+	byteCount, flushCount int
+	flushTime             time.Duration
+}
+
+// readDiskCounts reads the statistics of the server's block device (Documentation/block/stat.rst).
+func (h *harness) readDiskCounts() diskCounts {
+	var status unix.Stat_t
+	require.NoError(h.t, unix.Stat(h.GetExportPath(0), &status))
+	text, err := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(status.Dev), unix.Minor(status.Dev)))
+	require.NoError(h.t, err)
+	parseField := func(number int) int {
+		value, err := strconv.Atoi(strings.Fields(string(text))[number-1])
+		require.NoError(h.t, err)
+		return value
+	}
+	return diskCounts{512 * parseField(7), parseField(16), time.Duration(parseField(17)) * time.Millisecond}
 }
 
 // TestBulkReads reads one file in calls of 1 MiB, so its rates are in MiB/s.
