@@ -5,6 +5,7 @@ package rpc
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -36,6 +37,15 @@ func selectPool(size int) *sync.Pool {
 	return &smallBuffers
 }
 
+// minPayloadSize is the size from which a reply's data is encrypted where it is.
+const minPayloadSize = 64 << 10
+
+// payload is a reply whose Data belongs at offset in the output.
+type payload struct {
+	offset int
+	reply  *protocol.Reply
+}
+
 // Conn is a framed connection. One goroutine may Read while any number send.
 // Frames are written in Enqueue order, and frames that are enqueued during a
 // write share the next one.
@@ -47,8 +57,10 @@ type Conn struct {
 
 	mu            sync.Mutex // never held during I/O
 	hasSpace      sync.Cond
-	output        *[]byte // frames not yet handed to stream; nil if there are none
-	lastWriteSize int     // predicts the size of the next output
+	output        *[]byte   // frames not yet handed to stream; nil if there are none
+	payloads      []payload // belong into output
+	payloadSize   int
+	lastWriteSize int // predicts the size of the next output
 	isWriting     bool
 	isClosed      bool
 }
@@ -91,15 +103,41 @@ func (c *Conn) Read(message codec.Message) error {
 func (c *Conn) Enqueue(message codec.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.isClosed {
+	if !c.isClosed {
+		c.appendFrameLocked(message, 0)
+	}
+}
+
+// EnqueueReply is Enqueue, and takes over the reply's Data, which it recycles.
+func (c *Conn) EnqueueReply(reply *protocol.Reply) {
+	if len(reply.Data) < minPayloadSize {
+		c.Enqueue(reply)
+		reply.Recycle()
 		return
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.isClosed {
+		kept := *reply
+		reply.Data = nil
+		c.appendFrameLocked(reply, len(kept.Data))
+		c.payloads, c.payloadSize = append(c.payloads, payload{len(*c.output), &kept}), c.payloadSize+len(kept.Data)
+	}
+}
+
+// appendFrameLocked announces payloadSize bytes in place of an empty byte string
+// at the end of message, unless that is zero.
+func (c *Conn) appendFrameLocked(message codec.Message, payloadSize int) {
 	if c.output == nil {
 		c.output, _ = selectPool(c.lastWriteSize).Get().(*[]byte)
 	}
 	start := len(*c.output)
-	*c.output = codec.Append(append(*c.output, 0, 0, 0, 0), message)
-	binary.BigEndian.PutUint32((*c.output)[start:], uint32(len(*c.output)-start-headerSize))
+	frames := codec.Append(append(*c.output, 0, 0, 0, 0), message)
+	if payloadSize > 0 {
+		frames = binary.AppendUvarint(frames[:len(frames)-1], uint64(payloadSize))
+	}
+	binary.BigEndian.PutUint32(frames[start:], uint32(len(frames)-start-headerSize+payloadSize))
+	*c.output = frames
 }
 
 // Flush writes the enqueued frames, or leaves them to a write that is in
@@ -107,16 +145,17 @@ func (c *Conn) Enqueue(message codec.Message) {
 // connection, which the reader then reports.
 func (c *Conn) Flush() {
 	c.mu.Lock()
-	output := c.output
+	output, payloads := c.output, c.payloads
 	if c.isWriting || output == nil {
 		c.mu.Unlock()
 		return
 	}
 	c.output, c.isWriting, c.lastWriteSize = nil, true, len(*output)
+	c.payloads, c.payloadSize = nil, 0
 	c.hasSpace.Broadcast()
 	c.mu.Unlock()
 
-	if err := c.write(*output); err != nil {
+	if err := c.write(*output, payloads); err != nil {
 		c.Close()
 	}
 	*output = (*output)[:0]
@@ -130,11 +169,23 @@ func (c *Conn) Flush() {
 	c.mu.Unlock()
 }
 
-func (c *Conn) write(frames []byte) error {
-	if c.socket != nil && len(frames) > maxRecordSize {
-		return c.socket.writeBatched(c.stream, frames)
+func (c *Conn) write(frames []byte, payloads []payload) (err error) {
+	if c.socket != nil && (len(frames) > maxRecordSize || len(payloads) > 0) {
+		c.socket.startBatching()
+		defer func() { err = errors.Join(err, c.socket.endBatching()) }()
 	}
-	_, err := c.stream.Write(frames)
+	offset := 0
+	for _, p := range payloads {
+		parts := net.Buffers{frames[offset:p.offset], p.reply.Data}
+		if _, err := parts.WriteTo(c.stream); err != nil {
+			return err
+		}
+		p.reply.Recycle()
+		offset = p.offset
+	}
+	if offset < len(frames) {
+		_, err = c.stream.Write(frames[offset:])
+	}
 	return err
 }
 
@@ -148,7 +199,7 @@ func (c *Conn) Send(message codec.Message) {
 func (c *Conn) WaitForSpace() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.output != nil && len(*c.output) >= maxBacklogSize {
+	for c.output != nil && len(*c.output)+c.payloadSize >= maxBacklogSize {
 		c.hasSpace.Wait()
 	}
 }
@@ -160,7 +211,7 @@ func (c *Conn) Close() {
 	if c.isClosed {
 		return
 	}
-	c.output, c.isClosed = nil, true
+	c.output, c.payloads, c.isClosed = nil, nil, true
 	c.hasSpace.Broadcast()
 	// Closing a TLS stream writes an alert, which a stalled peer delays for seconds.
 	go func() { _ = c.stream.Close() }()

@@ -63,7 +63,8 @@ func TestReceiverDeliversWhatPollersLeave(t *testing.T) {
 	for tag := range uint64(500) {
 		data := bytes.Repeat([]byte{byte(tag)}, 1+rand.N(protocol.MaxDataSize>>rand.N(20)))
 		receiver.changePollerCount(1)
-		go far.Send(&protocol.Reply{Tag: tag, Data: data})
+		far.EnqueueReply(&protocol.Reply{Tag: tag, Data: data})
+		go far.Flush()
 		for range rand.N(4) {
 			receiver.poll()
 			time.Sleep(rand.N(100 * time.Microsecond))

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"errors"
 	"io"
 	"net"
 	"os"
@@ -167,19 +166,18 @@ func (s *socket) flushLocked() (err error) {
 	return err
 }
 
-// writeBatched writes data to stream, a layer above the socket.
-func (s *socket) writeBatched(stream net.Conn, data []byte) error {
-	batch := batches.Get().(*[batchSize]byte)
-	defer batches.Put(batch)
-	s.writeMu.Lock()
-	s.output = batch[:0]
-	s.writeMu.Unlock()
-
-	_, err := stream.Write(data)
-
+// startBatching joins the writes of the layers above, until endBatching.
+func (s *socket) startBatching() {
 	s.writeMu.Lock()
 	defer s.writeMu.Unlock()
-	err = errors.Join(err, s.flushLocked())
+	s.output = batches.Get().(*[batchSize]byte)[:0]
+}
+
+func (s *socket) endBatching() error {
+	s.writeMu.Lock()
+	defer s.writeMu.Unlock()
+	err := s.flushLocked()
+	batches.Put((*[batchSize]byte)(s.output[:batchSize]))
 	s.output = nil
 	return err
 }

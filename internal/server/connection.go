@@ -169,8 +169,7 @@ func (c *connection) enqueueFrame(reply *protocol.Reply) {
 	if c.volume.Err() == nil {
 		witness := c.volume.GetWitness()
 		reply.Clock, reply.Position, reply.Seal = c.volume.ReadClock(), witness.Position, witness.Seal
-		c.stream.Enqueue(reply)
-		reply.Recycle()
+		c.stream.EnqueueReply(reply)
 	}
 }
 
