@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"os/exec"
 	"slices"
@@ -12,15 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/control"
 	"nelmark.example/nelfs/internal/identity"
-	"nelmark.example/nelfs/internal/pki"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/revocation"
 )
 
 func init() {
 	command := addCommandGroup("identity", "Make every server enforce a change to users and groups")
-	configFile := addRequiredFlag(command, "config", "mount `FILE` with the cluster map and the certificate of a host in root_hosts")
+	connect := addAdminFlag(command)
 	addCommand := func(use, short string, checkNames cobra.PositionalArgs) {
 		command.AddCommand(&cobra.Command{
 			Use: use, Short: short,
@@ -34,19 +33,19 @@ func init() {
 				if err := checkNames(command, names); err != nil {
 					return err
 				}
-				return enforceChange(command.Context(), *configFile, names, edit)
+				client, err := connect()
+				if err != nil {
+					return err
+				}
+				return enforceChange(command.Context(), client, names, edit)
 			},
 		})
 	}
-	addCommand("apply --config FILE [-- COMMAND...]", "Have every server read the user directory again", cobra.ExactArgs(0))
-	addCommand("revoke --config FILE USER [GROUP] [-- COMMAND...]", "Return once no server accepts USER, or USER's membership of GROUP", cobra.RangeArgs(1, 2))
+	addCommand("apply [-- COMMAND...]", "Have every server read the user directory again", cobra.ExactArgs(0))
+	addCommand("revoke USER [GROUP] [-- COMMAND...]", "Return once no server accepts USER, or USER's membership of GROUP", cobra.RangeArgs(1, 2))
 }
 
-func enforceChange(ctx context.Context, configFile string, names, edit []string) error {
-	labels, servers, err := listServers(configFile)
-	if err != nil {
-		return err
-	}
+func enforceChange(ctx context.Context, client *control.Client, names, edit []string) error {
 	revoked, err := findRevoked(ctx, names) // Before edit removes the names.
 	if err != nil {
 		return err
@@ -58,16 +57,17 @@ func enforceChange(ctx context.Context, configFile string, names, edit []string)
 			return fmt.Errorf("%s: %w; no server was contacted", edit[0], err)
 		}
 	}
-	results := revocation.Enforce(ctx, servers, revoked)
+	servers := slices.DeleteFunc(client.ClusterMap.ListServers(), func(server config.Endpoint) bool { return client.ClusterMap.Servers[server.Name].IsRevoked })
+	results := revocation.Enforce(ctx, client, servers, revoked)
 	if ctx.Err() != nil {
 		return errors.New("interrupted: servers may still use their old copies; repeat this command")
 	}
 	var failures []error
 	for index, err := range results {
 		if err == nil {
-			fmt.Printf("%s: enforced\n", labels[index])
+			fmt.Printf("%v: enforced\n", servers[index])
 		} else {
-			failures = append(failures, fmt.Errorf("%s: %w", labels[index], err))
+			failures = append(failures, err)
 		}
 	}
 	if len(failures) > 0 {
@@ -75,28 +75,6 @@ func enforceChange(ctx context.Context, configFile string, names, edit []string)
 			len(failures), len(servers), errors.Join(failures...))
 	}
 	return nil
-}
-
-// listServers returns the distinct servers of the cluster map, and a label for each.
-func listServers(configFile string) (labels []string, servers []revocation.Server, err error) {
-	mount, err := config.LoadMount(configFile)
-	if err != nil {
-		return nil, nil, err
-	}
-	credentials, err := pki.LoadCredentials(mount.Source, mount.TLS, pki.RoleClient)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, volume := range slices.Sorted(maps.Keys(mount.ClusterMap.Volumes)) {
-		route := mount.ClusterMap.Volumes[volume]
-		label := fmt.Sprintf("%s (%s)", route.ServerName, route.Server)
-		if !slices.Contains(labels, label) {
-			labels, servers = append(labels, label), append(servers, revocation.Server{Dial: credentials.NewDialer(route, 0)})
-		}
-		server := &servers[slices.Index(labels, label)]
-		server.Volumes = append(server.Volumes, volume)
-	}
-	return labels, servers, nil
 }
 
 // findRevoked converts the arguments [USER [GROUP]] to IDs.
@@ -113,7 +91,7 @@ func findRevoked(ctx context.Context, names []string) (revoked protocol.Credenti
 	case len(ids) == 0:
 		return revoked, nil
 	case ids[0] == 0:
-		return revoked, errors.New("uid 0 is not subject to the user database; remove the host from root_hosts instead")
+		return revoked, errors.New("uid 0 is not subject to the user database; run `nelfs host deny-root NAME` instead")
 	}
 	return protocol.Credentials{UID: ids[0], Groups: ids[1:]}, nil
 }

@@ -93,7 +93,7 @@ func (l loadTest) runVolumes(ctx context.Context, configPath string, output io.W
 				Volume: name, Dial: credentials.NewDialer(route, settings.SimulatedDelay.Duration), Logger: slog.New(slog.DiscardHandler),
 			})
 			if err != nil {
-				return fmt.Errorf("volume %s at %s: %w", name, route.Server, err)
+				return fmt.Errorf("volume %s on %v: %w", name, route.Endpoints, err)
 			}
 			outputMutex.Lock()
 			defer outputMutex.Unlock()

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -55,9 +54,7 @@ type Route struct {
 	// maps have the Version that added it.
 	ID uint64 `toml:"id,omitempty"`
 	// Servers hold a replica each. The first is the volume's first primary.
-	Servers    []string `toml:"servers,omitempty"`
-	Server     string   `toml:"server,omitempty"`      // HOST:PORT of the first server
-	ServerName string   `toml:"server_name,omitempty"` // in its certificate; HOST by default
+	Servers []string `toml:"servers,omitempty"`
 
 	// ParseClusterMap derives these from the route's key and from Servers.
 	Name      string     `toml:"-" json:"-"`
@@ -145,16 +142,8 @@ func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 	var errs []error
 	for _, name := range slices.Sorted(maps.Keys(m.Volumes)) {
 		route, key := m.Volumes[name], "volumes."+name
-		if len(route.Servers) == 0 && route.Server != "" {
-			host, err := SplitAddress(route.Server)
-			errs = append(errs, source.WrapError(key+".server", err))
-			route.Servers = []string{cmp.Or(route.ServerName, host)}
-			m.Servers[route.Servers[0]] = MapServer{Address: route.Server}
-		}
 		if len(route.Servers) == 0 {
 			errs = append(errs, source.WrapError(key+".servers", errRequired))
-		} else {
-			route.ServerName, route.Server = route.Servers[0], m.Servers[route.Servers[0]].Address
 		}
 		errs = append(errs,
 			source.WrapError(key, CheckVolumeName(name)),

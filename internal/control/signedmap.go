@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
-	"maps"
 	"regexp"
 
 	"github.com/pelletier/go-toml/v2"
@@ -59,10 +58,6 @@ const mapOrigin = "cluster map"
 
 func encodeMap(clusterMap config.ClusterMap) ([]byte, error) {
 	clusterMap.Signature, clusterMap.Format = "", config.MapFormat
-	clusterMap.Volumes = maps.Clone(clusterMap.Volumes)
-	for name, route := range clusterMap.Volumes {
-		clusterMap.Volumes[name] = config.Route{Path: route.Path, ID: route.ID, Servers: route.Servers}
-	}
 	body, err := toml.Marshal(clusterMap)
 	return append([]byte("# The authority signs this file. An edited copy is replaced from the servers.\n"), body...), err
 }

@@ -79,7 +79,7 @@ func (r *Resolver) Resolve(claimed protocol.Credentials) (User, error) {
 	return user, nil
 }
 
-// Refresh serves protocol.OpRefreshUsers. It discards the server's copy of
+// Refresh serves `nelfs identity`. It discards the server's copy of
 // claimed.UID's entry, or of every entry if that is 0, and reports whether the
 // user still exists and has all of claimed.Groups. It may block for seconds.
 func (r *Resolver) Refresh(claimed protocol.Credentials) (isGranted bool) {

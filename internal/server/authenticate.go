@@ -116,11 +116,3 @@ func (c *connection) resolveUser(request *protocol.Request) (volume.User, error)
 	user, err := c.server.options.Identity.Resolve(claimed)
 	return volume.User{User: user, HasShrunk: user.Claimed != nil}, err
 }
-
-func (c *connection) refreshUsers(call *volume.Call) {
-	if !c.isRootHost {
-		call.Reply.Errno = unix.EPERM
-	} else if c.server.options.Identity.Refresh(call.Request.Caller) {
-		call.Reply.Count = 1
-	}
-}

@@ -54,9 +54,9 @@ func (c *connection) dispatch(call *volume.Call) {
 	}
 }
 
-// mayWait reports whether op, which is not a mutation, usually waits for a disk, a lock or the user database.
+// mayWait reports whether op, which is not a mutation, usually waits for a disk or a lock.
 func mayWait(op protocol.Op) bool {
-	return op == protocol.OpWaitLock || op == protocol.OpStage || op == protocol.OpSync || op == protocol.OpReplay || op == protocol.OpRefreshUsers
+	return op == protocol.OpWaitLock || op == protocol.OpStage || op == protocol.OpSync || op == protocol.OpReplay
 }
 
 // admitTask waits for t's tokens, which is the backpressure.
@@ -69,12 +69,9 @@ func (c *connection) admitTask(call *volume.Call, t *task) {
 }
 
 func (c *connection) execute(call *volume.Call) {
-	switch op := call.Request.Op; {
-	case op == protocol.OpRefreshUsers:
-		c.refreshUsers(call)
-	case op.IsMutation():
+	if call.Request.Op.IsMutation() {
 		_ = c.volume.Mutate(call) // an error has stopped the volume, which suppresses the reply
-	default:
+	} else {
 		c.volume.Read(call)
 	}
 }
@@ -106,9 +103,6 @@ func (c *connection) dispatchControl(call *volume.Call) {
 	case protocol.OpGoodbye:
 		_ = c.volume.EndSession(c.link.Session) // an error has stopped the volume
 		defer c.cancel()
-	case protocol.OpRefreshUsers:
-		c.admitTask(call, &task{volumeTokens: c.volume.reads})
-		return
 	default:
 		call.Reply.Errno = unix.ENOSYS
 	}

@@ -136,7 +136,7 @@ func TestOnlyAdministratorsChangeCluster(t *testing.T) {
 	} {
 		for _, route := range []string{
 			authority.RouteCreateToken, authority.RouteListTokens, authority.RouteDeleteToken, authority.RouteListHosts, authority.RouteRevoke,
-			control.RouteChangeMap, "POST /v1/replicas",
+			control.RouteChangeMap, "POST /v1/replicas", "POST /v1/users/refresh",
 		} {
 			require.ErrorContains(t, client.Call(t.Context(), store1.Endpoint, route, nil, nil), `needs a certificate with a role in ["admin"]`)
 		}

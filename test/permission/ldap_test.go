@@ -120,7 +120,7 @@ func startLDAPFixture(t *testing.T, serverCount int) *ldapFixture {
 		f.daemons = append(f.daemons, startDaemon(t, unix.CLONE_NEWNS, "sh", "-c", nameServiceScript, "sh", f.uri))
 		waitForSuccess(t, f.buildPrefix(server, "getent", "passwd", "ann")...)
 	}
-	f.Cluster = testcluster.Start(t, testcluster.Options{Servers: serverCount, Proxy: true, RootHosts: []string{"client0"}})
+	f.Cluster = testcluster.Start(t, testcluster.Options{Servers: serverCount, RootHosts: []string{"client0"}})
 	for server := range serverCount {
 		node := fmt.Sprint("server", server)
 		var settings config.Server
@@ -138,10 +138,9 @@ func startLDAPFixture(t *testing.T, serverCount int) *ldapFixture {
 	return f
 }
 
-// runCommand runs `nelfs identity` with a client's configuration, and has it
-// apply ldif unless that is empty.
-func (f *ldapFixture) runCommand(t *testing.T, client, ldif string, arguments ...string) (string, error) {
-	command := slices.Concat(f.buildPrefix(0, testcluster.GetBinaryPath(t), "identity", "--config", f.GetConfigPath(client)), arguments)
+// runCommand runs `nelfs identity`, and has it apply ldif unless that is empty.
+func (f *ldapFixture) runCommand(t *testing.T, ldif string, arguments ...string) (string, error) {
+	command := slices.Concat(f.buildPrefix(0, testcluster.GetBinaryPath(t), "identity", "--config", f.GetAdminPath()), arguments)
 	if ldif != "" {
 		command = slices.Concat(command, []string{"--"}, f.buildEditCommand(t, ldif))
 	}
@@ -150,6 +149,21 @@ func (f *ldapFixture) runCommand(t *testing.T, client, ldif string, arguments ..
 		err = fmt.Errorf("%w: %s", err, output)
 	}
 	return string(output), err
+}
+
+// cutOffOperator points the administrator's map, for servers, at a port that never answers.
+func (f *ldapFixture) cutOffOperator(t *testing.T, servers ...string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	admin, err := config.LoadAdmin(f.GetAdminPath())
+	require.NoError(t, err)
+	for _, server := range servers { // The control port is the one after the address's.
+		admin.ClusterMap.Servers[server] = config.MapServer{Address: fmt.Sprint("127.0.0.1:", listener.Addr().(*net.TCPAddr).Port-1)}
+	}
+	admin.ClusterMapFile = t.TempDir() + "/map.toml"
+	require.NoError(t, config.Write(admin.ClusterMapFile, admin.ClusterMap))
+	require.NoError(t, config.Write(f.GetAdminPath(), admin))
 }
 
 func (f *ldapFixture) expectAccess(t *testing.T, caller user, expected error) {
@@ -166,9 +180,9 @@ func TestDirectoryRevocationAppliesToNextCall(t *testing.T) {
 		descriptor := openAs(t, ann, path, unix.O_RDWR)
 		membership := scenario{ann, func(isGranted bool) error {
 			if isGranted {
-				return getError(f.runCommand(t, "client0", joinRender, "apply"))
+				return getError(f.runCommand(t, joinRender, "apply"))
 			}
-			return getError(f.runCommand(t, "client0", leaveRender, "revoke", "ann", "render"))
+			return getError(f.runCommand(t, leaveRender, "revoke", "ann", "render"))
 		}, []func() error{
 			func() error { return openAndClose(path, unix.O_RDONLY) },
 			func() error { return readByte(descriptor) },
@@ -182,14 +196,14 @@ func TestDirectoryRevocationAppliesToNextCall(t *testing.T) {
 		require.Zero(t, result.LateSuccesses+result.IllegalRounds)
 	}
 
-	output, err := f.runCommand(t, "client0", deleteAnn, "revoke", "ann")
+	output, err := f.runCommand(t, deleteAnn, "revoke", "ann")
 	require.NoError(t, err)
 	require.Equal(t, 2, strings.Count(output, ": enforced\n"))
 	f.expectAccess(t, ann, unix.EACCES)
 	f.expectAccess(t, bob, nil)
-	require.ErrorContains(t, getError(f.runCommand(t, "client0", "", "revoke", "ann")), "give its numeric ID")
-	require.NoError(t, getError(f.runCommand(t, "client0", "", "revoke", fmt.Sprint(ann.UID))))
-	require.ErrorContains(t, getError(f.runCommand(t, "client0", deleteAnn, "apply")), "no server was contacted")
+	require.ErrorContains(t, getError(f.runCommand(t, "", "revoke", "ann")), "give its numeric ID")
+	require.NoError(t, getError(f.runCommand(t, "", "revoke", fmt.Sprint(ann.UID))))
+	require.ErrorContains(t, getError(f.runCommand(t, deleteAnn, "apply")), "no server was contacted")
 }
 
 func TestServerThatMissedRevocationDoesNotServeOldCopy(t *testing.T) {
@@ -197,11 +211,10 @@ func TestServerThatMissedRevocationDoesNotServeOldCopy(t *testing.T) {
 	f := startLDAPFixture(t, 4)
 	// Server 1 is cut off from the operator, server 2 from the directory too,
 	// and server 3 is paused.
-	f.GetProxy(0, 1).SetBlocked(true, true)
-	f.GetProxy(0, 2).SetBlocked(true, true)
+	f.cutOffOperator(t, "server1", "server2")
 	require.NoError(t, f.daemons[2].Signal(unix.SIGSTOP))
 	f.PauseNode("server3")
-	output, err := f.runCommand(t, "client0", leaveRender, "revoke", "ann", "render")
+	output, err := f.runCommand(t, leaveRender, "revoke", "ann", "render")
 	f.ResumeNode("server3")
 	require.Error(t, err)
 	require.Regexp(t, `server0 \S+ enforced\n.*3 of 4 servers did not confirm.*\nserver1 .*\nserver2 .*\nserver3 `, output)
@@ -213,9 +226,6 @@ func TestServerThatMissedRevocationDoesNotServeOldCopy(t *testing.T) {
 func TestCommandReportsWhatIsNotRevoked(t *testing.T) {
 	t.Parallel()
 	f := startLDAPFixture(t, 1)
-	squashed := make(chan error)
-	go func() { squashed <- getError(f.runCommand(t, "client1", "", "apply")) }()
-	_, err := f.runCommand(t, "client0", "", "revoke", "ann", "render")
-	require.ErrorContains(t, <-squashed, "this host must be in the server's root_hosts")
+	_, err := f.runCommand(t, "", "revoke", "ann", "render")
 	require.ErrorContains(t, err, "still grants what was revoked")
 }
