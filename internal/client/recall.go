@@ -27,6 +27,15 @@ type Kernel interface {
 	DrainReleases()
 }
 
+// Refresher is a Kernel that caches the sizes of files or the locations of directories.
+type Refresher interface {
+	// RefreshFiles is told of files that another client has resized, and of
+	// directories that it has moved or removed.
+	RefreshFiles(files []protocol.FileID)
+	// RefreshDirectories follows each new connection, since recalls may have been lost.
+	RefreshDirectories()
+}
+
 type noKernel struct{}
 
 func (noKernel) EvictFiles([]protocol.FileID) {}
@@ -61,6 +70,10 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 			kernel.EvictFiles(recall.Files)
 		case protocol.HoldPages:
 			kernel.DropPages(recall.Files)
+		case protocol.RecallRefresh:
+			if refresher, ok := kernel.(Refresher); ok {
+				refresher.RefreshFiles(recall.Files)
+			}
 		default:
 			kernel.DrainReleases()
 		}
@@ -138,6 +151,9 @@ func (c *Client) completeReassertion(connection *connection, pending []<-chan st
 	defer c.mu.Unlock()
 	connection.isReasserted = true
 	trigger(c.holds.releasesTrigger)
+	if refresher, ok := c.kernel.(Refresher); ok {
+		go refresher.RefreshDirectories()
+	}
 }
 
 // reportHolds reasserts holds on a new connection, and then sends releases for

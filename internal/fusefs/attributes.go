@@ -173,6 +173,9 @@ func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 	if u.isRemovedDirectory(status) { // it is empty for ever, so access to it grants nothing
 		return fuse.OK
 	}
+	if status.Ok() && u.node.isDirectory && in.Mask == unix.X_OK {
+		u.watchWorkingDirectory()
+	}
 	return status
 }
 
@@ -183,7 +186,7 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 	if !status.Ok() {
 		return nil, status
 	}
-	return reply.Data, fuse.OK
+	return reply.Data, u.checkFollow(string(reply.Data))
 }
 
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

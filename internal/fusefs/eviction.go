@@ -29,6 +29,8 @@ func (t *nodeTable) markUnlinked(files []protocol.FileID) (ids []uint64) {
 // evictUnusedNodes runs once a second. It makes the kernel forget idle files,
 // and unlinked ones that were in use when EvictFiles came.
 func (fs *fileSystem) evictUnusedNodes() {
+	fs.forgetMissedResizes()
+	go fs.watchOpenDirectories()
 	ids, names := fs.nodes.collectUnused()
 	fs.device.Prune(ids)
 	for _, name := range names {

@@ -65,11 +65,12 @@ func (fs *fileSystem) addHandle(opened *node, openFlags uint32, reply *protocol.
 	fs.handles.mu.Unlock()
 
 	fs.nodes.mu.Lock()
-	defer fs.nodes.mu.Unlock()
 	if opened.handles == nil {
 		opened.handles = map[*handle]struct{}{}
 	}
 	opened.handles[added] = struct{}{}
+	fs.nodes.mu.Unlock()
+	fs.refreshIfResizeMissed(added)
 	return added.id
 }
 

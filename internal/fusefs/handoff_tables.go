@@ -36,6 +36,7 @@ type NodeState struct {
 	Attributes                                               protocol.Attributes
 	Holds                                                    protocol.HoldSet
 	Name                                                     NameState
+	Watcher                                                  *protocol.Credentials
 	RemovalTime, LinkTime                                    time.Duration // until removalEnd and linkEnd
 	IsDirectory, IsLinkable, IsMovePending, IsUnlinked       bool
 	HasHardLinks, HasPages, IsIndexedByFile, IsIndexedByName bool
@@ -111,6 +112,7 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 	fs.threads.mu.Lock() // no upcall holds a thread, so this excludes everybody
 	for id, thread := range fs.threads.byID {
 		fs.discardSteps(&thread.plan)
+		fs.discardRacedEntry(thread)
 		state.Threads = append(state.Threads, thread.export(id))
 	}
 	fs.threads.mu.Unlock()
@@ -145,6 +147,7 @@ func (t *nodeTable) exportNodeLocked(n *node) NodeState {
 	now := time.Since(processStart)
 	return NodeState{
 		ID: n.id, LookupCount: n.lookupCount, ChangedAt: n.changedAt, Reference: n.reference, Attributes: n.attributes, Holds: n.holds, Name: n.name.export(),
+		Watcher:     n.watcher,
 		RemovalTime: max(0, time.Duration(n.removalEnd.Load())-now), LinkTime: max(0, time.Duration(n.linkEnd.Load())-now),
 		IsDirectory: n.isDirectory, IsLinkable: n.isLinkable.Load(), IsMovePending: n.isMovePending.Load(), IsUnlinked: n.isUnlinked,
 		HasHardLinks: n.hasHardLinks, HasPages: n.pages != nil, IsIndexedByFile: t.byFile[n.reference.ID] == n, IsIndexedByName: t.byName[n.name] == n,
@@ -230,7 +233,7 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 func (t *nodeTable) importNode(state *NodeState, nodes nodeFinder) *node {
 	n, now := nodes.find(state.ID), time.Since(processStart)
 	n.reference, n.attributes, n.holds, n.name = state.Reference, state.Attributes, state.Holds, nodes.findName(state.Name)
-	n.lookupCount, n.changedAt = state.LookupCount, state.ChangedAt
+	n.lookupCount, n.changedAt, n.watcher = state.LookupCount, state.ChangedAt, state.Watcher
 	n.isDirectory, n.isUnlinked, n.hasHardLinks = state.IsDirectory, state.IsUnlinked, state.HasHardLinks
 	n.isLinkable.Store(state.IsLinkable)
 	n.isMovePending.Store(state.IsMovePending)

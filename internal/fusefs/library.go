@@ -220,7 +220,7 @@ func (u *upcall) resolvePath(r *resolution) fuse.Status {
 		}
 		switch r.route = r.route.skip(foundCount); {
 		case isSymlink:
-			if symlinkCount++; symlinkCount > maxSymlinkCount || strings.HasPrefix(string(r.reply.Data), "/") {
+			if symlinkCount++; symlinkCount > maxSymlinkCount || strings.HasPrefix(string(r.reply.Data), "/") || !u.mayFollow(w.request.Target.Base, r.reply) {
 				return statusDeclined
 			}
 			r.route, status = r.route.follow(string(r.reply.Data)), fuse.OK

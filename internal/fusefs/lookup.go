@@ -19,11 +19,14 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 }
 
 func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
+	if status, isAnswered := u.lookUpHidden(name, out); isAnswered {
+		return status
+	}
 	if status, isAnswered := u.lookUpPredicted(name, out); isAnswered {
 		return status
 	}
 	clock := u.fs.nodes.getClock()
-	reply, status := u.sendLookup(name.name)
+	reply, status := u.findEntry(name)
 	if !status.Ok() {
 		u.recordRenameLookup(name, protocol.FileID{})
 		return status

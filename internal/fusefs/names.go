@@ -71,6 +71,9 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 	u := fs.beginUpcall(header)
 	defer u.end()
 	defer fs.nodes.beginRemoval(entryName{u.node, name})()
+	if op == protocol.OpRemoveDirectory {
+		defer fs.beginMove()()
+	}
 	_, status := u.send(newRequest(op, name))
 	if status.Ok() {
 		fs.nodes.recordRemoval(entryName{u.node, name})
@@ -84,11 +87,14 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 	u.thread.renameLookups = renameLookups{}
 	newParent, clock := fs.nodes.get(in.Newdir), fs.nodes.getClock()
 	defer fs.nodes.beginRemoval(entryName{newParent, newName})()
+	defer fs.beginMove()()
 	request := newRequest(protocol.OpRename, oldName)
 	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.reference, Path: newName}
 	_, status := u.send(request)
 	if status.Ok() {
 		fs.nodes.recordRename(entryName{u.node, oldName}, entryName{newParent, newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
+		fs.watchNewAncestors(entryName{newParent, newName})
+		fs.watchNewAncestors(entryName{u.node, oldName}) // after an exchange
 	}
 	return status
 }

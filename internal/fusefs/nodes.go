@@ -27,7 +27,8 @@ type node struct {
 
 	// nodeTable.mu guards the rest.
 	lookupCount  uint64
-	holds        protocol.HoldSet // HoldReference, unless it is a directory
+	holds        protocol.HoldSet      // HoldReference, unless it is a directory that is not watched
+	watcher      *protocol.Credentials // a watched directory's latest user
 	attributes   protocol.Attributes
 	name         entryName // the last one that the kernel was given
 	handles      map[*handle]struct{}
@@ -48,6 +49,8 @@ type entryName struct {
 // directory entries. No answer to a program comes from it, except the
 // attributes of a removed directory.
 type nodeTable struct {
+	refreshes refreshTable // needs no lock
+
 	mu     sync.Mutex
 	clock  uint64
 	lastID uint64

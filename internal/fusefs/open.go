@@ -11,8 +11,7 @@ import (
 
 const (
 	// executeFlag is __FMODE_EXEC, which execve sets and open cannot.
-	executeFlag           = 0x20
-	maxCreateAttemptCount = 16
+	executeFlag = 0x20
 	// serverOpenFlags are the flags that affect the server's checks and results.
 	serverOpenFlags = unix.O_ACCMODE | unix.O_CREAT | unix.O_EXCL | unix.O_TRUNC | unix.O_APPEND | unix.O_NOATIME
 )
@@ -36,6 +35,7 @@ func newOpenRequest(path string, flags uint32) *protocol.Request {
 func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
+	fs.discardRacedEntry(u.thread)
 	// The kernel makes this check only after the open, which has truncated by then.
 	if in.Flags&(unix.O_ACCMODE|unix.O_TRUNC) == unix.O_RDONLY|unix.O_TRUNC && fs.isRunning(u.node) {
 		return fuse.Status(unix.ETXTBSY)
@@ -92,32 +92,6 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 	}
 	out.OpenOut = fuse.OpenOut{Fh: fs.addHandle(created, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
 	return fuse.OK
-}
-
-// sendCreate handles the server's ESTALE for a name that has become a symlink or
-// special file since its lookup. That makes the kernel walk again, but only once,
-// so it is passed on only while the name still is one that the kernel must open.
-func (u *upcall) sendCreate(request *protocol.Request, openFlags uint32) (*protocol.Reply, fuse.Status) {
-	for range maxCreateAttemptCount {
-		reply, status := u.send(request)
-		if reply == nil || reply.Errno != unix.ESTALE {
-			return reply, status
-		}
-		reply, status = u.send(newRequest(protocol.OpLookup, request.Target.Path))
-		if reply == nil || reply.Errno == unix.ESTALE { // the directory is gone
-			return nil, status
-		}
-		if !status.Ok() {
-			continue
-		}
-		switch fileType := reply.GetLastEntry().Attributes.GetType(); {
-		case fileType == unix.S_IFLNK && openFlags&unix.O_NOFOLLOW != 0:
-			return nil, fuse.Status(unix.ELOOP)
-		case fileType != unix.S_IFREG && fileType != unix.S_IFDIR:
-			return nil, statusStale
-		}
-	}
-	return nil, statusStale
 }
 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

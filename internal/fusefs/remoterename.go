@@ -75,7 +75,7 @@ func (u *upcall) prepareMove(name string, file protocol.FileID) {
 	// the like are not repeated.
 	isLast := origin.paths[0] == "" || path.Base(origin.paths[0]) == name || path.Base(origin.paths[1]) == name
 	mayFail := isLast && (call.Kind == caller.KindRename || call.Kind == caller.KindOtherPath || call.Kind == caller.KindUnknown)
-	if mayFail || u.thread.lastMove == move || directory.isAncestorLocked(u.node) {
+	if mayFail || u.thread.lastMove == move && u.getOwnCall() == nil || directory.isAncestorLocked(u.node) {
 		nodes.retireLocked(directory)
 		return
 	}

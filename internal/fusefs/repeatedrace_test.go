@@ -49,3 +49,14 @@ func TestCreateWithNoFollowMeetsTwoNewSymlinks(t *testing.T) {
 	_, _ = os.Lstat(m.path + "/name") // It runs the last action, if open has not.
 	require.Equal(t, unix.ELOOP, err)
 }
+
+func TestCreateMeetsTwoNewSymlinks(t *testing.T) {
+	m := startObservedMount(t)
+	create := func() { assert.NoError(t, os.Symlink("target", m.remote+"/name")) }
+	remove := func() { assert.NoError(t, os.Remove(m.remote+"/name")) }
+	m.runDuringCalls("name", create, func() {}, remove, create)
+	err := tryOpenAt(unix.AT_FDCWD, m.path+"/name", unix.O_CREAT|unix.O_WRONLY)
+	_, _ = os.Lstat(m.path + "/name") // It runs the last action, if open has not.
+	require.NoError(t, err)
+	require.Empty(t, readFile(t, m.remote+"/target"))
+}

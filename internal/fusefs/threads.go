@@ -29,6 +29,7 @@ type thread struct {
 	isWalkingAgain bool // see translateStatus
 	lastMove       directoryMove
 	splitWrite     splitWrite
+	walk           walkState
 }
 
 type threadTable struct {
@@ -68,6 +69,7 @@ func (fs *fileSystem) closeIdleThreads() {
 			return
 		}
 		fs.discardSteps(&thread.plan)
+		fs.discardRacedEntry(thread)
 		thread.Close()
 		if thread.idleSeconds > maxCallGapSeconds || thread.splitWrite.remaining == 0 && len(thread.prediction.unverified) == 0 {
 			delete(fs.threads.byID, id)

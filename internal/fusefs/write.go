@@ -116,6 +116,18 @@ func (u *upcall) startSplitWrite(target *handle, first *protocol.Request) fuse.S
 
 // sendWrite returns the number of bytes written.
 func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint64, fuse.Status) {
+	reply, status := fs.sendWriteRequest(target, request)
+	if !status.Ok() {
+		return 0, status
+	}
+	// Another client's append came first. The kernel would add the count to its old size.
+	if reply.Offset > request.Offset && request.Flags&protocol.FlagAppend != 0 {
+		waitWithTimeout(func() { fs.device.ExtendSize(target.node.id, reply.Offset+reply.Count) }, extendTimeout)
+	}
+	return reply.Count, fuse.OK
+}
+
+func (fs *fileSystem) sendWriteRequest(target *handle, request *protocol.Request) (*protocol.Reply, fuse.Status) {
 	if request.Flags&protocol.FlagPageCache == 0 {
 		length := uint64(len(request.Data))
 		if request.Flags&protocol.FlagAppend != 0 {
@@ -127,12 +139,8 @@ func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint
 	if fs.nodes.hasPages(target.node) {
 		request.Flags &^= protocol.FlagDeferrable
 	}
-	reply, status := convertResult(target.writer.Write(request))
-	fs.nodes.recordResize(target.node)
-	if !status.Ok() {
-		return 0, status
-	}
-	return reply.Count, fuse.OK
+	defer fs.nodes.recordResize(target.node)
+	return convertResult(target.writer.Write(request))
 }
 
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {

@@ -2,7 +2,6 @@ package conformance
 
 import (
 	"errors"
-	"io"
 	"os"
 	"testing"
 
@@ -17,11 +16,10 @@ import (
 // When a kernel or nelfs removes a difference, its check fails: move the check
 // to another file and delete the row.
 func TestDifferences(t *testing.T) {
-	dirpair.Run(t, checkOffsetAfterAppendUsesCachedSize, checkKernelCopiesUseCachedSize, checkLinkOfDescriptorUsesCachedMode,
-		checkWorkingDirectoryAfterRemoteRename,
-		checkRenameUsesOldAncestors, checkReadOnlyMappingSeesStoresAfterWriteback, checkDirectoryLocksAreLocal, checkFIFOsAndSocketsAreLocal, checkInotifyIsLocal,
+	dirpair.Run(t, checkLinkOfDescriptorUsesCachedMode,
+		checkReadOnlyMappingSeesStoresAfterWriteback, checkDirectoryLocksAreLocal, checkFIFOsAndSocketsAreLocal, checkInotifyIsLocal,
 		checkLockOwnerOnOtherMount, checkErrorPrecedence, checkLeadingDotNeedsNoSearchPermission, checkPathDescriptorOfSpecialFile,
-		checkRemovedDirectoryIsReadOnly, checkUnsupportedCalls, checkStickyDirectoryProtections, checkOpenerDecidesSetuidRemoval,
+		checkRemovedDirectoryIsReadOnly, checkUnsupportedCalls, checkOpenerDecidesSetuidRemoval,
 		checkMmapAloneKeepsAtime, checkFileSystemProperties)
 }
 
@@ -31,63 +29,16 @@ func requireDifference[T any](t *testing.T, p pair, local, mounted, actual T) {
 	require.Equal(t, map[bool]T{false: local, true: mounted}[p.Cluster != nil], actual)
 }
 
-func checkOffsetAfterAppendUsesCachedSize(t *testing.T, p pair) {
-	a := open(t, p.A+"/log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
-	b := open(t, p.B+"/log", unix.O_WRONLY|unix.O_APPEND)
-	write(t, a, "12345")
-	write(t, b, "67")
-	requireDifference(t, p, 7, 2, seek(t, b, 0, io.SeekCurrent))
-	require.EqualValues(t, 7, seek(t, b, 0, io.SeekEnd))
-}
-
-func checkKernelCopiesUseCachedSize(t *testing.T, p pair) {
-	a, b := openBoth(t, p, "")
-	destination := open(t, p.B+"/copy", unix.O_WRONLY|unix.O_CREAT)
-	write(t, a, "grown")
-	count, err := unix.IoctlGetInt(b, unix.TIOCINQ) // FIONREAD
-	require.NoError(t, err)
-	requireDifference(t, p, 5, 0, count)
-	copyFromStart := func() int {
-		count, err := unix.CopyFileRange(b, new(int64), destination, nil, 100, 0)
-		require.NoError(t, err)
-		return count
-	}
-	requireDifference(t, p, 5, 0, copyFromStart())
-	memory := mapFile(t, b, 5, unix.MAP_PRIVATE)
-	requireDifference(t, p, false, true, catchFault(func() { memory[0]++ }) != nil)
-	fstat(t, b)
-	require.Equal(t, 5, copyFromStart())
-	requireMemory(t, memory[1:], "rown")
-}
-
 func checkLinkOfDescriptorUsesCachedMode(t *testing.T, p pair) {
 	setting, err := os.ReadFile("/proc/sys/fs/protected_hardlinks")
 	require.NoError(t, err)
-	writeFile(t, p.A+"/file", "", 0o4777)
+	writeFile(t, p.A+"/file", "setuid", 0o4777)
 	runAs(t, alice, func() {
 		b := open(t, p.B+"/file", unix.O_RDONLY)
-		write(t, open(t, p.A+"/file", unix.O_WRONLY), "clears the setuid bit")
+		write(t, open(t, p.A+"/file", unix.O_WRONLY), "clear")
 		requireDifference(t, p, nil, map[string]error{"1\n": unix.EPERM}[string(setting)], linkDescriptor(b, p.B+"/link"))
 		fstat(t, b)
 		require.NoError(t, linkDescriptor(b, p.B+"/second"))
-	})
-}
-
-func checkWorkingDirectoryAfterRemoteRename(t *testing.T, p pair) {
-	runAs(t, alice, func() {
-		enterAndMove(t, p, p.A)
-		requireDifference(t, p, p.B+"/new/moved", p.B+"/old/work", getWorkingDirectory(t))
-		requireDifference(t, p, lstat(t, p.A+"/new").Ino, lstat(t, p.A+"/old").Ino, lstat(t, "..").Ino)
-		require.Equal(t, lstat(t, p.A+"/new/moved").Ino, lstat(t, ".").Ino)
-		lstat(t, p.B+"/new/moved")
-		requireMovedWorkingDirectory(t, p)
-	})
-}
-
-func checkRenameUsesOldAncestors(t *testing.T, p pair) {
-	runAs(t, alice, func() {
-		enterAndMove(t, p, p.A)
-		requireDifference[error](t, p, nil, unix.EINVAL, unix.Rename(p.B+"/old", "former parent"))
 	})
 }
 
@@ -180,15 +131,6 @@ func checkUnsupportedCalls(t *testing.T, p pair) {
 	requireDifference[error](t, p, nil, unix.ENOTTY, getError(unix.IoctlGetInt(a, unix.FS_IOC_GETFLAGS)))
 	_, _, err := unix.NameToHandleAt(a, "", unix.AT_EMPTY_PATH)
 	requireDifference[error](t, p, nil, unix.EOPNOTSUPP, err)
-}
-
-// This case of may_create_in_sticky is the one that depends on no sysctl.
-func checkStickyDirectoryProtections(t *testing.T, p pair) {
-	require.NoError(t, unix.Chmod(p.A, 0o1777))
-	runAs(t, alice, func() { require.NoError(t, unix.Mknod(p.A+"/socket", unix.S_IFSOCK|0o666, 0)) })
-	runAs(t, bob, func() {
-		requireDifference[error](t, p, unix.EACCES, unix.ENXIO, tryOpen(p.B+"/socket", unix.O_CREAT))
-	})
 }
 
 func checkOpenerDecidesSetuidRemoval(t *testing.T, p pair) {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestSpecialFiles(t *testing.T) {
-	dirpair.Run(t, checkFIFO, checkSocket)
+	dirpair.Run(t, checkCreateOfOtherUsersSocket, checkFIFO, checkSocket)
 }
 
 func makeSocket(t *testing.T) int {
@@ -58,4 +58,11 @@ func checkSocket(t *testing.T, p pair) {
 		write(t, client, "data")
 		require.Equal(t, "data", read(t, server))
 	})
+}
+
+// This case of may_create_in_sticky depends on no sysctl. internal/fusefs tests the others.
+func checkCreateOfOtherUsersSocket(t *testing.T, p pair) {
+	require.NoError(t, unix.Chmod(p.A, 0o1777))
+	runAs(t, alice, func() { require.NoError(t, unix.Mknod(p.A+"/socket", unix.S_IFSOCK|0o666, 0)) })
+	runAs(t, bob, func() { require.Equal(t, unix.EACCES, tryOpen(p.B+"/socket", unix.O_CREAT)) })
 }

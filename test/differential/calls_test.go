@@ -216,7 +216,7 @@ var generators = map[string]func(d *drawer) call{
 		slot, data := d.drawSlotToWrite(), d.drawData()
 		return func(p *process) (any, error) {
 			if flags, _ := unix.FcntlInt(uintptr(p.descriptors[slot]), unix.F_GETFL, 0); flags&unix.O_APPEND != 0 {
-				p.refreshAttributes(slot) // For the file offset. pwrite appends without it.
+				p.refreshSize(slot) // For the file offset. pwrite appends without it.
 			}
 			return unix.Write(p.descriptors[slot], data)
 		}
@@ -251,7 +251,7 @@ var generators = map[string]func(d *drawer) call{
 	"copy_file_range": func(d *drawer) call {
 		source, sourceOffset, destination, offset, length := d.drawSlot(), d.drawSize(), d.drawSlotToWrite(), d.drawSize(), d.drawSize()
 		return func(p *process) (any, error) {
-			p.refreshAttributes(source)
+			p.refreshSize(source)
 			defer p.settleAtime(source)
 			return unix.CopyFileRange(p.descriptors[source], new(sourceOffset), p.descriptors[destination], new(offset), int(length), 0)
 		}
@@ -291,9 +291,17 @@ func (p *process) describePath(directory int, path string, flags int) (any, erro
 	return p.describeFile(&status), nil
 }
 
-// refreshAttributes precedes the calls that use the kernel's cached size, owner or mode. See
+// refreshAttributes precedes the calls that use the kernel's cached owner or mode. See
 // docs/local-disk-differences.md.
 func (p *process) refreshAttributes(slot int) { _ = unix.Fstat(p.descriptors[slot], new(unix.Stat_t)) }
+
+// refreshSize precedes the calls that use the kernel's cached size, which misses
+// the changes that are made before a mount has reconnected.
+func (p *process) refreshSize(slot int) {
+	if p.hasSeenCrash {
+		p.refreshAttributes(slot)
+	}
+}
 
 // settleAtime reads the file as root. Whether mmap and copy_file_range update the
 // atime, and before or after the mtime, differs even between ext4 and XFS.

@@ -52,8 +52,9 @@ type side struct {
 type process struct {
 	*dirpair.Process
 	*observer
-	descriptors map[int]int // by slot
-	openers     [slotCount]dirpair.User
+	descriptors  map[int]int // by slot
+	openers      [slotCount]dirpair.User
+	hasSeenCrash bool
 }
 
 // sequence is one run. As long as it has not failed, both sides have the same
@@ -122,6 +123,9 @@ func (s *sequence) drawCrash(t *rapid.T, crash func(isPowerLoss bool)) {
 		s.trace = append(s.trace, fmt.Sprintf("step %d: server crash, with power loss: %t", len(s.trace)+1, isPowerLoss))
 		s.clock.startStep()
 		crash(isPowerLoss)
+		for _, p := range s.subject.processes {
+			p.hasSeenCrash = true
+		}
 		s.compareTrees(t, s.subject.a)
 	}
 }

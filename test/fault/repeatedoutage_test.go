@@ -160,9 +160,9 @@ func TestRepeatedShortOutagesFailNoCall(t *testing.T) {
 	// This thread looks like a queued call, but waits for another file system.
 	thaw := r.cluster.FreezeDisk(1)
 	r.calls.Go(func() { assert.NoError(t, os.Mkdir(filepath.Dir(r.cluster.GetExportPath(1))+"/local", 0o755)) })
-	for _, seconds := range []time.Duration{10, 5, 5, 10, 5} {
+	for _, seconds := range []int{10, 5, 5, 10, 5} {
 		r.cluster.PauseNode(server)
-		time.Sleep(seconds * time.Second)
+		time.Sleep(time.Duration(seconds) * time.Second)
 		r.cluster.ResumeNode(server)
 		time.Sleep(1500 * time.Millisecond)
 	}

@@ -1,0 +1,166 @@
+package fusefs
+
+import (
+	"crypto/rand"
+
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/protocol"
+)
+
+// The kernel uses a file's cached size and a directory's dentry without an
+// upcall, and no notification sets either. A LOOKUP does, so when the server
+// reports another client's change, the mount makes a system call on itself.
+// See journal/kernel-state-refresh.md.
+
+const (
+	// refreshTimeout bounds how long the other client's call waits for a refresh.
+	refreshTimeout      = 2 * time.Second
+	maxSizeAttemptCount = 3
+	// missedResizeTime outlasts the interval between a LOOKUP's call and its OPEN.
+	missedResizeTime = 2 * stepTimeout
+)
+
+// hiddenPrefix starts the names under which the mount's own threads look open files up.
+var hiddenPrefix = rand.Text()
+
+// refreshTable is the state of refreshes. Its zero value is empty.
+type refreshTable struct {
+	ownThreads sync.Map // *ownCall by thread ID
+	// missedResizes has the time of each recent resize of a file that was not
+	// open, by FileID. An open that is in progress may have the earlier size.
+	missedResizes sync.Map
+	// moveCount is the renames and rmdirs that hold directory locks in this kernel.
+	moveCount atomic.Int32
+}
+
+// ownCall is a system call of the mount on itself.
+type ownCall struct {
+	// source is the file that the next lookup of the hidden name finds.
+	source atomic.Pointer[handle]
+	size   atomic.Uint64 // what that lookup gave the kernel
+}
+
+// callOnSelf runs action with a descriptor of the mount's root, unless the
+// mountpoint no longer shows this volume.
+func (fs *fileSystem) callOnSelf(action func(root int, call *ownCall)) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	root, err := unix.Open(fs.device.GetMountpoint(), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(root)
+	var status unix.Statx_t
+	if unix.Statx(root, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status) != nil || unix.Mkdev(status.Dev_major, status.Dev_minor) != fs.deviceNumber.Load() {
+		return
+	}
+	id, call := uint32(unix.Gettid()), new(ownCall)
+	fs.nodes.refreshes.ownThreads.Store(id, call)
+	defer fs.nodes.refreshes.ownThreads.Delete(id)
+	action(root, call)
+}
+
+// getOwnCall returns nil unless the caller is the mount itself.
+func (u *upcall) getOwnCall() *ownCall {
+	value, _ := u.fs.nodes.refreshes.ownThreads.Load(u.header.Pid)
+	call, _ := value.(*ownCall)
+	return call
+}
+
+// RefreshFiles implements client.Refresher.
+func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
+	for _, file := range files {
+		fs.nodes.refreshes.missedResizes.Store(file, time.Now()) // first, so that an open sees this or is seen
+		switch changed, open := fs.nodes.findOpenFile(file); {
+		case changed == nil:
+		case changed.isDirectory:
+			fs.followMove(changed)
+		case open != nil:
+			fs.nodes.refreshes.missedResizes.Delete(file)
+			waitWithTimeout(func() { fs.refreshAttributes(open) }, refreshTimeout)
+		default: // Its FORGET spares the other client further recalls.
+			fs.device.Prune([]uint64{changed.id})
+		}
+	}
+}
+
+// findOpenFile returns a file's node and one of its handles, either of which may be nil.
+func (t *nodeTable) findOpenFile(file protocol.FileID) (*node, *handle) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	found := t.byFile[file]
+	if found != nil {
+		for open := range found.handles {
+			return found, open
+		}
+	}
+	return found, nil
+}
+
+// refreshIfResizeMissed follows an open.
+func (fs *fileSystem) refreshIfResizeMissed(open *handle) {
+	if _, isMissed := fs.nodes.refreshes.missedResizes.LoadAndDelete(open.node.reference.ID); isMissed && !open.node.isDirectory {
+		go fs.refreshAttributes(open) // CREATE may hold the lock of the root
+	}
+}
+
+func (fs *fileSystem) forgetMissedResizes() {
+	for file, value := range fs.nodes.refreshes.missedResizes.Range {
+		if missedAt, _ := value.(time.Time); time.Since(missedAt) > missedResizeTime {
+			fs.nodes.refreshes.missedResizes.CompareAndDelete(file, value)
+		}
+	}
+}
+
+// refreshAttributes gives the kernel an open file's current attributes. The file
+// may have no name that its opener can reach, hence the hidden one.
+func (fs *fileSystem) refreshAttributes(open *handle) {
+	fs.callOnSelf(func(root int, call *ownCall) {
+		name := fmt.Sprint(hiddenPrefix, unix.Gettid())
+		var status unix.Statx_t
+		lookUp := func(source *handle) error {
+			call.source.Store(source)
+			return unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
+		}
+		// The kernel discards a reply that one of its own changes has overtaken.
+		for range maxSizeAttemptCount {
+			if lookUp(open) != nil || status.Size == call.size.Load() {
+				break
+			}
+		}
+		_ = lookUp(nil) // ENOENT removes the dentry, which would keep the inode
+	})
+}
+
+// lookUpHidden answers the lookups of refreshAttributes, and no other.
+func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
+	if !strings.HasPrefix(name.name, hiddenPrefix) {
+		return fuse.OK, false
+	}
+	call := u.getOwnCall()
+	if call == nil || call.source.Load() == nil {
+		return fuse.ENOENT, true
+	}
+	source, nodes := call.source.Load(), u.fs.nodes
+	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: source.getOpener(), Target: protocol.Location{Base: source.node.reference}})
+	nodes.mu.Lock()
+	defer nodes.mu.Unlock()
+	if !status.Ok() || nodes.byID[source.node.id] == nil {
+		return fuse.ENOENT, true
+	}
+	entry := reply.GetLastEntry()
+	source.node.lookupCount++
+	nodes.setAttributesLocked(source.node, &entry.Attributes)
+	call.size.Store(entry.Attributes.Size)
+	fillEntry(out, source.node, entry)
+	return fuse.OK, true
+}
