@@ -37,7 +37,8 @@ type queue struct {
 func (q *queue) addEntry() {
 	e, err := newEntry(q, 0)
 	if err != nil {
-		q.rings.connection.options.Logger.Error("cannot add an io_uring entry", "cpu", q.processor.cpu, "error", err)
+		q.rings.connection.options.Logger.Error("cannot add an io_uring entry", "cpu", q.processor.cpu, "error", err,
+			"remedy", "if calls stall, set disable_io_uring and restart the mount")
 		q.rings.entryCount.Done()
 		return
 	}
@@ -52,7 +53,8 @@ func (q *queue) addEntry() {
 
 func (q *queue) removeEntry(e *entry, cause unix.Errno) {
 	if cause != unix.ENOTCONN && cause != unix.ECONNABORTED {
-		q.rings.connection.options.Logger.Error("the kernel refused an io_uring entry", "cpu", q.processor.cpu, "error", cause)
+		q.rings.connection.options.Logger.Error("the kernel refused an io_uring entry", "cpu", q.processor.cpu, "error", cause,
+			"remedy", "if calls stall, set disable_io_uring and restart the mount")
 	}
 	q.mu.Lock()
 	q.entries = slices.DeleteFunc(q.entries, func(other *entry) bool { return other == e })

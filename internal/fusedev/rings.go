@@ -49,7 +49,8 @@ func canUseRings(options *Options) bool {
 	_, processorErr := startProcessors()
 	_, watchErr := openWatchList()
 	if err := errors.Join(processorErr, watchErr); err != nil {
-		options.Logger.Warn("using /dev/fuse instead of io_uring", "error", err)
+		options.Logger.Warn("using /dev/fuse instead of io_uring", "error", err,
+			"remedy", "run `nelfs doctor`, and do not restrict the CPUs of the mount")
 		return false
 	}
 	return true

@@ -68,7 +68,8 @@ func (c *Connection) runWorker() {
 		}
 		if !errors.Is(err, unix.EAGAIN) {
 			if !errors.Is(err, unix.ENODEV) {
-				c.options.Logger.Error("cannot read from /dev/fuse", "error", err)
+				c.options.Logger.Error("cannot read from /dev/fuse", "error", err,
+					"remedy", "restart the mount")
 			}
 			c.close()
 			return

@@ -78,7 +78,8 @@ func (u *upcall) readCredentials() (protocol.Credentials, fuse.Status) {
 	credentials := getCaller(u.header)
 	var err error
 	if credentials.Groups, err = u.thread.ReadGroups(); err != nil && credentials.UID != 0 {
-		u.fs.logger.Warn("refused a caller whose groups are unknown", "uid", credentials.UID, "error", err)
+		u.fs.logger.Warn("refused a caller whose groups are unknown", "uid", credentials.UID, "error", err,
+			"remedy", "run the mount in its callers' PID namespace or an ancestor, with /proc mounted")
 		return credentials, fuse.EACCES
 	}
 	return credentials, fuse.OK
