@@ -14,14 +14,18 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/control"
 	"nelmark.example/nelfs/internal/pki"
 	"nelmark.example/nelfs/internal/volume"
 )
 
-// routePrepare takes a Replica, and returns its config.ServerVolume.
-const routePrepare = "POST /v1/replicas"
+const (
+	routePrepare       = "POST /v1/replicas"   // Replica to its config.ServerVolume
+	routeGetFileSystem = "GET /v1/file-system" // a directory to the result of getFileSystemType
+)
 
 // Replica is one server's copy of a volume.
 type Replica struct {
@@ -30,6 +34,8 @@ type Replica struct {
 	config.ServerVolume
 	// IsStandby requires an empty tree, which the primary then fills.
 	IsStandby bool
+	// FileSystemType is the primary's, which a standby must have too.
+	FileSystemType string
 	// KeepsState accepts the state of a volume that was removed.
 	KeepsState bool
 }
@@ -51,6 +57,16 @@ func RegisterVolumeRoutes(server *control.Server, settings *config.Server, name 
 		defer mutex.Unlock()
 		return prepareReplica(replica, settings.ListVolumes(name, server.Follower.GetMap().ClusterMap))
 	}), pki.RoleAdmin)
+	server.Handle(routeGetFileSystem, control.JSON(func(_ *http.Request, directory string) (string, error) { return getFileSystemType(directory) }), pki.RoleAdmin)
+}
+
+func getFileSystemType(directory string) (string, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return "", fmt.Errorf("%s: %w; mount its disk or create it", directory, err)
+	}
+	names := map[int64]string{unix.EXT4_SUPER_MAGIC: "ext4", unix.XFS_SUPER_MAGIC: "XFS"}
+	return cmp.Or(names[status.Type], fmt.Sprintf("type %#x", status.Type)), nil
 }
 
 // prepareReplica checks replica against the volumes that this server has, and
@@ -71,7 +87,7 @@ func prepareReplica(replica Replica, volumes map[string]config.ServerVolume) (se
 		return settings, err
 	}
 	if replica.IsStandby {
-		err = prepareStandby(settings)
+		err = prepareStandby(settings, replica.FileSystemType)
 	} else {
 		err = preparePrimary(settings, replica.KeepsState)
 	}
@@ -115,13 +131,19 @@ func preparePrimary(settings config.ServerVolume, keepsState bool) error {
 	})
 }
 
-func prepareStandby(settings config.ServerVolume) error {
+func prepareStandby(settings config.ServerVolume, expectedType string) error {
 	for _, directory := range []string{settings.ExportDirectory, settings.StateDirectory} {
 		if !checkEmpty(directory) {
 			return fmt.Errorf("%s is not empty, and a standby would overwrite it; choose a new directory", directory)
 		}
 	}
-	err := volume.CheckFileSystem(filepath.Dir(settings.ExportDirectory))
+	parent := filepath.Dir(settings.ExportDirectory)
+	if actualType, err := getFileSystemType(parent); err != nil {
+		return err
+	} else if actualType != expectedType {
+		return fmt.Errorf("%s is on %s, and the primary's tree on %s; mount a disk of the same type there, since their limits differ", parent, actualType, expectedType)
+	}
+	err := volume.CheckFileSystem(parent)
 	if err != nil && (!settings.AllowUnsafeFileSystem || !errors.Is(err, volume.ErrUnsafeFileSystem)) {
 		return err
 	}
@@ -154,12 +176,20 @@ func AddReplicas(ctx context.Context, admin *control.Follower, replicas []Replic
 		return nil
 	}
 	// Nothing is created on a server for a change that cannot be signed.
-	if _, err := admin.PreviewChange(addAll); err != nil {
+	preview, err := admin.PreviewChange(addAll)
+	if err != nil {
 		return err
 	}
 	client := admin.NewClient()
 	if err := client.CallAuthority(ctx, control.RouteGetMap, nil, nil); err != nil {
 		return err
+	}
+	if standby := &replicas[len(replicas)-1]; standby.IsStandby {
+		primary := preview.Volumes[standby.Volume].Servers[0]
+		directory := preview.Servers[primary].Volumes[standby.Volume].ExportDirectory
+		if err := client.Call(ctx, preview.GetEndpoint(primary), routeGetFileSystem, directory, &standby.FileSystemType); err != nil {
+			return err
+		}
 	}
 	// A standby's preparation can be repeated, so it comes before the primary's.
 	for index, replica := range slices.Backward(replicas) {

@@ -62,11 +62,6 @@ func TestLargeCluster(t *testing.T) {
 	})
 	clients := joinAll(pki.RoleClient, *clientCount, 32)
 	const changeCount = 3
-	var subscriptions []<-chan uint64
-	for _, client := range clients[changeCount:] {
-		_, _, versions := client.follow()
-		subscriptions = append(subscriptions, versions)
-	}
 	for _, command := range []string{"token create", "token list", "host list", "volume list", "status"} {
 		measure(command, changeCount, 1, func(int) error {
 			_, err := store1.try(strings.Fields(command)...)
@@ -75,11 +70,16 @@ func TestLargeCluster(t *testing.T) {
 	}
 	require.Equal(t, *clientCount, strings.Count(store1.run("host", "list", "--role", "client"), "\n"))
 
-	var commandDurations, spreadDurations []time.Duration
-	for _, client := range clients[:changeCount] {
-		start := time.Now()
-		store1.run("host", "revoke", client.Name)
-		commandDurations = append(commandDurations, time.Since(start))
+	measure("host revoke", changeCount, 1, func(index int) error {
+		_, err := store1.try("host", "revoke", clients[changeCount+index].Name)
+		return err
+	})
+	var subscriptions []<-chan uint64
+	for _, client := range clients[2*changeCount:] {
+		_, _, versions := client.follow()
+		subscriptions = append(subscriptions, versions)
+	}
+	waitForAll := func() {
 		for _, versions := range subscriptions {
 			select {
 			case <-versions:
@@ -87,11 +87,19 @@ func TestLargeCluster(t *testing.T) {
 				t.Fatal("a client did not get the map")
 			}
 		}
+	}
+	waitForAll()
+	var commandDurations, spreadDurations []time.Duration
+	for _, client := range clients[:changeCount] {
+		start := time.Now()
+		store1.run("host", "revoke", client.Name)
+		commandDurations = append(commandDurations, time.Since(start))
+		waitForAll()
 		spreadDurations = append(spreadDurations, time.Since(start))
 		for _, server := range servers {
 			require.Error(t, checkAdmitted(t, client.loadCredentials(pki.RoleClient), server))
 		}
 	}
-	logDurations("host revoke", commandDurations)
+	logDurations("host revoke, with all clients following", commandDurations)
 	logDurations("until every client has that map", spreadDurations)
 }
