@@ -11,7 +11,7 @@ DIST ?= dist
 
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build package demo prepare-test test test-crash test-deploy-scale test-differential test-history test-injected-bugs test-io-uring test-power-loss \
+.PHONY: build package demo prepare-test test test-crash test-deploy-scale test-differential test-failover test-history test-injected-bugs test-io-uring test-power-loss \
 	test-revocation test-scale test-soak simulate fuzz lint
 
 build:
@@ -49,6 +49,10 @@ test-differential: prepare-test
 	$(LONG_TEST) ./test/differential -run TestAgainstLocalDisk -rapid.checks=1000 -rapid.seed=0
 	$(LONG_TEST) ./test/preload -run IdenticalResults -preload.calls=100000
 
+# At least 500 failovers under load. Each round is a cluster that suffers every fault.
+test-failover: prepare-test
+	$(LONG_TEST) ./test/mirror -run TestFaultsUnderLoad -rounds 28 -parallel 4
+
 test-history: prepare-test
 	$(LONG_TEST) ./test/fault -run TestHistory -history-duration=10m
 
@@ -66,6 +70,8 @@ test-revocation: prepare-test
 test-injected-bugs: prepare-test
 	$(LONG_TEST) ./test/crash -run TestCheckersDetectInjectedBugs -inject-bugs
 	$(LONG_TEST) ./test/fault -run TestInjectedBugsAreDetected -inject-bugs -parallel=4
+	$(LONG_TEST) ./test/crash -run TestFailoverCheckersDetectInjectedBugs -inject-bugs -parallel=2
+	$(LONG_TEST) ./test/mirror -run TestInjectedBugsAreDetected -inject-bugs -parallel=2
 
 test-scale: prepare-test
 	$(LONG_TEST) ./test/scale -full
