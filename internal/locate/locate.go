@@ -134,10 +134,11 @@ func (s Search) repeatRequest(ctx context.Context, index int, minEpoch uint64, a
 	}
 }
 
-func (s Search) sendRequest(ctx context.Context, server config.Endpoint, minEpoch uint64) (socket net.Conn, epoch uint64, err error) {
+func (s Search) sendRequest(ctx context.Context, server config.Endpoint, minEpoch uint64) (_ net.Conn, epoch uint64, _ error) {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	if socket, err = s.Dial(dialContext, server); err != nil {
+	socket, err := s.Dial(dialContext, server)
+	if err != nil {
 		return nil, 0, err
 	}
 	stop := context.AfterFunc(ctx, func() { closeAtOnce(socket) })
