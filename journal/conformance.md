@@ -45,9 +45,7 @@ Each has a check in `test/conformance`.
 
 ## Differences that were examined and kept
 
-- **The cached size.** `copy_file_range`, `sendfile`, faults and the offset after an append read `i_size` with no request. Reporting a huge size does not last: a short READ or any GETATTR lowers it. Pushing each new size to every client that has the file open would work, but makes one append to a shared log cost a round trip to each of up to 4,000 clients, and still races with a concurrent append. Sizes are pushed only to clients that cache pages. Neither option was built.
-- **`getcwd` after a remote rename** would need a recall for every directory that any kernel has cached, since FUSE does not say which ones are working directories.
-- **The sticky-directory sysctls** could be repeated in the mount, which reads the caller's system call. They are machine-wide and were off on the test machine, so this was not tried.
+- **The cached size, `getcwd` after a remote rename, and the sticky-directory sysctls** were kept at first: pushing sizes seemed to need a round trip to 4,000 clients, and we believed that FUSE does not show working directories. [kernel-state-refresh.md](kernel-state-refresh.md) has what replaced that.
 - **`default_permissions`** would fix the order of errnos, the sticky bit and `.`. It doubles the requests, and moves the decision to the client.
 - **Birth time.** A check required it to equal a new file's mtime, as on ext4. With redo, the file is made before its intent, 5 ms earlier in one run. The check now requires a time within the `open` call. Directories and symlinks are made after their intent, so their birth time follows their mtime, which generic/423 reports.
 

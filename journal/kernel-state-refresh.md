@@ -1,0 +1,68 @@
+# Results that the kernel gives without asking
+
+## Problem
+
+With zero timeouts the kernel still answers some calls from its own inodes and dentries. After another client's change these were silently wrong, for as long as nothing looked the file up again:
+
+| Call | Reads | In Linux 6.12 |
+|---|---|---|
+| The offset after an append | `i_size` | `generic_write_checks_count` |
+| `copy_file_range`, `FIONREAD`, a first page fault | `i_size` | `generic_copy_file_checks`, `file_ioctl`, `filemap_fault` |
+| `sendfile` and `splice`, unless the kernel's `fuse_splice_read` heeds direct I/O | `i_size` | `filemap_splice_read` |
+| `getcwd`, `..`, the loop check of `rename` | dentries | `fs/d_path.c`, `follow_dotdot`, `lock_rename` |
+
+## Options for the size
+
+| Option | Result |
+|---|---|
+| Invalidate the attributes | These paths never revalidate them. |
+| Report a huge size, so that the kernel always asks | Copies and faults become exact, but `FIONREAD`, `statx(DONT_SYNC)` and append offsets become garbage, on one client too. |
+| Restart the append when its offset is stale | The kernel refuses `ERESTARTSYS` in a reply. |
+| Set the offset through `pidfd_getfd` | `write` stores its offset after the reply, so this races with the caller's next `lseek`. Stopping the caller first needs ptrace. |
+| A page hold for each open file | Exact under faults too, but 24 bytes more for each of 8 million handles, a ping each second from every client, and no deferred writes. |
+| Tell the holders of a reference after each resize | Built. The references exist already, so an uncontended write pays one table lookup. |
+
+Only the last was built. NOTIFY_STORE can only raise a size, and can undo a concurrent local truncation. A LOOKUP sets any size, and the kernel discards a reply that a local change has overtaken. So the mount calls `statx` on a hidden name of its own root, and answers that lookup with the open file's node. That works for a file without a name or permission, too.
+
+A client that has only looked the file up evicts it, which returns its reference and ends the recalls. An append that lost a race is told the real offset by the server, and raises the size before it returns. Its own offset stays wrong: the kernel chose it before the request.
+
+## Options for directories
+
+A recall for every cached directory would put a hold on each component of each path. Checking a leading `..` with the server would add a round trip to every `../include/x.h`, and cannot help `getcwd`. But `chdir` and `fchdir` always send ACCESS, so the mount does know the working directories. It takes a reference on them and their ancestors with `locate`, which also returns the path and so closes the race with a rename.
+
+After a recall the mount looks the new path up **as the user** who entered the directory. Sending the entries with the recall would work for any path, but would hand out authenticated nodes that skip search permission.
+
+Two clients that move each other's working directories each hold their kernel's rename mutex while they wait for the other. A mount with a rename in progress therefore acknowledges at once, and repairs afterwards.
+
+Open directories are watched from the next one-second tick. Watching them from the open would add a round trip to each directory that `find` visits.
+
+## Cost
+
+Medians in µs of three alternating runs, two mounts, an ext4 image, load average about 90:
+
+| Call | Before | After |
+|---|---|---|
+| Append of 100 bytes, no other client | 218, 398, 305 | 268, 384, 325 |
+| The same after another client's `stat` | 400, 276, 401 | 479, 237, 283 |
+| The same while another client has the file open | 221, 398, 402 | 5536, 4585, 5643 |
+| First `chdir` to a directory | 870, 826, 932 | 1383, 1225, 1648 |
+| Later ones | 691, 525, 823 | 751, 948, 704 |
+| Rename of another client's working directory | 5835, 5207, 6201 | 10014, 7741, 9069 |
+
+The third row is the price: the other client's lookup flushes the deferred write, so a log that is followed from another machine is written synchronously. Skipping that flush would let `FIONREAD` show a write that a crash then loses, and was rejected for that reason. Above 16 other clients nobody is told, since a log that 4,000 clients share would cost each append 4,000 recalls.
+
+P5: the writer waits 3 s for a silent client, once. Waiting for its lease would make the result exact under partitions too, at the price of stopping a writer for a minute because of an idle reader.
+
+## Sticky directories
+
+`fuse_change_attributes_common` hides the sticky bit, so `fs.protected_symlinks`, `protected_regular` and `protected_fifos` had no effect. The server cannot apply them: it never follows a symlink, and the kernel strips `O_CREAT` from the OPEN of an existing file. The mount repeats both checks with its own host's sysctls, from the caller's system call. A symlink counts as the path's last component unless it is known to be an inner one, so a wrong guess denies. The sysctls are machine-wide and were off on the test machine, so the expected results come from `fs/namei.c`, and only the case of a socket was compared with a local disk.
+
+## `O_CREAT` that loses two races
+
+A CREATE that meets a new symlink gives `ESTALE`, and the kernel walks again, once. If the symlink went and came back during that walk, the program saw `ESTALE`. The second walk now gets the symlink that the CREATE met, which did exist during the call. A second race, on the symlink's target, is still possible.
+
+## Examined and kept
+
+- **Locks on directories.** `fuse_dir_operations` has no lock methods, so there is no request to forward or refuse.
+- **`linkat` of a descriptor** checks `protected_hardlinks` against the cached mode. The error is explicit, and a recall after each `chmod` would slow `chmod -R`.
+- **A forwarded step that a later call takes** (docs/mount.md). `/proc/TID/io` counts only reads and writes, and nothing else that the kernel exports marks the end of a path call.
