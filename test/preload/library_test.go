@@ -136,6 +136,20 @@ func TestRunCommand(t *testing.T) {
 	assert.Contains(t, string(output), "make build")
 }
 
+func TestRunStartsBeforeTheServerPackagesInitialize(t *testing.T) {
+	f := startFixture(t)
+	traceInitialization := func(arguments ...string) string {
+		command := exec.Command(testcluster.GetBinaryPath(t), arguments...)
+		command.Env = append(os.Environ(), "GODEBUG=inittrace=1", "NELFS_LIBRARY="+f.library)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return string(output)
+	}
+	assert.Contains(t, traceInitialization("run", "--library", f.library, "true"), "init net/http ")
+	assert.NotContains(t, traceInitialization("run", "true"), "init net/http ")
+	assert.NotContains(t, traceInitialization("run", "--", "true"), "init net/http ")
+}
+
 // TestMalformedUpcallsAreRefused sends what the library never does.
 func TestMalformedUpcallsAreRefused(t *testing.T) {
 	root := testcluster.Start(t, testcluster.Options{Clients: 1}).GetMountPath(0, 0)
