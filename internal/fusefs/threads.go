@@ -3,6 +3,8 @@ package fusefs
 import (
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/caller"
 )
 
@@ -37,8 +39,17 @@ type threadTable struct {
 	byID map[uint32]*thread
 }
 
+// growDescriptorTable makes room for the threads' files at once. Each doubling of
+// the kernel's table stalls every open in the process for an RCU grace period.
+var growDescriptorTable = sync.OnceFunc(func() {
+	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, 4*maxOpenThreadCount); err == nil {
+		unix.Close(descriptor)
+	}
+})
+
 // acquire returns the thread with its lock held.
 func (t *threadTable) acquire(id uint32) *thread {
+	growDescriptorTable()
 	t.mu.Lock()
 	found := t.byID[id]
 	if found == nil {

@@ -4,16 +4,21 @@
 package spin
 
 import (
+	"bytes"
+	"os"
 	"runtime"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// A yield that takes longer than maxYieldTime has given the CPU to a thread that
-// needed it. No thread then spins for minBackoff, or for twice the last backoff
-// if that ended less than repeatTime ago.
+// When a yield gives the CPU to another thread for longer than maxYieldTime, and
+// the machine is busy, no thread spins for minBackoff, or for twice the last
+// backoff if that ended less than repeatTime ago. Either sign alone misleads: the
+// scheduler stacks threads beside idle CPUs, and the load includes CPUs that this
+// process may not use.
 const (
 	maxYieldTime           = time.Millisecond
 	minBackoff, maxBackoff = 4 * time.Millisecond, 512 * time.Millisecond
@@ -50,7 +55,7 @@ func Until(timeout time.Duration, isDone func() bool) bool {
 		start := time.Since(processStart)
 		Yield()
 		now := time.Since(processStart)
-		if now-start > maxYieldTime && getSwitchCount() != switchCount { // otherwise the hypervisor took the time
+		if now-start > maxYieldTime && getSwitchCount() != switchCount && isMachineBusy() {
 			startBackoff(start, now)
 		}
 		if now > deadline || int64(now) < backoffEnd.Load() {
@@ -65,6 +70,14 @@ func getSwitchCount() int64 {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_THREAD, &usage) // fails only for invalid arguments
 	return usage.Nivcsw
+}
+
+// isMachineBusy compares the threads that are running or ready to run with this process's CPUs.
+func isMachineBusy() bool {
+	load, _ := os.ReadFile("/proc/loadavg") // "0.20 0.18 0.12 1/80 11206"
+	start, _, _ := bytes.Cut(load, []byte("/"))
+	count, err := strconv.Atoi(string(start[bytes.LastIndexByte(start, ' ')+1:]))
+	return err != nil || count >= runtime.NumCPU()
 }
 
 func startBackoff(yieldStart, now time.Duration) {
