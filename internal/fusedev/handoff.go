@@ -123,19 +123,20 @@ func (c *Connection) GetFiles() [FileCount]*os.File {
 
 // Export returns the state of a paused connection.
 func (c *Connection) Export() State {
+	scratch := fuse.NewProtocolServer(fuse.NewDefaultRawFileSystem(), &c.options.Protocol) // c.server may be reading its settings
 	return State{
-		InitRequest: c.initRequest, Capabilities: c.negotiate(), MaxDataSize: MaxDataSize,
+		InitRequest: c.initRequest, Capabilities: c.negotiate(scratch), MaxDataSize: MaxDataSize,
 		Requests: c.listParkedRequests(), Rings: c.rings.export(),
 	}
 }
 
-// negotiate tells go-fuse what the kernel offered in its INIT, and returns the capabilities of the reply.
-func (c *Connection) negotiate() uint64 {
+// negotiate tells server what the kernel offered in its INIT, and returns the capabilities of the reply.
+func (c *Connection) negotiate(server *fuse.ProtocolServer) uint64 {
 	var reply struct {
 		fuse.OutHeader
 		fuse.InitOut
 	}
-	c.server.HandleRequest([][]byte{bytes.Clone(c.initRequest)}, [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&reply)), unsafe.Sizeof(reply))})
+	server.HandleRequest([][]byte{bytes.Clone(c.initRequest)}, [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&reply)), unsafe.Sizeof(reply))})
 	return reply.Flags64()
 }
 
@@ -150,7 +151,7 @@ func Adopt(fileSystem fuse.RawFileSystem, options Options, state *State, firstDe
 		return nil, nil, fmt.Errorf("inherit /dev/fuse: %w", err)
 	}
 	c.initRequest = state.InitRequest
-	if capabilities := c.negotiate(); capabilities != state.Capabilities || state.MaxDataSize != MaxDataSize {
+	if capabilities := c.negotiate(c.server); capabilities != state.Capabilities || state.MaxDataSize != MaxDataSize {
 		return nil, nil, fmt.Errorf("%s has the FUSE capabilities %#x and a request size of %d, and this version needs %#x and %d; unmount it and mount it again",
 			options.Mountpoint, state.Capabilities, state.MaxDataSize, capabilities, MaxDataSize)
 	}

@@ -295,7 +295,7 @@ func (n *Namespace) Unmount() (err error) {
 		return errors.Join(err, detachDeadMounts(n.options.Mountpoint))
 	}
 	defer n.root.file.Close()
-	if n.HasRoot() {
+	if n.HasRoot() && CheckMountpoint(n.options.Mountpoint) == nil { // a new process may be using the tmpfs
 		err = errors.Join(err, unmount(n.options.Mountpoint, unix.MNT_DETACH))
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/fusedev"
 	"nelmark.example/nelfs/internal/protocol"
 )
 
@@ -28,6 +29,9 @@ func (fs *fileSystem) call(request *protocol.Request) (*protocol.Reply, error) {
 		return fs.client.Call(request)
 	}
 	root, errno, err := fs.findRoot()
+	if errno == unix.ENOENT { // that would stand for a removed directory, and so show an empty one
+		errno = unix.ENOTDIR
+	}
 	if root == nil {
 		return &protocol.Reply{Errno: errno}, err
 	}
@@ -58,7 +62,9 @@ func (fs *fileSystem) findRoot() (*protocol.Node, unix.Errno, error) {
 	case reply.Status == protocol.StatusSymlink || !reply.GetLastEntry().Attributes.IsDirectory():
 		return nil, unix.ENOTDIR, nil
 	}
-	fs.root.reference.CompareAndSwap(nil, &reply.GetLastEntry().Node)
+	if entry := reply.GetLastEntry(); fs.root.reference.CompareAndSwap(nil, &entry.Node) {
+		fs.nodes.setAttributes(fs.nodes.get(fusedev.RootID), &entry.Attributes) // they outlast its removal
+	}
 	return fs.root.reference.Load(), 0, nil
 }
 

@@ -69,11 +69,20 @@ func (c *child) receiveReport() error {
 // kill returns once the child is dead, with the explanation of the failure cause.
 func (c *child) kill(cause error) error {
 	_ = c.command.Process.Kill() // it may have exited
-	_ = c.command.Wait()         // ProcessState has the details
+	// Wait would not wait for a process that CLONE_PARENT has made a sibling.
+	_ = c.command.Process.WithHandle(func(pidfd uintptr) {
+		for count := 0; count < 1; {
+			count, _ = unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, -1) // EINTR
+		}
+	})
+	status := "exit status unknown"
+	if _ = c.command.Wait(); c.command.ProcessState != nil {
+		status = c.command.ProcessState.String()
+	}
 	c.file.Close()
 	switch {
 	case errors.Is(cause, io.EOF), errors.Is(cause, unix.EPIPE), errors.Is(cause, unix.ECONNRESET):
-		return fmt.Errorf("%s ended without a report (%s); see the mount's log", c.command.Path, c.command.ProcessState)
+		return fmt.Errorf("%s ended without a report (%s); see the mount's log", c.command.Path, status)
 	case errors.Is(cause, os.ErrDeadlineExceeded):
 		return fmt.Errorf("%s did not answer within %s, and was killed; see the mount's log", c.command.Path, stepTimeout)
 	}

@@ -76,6 +76,12 @@ func openControlSocket(descriptor int) (_ *controlSocket, err error) {
 	return s, err
 }
 
+// close frees the index, unless a successor has the socket. The sessions must have ended or passed on.
+func (s *controlSocket) close() {
+	s.listener.Close()
+	s.file.Close()
+}
+
 // getMountName returns a name for sessions that fits into protocol.MaxNameSize.
 func (s *controlSocket) getMountName(mountpoint string) string {
 	return mountpoint[:min(len(mountpoint), 200)] + "#" + strings.TrimPrefix(s.listener.Addr().String(), socketPrefix)
@@ -88,7 +94,9 @@ func (s *controlSocket) serve() <-chan controlRequest {
 	go func() {
 		for {
 			connection, err := s.listener.Accept()
-			if err != nil { // out of descriptors
+			if errors.Is(err, net.ErrClosed) {
+				return
+			} else if err != nil { // out of descriptors
 				time.Sleep(retryInterval)
 				continue
 			}

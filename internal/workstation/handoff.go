@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/fusefs"
 )
 
@@ -56,6 +58,9 @@ func (p *Process) handOver(ctx context.Context, executable string, reply *contro
 	}
 	command := exec.Command(executable, "mount", "--config", p.options.ConfigFile, "--"+TakeOverFlag, strconv.Itoa(HandoffVersion), p.mountpoint)
 	command.Stdout, command.Stderr, command.ExtraFiles = os.Stdout, os.Stderr, append([]*os.File{p.control.file}, p.namespace.ListFiles()...)
+	if supervisor != nil { // systemd waits for a main process to stop only if that is its child
+		command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_PARENT}
+	}
 	successor, err := startChild(command)
 	if err != nil {
 		return false, err
@@ -83,6 +88,7 @@ func (p *Process) handOver(ctx context.Context, executable string, reply *contro
 	if err := successor.receiveReport(); err != nil { // the watchdog ends the mount's calls
 		return true, fmt.Errorf("the new process died after it had taken over: %w; mount %s again", successor.kill(err), p.mountpoint)
 	}
+	p.control.close() // until its exit, this process would accept the successor's connections
 	p.stopWatchdog()
 	reply.PID, reply.Duration = command.Process.Pid, time.Since(start)
 	p.options.Logger.Info("handed the mount over", "mountpoint", p.mountpoint, "pid", reply.PID, "duration", reply.Duration)

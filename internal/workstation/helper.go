@@ -1,6 +1,7 @@
 package workstation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/fusedev"
+	"nelmark.example/nelfs/internal/fusefs"
 	"nelmark.example/nelfs/internal/mounttable"
 )
 
@@ -37,6 +39,9 @@ func StartInBackground(logPath string, arguments ...string) error {
 	defer log.Close()
 	// The automounter reads this process's output to its end, so the child must not share that.
 	command := exec.Command(executable, arguments...)
+	if needsOwnUnit() { // systemd-run executes the program in its own place
+		command = exec.Command(findProgram("systemd-run"), append([]string{"--scope", "--quiet", "--collect", "--description=nelfs mount", "--", executable}, arguments...)...)
+	}
 	command.Stdout, command.Stderr = log, log
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "NOTIFY_SOCKET=") })
 	process, err := startChild(command)
@@ -47,6 +52,14 @@ func StartInBackground(logPath string, arguments ...string) error {
 		return process.kill(err)
 	}
 	return nil
+}
+
+// needsOwnUnit reports whether systemd would kill the mount process together with
+// something else: the automounter when that restarts, or a login session.
+func needsOwnUnit() bool {
+	groups, _ := os.ReadFile("/proc/self/cgroup") // without it, systemd does not run
+	_, err := os.Stat("/run/systemd/system")      // as in sd_booted(3)
+	return err == nil && !strings.Contains(string(groups), ".mount\n")
 }
 
 func openLog(path string) (*os.File, error) {
@@ -67,30 +80,33 @@ func openLog(path string) (*os.File, error) {
 // RegisterUnmountHelper makes umount(8) call umount.nelfs for a mountpoint that
 // has volumes mounted below it, which would otherwise make it busy.
 func RegisterUnmountHelper(mountpoint string) error {
-	_, top, err := findMount(mountpoint)
-	if err != nil || top.Type == fusedev.FileSystemType {
+	top, _, err := findRoot(mountpoint)
+	if top == nil {
 		return err
 	}
 	// This only adds a line to libmount's table of options, /run/mount/utab.
 	return runCommand("mount", "--fake", "--internal-only", "--no-canonicalize", "-t", top.Type, "-o", "helper=nelfs,_netdev", top.Source, top.Path)
 }
 
-func findMount(mountpoint string) (mounttable.Table, mounttable.Mount, error) {
+// findRoot returns the tmpfs at mountpoint and the mounts below it, or nil.
+func findRoot(mountpoint string) (*mounttable.Mount, []mounttable.Mount, error) {
 	path, pathErr := mounttable.ResolvePath(mountpoint)
 	table, err := mounttable.Read()
-	top, exists := table.FindTop(path)
-	if err = errors.Join(pathErr, err); err == nil && !exists {
-		err = fmt.Errorf("%s is not mounted", path)
+	top, _ := table.FindTop(path)
+	if top.Type != "tmpfs" || !strings.HasPrefix(top.Source, fusefs.SourcePrefix) {
+		return nil, nil, errors.Join(pathErr, err)
 	}
-	return table, top, err
+	return &top, table.ListDescendants(top), nil
 }
 
-// runCommand runs a program of util-linux. mount(8) passes no PATH to its helpers.
+// findProgram works without PATH, which mount(8) does not pass to its helpers.
+func findProgram(name string) string {
+	path, _ := exec.LookPath(name)
+	return cmp.Or(path, "/bin/"+name)
+}
+
 func runCommand(name string, arguments ...string) error {
-	path, err := exec.LookPath(name)
-	if err != nil {
-		path = "/bin/" + name
-	}
+	path := findProgram(name)
 	if output, err := exec.Command(path, arguments...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", path, err, output)
 	}
@@ -110,11 +126,10 @@ func Remount(mountpoint string, flags uintptr) error {
 // Unmount unmounts a mountpoint with its volumes, or nothing if one is in use.
 // flags may have MNT_DETACH and MNT_FORCE.
 func Unmount(mountpoint string, flags int) error {
-	table, top, err := findMount(mountpoint)
-	if err != nil {
+	top, volumes, err := findRoot(mountpoint)
+	if top == nil { // systemd has unmounted the volumes first, and the mount process then the tmpfs
 		return err
 	}
-	volumes := table.ListDescendants(top)
 	for _, volume := range volumes {
 		if flags == 0 && (volume.Type != fusedev.FileSystemType || isBusy(volume.Path)) {
 			return fmt.Errorf("%s is busy; end the processes that `fuser -vm %[1]s` lists and unmount what is below it, or use `umount --lazy`", volume.Path)
@@ -127,7 +142,11 @@ func Unmount(mountpoint string, flags int) error {
 		}
 	}
 	// Lazily, since a working directory in the empty tmpfs holds nothing. This also updates /run/mount/utab.
-	return runCommand("umount", "--internal-only", "--lazy", top.Path)
+	err = runCommand("umount", "--internal-only", "--lazy", top.Path)
+	if remaining, _, _ := findRoot(mountpoint); remaining == nil {
+		return nil
+	}
+	return err
 }
 
 // isBusy uses MNT_EXPIRE, which only marks an idle mount. Any use removes the mark.

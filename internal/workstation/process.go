@@ -17,8 +17,8 @@ import (
 
 const (
 	retryInterval = time.Second
-	// unmountTimeout is how long `umount --recursive` gets for the tmpfs, after the last volume.
-	unmountTimeout = time.Second
+	// unmountTimeout is how long whoever has unmounted the last volume gets for the tmpfs.
+	unmountTimeout = 2 * time.Second
 )
 
 // Options configure a Process.
@@ -126,8 +126,9 @@ func (p *Process) Run(ctx context.Context) error {
 		}
 		if p.collectEnded() {
 			p.closing.Wait()
-			for start := time.Now(); p.namespace.HasRoot() && time.Since(start) < unmountTimeout; {
-				time.Sleep(5 * time.Millisecond)
+			p.control.close()
+			for start := time.Now(); p.namespace.HasRoot() && time.Since(start) < unmountTimeout && ctx.Err() == nil; {
+				time.Sleep(20 * time.Millisecond)
 			}
 			return p.stop()
 		}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -71,7 +72,7 @@ func runIsolated() error {
 		mount --make-rshared /
 		exec "$@"`
 	command := exec.Command("sh", append([]string{"-c", script, "sh"}, os.Args...)...)
-	command.Env = append(os.Environ(), isolatedVariable+"=1", "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
+	command.Env = append(os.Environ(), isolatedVariable+"=1", "GORACE=atexit_sleep_ms=0", "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
 	command.Stdout, command.Stderr, command.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return errors.Join(err, command.Run())
 }
@@ -112,6 +113,8 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
+var defectPattern = regexp.MustCompile(`DATA RACE|panic|fatal error|level=ERROR msg="(released|the kernel refused|the session has ended)`)
+
 func (f *fixture) cleanUp() {
 	for _, pid := range f.listProcesses() {
 		_ = unix.Kill(pid, unix.SIGTERM) // it may have exited
@@ -119,7 +122,9 @@ func (f *fixture) cleanUp() {
 	f.waitForExit()
 	assert.Empty(f.t, f.listMounts())
 	log := f.readLog()
-	assert.NotRegexp(f.t, `DATA RACE|panic|fatal error|level=ERROR msg="(released|the kernel refused|the session has ended)`, log)
+	if match := defectPattern.FindStringIndex(log); match != nil {
+		f.t.Errorf("the mount reported a defect:\n%.6000s", log[match[0]:])
+	}
 	if f.t.Failed() {
 		f.t.Logf("end of the mount's log:\n%s", log[max(0, len(log)-6000):])
 	}

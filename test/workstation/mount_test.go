@@ -49,6 +49,17 @@ func TestMountRightAfterUnmount(t *testing.T) {
 	f.waitForExit()
 }
 
+func TestNewMountKeepsTheRootThatAnEndingProcessLeft(t *testing.T) {
+	f := newFixture(t)
+	f.mount("nelfs:/")
+	old := f.getProcess()
+	f.run("umount", f.mountpoint+"/vol0", f.mountpoint+"/vol1")
+	f.mount("nelfs:/")
+	_ = unix.Kill(old, unix.SIGTERM) // only shortens its wait
+	require.NotEqual(t, old, f.getProcess())
+	require.Equal(t, []string{"mnt", "mnt/vol0", "mnt/vol1"}, f.listMounts())
+}
+
 func TestFstab(t *testing.T) {
 	f := newFixture(t)
 	f.writeFile(f.other+"/shows/a b/script", "#!/bin/sh\n")
@@ -121,10 +132,25 @@ func TestUnusableSubdirectoryIsRefused(t *testing.T) {
 			require.Contains(t, output, message)
 			continue
 		}
-		require.ErrorIs(t, unix.Stat(f.mountpoint+"/file", new(unix.Stat_t)), expected)
+		require.ErrorIs(t, unix.Stat(f.mountpoint+"/file", new(unix.Stat_t)), unix.ENOTDIR)
 		f.waitUntil("the refusal is logged", func() bool { return strings.Contains(f.readLog(), message) })
 		f.run("umount", f.mountpoint)
 	}
+}
+
+func TestSubdirectoryAppearsAndGoesAfterItsMount(t *testing.T) {
+	f := newFixture(t)
+	f.cluster.StopNode("server0")
+	f.mount("nelfs:/vol0/late")
+	f.cluster.StartNode("server0")
+	var status unix.Stat_t
+	require.ErrorIs(t, unix.Stat(f.mountpoint, &status), unix.ENOTDIR)
+	require.NoError(t, os.Mkdir(f.other+"/late", 0o755))
+	require.NoError(t, unix.Access(f.mountpoint, unix.X_OK))
+	require.NoError(t, os.Remove(f.other+"/late"))
+	require.NoError(t, unix.Stat(f.mountpoint, &status))
+	require.Zero(t, status.Nlink)
+	require.ErrorIs(t, os.Mkdir(f.mountpoint+"/new", 0o755), unix.ENOENT)
 }
 
 func TestMountBeforeServers(t *testing.T) {

@@ -237,6 +237,8 @@ func TestSupervisorLearnsTheNewProcess(t *testing.T) {
 	for range 2 {
 		f.run(f.binary, "upgrade", "--pid", strconv.Itoa(f.getProcess()))
 		require.Equal(t, fmt.Sprint("MAINPID=", f.getProcess()), receive())
+		require.Contains(t, f.readFile(fmt.Sprintf("/proc/%d/status", f.getProcess())), fmt.Sprintf("\nPPid:\t%d\n", os.Getpid()))
+		require.ErrorContains(t, f.upgradeToFaultySuccessor("exit"), "ended without a report")
 	}
 	require.NoError(t, first.Wait())
 	f.writeFile(f.mountpoint+"/vol0/file", "")
