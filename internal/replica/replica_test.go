@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -64,6 +65,24 @@ func TestReplicasStayIdenticalUnderLoad(t *testing.T) {
 	}
 }
 
+// On ext4, a whiteout that fails changes its directory's mtime.
+func TestFailedWhiteoutLeavesReplicasIdentical(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, "ext4")
+	p.startStandby(0)
+	p.waitUntilInSync()
+	c := newCaller(t, p.volume, "caller")
+	for _, path := range []string{"source", "source/moved", "full", "full/child"} {
+		mkdir := machine.NewRequest(protocol.OpMakeNode, path)
+		mkdir.Mode = unix.S_IFDIR | 0o755
+		require.Zero(t, c.call(mkdir).Errno)
+	}
+	rename := machine.NewRequest(protocol.OpRename, "source/moved")
+	rename.Destination, rename.Mode = &protocol.Location{Path: "full"}, unix.RENAME_WHITEOUT
+	require.Equal(t, unix.ENOTEMPTY, c.call(rename).Errno)
+	p.requireIdentical()
+}
+
 func TestVerifyReportsEachKindOfDifference(t *testing.T) {
 	t.Parallel()
 	p := newPair(t, "ext4")
@@ -83,10 +102,12 @@ func TestVerifyReportsEachKindOfDifference(t *testing.T) {
 	require.NoError(t, os.Chtimes(getPath("data"), status.ModTime(), status.ModTime()))
 	require.NoError(t, os.Chmod(getPath("mode"), 0o600))
 	require.NoError(t, unix.Setxattr(getPath("xattr"), "user.extra", nil, 0))
-	require.NoError(t, os.Remove(getPath("missing")))
+	status, err = os.Stat(getPath("."))
+	require.NoError(t, errors.Join(err, os.Remove(getPath("missing"))))
+	require.NoError(t, os.Chtimes(getPath("."), status.ModTime(), status.ModTime()))
 	require.Equal(t, []string{
-		`".": attributes differ; contents differ`, `"data": contents differ`, `"missing": the standby lacks it`,
-		`"mode": attributes differ`, `"xattr": extended attributes differ`,
+		`".": contents differ`, `"data": contents differ`, `"missing": the standby lacks it`,
+		`"mode": mode 100644 on the primary and mode 100600 on the standby`, `"xattr": extended attributes differ`,
 	}, p.verify().Differences)
 }
 

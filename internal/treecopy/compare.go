@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -115,18 +116,29 @@ func hashData(file *tree.File) (Digest, error) {
 
 // describeDifference returns "" if the files are equal.
 func (s *Summary) describeDifference(own *Summary) string {
-	var parts []string
 	if own.Attributes.Mode == 0 {
 		return "the standby lacks it"
 	}
-	for name, differs := range map[string]bool{
-		"attributes": s.Attributes != own.Attributes, "extended attributes": s.Xattrs != own.Xattrs, "contents": s.Content != own.Content,
-	} {
-		if differs {
-			parts = append(parts, name+" differ")
+	var parts []string
+	describe := func(a *protocol.Attributes) [5]string {
+		return [...]string{
+			fmt.Sprintf("mode %o", a.Mode), fmt.Sprintf("owner %d:%d", a.UID, a.GID), fmt.Sprintf("mtime %d.%09d", a.ModifyTime.Seconds, a.ModifyTime.Nanoseconds),
+			fmt.Sprintf("size %d, device %d", a.Size, a.Device), fmt.Sprintf("%d links", a.LinkCount),
 		}
 	}
-	slices.Sort(parts)
+	if s.Attributes != own.Attributes {
+		for index, expected := range describe(&s.Attributes) {
+			if actual := describe(&own.Attributes)[index]; actual != expected {
+				parts = append(parts, fmt.Sprintf("%s on the primary and %s on the standby", expected, actual))
+			}
+		}
+	}
+	if s.Xattrs != own.Xattrs {
+		parts = append(parts, "extended attributes differ")
+	}
+	if s.Content != own.Content {
+		parts = append(parts, "contents differ")
+	}
 	return strings.Join(parts, "; ")
 }
 
@@ -142,6 +154,9 @@ type comparison struct {
 	source  Source
 	tree    *Tree
 	limiter *rate.Limiter
+	walkers *errgroup.Group
+
+	mu sync.Mutex // guards these during the walk
 	report  Report
 	paths   map[protocol.FileID]string // of those files
 }
@@ -150,15 +165,15 @@ type comparison struct {
 // change that the source had made when it was called.
 func Compare(ctx context.Context, source Source, t *Tree, bytesPerSecond int64, settle func() error) (Report, error) {
 	c := &comparison{source: source, tree: t, limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), maxReadSize), paths: map[protocol.FileID]string{}}
-	err := settle()
-	if err == nil {
-		err = c.compareBatch(ctx, "", []Entry{{Name: ".", ID: t.Root}})
+	if err := settle(); err != nil {
+		return c.report, err
 	}
-	for prefix, directory := range map[string]protocol.FileID{"": t.Root, "(unlinked)/": OrphanDirectory} {
-		if err == nil {
-			err = c.compareDirectory(ctx, prefix, directory)
-		}
-	}
+	c.walkers, ctx = errgroup.WithContext(ctx)
+	c.walkers.SetLimit(workerCount)
+	c.walkers.Go(func() error { return c.compareBatch(ctx, "", []Entry{{Name: ".", ID: t.Root}}) })
+	c.walkers.Go(func() error { return c.compareDirectory(ctx, "", t.Root) })
+	c.walkers.Go(func() error { return c.compareDirectory(ctx, "(unlinked)/", OrphanDirectory) })
+	err := c.walkers.Wait()
 	for range maxRecheckCount {
 		for files := range slices.Chunk(slices.Collect(maps.Keys(c.paths)), maxNamesPerBatch) {
 			if err == nil {
@@ -187,8 +202,9 @@ func (c *comparison) compareEntries(ctx context.Context, prefix string, entries 
 		}
 	}
 	for _, entry := range entries {
-		if entry.Attributes.IsDirectory() {
-			if err := c.compareDirectory(ctx, prefix+entry.Name+"/", entry.ID); err != nil {
+		walk := func() error { return c.compareDirectory(ctx, prefix+entry.Name+"/", entry.ID) }
+		if entry.Attributes.IsDirectory() && !c.walkers.TryGo(walk) {
+			if err := walk(); err != nil {
 				return err
 			}
 		}
@@ -207,12 +223,14 @@ func (c *comparison) compareBatch(ctx context.Context, prefix string, entries []
 	group.Go(func() error { return c.source.Summarize(files, &expected) })
 	group.Go(func() error { return c.tree.Summarize(files, &own) })
 	err := group.Wait()
+	c.mu.Lock()
 	for index := 0; err == nil && index < len(entries); index++ {
 		c.report.FileCount, c.report.ByteCount = c.report.FileCount+1, c.report.ByteCount+expected[index].Attributes.Size
 		if expected[index].describeDifference(&own[index]) != "" {
 			c.paths[files[index]] = prefix + entries[index].Name
 		}
 	}
+	c.mu.Unlock()
 	for ; err == nil && cost > 0; cost -= min(cost, maxReadSize) {
 		err = c.limiter.WaitN(ctx, int(min(cost, maxReadSize)))
 	}

@@ -206,7 +206,12 @@ func (e *execution) makeRecord(callErr error) *record {
 // finish describes the outcome, and syncs a change that redo could not repeat.
 func (e *execution) finish(callErr error) (*record, error) {
 	v, end := e.volume, e.makeRecord(callErr)
-	if callErr == nil {
+	// On ext4 even a failed whiteout changes its directory's mtime (ext4_resetent).
+	isSourceChanged := callErr != nil && e.makesWhiteout() && v.tree.GetFileSystemType() == unix.EXT4_SUPER_MAGIC
+	if isSourceChanged {
+		e.parent = e.sourceParent
+	}
+	if callErr == nil || isSourceChanged {
 		if err := e.stampDirectories(&end.effects.stamps); err != nil {
 			return nil, err
 		}
