@@ -66,6 +66,7 @@ func runWithServers(t *testing.T, test func(t *testing.T, a, b *testServer, dial
 		test(t, servers["a"], servers["b"], func() (net.Conn, string, error) {
 			ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
 			defer cancel()
+			synctest.Wait() // A client backs off for a moment.
 			socket, err := dial(ctx)
 			name := make([]byte, 1)
 			if err == nil {
@@ -73,7 +74,7 @@ func runWithServers(t *testing.T, test func(t *testing.T, a, b *testServer, dial
 			}
 			return socket, string(name), err
 		})
-		time.Sleep(time.Second)
+		time.Sleep(2 * idleTimeout)
 	})
 }
 
@@ -98,7 +99,8 @@ func TestIdleConnectionLastsUntilATakeover(t *testing.T) {
 		socket := requireServer(t, dial, "a")
 		time.AfterFunc(time.Minute, func() { b.epoch.Store(2) })
 		require.InDelta(t, time.Minute, measureLifetime(socket), float64(2*time.Millisecond))
-		require.LessOrEqual(t, b.dialCount.Load(), int64(2), "the standby is not polled")
+		requireServer(t, dial, "b").Close()
+		require.EqualValues(t, 1, b.dialCount.Load(), "one connection to the standby serves as the search, the watch and the result")
 		for range 20 { // a still takes itself for the primary
 			requireServer(t, dial, "b").Close()
 		}
@@ -127,6 +129,7 @@ func TestDialWaitsWhileAnyServerIsReachable(t *testing.T) {
 
 		a.setDown()
 		b.setDown()
+		time.Sleep(2 * idleTimeout)
 		start = time.Now()
 		_, _, err := dial()
 		require.ErrorContains(t, err, "a: connection refused\nb: connection refused")

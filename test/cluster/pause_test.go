@@ -1,6 +1,8 @@
 package cluster_test
 
 import (
+	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -11,6 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"nelmark.example/nelfs/internal/client"
+	"nelmark.example/nelfs/internal/control"
+	"nelmark.example/nelfs/internal/failover"
+	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -67,9 +73,7 @@ func BenchmarkPause(b *testing.B) {
 					c.WaitForSync()
 				}))
 			}
-			slices.Sort(pauses)
-			b.ReportMetric(pauses[len(pauses)/2].Seconds(), "median-s")
-			b.ReportMetric(pauses[len(pauses)-1].Seconds(), "max-s")
+			reportPauses(b, pauses)
 		})
 	}
 }
@@ -101,4 +105,65 @@ func measureSlowestCall(b *testing.B, path string, run func(waitForCalls func())
 	isDone.Store(true)
 	require.NoError(b, group.Wait())
 	return slowest
+}
+
+// BenchmarkStorm reports the time from the start of a fault until each of 4,000
+// sessions has completed a call. All of them run in this process.
+func BenchmarkStorm(b *testing.B) {
+	const sessionCount, sessionsPerHost = 4000, 20
+	c := testcluster.Start(b, testcluster.Options{Replicas: 2, Clients: testcluster.NoClients})
+	var sessions []*client.Client
+	for host := range sessionCount / sessionsPerHost {
+		dial := c.NewVolumeDialer(fmt.Sprint("host", host), 0)
+		for index := range sessionsPerHost {
+			session := client.New(client.Options{Volume: "vol0", MountName: fmt.Sprint(index), Dial: dial, Logger: slog.New(slog.DiscardHandler)})
+			b.Cleanup(session.Close)
+			sessions = append(sessions, session)
+		}
+	}
+	admin, err := control.LoadAdmin(c.GetAdminPath(), slog.Default())
+	require.NoError(b, err)
+	callAll := func() {
+		var group errgroup.Group
+		for _, session := range sessions {
+			group.Go(func() error {
+				_, err := session.Call(&protocol.Request{Op: protocol.OpLookup})
+				return err
+			})
+		}
+		require.NoError(b, group.Wait())
+	}
+	for _, fault := range []string{"switch", "kill", "pause"} {
+		b.Run(fault, func(b *testing.B) {
+			var pauses []time.Duration
+			for b.Loop() {
+				callAll()
+				time.Sleep(2 * time.Second) // Every session's watch reaches the standby.
+				c.WaitForSync()
+				primary, start, restore := getServerName(c.GetPrimary(0)), time.Now(), func(string) {}
+				switch fault {
+				case "switch":
+					// The command would return only after the switch.
+					require.NoError(b, admin.NewClient().Call(b.Context(), admin.GetMap().GetEndpoint(primary), failover.SwitchRoute, "vol0", nil))
+					time.Sleep(20 * time.Millisecond)
+				case "kill":
+					c.KillNode(primary)
+					restore = c.StartNode
+				case "pause":
+					c.PauseNode(primary)
+					restore = c.ResumeNode
+				}
+				callAll()
+				pauses = append(pauses, time.Since(start))
+				restore(primary)
+			}
+			reportPauses(b, pauses)
+		})
+	}
+}
+
+func reportPauses(b *testing.B, pauses []time.Duration) {
+	slices.Sort(pauses)
+	b.ReportMetric(pauses[len(pauses)/2].Seconds(), "median-s")
+	b.ReportMetric(pauses[len(pauses)-1].Seconds(), "max-s")
 }
