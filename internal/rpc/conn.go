@@ -18,6 +18,7 @@ import (
 const (
 	headerSize    = 4
 	maxRecordSize = 16 << 10 // of TLS
+	maxWriteCount = 4        // of one Flush
 	// maxBacklogSize is the amount of unwritten output at which WaitForSpace blocks.
 	maxBacklogSize = 4 << 20
 )
@@ -141,15 +142,24 @@ func (c *Conn) appendFrameLocked(message codec.Message, payloadSize int) {
 }
 
 // Flush writes the enqueued frames, or leaves them to a write that is in
-// progress. It blocks for one write at most. A failed write closes the
-// connection, which the reader then reports.
+// progress. It blocks for one write and a few small ones at most. A failed
+// write closes the connection, which the reader then reports.
 func (c *Conn) Flush() {
 	c.mu.Lock()
-	output, payloads := c.output, c.payloads
-	if c.isWriting || output == nil {
-		c.mu.Unlock()
-		return
+	defer c.mu.Unlock()
+	// Another goroutine would take longer to start than a small write does.
+	for writeCount := 0; !c.isWriting && c.output != nil; writeCount++ {
+		if writeCount == maxWriteCount || writeCount > 0 && len(*c.output)+c.payloadSize > maxRecordSize {
+			go c.Flush()
+			return
+		}
+		c.writeOutputLocked()
 	}
+}
+
+// writeOutputLocked releases mu during the write.
+func (c *Conn) writeOutputLocked() {
+	output, payloads := c.output, c.payloads
 	c.output, c.isWriting, c.lastWriteSize = nil, true, len(*output)
 	c.payloads, c.payloadSize = nil, 0
 	c.hasSpace.Broadcast()
@@ -163,10 +173,6 @@ func (c *Conn) Flush() {
 
 	c.mu.Lock()
 	c.isWriting = false
-	if c.output != nil {
-		go c.Flush()
-	}
-	c.mu.Unlock()
 }
 
 func (c *Conn) write(frames []byte, payloads []payload) (err error) {

@@ -18,8 +18,10 @@ type Receiver struct {
 	mu  sync.Mutex // held during receive
 	err error      // once it is set, receive is not called again
 
-	pollerMu    sync.Mutex
-	pollerCount int
+	pollerMu     sync.Mutex
+	pollerCount  int
+	isRunning    bool // RunUntil is
+	isSuppressed bool
 }
 
 // NewReceiver takes over the reading of conn. receive calls conn.Read once, and
@@ -38,6 +40,8 @@ func (r *Receiver) Run() error { return r.RunUntil(func() bool { return false })
 // has arrived is received, after a failure too. Calls must not overlap.
 func (r *Receiver) RunUntil(isDone func() bool) (err error) {
 	s := r.conn.socket
+	r.changeUsers(func() { r.isRunning = true })
+	defer r.changeUsers(func() { r.isRunning = false })
 	isOver := func() bool { // false once the socket is known to be empty
 		for {
 			r.mu.Lock()
@@ -73,19 +77,19 @@ func (r *Receiver) PollUntil(timeout time.Duration, isDone func() bool) {
 	spin.Until(timeout, func() bool {
 		if !isPolling {
 			isPolling = true
-			r.changePollerCount(1)
+			r.changeUsers(func() { r.pollerCount++ })
 		}
 		r.poll()
 		return isDone()
 	})
 	if isPolling {
-		r.changePollerCount(-1)
+		r.changeUsers(func() { r.pollerCount-- })
 	}
 }
 
 // poll receives all that has arrived, since Run would not learn of what is left in a buffer.
 func (r *Receiver) poll() {
-	if r.mu.TryLock() {
+	if !r.conn.socket.lock.IsInUse() && r.mu.TryLock() {
 		defer r.mu.Unlock()
 		r.receiveArrivedLocked()
 	}
@@ -101,11 +105,15 @@ func (r *Receiver) receiveArrivedLocked() {
 	}
 }
 
-func (r *Receiver) changePollerCount(change int) {
+// changeUsers suppresses wake-ups from the first poll until RunUntil needs them.
+// Go's poller would otherwise wake for each message, although nobody waits for it.
+func (r *Receiver) changeUsers(change func()) {
 	r.pollerMu.Lock()
 	defer r.pollerMu.Unlock()
-	if r.pollerCount += change; r.pollerCount == 0 || r.pollerCount == change {
-		r.conn.socket.suppressWakeUps(r.pollerCount > 0)
+	change()
+	if isSuppressed := r.pollerCount > 0 || r.isSuppressed && !r.isRunning; isSuppressed != r.isSuppressed {
+		r.isSuppressed = isSuppressed
+		r.conn.socket.suppressWakeUps(isSuppressed)
 	}
 }
 

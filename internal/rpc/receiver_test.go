@@ -62,14 +62,14 @@ func TestReceiverDeliversWhatPollersLeave(t *testing.T) {
 
 	for tag := range uint64(500) {
 		data := bytes.Repeat([]byte{byte(tag)}, 1+rand.N(protocol.MaxDataSize>>rand.N(20)))
-		receiver.changePollerCount(1)
+		receiver.changeUsers(func() { receiver.pollerCount++ })
 		far.EnqueueReply(&protocol.Reply{Tag: tag, Data: data})
 		go far.Flush()
 		for range rand.N(4) {
 			receiver.poll()
 			time.Sleep(rand.N(100 * time.Microsecond))
 		}
-		receiver.changePollerCount(-1)
+		receiver.changeUsers(func() { receiver.pollerCount-- })
 		select {
 		case actual := <-received:
 			require.Equal(t, tag, actual.Tag)

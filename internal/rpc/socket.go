@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/spin"
 )
 
 // batchSize is how much of a large transfer one system call moves. It is a
@@ -26,7 +28,8 @@ var errWouldBlock error = unix.EAGAIN
 // joins the system calls that crypto/tls makes for each 16 KiB record.
 type socket struct {
 	*net.TCPConn
-	raw syscall.RawConn
+	raw  syscall.RawConn
+	lock spin.Lock
 
 	// The reader owns these.
 	isPolled   bool
@@ -89,7 +92,7 @@ func (s *socket) readNow(buffer []byte) (size int, err error) {
 		return 0, errWouldBlock
 	}
 	var errno unix.Errno
-	if err := s.raw.Control(func(descriptor uintptr) { size, errno = transfer(unix.SYS_RECVFROM, descriptor, buffer, 0) }); err != nil {
+	if err := s.control(func(descriptor uintptr) { size, errno = transfer(unix.SYS_RECVFROM, descriptor, buffer, 0) }); err != nil {
 		return 0, err
 	}
 	s.isBehind, s.isDrained = size == len(buffer), size > 0 && size < len(buffer)
@@ -104,6 +107,13 @@ func (s *socket) readNow(buffer []byte) (size int, err error) {
 	return size, nil
 }
 
+// control runs a system call that does not block. Of two on one socket, the kernel
+// would put the second to sleep, for much longer than the first takes.
+func (s *socket) control(call func(descriptor uintptr)) (err error) {
+	s.lock.Run(func() { err = s.raw.Control(call) })
+	return err
+}
+
 // transfer is recv or send on a non-blocking socket. It does not tell the
 // scheduler, which would hand the P to another thread during a 20 µs send.
 func transfer(number, descriptor uintptr, buffer []byte, flags uintptr) (int, unix.Errno) {
@@ -114,7 +124,7 @@ func transfer(number, descriptor uintptr, buffer []byte, flags uintptr) (int, un
 // writeNow writes all of data. It blocks only if the socket's buffer is full.
 func (s *socket) writeNow(data []byte) (size int, err error) {
 	var errno unix.Errno
-	if err := s.raw.Control(func(descriptor uintptr) { size, errno = transfer(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL) }); err != nil {
+	if err := s.control(func(descriptor uintptr) { size, errno = transfer(unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL) }); err != nil {
 		return 0, err
 	}
 	if errno != 0 && errno != unix.EAGAIN {
@@ -134,7 +144,7 @@ func (s *socket) suppressWakeUps(isSuppressed bool) {
 	if isSuppressed {
 		threshold = maxRecordSize
 	}
-	_ = s.raw.Control(func(descriptor uintptr) { // both fail only after Close
+	_ = s.control(func(descriptor uintptr) { // both fail only after Close
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, threshold)
 	})
 }
