@@ -7,12 +7,11 @@ type Op uint8
 
 // Calls that manage the connection. They have no Target.
 const (
-	OpPing         Op = iota + 1 // renews the lease and reads the server's clock
-	OpReassert                   // adds Holds; FlagPageCache: earlier connections' pages are gone; FlagComplete ends the reassertion
-	OpRelease                    // removes Holds; Offset acknowledges a Recall
-	OpCancel                     // ends the OpWaitLock whose tag is Offset
-	OpGoodbye                    // ends the session
-	OpRefreshUsers               // root hosts only: rereads the user Caller.UID, or all if 0; Count is 1 if Caller is still granted
+	OpPing     Op = iota + 1 // renews the lease and reads the server's clock
+	OpReassert               // adds Holds; FlagPageCache: earlier connections' pages are gone; FlagComplete ends the reassertion
+	OpRelease                // removes Holds; Offset acknowledges a Recall
+	OpCancel                 // ends the OpWaitLock whose tag is Offset
+	OpGoodbye                // ends the session
 )
 
 // Calls that change nothing. A retransmission executes them again. Those marked
@@ -55,8 +54,7 @@ const (
 
 var operationNames = map[Op]string{
 	OpPing: "ping", OpReassert: "reassert", OpRelease: "release", OpCancel: "cancel", OpGoodbye: "goodbye",
-	OpRefreshUsers: "refreshusers",
-	OpLookup:       "lookup", OpAccess: "access", OpOpen: "open", OpReadLink: "readlink", OpRead: "read",
+	OpLookup: "lookup", OpAccess: "access", OpOpen: "open", OpReadLink: "readlink", OpRead: "read",
 	OpReadDirectory: "readdir", OpSeek: "lseek", OpGetUsage: "statfs", OpGetXattr: "getxattr",
 	OpListXattrs: "listxattr", OpTestLock: "testlock", OpWaitLock: "waitlock", OpStage: "stage",
 	OpSync: "sync", OpReplay: "replay", OpLocate: "locate",

@@ -97,7 +97,7 @@ func (r *Reply) Code(c *codec.Codec) {
 	for index := range codec.List(c, &r.Listing, MaxDataSize/24) {
 		r.Listing[index].Code(c)
 	}
-	c.Bytes(&r.Data, MaxDataSize)
+	c.Bytes(&r.Data, MaxDataSize) // last: rpc.Conn.EnqueueReply sends it separately
 }
 
 // GetError returns Errno as an error, or nil if it is zero.
