@@ -1,0 +1,64 @@
+# Directory offsets
+
+## Problem
+
+A directory offset was the backing file system's own. ext4 hashes names with a
+seed for each file system, and XFS uses the entry's address, so two replicas of
+one directory have different offsets and orders. A listing that continued after
+a failover would repeat some names and miss others.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Give both ext4 file systems one hash seed | Not built: it needs `tune2fs` on an unmounted disk, and does nothing for XFS. |
+| The client reads the whole directory at `opendir` | Not built: memory for each descriptor, and `seekdir` on another descriptor, as an NFS or Samba export does, would not work. |
+| The client remembers the names that it has returned, and starts again | Not built, for the same reasons. |
+| The offset is a hash of the name, and the server sorts | Chosen, for every volume, so that one can gain a standby while it is listed. |
+
+The first plan was xxhash with a secret seed. Users see offsets, and XXH64 can be
+inverted for a short name, so a user could recover the seed and create colliding
+names, which would loop or hide names in another user's `ls`. The hash is CBC-MAC
+with AES instead. An entry carries the offset of the next one, so an accidental
+collision could repeat a name at the end of a reply, but not hide one.
+
+The last entry carries the largest offset. The call that follows it, which only
+learns that the listing has ended, then reads nothing.
+
+## Large directories
+
+Sorting for every reply is quadratic: a million names take about 1,500 replies.
+So the server caches **windows**, each a B-tree of all names in a range of offsets.
+
+- A mutation marks its names as stale, and the next reader looks them up again.
+  The first plan marked them where the path cache drops a name. That precedes the
+  directory's lock, so a listing could have consumed the mark before the change.
+- Evicting whole listings by age thrashes once they exceed the capacity: each
+  reply then costs a scan. Active windows shrink to an equal share instead. With 8
+  listings that need 4 times the capacity, there are 48 scans for 1,600 replies.
+  It was 97 while windows that had been read to their end kept their share.
+- A scan holds the directory's List lock, so changes to that directory wait for it.
+
+The first version scanned until a directory proved to be large, and then scanned
+again into a window. That took 3.0 ms for 1,000 names. Now `st_size` decides.
+
+## Measurements
+
+`go test ./internal/volume -run - -bench Listing -cpu 1`: one whole listing in
+32 KiB replies, on ext4, with an empty cache and no network. CPU time in three
+alternating runs, on an AMD EPYC that other work kept busy.
+
+| Names | The file system's offsets | Hashed offsets |
+|---|---|---|
+| 3 | 54 to 62 µs | 31 to 35 µs |
+| 20 | 68 to 73 µs | 43 to 53 µs |
+| 100 | 98 to 138 µs | 105 to 126 µs |
+| 1,000 | 1.0 to 1.3 ms | 1.8 to 2.2 ms |
+| 100,000 | 101 to 121 ms | 308 to 387 ms |
+| 1,000,000 | not measured | 3.9 s (one run, 2 CPUs) |
+
+Small listings gain from the free last call and a smaller buffer. Large ones pay
+for the B-tree; buckets by the hash's top bits would be faster, and were not built.
+
+`-bench Removal` unlinks each batch and lists again from the start, as Go's
+`os.RemoveAll` does, on tmpfs: 74 µs a name for 100,000 names, and 72 µs for a million.
