@@ -68,6 +68,7 @@ func (s *simulation) startServer() {
 		var err error
 		options := s.getServerOptions(p)
 		s.runUnlocked(func() { started, err = server.New(options) })
+		waitForFileClockTick() // the volume compares the births of files with its start
 		if err != nil && !p.hasCrashed {
 			panic("recovery failed: " + err.Error())
 		}
