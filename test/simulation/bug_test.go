@@ -19,7 +19,12 @@ type injectedBug struct {
 	patch
 }
 
-const wrongEffect = "duplicate effect|wrong reply|not linearizable"
+const (
+	wrongEffect = "duplicate effect|wrong reply|not linearizable"
+	staleAnswer = "stale read|stale pages|late effect|not linearizable"
+	// A client that has seen what the new primary lacks stops that primary.
+	lostEffect = wrongEffect + "|lost write|lost its session|availability: |did not end"
+)
 
 var injectedBugs = []injectedBug{
 	{"a duplicate is executed again", wrongEffect, patch{"session/session.go", "case sequence == slot.sequence:", "case false:"}},
@@ -49,6 +54,16 @@ var injectedBugs = []injectedBug{
 	{"cached attributes never expire", "late effect", patch{"volume/plan.go", "p.volume.directories.expireAttributes(p.locks)", ""}},
 	{"holds of an old connection stay", "leaked orphan", patch{"hold/account.go", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""}},
 	{"an abandoned call keeps its holds", "leaked orphan", patch{"client/call.go", "c.releaseLocked(reply.GrantedFile, reply.Granted)", ""}},
+
+	{"mirror: a reply does not wait for the lease", staleAnswer, patch{"volume/mirror.go", "return end == NoLease || v.options.Clock() < end", "return end != 1"}},
+	{"mirror: the standby does not wait for the lease", staleAnswer, patch{"replica/follower.go", "return f.standby.ReadClock() - time.Duration(f.heardAt.Load())", "return 4 * (f.standby.ReadClock() - time.Duration(f.heardAt.Load()))"}},
+	{"mirror: the lease has no margin", staleAnswer, patch{"replica/messages.go", "LeaseDuration * 85 / 100", "LeaseDuration * 150 / 100"}},
+	{"mirror: a flush does not wait for the standby", lostEffect, patch{"replica/attachment.go", "!a.isFlushed && p.standby == a &&", "false &&"}},
+	{"mirror: the standby acknowledges before its flush", lostEffect, patch{"volume/standby.go", "if flushes {", "if false {"}},
+	{"mirror: the primary goes on alone without the record", lostEffect, patch{"replica/primary.go", `p.changeRecordLocked("", 0, recordsNone)):`, `p.changeRecordLocked("", 0, recordsNone) || true):`}},
+	{"mirror: a stale replica is promoted", lostEffect, patch{"failover/follow.go", "case record.Standby == c.self && c.follower != nil:", "case c.follower != nil:"}},
+	{"mirror: a catch-up misses changes", lostEffect + "|replicas differ|no catch-up", patch{"volume/mutate.go", "v.trackChange(in)", ""}},
+	{"mirror: a catch-up omits the locks", "two lock holders|lock fencing", patch{"volume/standby.go", "return s.setState(&state, followerState{", "state.locks = nil\nreturn s.setState(&state, followerState{"}},
 }
 
 // TestInjectedBugsAreDetected shows that each check can fail.

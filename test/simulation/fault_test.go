@@ -14,8 +14,9 @@ const (
 	frameEvent eventKind = iota
 	helloEvent
 	diskEvent
-	deferralEvent // the server acknowledges a write before its flush
-	replayEvent   // a client replays such a write
+	deferralEvent    // the server acknowledges a write before its flush
+	replayEvent      // a client replays such a write
+	replicationEvent // one replica sends to the other
 )
 
 type trigger struct {
@@ -69,9 +70,13 @@ var faults = []fault{
 
 // injectFaults returns once the last fault is over.
 func (s *simulation) injectFaults() {
+	faults, events := faults, []eventKind{frameEvent, diskEvent}
+	if s.isMirrored() {
+		faults, events = slices.Concat(faults, mirrorFaults), append(events, replicationEvent)
+	}
 	for s.getTime() < faultPeriod {
 		s.sleep(s.drawDuration(choose(s, time.Millisecond, roundInterval, 2*roundInterval)))
-		s.waitForEvent(choose(s, frameEvent, diskEvent), 1+s.random.IntN(100))
+		s.waitForEvent(choose(s, events...), 1+s.random.IntN(100))
 		chosen, h := choose(s, faults...), choose(s, s.hosts[:]...)
 		duration := s.drawDuration(choose(s, 10*time.Millisecond, time.Second, 10*time.Second))
 		if !s.isMild && s.drawPercent(35) { // around the silence timeout, the call timeout and the lease
@@ -101,8 +106,8 @@ func (s *simulation) chooseDirections() []direction {
 func (s *simulation) resetLink(h *host, duration time.Duration) {
 	if links := h.mount.links; len(links) > 0 {
 		l := links[len(links)-1]
-		l.truncate(toClient, false)
-		l.truncate(toServer, false)
+		s.truncate(l.queues[toClient], false)
+		s.truncate(l.queues[toServer], false)
 		s.extendStall(&l.queues[toServer].stalledUntil, duration)
 		s.sleep(duration)
 	}
@@ -127,9 +132,9 @@ func (s *simulation) replayLink(h *host, _ time.Duration) {
 	m := h.mount
 	if count := len(m.links); count >= 2 && m.links[count-1].isGreeted && m.isEntitled(0) && s.server.isRunning() {
 		if old := m.links[count-2]; old.process == s.server.process {
-			replay := m.openLink()
+			replay := m.openLink(old.process, false)
 			for _, frame := range append(slices.Clone(old.requests), nil) {
-				replay.send(toServer, frame)
+				s.send(replay.queues[toServer], frame)
 			}
 		}
 	}
@@ -142,38 +147,50 @@ func (s *simulation) partitionHost(h *host, duration time.Duration) {
 	s.sleep(duration)
 }
 
-func (s *simulation) hangDisk(_ *host, duration time.Duration) {
-	s.extendStall(&s.server.diskHungUntil, duration)
+func (s *simulation) hangDisk(_ *host, duration time.Duration) { s.hangMachineDisk(s.server, duration) }
+
+func (s *simulation) hangMachineDisk(m *serverMachine, duration time.Duration) {
+	s.extendStall(&m.diskHungUntil, duration)
 	s.sleep(duration)
 }
 
-// pauseServer stops the server's I/O. Its timers, and so its leases, keep running.
-func (s *simulation) pauseServer(_ *host, duration time.Duration) {
-	for _, h := range s.hosts {
-		s.extendStall(&h.stalledUntil[toServer], duration)
-		s.extendStall(&h.stalledUntil[toClient], duration)
+func (s *simulation) pauseServer(_ *host, duration time.Duration) { s.pauseMachine(s.server, duration) }
+
+// pauseMachine stops its I/O. Its timers, and so its leases, keep running.
+func (s *simulation) pauseMachine(m *serverMachine, duration time.Duration) {
+	for other := range nodeCount {
+		s.blockRoutes(m.node, other, duration)
 	}
-	s.hangDisk(nil, duration)
+	s.hangMachineDisk(m, duration)
 }
 
-// jumpClock advances the server's clock. CLOCK_BOOTTIME goes back only at a restart.
+// jumpClock advances the primary's clock. A standby's may not jump, or it would not honor its lease.
+// CLOCK_BOOTTIME goes back only at a restart.
 func (s *simulation) jumpClock(_ *host, duration time.Duration) {
 	s.server.process.clockOffset += choose(s, duration, callLimit, time.Hour)
 }
 
 func (s *simulation) restartServer(_ *host, duration time.Duration) {
-	if !s.server.isRunning() {
+	s.restartMachine(s.server, duration)
+}
+
+func (s *simulation) restartMachine(m *serverMachine, duration time.Duration) {
+	s.restartMachineAfter(m, func() { s.sleep(duration) })
+}
+
+func (s *simulation) restartMachineAfter(m *serverMachine, outage func()) {
+	if !m.isRunning() {
 		return
 	}
-	p := s.server.process
+	p := m.process
 	s.crashServer(p, s.drawPercent(50))
 	s.collectProcess(p)
-	s.sleep(duration)
-	for _, l := range p.links { // the rebooted kernel resets each at its next packet
-		l.truncate(toClient, false)
-		s.extendStall(&l.queues[toClient].stalledUntil, s.drawDuration(choose(s, time.Millisecond, time.Second)))
+	outage()
+	for _, q := range p.outputs { // the rebooted kernel resets each at its next packet
+		s.truncate(q, false)
+		s.extendStall(&q.stalledUntil, s.drawDuration(choose(s, time.Millisecond, time.Second)))
 	}
-	s.startServer()
+	s.startServer(m)
 }
 
 // loseDeferredWrites crashes the server before a flush, and may then disturb the replay.
@@ -212,7 +229,7 @@ func (s *simulation) restartMount(h *host, duration time.Duration) {
 	}
 	m.isKilled = true
 	for _, l := range m.links {
-		l.truncate(toServer, s.drawPercent(50))
+		s.truncate(l.queues[toServer], s.drawPercent(50))
 		s.extendStall(&l.queues[toServer].stalledUntil, s.drawDuration(2*duration))
 	}
 	s.startTask(&s.workers, func() { s.runUnlocked(m.client.Close) })

@@ -15,6 +15,7 @@ import (
 // host is a client machine.
 type host struct {
 	name         string
+	node         node
 	mount        *mount
 	stalledUntil [2]time.Duration // by direction; applies to every link, and to dialing
 }
@@ -40,7 +41,7 @@ type mount struct {
 func (s *simulation) startMount(h *host) {
 	s.counts["mounts"]++
 	m := &mount{simulation: s, name: fmt.Sprintf("%s.%d", h.name, s.counts["mounts"]), host: h, lastLossAt: -1}
-	m.client, h.mount = client.New(client.Options{Volume: volumeName, MountName: "mount", Dial: m.dial, Logger: s.logger}), m
+	m.client, h.mount = client.New(client.Options{Volume: volumeName, MountName: "mount", Dial: m.newDialer(), Logger: s.logger}), m
 	m.pages = &pageCache{mount: m}
 	m.client.SetKernel(m.pages)
 }
@@ -48,6 +49,14 @@ func (s *simulation) startMount(h *host) {
 func (m *mount) updateLease() {
 	if m.session != 0 && m.server.isRunning() && m.getTime()-max(m.renewedAt, m.server.process.readyAt) >= lease {
 		m.mayHaveExpired = true
+	}
+}
+
+func (s *simulation) updateLeases() {
+	for _, h := range s.hosts {
+		if h != nil {
+			h.mount.updateLease()
+		}
 	}
 }
 

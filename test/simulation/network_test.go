@@ -11,7 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/codec"
+	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/locate"
 	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/server"
 )
 
 type direction int
@@ -29,15 +32,19 @@ const (
 // order, however late, and independently of the mount's other links. Unlike TLS,
 // it sometimes delivers a mutation twice.
 type link struct {
-	mount     *mount
-	process   *serverProcess
-	number    int
-	queues    [2]queue // by direction
-	requests  [][]byte // every frame that the client has written
-	isGreeted bool     // the server has written its Welcome
+	mount   *mount
+	process *serverProcess
+	number  int
+	queues  [2]*queue // by direction
+	// preambleCounts are the writes of package locate that still precede the frames, by direction.
+	preambleCounts [2]int
+	requests       [][]byte // every frame that the client has written
+	isGreeted      bool     // the server has written its Welcome
 }
 
+// queue is one direction of a connection.
 type queue struct {
+	from, to     node
 	segments     []segment
 	stalledUntil time.Duration
 	isSealed     bool // later frames are lost
@@ -50,6 +57,15 @@ type segment struct {
 	arrivesAt time.Duration
 }
 
+func newQueue(from, to node) *queue {
+	return &queue{from: from, to: to, changed: make(chan struct{}, 1)}
+}
+
+func (q *queue) closeReader() {
+	q.isClosed = true
+	q.notifyReader()
+}
+
 func (q *queue) notifyReader() {
 	select {
 	case q.changed <- struct{}{}:
@@ -57,78 +73,79 @@ func (q *queue) notifyReader() {
 	}
 }
 
-// dial stands for the TCP and TLS handshakes, which bind a link to one server process.
-func (m *mount) dial(ctx context.Context) (net.Conn, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.sleep(m.drawDuration(2 * m.networkLatency))
-	for ctx.Err() == nil && m.getTime() < max(m.host.stalledUntil[toServer], m.host.stalledUntil[toClient]) {
-		m.waitForSignal(ctx.Done(), retransmissionDelay)
+// newDialer returns the function that finds the primary.
+func (m *mount) newDialer() func(context.Context) (net.Conn, error) {
+	if m.isMirrored() {
+		return locate.Search{Volume: volumeName, Servers: clusterMap.ListEndpoints(volumeName), Dial: m.dial}.NewDialer()
 	}
-	if ctx.Err() != nil || m.isKilled || !m.server.isRunning() {
-		return nil, unix.ECONNREFUSED
+	return func(ctx context.Context) (net.Conn, error) {
+		return m.dial(ctx, config.Endpoint{Name: m.machines[0].name})
 	}
-	l := m.openLink()
-	m.links = append(m.links, l)
-	return &endpoint{link: l, input: toClient}, nil
 }
 
-func (m *mount) openLink() *link {
-	m.counts["connections"]++
-	l := &link{mount: m, process: m.server.process, number: m.counts["connections"]}
-	for index := range l.queues {
-		l.queues[index].changed = make(chan struct{}, 1)
+// dial stands for the TCP and TLS handshakes, which bind a link to one server process.
+func (m *mount) dial(ctx context.Context, server config.Endpoint) (net.Conn, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	h, target := m.host, m.findMachine(server)
+	m.sleep(m.drawDuration(2 * m.networkLatency))
+	for ctx.Err() == nil && m.getTime() < max(h.stalledUntil[toServer], h.stalledUntil[toClient], m.blockedUntil[h.node][target.node], m.blockedUntil[target.node][h.node]) {
+		m.waitForSignal(ctx.Done(), retransmissionDelay)
 	}
-	l.process.links = append(l.process.links, l)
-	go l.process.server.ServeConnection(&endpoint{link: l, input: toServer}, m.host.name)
+	if ctx.Err() != nil || m.isKilled || !target.isRunning() {
+		return nil, unix.ECONNREFUSED
+	}
+	return &endpoint{link: m.openLink(target.process, m.isMirrored()), input: toClient}, nil
+}
+
+func (m *mount) openLink(p *serverProcess, isSearch bool) *link {
+	m.counts["connections"]++
+	l := &link{mount: m, process: p, number: m.counts["connections"]}
+	l.queues = [2]*queue{toServer: newQueue(m.host.node, p.machine.node), toClient: newQueue(p.machine.node, m.host.node)}
+	p.inputs, p.outputs = append(p.inputs, l.queues[toServer]), append(p.outputs, l.queues[toClient])
+	var admit server.Handler
+	if isSearch {
+		l.preambleCounts = [2]int{toServer: 2, toClient: 1}
+		admit = func(socket net.Conn, _ string) bool { return p.manager.AdmitClient(socket) == nil }
+	}
+	go p.server.ServeAdmitted(&endpoint{link: l, input: toServer}, m.host.name, admit)
 	return l
 }
 
-func (l *link) send(to direction, data []byte) {
-	m, q := l.mount, &l.queues[to]
+func (s *simulation) send(q *queue, data []byte) {
 	if q.isSealed {
 		return
 	}
-	delay := m.drawDuration(m.networkLatency)
-	if m.drawPercent(m.lossPercent) {
+	delay := s.drawDuration(s.networkLatency)
+	if s.drawPercent(s.lossPercent) {
 		delay += retransmissionDelay
 	}
-	q.segments, q.isSealed = append(q.segments, segment{data, m.getTime() + delay}), data == nil
+	q.segments, q.isSealed = append(q.segments, segment{data, s.getTime() + delay}), data == nil
 	q.notifyReader()
 }
 
 // truncate loses a random suffix of the bytes in flight, and everything after
 // them. Unless isSilent, the reader then sees the end of the stream.
-func (l *link) truncate(to direction, isSilent bool) {
-	m, q := l.mount, &l.queues[to]
-	q.segments, q.isSealed = q.segments[:m.random.IntN(len(q.segments)+1)], false
-	if last := len(q.segments) - 1; last >= 0 && len(q.segments[last].data) > 1 && m.drawPercent(20) {
-		q.segments[last].data = q.segments[last].data[:1+m.random.IntN(len(q.segments[last].data)-1)]
+func (s *simulation) truncate(q *queue, isSilent bool) {
+	q.segments, q.isSealed = q.segments[:s.random.IntN(len(q.segments)+1)], false
+	if last := len(q.segments) - 1; last >= 0 && len(q.segments[last].data) > 1 && s.drawPercent(20) {
+		q.segments[last].data = q.segments[last].data[:1+s.random.IntN(len(q.segments[last].data)-1)]
 	}
 	if !isSilent {
-		l.send(to, nil)
+		s.send(q, nil)
 	}
 	q.isSealed = true
 }
 
-// endpoint is the net.Conn at one end of a link.
-type endpoint struct {
-	net.Conn // nil; the product needs only the methods below
-	link     *link
-	input    direction
-}
-
-func (e *endpoint) Read(buffer []byte) (int, error) {
-	m, q := e.link.mount, &e.link.queues[e.input]
-	m.mu.Lock()
-	defer m.mu.Unlock()
+// readQueue blocks as a socket would. It also waits for *stalledUntil.
+func (s *simulation) readQueue(q *queue, buffer []byte, stalledUntil *time.Duration) (int, error) {
 	for !q.isClosed {
 		remaining := runLimit
 		if len(q.segments) > 0 {
-			remaining = max(q.segments[0].arrivesAt, q.stalledUntil, m.host.stalledUntil[e.input]) - m.getTime()
+			remaining = max(q.segments[0].arrivesAt, q.stalledUntil, *stalledUntil, s.blockedUntil[q.from][q.to]) - s.getTime()
 		}
 		if remaining > 0 {
-			m.waitForSignal(q.changed, remaining)
+			s.waitForSignal(q.changed, remaining)
 			continue
 		}
 		next := &q.segments[0]
@@ -139,18 +156,38 @@ func (e *endpoint) Read(buffer []byte) (int, error) {
 		if next.data = next.data[count:]; len(next.data) == 0 {
 			q.segments = q.segments[1:]
 		}
-		if e.input == toServer && e.link.isGreeted && e.link.process == m.server.process {
-			m.renewLease()
-		}
 		return count, nil
 	}
 	return 0, net.ErrClosed
+}
+
+// endpoint is the net.Conn at one end of a link.
+type endpoint struct {
+	net.Conn // nil; the product needs only the methods below
+	link     *link
+	input    direction
+}
+
+func (e *endpoint) Read(buffer []byte) (int, error) {
+	m := e.link.mount
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	count, err := m.readQueue(e.link.queues[e.input], buffer, &m.host.stalledUntil[e.input])
+	if err == nil && e.input == toServer && e.link.isGreeted && e.link.process == m.server.process {
+		m.renewLease()
+	}
+	return count, err
 }
 
 func (e *endpoint) Write(data []byte) (int, error) {
 	m := e.link.mount
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if output := 1 - e.input; e.link.preambleCounts[output] > 0 {
+		e.link.preambleCounts[output]--
+		m.send(e.link.queues[output], bytes.Clone(data))
+		return len(data), nil
+	}
 	for rest := bytes.Clone(data); len(rest) > 0; {
 		size := frameHeaderSize + binary.BigEndian.Uint32(rest)
 		if e.input == toClient {
@@ -168,9 +205,8 @@ func (e *endpoint) RemoteAddr() net.Addr { return &net.UnixAddr{Name: "simulated
 func (e *endpoint) Close() error {
 	e.link.mount.mu.Lock()
 	defer e.link.mount.mu.Unlock()
-	e.link.queues[e.input].isClosed = true
-	e.link.queues[e.input].notifyReader()
-	e.link.send(1-e.input, nil)
+	e.link.queues[e.input].closeReader()
+	e.link.mount.send(e.link.queues[1-e.input], nil)
 	return nil
 }
 
@@ -182,8 +218,9 @@ func (l *link) decodeFrame(frame []byte, message codec.Message) {
 
 func (l *link) sendRequest(frame []byte) {
 	m := l.mount
-	l.send(toServer, frame)
+	m.send(l.queues[toServer], frame)
 	if l.requests = append(l.requests, frame); len(l.requests) == 1 {
+		m.links = append(m.links, l)
 		m.logEvent("%s link %d > hello", m.name, l.number)
 		m.noteEvent(helloEvent)
 		return
@@ -204,7 +241,7 @@ func (l *link) sendRequest(frame []byte) {
 			delay := m.drawDuration(choose(m.simulation, m.networkLatency, callLimit))
 			m.startTask(&m.workers, func() {
 				m.sleep(delay)
-				l.send(toServer, frame)
+				m.send(l.queues[toServer], frame)
 			})
 		}
 	}
@@ -216,7 +253,7 @@ func (l *link) sendReply(frame []byte) {
 	if l.process.hasCrashed {
 		return
 	}
-	l.send(toClient, frame)
+	m.send(l.queues[toClient], frame)
 	if !l.isGreeted {
 		var welcome protocol.Welcome
 		l.decodeFrame(frame, &welcome)

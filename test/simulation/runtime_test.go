@@ -40,6 +40,13 @@ func unusedRand() uint64 {`},
 	{"runtime/proc.go", "if randomizeScheduler && next && randn(2) == 0 {", "if gp.bubble != nil && next && drawSchedule(2) == 0 {"},
 	// No preemption, and no other goroutine runs during a slow system call.
 	{"runtime/proc.go", "if retake(now) != 0 {", "if false {"},
+	// A standby holds mutexes across its simulated disk accesses, so time must pass while
+	// another goroutine waits for one. A mutex's starvation mode depends on real time.
+	{"runtime/runtime2.go", "[len(waitReasonStrings)]bool{\n\twaitReasonChanReceiveNilChan: ",
+		"[len(waitReasonStrings)]bool{\nwaitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,\nwaitReasonChanReceiveNilChan: "},
+	{"internal/sync/mutex.go", "starvationThresholdNs = 1e6", "starvationThresholdNs = 1e18"},
+	// A file ID's second half, the generation, is random. It would decide the order of a catch-up's maps.
+	{"runtime/alg.go", "return memhash(p, h, 16)", "return memhash(p, h, 8)"},
 	// Inode numbers, generations and file times come from the kernel. Padded to five
 	// bytes, which decoders accept, they do not change the sizes of log records.
 	{"encoding/binary/varint.go", "func AppendUvarint(buf []byte, x uint64) []byte {", `func AppendUvarint(buf []byte, x uint64) []byte {

@@ -53,6 +53,7 @@ func TestOneRun(t *testing.T) {
 	require.Zero(t, os.Geteuid(), "the server needs root")
 	directory := *runDirectory
 	if directory == "" {
+		require.False(t, isSeedMirrored(*firstSeed), "a mirrored run needs the patched runtime; use an odd -seed, or TestSeeds")
 		var err error
 		directory, err = makeRunDirectory()
 		require.NoError(t, err)

@@ -3,10 +3,14 @@ package simulation
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/failover"
 	"nelmark.example/nelfs/internal/identity"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/volume"
@@ -20,6 +24,8 @@ var errCrashed = errors.New("the simulated server has crashed")
 
 // serverMachine is what outlives a server process.
 type serverMachine struct {
+	name          string
+	node          node
 	options       volume.Options
 	disk          *memdisk.Disk
 	diskHungUntil time.Duration
@@ -30,32 +36,35 @@ type serverMachine struct {
 // dropped and its log writes and steps fail, so it does no more than it could
 // have done just before.
 type serverProcess struct {
-	server      *server.Server // nil during recovery
-	readyAt     time.Duration
-	clockOffset time.Duration
-	links       []*link
-	hasCrashed  bool
-	crashed     chan struct{}
+	machine         *serverMachine
+	server          *server.Server    // nil during recovery
+	manager         *failover.Manager // nil unless the volume is mirrored
+	readyAt         time.Duration
+	clockOffset     time.Duration
+	inputs, outputs []*queue
+	hasCrashed      bool
+	crashed         chan struct{}
 }
 
 func (m *serverMachine) isRunning() bool { return m.process.server != nil && !m.process.hasCrashed }
 
-func (s *simulation) initializeVolume(exportDirectory, stateDirectory string) error {
-	s.server.disk = &memdisk.Disk{}
-	s.server.options = volume.Options{
-		ExportDirectory: exportDirectory, StateDirectory: stateDirectory, AllowUnsafeFileSystem: true, Logger: s.logger,
-		// A small ring makes checkpoints frequent.
-		LogSize: choose[int64](s, 128<<10, 1<<20), OpenLogFile: s.server.disk.OpenFile,
+// addMachine gives it an empty export in directory.
+func (s *simulation) addMachine(directory string, logSize int64) error {
+	m := &serverMachine{name: fmt.Sprint("server", len(s.machines)), node: node(len(s.machines)), disk: &memdisk.Disk{}}
+	m.options = volume.Options{
+		ExportDirectory: filepath.Join(directory, "export"), StateDirectory: filepath.Join(directory, "state"),
+		AllowUnsafeFileSystem: true, Logger: s.logger, LogSize: logSize, OpenLogFile: m.disk.OpenFile,
 	}
-	return volume.Initialize(s.server.options)
+	s.machines = append(s.machines, m)
+	return os.MkdirAll(m.options.ExportDirectory, 0o755)
 }
 
-// startServer returns once a process has recovered the volume.
-func (s *simulation) startServer() {
+// startServer returns once a process has recovered the volume or, if that is mirrored, has started to.
+func (s *simulation) startServer(m *serverMachine) {
 	for {
 		// As after a reboot, the clock is unrelated to the previous process's.
-		p := &serverProcess{clockOffset: s.drawDuration(time.Hour), crashed: make(chan struct{})}
-		if s.server.process != nil && s.drawPercent(25) {
+		p := &serverProcess{machine: m, clockOffset: s.drawDuration(time.Hour), crashed: make(chan struct{})}
+		if m.process != nil && !s.isMirrored() && s.drawPercent(25) {
 			s.addTrigger(diskEvent, 1+s.random.IntN(8), func() {
 				if p.server == nil {
 					s.counts["crashes in recovery"]++
@@ -63,33 +72,44 @@ func (s *simulation) startServer() {
 				}
 			})
 		}
-		s.server.process = p
-		var started *server.Server
-		var err error
-		options := s.getServerOptions(p)
-		s.runUnlocked(func() { started, err = server.New(options) })
-		waitForFileClockTick() // the volume compares the births of files with its start
-		if err != nil && !p.hasCrashed {
-			panic("recovery failed: " + err.Error())
+		m.process = p
+		if options := s.getServerOptions(p); s.isMirrored() {
+			s.startManager(p, options)
+		} else {
+			s.recoverVolume(p, options)
 		}
-		if p.server, p.readyAt = started, s.getTime(); !p.hasCrashed {
-			s.logEvent("server ready")
+		if p.readyAt = s.getTime(); !p.hasCrashed {
+			s.logEvent("%s ready", m.name)
 			return
 		}
 		s.collectProcess(p)
 	}
 }
 
+func (s *simulation) recoverVolume(p *serverProcess, options server.Options) {
+	var started *server.Server
+	var err error
+	s.runUnlocked(func() { started, err = server.New(options) })
+	waitForFileClockTick() // the volume compares the births of files with its start
+	if p.server = started; err != nil && !p.hasCrashed {
+		panic("recovery failed: " + err.Error())
+	}
+}
+
 func (s *simulation) getServerOptions(p *serverProcess) server.Options {
-	options := s.server.options
+	options, disk := p.machine.options, p.machine.disk
 	options.OpenLogFile = func(path string) (wal.File, error) {
 		waitForFileClockTick()
-		file, err := s.server.disk.OpenFile(path)
+		file, err := disk.OpenFile(path)
 		return &tracedFile{file, s}, err
 	}
 	options.OnStep = func(step string) error { return s.accessDisk(p, step) }
-	s.server.disk.Intercept = func(operation memdisk.Operation, _ string) error { return s.accessDisk(p, string(operation)) }
+	disk.Intercept = func(operation memdisk.Operation, _ string) error { return s.accessDisk(p, string(operation)) }
+	// Two replicas' rates differ by just under the 10% that their lease allows.
 	rate, base := choose(s, 0.98, 1, 1.02), s.getTime()
+	if s.isMirrored() {
+		rate = choose(s, 0.955, 1, 1.045)
+	}
 	options.Clock = func() time.Duration {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -132,10 +152,10 @@ func (s *simulation) accessDisk(p *serverProcess, name string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !p.hasCrashed {
-		s.logEvent("disk %s", name)
+		s.logEvent("%s disk %s", p.machine.name, name)
 		s.noteEvent(diskEvent)
 	}
-	for remaining := s.drawDuration(s.diskLatency); remaining > 0 && !p.hasCrashed; remaining = s.server.diskHungUntil - s.getTime() {
+	for remaining := s.drawDuration(s.diskLatency); remaining > 0 && !p.hasCrashed; remaining = p.machine.diskHungUntil - s.getTime() {
 		s.waitForSignal(p.crashed, remaining)
 	}
 	if p.hasCrashed {
@@ -146,28 +166,37 @@ func (s *simulation) accessDisk(p *serverProcess, name string) error {
 
 // crashServer stops p at this instant. If isSilent, no client is told.
 func (s *simulation) crashServer(p *serverProcess, isSilent bool) {
-	s.logEvent("server crashed, silently: %t", isSilent)
-	for _, h := range s.hosts {
-		h.mount.updateLease()
-	}
+	s.logEvent("%s crashed, silently: %t", p.machine.name, isSilent)
+	s.updateLeases()
 	p.hasCrashed = true
 	close(p.crashed)
-	for _, l := range p.links {
-		l.queues[toServer].isClosed = true
-		l.queues[toServer].notifyReader()
-		l.truncate(toClient, isSilent)
+	for _, q := range p.inputs {
+		q.closeReader()
+	}
+	for _, q := range p.outputs {
+		s.truncate(q, isSilent)
 	}
 }
 
-// collectProcess waits for the goroutines of a crashed process, and decides
-// what becomes of its unsynced log writes.
+// stopProcess waits for the goroutines of a process.
+func (s *simulation) stopProcess(p *serverProcess) (err error) {
+	s.runUnlocked(func() {
+		if p.manager != nil {
+			err = p.manager.Close()
+		}
+		if p.server != nil {
+			err = errors.Join(err, p.server.Close())
+		}
+	})
+	return err
+}
+
+// collectProcess stops a crashed process, and decides what becomes of its unsynced log writes.
 func (s *simulation) collectProcess(p *serverProcess) {
-	if p.server != nil {
-		s.runUnlocked(func() { _ = p.server.Close() }) // it fails with errCrashed
-	}
-	if s.drawPercent(25) {
-		s.server.disk = s.server.disk.Clone()
+	_ = s.stopProcess(p) // it fails with errCrashed
+	if m := p.machine; s.drawPercent(25) {
+		m.disk = m.disk.Clone()
 	} else {
-		s.server.disk = s.server.disk.Crash(choose(s, memdisk.CrashModes...), s.random)
+		m.disk = m.disk.Crash(choose(s, memdisk.CrashModes...), s.random)
 	}
 }

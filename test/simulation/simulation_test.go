@@ -2,11 +2,13 @@
 // time, over a simulated network and log disk, under seeded faults. The tree is
 // a real directory on tmpfs, and so survives every crash.
 //
-// It observes the product only through calls, frames and volume.Options.
+// Even seeds mirror the volume. It observes the product only through calls,
+// frames, volume.Options and the interfaces of package failover.
 package simulation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -17,6 +19,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/volume"
@@ -49,13 +52,17 @@ type simulation struct {
 	largeWritePercent           int
 	lockFamily                  protocol.LockFamily
 
-	server     serverMachine
-	hosts      [hostCount]*host
-	lastWriter *host // of the latest deferred write
-	triggers   map[eventKind][]*trigger
-	faults     sync.WaitGroup
-	workers    sync.WaitGroup
-	isStopping bool // workers finish, and the network no longer duplicates
+	machines     []*serverMachine
+	server       *serverMachine // the one that has served last
+	store        recordStore
+	blockedUntil [nodeCount][nodeCount]time.Duration // by sender and receiver
+	peerQueues   []*queue                            // of the latest two connections between the machines, in pairs
+	hosts        [hostCount]*host
+	lastWriter   *host // of the latest deferred write
+	triggers     map[eventKind][]*trigger
+	faults       sync.WaitGroup
+	workers      sync.WaitGroup
+	isStopping   bool // workers finish, and the network no longer duplicates
 
 	records                      []*history.Record
 	appends, mkdirs, parentStats []*callRecord
@@ -69,6 +76,8 @@ type simulation struct {
 	counts     map[string]int
 	violations []string
 }
+
+func isSeedMirrored(seed uint64) bool { return seed%2 == 0 }
 
 // runSimulation must run in a synctest bubble. directory is empty and on tmpfs.
 func runSimulation(t *testing.T, seed uint64, directory string) *simulation {
@@ -87,19 +96,30 @@ func runSimulation(t *testing.T, seed uint64, directory string) *simulation {
 		panic(fmt.Sprintf("the run did not end within %v; violations: %q", runLimit, s.violations))
 	}).Stop()
 
-	export := filepath.Join(directory, "export")
+	if isSeedMirrored(seed) {
+		for _, name := range []string{"first", "second"} { // a file ID must not be valid on the other machine
+			disk := filepath.Join(directory, name)
+			require.NoError(t, errors.Join(os.Mkdir(disk, 0o755), unix.Mount("tmpfs", disk, "tmpfs", 0, ""), s.addMachine(disk, 4<<20)))
+		}
+	} else {
+		require.NoError(t, s.addMachine(directory, choose[int64](s, 128<<10, 1<<20))) // a small ring makes checkpoints frequent
+	}
+	s.server = s.machines[0]
+	export := s.server.options.ExportDirectory
 	require.NoError(t, os.MkdirAll(filepath.Join(export, parentName), 0o755))
 	for _, name := range []string{lockFileName, appendFileName} {
 		require.NoError(t, os.WriteFile(filepath.Join(export, name), nil, 0o644))
 	}
 	require.NoError(t, createExchangedDirectories(export))
-	require.NoError(t, s.initializeVolume(export, filepath.Join(directory, "state")))
+	require.NoError(t, volume.Initialize(s.server.options))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.startServer()
+	for _, m := range s.machines {
+		s.startServer(m)
+	}
 	for index := range s.hosts {
-		s.hosts[index] = &host{name: fmt.Sprint("host", index)}
+		s.hosts[index] = &host{name: fmt.Sprint("host", index), node: firstHostNode + node(index)}
 		s.startMount(s.hosts[index])
 	}
 	s.hosts[0].mount.createPartitions()
@@ -110,12 +130,17 @@ func runSimulation(t *testing.T, seed uint64, directory string) *simulation {
 	s.isStopping = true
 	s.runUnlocked(s.workers.Wait)
 	s.sleep(callLimit)
+	if s.isMirrored() {
+		s.auditReplicas(t)
+	}
 	s.auditVolume()
 
 	for _, h := range s.hosts {
 		s.runUnlocked(h.mount.client.Close)
 	}
-	s.runUnlocked(func() { require.NoError(t, s.server.process.server.Close()) })
+	for _, m := range s.machines {
+		require.NoError(t, s.stopProcess(m.process))
+	}
 	s.sleep(2 * lease) // synctest then reports any goroutine that has not ended
 	return s
 }
