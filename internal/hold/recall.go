@@ -114,7 +114,7 @@ func (a *Account) WriteBackPages(file protocol.FileID) {
 // MayHaveUnknownPages reports whether a client that has not noticed a restart
 // may still be using pages under the previous process's lease.
 func (t *Table) MayHaveUnknownPages() bool {
-	if time.Since(t.createdAt) >= pageTimeout {
+	if end := t.pageWaitEnd.Load(); end == nil || !time.Now().Before(*end) {
 		return false
 	}
 	t.mu.RLock()

@@ -11,6 +11,7 @@ package hold
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/protocol"
@@ -34,9 +35,10 @@ type Listener interface {
 
 // Table is the holds of one volume.
 type Table struct {
-	listener  Listener
-	shards    [1 << shardBits]shard
-	createdAt time.Time
+	listener Listener
+	shards   [1 << shardBits]shard
+	// pageWaitEnd is when the page leases of the previous process or primary have ended; nil if it had granted none.
+	pageWaitEnd atomic.Pointer[time.Time]
 
 	mu              sync.RWMutex
 	byIndex         map[uint32]*holder
@@ -49,7 +51,7 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable(listener Listener) *Table {
-	return &Table{listener: listener, createdAt: time.Now(), byIndex: map[uint32]*holder{}, bySession: map[uint64]*holder{}}
+	return &Table{listener: listener, byIndex: map[uint32]*holder{}, bySession: map[uint64]*holder{}}
 }
 
 func (t *Table) getShard(k key) *shard { return &t.shards[k.inodeLow*0x9e3779b1>>(32-shardBits)] }
@@ -66,6 +68,7 @@ func (t *Table) AddSession(session uint64, isUnknown, mayHavePages bool) {
 	}
 	if mayHavePages {
 		t.pageHolderCount++
+		t.pageWaitEnd.Store(new(time.Now().Add(pageTimeout)))
 	}
 }
 
