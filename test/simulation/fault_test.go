@@ -231,6 +231,13 @@ func (s *simulation) restartMount(h *host, duration time.Duration) {
 	for _, l := range m.links {
 		s.truncate(l.queues[toServer], s.drawPercent(50))
 		s.extendStall(&l.queues[toServer].stalledUntil, s.drawDuration(2*duration))
+		if !l.isGreeted { // only TCP's keepalive ends a connection that has no session
+			s.startTask(&s.workers, func() {
+				s.sleep(lease)
+				l.queues[toServer].isSealed = false
+				s.send(l.queues[toServer], nil)
+			})
+		}
 	}
 	s.startTask(&s.workers, func() { s.runUnlocked(m.client.Close) })
 	s.sleep(duration)

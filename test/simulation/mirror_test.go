@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -257,6 +256,9 @@ func (s *simulation) auditReplicas(t *testing.T) {
 	})
 	own, other := workload.DescribeTree(t, s.machines[0].options.ExportDirectory), workload.DescribeTree(t, s.machines[1].options.ExportDirectory)
 	if len(differences) > 0 || !slices.Equal(own, other) {
-		s.reportViolation("replicas differ: %q; %.1000s", differences, fmt.Sprint(slices.DeleteFunc(own, func(line string) bool { return slices.Contains(other, line) })))
+		subtract := func(a, b []string) []string {
+			return slices.DeleteFunc(slices.Clone(a), func(line string) bool { return slices.Contains(b, line) })
+		}
+		s.reportViolation("replicas differ: %q; only server0 has %q; only server1 has %q", differences, subtract(own, other), subtract(other, own))
 	}
 }

@@ -166,6 +166,7 @@ type endpoint struct {
 	net.Conn // nil; the product needs only the methods below
 	link     *link
 	input    direction
+	unsent   []byte // the start of a frame
 }
 
 func (e *endpoint) Read(buffer []byte) (int, error) {
@@ -188,14 +189,17 @@ func (e *endpoint) Write(data []byte) (int, error) {
 		m.send(e.link.queues[output], bytes.Clone(data))
 		return len(data), nil
 	}
-	for rest := bytes.Clone(data); len(rest) > 0; {
-		size := frameHeaderSize + binary.BigEndian.Uint32(rest)
-		if e.input == toClient {
-			e.link.sendRequest(rest[:size])
-		} else {
-			e.link.sendReply(rest[:size])
+	for e.unsent = append(e.unsent, data...); len(e.unsent) >= frameHeaderSize; {
+		size := frameHeaderSize + int(binary.BigEndian.Uint32(e.unsent))
+		if size > len(e.unsent) {
+			break
 		}
-		rest = rest[size:]
+		frame := e.unsent[:size]
+		if e.unsent = e.unsent[size:]; e.input == toClient {
+			e.link.sendRequest(frame)
+		} else {
+			e.link.sendReply(frame)
+		}
 	}
 	return len(data), nil
 }
