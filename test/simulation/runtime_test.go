@@ -53,6 +53,8 @@ func unusedRand() uint64 {`},
 	if x >= 1<<7 {
 		buf, x = append(buf, byte(x)|0x80, byte(x>>7)|0x80, byte(x>>14)|0x80, byte(x>>21)|0x80), x>>28
 	}`},
+	// Likewise between the replicas, where a message's size decides how many writes it takes.
+	{"encoding/gob/encode.go", "bits.LeadingZeros64(x) >> 3", "bits.LeadingZeros64(x) >> 7"},
 	// The product's session IDs and backoff.
 	{"math/rand/v2/rand.go", "\treturn runtime_rand()\n}", "\treturn fixedSource.Uint64()\n}\n\nvar fixedSource = NewPCG(1, 2)"},
 }
