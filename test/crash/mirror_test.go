@@ -40,7 +40,7 @@ type failoverTrial struct {
 // failoverRunner runs the trials of one scenario on one pair. Its embedded runner uses the primary.
 type failoverRunner struct {
 	runner
-	pair       *machine.Pair
+	pair       *pair
 	fixture    *fixture
 	idleLabels map[uint64]string // fixture.labels for the standby's disk
 	crashCount *[4]atomic.Int64  // by the index in phaseNames
@@ -62,7 +62,7 @@ func TestFailoverAtEveryStep(t *testing.T) {
 			group.Go(func() {
 				defer func() { <-pairs }()
 				t.Run(fileSystem+"/"+s.name, func(t *testing.T) {
-					r := &failoverRunner{pair: machine.NewPair(t, fileSystem), crashCount: &crashCounts}
+					r := &failoverRunner{pair: newPair(t, fileSystem), crashCount: &crashCounts}
 					r.runner = runner{t: t, machine: r.pair.Primary, scenario: s, random: newRandom(t), counters: &total}
 					r.recordReference()
 					r.runFailoverTrials()
@@ -323,7 +323,7 @@ func (r *failoverRunner) catchUp(step int) (hasCrashed bool) {
 }
 
 // requireIdenticalReplicas requires that no call is running.
-func requireIdenticalReplicas(t *testing.T, p *machine.Pair) {
+func requireIdenticalReplicas(t *testing.T, p *pair) {
 	report, err := p.Verify()
 	require.NoError(t, err)
 	require.Empty(t, report.Differences)

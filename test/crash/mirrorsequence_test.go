@@ -30,7 +30,7 @@ func TestFailoversDuringRandomSequences(t *testing.T) {
 
 // sequencePair is a pair with an injector for each running replica.
 type sequencePair struct {
-	*machine.Pair
+	*pair
 	t                *testing.T
 	random           *rand.Rand
 	primary, standby *injector
@@ -38,7 +38,7 @@ type sequencePair struct {
 }
 
 func runFailoverSequences(t *testing.T, fileSystem string, workerCount int, hasFailed func() bool) {
-	p := &sequencePair{Pair: machine.NewPair(t, fileSystem), t: t, random: newRandom(t), counts: map[string]int{}}
+	p := &sequencePair{pair: newPair(t, fileSystem), t: t, random: newRandom(t), counts: map[string]int{}}
 	reference := machine.New(t, fileSystem)
 	p.Primary.Options.LogSize, p.Standby.Options.LogSize, reference.Options.LogSize = 8<<20, 8<<20, 8<<20
 	p.Primary.Initialize()
@@ -79,7 +79,7 @@ func runFailoverSequences(t *testing.T, fileSystem string, workerCount int, hasF
 	p.WaitForSync(t.Failed)
 	isDone.Store(true)
 	group.Wait()
-	requireIdenticalReplicas(t, p.Pair)
+	requireIdenticalReplicas(t, p.pair)
 	t.Logf("%d calls; %v; -seed %d", callCount.Load(), p.counts, *seed)
 }
 

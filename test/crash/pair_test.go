@@ -1,4 +1,4 @@
-package machine
+package crash
 
 import (
 	"context"
@@ -11,32 +11,31 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/identity"
-	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/replica"
-	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/test/crash/machine"
 )
 
-// Pair is the two replicas of a volume, with the test in the place of etcd. Their
+// pair is the two replicas of a volume, with the test instead of etcd. Their
 // clocks stand still, so no lease ends and no standby is dropped by a timeout.
-type Pair struct {
+type pair struct {
 	// These are roles: SwapDisks exchanges their disks, and clients stay with Primary.
-	Primary, Standby *Machine
+	Primary, Standby *machine.Machine
 
 	volume   *volume.Volume // nil while it is stopped, like replica
 	shipper  *replica.Primary
 	Replica  *volume.Standby
 	follower *replica.Follower
 
+	t         testing.TB
 	isSwapped bool
 	mu        sync.Mutex // guards shipper against dial
 }
 
-// NewPair returns two machines that have no volume yet.
-func NewPair(t testing.TB, fileSystem string) *Pair {
-	p := &Pair{Primary: New(t, fileSystem), Standby: New(t, fileSystem)}
-	for _, m := range []*Machine{p.Primary, p.Standby} {
+// newPair returns two machines that have no volume yet.
+func newPair(t testing.TB, fileSystem string) *pair {
+	p := &pair{t: t, Primary: machine.New(t, fileSystem), Standby: machine.New(t, fileSystem)}
+	for _, m := range []*machine.Machine{p.Primary, p.Standby} {
 		m.Options.Clock = func() time.Duration { return time.Hour }
 	}
 	t.Cleanup(func() {
@@ -49,31 +48,20 @@ func NewPair(t testing.TB, fileSystem string) *Pair {
 }
 
 // SwapDisks requires that the primary is stopped. A standby that is open can then be promoted.
-func (p *Pair) SwapDisks() {
+func (p *pair) SwapDisks() {
 	a, b := p.Primary, p.Standby
 	a.Image, a.Options, b.Image, b.Options, p.isSwapped = b.Image, b.Options, a.Image, a.Options, !p.isSwapped
 }
 
 // EraseStandby leaves it an empty export, and the state of a new replica.
-func (p *Pair) EraseStandby() {
+func (p *pair) EraseStandby() {
 	options := &p.Standby.Options
-	require.NoError(p.Standby.t, os.RemoveAll(options.ExportDirectory))
-	require.NoError(p.Standby.t, os.RemoveAll(options.StateDirectory))
-	require.NoError(p.Standby.t, os.Mkdir(options.ExportDirectory, 0o700))
+	require.NoError(p.t, os.RemoveAll(options.ExportDirectory))
+	require.NoError(p.t, os.RemoveAll(options.StateDirectory))
+	require.NoError(p.t, os.Mkdir(options.ExportDirectory, 0o700))
 	p.Standby.InterceptSteps(nil) // an intercepted log cannot create its files
-	require.NoError(p.Standby.t, p.OpenStandby())
+	require.NoError(p.t, p.OpenStandby())
 	p.StopStandby()
-}
-
-// startEmptyServer makes the machine reachable.
-func (m *Machine) startEmptyServer(v *volume.Volume) {
-	var err error
-	m.server, err = server.New(server.Options{Identity: identity.NewClientResolver(), RootHosts: []string{"*"}, Logger: m.Options.Logger})
-	require.NoError(m.t, err)
-	if v != nil {
-		m.server.Attach(volumeName, v)
-	}
-	m.network.setServer(m.server)
 }
 
 type acceptingMembership struct{}
@@ -81,13 +69,13 @@ type acceptingMembership struct{}
 func (acceptingMembership) SetStandby(context.Context, string, uint64) error { return nil }
 
 // OpenStandby recovers the standby's disk, and does not connect it.
-func (p *Pair) OpenStandby() (err error) {
+func (p *pair) OpenStandby() (err error) {
 	p.Replica, err = volume.OpenStandby(p.Standby.Options)
 	return err
 }
 
 // StartPrimary recovers the primary's disk, in either role, and serves from it.
-func (p *Pair) StartPrimary() (err error) {
+func (p *pair) StartPrimary() (err error) {
 	if p.Replica, err = volume.OpenStandby(p.Primary.Options); err != nil {
 		return err
 	}
@@ -95,7 +83,7 @@ func (p *Pair) StartPrimary() (err error) {
 }
 
 // Promote serves from the open standby, whose disk Primary must have by now.
-func (p *Pair) Promote() (err error) {
+func (p *pair) Promote() (err error) {
 	p.stopFollowing()
 	opened := p.Replica
 	p.Replica = nil
@@ -105,14 +93,14 @@ func (p *Pair) Promote() (err error) {
 	p.mu.Lock()
 	p.shipper = replica.NewPrimary(p.volume, acceptingMembership{}, p.Primary.Options.Logger)
 	p.mu.Unlock()
-	p.Primary.startEmptyServer(p.volume)
+	p.Primary.Serve(p.volume)
 	return nil
 }
 
 // dial makes a connection that the crash of either machine ends.
-func (p *Pair) dial(context.Context) (net.Conn, error) {
+func (p *pair) dial(context.Context) (net.Conn, error) {
 	socket, primarySocket := net.Pipe()
-	if !p.Standby.network.addSocket(socket) || !p.Primary.network.addSocket(primarySocket) {
+	if !p.Standby.AddSocket(socket) || !p.Primary.AddSocket(primarySocket) {
 		return nil, unix.ECONNREFUSED
 	}
 	p.mu.Lock()
@@ -121,42 +109,35 @@ func (p *Pair) dial(context.Context) (net.Conn, error) {
 	return socket, nil
 }
 
-func (n *network) addSocket(socket net.Conn) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.sockets = append(n.sockets, socket)
-	return n.server != nil
-}
-
 // Follow connects the open standby, which then catches up.
-func (p *Pair) Follow() {
-	p.Standby.startEmptyServer(nil)
+func (p *pair) Follow() {
+	p.Standby.Serve(nil)
 	p.follower = replica.NewFollower(p.Replica, replica.FollowerOptions{Dial: p.dial, Logger: p.Standby.Options.Logger})
 }
 
 // WaitForSync returns false if isCancelled returns true first.
-func (p *Pair) WaitForSync(isCancelled func() bool) bool {
+func (p *pair) WaitForSync(isCancelled func() bool) bool {
 	for start := time.Now(); !p.IsInSync() || !p.follower.GetStatus().IsFollowing; time.Sleep(2 * time.Millisecond) {
 		err, status := p.Replica.Err(), p.follower.GetStatus()
 		if isCancelled() {
 			return false
 		}
-		require.NoError(p.Standby.t, err)
-		require.Less(p.Standby.t, time.Since(start), hangTimeout, "the standby has not caught up: %+v", status)
+		require.NoError(p.t, err)
+		require.Less(p.t, time.Since(start), 2*time.Minute, "the standby has not caught up: %+v", status)
 	}
 	return true
 }
 
 // IsInSync reports whether the primary counts on its standby, and so whether that may be promoted.
-func (p *Pair) IsInSync() bool { return p.shipper.GetStatus().IsInSync }
+func (p *pair) IsInSync() bool { return p.shipper.GetStatus().IsInSync }
 
 // DropStandby lets the primary go on alone.
-func (p *Pair) DropStandby() { p.shipper.DropStandby() }
+func (p *pair) DropStandby() { p.shipper.DropStandby() }
 
 // Verify runs the product's comparison of the replicas.
-func (p *Pair) Verify() (replica.Report, error) { return p.follower.Verify(p.Standby.t.Context()) }
+func (p *pair) Verify() (replica.Report, error) { return p.follower.Verify(p.t.Context()) }
 
-func (p *Pair) stopFollowing() {
+func (p *pair) stopFollowing() {
 	if p.Standby.Stop(); p.follower != nil {
 		p.follower.Close()
 		p.follower = nil
@@ -164,7 +145,7 @@ func (p *Pair) stopFollowing() {
 }
 
 // StopStandby is Machine.Stop for the standby.
-func (p *Pair) StopStandby() {
+func (p *pair) StopStandby() {
 	if p.stopFollowing(); p.Replica != nil {
 		_ = p.Replica.Close() // it repeats the injected failure
 		p.Replica = nil
@@ -172,7 +153,7 @@ func (p *Pair) StopStandby() {
 }
 
 // StopPrimary is Machine.Stop for the primary.
-func (p *Pair) StopPrimary() {
+func (p *pair) StopPrimary() {
 	if p.Primary.Disconnect(); p.volume != nil {
 		p.shipper.Close() // calls may be waiting for the standby
 		p.Primary.Stop()
@@ -180,6 +161,3 @@ func (p *Pair) StopPrimary() {
 		p.volume = nil
 	}
 }
-
-// ForgetWitness keeps the client from reporting the calls that a test has undone on purpose.
-func (c *Client) ForgetWitness() { c.hello.Witness = protocol.Witness{} }
