@@ -2,6 +2,7 @@ package scale_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func runPauseStorm(t *testing.T, resume func(*harness)) {
 	initialCount, _ := fleet.GetCounts()
 	h.waitUntil("the server is saturated", func() bool {
 		completedCount, inFlightCount := fleet.GetCounts()
-		return completedCount-initialCount >= selectSize(2000, 20_000) && inFlightCount >= getClientCount()*callsPerClient
+		return completedCount-initialCount >= selectSize(2000, 2*getClientCount()*callsPerClient) && inFlightCount >= getClientCount()*callsPerClient
 	})
 	h.PauseNode(serverNode)
 	t.Log("paused", histogram.Round(time.Since(stormStart)), "after the storm began")
@@ -57,7 +58,10 @@ func runPauseStorm(t *testing.T, resume func(*harness)) {
 	resumedAt := time.Now()
 	resume(h)
 	t.Log("serving", histogram.Round(time.Since(resumedAt)), "after the resume")
+	clientTime := h.readCPUTime(os.Getpid())
+	serverTime := h.readCPUTime(h.GetPID(serverNode))
 	storm.stopLoad()
+	t.Logf("CPU time from then on: server %v, clients %v", histogram.Round(h.readCPUTime(h.GetPID(serverNode))-serverTime), histogram.Round(h.readCPUTime(os.Getpid())-clientTime))
 	t.Logf("%d calls were in flight; the storm's last one completed %v after the resume", inFlightCount, histogram.Round(time.Since(resumedAt)))
 	time.Sleep(observation)
 	end := time.Now()

@@ -142,9 +142,7 @@ func (h *harness) measureRestart(name string, fleet *loadgen.Fleet, crash func(*
 		name, histogram.Round(servingAt.Sub(startedAt)), probeCount, histogram.Round(readTimes[0]), histogram.Round(readTimes[probeCount/2]),
 		histogram.Round(readTimes[probeCount-1]), histogram.Round(reassertedAt.Sub(startedAt)))
 	h.t.Logf("%s: new calls from serving until all reasserted: %v", name, background.Summarize(servingAt, reassertedAt))
-	connectedAt := *h.lastConnectedAt.Load()
-	h.t.Logf("%s: new calls from the last reconnection, at %v, until all reasserted: %v",
-		name, histogram.Round(connectedAt.Sub(startedAt)), background.Summarize(connectedAt.Add(timelineInterval), reassertedAt))
+	h.t.Logf("%s: the same without the first second: %v", name, background.Summarize(servingAt.Add(time.Second), reassertedAt))
 }
 
 // useImage flushes the file below the server's loop device, and passes it to use.

@@ -72,13 +72,12 @@ type harness struct {
 	*testcluster.Cluster
 	t *testing.T
 	// sockets holds each session's latest TCP socket, by its index.
-	sockets         sync.Map
-	sessionCount    int
-	dialCount       atomic.Int64
-	connectedCount  atomic.Int64 // sessions that have completed a handshake
-	deadCount       atomic.Int64 // the sessions with a lower index cannot connect
-	lastConnectedAt atomic.Pointer[time.Time]
-	firstFailure    atomic.Pointer[error] // of any load; it ends every wait
+	sockets        sync.Map
+	sessionCount   int
+	dialCount      atomic.Int64
+	connectedCount atomic.Int64          // sessions that have completed a handshake
+	deadCount      atomic.Int64          // the sessions with a lower index cannot connect
+	firstFailure   atomic.Pointer[error] // of any load; it ends every wait
 }
 
 // startHarness starts a server whose volume holds trees.
@@ -159,7 +158,6 @@ func (h *harness) connectFleetTo(server int, tree *loadgen.Tree, clientCount int
 				if _, hadSocket := h.sockets.Swap(index, connection.(*tls.Conn).NetConn()); !hadSocket {
 					h.connectedCount.Add(1)
 				}
-				h.lastConnectedAt.Store(new(time.Now()))
 				if wrap != nil {
 					return wrap(connection), nil
 				}
