@@ -53,9 +53,8 @@ type Options struct {
 // Log is an open write-ahead log. It is safe for concurrent use.
 //
 // The goroutine that needs a flush and finds none running does the I/O itself,
-// and records appended meanwhile form the next batch. While callers wait for that
-// one, a goroutine of the log writes batch after batch: a woken caller would start
-// late, behind all the others that the same flush has woken (journal/log.md).
+// and records appended meanwhile form the next batch. The log has no goroutine
+// of its own except during a background checkpoint.
 type Log struct {
 	options Options
 	files   files
@@ -78,10 +77,6 @@ type Log struct {
 	pins         list.List      // of *Reservation, by ascending position
 	waiters      []*Reservation // in order of arrival
 	pauseCount   int            // no reservation is granted unless it is zero
-
-	// Each is closed once its batch is durable or has failed, and is nil if no Flush waits for it.
-	writtenBatchDone, nextBatchDone chan struct{}
-	hasFlusher                      bool
 
 	flushing      bool
 	checkpointing bool   // held by a checkpoint or by Close
@@ -214,41 +209,8 @@ func (r *Reservation) Release() {
 // A position beyond the end of the log stands for all records appended so far.
 func (l *Log) Flush(position Position) error {
 	l.mutex.Lock()
-	if position = min(position, l.getEndLocked()); !l.flushing || l.err != nil || l.durable.Load() >= position {
-		defer l.mutex.Unlock()
-		return l.flushLocked(position)
-	}
-	batchDone := &l.nextBatchDone
-	if position <= l.batchStart {
-		batchDone = &l.writtenBatchDone
-	}
-	if *batchDone == nil {
-		*batchDone = make(chan struct{})
-	}
-	done := *batchDone
-	l.mutex.Unlock()
-	if <-done; l.durable.Load() >= position {
-		return nil
-	}
-	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.err
-}
-
-func (l *Log) runFlusher() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for l.nextBatchDone != nil {
-		_ = l.flushLocked(math.MaxUint64) // a failure reaches the waiters
-	}
-	l.hasFlusher = false
-}
-
-func wakeWaiters(batchDone *chan struct{}) {
-	if *batchDone != nil {
-		close(*batchDone)
-		*batchDone = nil
-	}
+	return l.flushLocked(position)
 }
 
 // flushLocked releases the mutex while it waits or writes.
@@ -261,7 +223,6 @@ func (l *Log) flushLocked(position Position) error {
 		}
 		batch, start, end := l.batch, l.batchStart, l.getEndLocked()
 		l.flushing, l.batchStart, l.batch, l.spare = true, end, l.spare, nil
-		l.writtenBatchDone, l.nextBatchDone = l.nextBatchDone, nil
 		l.mutex.Unlock()
 		l.flushTimer.Start()
 		err := l.writeBatch(batch, start, end)
@@ -277,10 +238,6 @@ func (l *Log) flushLocked(position Position) error {
 		}
 		l.flushing = false
 		l.changed.Broadcast()
-		if wakeWaiters(&l.writtenBatchDone); l.nextBatchDone != nil && !l.hasFlusher {
-			l.hasFlusher = true
-			go l.runFlusher()
-		}
 	}
 	return l.err
 }
@@ -379,8 +336,6 @@ func (l *Log) failLocked(err error) {
 		r.ready <- err
 	}
 	l.waiters = nil
-	wakeWaiters(&l.writtenBatchDone)
-	wakeWaiters(&l.nextBatchDone)
 	l.changed.Broadcast()
 	if l.options.OnFailure != nil && !errors.Is(err, ErrClosed) {
 		go l.options.OnFailure(err)
