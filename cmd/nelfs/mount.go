@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/fusefs"
 	"nelmark.example/nelfs/internal/mounttable"
 	"nelmark.example/nelfs/internal/pki"
 	"nelmark.example/nelfs/internal/workstation"
@@ -131,7 +132,9 @@ func mountAnew(options workstation.Options, arguments mountArguments) (*workstat
 	if err != nil {
 		return nil, err
 	}
-	return workstation.Start(options, arguments.source, arguments.mountpoint, mountOptions.Flags)
+	return workstation.Start(options, fusefs.Description{
+		Source: arguments.source, Flags: mountOptions.Flags, UsesHelper: arguments.isInBackground, IsNetworkDevice: mountOptions.IsNetworkDevice,
+	}, arguments.mountpoint)
 }
 
 // retryListening waits for a predecessor to give up its ports. Another mount

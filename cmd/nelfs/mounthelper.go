@@ -72,16 +72,10 @@ Lines of /etc/fstab for every volume, and for a part of one:
 		}
 		configPath, configErr := filepath.Abs(cmp.Or(options.ConfigFile, config.GetDefaultPath("mount.toml")))
 		mountpoint, err := filepath.Abs(arguments[1])
-		if err = errors.Join(configErr, err); err == nil {
-			err = workstation.StartInBackground(options.LogFile, "mount", "--"+backgroundFlag, "--config", configPath, "--source", arguments[0], "-o", *list, mountpoint)
-		}
-		if err != nil {
+		if err := errors.Join(configErr, err); err != nil {
 			return err
 		}
-		if err := workstation.RegisterUnmountHelper(mountpoint); err != nil {
-			fmt.Fprintf(os.Stderr, "mount.nelfs: mounted, but unmounting will need `umount --recursive`: %s\n", err)
-		}
-		return nil
+		return workstation.StartInBackground(options.LogFile, "mount", "--"+backgroundFlag, "--config", configPath, "--source", arguments[0], "-o", *list, mountpoint)
 	}
 	return command
 }

@@ -16,10 +16,10 @@ import (
 
 // State is what a suspended Namespace passes to its successor.
 type State struct {
-	Mountpoint, Source, Subdirectory string
-	Flags                            uintptr
-	HasRoot                          bool
-	Volumes                          []VolumeState
+	Description
+	Mountpoint string
+	HasRoot    bool
+	Volumes    []VolumeState
 }
 
 // VolumeState is one volume of a State.
@@ -54,10 +54,7 @@ func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), e
 	if err := fusedev.Pause(ctx, devices); err != nil {
 		return nil, nil, err
 	}
-	state = &State{
-		Mountpoint: n.options.Mountpoint, Source: n.options.Source, Subdirectory: n.options.Subdirectory, Flags: n.options.Flags,
-		HasRoot: n.root != nil, Volumes: make([]VolumeState, len(n.volumes)),
-	}
+	state = &State{Description: n.options.Description, Mountpoint: n.options.Mountpoint, HasRoot: n.root != nil, Volumes: make([]VolumeState, len(n.volumes))}
 	var group sync.WaitGroup
 	for index, volume := range n.volumes {
 		group.Go(func() { state.Volumes[index] = volume.suspend() })
@@ -87,7 +84,7 @@ func (v *mountedVolume) suspend() VolumeState {
 // from firstDescriptor on. It changes nothing outside this process, and start
 // cannot fail. state replaces the options that describe the mount.
 func Adopt(options Options, state *State, firstDescriptor int, getClientOptions func(volume string) client.Options) (n *Namespace, start func(), err error) {
-	options.Mountpoint, options.Source, options.Subdirectory, options.Flags = state.Mountpoint, state.Source, state.Subdirectory, state.Flags
+	options.Description, options.Mountpoint = state.Description, state.Mountpoint
 	n = newNamespace(options)
 	if state.HasRoot {
 		if n.root, err = newRoot(firstDescriptor); err != nil {

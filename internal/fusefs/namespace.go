@@ -33,15 +33,22 @@ type Volume struct {
 	Client *client.Client
 }
 
-// Options configure a Namespace.
-type Options struct {
-	Mountpoint string
-	Source     string  // for the mount table; "nelfs:/" by default
-	Flags      uintptr // MS_ flags of each volume
-	Volumes    []Volume
+// Description is what the mount command asked for, and what an upgrade keeps.
+type Description struct {
+	Source string  // for the mount table; "nelfs:/" by default
+	Flags  uintptr // MS_ flags of each volume
 	// Subdirectory, if not empty, is the directory to show of the only volume, whose Path is "/".
 	Subdirectory string
-	Logger       *slog.Logger // nil selects slog.Default
+	// UsesHelper: mount.nelfs made the mount. IsNetworkDevice: with the option _netdev.
+	UsesHelper, IsNetworkDevice bool
+}
+
+// Options configure a Namespace.
+type Options struct {
+	Description
+	Mountpoint string
+	Volumes    []Volume
+	Logger     *slog.Logger // nil selects slog.Default
 	// DisableForwarding makes each path component cost a round trip. It gains
 	// nothing; it is for comparisons (journal/whole-path-forwarding.md).
 	DisableForwarding bool
@@ -96,6 +103,7 @@ func Mount(options Options) (_ *Namespace, err error) {
 		return nil, err
 	}
 	if len(options.Volumes) != 1 || options.Volumes[0].Path != "/" {
+		n.recordUserOptions("/", "helper=nelfs") // umount(8) alone would find the tmpfs busy
 		if n.root, err = openRoot(options.Mountpoint, options.getSource("/"), isReused); err != nil {
 			return nil, fmt.Errorf("mount %s (this needs CAP_SYS_ADMIN): %w", options.Mountpoint, err)
 		}
@@ -106,6 +114,20 @@ func Mount(options Options) (_ *Namespace, err error) {
 		}
 	}
 	return n, nil
+}
+
+// recordUserOptions precedes the mount at path. If systemd saw that without
+// _netdev, even briefly, it would order it before local-fs.target as well as
+// after the network, which can stall a boot.
+func (n *Namespace) recordUserOptions(path string, options ...string) {
+	if !n.options.UsesHelper {
+		return
+	} else if n.options.IsNetworkDevice {
+		options = append(options, "_netdev")
+	}
+	if err := mounttable.SetUserOptions(n.options.getSource(path), filepath.Join(n.options.Mountpoint, path), strings.Join(options, ",")); err != nil {
+		n.options.Logger.Warn("cannot record the mount's options; unmount it with `umount --recursive`", "error", err)
+	}
 }
 
 // CheckMountpoint returns an error if a running process serves the canonical mountpoint.
@@ -195,6 +217,7 @@ func (n *Namespace) Add(volume Volume) error {
 			return err
 		}
 	}
+	n.recordUserOptions(volume.Path)
 	fs, err := mountFileSystem(volume.Client, volume.Path, n.options)
 	if err == nil {
 		n.register(&mountedVolume{volume, fs})
@@ -296,7 +319,9 @@ func (n *Namespace) Unmount() (err error) {
 	}
 	defer n.root.file.Close()
 	if n.HasRoot() && CheckMountpoint(n.options.Mountpoint) == nil { // a new process may be using the tmpfs
-		err = errors.Join(err, unmount(n.options.Mountpoint, unix.MNT_DETACH))
+		if detachErr := unmount(n.options.Mountpoint, unix.MNT_DETACH); n.HasRoot() { // umount(8) may have come first
+			err = errors.Join(err, detachErr)
+		}
 	}
 	return err
 }

@@ -40,7 +40,8 @@ func StartInBackground(logPath string, arguments ...string) error {
 	// The automounter reads this process's output to its end, so the child must not share that.
 	command := exec.Command(executable, arguments...)
 	if needsOwnUnit() { // systemd-run executes the program in its own place
-		command = exec.Command(findProgram("systemd-run"), append([]string{"--scope", "--quiet", "--collect", "--description=nelfs mount", "--", executable}, arguments...)...)
+		path, _ := exec.LookPath("systemd-run") // mount(8) passes no PATH to its helpers
+		command = exec.Command(cmp.Or(path, "/bin/systemd-run"), append([]string{"--scope", "--quiet", "--collect", "--description=nelfs mount", "--", executable}, arguments...)...)
 	}
 	command.Stdout, command.Stderr = log, log
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "NOTIFY_SOCKET=") })
@@ -77,42 +78,6 @@ func openLog(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o640)
 }
 
-// RegisterUnmountHelper makes umount(8) call umount.nelfs for a mountpoint that
-// has volumes mounted below it, which would otherwise make it busy.
-func RegisterUnmountHelper(mountpoint string) error {
-	top, _, err := findRoot(mountpoint)
-	if top == nil {
-		return err
-	}
-	// This only adds a line to libmount's table of options, /run/mount/utab.
-	return runCommand("mount", "--fake", "--internal-only", "--no-canonicalize", "-t", top.Type, "-o", "helper=nelfs,_netdev", top.Source, top.Path)
-}
-
-// findRoot returns the tmpfs at mountpoint and the mounts below it, or nil.
-func findRoot(mountpoint string) (*mounttable.Mount, []mounttable.Mount, error) {
-	path, pathErr := mounttable.ResolvePath(mountpoint)
-	table, err := mounttable.Read()
-	top, _ := table.FindTop(path)
-	if top.Type != "tmpfs" || !strings.HasPrefix(top.Source, fusefs.SourcePrefix) {
-		return nil, nil, errors.Join(pathErr, err)
-	}
-	return &top, table.ListDescendants(top), nil
-}
-
-// findProgram works without PATH, which mount(8) does not pass to its helpers.
-func findProgram(name string) string {
-	path, _ := exec.LookPath(name)
-	return cmp.Or(path, "/bin/"+name)
-}
-
-func runCommand(name string, arguments ...string) error {
-	path := findProgram(name)
-	if output, err := exec.Command(path, arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", path, err, output)
-	}
-	return nil
-}
-
 // Remount changes the MS_ flags of a running mount.
 func Remount(mountpoint string, flags uintptr) error {
 	processes, errs := selectProcesses([]string{mountpoint})
@@ -126,25 +91,28 @@ func Remount(mountpoint string, flags uintptr) error {
 // Unmount unmounts a mountpoint with its volumes, or nothing if one is in use.
 // flags may have MNT_DETACH and MNT_FORCE.
 func Unmount(mountpoint string, flags int) error {
-	top, volumes, err := findRoot(mountpoint)
-	if top == nil { // systemd has unmounted the volumes first, and the mount process then the tmpfs
-		return err
+	path, pathErr := mounttable.ResolvePath(mountpoint)
+	table, err := mounttable.Read()
+	root, _ := table.FindTop(path)
+	if !strings.HasPrefix(root.Source, fusefs.SourcePrefix) { // systemd has unmounted the volumes first, and the mount process then the tmpfs
+		return errors.Join(pathErr, err)
 	}
-	for _, volume := range volumes {
-		if flags == 0 && (volume.Type != fusedev.FileSystemType || isBusy(volume.Path)) {
-			return fmt.Errorf("%s is busy; end the processes that `fuser -vm %[1]s` lists and unmount what is below it, or use `umount --lazy`", volume.Path)
+	mounts := append(table.ListDescendants(root), root)
+	for _, mount := range mounts {
+		// A working directory in the tmpfs holds nothing.
+		if flags == 0 && (mount.Type == fusedev.FileSystemType && isBusy(mount.Path) || !strings.HasPrefix(mount.Source, fusefs.SourcePrefix)) {
+			return fmt.Errorf("%s is busy; end the processes that `fuser -vm %[1]s` lists and unmount what is below it, or use `umount --lazy`", mount.Path)
 		}
 	}
-	for _, volume := range volumes {
-		// EINVAL: the mount process has removed a dead predecessor's mount.
-		if err := unix.Unmount(volume.Path, flags); err != nil && !errors.Is(err, unix.EINVAL) {
-			return &os.PathError{Op: "unmount", Path: volume.Path, Err: err}
+	for _, mount := range mounts {
+		if mount.Type == "tmpfs" {
+			flags |= unix.MNT_DETACH
 		}
-	}
-	// Lazily, since a working directory in the empty tmpfs holds nothing. This also updates /run/mount/utab.
-	err = runCommand("umount", "--internal-only", "--lazy", top.Path)
-	if remaining, _, _ := findRoot(mountpoint); remaining == nil {
-		return nil
+		// EINVAL: the mount process has removed it.
+		if err := unix.Unmount(mount.Path, flags); err != nil && !errors.Is(err, unix.EINVAL) {
+			return &os.PathError{Op: "unmount", Path: mount.Path, Err: err}
+		}
+		err = errors.Join(err, mounttable.SetUserOptions(mount.Source, mount.Path, ""))
 	}
 	return err
 }

@@ -10,9 +10,9 @@ import (
 
 // MountOptions are the options of mount(8).
 type MountOptions struct {
-	Flags               uintptr // MS_ flags
-	ConfigFile, LogFile string
-	IsRemount           bool
+	Flags                      uintptr // MS_ flags
+	ConfigFile, LogFile        string
+	IsRemount, IsNetworkDevice bool
 }
 
 // flagOptions are the options that set a flag, and those that clear it.
@@ -27,7 +27,7 @@ var flagOptions = []struct {
 }
 
 // ignoredOptions are for mount(8) or systemd, hold anyway, or are the server's decision.
-var ignoredOptions = strings.Fields(`defaults auto noauto nofail _netdev comment helper user nouser users owner noowner group nogroup
+var ignoredOptions = strings.Fields(`defaults auto noauto nofail comment helper user nouser users owner noowner group nogroup
 	nosuid nodev dirsync silent loud atime noatime diratime nodiratime relatime norelatime strictatime nostrictatime lazytime nolazytime`)
 
 // ParseMountOptions reads a comma-separated list. isSloppy ignores unknown options.
@@ -42,6 +42,8 @@ func ParseMountOptions(list string, isSloppy bool) (options MountOptions, _ erro
 			options.LogFile = value
 		case option == "remount":
 			options.IsRemount = true
+		case option == "_netdev":
+			options.IsNetworkDevice = true
 		case isSloppy:
 		case option == "suid", option == "dev":
 			return options, fmt.Errorf("option %q: a nelfs mount is always nosuid and nodev, so that a server grants no privilege here; remove the option", option)

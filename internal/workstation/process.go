@@ -62,12 +62,12 @@ func (p *Process) getNamespaceOptions() fusefs.Options {
 	return fusefs.Options{Logger: p.options.Logger, DisableIOUring: p.options.Settings.DisableIOUring}
 }
 
-// Start mounts source, such as "nelfs:/projects", at the canonical mountpoint with
-// MS_ flags. It does not wait for servers.
-func Start(options Options, source, mountpoint string, flags uintptr) (_ *Process, err error) {
+// Start mounts description.Source, such as "nelfs:/projects", at the canonical
+// mountpoint. It does not wait for servers.
+func Start(options Options, description fusefs.Description, mountpoint string) (_ *Process, err error) {
 	p := newProcess(options)
 	p.mountpoint = mountpoint
-	if p.path, err = parseSource(source); err != nil {
+	if p.path, err = parseSource(description.Source); err != nil {
 		return nil, err
 	}
 	paths, subdirectory, err := selectVolumes(options.Settings.ClusterMap, p.path)
@@ -81,7 +81,8 @@ func Start(options Options, source, mountpoint string, flags uintptr) (_ *Proces
 		return nil, err
 	}
 	mount := p.getNamespaceOptions()
-	mount.Mountpoint, mount.Source, mount.Subdirectory, mount.Flags = p.mountpoint, source, subdirectory, flags
+	mount.Description, mount.Mountpoint = description, p.mountpoint
+	mount.Subdirectory = subdirectory
 	for name, path := range paths {
 		mount.Volumes = append(mount.Volumes, p.newVolume(name, path))
 	}

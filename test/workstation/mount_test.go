@@ -76,6 +76,10 @@ nelfs:/vol0/shows/a\040b/ %[3]s nelfs %[4]s 0 0
 	}
 	require.Equal(t, 3, strings.Count(f.run(f.binary, "upgrade", f.mountpoint, readOnly, part), "took over"))
 
+	for _, path := range []string{f.mountpoint, f.mountpoint + "/vol1"} { // as systemd reads them
+		require.Contains(t, f.run("findmnt", "--mtab", "--output", "OPTIONS", path), "_netdev")
+	}
+
 	require.FileExists(t, readOnly+"/sibling")
 	require.ErrorIs(t, os.WriteFile(readOnly+"/sibling", nil, 0o644), unix.EROFS)
 	require.ErrorIs(t, unix.Access(readOnly+"/shows/a b/script", unix.X_OK), unix.EACCES)
