@@ -168,7 +168,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	if err != nil {
 		return none, err
 	}
-	v.trackChange(in)
+	v.trackChange(in, end.effects.newFile.ID)
 	if in.makesWhiteout() || p.isShortOfInodes {
 		end.syncedPosition = v.backlog.lastPosition.Load()
 		if err := v.syncTree(); err != nil {

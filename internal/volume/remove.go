@@ -52,7 +52,7 @@ func (v *Volume) freeOrphan(file protocol.FileID) error {
 		return err
 	}
 	return v.logRecord(&record{freedOrphan: file, mark: &mark{file: file}}, func(position uint64) error {
-		v.trackChange(&intent{orphan: file})
+		v.trackChange(&intent{orphan: file}, protocol.FileID{})
 		return v.marker.advance(position)
 	})
 }

@@ -50,7 +50,7 @@ func (v *Volume) waitForCopy() {
 }
 
 // trackChange takes an intent that has been executed, even if it failed.
-func (v *Volume) trackChange(in *intent) {
+func (v *Volume) trackChange(in *intent, created protocol.FileID) {
 	t := v.tracker.Load()
 	if t == nil {
 		return
@@ -70,6 +70,7 @@ func (v *Volume) trackChange(in *intent) {
 	for _, directory := range in.movedDirectories {
 		c.AddFile(directory, treecopy.Range{})
 	}
+	c.AddFile(created, treecopy.Range{}) // the copy may have read a new directory before its mtime was set
 	var data treecopy.Range
 	switch { // from the old end on, since a hole must replace whatever the copy has there
 	case in.op == protocol.OpWrite, in.op == protocol.OpAllocate:

@@ -16,7 +16,7 @@ var mirrorBugs = []injectedBug{
 	{"standby repeats the changes that survived", "volume/follower.go", "if position <= f.survivedPosition {", "if false {"},
 	{"promotion leaves unfinished intents", "volume/follower.go", "if err := f.completeAllUnfinished(); err != nil {", "if err := error(nil); err != nil {"},
 	{"catch-up is not checkpointed", "replica/follower.go", "for range 2 {", "for range 0 {"},
-	{"catch-up misses changes", "volume/mutate.go", "v.trackChange(in)", ""},
+	{"catch-up misses changes", "volume/mutate.go", "v.trackChange(in, end.effects.newFile.ID)", ""},
 }
 
 func TestFailoverCheckersDetectInjectedBugs(t *testing.T) {

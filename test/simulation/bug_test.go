@@ -62,7 +62,7 @@ var injectedBugs = []injectedBug{
 	{"mirror: the standby acknowledges before its flush", lostEffect, patch{"volume/standby.go", "if flushes {", "if false {"}},
 	{"mirror: the primary goes on alone without the record", lostEffect, patch{"replica/primary.go", `p.changeRecordLocked("", 0, recordsNone)):`, `p.changeRecordLocked("", 0, recordsNone) || true):`}},
 	{"mirror: a stale replica is promoted", lostEffect, patch{"failover/follow.go", "case record.Standby == c.self && c.follower != nil:", "case c.follower != nil:"}},
-	{"mirror: a catch-up misses changes", lostEffect + "|replicas differ|no catch-up", patch{"volume/mutate.go", "v.trackChange(in)", ""}},
+	{"mirror: a catch-up misses changes", lostEffect + "|replicas differ|no catch-up", patch{"volume/mutate.go", "v.trackChange(in, end.effects.newFile.ID)", ""}},
 	{"mirror: a catch-up omits the locks", "two lock holders|lock fencing", patch{"volume/standby.go", "return s.setState(&state, followerState{", "state.locks = nil\nreturn s.setState(&state, followerState{"}},
 }
 
