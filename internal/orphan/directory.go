@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -76,11 +78,13 @@ func (d *Directory) Load() error {
 	}
 	d.files.Clear()
 	for _, name := range names {
-		var id protocol.FileID
-		if _, err := fmt.Sscanf(name, nameFormat, &id.Inode, &id.Generation); err != nil {
+		inodeText, generationText, _ := strings.Cut(name, "-") // Sscanf would take most of the time
+		inode, inodeErr := strconv.ParseUint(inodeText, 16, 64)
+		generation, generationErr := strconv.ParseUint(generationText, 16, 64)
+		if inodeErr != nil || generationErr != nil {
 			return fmt.Errorf("%q in %q is not an orphan; move it elsewhere", name, d.directory.Name())
 		}
-		d.files.Store(id, nil)
+		d.files.Store(protocol.FileID{Inode: inode, Generation: generation}, nil)
 	}
 	return nil
 }

@@ -156,9 +156,9 @@ type comparison struct {
 	limiter *rate.Limiter
 	walkers *errgroup.Group
 
-	mu sync.Mutex // guards these during the walk
-	report  Report
-	paths   map[protocol.FileID]string // of those files
+	mu     sync.Mutex // guards these during the walk
+	report Report
+	paths  map[protocol.FileID]string // of those files
 }
 
 // Compare reads both trees while they change. settle returns once t has every

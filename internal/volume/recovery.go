@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"nelmark.example/nelfs/internal/session"
 	"nelmark.example/nelfs/internal/wal"
 )
@@ -14,7 +16,12 @@ import (
 // starts again from the same records.
 func (v *Volume) recover() (err error) {
 	r := newRedo(v)
+	var opening errgroup.Group
+	opening.Go(v.openOrphans) // listing 100,000 takes as long as the replay
 	batches, err := v.replayLog(r)
+	if err := opening.Wait(); err != nil {
+		return err
+	}
 	if errors.Is(err, wal.ErrCorrupt) {
 		return fmt.Errorf("state directory %q: %w; %s", v.options.StateDirectory, err, rollbackRemedy)
 	} else if err != nil {

@@ -118,18 +118,21 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	if v.tree, err = tree.Open(options.ExportDirectory); err != nil {
 		return nil, err
 	}
-	if v.orphans, err = orphan.OpenDirectory(filepath.Join(options.StateDirectory, orphanDirectoryName)); err != nil {
-		return nil, err
-	}
 	if v.marker, err = openProgressMarker(options.StateDirectory); err != nil {
 		return nil, err
 	}
 	if v.clock, err = openFileClock(); err != nil {
 		return nil, err
 	}
-	v.reaper = orphan.NewReaper(v.orphans, &v.keys, v.freeOrphan)
-	v.holds = v.reaper.Holds
 	return v, v.recover()
+}
+
+func (v *Volume) openOrphans() (err error) {
+	if v.orphans, err = orphan.OpenDirectory(filepath.Join(v.options.StateDirectory, orphanDirectoryName)); err == nil {
+		v.reaper = orphan.NewReaper(v.orphans, &v.keys, v.freeOrphan)
+		v.holds = v.reaper.Holds
+	}
+	return err
 }
 
 // start makes a recovered primary serve.
