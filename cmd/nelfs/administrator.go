@@ -71,7 +71,7 @@ func (a administrator) changeMap(edit func(*config.ClusterMap) error) error {
 // reportChange returns err, the result of a change to the map, or prints its success.
 func (a administrator) reportChange(err error) error {
 	if err == nil {
-		fmt.Printf("Every server has version %d of the cluster map.\n", a.GetMap().Version)
+		fmt.Printf("Version %d of the cluster map is in effect.\n", a.GetMap().Version)
 	}
 	return err
 }

@@ -204,16 +204,11 @@ func (s *Service) revoke(request *http.Request, input RevokeRequest) ([]byte, er
 	return s.commit(clusterMap)
 }
 
-// removeHost keeps a server that has duties, so that a replacement can take its name.
 func removeHost(clusterMap *config.ClusterMap, host pki.Host) {
-	switch server, ok := clusterMap.Servers[host.Name]; {
-	case host.Role == pki.RoleClient:
-		clusterMap.RootHosts = slices.DeleteFunc(clusterMap.RootHosts, func(name string) bool { return name == host.Name })
-	case host.Role != pki.RoleServer || !ok:
-	case len(server.Volumes) == 0 && !slices.Contains(clusterMap.Coordinators, host.Name):
-		delete(clusterMap.Servers, host.Name)
-	default:
+	if server, ok := clusterMap.Servers[host.Name]; ok && host.Role == pki.RoleServer {
 		server.IsRevoked = true
 		clusterMap.Servers[host.Name] = server
+	} else if host.Role == pki.RoleClient {
+		clusterMap.RootHosts = slices.DeleteFunc(clusterMap.RootHosts, func(name string) bool { return name == host.Name })
 	}
 }

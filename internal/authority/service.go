@@ -11,9 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"nelmark.example/nelfs/internal/config"
@@ -80,6 +82,10 @@ func serialize[In, Out any](s *Service, handle func(*http.Request, In) (Out, err
 
 // commit signs and installs clusterMap, a changed clone of the current map.
 func (s *Service) commit(clusterMap config.ClusterMap) ([]byte, error) {
+	// A revoked server stays while it has duties, for a replacement to take over.
+	maps.DeleteFunc(clusterMap.Servers, func(name string, server config.MapServer) bool {
+		return server.IsRevoked && len(server.Volumes) == 0 && !slices.Contains(clusterMap.Coordinators, name)
+	})
 	clusterMap.Version++
 	signed, err := control.SignMap(s.issuer, clusterMap)
 	if err != nil {

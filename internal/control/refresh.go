@@ -28,12 +28,11 @@ const (
 	// maxMapWait is how long a host waits at one server for a change, and so
 	// bounds how long a stale server can hold it back.
 	maxMapWait = time.Minute
-	// PropagationDelay is how long after Publish a mount has the map, unless it is
+	// PropagationDelay is how long after a change a mount has the map, unless it is
 	// waiting at a server that it can no longer reach.
 	PropagationDelay = 2 * time.Second
 	// catchUpTimeout is what unreachable servers add to a server's start or a command.
 	catchUpTimeout = 2 * time.Second
-	publishTimeout = 10 * time.Second
 	maxRetryDelay  = 10 * time.Second
 	// warningFailureCount keeps one server's restart out of every host's log.
 	warningFailureCount = 3
@@ -41,12 +40,13 @@ const (
 
 // repeat calls step, with the count of its failures in a row, until ctx ends.
 func (f *Follower) repeat(ctx context.Context, action string, interval time.Duration, step func(context.Context, int) error) {
-	for failureCount := 0; ctx.Err() == nil; {
+	for failureCount, nextWarning := 0, warningFailureCount; ctx.Err() == nil; {
 		delay := interval
 		if err := step(ctx, failureCount); err == nil {
-			failureCount = 0
+			failureCount, nextWarning = 0, warningFailureCount
 		} else if ctx.Err() == nil {
-			if failureCount++; failureCount == warningFailureCount {
+			if failureCount++; failureCount == nextWarning {
+				nextWarning *= 2 // The cause may change, as when a server returns and refuses this host.
 				f.logger.Warn("cannot "+action+"; retrying", "error", err)
 			}
 			delay += mathrand.N(min(time.Duration(failureCount)*time.Second/2, maxRetryDelay))
@@ -132,27 +132,6 @@ func (f *Follower) CatchUp(ctx context.Context) {
 		group.Go(func() { _ = f.exchangeMaps(ctx, source, 0) })
 	}
 	group.Wait()
-}
-
-// Publish has every server install and act on the current map. The error names each server
-// that did not confirm.
-func (f *Follower) Publish(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
-	defer cancel()
-	current, client := f.GetMap(), f.NewClient()
-	// A revoked server that still has volumes stays in the map, for its replacement.
-	servers := slices.DeleteFunc(current.ListServers(), func(server config.Endpoint) bool { return current.Servers[server.Name].IsRevoked })
-	errs := make([]error, len(servers))
-	var group sync.WaitGroup
-	for index, server := range servers {
-		group.Go(func() { errs[index] = client.Call(ctx, server, routePutMap, current.Text, nil) })
-	}
-	group.Wait()
-	if errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil }); len(errs) > 0 {
-		return fmt.Errorf("the change is saved, but %d of %d servers did not confirm it; each applies it once it reaches another server:\n%w",
-			len(errs), len(servers), errors.Join(errs...))
-	}
-	return nil
 }
 
 // Renew replaces this host's key and certificate once a third of the

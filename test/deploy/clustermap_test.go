@@ -136,3 +136,31 @@ func TestRestoredAuthorityCatchesUpOrReportsDivergence(t *testing.T) {
 	require.Contains(t, store1.readFile("log"), "lacks a revocation")
 	require.Error(t, checkAdmitted(t, one.loadCredentials(pki.RoleClient), store1))
 }
+
+func TestDeadServerFailsOnlyChangesThatConcernIt(t *testing.T) {
+	t.Parallel()
+	store1 := startAuthority(t)
+	store2 := store1.enroll(pki.RoleServer, "store2")
+	store1.enroll(pki.RoleClient, "one")
+	store1.addVolume("lost", store2)
+	store2.killServer()
+	store1.addVolume("projects", store1)
+	require.Contains(t, store1.run("host", "grant-root", "one"), "will get it later")
+	store1.run("volume", "remove", "projects")
+	store1.requireFailure("did not confirm", "host", "deny-root", "one")
+	store1.run("host", "revoke", "store2")
+	store1.run("volume", "remove", "lost")
+	require.NotContains(t, store1.readFile("server/map.toml"), "store2")
+}
+
+func TestAuthorityMovesOnlyToAddressThatWorks(t *testing.T) {
+	t.Parallel()
+	store1, moved := startAuthority(t), newHost(t, "store1")
+	store1.requireFailure("check that nelfs-server runs there", "host", "set-address", "store1", moved.Address)
+	store1.killServer()
+	settings := strings.Replace(store1.readFile("server.toml"), store1.Address, moved.Address, 1)
+	require.NoError(t, os.WriteFile(store1.getPath("server.toml"), []byte(settings), 0o644))
+	store1.startServer()
+	store1.run("host", "set-address", "store1", moved.Address)
+	store1.enroll(pki.RoleClient, "one")
+}
