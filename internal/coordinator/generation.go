@@ -83,6 +83,13 @@ func (m *member) isRolledBack() bool {
 	return m.generations.Seen[m.name] > m.generations.Own
 }
 
+// countGeneration ignores a full disk, on which etcd can go on with its preallocated log.
+func (m *member) countGeneration() {
+	if !m.isRolledBack() {
+		_ = m.advanceGeneration(1)
+	}
+}
+
 // advanceGeneration adds step to the highest known generation, which declares the disk current.
 func (m *member) advanceGeneration(step uint64) error {
 	m.mu.Lock()

@@ -173,7 +173,8 @@ func (m *member) prepareStart(ctx context.Context) (options processOptions, err 
 	case (runningCount > len(coordinators)/2 || runningCount > 0 && m.hasCrashed) && m.commitBarrier(ctx) == nil && m.hasCrashed:
 		return options, m.rejoin(ctx, &options)
 	}
-	return options, m.advanceGeneration(1)
+	m.countGeneration()
+	return options, nil
 }
 
 // commitBarrier writes to etcd while this member is not running.
@@ -316,11 +317,8 @@ func (m *member) maintainMembership(ctx context.Context) error {
 		if sleep(ctx, generationInterval); ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if !m.isRolledBack() {
-			if err := errors.Join(m.advanceGeneration(1), m.startRelays()); err != nil {
-				return err
-			}
-		}
+		m.countGeneration()
+		_ = m.startRelays() // A new server's relay is tried again.
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 )
 
 // ProcessCommand is the argument with which this program is run as a member.
@@ -40,8 +39,10 @@ type processOptions struct {
 	IsForced       bool
 }
 
+// hasData counts a disk that cannot be read as having some. etcd creates its log directory atomically.
 func hasData(directory string) bool {
-	return wal.Exist(filepath.Join(directory, dataDirectoryName, "member", "wal"))
+	_, err := os.Stat(filepath.Join(directory, dataDirectoryName, "member", "wal"))
+	return !errors.Is(err, os.ErrNotExist)
 }
 
 // RunProcess runs etcd in the working directory. A byte on standard input stops

@@ -179,6 +179,29 @@ func TestCrashOfEtcdLeavesServersRunning(t *testing.T) {
 	require.Equal(t, "text", readFile(t, cluster.GetMountPath(0, 0)+"/file"))
 }
 
+func TestVolumesOutlastAllDataOfEtcd(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Servers: 2, Replicas: 2, Clients: 1})
+	writeFile(t, cluster.GetMountPath(0, 0)+"/file", "text")
+	for server := range 3 {
+		cluster.PauseNode(getServerName(server))
+	}
+	for server := range 3 {
+		cluster.KillNode(getServerName(server))
+		require.NoError(t, os.RemoveAll(filepath.Join(cluster.GetImage(server).Mountpoint, "etcd")))
+	}
+	for server := range 3 {
+		cluster.StartNode(getServerName(server))
+	}
+	for volume := range 2 {
+		waitForStatus(t, cluster, volume, volume, func(status failover.Status) bool { return strings.Contains(status.Error, "etcd has no record") })
+		require.NoError(t, cluster.ForcePrimary(volume, volume))
+	}
+	require.Equal(t, "text", readFile(t, cluster.GetMountPath(0, 0)+"/file"))
+	cluster.WaitForSync()
+	require.NotContains(t, cluster.ReadLog("client0"), "session has ended")
+}
+
 func TestProtocolsAdmitOnlyTheirRoles(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Replicas: 2, Clients: 1})

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -111,4 +112,27 @@ func TestTwoServersFailOverThroughExternalEtcd(t *testing.T) {
 	store2.killServer()
 	finish()
 	require.NoDirExists(t, store1.getPath("etcd"))
+}
+
+// The other partitions in tests hold data back in a proxy. Here packets are lost,
+// so TCP's retransmission backoff applies.
+func TestPairRecoversFromLostPackets(t *testing.T) {
+	t.Parallel()
+	manual, store1, store2, store3, ws1 := bootStudio(t, "xfs")
+	for len(manual.blocks["Serve an existing tree"]) > 0 {
+		manual.runBlock("Serve an existing tree")
+	}
+	manual.runBlock("Add servers and volumes")
+	manual.runBlock("Mirror a volume")
+	store1.run("nelfs volume wait-sync")
+	ws1.waitUntil("test -e /mnt/nelfs/assets/link")
+	for _, primary := range []*machine{store2, store3} {
+		primary.run("tc qdisc add dev eth0 root pfifo limit 0")
+		t.Log(ws1.run("time echo " + primary.name + " >>/mnt/nelfs/assets/new"))
+		time.Sleep(10 * time.Second)
+		primary.run("tc qdisc del dev eth0 root")
+		t.Log(store1.run("time nelfs volume wait-sync"))
+	}
+	require.Equal(t, "store2\nstore3", ws1.run("cat /mnt/nelfs/assets/new"))
+	store1.run("nelfs volume compare assets")
 }
