@@ -69,3 +69,23 @@ in the last batch is reported and not dropped as a torn tail.
 - **41,588 recoveries looked like enough**: a crash at every write and sync, in four modes, and again
   at every write and sync of the run that follows. Of 11 injected bugs one still passed, the missing
   flush after the snapshot, because no test appended during a snapshot. One does now.
+
+## Who starts the next flush
+
+Every waiter used to wake after every flush and take the mutex, and the next flush
+began when one of them had been scheduled. With 4,000 callers, 410 of 512 mutations
+were waiting there, so we suspected a convoy. Waiters now sleep on their own batch's
+channel, and a goroutine writes batch after batch while there are any.
+
+| `TestMutationRate`, alternating, calls/s | Before | After |
+|---|---|---|
+| 1 caller | 1,237, 1,220, 1,364 | 1,208, 1,262 |
+| 64 callers | 23,300, 28,000, 27,800 | 24,800, 25,800 |
+| 4,000 callers | 26,000, 29,500, 29,300 | 30,900, 28,900 |
+
+**That is no gain.** A trace explains it: the log was already inside a system call
+for 86% of the time. The tree's journal shares the device, so a flush takes 1 ms
+under this load and 0.28 ms alone. Commit 1391ba4 has the change, and b305168 removes it.
+
+Also without effect on a loop device: `LO_FLAGS_DIRECT_IO` (0.54 to 0.63 ms against 0.66 to 0.86
+for a write and flush, and no difference for a commit), and `O_DSYNC` in place of `fdatasync`.

@@ -97,11 +97,13 @@ func (r *Receiver) poll() {
 
 // receiveArrivedLocked waits for one message if the stream cannot be polled.
 func (r *Receiver) receiveArrivedLocked() {
-	s := r.conn.socket
-	if s != nil {
-		s.isDrained = false
+	if r.conn.socket == nil {
+		r.receiveLocked()
+		return
 	}
-	for r.receiveLocked() && s != nil {
+	r.conn.socket.isDrained = false
+	for hasReceived := true; hasReceived; {
+		hasReceived = r.receiveLocked()
 	}
 }
 
