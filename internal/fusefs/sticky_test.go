@@ -2,9 +2,11 @@ package fusefs
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -102,4 +104,20 @@ func TestProtectedSymlinks(t *testing.T) {
 	}
 	require.NoError(t, unix.Chown(m.remote+"/sticky", otherUID, -1))
 	statFile(t, m.path+"/sticky/link")
+}
+
+func TestLibraryLeavesProtectedSymlinksToKernel(t *testing.T) {
+	m, setLevel := startStickyMount(t)
+	require.NoError(t, errors.Join(unix.Symlink("own", m.remote+"/sticky/sibling"), unix.Lchown(m.remote+"/sticky/sibling", otherUID, -1)))
+	for level, expected := range map[string]fuse.Status{"0": fuse.OK, "1": statusDeclined} {
+		setLevel(level)
+		for base, path := range map[string]string{m.path: "sticky/sibling", m.path + "/sticky": "sibling"} {
+			reply := make([]byte, unix.PathMax)
+			_, err := unix.Getxattr(base, fmt.Sprintf("%s%x.0.0.0.0.%s", libraryPrefix, libraryStat, path), reply)
+			require.NoError(t, err)
+			var header libraryReplyHeader
+			copy(getBytes(&header), reply)
+			assert.Equal(t, expected, header.status, "level %s, %s", level, path)
+		}
+	}
 }
