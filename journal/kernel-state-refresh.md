@@ -51,7 +51,7 @@ Medians in µs of three alternating runs, two mounts, an ext4 image, load averag
 
 The third row is the price: the other client's lookup flushes the deferred write, so a log that is followed from another machine is written synchronously. Skipping that flush would let `FIONREAD` show a write that a crash then loses, and was rejected for that reason. Above 16 other clients nobody is told, since a log that 4,000 clients share would cost each append 4,000 recalls.
 
-P5: the writer waits 3 s for a silent client, once. Waiting for its lease would make the result exact under partitions too, at the price of stopping a writer for a minute because of an idle reader.
+P5: the writer waits 3 s for a silent client, once. Waiting for its lease would make the result exact under partitions too, at the price of stopping a writer for a minute because of an idle reader. Instead a mount refreshes everything after each new connection, paced so that 8 million open files do not hit a restarted server at once.
 
 ## Sticky directories
 

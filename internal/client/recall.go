@@ -32,8 +32,8 @@ type Refresher interface {
 	// RefreshFiles is told of files that another client has resized, and of
 	// directories that it has moved or removed.
 	RefreshFiles(files []protocol.FileID)
-	// RefreshDirectories follows each new connection, since recalls may have been lost.
-	RefreshDirectories()
+	// RefreshAll follows each new connection, since recalls may have been lost.
+	RefreshAll()
 }
 
 type noKernel struct{}
@@ -152,7 +152,7 @@ func (c *Client) completeReassertion(connection *connection, pending []<-chan st
 	connection.isReasserted = true
 	trigger(c.holds.releasesTrigger)
 	if refresher, ok := c.kernel.(Refresher); ok {
-		go refresher.RefreshDirectories()
+		go refresher.RefreshAll()
 	}
 }
 

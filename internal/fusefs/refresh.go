@@ -25,6 +25,8 @@ const (
 	// refreshTimeout bounds how long the other client's call waits for a refresh.
 	refreshTimeout      = 2 * time.Second
 	maxSizeAttemptCount = 3
+	// refreshInterval paces RefreshAll: 4,000 clients add 40,000 calls/s to a restarted server.
+	refreshInterval = 100 * time.Millisecond
 	// missedResizeTime outlasts the interval between a LOOKUP's call and its OPEN.
 	missedResizeTime = 2 * stepTimeout
 )
@@ -40,6 +42,7 @@ type refreshTable struct {
 	missedResizes sync.Map
 	// moveCount is the renames and rmdirs that hold directory locks in this kernel.
 	moveCount atomic.Int32
+	passCount atomic.Uint64 // calls of RefreshAll
 }
 
 // ownCall is a system call of the mount on itself.
@@ -89,6 +92,22 @@ func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
 			waitWithTimeout(func() { fs.refreshAttributes(open) }, refreshTimeout)
 		default: // Its FORGET spares the other client further recalls.
 			fs.device.Prune([]uint64{changed.id})
+		}
+	}
+}
+
+// RefreshAll implements client.Refresher. A later call ends an earlier one.
+func (fs *fileSystem) RefreshAll() {
+	pass := fs.nodes.refreshes.passCount.Add(1)
+	for _, directory := range fs.nodes.listNodes(func(n *node) bool { return n.watcher != nil }) {
+		fs.repairDentry(directory, func() {})
+	}
+	for _, file := range fs.nodes.listNodes(func(n *node) bool { return !n.isDirectory && len(n.handles) > 0 }) {
+		if time.Sleep(refreshInterval); fs.nodes.refreshes.passCount.Load() != pass {
+			return
+		}
+		if _, open := fs.nodes.findOpenFile(file.reference.ID); open != nil {
+			fs.refreshAttributes(open)
 		}
 	}
 }

@@ -167,13 +167,6 @@ func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) (err
 	return err
 }
 
-// RefreshDirectories implements client.Refresher.
-func (fs *fileSystem) RefreshDirectories() {
-	for _, directory := range fs.nodes.listNodes(func(n *node) bool { return n.watcher != nil }) {
-		fs.repairDentry(directory, func() {})
-	}
-}
-
 // watchOpenDirectories runs once a second. Watching each directory from its open
 // would double the round trips of a program that scans a tree.
 func (fs *fileSystem) watchOpenDirectories() {

@@ -37,12 +37,16 @@ func TestPausedReaderDelaysWriterOnlyOnce(t *testing.T) {
 	duration := time.Since(start)
 	cluster.ResumeNode("client1")
 	require.Less(t, duration, workload.CallTimeLimit)
-	workload.WaitUntil(t, workload.CallTimeLimit, "the reader's kernel has the size", func() bool {
-		return workload.MustGet(unix.IoctlGetInt(int(reader.Fd()), unix.TIOCINQ)) == writeCount // FIONREAD
+	waitForCachedSize(t, reader, writeCount)
+}
+
+func waitForCachedSize(t *testing.T, file *os.File, size int) {
+	workload.WaitUntil(t, workload.CallTimeLimit, fmt.Sprint("the kernel has the size ", size), func() bool {
+		return workload.MustGet(unix.IoctlGetInt(int(file.Fd()), unix.TIOCINQ)) == size // FIONREAD
 	})
 }
 
-func TestWorkingDirectoryFollowsRenameDuringPartition(t *testing.T) {
+func TestChangesDuringPartitionAreRefreshed(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Proxy: true})
 	first, second := cluster.GetMountPath(0, 0), cluster.GetMountPath(1, 0)
@@ -52,14 +56,18 @@ func TestWorkingDirectoryFollowsRenameDuringPartition(t *testing.T) {
 	require.NoError(t, command.Start())
 	defer func() { require.ErrorAs(t, errors.Join(command.Process.Kill(), command.Wait()), new(*exec.ExitError)) }()
 
+	writer, reader := openLog(t, first), openLog(t, second)
+
 	proxy := cluster.GetProxy(1, 0)
 	proxy.SetBlocked(true, true)
 	require.NoError(t, unix.Rename(first+"/old", first+"/new"))
-	proxy.ResetConnections() // It discards the recall.
+	workload.MustGet(writer.WriteString("grown"))
+	proxy.ResetConnections() // It discards the recalls.
 	proxy.SetBlocked(false, false)
 	workload.WaitUntil(t, workload.CallTimeLimit, "the working directory has its new name", func() bool {
 		return workload.MustGet(os.Readlink(fmt.Sprintf("/proc/%d/cwd", command.Process.Pid))) == second+"/new"
 	})
+	waitForCachedSize(t, reader, len("grown"))
 }
 
 // A mount that dies in a refresh has a thread that waits for its own answer.
