@@ -29,7 +29,12 @@ func (fs *fileSystem) call(request *protocol.Request) (*protocol.Reply, error) {
 		return fs.client.Call(request)
 	}
 	root, errno, err := fs.findRoot()
-	if errno == unix.ENOENT { // that would stand for a removed directory, and so show an empty one
+	// Without a root, stat shows a removed directory: the automounter expires no mount
+	// on which it fails. A listing fails, though, and does not come out empty.
+	if errno != 0 && request.Op == protocol.OpLookup && request.Target.Path == "" {
+		errno = unix.ENOENT
+		fs.nodes.setAttributes(fs.nodes.get(fusedev.RootID), &protocol.Attributes{Mode: unix.S_IFDIR})
+	} else if errno == unix.ENOENT && request.Target.Path == "" {
 		errno = unix.ENOTDIR
 	}
 	if root == nil {

@@ -77,7 +77,7 @@ func runIsolated() error {
 	return errors.Join(err, command.Run())
 }
 
-// fixture is a cluster with two volumes, and the files of one more mount of it.
+// fixture is a cluster, by default with two volumes, and the files of one more mount of it.
 type fixture struct {
 	t                             testing.TB
 	cluster                       *testcluster.Cluster
@@ -90,8 +90,11 @@ type fixture struct {
 
 var installHelpers sync.Once
 
-func newFixture(t testing.TB) *fixture {
-	cluster := testcluster.Start(t, testcluster.Options{Servers: 2, Clients: 1, Identity: "client"})
+func newFixture(t testing.TB) *fixture { return newFixtureWith(t, testcluster.Options{Servers: 2}) }
+
+func newFixtureWith(t testing.TB, options testcluster.Options) *fixture {
+	options.Clients, options.Identity = 1, "client"
+	cluster := testcluster.Start(t, options)
 	directory := cluster.GetDirectory() + "/workstation"
 	f := &fixture{
 		t: t, cluster: cluster, binary: testcluster.GetBinaryPath(t), directory: directory, mountpoint: directory + "/mnt", other: cluster.GetMountPath(0, 0),

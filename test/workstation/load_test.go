@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -18,6 +19,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/workstation"
+	"nelmark.example/nelfs/test/testcluster"
 )
 
 var upgradeCount = flag.Int("upgrades", 40, "the number of upgrades under load")
@@ -200,12 +204,12 @@ func TestUpgradesUnderLoad(t *testing.T) {
 
 // BenchmarkUpgradePause reports the longest fstat of a loop that runs through each upgrade.
 func BenchmarkUpgradePause(b *testing.B) {
-	for _, openCount := range []int{1, 15000} {
-		b.Run(fmt.Sprint("open-files=", openCount), func(b *testing.B) {
-			f := newFixture(b)
+	for _, c := range []struct{ volumeCount, openCount int }{{2, 1}, {2, 15000}, {60, 1}} {
+		b.Run(fmt.Sprintf("volumes=%d/open-files=%d", c.volumeCount, c.openCount), func(b *testing.B) {
+			f := newFixtureWith(b, testcluster.Options{Servers: c.volumeCount, Disk: "directory"})
 			f.mount("nelfs:/")
 			var file *os.File
-			for index := range openCount {
+			for index := range c.openCount {
 				file = f.open(fmt.Sprint(f.mountpoint, "/vol0/", index), unix.O_RDONLY|unix.O_CREAT)
 			}
 			var pauses []time.Duration
@@ -216,7 +220,8 @@ func BenchmarkUpgradePause(b *testing.B) {
 					longest = max(longest, time.Since(start))
 					return err
 				})
-				f.upgrade()
+				// Not through a child, whose exec would close every file.
+				require.NoError(b, workstation.Upgrade(f.binary, []string{f.mountpoint}, 0, io.Discard))
 				time.Sleep(200 * time.Millisecond)
 				stop()
 				pauses = append(pauses, longest)

@@ -136,7 +136,7 @@ func TestUnusableSubdirectoryIsRefused(t *testing.T) {
 			require.Contains(t, output, message)
 			continue
 		}
-		require.ErrorIs(t, unix.Stat(f.mountpoint+"/file", new(unix.Stat_t)), unix.ENOTDIR)
+		require.ErrorIs(t, unix.Stat(f.mountpoint+"/file", new(unix.Stat_t)), expected)
 		f.waitUntil("the refusal is logged", func() bool { return strings.Contains(f.readLog(), message) })
 		f.run("umount", f.mountpoint)
 	}
@@ -148,7 +148,9 @@ func TestSubdirectoryAppearsAndGoesAfterItsMount(t *testing.T) {
 	f.mount("nelfs:/vol0/late")
 	f.cluster.StartNode("server0")
 	var status unix.Stat_t
-	require.ErrorIs(t, unix.Stat(f.mountpoint, &status), unix.ENOTDIR)
+	require.NoError(t, unix.Stat(f.mountpoint, &status))
+	_, err := os.ReadDir(f.mountpoint)
+	require.ErrorIs(t, err, unix.ENOTDIR)
 	require.NoError(t, os.Mkdir(f.other+"/late", 0o755))
 	require.NoError(t, unix.Access(f.mountpoint, unix.X_OK))
 	require.NoError(t, os.Remove(f.other+"/late"))

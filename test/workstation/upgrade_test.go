@@ -18,6 +18,7 @@ import (
 
 	"nelmark.example/nelfs/internal/fusefs"
 	"nelmark.example/nelfs/internal/workstation"
+	"nelmark.example/nelfs/test/testcluster"
 )
 
 func (f *fixture) mapFile(file *os.File) []byte {
@@ -165,6 +166,24 @@ func TestUpgradeDuringAnOutage(t *testing.T) {
 	require.Contains(t, []string{"", "once"}, f.readFile(f.mountpoint+"/vol0/file"))
 	_, err := file.WriteString("after a gap")
 	require.ErrorIs(t, err, unix.EIO)
+}
+
+func TestUpgradesAcrossAFailover(t *testing.T) {
+	f := newFixtureWith(t, testcluster.Options{Servers: 3, Replicas: 2})
+	f.cluster.WaitForSync()
+	f.mount("nelfs:/vol0")
+	f.lockFile(f.mountpoint, "locked")
+	stopLoad := f.startLoad(renameFiles(f.mountpoint), appendRecords(f.open(f.mountpoint+"/log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND), "0", 2))
+	f.upgrade()
+	f.cluster.KillNode(fmt.Sprint("server", f.cluster.GetPrimary(0)))
+	f.upgrade()
+	f.upgrade()
+	var expected strings.Builder
+	for round := range stopLoad()[1] {
+		fmt.Fprintln(&expected, "0", round)
+	}
+	require.Equal(t, expected.String(), f.readFile(f.other+"/log"))
+	require.True(t, f.isLocked("locked"))
 }
 
 const faultySuccessorCommand = "faulty-successor"
