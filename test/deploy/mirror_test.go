@@ -42,7 +42,7 @@ func startAppender(t *testing.T, authority *host) (finish func()) {
 	const script = `until mountpoint -q "$1/mnt/projects"; do sleep 0.05; done
 		exec 3>>"$1/mnt/projects/lines"; echo; count=0
 		until [ -e "$1/stop" ]; do echo $((count += 1)) >&3; sleep 0.002; done
-		echo $((count += 1)) >&3; seq $count | cmp - "$1/mnt/projects/lines"`
+		echo $((count += 1)) >&3; seq $count | diff -a - "$1/mnt/projects/lines" >"$1/diff" || { cat -v "$1/diff" | cut -c1-200 | head -20 >&2; exit 1; }`
 	appender := exec.CommandContext(t.Context(), "sh", "-ec", script, "sh", workstation.directory)
 	appender.Stderr = t.Output()
 	output, err := appender.StdoutPipe()
