@@ -63,7 +63,7 @@ func (t *task) run() {
 		call.BeforeClientWait = beforeClientWait
 		if c.execute(call); call.Request.Op.IsMutation() {
 			t.releaseToken()
-			call.InvalidatePages()
+			c.volume.InvalidatePages(call)
 		}
 		c.signer.signReply(&call.Reply)
 		c.enqueueResult(call)

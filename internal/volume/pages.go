@@ -34,7 +34,7 @@ func (v *Volume) takePages(call *Call) (keylock.Request, error) {
 	if owner := v.pageOwners.get(file); !call.mayWaitFor(file, protocol.HoldPages) && owner != 0 && owner != call.Session.ID {
 		call.BeforeClientWait()
 	}
-	v.waitForUnknownPages(call)
+	v.waitForUnknownPages(call, file)
 	lock := makePagesLock(file)
 	v.keys.Lock(lock)
 	err := v.evictPageOwner(call, file, deadline)
@@ -46,11 +46,11 @@ func (v *Volume) takePages(call *Call) (keylock.Request, error) {
 
 // waitForUnknownPages delays a change to a file that predates this start, while
 // a client that caches pages may not have noticed the restart.
-func (v *Volume) waitForUnknownPages(call *Call) {
+func (v *Volume) waitForUnknownPages(call *Call, id protocol.FileID) {
 	if !v.holds.MayHaveUnknownPages() {
 		return
 	}
-	file, err := v.openBase(&call.Request.Target, unix.O_PATH)
+	file, err := v.tree.OpenFile(id, unix.O_PATH)
 	if err != nil {
 		return // the call reports it
 	}
@@ -88,7 +88,7 @@ func (c *Call) writeBackPages(file protocol.FileID) {
 
 // InvalidatePages makes other clients drop the pages that they read while the
 // finished mutation was running. It runs without locks, which those reads need.
-func (c *Call) InvalidatePages() {
+func (v *Volume) InvalidatePages(c *Call) {
 	request, reply := c.Request, &c.Reply
 	if !changesData(request) || reply.Errno != 0 || reply.Status != protocol.StatusExecuted {
 		return
@@ -96,6 +96,10 @@ func (c *Call) InvalidatePages() {
 	file := request.Target.Base.ID
 	if len(reply.Entries) > 0 {
 		file = reply.GetLastEntry().Node.ID
+	}
+	// For a retransmission, or a truncation by path. A writeback is itself part of what this waits for.
+	if request.Flags&protocol.FlagPageCache == 0 {
+		v.waitForUnknownPages(c, file)
 	}
 	c.Account.InvalidatePages(file)
 }

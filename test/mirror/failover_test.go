@@ -97,6 +97,7 @@ func shuffleFaults(faults []fault) []fault {
 
 func (p *pair) runFaults(faults []fault, r *report) {
 	held := p.acquireState()
+	held.verify()
 	load := workload.StartLoad(p.t, p.getMountPaths())
 	probe := p.startCounterProbe()
 	for _, f := range faults {

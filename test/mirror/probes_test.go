@@ -90,11 +90,13 @@ func (c *counterProbe) stop() {
 const listedFileCount = 300
 
 // heldState is what programs keep across failovers: locks of each family, an
-// unlinked file and a directory stream.
+// unlinked file, a shared mapping with a dirty page, and a directory stream.
 type heldState struct {
 	*pair
-	locked   [3]*os.File // on client 0
-	unlinked *workload.UnlinkedFile
+	locked     [3]*os.File // on client 0
+	unlinked   *workload.UnlinkedFile
+	mapping    []byte // on client 2
+	storeCount uint64
 
 	directory *os.File
 	listed    map[string]bool
@@ -122,6 +124,11 @@ func (p *pair) acquireState() *heldState {
 		require.NoError(p.t, lock(h.locked[family].Fd()))
 	}
 	h.unlinked = workload.CreateUnlinkedFile(p.getPath(0, ""), p.getPath(1, ""), "unlinked")
+
+	mapped := workload.MustGet(os.Create(p.getPath(2, "mapped")))
+	defer mapped.Close()
+	require.NoError(p.t, mapped.Truncate(8))
+	h.mapping = workload.MustGet(unix.Mmap(int(mapped.Fd()), 0, 8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
 
 	path := p.getPath(2, "listed")
 	require.NoError(p.t, os.Mkdir(path, 0o755))
@@ -165,7 +172,33 @@ func (h *heldState) advanceListing() (hasMore bool) {
 	return len(names) > 0
 }
 
+// copyInKernel takes its page faults in system calls. One in Go code would hold
+// up a garbage collection, and with it the proxies that the fault needs.
+func copyInKernel(destination, source []byte) {
+	var pipe [2]int
+	workload.MustSucceed(unix.Pipe2(pipe[:], unix.O_CLOEXEC))
+	defer unix.Close(pipe[0])
+	defer unix.Close(pipe[1])
+	workload.MustGet(unix.Write(pipe[1], source))
+	workload.MustGet(unix.Read(pipe[0], destination))
+}
+
+// verifyMapping finds the last store on another client, sees a write from there, and stores again.
+func (h *heldState) verifyMapping() {
+	other := workload.MustGet(os.OpenFile(h.getPath(1, "mapped"), os.O_RDWR, 0))
+	defer other.Close()
+	value := make([]byte, 8)
+	workload.MustGet(other.ReadAt(value, 0))
+	require.Equal(h.t, h.storeCount, binary.BigEndian.Uint64(value), "a store to the mapping was lost")
+	workload.MustGet(other.WriteAt([]byte("replaced"), 0))
+	copyInKernel(value, h.mapping)
+	require.Equal(h.t, "replaced", string(value), "the mapping is stale")
+	h.storeCount++
+	copyInKernel(h.mapping, binary.BigEndian.AppendUint64(nil, h.storeCount))
+}
+
 func (h *heldState) verify() {
+	h.verifyMapping()
 	for family, lock := range lockFunctions {
 		other := h.openLockFile(1, family)
 		require.ErrorIs(h.t, lock(other.Fd()), unix.EAGAIN, "lock %d was lost", family)
@@ -183,6 +216,7 @@ func (h *heldState) release() {
 	}
 	require.Len(h.t, h.listed, listedFileCount, "the directory stream missed names")
 	require.NoError(h.t, h.directory.Close())
+	require.NoError(h.t, unix.Munmap(h.mapping))
 	require.NoError(h.t, unix.Close(h.unlinked.Descriptor))
 	for family, lock := range lockFunctions {
 		require.NoError(h.t, h.locked[family].Close())
