@@ -28,6 +28,8 @@ A lease from etcd would stop a healthy pair whenever etcd is down. The standby i
 
 An extended attribute on each file would give the ID of a kernel inode in order with the tree, but not the reverse, and would cost a system call per lookup and per listed entry. The aliases that redo already needed were extended instead: recent changes in memory and in the checkpoint, older ones in bbolt. Moving them there is optional, so a full disk only costs memory. Pebble has checksums, which bbolt lacks, but treats ENOSPC as fatal.
 
+An ID without an alias is taken as a kernel handle. With both replicas on one file system, the primary's IDs therefore opened the primary's own inodes: the catch-up hard-linked its files and moved its directories, and the old primary's recovery then cut acknowledged appends off the new one's file. Every crash test had given each replica its own disk; a test of `volume move` found it. Each replica now XORs a salt into the generations that it reads from its kernel.
+
 ## Catching up
 
 | Option | Verdict |
@@ -42,3 +44,5 @@ The ctime rule uses each machine's own clock at one shared moment, so skew does 
 Changes are taken every few seconds during the scan, since temporary names would otherwise pile up for days. Tasks carry IDs and never data, so an old read cannot overwrite a newer one from a later round. A write beyond the end marks the range from the old end on: an old disk may have other bytes where the primary has a hole.
 
 Wrong guesses found by the first tests: a queue that popped nil, because `slices.Delete` clears the element before the other operand is read; and position 0 as "not attached", which a volume without records really has.
+
+Found by later tests: a failed `RENAME_WHITEOUT` changes the directory's mtime on ext4; XFS lists each ACL under two names, and removing one removes both; a new directory could be read between its mkdir and the setting of its mtime; a promoted standby counted the old primary's page leases from its own start; and sessions expired while a primary without a lease could hear nobody.

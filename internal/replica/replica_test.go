@@ -132,6 +132,25 @@ func TestIncompleteCopyCannotServe(t *testing.T) {
 	p.requireIdentical()
 }
 
+// The primary's file IDs must not lead the standby to the primary's own inodes.
+func TestReplicasOnOneFileSystemShareNoFile(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, "ext4")
+	options := &p.disks[1].Options
+	options.ExportDirectory, options.StateDirectory = p.disks[0].Image.Mountpoint+"/export2", p.disks[0].Image.Mountpoint+"/state2"
+	require.NoError(t, errors.Join(os.Mkdir(options.ExportDirectory, 0o700), os.Mkdir(p.disks[0].GetPath("directory"), 0o700),
+		os.WriteFile(p.disks[0].GetPath("directory/file"), nil, 0o600)))
+	p.startStandby(0)
+	p.waitUntilInSync()
+	for _, name := range []string{"directory", "directory/file"} {
+		original, err := os.Stat(p.disks[0].GetPath(name))
+		copied, copyErr := os.Stat(p.disks[1].GetPath(name))
+		require.NoError(t, errors.Join(err, copyErr))
+		require.False(t, os.SameFile(original, copied))
+	}
+	p.requireIdentical()
+}
+
 func TestCopyLeavesForeignFilesAlone(t *testing.T) {
 	t.Parallel()
 	p := newPair(t, "ext4")

@@ -3,7 +3,9 @@
 // A file ID is the inode number and generation, so it converts to and from the
 // kernel's file handle with no index, except for the files in Aliases. On XFS
 // the upper half of Generation comes from the birth time: XFS counts generations
-// up, so after a power loss it issues those of the lost files again.
+// up, so after a power loss it issues those of the lost files again. The lower half
+// is XORed with a salt, so that another replica's ID never names an inode here, even
+// if both trees are on one file system.
 package tree
 
 import (
@@ -29,6 +31,7 @@ type Tree struct {
 	Root           protocol.FileID
 	Aliases        Aliases
 	rootKernelID   protocol.FileID
+	salt           uint32
 	mountID        int
 	rootFD         int
 	fileSystemType int64
@@ -67,13 +70,16 @@ func (t *Tree) identifyRoot() (err error) {
 	return nil
 }
 
-// ResolveRoot sets Root from the aliases. No other call may be running.
-func (t *Tree) ResolveRoot() { t.Root = t.Aliases.getID(t.rootKernelID) }
+// SetSalt changes every kernel ID, and sets Root from the aliases. No other call may be running.
+func (t *Tree) SetSalt(salt uint32) {
+	t.rootKernelID.Generation ^= uint64(t.salt ^ salt)
+	t.salt, t.Root = salt, t.Aliases.getID(t.rootKernelID)
+}
 
 // AssignRoot gives the export directory the ID that another replica's has. No other call may be running.
 func (t *Tree) AssignRoot(id protocol.FileID) {
 	t.Aliases.Bind(Alias{id, t.rootKernelID})
-	t.ResolveRoot()
+	t.Root = id
 }
 
 // GetFileSystemType returns the magic number from statfs.
@@ -97,7 +103,7 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 	}
 	file := &File{ID: id, KernelID: kernelID}
 	id = kernelID
-	order, generation := binary.NativeEndian, uint32(id.Generation)
+	order, generation := binary.NativeEndian, uint32(id.Generation)^t.salt
 	handleType, handle := int32(handleInode32), make([]byte, 0, 12)
 	switch t.fileSystemType {
 	case unix.XFS_SUPER_MAGIC:
@@ -199,7 +205,7 @@ func (t *Tree) readKernelID(fd int, path string) (id protocol.FileID, mountID in
 		return id, mountID, err
 	}
 	birth, err := t.readBirth(fd, path)
-	id.Generation |= birth << 32
+	id.Generation ^= birth<<32 | uint64(t.salt)
 	return id, mountID, err
 }
 

@@ -168,6 +168,6 @@ func (v *Volume) restoreSnapshot(data []byte) error {
 	if err := v.tree.Aliases.Restore(state.aliases, v.getAliasIndexPath()); err != nil {
 		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
 	}
-	v.tree.ResolveRoot()
+	v.tree.SetSalt(uint32(v.replicaID))
 	return nil
 }

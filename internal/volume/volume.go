@@ -128,6 +128,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 }
 
 func (v *Volume) openOrphans() (err error) {
+	v.tree.SetSalt(uint32(v.replicaID)) // a checkpoint replaces both
 	if v.orphans, err = orphan.OpenDirectory(filepath.Join(v.options.StateDirectory, orphanDirectoryName)); err == nil {
 		v.reaper = orphan.NewReaper(v.orphans, &v.keys, v.freeOrphan)
 		v.holds = v.reaper.Holds
