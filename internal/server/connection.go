@@ -160,6 +160,7 @@ func (c *connection) newReceiver() *rpc.Receiver {
 
 // enqueueReply waits while another replica could be taking over.
 func (c *connection) enqueueReply(reply *protocol.Reply) {
+	c.volume.CheckDisk(reply.Errno)
 	if c.volume.WaitForLease() == nil {
 		c.enqueueFrame(reply)
 	}
