@@ -12,7 +12,7 @@ DIST ?= dist
 export PATH := $(PATH):/usr/sbin:/sbin
 
 .PHONY: build package demo prepare-test test test-crash test-deploy-scale test-differential test-failover test-history test-injected-bugs test-io-uring test-power-loss \
-	test-revocation test-scale test-soak simulate fuzz lint
+	test-revocation test-scale test-soak test-upgrade simulate fuzz lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./test/history/nelfs-history
@@ -59,7 +59,7 @@ test-history: prepare-test
 # Switches FUSE over io_uring on for the whole machine while it runs.
 test-io-uring: prepare-test
 	scripts/with-io-uring go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/fusefs \
-		./test/conformance ./test/differential ./test/fault ./test/permission ./test/preload ./test/programs
+		./test/conformance ./test/differential ./test/fault ./test/permission ./test/preload ./test/programs ./test/workstation
 
 test-power-loss: prepare-test
 	$(LONG_TEST) ./test/fault -run TestPowerLoss -power-losses=125 -power-loss-clusters=4
@@ -78,6 +78,9 @@ test-scale: prepare-test
 
 test-soak: prepare-test
 	$(LONG_TEST) ./test/scale -run TestSoak -full -rate=1000 -soak=1h
+
+test-upgrade: prepare-test
+	$(LONG_TEST) ./test/workstation -run TestUpgradesUnderLoad -upgrades 1000
 
 simulate: prepare-test
 	go test ./test/simulation -count=1 -timeout=0 -run TestSeeds -v -seeds $(SEEDS)

@@ -34,3 +34,10 @@ The price is that enrollment, renewal and changes stop while the authority is do
 - A change returned once each server had stored the map. `volume remove` could then return before the tree was closed, and NFS might be the next writer. It now waits until each server has acted.
 - Running the restore procedure found that a mount kept a file's old authenticator after `accept-rollback`, and gave ESTALE for that file from then on.
 - Running the mirroring procedure found that a standby on XFS was accepted for a primary on ext4, and never caught up. `volume add` now compares the types first.
+- Any server that did not confirm a change made the command fail. With 60 servers one is always down, so only those that the change concerns count now.
+
+## Measurements
+
+[docs/deployment.md](../docs/deployment.md) has the last run. An earlier one, at a load average near 60, had 39 s for the 4,000 joins, and 4.6 s (slowest 8.4 s) for a revocation while all 4,000 followers ran. That figure is mostly the followers' own handshakes and 16,000 flushes on the one machine; it has not been measured on separate ones.
+
+The tests' hosts have no systemd, NFS or LVM, so the procedures were also run once in an emulated Debian 12 with Linux 6.1 and all three. These worked: both units, a reload and a package upgrade under an open descriptor, SIGKILL of each service, a reboot with an fstab mount, kernel NFS to nelfs and back, an LVM snapshot and its merge, the refusal before `accept-rollback`, and a purge.
