@@ -11,6 +11,8 @@ Figures come from 16 cores of an AMD EPYC virtual machine that other work kept a
 | Either | etcd exits on a failed flush, and panics when the leader knows of more entries than its log has. That would stop the server's unmirrored volumes too. |
 | **A child process with Unix sockets** (chosen) | A peer URL is a socket name relative to the working directory. On its owner etcd listens there, and on other servers a relay does. All traffic crosses our port, told apart by ALPN. |
 
+Linking etcd costs every command its package initialization: the binary grew from 17 to 43 MB, and `nelfs --help` from 14 to 40 ms of CPU time (other features grew meanwhile too). A second binary would avoid that; one file to install was worth more.
+
 The child ignores SIGTERM, because systemd signals the whole unit and the server needs its member to hand over volumes. It ends when its standard input does.
 
 etcd's client balances over endpoints, and waits out its timeout on a paused member or on a proposal that was forwarded to a dead leader. So there is one client per member, and a request is duplicated to the next every 150 ms. Reads and compare-and-swaps tolerate that. Earlier attempts keep running, because on a slow disk they are the ones that finish.
@@ -36,6 +38,8 @@ The first plan had the old primary name its successor in the record. If the stan
 
 A missing record could mean a new volume or a lost etcd. Taking it for the first would let a stale first server take over, so each replica keeps a marker file.
 
+Shutting down the primary's file system under a running server showed a gap: calls got the tree's EIO, and the volume stopped only at its next flush, which reads never cause. Such a reply now first syncs the state directory, and a failure stops the volume instead.
+
 ## Finding the primary
 
 Pinging every second and trying the other server after a second of silence would cost 4,000 pings a second per volume, and would need a rule for slow primaries. Instead a request waits at the standby, which answers when it takes over. That costs an idle connection, and TCP keepalives every 2 s.
@@ -50,6 +54,8 @@ At first the answer only closed the old connection, and the client dialed both s
 The switch column includes the start of the command. At a load average of 65 the same code took 2.4 to 4.2 s. The new primary served 0.4 to 0.5 s after the request, and the rest is CPU time: 2.2 ms per session in the one client process, 1.2 ms on the old primary for the new watch, and 0.75 ms on the new one. Only the last is on the critical path of real machines.
 
 That benchmark also found a crash: a cancelled request closed a named result that `return` had already cleared.
+
+With real packet loss in one direction, between network namespaces, the takeover took 1.95 s, and the pair was in sync 1.3 s after a 12 s partition ended.
 
 ## Testing the rules
 

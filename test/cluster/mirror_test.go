@@ -72,13 +72,16 @@ func findEtcdProcesses(t *testing.T, directory string) (pids []int) {
 func TestUnmirroredClusterGainsStandbys(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Servers: 3, Clients: 1, Disk: "directory"})
-	writeFile(t, cluster.GetMountPath(0, 0)+"/file", "unmirrored")
+	require.NoError(t, os.Mkdir(cluster.GetMountPath(0, 0)+"/directory", 0o755))
+	writeFile(t, cluster.GetMountPath(0, 0)+"/directory/file", "unmirrored")
 	require.Empty(t, findEtcdProcesses(t, cluster.GetDirectory()))
 	require.ErrorContains(t, cluster.SwitchPrimary(0), "not mirrored")
 	cluster.Down()
 	requireNelfs(t, "cluster", "up", "--dir", cluster.GetDirectory(), "--replicas", "2")
+	require.Equal(t, "unmirrored", readFile(t, cluster.GetExportPath(0)+"/directory/file"), "both replicas are on one file system")
+	require.NoError(t, cluster.VerifyReplicas(0))
 	cluster.KillNode("server0")
-	require.Equal(t, "unmirrored", readFile(t, cluster.GetMountPath(0, 0)+"/file"))
+	require.Equal(t, "unmirrored", readFile(t, cluster.GetMountPath(0, 0)+"/directory/file"))
 }
 
 func TestIdleClientFollowsAPausedPrimary(t *testing.T) {
@@ -177,6 +180,29 @@ func TestCrashOfEtcdLeavesServersRunning(t *testing.T) {
 	writeFile(t, cluster.GetMountPath(0, 0)+"/file", "text")
 	require.Eventually(t, func() bool { return cluster.SwitchPrimary(0) == nil }, time.Minute, 100*time.Millisecond)
 	require.Equal(t, "text", readFile(t, cluster.GetMountPath(0, 0)+"/file"))
+}
+
+func TestFailedDiskIsHandedOver(t *testing.T) {
+	t.Parallel()
+	for _, fileSystem := range []string{"ext4", "xfs"} {
+		t.Run(fileSystem, func(t *testing.T) { checkFailedDisk(t, fileSystem) })
+	}
+}
+
+func checkFailedDisk(t *testing.T, fileSystem string) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Replicas: 2, Clients: 1, FileSystem: fileSystem})
+	writeFile(t, cluster.GetMountPath(0, 0)+"/before", "text")
+	require.NoError(t, cluster.GetImage(0).ShutDown()) // The server keeps running.
+	require.Equal(t, "text", readFile(t, cluster.GetMountPath(0, 0)+"/before"))
+	for volume := range 3 {
+		writeFile(t, cluster.GetMountPath(0, volume)+"/after", "text")
+	}
+	waitForStatus(t, cluster, 0, 0, func(status failover.Status) bool { return status.Role == failover.RoleFailed })
+	cluster.StopNode("server0")
+	cluster.EraseDisk("server0")
+	cluster.StartNode("server0")
+	cluster.WaitForSync()
 }
 
 func TestVolumesOutlastAllDataOfEtcd(t *testing.T) {
