@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxHandshakeWait is half of a client's connection timeout, so an admitted
-// handshake has time to finish. Without that limit, the oldest one in a long
-// queue is always about to be abandoned (journal/connection-storm.md).
-var maxHandshakeWait = 6 * time.Second
+// maxHandshakeWait leaves an admitted handshake 1.5 s of a client's connection
+// timeout. Without a limit, the oldest one in a long queue is always about to be
+// abandoned; with a low one, refusals take the CPU (journal/connection-storm.md).
+var maxHandshakeWait = 10500 * time.Millisecond
 
 // handshakeTokens leaves half of the process's CPUs to established connections.
 var handshakeTokens = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
@@ -31,9 +31,10 @@ func AdmitHandshake(hello *tls.ClientHelloInfo) error {
 	if s == nil {
 		return nil
 	}
+	const minWaitDivisor = 10 // one that waited through a pause still gets a turn
 	select {
 	case handshakeTokens <- struct{}{}:
-	case <-time.After(maxHandshakeWait):
+	case <-time.After(max(maxHandshakeWait-s.readInputAge(), maxHandshakeWait/minWaitDivisor)):
 		return fmt.Errorf("the server is overloaded: a handshake waited %v for CPU time; its client will retry", maxHandshakeWait)
 	}
 	s.beforeWrite = sync.OnceFunc(func() { <-handshakeTokens })
@@ -42,6 +43,16 @@ func AdmitHandshake(hello *tls.ClientHelloInfo) error {
 		return errPeerClosed
 	}
 	return nil
+}
+
+// readInputAge returns the time since data last arrived, in the accept queue too, or zero.
+func (s *socket) readInputAge() (age time.Duration) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			age = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return age
 }
 
 func (s *socket) hasPeerClosed() bool {
