@@ -55,6 +55,6 @@ The results are in `docs/local-disk-differences.md`.
 
 - pjdfstest first counted 8,798 cases, against 8,827 on ext4: it checks the ctime after a rename only on file systems that it knows by name.
 - fsx and fsstress call `sync` and drop the machine's caches. Both were changed to leave other file systems alone, and xfstests ran in its own mount and PID namespaces.
-- generic/344 and 346 first timed out, with no error in their output so far, and were nearly written off as slow. With a longer limit they showed lost writes; after the fix both pass, in 490 s. The six tests that still have no result deserve a run on an idle machine.
+- generic/344 and 346 first timed out, with no error in their output so far, and were nearly written off as slow. With a longer limit they showed lost writes; after the fix both pass, in 490 s. generic/069, 074 and 551 were slow and not hung: their counts in `/proc/PID/io` kept rising, at 1,100 to 2,100 calls/s for each process with a load average above 100. 069 makes six million 4-byte calls and passed in 3,723 s, and 551 in 2,875 s. 074 was stopped after 15 of the 50 files of its third part, and passed in 383 s with one loop in place of ten.
 - After an fsstress run of 1,500 operations per process, both mounts and the export had equal names, attributes and checksums. The run of 2,500 left 37 GB of sparse files, and its comparison was abandoned.
 - The counts combine runs on several commits of one morning, all with redo except the time limits of 069 and 127. Only generic/344, 346, 020, 486 and 732, the 75,121 random calls, and a run on XFS (pjdfstest, 12,000 fsx operations and 4,000 of fsstress) ran after the fix for the lost write.

@@ -26,6 +26,12 @@ Only the last was built. NOTIFY_STORE can only raise a size, and can undo a conc
 
 A client that has only looked the file up evicts it, which returns its reference and ends the recalls. An append that lost a race is told the real offset by the server, and raises the size before it returns. Its own offset stays wrong: the kernel chose it before the request.
 
+## A `stat` during this mount's own truncation
+
+The history checker, on separate machines, saw a `stat` with a size from before another client's write. On Linux 7.3, a `stat` that overlaps the same kernel's `ftruncate` or `fallocate` shows the cached size with the reply's other fields. With no refresh and a round trip of 4 ms, 15 and 32 of 60 such calls were stale; none was beside a write, `copy_file_range`, `O_TRUNC`, `fchmod` or `link`, and no `SEEK_END` was. That fits `FUSE_I_SIZE_UNSTABLE`, though 6.12's source has no such replacement and 7.3's was not at hand.
+
+Making the `stat` wait for a truncation in progress is not enough: the kernel sets the flag before it sends the request, so one can begin after the mount's check. The mount instead tracks the size that the kernel is known to have, and if a reply differs, repeats the hidden lookup until the kernel has taken it. Own writes keep that size known, so `write` and `fstat` cost nothing more. The check is skipped while a write is in progress, which leaves the instant between that write's end and the reply.
+
 ## Options for directories
 
 A recall for every cached directory would put a hold on each component of each path. Checking a leading `..` with the server would add a round trip to every `../include/x.h`, and cannot help `getcwd`. But `chdir` and `fchdir` always send ACCESS, so the mount does know the working directories. It takes a reference on them and their ancestors with `locate`, which also returns the path and so closes the race with a rename.

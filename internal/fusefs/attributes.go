@@ -64,10 +64,18 @@ func (u *upcall) getAttributes(isForSeek bool) (*protocol.Entry, fuse.Status) {
 	}
 }
 
+func (u *upcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fuse.Status) {
+	entry, status := u.getAttributes(isForSeek)
+	if status.Ok() && !isForSeek && entry.Attributes.GetType() == unix.S_IFREG {
+		u.confirmSize(entry.Attributes.Size)
+	}
+	return entry, status
+}
+
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
-	entry, status := u.getAttributes(in.Flags()&fuse.FUSE_GETATTR_FH != 0)
+	entry, status := u.getAttributesForStat(in.Flags()&fuse.FUSE_GETATTR_FH != 0)
 	if status.Ok() {
 		out.Attr = convertAttributes(entry)
 	}
@@ -77,7 +85,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 func (fs *fileSystem) Statx(_ <-chan struct{}, in *fuse.StatxIn, out *fuse.StatxOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
-	entry, status := u.getAttributes(false)
+	entry, status := u.getAttributesForStat(false)
 	if status.Ok() {
 		out.Statx = convertStatx(entry)
 	}

@@ -31,6 +31,7 @@ type node struct {
 	watcher      *protocol.Credentials // a watched directory's latest user
 	attributes   protocol.Attributes
 	name         entryName // the last one that the kernel was given
+	kernelSize   knownSize // the kernel's i_size; see confirmSize
 	handles      map[*handle]struct{}
 	pages        *pageCache // nil until it is used
 	changedAt    uint64     // nodeTable.clock when name, or the attributes of a non-directory, last changed
@@ -89,6 +90,7 @@ func (t *nodeTable) register(name entryName, reply *protocol.Reply, clock uint64
 	if found == nil || isAlias || found.reference != entry.Node { // A restored volume has new authenticators.
 		t.lastID++
 		found = &node{id: t.lastID, reference: entry.Node, isDirectory: entry.Attributes.IsDirectory()}
+		found.kernelSize = knownSize{entry.Attributes.Size, true}
 		t.byID[found.id] = found
 		if !isAlias {
 			t.byFile[entry.Node.ID] = found
@@ -200,15 +202,26 @@ func (t *nodeTable) setAttributesLocked(changed *node, attributes *protocol.Attr
 	if !changed.isDirectory && changed.attributes != *attributes {
 		t.markChangedLocked(changed)
 	}
-	changed.attributes = *attributes
+	if changed.attributes = *attributes; changed.kernelSize.size != attributes.Size { // The kernel may discard it.
+		changed.kernelSize = knownSize{}
+	}
 }
 
-// recordResize notes a reply from which the kernel may derive a new size.
-func (t *nodeTable) recordResize(resized *node) {
+// recordResize notes a reply from which the kernel may derive a new size. writeEnd
+// is where a write ended. Zero means that the size is unknown.
+func (t *nodeTable) recordResize(resized *node, writeEnd uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.markChangedLocked(resized)
 	resized.attributes = protocol.Attributes{}
+	resized.kernelSize = knownSize{max(resized.kernelSize.size, writeEnd), resized.kernelSize.isKnown && writeEnd != 0}
+}
+
+// recordEmptying notes an open with O_TRUNC, for which the kernel holds the inode's lock.
+func (t *nodeTable) recordEmptying(emptied *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	emptied.kernelSize = knownSize{0, true}
 }
 
 func (t *nodeTable) markChangedLocked(changed *node) {

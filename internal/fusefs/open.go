@@ -42,7 +42,10 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	}
 	reply, status := u.send(newOpenRequest("", in.Flags))
 	if in.Flags&unix.O_TRUNC != 0 {
-		fs.nodes.recordResize(u.node)
+		fs.nodes.recordResize(u.node, 0)
+	}
+	if status.Ok() && in.Flags&unix.O_TRUNC != 0 {
+		fs.nodes.recordEmptying(u.node)
 	}
 	if status.Ok() {
 		*out = fuse.OpenOut{Fh: fs.addHandle(u.node, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}

@@ -25,6 +25,10 @@ const (
 	// refreshTimeout bounds how long the other client's call waits for a refresh.
 	refreshTimeout      = 2 * time.Second
 	maxSizeAttemptCount = 3
+	firstSizeBackoff    = 250 * time.Microsecond
+	// These outlast a truncation that waits for a silent client.
+	maxConfirmAttemptCount = 15
+	confirmTimeout         = 10 * time.Second
 	// refreshInterval paces RefreshAll: 4,000 clients add 40,000 calls/s to a restarted server.
 	refreshInterval = 100 * time.Millisecond
 	// missedResizeTime outlasts the interval between a LOOKUP's call and its OPEN.
@@ -45,10 +49,22 @@ type refreshTable struct {
 	passCount atomic.Uint64 // calls of RefreshAll
 }
 
+// refreshSource is a file to refresh, and a user who has access to it.
+type refreshSource struct {
+	node *node
+	user protocol.Credentials
+}
+
+// knownSize is a size, or nothing.
+type knownSize struct {
+	size    uint64
+	isKnown bool
+}
+
 // ownCall is a system call of the mount on itself.
 type ownCall struct {
 	// source is the file that the next lookup of the hidden name finds.
-	source atomic.Pointer[handle]
+	source atomic.Pointer[refreshSource]
 	size   atomic.Uint64 // what that lookup gave the kernel
 }
 
@@ -140,27 +156,55 @@ func (fs *fileSystem) forgetMissedResizes() {
 	}
 }
 
-// refreshAttributes gives the kernel an open file's current attributes. The file
-// may have no name that its opener can reach, hence the hidden one.
+// refreshAttributes gives the kernel an open file's current attributes.
 func (fs *fileSystem) refreshAttributes(open *handle) {
+	fs.refreshNode(&refreshSource{open.node, open.getOpener()}, maxSizeAttemptCount)
+}
+
+// confirmSize precedes the reply to a stat. During its own truncation or allocation,
+// Linux 7.3 shows its cached size in place of the reply's. One may begin at any
+// time, so the cached size must be one that the file has had during this stat.
+func (u *upcall) confirmSize(size uint64) {
+	u.fs.nodes.mu.Lock()
+	isConfirmed := u.node.kernelSize == knownSize{size, true}
+	u.fs.nodes.mu.Unlock()
+	if !isConfirmed && u.node.activeWriteCount.Load() == 0 { // A write holds the lock that those need.
+		source := &refreshSource{u.node, getCaller(u.header)}
+		waitWithTimeout(func() { u.fs.refreshNode(source, maxConfirmAttemptCount) }, confirmTimeout)
+	}
+}
+
+// refreshNode looks a file up under a hidden name, since it may have no other that the user can reach.
+func (fs *fileSystem) refreshNode(source *refreshSource, maxAttemptCount int) {
 	fs.callOnSelf(func(root int, call *ownCall) {
 		name := fmt.Sprint(hiddenPrefix, unix.Gettid())
 		var status unix.Statx_t
-		lookUp := func(source *handle) error {
+		lookUp := func(source *refreshSource) error {
 			call.source.Store(source)
 			return unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
 		}
-		// The kernel discards a reply that one of its own changes has overtaken.
-		for range maxSizeAttemptCount {
-			if lookUp(open) != nil || status.Size == call.size.Load() {
+		// The kernel discards a reply that one of its own changes overlaps.
+		for attempt := 0; attempt < maxAttemptCount && lookUp(source) == nil; attempt++ {
+			if status.Size == call.size.Load() {
+				fs.nodes.confirmKernelSize(source.node, status.Size)
 				break
 			}
+			time.Sleep(firstSizeBackoff << attempt)
 		}
 		_ = lookUp(nil) // ENOENT removes the dentry, which would keep the inode
 	})
 }
 
-// lookUpHidden answers the lookups of refreshAttributes, and no other.
+// confirmKernelSize notes that the kernel had size, unless it has been told another since.
+func (t *nodeTable) confirmKernelSize(file *node, size uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if file.attributes.Mode != 0 && file.attributes.Size == size { // see recordResize
+		file.kernelSize = knownSize{size, true}
+	}
+}
+
+// lookUpHidden answers the lookups of refreshNode, and no other.
 func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
 	if !strings.HasPrefix(name.name, hiddenPrefix) {
 		return fuse.OK, false
@@ -170,7 +214,7 @@ func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.S
 		return fuse.ENOENT, true
 	}
 	source, nodes := call.source.Load(), u.fs.nodes
-	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: source.getOpener(), Target: protocol.Location{Base: source.node.reference}})
+	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: source.user, Target: protocol.Location{Base: source.node.reference}})
 	nodes.mu.Lock()
 	defer nodes.mu.Unlock()
 	if !status.Ok() || nodes.byID[source.node.id] == nil {

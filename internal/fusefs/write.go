@@ -139,8 +139,13 @@ func (fs *fileSystem) sendWriteRequest(target *handle, request *protocol.Request
 	if fs.nodes.hasPages(target.node) {
 		request.Flags &^= protocol.FlagDeferrable
 	}
-	defer fs.nodes.recordResize(target.node)
-	return convertResult(target.writer.Write(request))
+	reply, status := convertResult(target.writer.Write(request))
+	var end uint64
+	if status.Ok() {
+		end = max(request.Offset, reply.Offset) + reply.Count
+	}
+	fs.nodes.recordResize(target.node, end)
+	return reply, status
 }
 
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
@@ -149,7 +154,7 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	request := target.newRequest(protocol.OpAllocate, &in.InHeader)
 	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
 	_, status := fs.send(request)
-	fs.nodes.recordResize(target.node)
+	fs.nodes.recordResize(target.node, 0)
 	return status
 }
 

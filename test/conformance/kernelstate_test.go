@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -15,7 +16,7 @@ import (
 // These calls send no request: the kernel answers them from its inodes and dentries.
 
 func TestKernelState(t *testing.T) {
-	dirpair.Run(t, checkOffsetAfterAppend, checkOffsetAfterRacingAppends, checkKernelCopiesSeeNewSize, checkSizeOfUnlinkedFile,
+	dirpair.Run(t, checkOffsetAfterAppend, checkOffsetAfterRacingAppends, checkKernelCopiesSeeNewSize, checkSizeOfUnlinkedFile, checkStatDuringOwnTruncation,
 		checkWorkingDirectoryAfterRemoteRename, checkWorkingDirectoryAfterAncestorMoves, checkWorkingDirectoryAfterExchange,
 		checkWorkingDirectoryAfterRemoval, checkRenameUsesNewAncestors, checkWorkingDirectoriesUnderRacingRenames, checkOpenDirectoryFollowsRename)
 }
@@ -180,4 +181,24 @@ func checkOpenDirectoryFollowsRename(t *testing.T, p pair) {
 	b := open(t, p.B+"/old", unix.O_DIRECTORY)
 	require.NoError(t, unix.Rename(p.A+"/old", p.A+"/new"))
 	requireLink(t, fmt.Sprint("/proc/self/fd/", b), p.B+"/new")
+}
+
+// During a truncation or an allocation, newer kernels show their cached size in
+// place of the one in a reply. No recall refreshes that of a file that is not open.
+func checkStatDuringOwnTruncation(t *testing.T, p pair) {
+	const oldSize, grownSize, newSize = 10, 16500, 1500
+	writeFile(t, p.A+"/file", "", 0o666)
+	a, b := open(t, p.A+"/file", unix.O_WRONLY), open(t, p.B+"/file", unix.O_PATH)
+	for round := range 200 {
+		require.NoError(t, unix.Ftruncate(a, oldSize))
+		require.EqualValues(t, oldSize, fstat(t, b).Size)
+		require.NoError(t, unix.Ftruncate(a, grownSize))
+		truncated := make(chan error)
+		go func() { truncated <- unix.Truncate(getDescriptorPath(b), newSize) }()
+		time.Sleep(time.Duration(round) * 10 * time.Microsecond)
+		remoteSize := fstat(t, a).Size
+		size := [...]func() unix.Stat_t{func() unix.Stat_t { return fstat(t, b) }, func() unix.Stat_t { return lstat(t, p.B+"/file") }}[round%2]().Size
+		require.NoError(t, <-truncated)
+		require.Contains(t, []int64{remoteSize, newSize}, size, "round %d", round)
+	}
 }

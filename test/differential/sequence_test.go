@@ -189,6 +189,7 @@ var permutedErrnos = map[string][]string{
 	"create":          {"EACCES EPERM", "ENOTDIR EACCES", "EACCES EISDIR", "EACCES ELOOP", "EACCES ENXIO"},
 	"link":            {"EACCES EPERM", "EPERM EACCES"},
 	"link descriptor": {"EACCES EPERM", "EPERM EACCES", "EPERM ENOENT", "EACCES ENOENT"},
+	"read":            {"EISDIR EINVAL"}, // at the end of a listing, whose offset is ext4's on XFS too
 	"unlink":          {"EACCES EISDIR", "EPERM EISDIR"},
 	"rmdir":           {"EACCES ENOTDIR", "EPERM ENOTDIR"},
 	"rename":          {"EACCES EISDIR", "EPERM EISDIR", "EACCES ENOTDIR", "EPERM ENOTDIR", "EACCES ENOENT"},
