@@ -201,6 +201,10 @@ func (p *plan) lockTarget() (*tree.File, error) {
 	if err == nil {
 		err = p.lock(file)
 	}
+	// It is gone, and only some descriptor on this server keeps it. Neither redo nor a standby could change it.
+	if err == nil && file.Attributes.LinkCount == 0 && !p.volume.orphans.Contains(file.ID) {
+		err = unix.ESTALE
+	}
 	if err == nil {
 		p.setFile(file)
 	}
