@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,7 @@ func newClient(endpoint string, tlsConfig *tls.Config, dial func(context.Context
 
 func newPool(endpoints []string, connect func(endpoint string) (*clientv3.Client, error)) *pool {
 	p := &pool{endpoints: endpoints}
+	p.preferred.Store(rand.Int64N(int64(max(1, len(endpoints))))) // This spreads the servers over the members.
 	for _, endpoint := range endpoints {
 		client, err := connect(endpoint)
 		if err != nil {
