@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -26,16 +27,18 @@ func getPeerSocketName(server string) string {
 func getPeerURL(server string) string { return "unix://" + getPeerSocketName(server) }
 
 // getSocketPath is short enough for sockaddr_un, however long the directory's path is.
-func getSocketPath(directory *os.File, name string) string {
-	return fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), name)
+func getSocketPath(directory uintptr, name string) string {
+	return fmt.Sprintf("/proc/self/fd/%d/%s", directory, name)
 }
 
-func (m *member) dialLocal(name string) (net.Conn, error) {
-	directory := m.directory.Load()
-	if directory == nil {
-		return nil, os.ErrNotExist
+// dialLocal may run while the directory is being closed.
+func (m *member) dialLocal(name string) (socket net.Conn, err error) {
+	raw, err := m.directory.Load().SyscallConn() // It fails for nil.
+	if err != nil {
+		return nil, err
 	}
-	return net.Dial("unix", getSocketPath(directory, name))
+	closedErr := raw.Control(func(directory uintptr) { socket, err = net.Dial("unix", getSocketPath(directory, name)) })
+	return socket, cmp.Or(closedErr, err)
 }
 
 func (m *member) relayInbound(socket net.Conn, name string) {
@@ -50,7 +53,7 @@ func (m *member) startRelays() error {
 		if server == m.name || m.relays[server] != nil {
 			continue
 		}
-		path := getSocketPath(m.directory.Load(), getPeerSocketName(server))
+		path := getSocketPath(m.directory.Load().Fd(), getPeerSocketName(server))
 		_ = os.Remove(path) // Listen reports a socket that remains.
 		listener, err := net.Listen("unix", path)
 		if err != nil {
