@@ -124,11 +124,11 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	if v.clock, err = openFileClock(); err != nil {
 		return nil, err
 	}
+	v.tree.SetSalt(uint32(v.replicaID)) // a checkpoint replaces both
 	return v, v.recover()
 }
 
 func (v *Volume) openOrphans() (err error) {
-	v.tree.SetSalt(uint32(v.replicaID)) // a checkpoint replaces both
 	if v.orphans, err = orphan.OpenDirectory(filepath.Join(v.options.StateDirectory, orphanDirectoryName)); err == nil {
 		v.reaper = orphan.NewReaper(v.orphans, &v.keys, v.freeOrphan)
 		v.holds = v.reaper.Holds
