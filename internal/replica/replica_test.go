@@ -132,6 +132,31 @@ func TestIncompleteCopyCannotServe(t *testing.T) {
 	p.requireIdentical()
 }
 
+func TestStandbyThatCannotApplyAChangeCatchesUp(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, "ext4")
+	require.NoError(t, os.Mkdir(p.disks[0].GetPath("directory"), 0o700))
+	p.startStandby(0)
+	p.waitUntilInSync()
+	require.NoError(t, os.Remove(p.disks[1].GetPath("directory")))
+	create := machine.NewRequest(protocol.OpCreate, "directory/file")
+	create.Caller, create.OpenFlags = protocol.Credentials{}, unix.O_RDWR|unix.O_CREAT
+	require.Zero(t, newCaller(t, p.volume, "caller").call(create).Errno)
+	<-p.standby.Done()
+	p.stopStandby()
+
+	p.resetConnections(true)
+	for range 2 { // the first start keeps the log
+		p.startStandby(0)
+		require.False(t, p.standby.CanServe(protocol.Witness{}))
+		p.stopStandby()
+	}
+	p.resetConnections(false)
+	p.startStandby(0)
+	p.waitUntilInSync()
+	p.requireIdentical()
+}
+
 // The primary's file IDs must not lead the standby to the primary's own inodes.
 func TestReplicasOnOneFileSystemShareNoFile(t *testing.T) {
 	t.Parallel()

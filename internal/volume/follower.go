@@ -54,6 +54,8 @@ type follower struct {
 	// contents is the data that those changes wrote.
 	survivedPosition wal.Position
 	contents         contentTable
+	// applyErr ended a recovery. The log is kept for the next, unless a catch-up starts first.
+	applyErr error
 	// noted has the aliases with a note, by the number of snapshots since.
 	noted [3][]tree.Alias
 }
@@ -71,6 +73,9 @@ func newFollower(v *Volume, state *followerState) *follower {
 
 // prepareSnapshot sets the directories' mtimes, and removes the notes that both checkpoints have.
 func (f *follower) prepareSnapshot() (*followerState, error) {
+	if f.applyErr != nil {
+		return nil, f.applyErr
+	}
 	if err := f.directoryTimes.restore(f.volume.tree); err != nil {
 		return nil, err
 	}
@@ -246,6 +251,9 @@ func (f *follower) settleSyncedFile(change loggedChange) error {
 
 // finish brings the tree to where a recovery of the primary would.
 func (f *follower) finish() error {
+	if f.applyErr != nil {
+		return f.applyErr
+	}
 	if err := f.completeAllUnfinished(); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/session"
 	"nelmark.example/nelfs/internal/wal"
@@ -32,7 +33,13 @@ func (v *Volume) recover() (err error) {
 			v.options.ExportDirectory, v.options.StateDirectory, rollbackRemedy)
 	}
 	if v.follower != nil {
-		r, err = v.follower.redo, v.follower.recover(batches)
+		r = v.follower.redo
+		if err = v.follower.recover(batches); errors.Is(err, errNotRepeated) || errors.Is(err, unix.ENOSPC) {
+			v.options.Logger.Error("the standby cannot apply its log, and cannot take over", "error", err,
+				"remedy", "none, if its primary is running, from which it will catch up; otherwise repair the cause and restart the server")
+			v.follower.applyErr = err
+			return nil
+		}
 	} else if err = r.run(); err == nil {
 		v.history.startEpoch(v.tree.Root, v.log.GetDurablePosition())
 	}

@@ -2,17 +2,18 @@ package volume
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/keylock"
 	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/tree"
 	"nelmark.example/nelfs/internal/wal"
 )
+
+var errNotRepeated = errors.New("had succeeded, and now gives")
 
 // loggedChange is a change to the tree that the log describes.
 type loggedChange struct {
@@ -175,9 +176,9 @@ func (r *redo) repeatSuccess(change loggedChange) (tree.Alias, error) {
 	case err != nil:
 		return tree.Alias{}, err
 	case end.outcome.Errno != 0:
-		return tree.Alias{}, fmt.Errorf("%v had succeeded, and now gives: %w", in.op, end.outcome.Errno)
+		return tree.Alias{}, fmt.Errorf("%v %w: %w", in.op, errNotRepeated, end.outcome.Errno)
 	case end.outcome.Count != change.end.outcome.Count:
-		return tree.Alias{}, fmt.Errorf("%v had written %d bytes, and now writes %d: %w", in.op, change.end.outcome.Count, end.outcome.Count, unix.ENOSPC)
+		return tree.Alias{}, fmt.Errorf("%v %w: %d of %d bytes", in.op, errNotRepeated, end.outcome.Count, change.end.outcome.Count)
 	}
 	return end.effects.newFile, nil
 }

@@ -101,7 +101,7 @@ func (s *Standby) CanServe(floor protocol.Witness) bool {
 	defer v.roleMu.Unlock()
 	end := v.log.GetDurablePosition()
 	if v.follower != nil {
-		if end = v.follower.receivedPosition; !v.follower.isComplete {
+		if end = v.follower.receivedPosition; !v.follower.isComplete || v.follower.applyErr != nil {
 			return false
 		}
 	}
