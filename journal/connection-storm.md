@@ -2,26 +2,31 @@
 
 docs/server-benchmarks.md has the current figures.
 
-## The collapse
+## A starved server
 
 When 4,000 clients connected to a server with a third of a vCPU, calls timed out.
 `TestConnectionStorm -server-cpus 1 -server-competitors N` reproduces that with N
 busy processes on the server's CPU. A reconnection, with its first call, cost the
 server 0.8 ms.
 
-| Server's share of one CPU | CPU time needed | Before any change |
+| Server's share of one CPU | Before | After |
 |---|---|---|
-| All | 3.2 s | 3.4 s, 3.5 s |
-| A third | 9.6 s | 10.0 s, 10.1 s |
-| A sixth | 19 s | no result within 150 s |
+| All | 3.4 s, 3.5 s | 3.0 s, 3.3 s |
+| A third | 10.0 s, 10.1 s, 13.5 s, 16.8 s | 11.4 s, 12.4 s |
+| A fifth | calls timed out; two runs were stopped unfinished at 110 s | 18.3 to 24.7 s in five storms, and no call failed |
+| A sixth: 25 s of CPU time are needed | calls timed out | calls timed out |
 
-The limit is the client's 12 s for a connection. Every handshake had a goroutine,
-and the run queue is first come, first served, so all first halves ran before any
-second half. Once the total exceeded 12 s, every client gave up before its second
-half and dialed again, and the server went on computing for the closed sockets.
+The machine was busy; the row for a fifth ran both versions at the same time.
 
-The test then made a failure look like a hang: it went on through its 4,000 clients,
-256 at a time, with a 25 s timeout for each group. It now stops at the first error.
+The limit is the client's 12 s for a connection. Beyond it clients dial again, and the
+server went on computing handshakes for closed sockets: 1.25 ms for each client in place of 0.8.
+
+**Wrong guess: that this never ends.** Our first run at a sixth gave no result within
+150 s, and we took that for a livelock. In fact the old server connected every client
+within 56 s. The *test* hung: after a first timeout it went on through its 4,000
+clients, 256 at a time, with another 25 s for each group. It now stops at the first
+error. That, and journal/pause-storm.md's slow start, can explain the storm that once ran
+for 4 minutes; its output is lost, so neither is proven.
 
 ## Admission
 
@@ -33,9 +38,15 @@ in order. Second halves and established connections never queue.
   it. The token is returned with the first write.
 - **A closed socket** is detected with `POLLRDHUP` at the head of the queue.
 - **Order alone is not enough.** In a queue longer than the timeout, the head is
-  always about to be abandoned. A handshake that has waited 6 s is refused, and so
-  each admitted one has 6 s left. Last in, first out would do the same, less fairly.
-- **A longer client timeout** only moves the collapse to a slower server.
+  always about to be abandoned, so a handshake that has waited too long is refused.
+- **Refusing after 6 s gained nothing:** 56.5 s against the old server's 55.5 s for
+  4,000 new clients at a sixth. A refusal and its redial cost about half a handshake, and
+  took more than half of the CPU time. The limit is now 10.5 s from the ClientHello's arrival.
+- **A longer client timeout** would waste nothing, but delays recovery from a path that
+  drops data silently. Not built: a server that reports its queue's progress.
+
+New clients, with full handshakes, still take 43 to 52 s at a fifth (before: 53 s, 58 s),
+twice their own cost. Leaving the excess in the kernel's accept queue is the next thing to try.
 
 ## Cheaper handshakes
 
