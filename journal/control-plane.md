@@ -35,6 +35,7 @@ The price is that enrollment, renewal and changes stop while the authority is do
 - Running the restore procedure found that a mount kept a file's old authenticator after `accept-rollback`, and gave ESTALE for that file from then on.
 - Running the mirroring procedure found that a standby on XFS was accepted for a primary on ext4, and never caught up. `volume add` now compares the types first.
 - Any server that did not confirm a change made the command fail. With 60 servers one is always down, so only those that the change concerns count now.
+- A revoked server is refused by all others, so it never got the map that revoked it, and kept the clients that waited at it uninformed for a minute. It now ends their waits each time that it is refused.
 
 ## Measurements
 

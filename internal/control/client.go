@@ -98,14 +98,20 @@ func (c *Client) Open(ctx context.Context, server config.Endpoint, route string,
 	return nil, fmt.Errorf("%v: %s", server, bytes.TrimSpace(message))
 }
 
+// checkRefused reports whether err is a TLS alert from the server.
+func checkRefused(err error) bool {
+	operation, ok := errors.AsType[*net.OpError](err)
+	return ok && operation.Op == "remote error"
+}
+
 // explainFailure adds the remedy to the error of a request that got no reply.
 func explainFailure(err error, address string) error {
-	operation, _ := errors.AsType[*net.OpError](err)
+	_, isNetworkError := errors.AsType[*net.OpError](err)
 	if _, ok := errors.AsType[*net.DNSError](err); ok {
 		return fmt.Errorf("%w; make that name resolve on this host, or change it with `nelfs host set-address`", err)
-	} else if operation != nil && operation.Op == "remote error" {
+	} else if checkRefused(err) {
 		return fmt.Errorf("%w; the server refuses this host's certificate: check both clocks and `nelfs host list`, or enroll this host again", err)
-	} else if operation != nil || errors.Is(err, context.DeadlineExceeded) {
+	} else if isNetworkError || errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("%w; check that nelfs-server runs there and that no firewall blocks %s", err, address)
 	}
 	return err

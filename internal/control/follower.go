@@ -34,7 +34,9 @@ type Follower struct {
 	current SignedMap
 	// appliedVersion is that of the last map that Follow's caller has acted on.
 	appliedVersion uint64
-	changed        chan struct{} // closed when current or appliedVersion changes
+	// refusalCount counts the times that a server refused this host's certificate.
+	refusalCount int
+	changed      chan struct{} // closed when any of the three changes
 }
 
 // NewFollower reads the cluster map in file.
@@ -144,7 +146,11 @@ type mapReply struct {
 func (f *Follower) serveMap(request *http.Request, input mapRequest) (mapReply, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), min(input.Wait, maxMapWait))
 	defer cancel()
-	_ = f.waitUntil(ctx, func() bool { return f.current.Version != input.Version })
+	// A revoked server never gets the map that says so, and must send its waiters elsewhere.
+	f.mutex.Lock()
+	refusalCount := f.refusalCount
+	f.mutex.Unlock()
+	_ = f.waitUntil(ctx, func() bool { return f.current.Version != input.Version || f.refusalCount != refusalCount })
 	current := f.GetMap()
 	if current.Version <= input.Version {
 		current.Text = nil

@@ -92,7 +92,14 @@ func (f *Follower) fetchNext(ctx context.Context, failureCount int) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait+requestTimeout)
 	defer cancel()
-	return f.exchangeMaps(ctx, source, wait)
+	err := f.exchangeMaps(ctx, source, wait)
+	if checkRefused(err) {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.refusalCount++
+		f.broadcastLocked()
+	}
+	return err
 }
 
 // exchangeMaps leaves this host and source with the later of their two maps. That

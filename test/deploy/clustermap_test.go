@@ -7,10 +7,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/control"
 	"nelmark.example/nelfs/internal/pki"
 )
@@ -163,4 +165,18 @@ func TestAuthorityMovesOnlyToAddressThatWorks(t *testing.T) {
 	store1.startServer()
 	store1.run("host", "set-address", "store1", moved.Address)
 	store1.enroll(pki.RoleClient, "one")
+}
+
+func TestRevokedServerSendsWaitersElsewhere(t *testing.T) {
+	t.Parallel()
+	store1 := startAuthority(t)
+	store2 := store1.enroll(pki.RoleServer, "store2")
+	client := control.NewClient(store1.enroll(pki.RoleClient, "one").loadCredentials(pki.RoleClient), config.ClusterMap{})
+	store2.killServer() // Its own waiting request could still get the new map.
+	store1.run("host", "revoke", "store2")
+	store2.startServer()
+	// Without an early reply, the call's 30 s end before the server's minute.
+	var reply struct{ Version uint64 }
+	require.NoError(t, client.Call(t.Context(), store2.Endpoint, control.RouteGetMap, map[string]any{"Version": 2, "Wait": time.Hour}, &reply))
+	require.EqualValues(t, 2, reply.Version)
 }
