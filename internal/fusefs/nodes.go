@@ -21,6 +21,7 @@ type node struct {
 
 	activeWriteCount  atomic.Int32 // see excludePages
 	startedWriteCount atomic.Uint64
+	isAllocating      atomic.Bool // the active write is a fallocate
 
 	removalEnd atomic.Int64 // see isLosingLink
 	linkEnd    atomic.Int64 // see mayGainLink

@@ -46,13 +46,25 @@ type pipes struct {
 // Observer is the client of an observed mount, and its remote control.
 type Observer struct {
 	*client.Client
-	fs            *fileSystem
-	isUnreachable atomic.Bool
-	heldPath      atomic.Pointer[string]
-	held          chan chan struct{} // closing the element resumes the call
-	resumers      sync.Map           // those elements, by the number that "wait" returned
-	lastHold      atomic.Int64
-	callCount     atomic.Int64
+	fs               *fileSystem
+	isUnreachable    atomic.Bool
+	ignoresRefreshes atomic.Bool
+	heldPath         atomic.Pointer[string]
+	held             chan chan struct{} // closing the element resumes the call
+	resumers         sync.Map           // those elements, by the number that "wait" returned
+	lastHold         atomic.Int64
+	callCount        atomic.Int64
+}
+
+type observedKernel struct {
+	*fileSystem
+	observer *Observer
+}
+
+func (k observedKernel) RefreshFiles(files []protocol.FileID) {
+	if !k.observer.ignoresRefreshes.Load() {
+		k.fileSystem.RefreshFiles(files)
+	}
 }
 
 func serveObserver(configPath string, options Options) error {
@@ -71,7 +83,7 @@ func serveObserver(configPath string, options Options) error {
 	if o.fs, err = mountFileSystem(o, "/", options); err != nil {
 		return err
 	}
-	o.SetKernel(o.fs)
+	o.SetKernel(observedKernel{o.fs, o})
 	if err := rpc.Register(o); err != nil {
 		return err
 	}
@@ -111,6 +123,8 @@ func (o *Observer) Control(command [2]string, result *int) error {
 		close(resumed.(chan struct{}))
 	case "disconnect", "reconnect":
 		o.isUnreachable.Store(command[0] == "disconnect")
+	case "ignore refreshes":
+		o.ignoresRefreshes.Store(true)
 	case "drain":
 		o.fs.device.DrainReleases()
 	case "count nodes":

@@ -168,7 +168,8 @@ func (u *upcall) confirmSize(size uint64) {
 	u.fs.nodes.mu.Lock()
 	isConfirmed := u.node.kernelSize == knownSize{size, true}
 	u.fs.nodes.mu.Unlock()
-	if !isConfirmed && u.node.activeWriteCount.Load() == 0 { // A write holds the lock that those need.
+	isWriting := u.node.activeWriteCount.Load() > 0 && !u.node.isAllocating.Load() // with the lock that those need
+	if !isConfirmed && !isWriting {
 		source := &refreshSource{u.node, getCaller(u.header)}
 		waitWithTimeout(func() { u.fs.refreshNode(source, maxConfirmAttemptCount) }, confirmTimeout)
 	}

@@ -150,6 +150,8 @@ func (fs *fileSystem) sendWriteRequest(target *handle, request *protocol.Request
 
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	target := fs.handles.get(in.Fh)
+	target.node.isAllocating.Store(true)
+	defer target.node.isAllocating.Store(false)
 	defer fs.excludePages(target.node, in.Offset, in.Length)()
 	request := target.newRequest(protocol.OpAllocate, &in.InHeader)
 	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
