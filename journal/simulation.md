@@ -41,9 +41,31 @@ Generations and file times are still real, so a new divergence most likely means
 that the product has begun to branch on them.
 
 Then 1 of 16 diverged in CI, and 1 of 282 in repetitions. A nanosecond field
-below 16,384 escaped the padding, so it now starts at 128: 0 of 282. That is too
-few to confirm the cause. The quick run compares 4 seeds instead of 16, so that a
-rare divergence of the harness seldom fails it; `-seeds 4000` compares 250.
+below 16,384 escaped the padding, so it now starts at 128: 0 of 282. That was
+luck, and not the cause.
+
+The next guess was the 64-bit nonces and seals from `crypto/rand`. With the size
+of every frame in the trace, 16 of 16 seeds diverged by a byte, and none once that
+source was seeded. But 9 of 750 still diverged in their events. A diff of two
+traces showed the cause: a write to the first file that was created after a
+restart waited for page leases in one run only. The file's birth time was equal to
+the volume's start time, or later, depending on whether the kernel's clock had
+ticked. The harness let it tick before recovery, and now does so afterwards too.
+The quick run compares 16 seeds again; `-seeds 1000` compares 250.
+
+## Mirrored runs
+
+Even seeds have two machines, with the real `replica`, `failover` and `locate`
+packages. Only etcd is a model: one record with compare-and-swap, whose writes may
+land after their caller has given up. The added faults are one-way partitions among
+the replicas and etcd, crashes, pauses and hung disks on either side, planned
+switches, erased disks, and clock rates that differ by 9%. Only the primary's
+clock jumps, since a standby's promise rests on its own.
+
+That needed three more patches. A goroutine that waits for a mutex counts as idle,
+since a standby holds one across disk accesses. File IDs hash by inode number
+alone, and gob pads its integers; before the latter, 1 of 16 seeds diverged once,
+in a catch-up. [failover-tests.md](failover-tests.md) has what these runs found.
 
 ## Checks
 

@@ -102,8 +102,9 @@ func (p *pair) runFaults(faults []fault, r *report) {
 	probe := p.startCounterProbe()
 	for _, f := range faults {
 		time.Sleep(rand.N(300 * time.Millisecond))
-		formerPrimary := p.primary
 		probe.takeLatencies()
+		p.waitForSync() // a starved standby may have been dropped meanwhile
+		formerPrimary := p.primary
 		p.t.Logf("%s %s; the primary is %s", time.Now().Format("15:04:05.000"), f.name, getNodeName(p.primary))
 		f.inject(p)
 		p.waitForSync()
@@ -119,6 +120,7 @@ func (p *pair) runFaults(faults []fault, r *report) {
 	probe.stop()
 	load.Stop(p.t)
 	held.release()
+	p.waitForSync()
 	// The last acknowledged calls must be on the standby too.
 	p.replacePrimary(p.CutPower, func(node string) {
 		load.Verify(p.t, p.GetReplicaPath(p.standby, p.volume))
