@@ -26,9 +26,13 @@ func TestUnmountEndsEverythingOrNothing(t *testing.T) {
 		require.Equal(t, []string{"mnt", "mnt/vol0", "mnt/vol1"}, f.listMounts())
 		require.NoError(t, busy.Close())
 	}
+	f.upgrade()
+	listClients := func() string { return f.run(f.binary, "clients", "--config", f.cluster.GetAdminPath()) }
+	require.Contains(t, listClients(), f.mountpoint)
 	require.Empty(t, f.run("umount", f.mountpoint))
 	require.Empty(t, f.listMounts())
 	f.waitForExit()
+	require.NotContains(t, listClients(), f.mountpoint)
 	require.NotContains(t, f.readFile("/run/mount/utab"), f.mountpoint)
 }
 
