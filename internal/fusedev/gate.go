@@ -2,6 +2,7 @@ package fusedev
 
 import (
 	"bytes"
+	"os"
 	"sync"
 	"unsafe"
 
@@ -67,11 +68,16 @@ func (g *gate) hasActiveLocked(below level) bool {
 	return false
 }
 
+// isAwaitedOwnCallLocked reports whether a running handler may be waiting for this request of the mount on itself.
+func (g *gate) isAwaitedOwnCallLocked(header *fuse.InHeader) bool {
+	return g.hasActiveLocked(levelCount) && header.Pid != 0 && unix.Tgkill(os.Getpid(), int(header.Pid), 0) == nil
+}
+
 // enter blocks while the request is parked.
 func (g *gate) enter(header *fuse.InHeader, input [][]byte, level level) (generation *int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for g.opened != nil && !g.hasActiveLocked(level) {
+	for g.opened != nil && !g.hasActiveLocked(level) && !g.isAwaitedOwnCallLocked(header) {
 		opened := g.opened
 		g.parked[header] = input
 		g.mu.Unlock()

@@ -115,6 +115,18 @@ func rewriteFile(file *os.File) worker {
 	}
 }
 
+// statGrowingFile checks that another client's append shows at once. The mount then makes calls on itself.
+func statGrowingFile(remote, local *os.File) worker {
+	return func(round int) error {
+		var status unix.Stat_t
+		_, err := remote.WriteString("x")
+		if err = errors.Join(err, unix.Fstat(int(local.Fd()), &status)); err == nil && status.Size != int64(round+1) {
+			return fmt.Errorf("the size is %d", status.Size)
+		}
+		return err
+	}
+}
+
 func runScript(directory, script, expected string) worker {
 	return func(int) error {
 		if output, err := tryRun("sh", "-ec", `cd "$0"; `+script, directory); err != nil || output != expected {
@@ -163,6 +175,7 @@ func TestUpgradesUnderLoad(t *testing.T) {
 		incrementCounter(volume+"/flock", takeFlock), incrementCounter(volume+"/flock", takeFlock), incrementCounter(f.other+"/flock", takeFlock),
 		incrementCounter(volume+"/range", takeRangeLock), incrementCounter(volume+"/range", takeRangeLock), incrementCounter(f.other+"/range", takeRangeLock),
 		f.buildProgram(volume+"/build", volume+"/mapped", 0), f.buildProgram(f.mountpoint+"/vol1/build", f.other+"/mapped", 1),
+		statGrowingFile(f.open(f.other+"/growing", unix.O_WRONLY|unix.O_CREAT), f.open(volume+"/growing", unix.O_RDONLY)),
 		rewriteFile(unlinked), renameFiles(volume), renameFiles(volume), renameFiles(f.mountpoint+"/vol1"),
 		runScript(volume, fmt.Sprintf(`exec %s run --library %s -- sh -ec 'mkdir p p/q p/q/r; echo x >p/q/r/a; mv p/q/r/a p/q/b; cat p/q/b; rm -r p'`, f.binary, library), "x\n"),
 	)

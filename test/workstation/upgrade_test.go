@@ -135,6 +135,7 @@ func TestSuccessorReplaysWritesThatTheServerLost(t *testing.T) {
 		require.NoError(t, workstation.Upgrade(f.binary, []string{f.mountpoint}, 0, io.Discard))
 		f.cluster.StartNode("server0")
 		require.NoError(t, file.Sync())
+		time.Sleep(500 * time.Millisecond) // The next upgrade would wait 25 s for the refresh that follows a connection.
 	}
 	require.Equal(t, strings.Repeat("0123456789", 100), f.readFile(f.other+"/file"))
 }
