@@ -46,3 +46,17 @@ Changes are taken every few seconds during the scan, since temporary names would
 Wrong guesses found by the first tests: a queue that popped nil, because `slices.Delete` clears the element before the other operand is read; and position 0 as "not attached", which a volume without records really has.
 
 Found by later tests: a failed `RENAME_WHITEOUT` changes the directory's mtime on ext4; XFS lists each ACL under two names, and removing one removes both; a new directory could be read between its mkdir and the setting of its mtime; a promoted standby counted the old primary's page leases from its own start; and sessions expired while a primary without a lease could hear nobody.
+
+## On separate machines
+
+Three servers and two clients, installed from the package, with 8 history workers:
+
+| Faults | Calls | Failed | Slowest | Violations |
+|---|--:|--:|--:|--:|
+| 27 at random: 7 power losses, 4 pauses, 16 partitions (13 one-way); 7 failovers | 469,862 | 0 | 2.2 s | 1 |
+| Both clients upgraded, all servers restarted in turn, two switches | 162,290 | 0 | 0.27 s | 0 |
+| Each replica's disk at 20 operations a second; a clock one hour ahead; the primary destroyed and replaced | 165,917 | 0 | 8.3 s on the slow disk, otherwise 1.9 s | 0 |
+
+The violation was far from any fault: a stat gave size 0 with the mtime of a concurrent ftruncate. Clock skew was the first guess, and the clients' clocks did differ by more than the 5 ms allowed, but no allowance removed it. It reproduced on an unmirrored volume in 281 of 405 attempts: while a client truncates a file, its kernel answers a stat with the cached size.
+
+A mirrored mutation costs 3 to 4 ms more there, where a round trip takes 2 to 2.5. The rest was not profiled; the path has about seven goroutine handoffs in `net/rpc`. A mkdir could do with one exchange if its intent were flushed locally only, but batches are acknowledged strictly in turn.
