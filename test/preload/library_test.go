@@ -78,6 +78,19 @@ func TestRoundTripCounts(t *testing.T) {
 	}
 }
 
+func TestOpenLeavesOutTheUpcallAfterManySuccesses(t *testing.T) {
+	f := startFixture(t)
+	f.runRemotely("mkdir a; echo >a/file")
+	process := f.startDriver(true)
+	for range 8 {
+		process.requireResult("ok", "open 0 %s/a/file", f.local)
+	}
+	// From here on, an open that reaches the kernel gives EPERM.
+	process.requireResult("ok", "forbid 0 -")
+	process.requireResult("EPERM", "open 0 %s/a/missing", f.local)
+	process.requireResult("ENOENT", "open 0 %s/a/missing", f.local)
+}
+
 func TestChangesByAnotherClientApplyToTheNextCall(t *testing.T) {
 	f := startFixture(t)
 	f.runRemotely("mkdir -m 777 a a/b other")
