@@ -59,3 +59,19 @@ What the tests and the review found:
 - A ticket alone would reveal which names exist in a private directory, so the remembered mode must permit the search.
 
 Removing the mount table check, or the restoration of the whole path, makes `test/preload` fail.
+
+## Opens that keep succeeding
+
+The upcall saves a failed open *n* − 1 upcalls and costs a successful one 1, so `open` + `close` took
+1,067 µs with the library and 874 without (in a later run, 927 and 932). It is now left out after 8
+successes in a row, and the two take 486 and 509 µs. Compilers and importers fail often enough to keep it.
+
+Not built: answering the `fstat` inside `opendir` from the open's reply. It is one of the four round trips of a directory
+in `git status`, but it carries no ticket, so a signal handler's `stat` could take the answer.
+
+## Start-up
+
+etcd and Prometheus took the binary from 15 to 43 MB, and `nelfs run true` from 8.2 to 28.7 ms, nearly all in package
+initialization. Go initializes the first package in path order whose imports are ready, so a package with few imports runs
+before everything that needs `net`. internal/launch executes the command from its `init`: 10.5 ms. A second executable
+would be faster still, but `nelfs run` would have to start it.

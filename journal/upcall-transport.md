@@ -87,3 +87,75 @@ Batching alone showed no gain, and the last row is within the noise. Plain Go TL
 755 MB/s in that last run, so we are at 48% of it, against a target of 80%. One direct read is in flight at a time, so the
 server's `pread` and encoding and the client's two final copies do not overlap the transfer. Splitting a read into
 concurrent parts would overlap them, and would let a write land between the parts.
+
+# Second round: no wake-ups across CPUs
+
+The sections above describe the loop up to commit 3c80043. Timers around each stage showed where an upcall's 78 µs went:
+12 to 20 µs in the `write` of the reply, which sends the interrupt, about 25 until the caller runs, and the rest in waking
+two readers. The handler took 10.
+
+## Prototypes
+
+A C file system that answers at once and reads `/proc/TID/syscall`; µs per upcall of a depth-8 `stat`.
+
+| Loop | Linux 6.18 | Linux 7.3 | 7.3, busier host, 6 µs of work |
+|---|--:|--:|--:|
+| One reader in `poll` | 78 | 82 | 89–123 |
+| One spinning reader, and no sleeping one | 20 | 22 | 34–56 |
+| Both pinned to one CPU: the floor | 14 | 12 | |
+| The reader moves to the caller's CPU | | 75 | |
+| The same, with `SCHED_IDLE` during its `write` | 20 | 13 | 21–26 |
+| The same, always `SCHED_IDLE` | 15 | 10 | 19–22 |
+
+Moving alone fails: the caller's CPU is busy with the reader at the wake-up, so `select_idle_sibling` picks another, and the
+two chase each other. It treats a CPU with only `SCHED_IDLE` threads as idle. Keeping that policy all the time would let
+any other thread starve one that holds the mount's locks.
+
+The first round's spinning could not work, because a second reader stayed in `poll`. Each request woke it, it found the queue
+empty inside the kernel, and it slept again without ever returning to spin. An eventfd now fetches it.
+
+## Each change's gain
+
+One run of three alternating rounds; medians. Each row adds to the one above. The second includes the server's change to
+execute a call on the goroutine that received it, which took a serial round trip from 100 to 50 µs.
+
+| µs, mount / `nelfs run` | `stat` | `open` + `close` | Render loop | 32 threads | Generated build, s |
+|---|---|---|---|---|---|
+| 3c80043 | 601 / 201 | 932 / 927 | 4233 / 2234 | 62 / 30 | 4.57 / 3.25 |
+| The server, the socket and the library | 462 / 151 | 714 / 761 | 3216 / 1757 | 52 / 25 | 3.53 / 2.48 |
+| Spinning readers | 611 / 155 | 633 / 665 | 3386 / 1621 | 51 / 26 | 3.26 / 2.41 |
+| The follower (kept) | 423 / 136 | 509 / 486 | 2563 / 1368 | 52 / 25 | 3.10 / 2.32 |
+| io_uring instead | 467 / 154 | 513 / 471 | 2846 / 1616 | 52 / 31 | 2.69 / 2.12 |
+
+Spinning readers alone make a serial `stat` slower, against the prototype's promise: with a real handler the caller's vCPU
+has halted before the reply. They pay in builds, and the follower needs one to watch the queue. On Linux 7.3 the follower
+by itself took `stat` from 670 to 340 µs. The price is CPU: under a serial caller the mount uses 1.95 CPUs instead of 0.93.
+In 10 idle seconds it used at most 60 ms, before and after.
+
+- The first follower made `open` slower. While it handled the asynchronous RELEASE, another reader took the caller's next
+  request. Other readers now leave a request alone for 40 µs.
+- Under strace the caller sleeps elsewhere between calls, and each upcall paid 125 µs for a move. Hence the balance.
+- One follower for each of several callers was not built. `/dev/fuse` has one queue, so they would take each other's
+  requests. With io_uring a starved `SCHED_IDLE` worker would own an entry, for which requests and sweeps wait.
+- **Worse on a full machine.** On 8 CPUs with 7 busy loops, `stat` takes 850, 808 and 788 µs against 733, 605 and 749
+  at 3c80043; with 12 loops, 1,085, 971 and 1,356 against 825, 1,045 and 779. The cause was not found: spinning is off
+  for 90% of the time with 12 loops.
+
+## When to stop spinning
+
+The load average counts CPUs that a confined process cannot use, so it turned spinning off for good beside other work. A
+slow `sched_yield` alone was wrong too: the scheduler stacks compilers on pollers beside idle CPUs, spinning was off for
+most of a `-j8` build on 32 CPUs, and that took 2.9 to 3.1 s instead of 2.3. The backoff now needs both signs.
+
+## Several calls on one connection
+
+A round trip took 50 µs alone, 290 among 8 jobs and 610 among 32 threads. `perf record -e context-switches -g` showed why.
+
+| Change | Round trip |
+|---|---|
+| Pollers and senders take a spin lock before the socket, whose own lock sleeps (8,000 times in 18,000 calls), and `Flush` repeats small writes instead of starting a goroutine | 3 callers: mean 142 → 94 µs. The build: median 200 → 140 |
+| `SO_RCVLOWAT` stays set while the server executes | 94 → 91 µs, within the noise |
+| Up to 8 server pollers for a connection, which pass each other calls | The build: median 140 → 95 µs, but 32 threads fell from 38,000 to 26,000 calls/s on a noisy host. Before the spin lock it gained nothing. Not committed |
+
+So the limit near 40,000 calls/s of one client is the server, which executes a connection's small reads in batches on about
+one core, 28 µs each. Using more pollers only while few calls are in flight is untried, and worth about 5% of the build.
