@@ -22,7 +22,7 @@ const (
 	DefaultBytesPerSecond = 200 << 20
 
 	joinTimeout  = 3 * membershipTimeout
-	renewTimeout = 800 * time.Millisecond // of a standby that is following; it then redials
+	renewTimeout = 2 * time.Second // of a standby that is following; it then redials
 	// After a failed catch-up, the next waits from minRetryDelay up to maxRetryDelay.
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = time.Minute
