@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -45,8 +46,7 @@ func hasData(directory string) bool {
 	return !errors.Is(err, os.ErrNotExist)
 }
 
-// RunProcess runs etcd in the working directory. A byte on standard input stops
-// it cleanly, and the end of input, which is the server's death, at once.
+// RunProcess runs etcd in the working directory, until a byte arrives on standard input.
 func RunProcess(argument string) error {
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM) // The server needs its member while it stops.
 	var options processOptions
@@ -55,11 +55,10 @@ func RunProcess(argument string) error {
 	}
 	stop := make(chan struct{})
 	go func() {
-		if _, err := os.Stdin.Read(make([]byte, 1)); err == nil {
-			close(stop)
-			_, _ = io.Copy(io.Discard, os.Stdin)
+		if _, err := os.Stdin.Read(make([]byte, 1)); err != nil {
+			os.Exit(1) // The server has died, so there is no relay for a handover.
 		}
-		os.Exit(1)
+		close(stop)
 	}()
 	etcd, err := embed.StartEtcd(options.buildConfig())
 	if err != nil {
@@ -110,20 +109,27 @@ func startProcess(directory *os.File, options processOptions) (p *process, err e
 		return nil, err
 	}
 	output, err := p.command.StderrPipe()
-	if err == nil {
-		err = p.command.Start()
-	}
 	if err != nil {
 		return nil, err
 	}
+	// Only SIGKILL ends a stopped member with its server. The kernel sends it when the
+	// parent thread exits, so no other goroutine may get that thread and end it.
+	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	started := make(chan error)
 	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := p.command.Start()
+		if started <- err; err != nil {
+			return
+		}
 		text, _ := io.ReadAll(io.LimitReader(output, maxOutputSize))
 		_, _ = io.Copy(io.Discard, output)
 		_ = p.command.Wait() // ProcessState has the details.
 		p.err = fmt.Errorf("etcd ended with %v: %s", p.command.ProcessState, bytes.TrimSpace(text))
 		close(p.done)
 	}()
-	return p, nil
+	return p, <-started
 }
 
 func (p *process) stop() {

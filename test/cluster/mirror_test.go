@@ -265,3 +265,17 @@ func TestProtocolsAdmitOnlyTheirRoles(t *testing.T) {
 		require.Equal(t, isAdmitted, err == nil, "%s: %v", name, err)
 	}
 }
+
+func TestStoppedEtcdMemberEndsWithItsServer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Replicas: 2, Clients: testcluster.NoClients})
+	require.Len(t, findEtcdProcesses(t, cluster.GetDirectory()), config.CoordinatorCount)
+	for _, server := range []string{"server0", "server1"} {
+		require.NoError(t, syscall.Kill(-cluster.GetPID(server), syscall.SIGSTOP))
+	}
+	cluster.CutPower("server0")
+	cluster.KillNode("server1")
+	cluster.Down()
+	require.Empty(t, findLeftovers(t, cluster.GetDirectory()))
+	require.Empty(t, findEtcdProcesses(t, cluster.GetDirectory()))
+}
