@@ -225,36 +225,6 @@ func addReplica(clusterMap *config.ClusterMap, replica Replica) error {
 	return nil
 }
 
-func chooseCoordinators(clusterMap *config.ClusterMap) error {
-	for _, server := range clusterMap.ListServers() {
-		if !clusterMap.Servers[server.Name].IsRevoked && len(clusterMap.Coordinators) < config.CoordinatorCount {
-			clusterMap.Coordinators = append(clusterMap.Coordinators, server.Name)
-		}
-	}
-	if len(clusterMap.Coordinators) < config.CoordinatorCount {
-		return fmt.Errorf("a mirrored volume needs %d servers to decide on failover, and the cluster has %d; join another, which needs no volume, or run `nelfs coordinator set --etcd URL`",
-			config.CoordinatorCount, len(clusterMap.Coordinators))
-	}
-	return nil
-}
-
-// SetCoordinators selects the servers that embed etcd, or an external one.
-func SetCoordinators(clusterMap *config.ClusterMap, servers, etcdEndpoints []string) error {
-	// Each mirrored volume's record would stay behind in the other etcd.
-	for name, route := range clusterMap.Volumes {
-		if len(route.Servers) > 1 && (len(etcdEndpoints) > 0) != (len(clusterMap.EtcdEndpoints) > 0) {
-			return fmt.Errorf("volume %q is mirrored, so the cluster cannot change between embedded and external etcd; remove each standby with `nelfs volume remove-replica` first", name)
-		}
-	}
-	for _, server := range servers {
-		if _, err := findServer(*clusterMap, server); err != nil {
-			return err
-		}
-	}
-	clusterMap.Coordinators, clusterMap.EtcdEndpoints = servers, etcdEndpoints
-	return nil
-}
-
 // RemoveReplicas takes the named servers' replicas out of the map, and leaves
 // their files. Without servers, it removes the whole volume.
 func RemoveReplicas(clusterMap *config.ClusterMap, name string, servers ...string) error {
