@@ -61,12 +61,21 @@ func init() {
 
 	addAdminCommand(addCommandGroup("coordinator", "Administer the etcd cluster that decides on failover"), "recover SERVER",
 		"Continue etcd from one coordinator, after the other two have lost their disks for good", 1,
-		func(admin administrator, arguments []string) error {
-			if !slices.Contains(admin.GetMap().Coordinators, arguments[0]) {
-				return fmt.Errorf("SERVER: expected one of the coordinators %v, got %q", admin.GetMap().Coordinators, arguments[0])
-			}
-			return admin.callServer(admin.ctx, arguments[0], failover.RecoverRoute, nil, nil)
-		})
+		func(admin administrator, arguments []string) error { return admin.recoverEtcd(arguments[0]) })
+}
+
+// recoverEtcd asks the others too, because server cannot tell their loss from a partition.
+func (a administrator) recoverEtcd(server string) error {
+	coordinators := a.GetMap().Coordinators
+	if !slices.Contains(coordinators, server) {
+		return fmt.Errorf("SERVER: expected one of the coordinators %v, got %q", coordinators, server)
+	}
+	for other, status := range failover.TakeSurvey(a.ctx, a.NewClient(), coordinators).Servers {
+		if member := status.Coordinator; other != server && member != nil && member.IsVoter {
+			return fmt.Errorf("%s has not lost its etcd data, and a second etcd could choose a second primary; check that it can reach %s", other, server)
+		}
+	}
+	return a.callServer(a.ctx, server, failover.RecoverRoute, nil, nil)
 }
 
 func (a administrator) callServer(ctx context.Context, server, route string, input, output any) error {
@@ -153,7 +162,7 @@ func (a administrator) compareReplicas(volume string) error {
 		return err
 	}
 	for _, difference := range report.Differences {
-		fmt.Println(difference)
+		fmt.Println(makePrintable(difference))
 	}
 	if len(report.Differences) > 0 {
 		return fmt.Errorf("the replicas of %s differ; see docs/mirroring.md", volume)
@@ -203,14 +212,14 @@ func (a administrator) retireReplica(volume, server string) error {
 
 // moveVolume continues where an interrupted move has stopped.
 func (a administrator) moveVolume(template provision.Replica, volume, location string) error {
-	target, _, err := provision.ParseLocation(location)
+	target, directory, err := provision.ParseLocation(location)
 	if err != nil {
 		return err
 	}
 	if servers := a.GetMap().Volumes[volume].Servers; len(servers) < 2 {
 		err = a.addStandby(template, volume, location)
-	} else if servers[1] != target {
-		err = fmt.Errorf("volume %q is mirrored; move a replica with `nelfs volume remove-replica` and `add-replica`", volume)
+	} else if servers[1] != target || a.GetMap().Servers[target].Volumes[volume].ExportDirectory != directory {
+		err = fmt.Errorf("volume %q is mirrored; move a replica with `nelfs volume remove-replica` and `add-replica`, or continue a move with the second location in `nelfs volume list`", volume)
 	}
 	if err != nil {
 		return err

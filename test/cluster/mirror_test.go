@@ -132,7 +132,8 @@ func TestServersAreUpgradedOneAtATime(t *testing.T) {
 		"volume switch absent":                                 `no volume "absent"`,
 		"volume switch vol0 server2":                           `not on "server2"`,
 		"volume force-primary vol0 server0 --accept-data-loss": "server1 serves vol0",
-		"coordinator recover server0":                          "etcd has a leader",
+		"coordinator recover server0":                          "has not lost its etcd data",
+		"volume move vol0 server1:/srv/vol0":                   "is mirrored",
 		"volume move vol0 server2:/srv/vol0":                   "is mirrored",
 	} {
 		_, err := cluster.RunAdmin(strings.Fields(arguments)...)
@@ -278,4 +279,17 @@ func TestStoppedEtcdMemberEndsWithItsServer(t *testing.T) {
 	cluster.Down()
 	require.Empty(t, findLeftovers(t, cluster.GetDirectory()))
 	require.Empty(t, findEtcdProcesses(t, cluster.GetDirectory()))
+}
+
+// Two etcd clusters would each choose a primary.
+func TestIsolatedCoordinatorIsNotRecovered(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Replicas: 2, Clients: testcluster.NoClients, ServerProxy: true})
+	cluster.IsolateServer(2, true)
+	require.Eventually(t, func() bool {
+		status, err := cluster.GetServerStatus(2)
+		return err == nil && !status.Coordinator.HasLeader
+	}, time.Minute, 20*time.Millisecond)
+	_, err := cluster.RunAdmin("coordinator", "recover", "server2")
+	require.ErrorContains(t, err, "has not lost its etcd data")
 }
