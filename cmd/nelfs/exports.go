@@ -13,12 +13,12 @@ import (
 	"nelmark.example/nelfs/internal/provision"
 )
 
-func init() {
-	group := addCommandGroup("volume", "Add, remove and administer volumes")
+var volumeCommand = addCommandGroup("volume", "Add, remove and administer volumes")
 
+func init() {
 	var template provision.Replica
 	var path string
-	add := addAdminCommand(group, "add NAME SERVER:/DIRECTORY [STANDBY:/DIRECTORY]", "Serve an existing tree in place; with a standby, mirror it", 0, func(admin administrator, arguments []string) error {
+	add := addAdminCommand(volumeCommand, "add NAME SERVER:/DIRECTORY [STANDBY:/DIRECTORY]", "Serve an existing tree in place; with a standby, mirror it", 0, func(admin administrator, arguments []string) error {
 		name := arguments[0]
 		return admin.addReplicas(template, name, arguments[1:], func(clusterMap *config.ClusterMap) error {
 			if _, ok := clusterMap.Volumes[name]; ok {
@@ -33,15 +33,15 @@ func init() {
 	add.Flags().BoolVar(&template.KeepsState, "keep-state", false, "continue from the state directory of a removed volume")
 	addReplicaFlags(add, &template)
 
-	addReplicaFlags(addAdminCommand(group, "add-replica NAME SERVER:/DIRECTORY", "Give a volume a standby, which catches up online", 2, func(admin administrator, arguments []string) error {
+	addReplicaFlags(addAdminCommand(volumeCommand, "add-replica NAME SERVER:/DIRECTORY", "Give a volume a standby, which catches up online", 2, func(admin administrator, arguments []string) error {
 		return admin.addStandby(template, arguments[0], arguments[1])
 	}), &template)
 
-	addAdminCommand(group, "remove NAME", "Stop serving a volume; its files stay on its servers", 1, func(admin administrator, arguments []string) error {
+	addAdminCommand(volumeCommand, "remove NAME", "Stop serving a volume; its files stay on its servers", 1, func(admin administrator, arguments []string) error {
 		return admin.removeReplicas(arguments[0])
 	})
 
-	addAdminCommand(group, "list", "List the volumes and their directories", 0, func(admin administrator, _ []string) error {
+	addAdminCommand(volumeCommand, "list", "List the volumes and their directories", 0, func(admin administrator, _ []string) error {
 		clusterMap := admin.GetMap()
 		writeTable("NAME\tPATH\tREPLICAS", slices.Sorted(maps.Keys(clusterMap.Volumes)), func(name string) []any {
 			var locations []string
@@ -52,21 +52,6 @@ func init() {
 		})
 		return nil
 	})
-
-	var etcdEndpoints []string
-	set := addAdminCommand(addCommandGroup("coordinator", "Administer the etcd cluster that decides on failover"), "set {SERVER SERVER SERVER | --etcd URL,...}",
-		"Select the servers that embed etcd, or an external etcd", 0, func(admin administrator, servers []string) error {
-			return admin.changeMap(func(clusterMap *config.ClusterMap) error {
-				return provision.SetCoordinators(clusterMap, servers, etcdEndpoints)
-			})
-		})
-	set.Flags().StringSliceVar(&etcdEndpoints, "etcd", nil, "the client `URLS` of an external etcd")
-	set.Args = func(command *cobra.Command, servers []string) error {
-		if len(etcdEndpoints) > 0 {
-			return cobra.ExactArgs(0)(command, servers)
-		}
-		return cobra.ExactArgs(config.CoordinatorCount)(command, servers)
-	}
 }
 
 func addReplicaFlags(command *cobra.Command, template *provision.Replica) {

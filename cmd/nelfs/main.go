@@ -74,14 +74,8 @@ func addUsageHints(command *cobra.Command) {
 	}
 }
 
-// addCommandGroup returns the command that only holds the subcommands of name.
-// The first call adds it.
+// addCommandGroup adds a command that only holds subcommands.
 func addCommandGroup(name, short string) *cobra.Command {
-	for _, command := range rootCommand.Commands() {
-		if command.Name() == name {
-			return command
-		}
-	}
 	// cobra rejects an unknown subcommand only if its parent is runnable.
 	command := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
 	command.DisableFlagsInUseLine = true

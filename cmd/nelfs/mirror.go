@@ -23,13 +23,12 @@ import (
 const switchTimeout = 15 * time.Second
 
 func init() {
-	group := addCommandGroup("volume", "Add, remove and administer volumes")
-	addAdminCommand(group, "switch NAME [SERVER]", "Make a volume's standby its primary; with SERVER, only if that is not the primary already", 0,
+	addAdminCommand(volumeCommand, "switch NAME [SERVER]", "Make a volume's standby its primary; with SERVER, only if that is not the primary already", 0,
 		func(admin administrator, arguments []string) error {
 			return admin.switchPrimary(arguments[0], append(arguments, "")[1])
 		}).Args = cobra.RangeArgs(1, 2)
 
-	addAdminCommand(group, "wait-sync [NAME]", "Show the progress until a volume's standby, or every standby and coordinator, is in sync", 0,
+	addAdminCommand(volumeCommand, "wait-sync [NAME]", "Show the progress until a volume's standby, or every standby and coordinator, is in sync", 0,
 		func(admin administrator, arguments []string) (err error) {
 			if len(arguments) > 0 {
 				_, err = admin.waitForSync(admin.ctx, arguments[0])
@@ -39,43 +38,25 @@ func init() {
 			return err
 		}).Args = cobra.MaximumNArgs(1)
 
-	addAdminCommand(group, "compare NAME", "Verify that a volume's two replicas are identical, while it is in use", 1,
+	addAdminCommand(volumeCommand, "compare NAME", "Verify that a volume's two replicas are identical, while it is in use", 1,
 		func(admin administrator, arguments []string) error { return admin.compareReplicas(arguments[0]) })
 
 	var acceptsLoss bool
-	addAdminCommand(group, "force-primary NAME SERVER", "Serve a volume from a stale replica, or after etcd has lost its record", 2,
+	addAdminCommand(volumeCommand, "force-primary NAME SERVER", "Serve a volume from a stale replica, or after etcd has lost its record", 2,
 		func(admin administrator, arguments []string) error {
 			return admin.forcePrimary(arguments[0], arguments[1], acceptsLoss)
 		}).Flags().BoolVar(&acceptsLoss, "accept-data-loss", false, "discard the calls that this replica lacks, and end every session")
 
-	addAdminCommand(group, "remove-replica NAME SERVER", "Stop mirroring a volume on a server, switching away from it if needed; its files stay", 2,
+	addAdminCommand(volumeCommand, "remove-replica NAME SERVER", "Stop mirroring a volume on a server, switching away from it if needed; its files stay", 2,
 		func(admin administrator, arguments []string) error {
 			return admin.retireReplica(arguments[0], arguments[1])
 		})
 
 	var template provision.Replica
-	addReplicaFlags(addAdminCommand(group, "move NAME SERVER:/DIRECTORY", "Move an unmirrored volume to another server while it is in use", 2,
+	addReplicaFlags(addAdminCommand(volumeCommand, "move NAME SERVER:/DIRECTORY", "Move an unmirrored volume to another server while it is in use", 2,
 		func(admin administrator, arguments []string) error {
 			return admin.moveVolume(template, arguments[0], arguments[1])
 		}), &template)
-
-	addAdminCommand(addCommandGroup("coordinator", "Administer the etcd cluster that decides on failover"), "recover SERVER",
-		"Continue etcd from one coordinator, after the other two have lost their disks for good", 1,
-		func(admin administrator, arguments []string) error { return admin.recoverEtcd(arguments[0]) })
-}
-
-// recoverEtcd asks the others too, because server cannot tell their loss from a partition.
-func (a administrator) recoverEtcd(server string) error {
-	coordinators := a.GetMap().Coordinators
-	if !slices.Contains(coordinators, server) {
-		return fmt.Errorf("SERVER: expected one of the coordinators %v, got %q", coordinators, server)
-	}
-	for other, status := range failover.TakeSurvey(a.ctx, a.NewClient(), coordinators).Servers {
-		if member := status.Coordinator; other != server && member != nil && member.IsVoter {
-			return fmt.Errorf("%s has not lost its etcd data, and a second etcd could choose a second primary; check that it can reach %s", other, server)
-		}
-	}
-	return a.callServer(a.ctx, server, failover.RecoverRoute, nil, nil)
 }
 
 func (a administrator) callServer(ctx context.Context, server, route string, input, output any) error {

@@ -45,7 +45,7 @@ A check that this run could not have failed is "untested". A failed one ends the
 			},
 		})
 		if err == nil && failureCount > 0 {
-			err = fmt.Errorf("%d checks failed; on nelfs mounts, check with `nelfs doctor` that both are sound, and that only the server writes to the export", failureCount)
+			err = fmt.Errorf("%d checks failed; on nelfs mounts, check with `nelfs doctor` that both are healthy, and that only the server writes to the export", failureCount)
 		}
 		return err
 	}

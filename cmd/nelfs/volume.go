@@ -21,7 +21,7 @@ func init() {
 		command.RunE = func(_ *cobra.Command, arguments []string) error {
 			return changeLocalVolume(*configPath, arguments[0], action)
 		}
-		addCommandGroup("volume", "Add, remove and administer volumes").AddCommand(command)
+		volumeCommand.AddCommand(command)
 	}
 	addCommand("init", "Create a volume's state directory on this server; the exported tree is left as it is",
 		func(options volume.Options, _ int) error { return volume.Initialize(options) })

@@ -52,7 +52,7 @@ func (s *Service) listFindings(*http.Request, struct{}) (diagnosis, error) {
 // Diagnose returns the problems that the running servers find on their own
 // hosts, and those of their clocks. One that several have is reported once.
 func (c *Cluster) Diagnose(ctx context.Context) (findings []doctor.Finding) {
-	serversByProblem, soundCount := map[doctor.Finding][]string{}, 0
+	serversByProblem, healthyCount := map[doctor.Finding][]string{}, 0
 	answers := askServers[diagnosis](ctx, c, "", routeFindings, nil, 0)
 	for _, result := range answers {
 		if result.err != nil {
@@ -67,7 +67,7 @@ func (c *Cluster) Diagnose(ctx context.Context) (findings []doctor.Finding) {
 			}
 		}
 		if len(problems) == 0 {
-			soundCount++
+			healthyCount++
 		}
 	}
 	for index, problem := range findings {
@@ -75,8 +75,8 @@ func (c *Cluster) Diagnose(ctx context.Context) (findings []doctor.Finding) {
 			findings[index].Detail = fmt.Sprintf("%s (on %s)", problem.Detail, strings.Join(servers, ", "))
 		}
 	}
-	if soundCount > 0 {
-		findings = append(findings, doctor.Finding{Level: doctor.OK, Check: "servers", Detail: fmt.Sprintf("%d of %d find no problem on their hosts", soundCount, len(answers))})
+	if healthyCount > 0 {
+		findings = append(findings, doctor.Finding{Level: doctor.OK, Check: "servers", Detail: fmt.Sprintf("%d of %d find no problem on their hosts", healthyCount, len(answers))})
 	}
 	return findings
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/sys/unix"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -80,4 +81,17 @@ func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return directory.Sync()
+}
+
+// LockDirectory holds a flock on path until the result is closed.
+func LockDirectory(path string, operation int) (*os.File, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), operation); err != nil {
+		directory.Close()
+		return nil, &os.PathError{Op: "flock", Path: path, Err: err}
+	}
+	return directory, nil
 }

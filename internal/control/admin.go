@@ -91,7 +91,7 @@ func (f *Follower) publish(ctx context.Context, previous config.ClusterMap) erro
 	errs := make([]error, len(servers))
 	var group sync.WaitGroup
 	for index, server := range servers {
-		isRequired, timeout := checkConcerned(server.Name, previous, current.ClusterMap), catchUpTimeout
+		isRequired, timeout := isAffected(server.Name, previous, current.ClusterMap), catchUpTimeout
 		if isRequired {
 			timeout = publishTimeout
 		}
@@ -113,9 +113,9 @@ func (f *Follower) publish(ctx context.Context, previous config.ClusterMap) erro
 	return nil
 }
 
-// checkConcerned reports whether the change from previous to current has not
+// isAffected reports whether the change from previous to current has not
 // succeeded until server has acted on it.
-func checkConcerned(server string, previous, current config.ClusterMap) bool {
+func isAffected(server string, previous, current config.ClusterMap) bool {
 	isDenied := func(host string) bool { return !slices.Contains(current.RootHosts, host) }
 	if previous.RevocationList != current.RevocationList || slices.ContainsFunc(previous.RootHosts, isDenied) ||
 		previous.Servers[server].Address != current.Servers[server].Address {

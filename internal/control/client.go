@@ -41,7 +41,7 @@ func (c *Client) Call(ctx context.Context, server config.Endpoint, route string,
 		ctx, cancel = context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 	}
-	reply, err := c.Open(ctx, server, route, input)
+	reply, err := c.sendRequest(ctx, server, route, input)
 	if err != nil {
 		return err
 	}
@@ -63,8 +63,8 @@ func (c *Client) CallAuthority(ctx context.Context, route string, input, output 
 	return c.Call(ctx, c.ClusterMap.GetEndpoint(c.ClusterMap.Authority), route, input, output)
 }
 
-// Open is Call for a reply that is a stream. It lasts until ctx ends or the result is closed.
-func (c *Client) Open(ctx context.Context, server config.Endpoint, route string, input any) (io.ReadCloser, error) {
+// sendRequest returns the body of a successful reply.
+func (c *Client) sendRequest(ctx context.Context, server config.Endpoint, route string, input any) (io.ReadCloser, error) {
 	var body []byte
 	if input != nil {
 		var err error
@@ -98,8 +98,8 @@ func (c *Client) Open(ctx context.Context, server config.Endpoint, route string,
 	return nil, fmt.Errorf("%v: %s", server, bytes.TrimSpace(message))
 }
 
-// checkRefused reports whether err is a TLS alert from the server.
-func checkRefused(err error) bool {
+// isRefused reports whether err is a TLS alert from the server.
+func isRefused(err error) bool {
 	operation, ok := errors.AsType[*net.OpError](err)
 	return ok && operation.Op == "remote error"
 }
@@ -109,7 +109,7 @@ func explainFailure(err error, address string) error {
 	_, isNetworkError := errors.AsType[*net.OpError](err)
 	if _, ok := errors.AsType[*net.DNSError](err); ok {
 		return fmt.Errorf("%w; make that name resolve on this host, or change it with `nelfs host set-address`", err)
-	} else if checkRefused(err) {
+	} else if isRefused(err) {
 		return fmt.Errorf("%w; the server refuses this host's certificate: check both clocks and `nelfs host list`, or enroll this host again", err)
 	} else if isNetworkError || errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("%w; check that nelfs-server runs there and that no firewall blocks %s", err, address)

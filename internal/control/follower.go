@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/config"
 	"nelmark.example/nelfs/internal/pki"
 )
@@ -108,7 +110,7 @@ func (f *Follower) Install(text []byte) error {
 	if err != nil {
 		return err
 	}
-	lock, err := pki.LockDirectory(filepath.Dir(f.file))
+	lock, err := config.LockDirectory(filepath.Dir(f.file), unix.LOCK_EX)
 	if err != nil {
 		return err
 	}

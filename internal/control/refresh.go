@@ -93,7 +93,7 @@ func (f *Follower) fetchNext(ctx context.Context, failureCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, wait+requestTimeout)
 	defer cancel()
 	err := f.exchangeMaps(ctx, source, wait)
-	if checkRefused(err) {
+	if isRefused(err) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.refusalCount++

@@ -18,6 +18,8 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/config"
 )
 
 const (
@@ -110,15 +112,14 @@ func (m *member) openDirectory() error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	directory, err := os.Open(path)
-	if err != nil {
+	directory, err := config.LockDirectory(path, unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return fmt.Errorf("another process uses coordinator_directory %s; stop it, or give each server its own", path)
+	} else if err != nil {
 		return err
 	}
 	// The sockets have no other access control.
-	if err = directory.Chmod(0o700); err == nil && unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
-		err = fmt.Errorf("another process uses coordinator_directory %s; stop it, or give each server its own", path)
-	}
-	if err == nil {
+	if err = directory.Chmod(0o700); err == nil {
 		err = m.loadGenerations()
 	}
 	if err != nil {

@@ -15,9 +15,9 @@ import (
 
 // The alert rules in monitoring/ have the same thresholds.
 const (
-	minCertificateLife = 14 * 24 * time.Hour
-	minFreeFraction    = 0.05
-	maxClockOffset     = time.Second
+	minCertificateValidity = 14 * 24 * time.Hour
+	minFreeFraction        = 0.05
+	maxClockOffset         = time.Second
 	// MaxFlushAge is how long a flush of the log may run before the disk counts as stalled.
 	MaxFlushAge = 5 * time.Second
 )
@@ -36,7 +36,7 @@ func CheckClockOffset(server string, offset time.Duration) Finding {
 func CheckExpiry(host string, expiry time.Time) Finding {
 	return newFinding("certificate", "that of %s is valid until %s", host, expiry.Format(time.DateOnly)).
 		raiseIf(time.Until(expiry) < 0, Failure, "enroll the host again with `nelfs join TOKEN`").
-		raiseIf(time.Until(expiry) < minCertificateLife, Warning, "it has not been renewed; check that the host reaches the server of `nelfs init`, and read the host's log")
+		raiseIf(time.Until(expiry) < minCertificateValidity, Warning, "it has not been renewed; check that the host reaches the server of `nelfs init`, and read the host's log")
 }
 
 // CheckCertificate judges a certificate that has loaded, and the mode of its key's file.
@@ -64,11 +64,11 @@ func CheckVolumes(volumes map[string]volume.Options) (findings []Finding) {
 			findings = append(findings, NewFailure("file system", fmt.Errorf("volume %s: %w", name, err), "do as that says, and restart the server"))
 			continue
 		}
-		soundness := newFinding("file system", "that of volume %s recovers from a power loss", name)
+		safety := newFinding("file system", "that of volume %s recovers from a power loss", name)
 		if err := volume.CheckFileSystem(options.ExportDirectory); err != nil {
-			soundness = Finding{Warning, "file system", fmt.Sprintf("volume %s: %v", name, err), "do as that says, and remove allow_unsafe_file_system"}
+			safety = Finding{Warning, "file system", fmt.Sprintf("volume %s: %v", name, err), "do as that says, and remove allow_unsafe_file_system"}
 		}
-		findings = append(findings, soundness, checkExport(name, options.ExportDirectory))
+		findings = append(findings, safety, checkExport(name, options.ExportDirectory))
 	}
 	return findings
 }

@@ -29,11 +29,16 @@ type Survey struct {
 	Errors     map[string]error // of the servers that did not answer
 }
 
+// NewSurvey returns a Survey without answers.
+func NewSurvey(clusterMap config.ClusterMap) Survey {
+	return Survey{clusterMap, map[string]ServerStatus{}, map[string]error{}}
+}
+
 // TakeSurvey asks the named servers concurrently.
 func TakeSurvey(ctx context.Context, admin *control.Client, servers []string) Survey {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	s := Survey{admin.ClusterMap, map[string]ServerStatus{}, map[string]error{}}
+	s := NewSurvey(admin.ClusterMap)
 	var group sync.WaitGroup
 	var mu sync.Mutex
 	for _, server := range servers {

@@ -115,7 +115,7 @@ func Up(ctx context.Context, directory string, settings Settings, warnings io.Wr
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	lock, err := lockDirectory(directory, unix.LOCK_EX)
+	lock, err := config.LockDirectory(directory, unix.LOCK_EX)
 	if err != nil {
 		return nil, err
 	}
@@ -250,7 +250,7 @@ func (c *Cluster) CutPower(name string) error {
 
 // Down unmounts and stops everything, and keeps the data.
 func (c *Cluster) Down() error {
-	lock, err := lockDirectory(c.Directory, unix.LOCK_EX)
+	lock, err := config.LockDirectory(c.Directory, unix.LOCK_EX)
 	if err != nil {
 		return err
 	}
@@ -301,29 +301,17 @@ func (c *Cluster) changeNode(name string, change func(Node) error) error {
 	if err != nil {
 		return err
 	}
-	clusterLock, err := lockDirectory(c.Directory, unix.LOCK_SH)
+	clusterLock, err := config.LockDirectory(c.Directory, unix.LOCK_SH)
 	if err != nil {
 		return err
 	}
 	defer clusterLock.Close()
-	nodeLock, err := lockDirectory(node.getPath(), unix.LOCK_EX)
+	nodeLock, err := config.LockDirectory(node.getPath(), unix.LOCK_EX)
 	if err != nil {
 		return err
 	}
 	defer nodeLock.Close()
 	return change(node)
-}
-
-func lockDirectory(path string, operation int) (*os.File, error) {
-	directory, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(directory.Fd()), operation); err != nil {
-		directory.Close()
-		return nil, &os.PathError{Op: "flock", Path: path, Err: err}
-	}
-	return directory, nil
 }
 
 // forEachNode runs action on all nodes concurrently, and joins the errors.

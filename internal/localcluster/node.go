@@ -85,6 +85,13 @@ func (n Node) GetEndpoint() config.Endpoint {
 	return config.Endpoint{Name: n.GetName(), Address: address.String()}
 }
 
+// GetMetricsAddress returns where the node, a server or a client, serves its metrics and health.
+func (n Node) GetMetricsAddress() string {
+	const portOffset = 9 // as from 7440 to 7449
+	address := netip.MustParseAddrPort(n.GetEndpoint().Address)
+	return netip.AddrPortFrom(address.Addr(), address.Port()+portOffset).String()
+}
+
 // startProcess runs the node in its own session, and returns when it reports
 // readiness through the sd_notify protocol.
 func (n Node) startProcess(ctx context.Context) error {

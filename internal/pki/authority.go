@@ -52,7 +52,7 @@ func (a Authority) Initialize() error {
 			return err
 		}
 	}
-	lock, err := LockDirectory(a.Directory)
+	lock, err := config.LockDirectory(a.Directory, unix.LOCK_EX)
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (a Authority) changeHost(role Role, host string, change func(Issuer, Revoca
 	if err := (Host{role, host}).Check(); err != nil {
 		return err
 	}
-	lock, err := LockDirectory(a.Directory)
+	lock, err := config.LockDirectory(a.Directory, unix.LOCK_EX)
 	if err != nil {
 		return err
 	}
@@ -129,18 +129,6 @@ func (a Authority) changeHost(role Role, host string, change func(Issuer, Revoca
 		return err
 	}
 	return change(issuer, list, a.GetFiles(role, host))
-}
-
-// LockDirectory holds an exclusive flock on path until the result is closed.
-func LockDirectory(path string) (*os.File, error) {
-	directory, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX); err != nil {
-		return nil, errors.Join(os.NewSyscallError("flock", err), directory.Close())
-	}
-	return directory, nil
 }
 
 func (a Authority) writeRevocationList(issuer Issuer, list RevocationList, added ...Host) error {

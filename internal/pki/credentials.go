@@ -90,7 +90,7 @@ func (c *Credentials) GetCertificate() *x509.Certificate { return c.certificate.
 func (c *Credentials) GetName() string { return c.GetCertificate().Subject.CommonName }
 
 // newConfig returns the configuration for either end of connection, whose peer
-// must have one of roles. If connection is not nil, revoking the peer closes it.
+// must have one of roles. Revoking the peer closes connection.
 func (c *Credentials) newConfig(connection net.Conn, roles ...Role) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
@@ -143,14 +143,6 @@ func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, roles []Rol
 			return tlsConfig, rpc.AdmitHandshake(hello)
 		},
 	}
-}
-
-// NewClientConfig returns a configuration for a library that makes its own
-// connections to the named server. A revocation does not close them at this end.
-func (c *Credentials) NewClientConfig(serverName string) *tls.Config {
-	tlsConfig := c.newConfig(nil, RoleServer)
-	tlsConfig.ServerName = serverName
-	return tlsConfig
 }
 
 // Dial connects to a server and completes the handshake. A positive delay is

@@ -25,7 +25,7 @@ func Join(ctx context.Context, options Options, token authority.Token) (host pki
 	if issuer, err := pki.ReadCertificate(files.CA); err == nil && authority.ComputePin(issuer) != token.Pin {
 		return host, false, fmt.Errorf("this host belongs to another cluster; to leave that one, delete %s and %s", options.getPath(role, ""), options.GetConfigPath(role))
 	}
-	if credentials, err := pki.LoadCredentials(config.Source{}, files, role); err == nil && checkExists(options.GetConfigPath(role)) {
+	if credentials, err := pki.LoadCredentials(config.Source{}, files, role); err == nil && fileExists(options.GetConfigPath(role)) {
 		if control.NewClient(credentials, config.ClusterMap{}).Call(ctx, token.Authority, control.RouteGetMap, nil, nil) == nil {
 			return pki.GetHost(credentials.GetCertificate()), false, nil
 		}
@@ -71,7 +71,7 @@ func Join(ctx context.Context, options Options, token authority.Token) (host pki
 	return pki.GetHost(credentials.GetCertificate()), true, os.Remove(pendingFile)
 }
 
-func checkExists(path string) bool {
+func fileExists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
 }
@@ -86,7 +86,7 @@ func (o *Options) prepareRole(role pki.Role) (err error) {
 	if err == nil {
 		err = o.createDirectory(role)
 	}
-	if err != nil || role != pki.RoleClient || checkExists(o.GetConfigPath(role)) {
+	if err != nil || role != pki.RoleClient || fileExists(o.GetConfigPath(role)) {
 		return err
 	}
 	if o.Mountpoint, err = filepath.Abs(o.Mountpoint); err != nil {

@@ -118,7 +118,7 @@ func preparePrimary(settings config.ServerVolume, keepsState bool) error {
 	if info, err := os.Stat(settings.ExportDirectory); err != nil || !info.IsDir() {
 		return fmt.Errorf("%s is not a directory; mount its disk or, for an empty volume, create it", settings.ExportDirectory)
 	}
-	if !checkEmpty(settings.StateDirectory) {
+	if !isEmpty(settings.StateDirectory) {
 		if keepsState {
 			return nil
 		}
@@ -133,7 +133,7 @@ func preparePrimary(settings config.ServerVolume, keepsState bool) error {
 
 func prepareStandby(settings config.ServerVolume, expectedType string) error {
 	for _, directory := range []string{settings.ExportDirectory, settings.StateDirectory} {
-		if !checkEmpty(directory) {
+		if !isEmpty(directory) {
 			return fmt.Errorf("%s is not empty, and a standby would overwrite it; choose a new directory", directory)
 		}
 	}
@@ -150,8 +150,8 @@ func prepareStandby(settings config.ServerVolume, expectedType string) error {
 	return errors.Join(os.MkdirAll(settings.ExportDirectory, 0o700), os.MkdirAll(settings.StateDirectory, 0o700))
 }
 
-// checkEmpty reports whether path is missing or an empty directory.
-func checkEmpty(path string) bool {
+// isEmpty reports whether path is missing or an empty directory.
+func isEmpty(path string) bool {
 	directory, err := os.Open(path)
 	if err != nil {
 		return errors.Is(err, os.ErrNotExist)

@@ -37,12 +37,6 @@ func (c *Cluster) WaitForSync() {
 	c.waitForSurvey(c.local.ListServers(), failover.Survey.CheckAll)
 }
 
-// WaitForVolumeSync is WaitForSync for one volume.
-func (c *Cluster) WaitForVolumeSync(volume int) {
-	c.t.Helper()
-	c.waitForSurvey(c.local.ListReplicas(volume), func(survey failover.Survey) error { return survey.CheckSync(c.getVolumeName(volume)) })
-}
-
 // GetPrimary returns the server that serves a volume in the latest epoch that
 // either of its servers knows, and waits until there is one. A paused server delays it by a second.
 func (c *Cluster) GetPrimary(volume int) int {
