@@ -17,7 +17,7 @@ func init() {
 		Args:  cobra.NoArgs,
 		RunE:  func(*cobra.Command, []string) error { return pki.Authority{Directory: *directory}.Initialize() },
 	}, &cobra.Command{
-		Use:   "issue --dir DIR server|client HOST",
+		Use:   "issue --dir DIR server|client|admin HOST",
 		Short: "Issue a certificate, and print the [tls] table that uses it",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(_ *cobra.Command, arguments []string) error {
@@ -30,7 +30,7 @@ func init() {
 			return nil
 		},
 	}, &cobra.Command{
-		Use:   "revoke --dir DIR server|client HOST",
+		Use:   "revoke --dir DIR server|client|admin HOST",
 		Short: "Add a certificate to the revocation list, DIR/ca.crl",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(_ *cobra.Command, arguments []string) error {

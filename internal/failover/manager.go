@@ -10,7 +10,7 @@
 //   - A replica follows only a primary whose epoch is at least that of a record
 //     which it has read since it last served.
 //   - A copy that has been mirrored has a marker on its disk, and never serves
-//     without its record, whatever the cluster map says.
+//     that volume without its record, whatever servers the cluster map lists.
 package failover
 
 import (
