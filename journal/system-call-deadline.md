@@ -8,12 +8,12 @@ P5 gives a call 30 s from its own start. The timeout was 25 s for each request t
 
 | Test | Before | After |
 |---|---|---|
-| A later request of the same call meets a second outage | over 30 s | 24.4 to 27.5 s for all four |
+| A later request of the same call meets a second outage | over 30 s | 24.4 to 28.5 s for all four |
 | The call was queued in the kernel through the first outage | over 30 s | |
 | An old call is queued behind a new one that holds the lock | over 30 s | |
 | Seven outages of 4 s, none of which times a request out | 54.5 s | |
 
-The first three took 33 to 35 s. The machine's load average was about 200 in the "after" run.
+The first three took 33 to 35 s. The machine's load average was about 200 in the two "after" runs.
 
 ## Options
 
@@ -38,6 +38,7 @@ A request that is unanswered for 1 s is a stall. From then on the mount records 
 
 - Scanning all threads each second was expected to cost 10 µs a thread. It took 63 to 104 ms for 840 threads. It now runs every 4 s, beside the once-a-second check and not inside it.
 - Failing all calls at once while one is overdue would bound outages of 1 to 2 s too. But writers that queue for an absent page owner become overdue on a healthy server, and would have failed other files' calls. It was dropped before it ran: a server that answers each request within 2 s counts as slow. For the same reason the server now ends that wait at the mutation's deadline.
+- The independent check saw calls fail after a 12 s outage, once, at a load average of 650. The times fit this cause, which was not reproduced: a scan that an earlier short stall had started was still running, so new calls were dated back 12 s. After 5 s without a stall, a pending scan no longer does that.
 - Two runs of the hung-disk test failed during this work. The first run's message was not kept. The second's cause was the new test, whose threads had unshared the descriptor table and so kept the other test's image mounted.
 
 ## What remains

@@ -22,6 +22,8 @@ const (
 	maxStallDetectionDelay = client.StallTime + time.Second
 	// scanDelay precedes each scan of all threads.
 	scanDelay = 4 * time.Second
+	// queueDrainTime without a stall is assumed to end the calls that no scan has found.
+	queueDrainTime = 5 * time.Second
 	// maxAssumedAge keeps a scan that is slow from failing calls during a 10 s pause.
 	maxAssumedAge = 12 * time.Second
 	// maxCallAge restarts the age of a call that no outage has ended: it is making progress.
@@ -124,13 +126,8 @@ func (fs *fileSystem) limitCallAge() {
 	t, now, hasStalled := fs.calls, time.Now(), fs.client.TakeStall()
 	var inspections sync.WaitGroup
 	t.mu.Lock()
-	if hasStalled {
-		t.lastStall = now
-		if t.unscannedSince.IsZero() {
-			t.unscannedSince = now.Add(-maxStallDetectionDelay)
-			time.AfterFunc(scanDelay, t.addQueuedCalls)
-		}
-		t.addSlowCallsLocked(nil)
+	if hasStalled && t.noteStallLocked(now) {
+		time.AfterFunc(scanDelay, t.addQueuedCalls)
 	}
 	for id, call := range t.slowCalls {
 		if !call.isInspecting {
@@ -146,16 +143,31 @@ func (fs *fileSystem) limitCallAge() {
 	fs.client.SetOldestStart(t.findOldestStart())
 }
 
+// noteStallLocked adds the calls that have a request in progress, and reports whether no scan is pending.
+func (t *callTable) noteStallLocked(now time.Time) (needsScan bool) {
+	// A scan that is still running must not date new calls back to a stall that is long over.
+	if needsScan = t.unscannedSince.IsZero(); needsScan || now.Sub(t.lastStall) > queueDrainTime {
+		t.unscannedSince = now.Add(-maxStallDetectionDelay)
+	}
+	t.lastStall = now
+	t.addSlowCallsLocked(nil)
+	return needsScan
+}
+
 // addQueuedCalls finds the calls that wait in the kernel, and repeats while the server stalls.
 func (t *callTable) addQueuedCalls() {
 	queued, scanStart := caller.ListUninterruptible()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.addSlowCallsLocked(queued)
-	if t.unscannedSince = (time.Time{}); scanStart.Sub(t.lastStall) < maxStallDetectionDelay {
-		t.unscannedSince = scanStart
-		time.AfterFunc(scanDelay, t.addQueuedCalls)
+	if scanStart.Sub(t.lastStall) >= maxStallDetectionDelay {
+		t.unscannedSince = time.Time{}
+		return
 	}
+	if scanStart.After(t.unscannedSince) {
+		t.unscannedSince = scanStart
+	}
+	time.AfterFunc(scanDelay, t.addQueuedCalls)
 }
 
 // waitWithTimeout leaves wait running in the background if it has not returned in time.
