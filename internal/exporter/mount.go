@@ -20,7 +20,8 @@ func (m Mount) collect(out *samples) {
 	out.addCalls(m.ReadCounts())
 	out.addCounter("unanswered_calls_total", "Calls that failed with ETIMEDOUT or EIO for lack of the server's answer.", m.FailureCount.Load())
 	var sum client.State
-	states, unavailableCount := m.ListClients(), 0
+	// Two clients can have the same volume name, and a duplicate series would fail the scrape.
+	states, unavailable := m.ListClients(), map[string]bool{}
 	for _, state := range states {
 		sum.PendingCount += state.PendingCount
 		sum.AbandonedCount += state.AbandonedCount
@@ -28,12 +29,14 @@ func (m Mount) collect(out *samples) {
 		sum.RetainedSize += state.RetainedSize
 		sum.BusySlotCount = max(sum.BusySlotCount, state.BusySlotCount)
 		if !state.IsAvailable() {
-			unavailableCount++
-			out.withLabel("volume", state.Volume).addGauge("volume_unavailable", "Present while the volume has no connection, or a timed-out call.", 1)
+			unavailable[state.Volume] = true
 		}
 	}
+	for name := range unavailable {
+		out.withLabel("volume", name).addGauge("volume_unavailable", "Present while the volume has no connection, or a timed-out call.", 1)
+	}
 	out.addGauge("volumes", "Volumes in the namespace.", float64(len(states)))
-	out.addGauge("unavailable_volumes", "Volumes that have no connection, or a timed-out call.", float64(unavailableCount))
+	out.addGauge("unavailable_volumes", "Volumes that have no connection, or a timed-out call.", float64(len(unavailable)))
 	out.addGauge("pending_calls", "Calls that wait for an answer.", float64(sum.PendingCount))
 	out.addGauge("unsettled_calls", "Timed-out calls whose outcome is not known yet.", float64(sum.AbandonedCount))
 	out.addGauge("busy_slots", "Slots in use in the busiest session, out of 64.", float64(sum.BusySlotCount))
