@@ -76,16 +76,23 @@ which the successor's own mappings are placed at random.
 
 ## Pause
 
-The longest `fstat` across an upgrade, median (and longest) of 11, on 16 shared virtual CPUs. The load average was 35 to 50
-in the first run and about 100 in the second.
+The longest `fstat` across an upgrade, median (and longest) of 11. The machine had 32 virtual CPUs and was never quiet.
 
-| | First run | Second run |
-|---|---|---|
-| 2 volumes, 1 open file | 18 ms (34) | 50 ms (97) |
-| 2 volumes, 15,000 open files | 223 ms (327) | 353 ms (437) |
-| 60 volumes, 1 open file | | 252 ms (357) |
+| CPUs used, load average | 16, 35 to 50 | 16, about 100 | 16, about 110 | 8, about 260 |
+|---|---|---|---|---|
+| 2 volumes, 1 open file | 18 ms (34) | 50 ms (97) | 42 ms (65) | 57 ms (88) |
+| 2 volumes, 15,000 open files | 223 ms (327) | 353 ms (437) | 254 ms (346) | 349 ms (527) |
+| 60 volumes, 1 open file | | 252 ms (357) | 554 ms (751) | 283 ms (350) |
 
 It includes a TLS handshake for each volume. Nothing was tuned.
+
+Under the load test, 3 of 80 handoffs took 4.5 to 4.9 s instead of about 0.1. A write was waiting out the page lease of a
+connection that the previous upgrade had closed. Repeating the recall on the session's next connection made that 20 s, in 2
+of 120: the server dropped a recall that preceded its Welcome, and then waited for the answer. With that recall sent after
+the Welcome, the longest of 120 was 0.58 s. Any reconnection could have met either wait.
+
+The mount's own system calls, with which a `stat` refreshes the kernel's size, are admitted while any handler runs. The two
+runs that compared this were too noisy to show a gain.
 
 ## mount(8), systemd and autofs
 
