@@ -109,13 +109,9 @@ func (f *Fleet) RunOpenLoop(ctx context.Context, mix Mix, rate float64, timeline
 // RunClosedLoop keeps depth operations in flight on every client. It returns as RunOpenLoop does.
 func (f *Fleet) RunClosedLoop(ctx context.Context, mix Mix, depth int, timeline *Timeline) error {
 	group, ctx := errgroup.WithContext(ctx)
-	// Callers that started while the rest were being created would saturate this
-	// process, whose scheduler then leaves some of their replies unread for seconds.
-	allCreated := make(chan struct{})
 	for range depth {
 		for _, client := range f.Clients {
 			group.Go(func() (err error) {
-				<-allCreated
 				for err == nil && ctx.Err() == nil {
 					err = f.runOperation(client, mix, time.Now(), timeline)
 				}
@@ -123,7 +119,6 @@ func (f *Fleet) RunClosedLoop(ctx context.Context, mix Mix, depth int, timeline 
 			})
 		}
 	}
-	close(allCreated)
 	return group.Wait()
 }
 

@@ -46,7 +46,7 @@ func runPauseStorm(t *testing.T, resume func(*harness)) {
 	initialCount, _ := fleet.GetCounts()
 	h.waitUntil("the server is saturated", func() bool {
 		completedCount, inFlightCount := fleet.GetCounts()
-		return completedCount-initialCount >= selectSize(2000, 2*getClientCount()*callsPerClient) && inFlightCount >= getClientCount()*callsPerClient
+		return completedCount-initialCount >= selectSize(2000, 20_000) && inFlightCount >= getClientCount()*callsPerClient
 	})
 	h.PauseNode(serverNode)
 	t.Log("paused", histogram.Round(time.Since(stormStart)), "after the storm began")
