@@ -23,6 +23,8 @@ type Account struct {
 	lastHeard  atomic.Int64 // nanoseconds since openedAt
 	openedAt   time.Time
 	closed     chan struct{}
+	replaced   chan struct{} // closed once successor is the session's next account
+	successor  *Account
 
 	overdueRefresh atomic.Uint64 // the Recall.Number of the latest refresh that timed out
 
@@ -41,9 +43,14 @@ func (t *Table) OpenAccount(session uint64, sendRecall func(*protocol.Recall)) *
 		return nil
 	}
 	t.lastNumber++
+	previous := h.current
 	h.current = &Account{
 		table: t, holder: h, number: t.lastNumber, isFirst: h.current == nil, sendRecall: sendRecall,
-		openedAt: time.Now(), closed: make(chan struct{}), recalls: map[uint64]chan struct{}{},
+		openedAt: time.Now(), closed: make(chan struct{}), replaced: make(chan struct{}), recalls: map[uint64]chan struct{}{},
+	}
+	if previous != nil {
+		previous.successor = h.current
+		close(previous.replaced)
 	}
 	return h.current
 }

@@ -64,9 +64,13 @@ func (a *Account) DrainReleases(file protocol.FileID) bool {
 // RecallPages waits until the client has dropped its pages of file, or has been
 // silent for so long that it no longer uses them. It returns true in the first case.
 func (a *Account) RecallPages(file protocol.FileID) bool {
+	return a.recallPagesUntil(file, time.Now().Add(writebackTimeout))
+}
+
+func (a *Account) recallPagesUntil(file protocol.FileID, limit time.Time) bool {
 	number, acknowledged := a.startRecall(protocol.HoldPages, file)
 	defer a.Acknowledge(number)
-	for limit := time.Now().Add(writebackTimeout); ; {
+	for {
 		leaseEnd := a.openedAt.Add(time.Duration(a.lastHeard.Load()) + pageTimeout)
 		remaining := min(time.Until(leaseEnd), time.Until(limit))
 		if remaining <= 0 {
@@ -75,6 +79,8 @@ func (a *Account) RecallPages(file protocol.FileID) bool {
 		select {
 		case <-acknowledged:
 			return true
+		case <-a.replaced: // the recall may have been lost with its connection
+			return a.successor.recallPagesUntil(file, limit)
 		case <-time.After(remaining):
 		}
 	}

@@ -63,14 +63,21 @@ func newConnection(server *Server, socket net.Conn, host string) *connection {
 // Disconnect implements volume.Peer.
 func (c *connection) Disconnect() { c.cancel() }
 
-// SendRecall implements volume.Peer. One that precedes the Welcome is dropped:
-// the client has dropped its pages, and its reassertion is still to come.
+// SendRecall implements volume.Peer. One that precedes the Welcome is sent after
+// it, since its caller may be waiting for the acknowledgement.
 func (c *connection) SendRecall(recall *protocol.Recall) {
 	select {
 	case <-c.isWelcomed:
 		c.enqueueFrame(&protocol.Reply{Recall: recall})
 		go c.stream.Flush()
 	default:
+		go func() {
+			select {
+			case <-c.isWelcomed:
+				c.SendRecall(recall)
+			case <-c.ctx.Done():
+			}
+		}()
 	}
 }
 
