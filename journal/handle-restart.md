@@ -46,3 +46,13 @@ With a cold cache, calls also wait for inodes and directories from the disk.
 
 On a busy machine that gave the server one or two cores, reassertion took 155 s
 instead of 7 s, and every handle still read correctly.
+
+## Second round
+
+- Clients reassert 256 holds at a time, not 8,192, so a restarted server no longer keeps 290 MB of
+  waiting requests (computed). With pooled calls, resident bytes for each handle are 83 to 89 before
+  a restart and 63 to 77 after it; the two changes were not measured apart.
+- Listing 100,000 orphans took 390 ms of a cold start's 750. It now runs beside the log's replay,
+  without `Sscanf`. The slowest cold read was 2.2 and 2.8 s before, and 1.6 s in the one run after.
+- journal/connection-storm.md has the handshakes. They now end before the recovery does, and new
+  calls still have a p99 of 250 to 320 ms, all from the first second.

@@ -68,3 +68,21 @@ been profiled. It was 0.5 GiB before batching and redo.
   during which the host withheld 370 vCPU-seconds, did not end within 4 minutes.
   Its output was lost. Its CPU use fits a storm that had failed before the pause
   while the test waited for saturation; the test now reports that at once.
+
+## With calls executed on their reader
+
+The restart scenario failed with timeouts twice: once while the generator's pollers kept half
+of its Ps, and once on an overloaded host, where creating the callers took 27 s.
+
+A closed loop of 256,000 calls has a mean latency of 1.7 s at 150,000 calls/s, and its slowest
+calls take three to five times that, before the pause begins. In a smaller run the server was
+mostly idle, and the silent connections had unread replies in the *client's* socket: all
+clients share one Go scheduler, which is not fair with that many runnable goroutines.
+
+**Wrong guess: starting all callers together would help** (commit 2529f66, reverted). In
+alternating runs on a quiet host the storm's p99 was 19.1, 18.5 and 21.7 s, against 14.6, 14.6 and 15.0 s
+with the original start. On a host that withheld 60 to 440 vCPU-seconds, it failed five runs of five.
+A generator in several processes is the next thing to try.
+
+After a restart the drain takes 60 CPU-seconds in 4.2 s, on 32 vCPUs, so the CPU is not the limit.
+It takes 1.9 s with connections kept. The difference has not been profiled.
