@@ -62,6 +62,12 @@ func (v *Volume) applyIntent(e *execution) (*record, error) {
 		return e.makeRecord(callErr), nil
 	}
 
+	for _, directory := range [...]*tree.File{e.parent, e.sourceParent} {
+		if directory != nil && !e.isRecovering {
+			v.stampOrder.beginChange(directory)
+			defer v.stampOrder.endChange(directory)
+		}
+	}
 	isApplied := false
 	if e.isRecovering && operation.isApplied != nil {
 		var err error

@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,14 +29,76 @@ func addNanosecond(t protocol.Timestamp) protocol.Timestamp {
 }
 
 // stampOrder has the latest stamp of the directories that hash to each element.
-type stampOrder [4096]struct {
+type stampOrder [4096]stampShard
+
+type stampShard struct {
 	mu     sync.Mutex // held for one system call
 	latest protocol.Timestamp
+	// From a change's system call to its stamp, a directory has the kernel's mtime,
+	// which no call may see. changing has the mtime that is reported instead.
+	changing                 map[protocol.FileID]changingDirectory
+	runningCount, startCount atomic.Int64 // of changes
+}
+
+type changingDirectory struct {
+	modifyTime  protocol.Timestamp
+	changeCount int
+}
+
+func (o *stampOrder) getShard(directory *tree.File) *stampShard {
+	return &o[directory.ID.Inode*0x9e3779b97f4a7c15>>52]
+}
+
+// beginChange precedes a live call's system call in directory, and endChange follows its stamp.
+func (o *stampOrder) beginChange(directory *tree.File) {
+	shard := o.getShard(directory)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	changing := shard.changing[directory.ID]
+	if changing.changeCount++; changing.changeCount == 1 {
+		_ = directory.Stat() // the system call fails too
+		changing.modifyTime = directory.Attributes.ModifyTime
+	}
+	if shard.changing == nil {
+		shard.changing = map[protocol.FileID]changingDirectory{}
+	}
+	shard.changing[directory.ID] = changing
+	shard.runningCount.Add(1)
+	shard.startCount.Add(1)
+}
+
+func (o *stampOrder) endChange(directory *tree.File) {
+	shard := o.getShard(directory)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	changing := shard.changing[directory.ID]
+	if changing.changeCount--; changing.changeCount == 0 {
+		delete(shard.changing, directory.ID)
+	} else {
+		shard.changing[directory.ID] = changing
+	}
+	shard.runningCount.Add(-1)
+}
+
+// stat is file.Stat, but gives a directory its latest stamp. It locks only if a change overlaps it.
+func (o *stampOrder) stat(file *tree.File) error {
+	shard := o.getShard(file)
+	startCount, runningCount := shard.startCount.Load(), shard.runningCount.Load()
+	if err := file.Stat(); err != nil || !file.Attributes.IsDirectory() || runningCount == 0 && shard.startCount.Load() == startCount {
+		return err
+	}
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if changing, ok := shard.changing[file.ID]; ok {
+		file.Attributes.ModifyTime = changing.modifyTime
+		return nil
+	}
+	return file.Stat()
 }
 
 // stampDirectory sets the mtime of a directory that a live call has just changed.
 func (v *Volume) stampDirectory(directory *tree.File, modifyTime protocol.Timestamp) (protocol.Timestamp, error) {
-	order := &v.stampOrder[directory.ID.Inode*0x9e3779b97f4a7c15>>52]
+	order := v.stampOrder.getShard(directory)
 	order.mu.Lock()
 	defer order.mu.Unlock()
 	if order.latest.Compare(modifyTime) >= 0 {
@@ -48,6 +111,9 @@ func (v *Volume) stampDirectory(directory *tree.File, modifyTime protocol.Timest
 		}
 	}
 	order.latest = modifyTime
+	if changing, ok := order.changing[directory.ID]; ok {
+		order.changing[directory.ID] = changingDirectory{modifyTime, changing.changeCount}
+	}
 	return modifyTime, setDirectoryTime(directory, modifyTime)
 }
 

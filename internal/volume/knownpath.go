@@ -24,6 +24,7 @@ var errUnknownPath = errors.New("the path needs a walk")
 // still at its name, so every result is discarded unless isCurrent afterwards.
 type knownPath struct {
 	cache       *directoryCache
+	stamps      *stampOrder
 	base        *tree.File
 	path        string
 	directories []*knownDirectory
@@ -74,7 +75,7 @@ func (p *knownPath) describeDirectories() (err error) {
 		known := p.directories[index]
 		version, described := p.cache.getVersion(known.id.Inode).Load(), known.description.Load()
 		if described == nil || described.version != version || p.selectsGroups && described.groups == nil {
-			if described, err = p.describeDirectory(p.path[:end], version); err != nil {
+			if described, err = p.describeDirectory(known.id, p.path[:end], version); err != nil {
 				return err
 			}
 			known.description.Store(described)
@@ -86,9 +87,9 @@ func (p *knownPath) describeDirectories() (err error) {
 	return err
 }
 
-func (p *knownPath) describeDirectory(path string, version uint64) (*directoryDescription, error) {
-	directory := tree.File{FD: p.base.FD, Path: path}
-	err := directory.Stat()
+func (p *knownPath) describeDirectory(id protocol.FileID, path string, version uint64) (*directoryDescription, error) {
+	directory := tree.File{FD: p.base.FD, Path: path, ID: id}
+	err := p.stamps.stat(&directory)
 	described := &directoryDescription{version: version, attributes: directory.Attributes}
 	if err == nil && p.selectsGroups {
 		described.groups, err = appendFileGroups(nil, &directory)
@@ -110,7 +111,7 @@ func (v *Volume) readKnownPath(call *Call, base *tree.File) error {
 	}
 	user := call.user.Granted
 	var storage [16]*knownDirectory
-	p := &knownPath{cache: &v.directories, base: base, path: call.Request.Target.Path, directories: storage[:0], entries: call.entryStorage, selectsGroups: hasManyGroups(&user)}
+	p := &knownPath{cache: &v.directories, stamps: &v.stampOrder, base: base, path: call.Request.Target.Path, directories: storage[:0], entries: call.entryStorage, selectsGroups: hasManyGroups(&user)}
 	if p.findDirectories(); call.user.Claimed != nil || checkName(p.last.name) != nil || p.describeDirectories() != nil {
 		return errUnknownPath
 	}

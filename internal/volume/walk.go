@@ -39,7 +39,7 @@ func (v *Volume) openBase(location *protocol.Location, flags int) (*tree.File, e
 
 // stat reads the attributes that clients see. The caller has locked the inode.
 func (v *Volume) stat(file *tree.File) error {
-	if err := file.Stat(); err != nil {
+	if err := v.stampOrder.stat(file); err != nil {
 		return err
 	}
 	if !file.Attributes.IsDirectory() && v.orphans.Contains(file.ID) {
