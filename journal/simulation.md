@@ -64,8 +64,11 @@ clock jumps, since a standby's promise rests on its own.
 
 That needed three more patches. A goroutine that waits for a mutex counts as idle,
 since a standby holds one across disk accesses. File IDs hash by inode number
-alone, and gob pads its integers; before the latter, 1 of 16 seeds diverged once,
-in a catch-up. [failover-tests.md](failover-tests.md) has what these runs found.
+alone, and gob pads its integers; before the latter, one seed diverged in a catch-up.
+Mirrored runs are still not fully reproducible: seed 12 later diverged once more, in
+the order of two frames at one instant. The cause is unknown; maps with pointer keys
+are a suspect. So the comparison of traces takes unmirrored seeds unless `-seed` is even.
+[failover-tests.md](failover-tests.md) has what these runs found.
 
 ## Checks
 

@@ -75,7 +75,7 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			pattern, isDetected := regexp.MustCompile("("+bug.expectedFailure+").*"), false
-			runSeeds(t, buildSimulator(t, bug.patch), maxDetectionSeeds, func(seed uint64, r result) bool {
+			runSeeds(t, buildSimulator(t, bug.patch), maxDetectionSeeds, 1, func(seed uint64, r result) bool {
 				if isDetected = pattern.MatchString(r.Failure); isDetected {
 					t.Logf("seed %d: %.120s", seed, pattern.FindString(r.Failure))
 				}
