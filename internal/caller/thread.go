@@ -1,9 +1,9 @@
 // Package caller inspects a thread that is blocked in a FUSE request, for what
 // the request omits: its groups, its system call and that call's arguments.
 //
-// Reading the system call or memory takes the process's exec_update_lock, which
-// execve holds while it closes descriptors: never do so for a FLUSH. Reading
-// memory takes mmap_lock and may fault: never do so for a page cache request.
+// Reading the system call, CPU or memory takes the process's exec_update_lock, which
+// execve holds while it closes descriptors: never do so for a FLUSH or a writeback.
+// Reading memory takes mmap_lock and may fault: never do so for a page cache request.
 package caller
 
 import (

@@ -113,13 +113,19 @@ func (c *Connection) followCaller(id uint32, first request, input *buffer) (next
 		return c.write(reply)
 	}
 	for next = first; ; {
-		if isBesideCaller {
+		header := next.getHeader()
+		switch {
+		case isBesideCaller:
 			balance = min(balance+1, maxBalance)
-		} else if balance -= moveCost; balance < -maxBalance || !moveToThread(thread, usableCPUs) {
-			balance = 0
-			return next, nil
+		case header.Pid != id, header.Opcode == flushOpcode:
+			// ReadCPU would wait for an execve, which may be waiting for this writeback or FLUSH.
+		default:
+			if balance -= moveCost; balance < -maxBalance || !moveToThread(thread, usableCPUs) {
+				balance = 0
+				return next, nil
+			}
 		}
-		if header := next.getHeader(); header.Pid == id && header.Opcode != releaseOpcode {
+		if header.Pid == id && header.Opcode != releaseOpcode {
 			c.handleRequestWith(next, input, writeReply)
 		} else { // the caller may be running, and would delay the reply
 			c.handleRequest(next, input)

@@ -1,12 +1,16 @@
 package fusedev
 
 import (
+	"log/slog"
 	"os"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -65,4 +69,39 @@ func TestIdleConnectionSleepsAndRestoresItsThreads(t *testing.T) {
 		assert.Equal(t, readers.count.Load(), readers.sleeperCount.Load())
 		assert.LessOrEqual(t, readers.count.Load(), int32(minReaderCount))
 	}, waitTimeout, waitInterval)
+}
+
+// affinityRecorder notes how many CPUs the thread of the latest request may use.
+type affinityRecorder struct{ cpuCount atomic.Int32 }
+
+func (r *affinityRecorder) BeginRequest(fuse.InHeader) {
+	var cpus unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &cpus) // a failure leaves the set empty
+	r.cpuCount.Store(int32(cpus.Count()))
+}
+
+func (*affinityRecorder) EndRequest(fuse.InHeader) {}
+
+// On Linux 6.12, reading the caller's CPU waits for a lock that execve holds during
+// its FLUSH and the writeback before that. A follower that has read it is pinned.
+func TestFollowerDoesNotInspectCallerThatMayBeInExecve(t *testing.T) {
+	require.NotNil(t, getUsableCPUs(), "the test needs CAP_SYS_NICE and the default scheduling policy")
+	allCount, id := getUsableCPUs().Count(), uint32(os.Getpid())
+	require.Greater(t, allCount, 1, "the test needs two CPUs")
+	for header, expectedCount := range map[fuse.InHeader]int{
+		{Opcode: flushOpcode, Caller: fuse.Caller{Pid: id}}: allCount,
+		{Opcode: writeOpcode}:                               allCount,
+		{Opcode: writeOpcode, Caller: fuse.Caller{Pid: id}}: 1,
+	} {
+		connection, err := New(fuse.NewDefaultRawFileSystem(), Options{Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		recorder, input := new(affinityRecorder), new(buffer)
+		connection.observer = recorder
+		first := request{message: input[:unsafe.Sizeof(fuse.WriteIn{})]}
+		*first.getHeader() = header
+		_, err = connection.followCaller(id, first, input)
+		assert.ErrorIs(t, err, unix.EPERM, "the next read, from a device that is not mounted")
+		assert.EqualValues(t, expectedCount, recorder.cpuCount.Load(), "opcode %d, thread %d", header.Opcode, header.Pid)
+		connection.close()
+	}
 }

@@ -18,6 +18,7 @@ const (
 
 	lookupOpcode      = 1
 	releaseOpcode     = 18
+	flushOpcode       = 25
 	initOpcode        = 26
 	lockWaitOpcode    = 33
 	interruptOpcode   = 36
