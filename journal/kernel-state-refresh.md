@@ -65,7 +65,7 @@ P5: the writer waits 3 s for a silent client, once. Waiting for its lease would 
 
 ## `O_CREAT` that loses two races
 
-A CREATE that meets a new symlink gives `ESTALE`, and the kernel walks again, once. If the symlink went and came back during that walk, the program saw `ESTALE`. The second walk now gets the symlink that the CREATE met, which did exist during the call. A second race, on the symlink's target, is still possible.
+A CREATE that meets a new symlink gives `ESTALE`, and the kernel walks again, once. If the symlink went and came back during that walk, the program saw `ESTALE`. The second walk now gets the symlink that the CREATE met, which did exist during the call. A second race, on the symlink's target, is still possible. The first version kept that symlink too, although no third walk follows, and the program's retry then followed it after its removal. The mount recognizes the second walk only by its use of a kept entry, so one that another `ESTALE` caused can still leave an entry for a second.
 
 ## Examined and kept
 

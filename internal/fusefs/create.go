@@ -28,6 +28,8 @@ type racedEntry struct {
 	name    entryName
 	foundAt time.Time
 	reply   *protocol.Reply // owns its holds; nil if there is no such entry
+	// isUsed: the second walk has taken reply, and no later walk has looked name up.
+	isUsed bool
 }
 
 func (u *upcall) sendCreate(request *protocol.Request, openFlags uint32) (*protocol.Reply, fuse.Status) {
@@ -58,8 +60,7 @@ func (u *upcall) sendCreate(request *protocol.Request, openFlags uint32) (*proto
 		case fileType == unix.S_IFLNK && openFlags&unix.O_NOFOLLOW != 0:
 			return nil, fuse.Status(unix.ELOOP)
 		case fileType != unix.S_IFREG && fileType != unix.S_IFDIR:
-			kept := &protocol.Reply{Entries: reply.Entries, GrantedFile: reply.GrantedFile, Granted: takeHolds(reply, protocol.HoldReference)}
-			u.thread.walk.raced = racedEntry{*u.getOrigin(), entryName{u.node, request.Target.Path}, time.Now(), kept}
+			u.keepRacedEntry(request.Target.Path, reply)
 			return nil, statusStale
 		}
 		checksExisting = false // If the directory is sticky, only trusted users can replace this file.
@@ -67,13 +68,28 @@ func (u *upcall) sendCreate(request *protocol.Request, openFlags uint32) (*proto
 	return nil, statusStale
 }
 
+// keepRacedEntry keeps reply for the second walk. During that walk it keeps
+// nothing: ESTALE then ends the system call, and a later call would take the entry.
+func (u *upcall) keepRacedEntry(name string, reply *protocol.Reply) {
+	raced := &u.thread.walk.raced
+	if raced.isUsed && raced.origin == *u.getOrigin() {
+		raced.isUsed = false
+		return
+	}
+	kept := &protocol.Reply{Entries: reply.Entries, GrantedFile: reply.GrantedFile, Granted: takeHolds(reply, protocol.HoldReference)}
+	*raced = racedEntry{origin: *u.getOrigin(), name: entryName{u.node, name}, foundAt: time.Now(), reply: kept}
+}
+
 // findEntry is sendLookup, with the special cases of an open with O_CREAT.
 func (u *upcall) findEntry(name entryName) (reply *protocol.Reply, status fuse.Status) {
-	if raced := &u.thread.walk.raced; raced.reply != nil && raced.name == name && raced.origin == *u.getOrigin() && time.Since(raced.foundAt) < stepTimeout {
-		u.fs.discardSteps(&u.thread.plan)
-		reply, raced.reply = raced.reply, nil
-		u.replies = append(u.replies, reply)
-		return reply, fuse.OK
+	if raced := &u.thread.walk.raced; raced.name == name {
+		raced.isUsed = raced.reply != nil && raced.origin == *u.getOrigin() && time.Since(raced.foundAt) < stepTimeout
+		if raced.isUsed {
+			u.fs.discardSteps(&u.thread.plan)
+			reply, raced.reply = raced.reply, nil
+			u.replies = append(u.replies, reply)
+			return reply, fuse.OK
+		}
 	}
 	if reply, status = u.sendLookup(name.name); !status.Ok() {
 		u.fs.discardRacedEntry(u.thread)

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"os"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -59,4 +60,23 @@ func TestCreateMeetsTwoNewSymlinks(t *testing.T) {
 	_, _ = os.Lstat(m.path + "/name") // It runs the last action, if open has not.
 	require.NoError(t, err)
 	require.Empty(t, readFile(t, m.remote+"/target"))
+}
+
+// No third attempt follows the second ESTALE, so the symlink that caused it must not be kept for one.
+func TestRetriedCreateDoesNotFollowRemovedSymlink(t *testing.T) {
+	m := startObservedMount(t)
+	m.runDuringCall("name", func() {
+		assert.NoError(t, os.Symlink("target", m.remote+"/name"))
+		m.runDuringCall("target", func() { assert.NoError(t, os.Symlink("other", m.remote+"/target")) })
+	})
+	directory, path := openFile(t, m.path, unix.O_PATH), []byte("name\x00")
+	for _, expected := range []unix.Errno{unix.ESTALE, 0} { // The calls have the same registers.
+		descriptor, _, errno := unix.Syscall6(unix.SYS_OPENAT, uintptr(directory), uintptr(unsafe.Pointer(&path[0])), unix.O_CREAT|unix.O_WRONLY, 0o644, 0, 0)
+		if errno == 0 {
+			require.NoError(t, unix.Close(int(descriptor)))
+		}
+		require.Equal(t, expected, errno)
+		require.NoFileExists(t, m.remote+"/other")
+		require.NoError(t, os.Remove(m.remote+"/target"))
+	}
 }
