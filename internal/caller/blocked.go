@@ -101,3 +101,11 @@ func (t *Thread) StartsOn(call *SystemCall, device uint64, mountpoint string) bo
 		return isOnDevice(int32(call.getArgument(position - 1)))
 	}
 }
+
+// IsUninterruptible reports whether the thread is in a sleep that ordinary signals do not end.
+func IsUninterruptible(id uint32) bool {
+	thread := NewThread(id)
+	defer thread.Close()
+	status, _ := thread.readFile(&thread.status)
+	return bytes.Contains(status, []byte("\nState:\tD"))
+}

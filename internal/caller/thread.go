@@ -116,14 +116,6 @@ func (t *Thread) ReadGroups() ([]uint32, error) {
 	return groups, nil
 }
 
-// IsUninterruptible reports whether the thread is in a sleep that ordinary signals do not end.
-func IsUninterruptible(id uint32) bool {
-	thread := NewThread(id)
-	defer thread.Close()
-	status, _ := thread.readFile(&thread.status)
-	return bytes.Contains(status, []byte("\nState:\tD"))
-}
-
 // ReadCPU returns the CPU on which the thread last ran.
 func (t *Thread) ReadCPU() (int, error) {
 	const fieldIndex = 36 // of "processor", after the name; see proc_pid_stat(5)

@@ -126,7 +126,7 @@ func (c *Client) callUntil(request *protocol.Request, writer *Writer, expiry tim
 	return pending.reply, pending.err
 }
 
-// recordLatency counts the consecutive calls for which polling was, or would have been, in vain.
+// recordLatency counts the consecutive calls whose latency exceeded spinTimeout.
 func recordLatency(slowCount *atomic.Int32, latency time.Duration) {
 	if latency > spinTimeout {
 		slowCount.Store(min(slowCount.Load()+1, maxSlowCount))

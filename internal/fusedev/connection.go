@@ -141,6 +141,9 @@ func (c *Connection) Unmount() error {
 	return nil
 }
 
+// GetMountpoint returns where the connection is mounted.
+func (c *Connection) GetMountpoint() string { return c.options.Mountpoint }
+
 // Done returns a channel that is closed when the kernel has ended the connection.
 func (c *Connection) Done() <-chan struct{} { return c.done }
 

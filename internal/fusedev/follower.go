@@ -22,8 +22,8 @@ const (
 	// A move to the caller's CPU costs what moveCost upcalls there save. The follower
 	// gives up at a loss of maxBalance, as with a caller that often sleeps elsewhere.
 	moveCost, maxBalance = 4, 16
-	// graceTime is how long other readers leave a request to the follower.
-	graceTime = 40 * time.Microsecond
+	// overdueTime is how long other readers leave a request to the follower.
+	overdueTime = 40 * time.Microsecond
 )
 
 // follower is the worker that shares a CPU with the only active caller. An upcall
@@ -101,7 +101,7 @@ func (c *Connection) followCaller(id uint32, first request, input *buffer) (next
 	thread := caller.NewThread(id)
 	defer thread.Close()
 
-	isBesideCaller, balance := false, 0
+	isOnCallerCPU, balance := false, 0
 	defer func() {
 		if balance <= 0 {
 			f.streakLength.Store(0)
@@ -115,7 +115,7 @@ func (c *Connection) followCaller(id uint32, first request, input *buffer) (next
 	for next = first; ; {
 		header := next.getHeader()
 		switch {
-		case isBesideCaller:
+		case isOnCallerCPU:
 			balance = min(balance+1, maxBalance)
 		case header.Pid != id, header.Opcode == flushOpcode:
 			// ReadCPU would wait for an execve, which may be waiting for this writeback or FLUSH.
@@ -132,7 +132,7 @@ func (c *Connection) followCaller(id uint32, first request, input *buffer) (next
 		}
 		c.readers.replyCount.Add(1)
 		next, err = c.receive(input)
-		isBesideCaller = err == nil
+		isOnCallerCPU = err == nil
 		for start := time.Now(); errors.Is(err, unix.EAGAIN) && time.Since(start) < followTimeout; next, err = c.receive(input) {
 			spin.Yield()
 		}
@@ -163,9 +163,9 @@ type overdueCheck struct {
 	replyCount uint64
 }
 
-// hasOverdueRequest reports whether a request has waited graceTime for the follower.
+// hasOverdueRequest reports whether a request has waited overdueTime for the follower.
 func (o *overdueCheck) hasOverdueRequest(c *Connection) bool {
-	if o.wasPending && time.Since(o.time) < graceTime {
+	if o.wasPending && time.Since(o.time) < overdueTime {
 		return false
 	}
 	previous := *o

@@ -52,10 +52,10 @@ type slowCall struct {
 	invocation caller.Invocation
 	// isOnVolume: it has made a request, or its arguments name the volume. Otherwise
 	// its thread may be blocked on something else, which must not fail calls here.
-	isOnVolume              bool
-	isIdentified            bool // invocation is set
-	isInspecting, hasWorked bool
-	requestCounts           map[requestKind]int
+	isOnVolume                  bool
+	isIdentified                bool // invocation is set
+	isInspecting, hasNewRequest bool
+	requestCounts               map[requestKind]int
 }
 
 func (c *slowCall) restart(start time.Time) { c.start, c.requestCounts = start, map[requestKind]int{} }
@@ -98,7 +98,7 @@ func (fs *fileSystem) BeginRequest(header fuse.InHeader) {
 	if call == nil {
 		return
 	}
-	call.isOnVolume, call.hasWorked = true, true
+	call.isOnVolume, call.hasNewRequest = true, true
 	if (header.Opcode == readOpcode || header.Opcode == writeOpcode) && call.invocation.IsCountedTransfer() {
 		return
 	}
@@ -170,19 +170,6 @@ func (t *callTable) addQueuedCalls() {
 	time.AfterFunc(scanDelay, t.addQueuedCalls)
 }
 
-// waitWithTimeout leaves wait running in the background if it has not returned in time.
-func waitWithTimeout(wait func(), timeout time.Duration) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		wait()
-	}()
-	select {
-	case <-done:
-	case <-time.After(timeout):
-	}
-}
-
 // addSlowCallsLocked assumes the earliest start for each call that it has not seen.
 func (t *callTable) addSlowCallsLocked(queued []uint32) {
 	start := time.Now().Add(-min(time.Since(t.unscannedSince), maxAssumedAge))
@@ -207,7 +194,7 @@ func (fs *fileSystem) inspectCall(id uint32, call *slowCall, now time.Time) {
 	defer t.mu.Unlock()
 	isActive := t.activeCounts[id] > 0
 	// A thread that is between two requests is running, and has made one since the last inspection.
-	if invocation.IsFault || !isActive && !isQueued && !call.hasWorked || now.Sub(call.start) > maxCallAge {
+	if invocation.IsFault || !isActive && !isQueued && !call.hasNewRequest || now.Sub(call.start) > maxCallAge {
 		delete(t.slowCalls, id)
 		return
 	}
@@ -219,7 +206,7 @@ func (fs *fileSystem) inspectCall(id uint32, call *slowCall, now time.Time) {
 		call.invocation, call.isIdentified = invocation, true
 	}
 	call.isOnVolume = call.isOnVolume || isActive || startsOnVolume
-	call.isInspecting, call.hasWorked = false, false
+	call.isInspecting, call.hasNewRequest = false, false
 }
 
 func (t *callTable) findOldestStart() (oldest *time.Time) {

@@ -50,6 +50,8 @@ type entryName struct {
 // nodeTable mirrors the kernel's inodes and, as far as upcalls show them, its
 // directory entries. No answer to a program comes from it, except the
 // attributes of a removed directory.
+//
+// The client calls FindPath under its own lock, so no holder of mu may use the client.
 type nodeTable struct {
 	refreshes refreshTable // needs no lock
 
@@ -266,4 +268,28 @@ func (fs *fileSystem) Forget(id, count uint64) {
 	if file, holds := fs.nodes.forget(id, count); holds != 0 {
 		fs.client.Release(file, holds)
 	}
+}
+
+// findOpenFile returns a file's node and one of its handles, either of which may be nil.
+func (t *nodeTable) findOpenFile(file protocol.FileID) (*node, *handle) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	found := t.byFile[file]
+	if found != nil {
+		for open := range found.handles {
+			return found, open
+		}
+	}
+	return found, nil
+}
+
+func (t *nodeTable) listNodes(matches func(*node) bool) (nodes []*node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, known := range t.byFile {
+		if matches(known) {
+			nodes = append(nodes, known)
+		}
+	}
+	return nodes
 }

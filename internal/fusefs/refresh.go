@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"crypto/rand"
-
 	"fmt"
 	"runtime"
 	"strings"
@@ -126,19 +125,6 @@ func (fs *fileSystem) RefreshAll() {
 			fs.refreshAttributes(open)
 		}
 	}
-}
-
-// findOpenFile returns a file's node and one of its handles, either of which may be nil.
-func (t *nodeTable) findOpenFile(file protocol.FileID) (*node, *handle) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	found := t.byFile[file]
-	if found != nil {
-		for open := range found.handles {
-			return found, open
-		}
-	}
-	return found, nil
 }
 
 // refreshIfResizeMissed follows an open.

@@ -179,14 +179,3 @@ func (fs *fileSystem) watchOpenDirectories() {
 		}
 	}
 }
-
-func (t *nodeTable) listNodes(matches func(*node) bool) (nodes []*node) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, known := range t.byFile {
-		if matches(known) {
-			nodes = append(nodes, known)
-		}
-	}
-	return nodes
-}
