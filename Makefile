@@ -31,8 +31,9 @@ demo:
 prepare-test:
 	@scripts/prepare-machine test
 
+# Each package runs whole clusters, whose timeouts fail if too many share the CPUs.
 test: prepare-test
-	go test -count=1 -timeout=30m $(TEST_FLAGS) ./...
+	go test -count=1 -timeout=30m -p $$((($$(nproc) + 7) / 8)) $(TEST_FLAGS) ./...
 	go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/fusedev -io-uring
 
 # The test-* targets are the long versions of tests that `make test` runs briefly.
