@@ -13,7 +13,7 @@ import (
 	"nelmark.example/nelfs/internal/protocol"
 )
 
-// getFileID returns the true ID of a file on the server's ext4 disk.
+// getFileID returns the ID of a file on the server's ext4 disk, but for the volume's salt.
 func getFileID(t *testing.T, path string) protocol.FileID {
 	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, 0)
 	require.NoError(t, err)
@@ -43,15 +43,21 @@ func TestForgedNodesAreRefused(t *testing.T) {
 	require.NoError(t, os.Chmod(export+"/private", 0o700))
 	p, admin := startSession(t, cluster, "host"), startSession(t, cluster, "admin")
 	genuine := p.findNode(ann, "source")
-	require.Equal(t, getFileID(t, export+"/source"), genuine.ID, "this test no longer knows how to derive file IDs")
+	salt := getFileID(t, export).Generation ^ p.findNode(ann, "").ID.Generation
+	deriveID := func(path string) protocol.FileID {
+		id := getFileID(t, path)
+		id.Generation ^= salt
+		return id
+	}
+	require.Equal(t, deriveID(export+"/source"), genuine.ID, "this test no longer knows how to derive file IDs")
 
 	// These two are genuine, but another host's.
 	forged := []protocol.Location{{Base: admin.findNode(root, "private/inner/file")}, {Base: admin.findNode(root, "private/inner"), Path: "file"}}
 	for _, authenticator := range []protocol.Authenticator{{}, genuine.Authenticator, p.findNode(ann, "").Authenticator} {
 		for _, directory := range []string{export + "/private/inner", outside.path} {
 			forged = append(forged,
-				protocol.Location{Base: protocol.Node{ID: getFileID(t, directory), Authenticator: authenticator}, Path: "file"},
-				protocol.Location{Base: protocol.Node{ID: getFileID(t, directory+"/file"), Authenticator: authenticator}})
+				protocol.Location{Base: protocol.Node{ID: deriveID(directory), Authenticator: authenticator}, Path: "file"},
+				protocol.Location{Base: protocol.Node{ID: deriveID(directory + "/file"), Authenticator: authenticator}})
 		}
 	}
 	for _, node := range listAlterations(&genuine) {

@@ -7,6 +7,8 @@ umask 022
 cd "$A"
 
 export GIT_CONFIG_NOSYSTEM=1
+# git remarks on a status that took 2 s, which is no difference in results.
+export GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0=advice.statusAheadBehindWarning GIT_CONFIG_VALUE_0=false
 export GIT_{AUTHOR,COMMITTER}_NAME=Tester GIT_{AUTHOR,COMMITTER}_EMAIL=tester@nelmark.example
 export GIT_{AUTHOR,COMMITTER}_DATE='2020-01-01T00:00:00Z'
 
