@@ -73,7 +73,7 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestUnreachableServer/kill": "have not returned"},
 	},
 	"orphans are freed before clients reassert": {
-		"volume/recovery.go", "AddSession(recovered.ID, true", "AddSession(recovered.ID, false",
+		"volume/volume.go", "AddSession(recovered.ID, true", "AddSession(recovered.ID, false",
 		map[string]string{"TestOrphanWaitsForAbsentHolder": "freed while it had a holder"},
 	},
 	"an ended session keeps its holds": {
