@@ -72,3 +72,7 @@ A CREATE that meets a new symlink gives `ESTALE`, and the kernel walks again, on
 - **Locks on directories.** `fuse_dir_operations` has no lock methods, so there is no request to forward or refuse.
 - **`linkat` of a descriptor** checks `protected_hardlinks` against the cached mode. The error is explicit, and a recall after each `chmod` would slow `chmod -R`.
 - **A forwarded step that a later call takes** (docs/mount.md). `/proc/TID/io` counts only reads and writes, and nothing else that the kernel exports marks the end of a path call.
+
+## An append during an open with `O_TRUNC`
+
+The failover run saw size 0 again, once in a million calls. The kernel zeroes its size a second time at the end of such an open, under the inode lock, so after another thread's append that took the lock first. The mount believed in the append's size and skipped the confirmation; the cached size was wrong in 78 of 100 such races. It now counts the size as unknown until the truncating handle is written or released. The test needs a truncation to start during the stat as well, and failed in one of three runs before the change. Until the next `stat`, the wrong cached size still reaches an append's offset and `sendfile`.

@@ -21,6 +21,7 @@ type handle struct {
 
 	lockSession   atomic.Uint64 // the session of its locks, or zero
 	usesPageCache atomic.Bool
+	isEmptying    atomic.Bool // see recordEmptying
 }
 
 // newRequest returns a request on the handle, for the caller in header.
@@ -80,6 +81,7 @@ func (fs *fileSystem) removeHandle(id uint64) {
 	delete(fs.handles.byID, id)
 	fs.handles.mu.Unlock()
 
+	fs.nodes.endEmptying(removed)
 	fs.nodes.mu.Lock()
 	delete(removed.node.handles, removed)
 	fs.nodes.mu.Unlock()

@@ -27,18 +27,19 @@ type node struct {
 	linkEnd    atomic.Int64 // see mayGainLink
 
 	// nodeTable.mu guards the rest.
-	lookupCount  uint64
-	holds        protocol.HoldSet      // HoldReference, unless it is a directory that is not watched
-	watcher      *protocol.Credentials // a watched directory's latest user
-	attributes   protocol.Attributes
-	name         entryName // the last one that the kernel was given
-	kernelSize   knownSize // the kernel's i_size; see confirmSize
-	handles      map[*handle]struct{}
-	pages        *pageCache // nil until it is used
-	changedAt    uint64     // nodeTable.clock when name, or the attributes of a non-directory, last changed
-	hasHardLinks bool       // a directory in which the kernel may know a name that byName lacks
-	idleSeconds  int
-	isUnlinked   bool // it has no name on the server
+	lookupCount   uint64
+	holds         protocol.HoldSet      // HoldReference, unless it is a directory that is not watched
+	watcher       *protocol.Credentials // a watched directory's latest user
+	attributes    protocol.Attributes
+	name          entryName // the last one that the kernel was given
+	kernelSize    knownSize // the kernel's i_size; see confirmSize
+	emptyingCount int       // of handles with isEmptying
+	handles       map[*handle]struct{}
+	pages         *pageCache // nil until it is used
+	changedAt     uint64     // nodeTable.clock when name, or the attributes of a non-directory, last changed
+	hasHardLinks  bool       // a directory in which the kernel may know a name that byName lacks
+	idleSeconds   int
+	isUnlinked    bool // it has no name on the server
 }
 
 // entryName identifies a directory entry of the kernel.
@@ -217,14 +218,26 @@ func (t *nodeTable) recordResize(resized *node, writeEnd uint64) {
 	defer t.mu.Unlock()
 	t.markChangedLocked(resized)
 	resized.attributes = protocol.Attributes{}
-	resized.kernelSize = knownSize{max(resized.kernelSize.size, writeEnd), resized.kernelSize.isKnown && writeEnd != 0}
+	resized.kernelSize = knownSize{max(resized.kernelSize.size, writeEnd), resized.kernelSize.isKnown && writeEnd != 0 && resized.emptyingCount == 0}
 }
 
-// recordEmptying notes an open with O_TRUNC, for which the kernel holds the inode's lock.
-func (t *nodeTable) recordEmptying(emptied *node) {
+// recordEmptying notes an open with O_TRUNC. The kernel zeroes its size once more at
+// the end of that system call (handle_truncate), even after another thread's write.
+func (t *nodeTable) recordEmptying(opened *handle) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	emptied.kernelSize = knownSize{0, true}
+	opened.isEmptying.Store(true)
+	opened.node.emptyingCount++
+	opened.node.kernelSize = knownSize{0, true}
+}
+
+// endEmptying notes a use of a handle, which shows that its open has returned.
+func (t *nodeTable) endEmptying(used *handle) {
+	if used.isEmptying.Swap(false) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		used.node.emptyingCount--
+	}
 }
 
 func (t *nodeTable) markChangedLocked(changed *node) {

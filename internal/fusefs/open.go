@@ -44,11 +44,12 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if in.Flags&unix.O_TRUNC != 0 {
 		fs.nodes.recordResize(u.node, 0)
 	}
-	if status.Ok() && in.Flags&unix.O_TRUNC != 0 {
-		fs.nodes.recordEmptying(u.node)
+	if !status.Ok() {
+		return status
 	}
-	if status.Ok() {
-		*out = fuse.OpenOut{Fh: fs.addHandle(u.node, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
+	*out = fuse.OpenOut{Fh: fs.addHandle(u.node, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
+	if in.Flags&unix.O_TRUNC != 0 {
+		fs.nodes.recordEmptying(fs.handles.get(out.Fh))
 	}
 	return status
 }

@@ -186,7 +186,7 @@ func (fs *fileSystem) refreshNode(source *refreshSource, maxAttemptCount int) {
 func (t *nodeTable) confirmKernelSize(file *node, size uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if file.attributes.Mode != 0 && file.attributes.Size == size { // see recordResize
+	if file.attributes.Mode != 0 && file.attributes.Size == size && (size == 0 || file.emptyingCount == 0) { // see recordResize
 		file.kernelSize = knownSize{size, true}
 	}
 }

@@ -144,6 +144,7 @@ func (fs *fileSystem) sendWriteRequest(target *handle, request *protocol.Request
 	if status.Ok() {
 		end = max(request.Offset, reply.Offset) + reply.Count
 	}
+	fs.nodes.endEmptying(target)
 	fs.nodes.recordResize(target.node, end)
 	return reply, status
 }

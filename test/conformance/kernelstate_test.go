@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/dirpair"
@@ -17,6 +18,7 @@ import (
 
 func TestKernelState(t *testing.T) {
 	dirpair.Run(t, checkOffsetAfterAppend, checkOffsetAfterRacingAppends, checkKernelCopiesSeeNewSize, checkSizeOfUnlinkedFile, checkStatDuringOwnTruncation,
+		checkStatAfterAppendDuringTruncatingOpen,
 		checkWorkingDirectoryAfterRemoteRename, checkWorkingDirectoryAfterAncestorMoves, checkWorkingDirectoryAfterExchange,
 		checkWorkingDirectoryAfterRemoval, checkRenameUsesNewAncestors, checkWorkingDirectoriesUnderRacingRenames, checkOpenDirectoryFollowsRename)
 }
@@ -199,6 +201,29 @@ func checkStatDuringOwnTruncation(t *testing.T, p pair) {
 		remoteSize := fstat(t, a).Size
 		size := [...]func() unix.Stat_t{func() unix.Stat_t { return fstat(t, b) }, func() unix.Stat_t { return lstat(t, p.B+"/file") }}[round%2]().Size
 		require.NoError(t, <-truncated)
+		require.Contains(t, []int64{remoteSize, newSize}, size, "round %d", round)
+	}
+}
+
+// The kernel zeroes its cached size at the end of an open with O_TRUNC, even if an append came in between.
+func checkStatAfterAppendDuringTruncatingOpen(t *testing.T, p pair) {
+	const newSize = 1500
+	path := p.A + "/file"
+	writeFile(t, path, "", 0o666)
+	appender, other := open(t, path, unix.O_WRONLY|unix.O_APPEND), open(t, p.B+"/file", unix.O_PATH)
+	for round := range 300 {
+		var group errgroup.Group
+		group.Go(func() error {
+			fd, err := unix.Open(path, unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0)
+			return errors.Join(err, unix.Close(fd))
+		})
+		time.Sleep(time.Duration(round%10) * 100 * time.Microsecond)
+		_, err := unix.Write(appender, make([]byte, newSize))
+		require.NoError(t, errors.Join(err, group.Wait()))
+		remoteSize := fstat(t, other).Size
+		group.Go(func() error { return unix.Ftruncate(appender, newSize) }) // It starts during the fstat.
+		size := fstat(t, appender).Size
+		require.NoError(t, group.Wait())
 		require.Contains(t, []int64{remoteSize, newSize}, size, "round %d", round)
 	}
 }
