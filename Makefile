@@ -1,6 +1,7 @@
 # TEST_FLAGS goes to `go test`, for example: make test TEST_FLAGS=-race
 TEST_FLAGS ?=
 FUZZ_TIME ?= 60s
+KERNELS ?= 6.1 6.12
 SEEDS ?= 100000
 LINTER_VERSION := v2.16.0
 LINTER := bin/golangci-lint-$(LINTER_VERSION)/golangci-lint
@@ -11,7 +12,7 @@ DIST ?= dist
 
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build package demo prepare-test test test-crash test-deploy-scale test-differential test-failover test-history test-injected-bugs test-io-uring test-power-loss \
+.PHONY: build package demo prepare-test test test-crash test-deploy-scale test-differential test-failover test-history test-hot-files test-injected-bugs test-io-uring test-kernels test-power-loss \
 	test-revocation test-scale test-soak test-upgrade simulate fuzz lint
 
 build:
@@ -34,14 +35,14 @@ prepare-test:
 # Each package runs whole clusters, whose timeouts fail if too many share the CPUs.
 test: prepare-test
 	go test -count=1 -timeout=30m -p $$((($$(nproc) + 7) / 8)) $(TEST_FLAGS) ./...
-	go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/fusedev -io-uring
+	go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/mount/fusedev -io-uring
 
 # The test-* targets are the long versions of tests that `make test` runs briefly.
 LONG_TEST := go test -count=1 -timeout=3h -v
 
 test-crash: prepare-test
 	$(LONG_TEST) ./test/crash -depth 2 -rounds 100 -crashes 1000
-	$(LONG_TEST) ./internal/wal -seeds 20
+	$(LONG_TEST) ./internal/storage/wal -seeds 20
 
 test-deploy-scale: prepare-test
 	$(LONG_TEST) ./test/deploy -run TestLargeCluster -deploy.servers=60 -deploy.clients=4000
@@ -54,13 +55,22 @@ test-differential: prepare-test
 test-failover: prepare-test
 	$(LONG_TEST) ./test/mirror -run TestFaultsUnderLoad -rounds 28 -parallel 4
 
+# Compares latencies, so it needs an idle machine.
+test-hot-files: prepare-test
+	$(LONG_TEST) ./test/fault -run TestHotFiles -hot-mounts=100 -hot-phase=40s -max-p99-ratio=2
+
 test-history: prepare-test
 	$(LONG_TEST) ./test/fault -run TestHistory -history-duration=10m
 
 # Switches FUSE over io_uring on for the whole machine while it runs.
 test-io-uring: prepare-test
-	scripts/with-io-uring go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/fusefs \
+	scripts/with-io-uring go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/mount/fusefs \
 		./test/conformance ./test/differential ./test/fault ./test/permission ./test/preload ./test/programs ./test/workstation
+
+# Boots Debian's kernels in an emulator. TEST_FLAGS goes to the test binaries: -test.v, not -v.
+test-kernels: prepare-test
+	@scripts/prepare-machine test-kernels
+	scripts/test-kernels $(KERNELS)
 
 test-power-loss: prepare-test
 	$(LONG_TEST) ./test/fault -run TestPowerLoss -power-losses=125 -power-loss-clusters=4
@@ -76,6 +86,7 @@ test-injected-bugs: prepare-test
 
 test-scale: prepare-test
 	$(LONG_TEST) ./test/scale -full
+	$(LONG_TEST) ./test/scale -run TestPauseStorm -full -server-cpus 2
 
 test-soak: prepare-test
 	$(LONG_TEST) ./test/scale -run TestSoak -full -rate=1000 -soak=1h
@@ -96,7 +107,7 @@ lint: $(LINTER)
 	@scripts/prepare-machine lint
 	$(LINTER) run --allow-parallel-runners
 	$(MAKE) -C preload lint
-	shellcheck .ci/run scripts/* packaging/build packaging/postinstall packaging/preremove bench/time-jobs
+	shellcheck .ci/run scripts/* packaging/build packaging/postinstall packaging/preremove
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)

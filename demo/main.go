@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"nelmark.example/nelfs/internal/bench/cproject"
-	"nelmark.example/nelfs/internal/localcluster"
+	"nelmark.example/nelfs/internal/dev/bench/cproject"
+	"nelmark.example/nelfs/internal/dev/localcluster"
 )
 
 const (

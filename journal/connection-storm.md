@@ -43,7 +43,7 @@ in order. Second halves and established connections never queue.
   4,000 new clients at a sixth. A refusal and its redial cost about half a handshake, and
   took more than half of the CPU time. The limit is now 10.5 s from the ClientHello's arrival.
 - **A longer client timeout** would waste nothing, but delays recovery from a path that
-  drops data silently. Not built: a server that reports its queue's progress.
+  drops data silently. A server that reports its queue's progress came later; see overload.md.
 
 New clients, with full handshakes, still take 43 to 52 s at a fifth (before: 53 s, 58 s),
 twice their own cost. Leaving the excess in the kernel's accept queue is the next thing to try.

@@ -62,6 +62,9 @@ directory, symlink or device, as an ACL is, and recovery does not inspect it.
 - Three bugs took random runs minutes or were missed, and got a test each. The one for the truncation
   passed at first with its bug, probably because XFS flushes a truncated file when it is next closed.
   With `ftruncate`, whose own close comes first, it fails.
+- Two bugs in redo ran for ten minutes undetected, and deferred changes were suspected of hiding them.
+  The cause was `-run=RandomSequences`, which had come to match the failover test too. That one runs
+  first, never runs a primary's redo, and used up the timeout.
 
 ## False alarms
 
@@ -69,3 +72,12 @@ directory, symlink or device, as an ACL is, and recovery does not inspect it.
 - The process outlives its simulated power loss, and reported the dead disk's EIO to clients. The
   injector now cuts the connections first.
 - A log flush can run on a thread that has a user's credentials, so hooks use another goroutine.
+- Many subtests once failed together with "still attached to a loop device". The server leaks no
+  descriptor: none was open at any unmount of a later run. But a child has a copy of all descriptors
+  between `fork` and `execve`, and each mount of an image forks. Delaying one `execve` for 13 s with a
+  file lease gave the same error, so an unmount now waits for such children. That the original
+  failure had this cause, through a stalled disk, is an inference.
+
+## A two-minute hang of the scripted client
+
+`TestCrashAtEveryStep -depth 2` twice ended with a call that got no reply. A loop of unlinks beside another client's lookups and releases hung all 24 machines within 100 rounds. The server answers a control call on the reading goroutine, and that flush also wrote a recall. The scripted client was already writing its next request, and `net.Pipe` has no buffer, so both blocked. A mount always reads, so only the tests were affected. The scripted client now writes in the background.

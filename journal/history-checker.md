@@ -53,3 +53,24 @@ A 14-minute run on the redo design then checked 1,758,493 calls without faults, 
 ## Lost writes are a suffix
 
 The model first let each unsynced write of a failed descriptor be lost independently. Simulated histories with long runs of such writes then had 2^n states, and three seeds in a thousand searched for minutes; it looked like a livelock in the product until a stack showed Porcupine. Once one write is lost, the descriptor's later ones are too. Modelling that is stricter, and gives n+1 states.
+
+## Killed workers
+
+One simulated history exceeded the search's two minutes under the race detector. Of 60 others, the slowest took 4.7 s without it. Two changes, neither of which admits another history:
+
+| Change | Slowest of the 60 |
+|---|---|
+| A worker that has made its last call forgets its descriptor, so its unknown outcomes stop multiplying the states | 1.5 s |
+| Each state is searched once, whichever set of states Porcupine reaches it in | 1.4 s |
+
+The second was expected to gain more. What remains is inherent: five timed-out mutations overlap, and have 23,000 distinct outcomes. The slowest of 300 histories took 1.7 s.
+
+## Shared files
+
+The first workload made no call that the kernel answers from its cached size or pages, and `--delay` held only requests, so a reply was never out of date. A stale `lseek(SEEK_END)` went unseen. The new calls form a second workload on the same model. Mixing them into the first was rejected without a trial: with four names and constant renames, two workers seldom have one file open.
+
+Each partition runs one of four scenarios: a log under a lock, a growing file, a program, and shared memory. The growing file never shrinks, since a page fault that races with a truncation has no single right answer on a local disk. Before the fixes, 7,942 calls with pauses of 6 s contained a stale seek.
+
+The model first required a cause for each `ETXTBSY` at one instant. But a refused `execve` keeps its hold until its reply has arrived, so it and an open for writing can refuse each other. A local disk would let one succeed. The model allows it only while both calls are in progress.
+
+The model also required that an extension become visible to `sendfile`, `copy_file_range` and loads at one instant. These calls end at their kernel's cached size without an upcall. So one client could `stat` the new size while another's recall was on its way, and that other client's later `sendfile` gave the end of the file. The write had not returned, so P3 held. Making observers wait for the recalls was rejected without a trial: a paused reader would then delay every `stat` of the file, and a recall's own lookup would wait for itself. A write in these partitions now has a last phase, until which those three calls may use its prior size. Every other call, and every byte that is returned, is checked as before.

@@ -76,3 +76,44 @@ A CREATE that meets a new symlink gives `ESTALE`, and the kernel walks again, on
 ## An append during an open with `O_TRUNC`
 
 The failover run saw size 0 again, once in a million calls. The kernel zeroes its size a second time at the end of such an open, under the inode lock, so after another thread's append that took the lock first. The mount believed in the append's size and skipped the confirmation; the cached size was wrong in 78 of 100 such races. It now counts the size as unknown until the truncating handle is written or released. The test needs a truncation to start during the stat as well, and failed in one of three runs before the change. Until the next `stat`, the wrong cached size still reaches an append's offset and `sendfile`.
+
+## Confirming the size instead of relying on recalls
+
+`SEEK_END` beside a `stat` returned a size older than a finished append: the kernel discards a reply if it has applied another since it sent the request. With 18 writers, 99 of 100 offsets of appends under `flock` were wrong, since nobody was recalled.
+
+The mount now tracks the range in which `i_size` lies. An open, a lock, a seek, a `stat` and a recall end only when the kernel has a size that the file had during the call. Growth uses NOTIFY_STORE, which the kernel never discards. Any other change uses the hidden lookup, which reuses the size already fetched. Afterwards 0 of 1,210 seeks and 0 of 100 offsets were wrong.
+
+The first version broke `linkat` after `fstat`: a notification also makes the kernel discard the mode in the `stat`'s own reply. A change of permissions therefore takes the hidden lookup.
+
+Raising `i_size` by 2⁴⁰ on a slow or disconnected reader would make `sendfile` ask the server. It was not built, because a seek that has just been confirmed could return that value.
+
+## A SIGKILL for the mount and its watchdog
+
+A thread inside a call on its own mount cannot be killed, and its descriptor table kept `/dev/fuse` open.
+
+| Option | Result |
+|---|---|
+| An io_uring write to the abort file, hard-linked to a poll that the SQPOLL thread cancels at exit (d4d7c2b, removed in a3b0be7) | Linux 7.3 completes the write with `ECANCELED`, after a timeout request too. Its fault test passed only because a mount killed during writeback exited on that kernel without any fix, for a reason that was not found. |
+| Calls on the mount run on a thread with its own descriptor table | Chosen. Without it the test's `stat` is still blocked after 30 s. It was not tested with FUSE over io_uring, whose rings may keep the device open. |
+| The next mount aborts the connections of a process whose main thread has exited | Added for a thread blocked in a notification, which holds the device itself. It has no test. |
+
+## Wrong data while a file grows
+
+A program that followed a log with `sendfile`, while three mounts appended, found these faults. [shared-log.md](shared-log.md) has the later change of who is told of a size.
+
+| Fault | Before | Cause | Change |
+|---|---|---|---|
+| Zeros in place of data | 12 of 11,039 calls | The kernel pads a short page, and a larger size exposes the padding before the page recall drops it | Every size is announced first. The padded page is dropped, and a short READ in progress is repeated |
+| The end of the file below the size from `fstat` | 469 of 11,039 | A `stat` beside the mount's own write skipped its confirmation | It confirms, and does not trust a write whose thread has not run since its reply |
+| A wrong offset for a file's only writer | 133 of 8,263 | One thread's outdated lookup restored the attributes by which another's was recognized as outdated | A forwarded reply is discarded after any write or confirmation |
+| An append was missing after a create that it overlapped | Once, in the history checker | The kernel takes the size of that reply unconditionally | The reply is updated, and a refresh waits until the opener has entered another system call |
+
+Afterwards the first three were 0 of 10,525, 0 of 10,525 and 0 of 8,196.
+
+## An old reply during an extension
+
+One of 15 shared-file histories on an overloaded host had a `SEEK_END` below an append that had returned. By reading: a forwarded `stat` answered its `GETATTR` from the plan just after `NOTIFY_STORE`, so the kernel took the old size. The mount raised its upper bound only after the notification, did not see that reply as a reset, and then believed that the kernel had the new size. It now raises the bound first. The test forces that order on the bookkeeping; the race itself was not reproduced.
+
+## An extension that changed nothing
+
+A fault check with 1.95 million calls saw one append under `flock` get an offset from an old size, just after a slow `stat`. `NOTIFY_STORE` advances `attr_version` only if it raises `i_size`. So a confirmation of a size that the kernel already had discarded no reply, an older one then lowered `i_size`, and the lock trusted the confirmation. Each extension now invalidates the attributes first. `TestOldReplyDoesNotUndoRedundantExtension` failed 3 of 3 times before that, and passes 20 of 20. That the check met this same sequence is an inference.

@@ -89,3 +89,7 @@ under this load and 0.28 ms alone. Commit 1391ba4 has the change, and b305168 re
 
 Also without effect on a loop device: `LO_FLAGS_DIRECT_IO` (0.54 to 0.63 ms against 0.66 to 0.86
 for a write and flush, and no difference for a commit), and `O_DSYNC` in place of `fdatasync`.
+
+## Memory for reading the ring
+
+Recovery read the whole 64 MiB ring into the heap, where it stayed resident. A new server with one primary and one standby had 207 MB of anonymous memory, and 700 MB under the race detector, so eight test clusters exhausted a 32 GiB machine. The ring is now read into a mapping that recovery frees, and only live batches are copied: 23 and 155 MB. Letting records point into the mapping would save that copy, but a callback that kept one would crash.

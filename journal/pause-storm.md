@@ -61,6 +61,8 @@ been profiled. It was 0.5 GiB before batching and redo.
 
 ## Open
 
+The timeouts below were fixed later; see overload.md.
+
 - A restart adds recovery and 4,000 TLS handshakes before the drain begins.
 - A reader that waits for a mutation token does not see pings. A client can then
   count 12 s of silence during a 10 s pause, and reconnect needlessly.

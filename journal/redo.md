@@ -18,6 +18,8 @@ First bug: the checkpoint set the marker to "durable position minus one", which 
 
 Rewriting every logged write is right but changes the ctime of every recent file on a mere kill, which makes a running `tar` fail. Detecting "same mount, page cache intact" was rejected: after a failed writeback the cache holds clean pages that the disk lacks. Recovery computes the expected pages, drops the cache, compares, and writes only what differs.
 
+A long run found old data in a hole on XFS. A power loss after a truncation leaves old bytes beyond the end, in the last block. A later write beyond the end zeroes them only in the page cache, and its size can reach the disk first. Those zeros now count as part of the write.
+
 The first design told whether a chmod was applied by its ctime. That breaks once redo itself advances ctimes, so attribute changes are now simply repeated. It removed 90 lines of inspection.
 
 ## File IDs
@@ -25,7 +27,7 @@ The first design told whether a chmod was applied by its ctime. That breaks once
 1. **An ID from the log for every new file, with an index.** Every lookup and every readdir entry pays an index lookup, the index grows with the tree, and it must be writable on a full disk.
 2. **The kernel's ID, with aliases only for files that redo made again.** The table is empty until a power loss, and then has at most one sync interval's files. The catch is that the client has seen an ID which the log may lack. For a regular file, O_TMPFILE gives the ID before the intent, and linkat is the logged step. Chosen.
 
-Directories and symlinks cannot be made without a name. Making them in a staging directory and renaming would need the parent's default ACL, setgid bit, project and flags to be imitated. They flush their outcome instead: two log flushes, still no journal commit. A standby's files will all need aliases, so mirroring must move this table from the checkpoint to an on-disk index; `tree.Aliases` is the only code that knows.
+Directories and symlinks cannot be made without a name. Making them in a staging directory and renaming would need the parent's default ACL, setgid bit, project and flags to be imitated. At first they flushed their outcome too; [now they run before their one flush](early-creation.md). A standby's files will all need aliases, so mirroring must move this table from the checkpoint to an on-disk index; `tree.Aliases` is the only code that knows.
 
 Wrong guess: that a kernel ID is never issued twice. ext4 draws generations at random, but XFS adds one to the inode's last, so after a power loss it issues the lost files' IDs again, to other files. The power-loss test through real mounts found it as a directory's mtime landing on a file; the same confusion could have put one file's data in another. Tombstones for lost IDs would grow with every power loss. On XFS the ID now includes 32 bits of the birth time, at the cost of one statx for each open by ID.
 

@@ -47,6 +47,10 @@ Wrong guesses found by the first tests: a queue that popped nil, because `slices
 
 Found by later tests: a failed `RENAME_WHITEOUT` changes the directory's mtime on ext4; XFS lists each ACL under two names, and removing one removes both; a new directory could be read between its mkdir and the setting of its mtime; a promoted standby counted the old primary's page leases from its own start; and sessions expired while a primary without a lease could hear nobody.
 
+One run of 1,000 failovers stopped a standby with "setxattr had succeeded, and now gives: stale file handle". Reading the code gave a cause, which a unit test confirms. The copy takes no locks, so it can read a new directory, symlink or whiteout before the file has its ID, or a removed file after it has lost it. It then sees the kernel's ID, whose inode number may belong to an older file with an alias. Binding that ID on the standby dropped the older file's alias, and no tracked change brought it back. The source now flags such an entry, and the copy reads the name again in the next round. Treating the entry as absent would have been shorter, but would silently omit a foreign writer's file.
+
+The next long run failed again: two files had new IDs after a promotion. So that cause may not have been the observed one. A standby that crashes in the checkpoint at the end of its catch-up has an alias index that is newer than its checkpoint. The checkpoint's older entries then hid one of a newer alias's two keys. A log replay binds both again, but a copy has no log, and the next copy trusted whichever key it used. Without the ID's key the file gave `ESTALE`, and without the kernel's it changed its ID. Loading a checkpoint now removes such an alias whole.
+
 ## On separate machines
 
 Three servers and two clients, installed from the package, with 8 history workers:

@@ -33,7 +33,7 @@ Intersecting the claimed and granted groups looks safe and is not: with mode 060
 
 `statx` alone misses a same-size rewrite within one clock tick before Linux 6.13. Git's remedy, reading the file again while it is recent, would mean 100 MB for each call at full size. The loader instead waits until the tick has passed, and takes the inode lock once through `SEEK_DATA`, because `write` sets the timestamps before it copies. The test machine has Linux 7.3, so the test asserts the wait and cannot show the miss.
 
-A file cut at a line boundary cannot be detected, and only grants less. One cut inside a member list could grant more, which is why a group file without a final newline is an error. The same rule for passwd was needless and was removed.
+A file cut at a line boundary cannot be detected, and only grants less. One cut inside a member list could grant more, which is why a group file without a final newline was an error (see "Unusable lines"). The same rule for passwd was needless and was removed.
 
 ## Directory users
 
@@ -48,7 +48,34 @@ The lease is a constant, because the command must know it for servers that it ca
 
 `getent` exits with 2 both for an absent user and for an unreachable directory. A failed renewal therefore leaves the old answer to expire, and does not refuse the user at once.
 
-Plain `getent` over SSSD 2.8 still showed a removed membership, and did so with the directory stopped. The wrapper in `docs/security.md` gave no stale answer in 20 changes, and failed while offline.
+Plain `getent` over SSSD 2.8 still showed a removed membership, and did so with the directory stopped. A wrapper script that administrators had to install gave no stale answer in 20 changes, and failed while offline.
+
+The server now bypasses SSSD's cache itself. With SSSD 2.8.2 on two busy CPUs:
+
+| Option | Result |
+|---|---|
+| `SSS_NSS_USE_MEMCACHE=NO` alone | Still showed the removed membership. |
+| `sss_cache --user`, then `getent` | Current while online, at 145 and 207 ms for `sss_cache` in two runs. With the directory stopped, `getent` gave the expired entry with exit status 0. |
+| `sssctl domain-status`, as in the script | Needs D-Bus and the `ifp` service, which are not defaults. |
+| `sssctl user-show` after the lookup | Chosen, 57 ms. It prints `Expired` unless the lookup renewed the entry. |
+
+That is about 0.25 s for each active user every 15 s. It has not been measured with hundreds of active users.
+
+## Servers that join later
+
+With files, each server is its own record, so a new standby with an old passwd file undid a revocation.
+
+| Option | Result |
+|---|---|
+| Refuse a standby whose files grant more than the primary's | System accounts differ between machines, and it misses a new volume on a new server. Not built. |
+| A deny list in each volume's log | Misses new volumes, and changes the log format. Not built. |
+| A deny list in the signed cluster map | Chosen. A server learns of a volume from the same map, so it cannot have the volume without the list. |
+
+The cost is a second step to grant access again, `identity restore`; `status` names it. Lifting a record automatically once all servers list the user would undo it when the last current server leaves. The first release rejects unknown keys in the map, so the list is on a line that it reads as a comment.
+
+## Unusable lines
+
+Refusing everybody for one bad line looked safe, but glibc accepts `+::::::` and short lines, so real files have them. Skipping a line can only grant less, because a dropped group is still checked for denials. Only a value that ends an unterminated file can grant more, so only that value is ignored.
 
 ## Evidence
 

@@ -65,9 +65,15 @@ clock jumps, since a standby's promise rests on its own.
 That needed three more patches. A goroutine that waits for a mutex counts as idle,
 since a standby holds one across disk accesses. File IDs hash by inode number
 alone, and gob pads its integers; before the latter, one seed diverged in a catch-up.
-Mirrored runs are still not fully reproducible: seed 12 later diverged once more, in
-the order of two frames at one instant. The cause is unknown; maps with pointer keys
-are a suspect. So the comparison of traces takes unmirrored seeds unless `-seed` is even.
+3 of 150 mirrored seeds still diverged, each in a catch-up. Maps with pointer keys and
+the comparison of ctimes were wrong guesses. The copy took a directory's changed names
+in map order, and an orphan's name contains its random generation. Six runs of each of
+those seeds gave two distinct traces, and one with the names sorted.
+Later one seed diverged in 5 of 11 runs under load, always near its end. The lengths of orphans'
+names were a wrong guess: it had allocated 2 GiB, the memory limit, and the collector had
+started. With a limit of 4 GiB, 16 of 16 runs were equal.
+A server whose clock ran 4.5% slow executed a mkdir 0.1 s after its client had given up, because
+the margin of a deadline was a fixed second. It is now 5% of the remaining time.
 [failover-tests.md](failover-tests.md) has what these runs found.
 
 ## Checks
@@ -79,6 +85,8 @@ are a suspect. So the comparison of traces takes unmirrored seeds unless `-seed`
 - Exchanges of two directories against lookups of a four-component path through them.
 - Deferred writes of 4 bytes and 256 KiB: a whole prefix survives, with everything synced or seen by another client.
 - Locks, orphans and sessions against an independent model of the lease.
+- A size, or a read into the page cache, covers every append that has returned. An append under the lock lands at the size that was read under it.
+- No client executes a program while another has it open for writing.
 - A cached copy of a file is gone before another client's write returns.
 - Every call returns within 30 s. In a quarter of the seeds faults last at most
   10 s and do not overlap, and no call may fail at all.
@@ -111,6 +119,21 @@ clients the instant that the server restarted, and pages were dropped in no time
 - Ending the reassertion before a retransmitted create is answered was not
   detected before the search was stopped: the duplicate precedes that frame, so
   the window is tiny. A unit test of the client covers it instead.
+
+## A search that did not end
+
+Seed 568 ended normally, and its history search did not. Six workers each timed
+out on an unlinked file. The model then lets any suffix of a descriptor's
+unsynced writes be lost, and the outcomes of six files multiply. These workers
+defer nothing, so that excuse was also too lenient. Their records now have
+`O_SYNC`, and the seed passes the stricter check in seconds.
+
+## Recalls that hid a partition
+
+In seed 795, calls waited through 31.4 s of outage: a one-way partition of 7.7 s,
+and then a hung disk. Recalls kept arriving during the partition, so the client
+saw no silence, and credited that time at the next progress report. A recall now
+ends no silence.
 
 ## Not simulated
 

@@ -1,5 +1,7 @@
 # Upcall transport, polling and bulk transfers
 
+[run-to-completion.md](run-to-completion.md) has what replaced the loops and the polling rule below.
+
 All figures: a C caller, depth 8, one client and server on loopback, a separate machine with 32 vCPUs (AMD EPYC) and
 Linux 6.18; the three runs of 0.3 to 0.5 s are listed, or their median. The host was shared, and whole runs drift by 30%,
 so only figures of one table compare.

@@ -12,7 +12,7 @@ struct path_reply {
 };
 
 // Not inlined, so that a path outside the volumes needs no large stack frame.
-__attribute__((noinline)) static int request_link(const struct location *location, char *output, size_t size) {
+__attribute__((noinline)) static int request_link(struct location *location, char *output, size_t size) {
     struct path_reply reply;
     int length = send_request(location, (struct request){.operation = OP_READLINK}, &reply.header, sizeof reply);
     if (length > (int)size)

@@ -2,7 +2,9 @@
 
 #include <dlfcn.h>
 
-#include "upcall.h"
+#include "channel.h"
+#include "sandbox.h"
+#include "volumes.h"
 
 static struct next_functions next;
 static bool is_resolved;
@@ -21,4 +23,6 @@ const struct next_functions *get_next(void) {
 __attribute__((constructor)) static void initialize_library(void) {
     get_next();
     load_volumes();
+    initialize_channels();
+    inspect_sandbox();
 }

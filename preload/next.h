@@ -5,6 +5,8 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <stdio.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -19,7 +21,8 @@ _Noreturn void __chk_fail(void);
 #define FOR_EACH_NEXT(apply) \
     apply(access) apply(chdir) apply(faccessat) apply(fchdir) apply(fopen) apply(fstatat) apply(mkdir) apply(mkdirat) \
     apply(openat) apply(opendir) apply(readlink) apply(readlinkat) apply(rename) apply(renameat2) apply(statx) \
-    apply(unlink) apply(unlinkat) apply(__openat_2) apply(__realpath_chk)
+    apply(isatty) apply(prctl) apply(fstat) apply(umount2) apply(unlink) apply(unlinkat) apply(__openat_2) apply(__realpath_chk) \
+    apply(_exit) apply(execve) apply(execvp)
 // clang-format on
 
 #define DECLARE_NEXT(name) __typeof__(name) *name;

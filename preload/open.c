@@ -1,10 +1,13 @@
-// The open family, fopen and opendir. Only the kernel makes descriptors: an
-// upcall reports a failed walk, or prepares the answers to the real openat.
+// The open family. Only the kernel makes descriptors: a
+// request reports a failed walk, or prepares the answers to the real openat.
+#include "open.h"
+
 #include <errno.h>
 #include <pthread.h>
 #include <stdarg.h>
 #include <stdatomic.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include "next.h"
@@ -21,31 +24,96 @@ static int open_with_ticket(int directory_fd, const char *path, int flags, mode_
 
 static bool is_temporary(int flags) { return (flags & O_TMPFILE & ~O_DIRECTORY) != 0; }
 
-// The upcall spares a failed open the kernel's walk, and is one more for an open
-// that succeeds. So it is left out after MAX_SUCCESS_COUNT successes in a row.
-#define MAX_SUCCESS_COUNT 8
-static atomic_uchar success_count;
+// The mount may split an open, so that the kernel looks up only the last component, from a
+// descriptor of its parent. See internal/mount/fusefs/splitopen.go.
+enum parent_source { OPEN_PARENT = 1, RECEIVE_PARENT };
 
-static int count_result(int fd) {
-    unsigned char count = atomic_load_explicit(&success_count, memory_order_relaxed);
-    if (fd < 0 || count < MAX_SUCCESS_COUNT)
-        atomic_store_explicit(&success_count, fd < 0 ? 0 : (unsigned char)(count + 1), memory_order_relaxed);
-    return fd;
+struct open_reply {
+    struct reply_header header;
+    uint8_t parent_source; // absent if the open is not split
+};
+
+// Shows the mount the parent's descriptor, or a socket for it. Returns the ticket for the last component, or zero.
+static uint64_t enter_parent(struct location *location, int fd, uint64_t socket_cookie) {
+    struct request request = {OP_ENTER_PARENT, .flags = (uint32_t)socket_cookie, .mode = (uint32_t)fd, .needs_channel = true};
+    struct reply_header reply;
+    return send_request(location, request, &reply, sizeof reply) == 0 ? reply.ticket : 0;
 }
 
-static int forward_open(int directory_fd, const char *path, int flags, mode_t mode) {
+// These two return a descriptor of the parent or -1, and replace ticket. They leave the lowest
+// free descriptor number to the file: moving that later would release the process's POSIX locks.
+static int receive_parent(struct location *location, uint64_t *ticket) {
+    int sockets[2], parent_fd = -1;
+    if (socketpair(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, sockets) != 0)
+        return -1;
+    union {
+        struct cmsghdr header;
+        char bytes[CMSG_SPACE(sizeof parent_fd)];
+    } control = {0};
+    struct msghdr message = {.msg_control = &control, .msg_controllen = sizeof control};
+    uint64_t cookie = 0;
+    getsockopt(sockets[0], SOL_SOCKET, SO_COOKIE, &cookie, &(socklen_t){sizeof cookie});
+    *ticket = enter_parent(location, sockets[0], cookie);
+    if (*ticket != 0 && syscall(SYS_recvmsg, sockets[1], &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) >= 0 &&
+        control.header.cmsg_len == CMSG_LEN(sizeof parent_fd))
+        memcpy(&parent_fd, CMSG_DATA(&control.header), sizeof parent_fd);
+    syscall(SYS_close, sockets[0]);
+    syscall(SYS_close, sockets[1]);
+    return parent_fd;
+}
+
+// Not inlined, so that other opens need no large stack frame.
+__attribute__((noinline)) static int open_parent(struct location *location, const char *name, uint64_t *ticket) {
+    char path[PATH_MAX];
+    *(char *)mempcpy(path, location->base, (size_t)(name - location->base)) = '\0';
+    int lowest_fd = call_with_ticket(SYS_openat, location->directory_fd, (long)path, O_PATH | O_CLOEXEC, 0, *ticket);
+    if (lowest_fd < 0)
+        return -1;
+    int parent_fd = (int)syscall(SYS_fcntl, lowest_fd, F_DUPFD_CLOEXEC, lowest_fd);
+    syscall(SYS_close, lowest_fd);
+    *ticket = enter_parent(location, parent_fd, 0);
+    return parent_fd;
+}
+
+static int open_from_parent(struct location *location, int flags, const struct open_reply *reply) {
+    const char *name = basename(location->rest);
+    uint64_t ticket = reply->header.ticket;
+    int saved_errno = errno;
+    int parent_fd = reply->parent_source == RECEIVE_PARENT ? receive_parent(location, &ticket)
+                                                           : open_parent(location, name, &ticket);
+    int fd = -1;
+    if (parent_fd >= 0) {
+        fd = call_with_ticket(SYS_openat, parent_fd, (long)name, flags, 0, ticket);
+        syscall(SYS_close, parent_fd);
+    }
+    errno = saved_errno;
+    return fd < 0 ? DECLINED : fd; // the error may be one of the split, such as EMFILE
+}
+
+static atomic_bool reader_hints[1024];
+
+bool has_reader_hint(int fd) { return (size_t)fd < sizeof reader_hints && reader_hints[fd]; }
+
+void set_reader_hint(int fd, bool is_set) {
+    if ((size_t)fd < sizeof reader_hints)
+        reader_hints[fd] = is_set;
+}
+
+int forward_open(int directory_fd, const char *path, int flags, mode_t mode) {
     struct location location;
-    struct reply_header reply;
+    struct open_reply reply = {0};
     if (is_temporary(flags) || !locate_path(directory_fd, path, &location))
         return DECLINED;
     struct request request = {.operation = (flags & O_CREAT) != 0 ? OP_CREATE : OP_OPEN, .flags = (uint32_t)flags};
-    if (request.operation == OP_OPEN && strchr(location.rest, '/') == NULL) // the kernel's first upcall does as well
-        return DECLINED;
-    if (request.operation == OP_OPEN && atomic_load_explicit(&success_count, memory_order_relaxed) == MAX_SUCCESS_COUNT)
-        return count_result(get_next()->openat(directory_fd, path, flags));
+    request.needs_channel = request.operation == OP_OPEN && strchr(location.rest, '/') == NULL;
     pthread_testcancel();
-    int result = send_request(&location, request, &reply, sizeof reply);
-    return count_result(result < 0 ? result : open_with_ticket(directory_fd, path, flags, mode, reply.ticket));
+    int size = send_request(&location, request, &reply.header, sizeof reply);
+    if (size < 0)
+        return size;
+    int fd = size > 0 ? open_from_parent(&location, flags, &reply)
+                      : open_with_ticket(directory_fd, path, flags, mode, reply.header.ticket);
+    set_reader_hint(fd, (flags & O_ACCMODE) == O_RDONLY);
+    return fd;
 }
 
 static int open_path(int directory_fd, const char *path, int flags, mode_t mode) {
@@ -87,42 +155,3 @@ EXPORT_ALIAS(__openat64_2, __openat_2);
 
 EXPORT int __open_2(const char *path, int flags) { return __openat_2(AT_FDCWD, path, flags); }
 EXPORT_ALIAS(__open64_2, __open_2);
-
-// Returns the flags for a mode with which fdopen gives the same stream as fopen, or DECLINED.
-static int parse_stream_mode(const char *mode) {
-    size_t length = strlen(mode);
-    if ((mode[0] != 'r' && mode[0] != 'w') || length > 4 || strspn(mode + 1, "be+") != length - 1)
-        return DECLINED;
-    int access_mode = mode[0] == 'r' ? O_RDONLY : O_WRONLY;
-    return (strchr(mode, '+') != NULL ? O_RDWR : access_mode) | (mode[0] == 'w' ? O_CREAT | O_TRUNC : 0) |
-           (strchr(mode, 'e') != NULL ? O_CLOEXEC : 0);
-}
-
-// Returns stream, after closing fd if stream is NULL.
-static void *close_on_failure(void *stream, int fd) {
-    if (stream == NULL) {
-        int saved_errno = errno;
-        close(fd);
-        errno = saved_errno;
-    }
-    return stream;
-}
-
-EXPORT FILE *fopen(const char *path, const char *mode) {
-    int flags = parse_stream_mode(mode);
-    int fd = flags == DECLINED ? DECLINED : forward_open(AT_FDCWD, path, flags, 0666);
-    if (fd == DECLINED)
-        return get_next()->fopen(path, mode);
-    return fd < 0 ? NULL : close_on_failure(fdopen(fd, mode), fd);
-}
-EXPORT_ALIAS(fopen64, fopen);
-
-EXPORT DIR *opendir(const char *path) {
-    int cancel_state; // opendir is no cancellation point
-    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state);
-    int fd = forward_open(AT_FDCWD, path, O_RDONLY | O_NONBLOCK | O_DIRECTORY | O_CLOEXEC, 0);
-    pthread_setcancelstate(cancel_state, NULL);
-    if (fd == DECLINED)
-        return get_next()->opendir(path);
-    return fd < 0 ? NULL : close_on_failure(fdopendir(fd), fd);
-}

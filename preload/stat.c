@@ -3,6 +3,7 @@
 #include <sys/sysmacros.h>
 
 #include "next.h"
+#include "open.h"
 #include "upcall.h"
 
 struct stat_reply {
@@ -24,14 +25,8 @@ static struct timespec convert_time(struct statx_timestamp time) {
     return (struct timespec){time.tv_sec, time.tv_nsec};
 }
 
-static int stat_path(int directory_fd, const char *path, struct stat *output, int flags) {
-    struct location location;
-    struct stat_reply reply;
-    int result = output == NULL ? DECLINED : forward_stat(directory_fd, path, flags, &location, &reply);
-    if (result != 0)
-        return result == DECLINED ? get_next()->fstatat(directory_fd, path, output, flags) : result;
-    const struct statx *found = &reply.attributes;
-    *output = (struct stat){
+static struct stat convert_attributes(const struct statx *found) {
+    return (struct stat){
         .st_dev = makedev(found->stx_dev_major, found->stx_dev_minor),
         .st_ino = found->stx_ino,
         .st_nlink = found->stx_nlink,
@@ -46,6 +41,15 @@ static int stat_path(int directory_fd, const char *path, struct stat *output, in
         .st_mtim = convert_time(found->stx_mtime),
         .st_ctim = convert_time(found->stx_ctime),
     };
+}
+
+static int stat_path(int directory_fd, const char *path, struct stat *output, int flags) {
+    struct location location;
+    struct stat_reply reply;
+    int result = output == NULL ? DECLINED : forward_stat(directory_fd, path, flags, &location, &reply);
+    if (result != 0)
+        return result == DECLINED ? get_next()->fstatat(directory_fd, path, output, flags) : result;
+    *output = convert_attributes(&reply.attributes);
     return 0;
 }
 
@@ -61,6 +65,47 @@ EXPORT int lstat(const char *path, struct stat *output) {
     return stat_path(AT_FDCWD, path, output, AT_SYMLINK_NOFOLLOW);
 }
 EXPORT_ALIAS(lstat64, lstat);
+
+static bool locate_reader(int fd, struct location *location, struct statx *cached) {
+    if (!has_reader_hint(fd))
+        return false;
+    bool is_found = locate_file(fd, location, cached);
+    set_reader_hint(fd, is_found);
+    return is_found;
+}
+
+// The kernel's own fstat would update the size and mode that it uses for the file.
+static bool is_cache_current(const struct statx *cached, const struct statx *found) {
+    return cached->stx_ino == found->stx_ino && cached->stx_size == found->stx_size &&
+           cached->stx_ctime.tv_sec == found->stx_ctime.tv_sec && cached->stx_ctime.tv_nsec == found->stx_ctime.tv_nsec;
+}
+
+EXPORT int fstat(int fd, struct stat *output) {
+    struct location location;
+    struct statx cached;
+    if (output == NULL || !locate_reader(fd, &location, &cached))
+        return get_next()->fstat(fd, output);
+    struct request request = {.operation = OP_STAT_FILE, .needs_channel = true};
+    struct stat_reply reply = {0};
+    if (send_request(&location, request, &reply.header, sizeof reply) <= 0 ||
+        !is_cache_current(&cached, &reply.attributes)) {
+        set_reader_hint(fd, false);
+        return get_next()->fstat(fd, output);
+    }
+    *output = convert_attributes(&reply.attributes);
+    return 0;
+}
+EXPORT_ALIAS(fstat64, fstat);
+
+// Interpreters ask this of each file that they open, and the kernel would make an upcall.
+EXPORT int isatty(int fd) {
+    struct location location;
+    struct statx cached;
+    if (!locate_reader(fd, &location, &cached) || (fcntl(fd, F_GETFL) & O_PATH) != 0)
+        return get_next()->isatty(fd);
+    errno = ENOTTY;
+    return 0;
+}
 
 // Programs built for glibc before 2.33 call these. A 64-bit platform has one struct stat.
 EXPORT int __fxstatat(int version, int directory_fd, const char *path, struct stat *output, int flags) {
@@ -118,7 +163,7 @@ static int forward_access(int directory_fd, const char *path, int mode, int flag
     if ((mode & ~(R_OK | W_OK | X_OK)) != 0 || (flags & ~(AT_EACCESS | AT_SYMLINK_NOFOLLOW)) != 0 ||
         !locate_path(directory_fd, path, &location))
         return DECLINED;
-    struct request request = {OP_ACCESS, (uint32_t)flags, (uint32_t)mode, getuid(), getgid()};
+    struct request request = {OP_ACCESS, (uint32_t)flags, (uint32_t)mode, false};
     return send_request(&location, request, &reply, sizeof reply);
 }
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/control"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/control"
 )
 
 // administrator is a command's access to the cluster.

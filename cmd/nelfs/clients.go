@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/admin"
+	"nelmark.example/nelfs/internal/ops/admin"
 )
 
 // addSelectionFlags adds the flags that narrow a command to some of a host's sessions.

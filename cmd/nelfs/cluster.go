@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/localcluster"
+	"nelmark.example/nelfs/internal/dev/localcluster"
 )
 
 func init() {

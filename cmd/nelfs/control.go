@@ -7,11 +7,11 @@ import (
 	"net"
 	"slices"
 
-	"nelmark.example/nelfs/internal/authority"
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/control"
-	"nelmark.example/nelfs/internal/pki"
-	"nelmark.example/nelfs/internal/provision"
+	"nelmark.example/nelfs/internal/cluster/authority"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/control"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/cluster/provision"
 )
 
 // startControl serves a server's control API until ctx ends. It first updates

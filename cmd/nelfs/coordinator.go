@@ -1,14 +1,18 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/failover"
-	"nelmark.example/nelfs/internal/provision"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/provision"
+	"nelmark.example/nelfs/internal/mirror/failover"
+	"nelmark.example/nelfs/internal/mirror/replica"
 )
 
 func init() {
@@ -45,5 +49,30 @@ func (a administrator) recoverEtcd(server string) error {
 			return fmt.Errorf("%s has not lost its etcd data, and a second etcd could choose a second primary; check that it can reach %s", other, server)
 		}
 	}
-	return a.callServer(a.ctx, server, failover.RecoverRoute, nil, nil)
+	if err := a.callServer(a.ctx, server, failover.RecoverRoute, nil, nil); err != nil {
+		return err
+	}
+	time.Sleep(replica.LeaseDuration) // A lease outlasts a takeover that the lost members recorded by this much.
+	_, err := a.waitForServers([]string{server}, failover.Survey.CheckAll)
+	if err != nil {
+		return fmt.Errorf("%w; once it is, run `nelfs volume force-primary` for each mirrored volume", err)
+	}
+	for _, volume := range slices.Sorted(maps.Keys(a.GetMap().Volumes)) {
+		err = errors.Join(err, a.restoreRecord(volume))
+	}
+	return err
+}
+
+// restoreRecord gives a mirrored volume a new record, if its primary can prove that it is current.
+func (a administrator) restoreRecord(volume string) error {
+	servers := a.GetMap().Volumes[volume].Servers
+	if len(servers) < 2 {
+		return nil
+	}
+	primary, status, err := failover.TakeSurvey(a.ctx, a.NewClient(), servers).FindPrimary(volume)
+	if err != nil || !status.HasLease {
+		return fmt.Errorf("etcd is recovered, but %s is not served, because either of its replicas on %v may be stale; "+
+			"run `nelfs volume force-primary %s SERVER --accept-data-loss` for the server that was its primary last", volume, servers, volume)
+	}
+	return a.forcePrimary(volume, primary, false)
 }

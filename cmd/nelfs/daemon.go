@@ -7,9 +7,10 @@ import (
 	"net/http"
 	_ "net/http/pprof" // registers /debug/pprof/ on http.DefaultServeMux
 	"os"
+	"runtime/debug"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/pki"
 )
 
 // heapBallast keeps the garbage collector from running after every few megabytes
@@ -17,6 +18,10 @@ import (
 var heapBallast []byte //nolint:unused // Only the collector reads it.
 
 const heapBallastSize = 64 << 20
+
+// maxThreadCount replaces the 10,000 at which Go ends a process. Threads are bounded
+// for each volume, so a hung disk below 14 busy volumes would reach that.
+const maxThreadCount = 1 << 20
 
 // startDaemon is prepareDaemon followed by startProfiler.
 func startDaemon(ctx context.Context, source config.Source, process config.Process, role pki.Role) (*slog.Logger, *pki.Credentials, error) {
@@ -32,6 +37,7 @@ func startDaemon(ctx context.Context, source config.Source, process config.Proce
 // until ctx ends.
 func prepareDaemon(ctx context.Context, source config.Source, process config.Process, role pki.Role) (*slog.Logger, *pki.Credentials, error) {
 	heapBallast = make([]byte, heapBallastSize)
+	debug.SetMaxThreads(maxThreadCount)
 	logger := process.NewLogger()
 	slog.SetDefault(logger)
 	credentials, err := pki.LoadCredentials(source, process.TLS, role)

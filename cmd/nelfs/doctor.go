@@ -9,13 +9,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/admin"
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/control"
-	"nelmark.example/nelfs/internal/doctor"
-	"nelmark.example/nelfs/internal/pki"
-	"nelmark.example/nelfs/internal/trace"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/control"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/mount/daemon"
+	"nelmark.example/nelfs/internal/mount/fusefs"
+	"nelmark.example/nelfs/internal/ops/admin"
+	"nelmark.example/nelfs/internal/ops/doctor"
+	"nelmark.example/nelfs/internal/ops/trace"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/sys/mounttable"
 )
 
 func init() {
@@ -71,7 +74,7 @@ func countFailures(findings []doctor.Finding) error {
 
 func diagnoseHost(ctx context.Context, paths []string) (findings []doctor.Finding) {
 	if len(paths) == 0 {
-		return slices.Concat(doctor.Kernel{}.CheckForMount(false), doctor.Kernel{}.CheckForServer(), []doctor.Finding{doctor.CheckClock(), {
+		return slices.Concat(checkKernelForMount(false), doctor.Kernel{}.CheckForServer(), []doctor.Finding{doctor.CheckClock(), {
 			Level: doctor.Warning, Check: "config", Detail: config.GetDefaultPath("") + " has no configuration", Remedy: "run `nelfs init` or `nelfs join TOKEN`, or pass --config",
 		}})
 	}
@@ -124,7 +127,7 @@ func diagnoseFile(ctx context.Context, path string) (findings []doctor.Finding, 
 		if err != nil {
 			return nil, err
 		}
-		findings = append(doctor.Kernel{}.CheckForMount(settings.DisableIOUring), diagnoseMountProcess(ctx, settings.Mountpoint)...)
+		findings = append(checkKernelForMount(settings.DisableIOUring), diagnoseMountProcess(ctx, settings.Mountpoint)...)
 		credentials, cluster, err := connect(settings.TLS, settings.ClusterMap)
 		if err != nil {
 			return findings, err
@@ -158,6 +161,12 @@ func diagnoseMountProcess(ctx context.Context, mountpoint string) (findings []do
 	if mountpoint == "" {
 		return nil
 	}
+	if path, err := mounttable.ResolvePath(mountpoint); err == nil && daemon.IsServedByKilledProcess(path) {
+		return []doctor.Finding{{
+			Level: doctor.Failure, Check: "mount", Detail: "the process of " + mountpoint + " was killed with its watchdog, and blocks every call",
+			Remedy: "run `nelfs mount`, which ends it and takes its place",
+		}}
+	}
 	states, err := trace.ListVolumes(ctx, mountpoint)
 	if errors.Is(err, trace.ErrNoMount) {
 		return []doctor.Finding{{Level: doctor.Warning, Check: "mount", Detail: "no process serves " + mountpoint, Remedy: "run `systemctl start nelfs-mount`, or `nelfs mount`"}}
@@ -166,4 +175,8 @@ func diagnoseMountProcess(ctx context.Context, mountpoint string) (findings []do
 		return []doctor.Finding{doctor.NewFailure("mount", err, "resume or restart that process")}
 	}
 	return doctor.CheckClients(states)
+}
+
+func checkKernelForMount(isIOUringDisabled bool) []doctor.Finding {
+	return append(doctor.Kernel{}.CheckForMount(isIOUringDisabled), doctor.CheckFUSEFeatures(fusefs.ProbeKernel())...)
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/provision"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/provision"
 )
 
 var volumeCommand = addCommandGroup("volume", "Add, remove and administer volumes")
@@ -36,10 +36,6 @@ func init() {
 	addReplicaFlags(addAdminCommand(volumeCommand, "add-replica NAME SERVER:/DIRECTORY", "Give a volume a standby, which catches up online", 2, func(admin administrator, arguments []string) error {
 		return admin.addStandby(template, arguments[0], arguments[1])
 	}), &template)
-
-	addAdminCommand(volumeCommand, "remove NAME", "Stop serving a volume; its files stay on its servers", 1, func(admin administrator, arguments []string) error {
-		return admin.removeReplicas(arguments[0])
-	})
 
 	addAdminCommand(volumeCommand, "list", "List the volumes and their directories", 0, func(admin administrator, _ []string) error {
 		clusterMap := admin.GetMap()

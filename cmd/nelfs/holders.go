@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/admin"
-	"nelmark.example/nelfs/internal/fusefs"
-	"nelmark.example/nelfs/internal/mounttable"
+	"nelmark.example/nelfs/internal/mount/fusefs"
+	"nelmark.example/nelfs/internal/ops/admin"
+	"nelmark.example/nelfs/internal/sys/mounttable"
 )
 
 func init() {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/authority"
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/pki"
-	"nelmark.example/nelfs/internal/provision"
+	"nelmark.example/nelfs/internal/cluster/authority"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/cluster/provision"
 )
 
 func init() {

@@ -10,16 +10,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/control"
-	"nelmark.example/nelfs/internal/identity"
-	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/revocation"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/revocation"
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 func init() {
 	command := addCommandGroup("identity", "Make every server enforce a change to users and groups")
-	connect := addAdminFlag(command)
+	adminPath := addConfigFlag(command, "admin.toml")
 	addCommand := func(use, short string, checkNames cobra.PositionalArgs) {
 		command.AddCommand(&cobra.Command{
 			Use: use, Short: short,
@@ -33,19 +32,55 @@ func init() {
 				if err := checkNames(command, names); err != nil {
 					return err
 				}
-				client, err := connect()
+				admin, err := loadAdministrator(*adminPath)
 				if err != nil {
 					return err
 				}
-				return enforceChange(command.Context(), client, names, edit)
+				return enforceChange(command.Context(), admin, names, edit)
 			},
 		})
 	}
 	addCommand("apply [-- COMMAND...]", "Have every server read the user directory again", cobra.ExactArgs(0))
 	addCommand("revoke USER [GROUP] [-- COMMAND...]", "Return once no server accepts USER, or USER's membership of GROUP", cobra.RangeArgs(1, 2))
+	command.AddCommand(&cobra.Command{
+		Use: "restore USER [GROUP]", Short: "Let the servers' passwd and group files grant what was revoked", Args: cobra.RangeArgs(1, 2),
+		RunE: func(command *cobra.Command, names []string) error {
+			revoked, err := findRevoked(command.Context(), names)
+			if err != nil {
+				return err
+			}
+			admin, err := loadAdministrator(*adminPath)
+			if err != nil {
+				return err
+			}
+			return admin.reportChange(revocation.Restore(command.Context(), admin.Follower, convertToRevocation(revoked)))
+		},
+	})
 }
 
-func enforceChange(ctx context.Context, client *control.Client, names, edit []string) error {
+func convertToRevocation(revoked protocol.Credentials) config.Revocation {
+	if len(revoked.Groups) == 0 {
+		return config.Revocation{UID: revoked.UID}
+	}
+	return config.Revocation{UID: revoked.UID, GID: revoked.Groups[0], IsMembership: true}
+}
+
+// recordRevocation makes revoked apply to servers that are added or restored later.
+func recordRevocation(ctx context.Context, admin administrator, revoked config.Revocation) error {
+	if clusterMap := admin.GetMap(); clusterMap.Authority == "" {
+		if slices.Contains(clusterMap.RevokedUsers, revoked) {
+			return nil
+		}
+		return fmt.Errorf("a server that is added later would not know of this revocation; add %q to revoked_users in the hand-written cluster map, and repeat this command", revoked)
+	}
+	if err := revocation.Record(ctx, admin.Follower, revoked); err != nil {
+		return fmt.Errorf("record the revocation in the cluster map: %w", err)
+	}
+	fmt.Println("The cluster map records the revocation until `nelfs identity restore`.")
+	return nil
+}
+
+func enforceChange(ctx context.Context, admin administrator, names, edit []string) error {
 	revoked, err := findRevoked(ctx, names) // Before edit removes the names.
 	if err != nil {
 		return err
@@ -57,7 +92,12 @@ func enforceChange(ctx context.Context, client *control.Client, names, edit []st
 			return fmt.Errorf("%s: %w; no server was contacted", edit[0], err)
 		}
 	}
+	client := admin.NewClient()
 	servers := slices.DeleteFunc(client.ClusterMap.ListServers(), func(server config.Endpoint) bool { return client.ClusterMap.Servers[server.Name].IsRevoked })
+	var recordErr error
+	if revoked.UID != 0 && revocation.NeedsRecord(ctx, client, servers) {
+		recordErr = recordRevocation(ctx, admin, convertToRevocation(revoked))
+	}
 	results := revocation.Enforce(ctx, client, servers, revoked)
 	if ctx.Err() != nil {
 		return errors.New("interrupted: servers may still use their old copies; repeat this command")
@@ -72,9 +112,9 @@ func enforceChange(ctx context.Context, client *control.Client, names, edit []st
 	}
 	if len(failures) > 0 {
 		return fmt.Errorf("%d of %d servers did not confirm; what they read from the directory before the change has expired:\n%w",
-			len(failures), len(servers), errors.Join(failures...))
+			len(failures), len(servers), errors.Join(append(failures, recordErr)...))
 	}
-	return nil
+	return recordErr
 }
 
 // findRevoked converts the arguments [USER [GROUP]] to IDs.

@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"nelmark.example/nelfs/internal/bench/histogram"
-	"nelmark.example/nelfs/internal/client"
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/loadgen"
-	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/dev/bench/histogram"
+	"nelmark.example/nelfs/internal/dev/loadgen"
+	"nelmark.example/nelfs/internal/mount/client"
 )
 
 // loadTest is the options of `nelfs load run`.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/cluster/config"
 )
 
 var rootCommand = &cobra.Command{

@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/control"
-	"nelmark.example/nelfs/internal/failover"
-	"nelmark.example/nelfs/internal/provision"
-	"nelmark.example/nelfs/internal/replica"
+	"nelmark.example/nelfs/internal/cluster/control"
+	"nelmark.example/nelfs/internal/cluster/provision"
+	"nelmark.example/nelfs/internal/mirror/failover"
+	"nelmark.example/nelfs/internal/mirror/replica"
 )
 
 // switchTimeout bounds each wait of a command that expects no copying.
@@ -88,11 +88,16 @@ func (a administrator) waitForSync(ctx context.Context, volume string) (failover
 	return status, err
 }
 
-// waitForPrimary waits until server serves the volume in at least minEpoch.
-func (a administrator) waitForPrimary(volume, server string, minEpoch uint64) error {
+// waitForServers surveys servers until check passes, for at most switchTimeout.
+func (a administrator) waitForServers(servers []string, check func(failover.Survey) error) (failover.Survey, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, switchTimeout)
 	defer cancel()
-	_, err := failover.WaitForSurvey(ctx, a.NewClient(), []string{server}, io.Discard, func(survey failover.Survey) error {
+	return failover.WaitForSurvey(ctx, a.NewClient(), servers, io.Discard, check)
+}
+
+// waitForPrimary waits until server serves the volume in at least minEpoch.
+func (a administrator) waitForPrimary(volume, server string, minEpoch uint64) error {
+	_, err := a.waitForServers([]string{server}, func(survey failover.Survey) error {
 		if status := survey.Servers[server].Volumes[volume]; status.Role != failover.RolePrimary || status.Epoch < minEpoch {
 			return errors.Join(survey.Errors[server], fmt.Errorf("%s has not become the primary of %s; it is %v", server, volume, status))
 		}
@@ -167,8 +172,8 @@ func (a administrator) forcePrimary(volume, server string, acceptsLoss bool) err
 		return survey.Errors[server]
 	case others.Role == failover.RolePrimary && (own.Role != failover.RolePrimary || others.Epoch >= own.Epoch):
 		return fmt.Errorf("%s serves %s; use `nelfs volume switch`, or stop that server first", other, volume)
-	case own.Role == failover.RolePrimary:
-	case own.IsInSync || others.IsInSync:
+	case own.Role == failover.RolePrimary && own.HasLease: // Without one, it may have been deposed.
+	case own.Role != failover.RolePrimary && (own.IsInSync || others.IsInSync):
 		return fmt.Errorf("%s has an in-sync replica, which takes over by itself once etcd has a majority", volume)
 	case !acceptsLoss:
 		return fmt.Errorf("the replica on %s may lack acknowledged calls; make sure that %s is not serving, and repeat this with --accept-data-loss", server, other)

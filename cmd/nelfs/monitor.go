@@ -4,16 +4,17 @@ import (
 	"context"
 	"log/slog"
 
-	"nelmark.example/nelfs/internal/admin"
-	"nelmark.example/nelfs/internal/client"
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/control"
-	"nelmark.example/nelfs/internal/doctor"
-	"nelmark.example/nelfs/internal/exporter"
-	"nelmark.example/nelfs/internal/failover"
-	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/control"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/mirror/failover"
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/ops/admin"
+	"nelmark.example/nelfs/internal/ops/doctor"
+	"nelmark.example/nelfs/internal/ops/exporter"
+	"nelmark.example/nelfs/internal/ops/trace"
 	"nelmark.example/nelfs/internal/server"
-	"nelmark.example/nelfs/internal/trace"
+	"nelmark.example/nelfs/internal/server/identity"
 )
 
 // startMountMonitoring serves metrics and `nelfs trace` until ctx ends. The
@@ -28,7 +29,7 @@ func startMountMonitoring(ctx context.Context, mountpoint string, process config
 }
 
 // startServerMonitoring serves metrics and the administrators' requests until ctx ends.
-func startServerMonitoring(ctx context.Context, settings *config.Server, credentials *pki.Credentials, routes *control.Server, service *server.Server, getMirrors func() failover.ServerStatus, logger *slog.Logger) {
+func startServerMonitoring(ctx context.Context, settings *config.Server, credentials *pki.Credentials, routes *control.Server, service *server.Server, resolver *identity.Resolver, getMirrors func() failover.ServerStatus, logger *slog.Logger) {
 	diagnose := func() []doctor.Finding {
 		var clusterMap config.ClusterMap
 		if routes.Follower != nil {
@@ -36,7 +37,8 @@ func startServerMonitoring(ctx context.Context, settings *config.Server, credent
 		}
 		return append(diagnoseServer(settings, credentials.GetName(), clusterMap), doctor.CheckClock(), doctor.CheckCertificate(credentials.GetCertificate(), settings.TLS.Key))
 	}
-	(&admin.Service{ListVolumes: service.ListVolumes, GetMirrors: getMirrors, GetCertificate: credentials.GetCertificate, Diagnose: diagnose}).Register(routes)
+	(&admin.Service{
+		ListForeignChanges: foreignChanges.List, ListVolumes: service.ListVolumes, GetMirrors: getMirrors, GetCertificate: credentials.GetCertificate, Diagnose: diagnose, ListUserProblems: resolver.ListProblems}).Register(routes)
 	startExporter(ctx, settings.Process, exporter.Server{ListVolumes: service.ListVolumes, GetMirrors: getMirrors}, credentials, logger)
 }
 

@@ -11,11 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/fusefs"
-	"nelmark.example/nelfs/internal/mounttable"
-	"nelmark.example/nelfs/internal/pki"
-	"nelmark.example/nelfs/internal/workstation"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/mount/daemon"
+	"nelmark.example/nelfs/internal/mount/fusefs"
+	"nelmark.example/nelfs/internal/sys/mounttable"
+	"nelmark.example/nelfs/internal/sys/spin"
 )
 
 type mountArguments struct {
@@ -38,8 +39,8 @@ func init() {
 	flags.StringVar(&arguments.source, "source", "nelfs:/", "the `SOURCE`: a directory of the namespace")
 	flags.StringVarP(&arguments.options, "options", "o", "", "comma-separated `OPTIONS`: ro, noexec, sync, nosymfollow")
 	flags.BoolVar(&arguments.isInBackground, backgroundFlag, false, "")
-	flags.IntVar(&arguments.handoffVersion, workstation.TakeOverFlag, 0, "")
-	cobra.CheckErr(errors.Join(flags.MarkHidden(backgroundFlag), flags.MarkHidden(workstation.TakeOverFlag)))
+	flags.IntVar(&arguments.handoffVersion, daemon.TakeOverFlag, 0, "")
+	cobra.CheckErr(errors.Join(flags.MarkHidden(backgroundFlag), flags.MarkHidden(daemon.TakeOverFlag)))
 	command.RunE = func(command *cobra.Command, positional []string) error {
 		if len(positional) > 0 {
 			arguments.mountpoint = positional[0]
@@ -47,15 +48,15 @@ func init() {
 		return runMount(command.Context(), arguments)
 	}
 	rootCommand.AddCommand(command, &cobra.Command{
-		Use: workstation.WatchdogCommand + " FILE_COUNT", Hidden: true, Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, positional []string) error { return workstation.RunWatchdog(positional[0]) },
+		Use: daemon.WatchdogCommand + " FILE_COUNT", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, positional []string) error { return daemon.RunWatchdog(positional[0]) },
 	})
 }
 
 func runMount(ctx context.Context, arguments mountArguments) (err error) {
-	var parent *workstation.Parent
+	var parent *daemon.Parent
 	if arguments.isInBackground || arguments.handoffVersion != 0 {
-		if parent, err = workstation.OpenParent(); err != nil {
+		if parent, err = daemon.OpenParent(); err != nil {
 			return err
 		}
 	}
@@ -71,7 +72,7 @@ func runMount(ctx context.Context, arguments mountArguments) (err error) {
 	return process.Run(ctx)
 }
 
-func startMount(ctx context.Context, arguments mountArguments, parent *workstation.Parent) (process *workstation.Process, _ error) {
+func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Parent) (process *daemon.Process, _ error) {
 	settings, err := config.LoadMount(*arguments.configPath)
 	if err != nil {
 		return nil, err
@@ -80,16 +81,23 @@ func startMount(ctx context.Context, arguments mountArguments, parent *workstati
 	if err != nil {
 		return nil, err
 	}
+	if err := spin.EnablePriority(); err != nil {
+		logger.Warn("the mount cannot raise its priority, so its calls are slow while all CPUs are busy", "error", err,
+			"remedy", "give it CAP_SYS_NICE")
+	}
 	if arguments.handoffVersion == 0 { // a successor is given the canonical path, which may lead elsewhere by now
 		if arguments.mountpoint, err = resolveMountpoint(arguments.mountpoint, settings); err != nil {
 			return nil, err
 		}
+		if err := daemon.AbortKilledProcess(arguments.mountpoint); err != nil { // first, since it holds the ports too
+			return nil, err
+		}
 	}
-	options := workstation.Options{Settings: settings, Logger: logger, Monitor: startMountMonitoring(ctx, arguments.mountpoint, settings.Process, credentials, logger)}
+	options := daemon.Options{Settings: settings, Logger: logger, Monitor: startMountMonitoring(ctx, arguments.mountpoint, settings.Process, credentials, logger)}
 	if options.ConfigFile, err = filepath.Abs(*arguments.configPath); err != nil {
 		return nil, err
 	}
-	options.NewDialer = func(clusterMap config.ClusterMap, volume string) workstation.Dialer {
+	options.NewDialer = func(clusterMap config.ClusterMap, volume string) daemon.Dialer {
 		return credentials.NewDialer(clusterMap.Volumes[volume], settings.SimulatedDelay.Duration)
 	}
 	listen := func() error { return startProfiler(settings.Source, settings.Process, logger) }
@@ -99,7 +107,7 @@ func startMount(ctx context.Context, arguments mountArguments, parent *workstati
 		return nil, err
 	}
 	if arguments.handoffVersion != 0 {
-		if process, err = workstation.TakeOver(options, parent, arguments.handoffVersion); err != nil {
+		if process, err = daemon.TakeOver(options, parent, arguments.handoffVersion); err != nil {
 			return nil, err
 		}
 		logger.Info("took the mount over", "mountpoint", arguments.mountpoint)
@@ -127,12 +135,12 @@ func resolveMountpoint(argument string, settings *config.Mount) (string, error) 
 	return "", settings.Source.WrapError("mountpoint", fmt.Errorf("%w; create the directory", err))
 }
 
-func mountAnew(options workstation.Options, arguments mountArguments) (*workstation.Process, error) {
-	mountOptions, err := workstation.ParseMountOptions(arguments.options, arguments.isInBackground) // mount.nelfs has checked them
+func mountAnew(options daemon.Options, arguments mountArguments) (*daemon.Process, error) {
+	mountOptions, err := daemon.ParseMountOptions(arguments.options, arguments.isInBackground) // mount.nelfs has checked them
 	if err != nil {
 		return nil, err
 	}
-	return workstation.Start(options, fusefs.Description{
+	return daemon.Start(options, fusefs.Description{
 		Source: arguments.source, Flags: mountOptions.Flags, UsesHelper: arguments.isInBackground, IsNetworkDevice: mountOptions.IsNetworkDevice,
 	}, arguments.mountpoint)
 }

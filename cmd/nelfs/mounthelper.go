@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/workstation"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/mount/daemon"
 )
 
 const (
@@ -64,18 +64,18 @@ Lines of /etc/fstab for every volume, and for a part of one:
 	isSloppy := command.Flags().BoolP("sloppy", "s", false, "ignore unknown options")
 	isFake := command.Flags().BoolP("fake", "f", false, "only check the options")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		options, err := workstation.ParseMountOptions(*list, *isSloppy)
+		options, err := daemon.ParseMountOptions(*list, *isSloppy)
 		if err != nil || *isFake {
 			return err
 		} else if options.IsRemount {
-			return workstation.Remount(arguments[1], options.Flags)
+			return daemon.Remount(arguments[1], options.Flags)
 		}
 		configPath, configErr := filepath.Abs(cmp.Or(options.ConfigFile, config.GetDefaultPath("mount.toml")))
 		mountpoint, err := filepath.Abs(arguments[1])
 		if err := errors.Join(configErr, err); err != nil {
 			return err
 		}
-		return workstation.StartInBackground(options.LogFile, "mount", "--"+backgroundFlag, "--config", configPath, "--source", arguments[0], "-o", *list, mountpoint)
+		return daemon.StartInBackground(options.LogFile, "mount", "--"+backgroundFlag, "--config", configPath, "--source", arguments[0], "-o", *list, mountpoint)
 	}
 	return command
 }
@@ -95,7 +95,7 @@ If a volume is in use, nothing is unmounted and the exit status is 32.`
 		if *isForced {
 			flags |= unix.MNT_FORCE | unix.MNT_DETACH
 		}
-		return workstation.Unmount(arguments[0], flags)
+		return daemon.Unmount(arguments[0], flags)
 	}
 	return command
 }

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/launch"
+	"nelmark.example/nelfs/internal/sys/launch"
 )
 
 func init() {

@@ -10,13 +10,14 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/coordinator"
-	"nelmark.example/nelfs/internal/failover"
-	"nelmark.example/nelfs/internal/identity"
-	"nelmark.example/nelfs/internal/pki"
-	"nelmark.example/nelfs/internal/revocation"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/cluster/revocation"
+	"nelmark.example/nelfs/internal/mirror/coordinator"
+	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/server"
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/storage/treewatch"
 )
 
 func init() {
@@ -65,12 +66,13 @@ func runServer(ctx context.Context, configPath string) error {
 	}
 	manager := newManager(settings, credentials, service, etcd, logger)
 	configure := func(clusterMap config.ClusterMap) {
+		resolver.SetRevocations(clusterMap.RevokedUsers)
 		service.SetRootHosts(settings.ListRootHosts(clusterMap))
 		etcd.Configure(clusterMap)
 		manager.Configure(settings.ListVolumes(credentials.GetName(), clusterMap), clusterMap)
 	}
 	// Before configure, so that a long recovery does not look like a dead process.
-	startServerMonitoring(ctx, settings, credentials, controlServer, service, failover.Register(controlServer, manager, etcd), logger)
+	startServerMonitoring(ctx, settings, credentials, controlServer, service, resolver, failover.Register(controlServer, manager, etcd), logger)
 	result := make(chan error, 1)
 	go func() {
 		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(manager, etcd))
@@ -97,6 +99,9 @@ func runServer(ctx context.Context, configPath string) error {
 	etcd.Close()
 	return errors.Join(err, service.Close())
 }
+
+// foreignChanges is what this server reports to `nelfs status` about other writers of its trees.
+var foreignChanges treewatch.Reports
 
 func buildResolver(settings *config.Server) (*identity.Resolver, error) {
 	switch settings.Identity {
@@ -130,6 +135,7 @@ func newManager(settings *config.Server, credentials *pki.Credentials, service *
 		NewStorage: func(name string, serverVolume config.ServerVolume) failover.Storage {
 			options := buildVolumeOptions(serverVolume)
 			options.Lease, options.Logger = settings.Lease.Duration, logger.With("volume", name)
+			options.OnForeignChange = func(report treewatch.Report) { foreignChanges.Store(name, report) }
 			return failover.Disk{Name: name, Options: options, Server: service, CatchUpRate: settings.CatchUpRate}
 		},
 	})

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/admin"
+	"nelmark.example/nelfs/internal/ops/admin"
 )
 
 // defaultServerTimeout is how long a command waits for servers that do not answer.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"nelmark.example/nelfs/internal/authority"
-	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/cluster/authority"
+	"nelmark.example/nelfs/internal/cluster/pki"
 )
 
 func init() {

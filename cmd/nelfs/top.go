@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/admin"
-	"nelmark.example/nelfs/internal/bench/histogram"
-	"nelmark.example/nelfs/internal/identity"
+	"nelmark.example/nelfs/internal/dev/bench/histogram"
+	"nelmark.example/nelfs/internal/ops/admin"
+	"nelmark.example/nelfs/internal/server/identity"
 )
 
 func init() {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/trace"
+	"nelmark.example/nelfs/internal/ops/trace"
 )
 
 func init() {

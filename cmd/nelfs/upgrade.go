@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/workstation"
+	"nelmark.example/nelfs/internal/mount/daemon"
 )
 
 func init() {
@@ -22,7 +22,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		return workstation.Upgrade(executable, mountpoints, *pid, command.OutOrStdout())
+		return daemon.Upgrade(executable, mountpoints, *pid, command.OutOrStdout())
 	}
 	rootCommand.AddCommand(command)
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/verify"
+	"nelmark.example/nelfs/internal/ops/verify"
 )
 
 func init() {

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/failover"
-	"nelmark.example/nelfs/internal/pki"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/mirror/failover"
+	"nelmark.example/nelfs/internal/storage/volume"
 )
 
 // localAction changes a volume on this server, whose route has replicaCount servers.

@@ -3,7 +3,7 @@ package server
 import (
 	"sync"
 
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/storage/volume"
 )
 
 // servedVolume is a volume and its limits, or the reason why it is not served.
@@ -12,14 +12,15 @@ type servedVolume struct {
 	openErr                     error
 	reads, mutations, reasserts tokens
 
-	connections map[*connection]bool // guarded by Server.mu
-	running     sync.WaitGroup       // counts connections
+	connections     map[*connection]bool          // guarded by Server.mu
+	mainConnections map[connectionKey]*connection // those that a secondary one may join; guarded by Server.mu
+	running         sync.WaitGroup                // counts connections
 }
 
 // Attach serves v under name, until Detach. The caller still owns v.
 func (s *Server) Attach(name string, v *volume.Volume) {
 	s.replaceVolume(name, &servedVolume{
-		Volume: v, connections: map[*connection]bool{},
+		Volume: v, connections: map[*connection]bool{}, mainConnections: map[connectionKey]*connection{},
 		reads: make(tokens, maxReadCount), mutations: make(tokens, maxMutationCount), reasserts: make(tokens, maxReassertCount),
 	})
 }
@@ -63,12 +64,22 @@ func (c *connection) acquireVolume(name string) *servedVolume {
 	return served
 }
 
+// registerMain lets secondary connections join c.
+func (c *connection) registerMain() {
+	c.server.mu.Lock()
+	defer c.server.mu.Unlock()
+	c.volume.mainConnections[c.key] = c
+}
+
 // releaseVolume follows the end of the connection's calls.
 func (c *connection) releaseVolume() {
 	c.server.mu.Lock()
 	defer c.server.mu.Unlock()
 	if c.volume != nil && c.volume.connections[c] {
 		delete(c.volume.connections, c)
+		if c.volume.mainConnections[c.key] == c {
+			delete(c.volume.mainConnections, c.key)
+		}
 		c.volume.running.Done()
 	}
 }

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/identity"
-	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // AnonymousID is the uid and gid of a squashed root. It needs no passwd entry.
@@ -51,7 +51,7 @@ func (s *signer) signHandle(file protocol.FileID, handle *protocol.Handle) proto
 	order := binary.LittleEndian
 	input := order.AppendUint64(order.AppendUint64(s.buffer[:0], file.Inode), file.Generation)
 	input = order.AppendUint32(order.AppendUint32(order.AppendUint32(input, handle.Access), handle.Opener.UID), handle.Opener.GID)
-	for _, group := range handle.Opener.Groups {
+	for _, group := range handle.Opener.GetEncodedGroups() {
 		input = order.AppendUint32(input, group)
 	}
 	s.mac.Reset()

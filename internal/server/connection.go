@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/codec"
-	"nelmark.example/nelfs/internal/metrics"
-	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/rpc"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/ops/metrics"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 // connection serves one client of one volume.
@@ -33,17 +33,32 @@ type connection struct {
 	activeCalls sync.WaitGroup
 	lockWaits   lockWaits
 
+	detachedSize atomic.Int64 // of the calls that wait for other clients without a call token
+
 	// receivedTask is left by dispatch for the worker that is receiving.
 	receivedTask         atomic.Pointer[task]
 	hasReader, hasPoller atomic.Bool // a worker waits for the socket; a worker polls it
 	pollPolicy           pollPolicy
 
+	lastReport      atomic.Int64 // of progress, by metrics.ReadClock
+	isReaderBlocked atomic.Bool
+	reportTimer     *time.Timer
+
+	secondaries secondarySet
+	recallMu    sync.Mutex // makes recallCount follow the order of the stream
+	recallCount atomic.Uint64
+	// recallMu guards these. earlyRecalls wait for the Welcome, which nothing may precede.
+	isWelcomed   bool
+	earlyRecalls []*protocol.Recall
+
 	// Set by the handshake.
+	key    connectionKey
+	main   *connection // nil unless this is a secondary connection
 	volume *servedVolume
 	link   *volume.Connection
 	signer *signer
-	// isWelcomed is closed once the Welcome is enqueued; nothing may precede it.
-	isWelcomed chan struct{}
+	// isReplaying: the Welcome required a replay, and no other request has arrived. dispatch owns it.
+	isReplaying bool
 }
 
 func newConnection(server *Server, socket net.Conn, host string) *connection {
@@ -53,8 +68,10 @@ func newConnection(server *Server, socket net.Conn, host string) *connection {
 		logger:     server.options.Logger.With("host", host),
 		callTokens: make(tokens, protocol.MaxCallCount),
 		bulkTokens: make(tokens, maxBulkCount),
-		isWelcomed: make(chan struct{}),
 	}
+	c.lastReport.Store(int64(metrics.ReadClock()))
+	c.reportTimer = time.AfterFunc(blockedReportInterval, c.reportWhileBlocked)
+	c.reportTimer.Stop()
 	c.ctx, c.cancel = context.WithCancel(server.ctx)
 	context.AfterFunc(c.ctx, c.stream.Close)
 	return c
@@ -66,19 +83,29 @@ func (c *connection) Disconnect() { c.cancel() }
 // SendRecall implements volume.Peer. One that precedes the Welcome is sent after
 // it, since its caller may be waiting for the acknowledgement.
 func (c *connection) SendRecall(recall *protocol.Recall) {
-	select {
-	case <-c.isWelcomed:
-		c.enqueueFrame(&protocol.Reply{Recall: recall})
-		go c.stream.Flush()
-	default:
-		go func() {
-			select {
-			case <-c.isWelcomed:
-				c.SendRecall(recall)
-			case <-c.ctx.Done():
-			}
-		}()
+	c.recallMu.Lock()
+	defer c.recallMu.Unlock()
+	if !c.isWelcomed {
+		c.earlyRecalls = append(c.earlyRecalls, recall)
+		return
 	}
+	c.enqueueRecallLocked(recall)
+	go c.stream.Flush()
+}
+
+func (c *connection) enqueueRecallLocked(recall *protocol.Recall) {
+	c.enqueueFrame(&protocol.Reply{Recall: recall})
+	c.recallCount.Add(1)
+}
+
+// enqueueEarlyRecalls follows the Welcome. No reply may overtake the notice of an overdue recall.
+func (c *connection) enqueueEarlyRecalls() {
+	c.recallMu.Lock()
+	defer c.recallMu.Unlock()
+	for _, recall := range c.earlyRecalls {
+		c.enqueueRecallLocked(recall)
+	}
+	c.isWelcomed, c.earlyRecalls = true, nil
 }
 
 func (c *connection) serve(acceptNumber uint64) {
@@ -97,7 +124,9 @@ func (c *connection) serve(acceptNumber uint64) {
 		c.cancel()
 	case <-c.ctx.Done():
 	}
-	c.link.Account.Close()
+	if !c.isSecondary() {
+		c.link.Account.Close()
+	}
 	c.activeCalls.Wait()
 }
 
@@ -109,7 +138,7 @@ func (c *connection) greet(acceptNumber uint64) error {
 	timeout.Stop()
 	hello.AcceptNumber = acceptNumber
 	// Another version's Hello need not decode beyond its first field.
-	if err != nil && (hello.Version == 0 || hello.Version == protocol.Version) {
+	if err != nil && (hello.Version == 0 || protocol.IsSupportedVersion(hello.Version)) {
 		return err
 	}
 	if err := c.connect(&hello); err != nil {
@@ -118,25 +147,33 @@ func (c *connection) greet(acceptNumber uint64) error {
 		c.stream.Send(&protocol.Welcome{Refusal: refusal[:min(len(refusal), protocol.MaxPathSize)]})
 		return err
 	}
+	if !c.isSecondary() {
+		c.isReplaying = c.link.Replay == protocol.ReplayRequired
+		c.registerMain()
+	}
 	c.signer = newSigner(c.volume.DeriveHostKey(c.host))
 	c.stream.Enqueue(&protocol.Welcome{
 		Session: c.link.Session.ID, Lease: c.volume.GetLease(), Clock: c.volume.ReadClock(), Witness: c.volume.GetWitness(),
 		LostPosition: c.link.LostPosition, Replay: c.link.Replay,
 	})
-	close(c.isWelcomed)
-	c.stream.Flush()
+	c.enqueueEarlyRecalls()
+	go c.stream.Flush() // It may also write repeated recalls, which reading requests must not wait for.
 	return nil
 }
 
 func (c *connection) connect(hello *protocol.Hello) (err error) {
 	c.volume = c.acquireVolume(hello.Volume)
 	switch {
-	case hello.Version != protocol.Version:
+	case !protocol.IsSupportedVersion(hello.Version):
 		return fmt.Errorf("the client has protocol version %d and the server %d; upgrade the older one", hello.Version, protocol.Version)
 	case c.volume == nil:
 		return fmt.Errorf("this server has no volume %q; check the cluster map", hello.Volume)
 	case c.volume.openErr != nil:
 		return c.volume.openErr
+	}
+	c.key = connectionKey{c.host, hello.MountName, hello.Instance, hello.Attempt}
+	if hello.IsSecondary {
+		return c.joinMain()
 	}
 	if err := c.volume.WaitForLease(); err != nil { // a deposed primary must not judge the client's witness
 		return err
@@ -156,10 +193,15 @@ func (c *connection) newReceiver() *rpc.Receiver {
 		if call.Request.Tag == 0 {
 			return fmt.Errorf("%w: a request has tag 0", codec.ErrMalformed)
 		}
+		// dispatch executes these at once, and a secondary connection's thread may have a user's credentials.
+		if op := call.Request.Op; c.isSecondary() && (op == protocol.OpReplay || op == protocol.OpGoodbye) {
+			return fmt.Errorf("%w: %v on a secondary connection", codec.ErrMalformed, op)
+		}
 		call.Connection, call.ResolveUser, call.Reply.Tag, call.Arrival = c.link, resolveUser, call.Request.Tag, metrics.ReadClock()
 		c.link.Session.RenewLease()
-		c.link.Account.MarkHeard()
+		c.link.Recalls.MarkHeard()
 		c.pollPolicy.noteRequest(call.Arrival)
+		c.enqueueProgressReport(call.Arrival)
 		c.dispatch(call)
 		return nil
 	})
@@ -177,6 +219,10 @@ func (c *connection) enqueueFrame(reply *protocol.Reply) {
 	if c.volume.Err() == nil {
 		witness := c.volume.GetWitness()
 		reply.Clock, reply.Position, reply.Seal = c.volume.ReadClock(), witness.Position, witness.Seal
+		reply.AllowsSecondary = c.allowsSecondary()
+		if c.isSecondary() {
+			reply.RecallCount = c.main.recallCount.Load()
+		}
 		c.stream.EnqueueReply(reply)
 	}
 }

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/codec"
-	"nelmark.example/nelfs/internal/identity"
-	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/rpc"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 // These tests script the client, for frames that package client never sends.
@@ -29,21 +29,25 @@ func runWithServer(t *testing.T, test func(*testing.T, *Server)) { runWithSteps(
 func runWithSteps(t *testing.T, onStep func(string) error, test func(*testing.T, *Server)) {
 	t.Setenv("TMPDIR", "/dev/shm") // the volume needs ext4, XFS or tmpfs
 	directory := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		options := volume.Options{
-			ExportDirectory: filepath.Join(directory, "export"), StateDirectory: filepath.Join(directory, "state"),
-			AllowUnsafeFileSystem: true, LogSize: 1 << 20, OnStep: onStep, Logger: slog.New(slog.DiscardHandler),
-		}
-		require.NoError(t, os.Mkdir(options.ExportDirectory, 0o755))
-		require.NoError(t, os.WriteFile(filepath.Join(options.ExportDirectory, "file"), nil, 0o644))
-		require.NoError(t, volume.Initialize(options))
-		s, err := New(Options{
-			Volumes: map[string]volume.Options{"volume": options}, Identity: identity.NewClientResolver(), RootHosts: []string{"*"}, Logger: options.Logger,
-		})
-		require.NoError(t, err)
-		defer func() { require.NoError(t, s.Close()) }()
-		test(t, s)
+	synctest.Test(t, func(t *testing.T) { runInDirectory(t, directory, onStep, test) })
+}
+
+func runInDirectory(t *testing.T, directory string, onStep func(string) error, test func(*testing.T, *Server)) {
+	options := volume.Options{
+		ExportDirectory: filepath.Join(directory, "export"), StateDirectory: filepath.Join(directory, "state"),
+		AllowUnsafeFileSystem: true, LogSize: 1 << 20, OnStep: onStep, Logger: slog.New(slog.DiscardHandler),
+	}
+	start := time.Now()
+	options.Clock = func() time.Duration { return time.Since(start) }
+	require.NoError(t, os.Mkdir(options.ExportDirectory, 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(options.ExportDirectory, "file"), nil, 0o644))
+	require.NoError(t, volume.Initialize(options))
+	s, err := New(Options{
+		Volumes: map[string]volume.Options{"volume": options}, Identity: identity.NewClientResolver(), RootHosts: []string{"*"}, Logger: options.Logger,
 	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, s.Close()) }()
+	test(t, s)
 }
 
 type scriptedClient struct {

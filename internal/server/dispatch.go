@@ -3,8 +3,8 @@ package server
 import (
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // A connection runs only a few reads with large replies at a time. That bounds
@@ -32,6 +32,10 @@ func (c *connection) dispatch(call *volume.Call) {
 		}
 		c.startWorker(previous) // what follows may block
 	}
+	if c.isReplaying && request.Op != protocol.OpReplay {
+		c.isReplaying = false
+		c.volume.StartRecalls(c.link, c)
+	}
 	c.stream.WaitForSpace()
 	switch {
 	case request.Op.IsControl():
@@ -44,7 +48,7 @@ func (c *connection) dispatch(call *volume.Call) {
 		c.volume.Replay(call)
 		c.sendReply(call)
 	case request.Op.IsMutation():
-		isDeferrable := request.Op == protocol.OpWrite && request.Flags&protocol.FlagDeferrable != 0
+		isDeferrable := request.Op.IsDeferrable() && request.Flags&protocol.FlagDeferrable != 0
 		c.admitTask(call, &task{volumeTokens: c.volume.mutations, isBrief: isDeferrable && len(request.Data) <= maxBriefSize})
 	default:
 		c.admitTask(call, &task{
@@ -61,7 +65,7 @@ func mayWait(op protocol.Op) bool {
 
 // admitTask waits for t's tokens, which is the backpressure.
 func (c *connection) admitTask(call *volume.Call, t *task) {
-	if c.acquire(c.callTokens) && (!t.isBulk || c.acquire(c.bulkTokens)) && c.acquire(t.volumeTokens) {
+	if c.acquireAsReader(c.callTokens) && (!t.isBulk || c.acquireAsReader(c.bulkTokens)) && c.acquireAsReader(t.volumeTokens) {
 		t.connection = c
 		t.add(call)
 		c.receivedTask.Store(t)
@@ -82,13 +86,14 @@ func (c *connection) dispatchControl(call *volume.Call) {
 	request, account := call.Request, c.link.Account
 	switch request.Op {
 	case protocol.OpPing:
+		c.volume.ExtendDeadlines(call)
 	case protocol.OpReassert:
 		if len(request.Holds) > 0 {
 			c.startReassertion(call)
 			return
 		}
 		if request.Flags&protocol.FlagPageCache != 0 {
-			account.MarkPagesDropped()
+			c.link.Recalls.MarkPagesDropped()
 		}
 		if request.Flags&protocol.FlagComplete != 0 {
 			account.CompleteReassertion()
@@ -97,7 +102,7 @@ func (c *connection) dispatchControl(call *volume.Call) {
 		for _, hold := range request.Holds {
 			account.Release(hold)
 		}
-		account.Acknowledge(request.Offset)
+		c.link.Recalls.Acknowledge(request.Offset)
 	case protocol.OpCancel:
 		c.lockWaits.cancel(request.Offset)
 	case protocol.OpGoodbye:
@@ -109,31 +114,9 @@ func (c *connection) dispatchControl(call *volume.Call) {
 	c.sendReply(call)
 }
 
-func (t tokens) tryAcquire() bool {
-	select {
-	case t <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-// acquire takes a token, and returns false if the connection ends first.
-func (c *connection) acquire(from tokens) bool {
-	if from.tryAcquire() {
-		return true
-	}
-	select {
-	case from <- struct{}{}:
-		return true
-	case <-c.ctx.Done():
-		return false
-	}
-}
-
 // startReassertion paces reassertions, without delaying the client's other calls.
 func (c *connection) startReassertion(call *volume.Call) {
-	if !c.acquire(c.callTokens) {
+	if !c.acquireAsReader(c.callTokens) {
 		return
 	}
 	c.activeCalls.Go(func() {

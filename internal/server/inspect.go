@@ -1,6 +1,6 @@
 package server
 
-import "nelmark.example/nelfs/internal/volume"
+import "nelmark.example/nelfs/internal/storage/volume"
 
 // ListVolumes returns the volumes whose calls the server answers now.
 func (s *Server) ListVolumes() map[string]*volume.Volume {

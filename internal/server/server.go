@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/identity"
-	"nelmark.example/nelfs/internal/rpc"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 // Limits on what one volume executes at a time. Connections queue for them in
@@ -30,7 +30,7 @@ const (
 	maxReadCount      = 256
 	maxMutationCount  = 512
 	maxReassertCount  = 2
-	handshakeTimeout  = 30 * time.Second
+	handshakeTimeout  = rpc.HandshakeTimeout
 	acceptRetryPeriod = 50 * time.Millisecond
 )
 
@@ -63,7 +63,9 @@ type Server struct {
 	cancel  context.CancelCauseFunc
 
 	acceptCount atomic.Uint64
+	socketCount atomic.Int64 // running calls of serveTLS
 	watchdog    watchdog
+	secondaries secondaryBudget
 
 	// mu guards volumes and options.RootHosts, and orders each WaitGroup's Add before its Wait.
 	mu          sync.Mutex
@@ -127,10 +129,13 @@ func (s *Server) isRootHost(host string) bool {
 // Close, and otherwise the cause.
 func (s *Server) Serve(listener net.Listener, config *tls.Config, handlers map[string]Handler) error {
 	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
+	var nextLimitLog time.Time
 	for {
+		s.waitForConnectionSlot(&nextLimitLog)
 		socket, err := listener.Accept()
 		switch cause := context.Cause(s.ctx); {
 		case err == nil:
+			s.socketCount.Add(1)
 			go s.serveTLS(tls.Server(rpc.WrapSocket(socket), config), s.acceptCount.Add(1), handlers)
 		case errors.Is(cause, errClosed):
 			return nil
@@ -146,9 +151,11 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config, handlers map[s
 }
 
 func (s *Server) serveTLS(socket *tls.Conn, acceptNumber uint64, handlers map[string]Handler) {
-	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
-	err := socket.HandshakeContext(ctx)
-	cancel()
+	defer s.socketCount.Add(-1)
+	// A deadline, since rpc.AdmitHandshake suspends it in the queue. Setting one fails only after Close.
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	err := socket.HandshakeContext(rpc.WithProgressCheck(s.ctx, s.noteQueuedClient))
+	_ = socket.SetDeadline(time.Time{})
 	if err == nil && s.options.Ready != nil {
 		select {
 		case <-s.options.Ready:

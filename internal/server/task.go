@@ -3,8 +3,9 @@ package server
 import (
 	"sync"
 
-	"nelmark.example/nelfs/internal/metrics"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/ops/metrics"
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/storage/volume"
 )
 
 // The goroutine that receives a call also executes it, because waking another
@@ -22,6 +23,7 @@ type task struct {
 	isBulk       bool   // it has a bulk token
 	isBatch      bool   // further small reads may join it before it runs
 	isBrief      bool   // it is not expected to block
+	detachedSize int64  // not zero once its last call has given up its call token
 
 	mu           sync.Mutex
 	calls        [maxBatchSize]*volume.Call
@@ -51,24 +53,33 @@ func (t *task) takeCall() *volume.Call {
 	return t.calls[t.startedCount-1]
 }
 
-func (t *task) run() {
+func (t *task) run(thread *identity.Thread) {
 	c := t.connection
-	if t.isBrief {
+	switch {
+	case c.isSecondary(): // no request follows before the reply
+	case t.isBrief:
 		c.server.watchdog.watch(t)
-	} else {
+	default:
 		c.ensureReader()
 	}
 	beforeClientWait := t.prepareToWait
 	for call := t.takeCall(); call != nil; call = t.takeCall() {
 		call.BeforeClientWait = beforeClientWait
+		if c.link.Version >= 2 {
+			call.Detacher = t
+		}
+		call.UseThread(thread)
 		if c.execute(call); call.Request.Op.IsMutation() {
 			t.releaseToken()
-			c.volume.InvalidatePages(call)
 		}
-		c.signer.signReply(&call.Reply)
-		c.enqueueResult(call)
+		if call.IsAnswered() {
+			c.volume.RecordCall(call, call.Arrival)
+		} else {
+			c.signer.signReply(&call.Reply)
+			c.enqueueResult(call)
+		}
 		call.Recycle()
-		<-c.callTokens
+		t.releaseCall()
 	}
 	t.releaseToken()
 	c.stream.Flush()
@@ -100,6 +111,7 @@ func (t *task) prepareToWait() {
 	t.releaseBulkToken()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.calls[t.startedCount-1].EndWork()
 	t.detachLocked()
 }
 

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/rpc"
+	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 const (

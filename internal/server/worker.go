@@ -5,7 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/codec"
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/wire/codec"
 )
 
 // spinTimeout is how long a connection polls for its next request before it sleeps.
@@ -37,11 +38,17 @@ func (p *pollPolicy) shouldPoll() bool { return p.score.Load() >= minPollScore }
 // the tasks that it receives. It ends when it is idle and another one is reading.
 func (c *connection) startWorker(first *task) {
 	c.activeCalls.Go(func() {
+		// Only a secondary connection's worker may stay locked to its thread, since it never waits in Go's poller.
+		var thread *identity.Thread
+		if c.isSecondary() {
+			thread = new(identity.Thread)
+			defer thread.Release()
+		}
 		if first != nil {
-			first.run()
+			first.run(thread)
 		}
 		for t := c.receiveTask(); t != nil; t = c.receiveTask() {
-			t.run()
+			t.run(thread)
 		}
 	})
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/localcluster"
-	"nelmark.example/nelfs/internal/loopimage"
-	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/dev/localcluster"
+	"nelmark.example/nelfs/internal/dev/loopimage"
 	"nelmark.example/nelfs/test/testcluster"
 )
 

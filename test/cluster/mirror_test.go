@@ -15,10 +15,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/failover"
-	"nelmark.example/nelfs/internal/locate"
-	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/mirror/failover"
+	"nelmark.example/nelfs/internal/wire/locate"
 	"nelmark.example/nelfs/test/testcluster"
 )
 

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"nelmark.example/nelfs/internal/client"
-	"nelmark.example/nelfs/internal/control"
-	"nelmark.example/nelfs/internal/failover"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/cluster/control"
+	"nelmark.example/nelfs/internal/mirror/failover"
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
 

@@ -19,6 +19,7 @@ func TestDifferences(t *testing.T) {
 	dirpair.Run(t, checkLinkOfDescriptorUsesCachedMode,
 		checkReadOnlyMappingSeesStoresAfterWriteback, checkDirectoryLocksAreLocal, checkFIFOsAndSocketsAreLocal, checkInotifyIsLocal,
 		checkLockOwnerOnOtherMount, checkErrorPrecedence, checkLeadingDotNeedsNoSearchPermission, checkPathDescriptorOfSpecialFile,
+		checkPathDescriptorOfPrivateDirectory, checkWatchOfDescriptorNeedsOnlySearchPermission,
 		checkRemovedDirectoryIsReadOnly, checkUnsupportedCalls, checkOpenerDecidesSetuidRemoval,
 		checkMmapAloneKeepsAtime, checkFileSystemProperties)
 }
@@ -100,8 +101,8 @@ func checkErrorPrecedence(t *testing.T, p pair) {
 
 func checkLeadingDotNeedsNoSearchPermission(t *testing.T, p pair) {
 	makeDirectory(t, p.A+"/private", 0o700)
+	b := open(t, p.B+"/private", unix.O_PATH)
 	runAs(t, alice, func() {
-		b := open(t, p.B+"/private", unix.O_PATH)
 		for _, name := range []string{".", ".."} {
 			requireDifference[error](t, p, unix.EACCES, nil, unix.Fstatat(b, name, new(unix.Stat_t), 0))
 			require.Equal(t, unix.EACCES, tryStat(p.B+"/private/"+name))
@@ -113,6 +114,37 @@ func checkLeadingDotNeedsNoSearchPermission(t *testing.T, p pair) {
 func checkPathDescriptorOfSpecialFile(t *testing.T, p pair) {
 	require.NoError(t, unix.Mkfifo(p.A+"/fifo", 0o644))
 	runAs(t, alice, func() { requireDifference[error](t, p, nil, unix.EACCES, tryOpen(p.B+"/fifo", unix.O_PATH)) })
+}
+
+func checkPathDescriptorOfPrivateDirectory(t *testing.T, p pair) {
+	for name, mode := range map[string]uint32{"private": 0o700, "searchable": 0o711, "listable": 0o744} {
+		makeDirectory(t, p.A+"/"+name, mode)
+	}
+	runAs(t, alice, func() {
+		for _, getDescriptor := range []func(path string) error{
+			func(path string) error { return tryOpen(path, unix.O_PATH) },
+			func(path string) error {
+				return getError(unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC}))
+			},
+			func(path string) error { return getError(unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLOEXEC)) },
+		} {
+			requireDifference[error](t, p, nil, unix.EACCES, getDescriptor(p.B+"/private"))
+			require.NoError(t, errors.Join(getDescriptor(p.B+"/searchable"), getDescriptor(p.B+"/listable")))
+		}
+		makeDirectory(t, p.A+"/own", 0)
+		require.NoError(t, errors.Join(tryOpen(p.B+"/own", unix.O_PATH), tryStat(p.B+"/private")))
+	})
+}
+
+func checkWatchOfDescriptorNeedsOnlySearchPermission(t *testing.T, p pair) {
+	makeDirectory(t, p.A+"/searchable", 0o711)
+	runAs(t, alice, func() {
+		watcher, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+		require.NoError(t, err)
+		defer closeFile(t, watcher)
+		path := getDescriptorPath(open(t, p.B+"/searchable", unix.O_PATH))
+		requireDifference[error](t, p, unix.EACCES, nil, getError(unix.InotifyAddWatch(watcher, path, unix.IN_CREATE)))
+	})
 }
 
 func checkRemovedDirectoryIsReadOnly(t *testing.T, p pair) {
@@ -130,7 +162,7 @@ func checkUnsupportedCalls(t *testing.T, p pair) {
 	}
 	requireDifference[error](t, p, nil, unix.ENOTTY, getError(unix.IoctlGetInt(a, unix.FS_IOC_GETFLAGS)))
 	_, _, err := unix.NameToHandleAt(a, "", unix.AT_EMPTY_PATH)
-	requireDifference[error](t, p, nil, unix.EOPNOTSUPP, err)
+	requireDifference(t, p, nil, map[bool]error{true: unix.EOPNOTSUPP}[dirpair.ProbeKernel(t).RefusesFileHandles], err)
 }
 
 func checkOpenerDecidesSetuidRemoval(t *testing.T, p pair) {

@@ -24,12 +24,28 @@ func TestMappings(t *testing.T) {
 		checkAtomicInstructionsOnSharedMappings, checkWriteFromMappingOfSameFile, checkWritesRaceWithStoresToSamePage)
 }
 
+// mapFile skips the rest of a check whose mapping the kernel must refuse, once it has.
 func mapFile(t *testing.T, fd, size, flags int) []byte {
 	t.Helper()
 	memory, err := unix.Mmap(fd, 0, size, unix.PROT_READ|unix.PROT_WRITE, flags)
+	skipIfMappingRefused(t, fd, flags, err)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = unix.Munmap(memory) }) // EINVAL if the check has unmapped it.
 	return memory
+}
+
+// skipIfMappingRefused requires that err is ENODEV if the kernel cannot map fd with flags.
+func skipIfMappingRefused(t *testing.T, fd, flags int, err error) {
+	t.Helper()
+	var fileSystem unix.Statfs_t
+	if flags&unix.MAP_SHARED == 0 || dirpair.ProbeKernel(t).HasSharedMappings {
+		return
+	}
+	require.NoError(t, unix.Fstatfs(fd, &fileSystem))
+	if fileSystem.Type == unix.FUSE_SUPER_MAGIC {
+		require.Equal(t, unix.ENODEV, err)
+		t.Skip("this kernel refuses MAP_SHARED on a mount")
+	}
 }
 
 // catchFault calls access and returns SIGBUS as an error.
@@ -89,11 +105,14 @@ func checkStoresThroughAppendDescriptor(t *testing.T, p pair) {
 
 func checkStoresSurviveChmodAndUnlink(t *testing.T, p pair) {
 	var memory []byte
+	var err error
 	runAs(t, alice, func() {
 		writeFile(t, p.A+"/file", "old", 0o600)
-		memory = mapFile(t, open(t, p.A+"/file", unix.O_RDWR), 3, unix.MAP_SHARED)
+		memory, err = unix.Mmap(open(t, p.A+"/file", unix.O_RDWR), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	})
 	b := open(t, p.B+"/file", unix.O_RDONLY)
+	skipIfMappingRefused(t, b, unix.MAP_SHARED, err) // a skip inside runAs would fail the check
+	require.NoError(t, err)
 	require.NoError(t, errors.Join(unix.Fchmod(b, 0), unix.Unlink(p.B+"/file")))
 	store(t, memory, "new")
 	require.NoError(t, unix.Munmap(memory))

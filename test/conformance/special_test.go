@@ -60,7 +60,7 @@ func checkSocket(t *testing.T, p pair) {
 	})
 }
 
-// This case of may_create_in_sticky depends on no sysctl. internal/fusefs tests the others.
+// This case of may_create_in_sticky depends on no sysctl. internal/mount/fusefs tests the others.
 func checkCreateOfOtherUsersSocket(t *testing.T, p pair) {
 	require.NoError(t, unix.Chmod(p.A, 0o1777))
 	runAs(t, alice, func() { require.NoError(t, unix.Mknod(p.A+"/socket", unix.S_IFSOCK|0o666, 0)) })

@@ -147,6 +147,10 @@ func checkBirthTime(t *testing.T, p pair) {
 	writeFile(t, a, "data", 0o644)
 	var status unix.Statx_t
 	require.NoError(t, unix.Statx(unix.AT_FDCWD, b, 0, unix.STATX_BTIME, &status))
+	if !p.GetKernelFeatures(t).HasBirthTime {
+		require.Zero(t, status.Mask&unix.STATX_BTIME)
+		return
+	}
 	require.NotZero(t, status.Mask&unix.STATX_BTIME)
 	require.WithinRange(t, time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)), start, end)
 }

@@ -8,15 +8,18 @@ import (
 )
 
 var mirrorBugs = []injectedBug{
-	{"standby acknowledges before its flush", "volume/standby.go", "if flushes {", "if false {"},
-	{"primary does not wait for the standby", "replica/attachment.go", "!a.isFlushed && p.standby == a &&", "false &&"},
-	{"standby keeps no alias notes", "volume/follower.go", "return f.notes.add(own)", "return nil"},
-	{"standby's checkpoint omits unfinished intents", "volume/follower.go", "state.unfinished = append(state.unfinished, record{id: change.id, intent: change.intent})", ""},
-	{"standby trusts the data that survived", "volume/follower.go", "f.contents.add(change)", ""},
-	{"standby repeats the changes that survived", "volume/follower.go", "if position <= f.survivedPosition {", "if false {"},
-	{"promotion leaves unfinished intents", "volume/follower.go", "if err := f.completeAllUnfinished(); err != nil {", "if err := error(nil); err != nil {"},
-	{"catch-up is not checkpointed", "replica/follower.go", "for range 2 {", "for range 0 {"},
-	{"catch-up misses changes", "volume/mutate.go", "v.trackChange(in, end.effects.newFile.ID)", ""},
+	{"standby acknowledges before its flush", "storage/volume/standby.go", "if flushes {", "if false {"},
+	{"primary does not wait for the standby", "mirror/replica/attachment.go", "!a.isFlushed && p.standby == a &&", "false &&"},
+	{"standby keeps no alias notes", "storage/volume/follower.go", "return f.notes.add(own)", "return nil"},
+	{"standby's checkpoint omits unfinished intents", "storage/volume/follower.go", "state.unfinished = append(state.unfinished, record.Record{ID: change.id, Intent: change.intent})", ""},
+	{"standby trusts the data that survived", "storage/volume/follower.go", "f.contents.add(change)", ""},
+	{"standby repeats the changes that survived", "storage/volume/follower.go", "if position <= f.survivedPosition {", "if false {"},
+	{"promotion leaves unfinished intents", "storage/volume/follower.go", "if err := f.rollBackAndComplete(); err != nil {", "if err := error(nil); err != nil {"},
+	{"promotion keeps a payload without its outcome", "storage/volume/follower.go", "f.rollBackAndComplete()", "f.completeAllUnfinished()"},
+	{"standby cuts off synced payloads", "storage/volume/follower.go", "range f.syncedAhead", "range f.syncedAhead[:0]"},
+	{"standby does not sync payloads", "mirror/replica/payloads.go", "err = writer.Sync()", "writer.Close()"},
+	{"catch-up is not checkpointed", "mirror/replica/follower.go", "for range 2 {", "for range 0 {"},
+	{"catch-up misses changes", "storage/volume/mutate.go", "v.trackChange(in, end.Effects.NewFile.ID)", ""},
 }
 
 func TestFailoverCheckersDetectInjectedBugs(t *testing.T) {

@@ -19,10 +19,10 @@ import (
 func TestFailoversDuringRandomSequences(t *testing.T) {
 	hasFailed := t.Failed // a failure of one run ends the others
 	for _, fileSystem := range machine.FileSystems {
-		for _, workerCount := range []int{1, 6} {
-			t.Run(fmt.Sprint(fileSystem, "/workers=", workerCount), func(t *testing.T) {
+		for _, profile := range workerProfiles {
+			t.Run(fileSystem+"/"+profile.name, func(t *testing.T) {
 				t.Parallel()
-				runFailoverSequences(t, fileSystem, workerCount, hasFailed)
+				runFailoverSequences(t, fileSystem, profile, hasFailed)
 			})
 		}
 	}
@@ -37,7 +37,7 @@ type sequencePair struct {
 	counts           map[string]int
 }
 
-func runFailoverSequences(t *testing.T, fileSystem string, workerCount int, hasFailed func() bool) {
+func runFailoverSequences(t *testing.T, fileSystem string, profile workerProfile, hasFailed func() bool) {
 	p := &sequencePair{pair: newPair(t, fileSystem), t: t, random: newRandom(t), counts: map[string]int{}}
 	reference := machine.New(t, fileSystem)
 	p.Primary.Options.LogSize, p.Standby.Options.LogSize, reference.Options.LogSize = 8<<20, 8<<20, 8<<20
@@ -52,8 +52,8 @@ func runFailoverSequences(t *testing.T, fileSystem string, workerCount int, hasF
 		inodes    sync.Map
 		group     sync.WaitGroup
 	)
-	for index := range workerCount {
-		w := newWorker(t, p.Primary, reference, fmt.Sprint("worker", index), rand.New(rand.NewPCG(p.random.Uint64(), 0)), &inodes)
+	for index := range profile.workerCount {
+		w := newWorker(t, p.Primary, reference, fmt.Sprint("worker", index), rand.New(rand.NewPCG(p.random.Uint64(), 0)), &inodes, profile.generate)
 		group.Go(func() {
 			for !isDone.Load() && !t.Failed() {
 				if w.runCall() {

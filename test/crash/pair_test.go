@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/replica"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/mirror/replica"
+	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/test/crash/machine"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
 
@@ -235,7 +235,7 @@ type replayCase struct {
 func leaveFreeSpace(t *testing.T, mountpoint string, size int64) {
 	var usage unix.Statfs_t
 	require.NoError(t, unix.Statfs(mountpoint, &usage))
-	filler, err := unix.Open(mountpoint+"/filler", unix.O_CREAT|unix.O_WRONLY, 0o600)
+	filler, err := unix.Open(mountpoint+"/filler", unix.O_CREAT|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
 	require.NoError(t, err)
 	require.NoError(t, unix.Fallocate(filler, 0, 0, int64(usage.Bavail)*usage.Bsize-size))
 	require.NoError(t, unix.Close(filler))

@@ -4,13 +4,14 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
 
@@ -78,6 +79,14 @@ var scenarios = []scenario{
 	{name: "large append", makeRequest: write("file", appendOffset, largeSize), logSize: largeLogSize},
 	{name: "append to an append-only file", makeRequest: write("file", appendOffset, largeSize), logSize: largeLogSize, setUp: func(f *fixture) error { return f.setAppendOnly(true) }},
 	{name: "staged append", makeRequest: write("file", appendOffset, protocol.MaxDataSize+largeSize)},
+	{name: "append to an append-only file without its stage", makeRequest: appendWithoutStage, err: unix.ESTALE, setUp: func(f *fixture) error { return f.setAppendOnly(true) }},
+	{name: "in-place append", makeRequest: writeInPlace("file", appendOffset)},
+	{name: "in-place append after a logged write", makeRequest: writeInPlace("orphan", appendOffset)},
+	{name: "in-place write across preallocated space", makeRequest: writeInPlace("file", 10_000), setUp: preallocate},
+	{name: "in-place overwrite", makeRequest: writeInPlace("file", 5000), fileSize: 5 * largeSize},
+	{name: "in-place write across data and the end", makeRequest: writeInPlace("orphan", 3)},
+	{name: "in-place overwrite of a setuid file", makeRequest: writeInPlace("file", 10), setUp: setPrivileges},
+	{name: "in-place append to an append-only file", makeRequest: writeInPlace("file", appendOffset), setUp: func(f *fixture) error { return f.setAppendOnly(true) }},
 	{name: "overwrite", makeRequest: write("file", 5000, largeSize), logSize: largeLogSize, fileSize: 2 * largeSize},
 	{name: "overwrite of a setuid file", makeRequest: write("file", 10, 100), setUp: setPrivileges},
 	{name: "overwrite of a file with capabilities", makeRequest: write("file", 10, 100), setUp: setCapabilities},
@@ -204,6 +213,28 @@ func write(name string, offset uint64, size int) requestMaker {
 		}
 		return request
 	}
+}
+
+func appendWithoutStage(f *fixture) *protocol.Request {
+	request := f.openFiles["file"].NewAppend(nil)
+	request.StageID, request.Length = 1, 2*protocol.MaxDataSize
+	return request
+}
+
+func writeInPlace(name string, offset uint64) requestMaker {
+	return func(f *fixture) *protocol.Request {
+		request := write(name, offset, 0)(f)
+		request.Data = makeData(4, protocol.MaxDataSize+largeSize)
+		return f.client.SetInPlace(request)
+	}
+}
+
+func preallocate(f *fixture) error {
+	file, err := os.OpenFile(f.getPath("file"), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Fallocate(int(file.Fd()), 0, 0, protocol.MaxDataSize), file.Close(), os.Chtimes(file.Name(), initialTime, initialTime))
 }
 
 func allocate(mode uint32) requestMaker {

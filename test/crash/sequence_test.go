@@ -28,16 +28,16 @@ var crashCount = flag.Int("crashes", 25, "crashes in each run of TestCrashesDuri
 func TestCrashesDuringRandomSequences(t *testing.T) {
 	hasFailed := t.Failed // a failure of one run ends the others
 	for _, fileSystem := range machine.FileSystems {
-		for _, workerCount := range []int{1, 6} {
-			t.Run(fmt.Sprint(fileSystem, "/workers=", workerCount), func(t *testing.T) {
+		for _, profile := range workerProfiles {
+			t.Run(fileSystem+"/"+profile.name, func(t *testing.T) {
 				t.Parallel()
-				runSequences(t, fileSystem, workerCount, hasFailed)
+				runSequences(t, fileSystem, profile, hasFailed)
 			})
 		}
 	}
 }
 
-func runSequences(t *testing.T, fileSystem string, workerCount int, hasFailed func() bool) {
+func runSequences(t *testing.T, fileSystem string, profile workerProfile, hasFailed func() bool) {
 	random := newRandom(t)
 	m, mirror := machine.New(t, fileSystem), machine.New(t, fileSystem)
 	m.Options.LogSize, mirror.Options.LogSize = 2<<20, 8<<20
@@ -51,8 +51,8 @@ func runSequences(t *testing.T, fileSystem string, workerCount int, hasFailed fu
 		inodes    sync.Map
 		group     sync.WaitGroup
 	)
-	for index := range workerCount {
-		w := newWorker(t, m, mirror, fmt.Sprint("worker", index), rand.New(rand.NewPCG(random.Uint64(), 0)), &inodes)
+	for index := range profile.workerCount {
+		w := newWorker(t, m, mirror, fmt.Sprint("worker", index), rand.New(rand.NewPCG(random.Uint64(), 0)), &inodes, profile.generate)
 		group.Go(func() {
 			for !isDone.Load() && !t.Failed() {
 				if w.runCall() {

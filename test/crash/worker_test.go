@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/client"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
 
@@ -30,6 +30,7 @@ type worker struct {
 	mirrorExport     fs.FS
 	actual, expected *view
 	callCount        int
+	generate         requestGenerator
 	history          []string // the latest calls, for failure messages
 
 	// previous is the last compared pair of each file, by its ID in the mirror.
@@ -38,6 +39,21 @@ type worker struct {
 	mirrorIDs map[protocol.FileID]protocol.FileID
 	// inodes has the latest protocol.Node seen with each inode number, by any worker.
 	inodes *sync.Map
+}
+
+// workerProfile is the workers of one run.
+type workerProfile struct {
+	name        string
+	workerCount int
+	generate    requestGenerator
+}
+
+type requestGenerator func(*worker) (_ *protocol.Request, fileIndex int)
+
+var workerProfiles = []workerProfile{
+	{"workers=1", 1, (*worker).generateRequest},
+	{"workers=6", 6, (*worker).generateRequest},
+	{"descriptors", 2, (*worker).generateDescriptorRequest},
 }
 
 // view is a worker's connection to one server.
@@ -53,14 +69,14 @@ type openFile struct {
 	holds  protocol.HoldSet
 }
 
-func newWorker(t *testing.T, m, mirror *machine.Machine, directory string, random *rand.Rand, inodes *sync.Map) *worker {
+func newWorker(t *testing.T, m, mirror *machine.Machine, directory string, random *rand.Rand, inodes *sync.Map, generate requestGenerator) *worker {
 	for _, server := range []*machine.Machine{m, mirror} {
 		require.NoError(t, os.Mkdir(server.GetPath(directory), 0o755))
 		require.NoError(t, os.Chown(server.GetPath(directory), int(machine.User.UID), int(machine.User.GID)))
 		require.NoError(t, server.Sync())
 	}
 	return &worker{
-		t: t, random: random, directory: directory, mirrorExport: os.DirFS(mirror.Options.ExportDirectory), inodes: inodes,
+		t: t, random: random, directory: directory, mirrorExport: os.DirFS(mirror.Options.ExportDirectory), inodes: inodes, generate: generate,
 		mirrorIDs: map[protocol.FileID]protocol.FileID{},
 		actual:    &view{t: t, client: m.NewProductClient(directory, nil)},
 		expected:  &view{t: t, client: mirror.NewProductClient(directory, nil)},
@@ -79,7 +95,7 @@ func (w *worker) runCall() (isSent bool) {
 		w.history = append(w.history, fmt.Sprint("close ", index))
 		return false
 	}
-	request, fileIndex := w.generateRequest()
+	request, fileIndex := w.generate(w)
 	// Most of the time nothing commits the journal, so that a crash takes a long chain.
 	if w.callCount++; w.callCount/100%4 != 0 && leadsToSync(request) {
 		return false
@@ -184,7 +200,7 @@ func (w *worker) generateFileRequest(request *protocol.Request, anyName string) 
 
 func (v *view) call(request *protocol.Request) *protocol.Reply {
 	reply, err := v.client.Call(request)
-	require.NoError(v.t, err, "%v %s", request.Op, request.Target.Path)
+	require.NoError(v.t, machine.AddStacksToTimeout(err), "%v %s", request.Op, request.Target.Path)
 	return reply
 }
 
@@ -192,21 +208,25 @@ func (v *view) runMutation(request protocol.Request, fileIndex int) string {
 	call := v.client.Call
 	if fileIndex >= 0 {
 		file := v.files[fileIndex]
-		if request.Target.Base = file.Node; request.Op.TakesHandle() {
+		if request.Target.Base = file.Node; needsHandle(&request) {
 			request.Handle = file.Handle
 		}
 		if request.Op == protocol.OpWrite {
 			call = file.writer.Write
+		} else if request.Flags&protocol.FlagDeferrable != 0 {
+			call = func(change *protocol.Request) (*protocol.Reply, error) {
+				return v.client.ChangeAttributes(file.writer, change)
+			}
 		}
 	}
 	reply, err := call(&request)
-	require.NoError(v.t, err, "%v %s", request.Op, request.Target.Path)
+	require.NoError(v.t, machine.AddStacksToTimeout(err), "%v %s", request.Op, request.Target.Path)
 	if reply.Handle != nil {
 		v.files = append(v.files, openFile{machine.GetFile(reply), v.client.NewWriter(), reply.Granted})
 	} else {
 		v.client.Release(reply.GrantedFile, reply.Granted)
 	}
-	return fmt.Sprint(reply.Errno, " offset=", reply.Offset, " count=", reply.Count)
+	return fmt.Sprint(reply.Errno, " offset=", reply.Offset, " count=", reply.Count, describeData(reply.Data))
 }
 
 func (v *view) closeFile(index int) {

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/control"
-	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/control"
+	"nelmark.example/nelfs/internal/cluster/pki"
 )
 
 func TestHostAcceptsOnlyLaterSignedMap(t *testing.T) {

@@ -16,10 +16,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/authority"
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/control"
-	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/cluster/authority"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/control"
+	"nelmark.example/nelfs/internal/cluster/pki"
 )
 
 func TestTokenGrantsOnlyItsRoleAndUnusedNames(t *testing.T) {

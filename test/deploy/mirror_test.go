@@ -15,8 +15,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
-	"nelmark.example/nelfs/internal/loopimage"
-	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/dev/loopimage"
 )
 
 // restartWith puts top-level keys, and then tables, into the server file.

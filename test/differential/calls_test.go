@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/dirpair"
+	"nelmark.example/nelfs/test/libc"
 )
 
 // A call runs once on each side, and returns a value that must be equal on both.
@@ -42,7 +43,7 @@ func generateOpen(d *drawer, l location, flags int) call {
 	}
 	mode, slot := d.drawMode(), choose(d, "into slot %d", 0, 1, 2)
 	return withoutValue(func(p *process) error {
-		fd, err := unix.Openat(l.getBase(p), l.path, flags, mode)
+		fd, err := libc.Openat(l.getBase(p), l.path, flags, mode)
 		if err != nil {
 			return err
 		}
@@ -80,7 +81,7 @@ var generators = map[string]func(d *drawer) call{
 
 	"mkdir": func(d *drawer) call {
 		l, mode := d.drawNew(), d.drawMode()
-		return withoutValue(func(p *process) error { return unix.Mkdirat(l.getBase(p), l.path, mode) })
+		return withoutValue(func(p *process) error { return libc.Mkdirat(l.getBase(p), l.path, mode) })
 	},
 	"mknod": func(d *drawer) call {
 		l, mode := d.drawNew(), d.drawMode()|choose[uint32](d, "type %#o", unix.S_IFREG, unix.S_IFREG, unix.S_IFSOCK)
@@ -105,17 +106,17 @@ var generators = map[string]func(d *drawer) call{
 	},
 	"unlink": func(d *drawer) call {
 		l := d.drawExisting()
-		return withoutValue(func(p *process) error { return unix.Unlinkat(l.getBase(p), l.path, 0) })
+		return withoutValue(func(p *process) error { return libc.Unlinkat(l.getBase(p), l.path, 0) })
 	},
 	"rmdir": func(d *drawer) call {
 		l := d.drawLocation(unix.S_IFDIR, 0)
-		return withoutValue(func(p *process) error { return unix.Unlinkat(l.getBase(p), l.path, unix.AT_REMOVEDIR) })
+		return withoutValue(func(p *process) error { return libc.Unlinkat(l.getBase(p), l.path, unix.AT_REMOVEDIR) })
 	},
 	"rename": func(d *drawer) call {
 		d.isPathOnly = true // After a remote rename, the kernel has old ancestors for a descriptor.
 		source, l, flags := d.drawExisting(), d.drawLocation(0, 50), choose[uint](d, "flags %d", 0, 0, unix.RENAME_NOREPLACE, unix.RENAME_EXCHANGE)
 		return withoutValue(func(p *process) error {
-			return unix.Renameat2(source.getBase(p), source.path, l.getBase(p), l.path, flags)
+			return libc.Renameat2(source.getBase(p), source.path, l.getBase(p), l.path, flags)
 		})
 	},
 
@@ -129,11 +130,11 @@ var generators = map[string]func(d *drawer) call{
 	},
 	"access": func(d *drawer) call {
 		l, mask := d.drawExisting(), record(d, "mask %d", uint32(d.drawIndex(8)))
-		return withoutValue(func(p *process) error { return unix.Faccessat2(l.getBase(p), l.path, mask, 0) })
+		return withoutValue(func(p *process) error { return libc.Faccessat2(l.getBase(p), l.path, mask, 0) })
 	},
 	"readlink": func(d *drawer) call {
 		l := d.drawLocation(unix.S_IFLNK, 0)
-		return withBuffer(100, func(p *process, buffer []byte) (int, error) { return unix.Readlinkat(l.getBase(p), l.path, buffer) })
+		return withBuffer(100, func(p *process, buffer []byte) (int, error) { return libc.Readlinkat(l.getBase(p), l.path, buffer) })
 	},
 	"getdents": func(d *drawer) call {
 		slot := d.drawSlotIf(isDirectory)

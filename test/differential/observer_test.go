@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/dirpair"
+	"nelmark.example/nelfs/test/libc"
 )
 
 // maxFileSize bounds every offset, and so the cost of reading a whole tree.
@@ -51,7 +52,7 @@ func (c *stepClock) describeStatus(s *unix.Statx_t) string {
 }
 
 func getStatus(directory int, path string, flags int) (status unix.Statx_t, err error) {
-	err = unix.Statx(directory, path, flags, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status)
+	err = libc.Statx(directory, path, flags, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status)
 	return status, err
 }
 

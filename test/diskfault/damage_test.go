@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/volume"
-	"nelmark.example/nelfs/internal/wal"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
 
@@ -52,6 +52,7 @@ func TestTornLogTailIsRepaired(t *testing.T) {
 		client.MustCall(file.NewAppend([]byte("first")))
 		request := client.Number(file.NewAppend([]byte(", torn")), 0)
 		sendWithFailure(t, m, client, request, 1, true) // after the write of the intent, before its sync
+		require.NoError(t, m.CommitJournal())           // or else the disk might drop the batch whole
 		m.CutPower()
 		damageStateFile(t, m, "log", request.Data)
 

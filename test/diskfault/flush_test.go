@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/loopimage"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/dev/loopimage"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
 
@@ -72,6 +72,10 @@ func TestFailedFlushIsNeverReportedAsSuccess(t *testing.T) {
 // kernel marks the unwritten pages clean.
 func TestDeviceWriteErrorLosesNoAcknowledgedData(t *testing.T) {
 	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
+		m.Stop()
+		require.NoError(t, m.Image.Unmount())
+		m.Image.HasWriteCache = false // it has no discard
+		require.NoError(t, errors.Join(m.Image.Mount(), m.Start()))
 		client := m.NewClient("client")
 		file := client.Open("file", 0)
 		image, err := os.OpenFile(m.Image.Path, os.O_RDWR, 0)

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/loopimage"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/dev/loopimage"
+	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/test/crash/machine"
 )
 

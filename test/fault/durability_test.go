@@ -53,7 +53,7 @@ func TestSyncedWritesSurviveLossOfServerAndClient(t *testing.T) {
 	for _, fileSystem := range fileSystems {
 		t.Run(fileSystem, func(t *testing.T) {
 			t.Parallel()
-			cluster := testcluster.Start(t, testcluster.Options{Disk: "image", FileSystem: fileSystem})
+			cluster := testcluster.Start(t, testcluster.Options{Disk: "image", FileSystem: fileSystem, WriteCache: true})
 			syncedCount := 0
 			for cycle := range *powerLossCount {
 				for _, file := range writeUntilPowerLoss(cluster, cycle) {

@@ -49,7 +49,7 @@ func TestPowerLoss(t *testing.T) {
 	for index := range *clusterCount {
 		for _, fileSystem := range fileSystems {
 			t.Run(fmt.Sprint(fileSystem, "-", index), func(t *testing.T) {
-				options := testcluster.Options{Disk: "image", FileSystem: fileSystem}
+				options := testcluster.Options{Disk: "image", FileSystem: fileSystem, WriteCache: true}
 				runFaults(t, options, *powerLossCount, cutServerPower)
 			})
 		}

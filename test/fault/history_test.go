@@ -14,14 +14,16 @@ import (
 
 var historyDuration = flag.Duration("history-duration", 20*time.Second, "how long the TestHistory tests record")
 
+type recordingStarter func(t *testing.T, mountPaths []string, groupCount int) *workload.Recording
+
 // recordAndCheck requires a linearizable history in which no call timed out.
 // It calls disturb repeatedly while it records.
-func recordAndCheck(t *testing.T, options testcluster.Options, disturb func(cluster *testcluster.Cluster, index int)) {
+func recordAndCheck(t *testing.T, options testcluster.Options, startRecording recordingStarter, disturb func(cluster *testcluster.Cluster, index int)) {
 	const groupCount = 6
 	t.Parallel()
 	options.Clients = mountCount
 	cluster := workload.StartCluster(t, options)
-	recording := workload.StartRecording(t, getMountPaths(cluster, mountCount), groupCount)
+	recording := startRecording(t, getMountPaths(cluster, mountCount), groupCount)
 	for index, start := 0, time.Now(); time.Since(start) < *historyDuration; index++ {
 		disturb(cluster, index)
 	}
@@ -35,12 +37,16 @@ func recordAndCheck(t *testing.T, options testcluster.Options, disturb func(clus
 // Without faults, calls race most often. Stale results (P3) and successes after
 // a revocation (P4) show here first.
 func TestHistoryWithoutFaults(t *testing.T) {
-	recordAndCheck(t, testcluster.Options{}, func(*testcluster.Cluster, int) { time.Sleep(time.Second) })
+	recordAndCheck(t, testcluster.Options{}, workload.StartRecording, func(*testcluster.Cluster, int) { time.Sleep(time.Second) })
 }
 
-func TestHistoryUnderMixedFaults(t *testing.T) {
+func TestHistoryUnderMixedFaults(t *testing.T) { checkMixedFaults(t, workload.StartRecording) }
+
+func TestHistoryWithLibrary(t *testing.T) { checkMixedFaults(t, workload.StartLibraryRecording) }
+
+func checkMixedFaults(t *testing.T, startRecording recordingStarter) {
 	faults := []func(*testcluster.Cluster){restartServer, cutServerPower, cutConnections, pauseRandomNode}
-	recordAndCheck(t, testcluster.Options{Disk: "image", Proxy: true}, func(cluster *testcluster.Cluster, index int) {
+	recordAndCheck(t, testcluster.Options{Disk: "image", Proxy: true}, startRecording, func(cluster *testcluster.Cluster, index int) {
 		waitForNextFault(t, cluster, index)
 		faults[rand.N(len(faults))](cluster)
 	})

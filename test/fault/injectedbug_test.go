@@ -25,59 +25,63 @@ var injectedBugs = map[string]struct {
 	symptoms                    map[string]string // by test name
 }{
 	"no duplicate detection": {
-		"session/session.go", "case sequence == slot.sequence:", "case false:",
+		"server/session/session.go", "case sequence == slot.sequence:", "case false:",
 		map[string]string{"TestServerKills": wrongJobResult, "TestConnectionCuts": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
 	},
 	"replies are not recovered": {
-		"volume/recovery.go", "case r.outcome != nil:", "case false:",
+		"storage/volume/recovery.go", "case r.Outcome != nil:", "case false:",
 		map[string]string{"TestServerKills": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
 	},
 	"data is not restored": {
-		"volume/redo.go", "contents.add(change)", "",
+		"storage/volume/redo.go", "contents.add(change)", "",
 		map[string]string{"TestPowerLoss": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
 	},
 	"the intent is not flushed": {
-		"volume/mutate.go", "if !isDeferred {", "if false {",
+		"storage/volume/mutate.go", "if !isDeferred && early == nil {", "if false {",
 		map[string]string{"TestPowerLoss": wrongJobResult},
 	},
 	"deferred writes are not retained": {
-		"client/writer.go", "if reply.Deferral == nil ||", "if true ||",
+		"mount/client/writer.go", "if deferral == nil ||", "if true ||",
 		map[string]string{"TestPowerLoss": wrongJobResult},
 	},
 	"close does not flush": {
-		"fusefs/open.go", "closed.writer.Flush(closed.node.reference, in.Uid)", "error(nil)",
+		"mount/fusefs/open.go", "closed.writer.Flush(closed.node.reference, in.Uid)", "error(nil)",
 		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"fsync does not flush": {
-		"fusefs/open.go", "synced.writer.Sync(synced.node.reference, in.Uid)", "func(any) error { return nil }(synced)",
+		"mount/fusefs/open.go", "synced.writer.Sync(synced.node.reference, in.Uid)", "func(any) error { return nil }(synced)",
 		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"names are cached for 20 ms": {
-		"fusefs/attributes.go", "fuse.EntryOut{NodeId:", "fuse.EntryOut{EntryValidNsec: 20e6, NodeId:",
+		"mount/fusefs/attributes.go", "fuse.EntryOut{NodeId:", "fuse.EntryOut{EntryValidNsec: 20e6, NodeId:",
 		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
 	},
 	"attributes are cached for 20 ms": {
-		"fusefs/attributes.go", "fuse.EntryOut{NodeId:", "fuse.EntryOut{AttrValidNsec: 20e6, NodeId:",
+		"mount/fusefs/attributes.go", "fuse.EntryOut{NodeId:", "fuse.EntryOut{AttrValidNsec: 20e6, NodeId:",
 		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
 	},
+	"a larger size does not reach the kernel": {
+		"mount/fusefs/size.go", "fs.extendKernelSize(file, source.observed.attributes.Size)", "true",
+		map[string]string{"TestHistoryOfSharedFilesWithSlowClients": `no order explains: .* (lseek|sendfile|copy_file_range|load).*`},
+	},
 	"open checks only read permission": {
-		"volume/open.go", "file.CheckAccess(access)", "file.CheckAccess(unix.R_OK)",
+		"storage/volume/open.go", "file.CheckAccess(access)", "file.CheckAccess(unix.R_OK)",
 		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
 	},
 	"the deadline is ignored": {
-		"volume/admission.go", "g.clock() > call.Request.Deadline || ", "",
+		"storage/volume/admission.go", "g.clock() > call.getDeadline() || ", "",
 		map[string]string{"TestUnreachableServer/requests-lost": "took effect after it had failed"},
 	},
 	"queued calls wait in turn": {
-		"client/call.go", "if !c.isAvailable() {", "if false {",
+		"mount/client/call.go", "if !c.waitUntilAvailable(timeout) {", "if false {",
 		map[string]string{"TestUnreachableServer/kill": "have not returned"},
 	},
 	"orphans are freed before clients reassert": {
-		"volume/volume.go", "AddSession(recovered.ID, true", "AddSession(recovered.ID, false",
+		"storage/volume/volume.go", "AddSession(recovered.ID, true", "AddSession(recovered.ID, false",
 		map[string]string{"TestOrphanWaitsForAbsentHolder": "freed while it had a holder"},
 	},
 	"an ended session keeps its holds": {
-		"volume/connection.go", "v.holds.RemoveSession(ended.ID)", "",
+		"storage/volume/connection.go", "v.holds.RemoveSession(ended.ID)", "",
 		map[string]string{"TestKilledClientLeaksNothing": "the orphan directory is empty"},
 	},
 }
@@ -96,5 +100,11 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 				t.Log(strings.Join(strings.Fields(regexp.MustCompile(symptom).FindString(failure)), " "))
 			})
 		}
+	}
+}
+
+func TestInjectedBugsApply(t *testing.T) {
+	for name, entry := range injectedBugs {
+		t.Run(name, injectedbug.Bug{File: entry.file, Original: entry.original, Replacement: entry.replacement}.RequireApplicable)
 	}
 }

@@ -200,7 +200,7 @@ func TestKilledClientLeaksNothing(t *testing.T) {
 		links := workload.MustGet(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", cluster.GetPID(server))))
 		return len(slices.DeleteFunc(links, func(link string) bool {
 			target, _ := os.Readlink(link)
-			return target == "/proc/loadavg" // internal/spin opens it at its first use
+			return target == "/proc/loadavg" // internal/sys/spin opens it at its first use
 		}))
 	}
 	initialDescriptorCount := countDescriptors()

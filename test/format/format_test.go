@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/codec"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
 
@@ -41,14 +41,19 @@ func newAppend(file machine.File) protocol.Request {
 	return *request
 }
 
-// writeFixture leaves a disk after a power loss, with changes to redo, aliases
-// in and beside their index, a session with a reply, a lock and an unlinked file.
-func writeFixture(t *testing.T, path string) {
+func startSmallVolume(t *testing.T) *machine.Machine {
 	m := machine.New(t, "ext4")
 	require.NoError(t, errors.Join(m.Image.Unmount(), os.Remove(m.Image.Path), m.Image.Format(imageSize), m.Image.Mount()))
 	m.Options.LogSize, m.Options.MaxAliasChanges = 4<<20, 8
 	m.Initialize()
 	require.NoError(t, m.Start())
+	return m
+}
+
+// writeFixture leaves a disk after a power loss, with changes to redo, aliases
+// in and beside their index, a session with a reply, a lock and an unlinked file.
+func writeFixture(t *testing.T, path string) {
+	m := startSmallVolume(t)
 	client := m.NewClient("client")
 	var ids []byte
 	for index := range fileCount {
@@ -69,6 +74,10 @@ func writeFixture(t *testing.T, path string) {
 	_, err := client.Send(newAppend(log))
 	require.NoError(t, err)
 	client.MustCall(newLock(log))
+	saveCrashedImage(t, m, path)
+}
+
+func saveCrashedImage(t *testing.T, m *machine.Machine, path string) {
 	require.NoError(t, m.Image.ShutDown())
 	m.Stop()
 	require.NoError(t, m.Image.Unmount())
@@ -92,7 +101,7 @@ func TestFixturesOpenWhole(t *testing.T) {
 	}
 }
 
-func checkFixture(t *testing.T, path string) {
+func loadImage(t *testing.T, path string) *machine.Machine {
 	compressed, err := os.ReadFile(path)
 	require.NoError(t, err)
 	reader, err := gzip.NewReader(bytes.NewReader(compressed))
@@ -100,6 +109,11 @@ func checkFixture(t *testing.T, path string) {
 	image, err := io.ReadAll(reader)
 	m := machine.New(t, "ext4")
 	require.NoError(t, errors.Join(err, m.Image.Unmount(), os.WriteFile(m.Image.Path, image, 0), m.Image.Mount()))
+	return m
+}
+
+func checkFixture(t *testing.T, path string) {
+	m := loadImage(t, path)
 	require.NoFileExists(t, m.GetPath("log"), "the fixture must need redo")
 	require.FileExists(t, filepath.Join(m.Options.StateDirectory, "alias-index"))
 	require.NoError(t, m.Start())

@@ -18,11 +18,15 @@ import (
 // milliseconds. A partition that exceeds it counts as a violation.
 const searchTimeout = 2 * time.Minute
 
+// requestLifetime bounds how late the request of a dead mount process takes effect.
+const requestLifetime = 30 * time.Second
+
 // Report is the result of Check.
 type Report struct {
 	Calls, Partitions int
 	Successes         map[Call]int
-	Denials           int // calls that failed with EACCES or EPERM
+	Denials           int          // calls that failed with EACCES or EPERM
+	Conflicts         map[Call]int // calls that failed with EAGAIN or ETXTBSY
 	UnknownOutcomes   int
 	LongestCall       time.Duration
 	// Violations explains each partition that the model cannot produce.
@@ -36,7 +40,7 @@ type Report struct {
 // records holds each worker's calls in the order in which it made them.
 // clockError bounds the difference between any two workers' clocks.
 func Check(records []*Record, clockError time.Duration) Report {
-	report := Report{Calls: len(records), Successes: map[Call]int{}}
+	report := Report{Calls: len(records), Successes: map[Call]int{}, Conflicts: map[Call]int{}}
 	partitions := map[string][]*Record{}
 	for _, record := range records {
 		partitions[record.Partition] = append(partitions[record.Partition], record)
@@ -46,6 +50,8 @@ func Check(records []*Record, clockError time.Duration) Report {
 			report.Successes[record.Call]++
 		case record.Errno == unix.EACCES || record.Errno == unix.EPERM:
 			report.Denials++
+		case record.Errno == unix.EAGAIN || record.Errno == unix.ETXTBSY:
+			report.Conflicts[record.Call]++
 		case record.IsOutcomeUnknown():
 			report.UnknownOutcomes++
 		}
@@ -74,7 +80,8 @@ type step struct {
 	workerIndex int
 	ordinal     int32 // among the worker's steps
 	applyPhase  func(*transition)
-	isLast      bool
+	isLast      bool // of its call
+	endsWorker  bool // the worker has no later step
 	mayBeLost   bool // see markUnsyncedWrites
 }
 
@@ -121,11 +128,17 @@ func (s *step) advance(next *state, failed bool) *state {
 	worker := &next.workers[s.workerIndex]
 	worker.nextStep++
 	worker.failed = failed && !s.isLast
-	if failed || s.isLast {
-		worker.resolved = 0
+	if failed && s.record.Errno != unix.ETXTBSY || s.isLast {
+		worker.resolved, worker.access = 0, 0
+	}
+	if s.isLast {
+		worker.isExtending, worker.priorBlockCount, worker.writeEnd = false, 0, 0
 	}
 	if s.record.Call == Close || s.record.Call == Open && s.record.Errno == 0 {
 		worker.hasLostWrite = false
+	}
+	if s.endsWorker {
+		next.retireWorker(worker)
 	}
 	next.removeUnreachableFiles()
 	return next
@@ -135,20 +148,45 @@ func (s *step) advance(next *state, failed bool) *state {
 type search struct {
 	workerNames []string
 	steps       [][]*step // by worker index and ordinal
+	// usesCachedSizes gives each write a last phase, until which a kernel may have the earlier size.
+	usesCachedSizes bool
 	// deepest is the state after the longest legal order found so far.
 	deepest      *state
 	deepestCount int32
+	visited      map[uint64][]*state // by hash
+}
+
+// markVisited reports whether the search had reached the state before. Porcupine
+// remembers only whole sets of states, so it would search the outcome "never took
+// effect" again for every instant at which a call could have. A state includes each
+// worker's position, and the search is depth-first, so a visited one has failed.
+func (s *search) markVisited(successor any) bool {
+	reached := successor.(*state)
+	hash := reached.hash()
+	if slices.ContainsFunc(s.visited[hash], reached.equal) {
+		return true
+	}
+	s.visited[hash] = append(s.visited[hash], reached)
+	return false
 }
 
 // checkPartition returns "" if the records are legal, and otherwise why not.
 func checkPartition(records []*Record, clockError time.Duration) string {
-	var s search
+	s := search{visited: map[uint64][]*state{}}
+	s.usesCachedSizes = slices.ContainsFunc(records, func(r *Record) bool { return r.Call == Sendfile || r.Call == CopyRange || r.Call == Load })
 	var operations []porcupine.Operation
 	for index, record := range records {
+		end := record.End + clockError.Nanoseconds()
+		if record.hasLostMount() {
+			end += requestLifetime.Nanoseconds()
+		}
 		for _, step := range s.addSteps(record, fileID(index+1)) {
-			operations = append(operations, porcupine.Operation{
-				Input: step, Call: record.Start, Return: record.End + clockError.Nanoseconds(),
-			})
+			operations = append(operations, porcupine.Operation{Input: step, Call: record.Start, Return: end})
+		}
+	}
+	for _, steps := range s.steps {
+		if len(steps) > 0 {
+			steps[len(steps)-1].endsWorker = true
 		}
 	}
 	s.deepest = &state{workers: make([]workerState, len(s.workerNames))}
@@ -156,7 +194,7 @@ func checkPartition(records []*Record, clockError time.Duration) string {
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return initial },
 		Step: func(current, input, _ any) []any {
-			successors := input.(*step).getSuccessors(current.(*state))
+			successors := slices.DeleteFunc(input.(*step).getSuccessors(current.(*state)), s.markVisited)
 			if len(successors) > 0 {
 				s.noteProgress(successors[0].(*state))
 			}
@@ -181,29 +219,35 @@ func (s *search) addSteps(record *Record, id fileID) []*step {
 		workerIndex = len(s.workerNames)
 		s.workerNames, s.steps = append(s.workerNames, record.Worker), append(s.steps, nil)
 	}
-	if record.Call == Stat && record.IsOutcomeUnknown() {
-		return nil // A worker polls with these during an outage. They constrain nothing.
+	if record.IsOutcomeUnknown() && slices.Contains([]Call{Stat, Read, Access, List, Readlink}, record.Call) {
+		return nil // They change nothing and return nothing. A worker polls with stat during an outage.
 	}
 	if record.IsOutcomeUnknown() && slices.Contains([]Call{Write, Append, Sync, Close}, record.Call) {
 		markUnsyncedWrites(s.steps[workerIndex])
 	}
 	steps, callPhases := s.steps[workerIndex], getPhases(record)
+	if s.usesCachedSizes && (record.Call == Write || record.Call == Append) {
+		callPhases = append(slices.Clone(callPhases), (*transition).publishSize)
+	}
 	for index, phase := range callPhases {
-		steps = append(steps, &step{record, id, workerIndex, int32(len(steps)), phase, index == len(callPhases)-1, false})
+		steps = append(steps, &step{
+			record: record, id: id, workerIndex: workerIndex, ordinal: int32(len(steps)), applyPhase: phase, isLast: index == len(callPhases)-1,
+		})
 	}
 	s.steps[workerIndex] = steps
 	return steps[len(steps)-len(callPhases):]
 }
 
 // markUnsyncedWrites runs when a descriptor reports that writes may be lost.
-// That covers those since its open or its last successful fsync.
+// That covers the changes through it since its open or its last successful fsync,
+// except for those with O_SYNC in their Flags, each of which counts as an fsync.
 func markUnsyncedWrites(precedingSteps []*step) {
 	for _, step := range slices.Backward(precedingSteps) {
 		switch r := step.record; {
 		case r.Errno != 0:
-		case r.Call == Open || r.Call == Sync:
+		case r.Call == Open || r.Call == Sync || r.Path == Descriptor && r.Flags&unix.O_SYNC != 0:
 			return
-		case r.Call == Write || r.Call == Append:
+		case r.Call == Write || r.Call == Append || r.Call == Truncate, r.Path == Descriptor && (r.Call == Chmod || r.Call == Chown):
 			step.mayBeLost = true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -66,6 +67,10 @@ func TestCheckRejectsEachKindOfViolation(t *testing.T) {
 		openAsUser = Record{Call: Open, Path: NameXA, User: Users[1]}
 		read       = func(data string) Record { return Record{Call: Read, Data: data} }
 		missing    = func(path Path) Record { return Record{Call: Stat, Path: path, Errno: unix.ENOENT} }
+		install    = Record{Call: Install, Path: programPath, Mode: 0o777}
+		execute    = Record{Call: Execute, Path: programPath}
+		overwrite  = Record{Call: Open, Path: programPath, Flags: unix.O_RDWR}
+		lock       = Record{Call: Lock}
 		// after makes A's calls in sequence, before B's final call.
 		after = func(calls ...Record) (records []*Record) {
 			for index, call := range calls {
@@ -97,6 +102,13 @@ func TestCheckRejectsEachKindOfViolation(t *testing.T) {
 		"P1 lost synced write": {
 			after(Record{Call: Sync}, appendTwo, failWith(unix.EIO, Record{Call: Close})), read("o"), read(""),
 		},
+		"P1 lost synchronous write": {
+			after(Record{Call: Append, Data: "s", Flags: unix.O_SYNC}, appendTwo, failWith(unix.EIO, Record{Call: Close})), read("os"), read("o"),
+		},
+		"P1 lost truncation": {after(Record{Call: Truncate}), read(""), read("o")},
+		"P1 lost truncation before a kept write": {
+			after(Record{Call: Sync}, Record{Call: Truncate}, appendTwo, failWith(unix.EIO, Record{Call: Close})), read("o"), read("onn"),
+		},
 		"P1 visible orphan link": {after(unlink), statFile(Descriptor, 7, 0, 1), statFile(Descriptor, 7, 1, 1)},
 
 		"P2 repeated create":           {nil, createLock, failWith(unix.EEXIST, createLock)},
@@ -121,6 +133,30 @@ func TestCheckRejectsEachKindOfViolation(t *testing.T) {
 			append(after(createLock), makeRecord("A", 50, 1000, Record{Call: Rename, Path: NameYA, Target: NameXA})),
 			statFile(NameXA, 7, 0, 1), missing(NameXA),
 		},
+		"P3 stale seek": {after(appendTwo), Record{Call: SeekEnd, Position: 3 * blockSize}, Record{Call: SeekEnd, Position: blockSize}},
+		"P3 stale append offset": {
+			append(after(appendTwo), makeRecord("B", 20, 25, lock), makeRecord("B", 30, 35, appendTwo)),
+			Record{Call: Tell, Position: 5 * blockSize}, Record{Call: Tell, Position: 3 * blockSize},
+		},
+		"P3 short sendfile": {after(appendTwo), Record{Call: Sendfile, Offset: 1, Data: "n"}, Record{Call: Sendfile, Offset: 1}},
+		"P3 short sendfile beside an append": {
+			append(during(appendTwo), makeRecord("B", 0, 5, read("onn"))), Record{Call: Sendfile, Offset: 1}, Record{Call: Sendfile},
+		},
+		"P3 short sendfile after a returned append": {
+			append(during(appendTwo), makeRecord("B", 10, 20, Record{Call: Append, Data: "b"}), makeRecord("B", 30, 40, read("onnb"))),
+			Record{Call: Sendfile, Offset: 3, Data: "b"}, Record{Call: Sendfile, Offset: 3},
+		},
+		"P3 zero from sendfile beside an append": {during(appendTwo), Record{Call: Sendfile, Offset: 1, Data: "n"}, Record{Call: Sendfile, Offset: 1, Data: "."}},
+		"P3 short copy":                          {after(appendTwo), Record{Call: CopyRange, Offset: 3}, Record{Call: CopyRange, Offset: 2}},
+		"P3 stale last page":                     {after(appendTwo), Record{Call: Load, Offset: 1, Data: "n"}, Record{Call: Load, Offset: 1, Data: "."}},
+		"P3 fault within a file":                 {after(appendTwo, appendTwo), Record{Call: Load, Offset: 6, Errno: unix.EFAULT}, Record{Call: Load, Offset: 4, Errno: unix.EFAULT}},
+		"P3 lost store":                          {after(Record{Call: Store, Data: "s"}), Record{Call: Load, Data: "s"}, Record{Call: Load, Data: "o"}},
+		"P3 two lock holders":                    {after(lock), failWith(unix.EAGAIN, lock), lock},
+		"P3 lock outlives its descriptor":        {after(lock, Record{Call: Close}), lock, failWith(unix.EAGAIN, lock)},
+		"P3 running program is writable":         {after(install, execute), failWith(unix.ETXTBSY, overwrite), overwrite},
+		"P3 writable program runs":               {after(install, overwrite), failWith(unix.ETXTBSY, execute), execute},
+		"P3 two executions refuse each other":    {append(after(install), makeRecord("A", 30, 1000, execute)), execute, failWith(unix.ETXTBSY, execute)},
+		"P3 program is busy after its exit":      {after(install, execute, Record{Call: Exit, Path: programPath}), overwrite, failWith(unix.ETXTBSY, overwrite)},
 
 		"P4 open after chmod": {after(Record{Call: Chmod, Path: NameXA, Mode: 0o600}), failWith(unix.EACCES, openAsUser), openAsUser},
 		"P4 open after chown": {
@@ -159,7 +195,7 @@ func TestClockErrorRelaxesOnlyTheOrderBetweenWorkers(t *testing.T) {
 // recordLocalHistory runs four workers on a local directory. They take turns,
 // because concurrent calls on a local disk are weaker than the model: a stat
 // can see half of a write there.
-func recordLocalHistory(t *testing.T, partitionCount int) []*Record {
+func recordLocalHistory(t *testing.T, partitionCount int, runStep func(*Worker), runAudit func(*Worker) error) []*Record {
 	directory := t.TempDir()
 	require.NoError(t, os.Chmod(filepath.Dir(directory), 0o755))
 	var output bytes.Buffer
@@ -173,11 +209,11 @@ func recordLocalHistory(t *testing.T, partitionCount int) []*Record {
 		for range partitionCount {
 			workers[0].createPartition(context.Background())
 			for range len(workers) * partitionCallLimit {
-				worker := choose(random, workers)
-				worker.call(worker.generateCall())
+				runStep(choose(random, workers))
 			}
 			for _, worker := range workers {
 				worker.closeDescriptor()
+				worker.knownBlockCount = 0
 				worker.partitionIndex++
 			}
 		}
@@ -186,22 +222,28 @@ func recordLocalHistory(t *testing.T, partitionCount int) []*Record {
 	for _, worker := range workers {
 		require.NoError(t, worker.err)
 	}
-	require.NoError(t, auditor.RunAudit())
+	require.NoError(t, runAudit(auditor))
 	records, err := ReadRecords(&output)
 	require.NoError(t, err)
 	return records
 }
 
+func makeRandomCall(w *Worker) { w.call(w.generateCall()) }
+
 func TestModelAgreesWithLocalFileSystem(t *testing.T) {
-	report := Check(recordLocalHistory(t, 20), 0)
+	report := Check(recordLocalHistory(t, 20, makeRandomCall, (*Worker).RunAudit), 0)
 	require.Empty(t, report.Violations)
+	runScenario := func(w *Worker) { scenarios[w.partitionIndex](w) }
+	sharedReport := Check(recordLocalHistory(t, len(scenarios), runScenario, (*Worker).RunSharedFileAudit), 0)
+	require.Empty(t, sharedReport.Violations)
+	maps.Copy(report.Successes, sharedReport.Successes)
 	require.Len(t, report.Successes, len(phases), "every kind of call succeeds at least once")
 	require.Positive(t, report.Denials)
 }
 
 // The workload must observe enough that a single wrong result is noticed.
 func TestCheckRejectsOneChangedResultInRecordedHistory(t *testing.T) {
-	records := recordLocalHistory(t, 1)
+	records := recordLocalHistory(t, 1, makeRandomCall, (*Worker).RunAudit)
 	for index := 0; index < len(records); index += 23 {
 		changed := *records[index]
 		switch {

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/test/libc"
 )
 
 // setUser changes the file system identity of the calling thread only.
@@ -23,7 +25,7 @@ func (w *Worker) execute(r *Record) (err error) {
 	path, target := w.getPath(r.Partition, r.Path), w.getPath(r.Partition, r.Target)
 	switch r.Call {
 	case Open:
-		w.descriptor, err = unix.Open(path, r.Flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, r.Mode)
+		w.descriptor, err = libc.Openat(unix.AT_FDCWD, path, r.Flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, r.Mode)
 		w.opened = r
 		if err != nil {
 			w.opened = nil
@@ -31,6 +33,7 @@ func (w *Worker) execute(r *Record) (err error) {
 		return err
 	case Close:
 		w.opened = nil
+		w.removeMapping()
 		return unix.Close(w.descriptor)
 	case Read:
 		content := make([]byte, readBlockCount*blockSize)
@@ -38,12 +41,7 @@ func (w *Worker) execute(r *Record) (err error) {
 		r.Data = decodeBlocks(content[:max(0, length)])
 		return err
 	case Write, Append:
-		content := encodeBlocks(r.Data)
-		length, err := unix.Pwrite(w.descriptor, content, int64(r.Offset)*blockSize)
-		if err == nil && length != len(content) {
-			return fmt.Errorf("wrote %d of %d bytes", length, len(content))
-		}
-		return err
+		return w.writeBlocks(r)
 	case Truncate:
 		return unix.Ftruncate(w.descriptor, int64(r.Offset)*blockSize)
 	case Sync:
@@ -52,25 +50,25 @@ func (w *Worker) execute(r *Record) (err error) {
 		r.Attributes, err = w.getAttributes(r, path)
 		return err
 	case Access:
-		return unix.Faccessat2(unix.AT_FDCWD, path, uint32(r.Flags), unix.AT_EACCESS|unix.AT_SYMLINK_NOFOLLOW)
+		return libc.Faccessat2(unix.AT_FDCWD, path, uint32(r.Flags), unix.AT_EACCESS|unix.AT_SYMLINK_NOFOLLOW)
 	case List:
 		r.Listed, err = countEntries(path)
 		return err
 	case Readlink:
 		buffer := make([]byte, unix.PathMax)
-		length, err := unix.Readlink(path, buffer)
+		length, err := libc.Readlinkat(unix.AT_FDCWD, path, buffer)
 		r.Data = string(buffer[:max(0, length)])
 		return err
 	case Mkdir:
-		return unix.Mkdir(path, r.Mode)
+		return libc.Mkdirat(unix.AT_FDCWD, path, r.Mode)
 	case Symlink:
 		return unix.Symlink(r.Data, path)
 	case Link:
 		return unix.Link(path, target)
 	case Rename:
-		return unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, target, uint(r.Flags))
+		return libc.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, target, uint(r.Flags))
 	case Unlink:
-		return unix.Unlink(path)
+		return libc.Unlinkat(unix.AT_FDCWD, path, 0)
 	case Rmdir:
 		return unix.Rmdir(path)
 	case Chmod:
@@ -81,7 +79,21 @@ func (w *Worker) execute(r *Record) (err error) {
 	case Chown:
 		return unix.Lchown(path, int(r.Owner.UID), int(r.Owner.GID))
 	}
-	panic("no system call for " + r.Call)
+	return w.executeSharedFileCall(r, path)
+}
+
+func (w *Worker) writeBlocks(r *Record) (err error) {
+	var length int
+	content := encodeBlocks(r.Data)
+	if r.Call == Append {
+		length, err = unix.Write(w.descriptor, content)
+	} else {
+		length, err = unix.Pwrite(w.descriptor, content, int64(r.Offset)*blockSize)
+	}
+	if err == nil && length != len(content) {
+		return fmt.Errorf("wrote %d of %d bytes", length, len(content))
+	}
+	return err
 }
 
 func (w *Worker) getPath(partition string, path Path) string {
@@ -91,9 +103,9 @@ func (w *Worker) getPath(partition string, path Path) string {
 func (w *Worker) getAttributes(r *Record, path string) (attributes Attributes, err error) {
 	var stat unix.Stat_t
 	if r.Path == Descriptor {
-		err = unix.Fstat(w.descriptor, &stat)
+		err = libc.Fstat(w.descriptor, &stat)
 	} else {
-		err = unix.Lstat(path, &stat)
+		err = libc.Fstatat(unix.AT_FDCWD, path, &stat, unix.AT_SYMLINK_NOFOLLOW)
 	}
 	attributes = Attributes{Inode: stat.Ino, Mode: stat.Mode, Owner: User{stat.Uid, stat.Gid}, ModifyTime: stat.Mtim.Nano()}
 	if stat.Mode&unix.S_IFMT != unix.S_IFDIR {
@@ -107,7 +119,7 @@ func (w *Worker) getAttributes(r *Record, path string) (attributes Attributes, e
 
 // countEntries returns how often the directory of path lists its last component.
 func countEntries(path string) (int, error) {
-	directory, err := unix.Open(filepath.Dir(path), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	directory, err := libc.Openat(unix.AT_FDCWD, filepath.Dir(path), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}

@@ -31,6 +31,19 @@ var phases = map[Call][]func(*transition){
 	Rmdir:    {(*transition).remove},
 	Chmod:    {(*transition).resolve, (*transition).chmod},
 	Chown:    {(*transition).resolve, (*transition).chown},
+
+	SeekEnd:     {(*transition).seekEnd},
+	Tell:        {(*transition).tell},
+	Lock:        {(*transition).lock},
+	Unlock:      {(*transition).unlock},
+	ReadLetters: {(*transition).readLetters},
+	Sendfile:    {(*transition).copyLetter},
+	CopyRange:   {(*transition).copyLetter},
+	Load:        {(*transition).load},
+	Store:       {(*transition).write},
+	Install:     {(*transition).install},
+	Execute:     {(*transition).resolve, (*transition).execute},
+	Exit:        {(*transition).exit},
 }
 
 // getPhases omits the phases that cannot matter for record.
@@ -39,6 +52,9 @@ func getPhases(record *Record) []func(*transition) {
 	switch {
 	case record.Path == Descriptor && (record.Call == Stat || record.Call == Chmod || record.Call == Chown):
 		return all[1:]
+	case record.Errno == unix.ETXTBSY:
+		// The call contends for the file until it returns; see failIfBusy.
+		return append(slices.Clone(all), func(*transition) {})
 	case record.Call == Rename && (record.Errno == unix.ENOTDIR || record.Errno == unix.EISDIR):
 		// The client's kernel reports these from two separate lookups.
 		return []func(*transition){(*transition).resolve, (*transition).compareRenameTypes}
@@ -99,7 +115,7 @@ func (t *transition) getSubject() *file {
 
 func (t *transition) resolve() {
 	if found := t.lookUp(t.Path); !t.hasError {
-		t.worker.resolved = found.id
+		t.worker.resolved, t.worker.access = found.id, t.getProgramAccess()
 	}
 }
 
@@ -124,6 +140,7 @@ func (t *transition) open() {
 		mask := uint32(unix.R_OK)
 		if t.Flags&unix.O_RDWR != 0 {
 			mask |= unix.W_OK
+			t.failIfBusy(func(other workerState) bool { return other.program == subject.id })
 			t.failIf(subject.hasType(unix.S_IFDIR), unix.EISDIR)
 		}
 		t.failIf(subject.hasType(unix.S_IFLNK), unix.ELOOP)
@@ -135,11 +152,14 @@ func (t *transition) open() {
 		}
 	}
 	if t.Errno == 0 {
-		t.worker.descriptor = subject.id
+		t.worker.descriptor, t.worker.isWritable = subject.id, t.Flags&unix.O_RDWR != 0
 	}
 }
 
-func (t *transition) close() { t.worker.descriptor = 0 }
+func (t *transition) close() {
+	t.unlock()
+	t.worker.descriptor, t.worker.isWritable = 0, false
+}
 
 func (t *transition) read() {
 	if subject := t.getSubject(); !t.failIf(subject.hasType(unix.S_IFDIR), unix.EISDIR) {
@@ -155,8 +175,15 @@ func (t *transition) write() {
 	if t.Call == Append {
 		offset = len(subject.data)
 	}
+	if offset+len(t.Data) > len(subject.data) {
+		t.worker.isExtending, t.worker.priorBlockCount = true, len(subject.data)
+	}
+	t.worker.writeEnd = offset + len(t.Data)
 	subject.resize(max(len(subject.data), offset+len(t.Data)))
 	subject.data = subject.data[:offset] + t.Data + subject.data[offset+len(t.Data):]
+	if t.worker.hasLock {
+		t.worker.appendEnd = len(subject.data)
+	}
 }
 
 func (t *transition) truncate() { t.getSubject().resize(t.Offset) }

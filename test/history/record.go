@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -40,6 +41,22 @@ const (
 	Rmdir    Call = "rmdir"
 	Chmod    Call = "chmod"
 	Chown    Call = "chown"
+)
+
+// The calls that only the shared-file workload makes. Those with an Offset transfer the first byte of that block.
+const (
+	SeekEnd     Call = "lseek-end"
+	Tell        Call = "lseek-current" // after an Append under the lock
+	Lock        Call = "flock"         // exclusive and non-blocking
+	Unlock      Call = "unlock"
+	ReadLetters Call = "read-letters" // the first byte of every block
+	Sendfile    Call = "sendfile"
+	CopyRange   Call = "copy_file_range"
+	Load        Call = "load"  // from a shared mapping
+	Store       Call = "store" // to a shared mapping, with msync
+	Install     Call = "install"
+	Execute     Call = "execve"
+	Exit        Call = "exit"
 )
 
 // Path selects a file within a partition.
@@ -89,7 +106,7 @@ type Record struct {
 	User   User   `json:",omitzero"`
 	Path   Path   `json:",omitzero"`
 	Target Path   `json:",omitzero"` // of Link and Rename
-	Flags  int    `json:",omitzero"` // of Open, Rename and Access
+	Flags  int    `json:",omitzero"` // of Open, Rename and Access; see also markUnsyncedWrites
 	Mode   uint32 `json:",omitzero"` // of Open, Mkdir and Chmod
 	Owner  User   `json:",omitzero"` // of Chown
 	Offset int    `json:",omitzero"` // of Write and Truncate, in blocks
@@ -100,12 +117,18 @@ type Record struct {
 	Errno      unix.Errno `json:",omitzero"`
 	Attributes Attributes `json:",omitzero"` // result of Stat
 	Listed     int        `json:",omitzero"` // result of List: how often the parent listed Path
+	Position   int64      `json:",omitzero"` // result of SeekEnd and Tell, in bytes
 }
 
-// IsOutcomeUnknown reports whether the call failed with one of the two errors
-// that leave open whether it took effect.
+// IsOutcomeUnknown reports whether the call failed with an error
+// that leaves open whether it took effect.
 func (r *Record) IsOutcomeUnknown() bool {
-	return r.Errno == unix.ETIMEDOUT || r.Errno == unix.EIO
+	return r.Errno == unix.ETIMEDOUT || r.Errno == unix.EIO || r.hasLostMount()
+}
+
+// hasLostMount reports whether the mount process died before the call returned.
+func (r *Record) hasLostMount() bool {
+	return r.Errno == unix.ENOTCONN || r.Errno == unix.ECONNABORTED
 }
 
 func (r *Record) String() string {
@@ -120,12 +143,13 @@ func (r *Record) String() string {
 	appendIf(r.Flags != 0, ", flags %#o", r.Flags)
 	appendIf(r.Mode != 0, ", mode %#o", r.Mode)
 	appendIf(r.Call == Chown, ", %v", r.Owner)
-	appendIf(r.Call == Write || r.Call == Truncate, ", block %d", r.Offset)
+	appendIf(slices.Contains([]Call{Write, Truncate, Sendfile, CopyRange, Load, Store}, r.Call), ", block %d", r.Offset)
 	appendIf(r.Data != "", ", %q", r.Data)
 	text.WriteString(")")
 	appendIf(r.Errno != 0, " = %s", unix.ErrnoName(r.Errno))
 	appendIf(r.Errno == 0 && r.Call == Stat, " = %v", r.Attributes)
 	appendIf(r.Errno == 0 && r.Call == List, " = %d", r.Listed)
+	appendIf(r.Errno == 0 && (r.Call == SeekEnd || r.Call == Tell), " = %d", r.Position)
 	return text.String()
 }
 

@@ -21,6 +21,7 @@ type file struct {
 	owner      User
 	linkCount  uint64
 	data       string
+	isProgram  bool
 }
 
 // workerState is what the kernel holds for one process.
@@ -28,9 +29,18 @@ type workerState struct {
 	nextStep     int32  // keeps the worker's calls, and their phases, in order
 	descriptor   fileID // the open file
 	hasLostWrite bool   // through descriptor
+	isWritable   bool   // descriptor
+	hasLock      bool   // on descriptor
+	appendEnd    int    // in blocks, of the last append under the lock
+	program      fileID // what the worker's child process runs
 	// The remaining fields are zero between calls.
-	resolved fileID // the file that the call's lookup found
-	failed   bool   // an earlier phase ended the call
+	resolved fileID        // the file that the call's lookup found
+	access   programAccess // that the call wants to resolved
+	failed   bool          // an earlier phase ended the call
+	// isExtending means that the call has extended descriptor from priorBlockCount; see listCachedContents.
+	isExtending     bool
+	priorBlockCount int
+	writeEnd        int // in blocks, of the call's data
 }
 
 // state is one partition at one instant. Equal file systems have equal
@@ -90,6 +100,15 @@ func (s *state) setEntry(path Path, id fileID) {
 	s.entries[path] = id
 	if parent, isName := path.getParent(); isName {
 		s.getFile(s.entries[parent]).modifyTime = 0
+	}
+}
+
+// retireWorker forgets what no other worker can observe. Otherwise each killed
+// worker's unknown outcomes would multiply the states until the history ends.
+func (s *state) retireWorker(worker *workerState) {
+	worker.hasLostWrite, worker.appendEnd = false, 0
+	if open := s.getFile(worker.descriptor); open != nil && !worker.hasLock && !open.isProgram {
+		worker.descriptor, worker.isWritable = 0, false
 	}
 }
 

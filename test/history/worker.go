@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os/exec"
 	"runtime"
 	"time"
 
@@ -52,6 +53,14 @@ type Worker struct {
 	opened         *Record // the Open that returned descriptor; nil if that is closed
 	descriptor     int
 	err            error // the first failure that a record cannot express; it stops the worker
+
+	// The remaining fields serve the shared-file workload.
+	stopWorkload      context.CancelFunc
+	hasUnknownOutcome bool   // in the current step
+	knownBlockCount   int    // a lower bound of the size of a file that only grows
+	mapping           []byte // of descriptor
+	program           *exec.Cmd
+	programInput      io.Closer
 }
 
 // NewWorker returns a worker that starts in its group's first partition.
@@ -163,7 +172,7 @@ func (w *Worker) hasPartition(index int) bool {
 func (w *Worker) call(r Record) *Record { return w.callInPartition(w.partitionIndex, r) }
 
 func (w *Worker) callInPartition(index int, r Record) *Record {
-	r.Worker, r.Partition = w.options.Name, fmt.Sprintf("%s-%d", w.options.Group, index)
+	r.Worker, r.Partition = w.options.Name, w.getPartitionName(index)
 	w.noteError(setUser(r.User))
 	r.Start = w.readClock()
 	err := w.execute(&r)
@@ -171,8 +180,18 @@ func (w *Worker) callInPartition(index int, r Record) *Record {
 	if err != nil && !errors.As(err, &r.Errno) {
 		w.noteError(fmt.Errorf("%v: %w", &r, err))
 	}
+	w.hasUnknownOutcome = w.hasUnknownOutcome || r.IsOutcomeUnknown()
+	if r.hasLostMount() && w.stopWorkload != nil {
+		w.stopWorkload()
+	} else if r.hasLostMount() {
+		w.noteError(fmt.Errorf("the mount process died: %v", &r))
+	}
 	w.noteError(w.encoder.Encode(&r))
 	return &r
+}
+
+func (w *Worker) getPartitionName(index int) string {
+	return fmt.Sprintf("%s-%d", w.options.Group, index)
 }
 
 func (w *Worker) readClock() int64 {

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/bench/histogram"
+	"nelmark.example/nelfs/internal/dev/bench/histogram"
 	"nelmark.example/nelfs/test/workload"
 )
 

@@ -45,7 +45,7 @@ type pair struct {
 // startPair takes a session lease of zero as the default.
 func startPair(t *testing.T, l layout, fileSystem string, lease time.Duration) *pair {
 	p := &pair{layout: l, t: t, Cluster: workload.StartCluster(t, testcluster.Options{
-		Servers: l.serverCount, Replicas: 2, Clients: mountCount, Disk: "image", FileSystem: fileSystem, Proxy: true, ServerProxy: true, Lease: lease,
+		Servers: l.serverCount, Replicas: 2, Clients: mountCount, Disk: "image", FileSystem: fileSystem, WriteCache: true, Proxy: true, ServerProxy: true, Lease: lease,
 	})}
 	p.waitForSync()
 	return p

@@ -16,36 +16,43 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/bench/histogram"
+	"nelmark.example/nelfs/internal/dev/bench/histogram"
 	"nelmark.example/nelfs/test/workload"
 )
 
-const probeInterval = 10 * time.Millisecond
+const (
+	probeInterval = 10 * time.Millisecond
+	// The writer alternates between counterCount files. On a deposed primary its last
+	// write never ends, and blocks the reads of that file, but not those of the other.
+	counterCount = 2
+)
 
-// counterProbe overwrites a counter on one mount and reads it on all. Its readers
+// counterProbe overwrites counters on one mount and reads them on all. Its readers
 // never mutate, so unlike a history's workers they keep asking a deposed primary.
 // Each call's latency counts from its scheduled start.
 type counterProbe struct {
-	acknowledged atomic.Uint64
-	callMu       sync.RWMutex // held in shared mode by a call; guards latencies
-	latencies    *histogram.Histogram
-	cancel       context.CancelFunc
-	group        sync.WaitGroup
+	callMu    sync.RWMutex // held in shared mode by a call; guards latencies
+	latencies *histogram.Histogram
+	cancel    context.CancelFunc
+	group     sync.WaitGroup
 }
 
 func (p *pair) startCounterProbe() *counterProbe {
 	ctx, cancel := context.WithCancel(p.t.Context())
 	c := &counterProbe{cancel: cancel, latencies: new(histogram.Histogram)}
 	p.t.Cleanup(c.stop)
-	require.NoError(p.t, os.WriteFile(p.getPath(1, "probe"), make([]byte, 8), 0o644))
-	c.repeatCall(ctx, p, 1, func(file *os.File) error {
-		_, err := file.WriteAt(binary.BigEndian.AppendUint64(nil, c.acknowledged.Load()+1), 0)
-		c.acknowledged.Add(1)
+	var acknowledged [counterCount]atomic.Uint64
+	for index := range counterCount {
+		require.NoError(p.t, os.WriteFile(p.getPath(1, fmt.Sprint("probe", index)), make([]byte, 8), 0o644))
+	}
+	c.repeatCall(ctx, p, 1, []int{0, 1}, func(file *os.File, index int) error {
+		_, err := file.WriteAt(binary.BigEndian.AppendUint64(nil, acknowledged[index].Load()+1), 0)
+		acknowledged[index].Add(1)
 		return err
 	})
-	for client := range mountCount {
-		c.repeatCall(ctx, p, client, func(file *os.File) error {
-			minimum, data := c.acknowledged.Load(), make([]byte, 8)
+	for reader := range mountCount * counterCount {
+		c.repeatCall(ctx, p, reader/counterCount, []int{reader % counterCount}, func(file *os.File, index int) error {
+			minimum, data := acknowledged[index].Load(), make([]byte, 8)
 			_, err := file.ReadAt(data, 0)
 			if value := binary.BigEndian.Uint64(data); err == nil && value < minimum {
 				return fmt.Errorf("stale read: value %d after the write of %d had returned", value, minimum)
@@ -56,14 +63,21 @@ func (p *pair) startCounterProbe() *counterProbe {
 	return c
 }
 
-// repeatCall makes one call at a time. A slow one stands for all that were due meanwhile.
-func (c *counterProbe) repeatCall(ctx context.Context, p *pair, client int, call func(*os.File) error) {
-	file := workload.MustGet(os.OpenFile(p.getPath(client, "probe"), os.O_RDWR, 0))
+// repeatCall makes one call at a time, on each of counters in turn. A slow one stands for all that were due meanwhile.
+func (c *counterProbe) repeatCall(ctx context.Context, p *pair, client int, counters []int, call func(file *os.File, index int) error) {
+	files := map[int]*os.File{}
+	for _, index := range counters {
+		files[index] = workload.MustGet(os.OpenFile(p.getPath(client, fmt.Sprint("probe", index)), os.O_RDWR, 0))
+	}
 	c.group.Go(func() {
-		defer file.Close()
-		for due := time.Now(); ctx.Err() == nil; time.Sleep(time.Until(due)) {
+		for _, file := range files {
+			defer file.Close()
+		}
+		for due, callCount := time.Now(), 0; ctx.Err() == nil; time.Sleep(time.Until(due)) {
+			index := counters[callCount%len(counters)]
+			callCount++
 			c.callMu.RLock()
-			err := call(file)
+			err := call(files[index], index)
 			for end := time.Now(); due.Before(end); due = due.Add(probeInterval) {
 				c.latencies.Record(end.Sub(due))
 			}
@@ -95,7 +109,7 @@ type heldState struct {
 	*pair
 	locked     [3]*os.File // on client 0
 	unlinked   *workload.UnlinkedFile
-	mapping    []byte // on client 2
+	mapping    *workload.Mapper // on client 2
 	storeCount uint64
 
 	directory *os.File
@@ -128,7 +142,7 @@ func (p *pair) acquireState() *heldState {
 	mapped := workload.MustGet(os.Create(p.getPath(2, "mapped")))
 	defer mapped.Close()
 	require.NoError(p.t, mapped.Truncate(8))
-	h.mapping = workload.MustGet(unix.Mmap(int(mapped.Fd()), 0, 8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
+	h.mapping = workload.StartMapper(p.t, mapped.Name())
 
 	path := p.getPath(2, "listed")
 	require.NoError(p.t, os.Mkdir(path, 0o755))
@@ -172,17 +186,6 @@ func (h *heldState) advanceListing() (hasMore bool) {
 	return len(names) > 0
 }
 
-// copyInKernel takes its page faults in system calls. One in Go code would hold
-// up a garbage collection, and with it the proxies that the fault needs.
-func copyInKernel(destination, source []byte) {
-	var pipe [2]int
-	workload.MustSucceed(unix.Pipe2(pipe[:], unix.O_CLOEXEC))
-	defer unix.Close(pipe[0])
-	defer unix.Close(pipe[1])
-	workload.MustGet(unix.Write(pipe[1], source))
-	workload.MustGet(unix.Read(pipe[0], destination))
-}
-
 // verifyMapping finds the last store on another client, sees a write from there, and stores again.
 func (h *heldState) verifyMapping() {
 	other := workload.MustGet(os.OpenFile(h.getPath(1, "mapped"), os.O_RDWR, 0))
@@ -191,10 +194,9 @@ func (h *heldState) verifyMapping() {
 	workload.MustGet(other.ReadAt(value, 0))
 	require.Equal(h.t, h.storeCount, binary.BigEndian.Uint64(value), "a store to the mapping was lost")
 	workload.MustGet(other.WriteAt([]byte("replaced"), 0))
-	copyInKernel(value, h.mapping)
-	require.Equal(h.t, "replaced", string(value), "the mapping is stale")
+	require.Equal(h.t, "replaced", string(h.mapping.Load()), "the mapping is stale")
 	h.storeCount++
-	copyInKernel(h.mapping, binary.BigEndian.AppendUint64(nil, h.storeCount))
+	h.mapping.Store(binary.BigEndian.AppendUint64(nil, h.storeCount))
 }
 
 func (h *heldState) verify() {
@@ -216,7 +218,7 @@ func (h *heldState) release() {
 	}
 	require.Len(h.t, h.listed, listedFileCount, "the directory stream missed names")
 	require.NoError(h.t, h.directory.Close())
-	require.NoError(h.t, unix.Munmap(h.mapping))
+	h.mapping.Close()
 	require.NoError(h.t, unix.Close(h.unlinked.Descriptor))
 	for family, lock := range lockFunctions {
 		require.NoError(h.t, h.locked[family].Close())

@@ -71,11 +71,9 @@ func TestStaleReplicaDoesNotTakeOver(t *testing.T) {
 				}
 				results <- string(content)
 			}()
-			select {
-			case result := <-results:
-				t.Errorf("stale replica: a read gave %q while only it was running", result)
-				results <- "new"
-			case <-time.After(staleObservationTime):
+			require.Never(t, func() bool { return p.isPrimary(p.standby) }, staleObservationTime, 100*time.Millisecond, "stale replica: it became the primary")
+			if len(results) > 0 {
+				t.Fatalf("stale replica: a read gave %q while only it was running", <-results)
 			}
 			p.ResumeNode("client0")
 			p.StartNode(getNodeName(p.primary))

@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/admin"
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/control"
-	"nelmark.example/nelfs/internal/pki"
-	"nelmark.example/nelfs/internal/trace"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/control"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/ops/admin"
+	"nelmark.example/nelfs/internal/ops/trace"
 	"nelmark.example/nelfs/test/testcluster"
 )
 

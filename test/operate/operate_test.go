@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/test/testcluster"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/admin"
+	"nelmark.example/nelfs/internal/ops/admin"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -106,6 +106,8 @@ func TestEveryDashboardQueryHasData(t *testing.T) {
 	for _, expression := range readDashboardQueries(t) {
 		p.waitForData(t, expression)
 	}
+	// This alert is pending while the first scrapes have reached only a volume's standby.
+	p.waitForData(t, `count(count_over_time(up[1m]) >= 2) == 5 unless on () ALERTS{alertname="NelfsNoPrimary"}`)
 	require.Empty(t, p.query(t, "ALERTS"), "alerts of a healthy cluster")
 	for _, node := range []string{"server0", "client0"} {
 		c.waitForPage(node, "/healthz", 200, "ok")

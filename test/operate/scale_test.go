@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/client"
-	"nelmark.example/nelfs/internal/loadgen"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/dev/loadgen"
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/identity"
+	"nelmark.example/nelfs/internal/server/identity"
 )
 
 // callsPerPhase is the number of calls before a revocation, between it and the

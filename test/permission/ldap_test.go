@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -31,13 +31,16 @@ rootpw test
 directory %s
 `
 
-// nameServiceScript runs in a private mount namespace, so that this machine's
+// isolationScript runs in a private mount namespace, so that this machine's
 // own NSS configuration stays as it is. It first drops its copies of the mounts
 // that other tests need to unmount.
-const nameServiceScript = `
+const isolationScript = `
 findmnt -rno TARGET,FSTYPE,SOURCE | awk '$2 ~ /^fuse/ || $3 ~ "^/dev/loop" { print $1 }' | sort -r | xargs -r umount -lcin
 set -e
 mount -nt tmpfs none /run
+`
+
+const nameServiceScript = isolationScript + `
 mkdir /run/nslcd
 printf 'passwd: files ldap\ngroup: files ldap\n' >/run/nsswitch.conf
 printf 'uri %s\nbase dc=test\n' "$1" >/run/nslcd.conf
@@ -95,14 +98,26 @@ func (f *ldapFixture) buildPrefix(server int, command ...string) []string {
 	return append([]string{"nsenter", "--mount", "--target", fmt.Sprint(f.daemons[server].Pid)}, command...)
 }
 
-func (f *ldapFixture) startDirectory(t *testing.T) {
+// redirectCommands makes PATH lead to scripts that run each command with server 0's NSS.
+func (f *ldapFixture) redirectCommands(t *testing.T, names ...string) {
+	commandDirectory := t.TempDir()
+	for _, name := range names {
+		path, err := exec.LookPath(name)
+		require.NoError(t, err)
+		script := fmt.Sprintf("#!/bin/sh\nexec %s \"$@\"\n", strings.Join(f.buildPrefix(0, path), " "))
+		require.NoError(t, os.WriteFile(commandDirectory+"/"+name, []byte(script), 0o755))
+	}
+	t.Setenv("PATH", commandDirectory+":"+os.Getenv("PATH"))
+}
+
+func (f *ldapFixture) startDirectory(t *testing.T) *os.Process {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	f.uri = "ldap://" + listener.Addr().String()
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(directory+"/slapd.conf", fmt.Appendf(nil, slapdConfig, directory), 0o600))
 	require.NoError(t, listener.Close())
-	startDaemon(t, 0, "slapd", "-d", "0", "-f", directory+"/slapd.conf", "-h", f.uri)
+	server := startDaemon(t, 0, "slapd", "-d", "0", "-f", directory+"/slapd.conf", "-h", f.uri)
 
 	ldif := "dn: dc=test\nobjectClass: domain\ndc: test\n\n"
 	for name, account := range map[string]user{"ann": ann, "bob": bob} {
@@ -111,6 +126,7 @@ func (f *ldapFixture) startDirectory(t *testing.T) {
 	}
 	ldif += fmt.Sprintf("dn: cn=render,dc=test\nobjectClass: posixGroup\ncn: render\ngidNumber: %d\nmemberUid: ann\nmemberUid: bob\n", renderGID)
 	waitForSuccess(t, f.buildEditCommand(t, ldif)...)
+	return server
 }
 
 func startLDAPFixture(t *testing.T, serverCount int) *ldapFixture {
@@ -122,20 +138,25 @@ func startLDAPFixture(t *testing.T, serverCount int) *ldapFixture {
 	}
 	f.Cluster = testcluster.Start(t, testcluster.Options{Servers: serverCount, RootHosts: []string{"client0"}})
 	for server := range serverCount {
-		node := fmt.Sprint("server", server)
-		var settings config.Server
-		_, err := config.Decode(f.GetConfigPath(node), &settings)
-		require.NoError(t, err)
-		settings.Identity, settings.PasswdFile, settings.GroupFile = config.IdentityDirectory, "", ""
-		settings.GetentCommand = f.buildPrefix(server, "getent")
-		require.NoError(t, config.Write(f.GetConfigPath(node), settings))
-		f.StopNode(node)
-		f.StartNode(node)
-		createFile(t, f.GetMountPath(0, server)+"/file", false, 0o060, 0, renderGID)
-		f.paths = append(f.paths, f.GetMountPath(1, server)+"/file")
+		f.useDirectory(t, server, f.buildPrefix(server, "getent"))
 	}
 	f.expectAccess(t, ann, nil)
 	return f
+}
+
+// useDirectory restarts a server with directory users, and adds its file to f.paths.
+func (f *ldapFixture) useDirectory(t *testing.T, server int, getentCommand []string) {
+	node := fmt.Sprint("server", server)
+	var settings config.Server
+	_, err := config.Decode(f.GetConfigPath(node), &settings)
+	require.NoError(t, err)
+	settings.Identity, settings.PasswdFile, settings.GroupFile = config.IdentityDirectory, "", ""
+	settings.GetentCommand = getentCommand
+	require.NoError(t, config.Write(f.GetConfigPath(node), settings))
+	f.StopNode(node)
+	f.StartNode(node)
+	createFile(t, f.GetMountPath(0, server)+"/file", false, 0o060, 0, renderGID)
+	f.paths = append(f.paths, f.GetMountPath(1, server)+"/file")
 }
 
 // runCommand runs `nelfs identity`, and has it apply ldif unless that is empty.

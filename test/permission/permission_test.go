@@ -14,8 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/identity"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/test/dirpair"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -91,12 +92,15 @@ func TestVerdictsAreNotSharedBetweenCallers(t *testing.T) {
 	}
 	var callers errgroup.Group
 	for _, caller := range []user{member, outsider, newUser(member.UID)} {
-		expected := map[bool]error{false: unix.EACCES}[len(caller.Groups) > 0]
 		for name, call := range calls {
+			expected := []error{map[bool]error{false: unix.EACCES}[len(caller.Groups) > 0]}
+			if expected[0] != nil && name == "O_PATH" && !dirpair.ProbeKernel(t).KeepsDentryAfterError {
+				expected = append(expected, unix.ENOMEM) // while another caller has the directory open
+			}
 			callers.Go(func() error {
 				return identity.RunAs(caller, func() error {
 					for range 200 {
-						if !assert.Equal(t, expected, call(), "%s as %v", name, caller) {
+						if !assert.Contains(t, expected, call(), "%s as %v", name, caller) {
 							break
 						}
 					}

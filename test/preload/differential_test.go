@@ -61,7 +61,7 @@ func (g generator) makeReadCall(root string) string {
 		fmt.Sprintln(choose(g, "readlink", "readlinkat"), choose(g, 0, 2, 100, 100), path),
 		fmt.Sprintln(choose(g, "realpath", "canonicalize"), 0, path),
 		fmt.Sprintln(choose(g, "open", "openat"), openFlags, path),
-		fmt.Sprintln(choose(g, "fopen", "opendir"), 0, strings.ReplaceAll(path, "fifo", "file"), choose(g, "r", "rbe", "r+", "rm")),
+		fmt.Sprintln(choose(g, "fopen", "opendir", "fgetc", "list"), 0, strings.ReplaceAll(path, "fifo", "file"), choose(g, "r", "rbe", "r+", "rm")),
 	)
 }
 
@@ -139,6 +139,18 @@ func TestOtherMountsAndNamespacesGiveIdenticalResults(t *testing.T) {
 	pair = f.startPair()
 	require.Equal(t, "ok", pair.compareCall("chroot 0 %s", root))
 	compareReadCalls(t, pair, "", *callCount/4)
+}
+
+func TestPathsThroughLocalSymlinksGiveIdenticalResults(t *testing.T) {
+	f := startFixture(t)
+	root, link := f.startTree(), f.cluster.GetDirectory()+"/link"
+	pair := f.startPair()
+	for _, target := range []string{root, strings.TrimPrefix(root, f.cluster.GetDirectory()+"/")} {
+		runCommand(t, "ln", "-sfT", target, link)
+		compareReadCalls(t, pair, link, *callCount/2)
+		runCommand(t, "ln", "-sfT", root+"/private", link)
+		require.Equal(t, "ENOENT", pair.compareCall("stat 0 %s/a/file", link))
+	}
 }
 
 // TestMutationsGiveIdenticalResults applies each call to two copies of a tree,

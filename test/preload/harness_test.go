@@ -17,10 +17,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/client"
-	"nelmark.example/nelfs/internal/codec"
-	"nelmark.example/nelfs/internal/fusefs"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/fusefs"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
 

@@ -56,7 +56,8 @@ func TestRoundTripCounts(t *testing.T) {
 		{ordinary, "open 0 DEEP/file", "ok", 1},
 		{ordinary, "open 0 link/d/e", "ok", 2},
 		{ordinary, "fopen 0 DEEP/file r", "ok", 1},
-		{ordinary, "opendir 0 DEEP", "ok", 2}, // the C library adds an fstat
+		{ordinary, "opendir 0 DEEP", "ok", 1},
+		{ordinary, "fgetc 0 DEEP/file", "ok", 2},
 		{ordinary, fmt.Sprint("open ", unix.O_CREAT|unix.O_EXCL, " DEEP/lock"), "ok", 1},
 		{ordinary, "fopen 0 DEEP/new w", "ok", 1},
 		{ordinary, "mkdir 511 DEEP/child", "ok", 1},
@@ -76,19 +77,6 @@ func TestRoundTripCounts(t *testing.T) {
 		}
 		assert.Equal(t, test.callCount, count, test.line)
 	}
-}
-
-func TestOpenLeavesOutTheUpcallAfterManySuccesses(t *testing.T) {
-	f := startFixture(t)
-	f.runRemotely("mkdir a; echo >a/file")
-	process := f.startDriver(true)
-	for range 8 {
-		process.requireResult("ok", "open 0 %s/a/file", f.local)
-	}
-	// From here on, an open that reaches the kernel gives EPERM.
-	process.requireResult("ok", "forbid 0 -")
-	process.requireResult("EPERM", "open 0 %s/a/missing", f.local)
-	process.requireResult("ENOENT", "open 0 %s/a/missing", f.local)
 }
 
 func TestChangesByAnotherClientApplyToTheNextCall(t *testing.T) {
@@ -167,19 +155,25 @@ func TestRunStartsBeforeTheServerPackagesInitialize(t *testing.T) {
 func TestMalformedUpcallsAreRefused(t *testing.T) {
 	root := testcluster.Start(t, testcluster.Options{Clients: 1}).GetMountPath(0, 0)
 	require.NoError(t, os.WriteFile(root+"/file", nil, 0o644))
+	var status unix.Stat_t
+	require.NoError(t, unix.Stat(root, &status))
 	reply := make([]byte, 4096)
-	for _, request := range []string{"", "4", "4.0.0.0.x.file", "fffffffff.0.0.0.0.file"} {
-		_, err := unix.Getxattr(root, "system.nelfs.1."+request, reply)
-		assert.ErrorIs(t, err, unix.ENOTSUP, request)
+	sendRequest := func(request string, reply []byte) error {
+		_, err := unix.Getxattr(root, "system.nelfs.1.v2."+strings.Replace(request, "DEVICE", fmt.Sprintf("%x", unix.Minor(status.Dev)), 1), reply)
+		return err
+	}
+	for _, request := range []string{"", "4", "4.0.x.DEVICE.file", "fffffffff.0.0.DEVICE.file", "4.0.0.0.file"} {
+		assert.ErrorIs(t, sendRequest(request, reply), unix.ENOTSUP, request)
 	}
 	const declined = "\xfe\xff\xff\xff"
-	for _, request := range []string{"4.0.0.0.0.", "4.0.0.0.0.../vol0/file", "0.0.0.0.0.file", "ff.0.0.0.0.file", "a.0.0.0.0.file", "6.0.0.0.0."} {
-		_, err := unix.Getxattr(root, "system.nelfs.1."+request, reply)
-		require.NoError(t, err, request)
+	for _, request := range []string{
+		"4.0.0.DEVICE.", "4.0.0.DEVICE.../vol0/file", "0.0.0.DEVICE.file", "ff.0.0.DEVICE.file", "a.0.0.DEVICE.file", "6.0.0.DEVICE.",
+		"b.1.0.DEVICE.", "b.2.ffff.DEVICE.", "b.2.0.DEVICE.", "c.0.0.DEVICE.file", "d.0.0.DEVICE.file", "e.0.0.DEVICE.file",
+	} {
+		require.NoError(t, sendRequest(request, reply), request)
 		assert.Equal(t, declined, string(reply[4:8]), request)
 	}
-	_, err := unix.Getxattr(root, "system.nelfs.1.4.0.0.0.0.file", reply[:20])
-	assert.ErrorIs(t, err, unix.ENOTSUP)
+	assert.ErrorIs(t, sendRequest("4.0.0.DEVICE.file", reply[:20]), unix.ENOTSUP)
 }
 
 // TestExactlyOneOfTwoClientsWins races mutations whose lookups both mounts predict.

@@ -25,14 +25,25 @@ import (
 // scriptTimeout only turns a hang into a failure with output.
 const scriptTimeout = 10 * time.Minute
 
+// unmappedOutputs has the output of NAME-unmapped.bash, which replaces a script if the kernel refuses MAP_SHARED.
+var unmappedOutputs = map[string]string{
+	"go-build":   "no such device\n./main.o\n",
+	"sqlite-wal": "refused\nexclusive\nwal\n1\n",
+}
+
 func TestPrograms(t *testing.T) {
 	scripts, err := filepath.Glob("testdata/*.sh")
 	require.NoError(t, err)
 	require.NotEmpty(t, scripts)
 	cluster := dirpair.StartCluster(t, testcluster.Options{})
 	for _, script := range scripts {
-		t.Run(strings.TrimSuffix(filepath.Base(script), ".sh"), func(t *testing.T) {
+		name := strings.TrimSuffix(filepath.Base(script), ".sh")
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if expected, needsMapping := unmappedOutputs[name]; needsMapping && !dirpair.ProbeKernel(t).HasSharedMappings {
+				require.Equal(t, expected, runScript(t, "testdata/"+name+"-unmapped.bash", dirpair.NewMounted(t, cluster)))
+				return
+			}
 			expected := runScript(t, script, dirpair.NewLocal(t, cluster))
 			require.NotEmpty(t, expected)
 			t.Logf("output on the local disk:\n%s", expected)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/bench/histogram"
-	"nelmark.example/nelfs/internal/loadgen"
+	"nelmark.example/nelfs/internal/dev/bench/histogram"
+	"nelmark.example/nelfs/internal/dev/loadgen"
 )
 
 // TestConnectionStorm has every client connect at once, with one call waiting.

@@ -16,6 +16,8 @@ import (
 	"nelmark.example/nelfs/test/testcluster"
 )
 
+func init() { testcluster.KeepAutomaticGC() }
+
 var (
 	serverCPUCount  = flag.Int("server-cpus", 0, "give the server this many CPUs, and the clients the rest; 0 shares all")
 	competitorCount = flag.Int("server-competitors", 0, "busy processes that share the server's CPUs")

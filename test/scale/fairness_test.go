@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/loadgen"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/dev/loadgen"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // stallingConn delivers no input while stall is locked, so the server's writes to it block.

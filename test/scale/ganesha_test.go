@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/loadgen"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/dev/loadgen"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 const ganeshaConfiguration = `

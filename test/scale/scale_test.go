@@ -5,7 +5,6 @@ package scale_test
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"flag"
 	"fmt"
@@ -23,9 +22,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/bench/histogram"
-	"nelmark.example/nelfs/internal/client"
-	"nelmark.example/nelfs/internal/loadgen"
+	"nelmark.example/nelfs/internal/dev/bench/histogram"
+	"nelmark.example/nelfs/internal/dev/loadgen"
+	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -102,12 +101,17 @@ func startHarnessWith(t *testing.T, options testcluster.Options, trees ...*loadg
 	}
 	h.useExport(func(descriptor int) { require.NoError(t, unix.Syncfs(descriptor)) })
 	if *pprofAddress != "" {
-		configuration, err := os.ReadFile(h.GetConfigPath(serverNode))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(h.GetConfigPath(serverNode), fmt.Appendf(nil, "pprof_listen = %q\n%s", *pprofAddress, configuration), 0o600))
+		enableProfiles(t, h.Cluster, serverNode, *pprofAddress)
 	}
 	h.StartNode(serverNode)
 	return h
+}
+
+// enableProfiles makes a node that is stopped serve its profiles at address.
+func enableProfiles(t *testing.T, cluster *testcluster.Cluster, node, address string) {
+	configuration, err := os.ReadFile(cluster.GetConfigPath(node))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(cluster.GetConfigPath(node), fmt.Appendf(nil, "pprof_listen = %q\n%s", address, configuration), 0o600))
 }
 
 // readCPUTime returns the user and system time of a process.
@@ -155,7 +159,7 @@ func (h *harness) connectFleetTo(server int, tree *loadgen.Tree, clientCount int
 				if err != nil {
 					return nil, err
 				}
-				if _, hadSocket := h.sockets.Swap(index, connection.(*tls.Conn).NetConn()); !hadSocket {
+				if _, hadSocket := h.sockets.Swap(index, findTCPSocket(connection)); !hadSocket {
 					h.connectedCount.Add(1)
 				}
 				if wrap != nil {
@@ -175,6 +179,13 @@ func (h *harness) connectFleetTo(server int, tree *loadgen.Tree, clientCount int
 	fleet, err := loadgen.NewFleet(tree, sessions)
 	require.NoError(h.t, err)
 	return fleet
+}
+
+func findTCPSocket(connection net.Conn) net.Conn {
+	if layer, ok := connection.(interface{ NetConn() net.Conn }); ok {
+		return findTCPSocket(layer.NetConn())
+	}
+	return connection
 }
 
 // resetConnections sends RST on the connections of the first count sessions.

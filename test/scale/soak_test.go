@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/loadgen"
+	"nelmark.example/nelfs/internal/dev/loadgen"
 )
 
 var soakDuration = flag.Duration("soak", 0, "duration of TestSoak; by default 3 s, or 2 minutes at full size")

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/bench/histogram"
-	"nelmark.example/nelfs/internal/loadgen"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/dev/bench/histogram"
+	"nelmark.example/nelfs/internal/dev/loadgen"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 var (

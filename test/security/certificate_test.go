@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/pki"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 func issueCertificate(t *testing.T, authority pki.Authority, role pki.Role, host string) *tls.Certificate {

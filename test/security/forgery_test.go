@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/codec"
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // getFileID returns the ID of a file on the server's ext4 disk, but for the volume's salt.

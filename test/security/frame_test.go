@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/codec"
-	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/rpc"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 func addHeader(body []byte) []byte {

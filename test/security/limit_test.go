@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/client"
-	"nelmark.example/nelfs/internal/hold"
-	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/server/hold"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 func TestLengthLimits(t *testing.T) {

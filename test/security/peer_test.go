@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/rpc"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -110,6 +110,7 @@ func (p *peer) sendRequest(request protocol.Request) {
 	request.Tag = p.lastTag
 	if request.Op.IsMutation() {
 		request.Sequence, request.Deadline = p.lastTag, p.welcome.Clock+ioTimeout
+		request.IsResumed = true // so that it keeps its slot if it has to wait
 	}
 	p.stream.Send(&request)
 }
@@ -121,6 +122,7 @@ func (p *peer) readReply() (*protocol.Reply, error) {
 		switch err := p.stream.Read(reply); {
 		case err != nil:
 			return nil, err
+		case reply.Status == protocol.StatusProgress, reply.Status == protocol.StatusWaiting:
 		case reply.Recall != nil:
 			p.stream.Send(&protocol.Request{Tag: acknowledgementTag, Op: protocol.OpRelease, Offset: reply.Recall.Number})
 		case reply.Tag != acknowledgementTag:
@@ -134,6 +136,9 @@ func (p *peer) call(request protocol.Request) *protocol.Reply {
 	p.sendRequest(request)
 	reply, err := p.readReply()
 	require.NoError(p.t, err, "%v %q", request.Op, request.Target.Path)
+	if reply.Status == protocol.StatusRecalling {
+		reply.Status, reply.Errno = protocol.StatusExecuted, p.call(protocol.Request{Op: protocol.OpAwaitRecalls, Offset: p.lastTag}).Errno
+	}
 	return reply
 }
 

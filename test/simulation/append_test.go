@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // reapLimit is the time in which a file without names and holds must be freed.
@@ -36,7 +36,7 @@ func (s *simulation) auditVolume() {
 	file := m.openFixedFile(appendFileName)
 	m.auditAppends(file)
 	m.releaseHolds(file.Reply)
-	for _, name := range []string{lockFileName, appendFileName} {
+	for _, name := range []string{lockFileName, appendFileName, programFileName} {
 		m.call(protocol.Request{Op: protocol.OpUnlink, Target: protocol.Location{Path: name}})
 	}
 

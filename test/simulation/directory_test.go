@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // A parent's link count reveals a mkdir to calls that never lock its name, and

@@ -7,7 +7,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // Two directories are exchanged while others resolve a path through one of

@@ -65,6 +65,7 @@ var faults = []fault{
 	{"server pauses", (*simulation).pauseServer},
 	{"disk hangs", (*simulation).hangDisk},
 	{"clock jumps", (*simulation).jumpClock},
+	{"client pauses", (*simulation).pauseMount},
 	{"client restarts", (*simulation).restartMount},
 }
 
@@ -143,6 +144,14 @@ func (s *simulation) replayLink(h *host, _ time.Duration) {
 func (s *simulation) partitionHost(h *host, duration time.Duration) {
 	for _, to := range s.chooseDirections() {
 		s.extendStall(&h.stalledUntil[to], duration)
+	}
+	s.sleep(duration)
+}
+
+// pauseMount stops a client's traffic and its draining of releases. Its timers keep running.
+func (s *simulation) pauseMount(h *host, duration time.Duration) {
+	for _, until := range []*time.Duration{&h.mount.pausedUntil, &h.stalledUntil[toServer], &h.stalledUntil[toClient]} {
+		s.extendStall(until, duration)
 	}
 	s.sleep(duration)
 }

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 const lockFileName = "lock"
@@ -66,6 +66,7 @@ func (m *mount) holdLock(file *openFile, grant *lockGrant, session uint64) {
 		m.lockHolder = grant
 	}
 	wasHolder := m.lockHolder == grant
+	m.appendUnderLock(file, grant, session)
 	m.sleep(m.drawDuration(choose(m.simulation, m.networkLatency, roundInterval, 3*roundInterval)))
 
 	for reply := (*protocol.Reply)(nil); !m.isKilled && (reply == nil || reply.Errno == unix.ETIMEDOUT); m.sleep(m.drawDuration(time.Second)) {

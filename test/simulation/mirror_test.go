@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/coordinator"
-	"nelmark.example/nelfs/internal/failover"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/mirror/coordinator"
+	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/test/workload"
 )

@@ -5,8 +5,8 @@ import (
 	"os"
 	"time"
 
-	"nelmark.example/nelfs/internal/coordinator"
-	"nelmark.example/nelfs/internal/wal/memdisk"
+	"nelmark.example/nelfs/internal/mirror/coordinator"
+	"nelmark.example/nelfs/internal/storage/wal/memdisk"
 	"nelmark.example/nelfs/test/workload"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/client"
-	"nelmark.example/nelfs/internal/keylock"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // host is a client machine.
@@ -23,6 +23,7 @@ type host struct {
 // mount is one client process, with an independent model of its lease.
 type mount struct {
 	*simulation
+	service    serviceRecord
 	name       string
 	host       *host
 	client     *client.Client
@@ -31,6 +32,9 @@ type mount struct {
 	usedSlots  [protocol.SlotCount]bool
 	inodeLocks keylock.Table
 	isKilled   bool
+
+	pausedUntil time.Duration
+	programUse  *programUse
 
 	session        uint64        // from the latest Welcome that the server wrote
 	renewedAt      time.Duration // when the server last read a frame of session
@@ -94,14 +98,14 @@ func (m *mount) call(request protocol.Request) *protocol.Reply {
 func (m *mount) checkCall(op protocol.Op, hasWriter bool, call func() (*protocol.Reply, error)) *protocol.Reply {
 	var reply *protocol.Reply
 	var err error
-	start := m.getTime()
+	start, servedAtStart := m.getTime(), m.service.total
 	m.runUnlocked(func() { reply, err = call() })
 	if m.isKilled {
 		return &protocol.Reply{Errno: unix.EIO}
 	}
 	m.counts["calls"]++
-	if duration := m.getTime() - start; duration > callLimit {
-		m.reportViolation("timeout: %v on %s returned after %v", op, m.name, duration)
+	if duration := m.service.getOutageTime(start, servedAtStart, m.getTime()); duration > callLimit {
+		m.reportViolation("timeout: %v on %s returned after %v of outage", op, m.name, duration)
 	}
 	if err == nil {
 		return reply
@@ -205,6 +209,8 @@ func (m *mount) startWorkers() {
 	}
 	m.startTask(&m.workers, m.runAppends)
 	m.startTask(&m.workers, m.runLocks)
+	m.startTask(&m.workers, m.runSeeks)
+	m.startTask(&m.workers, m.runProgramOpens)
 	m.startTask(&m.workers, m.runMkdirs)
 	m.startTask(&m.workers, m.runExchanges)
 	m.startTask(&m.workers, m.runWriters)

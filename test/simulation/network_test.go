@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/codec"
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/locate"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/server"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/locate"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 type direction int
@@ -32,6 +32,8 @@ const (
 // order, however late, and independently of the mount's other links. Unlike TLS,
 // it sometimes delivers a mutation twice.
 type link struct {
+	isPing map[uint64]bool // by tag
+
 	mount   *mount
 	process *serverProcess
 	number  int
@@ -233,6 +235,10 @@ func (l *link) sendRequest(frame []byte) {
 	l.decodeFrame(frame, &request)
 	m.logEvent("%s link %d > %v tag %d slot %d deadline %v holds %d, %d bytes",
 		m.name, l.number, request.Op, request.Tag, request.Slot, request.Deadline, len(request.Holds), len(frame))
+	if l.isPing == nil {
+		l.isPing = map[uint64]bool{}
+	}
+	l.isPing[request.Tag] = request.Op == protocol.OpPing
 	if request.Op == protocol.OpReplay && request.Flags&protocol.FlagComplete == 0 {
 		m.counts["replayed writes"]++
 		m.noteEvent(replayEvent)
@@ -270,6 +276,9 @@ func (l *link) sendReply(frame []byte) {
 	var reply protocol.Reply
 	l.decodeFrame(frame, &reply)
 	m.logEvent("%s link %d < tag %d status %d errno %d recall %t, %d bytes", m.name, l.number, reply.Tag, reply.Status, reply.Errno, reply.Recall != nil, len(frame))
+	if reply.Tag != 0 && !l.isPing[reply.Tag] && reply.Status != protocol.StatusLate && m.getTime() >= l.process.machine.diskHungUntil {
+		m.service.noteReply(m.getTime())
+	}
 	if reply.Status == protocol.StatusLate {
 		m.counts["late replies"]++
 	}

@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // pageCache stands for a kernel that has the append file mapped. It implements client.Kernel.
@@ -14,7 +14,14 @@ type pageCache struct {
 }
 
 func (c *pageCache) EvictFiles([]protocol.FileID) {}
-func (c *pageCache) DrainReleases()               {}
+
+func (c *pageCache) DrainReleases() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.getTime() < c.pausedUntil {
+		c.sleep(c.pausedUntil - c.getTime())
+	}
+}
 
 func (c *pageCache) DropPages([]protocol.FileID) {
 	c.mu.Lock()
@@ -33,8 +40,11 @@ func (c *pageCache) runPageReads() {
 	}
 	for c.waitForRound() {
 		c.sleep(c.drawDuration(choose(c.simulation, time.Millisecond, roundInterval)))
-		generation := c.generation
+		generation, minimumSize := c.generation, c.appendedSize
 		reply := c.call(file.bindRequest(protocol.Request{Op: protocol.OpRead, Flags: protocol.FlagPageCache, Length: protocol.MaxDataSize}))
+		if reply.Errno == 0 {
+			c.checkSize(uint64(len(reply.Data)), minimumSize)
+		}
 		// The kernel's invalidation waits for a read in progress, and then drops its pages too.
 		if reply.Errno == 0 && generation == c.generation {
 			c.content = reply.Data
@@ -48,6 +58,7 @@ func (c *pageCache) runPageReads() {
 // checkPages runs when an append at offset has returned on m. A mount's own
 // kernel invalidates its own writes.
 func (m *mount) checkPages(offset uint64) {
+	m.appendedSize = max(m.appendedSize, offset+tokenSize)
 	for _, h := range m.hosts {
 		if other := h.mount; other != m && !other.isKilled && other.pages.content != nil && uint64(len(other.pages.content)) <= offset {
 			m.reportViolation("stale pages: %s caches %d bytes after an append at offset %d returned on %s", other.name, len(other.pages.content), offset, m.name)

@@ -55,11 +55,13 @@ func unusedRand() uint64 {`},
 	}`},
 	// Likewise between the replicas, where a message's size decides how many writes it takes.
 	{"encoding/gob/encode.go", "bits.LeadingZeros64(x) >> 3", "bits.LeadingZeros64(x) >> 7"},
+	{"encoding/gob/encode.go", "if x <= 0x7F {", "if false {"},
 	// The product's session IDs and backoff.
 	{"math/rand/v2/rand.go", "\treturn runtime_rand()\n}", "\treturn fixedSource.Uint64()\n}\n\nvar fixedSource = NewPCG(1, 2)"},
 }
 
-var deterministicEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"}
+// A run that reaches GOMEMLIMIT starts the collector, which reorders its goroutines. Some allocate 2 GiB.
+var deterministicEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB"}
 
 // buildSimulator compiles this package with runtimePatches and productPatches,
 // which are relative to internal/, and returns the path of the test binary.

@@ -99,15 +99,15 @@ func runSeed(ctx context.Context, simulator string, seed uint64) (r result) {
 	return r
 }
 
-// runSeeds runs count seeds, stride apart, in parallel, and passes each result to visit, one
+// runSeeds runs count seeds in parallel, and passes each result to visit, one
 // at a time, until that returns false.
-func runSeeds(t *testing.T, simulator string, count, stride uint64, visit func(seed uint64, r result) bool) {
+func runSeeds(t *testing.T, simulator string, count uint64, visit func(seed uint64, r result) bool) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+count*stride && ctx.Err() == nil; seed += stride {
+	for seed := *firstSeed; seed < *firstSeed+count && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
 			r := runSeed(ctx, simulator, seed)
 			mu.Lock()
@@ -124,7 +124,7 @@ func runSeeds(t *testing.T, simulator string, count, stride uint64, visit func(s
 // TestSeeds checks the promises under each seed.
 func TestSeeds(t *testing.T) {
 	totals := map[string]int{}
-	runSeeds(t, buildSimulator(t), *seedCount, 1, func(seed uint64, r result) bool {
+	runSeeds(t, buildSimulator(t), *seedCount, func(seed uint64, r result) bool {
 		if r.Failure != "" {
 			totals["failed seeds"]++
 			t.Errorf("%s\nreproduce it with: go test ./test/simulation -run TestSeeds -seeds 1 -seed %d -trace-file /tmp/trace", r.Failure, seed)
@@ -143,17 +143,16 @@ func TestSeeds(t *testing.T) {
 }
 
 // TestSeedDeterminesTrace compares two runs of each seed: every frame, disk
-// access, fault and result, with its time in nanoseconds. It takes seeds of one
-// kind, by default unmirrored ones. Mirrored ones (-seed 2) sometimes diverge; see journal/simulation.md.
+// access, fault and result, with its time in nanoseconds.
 func TestSeedDeterminesTrace(t *testing.T) {
 	simulator, traces := buildSimulator(t), map[uint64]string{}
 	count := max(*seedCount/4, 2)
-	runSeeds(t, simulator, count, 2, func(seed uint64, r result) bool {
+	runSeeds(t, simulator, count, func(seed uint64, r result) bool {
 		traces[seed] = r.Trace
 		return true
 	})
-	require.NotEqual(t, traces[*firstSeed], traces[*firstSeed+2], "two seeds have one trace")
-	runSeeds(t, simulator, count, 2, func(seed uint64, r result) bool {
+	require.NotEqual(t, traces[*firstSeed], traces[*firstSeed+1], "two seeds have one trace")
+	runSeeds(t, simulator, count, func(seed uint64, r result) bool {
 		first, second := strings.Split(traces[seed], "\n"), strings.Split(r.Trace, "\n")
 		for index := range min(len(first), len(second)) {
 			if first[index] != second[index] || r.Trace == "" {

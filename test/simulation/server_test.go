@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/failover"
-	"nelmark.example/nelfs/internal/identity"
+	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/server"
-	"nelmark.example/nelfs/internal/volume"
-	"nelmark.example/nelfs/internal/wal"
-	"nelmark.example/nelfs/internal/wal/memdisk"
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/storage/wal/memdisk"
 )
 
 const volumeName = "volume"
@@ -54,6 +54,7 @@ func (s *simulation) addMachine(directory string, logSize int64) error {
 	m.options = volume.Options{
 		ExportDirectory: filepath.Join(directory, "export"), StateDirectory: filepath.Join(directory, "state"),
 		AllowUnsafeFileSystem: true, Logger: s.logger, LogSize: logSize, OpenLogFile: m.disk.OpenFile,
+		ReplayTimeout: 8 * time.Second, // within the duration of faults, so that some writers forfeit
 	}
 	s.machines = append(s.machines, m)
 	return os.MkdirAll(m.options.ExportDirectory, 0o755)

@@ -21,8 +21,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/history"
 )
 
@@ -69,6 +69,7 @@ type simulation struct {
 	exchanges, exchangeLookups   []*callRecord
 	writtenFiles                 []*writtenFile
 	lockHolder                   *lockGrant // the latest grant, until its holder starts to unlock
+	appendedSize                 uint64     // the end of the furthest append that has returned
 	nodes                        []issuedNode
 	isIssued                     map[protocol.FileID]bool
 
@@ -107,8 +108,8 @@ func runSimulation(t *testing.T, seed uint64, directory string) *simulation {
 	s.server = s.machines[0]
 	export := s.server.options.ExportDirectory
 	require.NoError(t, os.MkdirAll(filepath.Join(export, parentName), 0o755))
-	for _, name := range []string{lockFileName, appendFileName} {
-		require.NoError(t, os.WriteFile(filepath.Join(export, name), nil, 0o644))
+	for _, name := range []string{lockFileName, appendFileName, programFileName} {
+		require.NoError(t, os.WriteFile(filepath.Join(export, name), nil, 0o755))
 	}
 	require.NoError(t, createExchangedDirectories(export))
 	require.NoError(t, volume.Initialize(s.server.options))

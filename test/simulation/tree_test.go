@@ -6,9 +6,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/client"
-	"nelmark.example/nelfs/internal/keylock"
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/history"
 )
 
@@ -139,6 +139,9 @@ func (w *treeWorker) execute(r history.Record) *history.Record {
 		w.releaseHolds(w.file.Reply)
 		w.file, w.writer, r.End = nil, nil, int64(w.getTime())
 		return &r
+	}
+	if r.Path == history.Descriptor && w.writer == nil {
+		r.Flags = unix.O_SYNC // no change is deferred, so a later failure excuses no loss
 	}
 	start := w.getTime()
 	reply := w.send(w.makeRequest(&r))

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/protocol"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // writtenFile is a file that one client.Writer extends, one token at a time.

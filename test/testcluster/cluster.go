@@ -6,6 +6,7 @@
 package testcluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -22,10 +25,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/localcluster"
-	"nelmark.example/nelfs/internal/loopimage"
-	"nelmark.example/nelfs/internal/pki"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/dev/localcluster"
+	"nelmark.example/nelfs/internal/dev/loopimage"
 )
 
 // Options select a cluster. A zero field means the default of `nelfs cluster
@@ -40,6 +43,7 @@ type Options struct {
 	Disk       string
 	FileSystem string
 	ImageSize  int64 // in bytes
+	WriteCache bool  // CutPower also drops and reorders the writes that the disk has not flushed
 	Delay      time.Duration
 	Lease      time.Duration
 	RootHosts  []string // hosts whose root is not squashed; nil means all
@@ -62,6 +66,7 @@ type Cluster struct {
 // Start returns once every mount works.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	serializeGCWithForks()
 	binary := GetBinaryPath(t)
 	// Other users cannot search t.TempDir.
 	directory, err := os.MkdirTemp("", "nelfs-test-") //nolint:usetesting // See above.
@@ -80,6 +85,12 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.launcher, err = startLauncher(binary, directory)
 	require.NoError(t, err)
 	t.Cleanup(func() {
+		if bytes.Contains(debug.Stack(), []byte("\npanic(")) {
+			t.Fail() // package testing does that only after the cleanup
+		}
+		if t.Failed() {
+			c.saveStacksAfterTimeout()
+		}
 		assert.NoError(t, c.launcher.run("down", ""))
 		c.checkLogs()
 		assert.NoError(t, c.launcher.close())
@@ -101,6 +112,7 @@ func (o Options) buildSettings() localcluster.Settings {
 	settings.FileSystem = cmp.Or(o.FileSystem, settings.FileSystem)
 	settings.ImageSize = cmp.Or(o.ImageSize, settings.ImageSize)
 	settings.Delay.Duration, settings.Lease.Duration = o.Delay, o.Lease
+	settings.WriteCache = o.WriteCache
 	if o.RootHosts != nil {
 		settings.RootHosts = o.RootHosts
 	}
@@ -117,7 +129,7 @@ func (c *Cluster) checkLogs() {
 		if match := crashPattern.FindIndex(log); match != nil {
 			c.t.Errorf("%s reported a panic or a data race:\n%.*s", node.GetName(), excerptSize, log[match[0]:])
 		} else {
-			logs[node.GetName()] = log
+			logs[node.GetName()], _, _ = bytes.Cut(log, []byte("SIGQUIT: quit"))
 		}
 	}
 	if c.t.Failed() {
@@ -125,6 +137,29 @@ func (c *Cluster) checkLogs() {
 			c.t.Logf("end of the log of %s:\n%s", name, log[max(0, len(log)-excerptSize/3):])
 		}
 	}
+}
+
+// saveStacksAfterTimeout ends the nodes with SIGQUIT if any call has timed out, and
+// keeps their logs, which then include all goroutines' stacks, in a temporary file.
+func (c *Cluster) saveStacksAfterTimeout() {
+	readLogs := func() (logs []byte) {
+		for _, node := range c.local.ListNodes() {
+			log, _ := os.ReadFile(node.GetLogPath()) // A node that never started has none.
+			logs = fmt.Appendf(logs, "log of %s:\n%s", node.GetName(), log)
+		}
+		return logs
+	}
+	if !bytes.Contains(readLogs(), []byte("call timed out")) {
+		return
+	}
+	for _, node := range c.local.ListNodes() {
+		if node.SendSignal(syscall.SIGQUIT) == nil {
+			_ = node.WaitForExit(5 * time.Second) // A paused node prints nothing.
+		}
+	}
+	path := c.local.Directory + ".log"
+	assert.NoError(c.t, os.WriteFile(path, readLogs(), 0o600))
+	c.t.Logf("a call timed out; %s has the nodes' logs and stacks", path)
 }
 
 func (c *Cluster) findNode(name string) localcluster.Node {
@@ -217,11 +252,14 @@ func (c *Cluster) WaitForExit(node string) {
 func (c *Cluster) PauseNode(node string) {
 	c.t.Helper()
 	c.sendSignal(node, syscall.SIGSTOP)
-	// One thread receives the signal and then stops the others.
-	statusPath := fmt.Sprintf("/proc/%d/status", c.GetPID(node))
+	// One thread receives the signal and then stops the others, except any that waits for its own mount.
+	threadPattern := fmt.Sprintf("/proc/%d/task/*/status", c.GetPID(node))
 	require.Eventually(c.t, func() bool {
-		status, err := os.ReadFile(statusPath)
-		return err == nil && strings.Contains(string(status), "State:\tT")
+		paths, _ := filepath.Glob(threadPattern) // the pattern is valid
+		return slices.ContainsFunc(paths, func(path string) bool {
+			status, _ := os.ReadFile(path) // the thread may have exited
+			return strings.Contains(string(status), "State:\tT")
+		})
 	}, localcluster.KillTimeout, time.Millisecond, "%s did not stop", node)
 }
 

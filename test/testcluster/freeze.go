@@ -17,18 +17,28 @@ import (
 func (c *Cluster) FreezeDisk(server int) (thaw func()) {
 	c.t.Helper()
 	const ioctlFreeze, ioctlThaw = 0xc0045877, 0xc0045878 // FIFREEZE and FITHAW
-	export, err := os.Open(c.GetExportPath(server))
-	require.NoError(c.t, err)
-	var stat unix.Stat_t
-	require.NoError(c.t, unix.Fstat(int(export.Fd()), &stat))
-	image, err := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/loop/backing_file", unix.Major(stat.Dev), unix.Minor(stat.Dev)))
-	require.NoError(c.t, err, "only a loop device may be frozen")
-	require.True(c.t, strings.HasPrefix(export.Name(), filepath.Dir(string(image))+"/"), "%s is not the server's image", image)
-
-	require.NoError(c.t, unix.IoctlSetInt(int(export.Fd()), ioctlFreeze, 0))
-	thaw = sync.OnceFunc(func() {
-		assert.NoError(c.t, errors.Join(unix.IoctlSetInt(int(export.Fd()), ioctlThaw, 0), export.Close()))
-	})
+	require.NoError(c.t, c.controlDisk(server, ioctlFreeze))
+	thaw = sync.OnceFunc(func() { assert.NoError(c.t, c.controlDisk(server, ioctlThaw)) })
 	c.t.Cleanup(thaw)
 	return thaw
+}
+
+// controlDisk keeps no descriptor. A child of another test would inherit it, and keep
+// the image attached for as long as its execve waits for a paused mount.
+func (c *Cluster) controlDisk(server int, request uint) error {
+	export, err := os.Open(c.GetExportPath(server))
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	var stat unix.Stat_t
+	statErr := unix.Fstat(int(export.Fd()), &stat)
+	image, err := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/loop/backing_file", unix.Major(stat.Dev), unix.Minor(stat.Dev)))
+	if err := errors.Join(statErr, err); err != nil {
+		return fmt.Errorf("only a loop device may be frozen: %w", err)
+	}
+	if !strings.HasPrefix(export.Name(), filepath.Dir(string(image))+"/") {
+		return fmt.Errorf("%s is not the server's image", image)
+	}
+	return unix.IoctlSetInt(int(export.Fd()), request, 0)
 }

@@ -18,8 +18,11 @@ import (
 )
 
 // buildBinary builds nelfs beside the test executable, in the directory that
-// `go test` removes.
+// `go test` removes. NELFS_TEST_BINARY names a binary to use instead.
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv("NELFS_TEST_BINARY"); path != "" {
+		return path, nil
+	}
 	executable, err := os.Executable()
 	if err != nil {
 		return "", err

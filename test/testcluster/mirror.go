@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/failover"
-	"nelmark.example/nelfs/internal/localcluster"
-	"nelmark.example/nelfs/internal/loopimage"
+	"nelmark.example/nelfs/internal/dev/localcluster"
+	"nelmark.example/nelfs/internal/dev/loopimage"
+	"nelmark.example/nelfs/internal/mirror/failover"
 )
 
 const surveyTimeout = 90 * time.Second

@@ -8,13 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/localcluster"
+	"nelmark.example/nelfs/internal/dev/localcluster"
 )
 
 // Proxy relays the TCP connections from one node to one server, and injects
-// network faults into them. It runs in the test process, so start programs with
-// `sh -c 'cd DIRECTORY && exec ...'`: exec.Cmd.Dir on a proxied mount makes file
-// calls during vfork, when a garbage collection would stop the proxy.
+// network faults into them. It runs in the test process; see serializeGCWithForks.
 type Proxy struct {
 	target string
 

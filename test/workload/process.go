@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -26,6 +27,14 @@ var historyProgram string
 func RunMain(m *testing.M) {
 	if name := os.Getenv(jobVariable); name != "" {
 		runJobProcess(name, os.Args[1], os.Args[2])
+		return
+	}
+	if options := os.Getenv(hotFileVariable); options != "" {
+		runHotFileClient(options)
+		return
+	}
+	if path := os.Getenv(mapperVariable); path != "" {
+		runMapper(path)
 		return
 	}
 	directory, err := os.MkdirTemp("", "nelfs-history")
@@ -56,15 +65,26 @@ type Process struct {
 	Err            error // set before Exited is closed
 }
 
-// StartProcess kills the process at the end of the test.
+// StartProcess kills the process at the end of the test, or when the test process dies.
 func StartProcess(t *testing.T, command *exec.Cmd) *Process {
 	p := &Process{command: command, Exited: make(chan struct{})}
-	command.Stdout, command.Stderr = &p.stdout, &p.stderr
-	require.NoError(t, command.Start())
+	if command.Stdout == nil {
+		command.Stdout = &p.stdout
+	}
+	command.Stderr = &p.stderr
+	if command.SysProcAttr == nil {
+		command.SysProcAttr = new(unix.SysProcAttr)
+	}
+	command.SysProcAttr.Pdeathsig = unix.SIGKILL
+	startResult := make(chan error)
 	go func() {
+		runtime.LockOSThread() // Pdeathsig is sent when the parent's thread exits
+		defer runtime.UnlockOSThread()
+		startResult <- command.Start()
 		p.Err = command.Wait()
 		close(p.Exited)
 	}()
+	require.NoError(t, <-startResult)
 	t.Cleanup(func() { _ = command.Process.Kill() }) // It has exited unless the test failed.
 	return p
 }

@@ -23,8 +23,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/config"
-	"nelmark.example/nelfs/internal/mounttable"
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/test/testcluster"
 )
 

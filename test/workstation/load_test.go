@@ -20,7 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/workstation"
+	"nelmark.example/nelfs/internal/mount/daemon"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -234,7 +234,7 @@ func BenchmarkUpgradePause(b *testing.B) {
 					return err
 				})
 				// Not through a child, whose exec would close every file.
-				require.NoError(b, workstation.Upgrade(f.binary, []string{f.mountpoint}, 0, io.Discard))
+				require.NoError(b, daemon.Upgrade(f.binary, []string{f.mountpoint}, 0, io.Discard))
 				time.Sleep(200 * time.Millisecond)
 				stop()
 				pauses = append(pauses, longest)

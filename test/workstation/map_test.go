@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/config"
+	"nelmark.example/nelfs/internal/cluster/config"
 )
 
 func (f *fixture) waitForMounts(expected ...string) {

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/fusefs"
-	"nelmark.example/nelfs/internal/workstation"
+	"nelmark.example/nelfs/internal/mount/daemon"
+	"nelmark.example/nelfs/internal/mount/fusefs"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -132,7 +132,7 @@ func TestSuccessorReplaysWritesThatTheServerLost(t *testing.T) {
 		require.NoError(t, unix.Kill(pid, unix.SIGSTOP)) // nearly always before its next flush
 		f.cluster.CutPower("server0")
 		// A child's exec would close the file, and so wait for the writes.
-		require.NoError(t, workstation.Upgrade(f.binary, []string{f.mountpoint}, 0, io.Discard))
+		require.NoError(t, daemon.Upgrade(f.binary, []string{f.mountpoint}, 0, io.Discard))
 		f.cluster.StartNode("server0")
 		require.NoError(t, file.Sync())
 		time.Sleep(500 * time.Millisecond) // The next upgrade would wait 25 s for the refresh that follows a connection.
@@ -191,7 +191,7 @@ const faultySuccessorCommand = "faulty-successor"
 
 // runFaultySuccessor fails once it has the state.
 func runFaultySuccessor(fault string) {
-	parent, _ := workstation.OpenParent()
+	parent, _ := daemon.OpenParent()
 	var state fusefs.State
 	_, _, _ = parent.Decode(&state), parent.Report(nil), parent.Decode(&state) // the test sees any failure
 	switch fault {
@@ -206,7 +206,7 @@ func runFaultySuccessor(fault string) {
 func (f *fixture) upgradeToScript(script string) error {
 	path := f.directory + "/successor"
 	f.run("sh", "-c", `printf '#!/bin/sh\n%s\n' "$1" >"$0" && chmod +x "$0"`, path, script) // a child of this process could hold it open
-	return workstation.Upgrade(path, []string{f.mountpoint}, 0, io.Discard)
+	return daemon.Upgrade(path, []string{f.mountpoint}, 0, io.Discard)
 }
 
 func (f *fixture) upgradeToFaultySuccessor(fault string) error {
@@ -221,7 +221,7 @@ func TestFailedUpgradeLeavesTheOldProcessServing(t *testing.T) {
 	pid := f.getProcess()
 	f.lockFile(f.mountpoint+"/vol0", "locked")
 	stopLoad := f.startLoad(renameFiles(f.mountpoint+"/vol0"), renameFiles(f.mountpoint+"/vol1"))
-	require.ErrorContains(t, workstation.Upgrade("/absent", []string{f.mountpoint}, 0, io.Discard), "no such file")
+	require.ErrorContains(t, daemon.Upgrade("/absent", []string{f.mountpoint}, 0, io.Discard), "no such file")
 	require.ErrorContains(t, f.upgradeToScript("exit 3"), fmt.Sprintf("process %d goes on serving, since the upgrade failed: %s/successor ended without a report (exit status 3)", pid, f.directory))
 	require.ErrorContains(t, f.upgradeToScript(fmt.Sprintf(`exec %s "$@" --take-over 99`, f.binary)), "hands over in format 99")
 	for fault, expected := range map[string]string{"exit": "exit status 7", "refuse": "refused 2 volumes", "hang": "did not answer within 10s"} {

@@ -2,17 +2,21 @@ package machine
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"net"
+	"os"
+	"runtime/pprof"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/codec"
-	"nelmark.example/nelfs/internal/protocol"
-	"nelmark.example/nelfs/internal/rpc"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 // hangTimeout turns a hung server into a failure.
@@ -24,6 +28,8 @@ var User = protocol.Credentials{UID: 1000, GID: 1000}
 // Client speaks the protocol one call at a time. Unlike the product's client,
 // it reconnects, retransmits and reasserts only when the test says so.
 type Client struct {
+	detachedTag uint64 // of the latest call that got StatusWaiting
+
 	Session uint64
 
 	machine *Machine
@@ -78,13 +84,23 @@ func (c *Client) Number(request *protocol.Request, slot uint32) *protocol.Reques
 func (c *Client) Send(request protocol.Request) (*protocol.Reply, error) {
 	c.lastTag++
 	request.Tag = c.lastTag
+	var upload inPlaceUpload
+	if request.Op == protocol.OpWrite && request.Mode == protocol.WriteInPlace {
+		upload.write, request.Data = request, nil
+	}
 	c.send(&request)
+	upload.sendPart(c, 0, 0)
 	for {
 		reply := new(protocol.Reply)
 		if err := c.stream.Read(reply); err != nil {
-			return nil, err
+			return nil, AddStacksToTimeout(err)
 		}
-		if reply.Tag != request.Tag { // a recall
+		if reply.Tag == request.Tag && reply.Status == protocol.StatusWaiting {
+			c.detachedTag = request.Tag
+			continue
+		}
+		if reply.Tag != request.Tag { // a recall, or the reply to a part
+			upload.acceptReply(c, reply)
 			continue
 		}
 		c.hello.Witness.Position, c.hello.Witness.Seal = reply.Position, reply.Seal
@@ -92,13 +108,31 @@ func (c *Client) Send(request protocol.Request) (*protocol.Reply, error) {
 		if reply.Granted&protocol.HoldReference != 0 && !slices.Contains(c.holds, hold) {
 			c.holds = append(c.holds, hold)
 		}
+		if reply.Status == protocol.StatusRecalling {
+			return c.awaitRecalls(reply, request.Sequence)
+		}
 		return reply, nil
 	}
+}
+
+// awaitRecalls completes the reply of a mutation that was detached, as a mount does.
+func (c *Client) awaitRecalls(reply *protocol.Reply, sequence uint64) (*protocol.Reply, error) {
+	end, err := c.Send(protocol.Request{Op: protocol.OpAwaitRecalls, Offset: sequence})
+	if err != nil {
+		return nil, err
+	}
+	reply.Status, reply.Errno = protocol.StatusExecuted, end.Errno
+	return reply, nil
 }
 
 // Call sends a new request, a mutation in slot 0, and requires a reply.
 func (c *Client) Call(request *protocol.Request) *protocol.Reply {
 	reply, err := c.Send(*c.Number(request, 0))
+	if err == nil && reply.Status == protocol.StatusLate && reply.Tag == c.detachedTag { // a mount resumes it too
+		resumed := *request
+		resumed.IsResumed = true
+		reply, err = c.Send(*c.Number(&resumed, 0))
+	}
 	require.NoError(c.machine.t, err, "%v %s", request.Op, request.Target.Path)
 	return reply
 }
@@ -197,5 +231,17 @@ func (c *Client) Stage(write *protocol.Request) error {
 
 func (c *Client) send(message codec.Message) {
 	_ = c.socket.SetDeadline(time.Now().Add(hangTimeout)) // on a closed socket, the read fails too
-	c.stream.Send(message)
+	c.stream.Enqueue(message)
+	go c.stream.Flush() // the pipe has no buffer, and the server's reader may be blocked in sending a recall
+}
+
+// AddStacksToTimeout appends all goroutines' stacks to err if it is a timeout.
+func AddStacksToTimeout(err error) error {
+	if !os.IsTimeout(err) {
+		return err
+	}
+	var stacks strings.Builder
+	// Level 1 merges equal stacks, since testify truncates a long message.
+	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1) // a Builder never fails
+	return fmt.Errorf("%w; goroutines:\n%s", err, &stacks)
 }

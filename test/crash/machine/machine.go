@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/identity"
-	"nelmark.example/nelfs/internal/loopimage"
+	"nelmark.example/nelfs/internal/dev/loopimage"
 	"nelmark.example/nelfs/internal/server"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/storage/volume"
 )
 
 const volumeName = "volume"
@@ -42,20 +42,22 @@ type Machine struct {
 func New(t testing.TB, fileSystem string, mkfsArguments ...string) *Machine {
 	directory := t.TempDir()
 	require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, ""), "this test needs root, to mount tmpfs and loop devices")
+	unmount := startUnmounter(t, directory)
 	m := &Machine{t: t, Image: loopimage.Image{
-		Path: filepath.Join(directory, "image"), Mountpoint: filepath.Join(directory, "mount"), FileSystem: fileSystem,
+		Path: filepath.Join(directory, "image"), Mountpoint: filepath.Join(directory, "mount"), FileSystem: fileSystem, HasWriteCache: true,
 	}}
 	m.Options = volume.Options{
 		ExportDirectory: filepath.Join(m.Image.Mountpoint, "export"),
 		StateDirectory:  filepath.Join(m.Image.Mountpoint, "state"),
 		Logger:          slog.New(slog.DiscardHandler),
 		Lease:           time.Hour, // a Client sends no pings
+		ReplayTimeout:   8 * time.Second,
 		// Steps must not depend on timing, and nothing may become durable by luck.
 		FlushDelay: time.Hour, SyncInterval: time.Hour,
 	}
 	t.Cleanup(func() {
 		m.Stop()
-		require.NoError(t, errors.Join(m.Image.Unmount(), loopimage.DetachMounts(directory)))
+		require.NoError(t, errors.Join(m.Image.Unmount(), unmount()))
 	})
 	require.NoError(t, m.Image.Format(ImageSize, mkfsArguments...))
 	require.NoError(t, m.Image.Mount())
@@ -114,7 +116,16 @@ func (m *Machine) Sync() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close())
+	return errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close(), m.CommitJournal())
+}
+
+// CommitJournal makes all metadata durable and flushes the device. It writes back no file's data.
+func (m *Machine) CommitJournal() error {
+	root, err := os.Open(m.Image.Mountpoint) // a new file would take an inode from the test
+	if err != nil {
+		return err
+	}
+	return errors.Join(root.Chmod(0o755), root.Sync(), root.Close())
 }
 
 // CountOrphans returns the number of hidden links.

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/client"
+	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/server"
 )
 

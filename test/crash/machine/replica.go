@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/identity"
-	"nelmark.example/nelfs/internal/protocol"
 	"nelmark.example/nelfs/internal/server"
-	"nelmark.example/nelfs/internal/volume"
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // Serve is Start for a volume that the caller has opened, and closes after Stop. A standby passes nil.

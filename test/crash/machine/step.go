@@ -3,7 +3,7 @@ package machine
 import (
 	"path/filepath"
 
-	"nelmark.example/nelfs/internal/wal"
+	"nelmark.example/nelfs/internal/storage/wal"
 )
 
 // Step is a point at which the server is about to change its disk, or just has.

@@ -24,7 +24,7 @@ func main() {
 	root := &cobra.Command{Use: "nelfs-history", Short: "Record and check histories of file system calls", SilenceUsage: true}
 	root.AddCommand(
 		newWorkerCommand("record", "Make random calls until SIGTERM or SIGINT", runWorkload),
-		newWorkerCommand("audit", "Read every file that the workload left", (*history.Worker).RunAudit),
+		newWorkerCommand("audit", "Read every file that the workload left", runAudit),
 		newCheckCommand(),
 		newAccountsCommand(),
 	)
@@ -33,13 +33,23 @@ func main() {
 	}
 }
 
-func runWorkload(worker *history.Worker) error {
+func runAudit(worker *history.Worker, usesSharedFiles bool) error {
+	if usesSharedFiles {
+		return worker.RunSharedFileAudit()
+	}
+	return worker.RunAudit()
+}
+
+func runWorkload(worker *history.Worker, usesSharedFiles bool) error {
 	ctx, stop := signal.NotifyContext(context.Background(), unix.SIGTERM, unix.SIGINT)
 	defer stop()
+	if usesSharedFiles {
+		return worker.RunSharedFileWorkload(ctx)
+	}
 	return worker.RunWorkload(ctx)
 }
 
-func newWorkerCommand(name, summary string, run func(*history.Worker) error) *cobra.Command {
+func newWorkerCommand(name, summary string, run func(worker *history.Worker, usesSharedFiles bool) error) *cobra.Command {
 	command := &cobra.Command{
 		Use:   name + " DIRECTORY RECORD_FILE",
 		Short: summary,
@@ -48,6 +58,7 @@ func newWorkerCommand(name, summary string, run func(*history.Worker) error) *co
 	}
 	group := command.Flags().String("group", "group", "workers of one group, about four, use the same files")
 	seed := command.Flags().Uint64("seed", rand.Uint64(), "seed of the random calls")
+	usesSharedFiles := command.Flags().Bool("shared-files", false, "select the workload of seeks, locks, mappings, copies and programs")
 	useWallClock := command.Flags().Bool("wall-clock", false, "record wall-clock times, for workers on several machines")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		file, err := os.Create(arguments[1])
@@ -62,7 +73,7 @@ func newWorkerCommand(name, summary string, run func(*history.Worker) error) *co
 		if *useWallClock {
 			options.Clock = unix.CLOCK_REALTIME
 		}
-		return errors.Join(run(history.NewWorker(options)), output.Flush(), file.Close())
+		return errors.Join(run(history.NewWorker(options), *usesSharedFiles), output.Flush(), file.Close())
 	}
 	return command
 }
@@ -74,11 +85,15 @@ func newCheckCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	clockError := command.Flags().Duration("clock-error", 0, "largest difference between the clocks of two workers")
-	command.RunE = func(_ *cobra.Command, paths []string) error { return checkFiles(paths, *clockError) }
+	hasSilentClients := command.Flags().Bool("silent-clients", false, "accept the errors that protect what a paused or dead client may be using")
+	hasOldKernel := command.Flags().Bool("old-kernel", false, "check ENOMEM as a denial or timeout, for a kernel that invalidates a dentry after those")
+	command.RunE = func(_ *cobra.Command, paths []string) error {
+		return checkFiles(paths, *clockError, *hasSilentClients, *hasOldKernel)
+	}
 	return command
 }
 
-func checkFiles(paths []string, clockError time.Duration) error {
+func checkFiles(paths []string, clockError time.Duration, hasSilentClients, hasOldKernel bool) error {
 	var records []*history.Record
 	for _, path := range paths {
 		file, err := os.Open(path)
@@ -90,6 +105,12 @@ func checkFiles(paths []string, clockError time.Duration) error {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		records = append(records, fileRecords...)
+	}
+	if hasOldKernel {
+		records = history.ResolveKeptDentryErrors(records)
+	}
+	if hasSilentClients {
+		records = history.RemoveRefusals(records)
 	}
 	report := history.Check(records, clockError)
 	for _, violation := range report.Violations {

@@ -48,7 +48,8 @@ static int forbid_path_calls(void) {
         FORBID(SYS_newfstatat), FORBID(SYS_openat), FORBID(SYS_readlinkat), FORBID(SYS_faccessat), FORBID(SYS_faccessat2),
         BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
     };
-    return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){sizeof filter / sizeof *filter, filter});
+    // prctl would disable the library.
+    return (int)syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &(struct sock_fprog){sizeof filter / sizeof *filter, filter});
 }
 
 static int print_events(void) {
@@ -87,8 +88,13 @@ static long execute(const char *operation, int number, const char *path, const c
     } else if (IS("fopen")) {
         FILE *stream = fopen(path, other);
         result = stream == NULL ? -1 : print_descriptor(fileno(stream)) + fclose(stream);
-    } else if (IS("opendir")) {
+    } else if (IS("fgetc")) {
+        FILE *stream = fopen(path, "r");
+        result = stream == NULL ? -1 : printf("%d", fgetc(stream)) < 0 || fclose(stream) != 0 ? -1 : 0;
+    } else if (IS("opendir") || IS("list")) {
         DIR *stream = opendir(path);
+        for (struct dirent *entry; IS("list") && stream != NULL && (entry = readdir(stream)) != NULL;)
+            printf("%s ", entry->d_name);
         result = stream == NULL ? -1 : print_descriptor(dirfd(stream)) + closedir(stream);
     } else if (IS("keep")) {
         close(kept_fd);

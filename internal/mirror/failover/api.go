@@ -1,0 +1,42 @@
+package failover
+
+import (
+	"net/http"
+
+	"nelmark.example/nelfs/internal/cluster/control"
+	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/mirror/coordinator"
+	"nelmark.example/nelfs/internal/mirror/replica"
+)
+
+// Routes of the control API. Those that concern one volume take its name as input.
+const (
+	StatusRoute       = "GET /v1/mirrors"
+	SwitchRoute       = "POST /v1/mirrors/switch"
+	ForceRoute        = "POST /v1/mirrors/force"
+	CompareRoute      = "POST /v1/mirrors/compare"
+	ConfirmCloseRoute = "POST /v1/mirrors/confirm-close"
+	RecoverRoute      = "POST /v1/coordinator/recover"
+)
+
+// ServerStatus is the reply to StatusRoute.
+type ServerStatus struct {
+	Volumes     map[string]Status         `json:"volumes"`
+	Coordinator *coordinator.MemberStatus `json:"coordinator,omitempty"` // nil unless the server is one
+}
+
+// Register adds the routes, and returns the function behind StatusRoute, which does no I/O.
+func Register(routes *control.Server, m *Manager, c *coordinator.Coordinator) func() ServerStatus {
+	getStatus := func() ServerStatus { return ServerStatus{m.GetStatus(), c.GetStatus()} }
+	for route, handler := range map[string]http.Handler{
+		StatusRoute:       control.JSON(func(*http.Request, any) (ServerStatus, error) { return getStatus(), nil }),
+		SwitchRoute:       control.JSON(func(r *http.Request, name string) (any, error) { return nil, m.Switch(r.Context(), name) }),
+		ForceRoute:        control.JSON(func(r *http.Request, name string) (any, error) { return nil, m.Force(r.Context(), name) }),
+		CompareRoute:      control.JSON(func(r *http.Request, name string) (replica.Report, error) { return m.Compare(r.Context(), name) }),
+		ConfirmCloseRoute: control.JSON(func(_ *http.Request, name string) (any, error) { return nil, m.ConfirmClose(name) }),
+		RecoverRoute:      control.JSON(func(*http.Request, any) (any, error) { return nil, c.ForceMembership() }),
+	} {
+		routes.Handle(route, handler, pki.RoleAdmin)
+	}
+	return getStatus
+}

@@ -1,0 +1,88 @@
+package failover
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/mirror/replica"
+	"nelmark.example/nelfs/internal/server"
+	"nelmark.example/nelfs/internal/storage/volume"
+)
+
+const markerName = "mirrored"
+
+// Disk is the Storage of a real volume.
+type Disk struct {
+	Name    string
+	Options volume.Options
+	Server  *server.Server
+	// CatchUpRate is in bytes per second; zero selects the default.
+	CatchUpRate int64
+}
+
+// Open implements Storage.
+func (d Disk) Open() (Volume, error) {
+	opened, err := volume.Open(d.Options)
+	return diskVolume{opened, d}, err
+}
+
+// OpenStandby implements Storage. A new machine or disk has no directories yet.
+func (d Disk) OpenStandby() (Standby, error) {
+	if err := os.MkdirAll(d.Options.ExportDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	opened, err := volume.OpenStandby(d.Options)
+	return diskStandby{opened, d}, err
+}
+
+// AcceptRollback implements Storage.
+func (d Disk) AcceptRollback() error { return volume.AcceptRollback(d.Options) }
+
+// Detach implements Storage.
+func (d Disk) Detach(cause error) { d.Server.Detach(d.Name, cause) }
+
+// ReadMarker implements Storage.
+func (d Disk) ReadMarker() (string, error) {
+	key, err := os.ReadFile(filepath.Join(d.Options.StateDirectory, markerName))
+	if errors.Is(err, os.ErrNotExist) {
+		return "", nil
+	}
+	return string(key), err
+}
+
+// WriteMarker implements Storage. It needs no free space if the marker is unchanged.
+func (d Disk) WriteMarker(key string) error {
+	if current, err := d.ReadMarker(); err != nil || current == key {
+		return err
+	}
+	return config.ReplaceFile(filepath.Join(d.Options.StateDirectory, markerName), []byte(key), 0o600)
+}
+
+type diskVolume struct {
+	*volume.Volume
+	disk Disk
+}
+
+func (v diskVolume) Attach() { v.disk.Server.Attach(v.disk.Name, v.Volume) }
+
+func (v diskVolume) NewPrimary(membership replica.Membership) Primary {
+	return replica.NewPrimary(v.Volume, membership, v.disk.Options.Logger)
+}
+
+type diskStandby struct {
+	*volume.Standby
+	disk Disk
+}
+
+func (s diskStandby) Promote() (Volume, error) {
+	promoted, err := s.Standby.Promote()
+	return diskVolume{promoted, s.disk}, err
+}
+
+func (s diskStandby) NewFollower(dial func(context.Context) (net.Conn, error)) Follower {
+	return replica.NewFollower(s.Standby, replica.FollowerOptions{Dial: dial, BytesPerSecond: s.disk.CatchUpRate, Logger: s.disk.Options.Logger})
+}

@@ -1,0 +1,200 @@
+// Package failover decides what a server does with each of its volumes: serve it
+// unmirrored, be its primary, or follow the primary. docs/mirroring.md describes
+// the behaviour, and these rules make it safe:
+//
+//   - A replica serves only after it has swapped the volume's coordinator.Record to
+//     a new epoch with itself as the only in-sync replica. It may do so only if it
+//     was in the in-sync set, and its disk contains the record's floor.
+//   - A standby that has done so stops granting leases, and waits for the last one
+//     to end, unless the primary had recorded that it has stopped.
+//   - A replica follows only a primary whose epoch is at least that of a record
+//     which it has read since it last served.
+//   - A copy that has been mirrored has a marker on its disk, and never serves
+//     that volume without its record, whatever servers the cluster map lists.
+package failover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/wire/locate"
+)
+
+// Options configure a Manager.
+type Options struct {
+	Name  string // of this server
+	Store Store
+	// Dial connects to the ServeStandby of another server.
+	Dial       func(context.Context, config.Endpoint) (net.Conn, error)
+	NewStorage func(name string, settings config.ServerVolume) Storage
+	Logger     *slog.Logger
+}
+
+// Manager runs the volumes of one server.
+type Manager struct {
+	options Options
+	failure chan error
+
+	// mu is never held during I/O, and is taken before a role's.
+	mu        sync.Mutex
+	roles     map[string]*role
+	closeErrs map[string]error // role.closeErr of each volume that has been stopped
+	hasDuties bool             // the server is needed even if none of its volumes works
+	changed   chan struct{}    // closed when a volume's role, term or peer changes
+}
+
+// NewManager returns a Manager without volumes.
+func NewManager(options Options) *Manager {
+	return &Manager{options: options, failure: make(chan error, 1), roles: map[string]*role{}, closeErrs: map[string]error{}, changed: make(chan struct{})}
+}
+
+// Configure starts and stops volumes, and returns once each new unmirrored one
+// serves or has failed. Calls must not overlap each other or Close.
+func (m *Manager) Configure(volumes map[string]config.ServerVolume, clusterMap config.ClusterMap) {
+	if err := m.stopRoles(func(r *role) bool {
+		settings, ok := volumes[r.name]
+		return !ok || settings != r.settings || m.findAssignment(r.name, clusterMap).key != r.getAssignment().key
+	}); err != nil {
+		m.options.Logger.Error("cannot close a volume", "error", err)
+	}
+	var started []*role
+	m.mu.Lock()
+	m.hasDuties = clusterMap.Authority != "" || len(clusterMap.Coordinators)+len(clusterMap.EtcdEndpoints) > 0
+	for name, settings := range volumes {
+		if m.roles[name] == nil {
+			m.roles[name] = startRole(m, name, settings, m.findAssignment(name, clusterMap))
+			started = append(started, m.roles[name])
+		} else {
+			m.roles[name].setAssignment(m.findAssignment(name, clusterMap))
+		}
+	}
+	m.mu.Unlock()
+	for _, r := range started {
+		<-r.started
+	}
+}
+
+// assignment is what the cluster map says about one replica.
+type assignment struct {
+	key     string          // in etcd; empty if the map does not give the volume to this server
+	peer    config.Endpoint // zero unless the volume is mirrored
+	isFirst bool            // its copy is the original
+}
+
+func (m *Manager) findAssignment(name string, clusterMap config.ClusterMap) (a assignment) {
+	route := clusterMap.Volumes[name]
+	if index := slices.Index(route.Servers, m.options.Name); index >= 0 {
+		a.key, a.isFirst = fmt.Sprintf("%s@%d", name, route.ID), index == 0
+		if len(route.Servers) > 1 {
+			a.peer = clusterMap.GetEndpoint(route.Servers[1-index])
+		}
+	}
+	return a
+}
+
+// Close stops every volume. A primary first offers its volume to the standby.
+func (m *Manager) Close() error { return m.stopRoles(func(*role) bool { return true }) }
+
+func (m *Manager) stopRoles(isSelected func(*role) bool) (err error) {
+	selected := m.getRoles()
+	maps.DeleteFunc(selected, func(_ string, r *role) bool { return !isSelected(r) })
+	for _, r := range selected {
+		r.cancel()
+	}
+	for name, r := range selected {
+		err = errors.Join(err, <-r.result)
+		m.mu.Lock()
+		delete(m.roles, name)
+		m.closeErrs[name] = r.closeErr
+		m.mu.Unlock()
+	}
+	return err
+}
+
+// ConfirmClose returns nil if this process has stopped the named volume, and left
+// every acknowledged call durable in its tree.
+func (m *Manager) ConfirmClose(name string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	err, isStopped := m.closeErrs[name]
+	if !isStopped || m.roles[name] != nil {
+		return fmt.Errorf("this server has not closed volume %q since it started", name)
+	}
+	return err
+}
+
+func (m *Manager) getRoles() map[string]*role {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.roles)
+}
+
+// Failure receives the cause once every volume has failed, on a server that is
+// not needed for anything else. Other servers keep reopening a failed volume.
+func (m *Manager) Failure() <-chan error { return m.failure }
+
+// reportFailure returns whether the volume is to be opened again.
+func (m *Manager) reportFailure(name string, cause error) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.hasDuties && !slices.ContainsFunc(slices.Collect(maps.Values(m.roles)), func(r *role) bool { return r.getState().Role != RoleFailed }) {
+		select {
+		case m.failure <- fmt.Errorf("volume %s: %w", name, cause):
+		default:
+		}
+	}
+	return m.hasDuties
+}
+
+func (m *Manager) notifyWaiters() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	close(m.changed)
+	m.changed = make(chan struct{})
+}
+
+// waitForState returns the named volume's state once isExpected holds.
+func (m *Manager) waitForState(ctx context.Context, name string, isExpected func(state) bool) (state, error) {
+	for {
+		m.mu.Lock()
+		r, changed := m.roles[name], m.changed
+		m.mu.Unlock()
+		if r != nil {
+			if current := r.getState(); isExpected(current) {
+				return current, nil
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return state{}, ctx.Err()
+		}
+	}
+}
+
+// AdmitClient answers a client's search once this server serves its volume. After
+// an error it has closed socket.
+func (m *Manager) AdmitClient(socket net.Conn) error {
+	return locate.Answer(socket, func(ctx context.Context, name string, minEpoch uint64) (uint64, error) {
+		current, err := m.waitForState(ctx, name, func(s state) bool { return s.Role == RoleUnmirrored || s.term != nil && s.Epoch >= minEpoch })
+		return current.Epoch, err
+	})
+}
+
+// ServeStandby serves the named server's replica once this one is its primary.
+func (m *Manager) ServeStandby(socket net.Conn, server string) {
+	var current state
+	if locate.Answer(socket, func(ctx context.Context, name string, minEpoch uint64) (_ uint64, err error) {
+		current, err = m.waitForState(ctx, name, func(s state) bool { return s.term != nil && s.Epoch >= minEpoch && s.Peer == server })
+		return current.Epoch, err
+	}) == nil {
+		current.term.serveStandby(socket, server)
+	}
+}

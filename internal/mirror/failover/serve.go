@@ -1,0 +1,207 @@
+package failover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"nelmark.example/nelfs/internal/mirror/coordinator"
+	"nelmark.example/nelfs/internal/mirror/replica"
+)
+
+// floorInterval is how often a primary records its position, and so how far back
+// its disk can go before the record shows it.
+const floorInterval = time.Second
+
+// service is a replica that answers calls.
+type service struct {
+	*role
+	volume Volume
+	term   *term // nil while the volume is unmirrored
+}
+
+// serve answers calls from opened, and closes it. epoch is zero for an unmirrored volume.
+func (r *role) serve(ctx context.Context, opened Volume, epoch uint64) error {
+	s := &service{role: r, volume: opened}
+	if epoch != 0 {
+		s.startTerm(epoch)
+	}
+	opened.Attach()
+	s.publishState(nil)
+	r.markStarted()
+	cause := s.run(ctx)
+	if errors.Is(cause, replica.ErrDeposed) {
+		r.logger.Warn("another replica has taken over")
+		cause = errNotPrimary
+	}
+	if err := s.stop(cause); !errors.Is(err, errNotPrimary) {
+		return err
+	}
+	return nil
+}
+
+// run returns why the service must end, which is nil if ctx has ended.
+func (s *service) run(ctx context.Context) error {
+	for {
+		err := s.reconcile(ctx)
+		if errors.Is(err, replica.ErrDeposed) || errors.Is(err, errNotPrimary) {
+			return err
+		} else if ctx.Err() == nil {
+			s.publishState(err)
+		}
+		var timer <-chan time.Time
+		if s.term != nil || err != nil {
+			timer = time.After(floorInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.volume.Done():
+			return s.volume.Err()
+		case <-s.wake:
+		case <-timer:
+		case request := <-s.commands:
+			err := s.prepareCommand(ctx, request.isForce)
+			if request.result <- err; err == nil {
+				return errNotPrimary
+			}
+		}
+	}
+}
+
+// reconcile brings the record, and whether there is one, in line with the cluster map.
+func (s *service) reconcile(ctx context.Context) error {
+	a := s.getAssignment()
+	switch {
+	case s.term == nil && a.peer.Name == "":
+		return nil
+	case s.term == nil:
+		return s.startMirroring(ctx, a)
+	}
+	s.term.setPeer(a.peer.Name)
+	if a.peer.Name == "" && s.term.closeIfAlone() {
+		return s.stopMirroring(ctx)
+	}
+	return s.recordFloor(ctx)
+}
+
+func (s *service) recordFloor(ctx context.Context) error {
+	floor := s.volume.GetWitness()
+	return s.term.updateRecord(ctx, func(record *coordinator.Record) { record.Floor, record.MayHaveLease = floor, false })
+}
+
+// startMirroring creates the record of a volume that is in use.
+func (s *service) startMirroring(ctx context.Context, a assignment) error {
+	first := coordinator.Record{Epoch: 1, Primary: s.identify(s.volume)}
+	record, err := s.updateRecord(ctx, func(record *coordinator.Record) error {
+		if record.Epoch == 0 && !a.isFirst {
+			return errors.New("the cluster map must list the server that has the original first")
+		} else if record.Epoch == 0 {
+			*record = first
+		}
+		return nil
+	})
+	if err == nil && record != first {
+		err = errNotPrimary // As a candidate it obeys that record.
+	} else if err == nil {
+		err = s.storage.WriteMarker(a.key)
+	}
+	if err == nil {
+		s.startTerm(first.Epoch)
+	}
+	return err
+}
+
+// stopMirroring makes the only in-sync replica independent of etcd.
+func (s *service) stopMirroring(ctx context.Context) error {
+	if err := s.recordFloor(ctx); err != nil { // This confirms the epoch.
+		return err
+	}
+	if err := s.storage.WriteMarker(""); err != nil {
+		return err
+	}
+	ended := s.term
+	ended.primary.Close()
+	s.term = nil
+	s.logger.Info("the volume is no longer mirrored")
+	// A record that remains costs a restart of the volume when it is mirrored again.
+	_ = ended.updateRecord(ctx, func(record *coordinator.Record) { record.Epoch = 0 })
+	return nil
+}
+
+// prepareCommand returns nil if the service is to end for an administrator's command.
+func (s *service) prepareCommand(ctx context.Context, isForce bool) error {
+	switch {
+	case s.term == nil:
+		return errors.New("the volume is not mirrored; give it a standby with `nelfs volume add-replica`")
+	case !isForce && !s.term.primary.GetStatus().IsInSync:
+		return errors.New("the standby is not in sync; see `nelfs volume wait-sync`")
+	case !isForce:
+		return s.recordFloor(ctx) // No switch is begun while etcd is down.
+	}
+	_, err := s.updateRecord(ctx, func(record *coordinator.Record) error {
+		if record.Epoch < s.term.epoch {
+			*record = coordinator.Record{Epoch: s.term.epoch, Primary: s.term.self}
+		}
+		return nil
+	})
+	return err
+}
+
+// stop closes the volume, after offering it to the standby if there is one.
+func (s *service) stop(cause error) error {
+	s.setState(state{Status: Status{Role: RoleWaiting}})
+	if s.term != nil {
+		// Calls may be waiting for the standby, and none may be answered without it.
+		if !s.term.closeIfAlone() || cause != nil {
+			_ = s.volume.Fail(errNotPrimary) // It returns the first cause.
+			defer s.release(cause == nil)()
+		}
+		s.term.primary.Close()
+	}
+	s.storage.Detach(cmp.Or(cause, errNotPrimary))
+	failure := s.volume.Err()
+	err := s.volume.Close()
+	s.closeErr = cmp.Or(failure, err)
+	if err != nil && failure == nil {
+		return err
+	}
+	return cause
+}
+
+// release lets the standby take over without waiting for the lease. If isFinal,
+// the result waits until it has, because it may need this server's etcd member.
+func (s *service) release(isFinal bool) (wait func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+	isOffered := false
+	setReleased := func(record *coordinator.Record) {
+		isOffered = record.Standby != coordinator.Replica{}
+		record.IsReleased = isOffered
+	}
+	err := s.term.updateRecord(ctx, setReleased)
+	return func() {
+		defer cancel()
+		for isFinal && isOffered && err == nil {
+			time.Sleep(urgentPollInterval)
+			err = s.term.updateRecord(ctx, setReleased)
+		}
+	}
+}
+
+func (s *service) startTerm(epoch uint64) {
+	s.term = &term{role: s.role, epoch: epoch, self: s.identify(s.volume), peer: s.getAssignment().peer.Name, sockets: map[net.Conn]bool{}}
+	s.term.primary = s.volume.NewPrimary(s.term)
+}
+
+func (s *service) publishState(err error) {
+	next := state{Status: Status{Role: RoleUnmirrored}, term: s.term}
+	if s.term != nil {
+		next.Role, next.Epoch = RolePrimary, s.term.epoch
+	}
+	if err != nil {
+		next.Error = err.Error()
+	}
+	s.setState(next)
+}

@@ -1,0 +1,144 @@
+package failover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/control"
+)
+
+const (
+	statusTimeout    = time.Second
+	surveyInterval   = 25 * time.Millisecond
+	progressInterval = 2 * time.Second
+)
+
+// Survey is what some servers say about themselves, for administrators' commands.
+type Survey struct {
+	clusterMap config.ClusterMap
+	Servers    map[string]ServerStatus
+	Errors     map[string]error // of the servers that did not answer
+}
+
+// NewSurvey returns a Survey without answers.
+func NewSurvey(clusterMap config.ClusterMap) Survey {
+	return Survey{clusterMap, map[string]ServerStatus{}, map[string]error{}}
+}
+
+// TakeSurvey asks the named servers concurrently.
+func TakeSurvey(ctx context.Context, admin *control.Client, servers []string) Survey {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	s := NewSurvey(admin.ClusterMap)
+	var group sync.WaitGroup
+	var mu sync.Mutex
+	for _, server := range servers {
+		group.Go(func() {
+			var status ServerStatus
+			err := admin.Call(ctx, admin.ClusterMap.GetEndpoint(server), StatusRoute, nil, &status)
+			mu.Lock()
+			defer mu.Unlock()
+			s.Servers[server], s.Errors[server] = status, err
+		})
+	}
+	group.Wait()
+	return s
+}
+
+// WaitForSurvey repeats TakeSurvey until check passes, and writes the error of
+// check to progress every few seconds. When ctx ends it returns that error.
+func WaitForSurvey(ctx context.Context, admin *control.Client, servers []string, progress io.Writer, check func(Survey) error) (Survey, error) {
+	var lastErr error
+	for start, lastReport := time.Now(), time.Now(); ; {
+		survey := TakeSurvey(ctx, admin, servers)
+		err := check(survey)
+		if err == nil {
+			return survey, nil
+		} else if ctx.Err() != nil {
+			return survey, cmp.Or(lastErr, err)
+		}
+		if lastErr = err; time.Since(lastReport) >= progressInterval {
+			lastReport = time.Now()
+			fmt.Fprintln(progress, err)
+		}
+		time.Sleep(min(time.Second, surveyInterval+time.Since(start)/20))
+	}
+}
+
+// FindPrimary returns the server that serves the named volume in the latest epoch.
+func (s Survey) FindPrimary(volume string) (primary string, status Status, err error) {
+	latestEpoch := uint64(0)
+	for _, server := range s.clusterMap.Volumes[volume].Servers {
+		current := s.Servers[server].Volumes[volume]
+		if (current.Role == RolePrimary || current.Role == RoleUnmirrored) && current.Epoch >= status.Epoch {
+			primary, status = server, current
+		}
+		latestEpoch = max(latestEpoch, current.Epoch)
+	}
+	if primary == "" || status.Epoch < latestEpoch {
+		return "", Status{}, fmt.Errorf("%s has no primary: %s", volume, s.describeReplicas(volume))
+	}
+	return primary, status, nil
+}
+
+// CheckSync returns nil if the named volume has a primary and a standby that can take over.
+func (s Survey) CheckSync(volume string) error {
+	_, primary, err := s.FindPrimary(volume)
+	if standby := s.Servers[primary.Peer].Volumes[volume]; err == nil && (!primary.IsInSync || standby.Role != RoleStandby || standby.Epoch != primary.Epoch) {
+		return fmt.Errorf("%s is not in sync: %s", volume, s.describeReplicas(volume))
+	}
+	return err
+}
+
+// CheckAll is CheckSync for each mirrored volume whose servers were all asked. It
+// also checks that each coordinator that was asked votes, and knows a leader.
+func (s Survey) CheckAll() (err error) {
+	isSkipped := func(server string) bool { _, ok := s.Servers[server]; return !ok }
+	for _, server := range s.clusterMap.Coordinators {
+		switch member := s.Servers[server].Coordinator; {
+		case isSkipped(server):
+		case member == nil:
+			err = errors.Join(err, fmt.Errorf("%s has no etcd member: %w", server, cmp.Or(s.Errors[server], errors.New("its cluster map is outdated"))))
+		case !member.IsVoter || !member.HasLeader:
+			err = errors.Join(err, fmt.Errorf("the etcd member of %s is not ready: %s", server, cmp.Or(member.Error, "it has no leader or vote")))
+		}
+	}
+	for _, volume := range slices.Sorted(maps.Keys(s.clusterMap.Volumes)) {
+		if servers := s.clusterMap.Volumes[volume].Servers; len(servers) > 1 && !slices.ContainsFunc(servers, isSkipped) {
+			err = errors.Join(err, s.CheckSync(volume))
+		}
+	}
+	return err
+}
+
+func (s Survey) describeReplicas(volume string) string {
+	var parts []string
+	for _, server := range s.clusterMap.Volumes[volume].Servers {
+		if err := s.Errors[server]; err != nil {
+			parts = append(parts, err.Error())
+		} else {
+			parts = append(parts, server+" is "+s.Servers[server].Volumes[volume].String())
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+func (s Status) String() string {
+	text := cmp.Or(s.Role, "without the volume")
+	if s.Role == RoleCatchingUp {
+		text += fmt.Sprintf(", at %d files and %d MiB of at most %d and %d", s.FileCount, s.ByteCount>>20, s.TotalFileCount, s.TotalByteCount>>20)
+	}
+	if s.Error != "" {
+		text += " (" + s.Error + ")"
+	}
+	return text
+}

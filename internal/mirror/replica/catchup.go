@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"nelmark.example/nelfs/internal/mirror/treecopy"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/storage/wal"
+)
+
+const (
+	// shortRound is a round after which the next may hold mutations back.
+	shortRound = 250 * time.Millisecond
+	// checkpointInterval bounds what an interrupted catch-up copies again.
+	checkpointInterval = 10 * time.Second
+	// minMutationLimit keeps calls far from their timeout.
+	minMutationLimit = 100
+)
+
+// catchUp copies the primary's tree and state, and returns the position from which it ships its log.
+func (f *Follower) catchUp(primary *remote, identity *volume.Identity, progress *treecopy.Progress) (wal.Position, error) {
+	copier, err := f.standby.StartCopy(identity, treecopy.Options{Source: primary, BytesPerSecond: f.options.BytesPerSecond, Progress: progress})
+	if err != nil {
+		return 0, err
+	}
+	f.options.Logger.Info("the standby is catching up")
+	request := RoundRequest{MutationLimit: rate.Inf}
+	lastCheckpoint, isSynced := time.Now(), false
+	for previousStart, previousDuration := time.Now(), time.Hour; ; {
+		var changes treecopy.Changes
+		request.Number++
+		start := time.Now()
+		if err := callRemote(primary, "StartRound", request, &changes); err != nil {
+			return 0, err
+		}
+		if request.Pauses {
+			if position, isAttached, err := f.runLastRound(primary, copier, &changes); err != nil || isAttached {
+				return position, err
+			}
+		} else if err := copier.RunRound(primary.ctx, &changes); err != nil {
+			return 0, err
+		}
+
+		// Mutations slow down while they come faster than the rounds can shrink.
+		duration := time.Since(start)
+		isConverging := copier.IsScanning() || duration < shortRound || duration < previousDuration*3/4
+		if copier.IsBehind() || !isConverging {
+			mutationRate := rate.Limit(float64(changes.Count) / start.Sub(previousStart).Seconds())
+			request.MutationLimit = max(min(mutationRate, request.MutationLimit)/2, minMutationLimit)
+		} else if copier.IsScanning() {
+			request.MutationLimit = rate.Inf
+		}
+		isClose := !copier.IsScanning() && !copier.IsBehind() && (duration < shortRound || request.MutationLimit == minMutationLimit && duration < pauseTimeout/2)
+		if isClose && !isSynced || time.Since(lastCheckpoint) > checkpointInterval {
+			// Now, so that syncing the copy does not delay the first flushes of the log.
+			if err := f.standby.Checkpoint(); err != nil {
+				return 0, err
+			}
+			lastCheckpoint, isSynced, isClose, duration = time.Now(), isClose, false, time.Hour
+		}
+		request.Pauses, previousStart, previousDuration = isClose && !request.Pauses, start, duration
+	}
+}
+
+// runLastRound attaches the standby only if the primary has stayed paused throughout.
+func (f *Follower) runLastRound(primary *remote, copier *treecopy.Copier, changes *treecopy.Changes) (_ wal.Position, isAttached bool, _ error) {
+	var paused volume.PausedState
+	if err := cmp.Or(copier.RunLastRound(primary.ctx, changes), callRemote(primary, "GetPausedState", true, &paused)); err != nil {
+		return 0, false, err
+	}
+	if err := callRemote(primary, "Attach", true, &isAttached); err != nil || !isAttached {
+		return 0, false, err
+	}
+	if err := copier.Finish(); err != nil {
+		return 0, false, err
+	}
+	return paused.Position, true, f.standby.FinishCopy(&paused)
+}

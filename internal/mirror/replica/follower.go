@@ -1,0 +1,238 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"nelmark.example/nelfs/internal/mirror/treecopy"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/storage/wal"
+)
+
+const (
+	// DefaultBytesPerSecond limits a catch-up or a verification.
+	DefaultBytesPerSecond = 200 << 20
+
+	joinTimeout  = 3 * membershipTimeout
+	renewTimeout = 2 * time.Second // of a standby that is following; it then redials
+	// After a failed catch-up, the next waits from minRetryDelay up to maxRetryDelay.
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = time.Minute
+)
+
+// FollowerOptions configure a Follower.
+type FollowerOptions struct {
+	Dial           func(context.Context) (net.Conn, error) // to the current primary
+	BytesPerSecond int64                                   // 0 selects DefaultBytesPerSecond
+	Logger         *slog.Logger                            // nil selects slog.Default
+}
+
+// Follower brings a standby up to its primary, and keeps it there.
+type Follower struct {
+	options FollowerOptions
+	standby *volume.Standby
+	cancel  context.CancelFunc
+	stopped chan struct{}
+	heardAt atomic.Int64 // by the standby's clock, before the lease that this caused was granted
+
+	mu            sync.Mutex
+	status        FollowerStatus
+	progress      *treecopy.Progress
+	primary       *remote        // while it is following
+	verifications sync.WaitGroup // they end with primary's context
+}
+
+// FollowerStatus is the progress of a catch-up. The totals are those of the primary's whole file system.
+type FollowerStatus struct {
+	IsFollowing                    bool
+	FileCount, ByteCount           uint64
+	TotalFileCount, TotalByteCount uint64
+	Error                          string // why the last attachment ended, until one follows
+}
+
+// Report is the result of Verify.
+type Report = treecopy.Report
+
+// NewFollower starts in the background. Until Close, nothing else may change s.
+func NewFollower(s *volume.Standby, options FollowerOptions) *Follower {
+	options.BytesPerSecond, options.Logger = cmp.Or(options.BytesPerSecond, DefaultBytesPerSecond), cmp.Or(options.Logger, slog.Default())
+	ctx, cancel := context.WithCancel(context.Background())
+	f := &Follower{options: options, standby: s, cancel: cancel, stopped: make(chan struct{}), progress: new(treecopy.Progress)}
+	f.heardAt.Store(int64(s.ReadClock())) // an earlier process may have granted a lease just now
+	go f.run(ctx)
+	go func() {
+		select {
+		case <-s.Done():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return f
+}
+
+// GetSilence returns the time since the last lease that this replica may have granted.
+func (f *Follower) GetSilence() time.Duration {
+	return f.standby.ReadClock() - time.Duration(f.heardAt.Load())
+}
+
+// Close returns once nothing more is acknowledged or granted.
+func (f *Follower) Close() {
+	f.cancel()
+	<-f.stopped
+}
+
+// WaitForLeaseEnd follows Close. When it returns, no lease from this replica is running.
+func (f *Follower) WaitForLeaseEnd() {
+	for f.GetSilence() < LeaseDuration {
+		time.Sleep(LeaseDuration - f.GetSilence())
+	}
+}
+
+// GetStatus never waits for the network or a disk.
+func (f *Follower) GetStatus() FollowerStatus {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	status := f.status
+	status.IsFollowing, status.FileCount, status.ByteCount = f.primary != nil, f.progress.FileCount.Load(), f.progress.ByteCount.Load()
+	return status
+}
+
+// Verify compares every file with the primary's, while the volume is in use.
+func (f *Follower) Verify(ctx context.Context) (Report, error) {
+	f.mu.Lock()
+	attached := f.primary
+	if attached == nil {
+		f.mu.Unlock()
+		return Report{}, errors.New("the standby is not following its primary; wait for it to catch up")
+	}
+	f.verifications.Add(1)
+	f.mu.Unlock()
+	defer f.verifications.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(attached.ctx, cancel)()
+	primary := &remote{ctx, newChannel(f.options.Dial), attached.token} // the log must not wait behind these calls
+	defer primary.channel.disconnect(nil)
+	return treecopy.Compare(ctx, primary, f.standby.GetTree(), f.options.BytesPerSecond, func() error {
+		return cmp.Or(callRemote(primary, "Flush", true, new(bool)), f.standby.Settle())
+	})
+}
+
+func (f *Follower) run(ctx context.Context) {
+	defer close(f.stopped)
+	for delay := minRetryDelay; ; {
+		hasCopyFailed, err := f.runAttachment(ctx)
+		f.mu.Lock()
+		isNew := f.status.Error != err.Error()
+		f.primary, f.status.Error = nil, err.Error()
+		if f.mu.Unlock(); isNew && ctx.Err() == nil {
+			f.options.Logger.Warn("the standby is not following its primary; retrying", "error", err)
+		}
+		f.verifications.Wait()
+		if delay = min(2*delay, maxRetryDelay); !hasCopyFailed {
+			delay = minRetryDelay
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+	}
+}
+
+// runAttachment always ends with an error. hasCopyFailed tells one that is likely to recur.
+func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ error) {
+	data, leases := newChannel(f.options.Dial), newChannel(f.options.Dial) // bulk data must not delay a lease
+	defer data.disconnect(nil)
+	defer leases.disconnect(nil)
+	if _, err := data.getClient(ctx); err != nil { // a dial may wait for a primary
+		return false, err
+	}
+	joinCtx, cancel := context.WithTimeout(ctx, joinTimeout)
+	joined, err := call[JoinReply](joinCtx, data, "Join", &JoinRequest{version, f.standby.GetReplicaID(), f.standby.GetWitness(), record.FormatVersion})
+	if cancel(); err != nil {
+		return false, err
+	}
+	progress := new(treecopy.Progress)
+	f.mu.Lock()
+	f.progress, f.status.TotalFileCount, f.status.TotalByteCount = progress, joined.TotalFileCount, joined.TotalByteCount
+	f.mu.Unlock()
+
+	group, ctx := errgroup.WithContext(ctx)
+	primary := &remote{ctx, data, joined.Token}
+	var isReady atomic.Bool
+	group.Go(func() error { return f.grantLeases(primary, leases, joined.Primary.ReplicaID, &isReady) })
+	group.Go(func() error {
+		position, err := f.catchUp(primary, &joined.Primary, progress)
+		if err != nil {
+			hasCopyFailed = ctx.Err() == nil && err.Error() != errDetached.Error() && callRemote(primary, "GetPausedState", true, new(volume.PausedState)) == nil
+			return err
+		}
+		group.Go(func() error { return f.follow(primary, position) })
+		for queue := range joined.PayloadQueueCount {
+			group.Go(func() error { return f.receivePayloads(primary, queue) })
+		}
+		for range 2 { // the log falls back to the older checkpoint if the newer is damaged
+			if err := f.standby.Checkpoint(); err != nil {
+				return err
+			}
+		}
+		isReady.Store(true)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.primary, f.status.Error = primary, ""
+		return nil
+	})
+	err = group.Wait()
+	return hasCopyFailed, err
+}
+
+func (f *Follower) grantLeases(primary *remote, leases *channel, primaryID uint64, isReady *atomic.Bool) error {
+	for renewal := (Renewal{}); ; {
+		timeout := copySilenceTimeout / 3
+		if renewal.StandbyTime, renewal.IsReady = time.Now(), isReady.Load(); renewal.IsReady {
+			timeout = renewTimeout
+		}
+		// A connection that has gone silent may never fail by itself.
+		redial := time.AfterFunc(timeout, func() { primary.channel.disconnect(nil) })
+		ctx, cancel := context.WithTimeout(primary.ctx, timeout)
+		next, err := call[Renewal](ctx, leases, "Renew", &Request[Renewal]{primary.token, renewal})
+		hasTimedOut := ctx.Err() != nil && primary.ctx.Err() == nil
+		if cancel(); err != nil && hasTimedOut {
+			continue
+		}
+		if redial.Stop(); err != nil {
+			return err
+		}
+		f.heardAt.Store(int64(f.standby.ReadClock()))
+		if next.IsPaired {
+			f.standby.NotePairing(volume.Pairing{PeerID: primaryID, PeerTime: next.PrimaryTime, OwnTime: renewal.StandbyTime})
+		}
+		renewal = next
+	}
+}
+
+// follow fetches the log from position on. Each Fetch acknowledges what precedes it.
+func (f *Follower) follow(primary *remote, position wal.Position) error {
+	for {
+		var part Part
+		if err := callRemote(primary, "Fetch", position, &part); err != nil {
+			return err
+		}
+		if len(part.Batch.Payload) > 0 {
+			if err := f.standby.Receive(primary.ctx, &part.Batch, part.IsLast); err != nil {
+				return err
+			}
+			position = part.Batch.End
+		}
+	}
+}

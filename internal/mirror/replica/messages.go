@@ -1,0 +1,77 @@
+// Package replica keeps a standby's copy of a volume in step with its primary:
+// the catch-up, the shipping of the log, and the primary's lease. It decides
+// nothing about roles. docs/replication.md has the argument.
+//
+// The standby makes every call, through net/rpc. Each is idempotent and names
+// its attachment, so it can be repeated on a new connection.
+package replica
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// version covers these messages.
+const version = 1
+
+const (
+	// LeaseDuration is how long a standby promises not to take over after it has heard its primary.
+	LeaseDuration = 2 * time.Second
+	// primaryLease is what the primary counts on. The rest allows for clock rates that differ by 10%.
+	primaryLease  = LeaseDuration * 85 / 100
+	renewInterval = 200 * time.Millisecond
+	// copySilenceTimeout is long, since nothing waits for a replica that is catching up.
+	copySilenceTimeout = 15 * time.Second
+)
+
+// JoinRequest starts an attachment, and ends any earlier one.
+type JoinRequest struct {
+	Version   int
+	ReplicaID uint64
+	Witness   protocol.Witness
+	// FormatVersion is the latest whose records the standby can read. The first release omits it.
+	FormatVersion int
+}
+
+// JoinReply also proves that the replica is not in the in-sync set.
+type JoinReply struct {
+	Token                          uint64 // names the attachment
+	Primary                        volume.Identity
+	TotalFileCount, TotalByteCount uint64 // used on the primary's file system
+	PayloadQueueCount              uint64 // zero from the first release, which has no FetchPayload
+}
+
+// Request is an argument in an attachment.
+type Request[T any] struct {
+	Token    uint64
+	Argument T
+}
+
+// Renewal travels both ways: a standby grants a lease by returning the primary's last one.
+type Renewal struct {
+	PrimaryClock time.Duration // the lease counts from here
+	PrimaryTime  time.Time
+	IsPaired     bool // the standby is in sync, and no batch is overdue
+
+	// The standby adds these.
+	StandbyTime time.Time
+	IsReady     bool // its copy is complete and durable
+}
+
+// RoundRequest asks for the changes since the previous round.
+type RoundRequest struct {
+	Number        uint64
+	MutationLimit rate.Limit
+	Pauses        bool // hold mutations back until Attach, the next round, or a timeout
+}
+
+// Part answers a Fetch. Its Batch is zero if there is nothing new.
+type Part struct {
+	Batch  record.ShippedBatch
+	IsLast bool // of what the primary is flushing
+}

@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"nelmark.example/nelfs/internal/mirror/treecopy"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+const (
+	// A catch-up's last round waits up to drainTimeout for the running mutations,
+	// and then holds others back for up to pauseTimeout.
+	drainTimeout = 500 * time.Millisecond
+	pauseTimeout = 2 * time.Second
+	pollTimeout  = time.Second
+)
+
+var errDetached = errors.New("the primary has dropped this standby, or has restarted")
+
+// Service has the methods that a standby calls. It is exported for net/rpc.
+type Service struct {
+	primary *Primary
+	server  string
+}
+
+// runLocked runs action on the attachment that token names.
+func (s *Service) runLocked(token uint64, action func(*attachment) error) error {
+	p := s.primary
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if a := p.standby; a != nil && a.token == token && a.server == s.server && p.volume.Err() == nil {
+		return action(a)
+	}
+	return errDetached
+}
+
+// Join starts an attachment.
+func (s *Service) Join(request *JoinRequest, reply *JoinReply) error {
+	p, v := s.primary, s.primary.volume
+	if request.Version != version {
+		return fmt.Errorf("the standby has replication version %d and the primary %d; upgrade the older one", request.Version, version)
+	}
+	if request.FormatVersion < record.FormatVersion {
+		return fmt.Errorf("the standby cannot read the primary's log, which has format version %d; upgrade the standby", record.FormatVersion)
+	}
+	p.reviewMu.Lock()
+	defer p.reviewMu.Unlock()
+	// The standby will give up its copy on this word, so it must not come from a
+	// deposed primary, or from one whose disk was rolled back.
+	if err := v.CheckStandby(s.server, request.Witness); err != nil {
+		return err
+	}
+	if p.dropStandby(errors.New("it has started again")); p.GetStatus().Standby != "" {
+		return errors.New("the primary cannot record that the standby is out of sync; check etcd")
+	}
+	usage, err := v.GetTree().GetUsage()
+	if err := cmp.Or(err, p.setStandby("", 0)); err != nil {
+		return fmt.Errorf("the primary cannot confirm its role: %w", err)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ctx.Err() != nil {
+		return errDetached
+	}
+	p.standby = &attachment{primary: p, token: rand.Uint64(), replicaID: request.ReplicaID, server: s.server, heardAt: v.ReadClock(), tracker: v.TrackChanges()}
+	*reply = JoinReply{p.standby.token, v.GetIdentity(), usage.FileCount - usage.FreeFileCount, (usage.BlockCount - usage.FreeBlockCount) * usage.BlockSize, payloadQueueCount}
+	return nil
+}
+
+// Renew takes a lease, and returns the next Renewal after renewInterval.
+func (s *Service) Renew(request *Request[Renewal], reply *Renewal) error {
+	p, v, granted := s.primary, s.primary.volume, &request.Argument
+	err := s.runLocked(request.Token, func(a *attachment) error {
+		if a.heardAt = v.ReadClock(); !granted.PrimaryTime.IsZero() {
+			a.leaseEnd, a.isReady = max(a.leaseEnd, granted.PrimaryClock+primaryLease), a.isReady || granted.IsReady && a.isAttached
+			p.updateLeaseLocked()
+		}
+		if granted.IsPaired {
+			v.NotePairing(volume.Pairing{PeerID: a.replicaID, PeerTime: granted.StandbyTime, OwnTime: granted.PrimaryTime})
+		}
+		return nil
+	})
+	if err == nil && v.ReadClock() < granted.PrimaryClock+renewInterval { // a late one is replaced at once
+		time.Sleep(renewInterval)
+	}
+	return s.runLocked(request.Token, func(a *attachment) error {
+		*reply = Renewal{PrimaryClock: v.ReadClock(), PrimaryTime: time.Now(), IsPaired: p.record == recordsStandby && a.getLagLocked() < time.Second}
+		return nil
+	})
+}
+
+// StartRound returns the changes since the previous round.
+func (s *Service) StartRound(request *Request[RoundRequest], changes *treecopy.Changes) error {
+	var a *attachment
+	round, v := &request.Argument, s.primary.volume
+	if err := s.runLocked(request.Token, func(found *attachment) error { a = found; return nil }); err != nil {
+		return err
+	}
+	a.roundMu.Lock()
+	defer a.roundMu.Unlock()
+	if round.Number > a.roundNumber {
+		_ = s.runLocked(request.Token, func(*attachment) error { a.resumeLocked(nil); return nil })
+		a.tracker.LimitMutations(round.MutationLimit)
+		if round.Pauses {
+			s.pause(a, v)
+		}
+		a.roundNumber, a.round = round.Number, a.tracker.Take()
+	}
+	*changes = a.round
+	return nil
+}
+
+// pause may fail, which the standby learns from GetPausedState.
+func (s *Service) pause(a *attachment, v *volume.Volume) {
+	resume, err := v.Pause(drainTimeout)
+	if err != nil {
+		return
+	}
+	state := v.GetPausedState()
+	if s.runLocked(a.token, func(*attachment) error {
+		var timer *time.Timer
+		hasResumed := false
+		a.paused, a.resume = state, func(mirror volume.Mirror) {
+			timer.Stop()
+			hasResumed = true
+			resume(mirror)
+		}
+		timer = time.AfterFunc(pauseTimeout, func() {
+			s.primary.mu.Lock()
+			defer s.primary.mu.Unlock()
+			if !hasResumed {
+				a.resumeLocked(nil)
+			}
+		})
+		return nil
+	}) != nil {
+		resume(nil)
+	}
+}
+
+// GetPausedState returns a zero state if the volume is not paused.
+func (s *Service) GetPausedState(request *Request[bool], state *volume.PausedState) error {
+	return s.runLocked(request.Token, func(a *attachment) error {
+		*state = a.paused
+		return nil
+	})
+}
+
+// Attach ends the pause, and ships the log from there on. It reports false if the pause had timed out.
+func (s *Service) Attach(request *Request[bool], isAttached *bool) error {
+	return s.runLocked(request.Token, func(a *attachment) error {
+		if a.resume != nil {
+			a.tracker.Stop()
+			a.resumeLocked(a)
+			a.isAttached = true
+		}
+		*isAttached = a.isAttached
+		return nil
+	})
+}
+
+// Fetch returns the log from a position on, or nothing after pollTimeout. Asking
+// for the end of a batch says that the standby has flushed that batch.
+func (s *Service) Fetch(request *Request[wal.Position], part *Part) error {
+	p, position := s.primary, request.Argument
+	timeout := time.NewTimer(pollTimeout)
+	defer timeout.Stop()
+	return s.runLocked(request.Token, func(a *attachment) (err error) {
+		if a.batch != nil && position == a.batch.End && !a.isFlushed {
+			a.isFlushed = true
+			p.notifyLocked()
+		}
+		for a.batch == nil || position >= a.batch.End {
+			if !p.waitLocked(timeout.C) || p.standby != a {
+				return nil
+			}
+		}
+		part.Batch.Batch, err = a.batch.GetPart(position, record.MaxShippedSize)
+		part.Batch.ConfirmedPosition, part.IsLast = a.batch.ConfirmedPosition, part.Batch.End == a.batch.End
+		return err
+	})
+}
+
+// Flush returns once the standby has flushed the outcome of every mutation that has begun.
+func (s *Service) Flush(request *Request[bool], _ *bool) error {
+	resume, err := s.primary.volume.Pause(pauseTimeout)
+	if err == nil {
+		resume(nil)
+	}
+	return cmp.Or(s.checkToken(request.Token), err)
+}
+
+func (s *Service) checkToken(token uint64) error {
+	return s.runLocked(token, func(*attachment) error { return nil })
+}
+
+func serveTree[A, R any](s *Service, method func(A, *R) error, request *Request[A], reply *R) error {
+	if err := s.checkToken(request.Token); err != nil {
+		return err
+	}
+	return method(request.Argument, reply)
+}
+
+// List serves treecopy.Source.
+func (s *Service) List(request *Request[*treecopy.ListRequest], listing *treecopy.Listing) error {
+	return serveTree(s, s.primary.volume.GetTree().List, request, listing)
+}
+
+// Read serves treecopy.Source.
+func (s *Service) Read(request *Request[*treecopy.ReadRequest], content *treecopy.Content) error {
+	return serveTree(s, s.primary.volume.GetTree().Read, request, content)
+}
+
+// FindLive serves treecopy.Source.
+func (s *Service) FindLive(request *Request[[]protocol.FileID], isLive *[]bool) error {
+	return serveTree(s, s.primary.volume.GetTree().FindLive, request, isLive)
+}
+
+// Summarize serves treecopy.Source.
+func (s *Service) Summarize(request *Request[[]protocol.FileID], summaries *[]treecopy.Summary) error {
+	return serveTree(s, s.primary.volume.GetTree().Summarize, request, summaries)
+}

@@ -1,0 +1,236 @@
+package treecopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// pushScan makes a whole directory equal to the source's.
+func (c *Copier) pushScan(q *queue, id protocol.FileID) {
+	q.push(func(_ context.Context, q *queue) error {
+		directory, err := c.tree.open(id, unix.O_RDONLY|unix.O_NOATIME)
+		if err != nil {
+			return ignoreGone(err)
+		}
+		defer directory.Close()
+		unlisted := map[string]bool{}
+		err = readAllNames(directory, func(names []string) {
+			for _, name := range names {
+				unlisted[name] = true
+			}
+		})
+		c.pushListing(q, ListRequest{Directory: id}, unlisted)
+		return err
+	})
+}
+
+// pushNames makes some names of a directory equal to the source's. It sorts them, so that
+// a simulated run is reproducible: an orphan's name, and so its hash, includes a random generation.
+func (c *Copier) pushNames(q *queue, directory protocol.FileID, names map[string]bool) {
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(names)), maxNamesPerBatch) {
+		c.pushListing(q, ListRequest{Directory: directory, Names: batch}, nil)
+	}
+}
+
+// pushListing copies the entries that request gives, and continues a scan. At
+// the scan's end it looks up the names that are only here, which are unlisted.
+func (c *Copier) pushListing(q *queue, request ListRequest, unlisted map[string]bool) {
+	q.push(func(ctx context.Context, q *queue) error {
+		c.mu.Lock()
+		_, isVisited := c.directoryTimes[request.Directory]
+		c.mu.Unlock()
+		if !isVisited { // its scan is still to come, or it is gone
+			return nil
+		}
+		var listing Listing
+		if err := c.Source.List(&request, &listing); err != nil {
+			return err
+		}
+		for _, entry := range listing.Entries {
+			delete(unlisted, entry.Name)
+		}
+		if listing.NextOffset != 0 {
+			c.pushListing(q, ListRequest{Directory: request.Directory, Offset: listing.NextOffset}, unlisted)
+		} else {
+			c.pushNames(q, request.Directory, unlisted)
+		}
+		directory, err := c.tree.open(request.Directory, unix.O_PATH)
+		if err != nil {
+			return ignoreGone(err)
+		}
+		defer directory.Close()
+		for _, entry := range listing.Entries {
+			if err := c.copyEntry(q, request.Directory, directory, &entry); err != nil {
+				return fmt.Errorf("copy %q in the directory with inode %d: %w", entry.Name, request.Directory.Inode, err)
+			}
+		}
+		return q.limiter.WaitN(ctx, min(len(listing.Entries)*entryCost, maxReadSize))
+	})
+}
+
+// copyEntry makes a name refer to the file that it has in the source.
+func (c *Copier) copyEntry(q *queue, directoryID protocol.FileID, directory *tree.File, entry *Entry) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if entry.HasDuplicateInode {
+		return c.postponeDuplicate(directoryID, entry)
+	}
+	present, err := c.tree.describeEntry(directory, entry.Name)
+	if err != nil {
+		return err
+	}
+	if present.ID != entry.ID {
+		c.touched[directoryID] = true
+		if err := c.detach(directory, &present); err != nil || entry.ID == (protocol.FileID{}) {
+			return err
+		}
+		present.Attributes, err = c.attach(directory, entry)
+		if errors.Is(err, errCycle) {
+			c.postponed.AddName(directoryID, entry.Name)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := c.OnStep("entry-copied"); err != nil {
+			return err
+		}
+	}
+	if entry.ID != (protocol.FileID{}) {
+		c.visit(q, entry, &present.Attributes)
+	}
+	return nil
+}
+
+// visit schedules the work on a file that has its name here. own is zero for a new file.
+func (c *Copier) visit(q *queue, entry *Entry, own *protocol.Attributes) {
+	source, isNew := &entry.Attributes, own.Mode == 0
+	if _, isVisited := c.directoryTimes[entry.ID]; !isNew && (isVisited || c.compared[entry.ID]) {
+		return
+	}
+	c.Progress.FileCount.Add(1)
+	data := Range{End: EndOfFile}
+	if source.IsDirectory() {
+		c.directoryTimes[entry.ID], c.touched[entry.ID] = source.ModifyTime, true
+		c.pushScan(q, entry.ID)
+	}
+	if source.GetType() == unix.S_IFREG {
+		data.End = source.Size // anything beyond it is a later change
+	}
+	if source.ChangeTime.Compare(c.SourceTime) < 0 && own.ChangeTime.Compare(c.OwnTime) < 0 &&
+		own.Mode == source.Mode && own.UID == source.UID && own.GID == source.GID &&
+		(source.IsDirectory() || own.Size == source.Size && own.ModifyTime == source.ModifyTime) {
+		c.Progress.ByteCount.Add(source.Size)
+		return
+	}
+	if source.Size > maxReadSize && !source.IsDirectory() {
+		c.compared[entry.ID] = true
+	}
+	c.pushUpdate(q, entry.ID, data)
+}
+
+var errDuplicateInode = errors.New("it was created directly in the export, and has the inode number of another file; replace it with a copy that is made through a mount")
+
+// postponeDuplicate leaves entry for the next round: its ID would replace the other
+// file's here, and no change would make the copy read that file again. It is an
+// error if the entry stays so while the source stands still. c.mu is held.
+func (c *Copier) postponeDuplicate(directoryID protocol.FileID, entry *Entry) error {
+	if c.lastRoundDuplicates[entry.ID] {
+		return errDuplicateInode
+	}
+	if c.lastRoundDuplicates != nil {
+		c.lastRoundDuplicates[entry.ID] = true
+	}
+	c.postponed.AddName(directoryID, entry.Name)
+	return nil
+}
+
+// errCycle: the directory is still an ancestor of its new parent, which has yet to move.
+var errCycle = errors.New("the move would make a cycle")
+
+// attach gives the entry's file its name, which is absent. It returns the file's
+// earlier attributes, which are zero if it had to be created.
+func (c *Copier) attach(directory *tree.File, entry *Entry) (own protocol.Attributes, _ error) {
+	file, err := c.tree.OpenFile(entry.ID, unix.O_PATH)
+	if errors.Is(err, unix.ESTALE) {
+		return own, c.create(directory, entry)
+	} else if err != nil {
+		return own, err
+	}
+	defer file.Close()
+	switch err := file.Stat(); {
+	case err != nil:
+		return own, err
+	case file.Attributes.LinkCount == 0: // removed by this copy or an earlier one
+		return own, c.create(directory, entry)
+	case file.Attributes.IsDirectory():
+		return file.Attributes, c.moveDirectory(file, directory, entry.Name)
+	}
+	return file.Attributes, file.Link(directory.FD, entry.Name)
+}
+
+// create makes an empty file that only root can use until its update.
+func (c *Copier) create(directory *tree.File, entry *Entry) (err error) {
+	switch fileType := entry.Attributes.GetType(); fileType {
+	case unix.S_IFDIR:
+		err = unix.Mkdirat(directory.FD, entry.Name, 0o700)
+	case unix.S_IFLNK:
+		err = unix.Symlinkat(string(entry.LinkTarget), directory.FD, entry.Name)
+	default:
+		err = unix.Mknodat(directory.FD, entry.Name, fileType|0o600, int(entry.Attributes.Device))
+	}
+	if err != nil {
+		return err
+	}
+	file, err := c.tree.OpenChild(directory, entry.Name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	c.tree.Aliases.Assign(file, entry.ID)
+	return nil
+}
+
+func (c *Copier) moveDirectory(moved, destination *tree.File, name string) error {
+	parent, err := c.tree.OpenChild(moved, "..")
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	oldName, err := c.findName(parent, moved)
+	if err != nil {
+		return err
+	}
+	c.touched[parent.ID], c.touched[moved.ID] = true, true
+	if err := unix.Renameat(parent.FD, oldName, destination.FD, name); !errors.Is(err, unix.EINVAL) {
+		return err
+	}
+	return errCycle
+}
+
+// findName returns the name of a directory in its parent.
+func (c *Copier) findName(parent, child *tree.File) (string, error) {
+	directory, err := c.tree.OpenDirectory(parent.GetPath())
+	if err != nil {
+		return "", err
+	}
+	defer directory.Close()
+	for offset := uint64(0); ; {
+		entries, err := directory.ReadDirectory(offset, listingSize)
+		if err != nil || len(entries) == 0 {
+			return "", errors.Join(err, fmt.Errorf("inode %d is not in its parent", child.KernelID.Inode))
+		}
+		for _, entry := range entries {
+			if offset = entry.NextOffset; entry.Inode == child.KernelID.Inode {
+				return entry.Name, nil
+			}
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package caller
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// scanReuseTime lets all volumes of a process share one scan of /proc.
+const scanReuseTime = time.Second
+
+var lastScan struct {
+	mu         sync.Mutex
+	start, end time.Time
+	ids        []uint32
+}
+
+// ListThreads returns the threads of the PID namespace.
+func ListThreads() (ids []uint32) {
+	paths, _ := filepath.Glob("/proc/[0-9]*/task/*") // The pattern is valid.
+	for _, path := range paths {
+		if id, err := strconv.ParseUint(filepath.Base(path), 10, 32); err == nil {
+			ids = append(ids, uint32(id))
+		}
+	}
+	return ids
+}
+
+// ListUninterruptible returns the threads that may be waiting for a kernel lock,
+// in a shared slice, and when the scan began. It reads a file for each thread of
+// the PID namespace.
+func ListUninterruptible() (ids []uint32, start time.Time) {
+	lastScan.mu.Lock()
+	defer lastScan.mu.Unlock()
+	if time.Since(lastScan.end) >= scanReuseTime {
+		lastScan.start = time.Now()
+		lastScan.ids = slices.DeleteFunc(ListThreads(), func(id uint32) bool { return !IsUninterruptible(id) })
+		lastScan.end = time.Now()
+	}
+	return lastScan.ids, lastScan.start
+}
+
+// Invocation tells one system call of a thread from the next, unless that has
+// the same registers and transfers no data. It is comparable.
+type Invocation struct {
+	SystemCall
+	// IsFault: the thread is outside any system call.
+	IsFault        bool
+	transferCounts string
+}
+
+// ReadInvocation returns false if the thread is running or has exited.
+func (t *Thread) ReadInvocation() (invocation Invocation, ok bool) {
+	line, err := t.readFile(&t.syscall)
+	if err != nil || bytes.HasPrefix(line, []byte("running")) {
+		return Invocation{}, false
+	}
+	invocation = Invocation{SystemCall: parseSystemCall(line), IsFault: bytes.HasPrefix(line, []byte("-1"))}
+	// The kernel counts a read or write when it returns. The file needs CONFIG_TASK_IO_ACCOUNTING.
+	counts, _ := readProcFile(fmt.Sprintf("/proc/%d/task/%[1]d/io", t.id))
+	for line := range strings.Lines(string(counts)) {
+		if strings.HasPrefix(line, "sysc") {
+			invocation.transferCounts += line
+		}
+	}
+	return invocation, true
+}
+
+// IsCountedTransfer reports whether the Invocation of the next call will differ in any case.
+func (i *Invocation) IsCountedTransfer() bool {
+	switch i.Number {
+	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_SENDFILE:
+		return i.transferCounts != "" && i.StackPointer != 0
+	default:
+		return i.transferCounts != "" && (i.Kind == KindWrite || i.Kind == KindWriteVector)
+	}
+}
+
+// StartsOn reports whether the descriptor or a path of call starts on the file
+// system that has that st_dev and mountpoint. It causes no request to it.
+func (t *Thread) StartsOn(call *SystemCall, device uint64, mountpoint string) bool {
+	isOnDevice := func(descriptor int32) bool {
+		link := fmt.Sprintf("/proc/%d/fd/%d", t.id, descriptor)
+		if descriptor == unix.AT_FDCWD {
+			link = fmt.Sprintf("/proc/%d/cwd", t.id)
+		}
+		var status unix.Statx_t
+		return unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, 0, &status) == nil && unix.Mkdev(status.Dev_major, status.Dev_minor) == device
+	}
+	switch position, path := signatures[call.Number].path, t.ReadPaths(call)[0]; {
+	case call.StackPointer == 0:
+		return false
+	case filepath.IsAbs(path):
+		return strings.HasPrefix(path, mountpoint+"/")
+	case path == "":
+		return isOnDevice(int32(call.Arguments[0]))
+	case position == 1:
+		return isOnDevice(unix.AT_FDCWD)
+	default: // In the *at calls, the directory precedes the path.
+		return isOnDevice(int32(call.getArgument(position - 1)))
+	}
+}
+
+// IsUninterruptible reports whether the thread is in a sleep that ordinary signals do not end.
+func IsUninterruptible(id uint32) bool {
+	thread := NewThread(id)
+	defer thread.Close()
+	status, _ := thread.readFile(&thread.status)
+	return bytes.Contains(status, []byte("\nState:\tD"))
+}

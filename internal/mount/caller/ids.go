@@ -1,0 +1,69 @@
+package caller
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// CompareIDs reports whether uid and gid are the thread's file system IDs, and its real IDs. A
+// request has other IDs than the former when the kernel acts as another user, as overlayfs does.
+func (t *Thread) CompareIDs(uid, gid uint32) (areOwn, areReal bool) {
+	status, err := t.getStatus()
+	areOwn = err == nil && status.uids[fileSystemIDIndex] == uid && status.gids[fileSystemIDIndex] == gid && !strings.HasPrefix(status.name, ringThreadPrefix)
+	return areOwn, areOwn && status.uids[0] == uid && status.gids[0] == gid
+}
+
+// ReadProcessID returns the ID of the thread's process, or zero.
+func (t *Thread) ReadProcessID() (id int) {
+	if status, err := t.getStatus(); err == nil {
+		id, _ = strconv.Atoi(status.processID)
+	}
+	return id
+}
+
+// IDMap translates this process's uids or gids to those of another user namespace. A nil map changes no ID.
+type IDMap struct {
+	ranges   []idRange
+	overflow uint32
+}
+
+type idRange struct{ inner, outer, count uint32 }
+
+// ReadIDMap reads the map of the thread's user namespace for kind, which is "uid" or "gid".
+// A map never changes once it is written. Until then this is an error.
+func (t *Thread) ReadIDMap(kind string) (*IDMap, error) {
+	// For a reader in the thread's own namespace, the file shows the parent namespace's IDs.
+	if own, err := readProcFile("/proc/self/" + kind + "_map"); err != nil || !bytes.HasSuffix(own, []byte(" 4294967295\n")) {
+		return nil, fmt.Errorf("the %s_map of this process is not that of the initial user namespace", kind)
+	}
+	content, _ := readProcFile(fmt.Sprintf("/proc/%d/%s_map", t.id, kind)) // an error leaves no ranges
+	text, _ := readProcFile("/proc/sys/kernel/overflow" + kind)
+	overflow, err := strconv.ParseUint(string(bytes.TrimSpace(text)), 10, 32)
+	if err != nil || len(content) == 0 {
+		return nil, fmt.Errorf("thread %d has no %s_map, or kernel.overflow%[2]s is unreadable", t.id, kind)
+	}
+	result := &IDMap{overflow: uint32(overflow)}
+	for line := range bytes.Lines(content) {
+		var r idRange
+		if _, err := fmt.Sscan(string(line), &r.inner, &r.outer, &r.count); err != nil {
+			return nil, fmt.Errorf("parse the %s_map of thread %d: %w", kind, t.id, err)
+		}
+		result.ranges = append(result.ranges, r)
+	}
+	return result, nil
+}
+
+// TranslateID returns id as stat shows it in the namespace.
+func (m *IDMap) TranslateID(id uint32) uint32 {
+	if m == nil {
+		return id
+	}
+	for _, r := range m.ranges {
+		if id >= r.outer && id-r.outer < r.count {
+			return r.inner + id - r.outer
+		}
+	}
+	return m.overflow
+}

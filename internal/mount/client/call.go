@@ -1,0 +1,290 @@
+package client
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/ops/metrics"
+	"nelmark.example/nelfs/internal/sys/spin"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
+)
+
+const (
+	// CallTimeout is how long a call waits for a server that makes no progress.
+	CallTimeout = 25 * time.Second
+	// deadlineMargin is how long before its timeout a mutation may last start
+	// on the server, unless maxClockRatePercent of its remaining time is more.
+	deadlineMargin = time.Second
+	// maxClockRatePercent is how much slower than the client's the server's clock may run.
+	maxClockRatePercent = 5
+	maxReadCount        = 128
+	// maxInlineSize is a total size of requests that fits in a socket's default send buffer.
+	maxInlineSize = 16 << 10
+	// fixedRequestSize bounds an encoded request without its variable parts.
+	fixedRequestSize = 384
+	// spinTimeout is how long a caller polls for its reply before it sleeps,
+	// unless the last maxSlowCount calls of its kind took longer.
+	spinTimeout  = 1500 * time.Microsecond
+	maxSlowCount = 4
+)
+
+// call is a request that has not been answered. Client.mu guards its fields.
+type call struct {
+	request  protocol.Request
+	writer   *Writer      // nil unless it is a Writer's write
+	timeout  *callTimeout // nil if the call started as bound, or was abandoned in another process
+	sentAt   time.Time    // zero if it was never sent
+	sentSize int          // its share of connection.unansweredSize
+	// isBound: the call has meaning only on the connection that carried it. It
+	// has no slot or token, and fails when that connection ends.
+	isBound bool
+	// detachedAt is when StatusWaiting made the call bound. Any other bound call has no timeout.
+	detachedAt time.Time
+	// isAbandoned: the caller has given up. The call keeps its slot, and is
+	// still retransmitted, so that its outcome is settled and logged.
+	isAbandoned bool
+	isExcused   bool // it was abandoned while detached, and is no part of an outage
+	ownsData    bool // request.Data is a copy; see copyDeferrableDataLocked
+
+	done  chan struct{} // closed once reply or err is set
+	reply *protocol.Reply
+	err   error
+}
+
+// copyDeferrableDataLocked precedes any use of a deferrable call's data that may outlast its caller's wait.
+func (c *call) copyDeferrableDataLocked() {
+	if c.request.Flags&protocol.FlagDeferrable != 0 && !c.ownsData {
+		c.request.Data, c.ownsData = bytes.Clone(c.request.Data), true
+	}
+}
+
+// estimateSize returns an upper bound for the encoded request.
+func estimateSize(request *protocol.Request) int {
+	size := fixedRequestSize + len(request.Data) + len(request.Name) + len(request.Target.Path) + 4*len(request.Caller.Groups) +
+		int(unsafe.Sizeof(protocol.Hold{}))*len(request.Holds)
+	if request.Destination != nil {
+		size += len(request.Destination.Path)
+	}
+	if request.Handle != nil {
+		size += 4 * len(request.Handle.Opener.Groups)
+	}
+	return size
+}
+
+// hasFailedWriter reports whether the call would write beyond bytes that may be
+// missing. One that the server may still be running must wait for its reply.
+func (c *call) hasFailedWriter() bool {
+	return c.writer != nil && !c.isAbandoned && (c.writer.hasLostWrites || c.writer.hasFailed && c.sentAt.IsZero())
+}
+
+// Call sends request and returns the reply, whose Errno is the result. An
+// error is ETIMEDOUT or EIO, and means that the outcome of a mutation is
+// unknown: it was applied once or never will be.
+//
+// The caller must Release each hold in Reply.Granted except HoldPages. Call
+// keeps no reference to request.
+func (c *Client) Call(request *protocol.Request) (*protocol.Reply, error) {
+	if request.Op == protocol.OpWrite && request.Flags&protocol.FlagDeferrable != 0 {
+		return &protocol.Reply{Errno: unix.EINVAL}, nil // only a Writer retains it
+	}
+	return c.call(request, nil)
+}
+
+// call is Call for the writes of writer, which may be nil.
+func (c *Client) call(request *protocol.Request, writer *Writer) (reply *protocol.Reply, err error) {
+	start := metrics.ReadClock()
+	defer func() { c.recordCall(request, reply, err, start) }()
+	if request.Op == protocol.OpWrite && len(request.Data) > protocol.MaxDataSize {
+		return c.writeStaged(request, writer, c.newCallStart())
+	}
+	return c.callFrom(request, writer, c.newCallStart())
+}
+
+// transmitCall waits for the reply to pending. Only a detached call can give ECONNRESET or StatusLate.
+func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, error) {
+	request := &pending.request
+	if errno := request.CheckLimits(); errno != 0 {
+		return &protocol.Reply{Errno: errno}, nil
+	}
+	timeout := c.startTimeout(start)
+	defer timeout.stop()
+	if !c.waitUntilAvailable(timeout) {
+		c.logRefusal(request)
+		return nil, unix.ETIMEDOUT
+	}
+	pending.timeout = timeout
+	if !c.waitForResentCalls(timeout) || !c.admitCall(pending, timeout) {
+		c.logUnexecuted(request)
+		return nil, unix.ETIMEDOUT
+	}
+	spin.RecordCall()
+	isDone := func() bool { return isClosed(pending.done) }
+	if connection, direct := c.startCall(pending); connection != nil {
+		start, slowCount, pollTime := time.Now(), connection.getSlowCount(request.Op), time.Duration(0)
+		if slowCount.Load() < maxSlowCount {
+			pollTime = spinTimeout
+		}
+		if direct != nil {
+			c.exchangeDirectly(connection, direct, pending, pollTime)
+		} else if pollTime > 0 {
+			connection.receiver.PollUntil(pollTime, isDone)
+		}
+		defer func() { recordLatency(slowCount, time.Since(start)) }()
+	}
+	if !isDone() {
+		select {
+		case <-pending.done:
+		case <-timeout.getExpired():
+			if c.abandonCall(pending) {
+				return nil, unix.ETIMEDOUT
+			}
+		}
+	}
+	return pending.reply, pending.err
+}
+
+// recordLatency counts the consecutive calls whose latency exceeded spinTimeout.
+func recordLatency(slowCount *atomic.Int32, latency time.Duration) {
+	if latency > spinTimeout {
+		slowCount.Store(min(slowCount.Load()+1, maxSlowCount))
+	} else if slowCount.Load() != 0 {
+		slowCount.Store(0)
+	}
+}
+
+// admitCall takes a slot or a read token, and returns false if the call expires first.
+func (c *Client) admitCall(pending *call, timeout *callTimeout) bool {
+	freeSlots, readTokens := c.freeSlots, c.readTokens
+	if pending.request.Op.IsMutation() {
+		readTokens = nil
+	} else {
+		freeSlots = nil
+	}
+	select { // first without the timer
+	case pending.request.Slot = <-freeSlots:
+		return true
+	case readTokens <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case pending.request.Slot = <-freeSlots:
+	case readTokens <- struct{}{}:
+	case <-timeout.getExpired():
+		return false
+	}
+	return true
+}
+
+// startCall returns the connection that carries the call, or nil. If it also
+// returns a secondary connection, the caller must send the request on that.
+func (c *Client) startCall(pending *call) (*connection, *secondary) {
+	c.mu.Lock()
+	connection := c.connection
+	c.registerLocked(pending)
+	switch {
+	case c.isClosing.Load(), pending.hasFailedWriter(), c.isStaleWritebackLocked(pending):
+		c.finishLocked(pending, nil, unix.EIO)
+	case connection != nil:
+		if direct := c.takeSecondaryLocked(connection, pending); direct != nil {
+			c.mu.Unlock()
+			return connection, direct
+		}
+		connection.enqueueLocked(pending)
+	default:
+		trigger(c.dialTrigger)
+	}
+	isInline := connection != nil && connection.unansweredSize <= maxInlineSize
+	c.mu.Unlock()
+	if connection != nil {
+		flushRequests(connection.stream, isInline)
+	}
+	return connection, nil
+}
+
+// flushRequests writes on the calling goroutine only if that cannot block past a call's timeout.
+func flushRequests(stream *rpc.Conn, isInline bool) {
+	if isInline {
+		stream.Flush()
+	} else {
+		go stream.Flush()
+	}
+}
+
+// startBoundCall sends request on connection and no other.
+func (c *Client) startBoundCall(connection *connection, request *protocol.Request) *call {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.startBoundCallLocked(connection, request)
+}
+
+func (c *Client) startBoundCallLocked(connection *connection, request *protocol.Request) *call {
+	pending := &call{request: *request, isBound: true, done: make(chan struct{})}
+	c.registerLocked(pending)
+	if c.connection != connection {
+		c.finishLocked(pending, nil, unix.ECONNRESET)
+		return pending
+	}
+	connection.enqueueLocked(pending)
+	go connection.stream.Flush()
+	return pending
+}
+
+// registerLocked gives the call a new tag and sequence number.
+func (c *Client) registerLocked(pending *call) {
+	c.lastTag++
+	pending.request.Tag = c.lastTag
+	if pending.request.Op.IsMutation() {
+		pending.request.Sequence = c.lastTag
+	} else {
+		pending.request.Sequence = c.findRetainedSequenceLocked(pending.request.Target.Base.ID)
+	}
+	c.calls[c.lastTag] = pending
+}
+
+// acceptReplyLocked handles the reply to a call on the current connection.
+func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
+	c.holds.add(reply.GrantedFile, reply.Granted)
+	c.retainLocked(pending, reply)
+	switch {
+	case pending.isAbandoned:
+		c.releaseLocked(reply.GrantedFile, reply.Granted)
+		c.finishLocked(pending, reply, nil)
+	case c.connection.hasOutlivedPageLeaseLocked(pending, reply):
+		c.resendReadLocked(pending)
+	case reply.Status != protocol.StatusLate, pending.isBound:
+		c.finishLocked(pending, reply, nil)
+	case time.Until(pending.timeout.updateExpiryLocked()) > deadlineMargin:
+		c.resendLateLocked(pending)
+	default:
+		c.logUnexecutedLocked(&pending.request)
+		c.finishLocked(pending, nil, unix.ETIMEDOUT)
+	}
+}
+
+// releaseAdmissionLocked frees the call's slot or token.
+func (c *Client) releaseAdmissionLocked(pending *call) {
+	switch {
+	case pending.isBound:
+	case pending.request.Op.IsMutation():
+		c.freeSlots <- pending.request.Slot
+	default:
+		<-c.readTokens
+	}
+}
+
+// finishLocked settles the call.
+func (c *Client) finishLocked(pending *call, reply *protocol.Reply, err error) {
+	delete(c.calls, pending.request.Tag)
+	c.releaseAdmissionLocked(pending)
+	pending.reply, pending.err = reply, err
+	if pending.isAbandoned && !pending.isExcused {
+		c.settleAbandonedLocked(pending)
+	}
+	close(pending.done)
+}

@@ -1,0 +1,149 @@
+// Package client makes calls to one volume, exactly once, across lost
+// connections and server restarts. It caches nothing.
+package client
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/spin"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// Options configure a Client.
+type Options struct {
+	Volume string
+	// MountName is unique on this host and the same after a restart, so that
+	// the server ends the predecessor's session at once.
+	MountName string
+	// Dial opens an authenticated connection to the volume's server.
+	Dial   func(context.Context) (net.Conn, error)
+	Logger *slog.Logger // nil selects slog.Default
+	// Monitor, if not nil, counts the calls. One process's clients share it.
+	Monitor *Monitor
+	// MaxSecondaryCount bounds the further connections that concurrent calls open,
+	// each of which occupies a thread during a call. It is at most protocol.MaxSecondaryCount.
+	MaxSecondaryCount int
+}
+
+// Client is one session with one volume. It is safe for concurrent use.
+type Client struct {
+	options   Options
+	logger    *slog.Logger
+	instance  uint64
+	ctx       context.Context // ends at Close
+	cancel    context.CancelFunc
+	lossCount atomic.Uint64
+	isClosing atomic.Bool
+	// overdueCount is the unfinished elements of holds.overdueRecalls.
+	overdueCount atomic.Int32
+	// stopConnections returns once runConnections has, which alone uses attempt until then.
+	stopConnections func()
+	attempt         uint64
+
+	// freeSlots has the slots whose last mutation is settled. readTokens bounds
+	// the other calls, so that the server never stops reading for their number.
+	freeSlots   chan uint32
+	readTokens  chan struct{}
+	dialTrigger chan struct{} // cuts the reconnection backoff short
+
+	// mu guards the fields below and those of each call and connection. It is
+	// never held during I/O, and is taken before the lock inside rpc.Conn.
+	mu           spin.Mutex
+	connection   *connection // nil while disconnected
+	session      uint64
+	witness      protocol.Witness
+	lastHeard    time.Time        // when the last frame arrived
+	lastTag      uint64           // tags double as sequence numbers
+	calls        map[uint64]*call // unanswered calls by tag, abandoned ones included
+	retained     []retainedWrite  // in the order of their positions
+	retainedSize int
+	losses       map[protocol.FileID]*writeLoss
+	outage       outage
+	holds        holdTable
+	kernel       Kernel
+	diagnostics  diagnostics
+
+	nextSecondaryDial time.Time
+}
+
+// New returns a Client that connects, and reconnects, in the background.
+func New(options Options) *Client {
+	c := newClient(options)
+	c.startConnections()
+	return c
+}
+
+func newClient(options Options) *Client {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	c := &Client{
+		options:     options,
+		logger:      options.Logger.With("volume", options.Volume),
+		instance:    rand.Uint64(),
+		freeSlots:   make(chan uint32, protocol.SlotCount),
+		readTokens:  make(chan struct{}, maxReadCount),
+		dialTrigger: make(chan struct{}, 1),
+		calls:       map[uint64]*call{},
+		losses:      map[protocol.FileID]*writeLoss{},
+		holds:       newHoldTable(),
+		kernel:      noKernel{},
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for slot := range uint32(protocol.SlotCount) {
+		c.freeSlots <- slot
+	}
+	c.startMonitoring()
+	return c
+}
+
+func (c *Client) startConnections() {
+	ctx, cancel := context.WithCancel(c.ctx)
+	var loop sync.WaitGroup
+	loop.Go(func() { c.runConnections(ctx) })
+	c.stopConnections = func() {
+		cancel()
+		loop.Wait()
+	}
+}
+
+// goodbyeTimeout bounds Close. If it passes, the session ends with its lease.
+const goodbyeTimeout = time.Second
+
+// Close ends the session, which releases its locks and holds. Calls in
+// progress fail with EIO.
+func (c *Client) Close() {
+	c.isClosing.Store(true)
+	c.mu.Lock()
+	connection := c.connection
+	c.mu.Unlock()
+	if connection != nil {
+		select {
+		case <-c.startBoundCall(connection, &protocol.Request{Op: protocol.OpGoodbye}).done:
+		case <-time.After(goodbyeTimeout):
+		}
+	}
+	c.cancel()
+	c.stopConnections()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, pending := range c.calls {
+		c.finishLocked(pending, nil, unix.EIO)
+	}
+}
+
+// trigger wakes the receiver of a channel with capacity one, without blocking.
+func trigger(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/bootclock"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
+)
+
+const (
+	minBackoff = 4 * time.Millisecond
+	// A workstation with waiting calls redials often; an idle one rarely.
+	maxBusyBackoff = 250 * time.Millisecond
+	maxIdleBackoff = 2 * time.Second
+)
+
+// runConnections keeps one connection open until Close, or until ctx ends.
+func (c *Client) runConnections(ctx context.Context) {
+	backoff, lastFailure := minBackoff, ""
+	isRunning := func() bool { return !c.isClosing.Load() && ctx.Err() == nil }
+	for isRunning() {
+		c.attempt++
+		connection, err := c.connect(ctx, c.attempt)
+		if err == nil {
+			if lastFailure != "" {
+				c.logger.Info("connected")
+			}
+			stop := context.AfterFunc(ctx, connection.stream.Close)
+			err = c.serveConnection(connection)
+			stop()
+			backoff, lastFailure = minBackoff, ""
+		}
+		if isRunning() && err.Error() != lastFailure {
+			lastFailure = err.Error()
+			c.logger.Warn("no connection to the server; retrying", "error", err,
+				"remedy", "if this persists, run `nelfs doctor` on this host")
+		}
+
+		c.mu.Lock()
+		c.outage.notifyProbe()
+		limit := maxIdleBackoff
+		if len(c.calls)+len(c.retained) > 0 {
+			limit = maxBusyBackoff
+		}
+		c.mu.Unlock()
+		backoff = min(2*backoff, limit)
+		select {
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-c.dialTrigger:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// connect dials the server and exchanges Hello and Welcome.
+func (c *Client) connect(ctx context.Context, attempt uint64) (*connection, error) {
+	queued := new(progressRun)
+	defer c.endQueueProgress(queued)
+	ctx, timeout := rpc.WithIdleTimeout(rpc.WithNoticeHandler(ctx, func() { c.acceptQueueNotice(queued) }), silenceTimeout)
+	defer timeout.Cancel()
+	socket, err := c.options.Dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	timeout.Restart()
+	stream := rpc.NewConn(socket)
+	stop := context.AfterFunc(ctx, stream.Close)
+	c.mu.Lock()
+	c.holds.pageDrops = slices.DeleteFunc(c.holds.pageDrops, isClosed)
+	hello := protocol.Hello{
+		Version: protocol.Version, Volume: c.options.Volume, MountName: c.options.MountName,
+		Instance: c.instance, Attempt: attempt, Witness: c.witness,
+		HasPages: len(c.holds.pageDrops) > 0 || c.hasReadHoldLocked(), // a write must also wait to learn of readers
+	}
+	c.mu.Unlock()
+	sentAt := bootclock.Now()
+	stream.Send(&hello)
+	welcome, err := readWelcome(stream)
+	if err == nil {
+		err = c.replayWrites(stream, &welcome, timeout)
+	}
+	if err != nil {
+		return nil, err // Cancel closes stream
+	}
+	stop()
+	return &connection{
+		stream: stream, hello: hello, welcome: welcome, confirmedAt: sentAt, lastFrame: time.Now(),
+		closed: make(chan struct{}), reports: c.endQueueProgress(queued),
+	}, nil
+}
+
+func readWelcome(stream *rpc.Conn) (welcome protocol.Welcome, err error) {
+	err = stream.Read(&welcome)
+	if welcome.Refusal != "" {
+		err = fmt.Errorf("the server refused the connection: %s", welcome.Refusal)
+	}
+	return welcome, err
+}
+
+// attachConnection makes connection current, retransmits the unanswered calls,
+// and returns the holds to reassert and what the end of the reassertion waits for.
+func (c *Client) attachConnection(connection *connection) (awaited []<-chan struct{}, holds []protocol.Hold) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	hasLostSession := c.session != 0 && c.session != connection.welcome.Session
+	if hasLostSession {
+		c.logger.Error("the session has ended; its locks are lost, and so are unlinked files that only it held open",
+			"remedy", "restart the programs that get EIO; the server's log says whether the lease expired or an administrator evicted this mount")
+		c.holds.stalePageDrops = slices.Clone(c.holds.pageDrops)
+	}
+	c.connection, c.session, c.witness = connection, connection.welcome.Session, connection.welcome.Witness
+	c.discardRetainedLocked(c.witness.Position)
+	c.lastHeard, c.outage.ignoresNotices = time.Now(), false
+	connection.observeClockLocked(connection.welcome.Clock, c.lastHeard)
+	for _, tag := range slices.Sorted(maps.Keys(c.calls)) {
+		pending := c.calls[tag]
+		if pending.request.Op.IsMutation() {
+			// A new session has no record of whether it was executed.
+			if hasLostSession && !pending.sentAt.IsZero() || pending.hasFailedWriter() || c.isStaleWritebackLocked(pending) {
+				c.finishLocked(pending, nil, unix.EIO)
+				continue
+			}
+			awaited = append(awaited, pending.done)
+		}
+		connection.enqueueLocked(pending)
+	}
+	c.beginReassertionLocked(connection)
+	go connection.stream.Flush()
+	return awaited, c.holds.restartCounts()
+}
+
+// detachConnection fails the calls that were bound to connection.
+func (c *Client) detachConnection(connection *connection) {
+	connection.stream.Close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.connection = nil
+	close(connection.closed)
+	connection.secondaries.closeAllLocked()
+	for _, pending := range c.calls {
+		if pending.isBound {
+			c.finishLocked(pending, nil, unix.ECONNRESET)
+		}
+	}
+	c.dropAllPagesLocked()
+}

@@ -1,0 +1,210 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"nelmark.example/nelfs/internal/sys/bootclock"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
+)
+
+const (
+	monitorInterval = time.Second
+	// silenceTimeout ends a connection whose server leaves a ping unanswered.
+	// It outlasts a 10 s server pause, and leaves a call time for a second one.
+	silenceTimeout = 12 * time.Second
+	pingsPerLease  = 6
+)
+
+// connection is the main stream to the server. Client.mu guards the fields below closed.
+type connection struct {
+	stream     *rpc.Conn
+	receiver   *rpc.Receiver
+	hello      protocol.Hello
+	welcome    protocol.Welcome
+	slowCounts [2]atomic.Int32 // see getSlowCount
+	closed     chan struct{}
+
+	// The server's clock showed at least serverClock at the local time clockReadAt.
+	serverClock time.Duration
+	clockReadAt time.Time
+	// confirmedAt is the latest send time of an answered call. Every Recall
+	// that the server sent before then has arrived. Like call.sentAt it is a
+	// time of bootclock, since the page lease also runs out during a suspend.
+	confirmedAt time.Time
+	// leaseExpiredAt is the latest time at which a reply arrived after the end of the page lease.
+	leaseExpiredAt time.Time
+	isReasserted   bool
+	// endReassertionLocked is nil unless beginReassertionLocked has set it.
+	endReassertionLocked func()
+	// unansweredSize bounds the bytes that may still be in the socket's send buffer.
+	unansweredSize int
+	reports        reportHistory
+	ownDelay       schedulingDelay
+
+	secondaries secondaryPool
+	// These count stream alone, without the secondary connections.
+	lastFrame   time.Time
+	recallCount uint64
+}
+
+// getSlowCount returns the counter of recordLatency for the calls that wait for the disk, or for the others.
+func (c *connection) getSlowCount(op protocol.Op) *atomic.Int32 {
+	if op.IsMutation() || op == protocol.OpSync {
+		return &c.slowCounts[1]
+	}
+	return &c.slowCounts[0]
+}
+
+func (c *connection) observeClockLocked(serverClock time.Duration, now time.Time) {
+	c.serverClock, c.clockReadAt = serverClock, now
+}
+
+// getDeadlineLocked errs on the early side, so the server's clock passes the
+// result before the caller of pending gives up.
+func (c *connection) getDeadlineLocked(pending *call) time.Duration {
+	remaining := pending.timeout.updateExpiryLocked().Sub(c.clockReadAt)
+	return c.serverClock + remaining - max(deadlineMargin, remaining/100*maxClockRatePercent)
+}
+
+// enqueueLocked stamps and encodes the call.
+func (c *connection) enqueueLocked(pending *call) {
+	c.stampLocked(pending)
+	pending.sentSize = estimateSize(&pending.request)
+	c.unansweredSize += pending.sentSize
+	pending.copyDeferrableDataLocked()
+	c.stream.EnqueueRequest(&pending.request, pending.ownsData)
+}
+
+func (c *connection) stampLocked(pending *call) {
+	switch {
+	case pending.isAbandoned:
+		pending.request.Deadline = 0
+	case pending.request.Op.IsMutation():
+		pending.request.Deadline = c.getDeadlineLocked(pending)
+	}
+	pending.sentAt = bootclock.Now()
+}
+
+// serveConnection delivers replies until the connection fails.
+func (c *Client) serveConnection(connection *connection) error {
+	defer context.AfterFunc(c.ctx, connection.stream.Close)()
+	connection.receiver = c.newReceiver(connection)
+	pending, holds := c.attachConnection(connection)
+	defer c.detachConnection(connection)
+	go c.monitorConnection(connection)
+	go c.reportHolds(connection, pending, holds)
+	return fmt.Errorf("connection lost: %w", connection.receiver.Run())
+}
+
+func (c *Client) newReceiver(connection *connection) *rpc.Receiver {
+	reply := new(protocol.Reply)
+	return rpc.NewReceiver(connection.stream, func() error {
+		err := connection.stream.Read(reply)
+		if err == nil {
+			c.acceptMainFrame(connection, reply)
+			reply = new(protocol.Reply)
+		}
+		return err
+	})
+}
+
+func (c *Client) acceptMainFrame(connection *connection, reply *protocol.Reply) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	connection.secondaries.isAllowed = reply.AllowsSecondary
+	isRecall, isReport := reply.Recall != nil, reply.Status == protocol.StatusProgress
+	c.deliverReplyLocked(connection, reply)
+	connection.lastFrame = c.lastHeard
+	switch {
+	case isRecall:
+		connection.recallCount++
+		c.deliverEarlyRepliesLocked(connection)
+	case isReport:
+		hasLostCall := connection.secondaries.countReportLocked()
+		if hasLostCall {
+			c.nextSecondaryDial = time.Now().Add(secondaryBackoff)
+			connection.stream.Close()
+		}
+	}
+}
+
+// deliverReplyLocked handles a frame. A reply then belongs to the goroutine that waits for it.
+func (c *Client) deliverReplyLocked(connection *connection, reply *protocol.Reply) {
+	now := time.Now()
+	history := &connection.reports
+	if history.silenceLength += now.Sub(c.lastHeard); history.silenceLength > maxFrameGap+connection.ownDelay.get(now) {
+		history.silenceEnd = now
+	}
+	if reply.Recall == nil {
+		history.silenceLength = 0
+	}
+	c.lastHeard = now
+	connection.observeClockLocked(reply.Clock, c.lastHeard)
+	if reply.Position > c.witness.Position {
+		c.witness.Position, c.witness.Seal = reply.Position, reply.Seal
+		c.discardRetainedLocked(reply.Position)
+	}
+	if reply.Recall != nil {
+		c.startRecallLocked(connection, reply.Recall)
+	} else if reply.Status == protocol.StatusProgress {
+		c.acceptProgressLocked(connection, reply)
+	} else if reply.Status == protocol.StatusWaiting {
+		c.detachLocked(c.calls[reply.Tag])
+	} else if pending := c.calls[reply.Tag]; pending != nil {
+		connection.renewPageLeaseLocked(pending)
+		connection.unansweredSize -= pending.sentSize
+		if pending.request.Op == protocol.OpLocate {
+			c.holds.mayHoldDirectory = true
+		}
+		c.acceptReplyLocked(pending, reply)
+	}
+}
+
+// monitorConnection renews the session and page leases, and closes a silent connection.
+func (c *Client) monitorConnection(connection *connection) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	var ping *call
+	for {
+		select {
+		case <-connection.closed:
+			return
+		case <-ticker.C:
+		}
+		c.mu.Lock()
+		unconfirmed := bootclock.Since(connection.confirmedAt)
+		c.holds.pageDrops = slices.DeleteFunc(c.holds.pageDrops, isClosed)
+		isBusy := len(c.calls)+len(c.retained) > 0 || len(c.holds.pages)+len(c.holds.pageDrops) > 0
+		if unconfirmed > pageLeaseTime {
+			c.dropAllPagesLocked()
+		}
+		connection.ownDelay.noteTick(time.Now())
+		hasStalledCall := c.outage.limit.stalledCount > 0
+		isPinging := ping != nil && c.calls[ping.request.Tag] == ping
+		isSilent := isPinging && min(bootclock.Since(ping.sentAt), time.Since(connection.lastFrame)) >= connection.reports.getSilenceTimeout(connection.lastFrame)
+		// Replies on secondary connections renew the leases, but show nothing about this one.
+		isBypassed := len(connection.secondaries.busy) > 0 || c.lastHeard.After(connection.lastFrame)
+		connection.secondaries.closeUnusedLocked()
+		c.mu.Unlock()
+
+		switch {
+		case isSilent:
+			connection.stream.Close()
+		case isPinging:
+		case hasStalledCall, isBypassed, unconfirmed >= connection.welcome.Lease/pingsPerLease, isBusy && unconfirmed >= monitorInterval/2:
+			ping = c.startPing(connection)
+		}
+	}
+}
+
+// startPing also extends the deadlines of the mutations that have been sent.
+func (c *Client) startPing(connection *connection) *call {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.startBoundCallLocked(connection, &protocol.Request{Op: protocol.OpPing, Deadline: c.getCommonDeadlineLocked(connection)})
+}

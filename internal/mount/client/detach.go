@@ -1,0 +1,80 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// callFrom makes one request of a call whose timeout counts from start. While it
+// waits for another client, it has neither a slot nor a read token.
+func (c *Client) callFrom(request *protocol.Request, writer *Writer, start callStart) (*protocol.Reply, error) {
+	for {
+		pending := &call{request: *request, writer: writer, done: make(chan struct{})}
+		reply, err := c.transmitCall(pending, start)
+		if err == nil || errors.Is(err, unix.ECONNRESET) {
+			start = c.resumeCredit(pending, start)
+		}
+		switch {
+		case errors.Is(err, unix.ECONNRESET): // it was detached, so it has not been executed
+		case err != nil:
+			return nil, err
+		case reply.Status == protocol.StatusLate:
+			resumed := *request
+			resumed.IsResumed = true
+			resumed.WaitTime += time.Since(pending.detachedAt)
+			request = &resumed
+		case reply.Status == protocol.StatusRecalling:
+			return c.awaitRecalls(&pending.request, reply, start)
+		default:
+			return reply, nil
+		}
+	}
+}
+
+// detachLocked handles StatusWaiting. The server never executes a detached
+// mutation under its sequence number, so the call is not retransmitted.
+func (c *Client) detachLocked(pending *call) {
+	if pending != nil && !pending.isBound {
+		c.releaseAdmissionLocked(pending)
+		pending.isBound, pending.detachedAt = true, time.Now()
+		c.suspendCreditLocked(pending.timeout)
+		if pending.timeout != nil {
+			pending.timeout.isDetached = true
+		}
+	}
+}
+
+// suspendCreditLocked makes a wait for another client count toward the timeout,
+// since the server's progress does not shorten it. timeout may be nil.
+func (c *Client) suspendCreditLocked(timeout *callTimeout) {
+	if timeout != nil {
+		timeout.start = callStart{time: c.GetProgress().PostponeStart(timeout.start.time, timeout.start.progress)}
+	}
+}
+
+// resumeCredit returns the start for the request that follows finished.
+func (c *Client) resumeCredit(finished *call, start callStart) callStart {
+	if finished.detachedAt.IsZero() {
+		return start
+	}
+	return callStart{finished.timeout.start.time, c.GetProgress()}
+}
+
+// awaitRecalls completes the reply to a mutation that other clients may not see yet.
+func (c *Client) awaitRecalls(mutation *protocol.Request, reply *protocol.Reply, start callStart) (*protocol.Reply, error) {
+	request := &protocol.Request{Op: protocol.OpAwaitRecalls, Caller: protocol.Credentials{UID: mutation.Caller.UID}, Target: mutation.Target, Offset: mutation.Sequence}
+	end, err := c.callFrom(request, nil, start)
+	if err != nil {
+		c.Release(reply.GrantedFile, reply.Granted)
+		return nil, err
+	}
+	reply.Status = protocol.StatusExecuted
+	if end.Errno != 0 {
+		reply.Errno, reply.Handle = end.Errno, nil
+	}
+	return reply, nil
+}

@@ -1,0 +1,40 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// State describes a Client.
+type State struct {
+	Volume, Server string
+	IsConnected    bool
+	// PendingCount is the unanswered calls, of which AbandonedCount have timed out.
+	PendingCount, AbandonedCount int
+	BusySlotCount, HoldCount     int
+	RetainedSize                 int // bytes that were acknowledged and are not yet durable
+}
+
+// ListClients returns the state of each open Client, in the order of their volumes.
+func (m *Monitor) ListClients() (states []State) {
+	for listed := range m.clients.Range {
+		states = append(states, listed.(*Client).readState())
+	}
+	slices.SortFunc(states, func(a, b State) int { return cmp.Compare(a.Volume, b.Volume) })
+	return states
+}
+
+func (c *Client) readState() State {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return State{
+		Volume: c.options.Volume, Server: c.diagnostics.server, IsConnected: c.connection != nil,
+		PendingCount: len(c.calls), AbandonedCount: c.outage.abandonedCount, BusySlotCount: protocol.SlotCount - len(c.freeSlots),
+		HoldCount: len(c.holds.counts), RetainedSize: c.retainedSize,
+	}
+}
+
+// IsAvailable reports whether a new call would go to the server.
+func (s State) IsAvailable() bool { return s.IsConnected && s.AbandonedCount == 0 }

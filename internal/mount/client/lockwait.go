@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// WaitForLock blocks until the OpLock in request may succeed, for as long as
+// the server is alive. It returns EDEADLK, EINTR once ctx ends, ETIMEDOUT, or
+// the error that the OpLock would give. It holds no slot.
+func (c *Client) WaitForLock(ctx context.Context, request *protocol.Request) error {
+	wait := *request
+	wait.Op = protocol.OpWaitLock
+	c.mu.Lock()
+	connection := c.connection
+	c.mu.Unlock()
+	if connection == nil {
+		return nil // the next OpLock waits for a connection
+	}
+	pending := c.startBoundCall(connection, &wait)
+	select {
+	case <-pending.done:
+	case <-ctx.Done():
+		// The server ends the wait before it reads this owner's next call, so the
+		// wait cannot appear in a later deadlock cycle.
+		c.startBoundCall(connection, &protocol.Request{Op: protocol.OpCancel, Offset: pending.request.Tag})
+		return unix.EINTR
+	}
+	if pending.err == nil {
+		return pending.reply.GetError()
+	}
+	// The timeout counts from the server's last sign of life.
+	c.mu.Lock()
+	silence := min(time.Since(c.lastHeard), silenceTimeout+2*monitorInterval)
+	c.mu.Unlock()
+	wait.Op = protocol.OpTestLock
+	_, err := c.callFrom(&wait, nil, callStart{time.Now().Add(-silence), c.GetProgress()})
+	return err
+}

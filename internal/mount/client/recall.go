@@ -1,0 +1,228 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// releaseDelay batches releases, which no caller waits for.
+const releaseDelay = 20 * time.Millisecond
+
+// reassertBatchSize bounds what a restarted server keeps of each client that waits for its turn.
+const reassertBatchSize = 256
+
+// Kernel is the user of a Client's holds. Its methods run on background
+// goroutines, and may block and make calls.
+type Kernel interface {
+	// EvictFiles is told of files that lost their last name. Each should be
+	// released as soon as nothing uses it, so that the server frees its space.
+	EvictFiles(files []protocol.FileID)
+	// DropPages invalidates the files' cached pages and sizes.
+	DropPages(files []protocol.FileID)
+	// DrainReleases returns once every close that has returned to a program has
+	// released its holds and locks.
+	DrainReleases()
+}
+
+// Refresher is a Kernel that caches the sizes of files or the locations of directories.
+type Refresher interface {
+	// RefreshFiles is told of files that another client has resized, and of
+	// directories that it has moved or removed.
+	RefreshFiles(files []protocol.FileID)
+	// NoteRecalledSize precedes RefreshFiles and every later reply, and gets zero for an
+	// unknown size. It runs under the Client's lock, so it must not block or use the Client.
+	NoteRecalledSize(file protocol.FileID, size uint64)
+	// RefreshAll follows each new connection, since recalls may have been lost.
+	RefreshAll()
+}
+
+type noKernel struct{}
+
+func (noKernel) EvictFiles([]protocol.FileID) {}
+func (noKernel) DropPages([]protocol.FileID)  {}
+func (noKernel) DrainReleases()               {}
+
+// SetKernel selects the receiver of the server's recalls.
+func (c *Client) SetKernel(kernel Kernel) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.kernel = kernel
+}
+
+func (c *Client) startRecallLocked(connection *connection, recall *protocol.Recall) {
+	if refresher, ok := c.kernel.(Refresher); ok && recall.Kind&protocol.RecallRefresh != 0 {
+		for _, file := range recall.Files {
+			refresher.NoteRecalledSize(file, recall.Size)
+		}
+	}
+	if kind := recall.Kind &^ protocol.RecallOverdue; kind != recall.Kind {
+		for _, file := range recall.Files {
+			c.markOverdueLocked(kind, file)
+		}
+		return
+	}
+	// Page holds are counted before the pages go, since a later read needs a new
+	// hold, and returned afterwards, since a write waits only for holders.
+	var pageHolds []protocol.Hold
+	for _, file := range recall.Files {
+		if count, ok := c.holds.pages[file]; ok && recall.Kind == protocol.HoldPages {
+			delete(c.holds.pages, file)
+			pageHolds = append(pageHolds, protocol.Hold{File: file, Kind: protocol.HoldPages, Count: count})
+		}
+	}
+	kind, files, done := recall.Kind, recall.Files, make(chan struct{})
+	switch kind {
+	case protocol.HoldPages:
+		c.holds.pageDrops = append(slices.DeleteFunc(c.holds.pageDrops, isClosed), done)
+	case protocol.HoldReference, protocol.RecallRefresh:
+	default: // one drain serves every file
+		kind, files = protocol.HoldWrite, []protocol.FileID{{}}
+	}
+	if recall.Number == 0 && kind != protocol.HoldPages {
+		c.queueRecallLocked(kind, files, nil)
+		return
+	}
+	c.queueRecallLocked(kind, files, func() {
+		close(done)
+		if connection == nil || c.connection != connection {
+			return
+		}
+		for _, hold := range pageHolds {
+			c.holds.queueRelease(hold.File, hold.Kind, hold.Count)
+		}
+		if recall.Number != 0 {
+			c.holds.recallNumbers = append(c.holds.recallNumbers, recall.Number)
+			trigger(c.holds.recallsTrigger)
+		}
+	})
+}
+
+// dropAllPagesLocked runs when recalls may no longer be arriving.
+func (c *Client) dropAllPagesLocked() {
+	files := slices.Collect(maps.Keys(c.holds.pages))
+	if len(files) == 0 {
+		return
+	}
+	c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages, Files: files})
+	for _, file := range files {
+		// Dirty pages are never stale, and their writeback may take long.
+		if _, isWritable := c.holds.counts[holdKey{file, protocol.HoldWrite}]; !isWritable {
+			c.markOverdueLocked(protocol.HoldPages, file)
+		}
+	}
+}
+
+// isStaleWritebackLocked reports whether a call may write back a page that this
+// client lost with its session, and so undo other clients' writes.
+func (c *Client) isStaleWritebackLocked(pending *call) bool {
+	if pending.request.Op != protocol.OpWrite || pending.request.Flags&protocol.FlagPageCache == 0 {
+		return false
+	}
+	c.holds.stalePageDrops = slices.DeleteFunc(c.holds.stalePageDrops, isClosed)
+	return len(c.holds.stalePageDrops) > 0
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitForAll returns false if the connection ends before all channels are closed.
+func (c *connection) waitForAll(channels []<-chan struct{}) bool {
+	for _, done := range channels {
+		select {
+		case <-done:
+		case <-c.closed:
+			return false
+		}
+	}
+	return true
+}
+
+// completeReassertion lets the server void the previous connection's holds once
+// its pages are gone and the pending calls have finished. Until then only those
+// holds protect a create whose reply was lost.
+func (c *Client) completeReassertion(connection *connection, pending []<-chan struct{}) {
+	c.mu.Lock()
+	pageDrops := slices.Clone(c.holds.pageDrops)
+	c.mu.Unlock()
+	if !connection.waitForAll(pageDrops) {
+		return
+	}
+	if len(pageDrops) > 0 || connection.hello.HasPages { // at once: after a restart, a retransmitted write waits for this
+		c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Flags: protocol.FlagPageCache})
+	}
+	if !connection.waitForAll(pending) {
+		return
+	}
+	c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Flags: protocol.FlagComplete})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	connection.isReasserted = true
+	trigger(c.holds.releasesTrigger)
+	if refresher, ok := c.kernel.(Refresher); ok {
+		go refresher.RefreshAll()
+	}
+}
+
+// reportHolds reasserts holds on a new connection, and then sends releases for
+// as long as it lasts. One goroutine does both, so that a release never
+// overtakes the reassertion that it returns.
+func (c *Client) reportHolds(connection *connection, pending []<-chan struct{}, holds []protocol.Hold) {
+	for batch := range slices.Chunk(holds, reassertBatchSize) {
+		<-c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Holds: batch}).done
+	}
+	c.endReassertion(connection)
+	// Concurrently: a retransmitted call may be queued behind a recall to this client.
+	go c.completeReassertion(connection, pending)
+
+	c.mu.Lock()
+	releasesTrigger, recallsTrigger := c.holds.releasesTrigger, c.holds.recallsTrigger
+	isCurrent := c.connection == connection
+	c.mu.Unlock()
+	for isCurrent {
+		select {
+		case <-connection.closed:
+			return
+		case <-recallsTrigger:
+		case <-releasesTrigger:
+			select {
+			case <-connection.closed:
+			case <-recallsTrigger:
+			case <-time.After(releaseDelay):
+			}
+		}
+		isCurrent = c.sendReleases(connection)
+	}
+}
+
+// sendReleases returns false if connection has ended.
+func (c *Client) sendReleases(connection *connection) bool {
+	c.mu.Lock()
+	if c.connection != connection {
+		c.mu.Unlock()
+		return false
+	}
+	releases, recallNumbers := c.holds.releases, c.holds.recallNumbers
+	c.holds.releases, c.holds.recallNumbers = nil, nil
+	if !connection.isReasserted { // a release removes the previous connection's hold too
+		isReference := func(hold protocol.Hold) bool { return hold.Kind == protocol.HoldReference }
+		c.holds.releases = slices.DeleteFunc(slices.Clone(releases), func(hold protocol.Hold) bool { return !isReference(hold) })
+		releases = slices.DeleteFunc(releases, isReference)
+	}
+	c.mu.Unlock()
+	for batch := range slices.Chunk(releases, protocol.MaxHoldsPerCall) {
+		c.startBoundCall(connection, &protocol.Request{Op: protocol.OpRelease, Holds: batch})
+	}
+	for _, number := range recallNumbers {
+		c.startBoundCall(connection, &protocol.Request{Op: protocol.OpRelease, Offset: number})
+	}
+	return true
+}

@@ -1,0 +1,257 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/ops/metrics"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
+)
+
+// maxRetainedSize bounds the bytes that wait to become durable. Beyond it, each
+// write waits for its flush.
+const maxRetainedSize = 32 << 20
+
+// Writer makes the changes through one open file. With FlagDeferrable, the server may
+// acknowledge one before it is durable. The client then retains it, and replays
+// it if the server restarts without it. Once a change is lost or a write has an
+// unknown outcome, Write, Flush and Sync give EIO.
+//
+// Deferrable changes to one file must not overlap in time, as the kernel's inode
+// lock ensures: one whose predecessor's reply was lost cannot be replayed.
+type Writer struct {
+	client *Client
+
+	// Client.mu guards these.
+	seenLoss      uint64 // the latest writeLoss.number that predates it or that it has reported
+	retainedCount int
+	hasFailed     bool
+	hasLostWrites bool // it has failed because of a restart, which also ended its running writes
+}
+
+// writeLoss is the latest loss of a file's writes. As with the kernel's
+// writeback errors, fsync reports it once on each descriptor that was open, and
+// on a later one if none has.
+type writeLoss struct {
+	number     uint64
+	isReported bool
+}
+
+// retainedWrite is an acknowledged change, as the OpReplay that repeats it.
+type retainedWrite struct {
+	writer   *Writer
+	request  protocol.Request
+	position uint64 // it is durable once the log is beyond this
+}
+
+// NewWriter returns a Writer. It needs no cleanup.
+func (c *Client) NewWriter() *Writer { return &Writer{client: c, seenLoss: c.lossCount.Load()} }
+
+// Write is Call for an OpWrite.
+func (w *Writer) Write(request *protocol.Request) (*protocol.Reply, error) {
+	c, write := w.client, *request
+	w.waitForRoom(request)
+	hasFailed := w.prepareChange(&write)
+	if hasFailed {
+		return nil, unix.EIO
+	}
+	reply, err := c.call(&write, w)
+	if err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		w.hasFailed = true
+	}
+	return reply, err
+}
+
+// waitForRoom syncs the file if a large write could not be retained. That write
+// would otherwise go through the log, and end the deferral of the next ones.
+func (w *Writer) waitForRoom(write *protocol.Request) {
+	const minSize = 32 << 10
+	c, size := w.client, len(write.Data)
+	if write.Flags&protocol.FlagDeferrable == 0 || size < minSize || size > protocol.MaxDataSize {
+		return
+	}
+	c.mu.Lock()
+	isFull := w.retainedCount > 0 && c.retainedSize+size > maxRetainedSize
+	c.mu.Unlock()
+	if isFull { // The write reports any outage.
+		_, _ = c.Call(&protocol.Request{Op: protocol.OpSync, Caller: write.Caller, Target: write.Target})
+	}
+}
+
+// ChangeAttributes is Call for an OpSetAttributes, OpSetXattr or OpRemoveXattr through the file of writer.
+func (c *Client) ChangeAttributes(writer *Writer, request *protocol.Request) (*protocol.Reply, error) {
+	change := *request
+	hasFailed := writer.prepareChange(&change)
+	if hasFailed { // it is not deferred then, so it needs no writer
+		return c.call(&change, nil)
+	}
+	return c.call(&change, writer)
+}
+
+// prepareChange clears FlagDeferrable, or else copies what the client may have to retain, except the data.
+func (w *Writer) prepareChange(change *protocol.Request) (hasFailed bool) {
+	c := w.client
+	c.mu.Lock()
+	hasFailed = w.hasFailed
+	if hasFailed || c.retainedSize+len(change.Data) > maxRetainedSize || len(change.Data) > protocol.MaxDataSize {
+		change.Flags &^= protocol.FlagDeferrable
+	}
+	// The server recognizes the unnumbered writes of an earlier release by the file's size, which must then only grow.
+	hasOnlyNumbered := len(c.retained) == 0 || c.retained[0].request.IsNumbered
+	c.mu.Unlock()
+	if change.Flags&protocol.FlagDeferrable == 0 {
+		return hasFailed
+	}
+	change.IsNumbered, change.Caller.Groups = hasOnlyNumbered, slices.Clone(change.Caller.Groups)
+	change.Name = strings.Clone(change.Name)
+	if change.Change != nil {
+		change.Change = new(*change.Change)
+	}
+	return false
+}
+
+// Flush returns once this Writer's writes are durable, as close requires. It
+// makes a call only if some are not.
+func (w *Writer) Flush(file protocol.Node, uid uint32) error {
+	w.client.mu.Lock()
+	retainedCount := w.retainedCount
+	w.client.mu.Unlock()
+	if retainedCount == 0 {
+		return w.getError()
+	}
+	return w.Sync(file, uid)
+}
+
+// Sync returns once every client's writes to file are durable, as fsync requires.
+// uid only attributes the call in logs and traces.
+func (w *Writer) Sync(file protocol.Node, uid uint32) error {
+	reply, err := w.client.Call(&protocol.Request{Op: protocol.OpSync, Caller: protocol.Credentials{UID: uid}, Target: protocol.Location{Base: file}})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(reply.GetError(), w.reportLoss(file.ID), w.getError())
+}
+
+func (w *Writer) reportLoss(file protocol.FileID) error {
+	w.client.mu.Lock()
+	defer w.client.mu.Unlock()
+	loss := w.client.losses[file]
+	if loss == nil || loss.isReported && loss.number <= w.seenLoss {
+		return nil
+	}
+	loss.isReported, w.seenLoss = true, max(w.seenLoss, loss.number)
+	return unix.EIO
+}
+
+func (w *Writer) getError() error {
+	w.client.mu.Lock()
+	defer w.client.mu.Unlock()
+	if w.hasFailed {
+		return unix.EIO
+	}
+	return nil
+}
+
+// findRetainedSequenceLocked returns that of the latest retained change to file, or zero.
+// With it a read needs no flush, since those changes are replayed before any later read.
+func (c *Client) findRetainedSequenceLocked(file protocol.FileID) uint64 {
+	const maxSearchCount = 64 // a miss costs only the flush
+	for index := len(c.retained) - 1; index >= max(0, len(c.retained)-maxSearchCount); index-- {
+		if change := &c.retained[index].request; change.Target.Base.ID == file {
+			return change.Sequence
+		}
+	}
+	return 0
+}
+
+// retainLocked keeps a change that reply has acknowledged before its flush.
+func (c *Client) retainLocked(pending *call, reply *protocol.Reply) {
+	deferral, write := reply.Deferral, &pending.request
+	if deferral == nil || pending.writer == nil || deferral.Position < c.witness.Position {
+		return
+	}
+	pending.copyDeferrableDataLocked()
+	retained := retainedWrite{pending.writer, protocol.Request{
+		Op: protocol.OpReplay, Sequence: write.Sequence, Caller: write.Caller, Target: write.Target, Handle: write.Handle, Offset: reply.Offset,
+		Mode: write.Mode, Change: write.Change, Name: write.Name, Data: write.Data,
+		IsNumbered: write.IsNumbered, Replayed: &protocol.ReplayedChange{Op: write.Op, Number: deferral.Number, Time: deferral.Time},
+	}, deferral.Position}
+	if !write.IsNumbered {
+		retained.request.Change = &protocol.AttributeChange{ModifyTime: deferral.Time}
+	}
+	index, _ := slices.BinarySearchFunc(c.retained, retained, func(a, b retainedWrite) int { return cmp.Compare(a.position, b.position) })
+	c.retained = slices.Insert(c.retained, index, retained)
+	c.retainedSize += len(write.Data)
+	pending.writer.retainedCount++
+}
+
+// discardRetainedLocked forgets the writes before position.
+func (c *Client) discardRetainedLocked(position uint64) {
+	for len(c.retained) > 0 && c.retained[0].position < position {
+		c.retainedSize -= len(c.retained[0].request.Data)
+		c.retained[0].writer.retainedCount--
+		c.retained[0], c.retained = retainedWrite{}, c.retained[1:]
+	}
+}
+
+// replayWrites settles the retained writes with a server that has restarted. It
+// has the stream to itself: no other call may pass them, and the server withholds its recalls.
+// Each reply is progress, which restarts timeout and postpones the timeouts of waiting calls.
+func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome, timeout *rpc.IdleTimeout) error {
+	c.mu.Lock()
+	var lost []retainedWrite
+	if welcome.LostPosition != 0 {
+		c.discardRetainedLocked(welcome.LostPosition)
+		lost = slices.Clone(c.retained)
+	}
+	isForfeited := welcome.Replay == protocol.ReplayForfeited || welcome.Session != c.session
+	c.mu.Unlock()
+
+	if welcome.Replay == protocol.ReplayRequired {
+		for index := range lost {
+			lost[index].request.Tag = uint64(index + 1)
+			stream.Enqueue(&lost[index].request)
+		}
+		lastTag := uint64(len(lost) + 1)
+		stream.Enqueue(&protocol.Request{Tag: lastTag, Op: protocol.OpReplay, Flags: protocol.FlagComplete})
+		go stream.Flush()
+		var reply protocol.Reply
+		var run progressRun
+		for reply.Tag != lastTag {
+			reply = protocol.Reply{}
+			if err := stream.Read(&reply); err != nil {
+				return fmt.Errorf("replay writes: %w", err)
+			}
+			if reply.Tag > 0 && reply.Tag < lastTag {
+				timeout.Restart()
+				c.mu.Lock()
+				c.addProgressLocked(&run, progressStep{end: time.Now(), maxLength: maxFrameGap})
+				c.mu.Unlock()
+			}
+		}
+		isForfeited, welcome.Clock = reply.Errno != 0, reply.Clock // the last fails if any has
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, write := range lost {
+		if file := write.request.Target.Base.ID; isForfeited && !write.writer.hasLostWrites {
+			write.writer.hasFailed, write.writer.hasLostWrites = true, true
+			c.losses[file] = &writeLoss{number: c.lossCount.Add(1)}
+			c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode,
+				"path", metrics.EscapeName(c.findPathLocked(&write.request.Target)), "uid", write.request.Caller.UID, "remedy", "write the file again")
+		}
+	}
+	if len(lost) > 0 {
+		c.discardRetainedLocked(lost[len(lost)-1].position + 1)
+	}
+	return nil
+}

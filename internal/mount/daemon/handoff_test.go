@@ -1,0 +1,88 @@
+package daemon
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/internal/mount/fusefs"
+)
+
+// visitFields calls visit for each field of each struct type that root leads to,
+// with a name such as "fusefs.node.id". It follows the fields for which visit returns true.
+func visitFields(root reflect.Type, seen map[reflect.Type]bool, visit func(name string, field reflect.StructField) bool) {
+	if seen[root] {
+		return
+	}
+	seen[root] = true
+	switch root.Kind() {
+	case reflect.Map:
+		visitFields(root.Key(), seen, visit)
+		fallthrough
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		visitFields(root.Elem(), seen, visit)
+	case reflect.Struct:
+		for field := range root.Fields() {
+			if visit(fmt.Sprintf("%s.%s.%s", path.Base(root.PkgPath()), root.Name(), field.Name), field) {
+				visitFields(field.Type, seen, visit)
+			}
+		}
+	}
+}
+
+// readFieldList returns the fields in a file of lines "TYPE WORD: FIELD...", each with its WORD.
+func readFieldList(t *testing.T, file string) map[string]string {
+	text, err := os.ReadFile(file)
+	require.NoError(t, err)
+	fields := map[string]string{}
+	for line := range strings.Lines(string(text)) {
+		line, _, _ = strings.Cut(line, "#")
+		heading, names, _ := strings.Cut(line, ":")
+		structName, word, _ := strings.Cut(heading, " ")
+		for name := range strings.FieldsSeq(names) {
+			fields[structName+"."+name] = word
+		}
+	}
+	return fields
+}
+
+func TestHandoffConsidersEveryField(t *testing.T) {
+	const file = "testdata/handoff-fields.txt"
+	considered := readFieldList(t, file)
+	visitFields(reflect.TypeFor[fusefs.Namespace](), map[reflect.Type]bool{}, func(name string, field reflect.StructField) bool {
+		if field.Name == "_" { // padding
+			return false
+		}
+		if owner, _, _ := strings.Cut(name, "."); !slices.Contains([]string{"fusefs", "fusedev", "client"}, owner) {
+			return false
+		}
+		treatment, exists := considered[name]
+		if !exists {
+			t.Errorf("an upgrade loses %s; carry it in its package's handoff*.go if a system call or the session needs it, and list it in %s", name, file)
+		}
+		delete(considered, name)
+		return treatment == "carried"
+	})
+	assert.Empty(t, slices.Sorted(maps.Keys(considered)), "%s lists fields that do not exist", file)
+}
+
+// gob matches fields by name, and silently drops one that the receiver lacks.
+func TestStateHasEveryFieldOfItsVersion(t *testing.T) {
+	file := fmt.Sprintf("testdata/handoff-format-%d.txt", HandoffVersion)
+	expected := readFieldList(t, file)
+	visitFields(reflect.TypeFor[fusefs.State](), map[reflect.Type]bool{}, func(name string, field reflect.StructField) bool {
+		if expected[name] == field.Type.Kind().String() {
+			delete(expected, name)
+		}
+		return field.IsExported()
+	})
+	assert.Empty(t, expected, "running mounts send these fields of %s; keep their names and kinds, or change HandoffVersion", file)
+}

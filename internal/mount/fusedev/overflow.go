@@ -1,0 +1,59 @@
+package fusedev
+
+import (
+	"bytes"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Requests beyond the workers are not queued, because a handler may wait for a
+// later request. Each gets a goroutine and only the memory that it uses, which
+// is less than the kernel's stack for the thread that waits for it.
+
+const (
+	forgetOpcode, batchForgetOpcode  = 2, 42
+	getXattrOpcode, listXattrOpcode  = 22, 23
+	readDirOpcode, readDirPlusOpcode = 28, 44
+	readLinkOpcode, ioctlOpcode      = 5, 39
+
+	// maxFixedReplySize bounds a reply without a payload.
+	maxFixedReplySize = 512
+	// forgetTimeout bounds a reader's wait for a FORGET, which the gate may park.
+	forgetTimeout = 20 * time.Millisecond
+)
+
+// startOverflowHandler handles next without its reader's buffer. No thread waits
+// for a FORGET, so the reader does, and meanwhile the kernel batches the others.
+func (c *Connection) startOverflowHandler(next request) {
+	opcode, done := next.getHeader().Opcode, make(chan struct{})
+	next.message = bytes.Clone(next.message)
+	go func() {
+		defer close(done)
+		c.handleWithoutBuffer(next)
+	}()
+	if opcode == forgetOpcode || opcode == batchForgetOpcode {
+		select {
+		case <-done:
+		case <-time.After(forgetTimeout):
+		}
+	}
+}
+
+// handleWithoutBuffer answers a request that owns its message.
+func (c *Connection) handleWithoutBuffer(next request) {
+	switch next.getHeader().Opcode {
+	case readOpcode, readLinkOpcode, getXattrOpcode, listXattrOpcode, readDirOpcode, readDirPlusOpcode, ioctlOpcode:
+	default:
+		c.handleRequestWith(next, make([]byte, maxFixedReplySize), c.write)
+		return
+	}
+	// A mapping takes no memory while the handler waits.
+	output, err := unix.Mmap(-1, 0, len(buffer{}), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		c.handleRequest(next, new(buffer))
+		return
+	}
+	c.handleRequestWith(next, output, c.write)
+	_ = unix.Munmap(output) // it is a whole mapping
+}

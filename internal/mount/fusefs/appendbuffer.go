@@ -1,0 +1,48 @@
+package fusefs
+
+import (
+	"bytes"
+	"slices"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+)
+
+// findAppendBuffer reports whether data is known to be a whole append, or the start of
+// wholeBuffer, which it sets. The queue keeps completed entries, and a program may reuse a
+// vector once it is submitted, so all the matches that start with data must agree.
+func (t *transfer) findAppendBuffer(data []byte) bool {
+	if len(t.matches) == 0 {
+		return !caller.MayBeSplit(t.size, caller.MaxVectorLength)
+	} else if !t.mayBeSplit() {
+		return true
+	}
+	var candidates []caller.Submission
+	scratch := make([]byte, len(data))
+	for _, submission := range t.matches {
+		buffer := t.thread.ReadSubmissionBuffer(submission)
+		isKnown := len(candidates) > 0 && slices.Equal(buffer.Regions, t.wholeBuffer.Regions)
+		canStart := buffer.Size == t.size || buffer.Size > t.size && caller.MayBeSplit(t.size, submission.BufferCount)
+		if !canStart || !isKnown && !bytes.Equal(t.thread.Gather(scratch, buffer.Regions...), data) {
+			continue
+		}
+		isSplit := max(buffer.Size, t.wholeBuffer.Size) > t.size
+		if len(candidates) > 0 && isSplit && (!isKnown || slices.ContainsFunc(candidates, submission.MayOverwriteVector)) {
+			return false
+		}
+		candidates, t.wholeBuffer = append(candidates, submission), buffer
+	}
+	return len(candidates) > 0
+}
+
+// findWriteEnd returns the offset at which a match that starts with data ends, or zero if there is none.
+func (t *transfer) findWriteEnd(data []byte) uint64 {
+	var scratch []byte
+	for _, submission := range t.matches {
+		scratch = slices.Grow(scratch, len(data))
+		buffer := t.thread.ReadSubmissionBuffer(submission)
+		if bytes.Equal(t.thread.Gather(scratch[:len(data)], buffer.Regions...), data) {
+			return t.offset + buffer.Size
+		}
+	}
+	return 0
+}

@@ -1,0 +1,149 @@
+package fusefs
+
+import "slices"
+
+// appendOffsets bounds the offset of the next WRITE request, if that is an append. The kernel
+// reads i_size for it under the inode lock, and a refresh can change i_size before the mount
+// handles the request. So the range has every i_size since the last resize under that lock.
+// It is a single offset unless another client resizes the file. nodeTable.mu guards it.
+type appendOffsets struct {
+	minimum, maximum uint64
+	// extendedAt and truncatedAt are nodeTable.clock at this mount's latest such
+	// changes, which override the size in the reply to an earlier request.
+	extendedAt, truncatedAt uint64
+	extendedSize            uint64
+	notificationCount       int // of ExtendSize calls in progress
+
+	// An open with O_TRUNC zeroes i_size twice: without the inode lock in fuse_open, and
+	// with it in handle_truncate. truncatingOpens has those that may not have returned.
+	truncatingOpens []truncatingOpen
+	// An append in flight may have an offset up to formerMaximum from before the
+	// latest such open, unless it uses that open's handle, truncatingHandleID.
+	formerMaximum, truncatingHandleID uint64
+}
+
+type truncatingOpen struct {
+	handle *handle
+	reset  *sizeReset
+}
+
+func (o truncatingOpen) hasReturned() bool {
+	return !o.handle.isEmptying.Load() || o.reset.hasCallEnded()
+}
+
+// addTruncatingOpen precedes the reply to open. clock is a new value of nodeTable.clock.
+func (a *appendOffsets) addTruncatingOpen(open truncatingOpen, clock uint64) {
+	a.truncatingOpens = append(slices.DeleteFunc(a.truncatingOpens, truncatingOpen.hasReturned), open)
+	a.formerMaximum, a.truncatingHandleID, a.truncatedAt = max(a.formerMaximum, a.maximum), open.handle.id, clock
+	a.setRange(0, 0)
+}
+
+// getRange returns the bounds for an append through the handle with that ID, or through any if it is zero.
+func (a *appendOffsets) getRange(handleID uint64) (minimum, maximum uint64) {
+	switch a.truncatingHandleID {
+	case 0:
+		return a.minimum, a.maximum
+	case handleID:
+		return 0, a.maximum
+	default:
+		return 0, max(a.maximum, a.formerMaximum)
+	}
+}
+
+func (a *appendOffsets) includeSize(size uint64) {
+	a.minimum, a.maximum = min(a.minimum, size), max(a.maximum, size)
+}
+
+// recordReply notes the size in the reply to an upcall that began at clock.
+func (a *appendOffsets) recordReply(size, clock uint64) {
+	switch {
+	case clock < a.truncatedAt:
+		a.formerMaximum = max(a.formerMaximum, size)
+	case clock < a.extendedAt:
+		a.includeSize(max(size, a.extendedSize))
+	default:
+		a.includeSize(size)
+	}
+}
+
+func (a *appendOffsets) setRange(minimum, maximum uint64) {
+	if a.notificationCount > 0 {
+		maximum = max(maximum, a.maximum)
+	}
+	a.minimum, a.maximum = minimum, maximum
+}
+
+// narrowAppendOffsets drops the former sizes. The caller knows that no append is in flight.
+func (s *sizeState) narrowAppendOffsets() {
+	a := &s.appendOffsets
+	a.truncatingOpens = slices.DeleteFunc(a.truncatingOpens, truncatingOpen.hasReturned)
+	if len(a.truncatingOpens) > 0 {
+		a.minimum = 0
+		return
+	}
+	a.truncatingOpens, a.formerMaximum, a.truncatingHandleID = nil, 0, 0
+	if minimum, maximum := max(a.minimum, s.minimum), min(a.maximum, s.maximum); minimum <= maximum {
+		a.setRange(minimum, maximum)
+	}
+}
+
+// mayBeAppendOffset reports whether the kernel may have chosen offset for an append through target.
+func (t *nodeTable) mayBeAppendOffset(target *handle, offset uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	minimum, maximum := target.node.size.appendOffsets.getRange(target.id)
+	return minimum <= offset && offset <= maximum
+}
+
+// recordOpenedSize precedes the reply to an open that has confirmed the size.
+func (t *nodeTable) recordOpenedSize(file *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(file.handles) == 1 {
+		file.size.narrowAppendOffsets()
+	}
+}
+
+// recordTruncation precedes a reply on which the kernel sets i_size to size under the inode lock.
+func (t *nodeTable) recordTruncation(file *node, size uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.clock.Add(1)
+	file.size.appendOffsets.truncatedAt = t.clock.Load()
+	file.size.appendOffsets.setRange(size, size)
+	file.size.narrowAppendOffsets()
+}
+
+// recordExtension precedes the reply to a write or fallocate, on which the kernel raises i_size
+// to at least end. If mayContinue is true, the next part of a split append may have the offset end.
+func (t *nodeTable) recordExtension(file *node, end uint64, mayContinue bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s, a := &file.size, &file.size.appendOffsets
+	if end > a.minimum {
+		t.clock.Add(1)
+		a.extendedAt, a.extendedSize = t.clock.Load(), end
+		a.setRange(end, max(a.maximum, end))
+	}
+	s.narrowAppendOffsets()
+	if mayContinue {
+		a.includeSize(end)
+	}
+}
+
+// notifySize raises i_size to size.
+func (fs *fileSystem) notifySize(file *node, size uint64) {
+	fs.nodes.countNotification(file, size, 1)
+	defer fs.nodes.countNotification(file, size, -1)
+	// If i_size is size already, ExtendSize would let a reply in flight lower it.
+	fs.device.InvalidateAttributes(file.id)
+	fs.device.ExtendSize(file.id, size)
+}
+
+func (t *nodeTable) countNotification(file *node, size uint64, delta int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	a := &file.size.appendOffsets
+	a.maximum = max(a.maximum, size)
+	a.notificationCount += delta
+}

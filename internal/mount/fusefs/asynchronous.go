@@ -1,0 +1,398 @@
+package fusefs
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// The kernel may pass requests of io_uring and Linux AIO to fuse_direct_IO, which truncates the file
+// after a failed write and, where losesOffset is true, does not advance the request's offset. So:
+//
+//   - A request at the file position leaves the position unchanged. It is refused.
+//   - io_uring continues a short nonblocking attempt at its first offset. A read that may be
+//     short therefore gets EAGAIN until a worker makes the blocking attempt, which is final.
+//   - The truncation is to the kernel's size, which may predate another client's write. It is refused.
+//
+// A FUSE request shows none of this, so the submission is looked up in the caller's
+// memory. journal/asynchronous-io.md has the alternatives.
+
+// statusRefused is the result on which libuv repeats a request with an ordinary system call.
+const statusRefused = fuse.Status(unix.EOPNOTSUPP)
+
+// maxRetryCount bounds ringState.retries, in which canceled requests remain.
+const maxRetryCount = 1 << 16
+
+// ringState is what a handle's asynchronous requests leave for later ones. A handoff
+// drops it, which at worst fails a request.
+type ringState struct {
+	mu           sync.Mutex
+	rings        []caller.Ring      // of the process that made the last request
+	retries      map[retryKey]retry // the reads that will come again
+	writeFailure fuse.Status        // see recordFailedWrite
+	failedWriter uint32             // the thread whose latest write failed, or zero
+	continuation writeContinuation
+}
+
+// retryKey describes an expected READ request. The thread is zero for any worker, and
+// the size is zero for the next part of a split read.
+type retryKey struct {
+	thread, size uint32
+	offset       uint64
+}
+
+type retry struct {
+	verdict      fuse.Status
+	attemptCount int
+}
+
+// maxNonblockingAttemptCount is APOLL_MAX_RETRY, after which io_uring gives a request to a worker.
+const maxNonblockingAttemptCount = 128
+
+func (s *ringState) expectRetry(key retryKey, verdict fuse.Status) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.retries == nil || len(s.retries) == maxRetryCount {
+		s.retries = map[retryKey]retry{}
+	}
+	s.retries[key] = retry{verdict, s.retries[key].attemptCount + 1}
+}
+
+// findRetry returns the verdict for key, and forgets it if isFinal is true.
+func (s *ringState) findRetry(key retryKey, isFinal bool) (verdict fuse.Status, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	found, ok := s.retries[key]
+	switch {
+	case !isFinal:
+	case found.attemptCount > maxNonblockingAttemptCount*3/2: // identical reads share the key
+		s.retries[key] = retry{found.verdict, found.attemptCount - maxNonblockingAttemptCount}
+	default:
+		delete(s.retries, key)
+	}
+	return found.verdict, ok
+}
+
+// transfer is one READ, WRITE or truncating SETATTR request.
+type transfer struct {
+	*upcall
+	handle       *handle
+	operation    caller.Operation
+	offset, size uint64
+	origin       caller.Interface
+	call         caller.TransferCall
+	wholeBuffer  caller.Buffer // of an asynchronous append that may be split
+	// mayBeContinuation: an earlier part of this io_uring write may have been executed.
+	mayBeContinuation bool
+	mustBeAtEnd       bool // see verifyAppendFlag
+
+	// findSubmissions sets these.
+	matches           []caller.Submission // those that the request may be the start of
+	hasNoRings        bool
+	hasIncompleteRing bool // a pending request's entry has been overwritten
+}
+
+func (u *upcall) newTransfer(h *handle, operation caller.Operation, offset, size uint64) transfer {
+	origin, call := u.thread.ReadInterface(u.getSystemCall(), size)
+	return transfer{upcall: u, handle: h, operation: operation, offset: offset, size: size, origin: origin, call: call}
+}
+
+// findSubmissions sets matches. It finds none if the program has reused the queue entry.
+func (t *transfer) findSubmissions(openFlags uint32) {
+	if t.origin == caller.LinuxAIO {
+		t.matches = t.selectMatches(t.thread.ReadControlBlocks(&t.call), openFlags)
+		return
+	}
+	state := &t.handle.ring
+	state.mu.Lock()
+	rings := state.rings
+	state.mu.Unlock()
+	t.searchRings(rings, openFlags)
+	if len(t.matches) > 0 && t.offset != 0 {
+		return
+	}
+	rings = t.thread.ListRings()
+	state.mu.Lock()
+	state.rings = rings
+	state.mu.Unlock()
+	t.searchRings(rings, openFlags)
+}
+
+func (t *transfer) searchRings(rings []caller.Ring, openFlags uint32) {
+	t.matches, t.hasNoRings, t.hasIncompleteRing = nil, len(rings) == 0, false
+	for _, ring := range rings {
+		submissions, isIncomplete := t.thread.ReadRing(ring)
+		t.matches, t.hasIncompleteRing = append(t.matches, t.selectMatches(submissions, openFlags)...), t.hasIncompleteRing || isIncomplete
+	}
+	if slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return !isAtPosition(s) }) {
+		t.matches = slices.DeleteFunc(t.matches, t.isAtOtherPosition)
+	}
+}
+
+func (t *transfer) isAtOtherPosition(s caller.Submission) bool {
+	if !isAtPosition(s) {
+		return false
+	}
+	position, ok := t.thread.ReadPosition(s.Descriptor)
+	return ok && position != t.offset
+}
+
+func (t *transfer) selectMatches(submissions []caller.Submission, openFlags uint32) []caller.Submission {
+	isOtherFile := map[int32]bool{-1: false}
+	return slices.DeleteFunc(submissions, func(s caller.Submission) bool {
+		hasOffset := s.Offset == t.offset || isAtPosition(s) || t.operation == caller.Write && isAppend(openFlags, s.Flags)
+		hasSize := s.Size == 0 || s.Size == t.size || s.Size > t.size && caller.MayBeSplit(t.size, 1)
+		if s.Operation != t.operation || !hasOffset || !hasSize {
+			return true
+		}
+		if _, ok := isOtherFile[s.Descriptor]; !ok {
+			isOtherFile[s.Descriptor] = t.thread.IsOtherFile(s.Descriptor, t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode)
+		}
+		return isOtherFile[s.Descriptor]
+	})
+}
+
+func isAtPosition(s caller.Submission) bool { return s.Offset == caller.FilePosition }
+
+// mayBeSplit reports whether more requests of the same submission may follow.
+func (t *transfer) mayBeSplit() bool {
+	if len(t.matches) == 0 {
+		return caller.MayBeSplit(t.size, 1)
+	}
+	return slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return s.Size != t.size && caller.MayBeSplit(t.size, s.BufferCount) })
+}
+
+// checkOffset refuses a request of io_uring unless it is known to have an explicit
+// offset: by all the submissions that it may be, or by differing from the file position.
+func (t *transfer) checkOffset() fuse.Status {
+	mayBeAtPosition := slices.ContainsFunc(t.matches, isAtPosition)
+	if !mayBeAtPosition && (len(t.matches) == 0 || t.hasIncompleteRing) { // A registered file needs no descriptor, and starts at zero.
+		mayBeAtPosition = t.offset == 0 || slices.Contains(t.thread.ListPositions(t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode), t.offset)
+	}
+	if mayBeAtPosition {
+		return t.refuseRequest("this kernel does not advance the file position for io_uring")
+	}
+	return fuse.OK
+}
+
+const uninspectableReason = "the caller's system call cannot be read; it must be in the mount's PID namespace"
+
+// loggedRefusals has the reasons that refuseRequest has logged.
+var loggedRefusals sync.Map
+
+func (u *upcall) refuseRequest(reason string) fuse.Status {
+	return u.fs.logRefusal(reason, u.header.Pid, u.header.Uid)
+}
+
+// logRefusal returns statusRefused.
+func (fs *fileSystem) logRefusal(reason string, pid, uid uint32) fuse.Status {
+	_, isLogged := loggedRefusals.LoadOrStore(reason, true)
+	if !isLogged {
+		fs.logger.Warn("refused a request; later ones are not logged", "reason", reason, "pid", pid, "uid", uid,
+			"remedy", "run the program in the mount's PID namespace, and configure it to use read and write, such as with UV_USE_IO_URING=0")
+	}
+	return statusRefused
+}
+
+// guardRead calls read, which returns a byte count, unless its result would be misplaced.
+func (fs *fileSystem) guardRead(source *handle, in *fuse.ReadIn, read func() (int, fuse.Status)) fuse.Status {
+	mustBeComplete, status := false, fuse.OK
+	key := retryKey{size: in.Size, offset: in.Offset}
+	if losesOffset(in.Flags) {
+		u := fs.beginUpcall(&in.InHeader)
+		t := u.newTransfer(source, caller.Read, in.Offset, uint64(in.Size))
+		if t.origin == caller.RingWorker {
+			key.thread = in.Pid
+		}
+		mustBeComplete, status = t.admitRead(key)
+		u.end()
+	}
+	if !status.Ok() {
+		return status
+	}
+	count, status := read()
+	if mustBeComplete && count > 0 && count < int(in.Size) {
+		source.ring.expectRetry(key, fuse.OK)
+		return fuse.EAGAIN
+	}
+	return status
+}
+
+// admitRead returns mustBeComplete for an attempt that may be nonblocking. key describes its retry.
+func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) {
+	if t.origin == caller.Synchronous || t.origin == caller.LinuxAIO {
+		return false, fuse.OK
+	}
+	if t.origin == caller.Uninspectable {
+		return false, t.refuseRequest(uninspectableReason)
+	}
+	state, isWorker := &t.handle.ring, t.origin == caller.RingWorker
+	verdict, isRetry := state.findRetry(key, isWorker)
+	if isRetry && !isWorker {
+		state.expectRetry(key, verdict)
+		return false, fuse.EAGAIN
+	} else if !isRetry && isWorker {
+		verdict, isRetry = state.findRetry(retryKey{size: key.size, offset: key.offset}, true)
+	}
+	_, mayContinue := state.findRetry(retryKey{thread: t.header.Pid, offset: t.offset}, true)
+	t.findSubmissions(0)
+	isBlocking := isRetry || mayContinue && len(t.matches) == 0
+	if isRetry && verdict.Ok() && slices.ContainsFunc(t.matches, isAtPosition) { // an identical read may have left the verdict
+		verdict = t.checkOffset()
+	} else if !isBlocking {
+		if t.origin == caller.Undetermined && t.hasNoRings {
+			return false, fuse.OK
+		}
+		verdict = t.checkOffset()
+		isBlocking = isWorker && len(t.matches) > 0 && !slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return s.StartsInWorker })
+	}
+	isWhole := len(t.matches) > 0 && !t.mayBeSplit()
+	switch {
+	case isBlocking && verdict.Ok() && !isWhole:
+		state.expectRetry(retryKey{thread: t.header.Pid, offset: t.offset + t.size}, fuse.OK)
+		return false, fuse.OK
+	case isBlocking, isWorker && !verdict.Ok():
+		return false, verdict
+	case verdict.Ok() && (isWhole || isWorker && !t.mayBeSplit()):
+		return true, fuse.OK
+	}
+	state.expectRetry(key, verdict)
+	return false, fuse.EAGAIN
+}
+
+// admitWrite returns FlagAppend or zero, and sets mustBeAtEnd. A WRITE request does not show RWF_ flags.
+func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fuse.Status) {
+	call := &t.call
+	if t.origin == caller.Uninspectable {
+		return 0, t.refuseRequest(uninspectableReason)
+	}
+	if call.Kind == caller.KindWrite || call.Kind == caller.KindWriteVector {
+		return getAppendFlag(openFlags, call.GetFlags()), fuse.OK
+	}
+	if t.origin == caller.Undetermined && openFlags&unix.O_DIRECT == 0 { // io_uring leaves other writes to workers
+		t.origin = caller.Synchronous
+	}
+	if t.origin != caller.Synchronous {
+		t.findSubmissions(openFlags)
+	}
+	if t.origin == caller.Undetermined && t.hasNoRings {
+		t.origin = caller.Synchronous
+	}
+	flags, status := getAppendFlag(openFlags, 0), fuse.OK
+	if len(t.matches) > 0 {
+		flags = getAppendFlag(openFlags, t.matches[0].Flags)
+	}
+	if slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return getAppendFlag(openFlags, s.Flags) != flags }) {
+		return 0, t.refuseRequest("an append cannot be told from another write of the same size")
+	}
+	isFromRing := t.origin != caller.Synchronous && t.origin != caller.LinuxAIO
+	if isFromRing {
+		flags, status = t.verifyAppendFlag(openFlags, flags, data)
+	}
+	switch appends := flags == protocol.FlagAppend; {
+	case !status.Ok():
+		return 0, status
+	case appends && !t.findAppendBuffer(data):
+		return 0, t.refuseRequest(splitAppendReason)
+	case !isFromRing || !losesOffset(openFlags) || appends && len(t.matches) == 0:
+		return flags, fuse.OK
+	}
+	t.handle.ring.mu.Lock()
+	failure := t.handle.ring.writeFailure
+	t.handle.ring.mu.Unlock()
+	if !failure.Ok() {
+		return 0, failure
+	}
+	return flags, t.checkOffset()
+}
+
+// writeContinuation is where the next part of an io_uring write would start.
+type writeContinuation struct {
+	thread uint32
+	offset uint64
+	end    uint64 // of the whole write; zero if its entry was not found
+}
+
+// verifyAppendFlag returns flags, which are those of matches, if one of them has data in its
+// buffer. Otherwise the request's own entry may have been overwritten, with its RWF_ flags.
+// An append and a positioned write then have the same result only at the end of the file.
+func (t *transfer) verifyAppendFlag(openFlags uint32, flags protocol.Flags, data []byte) (protocol.Flags, fuse.Status) {
+	mayAppend := t.fs.nodes.mayBeAppendOffset(t.handle, t.offset)
+	var end uint64
+	if mayAppend || flags != 0 || t.mayBeSplit() {
+		end = t.findWriteEnd(data)
+	}
+	state := &t.handle.ring
+	state.mu.Lock()
+	previous := state.continuation
+	t.mayBeContinuation = previous.thread == t.header.Pid && previous.offset == t.offset
+	if t.mayBeContinuation && t.offset+t.size <= previous.end {
+		flags, end = 0, previous.end
+	}
+	state.continuation = writeContinuation{}
+	if next := t.offset + t.size; flags == 0 && (next < end || end == 0 && t.mayBeSplit()) {
+		state.continuation = writeContinuation{t.header.Pid, next, end}
+	}
+	state.mu.Unlock()
+	switch hasAppendMode := isAppend(openFlags, 0); {
+	case flags == protocol.FlagAppend && !mayAppend && (end != 0 || hasAppendMode):
+		return 0, t.refuseRequest("an io_uring write resembles an append but has another offset, so its queue entry has been reused")
+	case end != 0, hasAppendMode && flags == protocol.FlagAppend && !supportsNoAppend():
+		return flags, fuse.OK
+	}
+	t.mustBeAtEnd = mayAppend
+	return 0, fuse.OK
+}
+
+// supportsNoAppend returns false if the kernel is known to refuse RWF_NOAPPEND.
+var supportsNoAppend = sync.OnceValue(func() bool {
+	descriptor, err := unix.MemfdCreate("", unix.MFD_CLOEXEC)
+	if err == nil {
+		_, err = unix.Pwritev2(descriptor, [][]byte{{0}}, 0, unix.RWF_NOAPPEND)
+		unix.Close(descriptor)
+	}
+	return !errors.Is(err, unix.EOPNOTSUPP)
+})
+
+// recordFailedWrite follows a write that was refused, failed or was short. With O_DIRECT, io_uring
+// may send the rest of one that was executed to its first offset, so the handle's later ones fail.
+func (t *transfer) recordFailedWrite(openFlags uint32, wasExecuted bool) {
+	if t.origin == caller.Synchronous || t.origin == caller.Uninspectable {
+		return
+	}
+	state := &t.handle.ring
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	state.failedWriter, state.continuation = t.header.Pid, writeContinuation{}
+	if wasExecuted && t.origin != caller.LinuxAIO && openFlags&unix.O_DIRECT != 0 {
+		state.writeFailure = fuse.EIO
+	}
+}
+
+// checkTruncation refuses the truncation with which the kernel follows a failed asynchronous write.
+func (u *upcall) checkTruncation(target *handle, size uint64) fuse.Status {
+	t := u.newTransfer(target, caller.Truncate, size, 0)
+	if t.origin == caller.Synchronous {
+		return fuse.OK
+	}
+	if t.origin == caller.Uninspectable {
+		return u.refuseRequest(uninspectableReason)
+	}
+	target.ring.mu.Lock()
+	followsFailure := target.ring.failedWriter == u.header.Pid
+	target.ring.failedWriter = 0
+	target.ring.mu.Unlock()
+	if t.origin == caller.RingWorker {
+		t.findSubmissions(0)
+	}
+	if followsFailure || t.origin != caller.Undetermined && len(t.matches) == 0 {
+		return statusRefused
+	}
+	return fuse.OK
+}

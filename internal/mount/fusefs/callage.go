@@ -1,0 +1,271 @@
+package fusefs
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/client"
+)
+
+// A system call must end within 30 s of outage from its start, which no request shows: the
+// call may have made earlier ones, or waited in the kernel behind others. So
+// while the server stalls, the mount looks for the threads that are
+// blocked on the volume, and gives the client the start of the oldest call.
+// See journal/system-call-deadline.md.
+
+const (
+	maxStallDetectionDelay = client.StallTime + time.Second
+	// scanDelay precedes each scan of all threads.
+	scanDelay = 4 * time.Second
+	// queueDrainTime without a stall is assumed to end the calls that no scan has found.
+	queueDrainTime = 5 * time.Second
+	// maxAssumedAge keeps a scan that is slow from failing calls during a 10 s pause.
+	maxAssumedAge = 12 * time.Second
+	// maxCallAge restarts the age of a call that no outage has ended: it is making progress.
+	maxCallAge = 30 * time.Second
+	// maxRepeatCount is how often one call is assumed to make one kind of request on one node.
+	maxRepeatCount = 8
+	// inspectionTimeout bounds the wait for /proc files, which execve can keep locked.
+	inspectionTimeout  = 200 * time.Millisecond
+	maxInspectionCount = 32
+)
+
+const (
+	forgetOpcode, batchForgetOpcode = 2, 42
+	readOpcode, writeOpcode         = 15, 16
+	releaseOpcode, releaseDirOpcode = 18, 29
+	lockWaitOpcode, interruptOpcode = 33, 36
+)
+
+type requestKind struct {
+	opcode uint32
+	nodeID uint64
+}
+
+// slowCall is a system call that a stall has delayed.
+type slowCall struct {
+	start      time.Time
+	invocation caller.Invocation
+	// isOnVolume: it has made a request, or its arguments name the volume. Otherwise
+	// its thread may be blocked on something else, which must not fail calls here.
+	isOnVolume                  bool
+	isIdentified                bool // invocation is set
+	isInspecting, hasNewRequest bool
+	requestCounts               map[requestKind]int
+}
+
+func (c *slowCall) restart(start time.Time) { c.start, c.requestCounts = start, map[requestKind]int{} }
+
+// callTable has the threads that wait for the volume, by their IDs.
+type callTable struct {
+	activeCounts threadMap[int] // unanswered requests; locked after mu
+	// mayHaveSlowCalls is set before slowCalls gains a call. Until then requests do not take mu.
+	mayHaveSlowCalls atomic.Bool
+
+	mu        sync.Mutex
+	slowCalls map[uint32]*slowCall // empty unless the server has stalled
+	lastStall time.Time
+	progress  client.Progress // up to which the starts in slowCalls are postponed
+	// unscannedSince is the earliest time from which a stall may have delayed a
+	// call that slowCalls lacks, or zero. A scan is pending unless it is zero.
+	unscannedSince time.Time
+}
+
+func newCallTable() *callTable {
+	return &callTable{slowCalls: map[uint32]*slowCall{}}
+}
+
+// hasTimeLimit reports whether a system call with a time limit waits for the request.
+func hasTimeLimit(header *fuse.InHeader) bool {
+	switch header.Opcode {
+	case forgetOpcode, batchForgetOpcode, releaseOpcode, releaseDirOpcode, lockWaitOpcode, interruptOpcode:
+		return false
+	default:
+		return header.Pid != 0
+	}
+}
+
+// BeginRequest implements fusedev.RequestObserver.
+func (fs *fileSystem) BeginRequest(header fuse.InHeader) {
+	if !hasTimeLimit(&header) {
+		return
+	}
+	t := fs.calls
+	t.addActiveCount(header.Pid, 1)
+	if !t.mayHaveSlowCalls.Load() {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	call := t.slowCalls[header.Pid]
+	if call == nil {
+		return
+	}
+	call.isOnVolume, call.hasNewRequest = true, true
+	if (header.Opcode == readOpcode || header.Opcode == writeOpcode) && call.invocation.IsCountedTransfer() {
+		return
+	}
+	kind := requestKind{header.Opcode, header.NodeId}
+	if call.requestCounts[kind]++; call.requestCounts[kind] > maxRepeatCount { // a loop of identical calls
+		call.restart(time.Now())
+	}
+}
+
+// EndRequest implements fusedev.RequestObserver.
+func (fs *fileSystem) EndRequest(header fuse.InHeader) {
+	if hasTimeLimit(&header) {
+		fs.calls.addActiveCount(header.Pid, -1)
+	}
+}
+
+func (t *callTable) addActiveCount(id uint32, delta int) {
+	shard := t.activeCounts.lockShard(id)
+	defer shard.mu.Unlock()
+	if count := shard.values[id] + delta; count == 0 {
+		delete(shard.values, id)
+	} else {
+		shard.values[id] = count
+	}
+}
+
+func (t *callTable) isActive(id uint32) bool {
+	shard := t.activeCounts.lockShard(id)
+	defer shard.mu.Unlock()
+	return shard.values[id] > 0
+}
+
+// limitCallAge runs once a second.
+func (fs *fileSystem) limitCallAge() {
+	t, now, hasStalled := fs.calls, time.Now(), fs.client.TakeStall()
+	uninspected := map[uint32]*slowCall{}
+	t.mu.Lock()
+	t.postponeStartsLocked(fs.client.GetProgress())
+	if hasStalled && t.noteStallLocked(now) {
+		time.AfterFunc(scanDelay, t.addQueuedCalls)
+	}
+	t.mayHaveSlowCalls.Store(len(t.slowCalls) > 0)
+	for id, call := range t.slowCalls {
+		if !call.isInspecting {
+			call.isInspecting = true
+			uninspected[id] = call
+		}
+	}
+	t.mu.Unlock()
+	if len(uninspected) > 0 {
+		waitWithTimeout(func() { fs.inspectCalls(uninspected, now) }, inspectionTimeout)
+	}
+	fs.client.SetOldestStart(t.findOldestStart())
+}
+
+// postponeStartsLocked takes the time in which the server made progress out of the calls' ages.
+func (t *callTable) postponeStartsLocked(progress *client.Progress) {
+	for _, call := range t.slowCalls {
+		if time.Since(call.start) <= maxCallAge { // or else findOldestStart ignores it for good
+			call.start = progress.PostponeStart(call.start, &t.progress)
+		}
+	}
+	if !t.unscannedSince.IsZero() {
+		t.unscannedSince = progress.PostponeStart(t.unscannedSince, &t.progress)
+	}
+	t.progress = *progress
+}
+
+// noteStallLocked adds the calls that have a request in progress, and reports whether no scan is pending.
+func (t *callTable) noteStallLocked(now time.Time) (needsScan bool) {
+	// A scan that is still running must not date new calls back to a stall that is long over.
+	if needsScan = t.unscannedSince.IsZero(); needsScan || now.Sub(t.lastStall) > queueDrainTime {
+		t.unscannedSince = now.Add(-maxStallDetectionDelay)
+	}
+	t.lastStall = now
+	t.addSlowCallsLocked(nil)
+	return needsScan
+}
+
+// addQueuedCalls finds the calls that wait in the kernel, and repeats while the server stalls.
+func (t *callTable) addQueuedCalls() {
+	queued, scanStart := caller.ListUninterruptible()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.addSlowCallsLocked(queued)
+	if scanStart.Sub(t.lastStall) >= maxStallDetectionDelay {
+		t.unscannedSince = time.Time{}
+		return
+	}
+	if scanStart.After(t.unscannedSince) {
+		t.unscannedSince = scanStart
+	}
+	time.AfterFunc(scanDelay, t.addQueuedCalls)
+}
+
+// addSlowCallsLocked assumes the earliest start for each call that it has not seen.
+func (t *callTable) addSlowCallsLocked(queued []uint32) {
+	start := time.Now().Add(-min(time.Since(t.unscannedSince), maxAssumedAge))
+	t.mayHaveSlowCalls.Store(true)
+	ids := slices.Clone(queued)
+	t.activeCounts.visitAll(func(id uint32, _ int) { ids = append(ids, id) })
+	for _, id := range ids {
+		if t.slowCalls[id] == nil {
+			t.slowCalls[id] = &slowCall{isOnVolume: t.isActive(id)}
+			t.slowCalls[id].restart(start)
+		}
+	}
+}
+
+// inspectCalls uses several goroutines, since an inspection can block.
+func (fs *fileSystem) inspectCalls(calls map[uint32]*slowCall, now time.Time) {
+	var group errgroup.Group
+	group.SetLimit(maxInspectionCount)
+	for id, call := range calls {
+		group.Go(func() error {
+			fs.inspectCall(id, call, now)
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+}
+
+// inspectCall removes a call that has ended, or replaces it by its thread's next.
+func (fs *fileSystem) inspectCall(id uint32, call *slowCall, now time.Time) {
+	thread := caller.NewThread(id)
+	defer thread.Close()
+	invocation, isAsleep := thread.ReadInvocation()
+	isQueued := caller.IsUninterruptible(id)
+	startsOnVolume := isAsleep && isQueued && thread.StartsOn(&invocation.SystemCall, fs.deviceNumber.Load(), fs.device.GetMountpoint())
+
+	t := fs.calls
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	isActive := t.isActive(id)
+	// A thread that is between two requests is running, and has made one since the last inspection.
+	if invocation.IsFault || !isActive && !isQueued && !call.hasNewRequest || now.Sub(call.start) > maxCallAge {
+		delete(t.slowCalls, id)
+		return
+	}
+	if isAsleep {
+		if call.isIdentified && invocation != call.invocation {
+			call.restart(now.Add(-time.Second))
+			call.isOnVolume = false
+		}
+		call.invocation, call.isIdentified = invocation, true
+	}
+	call.isOnVolume = call.isOnVolume || isActive || startsOnVolume
+	call.isInspecting, call.hasNewRequest = false, false
+}
+
+func (t *callTable) findOldestStart() (oldest *time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, call := range t.slowCalls {
+		// A call's inspection, which removes it, can be blocked by another file system for ever.
+		if start := call.start; call.isOnVolume && time.Since(start) <= maxCallAge && (oldest == nil || start.Before(*oldest)) {
+			oldest = &start
+		}
+	}
+	return oldest
+}

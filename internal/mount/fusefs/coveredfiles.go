@@ -1,0 +1,70 @@
+package fusefs
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// No lookup moves the dentry of a file. So when another client renames a file that
+// is a mountpoint here, its mount stays under the old name, and the new name would
+// show the covered file. Both names fail until the unmount or the file's deletion.
+
+// recordFileHint follows a lookup that may prepare a mount on a file, which no scan has seen yet.
+func (t *nodeTable) recordFileHint(file protocol.FileID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.attachments.hintedFiles == nil {
+		t.attachments.hintedFiles = map[protocol.FileID]time.Time{}
+	}
+	t.attachments.hintedFiles[file] = time.Now()
+}
+
+// checkCoveredFile gives EBUSY if name is the new name of a file that a mount covers
+// for the caller. It precedes register, after which byName has only one name of the file.
+func (u *upcall) checkCoveredFile(name entryName, entry *protocol.Entry) fuse.Status {
+	t := u.fs.nodes
+	t.mu.Lock()
+	file := t.byFile[entry.Node.ID]
+	_, isHinted := t.attachments.hintedFiles[entry.Node.ID]
+	mayBeCovered := file != nil && !file.isDirectory && (t.attachments.isMountpoint[file] || isHinted && file.name != name)
+	t.mu.Unlock()
+	if !mayBeCovered || t.isCoveredName(name, file) || !u.fs.scanAttachments()[file] || t.isCoveredName(name, file) || !u.isCoveredForCaller(entry.Node.ID) {
+		return fuse.OK
+	}
+	credentials, status := u.readCredentials()
+	if !status.Ok() {
+		return status
+	}
+	for _, covered := range t.listCoveredNames(file) {
+		reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: protocol.Location{Base: covered.parent.reference, Path: covered.name}})
+		if reply == nil {
+			return status
+		}
+		u.fs.releaseHolds(reply)
+		isHardLink := status.Ok() && reply.GetLastEntry().Node.ID == entry.Node.ID || status == fuse.EACCES && entry.Attributes.LinkCount > 1
+		if !isHardLink {
+			return fuse.EBUSY
+		}
+	}
+	return fuse.OK
+}
+
+func (t *nodeTable) isCoveredName(name entryName, file *node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.attachments.coveredFiles[name] == file
+}
+
+func (t *nodeTable) listCoveredNames(file *node) (names []entryName) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for name, covered := range t.attachments.coveredFiles {
+		if covered == file {
+			names = append(names, name)
+		}
+	}
+	return names
+}

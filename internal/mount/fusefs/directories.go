@@ -1,0 +1,54 @@
+package fusefs
+
+import (
+	"math"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	u := fs.beginUpcall(&in.InHeader)
+	defer u.end()
+	reply, status := u.send(newOpenRequest("", in.Flags))
+	if u.isRemovedDirectory(status) {
+		reply, status = &protocol.Reply{}, fuse.OK
+	}
+	if status.Ok() {
+		out.Fh = fs.addHandle(u.node, in.Flags, reply)
+	}
+	return status
+}
+
+// ReadDir passes the server's offsets through, so they survive changes to the
+// directory. Entries that do not fit are fetched again by the next request.
+func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	directory := fs.handles.get(in.Fh)
+	if directory.remote == nil {
+		return fuse.ENOENT
+	}
+	if in.Offset == math.MaxInt64 { // the end marker, after which the server lists nothing more
+		return fuse.OK
+	}
+	request := directory.newRequest(protocol.OpReadDirectory, &in.InHeader)
+	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
+	reply, status := fs.send(request)
+	if status == statusStale { // it was removed
+		return fuse.ENOENT
+	} else if !status.Ok() {
+		return status
+	}
+	for _, entry := range reply.Listing {
+		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: entry.Inode, Mode: uint32(entry.Type) << 12, Off: entry.NextOffset}) {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+// FsyncDir needs no call, since every acknowledged mutation is durable.
+func (fs *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+
+func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.removeHandle(in.Fh) }

@@ -1,0 +1,160 @@
+package fusefs
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A LOOKUP does not say which dentry it revalidates. A walk can find an attached directory under
+// a name, and reach its handler after another file has that name. A reply with that file would
+// detach the directory's mounts. So before the name gets its next dentry, the mount lists every
+// thread, and removes those that it observes outside that interval. If one of the rest revalidates
+// the name in the same system call, it gets statusKeepsDentry. The timeouts below only make that
+// error rare. See journal/second-walk.md.
+
+const (
+	// unrelatedWalkTimeout bounds the wait for threads that are not known to walk on this mount.
+	unrelatedWalkTimeout = 100 * time.Millisecond
+	// epochDuringLookup is thread.lookupEpoch from mayBeEarlierWalk until endLookup.
+	epochDuringLookup = math.MaxUint64
+)
+
+// earlierWalks has the threads that may have found the dentry of directory under a former name.
+type earlierWalks struct {
+	directory *node
+	epoch     uint64
+	listedAt  time.Time
+	callIDs   sync.Map // caller.SystemCallID by thread ID
+}
+
+// waitForEarlierWalks precedes a reply that lets file have name. file is zero if the caller may create it.
+func (u *upcall) waitForEarlierWalks(name entryName, file protocol.FileID) {
+	t := u.fs.nodes
+	t.mu.Lock()
+	former := t.attachments.formerNames[name]
+	isListed := slices.ContainsFunc(t.attachments.earlierWalks[name], func(walks *earlierWalks) bool { return walks.listedAt.After(former.lostAt) })
+	mustWait := t.isAttachedLocked(former.directory) && former.directory.reference.ID != file && t.byName[name] == nil && !isListed
+	t.mu.Unlock()
+	if !mustWait {
+		return
+	}
+	walks := &earlierWalks{directory: former.directory, epoch: t.attachments.walkEpoch.Add(1), listedAt: time.Now()}
+	threadIDs := caller.ListThreads()
+	for _, id := range threadIDs {
+		walks.callIDs.Store(id, caller.NewThread(id).GetSystemCallID())
+	}
+	t.mu.Lock()
+	if t.attachments.earlierWalks == nil {
+		t.attachments.earlierWalks = map[entryName][]*earlierWalks{}
+	}
+	t.attachments.earlierWalks[name] = append(t.attachments.earlierWalks[name], walks)
+	t.mu.Unlock()
+	// Reading a stack waits while its process executes a program. The host's other
+	// threads must not delay the observation of those that may be walking here.
+	var walkerIDs, otherIDs []uint32
+	for _, id := range threadIDs {
+		if _, mayBeInParent := u.fs.threads.getWalkProgress(id, name.parent); mayBeInParent {
+			walkerIDs = append(walkerIDs, id)
+		} else {
+			otherIDs = append(otherIDs, id)
+		}
+	}
+	var group sync.WaitGroup
+	group.Go(func() { u.fs.observeWalks(walks, walkerIDs, name.parent) })
+	group.Go(func() { u.fs.observeWalks(walks, otherIDs, name.parent) })
+	waitWithTimeout(group.Wait, refreshTimeout)
+	if u.systemCallID == 0 { // there may be callers outside the PID namespace, which /proc does not list
+		time.Sleep(time.Until(walks.listedAt.Add(unrelatedWalkTimeout)))
+	}
+}
+
+// observeWalks removes threads from walks until none is left that has not timed out.
+func (fs *fileSystem) observeWalks(walks *earlierWalks, threadIDs []uint32, parent *node) {
+	for start := time.Now(); len(threadIDs) > 0 && time.Since(start) < refreshTimeout; {
+		fs.device.DrainReleases() // starts a handler for each queued request
+		elapsed := time.Since(start)
+		threadIDs = slices.DeleteFunc(threadIDs, func(id uint32) bool {
+			observed := caller.NewThread(id)
+			callID, _ := walks.callIDs.Load(id)
+			lookupEpoch, mayBeInParent := fs.threads.getWalkProgress(id, parent)
+			if lookupEpoch >= walks.epoch || callID != observed.GetSystemCallID() || !observed.MayHoldUnvalidatedDentry() {
+				walks.callIDs.Delete(id)
+				return true
+			}
+			return !mayBeInParent && elapsed > unrelatedWalkTimeout
+		})
+		time.Sleep(max(time.Millisecond, elapsed/8))
+	}
+}
+
+// getWalkProgress returns a thread's lookupEpoch, and whether it is in an upcall or its latest one has found parent.
+func (t *threadTable) getWalkProgress(id uint32, parent *node) (lookupEpoch uint64, mayBeInParent bool) {
+	shard := t.byID.lockShard(id)
+	defer shard.mu.Unlock()
+	found := shard.values[id]
+	if found == nil {
+		return 0, false
+	}
+	if !found.mu.TryLock() {
+		return found.lookupEpoch.Load(), true
+	}
+	defer found.mu.Unlock()
+	return found.lookupEpoch.Load(), found.lastNode == parent
+}
+
+// mayBeEarlierWalk reports whether the caller may have found another dentry than that of start.known.
+func (u *upcall) mayBeEarlierWalk(start lookupStart) bool {
+	lookupEpoch := u.thread.lookupEpoch.Swap(epochDuringLookup)
+	return slices.ContainsFunc(start.earlierWalks, func(walks *earlierWalks) bool {
+		callID, _ := walks.callIDs.Load(u.header.Pid)
+		return lookupEpoch < walks.epoch && callID == u.systemCallID
+	}) && u.isRevalidation(true)
+}
+
+func (u *upcall) endLookup() { u.thread.lookupEpoch.Store(u.fs.nodes.attachments.walkEpoch.Load()) }
+
+// listEarlierWalksLocked returns those of the attached directories that had name before known.
+func (t *nodeTable) listEarlierWalksLocked(name entryName, known *node) []*earlierWalks {
+	return slices.DeleteFunc(slices.Clone(t.attachments.earlierWalks[name]), func(walks *earlierWalks) bool {
+		return walks.directory == known || !t.isAttachedLocked(walks.directory)
+	})
+}
+
+func (t *nodeTable) expireEarlierWalksLocked() {
+	for name, list := range t.attachments.earlierWalks {
+		list = slices.DeleteFunc(list, func(walks *earlierWalks) bool { return time.Since(walks.listedAt) > formerNameTime })
+		if t.attachments.earlierWalks[name] = list; len(list) == 0 {
+			delete(t.attachments.earlierWalks, name)
+		}
+	}
+}
+
+// mayExchangeDetachMounts reports whether an exchange of name must be refused. The kernel gives the
+// name to its successor without a lookup, so no request tells the earlier walks from the later ones.
+func (fs *fileSystem) mayExchangeDetachMounts(name entryName) bool {
+	if getKernelFeatures().KeepsDentryAfterError { // Linux 7.3 also keeps the mounts in this race
+		return false
+	}
+	t := fs.nodes
+	t.mu.Lock()
+	directory := t.byName[name]
+	mayBeAttached := directory != nil && directory.isDirectory && (t.isAttachedLocked(directory) || t.attachments.dueScanCount.Load() > 0)
+	t.mu.Unlock()
+	if !mayBeAttached {
+		return false
+	}
+	attachedNodes := fs.scanAttachments()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for attached, isMountpoint := range attachedNodes {
+		if isMountpoint && directory.isAncestorLocked(attached) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,193 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+const statusStale = fuse.Status(unix.ESTALE)
+
+// volumeClient is the part of client.Client that a fileSystem uses.
+type volumeClient interface {
+	Call(request *protocol.Request) (*protocol.Reply, error)
+	ReadParts(request *protocol.Request, expectedSize uint64, head []byte) (*protocol.Reply, client.ReadTail, error)
+	WaitForLock(ctx context.Context, request *protocol.Request) error
+	Release(file protocol.FileID, kinds protocol.HoldSet)
+	NewWriter() *client.Writer
+	ChangeAttributes(writer *client.Writer, request *protocol.Request) (*protocol.Reply, error)
+	HasOverdueRecalls() bool
+	WaitForOverdueRecalls(file protocol.FileID) error
+	TakeStall() bool
+	GetProgress() *client.Progress
+	SetOldestStart(start *time.Time)
+}
+
+// fileSystem serves one volume. It implements fuse.RawFileSystem and
+// client.Kernel. Only a lock wait heeds its cancel channel: a signal never
+// abandons any other call.
+//
+// Lock order: thread.mu, lockTable.retryMu, then any one of the tables' mutexes,
+// which are never held during I/O.
+type fileSystem struct {
+	fuse.RawFileSystem // ENOSYS for the rest
+	client             volumeClient
+	device             *fusedev.Connection
+	logger             *slog.Logger
+	isForwarding       bool
+	deviceNumber       atomic.Uint64 // st_dev
+	root               subdirectory
+
+	nodes         *nodeTable
+	handles       handleTable
+	locks         lockTable
+	threads       threadTable
+	links         linkTable
+	calls         *callTable
+	ownCallTokens chan struct{}       // see maxOwnCallCount
+	writeMemory   *semaphore.Weighted // bytes copied from callers for whole writes
+	readMemory    *semaphore.Weighted // bytes of splitReads above 2 MiB
+}
+
+var protocolOptions = fuse.MountOptions{
+	EnableLocks: true,
+	// READDIRPLUS would fetch attributes that a zero timeout makes useless.
+	DisableReadDirPlus: true,
+	// Asynchronous readahead, or a full background queue, would let close return
+	// before its RELEASE is queued, which DrainReleases relies on.
+	SyncRead:      true,
+	MaxBackground: math.MaxUint16,
+	// The server's system calls truncate, apply the umask and clear setuid bits.
+	// CAP_POSIX_ACL is absent since it implies default_permissions; ACLs pass
+	// through as extended attributes.
+	ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV |
+		fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_NO_EXPORT_SUPPORT,
+	DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+}
+
+// newFileSystem returns the file system for the volume at path within
+// options.Mountpoint, and the options for its connection.
+func newFileSystem(client volumeClient, path string, options Options) (*fileSystem, fusedev.Options) {
+	mountpoint := filepath.Join(options.Mountpoint, path)
+	logger := options.Logger.With("mountpoint", mountpoint)
+	if err := caller.TrackSystemCalls(); err != nil {
+		logger.Warn("each path component costs a round trip", "error", err, "remedy", caller.TrackingRemedy)
+	}
+	fs := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		client:        client,
+		logger:        logger,
+		isForwarding:  !options.DisableForwarding,
+		root:          subdirectory{path: options.Subdirectory},
+		nodes:         newNodeTable(filepath.Base(mountpoint)),
+		handles:       handleTable{byID: map[uint64]*handle{}},
+		locks:         lockTable{byNode: map[*node]map[lockOwner]heldLock{}},
+		calls:         newCallTable(),
+		ownCallTokens: make(chan struct{}, maxOwnCallCount),
+		writeMemory:   semaphore.NewWeighted(protocol.MaxWriteSize),
+		readMemory:    semaphore.NewWeighted(protocol.MaxWriteSize),
+	}
+	return fs, fusedev.Options{
+		Source: options.getSource(path), Mountpoint: mountpoint, Flags: options.Flags | mountFlags, Protocol: protocolOptions, Logger: logger,
+		DisableIOUring: options.DisableIOUring,
+	}
+}
+
+// mountFileSystem mounts the volume at path within options.Mountpoint.
+func mountFileSystem(client volumeClient, path string, options Options) (*fileSystem, error) {
+	fs, deviceOptions := newFileSystem(client, path, options)
+	err := fs.checkRoot()
+	if err != nil {
+		return nil, err
+	}
+	if fs.device, err = fusedev.New(recallBarrier{fs}, deviceOptions); err != nil {
+		return nil, err
+	}
+	if err := fs.device.Mount(); err != nil {
+		return nil, err
+	}
+	var root unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, deviceOptions.Mountpoint, unix.AT_STATX_DONT_SYNC, 0, &root); err != nil { // makes no upcall
+		return nil, errors.Join(&os.PathError{Op: "statx", Path: deviceOptions.Mountpoint, Err: err}, fs.device.Unmount())
+	}
+	fs.deviceNumber.Store(unix.Mkdev(root.Dev_major, root.Dev_minor))
+	fs.setFaultWindow()
+	fs.startPeriodicTasks()
+	return fs, nil
+}
+
+func (fs *fileSystem) startPeriodicTasks() {
+	go fs.runPeriodically(fs.evictUnusedNodes)
+	go fs.runPeriodically(fs.closeIdleThreads)
+	go fs.runPeriodically(fs.limitCallAge)
+	go fs.runPeriodically(fs.device.RenewPageTimer)
+	go fs.runPeriodically(func() { fs.links.extendLinks(isBlockedInLink) })
+	go fs.runPeriodically(func() { fs.retryUnlocks() })
+}
+
+// runPeriodically calls task once a second until the volume is unmounted, and
+// then a last time.
+func (fs *fileSystem) runPeriodically(task func()) {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			task()
+		case <-fs.device.Done():
+			task()
+			return
+		}
+	}
+}
+
+// send makes one call. The reply is nil if the outcome is unknown.
+func (fs *fileSystem) send(request *protocol.Request) (*protocol.Reply, fuse.Status) {
+	return convertResult(fs.call(request))
+}
+
+func convertResult(reply *protocol.Reply, err error) (*protocol.Reply, fuse.Status) {
+	if err != nil {
+		return nil, fuse.ToStatus(err)
+	}
+	return reply, getStatus(reply)
+}
+
+func getStatus(reply *protocol.Reply) fuse.Status {
+	if reply.Errno == unix.ENOSYS { // the kernel would stop asking, and permit every access(2)
+		return fuse.ENOTSUP
+	}
+	return fuse.Status(reply.Errno)
+}
+
+// releaseHolds releases the holds of reply that nothing has taken over.
+func (fs *fileSystem) releaseHolds(reply *protocol.Reply) {
+	if kinds := takeHolds(reply, ^protocol.HoldPages); kinds != 0 {
+		fs.client.Release(reply.GrantedFile, kinds)
+	}
+}
+
+// takeHolds removes those of kinds that reply has, and returns them.
+func takeHolds(reply *protocol.Reply, kinds protocol.HoldSet) protocol.HoldSet {
+	kinds &= reply.Granted
+	reply.Granted &^= kinds
+	return kinds
+}
+
+func (fs *fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
+	return fuse.Status(unix.ENOTTY)
+}

@@ -1,0 +1,145 @@
+package fusefs
+
+import (
+	"context"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// Another process takes a Namespace over with ListFiles and Suspend here, and
+// Adopt there. Until the successor has called its start function, this process
+// may resume instead.
+
+// State is what a suspended Namespace passes to its successor.
+type State struct {
+	Description
+	Mountpoint string
+	HasRoot    bool
+	Volumes    []VolumeState
+}
+
+// VolumeState is one volume of a State.
+type VolumeState struct {
+	Path         string
+	DeviceNumber uint64
+	Root         *protocol.Node // the subdirectory, once it is known
+	Device       fusedev.State
+	Client       client.SessionState
+	Tables       TableState
+}
+
+// ListFiles returns the files that a successor must inherit, in order. Some are nil.
+func (n *Namespace) ListFiles() []*os.File {
+	files := []*os.File{nil}
+	if n.root != nil {
+		files[0] = n.root.file
+	}
+	for _, volume := range n.volumes {
+		deviceFiles := volume.fs.device.GetFiles()
+		files = append(files, deviceFiles[:]...)
+	}
+	return files
+}
+
+// Suspend lets the running calls finish, delays all others, and disconnects from the servers.
+func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), err error) {
+	var devices []*fusedev.Connection
+	for _, volume := range n.volumes {
+		devices = append(devices, volume.fs.device)
+	}
+	// A channel's request may wait for upcalls, so the channels end first.
+	if err = n.suspendChannels(ctx); err == nil {
+		err = fusedev.Pause(ctx, devices)
+	}
+	if err != nil {
+		n.allowChannels(true)
+		return nil, nil, err
+	}
+	state = &State{Description: n.options.Description, Mountpoint: n.options.Mountpoint, HasRoot: n.root != nil, Volumes: make([]VolumeState, len(n.volumes))}
+	var group sync.WaitGroup
+	for index, volume := range n.volumes {
+		group.Go(func() { state.Volumes[index] = volume.suspend() })
+	}
+	group.Wait()
+	return state, func() {
+		for _, volume := range n.volumes {
+			volume.Client.Resume()
+			volume.fs.locks.retryMu.Unlock()
+			volume.fs.device.Resume()
+		}
+		n.allowChannels(true)
+	}, nil
+}
+
+func (v *mountedVolume) suspend() VolumeState {
+	fs := v.fs
+	fs.locks.retryMu.Lock() // retryUnlocks makes the only mutations that belong to no handler
+	v.Client.Suspend()
+	tables, writers := fs.exportTables()
+	return VolumeState{
+		Path: v.Path, DeviceNumber: fs.deviceNumber.Load(), Root: fs.root.reference.Load(),
+		Device: fs.device.Export(), Client: v.Client.Export(writers), Tables: tables,
+	}
+}
+
+// Adopt returns the namespace of a suspended process, whose ListFiles are open
+// from firstDescriptor on. It changes nothing outside this process, and start
+// cannot fail. state replaces the options that describe the mount.
+func Adopt(options Options, state *State, firstDescriptor int, getClientOptions func(volume string) client.Options) (n *Namespace, start func(), err error) {
+	options.Description, options.Mountpoint = state.Description, state.Mountpoint
+	n = newNamespace(options)
+	if state.HasRoot {
+		if n.root, err = newRoot(firstDescriptor); err != nil {
+			return nil, nil, err
+		}
+	}
+	starts := make([]func(), len(state.Volumes))
+	for index := range state.Volumes {
+		volume := &state.Volumes[index]
+		if starts[index], err = n.adoptVolume(volume, firstDescriptor+1+index*fusedev.FileCount, getClientOptions(volume.Client.Volume)); err != nil {
+			return nil, nil, err
+		}
+	}
+	return n, func() {
+		for _, start := range starts {
+			start()
+		}
+	}, nil
+}
+
+func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientOptions client.Options) (start func(), err error) {
+	session, writers := client.Import(clientOptions, &state.Client)
+	fs, deviceOptions := newFileSystem(session, state.Path, n.options)
+	fs.deviceNumber.Store(state.DeviceNumber)
+	fs.root.reference.Store(state.Root)
+	cachedFiles := fs.importTables(&state.Tables, writers)
+	fs.adoptReadHolds(session)
+	var startDevice func()
+	if fs.device, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {
+		return nil, err
+	}
+	n.register(&mountedVolume{Volume{state.Path, session}, fs})
+	return func() {
+		// An inherited writeback must find the page drops, and a recall the inherited releases.
+		session.DropInheritedPages(cachedFiles, state.Client.HasStalePages)
+		startDevice()
+		session.Resume()
+		fs.startPeriodicTasks()
+	}, nil
+}
+
+// adoptReadHolds completes the handles of a predecessor with protocol version 1.
+func (fs *fileSystem) adoptReadHolds(session *client.Client) {
+	for _, open := range fs.handles.byID {
+		if !open.node.isDirectory && open.remote.Access&unix.R_OK != 0 && open.holds&protocol.HoldRead == 0 {
+			open.holds |= protocol.HoldRead
+			session.AdoptHold(open.node.reference.ID, protocol.HoldRead)
+		}
+	}
+}

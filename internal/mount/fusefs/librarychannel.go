@@ -1,0 +1,258 @@
+package fusefs
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/channel"
+	"nelmark.example/nelfs/internal/sys/mounttable"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// The kernel attests nothing about a request in shared memory. So a channel has the
+// credentials of the upcall that opened it, and closes once they may have changed. A path
+// may start only from a directory of which the thread has shown a descriptor since then,
+// which it could have kept.
+//
+// Another thread of the program can write a request while this one is in a system call.
+// So a request may change thread.announced, but never thread.state.
+
+const (
+	// Each channel has a thread.
+	maxChannelCount, maxUserChannelCount = 1024, 512
+	maxBaseCount                         = 256
+	// statusUnattested asks the library for a descriptor of the request's base.
+	statusUnattested = fuse.Status(-3)
+)
+
+// channelCounts has the number of channels on all volumes.
+var channelCounts = struct {
+	mu    sync.Mutex
+	total int
+	byUID map[uint32]int
+}{byUID: map[uint32]int{}}
+
+// channelTable has what the channels of one volume share.
+type channelTable struct {
+	count       atomic.Int32
+	isSuspended atomic.Bool
+	parents     parentTable
+}
+
+// addChannel counts a channel of uid, unless it would exceed a limit.
+func (t *channelTable) addChannel(uid uint32) bool {
+	channelCounts.mu.Lock()
+	defer channelCounts.mu.Unlock()
+	if t.isSuspended.Load() || channelCounts.total >= maxChannelCount || channelCounts.byUID[uid] >= maxUserChannelCount {
+		return false
+	}
+	t.count.Add(1)
+	channelCounts.total++
+	channelCounts.byUID[uid]++
+	return true
+}
+
+func (t *channelTable) removeChannel(uid uint32) {
+	channelCounts.mu.Lock()
+	channelCounts.total--
+	channelCounts.byUID[uid]--
+	if channelCounts.byUID[uid] == 0 {
+		delete(channelCounts.byUID, uid)
+	}
+	channelCounts.mu.Unlock()
+	t.count.Add(-1)
+}
+
+// allowChannels sets whether channels may open, and make further requests.
+func (n *Namespace) allowChannels(isAllowed bool) {
+	channelCounts.mu.Lock()
+	defer channelCounts.mu.Unlock()
+	for _, volume := range n.volumes {
+		volume.fs.threads.channels.isSuspended.Store(!isAllowed)
+	}
+}
+
+// suspendChannels waits for all channels to close. None opens until allowChannels.
+func (n *Namespace) suspendChannels(ctx context.Context) error {
+	n.allowChannels(false)
+	for _, volume := range n.volumes {
+		for volume.fs.threads.channels.count.Load() > 0 {
+			if ctx.Err() != nil {
+				return fmt.Errorf("wait for the calls of libnelfs.so on %s: %w", volume.Path, context.Cause(ctx))
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return nil
+}
+
+// mountedNode is a directory as one mount of the volume shows it.
+type mountedNode struct {
+	mountID int32
+	nodeID  uint64
+}
+
+// libraryChannel implements channel.Handler.
+type libraryChannel struct {
+	*channel.Channel
+	fs     *fileSystem
+	header fuse.InHeader // of the upcall that opened it
+
+	generation     caller.CredentialGeneration // for which the next four lines hold
+	credentials    protocol.Credentials
+	hasRealIDs     bool          // the real IDs equal those of credentials
+	uidMap, gidMap *caller.IDMap // nil in the mount's namespaces
+	mounts         *mounttable.Watcher
+
+	bases          map[mountedNode]*node
+	rootGeneration caller.RootGeneration // of bases, which another thread's chroot can make unreachable
+	split          splitOpen
+	opened         openedFiles
+	splitMountIDs  []int32 // see parentTable.userCounts
+}
+
+// openChannel serves the memfd of the caller that request names.
+func (u *upcall) openChannel(request *libraryRequest) fuse.Status {
+	c := &libraryChannel{fs: u.fs, header: *u.header, generation: u.thread.GetCredentialGeneration(), hasRealIDs: request.hasRealIDs, bases: map[mountedNode]*node{}}
+	if request.flags != channel.Version || c.generation == 0 || !u.fs.threads.channels.addChannel(u.header.Uid) {
+		return statusDeclined
+	}
+	if !c.inspectCaller(u) {
+		u.fs.threads.channels.removeChannel(u.header.Uid)
+		return statusDeclined
+	}
+	var err error
+	if c.Channel, err = channel.Open(u.thread.ReadProcessID(), u.header.Pid, request.mode); err != nil {
+		c.Close()
+		return statusDeclined
+	}
+	go c.Serve(c)
+	return fuse.OK
+}
+
+// inspectCaller reads what holds for c.generation, and reports whether it could.
+func (c *libraryChannel) inspectCaller(u *upcall) bool {
+	var status fuse.Status
+	c.credentials, status = u.readCredentials()
+	if !status.Ok() {
+		return false
+	}
+	var err error
+	if u.thread.SharesNamespaces() {
+		c.mounts, err = mounttable.Watch()
+		return err == nil
+	}
+	if c.uidMap, err = u.thread.ReadIDMap("uid"); err != nil {
+		return false
+	}
+	if c.gidMap, err = u.thread.ReadIDMap("gid"); err != nil {
+		return false
+	}
+	c.mounts, err = mounttable.WatchThread(int(u.header.Pid))
+	return err == nil
+}
+
+func (c *libraryChannel) Close() {
+	c.fs.discardSteps(&c.split.plan)
+	for _, mountID := range c.splitMountIDs {
+		c.fs.threads.channels.parents.removeUser(mountID)
+	}
+	c.mounts.Close()
+	c.fs.threads.channels.removeChannel(c.header.Uid)
+}
+
+func (c *libraryChannel) HandleRequest(request channel.Request, path string, output []byte) int {
+	select {
+	case <-c.fs.device.Done():
+		return 0
+	default:
+	}
+	if libraryOp(request.Op) == libraryCloseChannel || c.fs.threads.channels.isSuspended.Load() {
+		return 0
+	}
+	header := c.header
+	header.NodeId = fuse.FUSE_ROOT_ID // the kernel may forget any other node during the request
+	u := &upcall{fs: c.fs, header: &header, thread: c.fs.threads.acquire(header.Pid), channel: c}
+	if u.thread.GetCredentialGeneration() != c.generation {
+		u.end()
+		return 0
+	}
+	reply := c.executeRequest(u, request, path)
+	u.end()
+	reply.status = recallBarrier{c.fs}.waitForRecalls(&header, reply.status)
+	return reply.encode(output)
+}
+
+func (c *libraryChannel) executeRequest(u *upcall, message channel.Request, path string) libraryReply {
+	op, base := libraryOp(message.Op), mountedNode{message.MountID, message.NodeID}
+	if generation := caller.GetRootGeneration(); generation == 0 || generation != c.rootGeneration {
+		clear(c.bases)
+		c.rootGeneration = generation
+	}
+	if op == libraryEnterParent {
+		return c.enterParent(u, message.Mode, message.Flags)
+	}
+	c.fs.discardSteps(&c.split.plan)
+	if op == libraryAttestBase {
+		return libraryReply{status: c.attestBase(message.Mode)}
+	}
+	if op == libraryStatFile {
+		return c.statOpenedFile(u, base)
+	}
+	if u.node = c.bases[base]; u.node == nil {
+		return libraryReply{status: statusUnattested}
+	}
+	request := libraryRequest{op: op, flags: message.Flags, mode: message.Mode, route: parseRoute(path), hasRealIDs: c.hasRealIDs, mountID: base.mountID}
+	if request.isAffectedBy(c.mounts.GetRestrictions(int(base.mountID))) {
+		return libraryReply{status: statusDeclined}
+	}
+	return u.executeLibraryRequest(&request)
+}
+
+// isAffectedBy reports whether the kernel's result on a mount with restrictions can differ from the server's.
+func (r *libraryRequest) isAffectedBy(restrictions mounttable.Restrictions) bool {
+	relevant := mounttable.Opaque
+	if r.op == libraryAccess && r.mode&unix.X_OK != 0 {
+		relevant |= mounttable.NoExecution
+	}
+	if r.op == libraryAccess && r.mode&unix.W_OK != 0 || r.op == libraryOpen && r.flags&(unix.O_ACCMODE|unix.O_TRUNC) != 0 || r.op > libraryOpen {
+		relevant |= mounttable.ReadOnly
+	}
+	return restrictions&relevant != 0
+}
+
+// openDirectory returns the directory of this volume that the thread has open with that number, or nil.
+func (c *libraryChannel) openDirectory(number uint32) (*node, channel.File) {
+	file, err := c.OpenFile(number)
+	if err != nil {
+		return nil, file
+	}
+	if file.Device == c.fs.deviceNumber.Load() {
+		if directory := c.fs.nodes.get(file.ReadNodeID()); directory != nil && directory.isDirectory {
+			return directory, file
+		}
+	}
+	unix.Close(file.Descriptor)
+	return nil, file
+}
+
+// attestBase lets paths start from the directory that the thread has open with that number.
+func (c *libraryChannel) attestBase(number uint32) fuse.Status {
+	directory, file := c.openDirectory(number)
+	if directory == nil {
+		return statusDeclined
+	}
+	defer unix.Close(file.Descriptor)
+	if len(c.bases) >= maxBaseCount {
+		clear(c.bases)
+	}
+	c.bases[mountedNode{file.MountID, file.ReadNodeID()}] = directory // the root has two IDs
+	return fuse.OK
+}

@@ -1,0 +1,49 @@
+package fusefs
+
+import (
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/mounttable"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// encodeStatx returns the struct statx that the caller must see for entry.
+func (u *upcall) encodeStatx(entry *protocol.Entry) []byte {
+	// The first fields of FUSE's structure have the layout of the system call's.
+	result, attributes, device := new(unix.Statx_t), convertStatx(entry), u.fs.deviceNumber.Load()
+	copy(getBytes(result), getBytes(&attributes))
+	result.Dev_major, result.Dev_minor = unix.Major(device), unix.Minor(device)
+	if u.channel != nil {
+		result.Uid, result.Gid = u.channel.uidMap.TranslateID(result.Uid), u.channel.gidMap.TranslateID(result.Gid)
+	}
+	return getBytes(result)
+}
+
+// openedFiles are the latest files that the server has let a channel's thread open.
+// The thread could have kept their descriptors, so it need not show one for fstat.
+type openedFiles [8]protocol.FileID
+
+func (f *openedFiles) add(file protocol.FileID) {
+	copy(f[1:], f[:])
+	f[0] = file
+}
+
+// statOpenedFile executes an fstat. It leaves each failure to the kernel.
+func (c *libraryChannel) statOpenedFile(u *upcall, target mountedNode) libraryReply {
+	file := c.fs.nodes.get(target.nodeID)
+	if file == nil || file.isDirectory || !slices.Contains(c.opened[:], file.reference.ID) ||
+		c.mounts.GetRestrictions(int(target.mountID))&mounttable.Opaque != 0 {
+		return libraryReply{status: statusDeclined}
+	}
+	reply, status := c.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: getCaller(u.header), Target: protocol.Location{Base: file.reference}})
+	if reply != nil {
+		c.fs.releaseHolds(reply)
+	}
+	if !status.Ok() || c.fs.client.HasOverdueRecalls() { // recallBarrier waits longer for the file's own
+		return libraryReply{status: statusDeclined}
+	}
+	return libraryReply{status: fuse.OK, data: u.encodeStatx(reply.GetLastEntry())}
+}

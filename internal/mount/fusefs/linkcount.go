@@ -1,0 +1,105 @@
+package fusefs
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// vfs_link gives ENOENT, without an upcall, if the kernel's own link count is zero, and each removal
+// subtracts one from that. The extra link of fillEntry prevents this only if the kernel applies the
+// reply, but it discards one that another change has overtaken, and GETATTR and SETATTR set the true count.
+//
+// So if a link(2) and a removal of one file overlap, the later of the two reads the kernel's count, and
+// raises it to two. Each announces itself before it looks for the other.
+
+// linkDropTime is how long the kernel may take to act on the reply to a removal.
+const linkDropTime = 200 * time.Millisecond
+
+var processStart = time.Now()
+
+// maxRemovalTime stands for no limit, and leaves room to add linkTime.
+const maxRemovalTime = time.Duration(math.MaxInt64 / 2)
+
+// foundFile is the result of a system call's latest lookup of a file that is not a directory.
+type foundFile struct {
+	name entryName
+	node *node
+	// isLinkSource means that linkTable has the call, and meetsRemoval that a removal had begun before that.
+	isLinkSource, meetsRemoval bool
+}
+
+// recordFoundFile precedes the reply to a lookup.
+func (u *upcall) recordFoundFile(name entryName, file *node) {
+	found := &u.getState().foundFile
+	*found = foundFile{name: name, node: file, isLinkSource: u.getSystemCall().IsLink()}
+	if found.isLinkSource {
+		u.fs.links.beginLink(u.header.Pid, u.systemCallID, file)
+		found.meetsRemoval = file.removalEnd.Load() != 0 && isBefore(file.removalEnd.Load()+int64(linkTime))
+	}
+}
+
+// prepareLink follows a lookup that found nothing, which in link(2) is the last upcall before the kernel's check.
+func (u *upcall) prepareLink() {
+	if u.thread.state.foundFile.meetsRemoval && u.getState().foundFile.meetsRemoval {
+		u.raiseLinkCount(u.getState().foundFile.node, u.node)
+	}
+}
+
+// beginRemoval notes that an unlink or rename is removing name, and returns the
+// function to call when it replies. The kernel runs one at a time for each file.
+func (u *upcall) beginRemoval(name entryName) (end func()) {
+	found, t := u.getState().foundFile, u.fs.nodes
+	removed := found.node // byName has only one of a file's names
+	if found.name != name {
+		t.mu.Lock()
+		removed = t.byName[name]
+		t.mu.Unlock()
+	}
+	if removed == nil || removed.isDirectory {
+		return func() {}
+	}
+	removed.removalEnd.Store(int64(time.Since(processStart) + maxRemovalTime))
+	if isBefore(removed.linkEnd.Load()) && u.fs.links.hasLink(removed) {
+		u.raiseLinkCount(removed, u.node, name.parent)
+	}
+	return func() { removed.removalEnd.Store(int64(time.Since(processStart) + linkDropTime)) }
+}
+
+// raiseLinkCount returns once the kernel's count outlasts a removal, or the file has no name. Its lookup
+// of the hidden name needs the root's lock, so it does nothing if the caller holds that.
+func (u *upcall) raiseLinkCount(file *node, lockedDirectories ...*node) {
+	if slices.ContainsFunc(lockedDirectories, func(directory *node) bool { return directory.id == fusedev.RootID }) {
+		return
+	}
+	file.size.confirmMu.Lock() // the lookup sets the size too
+	defer file.size.confirmMu.Unlock()
+	for start := time.Now(); time.Since(start) < refreshTimeout; {
+		source, clock := &refreshSource{node: file, user: getCaller(u.header)}, u.fs.nodes.beginObservation(file)
+		entry, status := u.fs.fetchEntry(file, source.user)
+		if !status.Ok() || entry.Attributes.LinkCount == 0 {
+			return
+		}
+		source.observed = sizeObservation{&entry.Attributes, clock}
+		if status = u.fs.replaceKernelSize(source); status == statusNoOwnCall || source.cachedLinkCount.Load() > 1 || u.fs.nodes.get(file.id) == nil {
+			return
+		}
+	}
+}
+
+// isLosingLink reports whether the kernel may yet subtract one from the link count
+// in entry, as the server already has. At zero it would refuse link(2) by itself.
+func (n *node) isLosingLink(entry *protocol.Entry) bool {
+	return entry.Attributes.LinkCount > 0 && isBefore(n.removalEnd.Load())
+}
+
+// mayGainLink reports whether link(2) may yet check the kernel's link count. A
+// removal must not take that to zero, since another client may have added a name.
+func (n *node) mayGainLink(entry *protocol.Entry) bool {
+	return entry.Attributes.LinkCount > 0 && isBefore(n.linkEnd.Load())
+}
+
+func isBefore(end int64) bool { return end != 0 && int64(time.Since(processStart)) < end }

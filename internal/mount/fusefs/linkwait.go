@@ -1,0 +1,107 @@
+package fusefs
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+)
+
+// After its lookups, link(2) may wait for kernel locks behind any number of slow
+// calls, and can then fail without another upcall. So a node's linkEnd moves on
+// for as long as the thread is seen to be blocked in link(2).
+
+const (
+	// linkTime is how long mayGainLink outlasts the last sign of a link(2).
+	linkTime = 25 * time.Second
+	// linkCheckDelay spares the threads whose link(2) has ended in the usual time a check each second.
+	linkCheckDelay = 5 * time.Second
+	// maxLinkNodeCount is the most non-directories that one link(2) looks up: each
+	// of its two paths ends in one, after at most 40 symlinks.
+	maxLinkNodeCount = 2 * (40 + 1)
+)
+
+// linkCall is the latest link(2) of a thread.
+type linkCall struct {
+	id     caller.SystemCallID
+	nodes  []*node
+	seenAt time.Time
+}
+
+// linkTable has the threads that may be in link(2), by their IDs. Its zero value is empty.
+type linkTable struct {
+	mu       sync.Mutex
+	byThread map[uint32]*linkCall
+}
+
+// beginLink notes that link(2) has looked found up. callID may be zero.
+func (t *linkTable) beginLink(threadID uint32, callID caller.SystemCallID, found *node) {
+	found.extendLinkEnd()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byThread == nil {
+		t.byThread = map[uint32]*linkCall{}
+	}
+	call := t.byThread[threadID]
+	if call == nil || call.id != callID {
+		call = &linkCall{id: callID}
+		t.byThread[threadID] = call
+	}
+	call.nodes, call.seenAt = append(call.nodes[max(0, len(call.nodes)+1-maxLinkNodeCount):], found), time.Now()
+}
+
+// endLink notes that the kernel has checked the link count for a thread's link(2), or never will.
+func (t *linkTable) endLink(threadID uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.byThread, threadID)
+}
+
+// hasLink reports whether a link(2) of file may be in progress.
+func (t *linkTable) hasLink(file *node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, call := range t.byThread {
+		if slices.Contains(call.nodes, file) {
+			return true
+		}
+	}
+	return false
+}
+
+// extendLinks runs once a second. isInLink may block.
+func (t *linkTable) extendLinks(isInLink func(threadID uint32) bool) {
+	var due []uint32
+	t.mu.Lock()
+	for id, call := range t.byThread {
+		if age := time.Since(call.seenAt); age > linkTime {
+			delete(t.byThread, id)
+		} else if age > linkCheckDelay {
+			due = append(due, id)
+		}
+	}
+	t.mu.Unlock()
+	for _, id := range due {
+		if !isInLink(id) {
+			continue
+		}
+		t.mu.Lock()
+		if call := t.byThread[id]; call != nil {
+			call.seenAt = time.Now()
+			for _, found := range call.nodes {
+				found.extendLinkEnd()
+			}
+		}
+		t.mu.Unlock()
+	}
+}
+
+func (n *node) extendLinkEnd() { n.linkEnd.Store(int64(time.Since(processStart) + linkTime)) }
+
+func isBlockedInLink(threadID uint32) bool {
+	thread := caller.NewThread(threadID)
+	defer thread.Close()
+	invocation, isAsleep := thread.ReadInvocation()
+	return isAsleep && invocation.IsLink()
+}

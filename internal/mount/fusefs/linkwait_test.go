@@ -1,0 +1,34 @@
+package fusefs
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+func TestNodeMayGainLinkForAsLongAsTheCallIsBlocked(t *testing.T) {
+	defer func(original time.Time) { processStart = original }(processStart)
+	synctest.Test(t, func(t *testing.T) {
+		processStart = time.Now()
+		var table linkTable
+		earlier, source, entry := new(node), new(node), &protocol.Entry{Attributes: protocol.Attributes{LinkCount: 1}}
+		runChecks := func(duration time.Duration, isInLink bool) {
+			for range duration / time.Second {
+				time.Sleep(time.Second)
+				table.extendLinks(func(uint32) bool { return isInLink })
+			}
+		}
+		table.beginLink(1, 1, earlier)
+		table.beginLink(1, 2, source)
+		runChecks(10*time.Minute, true)
+		require.True(t, source.mayGainLink(entry))
+		require.False(t, earlier.mayGainLink(entry), "its call has ended")
+		runChecks(linkTime+time.Second, false)
+		require.False(t, source.mayGainLink(entry))
+		require.Empty(t, table.byThread)
+	})
+}

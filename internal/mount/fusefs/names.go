@@ -1,0 +1,105 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+func (fs *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.makeNode(&in.InHeader, name, &protocol.Request{Mode: unix.S_IFDIR | in.Mode, Umask: in.Umask}, out)
+}
+
+func (fs *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.makeNode(&in.InHeader, name, &protocol.Request{Mode: in.Mode, Umask: in.Umask, Device: uint64(in.Rdev)}, out)
+}
+
+func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.makeNode(header, name, &protocol.Request{Mode: unix.S_IFLNK | 0o777, Data: []byte(target)}, out)
+}
+
+func (fs *fileSystem) makeNode(header *fuse.InHeader, name string, request *protocol.Request, out *fuse.EntryOut) fuse.Status {
+	u := fs.beginUpcall(header)
+	defer u.end()
+	request.Op, request.Target.Path = protocol.OpMakeNode, name
+	reply, status := u.send(request)
+	if status.Ok() {
+		fs.registerNewName(entryName{u.node, name}, reply, out)
+	}
+	return status
+}
+
+// registerNewName gives the kernel the file that a mutation has named.
+func (fs *fileSystem) registerNewName(name entryName, reply *protocol.Reply, out *fuse.EntryOut) *node {
+	named := fs.nodes.registerCreated(name, reply)
+	fs.dropOutdatedTail(named)
+	fillEntry(out, named, reply.GetLastEntry())
+	return named
+}
+
+func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	u := fs.beginUpcall(&in.InHeader)
+	defer u.end()
+	fs.links.endLink(in.Pid)
+	parent := u.node
+	u.node = fs.nodes.get(in.Oldnodeid)
+	request := &protocol.Request{Op: protocol.OpLink, Destination: &protocol.Location{Base: parent.reference, Path: name}}
+	if u.node.isLinkable.Load() {
+		request.Flags = protocol.FlagLinkable
+	}
+	reply, status := u.send(request)
+	switch status {
+	case fuse.OK:
+		u.node.isLinkable.Store(false)
+		fs.registerNewName(entryName{parent, name}, reply, out)
+	case statusStale: // the file or the directory is gone
+		return fuse.ENOENT
+	}
+	return status
+}
+
+func (fs *fileSystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.removeName(header, protocol.OpUnlink, name)
+}
+
+func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.removeName(header, protocol.OpRemoveDirectory, name)
+}
+
+func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name string) fuse.Status {
+	u := fs.beginUpcall(header)
+	defer u.end()
+	defer u.beginRemoval(entryName{u.node, name})()
+	if op == protocol.OpRemoveDirectory {
+		defer fs.beginMove()()
+		fs.closeParent(entryName{u.node, name})
+	}
+	_, status := u.send(newRequest(op, name))
+	if status.Ok() {
+		fs.nodes.recordRemoval(entryName{u.node, name})
+	}
+	return status
+}
+
+func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	u := fs.beginUpcall(&in.InHeader)
+	defer u.end()
+	u.getState().renameLookups = renameLookups{}
+	newParent, clock := fs.nodes.get(in.Newdir), fs.nodes.getClock()
+	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.mayExchangeDetachMounts(entryName{u.node, oldName}) || fs.mayExchangeDetachMounts(entryName{newParent, newName})) {
+		return fuse.EBUSY
+	}
+	fs.closeParent(entryName{newParent, newName})
+	defer u.beginRemoval(entryName{newParent, newName})()
+	defer fs.beginMove()()
+	request := newRequest(protocol.OpRename, oldName)
+	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.reference, Path: newName}
+	_, status := u.send(request)
+	if status.Ok() {
+		fs.nodes.recordRename(entryName{u.node, oldName}, entryName{newParent, newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
+		fs.watchNewAncestors(entryName{newParent, newName})
+		fs.watchNewAncestors(entryName{u.node, oldName}) // after an exchange
+	}
+	return status
+}

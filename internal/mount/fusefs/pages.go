@@ -1,0 +1,283 @@
+package fusefs
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+const (
+	// ownershipTime lets a program use the page that it faulted on, before a
+	// client that is faulting too takes it away.
+	ownershipTime        = time.Millisecond
+	maxClaimBackoff      = time.Second
+	maxParallelDropCount = 64
+)
+
+// pageCache is a node's share of the page cache, which mmap, exec and sendfile
+// use whatever the open flags say. The kernel writes a shared mapping back in
+// whole pages and announces no mmap. So while a file is open O_RDWR, a READ into
+// the page cache is answered only when no other client has pages of it.
+type pageCache struct {
+	mu          sync.Mutex
+	isOwner     bool
+	isClaiming  bool   // a READ is trying to make this client the owner
+	recallCount uint64 // DropPages calls that have begun
+	activeCount int    // those that have not ended
+	versions    pageVersions
+	scan        scanState
+	// waiting are the READs that may be waiting for a write, or for another client,
+	// which may be waiting for this one's DropPages. Both must skip their locked pages.
+	waiting map[*fuse.ReadIn]struct{}
+	changed chan struct{} // closed when waiting grows, or a claim, DropPages or write ends
+}
+
+func (c *pageCache) getChangedLocked() <-chan struct{} {
+	if c.changed == nil {
+		c.changed = make(chan struct{})
+	}
+	return c.changed
+}
+
+func (c *pageCache) waitLocked() {
+	changed := c.getChangedLocked()
+	c.mu.Unlock()
+	<-changed
+	c.mu.Lock()
+}
+
+func (c *pageCache) signalLocked() {
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+// getPageCache returns the state for a node's page cache, and the handles that
+// have read into it or could dirty it, if any.
+func (t *nodeTable) getPageCache(cached *node) (cache *pageCache, reader, writer *handle) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if cached.pages == nil {
+		cached.pages = &pageCache{waiting: map[*fuse.ReadIn]struct{}{}, scan: scanState{windows: map[uint64]*aheadWindow{}}}
+	}
+	for open := range cached.handles {
+		if open.usesPageCache.Load() {
+			reader = open
+		}
+		if open.remote.Access == unix.R_OK|unix.W_OK {
+			writer = open
+		}
+	}
+	return cached.pages, reader, writer
+}
+
+// hasPages reports whether a node's page cache has ever been used.
+func (t *nodeTable) hasPages(cached *node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return cached.pages != nil
+}
+
+// readPages sends the request for a READ into the page cache.
+func (fs *fileSystem) readPages(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	if fs.device.AddPagedNode(source.node.id) != nil {
+		return nil, fuse.EIO
+	}
+	request.Flags, request.Mode = protocol.FlagPageCache, protocol.ReadPart
+	source.usesPageCache.Store(true)
+	c, _, writer := fs.nodes.getPageCache(source.node)
+	c.mu.Lock()
+	for writer != nil && (!c.isOwner || source.node.activeWriteCount.Load() > 0) {
+		c.waiting[in] = struct{}{}
+		c.signalLocked()
+		writeCount := c.waitForWritesLocked(source.node)
+		reply, status := fs.takeOwnershipLocked(c, *request)
+		delete(c.waiting, in)
+		// A write that began meanwhile has skipped this READ, whose data may precede it.
+		if !status.Ok() || reply != nil && source.node.startedWriteCount.Load() == writeCount {
+			c.mu.Unlock()
+			return reply, status
+		}
+	}
+	c.mu.Unlock()
+	return fs.readWindow(source, c, request, output)
+}
+
+// waitForWritesLocked returns the node's startedWriteCount at a time when no write was active.
+func (c *pageCache) waitForWritesLocked(cached *node) uint64 {
+	for ; ; c.waitLocked() {
+		if writeCount := cached.startedWriteCount.Load(); cached.activeWriteCount.Load() == 0 {
+			return writeCount
+		}
+	}
+}
+
+// excludePages keeps a byte range, to the end if length is zero, out of the page
+// cache until end is called. The kernel drops the range before it sends a write,
+// but a fault can read it again before the write reaches the server. Once
+// dirtied and written back, that page would undo the write.
+func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end func()) {
+	// The counts come first: a READ either sees them, or is seen by hasPages.
+	written.activeWriteCount.Add(1)
+	written.startedWriteCount.Add(1)
+	withCache := func(action func(*pageCache)) {
+		if !fs.nodes.hasPages(written) {
+			return
+		}
+		c, _, _ := fs.nodes.getPageCache(written)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		action(c)
+	}
+	withCache(func(c *pageCache) { fs.invalidateLocked(c, written, pageRange{offset, length}) })
+	return func() {
+		written.activeWriteCount.Add(-1)
+		withCache((*pageCache).signalLocked)
+	}
+}
+
+// takeOwnershipLocked sends request as an exclusive read until no recall has
+// overlapped it. It returns no reply if another READ made this client the owner.
+func (fs *fileSystem) takeOwnershipLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
+	request.Flags |= protocol.FlagExclusive
+	for c.isClaiming && !c.isOwner {
+		c.waitLocked()
+	}
+	if c.isOwner {
+		return nil, fuse.OK
+	}
+	c.isClaiming = true
+	defer c.signalLocked()
+	defer func() { c.isClaiming = false }()
+	for backoff := time.Duration(0); ; {
+		for c.activeCount > 0 {
+			c.waitLocked()
+		}
+		recallCount, start := c.recallCount, time.Now()
+		c.mu.Unlock()
+		reply, status := fs.send(&request)
+		c.mu.Lock()
+		if !status.Ok() || c.recallCount == recallCount {
+			c.isOwner = status.Ok()
+			return reply, status
+		}
+		// The recall may have come before the grant, for a claim that was ahead in
+		// the queue. Two clients that repeated at once would void each other for ever.
+		backoff = min(backoff+time.Since(start), maxClaimBackoff)
+		c.mu.Unlock()
+		time.Sleep(rand.N(backoff + 1))
+		c.mu.Lock()
+	}
+}
+
+// DropPages implements client.Kernel.
+func (fs *fileSystem) DropPages(files []protocol.FileID) {
+	var group errgroup.Group
+	group.SetLimit(maxParallelDropCount)
+	for _, file := range files {
+		fs.nodes.mu.Lock()
+		cached := fs.nodes.byFile[file]
+		fs.nodes.mu.Unlock()
+		if cached != nil {
+			group.Go(func() error {
+				fs.dropNodePages(cached)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // no function fails
+}
+
+// writeBackPages sends the stores to this mount's shared mappings of a file.
+func (fs *fileSystem) writeBackPages(cached *node) {
+	if !fs.nodes.hasPages(cached) {
+		return
+	}
+	if _, reader, writer := fs.nodes.getPageCache(cached); reader != nil && writer != nil {
+		fs.dropNodePages(cached)
+	}
+}
+
+func (fs *fileSystem) dropNodePages(cached *node) {
+	c, _, writer := fs.nodes.getPageCache(cached)
+	if writer != nil {
+		time.Sleep(ownershipTime)
+	}
+	c.mu.Lock()
+	c.isOwner = false
+	c.recallCount++
+	c.activeCount++
+	fs.dropAllLocked(c, cached)
+	c.activeCount--
+	c.signalLocked()
+	c.mu.Unlock()
+}
+
+// invalidateLocked writes back and drops the pages in within, except those of
+// waiting READs. It releases c.mu meanwhile.
+func (fs *fileSystem) invalidateLocked(c *pageCache, cached *node, within pageRange) {
+	// A pass can block on the page of a READ that has not arrived yet. It is then
+	// left to finish by itself, and a new one skips that page too.
+	for isComplete := false; !isComplete; {
+		skipped, changed, done := slices.Collect(maps.Keys(c.waiting)), c.getChangedLocked(), make(chan struct{})
+		ranges := getRangesBetween(skipped)
+		c.mu.Unlock()
+		go func() {
+			for _, pages := range ranges {
+				if pages, ok := pages.intersect(within); ok {
+					fs.device.InvalidatePages(cached.id, pages.offset, pages.length)
+				}
+			}
+			close(done)
+		}()
+		select {
+		case <-done:
+			isComplete = true
+		case <-changed:
+		}
+		c.mu.Lock()
+	}
+}
+
+// pageRange is the pages that a range of bytes touches. A zero length extends to the end.
+type pageRange struct{ offset, length uint64 }
+
+func (r pageRange) getEnd() uint64 {
+	if r.length == 0 {
+		return math.MaxInt64
+	}
+	return r.offset + r.length
+}
+
+func (r pageRange) intersect(other pageRange) (common pageRange, ok bool) {
+	offset, end := max(r.offset, other.offset), min(r.getEnd(), other.getEnd())
+	if end == math.MaxInt64 {
+		return pageRange{offset, 0}, true
+	}
+	return pageRange{offset, end - offset}, offset < end
+}
+
+// getRangesBetween returns the pages that none of reads covers.
+func getRangesBetween(reads []*fuse.ReadIn) (ranges []pageRange) {
+	slices.SortFunc(reads, func(a, b *fuse.ReadIn) int { return cmp.Compare(a.Offset, b.Offset) })
+	pageMask, offset := uint64(os.Getpagesize()-1), uint64(0)
+	for _, read := range reads {
+		if read.Offset > offset {
+			ranges = append(ranges, pageRange{offset, read.Offset - offset})
+		}
+		offset = max(offset, (read.Offset+uint64(read.Size)+pageMask)&^pageMask)
+	}
+	return append(ranges, pageRange{offset, 0})
+}

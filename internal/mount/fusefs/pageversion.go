@@ -1,0 +1,106 @@
+package fusefs
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// The kernel drops a file's pages at each open, under its other users too, unless the reply
+// has FOPEN_KEEP_CACHE. An open sets that only if the server confirms the page version with
+// which every page was read, so it relies on no recall. See journal/large-files.md.
+
+// pageVersions describes the READs that a node's pages came from. pageCache.mu guards it.
+type pageVersions struct {
+	common    uint64 // the page version of all of them; zero if there is none
+	hasReads  bool
+	dropCount int    // drops in progress, which may leave pages that the fields above omit
+	openCount uint64 // opens that have asked the server for the version
+}
+
+// beginVersionedRead returns the argument of endVersionedRead.
+func (c *pageCache) beginVersionedRead() (openCount uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.versions.openCount
+}
+
+// endVersionedRead returns false if the kernel must not get the reply, since it
+// may be older than the pages that an open has kept meanwhile.
+func (c *pageCache) endVersionedRead(openCount, version uint64) (isCurrent bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	v := &c.versions
+	isCurrent = v.openCount == openCount || version != 0 && version == v.common
+	// After a refused reply too, so that no further open can make the READ start again.
+	if !isCurrent || v.hasReads && version != v.common {
+		version = 0
+	}
+	v.common, v.hasReads = version, true
+	return isCurrent
+}
+
+// dropAllLocked writes back and drops all pages. It releases c.mu meanwhile.
+func (fs *fileSystem) dropAllLocked(c *pageCache, cached *node) {
+	c.versions.common, c.versions.hasReads = 0, false
+	c.versions.dropCount++
+	fs.invalidateLocked(c, cached, pageRange{})
+	c.versions.dropCount--
+}
+
+// chooseOpenFlags returns the FOPEN_ flags for an open without O_TRUNC.
+func (fs *fileSystem) chooseOpenFlags(opened *handle) uint32 {
+	switch {
+	case !fs.nodes.hasPages(opened.node) || !fs.validatePages(opened):
+		return fuse.FOPEN_DIRECT_IO
+	case opened.remote.Access == unix.X_OK: // With direct I/O, each mmap drops the pages.
+		return fuse.FOPEN_KEEP_CACHE
+	default:
+		return fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE
+	}
+}
+
+// validatePages reports whether the pages of an opened file are current, and of use to
+// a mapping or to an execution. If they are not, it drops them.
+func (fs *fileSystem) validatePages(opened *handle) bool {
+	c, reader, _ := fs.nodes.getPageCache(opened.node)
+	var length uint64
+	if opened.remote.Access == unix.X_OK {
+		reader, length = opened, 1 // which sets the atime
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	needsOwnership := opened.remote.Access == unix.R_OK|unix.W_OK && !c.isOwner
+	if version := c.versions.common; reader != nil && version != 0 && !needsOwnership {
+		c.versions.openCount++
+		c.mu.Unlock()
+		request := reader.newOwnRequest(protocol.OpRead)
+		request.Mode, request.Flags, request.Length = protocol.ReadPart, protocol.FlagPageCache, length
+		reply, status := fs.send(request)
+		c.mu.Lock()
+		if status.Ok() && reply.Offset == version && c.versions.common == version {
+			return c.versions.dropCount == 0
+		}
+	}
+	// The kernel drops them too, but only after the reply, and the next open may precede that.
+	if c.versions.hasReads {
+		fs.dropAllLocked(c, opened.node)
+	}
+	return false
+}
+
+// setFaultWindow makes a page fault read as much as one READ can carry. The kernel's
+// default is 128 KiB, which the reply to INIT can only lower.
+func (fs *fileSystem) setFaultWindow() {
+	device := fs.deviceNumber.Load()
+	path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(device), unix.Minor(device))
+	if err := os.WriteFile(path, []byte(strconv.Itoa(fusedev.MaxDataSize>>10)), 0); err != nil {
+		fs.logger.Info("mappings fault in the kernel's default window, which is slower", "error", err)
+	}
+}

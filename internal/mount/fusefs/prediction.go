@@ -1,0 +1,200 @@
+package fusefs
+
+import (
+	"path"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// prediction lets a create, mkdir, unlink or rename that libnelfs.so announced
+// take one round trip. Its LOOKUPs get the answers that the kernel was last
+// given, and the mutation then carries the whole path, which the server walks.
+//
+// No result depends on those answers: they are directories, then a regular file
+// or an absent name, for which the kernel always sends the mutation. And nothing
+// is speculative: the kernel has made its own checks by then.
+type prediction struct {
+	base    *node // of the first path
+	answers map[entryName]*node
+	// unverified has the directories that the kernel reaches without the server's
+	// permission. A request may start from one only after the server has walked to it.
+	unverified map[*node]protocol.Location
+}
+
+var predictedSystemCalls = map[libraryOp]uint64{
+	libraryCreate: unix.SYS_OPENAT, libraryMkdir: unix.SYS_MKDIRAT, libraryUnlink: unix.SYS_UNLINKAT,
+	libraryRenameSource: unix.SYS_RENAMEAT, libraryRenameTarget: unix.SYS_RENAMEAT,
+}
+
+// predictMutation adds one path of a system call to the thread's announcement.
+func (u *upcall) predictMutation(request *libraryRequest) (ticket uint64, status fuse.Status) {
+	announced := &u.thread.announced
+	p, names := &announced.prediction, request.route.names
+	if request.op != libraryRenameTarget {
+		announced.number, announced.ticket = predictedSystemCalls[request.op], makeTicket()
+		*p = prediction{base: u.node, answers: map[entryName]*node{}, unverified: map[*node]protocol.Location{}}
+	}
+	// A directory could otherwise be both one path's base and the other's guess.
+	isPlain := len(names) > 0 && request.route.ending == endsWithName && !slices.Contains(names, "..") &&
+		(p.base == u.node || len(p.unverified) == 0 && len(names) == 1)
+	if !isPlain || p.base == nil || announced.number == 0 || announced.number != predictedSystemCalls[request.op] || !u.predictPath(request.op, names) {
+		u.fs.discardAnnouncement(u.thread)
+		return 0, statusDeclined
+	}
+	return announced.ticket, fuse.OK
+}
+
+func (u *upcall) predictPath(op libraryOp, names []string) bool {
+	p, nodes := &u.thread.announced.prediction, u.fs.nodes
+	nodes.mu.Lock()
+	defer nodes.mu.Unlock()
+	directory, last := u.node, len(names)-1
+	for index, name := range names[:last] {
+		child := nodes.byName[entryName{directory, name}]
+		if child == nil || !child.isDirectory || child.isMovePending.Load() || !u.appearsSearchableLocked(directory) {
+			return false
+		}
+		p.answers[entryName{directory, name}] = child
+		p.unverified[child] = protocol.Location{Base: u.node.reference, Path: path.Join(names[:index+1]...)}
+		directory = child
+	}
+	name := entryName{directory, names[last]}
+	file := nodes.byName[name]
+	if _, isSource := p.answers[name]; isSource || !u.appearsSearchableLocked(directory) {
+		return false
+	}
+	p.answers[name] = file
+	if file == nil {
+		// The kernel may know a hard link by a name that byName lacks, and would drop it.
+		return op != libraryUnlink && op != libraryRenameSource && !directory.hasHardLinks
+	}
+	isRegular := file.attributes.GetType() == unix.S_IFREG || file.attributes.Mode == 0 // see recordResize
+	return op != libraryCreate && op != libraryMkdir && isRegular && !file.isDirectory
+}
+
+// appearsSearchableLocked keeps a ticket from telling the caller which names
+// others have looked up in a private directory. It grants nothing.
+func (u *upcall) appearsSearchableLocked(directory *node) bool {
+	attributes := &directory.attributes
+	switch {
+	case u.header.Uid == 0, attributes.Mode == 0: // the root, before its first stat
+		return true
+	case u.header.Uid == attributes.UID:
+		return attributes.Mode&unix.S_IXUSR != 0
+	case u.header.Gid == attributes.GID:
+		return attributes.Mode&unix.S_IXGRP != 0
+	default:
+		return attributes.Mode&unix.S_IXOTH != 0
+	}
+}
+
+// getPrediction returns the prediction for the caller's system call, or nil.
+func (u *upcall) getPrediction() *prediction {
+	if p := &u.getState().prediction; p.base != nil {
+		return p
+	}
+	return nil
+}
+
+// isPredictable reports whether the kernel ends call with a mutation, if its lookups get the predicted answers.
+func isPredictable(call *caller.SystemCall) bool {
+	return call.Kind != caller.KindOpen || call.GetFlags()&(unix.O_CREAT|unix.O_PATH) == unix.O_CREAT
+}
+
+// lookUpPredicted returns false if the server must answer the LOOKUP.
+func (u *upcall) lookUpPredicted(name entryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
+	p := u.getPrediction()
+	if p == nil {
+		return fuse.OK, false
+	}
+	if expected, isPredicted := p.answers[name]; isPredicted {
+		entry, isCurrent := u.fs.nodes.repeatLookup(name, expected)
+		switch {
+		case isCurrent && expected == nil:
+			return fuse.ENOENT, true
+		case isCurrent:
+			if !expected.isDirectory { // an old size would truncate its page cache
+				u.fs.device.InvalidateAttributes(expected.id)
+			}
+			u.recordRenameLookup(name, entry.Node.ID)
+			fillEntry(out, expected, &entry)
+			return fuse.OK, true
+		}
+	}
+	p.answers = nil
+	location, isUnverified := p.unverified[name.parent]
+	if !isUnverified {
+		return fuse.OK, false
+	}
+	if status = u.verifyDirectory(name.parent, location); status.Ok() {
+		delete(p.unverified, name.parent)
+	}
+	return status, !status.Ok()
+}
+
+// repeatLookup counts another lookup of name, if that still is expected's.
+func (t *nodeTable) repeatLookup(name entryName, expected *node) (entry protocol.Entry, isCurrent bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if isCurrent = t.byName[name] == expected; isCurrent && expected != nil {
+		expected.lookupCount++
+		entry = protocol.Entry{Node: expected.reference, Attributes: expected.attributes}
+		if entry.Attributes.Mode == 0 {
+			entry.Attributes = protocol.Attributes{Mode: unix.S_IFREG, LinkCount: 1}
+		}
+	}
+	return entry, isCurrent
+}
+
+// verifyDirectory gives ESTALE, for which the kernel walks again, unless location is directory.
+func (u *upcall) verifyDirectory(directory *node, location protocol.Location) fuse.Status {
+	credentials, status := u.readCredentials()
+	if !status.Ok() {
+		return status
+	}
+	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: location})
+	if reply == nil || status == fuse.EACCES {
+		return status
+	}
+	u.fs.releaseHolds(reply)
+	if !status.Ok() || reply.GetLastEntry().Node.ID != directory.reference.ID {
+		return u.requestSecondWalk()
+	}
+	return fuse.OK
+}
+
+// sendPredicted sends a mutation with the paths that the kernel walked, and ends
+// the prediction. It gives ESTALE, without a reply, if the kernel must see more.
+func (u *upcall) sendPredicted(p *prediction, request protocol.Request) (*protocol.Reply, fuse.Status) {
+	restorePath := func(location protocol.Location) *protocol.Location {
+		for directory, walked := range p.unverified {
+			if directory.reference == location.Base {
+				return &protocol.Location{Base: walked.Base, Path: walked.Path + "/" + location.Path}
+			}
+		}
+		return &location
+	}
+	request.Target = *restorePath(request.Target)
+	if request.Destination != nil {
+		request.Destination = restorePath(*request.Destination)
+	}
+	// The kernel has not checked an existing file, for ETXTBSY or its type.
+	assumesAbsence := request.Op == protocol.OpCreate && request.OpenFlags&unix.O_EXCL == 0 && p.answers != nil
+	if assumesAbsence {
+		request.OpenFlags |= unix.O_EXCL
+	}
+	hasPath := len(p.unverified) > 0
+	*p = prediction{}
+	reply, status := u.fs.send(&request)
+	// A parent that has become a symlink gives ENOTDIR.
+	if reply != nil && (reply.Status == protocol.StatusSymlink || hasPath && reply.Errno == unix.ENOTDIR ||
+		assumesAbsence && reply.Errno == unix.EEXIST) {
+		return nil, u.requestSecondWalk()
+	}
+	return reply, status
+}

@@ -1,0 +1,44 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byte) (fuse.ReadResult, fuse.Status) {
+	in := new(*message) // output may overlap the message
+	source, output := fs.handles.get(in.Fh), output[:in.Size]
+	request := source.newRequest(protocol.OpRead, &in.InHeader)
+	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
+	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only direct reads name an owner
+		count := 0
+		status := fs.guardRead(source, in, func() (_ int, status fuse.Status) {
+			count, status = fs.readDirectly(source, &in.InHeader, request, output)
+			return count, status
+		})
+		if !status.Ok() {
+			return nil, status
+		}
+		return fuse.ReadResultData(output[:count]), fuse.OK
+	}
+	reply, status := fs.readCurrentPages(source, in, request, output)
+	if !status.Ok() {
+		return nil, status
+	}
+	defer reply.Recycle()
+	return fuse.ReadResultData(output[:copy(output, reply.Data)]), fuse.OK
+}
+
+func (fs *fileSystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	source := fs.handles.get(in.Fh)
+	fs.writeBackPages(source.node) // SEEK_DATA must not skip stores
+	request := source.newRequest(protocol.OpSeek, &in.InHeader)
+	request.Offset, request.Mode = in.Offset, in.Whence
+	reply, status := fs.send(request)
+	if status.Ok() {
+		out.Offset = reply.Offset
+	}
+	return status
+}

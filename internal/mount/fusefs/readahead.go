@@ -1,0 +1,106 @@
+package fusefs
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+
+	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// The kernel fills one window of a mapping at a time, on the faulting thread. During a scan the
+// mount fetches the next windows meanwhile. Each READ still asks the server, for the page version
+// and its hold, and uses a fetched window only if that has the same version.
+
+const (
+	windowSize       = fusedev.MaxDataSize
+	aheadWindowCount = 4
+	// windowLifetime is how long a fetched window waits for its READ.
+	windowLifetime = 200 * time.Millisecond
+)
+
+// aheadWindowTokens bounds the windows of all files.
+var aheadWindowTokens = semaphore.NewWeighted(16 * aheadWindowCount)
+
+// scanState follows the READs into a node's pages. pageCache.mu guards it.
+type scanState struct {
+	nextOffset uint64                  // the end of the latest one
+	windows    map[uint64]*aheadWindow // by offset
+}
+
+type aheadWindow struct {
+	fetched chan struct{}
+	reply   *protocol.Reply // nil after a failure
+	taken   chan struct{}
+}
+
+// readWindow is sendRead for a READ into the pages of source, whose state is c.
+func (fs *fileSystem) readWindow(source *handle, c *pageCache, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	window := fs.advanceScan(source.node, c, request)
+	if window == nil {
+		return fs.sendRead(source.node, request, output)
+	}
+	<-window.fetched
+	if window.reply != nil && window.reply.Offset != 0 {
+		query := *request
+		query.Length = 0
+		current, status := fs.send(&query)
+		if !status.Ok() {
+			return nil, status
+		} else if current.Offset == window.reply.Offset {
+			return window.reply, fuse.OK
+		}
+	}
+	return fs.sendRead(source.node, request, output)
+}
+
+// advanceScan returns the window for request, or nil. It fetches the next ones if request continues a scan.
+func (fs *fileSystem) advanceScan(file *node, c *pageCache, request *protocol.Request) *aheadWindow {
+	if request.Length != windowSize {
+		return nil
+	}
+	ahead := *request
+	ahead.Offset, ahead.Length = request.Offset+windowSize, aheadWindowCount*windowSize
+	windowCount := fs.nodes.estimateReadSize(file, &ahead) / windowSize
+	ahead.Mode, ahead.Length = protocol.ReadAhead, windowSize
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	window := c.scan.windows[request.Offset]
+	if window != nil {
+		delete(c.scan.windows, request.Offset)
+		close(window.taken)
+	} else if request.Offset != c.scan.nextOffset || request.Offset == 0 {
+		windowCount = 0
+	}
+	c.scan.nextOffset = ahead.Offset
+	for range windowCount {
+		if c.scan.windows[ahead.Offset] == nil && aheadWindowTokens.TryAcquire(1) {
+			next := &aheadWindow{fetched: make(chan struct{}), taken: make(chan struct{})}
+			c.scan.windows[ahead.Offset] = next
+			go fs.fetchWindow(c, next, ahead)
+		}
+		ahead.Offset += windowSize
+	}
+	return window
+}
+
+func (fs *fileSystem) fetchWindow(c *pageCache, window *aheadWindow, request protocol.Request) {
+	defer aheadWindowTokens.Release(1)
+	reply, status := fs.send(&request)
+	if status.Ok() {
+		window.reply = reply
+	}
+	close(window.fetched)
+	select {
+	case <-window.taken:
+	case <-time.After(windowLifetime):
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.scan.windows[request.Offset] == window {
+			delete(c.scan.windows, request.Offset)
+		}
+	}
+}

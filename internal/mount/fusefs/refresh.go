@@ -1,0 +1,253 @@
+package fusefs
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// The kernel uses a file's cached size and a directory's dentry without an
+// upcall, and no notification sets either. A LOOKUP does, so when the server
+// reports another client's change, the mount makes a system call on itself.
+// See journal/kernel-state-refresh.md.
+
+const (
+	// refreshTimeout bounds how long the other client's call waits for a refresh.
+	refreshTimeout = 2 * time.Second
+	// RefreshAll paces all but the first unpacedRefreshCount files by refreshInterval:
+	// 4,000 clients then add 40,000 calls/s to a restarted server.
+	unpacedRefreshCount = 16
+	refreshInterval     = 100 * time.Millisecond
+	// maxOwnCallCount bounds the threads of a volume's calls on itself. Those that
+	// block wait for the root's lock or for the server, as a further one would.
+	maxOwnCallCount = 128
+	// missedResizeTime outlasts the interval between a LOOKUP's call and its OPEN.
+	missedResizeTime = 3 * time.Second
+)
+
+// The results of a call on the mount itself. No program gets them.
+const (
+	statusNoOwnCall      = fuse.Status(unix.ENOLCK) // the volume was detached
+	statusOwnCallTimeout = fuse.Status(unix.ETIME)  // its root or a page of the file stays locked
+)
+
+// hiddenPrefix starts the names under which the mount's own threads look open files up.
+var hiddenPrefix = rand.Text()
+
+// refreshTable is the state of refreshes. Its zero value is empty.
+type refreshTable struct {
+	ownThreads sync.Map // *ownCall by thread ID
+	// missedResizes has the time of each recent resize of a file that was not
+	// open, by FileID. An open that is in progress may have the earlier size.
+	missedResizes sync.Map
+	// moveCount is the renames and rmdirs that hold directory locks in this kernel.
+	moveCount atomic.Int32
+	passCount atomic.Uint64 // calls of RefreshAll
+}
+
+// refreshSource is a file to refresh, a user who has access to it, and its attributes.
+type refreshSource struct {
+	node            *node
+	user            protocol.Credentials
+	observed        sizeObservation
+	isAbandoned     atomic.Bool   // nobody waits for its lookup any more
+	cachedLinkCount atomic.Uint32 // the kernel's, after that lookup
+}
+
+// hiddenAnswer is what a lookup of the hidden name gave the kernel.
+type hiddenAnswer struct {
+	attributes protocol.Attributes
+	resetCount uint64 // of the node's sizeState
+}
+
+// ownCall is a system call of the mount on itself.
+type ownCall struct {
+	// source is the file that the next lookup of the hidden name finds.
+	source atomic.Pointer[refreshSource]
+	answer atomic.Pointer[hiddenAnswer]
+}
+
+// callOnSelf runs action with a descriptor of the mount's root, unless the
+// mountpoint no longer shows this volume. See runWithoutDescriptors for what action may use.
+func (fs *fileSystem) callOnSelf(action func(root int, call *ownCall)) {
+	fs.ownCallTokens <- struct{}{}
+	defer func() { <-fs.ownCallTokens }()
+	err := runWithoutDescriptors(func() { fs.callOnRoot(action) })
+	if err != nil {
+		fs.logger.Error("cannot start a thread for a call on the mount itself", "error", err)
+	}
+}
+
+// callOnRoot is callOnSelf on a locked thread.
+func (fs *fileSystem) callOnRoot(action func(root int, call *ownCall)) {
+	root, err := unix.Open(fs.device.GetMountpoint(), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(root)
+	var status unix.Statx_t
+	if unix.Statx(root, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status) != nil || unix.Mkdev(status.Dev_major, status.Dev_minor) != fs.deviceNumber.Load() {
+		return
+	}
+	id, call := uint32(unix.Gettid()), new(ownCall)
+	fs.nodes.refreshes.ownThreads.Store(id, call)
+	defer fs.nodes.refreshes.ownThreads.Delete(id)
+	action(root, call)
+}
+
+// getOwnCall returns nil unless the caller is the mount itself.
+func (u *upcall) getOwnCall() *ownCall {
+	value, _ := u.fs.nodes.refreshes.ownThreads.Load(u.header.Pid)
+	call, _ := value.(*ownCall)
+	return call
+}
+
+// RefreshFiles implements client.Refresher.
+func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
+	for _, file := range files {
+		fs.nodes.refreshes.missedResizes.Store(file, time.Now()) // first, so that an open sees this or is seen
+		switch changed, open := fs.nodes.findOpenFile(file); {
+		case changed == nil:
+		case changed.isDirectory:
+			fs.followMove(changed)
+		case open != nil:
+			fs.nodes.refreshes.missedResizes.Delete(file)
+			changed.size.recallCount.Add(1)
+			fs.refreshOpenFile(open)
+		}
+	}
+}
+
+// RefreshAll implements client.Refresher. A later call ends an earlier one.
+func (fs *fileSystem) RefreshAll() {
+	pass := fs.nodes.refreshes.passCount.Add(1)
+	for _, directory := range fs.nodes.listNodes(func(n *node) bool { return n.watcher != nil }) {
+		fs.repairDentry(directory, func() {})
+	}
+	for index, file := range fs.nodes.listNodes(func(n *node) bool { return !n.isDirectory && len(n.handles) > 0 }) {
+		if index >= unpacedRefreshCount {
+			time.Sleep(refreshInterval)
+		}
+		if fs.nodes.refreshes.passCount.Load() != pass {
+			return
+		}
+		fs.refreshIfOpen(file)
+	}
+}
+
+// takeMissedResize follows addHandle, and reports whether a recall for file came before it.
+func (fs *fileSystem) takeMissedResize(file *node) bool {
+	_, isMissed := fs.nodes.refreshes.missedResizes.LoadAndDelete(file.reference.ID)
+	return isMissed
+}
+
+func (fs *fileSystem) forgetMissedResizes() {
+	for file, value := range fs.nodes.refreshes.missedResizes.Range {
+		if missedAt, _ := value.(time.Time); time.Since(missedAt) > missedResizeTime {
+			fs.nodes.refreshes.missedResizes.CompareAndDelete(file, value)
+		}
+	}
+}
+
+func (fs *fileSystem) refreshIfOpen(file *node) {
+	if _, open := fs.nodes.findOpenFile(file.reference.ID); open != nil {
+		fs.refreshOpenFile(open)
+	}
+}
+
+// refreshOpenFile gives the kernel an open file's current size. It does not wait for
+// this mount's own change of that file, which may itself be waiting for the other
+// client, but refreshes once more afterwards.
+func (fs *fileSystem) refreshOpenFile(open *handle) {
+	open.node.size.waitForReset()
+	file, start := open.node, time.Now()
+	isResizing := func() bool { return file.size.isTruncating.Load() || file.isAllocating.Load() }
+	mayBeUndone := isResizing() || file.activeWriteCount.Load() > 0 || file.size.hasRecentReset()
+	status := fuse.OK
+	if isApplied := fs.applyRecalledSize(file); !isApplied {
+		status = fs.confirmSizeUntil(file, open.getOpener(), sizeObservation{}, func() bool {
+			return isResizing() || time.Since(start) > refreshTimeout
+		})
+	}
+	if mayBeUndone || status == fuse.EAGAIN || status == statusOwnCallTimeout {
+		fs.scheduleRefresh(file)
+	}
+}
+
+// scheduleRefresh refreshes file after replyApplyTime. A file has at most one such timer.
+func (fs *fileSystem) scheduleRefresh(file *node) {
+	wasScheduled := file.size.isRefreshScheduled.Swap(true)
+	if !wasScheduled {
+		time.AfterFunc(replyApplyTime, func() {
+			file.size.isRefreshScheduled.Store(false)
+			fs.refreshIfOpen(file)
+		})
+	}
+}
+
+// replaceKernelSize sets i_size to any value, or returns EAGAIN if the kernel discards it.
+// The timeout ends a deadlock: a seek has its file's lock, for which an unlink with the root's may wait.
+func (fs *fileSystem) replaceKernelSize(source *refreshSource) fuse.Status {
+	var status atomic.Int32
+	status.Store(int32(statusOwnCallTimeout))
+	waitWithTimeout(func() {
+		result := statusNoOwnCall
+		fs.callOnSelf(func(root int, call *ownCall) { result = fs.statHiddenName(root, call, source) })
+		status.Store(int32(result))
+	}, refreshTimeout)
+	source.isAbandoned.Store(true)
+	return fuse.Status(status.Load())
+}
+
+// statHiddenName looks a file up under a hidden name, since it may have no other that the user can reach.
+func (fs *fileSystem) statHiddenName(root int, call *ownCall, source *refreshSource) fuse.Status {
+	name := fmt.Sprint(hiddenPrefix, unix.Gettid())
+	var cached unix.Statx_t
+	call.source.Store(source)
+	err := unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached)
+	if err != nil {
+		return fuse.EAGAIN
+	}
+	source.cachedLinkCount.Store(cached.Nlink)
+	answer := call.answer.Load()
+	isConfirmed := cached.Size == answer.attributes.Size && fs.nodes.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
+	call.source.Store(nil)
+	_ = unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, 0, &cached) // ENOENT removes the dentry, which would keep the inode
+	if !isConfirmed {
+		return fuse.EAGAIN
+	}
+	return fuse.OK
+}
+
+// lookUpHidden answers the lookups of statHiddenName, and no other.
+func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
+	if !strings.HasPrefix(name.name, hiddenPrefix) {
+		return fuse.OK, false
+	}
+	call := u.getOwnCall()
+	if call == nil || call.source.Load() == nil {
+		return fuse.ENOENT, true
+	}
+	source, nodes := call.source.Load(), u.fs.nodes
+	file := source.node
+	nodes.mu.Lock()
+	defer nodes.mu.Unlock()
+	if nodes.byID[file.id] == nil || source.isAbandoned.Load() || file.size.isOutdated(source.observed) {
+		return fuse.ENOENT, true
+	}
+	entry := &protocol.Entry{Node: file.reference, Attributes: *source.observed.attributes}
+	entry.Attributes.Size = file.size.getLimit(source.observed)
+	file.lookupCount++
+	nodes.setAttributesLocked(file, &entry.Attributes, nodes.clock.Load())
+	call.answer.Store(&hiddenAnswer{entry.Attributes, file.size.resetCount})
+	fillEntry(out, file, entry)
+	return fuse.OK, true
+}

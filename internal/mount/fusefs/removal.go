@@ -1,0 +1,61 @@
+package fusefs
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// translateStatus handles the server's ESTALE for a directory that is gone. If
+// this system call has just found it by name, the name may now belong to another,
+// and ESTALE makes the kernel walk again, once. Otherwise it is a descriptor's or
+// a working directory, and the answer is ENOENT as on a local disk.
+func (u *upcall) translateStatus(request *protocol.Request, status fuse.Status) fuse.Status {
+	if status != statusStale || !u.node.isDirectory {
+		if request.Target.Path == "" { // the walk is over
+			u.thread.state.lastDirectory, u.thread.state.isWalkingAgain = nil, false
+		}
+		return status
+	}
+	if state := u.getState(); request.Target.Path == "" {
+		u.hasLostDirectory = state.lastDirectory == u.node
+		// An open has one retry for its walk and its request together, and other calls one for each.
+		state.isWalkingAgain = u.hasLostDirectory && !state.isWalkingAgain && (!state.mayBeLastWalk || !fusedev.IsOpen(u.header))
+		state.lastDirectory = nil
+		if state.isWalkingAgain {
+			return u.requestSecondWalk()
+		}
+	}
+	return fuse.ENOENT
+}
+
+// isRemovedDirectory interprets the status of a call on the upcall's node itself.
+func (u *upcall) isRemovedDirectory(status fuse.Status) bool {
+	return status == fuse.ENOENT && u.node.isDirectory && u.getDeferredFailure(u.node.reference).Ok()
+}
+
+// changeLostDirectory answers a change to a directory that was removed after its
+// lookup in the second walk too. A local disk would change the removed directory,
+// so only the permission matters.
+func (u *upcall) changeLostDirectory(change *protocol.AttributeChange, out *fuse.AttrOut) fuse.Status {
+	const unchanged = math.MaxUint32
+	credentials, status := u.readCredentials()
+	entry := &protocol.Entry{Node: u.node.reference, Attributes: u.fs.nodes.getAttributes(u.node)}
+	owner, group := entry.Attributes.UID, entry.Attributes.GID
+	isPermitted := credentials.UID == owner
+	if change.Mask == protocol.ChangeOwner {
+		isPermitted = isPermitted && (change.UID == unchanged || change.UID == owner) &&
+			slices.Contains(append(credentials.Groups, credentials.GID, group, unchanged), change.GID)
+	}
+	if !isPermitted && credentials.UID != 0 {
+		return cmp.Or(status, fuse.EPERM)
+	}
+	entry.Attributes.LinkCount = 0
+	out.Attr = convertAttributes(entry)
+	return status
+}

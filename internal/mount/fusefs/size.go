@@ -1,0 +1,375 @@
+package fusefs
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// The kernel takes SEEK_END, append offsets and the end of sendfile from its
+// cached i_size, and discards the size in any reply that another of its requests
+// overlaps. So the mount tracks the range in which i_size lies, and an open, a
+// lock, a seek, a stat and a recall each confirm it: they end only when i_size
+// is a size that the file has had during that call.
+// See journal/kernel-state-refresh.md.
+
+const (
+	firstSizeBackoff = 100 * time.Microsecond
+	maxSizeBackoff   = 20 * time.Millisecond
+	// A confirmation fails after both of these, since one attempt on an overloaded server can exceed any time.
+	confirmTimeout         = 25 * time.Second
+	minConfirmAttemptCount = 20
+	// extensionTimeout bounds the wait of ExtendSize for a page that a READ has locked.
+	extensionTimeout = 100 * time.Millisecond
+)
+
+// sizeState is what the mount knows of a node's i_size. Its zero value means a size of zero.
+//
+// Lock order: confirmMu, then nodeTable.mu.
+type sizeState struct {
+	confirmMu          sync.Mutex // held during one attempt to confirm
+	isRefreshScheduled atomic.Bool
+	isTruncating       atomic.Bool // a SETATTR of the size is in progress
+	recallCount        atomic.Uint64
+	// lastWriter is the thread of the latest write, until it is known that the kernel has applied that write's end.
+	lastWriter atomic.Uint32
+	reset      atomic.Pointer[sizeReset] // the latest
+
+	// nodeTable.mu guards the rest.
+	minimum, maximum uint64
+	recalled         recalledSize
+	tail             tailState
+	appendOffsets    appendOffsets
+	// resetCount counts the replies that can lower i_size.
+	resetCount uint64
+	// confirmedAt is nodeTable.clock at the latest confirmation or own truncation.
+	// An earlier observation of another size may be outdated.
+	confirmedAt uint64
+	// modifyTime is the mtime at the latest confirmation.
+	modifyTime protocol.Timestamp
+	// permissions are those of the latest reply. A notification makes the kernel discard
+	// that reply, so after a change of them the next confirmation must replace all attributes.
+	permissions         permissions
+	hasPermissionChange bool
+	// observedAt is nodeTable.clock at the latest observation under confirmMu, and
+	// maxWriteEnd the highest end of this mount's writes since then, if there are any.
+	observedAt, maxWriteEnd uint64
+	lastWriteAt             uint64 // nodeTable.clock
+	lastWriteTime           time.Duration
+	emptyingCount           int // of handles with isEmptying
+}
+
+// permissions are the cached attributes by which the kernel permits execve and linkat.
+type permissions struct{ mode, uid, gid, linkCount uint32 }
+
+func getPermissions(a *protocol.Attributes) permissions {
+	return permissions{a.Mode, a.UID, a.GID, a.LinkCount}
+}
+
+// sizeObservation is a file's attributes from a request that began at nodeTable.clock.
+type sizeObservation struct {
+	attributes *protocol.Attributes // nil if the server has not been asked
+	clock      uint64
+}
+
+// initialize notes the attributes with which the kernel creates its inode.
+func (s *sizeState) initialize(attributes *protocol.Attributes) {
+	s.minimum, s.maximum, s.modifyTime, s.permissions = attributes.Size, attributes.Size, attributes.ModifyTime, getPermissions(attributes)
+	s.appendOffsets.setRange(attributes.Size, attributes.Size)
+}
+
+// recordReply notes attributes that the kernel may take or discard.
+func (s *sizeState) recordReply(attributes *protocol.Attributes) {
+	size := attributes.Size
+	if s.permissions != getPermissions(attributes) {
+		s.permissions, s.hasPermissionChange = getPermissions(attributes), true
+	}
+	s.tail.announceSize(size)
+	if size < s.maximum {
+		s.resetCount++
+	}
+	s.minimum, s.maximum = min(s.minimum, size), max(s.maximum, size)
+}
+
+// getLimit returns the observed size, or the end of a write of this mount that may have followed it.
+func (s *sizeState) getLimit(observed sizeObservation) uint64 {
+	if s.lastWriteAt > observed.clock && observed.clock == s.observedAt {
+		return max(observed.attributes.Size, s.maxWriteEnd)
+	}
+	return observed.attributes.Size
+}
+
+// isOutdated reports whether giving the kernel getLimit(observed) could undo a later size.
+func (s *sizeState) isOutdated(observed sizeObservation) bool {
+	return s.confirmedAt > observed.clock || s.lastWriteAt > observed.clock && observed.clock != s.observedAt
+}
+
+// mayHaveUnappliedWrite reports whether minimum counts a write whose thread may not have run since its reply.
+func (s *sizeState) mayHaveUnappliedWrite() bool {
+	return s.lastWriter.Load() != 0 && time.Since(processStart)-s.lastWriteTime < replyApplyTime
+}
+
+func (s *sizeState) markUnknown() {
+	s.resetCount++
+	s.minimum, s.maximum = 0, math.MaxUint64
+	s.tail.announceSize(math.MaxUint64)
+}
+
+// recordResize notes a reply from which the kernel may derive a new size. writeEnd
+// is where a write ended. Zero means that the size is unknown.
+func (t *nodeTable) recordResize(resized *node, writeEnd uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.markChangedLocked(resized)
+	resized.attributes = protocol.Attributes{}
+	s := &resized.size
+	if writeEnd == 0 {
+		s.markUnknown()
+		s.confirmedAt, s.maxWriteEnd = t.clock.Load(), 0
+		return
+	}
+	s.tail.announceSize(writeEnd)
+	if s.lastWriteAt <= s.observedAt {
+		s.maxWriteEnd = 0
+	}
+	s.maxWriteEnd, s.lastWriteAt, s.lastWriteTime = max(s.maxWriteEnd, writeEnd), t.clock.Load(), time.Since(processStart)
+	s.maximum = max(s.maximum, writeEnd)
+	if s.emptyingCount == 0 {
+		s.minimum = max(s.minimum, writeEnd)
+	}
+}
+
+// recordEmptying notes an open with O_TRUNC. The kernel zeroes its size once more at
+// the end of that system call (handle_truncate), even after another thread's write.
+func (t *nodeTable) recordEmptying(opened *handle, reset *sizeReset) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	opened.isEmptying.Store(true)
+	s := &opened.node.size
+	s.emptyingCount++
+	s.resetCount++
+	s.minimum, s.maximum = 0, 0
+	s.appendOffsets.addTruncatingOpen(truncatingOpen{opened, reset}, t.clock.Add(1))
+}
+
+// endEmptying notes a use of a handle, which shows that its open has returned.
+func (t *nodeTable) endEmptying(used *handle) {
+	wasEmptying := used.isEmptying.Swap(false)
+	if wasEmptying {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		used.node.size.emptyingCount--
+	}
+}
+
+// isSizeKnown reports whether the kernel can have only one size.
+func (t *nodeTable) isSizeKnown(file *node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return file.size.minimum == file.size.maximum
+}
+
+// sizeAction is what gives the kernel an observed size.
+type sizeAction int
+
+const (
+	keepSize sizeAction = iota
+	// discardReplies: the file has returned to this size, and a reply in flight may have another.
+	discardReplies
+	extendSize
+	replaceSize
+	observeAgain
+)
+
+// chooseSizeAction also returns the state's resetCount, for recordConfirmation.
+func (t *nodeTable) chooseSizeAction(file *node, observed sizeObservation) (sizeAction, uint64) {
+	if observed.attributes == nil {
+		return observeAgain, 0
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s, size := &file.size, observed.attributes.Size
+	limit := s.getLimit(observed)
+	s.tail.announceSize(size)
+	switch isCurrent := size <= s.minimum && s.maximum <= limit; {
+	case isCurrent && !s.hasPermissionChange && size > 0 && s.mayHaveUnappliedWrite():
+		return extendSize, s.resetCount
+	case isCurrent && s.modifyTime == observed.attributes.ModifyTime:
+		return keepSize, s.resetCount
+	case isCurrent && !s.hasPermissionChange:
+		return discardReplies, s.resetCount
+	case s.isOutdated(observed):
+		return observeAgain, s.resetCount
+	case s.maximum <= limit && !s.hasPermissionChange:
+		s.maximum = max(s.maximum, size) // now, so that a smaller reply during the extension counts as a reset
+		return extendSize, s.resetCount
+	default:
+		return replaceSize, s.resetCount
+	}
+}
+
+// recordConfirmation notes that i_size was at least attributes.Size, or equal to
+// it if isExact. It returns false if a reply since resetCount may have undone that.
+func (t *nodeTable) recordConfirmation(file *node, attributes *protocol.Attributes, resetCount uint64, isExact bool) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s, size := &file.size, attributes.Size
+	s.maximum = max(s.maximum, size)
+	t.markChangedLocked(file) // for hasNewerState
+	s.confirmedAt = t.clock.Load()
+	if s.resetCount != resetCount {
+		return false
+	}
+	s.modifyTime = attributes.ModifyTime
+	if s.emptyingCount == 0 && !s.isResetPending() {
+		s.minimum = max(s.minimum, size)
+	}
+	mayApplyWrite := s.maxWriteEnd > size && time.Since(processStart)-s.lastWriteTime < replyApplyTime
+	if isExact && !mayApplyWrite && file.attributes == *attributes {
+		s.maximum = size
+	}
+	if file.attributes.Mode != 0 && file.attributes.Size < size {
+		file.attributes = *attributes
+	}
+	return true
+}
+
+// confirmSize returns once the kernel has the observed size or a later one. user has access to the file.
+func (fs *fileSystem) confirmSize(file *node, user protocol.Credentials, observed sizeObservation) fuse.Status {
+	start, failedCount := time.Now(), 0
+	status := fs.confirmSizeUntil(file, user, observed, func() bool {
+		if !file.size.isTruncating.Load() { // the truncation has its own timeout
+			failedCount++
+		}
+		return failedCount > minConfirmAttemptCount && time.Since(start) > confirmTimeout
+	})
+	if status == fuse.EAGAIN {
+		return fuse.Status(unix.ETIMEDOUT)
+	}
+	return status
+}
+
+// confirmSizeUntil is confirmSize, but returns EAGAIN if shouldStop after a failed attempt.
+func (fs *fileSystem) confirmSizeUntil(file *node, user protocol.Credentials, observed sizeObservation, shouldStop func() bool) fuse.Status {
+	for backoff := firstSizeBackoff; ; backoff = min(2*backoff, maxSizeBackoff) {
+		status := fs.tryConfirmSize(&refreshSource{node: file, user: user, observed: observed})
+		if status != fuse.EAGAIN || shouldStop() {
+			return status
+		}
+		time.Sleep(backoff)
+		observed = sizeObservation{}
+	}
+}
+
+// tryConfirmSize returns EAGAIN if another request of the kernel has interfered.
+func (fs *fileSystem) tryConfirmSize(source *refreshSource) fuse.Status {
+	file := source.node
+	file.size.confirmMu.Lock()
+	defer file.size.confirmMu.Unlock()
+	action, resetCount := fs.nodes.chooseSizeAction(file, source.observed)
+	if action == observeAgain {
+		clock := fs.nodes.beginObservation(file)
+		entry, status := fs.fetchEntry(file, source.user)
+		if !status.Ok() {
+			return status
+		}
+		source.observed = sizeObservation{&entry.Attributes, clock}
+		action, resetCount = fs.nodes.chooseSizeAction(file, source.observed)
+	}
+	fs.dropOutdatedTail(file)
+	switch action {
+	case keepSize:
+		return fuse.OK
+	case observeAgain:
+		return fuse.EAGAIN
+	case discardReplies:
+		fs.device.InvalidateAttributes(file.id)
+	case extendSize:
+		isExtended := fs.extendKernelSize(file, source.observed.attributes.Size)
+		if !isExtended {
+			return fs.replaceKernelSize(source)
+		}
+	case replaceSize:
+		return fs.replaceKernelSize(source)
+	}
+	isConfirmed := fs.nodes.recordConfirmation(file, source.observed.attributes, resetCount, false)
+	if !isConfirmed {
+		return fuse.EAGAIN
+	}
+	return fuse.OK
+}
+
+// beginObservation returns the clock for a sizeObservation. The caller holds confirmMu.
+func (t *nodeTable) beginObservation(file *node) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	file.size.observedAt = t.clock.Load()
+	return t.clock.Load()
+}
+
+// fetchEntry asks the server for the current attributes of file.
+func (fs *fileSystem) fetchEntry(file *node, user protocol.Credentials) (*protocol.Entry, fuse.Status) {
+	reply, status := fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: file.reference}})
+	if !status.Ok() {
+		return nil, status
+	}
+	return reply.GetLastEntry(), fuse.OK
+}
+
+// extendKernelSize raises i_size, and returns false if that has not ended within extensionTimeout.
+func (fs *fileSystem) extendKernelSize(file *node, size uint64) bool {
+	if !fs.nodes.hasPages(file) {
+		fs.notifySize(file, size)
+		return true
+	}
+	var isExtended atomic.Bool
+	waitWithTimeout(func() {
+		fs.notifySize(file, size)
+		isExtended.Store(true)
+	}, extensionTimeout)
+	return isExtended.Load()
+}
+
+// confirmReplySize is confirmSize for a system call whose own reply carries the size.
+// That reply is the only means if the mount cannot make a call on itself.
+func (u *upcall) confirmReplySize(observed sizeObservation) fuse.Status {
+	u.node.size.lastWriter.CompareAndSwap(u.header.Pid, 0)
+	status := u.fs.confirmSize(u.node, getCaller(u.header), observed)
+	if status == statusNoOwnCall || status == statusOwnCallTimeout {
+		return fuse.OK
+	}
+	return status
+}
+
+// confirmLockedSize follows the grant of a lock, so its only error is that of an unknown outcome.
+func (fs *fileSystem) confirmLockedSize(locker *handle) fuse.Status {
+	status := statusOwnCallTimeout
+	for start := time.Now(); status == statusOwnCallTimeout && time.Since(start) < confirmTimeout; {
+		status = fs.confirmSize(locker.node, locker.getOpener(), sizeObservation{})
+	}
+	if status.Ok() || status == statusNoOwnCall {
+		return fuse.OK
+	}
+	return fuse.Status(unix.ETIMEDOUT)
+}
+
+// confirmOpenedSize follows addHandle for an open without O_TRUNC, whose upcall began at clock.
+func (u *upcall) confirmOpenedSize(reply *protocol.Reply, clock uint64) fuse.Status {
+	isResizeMissed := u.fs.takeMissedResize(u.node)
+	switch {
+	case isResizeMissed:
+		return u.confirmReplySize(sizeObservation{})
+	case len(reply.Entries) > 0:
+		return u.confirmReplySize(sizeObservation{&reply.GetLastEntry().Attributes, clock})
+	case u.fs.nodes.isSizeKnown(u.node): // it was forwarded, and its LOOKUP had the same reply
+		return fuse.OK
+	default:
+		return u.confirmReplySize(sizeObservation{})
+	}
+}

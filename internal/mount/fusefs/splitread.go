@@ -1,0 +1,122 @@
+package fusefs
+
+import (
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// maxSplitReadBufferCount is the longest vector of a readv that is sure to be one call. A
+// higher limit would cost small reads an inspection of their caller.
+const maxSplitReadBufferCount = 64
+
+// splitRead is a read system call that the kernel sends in several requests, as it does beyond
+// 256 page fragments. The first request reads the call's whole range, and the others take their share.
+type splitRead struct {
+	handle       *handle // nil if there is no such call
+	nextOffset   uint64
+	remaining    uint64 // bytes that the kernel has yet to ask for
+	tail         client.ReadTail
+	reservedSize int64
+	memory       *semaphore.Weighted // from which reservedSize is
+}
+
+// discard makes any further request of the system call ask the server.
+func (s *splitRead) discard() {
+	s.tail.Cancel()
+	if s.reservedSize > 0 {
+		s.memory.Release(s.reservedSize)
+	}
+	*s = splitRead{}
+}
+
+// advance follows the answer of count bytes to a request for size.
+func (s *splitRead) advance(size uint64, count int) {
+	s.nextOffset, s.remaining = s.nextOffset+size, s.remaining-size
+	if s.remaining == 0 || uint64(count) < size {
+		s.discard()
+	}
+}
+
+// readDirectly answers a READ that bypasses the page cache, and returns the count of bytes in output.
+func (fs *fileSystem) readDirectly(source *handle, header *fuse.InHeader, request *protocol.Request, output []byte) (int, fuse.Status) {
+	u := fs.beginUpcall(header)
+	defer u.end()
+	if u.systemCallID != 0 { // which ends the state with its system call
+		split := &u.getState().splitRead
+		if split.handle == source && split.nextOffset == request.Offset && split.remaining >= request.Length {
+			count, err := split.tail.MoveTo(output)
+			split.advance(request.Length, count)
+			return count, fuse.ToStatus(err)
+		}
+		split.discard()
+		if size := u.findSplitReadSize(request); size > request.Length {
+			*split = splitRead{handle: source, nextOffset: request.Offset, remaining: size}
+			return fs.startSplitRead(split, *request, output)
+		}
+	}
+	reply, status := fs.sendRead(source.node, request, output)
+	if !status.Ok() {
+		return 0, status
+	}
+	defer reply.Recycle()
+	return copy(output, reply.Data), fuse.OK
+}
+
+// findSplitReadSize returns the size of the system call that starts with first, or zero if that is all of it.
+func (u *upcall) findSplitReadSize(first *protocol.Request) uint64 {
+	if !caller.MayBeSplit(first.Length, maxSplitReadBufferCount) {
+		return 0
+	}
+	call := u.getSystemCall()
+	size := min(u.thread.ReadRequestedSize(call), maxSystemCallSize)
+	// The kernel also runs io_uring requests in a thread that is reading another file.
+	if size <= first.Length || u.thread.IsOtherFile(int32(call.Arguments[0]), u.fs.deviceNumber.Load(), u.node.reference.ID.Inode) {
+		return 0
+	}
+	return size
+}
+
+func (fs *fileSystem) startSplitRead(split *splitRead, whole protocol.Request, output []byte) (int, fuse.Status) {
+	whole.Length = split.remaining
+	expectedSize := fs.nodes.estimateReadSize(split.handle.node, &whole)
+	if expectedSize > 2*fusedev.MaxDataSize {
+		split.memory, split.reservedSize = fs.readMemory, int64(expectedSize)
+		_ = split.memory.Acquire(context.Background(), split.reservedSize) // fails only with its context
+	}
+	reply, tail, err := fs.client.ReadParts(&whole, expectedSize, output)
+	reply, status := convertResult(reply, err)
+	if !status.Ok() {
+		split.discard()
+		return 0, status
+	}
+	split.tail = tail
+	split.advance(uint64(len(output)), len(reply.Data))
+	return len(reply.Data), fuse.OK
+}
+
+// sendRead is send for a read that fits in output, where the reply's Data may be.
+func (fs *fileSystem) sendRead(file *node, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	if request.Length < client.MinSplitReadSize {
+		return fs.send(request)
+	}
+	expectedSize := fs.nodes.estimateReadSize(file, request)
+	if expectedSize < client.MinSplitReadSize {
+		return fs.send(request)
+	}
+	reply, _, err := fs.client.ReadParts(request, expectedSize, output)
+	return convertResult(reply, err)
+}
+
+// estimateReadSize returns how many bytes request gets, by the largest size that the kernel may have.
+func (t *nodeTable) estimateReadSize(file *node, request *protocol.Request) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return min(request.Length, file.size.maximum-min(file.size.maximum, request.Offset))
+}

@@ -1,0 +1,104 @@
+package fusefs
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// checkTimeout is how long a new mount waits to learn whether its subdirectory exists.
+const checkTimeout = 500 * time.Millisecond
+
+// subdirectory is the directory of a volume that a mount shows as its root. The
+// root node keeps the zero reference, and each request that has it gets this
+// directory's instead. So a mount needs no server until its first call.
+type subdirectory struct {
+	path      string // empty for the volume's root
+	reference atomic.Pointer[protocol.Node]
+}
+
+// call is Call for a request whose zero references stand for the mount's root.
+func (fs *fileSystem) call(request *protocol.Request) (*protocol.Reply, error) {
+	fs.device.BeginWait()
+	defer fs.device.EndWait()
+	isAtRoot := func(location *protocol.Location) bool { return location != nil && location.Base == protocol.Node{} }
+	if fs.root.path == "" || !isAtRoot(&request.Target) && !isAtRoot(request.Destination) {
+		return fs.client.Call(request)
+	}
+	root, errno, err := fs.findRoot()
+	// Without a root, stat shows a removed directory: the automounter expires no mount
+	// on which it fails. A listing fails, though, and does not come out empty.
+	if errno != 0 && request.Op == protocol.OpLookup && request.Target.Path == "" {
+		errno = unix.ENOENT
+		fs.nodes.setAttributes(fs.nodes.get(fusedev.RootID), &protocol.Attributes{Mode: unix.S_IFDIR})
+	} else if errno == unix.ENOENT && request.Target.Path == "" {
+		errno = unix.ENOTDIR
+	}
+	if root == nil {
+		return &protocol.Reply{Errno: errno}, err
+	}
+	moved := *request
+	if isAtRoot(&moved.Target) {
+		moved.Target.Base = *root
+	}
+	if isAtRoot(moved.Destination) {
+		moved.Destination = &protocol.Location{Base: *root, Path: moved.Destination.Path}
+	}
+	return fs.client.Call(&moved)
+}
+
+// findRoot looks the subdirectory up as root, until that has succeeded once.
+// Like a bind mount, the mount then follows that directory and not its name.
+func (fs *fileSystem) findRoot() (*protocol.Node, unix.Errno, error) {
+	if root := fs.root.reference.Load(); root != nil {
+		return root, 0, nil
+	}
+	reply, err := fs.client.Call(newRequest(protocol.OpLookup, fs.root.path))
+	if err != nil {
+		return nil, 0, err
+	}
+	fs.releaseHolds(reply)
+	switch {
+	case reply.Errno != 0:
+		return nil, reply.Errno, nil
+	case reply.Status == protocol.StatusSymlink || !reply.GetLastEntry().Attributes.IsDirectory():
+		return nil, unix.ENOTDIR, nil
+	}
+	if entry := reply.GetLastEntry(); fs.root.reference.CompareAndSwap(nil, &entry.Node) {
+		fs.nodes.setAttributes(fs.nodes.get(fusedev.RootID), &entry.Attributes) // they outlast its removal
+	}
+	return fs.root.reference.Load(), 0, nil
+}
+
+// checkRoot returns an error if the server promptly refuses the subdirectory. A later refusal is logged.
+func (fs *fileSystem) checkRoot() error {
+	if fs.root.path == "" {
+		return nil
+	}
+	result := make(chan error)
+	go func() {
+		var refusal error
+		if _, errno, _ := fs.findRoot(); errno != 0 {
+			refusal = fmt.Errorf("subdirectory %q: %w; it must be a directory, with no symbolic link in its path, "+
+				"and this host's root user, who may be squashed to nobody, needs search permission on its parents", fs.root.path, errno)
+		}
+		select {
+		case result <- refusal:
+		case <-time.After(checkTimeout):
+			if refusal != nil {
+				fs.logger.Error("calls on this mount fail", "error", refusal)
+			}
+		}
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(checkTimeout):
+		return nil
+	}
+}

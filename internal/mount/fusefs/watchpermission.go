@@ -1,0 +1,77 @@
+package fusefs
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// An inotify or fanotify watch needs read permission, for which the kernel sends
+// no upcall. So the mount checks it at the target's lookup. A watch on a descriptor
+// makes no lookup either, so a caller gets no descriptor of a directory that it may
+// neither read nor search. See journal/caller-privileges.md.
+
+// authorizeWatch checks an entry that the caller's system call may watch, now or through its result.
+func (u *upcall) authorizeWatch(purpose caller.WalkPurpose, name string, entry *protocol.Entry) fuse.Status {
+	if entry.Attributes.GetType() == unix.S_IFLNK || u.getOwnCall() != nil {
+		return fuse.OK
+	}
+	status, isDirectory := fuse.OK, entry.Attributes.IsDirectory()
+	switch {
+	case purpose == caller.PurposeWatch && (!isDirectory || u.isWatchTarget(name)):
+		status = u.checkAccess(entry, unix.R_OK)
+	case purpose == caller.PurposeWatch, purpose == caller.PurposeReference && isDirectory && !u.canGainAccess(entry):
+		status = u.checkSearchOrRead(entry)
+	}
+	if status == fuse.EACCES && u.isCoveredForCaller(entry.Node.ID) { // the walk ends on the covering mount
+		return fuse.OK
+	}
+	return status
+}
+
+// isWatchTarget reports whether the caller's watch ends at the directory name.
+func (u *upcall) isWatchTarget(name string) bool {
+	watched := path.Clean(u.thread.ReadWatchedPath(u.getSystemCall())) // shows the target of "name/."
+	return u.getState().followedLinks.isOnlyLast(name, watched) || u.thread.IsAtLastComponent()
+}
+
+// isOnlyLast reports whether name is the last component of a clean path, and no other.
+func (l followedLinks) isOnlyLast(name, walked string) bool {
+	for count := 0; count < maxFollowCount && path.Base(walked) != name && l[path.Base(walked)] != ""; count++ {
+		walked = path.Clean(l[path.Base(walked)])
+	}
+	components := strings.Split(walked, "/")
+	return slices.Index(components, name) == len(components)-1
+}
+
+// canGainAccess reports whether the caller could chmod a file, or become its owner.
+// A container runtime binds users' private directories even where root is squashed.
+func (u *upcall) canGainAccess(entry *protocol.Entry) bool {
+	if u.header.Uid != 0 {
+		return u.header.Uid == entry.Attributes.UID
+	}
+	credentials, status := u.readCredentials()
+	return status.Ok() && (credentials.MissingCapabilities == 0 || entry.Attributes.UID == 0)
+}
+
+func (u *upcall) checkSearchOrRead(directory *protocol.Entry) fuse.Status {
+	if u.getState().plan.isParentWalk {
+		return fuse.OK
+	}
+	if steps := u.getState().plan.steps; len(steps) > 0 {
+		if next := &steps[0]; next.key.base == directory.Node.ID && next.key.path != "" && getStatus(&next.reply).Ok() {
+			return fuse.OK // the server has searched it for this system call
+		}
+	}
+	status := u.checkAccess(directory, unix.X_OK)
+	if status == fuse.EACCES {
+		return u.checkAccess(directory, unix.R_OK)
+	}
+	return status
+}

@@ -1,0 +1,121 @@
+package coherence
+
+import (
+	"time"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+const (
+	// AnswerTimeout is how long a client has for a recall that moves no data.
+	AnswerTimeout = 3 * time.Second
+	// PageLeaseTimeout is how long a silent client may still be using its pages.
+	PageLeaseTimeout = protocol.PageLease + time.Second
+	// OwnerTimeout is how long a client with dirty pages may be silent before the
+	// calls that need those pages fail. It outlasts a pause of 10 s.
+	OwnerTimeout = 12 * time.Second
+	// WritebackTimeout is how long a client that is not silent has to drop its pages.
+	WritebackTimeout = 20 * time.Second
+)
+
+// Kind is what a recall asks of a client.
+type Kind uint8
+
+// The kinds of recall.
+const (
+	// Releases asks that the closes which have returned take effect, on every file.
+	Releases Kind = iota
+	// Attributes asks for a refresh of a file's size or a directory's location.
+	Attributes
+	// CleanPages asks that pages be dropped. The end of the page lease is an answer too.
+	CleanPages
+	// DirtyPages asks that pages be written back and dropped.
+	DirtyPages
+)
+
+func (k Kind) makeKey(file protocol.FileID) recallKey {
+	switch k {
+	case Releases:
+		return recallKey{kind: protocol.HoldWrite}
+	case Attributes:
+		return recallKey{protocol.RecallRefresh, file}
+	default:
+		return recallKey{protocol.HoldPages, file}
+	}
+}
+
+// Pending is a caller's share of a recall.
+type Pending struct {
+	client *Client
+	kind   Kind
+	recall *recall
+	done   <-chan struct{}
+}
+
+// Batch is recalls that run in parallel.
+type Batch []Pending
+
+// Wait blocks until each recall is answered or overdue, and until deadline at the
+// latest. It returns the sessions that have not answered, whose recalls continue.
+func (b Batch) Wait(deadline time.Time) (unanswered []uint64) {
+	for _, pending := range b {
+		isAnswered := pending.wait(deadline)
+		if !isAnswered {
+			unanswered = append(unanswered, pending.client.session)
+		}
+	}
+	return unanswered
+}
+
+func (p Pending) wait(deadline time.Time) (isAnswered bool) {
+	for {
+		expiry, isLeaseEnd := p.getExpiry()
+		select {
+		case <-p.done:
+			return true
+		default:
+		}
+		switch now := time.Now(); {
+		case !now.Before(expiry), !now.Before(deadline):
+			if p.kind == Attributes || p.kind == CleanPages { // the call proceeds, or has taken effect
+				p.client.markOverdue(p.recall, p.done)
+			}
+			return isLeaseEnd && !now.Before(expiry)
+		case deadline.Before(expiry):
+			expiry = deadline
+		}
+		waitUntil(p.done, expiry)
+	}
+}
+
+// getExpiry returns when the recall is overdue unless the client is heard before,
+// and whether the client has by then lost the pages that it was asked to drop.
+func (p Pending) getExpiry() (expiry time.Time, isLeaseEnd bool) {
+	c := p.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	heardAt := time.Duration(c.heardAt.Load())
+	start := max(p.recall.sentAt, time.Duration(c.resumedAt.Load()))
+	switch p.kind {
+	case CleanPages:
+		leaseEnd, limit := heardAt+PageLeaseTimeout, start+WritebackTimeout
+		return c.createdAt.Add(min(leaseEnd, limit)), leaseEnd <= max(limit, time.Since(c.createdAt))
+	case DirtyPages:
+		return c.createdAt.Add(min(heardAt+OwnerTimeout, start+WritebackTimeout)), false
+	default:
+		if heardAt < c.probedAt {
+			start = min(start, c.probedAt)
+		}
+		return c.createdAt.Add(start + AnswerTimeout), false
+	}
+}
+
+// waitUntil blocks until done is closed, or until deadline.
+func waitUntil(done <-chan struct{}, deadline time.Time) {
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	select {
+	case <-done:
+	case <-timer.C:
+	}
+}

@@ -1,0 +1,201 @@
+// Package filelock is an in-memory table of flock, POSIX and open file
+// description locks with the semantics of Linux's fs/locks.c. It does no I/O:
+// the server logs each change before it applies it.
+package filelock
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// Held is a lock, or a request for one. Lock.Start must not exceed Lock.End;
+// a flock lock covers the whole file whatever its range.
+type Held struct {
+	File    protocol.FileID
+	Session uint64
+	Lock    protocol.Lock
+}
+
+// listKey names a set of locks that can conflict. POSIX and open file
+// description locks share a list; flock locks have their own.
+type listKey struct {
+	file    protocol.FileID
+	isFlock bool
+}
+
+// ownerKey names a process or an open file description. As in the kernel, the
+// two draw their Lock.Owner values from one space.
+type ownerKey struct{ session, owner uint64 }
+
+func (h Held) getListKey() listKey   { return listKey{h.File, h.Lock.Family == protocol.FlockLock} }
+func (h Held) getOwnerKey() ownerKey { return ownerKey{h.Session, h.Lock.Owner} }
+
+// conflictsWith reports whether h blocks request, which is for the same list.
+func (h Held) conflictsWith(request Held) bool {
+	held, requested := h.Lock, request.Lock
+	return requested.Type != protocol.Unlock && h.getOwnerKey() != request.getOwnerKey() &&
+		(held.Type == protocol.WriteLock || requested.Type == protocol.WriteLock) &&
+		(held.Family == protocol.FlockLock || held.Start <= requested.End && requested.Start <= held.End)
+}
+
+// Table holds the locks of one volume. It is safe for concurrent use.
+type Table struct {
+	mutex sync.Mutex // guards all fields; never held while blocking
+	// Each list is in the kernel's order, which decides what F_GETLK reports:
+	// owners by their first lock, and an owner's disjoint ranges by Start.
+	// No list is empty.
+	lists  map[listKey][]Held
+	counts map[uint64]int // locks per session; never 0
+	// Every waiter conflicts with a lock in its list, unless that list has a wake timer.
+	waiters      map[listKey][]*waiter
+	posixWaiters map[ownerKey][]*waiter
+	wakeTimers   map[listKey]*time.Timer
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table {
+	return &Table{
+		lists: map[listKey][]Held{}, counts: map[uint64]int{},
+		waiters: map[listKey][]*waiter{}, posixWaiters: map[ownerKey][]*waiter{}, wakeTimers: map[listKey]*time.Timer{},
+	}
+}
+
+// FindConflict returns the first lock that blocks request.
+//
+// flock(2) gives up the owner's lock when a conversion conflicts, so that two
+// readers can both upgrade. The caller does that by applying an Unlock.
+func (t *Table) FindConflict(request Held) (Held, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.findConflictLocked(request)
+}
+
+func (t *Table) findConflictLocked(request Held) (Held, bool) {
+	for _, held := range t.lists[request.getListKey()] {
+		if held.conflictsWith(request) {
+			return held, true
+		}
+	}
+	return Held{}, false
+}
+
+// Apply sets or unlocks the owner's range without checking for conflicts,
+// splitting and merging the owner's other locks. It is idempotent.
+func (t *Table) Apply(request Held) {
+	if request.Lock.Family == protocol.FlockLock {
+		request.Lock.Start, request.Lock.End = 0, math.MaxInt64
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	key := request.getListKey()
+	list := t.lists[key]
+	first, end := findNeighbors(list, request)
+	owned := replaceRange(list[first:end], request)
+	if t.counts[request.Session] += len(owned) - (end - first); t.counts[request.Session] == 0 {
+		delete(t.counts, request.Session)
+	}
+	t.storeListLocked(key, slices.Replace(list, first, end, owned...))
+}
+
+// WouldSplit reports whether request lies strictly inside one of its owner's
+// locks, which is how an Unlock can add a range.
+func (t *Table) WouldSplit(request Held) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	list := t.lists[request.getListKey()]
+	first, end := findNeighbors(list, request)
+	return request.Lock.Family != protocol.FlockLock && first < end &&
+		list[first].Lock.Start < request.Lock.Start && request.Lock.End < list[first].Lock.End
+}
+
+// findNeighbors returns the bounds of the owner's locks that overlap or adjoin
+// request. If there are none, both are the index at which request belongs.
+func findNeighbors(list []Held, request Held) (first, end int) {
+	isOwned := func(index int) bool { return index < len(list) && list[index].getOwnerKey() == request.getOwnerKey() }
+	hasGap := func(lower, upper protocol.Lock) bool { return lower.End < upper.Start && upper.Start-lower.End > 1 }
+	for first < len(list) && !isOwned(first) {
+		first++
+	}
+	for isOwned(first) && hasGap(list[first].Lock, request.Lock) {
+		first++
+	}
+	for end = first; isOwned(end) && !hasGap(request.Lock, list[end].Lock); {
+		end++
+	}
+	return first, end
+}
+
+// replaceRange returns one owner's sorted locks after request.
+func replaceRange(owned []Held, request Held) []Held {
+	result := make([]Held, 0, len(owned)+2)
+	add := func(next Held) {
+		if last := len(result) - 1; last >= 0 && result[last].Lock.Type == next.Lock.Type && result[last].Lock.End+1 == next.Lock.Start {
+			result[last].Lock.End = next.Lock.End
+		} else if next.Lock.Type != protocol.Unlock {
+			result = append(result, next)
+		}
+	}
+	for _, held := range owned {
+		if held.Lock.Start < request.Lock.Start {
+			held.Lock.End = min(held.Lock.End, request.Lock.Start-1)
+			add(held)
+		}
+	}
+	add(request)
+	for _, held := range owned {
+		if held.Lock.End > request.Lock.End {
+			held.Lock.Start = max(held.Lock.Start, request.Lock.End+1)
+			add(held)
+		}
+	}
+	return result
+}
+
+func (t *Table) storeListLocked(key listKey, list []Held) {
+	storeSlice(t.lists, key, list)
+	t.wakeWaitersLocked(key)
+}
+
+// storeSlice sets entries[key], or deletes it if values is empty.
+func storeSlice[Key comparable, Value any](entries map[Key][]Value, key Key, values []Value) {
+	if len(values) == 0 {
+		delete(entries, key)
+	} else {
+		entries[key] = values
+	}
+}
+
+// RemoveSession releases all locks of session.
+func (t *Table) RemoveSession(session uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.counts[session] == 0 {
+		return
+	}
+	delete(t.counts, session)
+	for key, list := range t.lists {
+		if kept := slices.DeleteFunc(list, func(held Held) bool { return held.Session == session }); len(kept) != len(list) {
+			t.storeListLocked(key, kept)
+		}
+	}
+}
+
+// CountLocks returns the number of ranges that session holds.
+func (t *Table) CountLocks(session uint64) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.counts[session]
+}
+
+// ListLocks returns every lock, with files in no particular order. Applying them
+// in sequence to an empty table reproduces this one.
+func (t *Table) ListLocks() []Held {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Concat(slices.Collect(maps.Values(t.lists))...)
+}

@@ -1,0 +1,116 @@
+package hold
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// MaxCount is the number of distinct holds on one connection.
+const MaxCount = 4 << 20
+
+// Account is the holds that one connection was granted.
+type Account struct {
+	table      *Table
+	holder     *holder
+	number     uint32
+	isFirst    bool // no earlier account of the session has entries
+	sendRecall func(*protocol.Recall)
+	count      atomic.Int64
+	isClosed   atomic.Bool
+
+	lacksReadHolds atomic.Bool
+}
+
+// OpenAccount starts the account of a new connection, or returns nil if session
+// is not registered. sendRecall must not block.
+func (t *Table) OpenAccount(session uint64, sendRecall func(*protocol.Recall)) *Account {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := t.bySession[session]
+	if h == nil {
+		return nil
+	}
+	t.lastNumber++
+	h.current = &Account{
+		table: t, holder: h, number: t.lastNumber, isFirst: h.current == nil, sendRecall: sendRecall,
+	}
+	return h.current
+}
+
+// Close notes that the connection has ended. The holds remain.
+func (a *Account) Close() { a.isClosed.Store(true) }
+
+// SendRecall asks the client to release files. Package coherence sends the recalls that a call waits for.
+func (a *Account) SendRecall(kind protocol.HoldSet, files []protocol.FileID) {
+	for batch := range slices.Chunk(files, protocol.MaxHoldsPerCall) {
+		a.sendRecall(&protocol.Recall{Kind: kind, Files: batch})
+	}
+}
+
+// FindOthers returns the other sessions that hold file as kind.
+func (a *Account) FindOthers(file protocol.FileID, kind protocol.HoldSet) []uint64 {
+	return slices.DeleteFunc(a.table.FindSessions(file, kind), func(session uint64) bool { return session == a.holder.session })
+}
+
+// IsFull reports whether the account has reached MaxCount.
+func (a *Account) IsFull() bool { return a.count.Load() >= MaxCount }
+
+// Grant adds one hold of each of kinds on file.
+func (a *Account) Grant(file protocol.FileID, kinds protocol.HoldSet) {
+	for kind := protocol.HoldReference; kind <= protocol.HoldRead; kind <<= 1 {
+		if kinds&kind == 0 {
+			continue
+		}
+		k := makeKey(file, kind)
+		shard := a.table.getShard(k)
+		shard.mu.Lock()
+		index, exists := shard.find(k, a.holder.index)
+		if !exists {
+			shard.insert(index, entry{key: k, holder: a.holder.index})
+		}
+		e := &shard.entries[index]
+		if e.account < a.number {
+			e.account, e.count = a.number, 0
+			a.count.Add(1)
+		}
+		if e.account == a.number { // otherwise the connection has been replaced
+			e.count++
+		}
+		shard.mu.Unlock()
+	}
+}
+
+// Release removes holds that this account was granted, and ignores others.
+func (a *Account) Release(hold protocol.Hold) {
+	k := makeKey(hold.File, hold.Kind)
+	shard := a.table.getShard(k)
+	shard.mu.Lock()
+	isLast := false
+	if index, exists := shard.find(k, a.holder.index); exists && shard.entries[index].account == a.number {
+		shard.entries[index].count -= hold.Count // both sides count modulo 2^32
+		if isLast = shard.entries[index].count == 0; isLast {
+			shard.setEntries(slices.Delete(shard.entries, index, index+1))
+			a.count.Add(-1)
+		}
+	}
+	shard.mu.Unlock()
+	if isLast && hold.Kind == protocol.HoldReference {
+		a.table.listener.OnRelease(hold.File)
+	}
+}
+
+// CompleteReassertion voids the holds of the session's earlier connections.
+func (a *Account) CompleteReassertion() {
+	t := a.table
+	t.mu.Lock()
+	mayHaveReleased := !a.isFirst || a.holder.isUnknown
+	a.holder.validFrom = max(a.holder.validFrom, a.number)
+	t.markKnownLocked(a.holder)
+	t.hasVoid = t.hasVoid || !a.isFirst
+	t.mu.Unlock()
+	if mayHaveReleased {
+		t.listener.OnBulkRelease()
+	}
+}

@@ -1,0 +1,147 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"os/exec"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"nelmark.example/nelfs/internal/sys/bootclock"
+)
+
+const (
+	// DirectoryLease is how long a server may use a directory entry, from the
+	// start of its lookup. It is a constant because `nelfs identity` relies on it
+	// for the servers that it cannot ask.
+	DirectoryLease = 30 * time.Second
+	// An entry in use is renewed in the background from this age on.
+	renewalAge = DirectoryLease / 2
+	// lookupTimeout includes the wait for one of maxLookupCount processes.
+	lookupTimeout  = 10 * time.Second
+	maxLookupCount = 16
+)
+
+// NewDirectoryResolver returns a Resolver that grants what nameService has
+// reported within the last DirectoryLease and since the last Refresh.
+func NewDirectoryResolver(nameService NameService) (*Resolver, error) {
+	if _, err := exec.LookPath(nameService.getCommand()[0]); err != nil {
+		return nil, err
+	}
+	return &Resolver{source: newDirectorySource(nameService.fetchCurrentAccount)}, nil
+}
+
+// directorySource is a user database in a directory service. It keeps a leased
+// copy of each active user's entry.
+type directorySource struct {
+	fetchAccount func(context.Context, uint32) (*account, error)
+	processes    *semaphore.Weighted
+	refused      refusalLog
+
+	// mutex guards the fields below. A lookup stores its result only in its own
+	// directoryEntry, so deleting an entry also discards its running lookup.
+	mutex     sync.RWMutex
+	entries   map[uint32]*directoryEntry
+	nextSweep time.Time
+}
+
+// directoryEntry has times of bootclock, since a lease also runs out during a suspend.
+type directoryEntry struct {
+	account *account
+	expiry  time.Time     // of account
+	err     error         // why the last lookup failed
+	renewal time.Time     // no lookup starts before this
+	running chan struct{} // closed when the running lookup ends; nil if there is none
+}
+
+func newDirectorySource(fetchAccount func(context.Context, uint32) (*account, error)) *directorySource {
+	return &directorySource{fetchAccount: fetchAccount, processes: semaphore.NewWeighted(maxLookupCount), entries: map[uint32]*directoryEntry{}}
+}
+
+func (s *directorySource) findAccount(uid uint32) (*account, error) {
+	entry := s.copyEntry(uid)
+	if now := bootclock.Now(); entry.running == nil && !now.Before(entry.renewal) || !now.Before(entry.expiry) {
+		entry = s.renewEntry(uid)
+	}
+	switch {
+	case bootclock.Now().Before(entry.expiry):
+		return entry.account, nil
+	case entry.err == nil: // The process was paused for the whole lease.
+		return s.findAccount(uid)
+	case errors.Is(entry.err, ErrNotFound):
+		return nil, s.refused.refuseUser(uid, "the name service")
+	default:
+		return nil, convertToRefusal(entry.err)
+	}
+}
+
+func (s *directorySource) copyEntry(uid uint32) directoryEntry {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if entry := s.entries[uid]; entry != nil {
+		return *entry
+	}
+	return directoryEntry{}
+}
+
+// renewEntry starts a lookup if one is due, and waits for it if the entry has expired.
+func (s *directorySource) renewEntry(uid uint32) directoryEntry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := bootclock.Now()
+	if now.After(s.nextSweep) {
+		s.nextSweep = now.Add(DirectoryLease)
+		maps.DeleteFunc(s.entries, func(_ uint32, entry *directoryEntry) bool { return entry.running == nil && now.After(entry.expiry) })
+	}
+	entry := s.entries[uid]
+	if entry == nil {
+		entry = &directoryEntry{}
+		s.entries[uid] = entry
+	}
+	if entry.running == nil && !now.Before(entry.renewal) {
+		entry.running = make(chan struct{})
+		go s.runLookup(uid, entry)
+	}
+	if running := entry.running; running != nil && !now.Before(entry.expiry) {
+		s.mutex.Unlock()
+		<-running
+		s.mutex.Lock()
+	}
+	return *entry
+}
+
+func (s *directorySource) runLookup(uid uint32, entry *directoryEntry) {
+	started := bootclock.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	defer cancel()
+	var found *account
+	err := s.processes.Acquire(ctx, 1)
+	if err == nil {
+		found, err = s.fetchAccount(ctx, uid)
+		s.processes.Release(1)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil && entry.err == nil && !errors.Is(err, ErrNotFound) {
+		slog.Error("name service lookup failed", "uid", uid, "error", err,
+			"remedy", "check SSSD or nslcd with `getent passwd UID` on this server")
+	}
+	// A failure may be a short outage, so the previous account keeps its lease.
+	if entry.err, entry.renewal = err, bootclock.Now().Add(retryInterval); err == nil {
+		entry.account, entry.expiry, entry.renewal = found, started.Add(DirectoryLease), started.Add(renewalAge)
+	}
+	close(entry.running)
+	entry.running = nil
+}
+
+func (s *directorySource) discardAccount(uid uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if delete(s.entries, uid); uid == 0 {
+		clear(s.entries)
+	}
+}

@@ -1,0 +1,130 @@
+package identity
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/bootclock"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+const lookupLatency = 2 * time.Second
+
+// fakeDirectory answers with its content at the start of a lookup.
+type fakeDirectory struct {
+	isMember, isHung atomic.Bool
+	lookupCount      atomic.Int32
+}
+
+func (d *fakeDirectory) fetchAccount(ctx context.Context, _ uint32) (*account, error) {
+	d.lookupCount.Add(1)
+	if d.isHung.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	found := &account{primaryGID: 101, groups: []uint32{101}}
+	if d.isMember.Load() {
+		found.groups = append(found.groups, 202)
+	}
+	time.Sleep(lookupLatency)
+	return found, nil
+}
+
+func runDirectoryTest(t *testing.T, test func(t *testing.T, directory *fakeDirectory, resolver *Resolver)) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := &fakeDirectory{}
+		directory.isMember.Store(true)
+		test(t, directory, &Resolver{source: newDirectorySource(directory.fetchAccount)})
+		time.Sleep(lookupTimeout) // Background lookups end.
+	})
+}
+
+func isMember(resolver *Resolver) bool {
+	user, err := resolver.Resolve(renderMember)
+	return err == nil && user.Claimed == nil
+}
+
+func TestLeaseRunsOutDuringSuspend(t *testing.T) {
+	runDirectoryTest(t, func(t *testing.T, directory *fakeDirectory, resolver *Resolver) {
+		require.True(t, isMember(resolver))
+		directory.isMember.Store(false)
+		bootclock.SimulateSuspend(DirectoryLease)
+		require.False(t, isMember(resolver))
+	})
+}
+
+func TestActiveUserNeverWaitsForRenewal(t *testing.T) {
+	runDirectoryTest(t, func(t *testing.T, directory *fakeDirectory, resolver *Resolver) {
+		for range 100 {
+			go isMember(resolver)
+		}
+		require.True(t, isMember(resolver))
+		require.EqualValues(t, 1, directory.lookupCount.Load())
+		require.Zero(t, testing.AllocsPerRun(10, func() { isMember(resolver) }))
+		for range 100 {
+			time.Sleep(time.Second)
+			started := time.Now()
+			require.True(t, isMember(resolver))
+			require.Zero(t, time.Since(started))
+		}
+		require.EqualValues(t, 1+100*time.Second/renewalAge, directory.lookupCount.Load())
+	})
+}
+
+func TestLeaseRunsFromStartOfLookup(t *testing.T) {
+	runDirectoryTest(t, func(t *testing.T, directory *fakeDirectory, resolver *Resolver) {
+		started := time.Now()
+		require.True(t, isMember(resolver))
+		directory.isHung.Store(true)
+		for time.Since(started) < DirectoryLease {
+			require.True(t, isMember(resolver), "a short outage refused the user")
+			time.Sleep(time.Second)
+		}
+		_, err := resolver.Resolve(renderMember)
+		require.ErrorIs(t, err, unix.EACCES)
+		require.LessOrEqual(t, time.Since(started), DirectoryLease+lookupTimeout)
+		directory.isHung.Store(false)
+		time.Sleep(retryInterval)
+		require.True(t, isMember(resolver))
+	})
+}
+
+func TestRefreshDiscardsRunningLookup(t *testing.T) {
+	for _, uid := range []uint32{0, renderMember.UID} {
+		runDirectoryTest(t, func(t *testing.T, directory *fakeDirectory, resolver *Resolver) {
+			go isMember(resolver)
+			time.Sleep(lookupLatency / 2)
+			directory.isMember.Store(false)
+			require.Equal(t, uid == 0, resolver.Refresh(protocol.Credentials{UID: uid, Groups: renderMember.Groups}))
+			require.False(t, isMember(resolver))
+			time.Sleep(lookupLatency)
+			require.False(t, isMember(resolver))
+			require.True(t, resolver.Refresh(protocol.Credentials{UID: renderMember.UID}), "the user still exists")
+		})
+	}
+}
+
+func TestNameServiceOutputIsValidated(t *testing.T) {
+	fetchAccount := func(passwd, groups string) (*account, error) {
+		script := `case $1 in passwd) ` + passwd + `;; initgroups) ` + groups + `;; esac`
+		return NameService{"sh", "-c", script, "sh"}.fetchAccount(t.Context(), 1001)
+	}
+	const passwd = `echo 'ann 7:*:1001:101::/:'`
+	found, err := fetchAccount(passwd, `echo "$3   202 9 101"`)
+	require.NoError(t, err)
+	require.Equal(t, &account{primaryGID: 101, groups: []uint32{9, 101, 202}}, found)
+	_, err = fetchAccount("exit 2", "")
+	require.ErrorIs(t, err, ErrNotFound)
+	_, err = fetchAccount("echo ann", "")
+	require.ErrorContains(t, err, "expected at least 4 fields")
+	_, err = fetchAccount(passwd, `echo "$3 render"`)
+	require.ErrorContains(t, err, `gid "render"`)
+	_, err = fetchAccount(passwd, `echo "$3 202"; echo offline >&2; exit 1`)
+	require.ErrorContains(t, err, "offline")
+}

@@ -1,0 +1,106 @@
+// Package identity decides which credentials a call runs with, and runs code
+// with them. It never decides access: the kernel does that on every call.
+package identity
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// invalidID is (uid_t)-1, which tells setresuid and setresgid to change nothing.
+const invalidID = math.MaxUint32
+
+// User is the result of checking claimed credentials against a user database.
+type User struct {
+	// Granted holds the claimed IDs that the database confirms. Its Groups may
+	// alias the claimed slice.
+	Granted protocol.Credentials
+	// Claimed is non-nil only if a gid or group was dropped. The call must then
+	// pass under both sets, because a group can also deny access (mode 0604).
+	Claimed *protocol.Credentials
+}
+
+// accountSource is a user database.
+type accountSource interface {
+	// findAccount returns uid's current entry, or an error that wraps EACCES.
+	findAccount(uid uint32) (*account, error)
+	// discardAccount makes later calls independent of what was read for uid
+	// before now, or for any user if uid is 0.
+	discardAccount(uid uint32)
+}
+
+// Resolver checks the credentials that clients claim. It is safe for concurrent use.
+type Resolver struct {
+	source  accountSource                            // nil if claims are trusted
+	revoked atomic.Pointer[map[uint32]revokedAccess] // by uid
+}
+
+// NewClientResolver returns a Resolver that takes credentials as sent.
+func NewClientResolver() *Resolver { return &Resolver{} }
+
+// NewServerResolver returns a Resolver that grants only what passwdFile and
+// groupFile list at the time of each call. Both must be readable now.
+func NewServerResolver(passwdFile, groupFile string) (*Resolver, error) {
+	source, err := newFileSource(passwdFile, groupFile)
+	if err != nil {
+		return nil, err
+	}
+	return &Resolver{source: source}, nil
+}
+
+// Resolve returns the credentials to run a call with. It drops the groups that
+// the database does not grant and replaces such a gid with the primary gid.
+// Uid 0 passes as sent, so the caller squashes root first. Every error wraps
+// unix.EACCES. Resolve does not allocate unless it drops an ID.
+func (r *Resolver) Resolve(claimed protocol.Credentials) (User, error) {
+	if err := validateIDs(claimed); err != nil {
+		return User{}, err
+	}
+	if r.source == nil || claimed.UID == 0 {
+		return User{Granted: claimed}, nil
+	}
+	account, err := r.source.findAccount(claimed.UID)
+	if err != nil {
+		return User{}, err
+	}
+	if account, err = r.removeRevoked(claimed.UID, account); err != nil {
+		return User{}, err
+	}
+	hasGID := account.hasGroup(claimed.GID)
+	if hasGID && account.hasGroups(claimed.Groups) {
+		return User{Granted: claimed}, nil
+	}
+	user := User{Granted: claimed, Claimed: new(claimed)}
+	if !hasGID {
+		user.Granted.GID = account.primaryGID
+	}
+	user.Granted.Groups = slices.DeleteFunc(slices.Clone(claimed.Groups), func(gid uint32) bool { return !account.hasGroup(gid) })
+	return user, nil
+}
+
+// Refresh serves `nelfs identity`. It discards the server's copy of
+// claimed.UID's entry, or of every entry if that is 0, and reports whether the
+// database still lists the user with all of claimed.Groups. It may block for seconds.
+func (r *Resolver) Refresh(claimed protocol.Credentials) (isGranted bool) {
+	if r.source != nil {
+		r.source.discardAccount(claimed.UID)
+	}
+	if r.source == nil || claimed.UID == 0 {
+		return true
+	}
+	account, err := r.source.findAccount(claimed.UID)
+	return err == nil && account.hasGroups(claimed.Groups)
+}
+
+func validateIDs(credentials protocol.Credentials) error {
+	if credentials.UID == invalidID || credentials.GID == invalidID {
+		return fmt.Errorf("uid %d, gid %d: %d is not a valid ID: %w", credentials.UID, credentials.GID, uint32(invalidID), unix.EACCES)
+	}
+	return nil
+}

@@ -1,0 +1,33 @@
+package server
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// descriptorReserve is how many descriptors connections leave to running calls,
+// the logs and the peers. It is at most half of the process's limit.
+const descriptorReserve = 8192
+
+// limitLogInterval is the least time between two log lines about the connection limit.
+const limitLogInterval = time.Minute
+
+func readConnectionLimit() int64 {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // fails only for an invalid resource
+	return int64(limit.Cur - min(descriptorReserve, limit.Cur/2))
+}
+
+// waitForConnectionSlot leaves new connections in the kernel's accept queue while
+// they would take descriptors that calls need. nextLog belongs to the caller's loop.
+func (s *Server) waitForConnectionSlot(nextLog *time.Time) {
+	for s.socketCount.Load() >= readConnectionLimit() && s.ctx.Err() == nil {
+		if time.Now().After(*nextLog) {
+			*nextLog = time.Now().Add(limitLogInterval)
+			s.options.Logger.Error("new connections wait, since the others take all descriptors that calls do not need",
+				"connection_count", s.socketCount.Load(), "remedy", "raise the server's LimitNOFILE")
+		}
+		time.Sleep(acceptRetryPeriod)
+	}
+}

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"time"
+
+	"nelmark.example/nelfs/internal/ops/metrics"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
+)
+
+// A progress report stops the timeouts of its client. So it is sent only while
+// that client's requests are known to arrive: when one was read, or when the
+// reader waits for a token, and so cannot read the client's pings.
+
+const (
+	minReportInterval     = 500 * time.Millisecond
+	blockedReportInterval = time.Second
+	// maxProgressAge is how long queue notices outlast a volume's progress. A call
+	// on a hung disk fails that much later than on an established connection.
+	maxProgressAge = 4 * time.Second
+)
+
+// enqueueProgressReport does nothing if a report is more recent than
+// minReportInterval. now is a result of metrics.ReadClock.
+func (c *connection) enqueueProgressReport(now time.Duration) {
+	if now-time.Duration(c.lastReport.Load()) < minReportInterval || c.link.Version < 2 || c.isSecondary() {
+		return
+	}
+	c.lastReport.Store(int64(now))
+	if progressTime, isServing := c.volume.ReadProgressTime(); isServing {
+		c.enqueueFrame(&protocol.Reply{Status: protocol.StatusProgress, Offset: uint64(progressTime), Count: uint64(rpc.ReadOverloadTime())})
+		c.secondaries.sendHeartbeats()
+	}
+}
+
+// noteQueuedClient runs while a client's handshake waits for CPU time, and reports
+// whether the server is making progress. The client's volume is still unknown, so
+// every volume that may answer must be, and there must be one.
+func (s *Server) noteQueuedClient() (isProgressing bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hasStalledVolume := false
+	for _, served := range s.volumes {
+		if served.Volume == nil || served.Err() != nil {
+			continue
+		}
+		served.SlowLeases()
+		if progressTime, isServing := served.ReadProgressTime(); isServing {
+			isProgressing = true
+			hasStalledVolume = hasStalledVolume || served.ReadClock()-progressTime > maxProgressAge
+		}
+	}
+	return isProgressing && !hasStalledVolume
+}
+
+func (t tokens) tryAcquire() bool {
+	select {
+	case t <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// acquire takes a token, and returns false if the connection ends first.
+func (c *connection) acquire(from tokens) bool {
+	if from.tryAcquire() {
+		return true
+	}
+	select {
+	case from <- struct{}{}:
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
+}
+
+// acquireAsReader is acquire for the connection's reader. The reports come from
+// a timer, since a sender that leaves its select loses its place in the queue.
+func (c *connection) acquireAsReader(from tokens) bool {
+	if from.tryAcquire() {
+		return true
+	}
+	if from == c.volume.reads || from == c.volume.mutations {
+		c.server.secondaries.startPause()
+	}
+	c.isReaderBlocked.Store(true)
+	c.reportTimer.Reset(blockedReportInterval)
+	defer c.reportTimer.Stop()
+	defer c.isReaderBlocked.Store(false)
+	return c.acquire(from)
+}
+
+// reportWhileBlocked is the function of reportTimer.
+func (c *connection) reportWhileBlocked() {
+	if c.isReaderBlocked.Load() {
+		c.reportTimer.Reset(blockedReportInterval)
+		c.link.Session.RenewLease()
+		c.link.Recalls.MarkHeard() // its acknowledgements are among the unread frames
+		c.enqueueProgressReport(metrics.ReadClock())
+		c.stream.Flush()
+	}
+}

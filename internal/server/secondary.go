@@ -1,0 +1,128 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"nelmark.example/nelfs/internal/ops/metrics"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
+)
+
+// A secondary connection carries one call at a time, and has a thread that reads,
+// executes and answers it. It shares the holds and the fencing of its main
+// connection, and ends with it. Recalls travel on the main connection only.
+//
+// Each reply says whether the server has room for secondary connections. A client
+// dials only while it has, and closes one whose reply says that it has not.
+
+const (
+	// maxSecondaryCount bounds the secondary connections of all clients, and so their threads.
+	maxSecondaryCount = 1024
+	// secondaryPause is how long a sign of overload keeps all calls on main
+	// connections, which batch them and give each client an equal share.
+	secondaryPause    = 15 * time.Second
+	loadCheckInterval = 100 * time.Millisecond
+)
+
+var errNoRoom = errors.New("the server has no room for another secondary connection; the main connection carries the calls")
+
+// secondaryBudget is a server's room for secondary connections. Its times are from metrics.ReadClock.
+type secondaryBudget struct {
+	count               atomic.Int64
+	pauseEnd, nextCheck atomic.Int64
+}
+
+func (b *secondaryBudget) startPause() { b.pauseEnd.Store(int64(metrics.ReadClock() + secondaryPause)) }
+
+// keepsSecondaries reports whether clients may keep the secondary connections that they have.
+func (s *Server) keepsSecondaries() bool {
+	budget, now := &s.secondaries, int64(metrics.ReadClock())
+	if now >= budget.nextCheck.Load() {
+		budget.nextCheck.Store(now + int64(loadCheckInterval))
+		if s.socketCount.Load() > readConnectionLimit()/8*7 || rpc.IsOverloaded() {
+			budget.startPause()
+		}
+	}
+	return now >= budget.pauseEnd.Load()
+}
+
+// allowsSecondary returns the value for Reply.AllowsSecondary.
+func (c *connection) allowsSecondary() bool {
+	if c.link.Version < 2 || !c.server.keepsSecondaries() {
+		return false
+	}
+	if c.isSecondary() {
+		return true
+	}
+	// More threads would only cost a server whose CPUs are busy more switches.
+	count := c.server.secondaries.count.Load()
+	return count < maxSecondaryCount && !rpc.HasQueuedHandshakes() && (count < protocol.MaxSecondaryCount || !rpc.IsSaturated())
+}
+
+// connectionKey is what a main connection and its secondary ones have in common, besides their volume.
+type connectionKey struct {
+	host, mountName   string
+	instance, attempt uint64
+}
+
+// secondarySet is the secondary connections of a main one.
+type secondarySet struct {
+	mu          sync.Mutex // taken before the lock inside rpc.Conn
+	connections map[*connection]bool
+}
+
+func (c *connection) isSecondary() bool { return c.main != nil }
+
+// joinMain makes c a secondary connection.
+func (c *connection) joinMain() error {
+	c.server.mu.Lock()
+	main := c.volume.mainConnections[c.key]
+	c.server.mu.Unlock()
+	if main == nil {
+		return errors.New("the main connection of this secondary connection has ended")
+	}
+	count := c.server.secondaries.count.Add(1)
+	context.AfterFunc(c.ctx, func() { c.server.secondaries.count.Add(-1) })
+	if count > maxSecondaryCount || !c.server.keepsSecondaries() {
+		return errNoRoom
+	}
+	if err := c.stream.MakeDirect(); err != nil {
+		return err
+	}
+	c.main, c.link, c.isRootHost = main, main.link, main.isRootHost
+	set := &main.secondaries
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	if len(set.connections) >= protocol.MaxSecondaryCount {
+		return errNoRoom
+	}
+	if set.connections == nil {
+		set.connections = map[*connection]bool{}
+	}
+	set.connections[c] = true
+	stop := context.AfterFunc(main.ctx, c.cancel)
+	context.AfterFunc(c.ctx, func() {
+		stop()
+		set.mu.Lock()
+		defer set.mu.Unlock()
+		delete(set.connections, c)
+	})
+	return nil
+}
+
+// sendHeartbeats accompanies each progress report. A client that gets only the
+// reports knows that a secondary connection has lost its request or its reply.
+func (s *secondarySet) sendHeartbeats() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.connections {
+		if len(c.callTokens) > 0 || c.detachedSize.Load() > 0 {
+			c.enqueueFrame(&protocol.Reply{Status: protocol.StatusProgress})
+			go c.stream.Flush()
+		}
+	}
+}

@@ -1,0 +1,137 @@
+// Package keylock locks the names and inodes of a volume.
+//
+// Lock order: names before inodes, and each class in the order of LockAll.
+// Conflicting requests are granted first come, first served.
+package keylock
+
+import (
+	"cmp"
+	"hash/maphash"
+	"slices"
+
+	"nelmark.example/nelfs/internal/sys/spin"
+)
+
+// Key is a name in the directory Inode or, if Name is empty, the inode itself.
+type Key struct {
+	Inode uint64
+	Name  string
+}
+
+// Mode is the purpose of a lock. Two holders of one key must have compatible modes.
+type Mode uint8
+
+// The modes.
+const (
+	Read      Mode = iota // reads a name, attributes or data
+	Parent                // changes an entry of the directory
+	List                  // reads all entries of the directory
+	Exclusive             // changes the name or inode
+	modeCount
+)
+
+var conflictingModes = [modeCount][]Mode{
+	Read:      {Exclusive},
+	Parent:    {List, Exclusive},
+	List:      {Parent, Exclusive},
+	Exclusive: {Read, Parent, List, Exclusive},
+}
+
+// Request is a key and a mode.
+type Request struct {
+	Key  Key
+	Mode Mode
+}
+
+type modeCounts [modeCount]int32
+
+func (c *modeCounts) conflictsWith(mode Mode) bool {
+	return slices.ContainsFunc(conflictingModes[mode], func(other Mode) bool { return c[other] > 0 })
+}
+
+type waiter struct {
+	mode    Mode
+	granted chan struct{}
+}
+
+// state exists while a key is held. If it has waiters, the first conflicts with a holder.
+type state struct {
+	held, waiting modeCounts
+	waiters       []waiter
+}
+
+type shard struct {
+	mu     spin.Mutex
+	states map[Key]state
+	_      [40]byte // one cache line for each shard
+}
+
+// Table is a set of locks. The zero Table is ready to use.
+type Table struct {
+	shards [256]shard
+}
+
+var seed = maphash.MakeSeed()
+
+func (t *Table) getShard(key Key) *shard {
+	return &t.shards[maphash.Comparable(seed, key)%uint64(len(t.shards))]
+}
+
+// Lock blocks until request is granted.
+func (t *Table) Lock(request Request) {
+	shard := t.getShard(request.Key)
+	shard.mu.Lock()
+	if shard.states == nil {
+		shard.states = map[Key]state{}
+	}
+	state := shard.states[request.Key]
+	var granted chan struct{}
+	if state.held.conflictsWith(request.Mode) || state.waiting.conflictsWith(request.Mode) {
+		granted = make(chan struct{})
+		state.waiting[request.Mode]++
+		state.waiters = append(state.waiters, waiter{request.Mode, granted})
+	} else {
+		state.held[request.Mode]++
+	}
+	shard.states[request.Key] = state
+	shard.mu.Unlock()
+	if granted != nil {
+		<-granted
+	}
+}
+
+// Unlock releases requests.
+func (t *Table) Unlock(requests ...Request) {
+	for _, request := range requests {
+		shard := t.getShard(request.Key)
+		shard.mu.Lock()
+		state := shard.states[request.Key]
+		state.held[request.Mode]--
+		for len(state.waiters) > 0 && !state.held.conflictsWith(state.waiters[0].mode) {
+			next := state.waiters[0]
+			state.waiters = state.waiters[1:]
+			state.waiting[next.mode]--
+			state.held[next.mode]++
+			close(next.granted)
+		}
+		if state.held == (modeCounts{}) {
+			delete(shard.states, request.Key)
+		} else {
+			shard.states[request.Key] = state
+		}
+		shard.mu.Unlock()
+	}
+}
+
+// LockAll locks requests, which are all names or all inodes, and returns what
+// to Unlock. A key that appears twice is locked once, in the higher mode.
+func (t *Table) LockAll(requests ...Request) []Request {
+	slices.SortFunc(requests, func(a, b Request) int {
+		return cmp.Or(cmp.Compare(a.Key.Inode, b.Key.Inode), cmp.Compare(a.Key.Name, b.Key.Name), cmp.Compare(b.Mode, a.Mode))
+	})
+	requests = slices.CompactFunc(requests, func(a, b Request) bool { return a.Key == b.Key })
+	for _, request := range requests {
+		t.Lock(request)
+	}
+	return requests
+}

@@ -1,0 +1,161 @@
+package tree
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"slices"
+
+	"go.etcd.io/bbolt"
+
+	"nelmark.example/nelfs/internal/wire/codec"
+)
+
+// indexMapSize is address space only. It spares readers the wait for a larger mapping.
+const indexMapSize = 16 << 30
+
+// aliasBucket carries the index's format version.
+var aliasBucket = []byte("aliases-1")
+
+// aliasIndex maps keys to aliases on disk, so that memory and start-up time do
+// not grow with the tree.
+type aliasIndex struct{ database *bbolt.DB }
+
+func openAliasIndex(path string) (*aliasIndex, error) {
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{InitialMmapSize: indexMapSize, FreelistType: bbolt.FreelistMapType})
+	if err != nil {
+		return nil, fmt.Errorf("open the index of file IDs %q: %w", path, err)
+	}
+	return &aliasIndex{database}, nil
+}
+
+func (k aliasKey) encode() []byte {
+	prefix := byte('i')
+	if k.isKernel {
+		prefix = 'k'
+	}
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), prefix), k.inode)
+}
+
+func (i *aliasIndex) find(key aliasKey) (alias Alias) {
+	_ = i.database.View(func(transaction *bbolt.Tx) error { // an absent key decodes as zero
+		if bucket := transaction.Bucket(aliasBucket); bucket != nil {
+			return codec.Decode(bucket.Get(key.encode()), &alias)
+		}
+		return nil
+	})
+	return alias
+}
+
+func (i *aliasIndex) store(changes []AliasChange) error {
+	// bbolt inserts in any other order in quadratic time.
+	slices.SortFunc(changes, func(a, b AliasChange) int { return bytes.Compare(a.key.encode(), b.key.encode()) })
+	return i.database.Update(func(transaction *bbolt.Tx) error {
+		bucket, err := transaction.CreateBucketIfNotExists(aliasBucket)
+		for index := 0; err == nil && index < len(changes); index++ {
+			if change := &changes[index]; change.alias == (Alias{}) {
+				err = bucket.Delete(change.key.encode())
+			} else {
+				err = bucket.Put(change.key.encode(), codec.Append(nil, &change.alias))
+			}
+		}
+		return err
+	})
+}
+
+// AliasState is what a checkpoint has of the aliases.
+type AliasState struct {
+	HasIndex bool
+	Changes  []AliasChange
+}
+
+// Code implements codec.Message.
+func (s *AliasState) Code(c *codec.Codec) {
+	c.Bool(&s.HasIndex)
+	for index := range codec.List(c, &s.Changes, math.MaxInt32) {
+		s.Changes[index].Code(c)
+	}
+}
+
+// GetState returns the state for a checkpoint.
+func (t *Aliases) GetState() AliasState {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	state := AliasState{HasIndex: t.index != nil}
+	for key, alias := range t.changes {
+		state.Changes = append(state.Changes, AliasChange{key, alias})
+	}
+	return state
+}
+
+// Restore loads a checkpoint's state. The index may be of a later checkpoint.
+func (t *Aliases) Restore(state AliasState, indexPath string) (err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if state.HasIndex {
+		if _, err = os.Stat(indexPath); err == nil {
+			t.index, err = openAliasIndex(indexPath)
+		}
+	}
+	for _, change := range state.Changes {
+		t.setLocked(change.key, change.alias)
+	}
+	if t.index != nil {
+		// A change may hide one key of a later alias. Its other key must not remain.
+		for _, change := range state.Changes {
+			if indexed := t.index.find(change.key); indexed != change.alias {
+				t.removeLocked(indexed)
+			}
+		}
+	}
+	t.isUsed.Store(len(t.changes) > 0 || t.index != nil)
+	return err
+}
+
+// CreateIndex starts an index if there is none, and memory has more than
+// maxChangeCount changes. It replaces any that no checkpoint refers to.
+func (t *Aliases) CreateIndex(path string, maxChangeCount int) error {
+	t.mu.RLock()
+	isNeeded := t.index == nil && len(t.changes) > maxChangeCount
+	t.mu.RUnlock()
+	if !isNeeded {
+		return nil
+	}
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	index, err := openAliasIndex(path)
+	if err == nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.index = index
+	}
+	return err
+}
+
+// MoveToIndex stores the changes of a state that has an index, and frees their
+// memory. The log and the tree must be durable up to that state. After an error
+// the changes stay in memory. Calls of it and of CreateIndex must not overlap.
+func (t *Aliases) MoveToIndex(state AliasState) error {
+	if err := t.index.store(state.Changes); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, change := range state.Changes {
+		if t.changes[change.key] == change.alias {
+			delete(t.changes, change.key)
+		}
+	}
+	return nil
+}
+
+func (t *Aliases) close() {
+	if t.index != nil {
+		_ = t.index.database.Close() // every transaction is durable
+	}
+}

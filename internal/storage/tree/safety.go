@@ -1,0 +1,118 @@
+package tree
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrUnsafeFileSystem means that a power loss could defeat recovery.
+var ErrUnsafeFileSystem = errors.New("recovery from power loss is not sound on this file system")
+
+// From Documentation/filesystems/ext4/super.rst.
+const (
+	ext4CompatibleFeaturesOffset = 1024 + 0x5c
+	ext4FeatureFastCommit        = 0x400
+)
+
+// xfsGeometry is struct xfs_fsop_geom_v1 of fs/xfs/libxfs/xfs_fs.h.
+type xfsGeometry struct {
+	_                  [5]uint64
+	realtimeBlockCount uint64
+	_                  [8]uint64
+}
+
+const ioctlXFSGeometry = 0x80705864
+
+// CheckFileSystem returns nil if directory is on a file system that commits
+// each metadata operation atomically and in order, as recovery assumes.
+func CheckFileSystem(directory string) error {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return fmt.Errorf("statfs %q: %w", directory, err)
+	}
+	var cause error
+	switch status.Type {
+	case unix.XFS_SUPER_MAGIC:
+		cause = checkXFS(directory)
+	case unix.EXT4_SUPER_MAGIC:
+		cause = checkExt4(directory)
+	case unix.TMPFS_MAGIC:
+		cause = errors.New("tmpfs is not durable; use ext4 or XFS")
+	default:
+		return fmt.Errorf("%q is on a file system of type %#x; use ext4 or XFS", directory, status.Type)
+	}
+	if cause != nil {
+		return fmt.Errorf("%q: %w: %w", directory, ErrUnsafeFileSystem, cause)
+	}
+	return nil
+}
+
+func checkXFS(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	var status unix.Statx_t
+	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status); err != nil {
+		return err
+	}
+	if status.Mask&unix.STATX_BTIME == 0 {
+		return errors.New("XFS version 4 has no birth times, which file IDs need; copy the tree to a new file system")
+	}
+	var geometry xfsGeometry
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), ioctlXFSGeometry, uintptr(unsafe.Pointer(&geometry))); errno != 0 {
+		return os.NewSyscallError("XFS_IOC_FSGEOMETRY_V1", errno)
+	}
+	if geometry.realtimeBlockCount != 0 { // Tree.Sync flushes only the data device
+		return errors.New("XFS has a realtime device, whose cache syncfs does not flush; copy the tree to a file system without one")
+	}
+	return nil
+}
+
+func checkExt4(directory string) error {
+	var status unix.Stat_t
+	if err := unix.Stat(directory, &status); err != nil {
+		return err
+	}
+	link, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(status.Dev), unix.Minor(status.Dev)))
+	if err != nil {
+		return err
+	}
+	name := filepath.Base(link)
+	journalTask, err := os.ReadFile(filepath.Join("/sys/fs/ext4", name, "journal_task"))
+	if err != nil {
+		return err
+	}
+	if strings.TrimSpace(string(journalTask)) == "<none>" {
+		return fmt.Errorf("ext4 has no journal; add one with tune2fs -O has_journal /dev/%s", name)
+	}
+	options, err := os.ReadFile(filepath.Join("/proc/fs/ext4", name, "options"))
+	if err != nil {
+		return err
+	}
+	if slices.Contains(strings.Fields(string(options)), "nobarrier") {
+		return errors.New("ext4 is mounted with nobarrier; remount it with barrier")
+	}
+	device, err := os.Open(filepath.Join("/dev", name))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = device.Close() }()
+	var features [4]byte
+	if _, err := device.ReadAt(features[:], ext4CompatibleFeaturesOffset); err != nil {
+		return err
+	}
+	if binary.LittleEndian.Uint32(features[:])&ext4FeatureFastCommit != 0 {
+		return fmt.Errorf("ext4 has fast_commit; remove it with tune2fs -O ^fast_commit /dev/%s", name)
+	}
+	return nil
+}

@@ -1,0 +1,268 @@
+// Package tree reaches the inodes of a backing file system by file ID.
+//
+// A file ID is the inode number and generation, so it converts to and from the
+// kernel's file handle with no index, except for the files in Aliases. On XFS
+// the upper half of Generation comes from the birth time: XFS counts generations
+// up, so after a power loss it issues those of the lost files again. The lower half
+// is XORed with a salt, so that another replica's ID never names an inode here, even
+// if both trees are on one file system.
+package tree
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// Handle types, from enum fid_type and fs/xfs/xfs_export.h in the kernel.
+const (
+	handleInode32    = 0x01 // 32-bit inode, generation; on tmpfs: generation, 64-bit inode
+	handleXFSInode64 = 0x81 // 64-bit inode, generation
+)
+
+// Tree is an exported directory.
+type Tree struct {
+	Root           protocol.FileID
+	Aliases        Aliases
+	rootKernelID   protocol.FileID
+	salt           uint32
+	mountID        int
+	rootFD         int
+	fileSystemType int64
+}
+
+// Open opens the export directory, which is on ext4, XFS or tmpfs.
+func Open(directory string) (*Tree, error) {
+	fd, err := unix.Open(directory, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open export directory %q: %w", directory, err)
+	}
+	t := &Tree{rootFD: fd}
+	if err := t.identifyRoot(); err != nil {
+		t.Close()
+		return nil, fmt.Errorf("export directory %q: %w", directory, err)
+	}
+	return t, nil
+}
+
+func (t *Tree) identifyRoot() (err error) {
+	var status unix.Statfs_t
+	if err := unix.Fstatfs(t.rootFD, &status); err != nil {
+		return err
+	}
+	t.fileSystemType = status.Type
+	var mountID int
+	if t.Root, mountID, err = t.readKernelID(t.rootFD, ""); err != nil {
+		return fmt.Errorf("name_to_handle_at: %w", err)
+	}
+	root, err := t.OpenFile(t.Root, unix.O_PATH)
+	if err != nil {
+		return fmt.Errorf("open_by_handle_at: %w; the server must run as root, with CAP_DAC_READ_SEARCH", err)
+	}
+	root.Close()
+	t.mountID, t.rootKernelID = mountID, t.Root
+	return nil
+}
+
+// SetSalt changes every kernel ID, and sets Root from the aliases. No other call may be running.
+func (t *Tree) SetSalt(salt uint32) {
+	t.rootKernelID.Generation ^= uint64(t.salt ^ salt)
+	t.salt, t.Root = salt, t.Aliases.getID(t.rootKernelID)
+}
+
+// AssignRoot gives the export directory the ID that another replica's has. No other call may be running.
+func (t *Tree) AssignRoot(id protocol.FileID) {
+	t.Aliases.Bind(Alias{id, t.rootKernelID})
+	t.Root = id
+}
+
+// GetFileSystemType returns the magic number from statfs.
+func (t *Tree) GetFileSystemType() int64 { return t.fileSystemType }
+
+// Close releases the export directory.
+func (t *Tree) Close() {
+	t.CloseShared()
+	t.Aliases.close()
+	_ = unix.Close(t.rootFD)
+}
+
+// OpenFile opens a file with the server's privilege, whatever the calling
+// thread's credentials. It gives ESTALE if the file no longer exists.
+func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
+	if id == t.Root && flags == unix.O_PATH && t.mountID != 0 {
+		return t.borrowRoot(), nil
+	}
+	kernelID, exists := t.Aliases.getKernelID(id)
+	if !exists {
+		return nil, unix.ESTALE
+	}
+	file := &File{ID: id, KernelID: kernelID}
+	id = kernelID
+	order, generation := binary.NativeEndian, uint32(id.Generation)^t.salt
+	handleType, handle := int32(handleInode32), make([]byte, 0, 12)
+	switch t.fileSystemType {
+	case unix.XFS_SUPER_MAGIC:
+		handleType, handle = handleXFSInode64, order.AppendUint32(order.AppendUint64(handle, id.Inode), generation)
+	case unix.TMPFS_MAGIC:
+		handle = order.AppendUint32(order.AppendUint32(order.AppendUint32(handle, generation), uint32(id.Inode)), uint32(id.Inode>>32))
+	default:
+		handle = order.AppendUint32(order.AppendUint32(handle, uint32(id.Inode)), generation)
+	}
+	var fd int
+	var err error
+	identity.RunAsRoot(func() { fd, err = openByHandle(t.rootFD, unix.NewFileHandle(handleType, handle), flags|unix.O_CLOEXEC) })
+	if err != nil {
+		return nil, err
+	}
+	file.FD = fd
+	if birth, err := t.readBirth(fd, ""); err != nil || birth != id.Generation>>32 {
+		file.Close()
+		return nil, cmp.Or(err, error(unix.ESTALE))
+	}
+	if generation == 0 { // to ext4, it matches any (ext4_nfs_get_inode)
+		if actual, _, err := t.readKernelID(fd, ""); err != nil || actual != id {
+			file.Close()
+			return nil, cmp.Or(err, error(unix.ESTALE))
+		}
+	}
+	return file, nil
+}
+
+func (t *Tree) borrowRoot() *File {
+	return &File{FD: t.rootFD, ID: t.Root, KernelID: t.rootKernelID, isBorrowed: true}
+}
+
+// openByHandle retries ENOMEM, which ext4 gives instead of ESTALE while a create
+// is reusing the inode number (I_CREATING in find_inode_fast, fs/inode.c).
+func openByHandle(mountFD int, handle unix.FileHandle, flags int) (int, error) {
+	const maxDelay = 4 * time.Second
+	for delay := 50 * time.Microsecond; ; delay *= 2 {
+		fd, err := unix.OpenByHandleAt(mountFD, handle, flags)
+		if !errors.Is(err, unix.ENOMEM) || delay > maxDelay {
+			return fd, err
+		}
+		pause := unix.NsecToTimespec(int64(delay))
+		_ = unix.Nanosleep(&pause, nil) // an early wake-up only retries sooner
+	}
+}
+
+// OpenChild looks name up in directory with the calling thread's credentials.
+// It follows no symlink and enters no other mount.
+func (t *Tree) OpenChild(directory *File, name string) (*File, error) {
+	fd, err := unix.Openat2(directory.FD, name, &unix.OpenHow{
+		Flags:   unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC,
+		Resolve: unix.RESOLVE_NO_XDEV,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return t.adoptFile(fd)
+}
+
+// OpenDirectory opens a directory outside the export, on the same mount.
+func (t *Tree) OpenDirectory(path string) (*File, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open %q: %w", path, err)
+	}
+	return t.adoptFile(fd)
+}
+
+// CreateUnnamed makes a regular file as if in directory, with the calling
+// thread's credentials and umask. It has no name, so a crash removes it.
+func (t *Tree) CreateUnnamed(directory *File, mode uint32) (*File, error) {
+	fd, err := unix.Openat(directory.FD, ".", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, mode&^unix.S_IFMT)
+	if err != nil {
+		return nil, err
+	}
+	return t.adoptFile(fd)
+}
+
+func (t *Tree) adoptFile(fd int) (*File, error) {
+	id, _, err := t.readKernelID(fd, "")
+	if err != nil {
+		_ = unix.Close(fd)
+		return nil, err
+	}
+	return &File{FD: fd, ID: t.Aliases.getID(id), KernelID: id}, nil
+}
+
+// FindByPath identifies the file at path without opening it. The kernel follows
+// symlinks in all but the last component, so the caller must know those to be directories.
+func (t *Tree) FindByPath(base *File, path string) (File, error) {
+	id, mountID, err := t.readKernelID(base.FD, path)
+	if err == nil && mountID != t.mountID {
+		err = unix.EXDEV
+	}
+	return File{FD: base.FD, Path: path, isBorrowed: true, ID: t.Aliases.getID(id), KernelID: id}, err
+}
+
+func (t *Tree) readKernelID(fd int, path string) (id protocol.FileID, mountID int, err error) {
+	handle, mountID, err := unix.NameToHandleAt(fd, path, unix.AT_EMPTY_PATH)
+	if err == nil {
+		id, err = t.decodeHandle(handle)
+	}
+	if err != nil {
+		return id, mountID, err
+	}
+	birth, err := t.readBirth(fd, path)
+	id.Generation ^= birth<<32 | uint64(t.salt)
+	return id, mountID, err
+}
+
+// readBirth returns the upper half of a file's Generation.
+func (t *Tree) readBirth(fd int, path string) (uint64, error) {
+	if t.fileSystemType != unix.XFS_SUPER_MAGIC {
+		return 0, nil
+	}
+	file := File{FD: fd, Path: path}
+	err := file.Stat()
+	birth := file.Attributes.BirthTime
+	return uint64(uint32(birth.Seconds)*1e9 + birth.Nanoseconds), err
+}
+
+func (t *Tree) decodeHandle(handle unix.FileHandle) (protocol.FileID, error) {
+	order, words := binary.NativeEndian, handle.Bytes()
+	switch {
+	case t.fileSystemType == unix.TMPFS_MAGIC && len(words) == 12:
+		return protocol.FileID{Inode: uint64(order.Uint32(words[4:])) | uint64(order.Uint32(words[8:]))<<32, Generation: uint64(order.Uint32(words))}, nil
+	case handle.Type() == handleXFSInode64 && len(words) == 12:
+		return protocol.FileID{Inode: order.Uint64(words), Generation: uint64(order.Uint32(words[8:]))}, nil
+	case handle.Type() == handleInode32 && len(words) == 8:
+		return protocol.FileID{Inode: uint64(order.Uint32(words)), Generation: uint64(order.Uint32(words[4:]))}, nil
+	}
+	return protocol.FileID{}, fmt.Errorf("unsupported file handle type %#x; use ext4 or XFS", handle.Type())
+}
+
+// ModifiesExchangedDirectories reports whether RENAME_EXCHANGE sets the mtime of
+// a directory that gets another parent (xfs_dir_exchange_children).
+func (t *Tree) ModifiesExchangedDirectories() bool { return t.fileSystemType == unix.XFS_SUPER_MAGIC }
+
+// Sync makes everything on the file system durable. regularFile is any on it.
+// XFS's syncfs flushes the device only by forcing its log, which does nothing if
+// that is clean. fdatasync of a regular file always flushes it (xfs_file_fsync).
+func (t *Tree) Sync(regularFile *File) error {
+	if err := unix.Syncfs(t.rootFD); err != nil {
+		return err
+	}
+	return unix.Fdatasync(regularFile.FD)
+}
+
+// GetUsage returns the file system's capacity.
+func (t *Tree) GetUsage() (*protocol.Usage, error) {
+	var status unix.Statfs_t
+	if err := unix.Fstatfs(t.rootFD, &status); err != nil {
+		return nil, err
+	}
+	return &protocol.Usage{
+		BlockSize: uint64(status.Frsize), BlockCount: status.Blocks, FreeBlockCount: status.Bfree,
+		AvailableBlockCount: status.Bavail, FileCount: status.Files, FreeFileCount: status.Ffree,
+	}, nil
+}

@@ -1,0 +1,270 @@
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// execution is a logged intent that is being applied. Its driver calls openInputs,
+// runCall unless the tree has the effect already, completeCall and closeInputs.
+type execution struct {
+	*record.Intent
+	driver executionDriver
+	volume *Volume
+	id     record.RequestID
+	locks  *[]keylock.Request // which the driver's caller releases
+	newID  protocol.FileID    // of the file that it creates, if that is logged
+	// target is the intent's file. A live create brings it along, without a name and with hasAssignedID.
+	target        *tree.File
+	hasAssignedID bool
+
+	fileSet
+	parent, sourceParent *tree.File
+	moved                [2]*tree.File
+	payload              []byte // of a write
+	isWrittenInPlace     bool   // the file has the payload already
+	count                uint64 // bytes written
+	hasSynced            bool   // the target
+}
+
+// executionDriver is a liveExecution or a redoExecution.
+type executionDriver interface {
+	// openFile opens with privilege. The execution's fileSet owns the result.
+	openFile(id protocol.FileID, flags int) (*tree.File, error)
+	// stampDirectory returns the mtime of a directory that the intent has changed.
+	stampDirectory(directory *tree.File) (protocol.Timestamp, error)
+}
+
+// openInputs opens the files and maps the payload. closeInputs must follow, after an error too.
+func (e *execution) openInputs() error {
+	e.payload = e.Data
+	if err := e.openFiles(); err != nil || e.StageID == 0 {
+		return err
+	}
+	payload, err := e.volume.mapStage(e.id.Session, e.StageID, e.Length)
+	if err == nil {
+		e.payload = payload
+	} else if e.IsInPlace() && errors.Is(err, unix.ESTALE) { // only an older standby stages such a write
+		e.isWrittenInPlace, err = true, nil
+	}
+	return err
+}
+
+func (e *execution) closeInputs() {
+	if e.StageID != 0 && e.payload != nil {
+		_ = unix.Munmap(e.payload)
+	}
+	e.closeFiles()
+}
+
+// completeCall takes the result of runCall, and returns the outcome record.
+func (e *execution) completeCall(callErr error) (*record.Record, error) {
+	v := e.volume
+	if err := cmp.Or(v.Err(), v.step("executed")); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(e.settleFiles(callErr), v.step("settled")); err != nil {
+		return nil, err
+	}
+	return e.finish(callErr)
+}
+
+// runAllocating is RunAs for system calls that may allocate blocks.
+func (v *Volume) runAllocating(credentials protocol.Credentials, action func() error) error {
+	return v.orphans.UseSpace(func() error { return identity.RunAs(credentials, action) })
+}
+
+// hasFreedSpace reports whether err is a full disk that may since have room.
+func (v *Volume) hasFreedSpace(err error) bool {
+	return (errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)) && v.reaper.WaitForSpace()
+}
+
+// openFiles opens what the system call needs, with privilege. The user's access
+// to the directories above was checked in the plan.
+func (e *execution) openFiles() (err error) {
+	open := func(file **tree.File, id protocol.FileID, flags int) {
+		if err == nil && id != (protocol.FileID{}) {
+			*file, err = e.driver.openFile(id, flags)
+		}
+	}
+	open(&e.parent, e.Entry.Parent, unix.O_PATH)
+	open(&e.sourceParent, e.Source.Parent, unix.O_PATH)
+	for index, id := range e.MovedDirectories {
+		open(&e.moved[index], id, unix.O_PATH)
+	}
+	switch {
+	case e.Op == protocol.OpRename, e.IsCreation(): // they need only the ID
+	case e.IsOpen && e.IsAppendOnly:
+		open(&e.target, e.File, unix.O_RDWR|unix.O_APPEND)
+	case e.IsOpen:
+		open(&e.target, e.File, unix.O_RDWR)
+	default:
+		open(&e.target, e.File, unix.O_PATH)
+	}
+	return err
+}
+
+// runCall gives a file that is about to lose its last name its hidden link, and
+// then executes the call as the user.
+func (e *execution) runCall(execute func(*execution) error) error {
+	v := e.volume
+	if e.MakesOrphan() {
+		victim, err := e.driver.openFile(e.Orphan, unix.O_PATH)
+		if err != nil {
+			return err
+		}
+		if err := v.orphans.Link(victim); err != nil {
+			return err
+		}
+		if err := v.step("orphan-linked"); err != nil {
+			return v.fail(err)
+		}
+	}
+	err := v.runAllocating(e.Credentials, func() error { return execute(e) })
+	if err == nil && e.Op == protocol.OpCreateTemporary {
+		v.tree.Aliases.Assign(e.target, e.newID)
+		// The reaper must not see the file before its creator's hold. Only the end
+		// of a call on the inode number's previous file can delay this lock.
+		lock := makeInodeLock(e.target.ID, keylock.Exclusive)
+		v.keys.Lock(lock)
+		if err = v.orphans.Link(e.target); err != nil {
+			v.keys.Unlock(lock)
+			return err
+		}
+		e.Orphan, *e.locks = e.target.ID, append(*e.locks, lock)
+	}
+	return err
+}
+
+// settleFiles completes, with privilege, what surrounds the system call: the
+// hidden link, the IDs of new and removed files, and the logged times.
+func (e *execution) settleFiles(callErr error) (err error) {
+	v := e.volume
+	// The hidden link stays exactly if the file is left without a name.
+	if (callErr == nil) == (e.Op == protocol.OpLink) {
+		err = v.orphans.Unlink(e.Orphan)
+	}
+	if err != nil || callErr != nil {
+		return err
+	}
+	v.tree.ForgetFile(e.RemovedDirectory)
+	if e.IsCreation() && e.target == nil {
+		if e.target, err = e.add(v.tree.OpenChild(e.parent, e.Entry.Name)); err != nil {
+			return err
+		}
+	}
+	if e.Op == protocol.OpMakeNode || e.Op == protocol.OpCreate && !e.hasAssignedID {
+		v.tree.Aliases.Assign(e.target, e.File)
+	}
+	if accessTime, modifyTime := e.GetTimes(); accessTime != record.TimeOmitted || modifyTime != record.TimeOmitted {
+		return e.target.SetTimes(accessTime, modifyTime)
+	}
+	return nil
+}
+
+// makeRecord returns the outcome without what must be read from the tree.
+func (e *execution) makeRecord(callErr error) *record.Record {
+	end := &record.Record{ID: e.id, Outcome: &session.Result{Errno: toErrno(callErr), Offset: e.Offset, Count: e.count}, Effects: &record.Effects{}}
+	end.Mark = e.makeMark(end)
+	return end
+}
+
+// finish describes the outcome, and syncs a change that redo could not repeat.
+func (e *execution) finish(callErr error) (*record.Record, error) {
+	v, end := e.volume, e.makeRecord(callErr)
+	// On ext4 even a failed whiteout changes its directory's mtime (ext4_resetent).
+	isSourceChanged := callErr != nil && e.MakesWhiteout() && v.tree.GetFileSystemType() == unix.EXT4_SUPER_MAGIC
+	if isSourceChanged {
+		e.parent = e.sourceParent
+	}
+	if callErr == nil || isSourceChanged {
+		if err := e.stampDirectories(&end.Effects.Stamps); err != nil {
+			return nil, err
+		}
+	}
+	if callErr == nil && e.MakesWhiteout() {
+		whiteout, err := e.add(v.tree.OpenChild(e.sourceParent, e.Source.Name))
+		if err != nil {
+			return nil, err
+		}
+		if err := whiteout.SetTimes(e.Time, e.Time); err != nil {
+			return nil, err
+		}
+		v.tree.Aliases.Assign(whiteout, e.newID)
+		end.Effects.NewFile = tree.Alias{ID: whiteout.ID, KernelID: whiteout.KernelID}
+	}
+	if e.target == nil {
+		return end, nil
+	}
+	if callErr == nil && e.Op != protocol.OpWrite && e.Op != protocol.OpAllocate {
+		if err := v.stat(e.target); err != nil {
+			return nil, err
+		}
+		end.Outcome.File, end.Outcome.Attributes, end.Outcome.Open = e.target.ID, e.target.Attributes, e.Open
+		if e.IsCreation() {
+			end.Effects.NewFile = tree.Alias{ID: e.target.ID, KernelID: e.target.KernelID}
+		}
+	}
+	// A write or truncation that failed may have had some of its effect.
+	isPartial := e.IsOpen && (callErr != nil || e.Op == protocol.OpWrite && e.count != e.Length)
+	e.hasSynced = e.IsSynced() && (callErr == nil || e.IsOpen) || isPartial
+	end.Effects.IsSynced = e.hasSynced || e.IsUnlogged()
+	if !e.hasSynced && e.IsUnlogged() && v.unlogged.add(e.target) != nil { // no descriptor is free
+		e.hasSynced = true
+	}
+	if !e.hasSynced {
+		e.completeMark(end)
+		return end, nil
+	}
+	err := e.target.Stat()
+	e.completeMark(end)
+	end.Effects.Mode, end.Effects.ModifyTime = e.target.Attributes.Mode, e.target.Attributes.ModifyTime
+	return end, cmp.Or(err, e.syncTarget(), v.step("synced"))
+}
+
+func (e *execution) stampDirectories(stamps *[4]record.DirectoryStamp) (err error) {
+	for index, directory := range [...]*tree.File{e.parent, e.sourceParent, e.moved[0], e.moved[1]} {
+		if directory == nil || e.Op == protocol.OpCreateTemporary || index > 0 && directory.ID == e.parent.ID {
+			continue
+		}
+		stamps[index].Directory = directory.ID
+		if stamps[index].ModifyTime, err = e.driver.stampDirectory(directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *execution) syncTarget() (err error) {
+	file := e.target
+	if !e.IsOpen && e.Op != protocol.OpCreateTemporary { // it is O_PATH
+		if file, err = e.add(e.volume.tree.OpenFile(file.ID, unix.O_RDONLY)); err != nil {
+			return err
+		}
+	}
+	if err := unix.Fsync(file.FD); err != nil {
+		return fmt.Errorf("sync after %v: %w", e.Op, err)
+	}
+	return nil
+}
+
+// findEntry returns the ID that the intent's name refers to, or the zero ID.
+func (e *execution) findEntry() (protocol.FileID, error) {
+	child, err := e.add(e.volume.tree.OpenChild(e.parent, e.Entry.Name))
+	if errors.Is(err, unix.ENOENT) {
+		return protocol.FileID{}, nil
+	} else if err != nil {
+		return protocol.FileID{}, err
+	}
+	return child.ID, nil
+}

@@ -1,0 +1,69 @@
+package volume
+
+import (
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// liveExecution applies the intent of a running call, beside other calls.
+type liveExecution struct {
+	execution
+	isEarly     bool // an earlyCreation, which has begun the change to its directory
+	isReordered bool // a directory got another mtime than the intent's
+}
+
+// newLiveExecution takes over the descriptors of p.
+func newLiveExecution(p *plan, isEarly bool) *liveExecution {
+	e := &liveExecution{isEarly: isEarly}
+	e.execution = execution{
+		driver: e, volume: p.volume, id: p.call.getRequestID(), Intent: &p.intent, locks: &p.locks,
+		target: p.created, hasAssignedID: p.created != nil, fileSet: p.takeFiles(),
+	}
+	return e
+}
+
+// applyIntent returns the outcome record. The call's own failure is in the
+// record; an error means that the tree's state is unknown.
+func (e *liveExecution) applyIntent() (*record.Record, error) {
+	v := e.volume
+	defer e.closeInputs()
+	if callErr := e.openInputs(); callErr != nil { // nothing has changed yet
+		return e.makeRecord(callErr), nil
+	}
+	for _, directory := range [...]*tree.File{e.parent, e.sourceParent} {
+		if directory != nil && !e.isEarly {
+			v.stampOrder.beginChange(directory)
+			defer v.stampOrder.endChange(directory)
+		}
+	}
+	execute := operations[e.Op].execute
+	callErr := e.runCall(execute)
+	if v.hasFreedSpace(callErr) {
+		callErr = e.runCall(execute)
+	}
+	if callErr == nil && e.MakesOrphan() { // after a redo, the start reviews every orphan
+		v.reaper.Add(e.Orphan)
+	}
+	return e.completeCall(callErr)
+}
+
+// openFile reuses a descriptor of the plan, or of the file's previous write, if it can.
+func (e *liveExecution) openFile(id protocol.FileID, flags int) (*tree.File, error) {
+	switch planned := e.findFile(id); {
+	case planned == nil:
+	case flags == unix.O_PATH:
+		return planned, nil
+	case e.Op == protocol.OpWrite && e.SetsMark() && !planned.IsImmutable: // on XFS only the open checks that flag
+		return e.add(e.volume.tree.OpenShared(id, flags))
+	}
+	return e.add(e.volume.tree.OpenFile(id, flags))
+}
+
+func (e *liveExecution) stampDirectory(directory *tree.File) (protocol.Timestamp, error) {
+	modifyTime, err := e.volume.stampDirectory(directory, e.Time)
+	e.isReordered = e.isReordered || modifyTime != e.Time
+	return modifyTime, err
+}

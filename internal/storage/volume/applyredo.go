@@ -1,0 +1,89 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// redoExecution applies a logged intent in recovery or on a standby. The tree may have any part of its effect.
+type redoExecution struct {
+	execution
+	unprotected *tree.File // the target, while its append-only flag is cleared
+}
+
+// applyIntent returns the outcome record. newID is that of the created file, if the log has it.
+func (r *redo) applyIntent(change loggedChange, newID protocol.FileID) (*record.Record, error) {
+	operation, ok := operations[change.intent.Op]
+	if !ok {
+		return nil, fmt.Errorf("unknown operation %v", change.intent.Op)
+	}
+	if change.intent.Op == protocol.OpWrite {
+		operation.execute = repeatWrite
+	}
+	var locks []keylock.Request
+	defer func() { r.volume.keys.Unlock(locks...) }()
+	e := new(redoExecution)
+	e.execution = execution{driver: e, volume: r.volume, id: change.id, Intent: change.intent, locks: &locks, newID: newID}
+	defer e.closeInputs()
+	if callErr := e.openInputs(); callErr != nil {
+		return e.reportOpenFailure(callErr)
+	}
+	var isApplied bool
+	var callErr, err error
+	if operation.isApplied != nil {
+		if isApplied, err = operation.isApplied(&e.execution); err != nil {
+			return nil, err
+		}
+	}
+	if !isApplied {
+		callErr = e.runCall(operation.execute)
+	}
+	if err := e.restoreProtection(); err != nil {
+		return nil, fmt.Errorf("set the append-only flag: %w", err)
+	}
+	return e.completeCall(callErr)
+}
+
+// reportOpenFailure accepts only a file that was freed after the reply, or that the live call could not open either.
+func (e *redoExecution) reportOpenFailure(callErr error) (*record.Record, error) {
+	if err := e.restoreProtection(); err != nil {
+		return nil, err
+	}
+	if !errors.Is(callErr, unix.ESTALE) && !errors.Is(callErr, unix.EPERM) && !errors.Is(callErr, unix.ETXTBSY) {
+		return nil, callErr
+	}
+	return e.makeRecord(callErr), nil
+}
+
+// openFile clears the append-only flag for a write, since the repair of a torn one
+// overwrites. restoreProtection precedes every outcome, after a crash in between too.
+func (e *redoExecution) openFile(id protocol.FileID, flags int) (*tree.File, error) {
+	if e.Op == protocol.OpWrite && e.IsAppendOnly {
+		protected, err := e.add(e.volume.tree.OpenFile(id, unix.O_RDONLY))
+		if err != nil {
+			return nil, err
+		}
+		if err := tree.SetInodeFlag(protected.FD, tree.AppendOnlyFlag, false); err != nil {
+			return nil, err
+		}
+		e.unprotected, flags = protected, unix.O_RDWR
+	}
+	return e.add(e.volume.tree.OpenFile(id, flags))
+}
+
+func (e *redoExecution) restoreProtection() error {
+	if e.unprotected == nil {
+		return nil
+	}
+	return tree.SetInodeFlag(e.unprotected.FD, tree.AppendOnlyFlag, true)
+}
+
+// stampDirectory leaves the tree alone: directoryTimes sets all mtimes at the end.
+func (e *redoExecution) stampDirectory(*tree.File) (protocol.Timestamp, error) { return e.Time, nil }

@@ -1,0 +1,130 @@
+package volume
+
+import (
+	"errors"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+const (
+	defaultACLName   = "system.posix_acl_default"
+	capabilitiesName = "security.capability"
+)
+
+func prepareSetAttributes(p *plan) error {
+	request := p.call.Request
+	if request.Change == nil {
+		return unix.EINVAL
+	}
+	change := *request.Change
+	p.intent.Change = change
+	if request.Handle != nil {
+		if change.Mask != protocol.ChangeSize {
+			return unix.EINVAL // it would run as the opener and not as the caller
+		}
+		_, err := p.lockOpenTarget()
+		return err
+	}
+	file, err := p.lockTarget()
+	if err != nil {
+		return err
+	}
+	// Whether such a truncate sets the mtime is up to the file system.
+	if change.Mask == protocol.ChangeSize && change.Size == file.Attributes.Size {
+		p.intent.Durability = record.DurableBySync
+	}
+	// The system call decides. These checks add the IDs that the database dropped.
+	err = p.call.checkAsUser(func() error {
+		switch change.Mask {
+		case protocol.ChangeMode, protocol.ChangeOwner:
+			return nil
+		case protocol.ChangeSize:
+			if file.Attributes.GetType() != unix.S_IFREG {
+				return nil
+			}
+			return file.CheckAccess(unix.W_OK)
+		case protocol.ChangeTimes:
+			isTouch := change.AccessTime.Nanoseconds == unix.UTIME_NOW && change.ModifyTime.Nanoseconds == unix.UTIME_NOW
+			if !isTouch || file.Attributes.UID == p.call.user.Granted.UID {
+				return nil
+			}
+			return file.CheckAccess(unix.W_OK)
+		}
+		return unix.EINVAL
+	})
+	if err == nil && change.Mask == protocol.ChangeSize {
+		return p.checkNotExecuted(file.ID, p.volume.findUsers)
+	}
+	if err == nil && change.Mask == protocol.ChangeMode && change.Mode&0o111 != 0 {
+		return p.volume.logPossibleWriters(file)
+	}
+	return err
+}
+
+func executeSetAttributes(e *execution) error {
+	change, path := &e.Change, e.target.GetPath()
+	switch {
+	case change.Mask == protocol.ChangeMode:
+		return unix.Chmod(path, change.Mode&^unix.S_IFMT)
+	case change.Mask == protocol.ChangeOwner:
+		return unix.Fchownat(e.target.FD, "", int(change.UID), int(change.GID), unix.AT_EMPTY_PATH)
+	case change.Mask == protocol.ChangeTimes:
+		return e.target.SetTimes(change.AccessTime, change.ModifyTime)
+	case e.IsOpen:
+		return unix.Ftruncate(e.target.FD, int64(change.Size))
+	}
+	return unix.Truncate(path, int64(change.Size))
+}
+
+func prepareChangeXattr(p *plan) error {
+	request := p.call.Request
+	file, err := p.lockTarget()
+	if err != nil {
+		return err
+	}
+	in := &p.intent
+	in.XattrName, in.Data, in.Mode = request.Name, request.Data, request.Mode
+	// A repair of the file's earlier writes would remove its capabilities.
+	if in.XattrName == capabilitiesName && file.Attributes.GetType() == unix.S_IFREG {
+		in.Durability = record.DurableBySync
+	}
+	// A flag whose condition holds is dropped, so that the call can be repeated.
+	if in.HadXattr = hasXattr(file.GetPath(), in.XattrName); in.HadXattr {
+		in.Mode &^= unix.XATTR_REPLACE
+	} else {
+		in.Mode &^= unix.XATTR_CREATE
+	}
+	if in.Op == protocol.OpSetXattr && in.XattrName == record.AccessACLName {
+		if err := p.volume.logPossibleWriters(file); err != nil {
+			return err
+		}
+	}
+	return p.call.checkAsUser(func() error {
+		if fileType := file.Attributes.GetType(); strings.HasPrefix(in.XattrName, "user.") && (fileType == unix.S_IFREG || fileType == unix.S_IFDIR) {
+			// EPERM, for an immutable file or a sticky directory, is left to the system call.
+			if err := file.CheckAccess(unix.W_OK); errors.Is(err, unix.EACCES) && file.Attributes.Mode&unix.S_ISVTX == 0 {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func hasXattr(path, name string) bool {
+	_, err := unix.Getxattr(path, name, nil)
+	return err == nil
+}
+
+func executeSetXattr(e *execution) error {
+	return unix.Setxattr(e.target.GetPath(), e.XattrName, e.Data, int(e.Mode))
+}
+
+func executeRemoveXattr(e *execution) error { return unix.Removexattr(e.target.GetPath(), e.XattrName) }
+
+func isXattrRemoved(e *execution) (bool, error) {
+	return e.HadXattr && !hasXattr(e.target.GetPath(), e.XattrName), nil
+}

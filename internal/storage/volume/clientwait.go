@@ -1,0 +1,126 @@
+package volume
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/coherence"
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A mutation finds its conflicts with other clients under its locks, after its
+// permission check. It then gives up its locks and its slot, recalls, and starts again.
+
+// clientWaitTimeout bounds all of one call's waits for other clients. The call
+// fails before its own client gives up, which would fail calls on other files too.
+const clientWaitTimeout = coherence.WritebackTimeout + 2*time.Second
+
+// errMustRecall ends an attempt that has changed nothing. It is never a call's result.
+var errMustRecall = errors.New("the call must first recall from other clients")
+
+// clientWaitState is what a call keeps between its attempts.
+type clientWaitState struct {
+	deadline        time.Time    // zero before the first wait
+	nextRecall      func() error // set with errMustRecall
+	drainedSessions map[uint64]bool
+	// silentSessions are those of drainedSessions that did not answer.
+	silentSessions []uint64
+	pagesLocks     []keylock.Request // at most one
+	// ownedFile is the file whose pages a truncation has recalled as their owner, without the lock.
+	ownedFile protocol.FileID
+}
+
+// postpone ends the current attempt. recall runs before the next, and its error fails the call.
+func (c *Call) postpone(recall func() error) error {
+	c.clientWait.nextRecall = recall
+	return errMustRecall
+}
+
+// executeInSlot runs attempt at most once to completion, and between attempts the recalls that they postponed.
+func (v *Volume) executeInSlot(call *Call, attempt func() (session.Result, error)) (session.Result, error) {
+	defer v.unlockPages(call)
+	var recallErr error
+	for {
+		call.enterPhase(phaseInSlot)
+		result, err := call.Session.Execute(call.Request.Slot, call.Request.Sequence, attempt)
+		if result.IsLate && recallErr != nil { // a new attempt would fail too
+			result = session.Result{Errno: toErrno(recallErr)}
+		}
+		if !errors.Is(err, errMustRecall) {
+			return result, err
+		}
+		call.enterPhase(phasePostponed)
+		call.relevantGroups, call.lockedFiles = nil, nil // the next attempt walks its path again
+		recallErr = call.clientWait.nextRecall()
+		if recallErr != nil { // through the slot, since a retransmission may have succeeded meanwhile
+			attempt = func() (session.Result, error) { return session.Result{Errno: toErrno(recallErr)}, v.Err() }
+		}
+	}
+}
+
+// prepareClientWait gives up the call's tokens, and starts its timeout.
+func (c *Call) prepareClientWait() {
+	c.BeforeClientWait()
+	c.startDetachTimer()
+	if c.clientWait.deadline.IsZero() {
+		c.clientWait.deadline = time.Now().Add(max(clientWaitTimeout-max(0, c.Request.WaitTime), coherence.PageLeaseTimeout))
+	}
+}
+
+// waitForRecalls returns the sessions that did not answer.
+func (c *Call) waitForRecalls(batch coherence.Batch) (unanswered []uint64) {
+	if len(batch) == 0 {
+		return nil
+	}
+	c.prepareClientWait()
+	defer c.resumeWork()
+	return batch.Wait(c.clientWait.deadline)
+}
+
+// selectUndrained returns those of sessions whose releases the call has not drained.
+func (c *Call) selectUndrained(sessions []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(sessions), func(id uint64) bool { return c.clientWait.drainedSessions[id] })
+}
+
+// drainReleases waits for the closes that have returned in sessions, which FUSE
+// reports asynchronously. A call asks each session once.
+func (v *Volume) drainReleases(call *Call, sessions []uint64) {
+	state := &call.clientWait
+	sessions = call.selectUndrained(sessions)
+	if state.drainedSessions == nil {
+		state.drainedSessions = map[uint64]bool{}
+	}
+	for _, id := range sessions {
+		state.drainedSessions[id] = true
+	}
+	batch := v.recalls.Start(coherence.Releases, protocol.FileID{}, sessions...)
+	state.silentSessions = append(state.silentSessions, call.waitForRecalls(batch)...)
+}
+
+// finishRecalls precedes the reply to a mutation, and to each of its
+// retransmissions. It runs without locks, which the other clients' calls need.
+func (v *Volume) finishRecalls(call *Call, changes *changeSet, isDuplicate bool) {
+	reply := &call.Reply
+	if reply.Errno != 0 || reply.Status != protocol.StatusExecuted {
+		return
+	}
+	if reply.Granted&protocol.HoldWrite != 0 {
+		_ = v.startWriting(call) // an error has stopped the volume, which suppresses the reply
+	}
+	call.enterPhase(phaseExecuted)
+	defer call.publishRecalls()
+	err := v.invalidatePages(call)
+	// A client that does not answer gets the recall when it resumes or reconnects.
+	call.waitForRecalls(call.Recalls.GetSlotBatch(call.Request.Slot))
+	call.waitForRecalls(v.endResize(changes))
+	v.repeatInheritedRefreshes(call, isDuplicate)
+	call.enterPhase(phaseExecuted)
+	if err != nil { // the change is applied, but some client may not see it
+		reply.Errno, reply.Handle = unix.ETIMEDOUT, nil
+	}
+}

@@ -1,0 +1,141 @@
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"nelmark.example/nelfs/internal/server/coherence"
+	"nelmark.example/nelfs/internal/server/hold"
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// Connection is one client connection's place in the volume.
+type Connection struct {
+	Session *session.Session
+	Account *hold.Account
+	Recalls *coherence.Client
+	Version uint32 // the client's protocol version
+	// LostPosition and Replay are for the Welcome.
+	LostPosition uint64
+	Replay       protocol.ReplayState
+	attempt      uint64
+}
+
+// Peer is the other end of a Connection. Its methods must not block.
+type Peer interface {
+	SendRecall(recall *protocol.Recall)
+	Disconnect()
+}
+
+// Connect resumes the session of hello's instance, or starts one and ends that
+// of the mount's previous instance. The caller must close the Account.
+func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connection, error) {
+	lostPosition, err := v.checkWitness(host, hello.Witness)
+	if err := cmp.Or(err, v.Err()); err != nil {
+		return nil, err
+	}
+	defer v.keys.Unlock(v.lockMount(host, hello.MountName))
+	current, hostCount := v.sessions.FindByMount(host, hello.MountName)
+	if current != nil && current.Instance != hello.Instance {
+		if hello.AcceptNumber < current.AcceptNumber { // a delayed Hello of the predecessor
+			return nil, errors.New("a later instance of this mount has replaced this one; stop this process, or enroll each machine under a name of its own")
+		}
+		if err := v.endSessionLocked(current); err != nil {
+			return nil, err
+		}
+		current.Disconnect()
+		current, hostCount = nil, hostCount-1
+	}
+	if current == nil {
+		if hostCount >= v.options.MaxSessionsPerHost {
+			return nil, fmt.Errorf("host %q has reached the limit of %d sessions; unmount some, or end dead ones with `nelfs evict`", host, v.options.MaxSessionsPerHost)
+		}
+		identity := session.Identity{ID: rand.Uint64() | 1, Host: host, MountName: hello.MountName, Instance: hello.Instance}
+		if err := v.commitRecord(&record.Record{SessionStart: &identity}); err != nil {
+			return nil, err
+		}
+		current = v.sessions.Get(identity.ID)
+		current.AcceptNumber = hello.AcceptNumber
+		v.holds.AddSession(identity.ID, false)
+		v.recalls.AddSession(identity.ID, false)
+	}
+	if !current.Attach(hello.Attempt, peer.Disconnect) {
+		return nil, errors.New("a later connection has replaced this one")
+	}
+	account := v.holds.OpenAccount(current.ID, peer.SendRecall)
+	if hello.Version < 2 {
+		account.MarkWithoutReadHolds()
+	}
+	recalls := v.recalls.GetClient(current.ID)
+	replay := v.getReplayState(current, hello.Witness)
+	if replay == protocol.ReplayRequired {
+		recalls.Connect(nil) // until StartRecalls
+	} else {
+		recalls.Connect(v.newRecallSender(peer, hello.Version))
+	}
+	if !hello.HasPages {
+		recalls.MarkPagesDropped()
+	}
+	return &Connection{
+		Session: current, Account: account, Recalls: recalls, Version: hello.Version, attempt: hello.Attempt,
+		LostPosition: lostPosition, Replay: replay,
+	}, nil
+}
+
+// StartRecalls follows the replay that a connection's Welcome required. Until then its client reads nothing but the replay's replies.
+func (v *Volume) StartRecalls(connection *Connection, peer Peer) {
+	holder := connection.Session
+	defer v.keys.Unlock(v.lockMount(holder.Host, holder.MountName))
+	if holder.IsCurrent(connection.attempt) {
+		connection.Recalls.Connect(v.newRecallSender(peer, connection.Version))
+	}
+}
+
+// lockMount serializes the starts and ends of one mount's sessions. No file has inode 0.
+func (v *Volume) lockMount(host, mountName string) keylock.Request {
+	lock := keylock.Request{Key: keylock.Key{Name: host + "\x00" + mountName}, Mode: keylock.Exclusive}
+	v.keys.Lock(lock)
+	return lock
+}
+
+// EndSession durably ends a session, and releases its locks and holds.
+func (v *Volume) EndSession(ended *session.Session) error {
+	defer v.keys.Unlock(v.lockMount(ended.Host, ended.MountName))
+	return v.endSessionLocked(ended)
+}
+
+func (v *Volume) endSessionLocked(ended *session.Session) error {
+	ended.End()
+	// First durable: a session that a restart revived would have lost its orphans.
+	if err := v.commitRecord(&record.Record{ID: record.RequestID{Session: ended.ID}, IsSessionEnd: true}); err != nil {
+		return err
+	}
+	v.marks.endReplay(ended.ID)
+	v.holds.RemoveSession(ended.ID)
+	v.recalls.RemoveSession(ended.ID)
+	return nil
+}
+
+// Reassert adds holds that the client had on an earlier connection, and tells
+// it which of those files have been resized or lost their last name meanwhile.
+func (v *Volume) Reassert(connection *Connection, holds []protocol.Hold) {
+	var orphans []protocol.FileID
+	for index, held := range holds {
+		if connection.Account.IsFull() {
+			holds = holds[:index]
+			break
+		}
+		connection.Account.Grant(held.File, held.Kind)
+		if held.Kind == protocol.HoldReference && v.orphans.Contains(held.File) {
+			orphans = append(orphans, held.File)
+		}
+	}
+	v.refreshReassertedFiles(connection, holds)
+	v.logReassertedUses(connection.Session, holds)
+	connection.Account.SendRecall(protocol.HoldReference, orphans)
+}

@@ -1,0 +1,199 @@
+package volume
+
+import (
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// defaultReplayTimeout is how long after a start calls wait for the writers of
+// marked files. It exceeds the longest outage that a writer's own calls survive.
+// A file that no call needs waits for as long as its writer's session lasts.
+const defaultReplayTimeout = 23 * time.Second
+
+// maxReplayGap is the longest time between the changes of a replay whose writer counts as present.
+const maxReplayGap = 3 * time.Second
+
+// maxReplayWait ends a call's wait for a replay or a forfeit that a slow or hung disk keeps from finishing.
+const maxReplayWait = defaultReplayTimeout + 2*time.Second
+
+// lockInode locks a file for a call that reads it. Without an error, the caller
+// must unlock the result.
+func (v *Volume) lockInode(call *Call, file protocol.FileID, mode keylock.Mode) (keylock.Request, error) {
+	lock := makeInodeLock(file, mode)
+	v.inPlace.prepareToLock(call, file)
+	if err := v.waitForReplay(call, file); err != nil {
+		return lock, err
+	}
+	v.keys.Lock(lock)
+	err := v.flushForReader(call, file)
+	if err != nil {
+		v.keys.Unlock(lock)
+	}
+	return lock, err
+}
+
+// flushForReader makes the changes to file durable, unless the call's client retains all of
+// them. Having made them is not enough: it replays only those whose replies it has received.
+func (v *Volume) flushForReader(call *Call, file protocol.FileID) error {
+	m, _ := v.marks.find(file)
+	if m.Session == 0 || m.IsDurable || m.Session == call.Session.ID && m.Sequence != 0 && m.Sequence == call.Request.Sequence {
+		return nil
+	}
+	return v.flushLog(m.Position)
+}
+
+// isAwaitingReplay reports whether call must wait, because file lacks writes that were acknowledged before this start.
+func (v *Volume) isAwaitingReplay(call *Call, file protocol.FileID) bool {
+	if !v.hasReplays.Load() || call.Request.Op == protocol.OpReplay {
+		return false
+	}
+	_, replayed := v.marks.find(file)
+	return replayed != nil
+}
+
+// waitForReplay blocks while isAwaitingReplay. It precedes the inode lock, which the replay needs.
+func (v *Volume) waitForReplay(call *Call, file protocol.FileID) error {
+	if !v.isAwaitingReplay(call, file) {
+		return nil
+	}
+	if m, replayed := v.marks.find(file); replayed != nil {
+		v.marks.noteWaiter(m.Session)
+		call.BeforeClientWait()
+		call.startDetachTimer()
+		defer call.resumeWork()
+		select {
+		case <-replayed:
+		case <-v.stopped:
+		case <-time.After(maxReplayWait):
+			return unix.ETIMEDOUT
+		}
+	}
+	return v.Err()
+}
+
+// flushWrites makes the deferred writes to file durable, unless they are of exceptSession.
+func (v *Volume) flushWrites(file protocol.FileID, exceptSession uint64) error {
+	if m, _ := v.marks.find(file); m.Session != 0 && m.Session != exceptSession {
+		return v.flushLog(m.Position)
+	}
+	return nil
+}
+
+// syncFile executes an OpSync. Every other mutation was durable before its reply.
+func (v *Volume) syncFile(call *Call) error {
+	file := v.GetBaseID(&call.Request.Target)
+	v.tree.CloseSharedWriter(file)
+	if err := v.waitForReplay(call, file); err != nil {
+		return err
+	}
+	return v.flushWrites(file, 0)
+}
+
+// getReplayState tells a connecting client what became of the writes that it
+// retains. The caller has locked the mount.
+func (v *Volume) getReplayState(writer *session.Session, seen protocol.Witness) protocol.ReplayState {
+	switch {
+	case v.marks.isAwaited(writer.ID):
+		return protocol.ReplayRequired
+	case writer.ForfeitedEpoch.Load() > seen.Epoch:
+		return protocol.ReplayForfeited
+	}
+	return protocol.ReplayUnnecessary
+}
+
+// Replay executes an OpReplay, and fills call.Reply. The calls of one
+// connection must not overlap. Repeating any of them changes nothing.
+func (v *Volume) Replay(call *Call) {
+	call.beginWork(&v.progress)
+	defer call.EndWork()
+	writer, request := call.Session, call.Request
+	defer v.keys.Unlock(v.lockMount(writer.Host, writer.MountName))
+	m, replayed := v.marks.find(v.GetBaseID(&request.Target))
+	switch {
+	case v.Err() != nil || !writer.IsCurrent(call.attempt) || writer.ForfeitedEpoch.Load() == v.GetWitness().Epoch:
+		call.setError(unix.EIO)
+	case request.Flags&protocol.FlagComplete != 0:
+		if v.flushLog(math.MaxUint64) == nil {
+			v.marks.endReplay(writer.ID)
+		}
+	case replayed == nil || m.Session != writer.ID || m.IncludesChange(request):
+	case v.replayChange(call, &m):
+		v.marks.noteReplayProgress(writer.ID)
+	default:
+		// The file keeps its mark, so after a crash here the replay starts again.
+		// The forfeit reports the failure, even if this reply is lost.
+		if err := v.step("replay-failed"); err != nil {
+			_ = v.fail(err)
+		}
+		v.forfeitReplayLocked(writer)
+		call.setError(unix.EIO)
+	}
+}
+
+// replayChange executes one lost change to the file of m, and reports whether it had its full effect.
+func (v *Volume) replayChange(call *Call, m *record.Mark) bool {
+	request := call.Request
+	if request.Replayed == nil && request.Change != nil {
+		request.Replayed = &protocol.ReplayedChange{Op: protocol.OpWrite, Number: m.ChangeNumber + 1, Time: request.Change.ModifyTime}
+	}
+	if request.Replayed == nil || !request.Replayed.Op.IsDeferrable() || request.Replayed.Number != m.ChangeNumber+1 || request.Target.Path != "" {
+		return false
+	}
+	// A change through a handle was permitted when it was acknowledged. Any other is checked again, as its caller.
+	if request.Handle != nil {
+		if !request.Replayed.Op.TakesHandle() {
+			return false
+		}
+		call.ResolveUser = func(*protocol.Request) (user User, _ error) {
+			user.Granted = request.Handle.Opener
+			return user, nil
+		}
+	}
+	request.Slot, request.Sequence, request.Deadline, request.Flags = 0, 0, math.MaxInt64, protocol.FlagDeferrable
+	p := &plan{volume: v, call: call}
+	defer p.unlock()
+	result, err := v.mutateTree(p, request.Replayed.Op)
+	return err == nil && !result.IsLate && p.intent.IsCompletedBy(&result)
+}
+
+// forfeitReplays gives up on the absent writers that delay other calls. Their
+// files show a prefix of their changes, and their handles get EIO.
+func (v *Volume) forfeitReplays() {
+	for _, id := range v.marks.listAwaited() {
+		if writer := v.sessions.Get(id); writer != nil && v.marks.isBlocking(id) {
+			var forfeit Call // stands for the calls that wait for it
+			forfeit.beginWork(&v.progress)
+			lock := v.lockMount(writer.Host, writer.MountName)
+			if !v.marks.isReplaying(id) { // the lock has waited for any change that was running
+				v.forfeitReplayLocked(writer)
+			}
+			v.keys.Unlock(lock)
+			forfeit.EndWork()
+		}
+	}
+	v.hasReplays.Store(len(v.marks.listAwaited()) > 0)
+}
+
+// forfeitReplayLocked ends a replay as failed. The caller has locked the mount.
+func (v *Volume) forfeitReplayLocked(writer *session.Session) {
+	if v.marks.isAwaited(writer.ID) && v.commitRecord(&record.Record{ID: record.RequestID{Session: writer.ID}, ForfeitedEpoch: v.GetWitness().Epoch}) == nil {
+		v.options.Logger.Warn("a writer did not complete its replay; writes that it had not synced may be lost", "host", writer.Host, "mount", writer.MountName,
+			"remedy", "write those files again; that host's log names them")
+		v.marks.endReplay(writer.ID)
+	}
+}
+
+// expireMarks removes the marks that have been idle since the durable position
+// before, so that a crash blocks only the files that were being written.
+func (v *Volume) expireMarks(before uint64) {
+	if v.marks.canExpire() {
+		_ = v.logRecord(&record.Record{MarksExpireBefore: before}, nil) // an error has stopped the volume
+	}
+}

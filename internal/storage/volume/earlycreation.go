@@ -1,0 +1,160 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/ops/metrics"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// The ID of a directory or symlink is known only once it has its name. An early
+// creation makes it before its intent is durable, so that one flush covers the
+// intent and the outcome. Its name stays locked until then, and stampOrder hides
+// its effect on the parent, so no call sees it. Recovery removes it if the log
+// lacks the intent. See journal/early-creation.md.
+
+// maxEarlyCreationCount notes fit in the one xattr block of an ext4 inode. Further
+// concurrent creations flush their intent first, and share those flushes.
+const maxEarlyCreationCount = 8
+
+// creationNote names an early creation. It is an xattr of the progress marker,
+// and is never synced: metadata commits in order, so it survives if the file does.
+// It stays until its slot is reused, and is void once the intent is durable or the epoch has ended.
+type creationNote struct {
+	epochNonce       uint64
+	position         wal.Position // of the intent
+	entry            record.EntryName
+	parentModifyTime protocol.Timestamp // before the creation
+}
+
+func (n *creationNote) Code(c *codec.Codec) {
+	codec.Unsigned(c, &n.epochNonce)
+	codec.Unsigned(c, &n.position)
+	n.entry.Code(c)
+	n.parentModifyTime.Code(c)
+}
+
+// creationSlots has, for each note, the start of its running creation by metrics.ReadClock, or zero.
+type creationSlots [maxEarlyCreationCount]atomic.Int64
+
+func (s *creationSlots) acquireSlot() (index int, isAcquired bool) {
+	for index := range s {
+		if s[index].CompareAndSwap(0, int64(metrics.ReadClock())) {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+// getOldestAge returns how long the oldest running creation has taken, or zero.
+func (s *creationSlots) getOldestAge() (age time.Duration) {
+	for index := range s {
+		if start := s[index].Load(); start != 0 {
+			age = max(age, metrics.ReadClock()-time.Duration(start))
+		}
+	}
+	return age
+}
+
+func getCreationNoteName(slotIndex int) string { return "user.creation." + strconv.Itoa(slotIndex) }
+
+// earlyCreation lasts from before its system call until its outcome is durable.
+type earlyCreation struct {
+	parent    *tree.File
+	slotIndex int
+}
+
+// beginEarlyCreation returns nil if p's intent, at position, must be durable before its execution.
+func (v *Volume) beginEarlyCreation(p *plan, position wal.Position) *earlyCreation {
+	in := &p.intent
+	if fileType := in.Mode & unix.S_IFMT; in.Op != protocol.OpMakeNode || fileType != unix.S_IFDIR && fileType != unix.S_IFLNK {
+		return nil
+	}
+	// Recovery could not remove the file, or would need its inode before it does.
+	parent := p.findFile(in.Entry.Parent)
+	if parent.IsAppendOnly || p.isShortOfInodes {
+		return nil
+	}
+	slotIndex, isAcquired := v.creationSlots.acquireSlot()
+	if !isAcquired {
+		return nil
+	}
+	if !v.stampOrder.beginHiddenChange(parent, func() error { return v.flushLog(position) }) {
+		v.creationSlots[slotIndex].Store(0)
+		return nil
+	}
+	creation := &earlyCreation{parent, slotIndex}
+	note := creationNote{v.history.getEpochNonce(), position, in.Entry, parent.Attributes.ModifyTime}
+	if unix.Fsetxattr(v.marker.file.FD, getCreationNoteName(slotIndex), codec.Append(nil, &note), 0) != nil { // on a full disk
+		v.endEarlyCreation(creation)
+		return nil
+	}
+	return creation
+}
+
+// endEarlyCreation takes nil too. It must not follow a failure of the volume, whose recovery needs the note.
+func (v *Volume) endEarlyCreation(creation *earlyCreation) {
+	if creation != nil {
+		v.stampOrder.endHiddenChange(creation.parent)
+		v.creationSlots[creation.slotIndex].Store(0)
+	}
+}
+
+// undoEarlyCreations removes the files whose intents the log lacks. It needs the aliases.
+func (v *Volume) undoEarlyCreations() error {
+	for slotIndex := range maxEarlyCreationCount {
+		data, err := v.marker.file.ReadXattr(getCreationNoteName(slotIndex))
+		if err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.EOPNOTSUPP) {
+			return fmt.Errorf("read an xattr of %q: %w", v.marker.path, err)
+		}
+		var note creationNote
+		if codec.Decode(data, &note) != nil || note.epochNonce != v.history.getEpochNonce() || note.position < v.log.GetDurablePosition() {
+			continue
+		}
+		if err := v.undoCreation(&note); err != nil && !errors.Is(err, unix.ESTALE) {
+			return fmt.Errorf("remove %q, which was never logged, from inode %d: %w", note.entry.Name, note.entry.Parent.Inode, err)
+		}
+	}
+	return nil
+}
+
+// undoCreation relies on the name having been absent, and locked until the crash.
+func (v *Volume) undoCreation(note *creationNote) error {
+	parent, err := v.tree.OpenFile(note.entry.Parent, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	if err := removeEmptyNode(parent, note.entry.Name); err != nil {
+		return err
+	}
+	if err := v.step("creation-undone"); err != nil {
+		return err
+	}
+	return setDirectoryTime(parent, note.parentModifyTime) // a logged stamp replaces it later
+}
+
+// removeEmptyNode keeps anything but a symlink or an empty directory: another process has made that.
+func removeEmptyNode(parent *tree.File, name string) error {
+	node := tree.File{FD: parent.FD, Path: name}
+	err := node.Stat()
+	if err == nil && node.Attributes.IsDirectory() {
+		err = unix.Unlinkat(parent.FD, name, unix.AT_REMOVEDIR)
+	} else if err == nil && node.Attributes.GetType() == unix.S_IFLNK {
+		err = unix.Unlinkat(parent.FD, name, 0)
+	}
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTEMPTY) {
+		return nil
+	}
+	return err
+}

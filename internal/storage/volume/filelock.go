@@ -1,0 +1,123 @@
+package volume
+
+import (
+	"context"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/filelock"
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// MaxLockCount is the number of locked ranges that one session may have.
+const MaxLockCount = 1 << 16
+
+// checkLockRequest returns the lock that the call names. An unlock needs no
+// permission, so that a revoked user's close still releases.
+func (v *Volume) checkLockRequest(call *Call) (filelock.Held, error) {
+	request := call.Request
+	lock := request.Lock
+	if lock == nil || lock.Type > protocol.WriteLock || lock.Family > protocol.FlockLock || lock.Start > lock.End {
+		return filelock.Held{}, unix.EINVAL
+	}
+	held := filelock.Held{File: v.GetBaseID(&request.Target), Session: call.Session.ID, Lock: *lock}
+	access := uint32(anyAccess)
+	if lock.Family != protocol.FlockLock && request.Op != protocol.OpTestLock {
+		access = [...]uint32{protocol.Unlock: anyAccess, protocol.ReadLock: unix.R_OK, protocol.WriteLock: unix.W_OK}[lock.Type]
+	}
+	if err := call.requireHandle(access); err != nil || lock.Type == protocol.Unlock {
+		return held, err
+	}
+	file, err := v.openBase(&request.Target, unix.O_PATH)
+	if err != nil {
+		return held, err
+	}
+	defer file.Close()
+	return held, call.checkOpener(file)
+}
+
+// findUndrainedHolder returns the session of a conflicting lock whose descriptor
+// may already be closed, if there is one. FUSE reports the last close
+// asynchronously; POSIX locks end earlier, in the close itself.
+func (v *Volume) findUndrainedHolder(call *Call, request filelock.Held) []uint64 {
+	conflict, exists := v.fileLocks.FindConflict(request)
+	if !exists || conflict.Lock.Family == protocol.PosixLock {
+		return nil
+	}
+	return call.selectUndrained([]uint64{conflict.Session})
+}
+
+// drainConflicts stops at the first holder that keeps its lock, which decides the call.
+func (v *Volume) drainConflicts(call *Call, request filelock.Held) {
+	for holder := v.findUndrainedHolder(call, request); len(holder) > 0; holder = v.findUndrainedHolder(call, request) {
+		v.drainReleases(call, holder)
+	}
+}
+
+func (v *Volume) testLock(call *Call) error {
+	request, err := v.checkLockRequest(call)
+	if err != nil {
+		return err
+	}
+	v.drainConflicts(call, request)
+	if conflict, exists := v.fileLocks.FindConflict(request); exists {
+		if conflict.Session != request.Session {
+			conflict.Lock.PID = 0 // it names a process on another machine
+		}
+		call.Reply.Lock = &conflict.Lock
+	}
+	return nil
+}
+
+// WaitForLock executes an OpWaitLock, until ctx ends at the latest, and fills call.Reply.
+func (v *Volume) WaitForLock(ctx context.Context, call *Call) {
+	request, err := v.checkLockRequest(call)
+	if err == nil {
+		err = v.fileLocks.Wait(ctx, request)
+	}
+	if ctx.Err() != nil {
+		err = unix.EINTR
+	}
+	call.setError(err)
+}
+
+// changeLock executes an OpLock. One record is both its intent and its outcome.
+func (v *Volume) changeLock(call *Call) (session.Result, error) {
+	request, err := v.checkLockRequest(call)
+	if err != nil {
+		return session.Result{Errno: toErrno(err)}, nil
+	}
+	if call.clientWait.drainedSessions == nil && len(v.findUndrainedHolder(call, request)) > 0 {
+		return session.Result{}, call.postpone(func() error {
+			v.drainConflicts(call, request)
+			return nil
+		})
+	}
+	key := makeNameLock(request.File, "/locks", keylock.Exclusive) // no entry has a slash in its name
+	v.keys.Lock(key)
+	defer v.keys.Unlock(key)
+
+	result := session.Result{Count: call.Session.ID}
+	lockCount := v.fileLocks.CountLocks(request.Session)
+	if _, exists := v.fileLocks.FindConflict(request); exists {
+		// A failed flock conversion drops the old lock, as in the kernel.
+		result, request.Lock.Type = session.Result{Errno: unix.EAGAIN}, protocol.Unlock
+		if request.Lock.Family != protocol.FlockLock {
+			return result, nil
+		}
+	}
+	switch {
+	case request.Lock.Type == protocol.Unlock && lockCount == 0:
+		return result, nil
+	case lockCount >= MaxLockCount && (request.Lock.Type != protocol.Unlock || v.fileLocks.WouldSplit(request)):
+		return session.Result{Errno: unix.ENOLCK}, nil
+	}
+	defer v.admissions.leave(call)
+	if !v.admissions.admit(call) {
+		return session.Result{IsLate: true}, nil
+	}
+	return result, v.commitRecord(&record.Record{ID: call.getRequestID(), Lock: &request, Outcome: &result})
+}

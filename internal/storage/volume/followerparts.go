@@ -1,0 +1,91 @@
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A standby makes an in-place write in place too. Its payloads follow its undo record, and are
+// durable before its intent is logged. The undo records on the disk say which writes are in place.
+
+func (f *follower) loadUndoRecords() error {
+	records, err := f.volume.listUndoRecords()
+	for _, u := range records {
+		f.inPlace[stageKey{u.id.Session, u.stageID}] = u
+	}
+	return err
+}
+
+// applyPart applies a record that has a stagePart.
+func (f *follower) applyPart(r *record.Record) error {
+	if r.IsUndoRecord() {
+		return f.startInPlaceWrite(string(r.StagePart.Data))
+	}
+	return f.volume.writeStagePart(r.ID.Session, r.StagePart, func(write func() error) error { return write() })
+}
+
+// startInPlaceWrite takes the header that shipInPlaceWrite has made.
+func (f *follower) startInPlaceWrite(header string) error {
+	name, modeText, _ := strings.Cut(header, " ")
+	u, err := parseUndoRecord(name)
+	mode, modeErr := strconv.ParseUint(modeText, 8, 32)
+	if err := cmp.Or(err, modeErr); err != nil {
+		return err
+	}
+	file, err := f.volume.tree.OpenFile(u.file, unix.O_RDONLY|unix.O_NOATIME)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// Restoring the file's earlier content would cut the parts off, so recovery must not need to.
+	if err := cmp.Or(unix.Fsync(file.FD), file.Stat()); err != nil {
+		return err
+	}
+	// A record that has survived a crash has the image from before any part.
+	if key := (stageKey{u.id.Session, u.stageID}); f.inPlace[key] == nil {
+		if err := f.volume.saveUndoRecord(u, file, protocol.Credentials{}); errors.Is(err, errReserveInUse) {
+			return unix.ENOSPC
+		} else if err != nil {
+			return err
+		}
+		f.inPlace[key] = u
+	}
+	if file.Attributes.Mode&^unix.S_IFMT == uint32(mode) {
+		return nil
+	}
+	// The parts are written with privilege, which keeps setuid bits.
+	return cmp.Or(unix.Fchmod(file.FD, uint32(mode)), unix.Fsync(file.FD))
+}
+
+// noteSurvivedPart is applyPart for a record that the tree has.
+func (f *follower) noteSurvivedPart(r *record.Record) error {
+	if !r.IsUndoRecord() {
+		return nil
+	}
+	u, err := parseUndoRecord(string(r.StagePart.Data))
+	if err == nil {
+		delete(f.contents, u.file)
+	}
+	return err
+}
+
+// endInPlaceWrite removes the undo record of a change that the marker has passed.
+func (f *follower) endInPlaceWrite(change loggedChange) error {
+	if change.intent == nil {
+		return nil
+	}
+	key := stageKey{change.id.Session, change.intent.StageID}
+	u := f.inPlace[key]
+	if u == nil || u.id != change.id {
+		return nil
+	}
+	delete(f.inPlace, key)
+	return f.volume.settleUndoRecord(u, change.end.Outcome.Errno == 0)
+}

@@ -1,0 +1,128 @@
+package volume
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// maxEpochCount bounds the history. A client that was last connected this many
+// starts ago cannot reveal a rollback.
+const maxEpochCount = 4096
+
+// history is the volume's identity and its starts.
+type history struct {
+	secret [32]byte // keys every authenticator
+	root   protocol.FileID
+	// epochs are consecutive. Each Position is where that epoch's log ended,
+	// except in the last, which is the running one.
+	epochs []protocol.Witness
+}
+
+func (h *history) Code(c *codec.Codec) {
+	c.Array(h.secret[:])
+	h.root.Code(c)
+	for index := range codec.List(c, &h.epochs, maxEpochCount) {
+		h.epochs[index].Code(c)
+	}
+}
+
+// startEpoch ends the last epoch, if there is one, at position.
+func (h *history) startEpoch(root protocol.FileID, position uint64) {
+	number := uint64(1)
+	if len(h.epochs) == 0 {
+		_, _ = rand.Read(h.secret[:])
+		h.root = root
+	} else {
+		last := &h.epochs[len(h.epochs)-1]
+		last.Position, number = position, last.Epoch+1
+	}
+	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: makeRandomID()})
+	h.epochs = h.epochs[max(len(h.epochs)-maxEpochCount, 0):]
+}
+
+// getEpochNonce returns that of the last epoch, or zero before the first.
+func (h *history) getEpochNonce() uint64 {
+	if len(h.epochs) == 0 {
+		return 0
+	}
+	return h.epochs[len(h.epochs)-1].Nonce
+}
+
+// makeRandomID returns a number other than zero.
+func makeRandomID() uint64 {
+	var id [8]byte
+	_, _ = rand.Read(id[:])
+	return binary.BigEndian.Uint64(id[:]) | 1<<63
+}
+
+// makeSeal authenticates a witness, so that one from a history that a rollback
+// erased can be told from one that is invented or of another volume.
+func (h *history) makeSeal(witness protocol.Witness) uint64 {
+	return binary.BigEndian.Uint64(h.deriveKey(fmt.Sprintf("witness %d %d %d", witness.Epoch, witness.Nonce, witness.Position)))
+}
+
+// makeWitness returns a point in the last epoch.
+func (h *history) makeWitness(position uint64) protocol.Witness {
+	witness := h.epochs[len(h.epochs)-1]
+	witness.Position = position
+	witness.Seal = h.makeSeal(witness)
+	return witness
+}
+
+// findEnd reports whether the history, whose last epoch has reached lastPosition,
+// contains seen. end is where the epoch of seen ended, or zero if it is the last.
+func (h *history) findEnd(seen protocol.Witness, lastPosition uint64) (end uint64, isContained bool) {
+	switch index := slices.IndexFunc(h.epochs, func(epoch protocol.Witness) bool { return epoch.Epoch == seen.Epoch && epoch.Nonce == seen.Nonce }); index {
+	case -1:
+		return 0, false
+	case len(h.epochs) - 1:
+		return 0, seen.Position <= lastPosition
+	default:
+		return h.epochs[index].Position, seen.Position <= h.epochs[index].Position
+	}
+}
+
+func (h *history) deriveKey(purpose string) []byte {
+	mac := hmac.New(sha256.New, h.secret[:])
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)
+}
+
+// DeriveHostKey returns the key that authenticates the nodes and handles of host.
+func (v *Volume) DeriveHostKey(host string) []byte { return v.history.deriveKey("host " + host) }
+
+// GetWitness returns the present point in the volume's history.
+func (v *Volume) GetWitness() protocol.Witness {
+	position := v.log.GetDurablePosition()
+	if cached := v.witness.Load(); cached != nil && cached.Position == position {
+		return *cached
+	}
+	witness := v.history.makeWitness(position)
+	v.witness.Store(&witness)
+	return witness
+}
+
+// checkWitness returns the Welcome.LostPosition for a witness. It stops the volume,
+// across restarts too, if host has seen a point in its history that the disk lacks.
+func (v *Volume) checkWitness(host string, seen protocol.Witness) (lostPosition uint64, _ error) {
+	if seen.Epoch < v.history.epochs[0].Epoch || seen.Seal != v.history.makeSeal(seen) {
+		return 1, nil
+	}
+	if end, isContained := v.history.findEnd(seen, v.log.GetDurablePosition()); isContained {
+		return end, nil
+	}
+	evidence := fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)
+	v.stop(fmt.Errorf("the disk was rolled back: %s; %s", evidence, rollbackRemedy))
+	err := os.WriteFile(filepath.Join(v.options.StateDirectory, rollbackMarkerName), []byte(evidence), 0o600)
+	return 0, errors.Join(v.Err(), err, v.tree.Sync(v.marker.file))
+}

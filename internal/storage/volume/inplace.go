@@ -1,0 +1,291 @@
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A large write needs no stage. Its mutation arrives first, locks the file, saves an
+// undoRecord, and writes the parts in place as they come. Only then is its intent logged.
+// The lock hides the parts, and every end but a logged success undoes them.
+// journal/large-writes.md has the alternatives.
+
+const (
+	// maxPartGap is how long a silent client keeps the file locked.
+	maxPartGap = 5 * time.Second
+	// maxUnsyncedSize bounds a large write's dirty pages, for which the flushes of other calls may have to wait.
+	maxUnsyncedSize = 16 << 20
+	// reservePollInterval paces a write that waits for the undo reserve.
+	reservePollInterval = 20 * time.Millisecond
+)
+
+type stageKey struct{ session, stageID uint64 }
+
+// inPlaceTable has a primary's in-place writes, and the reads that also keep a file locked between their parts.
+type inPlaceTable struct {
+	receivers sync.Map // from stageKey to *inPlaceWrite, while parts are missing
+	files     sync.Map // the IDs of the files that the writes have locked
+	// running is held shared by each write, after the file's lock. No log record describes
+	// an undo, so the last round of a copy of the tree holds it exclusively.
+	running    sync.RWMutex
+	isExcluded atomic.Bool // the running writes must give up, and start again
+	reserveMu  sync.Mutex  // held while the undo reserve gets or loses an image
+	readLocks  readLockTable
+}
+
+// inPlaceWrite is a write from its undoRecord until its outcome.
+type inPlaceWrite struct {
+	undoRecord
+	target  *tree.File
+	parts   chan *protocol.Request
+	results chan error    // one for each part that was received
+	ended   chan struct{} // closed once no part will be received
+}
+
+// writeInPlace receives the data of p's write into its locked file. It gives EEXIST if the
+// write needs a stage, and ESTALE if parts did not arrive. endInPlaceWrite must follow.
+func (p *plan) writeInPlace(locked *tree.File) error {
+	v, in := p.volume, &p.intent
+	if in.Length > protocol.MaxWriteSize || in.Offset > math.MaxInt64-in.Length || in.StageID == absentStageID {
+		return unix.EINVAL
+	}
+	w := &inPlaceWrite{
+		undoRecord: undoRecord{
+			id: p.call.getRequestID(), stageID: in.StageID, file: in.File, offset: in.Offset, length: in.Length,
+			priorSize: in.PriorSize, priorBlockCount: locked.Attributes.BlockCount, priorModifyTime: in.PriorModifyTime,
+		},
+		parts: make(chan *protocol.Request), results: make(chan error), ended: make(chan struct{}),
+	}
+	v.inPlace.files.Store(w.file, nil)
+	v.inPlace.running.RLock()
+	if err := p.startInPlaceWrite(w); err != nil {
+		w.target.Close()
+		v.inPlace.running.RUnlock()
+		v.inPlace.files.Delete(w.file)
+		return err
+	}
+	p.inPlace, in.Mode = w, protocol.WriteInPlace
+	if err := p.receiveParts(); err != nil {
+		return err
+	}
+	return v.syncData(w.target)
+}
+
+// startInPlaceWrite opens w's target and saves its undo record. An error leaves no record, or has stopped the volume.
+func (p *plan) startInPlaceWrite(w *inPlaceWrite) (err error) {
+	v, flags := p.volume, unix.O_RDWR|unix.O_NOATIME
+	if p.intent.IsAppendOnly {
+		flags |= unix.O_APPEND
+	}
+	if w.target, err = v.tree.OpenFile(w.file, flags); err != nil {
+		return err
+	}
+	if err := v.flushWrites(w.file, 0); err != nil { // so that priorSize holds after a crash
+		return err
+	}
+	if err := p.waitToSaveUndoRecord(w); err != nil || !p.intent.IsAppendOnly {
+		return err
+	}
+	// The parts come in any order, which a descriptor with O_APPEND would not allow.
+	appending := w.target
+	defer appending.Close()
+	w.target, err = v.openUnprotected(w.file, true)
+	if flagErr := tree.SetInodeFlag(appending.FD, tree.AppendOnlyFlag, true); flagErr != nil {
+		return v.fail(flagErr)
+	} else if err != nil { // the server lacks CAP_LINUX_IMMUTABLE
+		return cmp.Or(v.removeUndoRecord(&w.undoRecord), error(unix.EEXIST))
+	}
+	return nil
+}
+
+// waitToSaveUndoRecord waits, on a full disk, for the reaper and for the undo reserve.
+func (p *plan) waitToSaveUndoRecord(w *inPlaceWrite) error {
+	v := p.volume
+	save := func() error { return v.saveUndoRecord(&w.undoRecord, w.target, p.getCredentials()) }
+	err := save()
+	if v.hasFreedSpace(err) {
+		err = save()
+	}
+	for errors.Is(err, errReserveInUse) {
+		if v.Err() != nil || v.admissions.isLate(p.call) {
+			return unix.ESTALE
+		}
+		p.call.BeforeClientWait()
+		time.Sleep(reservePollInterval)
+		p.call.resumeWork()
+		err = v.saveImageInReserve(&w.undoRecord, w.target)
+	}
+	return err
+}
+
+// endInPlaceWrite keeps or undoes p's in-place write, if it has one. On a stopped
+// volume it leaves that to recovery. An error has stopped the volume.
+func (p *plan) endInPlaceWrite(hasSucceeded bool) error {
+	v, w := p.volume, p.inPlace
+	if w == nil {
+		return nil
+	}
+	p.inPlace = nil
+	w.target.Close()
+	defer v.inPlace.files.Delete(w.file)
+	defer v.inPlace.running.RUnlock()
+	if err := v.Err(); err != nil {
+		return err
+	}
+	if !hasSucceeded { // a copy may have read the parts
+		defer v.trackChange(&p.intent, protocol.FileID{})
+	}
+	return v.settleUndoRecord(&w.undoRecord, hasSucceeded)
+}
+
+// prepareToLock precedes a call's lock on file. If an in-place write or a readLock has that lock,
+// the call gives up its share of the server, which their parts and other calls need.
+func (t *inPlaceTable) prepareToLock(call *Call, file protocol.FileID) {
+	_, isWritten := t.files.Load(file)
+	if (isWritten || t.readLocks.hasFile(file)) && call.BeforeClientWait != nil {
+		call.BeforeClientWait()
+	}
+}
+
+// excludeWrites ends the running writes, and holds later ones back until readmit is called.
+func (t *inPlaceTable) excludeWrites() (readmit func()) {
+	t.isExcluded.Store(true)
+	t.running.Lock()
+	t.isExcluded.Store(false)
+	return t.running.Unlock
+}
+
+func (p *plan) receiveParts() (err error) {
+	v, w := p.volume, p.inPlace
+	key := stageKey{w.id.Session, w.stageID}
+	v.inPlace.receivers.Store(key, w)
+	defer close(w.ended)
+	defer v.inPlace.receivers.Delete(key)
+	p.call.BeforeClientWait()
+
+	timeout := time.NewTimer(maxPartGap)
+	defer timeout.Stop()
+	var backgroundSync errgroup.Group // of the first half of maxUnsyncedSize, while the second arrives
+	backgroundSync.SetLimit(1)
+	defer func() {
+		p.call.resumeWork()
+		err = cmp.Or(backgroundSync.Wait(), err)
+	}()
+	isReceived := map[uint64]bool{}
+	for receivedSize := uint64(0); err == nil && receivedSize < w.length; {
+		select {
+		case <-v.stopped:
+			return v.Err()
+		case <-timeout.C:
+			return unix.ESTALE
+		case part := <-w.parts:
+			if !isReceived[part.Offset] {
+				isReceived[part.Offset] = true
+				receivedSize += uint64(len(part.Data))
+				err = p.writePart(part, len(isReceived), &backgroundSync)
+				timeout.Reset(maxPartGap)
+			}
+			if err != nil || receivedSize == w.length { // before the reply, after which the client asks again
+				v.inPlace.receivers.Delete(key)
+			}
+			w.results <- err
+		}
+	}
+	return err
+}
+
+// writePart writes the partCount-th part to arrive.
+func (p *plan) writePart(part *protocol.Request, partCount int, backgroundSync *errgroup.Group) error {
+	v, w := p.volume, p.inPlace
+	p.call.resumeWork()
+	defer p.call.EndWork()
+	if v.inPlace.isExcluded.Load() || v.admissions.isLate(p.call) {
+		return unix.ESTALE
+	}
+	write := func() error {
+		_, err := w.target.WriteAt(part.Data, w.offset+part.Offset)
+		return err
+	}
+	err := v.runAllocating(p.getCredentials(), write)
+	if v.hasFreedSpace(err) {
+		err = v.runAllocating(p.getCredentials(), write)
+	}
+	if err != nil {
+		return err
+	}
+	v.noteProgress()
+	if err := v.step("part-written"); err != nil {
+		return v.fail(err)
+	}
+	if size := uint64(partCount) * protocol.MaxDataSize; size%(maxUnsyncedSize/2) == 0 && size < w.length {
+		backgroundSync.Go(func() error { return v.syncData(w.target) })
+	}
+	return nil
+}
+
+// syncData makes a part of a large write durable, with the privileges that it removed. A failure stops the volume, since
+// it may concern earlier writes, and is reported only once.
+func (v *Volume) syncData(file *tree.File) error {
+	if err := unix.Fsync(file.FD); err != nil {
+		return v.fail(err)
+	}
+	v.noteProgress()
+	return nil
+}
+
+// deliverPart gives an OpStage to its in-place write, or ESTALE if that is not
+// receiving parts. A request without data asks only that.
+func (v *Volume) deliverPart(call *Call) error {
+	part := call.Request
+	value, _ := v.inPlace.receivers.Load(stageKey{call.Session.ID, part.StageID})
+	w, ok := value.(*inPlaceWrite)
+	switch {
+	case !ok || w.file != v.GetBaseID(&part.Target):
+		return unix.ESTALE
+	case len(part.Data) == 0:
+		return nil
+	case part.Offset%protocol.MaxDataSize != 0 || part.Offset >= w.length || uint64(len(part.Data)) != min(protocol.MaxDataSize, w.length-part.Offset):
+		return unix.EINVAL
+	}
+	select {
+	case w.parts <- part:
+		return <-w.results
+	case <-w.ended:
+		return unix.ESTALE
+	}
+}
+
+// shipInPlaceWrite gives the standby the write as payloads. They follow a stage part that has
+// the request's whole ID, and as data the undoRecord and the mode that the write has left.
+func (v *Volume) shipInPlaceWrite(w *inPlaceWrite, mirror Mirror) error {
+	if err := w.target.Stat(); err != nil {
+		return err
+	}
+	header := fmt.Appendf(nil, "%s %o", w.formatName(), w.target.Attributes.Mode&^unix.S_IFMT)
+	var headerPosition wal.Position
+	err := v.logRecord(&record.Record{ID: w.id, StagePart: &record.StagePart{StageID: w.stageID, Data: header}}, func(position wal.Position) error {
+		headerPosition = position
+		return v.log.Flush(position)
+	})
+	for offset := uint64(0); err == nil && offset < w.length; offset += protocol.MaxDataSize {
+		data := make([]byte, min(protocol.MaxDataSize, w.length-offset))
+		if _, err = w.target.ReadAt(data, w.offset+offset); err == nil {
+			mirror.ShipPayload(Payload{w.file, w.offset + offset, data, headerPosition})
+			v.noteProgress()
+		}
+	}
+	return err
+}

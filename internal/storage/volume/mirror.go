@@ -1,0 +1,196 @@
+package volume
+
+import (
+	"bytes"
+	"math"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mirror/treecopy"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// NoLease is the lease end of a volume that no other replica can take over.
+const NoLease time.Duration = math.MaxInt64
+
+// Mirror takes a primary's log to its standby.
+type Mirror interface {
+	// Ship is called for one batch at a time. wait returns once the standby has
+	// flushed it, or can no longer be promoted; an error stops the volume.
+	Ship(batch *record.ShippedBatch) (wait func() error)
+	// ShipPayload keeps the payload's Data. It blocks while the standby is far behind.
+	ShipPayload(payload Payload)
+	// SyncPayloads has the standby make the shipped payloads durable. wait is as for Ship.
+	SyncPayloads() (wait func() error)
+}
+
+// mirroring is a primary's side of replication.
+type mirroring struct {
+	// mirror is set only while the log is paused, so it is constant for the holder of a reservation, or becomes nil.
+	mirror  atomic.Pointer[Mirror]
+	tracker atomic.Pointer[ChangeTracker]
+
+	leaseEnd     atomic.Int64 // a time of Options.Clock, or NoLease
+	leaseMu      sync.Mutex
+	leaseChanged chan struct{} // closed and replaced under leaseMu
+}
+
+// Identity describes a primary to a replica that is about to copy it.
+type Identity struct {
+	ReplicaID      uint64
+	FileSystemType int64
+	History        []byte
+}
+
+// GetIdentity returns the volume's Identity, which includes its secret.
+func (v *Volume) GetIdentity() Identity {
+	return Identity{v.replicaID, v.tree.GetFileSystemType(), codec.Append(nil, &v.history)}
+}
+
+// GetReplicaID returns a random number that names the state directory. A replaced disk has another.
+func (v *Volume) GetReplicaID() uint64 { return v.replicaID }
+
+// GetTree returns the export and the orphans, for a copy or a comparison.
+func (v *Volume) GetTree() *treecopy.Tree {
+	return &treecopy.Tree{Tree: v.tree, OrphanPath: filepath.Join(v.options.StateDirectory, orphanDirectoryName)}
+}
+
+// Fail stops the volume at once, and returns why it has stopped.
+func (v *Volume) Fail(cause error) error { return v.fail(cause) }
+
+// CheckStandby stops the volume if server has seen a point in its history that the disk lacks.
+func (v *Volume) CheckStandby(server string, seen protocol.Witness) error {
+	_, err := v.checkWitness(server, seen)
+	return err
+}
+
+// PausedState is a primary's memory state at Position, where its log ends.
+type PausedState struct {
+	State    []byte
+	Position wal.Position
+}
+
+// Pause waits up to timeout for the running mutations, and holds later ones back
+// until resume is called. resume sets the Mirror, unless its argument is nil.
+func (v *Volume) Pause(timeout time.Duration) (resume func(Mirror), _ error) {
+	readmitWrites := func() {}
+	if v.tracker.Load() != nil {
+		readmitWrites = v.inPlace.excludeWrites()
+	}
+	resumeLog, err := v.log.Pause(timeout)
+	if err != nil {
+		readmitWrites()
+		return nil, err
+	}
+	return func(mirror Mirror) {
+		if mirror != nil {
+			v.mirror.Store(&mirror)
+		}
+		resumeLog()
+		readmitWrites()
+	}, nil
+}
+
+// GetPausedState may be called only during a pause.
+func (v *Volume) GetPausedState() PausedState {
+	state := v.getSharedState()
+	return PausedState{codec.Append(nil, &state), v.log.GetDurablePosition()}
+}
+
+// RemoveMirror stops shipping the log.
+func (v *Volume) RemoveMirror() { v.mirror.Store(nil) }
+
+func (v *Volume) shipBatch(batch wal.Batch) (wait func() error) {
+	mirror := v.mirror.Load()
+	if mirror == nil {
+		return nil
+	}
+	batch.Payload = bytes.Clone(batch.Payload)
+	return (*mirror).Ship(&record.ShippedBatch{Batch: batch, ConfirmedPosition: v.log.GetDurablePosition()})
+}
+
+// SetLeaseEnd says until when, by ReadClock, no other replica can take over.
+func (v *Volume) SetLeaseEnd(end time.Duration) {
+	v.leaseMu.Lock()
+	defer v.leaseMu.Unlock()
+	if v.leaseEnd.Store(int64(end)); v.leaseChanged != nil {
+		close(v.leaseChanged)
+		v.leaseChanged = nil
+	}
+}
+
+// WaitForLease returns nil once a reply that was computed before the call may be
+// sent: the volume has not stopped, and no other replica has taken over.
+func (v *Volume) WaitForLease() error {
+	for !v.hasLease() && v.Err() == nil {
+		v.leaseMu.Lock()
+		if v.leaseChanged == nil {
+			v.leaseChanged = make(chan struct{})
+		}
+		changed := v.leaseChanged
+		if v.leaseMu.Unlock(); !v.hasLease() {
+			v.waitFor(changed, nil)
+		}
+	}
+	return v.Err()
+}
+
+func (v *Volume) hasLease() bool {
+	end := time.Duration(v.leaseEnd.Load())
+	return end == NoLease || v.options.Clock() < end
+}
+
+// reserveIntent returns the intent's encoding, and room for it and its outcome.
+// A standby needs a stage in the log.
+func (v *Volume) reserveIntent(id record.RequestID, in *record.Intent, inPlace *inPlaceWrite) (data []byte, reservation *wal.Reservation, err error) {
+	for {
+		mirror := v.mirror.Load()
+		if err := v.chooseLogging(in, mirror != nil); err != nil {
+			return nil, nil, err
+		}
+		if mirror != nil && in.StageID != 0 {
+			if err := v.logStage(id, in, inPlace, *mirror); err != nil {
+				return nil, nil, err
+			}
+		}
+		data = codec.Append(make([]byte, 0, 512), &record.Record{ID: id, Intent: in})
+		if reservation, err = v.log.Reserve(len(data)+record.MaxOutcomeSize, 2); err != nil {
+			return nil, nil, err
+		}
+		if current := v.mirror.Load(); current == nil || current == mirror {
+			return data, reservation, nil
+		}
+		reservation.Release()
+	}
+}
+
+// logStage copies a stage into the log. If the stage is incomplete, the write will fail.
+func (v *Volume) logStage(id record.RequestID, in *record.Intent, inPlace *inPlaceWrite, mirror Mirror) (err error) {
+	if inPlace != nil {
+		return v.shipInPlaceWrite(inPlace, mirror)
+	}
+	payload, mapErr := v.mapStage(id.Session, in.StageID, in.Length)
+	if mapErr != nil {
+		in.StageID = absentStageID // not even if a late part completes it
+		return nil
+	}
+	defer func() { _ = unix.Munmap(payload) }()
+	for offset := 0; err == nil && offset < len(payload); offset += protocol.MaxDataSize {
+		part := record.StagePart{StageID: in.StageID, Offset: uint64(offset), Data: payload[offset:min(offset+protocol.MaxDataSize, len(payload))]}
+		err = v.logStagePart(id.Session, &part)
+	}
+	return err
+}
+
+func (v *Volume) logStagePart(session uint64, part *record.StagePart) error {
+	err := v.logRecord(&record.Record{ID: record.RequestID{Session: session}, StagePart: part}, v.log.Flush)
+	v.noteProgress()
+	return err
+}

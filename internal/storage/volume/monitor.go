@@ -1,0 +1,33 @@
+package volume
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"nelmark.example/nelfs/internal/ops/metrics"
+	"nelmark.example/nelfs/internal/server/session"
+)
+
+// monitor is what a volume counts as it happens. Everything else is computed when it is asked for.
+type monitor struct {
+	calls                                      metrics.Monitor[*session.Session]
+	duplicateCount, expiryCount, evictionCount atomic.Uint64
+	inspections                                sync.RWMutex // shared while an administrator's request uses the tree or the log
+}
+
+// runInspection runs action unless the volume has stopped. Unlike a call, an
+// administrator's request may outlast the server's use of the volume.
+func (v *Volume) runInspection(action func() error) error {
+	v.monitor.inspections.RLock()
+	defer v.monitor.inspections.RUnlock()
+	if err := v.Err(); err != nil {
+		return err
+	}
+	return action()
+}
+
+// RecordCall counts an answered call whose request arrived when metrics.ReadClock returned start.
+func (v *Volume) RecordCall(call *Call, start time.Duration) {
+	v.monitor.calls.Record(call.Session, call.Request, &call.Reply, start)
+}

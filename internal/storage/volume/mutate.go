@@ -1,0 +1,262 @@
+package volume
+
+import (
+	"cmp"
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// operation is one kind of mutation of the tree.
+type operation struct {
+	// prepare locks and checks, and fills the intent. It changes nothing.
+	prepare func(*plan) error
+	// execute makes the system call, on a thread with the user's credentials.
+	execute func(*execution) error
+	// isApplied tells recovery whether execute has taken its full effect, given
+	// that its names are as before or as after it. It is nil if execute can
+	// simply be repeated.
+	isApplied func(*execution) (bool, error)
+}
+
+var operations = map[protocol.Op]operation{
+	protocol.OpCreate:          {prepareCreate, executeCreate, isEntryPresent},
+	protocol.OpCreateTemporary: {prepareCreateTemporary, executeCreateTemporary, nil},
+	protocol.OpMakeNode:        {prepareMakeNode, executeMakeNode, settleCreation},
+	protocol.OpLink:            {prepareLink, executeLink, isEntryPresent},
+	protocol.OpUnlink:          {prepareRemove, executeRemove, isEntryAbsent},
+	protocol.OpRemoveDirectory: {prepareRemove, executeRemove, isEntryAbsent},
+	protocol.OpRename:          {prepareRename, executeRename, isRenamed},
+	protocol.OpSetAttributes:   {prepareSetAttributes, executeSetAttributes, nil},
+	protocol.OpSetXattr:        {prepareChangeXattr, executeSetXattr, nil},
+	protocol.OpRemoveXattr:     {prepareChangeXattr, executeRemoveXattr, isXattrRemoved},
+	protocol.OpWrite:           {prepareWrite, executeWrite, nil},
+	protocol.OpAllocate:        {prepareAllocate, executeAllocate, nil},
+}
+
+// Mutate executes a mutation at most once, and fills call.Reply. An error means
+// that the volume has stopped, and that no reply may be sent.
+func (v *Volume) Mutate(call *Call) error {
+	request := call.Request
+	if request.Slot >= protocol.SlotCount || request.Sequence == 0 {
+		call.setError(unix.EINVAL)
+		return nil
+	}
+	call.beginWork(&v.progress)
+	defer call.EndWork()
+	var changes changeSet
+	defer changes.releaseRefreshRecords()
+	defer v.endResize(&changes) // after a failure
+	isAnswered, isDuplicate := false, true
+	result, err := v.executeInSlot(call, func() (session.Result, error) {
+		isDuplicate = false
+		// After the unlock, and before a retransmission can get the result.
+		defer func() { call.Recalls.SetSlotBatch(request.Slot, v.startRefreshes(call, changes)) }()
+		if v.admissions.waitForOverdue(); v.admissions.isLate(call) {
+			return session.Result{IsLate: true}, nil
+		}
+		if request.Op == protocol.OpLock {
+			return v.changeLock(call)
+		}
+		v.waitForCopy()
+		p := &plan{volume: v, call: call}
+		result, err := v.mutateTree(p, request.Op)
+		isAnswered = err == nil
+		if isAnswered {
+			v.setResult(call, result) // before the unlock, so that the holds precede any unlink
+		}
+		p.unlock()
+		if isAnswered {
+			err = v.finishSharedAppend(p)
+			changes = p.changes
+		}
+		return result, err
+	})
+	if isDuplicate && !result.IsLate {
+		v.monitor.duplicateCount.Add(1)
+	}
+	if err == nil && !isAnswered {
+		v.setResult(call, result)
+	}
+	if err == nil {
+		v.finishRecalls(call, &changes, isDuplicate)
+	}
+	return err
+}
+
+func (c *Call) getRequestID() record.RequestID {
+	return record.RequestID{Session: c.Session.ID, Slot: c.Request.Slot, Sequence: c.Request.Sequence}
+}
+
+// mutateTree leaves p's locks for the caller to release.
+func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
+	operation, ok := operations[op]
+	if !ok {
+		return session.Result{Errno: unix.ENOSYS}, nil
+	}
+	request := p.call.Request
+	p.intent.Op = op
+	if request.Op == protocol.OpCreate || request.Op == protocol.OpCreateTemporary {
+		if request.Flags&protocol.FlagExecute != 0 {
+			return session.Result{Errno: unix.EINVAL}, nil
+		}
+		p.intent.Open = session.Open{Access: getOpenAccess(request), UID: request.Caller.UID}
+	}
+	err := operation.prepare(p)
+	if err == nil && p.inPlace == nil {
+		err = p.checkOtherClients()
+	}
+	if err == nil && request.Op != protocol.OpReplay { // the first execution logged any refresh, and that waits for the replay
+		p.noteChanges()
+	}
+	defer p.closeFiles()
+	defer p.created.Close()
+	defer func() { _ = p.endInPlaceWrite(false) }() // an error has stopped the volume, which suppresses the reply
+	switch {
+	case v.Err() != nil:
+		return session.Result{}, v.Err()
+	case errors.Is(err, errMustRecall):
+		return session.Result{}, err
+	case err != nil: // a failure that changed nothing needs no record
+		return session.Result{Errno: toErrno(err)}, nil
+	case p.unchanged != nil:
+		return *p.unchanged, nil
+	}
+	defer v.admissions.leave(p.call)
+	if !v.admissions.admit(p.call) {
+		return session.Result{IsLate: true}, nil
+	}
+	result, err := v.commitIntent(p)
+	v.expireListedNames(&p.intent)
+	if err != nil {
+		return result, v.fail(err)
+	}
+	return result, nil
+}
+
+// completeIntent adds what every operation's intent has.
+func (v *Volume) completeIntent(p *plan) (err error) {
+	in, request := &p.intent, p.call.Request
+	_, changesData := in.GetFinalSize()
+	in.Credentials = p.getCredentials()
+	if changesData && p.hasSideEffects {
+		in.Durability = record.DurableBySync
+	}
+	if err := p.prepareMark(); err != nil {
+		return err
+	}
+	if request.Op == protocol.OpReplay {
+		in.Time = request.Replayed.Time
+		in.Time.Nanoseconds %= 1e9
+		return nil
+	}
+	in.Time, err = v.clock.read()
+	return err
+}
+
+// commitIntent logs, applies and records a mutation whose locks are held. After
+// an error the reservation stays, so that no checkpoint drops the intent.
+func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
+	id, in, request := p.call.getRequestID(), &p.intent, p.call.Request
+	if err := v.completeIntent(p); err != nil {
+		return none, err
+	}
+	data, reservation, err := v.reserveIntent(id, in, p.inPlace)
+	if err != nil {
+		return none, err
+	}
+	position, markOwner := v.marks.appendIntent(reservation, data, in)
+	isDeferred := markOwner == id.Session && (request.IsNumbered || in.IsExtension()) || markOwner != 0 && mayShareFlush(request)
+	early := v.beginEarlyCreation(p, position)
+	if !isDeferred && early == nil {
+		if err := v.log.Flush(position); err != nil {
+			return none, err
+		}
+	}
+	if err := v.step("intent-logged"); err != nil {
+		return none, err
+	}
+	e := newLiveExecution(p, early != nil)
+	end, err := e.applyIntent()
+	if err != nil {
+		return none, err
+	}
+	v.trackChange(in, end.Effects.NewFile.ID)
+	if in.MakesWhiteout() || p.isShortOfInodes {
+		end.SyncedPosition = v.backlog.lastPosition.Load()
+		if err := v.syncTree(); err != nil {
+			return none, err
+		}
+	}
+
+	if end.Mark != nil {
+		end.Mark.IsDurable = !isDeferred && !in.IsUnlogged()
+	}
+	v.extendRun(in, end)
+	position = v.appendRecord(reservation, codec.Append(data[:0], end), end)
+	if err := v.step("outcome-appended"); err != nil {
+		return none, err
+	}
+	if in.Op != protocol.OpWrite { // recovery checks data by itself
+		if err := cmp.Or(v.marker.advance(position), v.step("marker-advanced")); err != nil {
+			return none, err
+		}
+	}
+	// Without the outcome, recovery repeats the intent. That need not give the
+	// same result after a failure, or for an ID or a time that the intent lacks.
+	switch {
+	case end.Outcome.Errno != 0 || e.hasSynced || in.MakesWhiteout() || in.Op == protocol.OpMakeNode || e.isReordered:
+		if err := v.log.Flush(position); err != nil {
+			return none, err
+		}
+	case isDeferred && markOwner != id.Session:
+		p.unflushedPosition = position
+	case isDeferred || in.IsUnlogged():
+		if err := v.waitForDeferralWindow(position); err != nil {
+			return none, err
+		}
+		end.Outcome.Deferral = &protocol.Deferral{Position: position, Time: in.Time}
+		if request.IsNumbered {
+			end.Outcome.Deferral.Number = in.ChangeNumber
+		}
+	}
+	v.endEarlyCreation(early)
+	// While the undo record exists, recovery needs the outcome, which the reservation keeps in the log.
+	if err := p.endInPlaceWrite(end.Outcome.Errno == 0); err != nil {
+		return none, err
+	}
+	v.applyToSessions(end)
+	reservation.Release()
+	v.removeStage(id.Session, in.StageID)
+	return *end.Outcome, nil
+}
+
+// setResult fills the reply, for the first execution and for a duplicate alike.
+func (v *Volume) setResult(c *Call, result session.Result) {
+	request, reply := c.Request, &c.Reply
+	reply.Errno, reply.Offset, reply.Count, reply.Deferral = result.Errno, result.Offset, result.Count, result.Deferral
+	if result.IsLate {
+		reply.Status = protocol.StatusLate
+	}
+	if result.File == (protocol.FileID{}) {
+		return
+	}
+	reply.Entries = []protocol.Entry{makeEntry(result.File, result.Attributes)}
+	if !result.Attributes.IsDirectory() && (result.File != request.Target.Base.ID || request.Op == protocol.OpLink) {
+		c.grant(result.File, protocol.HoldReference)
+	}
+	// A request that only reuses the ID of an open gets no handle.
+	if result.Open == (session.Open{Access: getOpenAccess(request), UID: request.Caller.UID}) {
+		// If the user was removed since the first execution, so is the handle's access.
+		opener := request.Caller
+		if c.user != nil || c.resolveUser() == nil {
+			opener = c.user.Granted
+		}
+		v.issueHandle(c, result.File, result.Attributes.IsDirectory(), opener)
+	}
+}

@@ -1,0 +1,71 @@
+package volume
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/readdir"
+	"nelmark.example/nelfs/internal/storage/treewatch"
+	"nelmark.example/nelfs/internal/storage/wal"
+)
+
+// DefaultLease is how long a session outlives its client's last frame.
+const DefaultLease = 60 * time.Second
+
+// Options describe a volume.
+type Options struct {
+	ExportDirectory string
+	// StateDirectory holds the log and the orphans. It is outside the export
+	// and on the same mount, because an orphan is a hard link.
+	StateDirectory string
+	// AllowUnsafeFileSystem accepts a file system on which a power loss may
+	// lose or half-apply calls. A killed server is still recovered exactly.
+	AllowUnsafeFileSystem bool
+	Lease                 time.Duration // 0 selects DefaultLease
+	Logger                *slog.Logger  // nil selects slog.Default
+	// OnForeignChange is told of each change that another process makes in the
+	// export directory. If it is nil, there must be none while the volume is open.
+	OnForeignChange func(treewatch.Report)
+
+	// The remaining fields are for tests.
+	Clock              func() time.Duration
+	MaxSessionsPerHost int
+	MaxAliasChanges    int
+	PairingMargin      time.Duration
+	// FlushDelay and SyncInterval pace the background flush of the log and sync of the tree.
+	FlushDelay, SyncInterval time.Duration
+	ReplayTimeout            time.Duration
+	LogSize                  int64
+	ListingCapacity          int64
+	OpenLogFile              func(path string) (wal.File, error)
+	// OnStep runs between the steps of mutations, checkpoints and recovery. An
+	// error stands for a failed flush, and stops the volume.
+	OnStep func(step string) error
+}
+
+func (o *Options) setDefaults() {
+	o.Lease = cmp.Or(o.Lease, DefaultLease)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.MaxSessionsPerHost = cmp.Or(o.MaxSessionsPerHost, 8192)
+	o.FlushDelay, o.SyncInterval = cmp.Or(o.FlushDelay, defaultFlushDelay), cmp.Or(o.SyncInterval, defaultSyncInterval)
+	o.MaxAliasChanges, o.PairingMargin = cmp.Or(o.MaxAliasChanges, defaultMaxAliasChanges), cmp.Or(o.PairingMargin, defaultPairingMargin)
+	o.ListingCapacity = cmp.Or(o.ListingCapacity, readdir.DefaultCapacity)
+	o.ReplayTimeout = cmp.Or(o.ReplayTimeout, defaultReplayTimeout)
+	if o.Clock == nil {
+		o.Clock = readBootClock
+	}
+}
+
+// readBootClock, unlike Go's monotonic clock, advances while the machine is suspended.
+func readBootClock() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // fails only for an invalid clock
+	return time.Duration(now.Nano())
+}
+
+func (o *Options) getLogOptions() wal.Options {
+	return wal.Options{Directory: o.StateDirectory, Size: o.LogSize, OpenFile: o.OpenLogFile}
+}

@@ -1,0 +1,207 @@
+package volume
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/coherence"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A client writes a shared mapping back in whole pages, which would undo another
+// client's change to the same page. So whoever changes a file's data, or reads
+// pages that it may dirty, first takes the file's pages from all other clients.
+
+// changesData reports whether a successful request changes a file's bytes or size.
+func changesData(request *protocol.Request) bool {
+	return request.Op == protocol.OpWrite || request.Op == protocol.OpAllocate ||
+		request.Op == protocol.OpCreate && request.OpenFlags&unix.O_TRUNC != 0 ||
+		request.Op == protocol.OpSetAttributes && request.Change != nil && request.Change.Mask == protocol.ChangeSize
+}
+
+// makePagesLock returns the lock that precedes all others, and the slot. Writeback and plain
+// page reads, which a client must finish to drop its pages, never take it.
+func makePagesLock(file protocol.FileID) keylock.Request {
+	return makeNameLock(file, "/pages", keylock.Exclusive) // no entry has a slash in its name
+}
+
+// takePages makes other clients write back and drop their pages of file, and keeps
+// them from owning any until unlockPages, which the caller runs after an error too.
+func (v *Volume) takePages(call *Call, file protocol.FileID) error {
+	v.unlockPages(call)
+	call.prepareClientWait() // the holder of the lock may be waiting for a client
+	v.waitForUnknownPages(call, file)
+	if call.Request.Op == protocol.OpSetAttributes && changesData(call.Request) {
+		v.lockPagesUnlessOwner(call, file)
+	} else {
+		call.clientWait.pagesLocks = v.keys.LockAll(makePagesLock(file))
+	}
+	err := v.recallPages(call, file, call.Account.FindOthers(file, protocol.HoldPages))
+	if err != nil || call.clientWait.pagesLocks == nil || v.getOtherPageOwner(call, file) == 0 {
+		return err
+	}
+	return v.endPageOwnership(file)
+}
+
+// lockPagesUnlessOwner is for a truncation, during which its kernel writes no page
+// back. The lock's holder may be waiting for that writeback, so the owner of the
+// pages proceeds without the lock: no other client can have dirty pages.
+func (v *Volume) lockPagesUnlessOwner(call *Call, file protocol.FileID) {
+	const checkInterval = 10 * time.Millisecond
+	lock, locked, abandoned := makePagesLock(file), make(chan struct{}), make(chan struct{})
+	go func() {
+		v.keys.Lock(lock)
+		select {
+		case locked <- struct{}{}:
+		case <-abandoned:
+			v.keys.Unlock(lock)
+		}
+	}()
+	for v.pageOwners.get(file) != call.Session.ID { // a fault on its client may be ahead in the queue
+		select {
+		case <-locked:
+			call.clientWait.pagesLocks = []keylock.Request{lock}
+			return
+		case <-time.After(checkInterval):
+		}
+	}
+	close(abandoned)
+	call.clientWait.ownedFile = file
+}
+
+func (v *Volume) unlockPages(call *Call) {
+	v.keys.Unlock(call.clientWait.pagesLocks...)
+	call.clientWait.pagesLocks = nil
+}
+
+// recallPages waits until holders and the owner of file have written back and
+// dropped their pages. It gives ETIMEDOUT if one may still be using them.
+func (v *Volume) recallPages(call *Call, file protocol.FileID, holders []uint64) error {
+	var batch coherence.Batch
+	if owner := v.getOtherPageOwner(call, file); owner != 0 && v.mayHaveDirtyPages(record.PageOwner{File: file, Session: owner}) {
+		batch = v.recalls.Start(coherence.DirtyPages, file, owner)
+		holders = slices.DeleteFunc(holders, func(holder uint64) bool { return holder == owner })
+	}
+	return call.waitForPages(append(batch, v.recalls.Start(coherence.CleanPages, file, holders...)...))
+}
+
+func (c *Call) waitForPages(batch coherence.Batch) error {
+	unanswered := c.waitForRecalls(batch)
+	if len(unanswered) > 0 {
+		return unix.ETIMEDOUT
+	}
+	return nil
+}
+
+// checkOtherClients postpones a prepared mutation while other clients may be
+// executing its file, or have pages that it would make stale or that would undo it.
+func (p *plan) checkOtherClients() error {
+	v, call, request, file := p.volume, p.call, p.call.Request, p.intent.File
+	changesBytes := changesData(request) && p.intent.Op != protocol.OpCreate
+	// A later writeback would change the mtime.
+	changesTimes := request.Op == protocol.OpSetAttributes && request.Change.Mask == protocol.ChangeTimes
+	if !changesBytes && !changesTimes || request.Flags&protocol.FlagPageCache != 0 {
+		return nil
+	}
+	if changesBytes { // An exec can precede the reassertion of a handle whose session has ended.
+		err := p.checkNotExecuted(file, v.findLoggedUsers)
+		if err != nil {
+			return err
+		}
+	}
+	if slices.Contains(call.clientWait.pagesLocks, makePagesLock(file)) || call.clientWait.ownedFile == file && v.pageOwners.get(file) == call.Session.ID {
+		return nil
+	}
+	if v.getOtherPageOwner(call, file) != 0 ||
+		changesBytes && (len(call.Account.FindOthers(file, protocol.HoldPages)) > 0 || v.mayHaveUnknownPages(file)) {
+		return call.postpone(func() error { return v.takePages(call, file) })
+	}
+	return nil
+}
+
+// mayHaveUnknownPages reports whether a file predates this start, while a client
+// that caches pages may not have noticed the restart.
+func (v *Volume) mayHaveUnknownPages(id protocol.FileID) bool {
+	if !v.recalls.MayHaveUnknownPages() {
+		return false
+	}
+	attributes, exists := v.readAttributes(id) // the call reports a missing file
+	return exists && v.predatesStart(&attributes)
+}
+
+// predatesStart reports whether a client may have got the file from the previous process or primary.
+func (v *Volume) predatesStart(attributes *protocol.Attributes) bool {
+	return attributes.BirthTime.Compare(v.startTime) <= 0
+}
+
+// readAttributes is for the server's own decisions, and checks no permission.
+func (v *Volume) readAttributes(id protocol.FileID) (attributes protocol.Attributes, exists bool) {
+	file, err := v.tree.OpenFile(id, unix.O_PATH)
+	if err != nil {
+		return attributes, false
+	}
+	defer file.Close()
+	err = file.Stat()
+	return file.Attributes, err == nil
+}
+
+func (v *Volume) waitForUnknownPages(call *Call, file protocol.FileID) {
+	if v.mayHaveUnknownPages(file) {
+		call.prepareClientWait()
+		v.recalls.WaitForUnknownPages()
+	}
+}
+
+// preparePageRead precedes a read into the page cache. The caller runs
+// unlockPages afterwards, after an error too.
+func (v *Volume) preparePageRead(call *Call) error {
+	if !call.Session.HasHadPages.Load() {
+		if err := v.commitRecord(&record.Record{ID: record.RequestID{Session: call.Session.ID}, HasPages: true}); err != nil {
+			return err
+		}
+	}
+	if call.Request.Flags&protocol.FlagExclusive == 0 {
+		return nil
+	}
+	owner := record.PageOwner{File: v.GetBaseID(&call.Request.Target), Session: call.Session.ID}
+	err := v.takePages(call, owner.File)
+	if err == nil && v.pageOwners.get(owner.File) != owner.Session {
+		err = v.commitRecord(&record.Record{PageOwner: &owner})
+	}
+	return err
+}
+
+// writeBackPages returns once other clients' stores to their mappings of file have arrived.
+func (v *Volume) writeBackPages(call *Call, file protocol.FileID) error {
+	if owner := v.getOtherPageOwner(call, file); owner == 0 || !v.holds.MayHold(owner, file, protocol.HoldPages) {
+		return nil
+	}
+	return v.recallPages(call, file, nil)
+}
+
+// getChangedFile returns the file of a successful call that changesData.
+func (c *Call) getChangedFile() protocol.FileID {
+	if len(c.Reply.Entries) > 0 {
+		return c.Reply.GetLastEntry().Node.ID
+	}
+	return c.Request.Target.Base.ID
+}
+
+// invalidatePages makes other clients drop the pages that they read while the
+// successful mutation was running.
+func (v *Volume) invalidatePages(call *Call) error {
+	request := call.Request
+	if !changesData(request) {
+		return nil
+	}
+	file := call.getChangedFile()
+	// For a retransmission. A writeback is itself part of what this waits for.
+	if request.Flags&protocol.FlagPageCache == 0 {
+		v.waitForUnknownPages(call, file)
+	}
+	return call.waitForPages(v.recalls.Start(coherence.CleanPages, file, call.Account.FindOthers(file, protocol.HoldPages)...))
+}

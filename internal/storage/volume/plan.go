@@ -1,0 +1,273 @@
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// fileSet owns descriptors.
+type fileSet []*tree.File
+
+func (s *fileSet) add(file *tree.File, err error) (*tree.File, error) {
+	if err == nil {
+		*s = append(*s, file)
+	}
+	return file, err
+}
+
+// findFile returns a descriptor of id, or nil.
+func (s *fileSet) findFile(id protocol.FileID) *tree.File {
+	for _, file := range *s {
+		if file.ID == id {
+			return file
+		}
+	}
+	return nil
+}
+
+func (s *fileSet) closeFiles() {
+	for _, file := range *s {
+		file.Close()
+	}
+	*s = nil
+}
+
+// plan is a mutation before its intent is logged. Once prepared, it holds
+// exclusive locks on every name and inode that will change, and Parent locks on
+// their directories, so its checks stay true until the outcome.
+type plan struct {
+	fileSet
+	volume  *Volume
+	call    *Call
+	locks   []keylock.Request
+	intent  record.Intent
+	created *tree.File // the file of an OpCreate, which has no name yet
+	inPlace *inPlaceWrite
+	// hasSideEffects: redo could not repeat a change to the data of the intent's
+	// file, which is append-only or would lose a mode bit.
+	hasSideEffects    bool
+	isShortOfInodes   bool // see minRedoInodeCount
+	changes           changeSet
+	changesGroups     bool            // see directoryCache.groupChanges
+	unchanged         *session.Result // set if the call succeeds with no change
+	unflushedPosition uint64          // see finishSharedAppend
+}
+
+// binding is a locked name and the file that it refers to.
+type binding struct {
+	parent    *tree.File
+	name      string
+	child     *tree.File // nil if the name is absent
+	lookupErr error      // other than ENOENT; reported after the search permission
+}
+
+func (b *binding) getEntryName() record.EntryName {
+	return record.EntryName{Parent: b.parent.ID, Name: b.name}
+}
+
+// checkSearch gives the errors of looking the name up as the user, except an absent name.
+func (b *binding) checkSearch() error {
+	if !b.parent.Attributes.IsDirectory() {
+		return unix.ENOTDIR
+	}
+	if err := b.parent.CheckAccess(unix.X_OK); err != nil {
+		return err
+	}
+	if b.parent.Attributes.LinkCount == 0 {
+		return unix.ENOENT
+	}
+	return b.lookupErr
+}
+
+// checkCreation gives the errors of adding the name as the user.
+func (b *binding) checkCreation() error {
+	if err := b.checkSearch(); err != nil {
+		return err
+	}
+	if b.child != nil {
+		return unix.EEXIST
+	}
+	return b.parent.CheckAccess(unix.W_OK | unix.X_OK)
+}
+
+// takeFiles passes the descriptors to the execution, except those that would keep a removed directory's inode allocated.
+func (p *plan) takeFiles() fileSet {
+	files := p.fileSet[:0]
+	for _, file := range p.fileSet {
+		if file.ID == p.intent.RemovedDirectory {
+			file.Close()
+		} else {
+			files = append(files, file)
+		}
+	}
+	p.fileSet = nil
+	return files
+}
+
+func (p *plan) unlock() {
+	p.volume.directories.expireAttributes(p.locks)
+	if p.changesGroups {
+		p.volume.directories.groupChanges.finished.Add(1)
+	}
+	p.volume.keys.Unlock(p.locks...)
+}
+
+// getCredentials returns whom the intent runs as. A caller who inherited root's
+// descriptor writes without root's privilege, so that setuid bits are cleared.
+func (p *plan) getCredentials() protocol.Credentials {
+	granted, caller := p.call.user.Granted, p.call.Request.Caller
+	if p.call.Request.Handle != nil && granted.UID == 0 && caller.UID != 0 {
+		return protocol.Credentials{UID: caller.UID, GID: caller.GID}
+	}
+	return selectGroups(granted, p.call.relevantGroups)
+}
+
+// resolve walks to a file as the user. It must precede every lock.
+func (p *plan) resolve(location *protocol.Location) (*tree.File, error) {
+	base, err := p.add(p.volume.openBase(location, unix.O_PATH))
+	if err != nil || location.Path == "" {
+		return base, err
+	}
+	var target *tree.File
+	err = p.call.runAsUser(func(isFinal bool) error {
+		return p.volume.walk(p.call, base, location.Path, func(file *tree.File, isLast bool) error {
+			if !isLast || !isFinal {
+				return nil
+			}
+			var err error
+			target, err = p.add(file.Duplicate())
+			return err
+		})
+	})
+	return target, err
+}
+
+// resolveName resolves all but the last component. It must precede every lock.
+func (p *plan) resolveName(location *protocol.Location) (*binding, error) {
+	if location == nil {
+		return nil, unix.EINVAL
+	}
+	separator := strings.LastIndexByte(location.Path, '/')
+	name := location.Path[separator+1:]
+	if separator == 0 || checkName(name) != nil {
+		return nil, unix.EINVAL
+	}
+	parent, err := p.resolve(&protocol.Location{Base: location.Base, Path: location.Path[:max(separator, 0)]})
+	return &binding{parent: parent, name: name}, err
+}
+
+// lock locks the bindings' names, looks them up, and then locks and stats their
+// parents, their children and file, which may be nil.
+func (p *plan) lock(file *tree.File, bindings ...*binding) error {
+	v := p.volume
+	var names, inodes []keylock.Request
+	for _, b := range bindings {
+		names = append(names, makeNameLock(b.parent.ID, b.name, keylock.Exclusive))
+	}
+	p.locks = v.keys.LockAll(names...)
+	var files []*tree.File
+	addInode := func(file *tree.File, mode keylock.Mode) {
+		if file != nil {
+			files, inodes = append(files, file), append(inodes, makeInodeLock(file.ID, mode))
+		}
+	}
+	addInode(file, keylock.Exclusive)
+	for _, b := range bindings {
+		v.directories.remove(b.getEntryName())
+		if b.child, b.lookupErr = p.add(v.tree.OpenChild(b.parent, b.name)); errors.Is(b.lookupErr, unix.ENOENT) {
+			b.lookupErr = nil
+		}
+		addInode(b.parent, keylock.Parent)
+		addInode(b.child, keylock.Exclusive)
+	}
+	if movesDirectory(bindings) {
+		// Whether such renames form a cycle depends on their order, which redo must repeat.
+		p.locks = append(p.locks, v.keys.LockAll(makeNameLock(v.tree.Root, "/renames", keylock.Exclusive))...)
+	}
+	for _, file := range files {
+		v.inPlace.prepareToLock(p.call, file.ID)
+		if id := file.ID; v.isAwaitingReplay(p.call, id) {
+			return p.call.postpone(func() error { return v.waitForReplay(p.call, id) })
+		}
+	}
+	p.locks = append(p.locks, v.keys.LockAll(inodes...)...)
+	for _, locked := range files {
+		var flushErr error
+		if !mayShareFlush(p.call.Request) {
+			flushErr = v.flushWrites(locked.ID, p.call.Session.ID)
+		}
+		if err := cmp.Or(flushErr, v.stat(locked)); err != nil {
+			return err
+		}
+	}
+	return p.findRelevantGroups(files)
+}
+
+func movesDirectory(bindings []*binding) bool {
+	return len(bindings) == 2 && bindings[0].parent.ID != bindings[1].parent.ID && slices.ContainsFunc(bindings, func(b *binding) bool {
+		return b.child != nil && b.child.Stat() == nil && b.child.Attributes.IsDirectory()
+	})
+}
+
+// lockName resolves and locks the name that the call creates or removes.
+func (p *plan) lockName() (*binding, error) {
+	b, err := p.resolveName(&p.call.Request.Target)
+	if err != nil {
+		return nil, err
+	}
+	p.intent.Entry = b.getEntryName()
+	return b, p.lock(nil, b)
+}
+
+// lockTarget resolves and locks the existing file that the call changes.
+func (p *plan) lockTarget() (*tree.File, error) {
+	file, err := p.resolve(&p.call.Request.Target)
+	if err == nil {
+		err = p.lock(file)
+	}
+	if err == nil && p.volume.isRemoved(file) { // neither redo nor a standby could change it
+		err = unix.ESTALE
+	}
+	if err == nil {
+		p.setFile(file)
+	}
+	return file, err
+}
+
+// lockOpenTarget is lockTarget for a call on a handle that was opened for writing.
+func (p *plan) lockOpenTarget() (*tree.File, error) {
+	if err := p.call.requireHandle(unix.W_OK); err != nil {
+		return nil, err
+	}
+	file, err := p.lockTarget()
+	if err != nil {
+		return nil, err
+	}
+	p.intent.IsOpen = true
+	return file, p.call.checkOpener(file)
+}
+
+func (p *plan) setFile(file *tree.File) {
+	in := &p.intent
+	in.File, in.PriorSize, in.IsAppendOnly = file.ID, file.Attributes.Size, file.IsAppendOnly
+	in.PriorModifyTime = file.Attributes.ModifyTime
+	change := p.call.Request.Change
+	if file.Attributes.IsDirectory() && (change == nil || change.Mask == protocol.ChangeOwner) {
+		p.changesGroups = true
+		p.volume.directories.groupChanges.started.Add(1)
+	}
+	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
+	if m, _ := p.volume.marks.find(file.ID); m.Session == 0 && changesData(p.call.Request) { // a marked file has no capabilities
+		p.hasSideEffects = p.hasSideEffects || hasXattr(file.GetPath(), capabilitiesName)
+	}
+}

@@ -1,0 +1,228 @@
+package volume
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/filelock"
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// Holds are volatile, so the two that cause ETXTBSY are logged too. After a restart
+// the log shows which programs an absent client may be running or writing.
+//
+// Invariant: a session whose HoldExecute has been reported to its client is in the
+// log, and so is one with a HoldWrite on a file that has an execute permission.
+//
+// Lock order: the inode, then lockUse.
+
+// programUse is a way to use a program that excludes the other way.
+type programUse uint8
+
+const (
+	useExecution programUse = iota
+	useWriting
+	programUseCount
+)
+
+// firstUseFamily plus a programUse marks a lock record as the start or end of that use.
+const firstUseFamily = protocol.FlockLock + 1
+
+// getProgramUse returns the use of a handle with access, if it has one.
+func getProgramUse(access uint32) (use programUse, isUse bool) {
+	if access&unix.W_OK != 0 {
+		return useWriting, true
+	}
+	return useExecution, access == unix.X_OK
+}
+
+func (u programUse) getOpposite() programUse { return useExecution + useWriting - u }
+
+func (u programUse) getHoldKind() protocol.HoldSet {
+	return [...]protocol.HoldSet{useExecution: protocol.HoldExecute, useWriting: protocol.HoldWrite}[u]
+}
+
+// makeLock returns a range beyond every file offset, so a server that does not
+// know the family keeps it as a lock that conflicts with nothing.
+func (u programUse) makeLock(file protocol.FileID, session uint64, lockType protocol.LockType) *filelock.Held {
+	offset := math.MaxUint64 - 1 - 2*uint64(u)
+	lock := protocol.Lock{Family: firstUseFamily + protocol.LockFamily(u), Type: lockType, Start: offset, End: offset}
+	return &filelock.Held{File: file, Session: session, Lock: lock}
+}
+
+type programUseKey struct {
+	use  programUse
+	file protocol.FileID
+}
+
+// programUseTable is the sessions that the log shows as using each program.
+type programUseTable struct {
+	mu       sync.RWMutex // never held while blocking
+	sessions map[programUseKey][]uint64
+}
+
+func (t *programUseTable) apply(held filelock.Held) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.sessions == nil {
+		t.sessions = map[programUseKey][]uint64{}
+	}
+	key := programUseKey{programUse(held.Lock.Family - firstUseFamily), held.File}
+	sessions := slices.DeleteFunc(t.sessions[key], func(id uint64) bool { return id == held.Session })
+	if held.Lock.Type != protocol.Unlock {
+		sessions = append(sessions, held.Session)
+	}
+	t.sessions[key] = sessions
+	if len(sessions) == 0 {
+		delete(t.sessions, key)
+	}
+}
+
+// applyOutcome spares a mutation that opens a program for writing a second flush.
+func (t *programUseTable) applyOutcome(session uint64, outcome *session.Result) {
+	if outcome.Open.Access&unix.W_OK != 0 && isProgram(&outcome.Attributes) {
+		t.apply(*useWriting.makeLock(outcome.File, session, protocol.ReadLock))
+	}
+}
+
+func (t *programUseTable) clear() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.sessions = nil
+}
+
+func (t *programUseTable) listSessions(use programUse, file protocol.FileID) []uint64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.Clone(t.sessions[programUseKey{use, file}])
+}
+
+func (t *programUseTable) listKeys() []programUseKey {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.Collect(maps.Keys(t.sessions))
+}
+
+func (t *programUseTable) listLocks() (locks []filelock.Held) {
+	for _, key := range t.listKeys() {
+		for _, id := range t.listSessions(key.use, key.file) {
+			locks = append(locks, *key.use.makeLock(key.file, id, protocol.ReadLock))
+		}
+	}
+	return locks
+}
+
+// isProgram reports whether some user may be allowed to execute the file. The mode includes an ACL's mask.
+func isProgram(attributes *protocol.Attributes) bool {
+	return attributes.GetType() == unix.S_IFREG && attributes.Mode&0o111 != 0
+}
+
+// applyLock applies the lock of a record or a snapshot.
+func (v *Volume) applyLock(held filelock.Held) {
+	switch family := held.Lock.Family; {
+	case firstUseFamily <= family && family < firstUseFamily+protocol.LockFamily(programUseCount):
+		v.programUses.apply(held)
+	case family == resizeFamily || family == moveFamily:
+		v.refreshLog.apply(held)
+	default:
+		v.fileLocks.Apply(held)
+	}
+}
+
+// lockUse orders the records of one session's uses of file.
+func (v *Volume) lockUse(file protocol.FileID, session uint64) keylock.Request {
+	lock := makeNameLock(file, "/use/"+strconv.FormatUint(session, 16), keylock.Exclusive)
+	v.keys.Lock(lock)
+	return lock
+}
+
+// logUse gives write the record of a use, unless the log already shows that use.
+func (v *Volume) logUse(use programUse, file protocol.FileID, session uint64, write func(*record.Record) error) error {
+	defer v.keys.Unlock(v.lockUse(file, session))
+	if slices.Contains(v.programUses.listSessions(use, file), session) {
+		return nil
+	}
+	return write(&record.Record{Lock: use.makeLock(file, session, protocol.ReadLock)})
+}
+
+// logWriter makes the HoldWrite in the call's reply durable, if its file is a program.
+func (v *Volume) logWriter(call *Call) error {
+	reply := &call.Reply
+	if !isProgram(&reply.GetLastEntry().Attributes) {
+		return nil
+	}
+	if reply.Deferral != nil { // the outcome that shows the use is not durable yet
+		if err := v.flushLog(reply.Deferral.Position); err != nil {
+			return err
+		}
+	}
+	return v.logUse(useWriting, reply.GrantedFile, call.Session.ID, v.commitRecord)
+}
+
+// logReassertedUses logs the holds that may be from a session that has ended. It
+// takes no inode lock, since the client answers no recall until it returns.
+func (v *Volume) logReassertedUses(holder *session.Session, holds []protocol.Hold) {
+	needsRecord := func(use programUse, file protocol.FileID) bool {
+		if use == useExecution || holder.AcceptNumber == 0 { // the log shows a recovered session's writers
+			return use == useExecution
+		}
+		attributes, exists := v.readAttributes(file)
+		return exists && isProgram(&attributes)
+	}
+	for use := range programUseCount {
+		for _, held := range holds {
+			if held.Kind == use.getHoldKind() && needsRecord(use, held.File) {
+				_ = v.logUse(use, held.File, holder.ID, v.commitRecord) // an error has stopped the volume
+			}
+		}
+	}
+}
+
+// logPossibleWriters precedes a mutation that may make the locked file a program. The mutation's flush covers its records.
+func (v *Volume) logPossibleWriters(file *tree.File) error {
+	if file.Attributes.GetType() != unix.S_IFREG || isProgram(&file.Attributes) {
+		return nil
+	}
+	writers := v.holds.FindSessions(file.ID, protocol.HoldWrite)
+	if !v.holds.IsComplete() && v.predatesStart(&file.Attributes) {
+		for _, candidate := range v.sessions.List() {
+			if v.holds.MayHold(candidate.ID, file.ID, protocol.HoldWrite) {
+				writers = append(writers, candidate.ID)
+			}
+		}
+	}
+	for _, id := range writers {
+		if err := v.logUse(useWriting, file.ID, id, v.applyUnflushed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endFinishedUses needs no flush: whatever depends on it comes later in the log. The caller has no lock.
+func (v *Volume) endFinishedUses(use programUse, file protocol.FileID) {
+	isFinished := func(id uint64) bool { return !v.holds.MayHold(id, file, use.getHoldKind()) }
+	sessions := v.programUses.listSessions(use, file)
+	if !slices.ContainsFunc(sessions, isFinished) {
+		return
+	}
+	inodeLock := makeInodeLock(file, keylock.Read) // a mutation grants its hold after applyOutcome
+	v.keys.Lock(inodeLock)
+	defer v.keys.Unlock(inodeLock)
+	for _, id := range sessions {
+		lock := v.lockUse(file, id)
+		if isFinished(id) {
+			_ = v.applyUnflushed(&record.Record{Lock: use.makeLock(file, id, protocol.Unlock)}) // an error has stopped the volume
+		}
+		v.keys.Unlock(lock)
+	}
+}

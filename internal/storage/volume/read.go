@@ -1,0 +1,240 @@
+package volume
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// Read executes a call that is neither a mutation nor a lock wait, and fills call.Reply.
+func (v *Volume) Read(call *Call) {
+	call.beginWork(&v.progress)
+	defer call.EndWork()
+	defer call.enterPhase(phaseReading)
+	v.admissions.waitForOverdue()
+	var err error
+	switch call.Request.Op {
+	case protocol.OpRead:
+		err = v.readFile(call)
+	case protocol.OpReadDirectory:
+		err = v.readOpenFile(call, unix.R_OK, keylock.List, v.readDirectory)
+	case protocol.OpSeek:
+		err = v.readOpenFile(call, anyAccess, keylock.Read, seekData)
+	case protocol.OpSync:
+		err = v.syncFile(call)
+	case protocol.OpStage:
+		err = v.stagePart(call)
+	case protocol.OpLocate:
+		err = v.locateDirectory(call)
+	case protocol.OpAwaitRecalls:
+		err = v.awaitRecalls(call)
+	case protocol.OpTestLock:
+		err = v.testLock(call)
+	default:
+		err = v.readTarget(call)
+	}
+	if err == nil && call.Reply.Handle != nil {
+		err = v.checkTextBusy(call)
+	}
+	call.setError(err)
+}
+
+// readTarget walks to the call's target as the user, and inspects it.
+func (v *Volume) readTarget(call *Call) error {
+	request, reply := call.Request, &call.Reply
+	base, err := v.openBase(&request.Target, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	defer base.Close()
+	if request.Target.Path == "" {
+		return v.readBase(call, base)
+	}
+	if err := v.readKnownPath(call, base); !errors.Is(err, errUnknownPath) {
+		return err
+	}
+	return call.runAsUser(func(isFinal bool) error {
+		return v.walk(call, base, request.Target.Path, func(file *tree.File, isLast bool) (err error) {
+			if isFinal {
+				if err := call.addEntry(file); err != nil {
+					return err
+				}
+			}
+			isFollowed := file.Attributes.GetType() == unix.S_IFLNK && (!isLast || request.Flags&protocol.FlagFollow != 0)
+			switch {
+			case isFollowed && isFinal:
+				if reply.Data, err = file.ReadLink(); err != nil {
+					return err
+				}
+				return errSymlink
+			case isLast && !isFollowed:
+				return v.inspectTarget(call, file, isFinal)
+			}
+			return nil
+		})
+	})
+}
+
+// addEntry reports a locked component. One that is not a directory ends the walk.
+func (c *Call) addEntry(file *tree.File) error {
+	if !file.Attributes.IsDirectory() {
+		if c.Account.IsFull() {
+			return unix.ENFILE
+		}
+		c.grant(file.ID, protocol.HoldReference)
+	}
+	c.Reply.Entries = append(c.Reply.Entries, makeEntry(file.ID, file.Attributes))
+	return nil
+}
+
+func (v *Volume) readBase(call *Call, base *tree.File) error {
+	lock, err := v.lockInode(call, base.ID, keylock.Read)
+	if err != nil {
+		return err
+	}
+	defer v.keys.Unlock(lock)
+	if err := v.stat(base); err != nil {
+		return err
+	}
+	if v.isRemoved(base) {
+		return unix.ESTALE
+	}
+	switch call.Request.Op {
+	case protocol.OpLookup, protocol.OpReadLink, protocol.OpGetUsage: // these need no permission
+		if err = call.resolveUser(); err == nil {
+			err = v.inspectTarget(call, base, true)
+		}
+	default:
+		if hasManyGroups(&call.Request.Caller) {
+			if call.relevantGroups, err = appendFileGroups(nil, base); err != nil {
+				return err
+			}
+		}
+		err = call.runAsUser(func(isFinal bool) error { return v.inspectTarget(call, base, isFinal) })
+	}
+	if call.user != nil {
+		call.Reply.Entries = []protocol.Entry{makeEntry(base.ID, base.Attributes)}
+	}
+	return err
+}
+
+// inspectTarget executes the call on its locked target. Unless isFinal, only its error counts.
+func (v *Volume) inspectTarget(call *Call, file *tree.File, isFinal bool) (err error) {
+	request := call.Request
+	var data []byte
+	switch request.Op {
+	case protocol.OpLookup:
+	case protocol.OpAccess:
+		err = file.CheckAccess(request.Mode)
+	case protocol.OpOpen:
+		if request.OpenFlags&(unix.O_CREAT|unix.O_TRUNC) != 0 {
+			return unix.EINVAL
+		}
+		if err = checkOpen(request, file); err == nil && isFinal {
+			v.issueHandle(call, file.ID, file.Attributes.IsDirectory(), call.user.Granted)
+		}
+	case protocol.OpReadLink:
+		if file.Attributes.GetType() != unix.S_IFLNK {
+			return unix.EINVAL
+		}
+		data, err = file.ReadLink()
+	case protocol.OpGetUsage:
+		call.Reply.Usage, err = v.tree.GetUsage()
+	case protocol.OpGetXattr:
+		data, err = file.ReadXattr(request.Name)
+	case protocol.OpListXattrs:
+		data, err = file.ListXattrs()
+	default:
+		return unix.ENOSYS
+	}
+	if isFinal {
+		call.Reply.Data = data
+	}
+	return err
+}
+
+// readOpenFile runs read on the file of a handle that has any of the bits in access.
+func (v *Volume) readOpenFile(call *Call, access uint32, mode keylock.Mode, read func(*Call, *tree.File) error) error {
+	if err := call.requireHandle(access); err != nil {
+		return err
+	}
+	if call.Request.Length > protocol.MaxDataSize {
+		return unix.E2BIG
+	}
+	flags := unix.O_RDONLY | int(call.Request.OpenFlags&unix.O_NOATIME)
+	if mode == keylock.List {
+		flags |= unix.O_DIRECTORY // getdents uses the file offset, so this descriptor is not shared
+	}
+	file, err := v.openBase(&call.Request.Target, flags)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if mode == keylock.Read && call.Request.Flags&protocol.FlagPageCache == 0 {
+		err = v.writeBackPages(call, file.ID)
+	}
+	if err != nil {
+		return err
+	}
+	lock, err := v.lockInode(call, file.ID, mode)
+	if err != nil {
+		return err
+	}
+	defer v.keys.Unlock(lock)
+	if err := call.checkOpener(file); err != nil {
+		return err
+	}
+	return read(call, file)
+}
+
+func (v *Volume) readFile(call *Call) error {
+	const access = unix.R_OK | unix.X_OK
+	if call.Request.Flags&protocol.FlagPageCache != 0 && call.requireHandle(access) == nil {
+		err := v.preparePageRead(call)
+		defer v.unlockPages(call)
+		if err != nil {
+			return err
+		}
+	}
+	if call.Request.Mode != 0 {
+		return v.readVersionedFile(call, access)
+	}
+	return v.readOpenFile(call, access, keylock.Read, readData)
+}
+
+func readData(call *Call, file *tree.File) error {
+	request := call.Request
+	if err := file.Stat(); err != nil {
+		return err
+	}
+	if file.Attributes.IsDirectory() {
+		return unix.EISDIR
+	}
+	if file.Attributes.LinkCount == 0 { // another process has removed it; an orphan has its hidden link
+		return unix.ESTALE
+	}
+	if request.Flags&protocol.FlagPageCache != 0 {
+		call.grant(file.ID, protocol.HoldPages)
+	}
+	size := file.Attributes.Size
+	// A read at the end of the file updates the atime too.
+	buffer := call.allocateData(int(min(request.Length, max(1, size-min(size, request.Offset)))))
+	count, err := file.ReadAt(buffer, request.Offset)
+	if err == nil {
+		call.Reply.Data = buffer[:count]
+	}
+	return err
+}
+
+func seekData(call *Call, file *tree.File) error {
+	if call.Request.Mode != unix.SEEK_DATA && call.Request.Mode != unix.SEEK_HOLE {
+		return unix.EINVAL
+	}
+	offset, err := unix.Seek(file.FD, int64(call.Request.Offset), int(call.Request.Mode))
+	call.Reply.Offset = uint64(max(offset, 0))
+	return err
+}

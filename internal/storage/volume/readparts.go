@@ -1,0 +1,210 @@
+package volume
+
+import (
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A client splits a large read into concurrent parts, and accepts them if their data versions
+// are equal. If they are not, it repeats them under a readLock. The versions alone make the
+// result right; the lock only keeps writers from starving the read. See journal/large-files.md.
+
+const (
+	maxReadLockCount = 4096
+	// maxLockedPartCount is more parts than the largest read has.
+	maxLockedPartCount = 2 * protocol.MaxWriteSize / protocol.MaxDataSize
+)
+
+var versionSeed = maphash.MakeSeed()
+
+// getDataVersion returns a number that changes with each mutation of a file, which the caller has locked.
+func (v *Volume) getDataVersion(file protocol.FileID) uint64 {
+	return maphash.Comparable(versionSeed, v.startTime) + v.directories.getVersion(file.Inode).Load()
+}
+
+// getPageVersion identifies the content of a file that had attributes after the watch was at
+// generation. Unlike the data version, it does not change with mutations of other files.
+func (v *Volume) getPageVersion(attributes *protocol.Attributes, generation uint64, readTime unix.Timespec) uint64 {
+	// File systems take the ctime from the coarse clock, and some store only its seconds.
+	earliestChange := protocol.Timestamp{Seconds: readTime.Sec, Nanoseconds: uint32(readTime.Nsec)}
+	if attributes.ChangeTime.Nanoseconds == 0 {
+		earliestChange.Nanoseconds = 0
+	}
+	if attributes.ChangeTime.Compare(earliestChange) >= 0 {
+		return 0
+	}
+	return 1 | maphash.Comparable(versionSeed, struct {
+		startTime, changeTime protocol.Timestamp
+		size, generation      uint64
+	}{v.startTime, attributes.ChangeTime, attributes.Size, generation})
+}
+
+// readVersionedFile executes an OpRead that has a Mode.
+func (v *Volume) readVersionedFile(call *Call, access uint32) error {
+	if err := call.requireHandle(access); err != nil {
+		return err
+	}
+	request, locks := call.Request, &v.inPlace.readLocks
+	key := readLockKey{stageKey{call.Session.ID, request.StageID}, v.GetBaseID(&request.Target)}
+	switch request.Mode {
+	case protocol.BeginLockedRead:
+		return v.lockForRead(call, key)
+	case protocol.EndLockedRead:
+		locks.remove(key)
+		return nil
+	case protocol.ReadPart, protocol.ReadAhead:
+		if lock := locks.use(key); lock != nil {
+			defer lock.parts.Done()
+			return v.readLockedPart(call, lock)
+		}
+		return v.readOpenFile(call, access, keylock.Read, v.readPart)
+	}
+	return unix.EINVAL
+}
+
+func (v *Volume) readPart(call *Call, file *tree.File) error {
+	call.Reply.Count = v.getDataVersion(file.ID)
+	if call.Request.Flags&protocol.FlagPageCache == 0 {
+		return readData(call, file)
+	}
+	if call.Request.Mode == protocol.ReadAhead {
+		call.Request.Flags &^= protocol.FlagPageCache
+	}
+	var readTime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &readTime) // the zero time gives no version
+	generation := v.watch.Refresh()
+	err := readData(call, file)
+	call.Reply.Offset = v.getPageVersion(&file.Attributes, generation, readTime)
+	return err
+}
+
+// readLockedPart must not lock the inode, which would queue it behind the writers that wait for lock.
+func (v *Volume) readLockedPart(call *Call, lock *readLock) error {
+	if call.Request.Length > protocol.MaxDataSize {
+		return unix.E2BIG
+	}
+	file, err := v.openBase(&call.Request.Target, unix.O_RDONLY|int(call.Request.OpenFlags&unix.O_NOATIME))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := call.checkOpener(file); err != nil {
+		return err
+	}
+	call.Reply.Count = lock.dataVersion
+	return readData(call, file)
+}
+
+func (v *Volume) lockForRead(call *Call, key readLockKey) error {
+	if key.stageID == 0 {
+		return unix.EINVAL
+	}
+	if err := call.resolveUser(); err != nil {
+		return err
+	}
+	if err := v.writeBackPages(call, key.file); err != nil {
+		return err
+	}
+	inodeLock, err := v.lockInode(call, key.file, keylock.Read)
+	if err != nil {
+		return err
+	}
+	lock := &readLock{dataVersion: v.getDataVersion(key.file), unlock: func() { v.keys.Unlock(inodeLock) }}
+	if !v.inPlace.readLocks.add(key, lock) {
+		lock.unlock()
+	}
+	return nil
+}
+
+type readLockKey struct {
+	stageKey
+	file protocol.FileID
+}
+
+// readLock is a shared lock on an inode that outlasts the call which took it.
+type readLock struct {
+	dataVersion uint64
+	unlock      func()
+	expiry      *time.Timer
+	parts       sync.WaitGroup // that are being read
+	partCount   int            // guarded by readLockTable.mu
+}
+
+// readLockTable has a volume's readLocks. Its zero value is empty.
+type readLockTable struct {
+	lockCount atomic.Int32 // spares other calls mu
+
+	mu          sync.Mutex
+	byKey       map[readLockKey]*readLock
+	countByFile map[protocol.FileID]int
+}
+
+// add returns false for a retransmission, and if the table is full.
+func (t *readLockTable) add(key readLockKey, lock *readLock) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byKey == nil {
+		t.byKey, t.countByFile = map[readLockKey]*readLock{}, map[protocol.FileID]int{}
+	}
+	if t.byKey[key] != nil || len(t.byKey) == maxReadLockCount {
+		return false
+	}
+	lock.expiry = time.AfterFunc(maxPartGap, func() { t.remove(key) })
+	t.byKey[key] = lock
+	t.countByFile[key.file]++
+	t.lockCount.Add(1)
+	return true
+}
+
+// use returns nil, or a lock that lasts until the caller has called its parts.Done.
+func (t *readLockTable) use(key readLockKey) *readLock {
+	if key.stageID == 0 {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	lock := t.byKey[key]
+	if lock == nil || lock.partCount == maxLockedPartCount {
+		return nil
+	}
+	lock.expiry.Reset(maxPartGap)
+	lock.partCount++
+	lock.parts.Add(1)
+	return lock
+}
+
+func (t *readLockTable) remove(key readLockKey) {
+	t.mu.Lock()
+	lock := t.byKey[key]
+	if lock == nil {
+		t.mu.Unlock()
+		return
+	}
+	delete(t.byKey, key)
+	t.countByFile[key.file]--
+	if t.countByFile[key.file] == 0 {
+		delete(t.countByFile, key.file)
+	}
+	t.lockCount.Add(-1)
+	t.mu.Unlock()
+	lock.expiry.Stop()
+	lock.parts.Wait()
+	lock.unlock()
+}
+
+func (t *readLockTable) hasFile(file protocol.FileID) bool {
+	if t.lockCount.Load() == 0 {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.countByFile[file] > 0
+}

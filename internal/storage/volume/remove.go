@@ -1,0 +1,192 @@
+package volume
+
+import (
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// checkPresent gives the errors of looking the name up as the user.
+func (b *binding) checkPresent() error {
+	if err := b.checkSearch(); err != nil || b.child != nil {
+		return err
+	}
+	return unix.ENOENT
+}
+
+// checkRemoval gives the errors of removing the name, or replacing it by a file
+// of the given kind. It precedes the hidden link, which would change the ctime.
+func (b *binding) checkRemoval(isDirectory bool) error {
+	if err := b.parent.CheckRemoval(b.name, b.child); err != nil {
+		return err
+	}
+	switch {
+	case isDirectory == b.child.Attributes.IsDirectory():
+		return nil
+	case isDirectory:
+		return unix.ENOTDIR
+	}
+	return unix.EISDIR
+}
+
+// planRemoval notes that b's file loses its last name, if it does.
+func (p *plan) planRemoval(b *binding) {
+	switch {
+	case b.child == nil:
+	case b.child.Attributes.IsDirectory():
+		p.intent.RemovedDirectory = b.child.ID
+	case b.child.Attributes.LinkCount == 1:
+		p.intent.Orphan = b.child.ID
+	}
+}
+
+// freeOrphan removes a hidden link for the reaper. That is logged so that redo
+// has the room which later changes took.
+func (v *Volume) freeOrphan(file protocol.FileID) error {
+	if v.Err() != nil { // a failed call may have left the file without its hold
+		return nil
+	}
+	if err := v.removeOrphan(file); err != nil {
+		return err
+	}
+	return v.logRecord(&record.Record{FreedOrphan: file, Mark: &record.Mark{File: file}}, func(position uint64) error {
+		v.trackChange(&record.Intent{Orphan: file}, protocol.FileID{})
+		return v.marker.advance(position)
+	})
+}
+
+func (v *Volume) removeOrphan(file protocol.FileID) error {
+	err := v.orphans.Unlink(file)
+	v.tree.ForgetFile(file)
+	return err
+}
+
+func prepareRemove(p *plan) error {
+	b, err := p.lockName()
+	if err != nil {
+		return err
+	}
+	p.planRemoval(b)
+	return p.call.checkAsUser(func() error {
+		if err := b.checkPresent(); err != nil {
+			return err
+		}
+		return b.checkRemoval(p.intent.Op == protocol.OpRemoveDirectory)
+	})
+}
+
+func executeRemove(e *execution) error {
+	flags := 0
+	if e.Op == protocol.OpRemoveDirectory {
+		flags = unix.AT_REMOVEDIR
+	}
+	return unix.Unlinkat(e.parent.FD, e.Entry.Name, flags)
+}
+
+// isEntryAbsent relies on the name having been present, and locked since.
+func isEntryAbsent(e *execution) (bool, error) {
+	isPresent, err := isEntryPresent(e)
+	return !isPresent, err
+}
+
+func prepareRename(p *plan) error {
+	request := p.call.Request
+	source, err := p.resolveName(&request.Target)
+	if err != nil {
+		return err
+	}
+	destination, err := p.resolveName(request.Destination)
+	if err != nil {
+		return err
+	}
+	if err := p.lock(nil, source, destination); err != nil {
+		return err
+	}
+	if err := p.call.checkAsUser(func() error { return checkRename(source, destination, request.Mode) }); err != nil {
+		return err
+	}
+	if isSameFile(source, destination) {
+		p.unchanged = &session.Result{}
+		return nil
+	}
+	in := &p.intent
+	in.Source, in.Entry, in.File, in.Mode = source.getEntryName(), destination.getEntryName(), source.child.ID, request.Mode
+	if request.Mode&unix.RENAME_EXCHANGE == 0 {
+		p.planRemoval(destination)
+	} else if source.parent.ID != destination.parent.ID && p.volume.tree.ModifiesExchangedDirectories() {
+		for index, moved := range [...]*tree.File{source.child, destination.child} {
+			if moved.Attributes.IsDirectory() {
+				in.MovedDirectories[index] = moved.ID
+			}
+		}
+	}
+	// Redo could not give a whiteout its ID again. On ext4 the attempt to make one
+	// also changes the directory's mtime if the rename fails.
+	if in.MakesWhiteout() {
+		in.Durability = record.DurableBySync
+	}
+	return nil
+}
+
+func isSameFile(source, destination *binding) bool {
+	return destination.child != nil && destination.child.ID == source.child.ID
+}
+
+// checkRename makes the checks of do_renameat2 and vfs_rename in fs/namei.c, in
+// their order, but leaves those that need the directories' contents or ancestors.
+func checkRename(source, destination *binding, flags uint32) error {
+	isExchange := flags&unix.RENAME_EXCHANGE != 0
+	if flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE|unix.RENAME_WHITEOUT) != 0 || isExchange && flags != unix.RENAME_EXCHANGE {
+		return unix.EINVAL
+	}
+	if err := destination.checkSearch(); err != nil {
+		return err
+	}
+	if err := source.checkPresent(); err != nil {
+		return err
+	}
+	switch {
+	case destination.child != nil && flags&unix.RENAME_NOREPLACE != 0:
+		return unix.EEXIST
+	case destination.child == nil && isExchange:
+		return unix.ENOENT
+	case isSameFile(source, destination):
+		return nil
+	}
+	isDirectory := source.child.Attributes.IsDirectory()
+	err := source.checkRemoval(isDirectory)
+	switch {
+	case err != nil:
+	case destination.child == nil:
+		err = destination.checkCreation()
+	case isExchange:
+		err = destination.checkRemoval(destination.child.Attributes.IsDirectory())
+	default:
+		err = destination.checkRemoval(isDirectory)
+	}
+	if source.parent.ID == destination.parent.ID {
+		return err
+	}
+	// A directory that changes its parent has its ".." rewritten.
+	if err == nil && isDirectory {
+		err = source.child.CheckAccess(unix.W_OK)
+	}
+	if err == nil && isExchange && destination.child.Attributes.IsDirectory() {
+		err = destination.child.CheckAccess(unix.W_OK)
+	}
+	return err
+}
+
+func executeRename(e *execution) error {
+	return unix.Renameat2(e.sourceParent.FD, e.Source.Name, e.parent.FD, e.Entry.Name, uint(e.Mode))
+}
+
+// isRenamed relies on the destination having referred to another file or none.
+// That holds for RENAME_EXCHANGE too, which a second execution would undo.
+func isRenamed(e *execution) (bool, error) {
+	id, err := e.findEntry()
+	return id == e.File, err
+}

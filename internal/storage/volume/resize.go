@@ -1,0 +1,213 @@
+package volume
+
+import (
+	"slices"
+
+	"nelmark.example/nelfs/internal/server/coherence"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/sys/spin"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A client that has a file open for reading gets each new size before the resize
+// returns. A write-only client needs it only for the offset of its own append,
+// which cannot be exact while another is in progress. So of writes that overlap,
+// only the last refreshes those clients. See journal/shared-log.md.
+//
+// Lock order: coherence.Client.mu, then resizeShard.mu.
+
+// maxWriterRefreshCount is the most write-only clients that are told of a write.
+const maxWriterRefreshCount = 256
+
+// resizeTable has the files with a resize in progress. Its zero value is empty.
+type resizeTable [64]resizeShard
+
+type resizeShard struct {
+	mu    spin.Mutex // never held while blocking
+	files map[protocol.FileID]*resizeState
+}
+
+// resizeState is what the overlapping resizes of one file share. resizeShard.mu guards it.
+type resizeState struct {
+	callCount, joinedCount int
+	// runningCount is the calls that have not reached their refreshes, and waitingCount those that wait for the writers'.
+	runningCount, waitingCount int
+	hasStaleWriters            bool
+	// unpublishedCount is the calls between finishRunning and publishSize. Another call's refresh may stand for theirs.
+	unpublishedCount int
+	// size, if not zero, goes with each refresh, so that the client needs no lookup. It is
+	// durable, and no older than any change whose refresh has started. Only a write of this epoch sets it.
+	size, epoch uint64
+}
+
+// resize is one call's change of a size, from its inode lock to its reply.
+type resize struct {
+	shard                       *resizeShard
+	state                       *resizeState
+	file                        protocol.FileID
+	priorSize, epoch            uint64
+	isRunning, refreshesWriters bool
+	hasJoined                   bool // see joinResize
+}
+
+func (t *resizeTable) lockShard(file protocol.FileID) *resizeShard {
+	shard := &t[file.Inode%uint64(len(t))]
+	shard.mu.Lock()
+	return shard
+}
+
+// beginResize runs under the inode lock. endResize must follow.
+func (t *resizeTable) beginResize(in *record.Intent) *resize {
+	shard := t.lockShard(in.File)
+	defer shard.mu.Unlock()
+	if shard.files == nil {
+		shard.files = map[protocol.FileID]*resizeState{}
+	}
+	state := shard.files[in.File]
+	if state == nil {
+		state = new(resizeState)
+		shard.files[in.File] = state
+	}
+	return shard.addCallLocked(state, in)
+}
+
+// joinResize is beginResize for a change within the file, which a client that lacks
+// the size of a resize in progress could miss. It returns nil if there is none.
+func (t *resizeTable) joinResize(in *record.Intent) *resize {
+	shard := t.lockShard(in.File)
+	defer shard.mu.Unlock()
+	state := shard.files[in.File]
+	if state == nil || state.callCount == state.joinedCount {
+		return nil
+	}
+	joined := shard.addCallLocked(state, in)
+	joined.hasJoined = true
+	state.joinedCount++
+	return joined
+}
+
+func (shard *resizeShard) addCallLocked(state *resizeState, in *record.Intent) *resize {
+	if in.Op != protocol.OpWrite || in.PriorSize < state.size { // another process may have truncated it
+		state.size, state.epoch = 0, state.epoch+1
+	}
+	state.callCount++
+	state.runningCount++
+	return &resize{shard: shard, state: state, file: in.File, priorSize: in.PriorSize, epoch: state.epoch, isRunning: true}
+}
+
+// findSize returns zero if a refresh of file must go without a size.
+func (t *resizeTable) findSize(file protocol.FileID) uint64 {
+	shard := t.lockShard(file)
+	defer shard.mu.Unlock()
+	if state := shard.files[file]; state != nil && state.unpublishedCount == 0 {
+		return state.size
+	}
+	return 0
+}
+
+// finishRunning follows a successful resize, and sets refreshesWriters. It reports whether
+// they have missed another call's change, which may be later than this call's.
+func (r *resize) finishRunning(isWrite bool) (hadStaleWriters bool) {
+	r.shard.mu.Lock()
+	defer r.shard.mu.Unlock()
+	s := r.state
+	s.runningCount--
+	s.unpublishedCount++
+	r.isRunning, r.refreshesWriters = false, !isWrite || s.runningCount+s.waitingCount == 0
+	hadStaleWriters, s.hasStaleWriters = s.hasStaleWriters, !r.refreshesWriters
+	if r.refreshesWriters {
+		s.waitingCount++
+	}
+	return hadStaleWriters
+}
+
+// publishSize precedes the refreshes. size is zero if the call has left none that is known to be durable.
+func (r *resize) publishSize(size uint64) {
+	r.shard.mu.Lock()
+	defer r.shard.mu.Unlock()
+	r.state.unpublishedCount--
+	switch s := r.state; {
+	case size == 0:
+		s.size, s.epoch = 0, s.epoch+1
+	case s.epoch == r.epoch:
+		s.size = max(s.size, size)
+	}
+}
+
+// leave returns true if no call remains that would refresh the stale writers.
+func (r *resize) leave() (mustRefreshWriters bool) {
+	r.shard.mu.Lock()
+	defer r.shard.mu.Unlock()
+	s := r.state
+	if r.isRunning {
+		s.runningCount--
+	} else if r.refreshesWriters {
+		s.waitingCount--
+	}
+	if r.hasJoined {
+		s.joinedCount--
+	}
+	if s.callCount--; s.callCount == 0 {
+		delete(r.shard.files, r.file)
+	}
+	mustRefreshWriters = s.hasStaleWriters && s.runningCount+s.waitingCount == 0
+	s.hasStaleWriters = s.hasStaleWriters && !mustRefreshWriters
+	return mustRefreshWriters
+}
+
+// startSizeRefreshes follows the unlock of a successful resize.
+func (v *Volume) startSizeRefreshes(call *Call, r *resize) coherence.Batch {
+	isWrite, reply := call.Request.Op == protocol.OpWrite, &call.Reply
+	hadStaleWriters := r.finishRunning(isWrite)
+	sessions := call.Account.FindOtherReaders(r.file)
+	if r.refreshesWriters {
+		sessions = append(sessions, limitWriters(call.Account.FindOthers(r.file, protocol.HoldWrite), isWrite)...)
+		if hadStaleWriters {
+			sessions = append(sessions, call.Session.ID)
+		}
+		slices.Sort(sessions)
+		sessions = slices.Compact(sessions)
+	}
+	var durableSize uint64
+	if isWrite && (reply.Deferral == nil || len(sessions) > 0) {
+		durableSize = max(r.priorSize, reply.Offset+reply.Count)
+	}
+	if durableSize != 0 && reply.Deferral != nil { // no other client may see a write that a crash could undo
+		if err := v.flushLog(reply.Deferral.Position); err != nil {
+			return nil // the volume has stopped, which suppresses the reply
+		}
+	}
+	r.publishSize(durableSize)
+	return v.recalls.Start(coherence.Attributes, r.file, sessions...)
+}
+
+func limitWriters(writers []uint64, isWrite bool) []uint64 {
+	if isWrite && len(writers) > maxWriterRefreshCount {
+		return nil
+	}
+	return writers
+}
+
+// endResize follows the wait for the call's own refreshes. It returns those for the
+// writes that have relied on this call meanwhile, or nil if it has run before.
+func (v *Volume) endResize(changes *changeSet) coherence.Batch {
+	r := changes.resize
+	changes.resize = nil
+	if r == nil {
+		return nil
+	}
+	if mustRefreshWriters := r.leave(); !mustRefreshWriters {
+		return nil
+	}
+	return v.recalls.Start(coherence.Attributes, r.file, limitWriters(v.holds.FindSessions(r.file, protocol.HoldWrite), true)...)
+}
+
+// newRecallSender returns peer.SendRecall, with sizes for a client whose version has them.
+func (v *Volume) newRecallSender(peer Peer, version uint32) func(*protocol.Recall) {
+	return func(recall *protocol.Recall) {
+		if version >= 2 && recall.Kind == protocol.RecallRefresh && len(recall.Files) == 1 {
+			recall.Size = v.resizes.findSize(recall.Files[0])
+		}
+		peer.SendRecall(recall)
+	}
+}

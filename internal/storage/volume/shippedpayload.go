@@ -1,0 +1,133 @@
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// On a mirrored volume an unlogged payload travels beside the log, and the standby writes it
+// into its file before it has the write's records. That is safe only inside an record.ExtensionRun:
+//
+//   - The standby has applied all that precedes the run, so redo never repeats an earlier change.
+//   - It has the file's mark, so a promotion cuts off a payload that has no outcome.
+//   - Both replicas sync the file before either logs the outcome.
+//
+// An in-place write is shipped likewise, with its undo record instead of a mark. See journal/large-files.md.
+
+// Payload is the data of an unlogged write.
+type Payload struct {
+	File   protocol.FileID
+	Offset uint64
+	Data   []byte
+	// PriorPosition is a durable record that the standby must apply first.
+	PriorPosition wal.Position
+}
+
+// PayloadWriter writes payloads into a standby's files. Each is for one goroutine,
+// and they may run beside Receive. An error has stopped the standby.
+type PayloadWriter struct {
+	standby *Standby
+	written unloggedFiles
+	// appliedPosition is in the primary's log. The durable marker has passed every record before it.
+	appliedPosition wal.Position
+}
+
+// NewPayloadWriter returns a writer that must be closed before the standby is promoted or copied to.
+func (s *Standby) NewPayloadWriter() *PayloadWriter { return &PayloadWriter{standby: s} }
+
+// Write leaves the payload in the page cache.
+func (w *PayloadWriter) Write(payload *Payload) error {
+	v := w.standby.volume
+	if err := w.waitForRecord(payload.PriorPosition); err != nil {
+		return err
+	}
+	file, err := v.tree.OpenFile(payload.File, unix.O_WRONLY)
+	if err != nil {
+		return v.fail(err)
+	}
+	defer file.Close()
+	_, err = file.WriteAt(payload.Data, payload.Offset)
+	if err == nil {
+		err = cmp.Or(w.written.add(file), v.step("payload-written"))
+	}
+	if err != nil {
+		return v.fail(err)
+	}
+	return nil
+}
+
+func (w *PayloadWriter) waitForRecord(position wal.Position) error {
+	v := w.standby.volume
+	if position < w.appliedPosition {
+		return v.Err()
+	}
+	w.standby.waitForApplier()
+	v.roleMu.Lock()
+	w.appliedPosition = v.follower.receivedPosition
+	v.roleMu.Unlock()
+	if position >= w.appliedPosition {
+		return v.fail(errors.New("a payload has arrived before the record that precedes it"))
+	}
+	if err := unix.Fsync(v.marker.file.FD); err != nil {
+		return v.fail(err)
+	}
+	return v.Err()
+}
+
+// Sync makes this writer's payloads durable.
+func (w *PayloadWriter) Sync() error {
+	v := w.standby.volume
+	if err := v.syncPayloads(&w.written); err != nil {
+		return v.fail(err)
+	}
+	return v.Err()
+}
+
+// Close releases the files that have not been synced.
+func (w *PayloadWriter) Close() {
+	for _, file := range w.written.takeAll() {
+		file.Close()
+	}
+}
+
+func (c *loggedChange) isUnloggedSuccess() bool {
+	return c.intent != nil && c.intent.IsUnlogged() && c.intent.IsCompletedBy(c.end.Outcome)
+}
+
+// findSyncedAhead returns the files with an unlogged write beyond the marker. Each was
+// synced with that payload, which restoring its content as of the marker would cut off.
+func (f *follower) findSyncedAhead(batches []receivedBatch) (files []protocol.FileID, _ error) {
+	scan := newRedo(f.volume)
+	maps.Copy(scan.unfinished, f.redo.unfinished)
+	for _, batch := range batches {
+		err := batch.visitRecords(func(ownPosition, primaryPosition wal.Position, next *record.Record) error {
+			scan.finished = scan.finished[:0]
+			scan.addRecord(primaryPosition, next)
+			if ownPosition > f.survivedPosition && len(scan.finished) > 0 && scan.finished[0].isUnloggedSuccess() {
+				files = append(files, scan.finished[0].intent.File)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// applyUnloggedWrite sets the mtime, which is all that the file lacks.
+func (f *follower) applyUnloggedWrite(in *record.Intent) error {
+	file, err := f.volume.tree.OpenFile(in.File, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.SetTimes(record.TimeOmitted, in.Time)
+}

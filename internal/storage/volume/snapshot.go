@@ -1,0 +1,186 @@
+package volume
+
+import (
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+
+	"nelmark.example/nelfs/internal/server/filelock"
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/codec"
+)
+
+// defaultMaxAliasChanges bounds the aliases in memory and in a checkpoint.
+const defaultMaxAliasChanges = 16384
+
+// sharedState is the memory state that both replicas of a volume have.
+type sharedState struct {
+	history    history
+	sessions   []*session.Session
+	locks      []filelock.Held
+	marks      []record.Mark
+	pageOwners []record.PageOwner
+}
+
+func (s *sharedState) Code(c *codec.Codec) {
+	s.history.Code(c)
+	for index := range codec.List(c, &s.sessions, math.MaxInt32) {
+		if codec.Optional(c, &s.sessions[index]) {
+			s.sessions[index].Code(c)
+		}
+	}
+	for index := range codec.List(c, &s.locks, math.MaxInt32) {
+		record.CodeHeldLock(c, &s.locks[index])
+	}
+	for index := range codec.List(c, &s.marks, math.MaxInt32) {
+		s.marks[index].Code(c)
+	}
+	for index := range codec.List(c, &s.pageOwners, math.MaxInt32) {
+		s.pageOwners[index].Code(c)
+	}
+}
+
+// snapshot is the content of a checkpoint.
+type snapshot struct {
+	version uint32
+	sharedState
+	replicaID uint64
+	aliases   tree.AliasState
+	follower  *followerState // nil on a primary
+}
+
+func (s *snapshot) isReadable() bool {
+	return record.OldestFormatVersion <= s.version && s.version <= record.FormatVersion
+}
+
+func (s *snapshot) Code(c *codec.Codec) {
+	codec.Unsigned(c, &s.version)
+	if !s.isReadable() {
+		return
+	}
+	s.sharedState.Code(c)
+	codec.Unsigned(c, &s.replicaID)
+	s.aliases.Code(c)
+	if codec.Optional(c, &s.follower) {
+		s.follower.Code(c)
+	}
+}
+
+func (v *Volume) getSharedState() sharedState {
+	// Sessions first: a lock or mark whose session is missing then has records to replay.
+	state := sharedState{history: v.history, sessions: v.sessions.List()}
+	state.locks, state.marks, state.pageOwners = v.fileLocks.ListLocks(), v.marks.list(), v.pageOwners.list()
+	state.locks = append(state.locks, v.programUses.listLocks()...)
+	for _, logged := range v.refreshLog.listRecords() {
+		state.locks = append(state.locks, logged.held)
+	}
+	return state
+}
+
+// setSharedState replaces the memory state of a volume that is not serving.
+func (v *Volume) setSharedState(state *sharedState) error {
+	if slices.Contains(state.sessions, nil) {
+		return codec.ErrMalformed
+	}
+	v.history, v.sessions, v.fileLocks = state.history, session.NewTable(), filelock.NewTable()
+	v.witness.Store(nil)
+	v.marks.initialize()
+	v.pageOwners.sessions.Clear()
+	v.programUses.clear()
+	v.refreshLog.records.Clear()
+	for _, restored := range state.sessions {
+		v.sessions.Add(restored)
+	}
+	for _, held := range state.locks {
+		v.applyLock(held)
+	}
+	for _, m := range state.marks {
+		v.marks.replayRecord(m.Position, &record.Record{Mark: &m})
+	}
+	for _, owner := range state.pageOwners {
+		v.pageOwners.apply(owner)
+	}
+	return nil
+}
+
+func (v *Volume) getAliasIndexPath() string {
+	return filepath.Join(v.options.StateDirectory, aliasIndexName)
+}
+
+// takeSnapshot runs beside calls. It syncs the tree last, so that the tree has
+// every change that the snapshot reflects or the log is about to drop.
+func (v *Volume) takeSnapshot() ([]byte, error) {
+	v.marks.startCheckpoint()
+	// The index is never needed: without it, the checkpoint has the aliases.
+	indexErr := v.tree.Aliases.CreateIndex(v.getAliasIndexPath(), v.options.MaxAliasChanges)
+	data, aliases, err := v.encodeSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	if err := v.syncTree(); err != nil {
+		return nil, err
+	}
+	if aliases.HasIndex && len(aliases.Changes) > v.options.MaxAliasChanges {
+		if err := v.log.Flush(math.MaxUint64); err != nil {
+			return nil, err
+		}
+		indexErr = v.tree.Aliases.MoveToIndex(aliases)
+		if err := v.step("aliases-indexed"); err != nil {
+			return nil, err
+		}
+	}
+	if indexErr != nil {
+		v.options.Logger.Warn("cannot write the index of file IDs, so they stay in memory; free space on the disk", "error", indexErr)
+	}
+	return data, nil
+}
+
+func (v *Volume) encodeSnapshot() (data []byte, aliases tree.AliasState, err error) {
+	v.roleMu.Lock()
+	defer v.roleMu.Unlock()
+	state := snapshot{version: record.FormatVersion, sharedState: v.getSharedState(), replicaID: v.replicaID, aliases: v.tree.Aliases.GetState()}
+	if err := v.Err(); err != nil && v.follower != nil { // a change may be half applied
+		return nil, aliases, err
+	} else if v.follower != nil {
+		if state.follower, err = v.follower.prepareSnapshot(); err != nil {
+			return nil, aliases, err
+		}
+	}
+	data = codec.Append(nil, &state)
+	if err := v.step("snapshot-taken"); err != nil {
+		return nil, aliases, err
+	}
+	// This keeps the marker near the log's end. After a recovery it may also move
+	// back, since the positions of lost records are used again.
+	position := v.log.GetDurablePosition()
+	if state.follower != nil && state.follower.isComplete {
+		position = state.follower.appliedPosition
+	}
+	return data, state.aliases, v.marker.advance(position)
+}
+
+func (v *Volume) restoreSnapshot(data []byte) error {
+	if len(data) == 0 { // a new volume
+		return nil
+	}
+	var state snapshot
+	err := codec.Decode(data, &state)
+	if !state.isReadable() {
+		return fmt.Errorf("the state has format version %d, and this nelfs reads versions %d to %d; upgrade nelfs", state.version, record.OldestFormatVersion, record.FormatVersion)
+	}
+	if err != nil || v.setSharedState(&state.sharedState) != nil {
+		return fmt.Errorf("%w: the checkpoint is invalid", wal.ErrCorrupt)
+	}
+	if v.replicaID = state.replicaID; state.follower != nil {
+		v.follower = newFollower(v, state.follower)
+	}
+	if err := v.tree.Aliases.Restore(state.aliases, v.getAliasIndexPath()); err != nil {
+		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
+	}
+	v.tree.SetSalt(uint32(v.replicaID))
+	return nil
+}

@@ -1,0 +1,317 @@
+package volume
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"nelmark.example/nelfs/internal/mirror/treecopy"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+const (
+	// maxBacklogCost bounds what a standby has acknowledged and not applied, and so
+	// the time that a promotion takes. A record costs 1, and so do bytesPerCost bytes.
+	maxBacklogCost = 4096
+	bytesPerCost   = 16 << 10
+)
+
+// Standby is a replica that serves no calls: a former primary, a copy that is
+// being made, or one that follows a primary. docs/replication.md describes it.
+// One goroutine at a time may call StartCopy, FinishCopy, Receive, Promote and Close.
+type Standby struct {
+	volume  *Volume
+	backlog *semaphore.Weighted
+	queue   chan queuedBatch
+}
+
+type queuedBatch struct {
+	receivedBatch
+	reservation *wal.Reservation
+	cost        int64
+}
+
+// OpenStandby recovers a replica in any state. A disk without state gets an incomplete one.
+func OpenStandby(options Options) (*Standby, error) {
+	if err := initialize(options, true); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	if err := options.checkLayout(); err != nil {
+		return nil, err
+	}
+	v, err := load(options, false)
+	if err != nil {
+		return nil, err
+	}
+	s := newStandby(v)
+	marker := filepath.Join(options.StateDirectory, rollbackMarkerName)
+	if _, err := os.Stat(marker); err == nil { // only a catch-up can make it current
+		if err := cmp.Or(s.markIncomplete(&v.history), v.Err()); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		if err := os.Remove(marker); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
+	return s, nil
+}
+
+func newStandby(v *Volume) *Standby {
+	s := &Standby{volume: v, backlog: semaphore.NewWeighted(maxBacklogCost), queue: make(chan queuedBatch, maxBacklogCost)}
+	go s.runApplier()
+	return s
+}
+
+// GetReplicaID is as for a Volume.
+func (s *Standby) GetReplicaID() uint64 { return s.volume.replicaID }
+
+// Done is closed once the replica has failed or is closed.
+func (s *Standby) Done() <-chan struct{} { return s.volume.Done() }
+
+// Err returns why the replica stopped, or nil.
+func (s *Standby) Err() error { return s.volume.Err() }
+
+// ReadClock is as for a Volume.
+func (s *Standby) ReadClock() time.Duration { return s.volume.ReadClock() }
+
+// GetTree is as for a Volume.
+func (s *Standby) GetTree() *treecopy.Tree { return s.volume.GetTree() }
+
+// NotePairing is as for a Volume.
+func (s *Standby) NotePairing(pairing Pairing) { s.volume.NotePairing(pairing) }
+
+// CanServe reports whether the copy is complete and its history contains floor, which may be zero.
+func (s *Standby) CanServe(floor protocol.Witness) bool {
+	v := s.volume
+	if s.waitForApplier(); v.Err() != nil {
+		return false
+	}
+	v.roleMu.Lock()
+	defer v.roleMu.Unlock()
+	end := v.log.GetDurablePosition()
+	if v.follower != nil {
+		if end = v.follower.receivedPosition; !v.follower.isComplete || v.follower.applyErr != nil {
+			return false
+		}
+	}
+	_, isContained := v.history.findEnd(floor, end)
+	return isContained || floor.Epoch == 0
+}
+
+// Receive logs the next part of the primary's log, which is applied in the
+// background. If flushes is true, all parts are durable when it returns.
+func (s *Standby) Receive(ctx context.Context, batch *record.ShippedBatch, flushes bool) error {
+	v := s.volume
+	cost := int64(len(batch.Payload) / bytesPerCost)
+	if err := batch.ForEachRecord(func(wal.Position, []byte) error { cost++; return nil }); err != nil {
+		return err
+	}
+	cost = min(max(cost, 1), maxBacklogCost)
+	if err := s.backlog.Acquire(ctx, cost); err != nil {
+		return err
+	}
+	data := codec.Append(nil, &record.Record{Shipped: batch})
+	reservation, err := v.log.Reserve(len(data), 1)
+	if err != nil {
+		s.backlog.Release(cost)
+		return v.fail(err)
+	}
+	position := reservation.Append(data)
+	if flushes {
+		err = v.flushLog(position)
+	}
+	s.queue <- queuedBatch{receivedBatch{batch, position}, reservation, cost}
+	return err
+}
+
+// runApplier also checkpoints, which bounds the data that a promotion must sync.
+func (s *Standby) runApplier() {
+	v := s.volume
+	var checkpoint *time.Timer
+	isDue := make(chan struct{}, 1)
+	for next := range s.queue {
+		err := v.flushLog(next.position)
+		if v.roleMu.Lock(); err == nil && v.Err() == nil {
+			err = v.follower.applyBatch(next.receivedBatch)
+		}
+		if err != nil {
+			_ = v.fail(err)
+		}
+		v.roleMu.Unlock()
+		next.reservation.Release()
+		s.backlog.Release(next.cost)
+		select {
+		case isDue <- struct{}{}:
+			checkpoint = time.AfterFunc(v.options.SyncInterval, func() {
+				_ = v.log.Checkpoint() // a failure goes to OnFailure
+				<-isDue
+			})
+		default:
+		}
+	}
+	if checkpoint != nil {
+		checkpoint.Stop()
+	}
+}
+
+func (s *Standby) waitForApplier() {
+	_ = s.backlog.Acquire(context.Background(), maxBacklogCost)
+	s.backlog.Release(maxBacklogCost)
+}
+
+// Settle returns once the tree has every change whose outcome was received.
+func (s *Standby) Settle() error {
+	v := s.volume
+	s.waitForApplier()
+	v.roleMu.Lock()
+	defer v.roleMu.Unlock()
+	if v.follower == nil {
+		return nil
+	}
+	return cmp.Or(v.Err(), v.follower.directoryTimes.restore(v.tree))
+}
+
+// Promote consumes s, and returns the volume as Open would. The caller must know
+// that the replica is in sync, and that no other answers calls any longer.
+func (s *Standby) Promote() (*Volume, error) {
+	v := s.volume
+	s.waitForApplier()
+	close(s.queue)
+	err := s.finishFollowing()
+	if err == nil {
+		err = v.start()
+	}
+	if err != nil {
+		_ = v.Close()
+		return nil, fmt.Errorf("promote the standby: %w", err)
+	}
+	return v, nil
+}
+
+func (s *Standby) finishFollowing() error {
+	v := s.volume
+	v.roleMu.Lock()
+	f, err := v.follower, v.Err()
+	switch {
+	case err != nil || f == nil:
+	case !f.isComplete:
+		err = errors.New("its copy is incomplete")
+	default:
+		if err = f.finish(); err != nil {
+			err = v.fail(err)
+			break
+		}
+		v.follower = nil
+		v.history.startEpoch(v.tree.Root, f.receivedPosition)
+	}
+	v.roleMu.Unlock()
+	if err != nil || f == nil {
+		return err
+	}
+	return f.endRecovery()
+}
+
+// Close leaves the tree complete by itself, but for the changes that have no outcome yet.
+func (s *Standby) Close() (err error) {
+	s.waitForApplier()
+	if close(s.queue); s.Err() == nil {
+		err = s.Checkpoint()
+	}
+	return cmp.Or(err, s.volume.Close())
+}
+
+// Checkpoint makes the tree and its file IDs durable.
+func (s *Standby) Checkpoint() error { return s.volume.log.Checkpoint() }
+
+// GetWitness returns a point that the primary had made durable, or zero.
+func (s *Standby) GetWitness() (witness protocol.Witness) {
+	v := s.volume
+	v.roleMu.Lock()
+	defer v.roleMu.Unlock()
+	if v.follower != nil && v.follower.isComplete {
+		witness = v.history.makeWitness(v.follower.confirmedPosition)
+	}
+	return witness
+}
+
+// StartCopy makes the replica incomplete, and returns the Copier that completes
+// its tree from a primary. The primary must have recorded that it is not in sync.
+func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treecopy.Copier, error) {
+	v := s.volume
+	var adopted history
+	if err := codec.Decode(primary.History, &adopted); err != nil {
+		return nil, err
+	}
+	if own := v.tree.GetFileSystemType(); own != primary.FileSystemType {
+		return nil, fmt.Errorf("export directory %q is on a file system of type %#x, and the primary's on %#x; use the same type, since their limits differ",
+			v.options.ExportDirectory, own, primary.FileSystemType)
+	}
+	if !bytes.Equal(adopted.secret[:], v.history.secret[:]) {
+		if entries, err := os.ReadDir(v.options.ExportDirectory); err != nil || len(entries) > 0 {
+			return nil, cmp.Or(err, fmt.Errorf("export directory %q has files that are not a copy of this volume's history; move them elsewhere, since the copy would remove them",
+				v.options.ExportDirectory))
+		}
+	}
+	if err := s.markIncomplete(&adopted); err != nil {
+		return nil, err
+	}
+	if err := v.clearStages(); err != nil {
+		return nil, err
+	}
+	options.DetachedPath, options.OnStep = filepath.Join(v.options.StateDirectory, detachedDirectoryName), v.step
+	options.SourceTime, options.OwnTime = v.readPairedTimes(primary.ReplicaID)
+	return treecopy.NewCopier(v.GetTree(), options)
+}
+
+func (s *Standby) markIncomplete(adopted *history) error {
+	return s.setState(&sharedState{history: *adopted}, followerState{}, 2)
+}
+
+// FinishCopy takes the state of the paused primary that the tree is now equal to.
+// Receive may follow at once. The copy counts after the next Checkpoint.
+func (s *Standby) FinishCopy(pause *PausedState) error {
+	var state sharedState
+	if err := cmp.Or(codec.Decode(pause.State, &state), s.volume.orphans.Load()); err != nil {
+		return err
+	}
+	return s.setState(&state, followerState{
+		isComplete: true, appliedPosition: s.volume.log.GetDurablePosition(), receivedPosition: pause.Position, confirmedPosition: pause.Position,
+	}, 0)
+}
+
+func (s *Standby) setState(shared *sharedState, state followerState, checkpointCount int) error {
+	v := s.volume
+	s.waitForApplier()
+	err := v.flushLog(math.MaxUint64)
+	if v.roleMu.Lock(); err == nil {
+		err = v.setSharedState(shared)
+	}
+	if err == nil {
+		v.tree.AssignRoot(v.history.root)
+		v.follower = newFollower(v, &state)
+		v.follower.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.path)
+	}
+	if err == nil {
+		v.follower.noted[0], err = v.follower.notes.list(), v.marker.advance(v.log.GetDurablePosition())
+	}
+	if err != nil {
+		err = v.fail(err)
+	}
+	v.roleMu.Unlock()
+	for ; err == nil && checkpointCount > 0; checkpointCount-- {
+		err = s.Checkpoint()
+	}
+	return err
+}

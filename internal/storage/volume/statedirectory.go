@@ -1,0 +1,168 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/storage/wal"
+)
+
+// Names in the state directory, beside the log's.
+const (
+	orphanDirectoryName   = "orphans"
+	stageDirectoryName    = "stages" // made last, so it marks a complete state directory
+	markerName            = "progress"
+	noteDirectoryName     = "aliases"
+	aliasIndexName        = "alias-index"
+	detachedDirectoryName = "detached"
+	pairingName           = "pairing"
+	rollbackMarkerName    = "rolled-back"
+)
+
+const (
+	rollbackRemedy = "mount the right disk or, to serve this one and accept the loss, run `nelfs volume accept-rollback`"
+	// stateLockTimeout covers the exit of a server that was just killed.
+	stateLockTimeout = 10 * time.Second
+)
+
+// ErrUnsafeFileSystem is the error that Options.AllowUnsafeFileSystem overrides.
+var ErrUnsafeFileSystem = tree.ErrUnsafeFileSystem
+
+// CheckFileSystem returns nil if recovery is sound on directory's file system.
+func CheckFileSystem(directory string) error { return tree.CheckFileSystem(directory) }
+
+// Initialize creates the state of a new volume. It does not read or change the
+// exported tree. The error wraps fs.ErrExist if there is state already.
+func Initialize(options Options) error { return initialize(options, false) }
+
+func initialize(options Options, isStandby bool) error {
+	if _, err := os.Stat(filepath.Join(options.StateDirectory, stageDirectoryName)); err == nil {
+		return fmt.Errorf("state directory %q is already initialized: %w", options.StateDirectory, fs.ErrExist)
+	}
+	if err := options.checkNesting(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(options.StateDirectory, 0o700); err != nil {
+		return err
+	}
+	if err := options.checkLayout(); err != nil {
+		_ = os.Remove(options.StateDirectory) // a symlink may have put it in the export
+		return err
+	}
+	return createState(options, isStandby)
+}
+
+// AcceptRollback starts a new history from the tree as it is, after a rollback,
+// a restore or damage to the log. Every session, lock and open file ends.
+func AcceptRollback(options Options) error {
+	if err := options.checkLayout(); err != nil {
+		return err
+	}
+	// Complete the unfinished calls if the log still allows it.
+	if v, err := load(options, false); err == nil {
+		if v, err = newStandby(v).Promote(); err == nil {
+			_ = v.Close()
+		}
+	}
+	if err := createState(options, false); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(options.StateDirectory, rollbackMarkerName))
+}
+
+func createState(options Options, isStandby bool) error {
+	if err := options.checkLayout(); err != nil {
+		return err
+	}
+	lock, err := options.lockState()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(wal.Create(options.getLogOptions()), lock.Close()); err != nil {
+		return err
+	}
+	v, err := load(options, isStandby)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(filepath.Join(options.StateDirectory, stageDirectoryName), 0o700), v.stateLock.Sync(), v.Close())
+}
+
+// checkState refuses a state directory that a server must not answer from.
+func (o *Options) checkState() error {
+	if _, err := os.Stat(filepath.Join(o.StateDirectory, stageDirectoryName)); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("state directory %q is empty or missing, so its disk is not mounted, was replaced, or is new; "+
+			"mount the right disk or, for a new volume, run `nelfs volume init`", o.StateDirectory)
+	}
+	if evidence, err := os.ReadFile(filepath.Join(o.StateDirectory, rollbackMarkerName)); err == nil {
+		return fmt.Errorf("the disk was rolled back: %s; %s", evidence, rollbackRemedy)
+	}
+	return o.checkLayout()
+}
+
+func (o *Options) checkLayout() error {
+	resolved := *o
+	var mountIDs [2]uint64
+	for index, directory := range []*string{&resolved.ExportDirectory, &resolved.StateDirectory} {
+		var status unix.Statx_t
+		if err := unix.Statx(unix.AT_FDCWD, *directory, 0, unix.STATX_MNT_ID, &status); err != nil {
+			return fmt.Errorf("directory %q: %w", *directory, err)
+		}
+		mountIDs[index] = status.Mnt_id
+		var err error
+		if *directory, err = filepath.EvalSymlinks(*directory); err != nil {
+			return err
+		}
+	}
+	if err := resolved.checkNesting(); err != nil {
+		return err
+	}
+	if mountIDs[0] != mountIDs[1] {
+		return fmt.Errorf("state directory %q is not on the same mount as export directory %q, so it cannot hold unlinked open files; %s",
+			o.StateDirectory, o.ExportDirectory, layoutRemedy)
+	}
+	err := CheckFileSystem(o.ExportDirectory)
+	if o.AllowUnsafeFileSystem && errors.Is(err, ErrUnsafeFileSystem) {
+		return nil
+	}
+	return err
+}
+
+const layoutRemedy = "export a subdirectory of the file system, and put the state directory beside it"
+
+func (o *Options) checkNesting() error {
+	isWithin := func(inner, outer string) bool {
+		relative, err := filepath.Rel(outer, inner)
+		return err == nil && filepath.IsLocal(relative)
+	}
+	if isWithin(o.StateDirectory, o.ExportDirectory) || isWithin(o.ExportDirectory, o.StateDirectory) {
+		return fmt.Errorf("of state directory %q and export directory %q, one is inside the other; %s",
+			o.StateDirectory, o.ExportDirectory, layoutRemedy)
+	}
+	return nil
+}
+
+// lockState excludes other processes from the volume until the result is closed.
+func (o *Options) lockState() (*os.File, error) {
+	directory, err := os.Open(o.StateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	for start := time.Now(); ; time.Sleep(5 * time.Millisecond) {
+		err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if err == nil {
+			return directory, nil
+		}
+		if time.Since(start) > stateLockTimeout {
+			_ = directory.Close()
+			return nil, fmt.Errorf("lock state directory %q: %w; stop the server that is using it", o.StateDirectory, err)
+		}
+	}
+}

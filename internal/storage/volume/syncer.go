@@ -1,0 +1,138 @@
+package volume
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+const (
+	// defaultFlushDelay is the longest that a record stays in memory. A serial caller's
+	// next mutation comes sooner, so this flush is rarely in its way.
+	defaultFlushDelay = 10 * time.Millisecond
+	// The tree is synced at least this often, which bounds the work of recovery.
+	defaultSyncInterval = 5 * time.Second
+	syncChangeCount     = 16384
+)
+
+// backlog is what the background flush and sync have yet to cover.
+type backlog struct {
+	lastPosition atomic.Uint64 // of any record
+	changeCount  atomic.Int64  // since the last sync
+	deferrals    deferralWindow
+
+	hasRecords, hasChanges, isLarge, hasPayloads chan struct{}
+}
+
+func (b *backlog) initialize() {
+	b.hasPayloads = make(chan struct{}, 1)
+	b.hasRecords, b.hasChanges, b.isLarge = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+}
+
+func trigger(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// appendRecord appends a record that is not an intent. It becomes durable soon,
+// and is applied to the marks at once.
+func (v *Volume) appendRecord(reservation *wal.Reservation, data []byte, r *record.Record) wal.Position {
+	b := &v.backlog
+	position := v.marks.appendRecord(reservation, data, r)
+	for last := b.lastPosition.Load(); last < position && !b.lastPosition.CompareAndSwap(last, position); {
+		last = b.lastPosition.Load()
+	}
+	trigger(b.hasRecords)
+	if r.Effects != nil || r.FreedOrphan != (protocol.FileID{}) {
+		switch b.changeCount.Add(1) {
+		case 1:
+			trigger(b.hasChanges)
+		case syncChangeCount:
+			trigger(b.isLarge)
+		}
+	}
+	return position
+}
+
+// logRecord appends a record by itself, and calls finish, if it is not nil,
+// before a checkpoint can drop the record.
+func (v *Volume) logRecord(r *record.Record, finish func(wal.Position) error) error {
+	data := codec.Append(nil, r)
+	reservation, err := v.log.Reserve(len(data), 1)
+	if err != nil {
+		return v.fail(err)
+	}
+	if position := v.appendRecord(reservation, data, r); finish != nil {
+		if err := finish(position); err != nil {
+			return v.fail(err)
+		}
+	}
+	reservation.Release()
+	return nil
+}
+
+// commitRecord makes a record that has no effect on the tree durable, and applies it.
+func (v *Volume) commitRecord(r *record.Record) error {
+	return v.logRecord(r, func(position wal.Position) error {
+		err := v.log.Flush(position)
+		if err == nil {
+			v.applyRecord(position, r)
+		}
+		return err
+	})
+}
+
+func (v *Volume) flushLog(position wal.Position) error {
+	if position < v.log.GetDurablePosition() {
+		return nil
+	}
+	if err := v.log.Flush(position); err != nil {
+		return v.fail(err)
+	}
+	return nil
+}
+
+// waitFor returns false if the volume stops before a trigger or a timeout. Either may be nil.
+func (v *Volume) waitFor(triggered <-chan struct{}, timeout <-chan time.Time) bool {
+	select {
+	case <-triggered:
+	case <-timeout:
+	case <-v.stopped:
+	}
+	return v.Err() == nil
+}
+
+func (v *Volume) runFlusher() {
+	for v.waitFor(v.backlog.hasRecords, nil) {
+		if position := v.backlog.lastPosition.Load(); v.waitFor(v.backlog.hasPayloads, time.After(v.options.FlushDelay)) {
+			_ = v.flushLog(position) // an error has stopped the volume
+		}
+	}
+}
+
+func (v *Volume) runSyncer() {
+	b := &v.backlog
+	for v.waitFor(b.hasChanges, nil) && v.waitFor(b.isLarge, time.After(v.options.SyncInterval)) {
+		b.changeCount.Store(0)
+		position := b.lastPosition.Load()
+		if err := v.syncTree(); err != nil {
+			_ = v.fail(err)
+			return
+		}
+		_ = v.logRecord(&record.Record{SyncedPosition: position}, nil) // an error has stopped the volume
+	}
+}
+
+func (v *Volume) syncTree() error {
+	if err := v.step("tree-syncing"); err != nil {
+		return err
+	}
+	return cmp.Or(v.tree.Sync(v.marker.file), v.step("tree-synced"))
+}

@@ -1,0 +1,227 @@
+package volume
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/gob"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// An undo image has what an in-place write destroys: a gob stream of one fileProtection,
+// the replaced blocks that are not zeros as savedExtents in ascending order, and an empty
+// savedExtent. It is written to a file without a name, or to the reserve if the disk is
+// full, and the undo record is then a hard link to that file.
+
+// undoReserveName is a preallocated file in the state directory. It is in use while it has a second link.
+const undoReserveName = "undo-reserve"
+
+const defaultUndoReserveSize = 64 << 20
+
+var errReserveInUse = errors.New("another write uses the undo reserve")
+
+// fileProtection has the attributes that a write removes, or must suspend.
+type fileProtection struct {
+	Mode         uint32
+	Capabilities []byte
+	IsAppendOnly bool
+}
+
+type savedExtent struct {
+	Offset uint64
+	Data   []byte
+}
+
+func readProtection(file *tree.File) (fileProtection, error) {
+	capabilities, err := file.ReadXattr(capabilitiesName)
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EOPNOTSUPP) {
+		err = nil
+	}
+	err = cmp.Or(err, file.Stat())
+	return fileProtection{file.Attributes.Mode &^ unix.S_IFMT, capabilities, file.IsAppendOnly}, err
+}
+
+func (p *fileProtection) isAffectedByWrite() bool {
+	return p.IsAppendOnly || len(p.Capabilities) > 0 || p.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
+}
+
+// restorePrivileges first syncs the file, so that no crash leaves privileges on the undone data.
+func (p *fileProtection) restorePrivileges(file *tree.File) error {
+	if !p.isAffectedByWrite() {
+		return nil
+	}
+	if err := unix.Fsync(file.FD); err != nil {
+		return err
+	}
+	err := unix.Fchmod(file.FD, p.Mode)
+	if err == nil && len(p.Capabilities) > 0 {
+		err = unix.Fsetxattr(file.FD, capabilitiesName, p.Capabilities, 0)
+	}
+	return err
+}
+
+// findNonzeroBlock returns the start of the first block from offset to end that is not all zeros, or end.
+func findNonzeroBlock(file *tree.File, offset, end uint64) (uint64, error) {
+	var buffer [maxBlockSize]byte
+	for offset < end {
+		next, err := unix.Seek(file.FD, int64(offset), unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) || err == nil && uint64(next) >= end {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		offset = uint64(next)
+		block := buffer[:min(maxBlockSize-offset%maxBlockSize, end-offset)]
+		count, err := file.ReadAt(block, offset)
+		if err != nil || !bytes.Equal(block[:count], zeroBlock[:count]) {
+			return offset, err
+		}
+		offset += uint64(len(block))
+	}
+	return end, nil
+}
+
+// imageWriter writes an undo image of at most capacity bytes.
+type imageWriter struct {
+	volume         *Volume
+	file           *tree.File
+	credentials    protocol.Credentials // which decide on the file system's reserved blocks
+	size, capacity uint64
+}
+
+func (w *imageWriter) Write(data []byte) (count int, err error) {
+	if uint64(len(data)) > w.capacity-w.size {
+		return 0, unix.ENOSPC
+	}
+	err = w.volume.runAllocating(w.credentials, func() (err error) {
+		count, err = w.file.WriteAt(data, w.size)
+		return err
+	})
+	if err == nil && w.size/maxUnsyncedSize < (w.size+uint64(count))/maxUnsyncedSize {
+		err = w.volume.syncData(w.file)
+	}
+	w.size += uint64(count)
+	return count, err
+}
+
+// saveImage writes the image of u's write to source, and then saves u as a link to it.
+func (w *imageWriter) saveImage(u *undoRecord, source *tree.File) error {
+	encoder, buffer, end := gob.NewEncoder(w), make([]byte, protocol.MaxDataSize), u.getReplacedEnd()
+	protection, err := readProtection(source)
+	if err := cmp.Or(err, encoder.Encode(protection)); err != nil {
+		return err
+	}
+	for offset := u.offset; ; {
+		start, err := findNonzeroBlock(source, offset, end)
+		if err != nil {
+			return err
+		}
+		data := buffer[:min(protocol.MaxDataSize-start%maxBlockSize, end-start)]
+		if _, err := source.ReadAt(data, start); err != nil {
+			return err
+		}
+		data = bytes.TrimRight(data, "\x00")
+		if err := encoder.Encode(savedExtent{start, data}); err != nil {
+			return err
+		}
+		if len(data) == 0 {
+			break
+		}
+		offset = start + uint64(len(data))
+	}
+	if err := w.volume.syncData(w.file); err != nil {
+		return err
+	}
+	return w.volume.linkUndoRecord(u, w.file.GetPath())
+}
+
+// saveImageInNewFile needs free space for the replaced data.
+func (v *Volume) saveImageInNewFile(u *undoRecord, source *tree.File, writer protocol.Credentials) error {
+	fd, err := unix.Open(v.getStageDirectory(), unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return err
+	}
+	image := imageWriter{volume: v, file: &tree.File{FD: fd}, credentials: writer, capacity: 2 * protocol.MaxWriteSize}
+	defer image.file.Close()
+	return image.saveImage(u, source)
+}
+
+// saveImageInReserve gives ENOSPC if the image exceeds the reserve.
+func (v *Volume) saveImageInReserve(u *undoRecord, source *tree.File) error {
+	if !v.inPlace.reserveMu.TryLock() {
+		return errReserveInUse
+	}
+	defer v.inPlace.reserveMu.Unlock()
+	reserve, err := v.openUndoReserve()
+	if err != nil {
+		return err
+	}
+	defer reserve.Close()
+	if reserve.Attributes.LinkCount > 1 {
+		return errReserveInUse
+	}
+	image := imageWriter{volume: v, file: reserve, capacity: reserve.Attributes.Size}
+	return image.saveImage(u, source)
+}
+
+func (v *Volume) openUndoReserve() (*tree.File, error) {
+	fd, err := unix.Open(filepath.Join(v.options.StateDirectory, undoReserveName), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	reserve := &tree.File{FD: fd}
+	if err := reserve.Stat(); err != nil {
+		reserve.Close()
+		return nil, err
+	}
+	return reserve, nil
+}
+
+// allocateUndoReserve gives the reserve the log's size, unless that would take half of the free space.
+func (v *Volume) allocateUndoReserve() {
+	size := cmp.Or(v.options.LogSize, defaultUndoReserveSize)
+	if usage, err := v.tree.GetUsage(); err != nil || usage.AvailableBlockCount*usage.BlockSize < minRedoSpace+2*uint64(size) {
+		return
+	}
+	if reserve, err := v.openUndoReserve(); err == nil {
+		defer reserve.Close()
+		_ = unix.Fallocate(reserve.FD, 0, 0, size) // without it, an overwrite needs free space
+	}
+}
+
+// imageReader reads an undo image. The zero value is the image of a write that destroys nothing.
+type imageReader struct {
+	fileProtection
+	file    *os.File
+	decoder *gob.Decoder
+}
+
+func (v *Volume) openImage(u *undoRecord) (image imageReader, err error) {
+	if !u.hasImage {
+		return image, nil
+	}
+	if image.file, err = os.Open(v.getUndoPath(u)); err != nil {
+		return image, err
+	}
+	image.decoder = gob.NewDecoder(image.file)
+	if err = image.decoder.Decode(&image.fileProtection); err != nil {
+		image.close()
+	}
+	return image, err
+}
+
+// readExtent returns an extent without data at the end.
+func (r *imageReader) readExtent() (next savedExtent, err error) {
+	if r.decoder != nil {
+		err = r.decoder.Decode(&next)
+	}
+	return next, err
+}
+
+func (r *imageReader) close() { _ = r.file.Close() } // it was only read, or is nil

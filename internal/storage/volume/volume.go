@@ -1,0 +1,295 @@
+// Package volume executes calls on one exported tree, durably and at most once.
+// docs/recovery.md argues why each step is safe.
+//
+// Lock order: a file's pages, a session slot, the admission gate, names, inodes,
+// and a log reservation. The holder of a reservation takes no further lock,
+// except that of an inode which it has just created.
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"nelmark.example/nelfs/internal/server/coherence"
+	"nelmark.example/nelfs/internal/server/filelock"
+	"nelmark.example/nelfs/internal/server/hold"
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/orphan"
+	"nelmark.example/nelfs/internal/storage/readdir"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/storage/treewatch"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+const (
+	tickInterval = time.Second
+	sweepTicks   = 10
+)
+
+var errClosed = errors.New("the volume is closed")
+
+// Volume is an exported tree with its log, sessions, locks and orphans.
+type Volume struct {
+	options   Options
+	startTime protocol.Timestamp
+	stateLock *os.File
+	tree      *tree.Tree
+	log       *wal.Log
+	watch     *treewatch.Watch
+	history   history                          // constant once Open has returned
+	witness   atomic.Pointer[protocol.Witness] // the latest result of GetWitness
+
+	sessions      *session.Table
+	fileLocks     *filelock.Table
+	keys          keylock.Table
+	directories   directoryCache
+	listings      *readdir.Lister // nil until start
+	admissions    admissionGate
+	inPlace       inPlaceTable
+	progress      progressTracker
+	orphans       *orphan.Directory
+	reaper        *orphan.Reaper
+	holds         *hold.Table
+	recalls       coherence.Table
+	programUses   programUseTable
+	clock         fileClock
+	stampOrder    stampOrder
+	marker        *progressMarker
+	creationSlots creationSlots
+	marks         markTable
+	hasReplays    atomic.Bool // false once no mark predates this start
+	resizes       resizeTable
+	refreshLog    refreshLog
+	unlogged      unloggedFiles
+	pageOwners    pageOwners
+	backlog       backlog
+	monitor       monitor
+	isServing     bool
+
+	replicaID uint64
+	mirroring
+	pairing pairingState
+	// roleMu orders snapshots with changes of role, and guards follower, which is nil on a primary.
+	roleMu   sync.Mutex
+	follower *follower
+
+	background sync.WaitGroup
+	stopOnce   sync.Once
+	stopped    chan struct{}
+	stopCause  error // written before stopped is closed
+}
+
+// Open recovers the volume. It can serve calls as soon as Open returns.
+func Open(options Options) (*Volume, error) {
+	if err := options.checkState(); err != nil {
+		return nil, err
+	}
+	v, err := load(options, false)
+	if err != nil {
+		return nil, err
+	}
+	if v.follower != nil {
+		err = fmt.Errorf("state directory %q is a standby's, which may be out of date; serve it as a mirrored volume or, to accept the loss, run `nelfs volume accept-rollback`",
+			options.StateDirectory)
+	} else if err = v.start(); err == nil {
+		return v, nil
+	}
+	_ = v.Close()
+	return nil, err
+}
+
+// load recovers a replica in either role. isNewStandby gives the role of one that has no checkpoint yet.
+func load(options Options, isNewStandby bool) (_ *Volume, err error) {
+	options.setDefaults()
+	v := &Volume{options: options, sessions: session.NewTable(), fileLocks: filelock.NewTable(), stopped: make(chan struct{})}
+	v.admissions.initialize(options.Clock)
+	v.marks.initialize()
+	v.leaseEnd.Store(int64(NoLease))
+	if v.replicaID = makeRandomID(); isNewStandby {
+		v.follower = newFollower(v, &followerState{})
+	}
+	v.backlog.initialize()
+	defer func() {
+		if err != nil {
+			_ = v.Close()
+		}
+	}()
+	if v.stateLock, err = options.lockState(); err != nil {
+		return nil, err
+	}
+	if v.tree, err = tree.Open(options.ExportDirectory); err != nil {
+		return nil, err
+	}
+	if options.OnForeignChange != nil {
+		if v.watch, err = treewatch.Start(options.ExportDirectory, options.Logger, options.OnForeignChange); err != nil {
+			return nil, err
+		}
+	}
+	if v.marker, err = openProgressMarker(options.StateDirectory); err != nil {
+		return nil, err
+	}
+	if v.clock, err = openFileClock(); err != nil {
+		return nil, err
+	}
+	v.tree.SetSalt(uint32(v.replicaID)) // a checkpoint replaces both
+	return v, v.recover()
+}
+
+func (v *Volume) openOrphans() (err error) {
+	if v.orphans, err = orphan.OpenDirectory(filepath.Join(v.options.StateDirectory, orphanDirectoryName)); err == nil {
+		v.reaper = orphan.NewReaper(v.orphans, &v.keys, v.freeOrphan)
+		v.holds = v.reaper.Holds
+	}
+	return err
+}
+
+// start makes a recovered primary serve.
+func (v *Volume) start() (err error) {
+	// After recovery: a file that it creates again is not new.
+	if v.startTime, err = v.clock.read(); err != nil {
+		return err
+	}
+	for _, recovered := range v.sessions.List() {
+		v.holds.AddSession(recovered.ID, true)
+		v.recalls.AddSession(recovered.ID, recovered.HasHadPages.Load())
+	}
+	for _, logged := range v.refreshLog.listRecords() {
+		logged.isInherited.Store(true)
+	}
+	v.marks.awaitReplays()
+	v.hasReplays.Store(len(v.marks.listAwaited()) > 0)
+	v.listings = v.newLister()
+	v.isServing = true
+	v.background.Go(v.runTicks)
+	v.background.Go(v.runFlusher)
+	v.background.Go(v.runSyncer)
+	v.background.Go(v.runOwnerSweeper)
+	v.background.Go(func() {
+		if err := v.reaper.Run(v.stopped); err != nil {
+			_ = v.fail(err)
+		}
+	})
+	return nil
+}
+
+// Close leaves the tree complete by itself. No call may be running. Sessions stay
+// in the log, so that their clients resume after a restart.
+func (v *Volume) Close() (err error) {
+	v.stop(errClosed)
+	v.background.Wait()
+	v.monitor.inspections.Lock()
+	defer v.monitor.inspections.Unlock()
+	if v.isServing && errors.Is(v.stopCause, errClosed) {
+		v.isServing = false
+		v.expireMarks(math.MaxUint64)
+		err = v.log.Checkpoint()
+	}
+	if v.log != nil {
+		err = cmp.Or(err, v.log.Close())
+	}
+	for _, file := range v.unlogged.takeAll() {
+		file.Close()
+	}
+	if v.marker != nil {
+		v.marker.file.Close()
+	}
+	v.clock.file.Close()
+	if v.orphans != nil {
+		v.orphans.Close()
+	}
+	if v.tree != nil {
+		v.tree.Close()
+	}
+	v.watch.Close()
+	_ = v.stateLock.Close()
+	return err
+}
+
+// Done is closed once the volume has failed or is closed.
+func (v *Volume) Done() <-chan struct{} { return v.stopped }
+
+// Err returns why the volume stopped, or nil. A reply may be sent only if Err
+// is nil after it was computed: a failed mutation unlocks a half-done step.
+func (v *Volume) Err() error {
+	select {
+	case <-v.stopped:
+		return v.stopCause
+	default:
+		return nil
+	}
+}
+
+// fail stops the volume, whose memory may no longer match its disk, and returns
+// the cause. A failed flush is never retried; only recovery can continue.
+func (v *Volume) fail(cause error) error {
+	v.stop(fmt.Errorf("the volume has stopped: %w; repair the cause and restart the server", cause))
+	v.log.Fail(v.stopCause) // calls may be waiting for the room that a failed one has reserved
+	return v.stopCause
+}
+
+func (v *Volume) stop(cause error) {
+	v.stopOnce.Do(func() {
+		v.stopCause = cause
+		close(v.stopped)
+	})
+}
+
+// ReadClock returns the clock that deadlines refer to.
+func (v *Volume) ReadClock() time.Duration { return v.options.Clock() }
+
+// GetLease returns how long a silent session lasts.
+func (v *Volume) GetLease() time.Duration { return v.options.Lease }
+
+func (v *Volume) runTicks() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	previousPosition := v.log.GetDurablePosition()
+	for tick := 1; ; tick++ {
+		select {
+		case <-v.stopped:
+			return
+		case <-ticker.C:
+		}
+		v.tree.CloseShared()
+		if v.WaitForLease() != nil { // a client cannot be heard meanwhile, so that time does not count
+			return
+		}
+		for _, expired := range v.ageLeases(tick) {
+			v.monitor.expiryCount.Add(1)
+			v.options.Logger.Warn("session lease expired", "host", expired.Host, "mount", expired.MountName,
+				"remedy", "none, if that host is off; otherwise restart its programs that had locks")
+			v.background.Go(func() {
+				_ = v.EndSession(expired) // an error has stopped the volume
+				expired.Disconnect()
+			})
+		}
+		if time.Duration(tick)*tickInterval >= v.options.ReplayTimeout {
+			v.forfeitReplays()
+		}
+		position := v.log.GetDurablePosition()
+		v.expireMarks(previousPosition)
+		previousPosition = position
+		if tick%sweepTicks == 0 {
+			v.holds.Sweep()
+			v.listings.Sweep()
+			v.sweepStages()
+		}
+	}
+}
+
+// step reports a crash point to tests.
+func (v *Volume) step(name string) error {
+	if v.options.OnStep == nil {
+		return nil
+	}
+	return v.options.OnStep(name)
+}

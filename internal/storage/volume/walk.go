@@ -1,0 +1,111 @@
+package volume
+
+import (
+	"cmp"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+func makeInodeLock(file protocol.FileID, mode keylock.Mode) keylock.Request {
+	return keylock.Request{Key: keylock.Key{Inode: file.Inode}, Mode: mode}
+}
+
+func makeNameLock(parent protocol.FileID, name string, mode keylock.Mode) keylock.Request {
+	return keylock.Request{Key: keylock.Key{Inode: parent.Inode, Name: name}, Mode: mode}
+}
+
+// checkName refuses a component that could leave its directory.
+func checkName(name string) error {
+	if name == "" || name == "." || name == ".." || strings.IndexByte(name, 0) >= 0 {
+		return unix.EINVAL
+	}
+	return nil
+}
+
+// GetBaseID returns the file that a location starts from.
+func (v *Volume) GetBaseID(location *protocol.Location) protocol.FileID {
+	return cmp.Or(location.Base.ID, v.tree.Root)
+}
+
+// openBase opens the base node of a location, with privilege.
+func (v *Volume) openBase(location *protocol.Location, flags int) (*tree.File, error) {
+	return v.tree.OpenShared(v.GetBaseID(location), flags)
+}
+
+// stat reads the attributes that clients see. The caller has locked the inode.
+func (v *Volume) stat(file *tree.File) error {
+	if err := v.stampOrder.stat(file); err != nil {
+		return err
+	}
+	if !file.Attributes.IsDirectory() && v.orphans.Contains(file.ID) {
+		file.Attributes.LinkCount--
+	}
+	return nil
+}
+
+// isRemoved reports whether only some descriptor on this server keeps a locked file, whose attributes are current.
+func (v *Volume) isRemoved(file *tree.File) bool {
+	return file.Attributes.LinkCount == 0 && !v.orphans.Contains(file.ID)
+}
+
+// walk looks up path, which is not empty, with the thread's credentials, and
+// calls visit for each component found. Its name and inode are locked during
+// visit, so the walk sees no half-done step; as in the kernel, the walk as a
+// whole is not atomic. It ends with ENOTDIR or errSymlink at an inner component
+// that is not a directory. A mutation's walk may skip inner components.
+func (v *Volume) walk(call *Call, base *tree.File, path string, visit func(file *tree.File, isLast bool) error) error {
+	var current *tree.File // nil while it is base, which the caller closes
+	defer func() { current.Close() }()
+	if call.Request.Op.IsMutation() {
+		current, path = v.openKnownPrefix(base, path)
+		if path == "" {
+			return visit(current, true)
+		}
+	}
+	for directory := cmp.Or(current, base); ; directory = current {
+		name, rest, hasMore := strings.Cut(path, "/")
+		child, err := v.visitChild(call, directory, name, !hasMore, visit)
+		current.Close()
+		current, path = child, rest
+		switch {
+		case err != nil || !hasMore:
+			return err
+		case child.Attributes.GetType() == unix.S_IFLNK:
+			return errSymlink
+		case !child.Attributes.IsDirectory():
+			return unix.ENOTDIR
+		}
+	}
+}
+
+func (v *Volume) visitChild(call *Call, directory *tree.File, name string, isLast bool, visit func(*tree.File, bool) error) (*tree.File, error) {
+	if err := checkName(name); err != nil {
+		return nil, err
+	}
+	nameLock := makeNameLock(directory.ID, name, keylock.Read)
+	v.keys.Lock(nameLock)
+	defer v.keys.Unlock(nameLock)
+	generation := v.watch.GetGeneration()
+	child, err := v.tree.OpenChild(directory, name)
+	if err != nil {
+		return nil, err
+	}
+	inodeLock, err := v.lockInode(call, child.ID, keylock.Read)
+	if err != nil {
+		return child, err
+	}
+	defer v.keys.Unlock(inodeLock)
+	if err := v.stat(child); err != nil {
+		return child, err
+	}
+	if (!isLast || call.Request.Op.IsMutation()) && child.Attributes.IsDirectory() {
+		v.directories.add(record.EntryName{Parent: directory.ID, Name: name}, child, generation)
+	}
+	return child, visit(child, isLast)
+}

@@ -1,0 +1,168 @@
+package wal_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/storage/wal/memdisk"
+)
+
+var fileNames = []string{"log", "checkpoint.0", "checkpoint.1"}
+
+func readBlock(t *testing.T, disk *memdisk.Disk, path string, index int) []byte {
+	file, err := disk.OpenFile(path)
+	require.NoError(t, err)
+	block := make([]byte, blockSize)
+	_, err = file.ReadAt(block, int64(index*blockSize))
+	require.NoError(t, err)
+	return block
+}
+
+func writeBlock(t *testing.T, disk *memdisk.Disk, path string, index int, block []byte) {
+	file, err := disk.OpenFile(path)
+	require.NoError(t, err)
+	_, err = file.WriteAt(block, int64(index*blockSize))
+	require.NoError(t, err)
+}
+
+func flipBit(t *testing.T, disk *memdisk.Disk, path string, offset int) {
+	block := readBlock(t, disk, path, offset/blockSize)
+	block[offset%blockSize] ^= 1 << (offset % 8)
+	writeBlock(t, disk, path, offset/blockSize, block)
+}
+
+func TestBitFlipInAClosedLogIsDetectedOrHarmless(t *testing.T) {
+	disk := &memdisk.Disk{}
+	log := createLog(t, makeMemoryOptions(disk))
+	records := [][]byte{makeRecord(0, 100), makeRecord(1, 100), makeRecord(2, 100)}
+	for index, record := range records {
+		mustCommitRecord(t, log, record)
+		if index == 0 {
+			require.NoError(t, log.Checkpoint())
+		}
+	}
+	require.NoError(t, log.Close())
+
+	detectedCount := 0
+	for _, path := range fileNames {
+		for block := range 5 {
+			for offset := range 170 {
+				damaged := disk.Clone()
+				flipBit(t, damaged, path, block*blockSize+offset)
+				switch _, result, err := openLog(makeMemoryOptions(damaged)); {
+				case err != nil:
+					require.ErrorIs(t, err, wal.ErrCorrupt)
+					detectedCount++
+				case len(result.snapshot) == 0: // from the previous checkpoint
+					require.Equal(t, records, result.records)
+				default:
+					require.Equal(t, "snapshot", string(result.snapshot))
+					require.Equal(t, records[1:], result.records)
+				}
+			}
+		}
+	}
+	require.Equal(t, 56+2*(56+4+100), detectedCount, "every byte of the file header and of the two live batches")
+}
+
+func TestTornTailIsRepairedAndStaysDropped(t *testing.T) {
+	disk := &memdisk.Disk{}
+	log := createLog(t, makeMemoryOptions(disk))
+	mustCommitRecord(t, log, []byte("kept"))
+	mustCommitRecord(t, log, makeRecord(0, blockSize))
+	lostBlock := readBlock(t, disk, "log", 3)
+	writeBlock(t, disk, "log", 3, make([]byte, blockSize))
+
+	_, result := mustOpenLog(t, makeMemoryOptions(disk))
+	require.Equal(t, [][]byte{[]byte("kept")}, result.records)
+
+	// A retransmitted request is logged with the same bytes, and torn the other way.
+	writeBlock(t, disk, "log", 3, lostBlock)
+	_, result = mustOpenLog(t, makeMemoryOptions(disk))
+	require.Equal(t, [][]byte{[]byte("kept")}, result.records)
+}
+
+func TestDamagedBatchBelowACheckpointIsNotATornTail(t *testing.T) {
+	disk := &memdisk.Disk{}
+	log := createLog(t, makeMemoryOptions(disk))
+	position := mustReserve(t, log, 6, 1).Append([]byte("pinned"))
+	require.NoError(t, log.Checkpoint())
+	flipBit(t, disk, "log", blockSize+int(position))
+	_, _, err := openLog(makeMemoryOptions(disk))
+	require.ErrorIs(t, err, wal.ErrCorrupt)
+	require.ErrorContains(t, err, "the batch at position 0 (offset 4096 of log) is damaged")
+}
+
+func TestRecordBytesCannotPassAsABatch(t *testing.T) {
+	otherDisk, disk := &memdisk.Disk{}, &memdisk.Disk{}
+	otherLog := createLog(t, makeMemoryOptions(otherDisk))
+	mustCommitRecord(t, otherLog, nil)
+	mustCommitRecord(t, otherLog, []byte("batch of another log, valid for position 4096"))
+	batch := readBlock(t, otherDisk, "log", 2)
+
+	mustCommitRecord(t, createLog(t, makeMemoryOptions(disk)), slices.Concat(make([]byte, blockSize-60), batch))
+	require.Equal(t, batch, readBlock(t, disk, "log", 2))
+	writeBlock(t, disk, "log", 1, make([]byte, blockSize)) // a torn write
+	log, result := mustOpenLog(t, makeMemoryOptions(disk))
+	require.Empty(t, result.records)
+
+	mustCommitRecord(t, log, []byte("ends at position 4096"))
+	_, result = mustOpenLog(t, makeMemoryOptions(disk))
+	require.Equal(t, [][]byte{[]byte("ends at position 4096")}, result.records)
+}
+
+func TestDamagedNewestCheckpointNeedsItsPredecessorsLog(t *testing.T) {
+	for _, offset := range []int{20, 58} { // in the header, in the snapshot
+		for laterCount := range 14 {
+			disk := &memdisk.Disk{}
+			log := createLog(t, makeMemoryOptions(disk))
+			for range 6 {
+				mustCommitRecord(t, log, nil)
+			}
+			require.NoError(t, log.Checkpoint())
+			mustReserve(t, log, 0, 0) // prevents further checkpoints
+			for range laterCount {
+				mustCommitRecord(t, log, nil)
+			}
+			flipBit(t, disk, "checkpoint.1", offset)
+			_, result, err := openLog(makeMemoryOptions(disk))
+			if (6+laterCount)*blockSize < smallRingSize {
+				require.NoError(t, err)
+				require.Len(t, result.records, 6+laterCount)
+			} else {
+				require.ErrorIs(t, err, wal.ErrCorrupt)
+				require.ErrorContains(t, err, "checkpoint.1 is damaged")
+			}
+		}
+	}
+}
+
+func TestMissingTruncatedOrForeignFileIsCorruption(t *testing.T) {
+	damages := map[string]func(path string) error{
+		"missing":   os.Remove,
+		"empty":     func(path string) error { return os.Truncate(path, 0) },
+		"truncated": func(path string) error { return os.Truncate(path, smallRingSize/2-1) },
+	}
+	for _, name := range fileNames {
+		for description, damage := range damages {
+			options := wal.Options{Directory: t.TempDir(), Size: smallRingSize}
+			require.NoError(t, wal.Create(options))
+			require.NoError(t, damage(filepath.Join(options.Directory, name)))
+			_, _, err := openLog(options)
+			require.ErrorIs(t, err, wal.ErrCorrupt, "%s %s", description, name)
+			require.ErrorContains(t, err, name)
+		}
+	}
+	options, otherOptions := wal.Options{Directory: t.TempDir(), Size: smallRingSize}, wal.Options{Directory: t.TempDir(), Size: smallRingSize}
+	require.NoError(t, wal.Create(options))
+	require.NoError(t, wal.Create(otherOptions))
+	require.NoError(t, os.Rename(filepath.Join(otherOptions.Directory, "log"), filepath.Join(options.Directory, "log")))
+	_, _, err := openLog(options)
+	require.ErrorIs(t, err, wal.ErrCorrupt)
+	require.ErrorContains(t, err, "belong to another log")
+}

@@ -1,0 +1,369 @@
+package wal
+
+import (
+	"container/list"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"nelmark.example/nelfs/internal/ops/metrics"
+	"nelmark.example/nelfs/internal/sys/spin"
+)
+
+// MaxRecordSize is the size limit of one record.
+const MaxRecordSize = 2 << 20
+
+// maxSpareSize limits the memory that a burst of appends leaves allocated.
+const maxSpareSize = 16 << 20
+
+// ErrClosed is the result of calls on a closed log.
+var ErrClosed = errors.New("log is closed")
+
+// Position orders the records of a log, across restarts too. It is never 0 for
+// a record. The positions of records that a crash lost are used again.
+type Position = uint64
+
+// Options configures Create and Open.
+type Options struct {
+	Directory string
+	// Size is the size of the ring at Create; 0 means 64 MiB. Each checkpoint
+	// file is preallocated to half of it.
+	Size int64
+	// OpenFile replaces the package's OpenFile in tests. If it is set, Create
+	// leaves the creation of files to it.
+	OpenFile func(path string) (File, error)
+	// Snapshot returns the caller's state, which must reflect every record that
+	// was replayed, or whose reservation was released, before the call began.
+	// It must not wait for a goroutine that is blocked in Reserve.
+	Snapshot func() ([]byte, error)
+	// BeforeWrite, if set, runs once a batch is complete and before it is
+	// written. An error is a failed flush.
+	BeforeWrite func() error
+	// Mirror, if set, gets each batch before it is written; the payload is valid
+	// only during the call. The batch counts as durable once wait, which runs after
+	// the write and may be nil, has returned. An error is a failed flush.
+	Mirror func(Batch) (wait func() error)
+	// OnFailure, if set, is called once, in a goroutine of its own, when a
+	// write, flush or checkpoint fails.
+	OnFailure func(error)
+}
+
+// Log is an open write-ahead log. It is safe for concurrent use.
+//
+// The goroutine that needs a flush and finds none running does the I/O itself,
+// and records appended meanwhile form the next batch. The log has no goroutine
+// of its own except during a background checkpoint.
+type Log struct {
+	options Options
+	files   files
+	durable atomic.Uint64 // End of the last durable batch; written under mutex
+
+	flushTimer, checkpointTimer metrics.Timer
+
+	// mutex guards the fields below, and is never held across I/O, or a callback other than onAppend.
+	mutex   spin.Mutex
+	changed sync.Cond // broadcast when flushing, checkpointing or err changes, or pins during a pause
+
+	// head <= every pin <= batchStart, and head <= durable <= batchStart.
+	// getEndLocked() + reservedSize + blockSize <= head + ringSize; the last
+	// block is for the end marker.
+	head         Position // Start of the newest durable checkpoint
+	batchStart   Position
+	batch        []byte // empty, or room for a header and the unwritten records
+	spare        []byte // the previous batch's buffer
+	reservedSize uint64
+	pins         list.List      // of *Reservation, by ascending position
+	waiters      []*Reservation // in order of arrival
+	pauseCount   int            // no reservation is granted unless it is zero
+
+	flushing      bool
+	checkpointing bool   // held by a checkpoint or by Close
+	sequence      uint64 // of the newest checkpoint; guarded by checkpointing
+	closed        bool
+	err           error // sticky
+}
+
+// Reservation is room in the ring for some records. Until it is released, no
+// checkpoint truncates the records appended since it was made.
+type Reservation struct {
+	log                    *Log
+	byteCount, recordCount int // not yet appended
+	position               Position
+	pin                    *list.Element // nil unless granted and unreleased
+	ready                  chan error    // only while it waits for room
+}
+
+// getSize assumes that each record has a batch of its own, with the most padding.
+func (r *Reservation) getSize() uint64 {
+	return uint64(r.byteCount + r.recordCount*(headerSize+lengthSize+blockSize))
+}
+
+// Reserve blocks, in order of arrival, until the ring has room for recordCount
+// records of byteCount bytes in total. Room comes from the release of earlier
+// reservations, so the caller must hold none, nor any lock that their holders need.
+func (l *Log) Reserve(byteCount, recordCount int) (*Reservation, error) {
+	r := &Reservation{log: l, byteCount: byteCount, recordCount: recordCount}
+	if limit := l.files.ringSize - blockSize; uint64(byteCount) > limit || uint64(recordCount) > limit || r.getSize() > limit {
+		return nil, fmt.Errorf("%d bytes in %d records do not fit in a log of %d bytes", byteCount, recordCount, l.files.ringSize)
+	}
+	l.mutex.Lock()
+	err := l.err
+	if err == nil && (len(l.waiters) > 0 || !l.grantLocked(r)) {
+		r.ready = make(chan error, 1)
+		l.waiters = append(l.waiters, r)
+		l.makeRoomLocked()
+	}
+	l.mutex.Unlock()
+	if r.ready != nil {
+		err = <-r.ready
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (l *Log) getEndLocked() Position {
+	return l.batchStart + uint64(roundUpToBlock(len(l.batch)))
+}
+
+func (l *Log) grantLocked(r *Reservation) bool {
+	if l.pauseCount > 0 || l.getEndLocked()+l.reservedSize+r.getSize()+blockSize > l.head+l.files.ringSize {
+		return false
+	}
+	l.reservedSize += r.getSize()
+	r.position, r.pin = l.batchStart, l.pins.PushBack(r)
+	return true
+}
+
+// getOldestPinLocked returns limit if nothing is pinned.
+func (l *Log) getOldestPinLocked(limit Position) Position {
+	if oldest := l.pins.Front(); oldest != nil {
+		return oldest.Value.(*Reservation).position
+	}
+	return limit
+}
+
+// makeRoomLocked admits the waiters that fit. It starts a checkpoint if that
+// would free half of the ring, or anything at all for a waiter.
+func (l *Log) makeRoomLocked() {
+	for len(l.waiters) > 0 && l.grantLocked(l.waiters[0]) {
+		l.waiters[0].ready <- nil
+		l.waiters = l.waiters[1:]
+	}
+	unpinnedSize := l.getOldestPinLocked(l.getEndLocked()) - l.head
+	if l.err == nil && !l.checkpointing && !l.closed && (unpinnedSize >= l.files.ringSize/2 || unpinnedSize > 0 && len(l.waiters) > 0 && l.pauseCount == 0) {
+		l.checkpointing = true
+		go func() { _ = l.runCheckpoint() }() // a failure is sticky and goes to OnFailure
+	}
+}
+
+// Append copies record into the log's buffer and returns its position. It never
+// blocks. It panics if the record exceeds the reservation or MaxRecordSize.
+func (r *Reservation) Append(record []byte) Position { return r.AppendWith(record, func(Position) {}) }
+
+// AppendWith is Append, and calls onAppend before any later record is appended.
+// onAppend runs under the log's mutex: it must be brief, and must not use the log.
+func (r *Reservation) AppendWith(record []byte, onAppend func(Position)) Position {
+	l := r.log
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if r.recordCount == 0 || len(record) > min(r.byteCount, MaxRecordSize) {
+		panic(fmt.Sprintf("wal: record of %d bytes exceeds MaxRecordSize or the %d bytes in %d records left in its reservation", len(record), r.byteCount, r.recordCount))
+	}
+	l.reservedSize -= r.getSize()
+	r.byteCount -= len(record)
+	r.recordCount--
+	l.reservedSize += r.getSize()
+
+	offset := max(len(l.batch), headerSize)
+	if size := offset + lengthSize + len(record); size > cap(l.batch) {
+		l.batch = append(allocateAligned(2 * size)[:0], l.batch...)
+	}
+	l.batch = append(binary.LittleEndian.AppendUint32(l.batch[:offset], uint32(len(record))), record...)
+	position := l.batchStart + uint64(offset)
+	onAppend(position)
+	return position
+}
+
+// Release returns the unused room and the pin. A second call does nothing.
+func (r *Reservation) Release() {
+	l := r.log
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if r.pin == nil {
+		return
+	}
+	l.reservedSize -= r.getSize()
+	l.pins.Remove(r.pin)
+	r.byteCount, r.recordCount, r.pin = 0, 0, nil
+	if l.pauseCount > 0 {
+		l.changed.Broadcast()
+	}
+	l.makeRoomLocked()
+}
+
+// Flush returns once the record at position and all earlier ones are durable.
+// A position beyond the end of the log stands for all records appended so far.
+func (l *Log) Flush(position Position) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.flushLocked(position)
+}
+
+// flushLocked releases the mutex while it waits or writes.
+func (l *Log) flushLocked(position Position) error {
+	position = min(position, l.getEndLocked())
+	for l.err == nil && l.durable.Load() < position {
+		if l.flushing {
+			l.changed.Wait()
+			continue
+		}
+		batch, start, end := l.batch, l.batchStart, l.getEndLocked()
+		l.flushing, l.batchStart, l.batch, l.spare = true, end, l.spare, nil
+		l.mutex.Unlock()
+		l.flushTimer.Start()
+		err := l.writeBatch(batch, start, end)
+		l.flushTimer.Stop()
+		l.mutex.Lock()
+		if err == nil {
+			l.durable.Store(end)
+		} else {
+			l.failLocked(fmt.Errorf("flush the log at position %d: %w", start, err))
+		}
+		if cap(batch) <= maxSpareSize {
+			l.spare = batch[:0]
+		}
+		l.flushing = false
+		l.changed.Broadcast()
+	}
+	return l.err
+}
+
+func (l *Log) writeBatch(batch []byte, start, end Position) error {
+	if l.options.BeforeWrite != nil {
+		if err := l.options.BeforeWrite(); err != nil {
+			return err
+		}
+	}
+	var wait func() error
+	if l.options.Mirror != nil {
+		wait = l.options.Mirror(Batch{Start: start + headerSize, End: end, Payload: batch[headerSize:]})
+	}
+	if err := l.files.writeBatch(batch, start); err != nil || wait == nil {
+		return err
+	}
+	return wait()
+}
+
+// GetDurablePosition returns a position above every durable record and below
+// every other one. It never decreases, not even across a crash.
+func (l *Log) GetDurablePosition() Position {
+	return l.durable.Load()
+}
+
+// Checkpoint persists a snapshot and truncates the log below the oldest
+// reservation. The log also does this in the background as the ring fills.
+func (l *Log) Checkpoint() error {
+	l.mutex.Lock()
+	l.acquireCheckpointingLocked()
+	l.mutex.Unlock()
+	return l.runCheckpoint()
+}
+
+func (l *Log) acquireCheckpointingLocked() {
+	for l.checkpointing {
+		l.changed.Wait()
+	}
+	l.checkpointing = true
+}
+
+// runCheckpoint requires checkpointing, and releases it.
+func (l *Log) runCheckpoint() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// Replay starts at a batch boundary, so the current batch is ended first.
+	if l.flushLocked(math.MaxUint64) == nil {
+		start := l.getOldestPinLocked(l.batchStart)
+		l.mutex.Unlock()
+		err := l.persistSnapshot(start)
+		l.mutex.Lock()
+		if err == nil {
+			l.head = start
+		} else {
+			l.failLocked(fmt.Errorf("checkpoint the log at position %d: %w", start, err))
+		}
+	}
+	l.checkpointing = false
+	l.changed.Broadcast()
+	l.makeRoomLocked()
+	return l.err
+}
+
+func (l *Log) persistSnapshot(start Position) error {
+	l.checkpointTimer.Start()
+	defer l.checkpointTimer.Stop()
+	snapshot, err := l.options.Snapshot()
+	if err != nil {
+		return err
+	}
+	// The snapshot may reflect records that are not durable yet.
+	if err := l.Flush(math.MaxUint64); err != nil {
+		return err
+	}
+	l.sequence++
+	return l.files.writeCheckpoint(header{Start: start, End: l.durable.Load(), Sequence: l.sequence}, snapshot)
+}
+
+// Fail stops the log as a failed flush would. A caller that abandons a
+// reservation must call it, or Reserve could wait for that pin forever.
+func (l *Log) Fail(cause error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failLocked(cause)
+}
+
+// failLocked makes every later call fail. After a failed flush the contents of
+// the disk are unknown, and a second flush could succeed without writing them.
+func (l *Log) failLocked(err error) {
+	if l.err != nil {
+		return
+	}
+	l.err = err
+	for _, r := range l.waiters {
+		r.ready <- err
+	}
+	l.waiters = nil
+	l.changed.Broadcast()
+	if l.options.OnFailure != nil && !errors.Is(err, ErrClosed) {
+		go l.options.OnFailure(err)
+	}
+}
+
+// Close waits for a running checkpoint, flushes the log and closes its files.
+// It writes nothing to a log that has failed, and returns that failure.
+func (l *Log) Close() error {
+	l.mutex.Lock()
+	if l.closed {
+		l.mutex.Unlock()
+		return ErrClosed
+	}
+	l.closed = true
+	l.acquireCheckpointingLocked()
+	_ = l.flushLocked(math.MaxUint64) // a failure is in l.err
+	for l.flushing {
+		l.changed.Wait()
+	}
+	err := l.err
+	l.failLocked(ErrClosed)
+	l.checkpointing = false
+	l.changed.Broadcast()
+	l.mutex.Unlock()
+	if err == nil {
+		err = l.files.writeEndMarker(l.durable.Load())
+	}
+	return errors.Join(err, l.files.close())
+}

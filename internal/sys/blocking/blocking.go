@@ -1,0 +1,71 @@
+// Package blocking makes system calls in which a thread is expected to sleep.
+//
+// A thread in an ordinary system call keeps its P until the runtime's monitor
+// takes it, which costs nothing while other Ps are idle. Once sleepers have all
+// Ps, every goroutine waits for the monitor, for up to 10 ms. So sleepers leave
+// half of the Ps, or two for each CPU, and further ones give theirs up first.
+package blocking
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+var (
+	holderCount atomic.Int32 // sleepers that have kept their P
+	// getMaxHolderCount is first called after the process has set GOMAXPROCS.
+	getMaxHolderCount = sync.OnceValue(func() int32 {
+		count := runtime.GOMAXPROCS(0)
+		return int32(max(count/2, count-2*runtime.NumCPU()))
+	})
+)
+
+// Syscall6 is syscall.Syscall6 for a call that usually sleeps.
+//
+//go:uintptrescapes
+func Syscall6(number, a1, a2, a3, a4, a5, a6 uintptr) (uintptr, unix.Errno) {
+	if holderCount.Add(1) > getMaxHolderCount() {
+		holderCount.Add(-1)
+		return callWithoutP(number, a1, a2, a3, a4, a5, a6)
+	}
+	defer holderCount.Add(-1)
+	result, _, errno := syscall.Syscall6(number, a1, a2, a3, a4, a5, a6)
+	return result, errno
+}
+
+// Poll waits for an event on file or for a signal, and for at most timeout unless that is negative.
+func Poll(file unix.PollFd, timeout time.Duration) {
+	arguments := struct {
+		file  unix.PollFd
+		limit unix.Timespec
+	}{file, unix.NsecToTimespec(int64(timeout))}
+	limit := &arguments.limit
+	if timeout < 0 {
+		limit = nil
+	}
+	// The caller's next use of the file reports any error.
+	_, _ = Syscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&arguments.file)), 1, uintptr(unsafe.Pointer(limit)), 0, 0, 0)
+}
+
+//go:nosplit
+//go:norace
+func callWithoutP(number, a1, a2, a3, a4, a5, a6 uintptr) (uintptr, unix.Errno) {
+	entersyscallblock()
+	result, _, errno := syscall.RawSyscall6(number, a1, a2, a3, a4, a5, a6)
+	exitsyscall()
+	return result, errno
+}
+
+// The runtime keeps these two available to other packages (go.dev/issue/67401).
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()

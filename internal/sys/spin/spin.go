@@ -1,0 +1,64 @@
+// Package spin decides how a process waits. Waking a thread on an idle CPU costs as
+// much as a whole call over a fast network, so threads poll while CPUs are spare.
+// Otherwise they sleep, and a process that has called EnablePriority runs ahead of
+// other programs (journal/run-to-completion.md).
+package spin
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A yield that gives the CPU to another thread for longer than maxYieldTime shows contention.
+const maxYieldTime = time.Millisecond
+
+var (
+	processStart = time.Now()
+	// GOMAXPROCS starts from the process's affinity and CPU quota.
+	cpuCount                      = min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
+	spinnerCount, maxSpinnerCount atomic.Int32
+)
+
+func init() { maxSpinnerCount.Store(int32(cpuCount * 3 / 4)) } // each has a P
+
+// IsAllowed reports whether Until would spin now.
+func IsAllowed() bool { return HasSpareCPUs() && spinnerCount.Load() < maxSpinnerCount.Load() }
+
+// Until calls isDone until it returns true or timeout has passed, and returns
+// its last result. Without a spare CPU it returns false and calls nothing.
+func Until(timeout time.Duration, isDone func() bool) bool {
+	if !IsAllowed() {
+		return false
+	}
+	spinnerCount.Add(1)
+	defer spinnerCount.Add(-1)
+	deadline, switchCount := time.Since(processStart)+timeout, int64(-1)
+	for !isDone() {
+		if switchCount < 0 {
+			switchCount = getSwitchCount()
+		}
+		start := time.Since(processStart)
+		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // a garbage collection would wait for a raw one
+		now := time.Since(processStart)
+		if now-start > maxYieldTime && getSwitchCount() != switchCount {
+			ReportContention(now - start)
+		}
+		if now > deadline || !load.isSpare.Load() {
+			return false
+		}
+	}
+	return true
+}
+
+// getSwitchCount returns how often the calling thread has lost its CPU to another.
+func getSwitchCount() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_THREAD, &usage) // fails only for invalid arguments
+	return usage.Nivcsw
+}
+
+// Yield lets any other thread run that waits for this CPU.
+func Yield() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

@@ -1,0 +1,89 @@
+package uring
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"os"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// SubmissionsOffset is the mmap offset of a ring's submission queue entries.
+const SubmissionsOffset = submissionsOffset
+
+// Layout has the offsets, in the mapping at offset zero, of a ring's two tails and its
+// submission queue's entry count. They are the same for all rings of one kernel.
+type Layout struct{ SubmissionTailOffset, CompletionTailOffset, CountOffset uint32 }
+
+// setUpMinimalRing creates a ring of one entry, which every kernel with io_uring supports.
+func setUpMinimalRing() (int, *parameters, error) {
+	p := new(parameters)
+	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(p)), 0)
+	if errno != 0 {
+		return -1, nil, os.NewSyscallError("io_uring_setup", errno)
+	}
+	return int(descriptor), p, nil
+}
+
+// ReadLayout returns this kernel's Layout.
+func ReadLayout() (Layout, error) {
+	descriptor, p, err := setUpMinimalRing()
+	if err != nil {
+		return Layout{}, err
+	}
+	offsets := unsafe.Slice(&p.submissionTail, 3) // tail, ring_mask, ring_entries
+	return Layout{offsets[0], p.completionTail, offsets[2]}, unix.Close(descriptor)
+}
+
+// ReadAtPosition reads one byte of file at offset -1, and returns after its completion, whatever its result.
+func ReadAtPosition(file int) error {
+	descriptor, p, err := setUpMinimalRing()
+	if err != nil {
+		return err
+	}
+	r := &Ring{descriptor: descriptor}
+	defer r.Close()
+	for index, offset := range [...]int64{0, submissionsOffset} {
+		r.mappings[index], err = unix.Mmap(descriptor, offset, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		if err != nil {
+			return os.NewSyscallError("mmap", err)
+		}
+	}
+	var pinner runtime.Pinner
+	defer pinner.Unpin()
+	buffer := new(byte)
+	pinner.Pin(buffer)
+	entry := Entry{Opcode: OpRead, FD: int32(file), Offset: math.MaxUint64, Address: uint64(uintptr(unsafe.Pointer(buffer))), Length: 1}
+	CastEntries(r.mappings[1])[0] = entry
+	binary.NativeEndian.PutUint32(r.mappings[0][p.submissionTail:], 1)
+	for binary.NativeEndian.Uint32(r.mappings[0][p.completionTail:]) == 0 {
+		_, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, uintptr(descriptor), 1, 1, enterGetEvents, 0, 0)
+		if errno != 0 && !errors.Is(errno, unix.EINTR) {
+			return os.NewSyscallError("io_uring_enter", errno)
+		}
+	}
+	return nil
+}
+
+// Entry is a 64-byte struct io_uring_sqe, with the fields of a read or write.
+type Entry struct {
+	Opcode, Flags   uint8
+	_               uint16
+	FD              int32
+	Offset, Address uint64
+	Length          uint32
+	TransferFlags   uint32 // RWF_ flags
+	UserData        uint64
+	_, Personality  uint16
+	_               [5]uint32
+}
+
+const entrySize = int(unsafe.Sizeof(Entry{}))
+
+// CastEntries returns the entries in a copy of a submission queue.
+func CastEntries(data []byte) []Entry {
+	return unsafe.Slice((*Entry)(unsafe.Pointer(unsafe.SliceData(data))), len(data)/entrySize)
+}

@@ -1,0 +1,134 @@
+package protocol
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/codec"
+)
+
+// Request is one call. The comments on the Op constants list the fields that
+// each operation uses; the others are zero, and take one byte each.
+type Request struct {
+	// The client package sets these four.
+	Tag      uint64        // pairs the reply with this request; never zero
+	Slot     uint32        // mutations: below SlotCount
+	Sequence uint64        // mutations: greater than any earlier one in Slot; other calls: that of the latest retained change to Target.Base, or zero
+	Deadline time.Duration // mutations: server clock after which it must not start
+	// IsResumed: the mutation repeats one that got StatusWaiting, and has waited for WaitTime.
+	IsResumed bool
+	WaitTime  time.Duration
+
+	Op    Op
+	Flags Flags
+	// IsAtEnd: an OpWrite gives EOPNOTSUPP and has no effect unless Offset is the file's size.
+	IsAtEnd bool
+	// IsNumbered: the client replays by Deferral.Number, so that FlagDeferrable covers more than extensions.
+	IsNumbered bool
+	// Replayed describes an OpReplay with IsNumbered.
+	Replayed *ReplayedChange
+	// Caller is the calling process. A call with a Handle runs as the handle's
+	// opener and needs no Groups, except that a caller who is not root never
+	// writes with the privilege of an opener who was.
+	Caller      Credentials
+	Target      Location
+	Destination *Location
+	Handle      *Handle
+	// LockSession, if not zero, is the session in which Handle took a lock.
+	// The call gives EIO in any other session, since that lock was lost.
+	LockSession uint64
+
+	OpenFlags, Mode, Umask          uint32
+	Device, Offset, Length, StageID uint64
+	Change                          *AttributeChange
+	Lock                            *Lock
+	Holds                           []Hold
+	Name                            string
+	Data                            []byte
+}
+
+// ReplayedChange is the operation of a deferred change, and its Deferral's fields.
+type ReplayedChange struct {
+	Op     Op
+	Number uint64
+	Time   Timestamp
+}
+
+// Code implements codec.Message.
+func (r *Request) Code(c *codec.Codec) {
+	codec.Unsigned(c, &r.Tag)
+	codec.Unsigned(c, &r.Slot)
+	codec.Unsigned(c, &r.Sequence)
+	codec.Signed(c, &r.Deadline)
+	codec.Unsigned(c, &r.Op)
+	r.codeFlags(c)
+	if r.IsResumed {
+		codec.Signed(c, &r.WaitTime)
+	}
+	if r.IsNumbered && codec.Optional(c, &r.Replayed) {
+		codec.Unsigned(c, &r.Replayed.Op)
+		codec.Unsigned(c, &r.Replayed.Number)
+		r.Replayed.Time.Code(c)
+	}
+	r.Caller.Code(c)
+	r.Target.Code(c)
+	if codec.Optional(c, &r.Destination) {
+		r.Destination.Code(c)
+	}
+	if codec.Optional(c, &r.Handle) {
+		r.Handle.Code(c)
+	}
+	for _, field := range [...]*uint32{&r.OpenFlags, &r.Mode, &r.Umask} {
+		codec.Unsigned(c, field)
+	}
+	for _, field := range [...]*uint64{&r.LockSession, &r.Device, &r.Offset, &r.Length, &r.StageID} {
+		codec.Unsigned(c, field)
+	}
+	if codec.Optional(c, &r.Change) {
+		r.Change.Code(c)
+	}
+	if codec.Optional(c, &r.Lock) {
+		r.Lock.Code(c)
+	}
+	for index := range codec.List(c, &r.Holds, MaxHoldsPerCall) {
+		r.Holds[index].Code(c)
+	}
+	c.String(&r.Name, MaxNameSize)
+	c.Bytes(&r.Data, MaxDataSize)
+}
+
+// codeFlags has IsResumed, IsAtEnd and IsNumbered as further flags, which leaves every other request as in version 1.
+func (r *Request) codeFlags(c *codec.Codec) {
+	const resumedFlag, atEndFlag, numberedFlag = 1 << 8, 1 << 9, 1 << 10
+	flags := uint16(r.Flags)
+	if r.IsResumed {
+		flags |= resumedFlag
+	}
+	if r.IsAtEnd {
+		flags |= atEndFlag
+	}
+	if r.IsNumbered {
+		flags |= numberedFlag
+	}
+	coded := flags
+	if codec.Unsigned(c, &coded); coded != flags {
+		r.Flags, r.IsResumed, r.IsAtEnd = Flags(coded), coded&resumedFlag != 0, coded&atEndFlag != 0
+		r.IsNumbered = coded&numberedFlag != 0
+	}
+}
+
+// CheckLimits returns the error for a request that the server's decoder would
+// refuse by ending the connection, or zero.
+func (r *Request) CheckLimits() unix.Errno {
+	switch {
+	case len(r.Target.Path) > MaxPathSize, r.Destination != nil && len(r.Destination.Path) > MaxPathSize:
+		return unix.ENAMETOOLONG
+	case len(r.Name) > MaxNameSize:
+		return unix.ERANGE
+	case len(r.Data) > MaxDataSize, len(r.Holds) > MaxHoldsPerCall, len(r.Caller.GetEncodedGroups()) > MaxGroupCount,
+		r.Handle != nil && len(r.Handle.Opener.Groups) > MaxGroupCount:
+		return unix.E2BIG
+	}
+	return 0
+}
