@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -76,7 +78,7 @@ func TestWatchNeedsReadPermission(t *testing.T) {
 	require.Equal(t, [2]error{}, results["searchable/public"])
 }
 
-const rootScript = `cd "$1"; exec 2>/dev/null
+const rootScript = `cd "$1" || exit; exec 2>/dev/null
 for call in 'cat foreign' 'echo >>foreign' 'test -w foreign' 'ls private' 'chmod 600 foreign' 'cat shared' \
 	'echo data >new' 'chown 5 new' 'echo >>setuid' 'test -u setuid' 'rm -f sticky/foreign'; do
 	(eval "$call") >/dev/null && echo "$call: allowed" || echo "$call: denied"
@@ -105,6 +107,22 @@ func TestRootHasOnlyItsCapabilities(t *testing.T) {
 	for _, capability := range []string{"chown", "dac_override", "dac_read_search", "fowner", "fsetid"} {
 		observe("setpriv", "--bounding-set=-all,+"+capability)
 	}
+}
+
+func TestConfinedRootWithMostGroups(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{})
+	groups := make([]uint32, protocol.MaxGroupCount)
+	for index := range groups {
+		groups[index] = 100_000 + uint32(index)
+	}
+	require.Equal(t, "contentdata\n", compareWithLocalDisk(t, f, func(directory string) string {
+		createFile(t, directory+"/shared", false, 0o060, ann.UID, groups[len(groups)-1])
+		script := []string{"sh", "-c", `cd "$0" && mkdir new && echo data >>shared && cat shared`, directory}
+		output, err := runWithGroups(t, groups, slices.Concat(withoutCapabilities, script)...)
+		require.NoError(t, err, output)
+		return output
+	}))
 }
 
 func TestIOURingUsesSubmitterGroups(t *testing.T) {

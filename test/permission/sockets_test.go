@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,11 +29,18 @@ connection.sendall(b'{"operation": "remount", "flags": 1}\n')
 print(connection.recv(4096).decode())
 `
 
+// runWithPrefix runs a command as root without supplementary groups.
 func runWithPrefix(t *testing.T, prefix []string, command ...string) (string, error) {
+	return runWithGroups(t, nil, slices.Concat(prefix, command)...)
+}
+
+// runWithGroups always sets the groups: the thread that forks has those of its last identity.RunAs.
+func runWithGroups(t *testing.T, groups []uint32, command ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	command = slices.Concat(prefix, command)
-	output, err := exec.CommandContext(ctx, command[0], command[1:]...).CombinedOutput()
+	process := exec.CommandContext(ctx, command[0], command[1:]...)
+	process.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Groups: groups}}
+	output, err := process.CombinedOutput()
 	return string(output), err
 }
 

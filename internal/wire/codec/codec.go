@@ -122,6 +122,13 @@ func List[T any](c *Codec, list *[]T, limit int) []T {
 	return *list
 }
 
+// CheckLength makes a decoding pass fail if length exceeds limit.
+func (c *Codec) CheckLength(length, limit int) {
+	if c.isDecoding && length > limit {
+		c.fail("length %d exceeds the limit of %d", length, limit)
+	}
+}
+
 // IsDecoding reports whether the pass fills its message. Any other must not write to it.
 func (c *Codec) IsDecoding() bool { return c.isDecoding }
 

@@ -83,7 +83,7 @@ func (r *Credentials) Code(c *codec.Codec) {
 	codec.Unsigned(c, &r.UID)
 	codec.Unsigned(c, &r.GID)
 	groups := r.GetEncodedGroups()
-	for index := range codec.List(c, &groups, MaxGroupCount) {
+	for index := range codec.List(c, &groups, MaxGroupCount+2) {
 		codec.Unsigned(c, &groups[index])
 	}
 	if !c.IsDecoding() {
@@ -93,6 +93,7 @@ func (r *Credentials) Code(c *codec.Codec) {
 	if count := len(groups) - 2; count >= 0 && groups[count] == capabilityMarker && groups[count+1] != 0 {
 		r.Groups, r.MissingCapabilities = groups[:count], groups[count+1]
 	}
+	c.CheckLength(len(r.Groups), MaxGroupCount) // the marker and the capabilities do not count
 }
 
 // Handle is an open file. It is self-contained: the server keeps no record of

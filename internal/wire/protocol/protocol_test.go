@@ -82,6 +82,9 @@ func TestCheckLimitsAgreesWithDecoder(t *testing.T) {
 		"groups": func(excess int) Request {
 			return Request{Caller: Credentials{Groups: make([]uint32, MaxGroupCount+excess)}}
 		},
+		"groups of a confined root": func(excess int) Request {
+			return Request{Caller: Credentials{Groups: make([]uint32, MaxGroupCount+excess), MissingCapabilities: FileCapabilities}}
+		},
 		"opener": func(excess int) Request {
 			return Request{Handle: &Handle{Opener: Credentials{Groups: make([]uint32, MaxGroupCount+excess)}}}
 		},
@@ -95,7 +98,7 @@ func TestCheckLimitsAgreesWithDecoder(t *testing.T) {
 }
 
 func TestLargestWriteFitsInFrame(t *testing.T) {
-	user := Credentials{Groups: make([]uint32, MaxGroupCount)}
+	user := Credentials{Groups: make([]uint32, MaxGroupCount), MissingCapabilities: FileCapabilities}
 	for index := range user.Groups {
 		user.Groups[index] = 1 << 31
 	}

@@ -126,7 +126,7 @@ func (r *Request) CheckLimits() unix.Errno {
 		return unix.ENAMETOOLONG
 	case len(r.Name) > MaxNameSize:
 		return unix.ERANGE
-	case len(r.Data) > MaxDataSize, len(r.Holds) > MaxHoldsPerCall, len(r.Caller.GetEncodedGroups()) > MaxGroupCount,
+	case len(r.Data) > MaxDataSize, len(r.Holds) > MaxHoldsPerCall, len(r.Caller.Groups) > MaxGroupCount,
 		r.Handle != nil && len(r.Handle.Opener.Groups) > MaxGroupCount:
 		return unix.E2BIG
 	}
