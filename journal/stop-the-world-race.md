@@ -21,4 +21,4 @@ That the write cache stopped for this reason is an inference from the 60 s; its 
 
 ## Decision
 
-The write cache process has a 100 ms ticker. Servers and connected mounts already have a 1 s ticker, so the race should cost them at most that, and a faster one would use CPU time on idle nodes.
+At first only the write cache process had a ticker, of 100 ms: servers and connected mounts have a 1 s ticker anyway. That was too narrow. A test binary has no such ticker, and 1 s is a large part of a mirror's lease. Package `internal/sys/stoptimer` now keeps a 50 ms ticker in every program; see [bugs/ci-1.md](bugs/ci-1.md).

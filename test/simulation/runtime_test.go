@@ -60,6 +60,9 @@ func unusedRand() uint64 {`},
 	{"math/rand/v2/rand.go", "\treturn runtime_rand()\n}", "\treturn fixedSource.Uint64()\n}\n\nvar fixedSource = NewPCG(1, 2)"},
 }
 
+// A goroutine outside the simulation would reorder those inside. Without garbage collection, nothing stops the world.
+var stopTimerPatch = patch{"sys/stoptimer/stoptimer.go", "go keepTimerPending()", ""}
+
 // A run that reaches GOMEMLIMIT starts the collector, which reorders its goroutines. Some allocate 2 GiB.
 var deterministicEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB"}
 
@@ -72,7 +75,7 @@ func buildSimulator(t *testing.T, productPatches ...patch) string {
 	require.NoError(t, err)
 
 	directory, replacements := t.TempDir(), map[string]string{}
-	for root, patches := range map[string][]patch{filepath.Join(strings.TrimSpace(string(goRoot)), "src"): runtimePatches, productRoot: productPatches} {
+	for root, patches := range map[string][]patch{filepath.Join(strings.TrimSpace(string(goRoot)), "src"): runtimePatches, productRoot: append(productPatches, stopTimerPatch)} {
 		for _, p := range patches {
 			path := filepath.Join(root, p.file)
 			current, isPatched := replacements[path]

@@ -9,10 +9,11 @@ import (
 	"os/exec"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	_ "nelmark.example/nelfs/internal/sys/stoptimer" // bounds a stop of the world beside blocked threads
 )
 
 const (
@@ -35,19 +36,8 @@ func init() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	go keepTimerPending()
 	server.Serve()
 	unix.Exit(0) // With the race detector, os.Exit sleeps for a second.
-}
-
-// keepTimerPending bounds a race in Go 1.26. A garbage collection can miss a thread
-// that is just entering a blocking system call, here the read of /dev/fuse. The process
-// then stays stopped until its next timer, or for 60 s (journal/stop-the-world-race.md).
-func keepTimerPending() {
-	const maxStopTime = 100 * time.Millisecond
-	for ticks := time.Tick(maxStopTime); ; {
-		<-ticks
-	}
 }
 
 // writeCache is a FUSE file that behaves as a disk with a volatile write cache.
