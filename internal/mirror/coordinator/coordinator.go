@@ -90,7 +90,7 @@ func (c *Coordinator) ServeConnection(socket net.Conn, protocol string) {
 	case member == nil:
 	case protocol == pki.ProtocolEtcdState:
 		_, _ = member.exchangeState(socket) // The peer repeats it.
-	case protocol == pki.ProtocolEtcdPeer:
+	case protocol == pki.ProtocolEtcdPeer && member.isServingPeers.Load():
 		member.relayInbound(socket, getPeerSocketName(c.options.Name))
 	case protocol == pki.ProtocolEtcdClient && member.hasTrustedRecords.Load():
 		member.relayInbound(socket, clientSocketName)

@@ -48,10 +48,21 @@ type testServer struct {
 type testCluster struct {
 	servers    []*testServer
 	clusterMap config.ClusterMap
+	// checkDial, if set, can refuse a connection that the named server opens.
+	checkDial func(server, protocol string) error
 }
 
 // newCluster starts the first three of four servers as coordinators.
 func newCluster(t *testing.T) (*testCluster, []*testServer) {
+	c := newStoppedCluster(t)
+	for _, s := range c.servers {
+		s.start()
+	}
+	waitForVoters(t, c.servers[:3]...)
+	return c, c.servers
+}
+
+func newStoppedCluster(t *testing.T) *testCluster {
 	t.Parallel()
 	c := &testCluster{clusterMap: config.ClusterMap{Coordinators: []string{"a", "b", "c"}, Servers: map[string]config.MapServer{}}}
 	for _, name := range []string{"a", "b", "c", "d"} {
@@ -65,11 +76,7 @@ func newCluster(t *testing.T) (*testCluster, []*testServer) {
 		go s.acceptConnections(listener)
 		c.servers, c.clusterMap.Servers[name] = append(c.servers, s), config.MapServer{Address: listener.Addr().String()}
 	}
-	for _, s := range c.servers {
-		s.start()
-	}
-	waitForVoters(t, c.servers[:3]...)
-	return c, c.servers
+	return c
 }
 
 func (s *testServer) acceptConnections(listener net.Listener) {
@@ -93,6 +100,11 @@ func (s *testServer) start() {
 	coordinator := New(Options{
 		Name: s.name, Directory: s.directory, Logger: slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("server", s.name),
 		Dial: func(ctx context.Context, server config.Endpoint, protocol string) (net.Conn, error) {
+			if check := s.cluster.checkDial; check != nil {
+				if err := check(s.name, protocol); err != nil {
+					return nil, err
+				}
+			}
 			socket, err := new(net.Dialer).DialContext(ctx, "tcp", server.Address)
 			if err == nil {
 				_, err = fmt.Fprintf(socket, "%32s", protocol)

@@ -53,10 +53,16 @@ type member struct {
 	status              atomic.Pointer[MemberStatus]
 	isRunning, isForced atomic.Bool
 	hasTrustedRecords   atomic.Bool // see staleRecordsFileName
+	// isServingPeers is false while the process bootstraps. etcd listens by then, but
+	// answers nothing, so each request of the leader or of another joining member
+	// would wait for its timeout of 6 to 10 s. The relay refuses them instead.
+	isServingPeers atomic.Bool
 
 	// run owns these.
 	relays     map[string]net.Listener // by server
 	hasCrashed bool
+	// unusedLearnerID is the learner that rejoin has added, until its process has created data.
+	unusedLearnerID uint64
 
 	mu          sync.Mutex
 	generations generations
@@ -199,7 +205,10 @@ func listMembers(ctx context.Context, p *pool) ([]*etcdserverpb.Member, error) {
 	return reply.Members, nil
 }
 
-// rejoin replaces this server's member, if etcd has one, by a learner without data.
+// rejoin prepares a start as a learner without data.
+//
+// That start fails if the membership changes before etcd has fetched it. So a retry
+// keeps its learner: replacing it would in turn fail another coordinator's start.
 func (m *member) rejoin(ctx context.Context, options *processOptions) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -208,27 +217,38 @@ func (m *member) rejoin(ctx context.Context, options *processOptions) error {
 	if err != nil {
 		return fmt.Errorf("its data is missing or old, and it cannot join anew: %w", err)
 	}
+	if slices.ContainsFunc(members, func(member *etcdserverpb.Member) bool { return member.ID == m.unusedLearnerID }) {
+		err = m.eraseData() // A failed start leaves a database without a log.
+	} else {
+		members, err = m.replaceWithLearner(ctx, pool, members)
+	}
+	var entries []string
+	for _, member := range members {
+		entries = append(entries, strings.TrimPrefix(member.PeerURLs[0], "unix://")+"="+member.PeerURLs[0])
+	}
+	options.InitialCluster = strings.Join(entries, ",")
+	return err
+}
+
+// replaceWithLearner removes this server's member, if members has one, and returns the new membership.
+func (m *member) replaceWithLearner(ctx context.Context, p *pool, members []*etcdserverpb.Member) ([]*etcdserverpb.Member, error) {
 	for _, member := range members {
 		if member.PeerURLs[0] == getPeerURL(m.name) {
-			if _, err := pool.getPreferred().MemberRemove(ctx, member.ID); err != nil {
-				return fmt.Errorf("remove its former self: %w", err)
+			if _, err := p.getPreferred().MemberRemove(ctx, member.ID); err != nil {
+				return nil, fmt.Errorf("remove its former self: %w", err)
 			}
 		}
 	}
 	if err := m.eraseData(); err != nil {
-		return err
+		return nil, err
 	}
-	added, err := pool.getPreferred().MemberAddAsLearner(ctx, []string{getPeerURL(m.name)})
+	added, err := p.getPreferred().MemberAddAsLearner(ctx, []string{getPeerURL(m.name)})
 	if err != nil {
-		return fmt.Errorf("add a learner: %w", err)
+		return nil, fmt.Errorf("add a learner: %w", err)
 	}
-	var entries []string
-	for _, member := range added.Members {
-		entries = append(entries, strings.TrimPrefix(member.PeerURLs[0], "unix://")+"="+member.PeerURLs[0])
-	}
-	options.InitialCluster = strings.Join(entries, ",")
+	m.unusedLearnerID = added.Member.ID
 	m.logger.Info("joining etcd as a new member")
-	return nil
+	return added.Members, nil
 }
 
 // eraseData declares the disk current only once the old data is durably gone.
@@ -246,7 +266,7 @@ func (m *member) runProcess(ctx context.Context, options processOptions) error {
 		return err
 	}
 	defer local.Close()
-	running, err := startProcess(m.directory.Load(), options)
+	running, err := startProcess(m.directory.Load(), options, func() { m.isServingPeers.Store(true) })
 	if err != nil {
 		return err
 	}
@@ -262,6 +282,9 @@ func (m *member) runProcess(ctx context.Context, options processOptions) error {
 	case <-ctx.Done():
 		m.hasCrashed = false
 		running.stop()
+	}
+	if m.isServingPeers.Swap(false) || hasData(m.coordinator.options.Directory) {
+		m.unusedLearnerID = 0
 	}
 	m.isRunning.Store(false)
 	group.Wait()

@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -47,6 +48,7 @@ func hasData(directory string) bool {
 }
 
 // RunProcess runs etcd in the working directory, until a byte arrives on standard input.
+// It writes a byte to standard output once etcd answers its peers.
 func RunProcess(argument string) error {
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM) // The server needs its member while it stops.
 	var options processOptions
@@ -62,6 +64,9 @@ func RunProcess(argument string) error {
 	}()
 	etcd, err := embed.StartEtcd(options.buildConfig())
 	if err != nil {
+		return err
+	}
+	if _, err := os.Stdout.Write([]byte{0}); err != nil {
 		return err
 	}
 	select {
@@ -100,7 +105,8 @@ type process struct {
 }
 
 // startProcess passes the locked directory on, so that the lock lasts as long as either process.
-func startProcess(directory *os.File, options processOptions) (p *process, err error) {
+// It calls onServing, before done is closed, if the process gets as far as answering its peers.
+func startProcess(directory *os.File, options processOptions, onServing func()) (p *process, err error) {
 	argument, _ := json.Marshal(options) // It has only strings and flags.
 	p = &process{command: exec.Command("/proc/self/exe", ProcessCommand, string(argument)), done: make(chan struct{})}
 	p.command.Args[0], p.command.Dir, p.command.ExtraFiles = "nelfs", directory.Name(), []*os.File{directory}
@@ -109,6 +115,10 @@ func startProcess(directory *os.File, options processOptions) (p *process, err e
 		return nil, err
 	}
 	output, err := p.command.StderrPipe()
+	if err != nil {
+		return nil, err
+	}
+	serving, err := p.command.StdoutPipe()
 	if err != nil {
 		return nil, err
 	}
@@ -123,8 +133,15 @@ func startProcess(directory *os.File, options processOptions) (p *process, err e
 		if started <- err; err != nil {
 			return
 		}
+		var reader sync.WaitGroup
+		reader.Go(func() {
+			if _, err := serving.Read(make([]byte, 1)); err == nil {
+				onServing()
+			}
+		})
 		text, _ := io.ReadAll(io.LimitReader(output, maxOutputSize))
 		_, _ = io.Copy(io.Discard, output)
+		reader.Wait()
 		_ = p.command.Wait() // ProcessState has the details.
 		p.err = fmt.Errorf("etcd ended with %v: %s", p.command.ProcessState, bytes.TrimSpace(text))
 		close(p.done)
