@@ -19,6 +19,7 @@ import (
 type Thread struct {
 	id                    int
 	status, syscall, stat procFile
+	pageMap               procFile
 	namespaces            [len(namespaceNames)]procFile
 	buffer                []byte
 	cache                 procCache
@@ -35,7 +36,10 @@ type procFile struct {
 
 // NewThread returns the thread whose ID is id. Close releases its descriptors.
 func NewThread(id uint32) *Thread {
-	return &Thread{id: int(id), status: procFile{name: "status"}, syscall: procFile{name: "syscall"}, stat: procFile{name: fmt.Sprintf("task/%d/stat", id)}} // /proc/TID/stat sums all threads
+	return &Thread{
+		id: int(id), status: procFile{name: "status"}, syscall: procFile{name: "syscall"}, pageMap: procFile{name: "pagemap"},
+		stat: procFile{name: fmt.Sprintf("task/%d/stat", id)}, // /proc/TID/stat sums all threads
+	}
 }
 
 // Close closes the thread's files. A later call opens them again.
@@ -43,6 +47,7 @@ func (t *Thread) Close() {
 	t.status.close()
 	t.syscall.close()
 	t.stat.close()
+	t.pageMap.close()
 	for index := range t.namespaces {
 		t.namespaces[index].close()
 	}

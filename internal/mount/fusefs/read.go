@@ -18,6 +18,9 @@ func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byt
 			count, status = fs.readDirectly(source, &in.InHeader, request, output)
 			return count, status
 		})
+		if status.Ok() && count > 0 {
+			status = fs.storeInSharedBuffer(source, in, output[:count])
+		}
 		if !status.Ok() {
 			return nil, status
 		}

@@ -75,7 +75,7 @@ func (u *upcall) findSplitReadSize(first *protocol.Request) uint64 {
 		return 0
 	}
 	call := u.getSystemCall()
-	size := min(u.thread.ReadRequestedSize(call), maxSystemCallSize)
+	size := min(u.thread.ReadDestination(&caller.TransferCall{SystemCall: *call}).Size, maxSystemCallSize)
 	// The kernel also runs io_uring requests in a thread that is reading another file.
 	if size <= first.Length || u.thread.IsOtherFile(int32(call.Arguments[0]), u.fs.deviceNumber.Load(), u.node.reference.ID.Inode) {
 		return 0
