@@ -2,6 +2,7 @@
 TEST_FLAGS ?=
 FUZZ_TIME ?= 60s
 KERNELS ?= 6.1 6.12
+SET ?= quick
 SEEDS ?= 100000
 LINTER_VERSION := v2.16.0
 LINTER := bin/golangci-lint-$(LINTER_VERSION)/golangci-lint
@@ -13,7 +14,7 @@ DIST ?= dist
 export PATH := $(PATH):/usr/sbin:/sbin
 
 .PHONY: build package demo prepare-test test test-crash test-deploy-scale test-differential test-failover test-history test-hot-files test-injected-bugs test-io-uring test-kernels test-power-loss \
-	test-revocation test-scale test-soak test-upgrade simulate fuzz lint
+	test-reproductions test-revocation test-scale test-soak test-upgrade simulate fuzz lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./test/history/nelfs-history
@@ -37,7 +38,11 @@ test: prepare-test
 	go test -count=1 -timeout=30m -p $$((($$(nproc) + 7) / 8)) $(TEST_FLAGS) ./...
 	go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/mount/fusedev -io-uring
 
-# The test-* targets are the long versions of tests that `make test` runs briefly.
+# Runs a script for each known bug. SET is quick, long, a bug's ID or a script; see test/reproductions/bugs.txt.
+test-reproductions: prepare-test build
+	test/reproductions/run bin/nelfs $(SET)
+
+# The other test-* targets are the long versions of tests that `make test` runs briefly.
 LONG_TEST := go test -count=1 -timeout=3h -v
 
 test-crash: prepare-test
@@ -107,7 +112,8 @@ lint: $(LINTER)
 	@scripts/prepare-machine lint
 	$(LINTER) run --allow-parallel-runners
 	$(MAKE) -C preload lint
-	shellcheck .ci/run scripts/* packaging/build packaging/postinstall packaging/preremove
+	shellcheck .ci/run scripts/* packaging/build packaging/postinstall packaging/preremove test/reproductions/*.sh
+	cd test/reproductions && /usr/bin/flake8 . run
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)
