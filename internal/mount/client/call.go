@@ -47,9 +47,10 @@ type call struct {
 	detachedAt time.Time
 	// isAbandoned: the caller has given up. The call keeps its slot, and is
 	// still retransmitted, so that its outcome is settled and logged.
-	isAbandoned bool
-	isExcused   bool // it was abandoned while detached, and is no part of an outage
-	ownsData    bool // request.Data is a copy; see copyDeferrableDataLocked
+	isAbandoned     bool
+	isExcused       bool // it was abandoned while detached, and is no part of an outage
+	hasReservedSlot bool // its slot is from Client.reservedSlots
+	ownsData        bool // request.Data is a copy; see copyDeferrableDataLocked
 
 	done  chan struct{} // closed once reply or err is set
 	reply *protocol.Reply
@@ -118,7 +119,7 @@ func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, 
 		return nil, unix.ETIMEDOUT
 	}
 	pending.timeout = timeout
-	if !c.waitForResentCalls(timeout) || !c.admitCall(pending, timeout) {
+	if !c.waitForAcknowledgedPages(request, timeout) || !c.waitForResentCalls(timeout) || !c.admitCall(pending, timeout) {
 		c.logUnexecuted(request)
 		return nil, unix.ETIMEDOUT
 	}
@@ -165,6 +166,13 @@ func (c *Client) admitCall(pending *call, timeout *callTimeout) bool {
 	} else {
 		freeSlots = nil
 	}
+	var reservedSlots chan uint32
+	if isWriteback(&pending.request) {
+		reservedSlots = c.reservedSlots
+	}
+	if reservedSlots != nil || pending.request.Flags&protocol.FlagExclusive != 0 {
+		c.reservation.Do(func() { go c.reserveSlot() })
+	}
 	select { // first without the timer
 	case pending.request.Slot = <-freeSlots:
 		return true
@@ -174,11 +182,23 @@ func (c *Client) admitCall(pending *call, timeout *callTimeout) bool {
 	}
 	select {
 	case pending.request.Slot = <-freeSlots:
+	case pending.request.Slot = <-reservedSlots:
+		pending.hasReservedSlot = true
 	case readTokens <- struct{}{}:
 	case <-timeout.getExpired():
 		return false
 	}
 	return true
+}
+
+// reserveSlot keeps one slot for writeback. The calls in all others may be
+// waiting for another client, which may be waiting for that writeback.
+func (c *Client) reserveSlot() {
+	select {
+	case slot := <-c.freeSlots:
+		c.reservedSlots <- slot
+	case <-c.ctx.Done():
+	}
 }
 
 // startCall returns the connection that carries the call, or nil. If it also
@@ -271,6 +291,8 @@ func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
 func (c *Client) releaseAdmissionLocked(pending *call) {
 	switch {
 	case pending.isBound:
+	case pending.hasReservedSlot:
+		c.reservedSlots <- pending.request.Slot
 	case pending.request.Op.IsMutation():
 		c.freeSlots <- pending.request.Slot
 	default:

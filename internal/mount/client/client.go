@@ -50,9 +50,11 @@ type Client struct {
 
 	// freeSlots has the slots whose last mutation is settled. readTokens bounds
 	// the other calls, so that the server never stops reading for their number.
-	freeSlots   chan uint32
-	readTokens  chan struct{}
-	dialTrigger chan struct{} // cuts the reconnection backoff short
+	freeSlots     chan uint32
+	readTokens    chan struct{}
+	reservedSlots chan uint32 // see reserveSlot, which reservation starts
+	reservation   sync.Once
+	dialTrigger   chan struct{} // cuts the reconnection backoff short
 
 	// mu guards the fields below and those of each call and connection. It is
 	// never held during I/O, and is taken before the lock inside rpc.Conn.
@@ -66,6 +68,7 @@ type Client struct {
 	retained     []retainedWrite  // in the order of their positions
 	retainedSize int
 	losses       map[protocol.FileID]*writeLoss
+	writebacks   writebackTable
 	outage       outage
 	holds        holdTable
 	kernel       Kernel
@@ -86,16 +89,18 @@ func newClient(options Options) *Client {
 		options.Logger = slog.Default()
 	}
 	c := &Client{
-		options:     options,
-		logger:      options.Logger.With("volume", options.Volume),
-		instance:    rand.Uint64(),
-		freeSlots:   make(chan uint32, protocol.SlotCount),
-		readTokens:  make(chan struct{}, maxReadCount),
-		dialTrigger: make(chan struct{}, 1),
-		calls:       map[uint64]*call{},
-		losses:      map[protocol.FileID]*writeLoss{},
-		holds:       newHoldTable(),
-		kernel:      noKernel{},
+		options:       options,
+		logger:        options.Logger.With("volume", options.Volume),
+		instance:      rand.Uint64(),
+		freeSlots:     make(chan uint32, protocol.SlotCount),
+		reservedSlots: make(chan uint32, 1),
+		writebacks:    writebackTable{queues: map[protocol.FileID]*writebackQueue{}},
+		readTokens:    make(chan struct{}, maxReadCount),
+		dialTrigger:   make(chan struct{}, 1),
+		calls:         map[uint64]*call{},
+		losses:        map[protocol.FileID]*writeLoss{},
+		holds:         newHoldTable(),
+		kernel:        noKernel{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for slot := range uint32(protocol.SlotCount) {
@@ -119,10 +124,14 @@ func (c *Client) startConnections() {
 const goodbyeTimeout = time.Second
 
 // Close ends the session, which releases its locks and holds. Calls in
-// progress fail with EIO.
+// progress fail with EIO, once the pages that WriteBack has taken are written.
 func (c *Client) Close() {
-	c.isClosing.Store(true)
 	c.mu.Lock()
+	c.waitAtShutdownLocked(func() bool { return len(c.writebacks.queues) == 0 })
+	for _, queue := range c.writebacks.queues {
+		c.logLostPagesLocked(&queue.getLastBatch().template, unix.ETIMEDOUT)
+	}
+	c.isClosing.Store(true)
 	connection := c.connection
 	c.mu.Unlock()
 	if connection != nil {

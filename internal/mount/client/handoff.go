@@ -1,7 +1,10 @@
 package client
 
 import (
+	"maps"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/bootclock"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -21,6 +24,7 @@ type SessionState struct {
 	Writers                                        []WriterState
 	AbandonedCalls, RetainedWrites                 []CallState
 	Losses                                         []LossState
+	Writebacks                                     []protocol.Request // the pages that WriteBack has acknowledged, in order
 }
 
 // WriterState is a Writer.
@@ -39,9 +43,10 @@ type CallState struct {
 
 // LossState is a writeLoss.
 type LossState struct {
-	File       protocol.FileID
-	Number     uint64
-	IsReported bool
+	File                      protocol.FileID
+	Number                    uint64
+	IsReported, MustFailClose bool
+	Errno                     unix.Errno
 }
 
 // GetVolume returns the name of the volume.
@@ -58,7 +63,7 @@ func (c *Client) Resume() { c.startConnections() }
 func (c *Client) DropInheritedPages(files []protocol.FileID, areStale bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(files) > 0 {
+	if files = slices.AppendSeq(files, maps.Keys(c.writebacks.queues)); len(files) > 0 {
 		c.startRecallLocked(nil, &protocol.Recall{Kind: protocol.HoldPages, Files: files})
 	}
 	if areStale {
@@ -67,13 +72,13 @@ func (c *Client) DropInheritedPages(files []protocol.FileID, areStale bool) {
 }
 
 // Export returns the state of a suspended Client, for whose mutations no caller
-// waits. SessionState.Writers starts with writers.
+// waits, except a writeback queue. SessionState.Writers starts with writers.
 func (c *Client) Export(writers []*Writer) SessionState {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	state := SessionState{
 		Volume: c.options.Volume, MountName: c.options.MountName, Instance: c.instance, Attempt: c.attempt,
-		Session: c.session, LastTag: c.lastTag, LossCount: c.lossCount.Load(), Witness: c.witness,
+		Session: c.session, LastTag: c.lastTag, LossCount: c.lossCount.Load(), Witness: c.witness, Writebacks: c.exportWritebacksLocked(),
 		HasStalePages: slices.ContainsFunc(c.holds.stalePageDrops, func(done <-chan struct{}) bool { return !isClosed(done) }),
 	}
 	indexes := map[*Writer]int{nil: -1}
@@ -99,7 +104,7 @@ func (c *Client) Export(writers []*Writer) SessionState {
 		state.Holds = append(state.Holds, protocol.Hold{File: key.file, Kind: key.kind, Count: counts.local})
 	}
 	for file, loss := range c.losses {
-		state.Losses = append(state.Losses, LossState{file, loss.number, loss.isReported})
+		state.Losses = append(state.Losses, LossState{file, loss.number, loss.isReported, loss.mustFailClose, loss.errno})
 	}
 	return state
 }
@@ -129,8 +134,9 @@ func Import(options Options, state *SessionState) (*Client, []*Writer) {
 		c.holds.counts[holdKey{hold.File, hold.Kind}] = holdCounts{local: hold.Count}
 	}
 	for _, loss := range state.Losses {
-		c.losses[loss.File] = &writeLoss{number: loss.Number, isReported: loss.IsReported}
+		c.losses[loss.File] = &writeLoss{number: loss.Number, isReported: loss.IsReported, errno: loss.Errno, mustFailClose: loss.MustFailClose}
 	}
+	c.importWritebacksLocked(state.Writebacks)
 	return c, writers
 }
 

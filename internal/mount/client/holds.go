@@ -58,6 +58,16 @@ func (t *holdTable) add(file protocol.FileID, kinds protocol.HoldSet) {
 	}
 }
 
+// addLocal adds holds that the server has not granted again, for a further user of those that it has.
+func (t *holdTable) addLocal(file protocol.FileID, kinds protocol.HoldSet) {
+	for _, kind := range callerHoldKinds {
+		if kinds&kind != 0 {
+			counts := t.counts[holdKey{file, kind}]
+			t.counts[holdKey{file, kind}] = holdCounts{counts.local + 1, counts.granted}
+		}
+	}
+}
+
 func (t *holdTable) queueRelease(file protocol.FileID, kind protocol.HoldSet, count uint32) {
 	t.releases = append(t.releases, protocol.Hold{File: file, Kind: kind, Count: count})
 	trigger(t.releasesTrigger)

@@ -31,7 +31,7 @@ func (c *Client) readState() State {
 	defer c.mu.Unlock()
 	return State{
 		Volume: c.options.Volume, Server: c.diagnostics.server, IsConnected: c.connection != nil,
-		PendingCount: len(c.calls), AbandonedCount: c.outage.abandonedCount, BusySlotCount: protocol.SlotCount - len(c.freeSlots),
+		PendingCount: len(c.calls), AbandonedCount: c.outage.abandonedCount, BusySlotCount: protocol.SlotCount - len(c.freeSlots) - len(c.reservedSlots),
 		HoldCount: len(c.holds.counts), RetainedSize: c.retainedSize,
 	}
 }

@@ -85,7 +85,7 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 		c.queueRecallLocked(kind, files, nil)
 		return
 	}
-	c.queueRecallLocked(kind, files, func() {
+	completeLocked := func() {
 		close(done)
 		if connection == nil || c.connection != connection {
 			return
@@ -96,6 +96,13 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 		if recall.Number != 0 {
 			c.holds.recallNumbers = append(c.holds.recallNumbers, recall.Number)
 			trigger(c.holds.recallsTrigger)
+		}
+	}
+	c.queueRecallLocked(kind, files, func() {
+		if kind == protocol.HoldPages {
+			c.runAfterWritebackLocked(files, completeLocked)
+		} else {
+			completeLocked()
 		}
 	})
 }
@@ -118,7 +125,7 @@ func (c *Client) dropAllPagesLocked() {
 // isStaleWritebackLocked reports whether a call may write back a page that this
 // client lost with its session, and so undo other clients' writes.
 func (c *Client) isStaleWritebackLocked(pending *call) bool {
-	if pending.request.Op != protocol.OpWrite || pending.request.Flags&protocol.FlagPageCache == 0 {
+	if !isWriteback(&pending.request) {
 		return false
 	}
 	c.holds.stalePageDrops = slices.DeleteFunc(c.holds.stalePageDrops, isClosed)

@@ -41,6 +41,9 @@ type Writer struct {
 type writeLoss struct {
 	number     uint64
 	isReported bool
+	errno      unix.Errno // zero stands for EIO
+	// mustFailClose: the writes were stores to a mapping, which belong to no Writer, and nothing has reported them.
+	mustFailClose bool
 }
 
 // retainedWrite is an acknowledged change, as the OpReplay that repeats it.
@@ -147,8 +150,23 @@ func (w *Writer) reportLoss(file protocol.FileID) error {
 	if loss == nil || loss.isReported && loss.number <= w.seenLoss {
 		return nil
 	}
-	loss.isReported, w.seenLoss = true, max(w.seenLoss, loss.number)
-	return unix.EIO
+	loss.isReported, loss.mustFailClose, w.seenLoss = true, false, max(w.seenLoss, loss.number)
+	return cmp.Or(loss.errno, unix.EIO)
+}
+
+// FlushPages is WaitForWriteback for a close, and reports the pages that were lost after their acknowledgment.
+func (c *Client) FlushPages(file protocol.FileID) error {
+	if err := c.WaitForWriteback(file); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	loss := c.losses[file]
+	if loss == nil || !loss.mustFailClose {
+		return nil
+	}
+	loss.mustFailClose = false
+	return loss.errno
 }
 
 func (w *Writer) getError() error {

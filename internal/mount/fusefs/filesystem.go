@@ -30,6 +30,9 @@ type volumeClient interface {
 	Release(file protocol.FileID, kinds protocol.HoldSet)
 	NewWriter() *client.Writer
 	ChangeAttributes(writer *client.Writer, request *protocol.Request) (*protocol.Reply, error)
+	WriteBack(request *protocol.Request, mayWriteBehind bool) error
+	WaitForWriteback(file protocol.FileID) error
+	FlushPages(file protocol.FileID) error
 	HasOverdueRecalls() bool
 	WaitForOverdueRecalls(file protocol.FileID) error
 	TakeStall() bool

@@ -84,6 +84,10 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 }
 
 func (fs *fileSystem) tryLock(locker *handle, request *protocol.Request) fuse.Status {
+	// The stores that a lock protects must not outlast it only in this host's memory. A read lock may replace a write lock.
+	if request.Lock.Type == protocol.Unlock || request.Lock.Type == protocol.ReadLock && fs.locks.mayHoldLock(locker.node, request.Lock) {
+		fs.writeBackPages(locker.node)
+	}
 	if request.Lock.Type == protocol.Unlock {
 		status := fs.sendUnlock(request)
 		if status.Ok() {
@@ -119,6 +123,14 @@ func (t *lockTable) recordLock(locker *handle, lock *protocol.Lock, session uint
 	}
 	t.byNode[locker.node][owner] = held
 	locker.lockSession.Store(session)
+}
+
+// mayHoldLock reports whether the owner of lock may have a lock in its range.
+func (t *lockTable) mayHoldLock(locked *node, lock *protocol.Lock) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	held, exists := t.byNode[locked][lockOwner{lock.Family, lock.Owner}]
+	return exists && lock.Start <= held.end && lock.End >= held.start
 }
 
 func (t *lockTable) recordUnlock(locked *node, lock *protocol.Lock) {

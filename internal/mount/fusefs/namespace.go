@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -328,8 +329,15 @@ func (n *Namespace) Remount(flags uintptr) error {
 
 // Unmount removes the namespace. Programs that still use it get ENOTCONN, or SIGBUS from a mapping.
 func (n *Namespace) Unmount() (err error) {
+	var group sync.WaitGroup
 	for _, volume := range n.volumes {
-		volume.fs.device.EndPageUse()
+		group.Go(func() {
+			volume.fs.device.EndPageUse()
+			volume.Client.WriteBackAllPages()
+		})
+	}
+	group.Wait()
+	for _, volume := range n.volumes {
 		if volume.isAttached() {
 			err = errors.Join(err, volume.fs.device.Unmount())
 		}

@@ -118,6 +118,9 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	closed := fs.handles.get(in.Fh)
 	err := closed.writer.Flush(closed.node.reference, in.Uid)
+	if err == nil && closed.holds&protocol.HoldWrite != 0 {
+		err = fs.client.FlushPages(closed.node.reference.ID)
+	}
 	fs.unlockOnClose(closed.node, func(owner lockOwner, _ heldLock) bool {
 		return owner == lockOwner{protocol.PosixLock, in.LockOwner}
 	})
@@ -127,6 +130,9 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 // Release comes some time after the last close, and ends the handle's other locks.
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	released := fs.handles.get(in.Fh)
+	if released.holds&protocol.HoldWrite != 0 { // so that DrainReleases covers the holds of the writeback
+		_ = fs.client.WaitForWriteback(released.node.reference.ID) // it continues after a timeout
+	}
 	fs.unlockOnClose(released.node, func(_ lockOwner, held heldLock) bool { return held.handle == released })
 	fs.removeHandle(in.Fh)
 }

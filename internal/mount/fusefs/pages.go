@@ -200,14 +200,39 @@ func (fs *fileSystem) DropPages(files []protocol.FileID) {
 	_ = group.Wait() // no function fails
 }
 
-// writeBackPages sends the stores to this mount's shared mappings of a file.
+// sendWriteback handles a WRITE of dirty pages. An invalidation sends them one at a
+// time, so it does not wait for the server, and the client joins them into large writes.
+func (fs *fileSystem) sendWriteback(target *handle, request *protocol.Request) fuse.Status {
+	request.Flags, request.Caller = protocol.FlagPageCache, target.getOpener()
+	c, _, _ := fs.nodes.getPageCache(target.node)
+	c.mu.Lock()
+	isDropping := c.versions.dropCount > 0
+	c.mu.Unlock()
+	var end uint64
+	err := fs.client.WriteBack(request, isDropping)
+	if err == nil {
+		end = request.Offset + uint64(len(request.Data))
+	}
+	fs.nodes.endEmptying(target)
+	fs.nodes.recordResize(target.node, end)
+	return fuse.ToStatus(err)
+}
+
+// writeBackPages makes the stores to this mount's shared mappings of a file precede its next call on that file.
 func (fs *fileSystem) writeBackPages(cached *node) {
 	if !fs.nodes.hasPages(cached) {
 		return
 	}
-	if _, reader, writer := fs.nodes.getPageCache(cached); reader != nil && writer != nil {
-		fs.dropNodePages(cached)
+	if c, _, writer := fs.nodes.getPageCache(cached); writer != nil && c.mayHaveStores() {
+		fs.giveUpPages(c, cached)
 	}
+}
+
+// mayHaveStores reports whether this client is the owner, or has not finished dropping the owner's pages.
+func (c *pageCache) mayHaveStores() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.isOwner || c.activeCount > 0
 }
 
 func (fs *fileSystem) dropNodePages(cached *node) {
@@ -215,6 +240,10 @@ func (fs *fileSystem) dropNodePages(cached *node) {
 	if writer != nil {
 		time.Sleep(ownershipTime)
 	}
+	fs.giveUpPages(c, cached)
+}
+
+func (fs *fileSystem) giveUpPages(c *pageCache, cached *node) {
 	c.mu.Lock()
 	c.isOwner = false
 	c.recallCount++

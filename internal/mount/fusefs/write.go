@@ -47,12 +47,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	request := target.newRequest(protocol.OpWrite, &in.InHeader)
 	request.Offset, request.Data = in.Offset, data
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 { // from a shared mapping, through any writable handle
-		request.Flags, request.Caller = protocol.FlagPageCache, target.getOpener()
-		count, status := fs.sendWrite(target, request)
-		if status.Ok() && count < uint64(len(data)) { // the kernel ignores the count
-			return 0, fuse.Status(unix.ENOSPC)
-		}
-		return uint32(count), status
+		return uint32(len(data)), fs.sendWriteback(target, request)
 	}
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
@@ -155,13 +150,11 @@ func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint
 }
 
 func (fs *fileSystem) sendWriteRequest(target *handle, request *protocol.Request) (*protocol.Reply, fuse.Status) {
-	if request.Flags&protocol.FlagPageCache == 0 {
-		length := uint64(len(request.Data))
-		if request.Flags&protocol.FlagAppend != 0 {
-			length = 0
-		}
-		defer fs.excludePages(target.node, request.Offset, length)()
+	length := uint64(len(request.Data))
+	if request.Flags&protocol.FlagAppend != 0 {
+		length = 0
 	}
+	defer fs.excludePages(target.node, request.Offset, length)()
 	// A deferrable write must overlap no other. The kernel's inode lock covers all but writeback.
 	if fs.nodes.hasPages(target.node) {
 		request.Flags &^= protocol.FlagDeferrable
@@ -178,12 +171,10 @@ func (fs *fileSystem) sendWriteRequest(target *handle, request *protocol.Request
 	}
 	fs.nodes.endEmptying(target)
 	fs.nodes.recordResize(target.node, end)
-	if request.Flags&protocol.FlagPageCache == 0 {
-		if status.Ok() && reply.Count > 0 {
-			fs.nodes.recordExtension(target.node, request.Offset+reply.Count, request.IsAtEnd)
-		}
-		fs.dropOutdatedTail(target.node)
+	if status.Ok() && reply.Count > 0 {
+		fs.nodes.recordExtension(target.node, request.Offset+reply.Count, request.IsAtEnd)
 	}
+	fs.dropOutdatedTail(target.node)
 	return reply, status
 }
 
