@@ -123,8 +123,12 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	// An empty request is chown(-1, -1), or the kernel's wish to clear setuid bits
 	// before a change that will clear them on the server.
 	if in.Valid&^fuse.FATTR_FH == 0 && u.getSystemCall().Kind != caller.KindChangeOwner {
+		version := fs.nodes.getSizeVersion(u.node)
 		entry, status := u.getAttributes(false)
 		if status.Ok() {
+			entry = u.prepareReset(entry, version)
+			fs.nodes.setAttributes(u.node, &entry.Attributes)
+			fs.dropOutdatedTail(u.node)
 			out.Attr = convertCachedAttributes(u.node, entry)
 		}
 		return status
@@ -157,21 +161,14 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	return status
 }
 
-// changeAttributes sends a SETATTR. The kernel takes the size in its reply
-// unconditionally, so after a recall meanwhile it returns the latest one.
+// changeAttributes sends a SETATTR.
 func (u *upcall) changeAttributes(request *protocol.Request, target *handle) (*protocol.Entry, fuse.Status) {
-	size := &u.node.size
-	recallCount := size.recallCount.Load()
+	version := u.fs.nodes.getSizeVersion(u.node)
 	reply, status := u.sendChange(request, target)
 	if !status.Ok() {
 		return nil, status
 	}
-	u.expectReset(u.node)
-	if size.recallCount.Load() != recallCount {
-		defer u.fs.scheduleRefresh(u.node)
-		return u.refetchEntry(u.node, reply.GetLastEntry()), fuse.OK
-	}
-	return reply.GetLastEntry(), fuse.OK
+	return u.prepareReset(reply.GetLastEntry(), version), fuse.OK
 }
 
 // truncateFile handles a SETATTR of the size. Until its reply the kernel takes no smaller size.

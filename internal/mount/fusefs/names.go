@@ -48,10 +48,12 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 	if u.node.isLinkable.Load() {
 		request.Flags = protocol.FlagLinkable
 	}
+	version := fs.nodes.getSizeVersion(u.node)
 	reply, status := u.send(request)
 	switch status {
 	case fuse.OK:
 		u.node.isLinkable.Store(false)
+		*reply.GetLastEntry() = *u.prepareReset(reply.GetLastEntry(), version)
 		fs.registerNewName(entryName{parent, name}, reply, out)
 	case statusStale: // the file or the directory is gone
 		return fuse.ENOENT

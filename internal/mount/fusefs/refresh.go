@@ -121,7 +121,7 @@ func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
 		case open != nil:
 			fs.nodes.refreshes.missedResizes.Delete(file)
 			changed.size.recallCount.Add(1)
-			fs.refreshOpenFile(open)
+			fs.refreshOpenFile(changed)
 		}
 	}
 }
@@ -158,28 +158,45 @@ func (fs *fileSystem) forgetMissedResizes() {
 }
 
 func (fs *fileSystem) refreshIfOpen(file *node) {
-	if _, open := fs.nodes.findOpenFile(file.reference.ID); open != nil {
-		fs.refreshOpenFile(open)
+	if current, open := fs.nodes.findOpenFile(file.reference.ID); open != nil {
+		fs.refreshOpenFile(current)
 	}
 }
 
 // refreshOpenFile gives the kernel an open file's current size. It does not wait for
 // this mount's own change of that file, which may itself be waiting for the other
 // client, but refreshes once more afterwards.
-func (fs *fileSystem) refreshOpenFile(open *handle) {
-	open.node.size.waitForReset()
-	file, start := open.node, time.Now()
+func (fs *fileSystem) refreshOpenFile(file *node) {
+	file.size.waitForReset()
+	start := time.Now()
 	isResizing := func() bool { return file.size.isTruncating.Load() || file.isAllocating.Load() }
 	mayBeUndone := isResizing() || file.activeWriteCount.Load() > 0 || file.size.hasRecentReset()
 	status := fuse.OK
 	if isApplied := fs.applyRecalledSize(file); !isApplied {
-		status = fs.confirmSizeUntil(file, open.getOpener(), sizeObservation{}, func() bool {
-			return isResizing() || time.Since(start) > refreshTimeout
-		})
+		for opener := range fs.nodes.listOpeners(file) {
+			status = fs.confirmSizeUntil(file, protocol.Credentials{UID: opener.Uid, GID: opener.Gid}, sizeObservation{}, func() bool {
+				return isResizing() || time.Since(start) > refreshTimeout
+			})
+			if status != fuse.EACCES { // the server has removed that user, but perhaps not the others
+				break
+			}
+		}
 	}
-	if mayBeUndone || status == fuse.EAGAIN || status == statusOwnCallTimeout {
+	if mayBeUndone || status == fuse.EAGAIN || status == statusOwnCallTimeout || status == fuse.Status(unix.ETIMEDOUT) {
 		fs.scheduleRefresh(file)
 	}
+}
+
+// listOpeners returns the users who have file open.
+func (t *nodeTable) listOpeners(file *node) map[fuse.Owner]struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	openers := map[fuse.Owner]struct{}{}
+	for open := range file.handles {
+		opener := open.getOpener()
+		openers[fuse.Owner{Uid: opener.UID, Gid: opener.GID}] = struct{}{}
+	}
+	return openers
 }
 
 // scheduleRefresh refreshes file after replyApplyTime. A file has at most one such timer.

@@ -9,9 +9,9 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// The kernel takes the size in the reply to a CREATE, a SETATTR or an open with O_TRUNC
-// even if it has a later one. A refresh that precedes such a reply therefore goes into
-// the reply, and one that follows it waits until the kernel has applied it.
+// The kernel takes the size in the reply to a CREATE, a LINK, a SETATTR or an open with O_TRUNC
+// even if it has a later one, and discards the dirty pages beyond it. A size that precedes such a
+// reply therefore goes into the reply, and a refresh that follows it waits until the kernel has applied it.
 
 // replyApplyTime is how long the kernel may take to apply a reply.
 const replyApplyTime = 200 * time.Millisecond
@@ -53,6 +53,29 @@ func (s *sizeState) waitForReset() {
 	for backoff := firstSizeBackoff; s.isResetPending() && time.Since(start) < replyApplyTime; backoff = min(2*backoff, maxSizeBackoff) {
 		time.Sleep(backoff)
 	}
+}
+
+// sizeVersion changes when a node is recalled, or the kernel may get another size for it.
+type sizeVersion struct{ recallCount, changedAt uint64 }
+
+func (t *nodeTable) getSizeVersion(file *node) sizeVersion {
+	if file.isDirectory {
+		return sizeVersion{}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return sizeVersion{file.size.recallCount.Load(), file.changedAt}
+}
+
+// prepareReset precedes such a reply about the upcall's node, and returns the entry for it.
+// version is from before the request that gave entry.
+func (u *upcall) prepareReset(entry *protocol.Entry, version sizeVersion) *protocol.Entry {
+	u.expectReset(u.node)
+	if u.fs.nodes.getSizeVersion(u.node) == version {
+		return entry
+	}
+	defer u.fs.scheduleRefresh(u.node)
+	return u.refetchEntry(u.node, entry)
 }
 
 // expectResetByOpen follows addHandle for a CREATE or an open with O_TRUNC. It

@@ -287,6 +287,7 @@ func (fs *fileSystem) tryConfirmSize(source *refreshSource) fuse.Status {
 	case keepSize:
 		return fuse.OK
 	case observeAgain:
+		fs.ensureMinimumSize(file, source.observed)
 		return fuse.EAGAIN
 	case discardReplies:
 		fs.device.InvalidateAttributes(file.id)
@@ -296,13 +297,38 @@ func (fs *fileSystem) tryConfirmSize(source *refreshSource) fuse.Status {
 			return fs.replaceKernelSize(source)
 		}
 	case replaceSize:
-		return fs.replaceKernelSize(source)
+		status := fs.replaceKernelSize(source)
+		if !status.Ok() {
+			fs.ensureMinimumSize(file, source.observed)
+		}
+		return status
 	}
 	isConfirmed := fs.nodes.recordConfirmation(file, source.observed.attributes, resetCount, false)
 	if !isConfirmed {
 		return fuse.EAGAIN
 	}
 	return fuse.OK
+}
+
+// ensureMinimumSize follows a failed attempt to set i_size exactly, and raises it at least, which the
+// kernel never discards. Writeback ends at i_size, so a size that is too low loses stores. The caller holds confirmMu.
+func (fs *fileSystem) ensureMinimumSize(file *node, observed sizeObservation) {
+	resetCount, isNeeded := fs.nodes.beginMinimumSize(file, observed)
+	if isNeeded && fs.extendKernelSize(file, observed.attributes.Size) {
+		fs.nodes.recordConfirmation(file, observed.attributes, resetCount, false)
+	}
+}
+
+// beginMinimumSize reports whether i_size may be below the observed size, and nothing has lowered it deliberately since.
+func (t *nodeTable) beginMinimumSize(file *node, observed sizeObservation) (resetCount uint64, isNeeded bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s, size := &file.size, observed.attributes.Size
+	if size <= s.minimum || observed.clock != s.observedAt || s.isTruncating.Load() || s.appendOffsets.truncatedAt > observed.clock {
+		return 0, false
+	}
+	s.maximum = max(s.maximum, size)
+	return s.resetCount, true
 }
 
 // beginObservation returns the clock for a sizeObservation. The caller holds confirmMu.

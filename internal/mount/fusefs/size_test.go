@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -63,4 +64,15 @@ func TestAppendOffsetsCoverAnOpenWithTruncationUntilItReturns(t *testing.T) {
 	recordWrite(100)
 	require.True(t, table.mayBeAppendOffset(appender, 100))
 	require.False(t, table.mayBeAppendOffset(appender, 0))
+}
+
+func TestForwardedSizeStaysOutdatedAfterAnotherOldReply(t *testing.T) {
+	table := newNodeTable("")
+	reply := &protocol.Reply{Entries: []protocol.Entry{{Attributes: protocol.Attributes{Mode: unix.S_IFREG, Size: 16}}}}
+	name := entryName{table.get(fusedev.RootID), "file"}
+	file := table.register(name, reply, 0, false)
+	forwardClock := table.getClock()
+	table.recordResize(file, 32)
+	table.setAttributes(file, &reply.Entries[0].Attributes)
+	require.True(t, table.hasNewerState(name, reply.Entries, forwardClock))
 }
