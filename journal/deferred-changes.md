@@ -38,3 +38,7 @@ Commit 72e2a45, which also has [early creation](early-creation.md), against its 
 By medians, the assembler gains 1.7 times, and 2.4 times with a standby. `cp -a` gains 1.2 times. The gain of unmirrored `tar` is within the range of the runs, and `git clone` gains nothing.
 
 Wrong guess: that these jobs would gain as much as their flush counts fell. `cp -a` now causes 2,887 device flushes, where its files need two each and its directories five, 2,886 in all. Those took 1.4 of its 3.4 s on a busier machine. The rest is upcalls and round trips.
+
+## Withdrawn
+
+Commit d873b26 has this design, and the commit "Defer only the writes that extend a file" removes it. It weakened a released promise: a call that returned survives any crash. See [bugs/core-1.md](bugs/core-1.md) and [bugs/core-2.md](bugs/core-2.md). The change numbers stay, since they also show a gap in a replay of extensions.

@@ -16,8 +16,8 @@ import (
 
 // scriptedChange is one call through a descriptor.
 type scriptedChange struct {
-	request   protocol.Request
-	isFlushed bool // recovery could not undo it
+	request    protocol.Request
+	isDeferred bool // it extends the file
 }
 
 func writeAt(offset uint64, size int) scriptedChange {
@@ -44,7 +44,9 @@ func removeXattr(name string) scriptedChange {
 	return scriptedChange{request: protocol.Request{Op: protocol.OpRemoveXattr, Name: name}}
 }
 
-func expectFlush(change scriptedChange) scriptedChange { return scriptedChange{change.request, true} }
+func extendAt(offset uint64, size int) scriptedChange {
+	return scriptedChange{writeAt(offset, size).request, true}
+}
 
 // changeScript is the calls between an open and its close.
 type changeScript struct {
@@ -58,32 +60,28 @@ var oldTimes = protocol.AttributeChange{Mask: protocol.ChangeTimes, ModifyTime: 
 
 var changeScripts = []changeScript{
 	{name: "assembler", file: "new", changes: []scriptedChange{
-		writeAt(200_000, 10), writeAt(64, 9000), writeAt(100_000, 5000), writeAt(0, 5000), setSize(3000), writeAt(9000, 100), setSize(50_000), writeAt(2000, 20_000),
+		extendAt(200_000, 10), writeAt(64, 9000), writeAt(100_000, 5000), writeAt(0, 5000), setSize(3000), extendAt(9000, 100), setSize(50_000), writeAt(2000, 20_000),
 	}},
 	{name: "archiver", file: "empty/new", setUp: setDefaultACL, changes: []scriptedChange{
-		writeAt(0, 5000), setAttributes(oldTimes), setXattr("user.new", unix.XATTR_CREATE, []byte("new")), setXattr(accessACL, 0, makeACL(5)),
+		extendAt(0, 5000), setAttributes(oldTimes), setXattr("user.new", unix.XATTR_CREATE, []byte("new")), setXattr(accessACL, 0, makeACL(5)),
 		setXattr("user.new", unix.XATTR_REPLACE, []byte("newer")), setMode(0o444), removeXattr(accessACL), setAttributes(newOwner),
 	}},
 	{name: "truncating open", file: "file", openFlags: unix.O_TRUNC, changes: []scriptedChange{
-		removeXattr("user.old"), writeAt(8000, 3000), writeAt(0, 9000), setSize(0), writeAt(20_000, 1),
+		extendAt(0, 10), removeXattr("user.old"), writeAt(8000, 3000), writeAt(0, 9000), setSize(0), extendAt(20_000, 1),
 	}},
 	{name: "existing data", file: "file", changes: []scriptedChange{
-		expectFlush(writeAt(10_000, 9000)), writeAt(10_000, 100), setSize(10_050), setMode(0o600), expectFlush(writeAt(9999, 10)),
-		writeAt(10_010, 9000), expectFlush(setSize(5000)), writeAt(7000, 100), writeAt(5000, 2050),
+		writeAt(10_000, 9000), writeAt(10_000, 100), extendAt(19_000, 100), setSize(10_050), setMode(0o600), writeAt(9999, 10),
+		writeAt(10_010, 9000), setSize(5000), extendAt(7000, 100), writeAt(5000, 2050),
 	}},
 	{name: "unlogged payload", file: "new", changes: []scriptedChange{
-		writeAt(0, 8), writeAt(8, largeSize), writeAt(8+largeSize, 5000), writeAt(4, 4), expectFlush(writeAt(7, 2)), writeAt(8+largeSize, 10), writeAt(0, 3),
+		extendAt(0, 8), extendAt(8, largeSize), extendAt(8+largeSize, 5000), writeAt(4, 4), writeAt(7, 2), writeAt(8+largeSize, 10), writeAt(0, 3),
 	}},
 	{name: "unlogged payload after a truncation", file: "new", changes: []scriptedChange{
-		writeAt(0, 5000), setSize(1500), writeAt(1500, largeSize), expectFlush(writeAt(1800, 10)), setSize(2000 + largeSize),
-		writeAt(3000+largeSize, largeSize), expectFlush(writeAt(1900, 10)),
-	}},
-	{name: "large xattr", file: "new", changes: []scriptedChange{
-		setXattr("user.large", 0, makeData(1, 2000)), writeAt(0, 10), expectFlush(setMode(0o600)), expectFlush(removeXattr("user.large")),
-		expectFlush(setMode(0o644)), writeAt(0, 5),
+		extendAt(0, 5000), setSize(1500), extendAt(1500, largeSize), writeAt(1800, 10), setSize(2000 + largeSize),
+		extendAt(3000+largeSize, largeSize), writeAt(1900, 10),
 	}},
 	{name: "setuid", file: "new", changes: []scriptedChange{
-		writeAt(0, 10), expectFlush(setMode(0o4755)), expectFlush(writeAt(0, 5)), expectFlush(writeAt(10, 5)), setMode(0o700),
+		extendAt(0, 10), setMode(0o4755), writeAt(0, 5), writeAt(10, 5), setMode(0o700),
 	}},
 }
 
@@ -199,7 +197,7 @@ func recordScriptStates(r *scriptRun, script changeScript) [][]string {
 	states := [][]string{r.describeTree()}
 	for index, change := range script.changes {
 		reply := r.client.MustCall(r.bindRequest(change.request))
-		require.Equal(r.t, change.isFlushed, reply.Deferral == nil, "whether change %d was flushed", index)
+		require.Equal(r.t, change.isDeferred, reply.Deferral != nil, "whether change %d was deferred", index)
 		states = append(states, r.describeTree())
 	}
 	r.injector.finishCrash()
@@ -246,24 +244,17 @@ func runScriptTrial(r *scriptRun, changes []scriptedChange, states [][]string, r
 	r.injector.finishCrash()
 }
 
-// A read may see a change that is not durable only if its own client retains that change.
-func TestDeferredChangeIsFlushedForOtherReaders(t *testing.T) {
+// No call sees a write that is not durable, even on the writer's client.
+func TestDeferredWriteIsFlushedForEveryReader(t *testing.T) {
 	t.Parallel()
 	r := startScript(t, machine.New(t, "ext4"), changeScript{file: "new"}, killProcess, newRandom(t))
-	for _, c := range []struct {
-		reader                *machine.Client
-		isRetained, isDurable bool
-	}{{r.client, true, false}, {r.client, false, true}, {r.observer, true, true}} {
-		change := r.bindRequest(setMode(0o600).request)
-		reply, err := r.client.Send(*change)
+	for index, reader := range []*machine.Client{r.client, r.observer} {
+		write := r.bindRequest(extendAt(uint64(index), 1).request)
+		reply, err := r.client.Send(*write)
 		require.NoError(t, err)
-		stat := protocol.Request{Op: protocol.OpLookup, Target: change.Target, Sequence: change.Sequence - 1}
-		if c.isRetained {
-			stat.Sequence = change.Sequence
-		}
-		seen, err := c.reader.Send(stat)
+		seen, err := reader.Send(protocol.Request{Op: protocol.OpLookup, Target: write.Target, Sequence: write.Sequence})
 		require.NoError(t, err)
-		require.Equal(t, c.isDurable, seen.Position > reply.Deferral.Position)
+		require.Greater(t, seen.Position, reply.Deferral.Position)
 	}
 }
 
@@ -272,7 +263,7 @@ func needsHandle(request *protocol.Request) bool {
 	return request.Op.TakesHandle() && (request.Change == nil || request.Change.Mask == protocol.ChangeSize)
 }
 
-// generateDescriptorRequest is generateRequest with long runs of deferrable changes and reads through open files.
+// generateDescriptorRequest is generateRequest with long runs of changes and reads through open files.
 func (w *worker) generateDescriptorRequest() (_ *protocol.Request, fileIndex int) {
 	random := w.random
 	if len(w.actual.files) == 0 || random.IntN(8) == 0 {
@@ -299,7 +290,7 @@ func (w *worker) generateDescriptorRequest() (_ *protocol.Request, fileIndex int
 	if request.Change == nil || request.Change.Mask != protocol.ChangeOwner {
 		request.Caller = machine.User
 	}
-	if request.Op.IsMutation() {
+	if request.Op == protocol.OpWrite {
 		request.Flags = protocol.FlagDeferrable
 	}
 	return &request, random.IntN(len(w.actual.files))

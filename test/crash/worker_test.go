@@ -213,10 +213,6 @@ func (v *view) runMutation(request protocol.Request, fileIndex int) string {
 		}
 		if request.Op == protocol.OpWrite {
 			call = file.writer.Write
-		} else if request.Flags&protocol.FlagDeferrable != 0 {
-			call = func(change *protocol.Request) (*protocol.Reply, error) {
-				return v.client.ChangeAttributes(file.writer, change)
-			}
 		}
 	}
 	reply, err := call(&request)

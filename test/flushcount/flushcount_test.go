@@ -35,7 +35,7 @@ func startMount(t *testing.T) (mountpoint string, flushCount *atomic.Int64) {
 	return mountpoint, flushCount
 }
 
-func TestProgramsFlushOnlyNamesAndCloses(t *testing.T) {
+func TestEveryChangeButAnExtensionIsFlushed(t *testing.T) {
 	mountpoint, flushCount := startMount(t)
 	inputDirectory, localDirectory := t.TempDir(), t.TempDir()
 	runScript := func(script, outputDirectory string) string {
@@ -45,22 +45,24 @@ func TestProgramsFlushOnlyNamesAndCloses(t *testing.T) {
 		require.NoError(t, err, "%s: %s", script, output)
 		return string(output)
 	}
-	runScript(`printf '.globl _start\n_start: nop\n.data\n.quad _start\n' >start.s; tar cf start.tar start.s; ls $OUT`, mountpoint)
+	runScript(`seq 100 >input; ls $OUT`, mountpoint)
+	// The create takes one flush. The close takes one more only after an extension.
+	callOnNewFile := func(name, calls string) string {
+		return `python3 -c "import os; f = os.open('$OUT/` + name + `', os.O_CREAT | os.O_RDWR, 0o644); ` + calls + `"`
+	}
 
 	for _, program := range []struct {
 		script             string
 		expectedFlushCount int64
 	}{
-		{"as -o $OUT/start.o start.s", 2},
-		{"ld -o $OUT/start $OUT/start.o", 3}, // it calls chmod on the path after the close
-		{"tar xf start.tar -C $OUT", 2},
-		{"cp -a start.s $OUT/copy.s", 2},
-		{"truncate -s 5000 $OUT/sparse", 2},
+		{callOnNewFile("extended", "os.write(f, b'one'); os.write(f, b'two'); os.write(f, b'three')"), 2},
+		{callOnNewFile("overwritten", "os.write(f, b'one'); os.pwrite(f, b'1', 0); os.pwrite(f, b'2', 1); os.pwrite(f, b'3', 2)"), 4},
+		{callOnNewFile("truncated", "os.ftruncate(f, 30); os.ftruncate(f, 20); os.ftruncate(f, 10)"), 4},
+		{callOnNewFile("changed", "os.fchmod(f, 0o600); os.fchown(f, 1, 1); os.utime(f, (5, 6)); os.setxattr(f, 'user.key', b'1')"), 5},
 		{"mkdir $OUT/directory", 1},
-		{"ln -s start $OUT/symlink", 1},
-		// No close covers a call on a path, or through a descriptor that is read-only or has O_SYNC.
+		{"ln -s extended $OUT/symlink", 1},
 		{"exec 3>$OUT/open; chmod 600 $OUT/open; chmod 640 $OUT/open; chown 1 $OUT/open", 4},
-		{"dd if=start.s of=$OUT/synchronous bs=10 count=3 oflag=sync", 4},
+		{"dd if=input of=$OUT/synchronous bs=10 count=3 oflag=sync", 4},
 	} {
 		flushCount.Store(0)
 		runScript(program.script, mountpoint)

@@ -46,7 +46,7 @@ var injectedBugs = []injectedBug{
 	{"a lost lock goes unnoticed", "lock fencing", patch{"server/authenticate.go", "request.LockSession != 0 &&", "false &&"}},
 	{"orphans are reaped before reassertion", "early reap", patch{"server/hold/table.go", "return t.unknownCount == 0", "return true"}},
 	{"a write does not wait for page recalls", "stale pages", patch{"storage/volume/pages.go", "c.waitForRecalls(batch)", "c.waitForRecalls(nil)"}},
-	{"other clients see deferred writes", "lost write", patch{"storage/volume/deferred.go", "err := v.flushForReader(call, file)", "var err error"}},
+	{"other clients see deferred writes", "lost write", patch{"storage/volume/deferred.go", "err := v.flushForReader(file)", "var err error"}},
 	{"readers do not wait for a replay", "stale read|not linearizable", patch{"storage/volume/deferred.go", "if !v.hasReplays.Load() ||", "if true ||"}},
 	{"a forfeit is not reported", "lost write", patch{"mount/client/writer.go", "write.writer.hasFailed, write.writer.hasLostWrites = true, true", ""}},
 	{"close does not flush", "lost write", patch{"mount/client/writer.go", "if retainedCount == 0 {", "if retainedCount >= 0 {"}},

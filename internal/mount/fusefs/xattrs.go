@@ -45,19 +45,9 @@ func (u *upcall) fetchXattrData(request *protocol.Request, buffer []byte) (uint3
 }
 
 func (fs *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return fs.changeXattr(&in.InHeader, &protocol.Request{Op: protocol.OpSetXattr, Name: name, Data: value, Mode: in.Flags})
+	return fs.sendOnce(&in.InHeader, &protocol.Request{Op: protocol.OpSetXattr, Name: name, Data: value, Mode: in.Flags})
 }
 
 func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.changeXattr(header, &protocol.Request{Op: protocol.OpRemoveXattr, Name: name})
-}
-
-func (fs *fileSystem) changeXattr(header *fuse.InHeader, request *protocol.Request) fuse.Status {
-	if fs.nodes.get(header.NodeId).isDirectory {
-		return fs.sendOnce(header, request)
-	}
-	u := fs.beginUpcall(header)
-	defer u.end()
-	_, status := u.sendChange(request, nil)
-	return status
+	return fs.sendOnce(header, &protocol.Request{Op: protocol.OpRemoveXattr, Name: name})
 }

@@ -25,8 +25,7 @@ type Mark struct {
 	// These are not stored, and their zero values cost only a flush.
 	Content   LoggedContent
 	Run       ExtensionRun
-	Sequence  uint64 // of the latest change
-	IsDurable bool   // that change survives a crash even if the record at position does not
+	IsDurable bool // the latest change survives a crash even if the record at position does not
 }
 
 // FirstChangeNumber is that of the change that starts a mark.

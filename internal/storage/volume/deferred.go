@@ -32,18 +32,17 @@ func (v *Volume) lockInode(call *Call, file protocol.FileID, mode keylock.Mode) 
 		return lock, err
 	}
 	v.keys.Lock(lock)
-	err := v.flushForReader(call, file)
+	err := v.flushForReader(file)
 	if err != nil {
 		v.keys.Unlock(lock)
 	}
 	return lock, err
 }
 
-// flushForReader makes the changes to file durable, unless the call's client retains all of
-// them. Having made them is not enough: it replays only those whose replies it has received.
-func (v *Volume) flushForReader(call *Call, file protocol.FileID) error {
+// flushForReader makes the writes to file durable, so that no call sees bytes that a crash could remove.
+func (v *Volume) flushForReader(file protocol.FileID) error {
 	m, _ := v.marks.find(file)
-	if m.Session == 0 || m.IsDurable || m.Session == call.Session.ID && m.Sequence != 0 && m.Sequence == call.Request.Sequence {
+	if m.Session == 0 || m.IsDurable {
 		return nil
 	}
 	return v.flushLog(m.Position)
@@ -143,18 +142,13 @@ func (v *Volume) replayChange(call *Call, m *record.Mark) bool {
 	if request.Replayed == nil && request.Change != nil {
 		request.Replayed = &protocol.ReplayedChange{Op: protocol.OpWrite, Number: m.ChangeNumber + 1, Time: request.Change.ModifyTime}
 	}
-	if request.Replayed == nil || !request.Replayed.Op.IsDeferrable() || request.Replayed.Number != m.ChangeNumber+1 || request.Target.Path != "" {
+	if request.Replayed == nil || request.Replayed.Op != protocol.OpWrite || request.Replayed.Number != m.ChangeNumber+1 ||
+		request.Handle == nil || request.Target.Path != "" {
 		return false
 	}
-	// A change through a handle was permitted when it was acknowledged. Any other is checked again, as its caller.
-	if request.Handle != nil {
-		if !request.Replayed.Op.TakesHandle() {
-			return false
-		}
-		call.ResolveUser = func(*protocol.Request) (user User, _ error) {
-			user.Granted = request.Handle.Opener
-			return user, nil
-		}
+	call.ResolveUser = func(*protocol.Request) (user User, _ error) { // the write was permitted when it was acknowledged
+		user.Granted = request.Handle.Opener
+		return user, nil
 	}
 	request.Slot, request.Sequence, request.Deadline, request.Flags = 0, 0, math.MaxInt64, protocol.FlagDeferrable
 	p := &plan{volume: v, call: call}

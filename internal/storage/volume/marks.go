@@ -24,34 +24,21 @@ type markTable struct {
 	isEnding  map[uint64]bool // by session: the log has a record that removes its marks
 	// lastReplayTime is when each session in replays last had a change applied.
 	lastReplayTime map[uint64]time.Time
-	// checkpointNumber is never zero, and advances once a checkpoint has chosen the records that it drops.
-	checkpointNumber uint64
 }
 
 func (t *markTable) initialize() {
 	t.files, t.replays = map[protocol.FileID]record.Mark{}, map[uint64]chan struct{}{}
 	t.hasWaiter, t.isEnding = map[uint64]bool{}, map[uint64]bool{}
 	t.lastReplayTime = map[uint64]time.Time{}
-	t.startCheckpoint()
 }
 
-// startCheckpoint ends every record.LoggedContent. The checkpoint flushes the intents that have relied on one.
-func (t *markTable) startCheckpoint() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.checkpointNumber++
-}
-
-// findForChange returns the mark of a locked file with the given size, or a zero mark, with a content that holds.
+// findForChange returns the mark of a locked file with the given size, or a zero mark.
 func (t *markTable) findForChange(file protocol.FileID, size uint64) record.Mark {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	m := t.files[file]
-	if m.Size != size { // another process has changed the file, so its history is void
+	if m.Size != size { // another process has changed the file, so the mark is void
 		m = record.Mark{}
-	}
-	if m.Content.CheckpointNumber != t.checkpointNumber || len(m.Content.Excluded) > maxExcludedRangeCount {
-		m.Content = record.LoggedContent{CheckpointNumber: t.checkpointNumber, Excluded: record.RangeList{{End: size}}}
 	}
 	return m
 }
@@ -100,8 +87,8 @@ func (t *markTable) appendRecord(reservation *wal.Reservation, data []byte, r *r
 	}
 }
 
-// appendIntent appends data, which is the encoding of in. If recovery could undo
-// in without its record, it returns the session that has the file's mark.
+// appendIntent appends data, which is the encoding of in. If in is an extension, which recovery
+// could cut off without its record, it returns the session that has the file's mark.
 func (t *markTable) appendIntent(reservation *wal.Reservation, data []byte, in *record.Intent) (position wal.Position, markOwner uint64) {
 	if !in.SetsMark() {
 		return reservation.Append(data), 0
@@ -110,7 +97,7 @@ func (t *markTable) appendIntent(reservation *wal.Reservation, data []byte, in *
 	position = reservation.AppendWith(data, func(wal.Position) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if m := t.files[in.File]; m.ChangeNumber+1 == in.ChangeNumber && !t.isEnding[m.Session] && in.CanRollBack(t.checkpointNumber) {
+		if m := t.files[in.File]; m.ChangeNumber+1 == in.ChangeNumber && !t.isEnding[m.Session] && in.IsExtension() {
 			markOwner = m.Session
 		}
 	})

@@ -23,9 +23,6 @@ import (
 // A live call decides by record.LoggedContent, and recovery rebuilds by contentHistory.
 // Invariant: every byte of the former is in the latter. See journal/deferred-changes.md.
 
-// maxExcludedRangeCount bounds a record.LoggedContent.
-const maxExcludedRangeCount = 16
-
 // continuesHistory reports whether the log describes all that a change with a mark
 // in its outcome did to the file's data, but for an unlogged payload.
 func continuesHistory(in *record.Intent, end *record.Record) bool {
@@ -68,14 +65,6 @@ func (v *Volume) rollBackFile(m *record.Mark, history *contentHistory) error {
 		return err
 	}
 	defer file.Close()
-	if m.Metadata != nil {
-		if err := restoreMetadata(file, m.Metadata); err != nil {
-			return err
-		}
-		if err := v.step("metadata-restored"); err != nil {
-			return err
-		}
-	}
 	expected := &content{size: m.Size, modifyTime: m.ModifyTime}
 	if err := v.restoreContent(m.File, expected); err != nil || history == nil { // SEEK_DATA needs the final size
 		return err

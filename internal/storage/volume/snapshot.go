@@ -114,7 +114,6 @@ func (v *Volume) getAliasIndexPath() string {
 // takeSnapshot runs beside calls. It syncs the tree last, so that the tree has
 // every change that the snapshot reflects or the log is about to drop.
 func (v *Volume) takeSnapshot() ([]byte, error) {
-	v.marks.startCheckpoint()
 	// The index is never needed: without it, the checkpoint has the aliases.
 	indexErr := v.tree.Aliases.CreateIndex(v.getAliasIndexPath(), v.options.MaxAliasChanges)
 	data, aliases, err := v.encodeSnapshot()

@@ -72,7 +72,7 @@ func (op Op) IsMutation() bool { return op >= OpCreate }
 
 // IsDeferrable reports whether a server may acknowledge op before it is durable.
 func (op Op) IsDeferrable() bool {
-	return op == OpWrite || op == OpSetAttributes || op == OpSetXattr || op == OpRemoveXattr
+	return op == OpWrite
 }
 
 // TakesHandle reports whether a request for op may have a Handle.
