@@ -261,8 +261,6 @@ func (c *Client) registerLocked(pending *call) {
 	pending.request.Tag = c.lastTag
 	if pending.request.Op.IsMutation() {
 		pending.request.Sequence = c.lastTag
-	} else {
-		pending.request.Sequence = c.findRetainedSequenceLocked(pending.request.Target.Base.ID)
 	}
 	c.calls[c.lastTag] = pending
 }

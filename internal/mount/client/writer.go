@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -89,16 +88,6 @@ func (w *Writer) waitForRoom(write *protocol.Request) {
 	}
 }
 
-// ChangeAttributes is Call for an OpSetAttributes, OpSetXattr or OpRemoveXattr through the file of writer.
-func (c *Client) ChangeAttributes(writer *Writer, request *protocol.Request) (*protocol.Reply, error) {
-	change := *request
-	hasFailed := writer.prepareChange(&change)
-	if hasFailed { // it is not deferred then, so it needs no writer
-		return c.call(&change, nil)
-	}
-	return c.call(&change, writer)
-}
-
 // prepareChange clears FlagDeferrable, or else copies what the client may have to retain, except the data.
 func (w *Writer) prepareChange(change *protocol.Request) (hasFailed bool) {
 	c := w.client
@@ -114,10 +103,6 @@ func (w *Writer) prepareChange(change *protocol.Request) (hasFailed bool) {
 		return hasFailed
 	}
 	change.IsNumbered, change.Caller.Groups = hasOnlyNumbered, slices.Clone(change.Caller.Groups)
-	change.Name = strings.Clone(change.Name)
-	if change.Change != nil {
-		change.Change = new(*change.Change)
-	}
 	return false
 }
 
@@ -178,18 +163,6 @@ func (w *Writer) getError() error {
 	return nil
 }
 
-// findRetainedSequenceLocked returns that of the latest retained change to file, or zero.
-// With it a read needs no flush, since those changes are replayed before any later read.
-func (c *Client) findRetainedSequenceLocked(file protocol.FileID) uint64 {
-	const maxSearchCount = 64 // a miss costs only the flush
-	for index := len(c.retained) - 1; index >= max(0, len(c.retained)-maxSearchCount); index-- {
-		if change := &c.retained[index].request; change.Target.Base.ID == file {
-			return change.Sequence
-		}
-	}
-	return 0
-}
-
 // retainLocked keeps a change that reply has acknowledged before its flush.
 func (c *Client) retainLocked(pending *call, reply *protocol.Reply) {
 	deferral, write := reply.Deferral, &pending.request
@@ -199,8 +172,7 @@ func (c *Client) retainLocked(pending *call, reply *protocol.Reply) {
 	pending.copyDeferrableDataLocked()
 	retained := retainedWrite{pending.writer, protocol.Request{
 		Op: protocol.OpReplay, Sequence: write.Sequence, Caller: write.Caller, Target: write.Target, Handle: write.Handle, Offset: reply.Offset,
-		Mode: write.Mode, Change: write.Change, Name: write.Name, Data: write.Data,
-		IsNumbered: write.IsNumbered, Replayed: &protocol.ReplayedChange{Op: write.Op, Number: deferral.Number, Time: deferral.Time},
+		Data: write.Data, IsNumbered: write.IsNumbered, Replayed: &protocol.ReplayedChange{Op: write.Op, Number: deferral.Number, Time: deferral.Time},
 	}, deferral.Position}
 	if !write.IsNumbered {
 		retained.request.Change = &protocol.AttributeChange{ModifyTime: deferral.Time}

@@ -29,7 +29,6 @@ type volumeClient interface {
 	WaitForLock(ctx context.Context, request *protocol.Request) error
 	Release(file protocol.FileID, kinds protocol.HoldSet)
 	NewWriter() *client.Writer
-	ChangeAttributes(writer *client.Writer, request *protocol.Request) (*protocol.Reply, error)
 	WriteBack(request *protocol.Request, mayWriteBehind bool) error
 	WaitForWriteback(file protocol.FileID) error
 	FlushPages(file protocol.FileID) error

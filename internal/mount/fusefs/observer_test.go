@@ -112,11 +112,6 @@ func (o *Observer) Call(request *protocol.Request) (*protocol.Reply, error) {
 	return o.Client.Call(request)
 }
 
-func (o *Observer) ChangeAttributes(writer *client.Writer, request *protocol.Request) (*protocol.Reply, error) {
-	defer o.holdReply(request)
-	return o.Client.ChangeAttributes(writer, request)
-}
-
 func (o *Observer) holdReply(request *protocol.Request) {
 	if path := o.heldPath.Load(); path != nil && *path == request.Target.Path && o.heldPath.CompareAndSwap(path, nil) {
 		resumed := make(chan struct{})

@@ -14,7 +14,7 @@ type Request struct {
 	// The client package sets these four.
 	Tag      uint64        // pairs the reply with this request; never zero
 	Slot     uint32        // mutations: below SlotCount
-	Sequence uint64        // mutations: greater than any earlier one in Slot; other calls: that of the latest retained change to Target.Base, or zero
+	Sequence uint64        // mutations: greater than any earlier one in Slot
 	Deadline time.Duration // mutations: server clock after which it must not start
 	// IsResumed: the mutation repeats one that got StatusWaiting, and has waited for WaitTime.
 	IsResumed bool
@@ -24,7 +24,7 @@ type Request struct {
 	Flags Flags
 	// IsAtEnd: an OpWrite gives EOPNOTSUPP and has no effect unless Offset is the file's size.
 	IsAtEnd bool
-	// IsNumbered: the client replays by Deferral.Number, so that FlagDeferrable covers more than extensions.
+	// IsNumbered: the client replays by Deferral.Number, which shows a gap, and not by the offset.
 	IsNumbered bool
 	// Replayed describes an OpReplay with IsNumbered.
 	Replayed *ReplayedChange
