@@ -136,7 +136,7 @@ func newManager(settings *config.Server, credentials *pki.Credentials, service *
 			options := buildVolumeOptions(serverVolume)
 			options.Lease, options.Logger = settings.Lease.Duration, logger.With("volume", name)
 			options.OnForeignChange = func(report treewatch.Report) { foreignChanges.Store(name, report) }
-			return failover.Disk{Name: name, Options: options, Server: service, CatchUpRate: settings.CatchUpRate}
+			return failover.Disk{Name: name, ID: serverVolume.ID, Options: options, Server: service, CatchUpRate: settings.CatchUpRate}
 		},
 	})
 }

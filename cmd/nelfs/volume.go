@@ -12,7 +12,7 @@ import (
 )
 
 // localAction changes a volume on this server, whose route has replicaCount servers.
-type localAction func(options volume.Options, replicaCount int) error
+type localAction func(disk failover.Disk, replicaCount int) error
 
 func init() {
 	addCommand := func(name, short string, action localAction) {
@@ -23,19 +23,25 @@ func init() {
 		}
 		volumeCommand.AddCommand(command)
 	}
-	addCommand("init", "Create a volume's state directory on this server; the exported tree is left as it is",
-		func(options volume.Options, _ int) error { return volume.Initialize(options) })
+	addCommand("init", "Create a volume's state directory on this server; the exported tree is left as it is", initializeVolume)
 	addCommand("accept-rollback", "Serve a stopped server's volume again after its disk went back in time, accepting the loss", acceptRollback)
 }
 
-func acceptRollback(options volume.Options, replicaCount int) error {
+func initializeVolume(disk failover.Disk, _ int) error {
+	if err := volume.Initialize(disk.Options); err != nil {
+		return err
+	}
+	return disk.WriteIdentity()
+}
+
+func acceptRollback(disk failover.Disk, replicaCount int) error {
 	if replicaCount > 1 {
 		return errors.New("it is mirrored; start the server, and run `nelfs volume force-primary` unless the other replica serves")
 	}
-	if err := volume.AcceptRollback(options); err != nil {
+	if err := disk.AcceptRollback(); err != nil {
 		return err
 	}
-	return failover.Disk{Options: options}.WriteMarker("") // The disk may date from when the volume was mirrored.
+	return disk.WriteMarker("") // The disk may date from when the volume was mirrored.
 }
 
 func changeLocalVolume(configPath, name string, action localAction) error {
@@ -49,7 +55,7 @@ func changeLocalVolume(configPath, name string, action localAction) error {
 	}
 	serverVolume, ok := settings.ListVolumes(pki.GetHost(certificate).Name, settings.ClusterMap)[name]
 	if err = errors.New("no such volume"); ok {
-		err = action(buildVolumeOptions(serverVolume), len(settings.ClusterMap.Volumes[name].Servers))
+		err = action(failover.Disk{Name: name, ID: serverVolume.ID, Options: buildVolumeOptions(serverVolume)}, len(settings.ClusterMap.Volumes[name].Servers))
 	}
 	return settings.Source.WrapError("volumes."+name, err)
 }
@@ -58,6 +64,7 @@ func buildVolumeOptions(settings config.ServerVolume) volume.Options {
 	return volume.Options{
 		ExportDirectory:       settings.ExportDirectory,
 		StateDirectory:        settings.StateDirectory,
+		NamespacePath:         settings.NamespacePath,
 		AllowUnsafeFileSystem: settings.AllowUnsafeFileSystem,
 	}
 }

@@ -82,24 +82,32 @@ func (s *signer) signReply(reply *protocol.Reply) {
 
 // authenticate checks what does not change between a request's retransmissions,
 // so it may precede the reply table.
-func (c *connection) authenticate(request *protocol.Request) unix.Errno {
+func (c *connection) authenticate(request *protocol.Request) (protocol.Status, unix.Errno) {
 	for _, location := range [...]*protocol.Location{&request.Target, request.Destination} {
 		if location != nil && location.Base != (protocol.Node{}) && !c.signer.isAuthenticNode(location.Base) {
-			return unix.ESTALE
+			return c.refuseUnauthentic()
 		}
 	}
 	if handle := request.Handle; handle != nil {
 		if !request.Op.TakesHandle() {
-			return unix.EINVAL
+			return protocol.StatusExecuted, unix.EINVAL
 		}
 		if !c.signer.isAuthenticHandle(c.volume.GetBaseID(&request.Target), handle) {
-			return unix.ESTALE
+			return c.refuseUnauthentic()
 		}
 	}
 	if request.LockSession != 0 && request.LockSession != c.link.Session.ID {
-		return unix.EIO
+		return protocol.StatusExecuted, unix.EIO
 	}
-	return 0
+	return protocol.StatusExecuted, 0
+}
+
+// refuseUnauthentic never gives a plain ESTALE, for which a mount shows a directory as removed and empty.
+func (c *connection) refuseUnauthentic() (protocol.Status, unix.Errno) {
+	if c.link.Version < 2 {
+		return protocol.StatusExecuted, unix.EIO
+	}
+	return protocol.StatusUnauthentic, unix.ESTALE
 }
 
 // resolveUser returns whom a request runs as: its caller, or its handle's opener.

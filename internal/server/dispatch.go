@@ -22,7 +22,7 @@ func (c *connection) dispatch(call *volume.Call) {
 	request := call.Request
 	isSmallRead := !request.Op.IsControl() && !request.Op.IsMutation() && !mayWait(request.Op) && request.Length <= maxSmallReplySize
 	if !request.Op.IsControl() {
-		call.Reply.Errno = c.authenticate(request)
+		call.Reply.Status, call.Reply.Errno = c.authenticate(request)
 	}
 	if previous := c.receivedTask.Swap(nil); previous != nil {
 		if isSmallRead && call.Reply.Errno == 0 && previous.isBatch && previous.count < maxBatchSize && c.callTokens.tryAcquire() {

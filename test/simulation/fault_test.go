@@ -128,11 +128,13 @@ func (s *simulation) stallLink(h *host, duration time.Duration) {
 	}
 }
 
-// replayLink delivers every frame of a replaced connection again, as a new connection.
+// replayLink delivers every frame of a replaced connection again, as a new connection. The
+// volume must have seen its successor since it began to serve: otherwise it accepts the Hello,
+// and the frames that answered another Welcome could never follow that.
 func (s *simulation) replayLink(h *host, _ time.Duration) {
 	m := h.mount
 	if count := len(m.links); count >= 2 && m.links[count-1].isGreeted && m.isEntitled(0) && s.server.isRunning() {
-		if old := m.links[count-2]; old.process == s.server.process {
+		if old, next := m.links[count-2], m.links[count-1]; old.process == s.server.process && next.process == old.process && next.greetedAt >= old.process.readyAt {
 			replay := m.openLink(old.process, false)
 			for _, frame := range append(slices.Clone(old.requests), nil) {
 				s.send(replay.queues[toServer], frame)

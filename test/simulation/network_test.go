@@ -42,6 +42,7 @@ type link struct {
 	preambleCounts [2]int
 	requests       [][]byte // every frame that the client has written
 	isGreeted      bool     // the server has written its Welcome
+	greetedAt      time.Duration
 }
 
 // queue is one direction of a connection.
@@ -269,6 +270,7 @@ func (l *link) sendReply(frame []byte) {
 		l.decodeFrame(frame, &welcome)
 		m.logEvent("%s link %d < welcome %q", m.name, l.number, welcome.Refusal)
 		if l.isGreeted = welcome.Refusal == ""; l.isGreeted {
+			l.greetedAt = m.getTime()
 			m.observeSession(welcome.Session)
 		}
 		return

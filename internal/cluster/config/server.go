@@ -63,6 +63,10 @@ type ServerVolume struct {
 	ExportDirectory       string `toml:"export_directory"`
 	StateDirectory        string `toml:"state_directory"`
 	AllowUnsafeFileSystem bool   `toml:"allow_unsafe_file_system,omitempty"`
+
+	// ListVolumes takes these from the volume's Route, the path only from a signed map.
+	ID            uint64 `toml:"-" json:"-"`
+	NamespacePath string `toml:"-" json:"-"`
 }
 
 // LoadServer reads and validates a server file, and fills in the defaults.
@@ -97,6 +101,13 @@ func (s *Server) ListVolumes(name string, clusterMap ClusterMap) map[string]Serv
 	volumes := map[string]ServerVolume{}
 	maps.Copy(volumes, clusterMap.Servers[name].Volumes)
 	maps.Copy(volumes, s.Volumes)
+	for volumeName, volume := range volumes {
+		volume.ID = clusterMap.Volumes[volumeName].ID
+		if clusterMap.Authority != "" { // A map that is written by hand may differ between hosts.
+			volume.NamespacePath = clusterMap.Volumes[volumeName].Path
+		}
+		volumes[volumeName] = volume
+	}
 	return volumes
 }
 

@@ -19,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/control"
 	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/storage/volume"
 )
 
@@ -88,8 +89,9 @@ func prepareReplica(replica Replica, volumes map[string]config.ServerVolume) (se
 	}
 	if replica.IsStandby {
 		err = prepareStandby(settings, replica.FileSystemType)
-	} else {
-		err = preparePrimary(settings, replica.KeepsState)
+	} else if err = preparePrimary(settings, replica.KeepsState); err == nil {
+		// The map has not given it an ID yet.
+		err = failover.Disk{Name: replica.Volume, Options: volume.Options{StateDirectory: settings.StateDirectory}}.WriteIdentity()
 	}
 	if errors.Is(err, volume.ErrUnsafeFileSystem) {
 		err = fmt.Errorf("%w; or accept that a power loss can damage it with --allow-unsafe-file-system", err)

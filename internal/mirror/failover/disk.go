@@ -18,6 +18,7 @@ const markerName = "mirrored"
 // Disk is the Storage of a real volume.
 type Disk struct {
 	Name    string
+	ID      uint64 // of its config.Route; zero if the map has none
 	Options volume.Options
 	Server  *server.Server
 	// CatchUpRate is in bytes per second; zero selects the default.
@@ -26,7 +27,7 @@ type Disk struct {
 
 // Open implements Storage.
 func (d Disk) Open() (Volume, error) {
-	opened, err := volume.Open(d.Options)
+	opened, err := openChecked(d, func() (*volume.Volume, error) { return volume.Open(d.Options) })
 	return diskVolume{opened, d}, err
 }
 
@@ -35,12 +36,16 @@ func (d Disk) OpenStandby() (Standby, error) {
 	if err := os.MkdirAll(d.Options.ExportDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	opened, err := volume.OpenStandby(d.Options)
+	opened, err := openChecked(d, func() (*volume.Standby, error) { return volume.OpenStandby(d.Options) })
 	return diskStandby{opened, d}, err
 }
 
-// AcceptRollback implements Storage.
-func (d Disk) AcceptRollback() error { return volume.AcceptRollback(d.Options) }
+// AcceptRollback implements Storage. The disk may date from before the volume was removed and added again.
+func (d Disk) AcceptRollback() error {
+	d.ID = 0
+	_, err := openChecked(d, func() (any, error) { return nil, volume.AcceptRollback(d.Options) })
+	return err
+}
 
 // Detach implements Storage.
 func (d Disk) Detach(cause error) { d.Server.Detach(d.Name, cause) }

@@ -20,6 +20,8 @@ import (
 // Options configure a Client.
 type Options struct {
 	Volume string
+	// NamespacePath is for protocol.Hello, and may be empty.
+	NamespacePath string
 	// MountName is unique on this host and the same after a restart, so that
 	// the server ends the predecessor's session at once.
 	MountName string

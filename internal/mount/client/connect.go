@@ -76,7 +76,7 @@ func (c *Client) connect(ctx context.Context, attempt uint64) (*connection, erro
 	c.mu.Lock()
 	c.holds.pageDrops = slices.DeleteFunc(c.holds.pageDrops, isClosed)
 	hello := protocol.Hello{
-		Version: protocol.Version, Volume: c.options.Volume, MountName: c.options.MountName,
+		Version: protocol.Version, Volume: c.options.Volume, NamespacePath: c.options.NamespacePath, MountName: c.options.MountName,
 		Instance: c.instance, Attempt: attempt, Witness: c.witness,
 		HasPages: len(c.holds.pageDrops) > 0 || c.hasReadHoldLocked(), // a write must also wait to learn of readers
 	}

@@ -146,7 +146,7 @@ func TakeOver(options Options, parent *Parent, version int) (_ *Process, err err
 			return nil, fmt.Errorf("volume %s is mounted, but no longer in the cluster map; unmount it first", volume.Client.Volume)
 		}
 	}
-	p.mountpoint = state.Mountpoint
+	p.mountpoint, p.subdirectory = state.Mountpoint, state.Subdirectory
 	if p.path, err = parseSource(state.Source); err != nil {
 		return nil, err
 	}

@@ -35,6 +35,7 @@ type Process struct {
 	options      Options
 	mountpoint   string
 	path         string // what the mountpoint shows of the cluster's namespace
+	subdirectory string // the end of path that is within a volume
 	control      *controlSocket
 	requests     <-chan controlRequest
 	namespace    *fusefs.Namespace
@@ -86,7 +87,7 @@ func Start(options Options, description fusefs.Description, mountpoint string) (
 	}
 	mount := p.getNamespaceOptions()
 	mount.Description, mount.Mountpoint = description, p.mountpoint
-	mount.Subdirectory = subdirectory
+	mount.Subdirectory, p.subdirectory = subdirectory, subdirectory
 	for name, path := range paths {
 		mount.Volumes = append(mount.Volumes, p.newVolume(name, path))
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"path"
 	"slices"
@@ -79,13 +80,15 @@ func (p *Process) SetClusterMap(clusterMap config.ClusterMap) {
 
 // reconnectChanged ends the connections, and the attempts to connect, of volumes whose servers have changed.
 func (p *Process) reconnectChanged() {
+	p.mu.Lock()
+	routes := maps.Clone(p.routes)
+	for name, current := range routes {
+		p.routes[name] = route{current.endpoints, current.dial, false}
+	}
+	p.mu.Unlock()
 	for _, volume := range p.namespace.ListVolumes() {
 		name := volume.Client.GetVolume()
-		p.mu.Lock()
-		current := p.routes[name]
-		p.routes[name] = route{current.endpoints, current.dial, false}
-		p.mu.Unlock()
-		if current.isChanged {
+		if current := routes[name]; current.isChanged {
 			p.options.Logger.Info("the volume's servers have changed", "volume", name, "servers", current.endpoints)
 			volume.Client.Suspend()
 			volume.Client.Resume()
@@ -93,9 +96,11 @@ func (p *Process) reconnectChanged() {
 	}
 }
 
-func (p *Process) getClientOptions(volume string) client.Options {
+// getClientOptions returns those for the volume at mountedPath within the mountpoint.
+func (p *Process) getClientOptions(volume, mountedPath string) client.Options {
 	return client.Options{
-		Volume: volume, MountName: p.control.getMountName(p.mountpoint), Logger: p.options.Logger, Monitor: p.options.Monitor,
+		NamespacePath: p.getNamespacePath(mountedPath),
+		Volume:        volume, MountName: p.control.getMountName(p.mountpoint), Logger: p.options.Logger, Monitor: p.options.Monitor,
 		MaxSecondaryCount: protocol.MaxSecondaryCount,
 		Dial: func(ctx context.Context) (net.Conn, error) {
 			p.mu.Lock()
@@ -106,8 +111,21 @@ func (p *Process) getClientOptions(volume string) client.Options {
 	}
 }
 
+// getNamespacePath returns the path in the map of the volume at mountedPath, or "" unless the map is signed.
+func (p *Process) getNamespacePath(mountedPath string) string {
+	if p.options.Settings.ClusterMap.Authority == "" {
+		return ""
+	}
+	return path.Join(strings.TrimSuffix(p.path, p.subdirectory), mountedPath)
+}
+
 func (p *Process) newVolume(name, path string) fusefs.Volume {
-	return fusefs.Volume{Path: path, Client: client.New(p.getClientOptions(name))}
+	options := p.getClientOptions(name, path)
+	isNamed := func(volume fusefs.Volume) bool { return volume.Client.GetVolume() == name }
+	if p.namespace != nil && slices.ContainsFunc(p.namespace.ListVolumes(), isNamed) { // under one name, this session would end that one's
+		options.MountName += fmt.Sprintf("-%08x", rand.Uint32())
+	}
+	return fusefs.Volume{Path: path, Client: client.New(options)}
 }
 
 // getExpectedPaths returns where the latest map puts each volume below the tmpfs.
@@ -123,7 +141,7 @@ func (p *Process) collectEnded() bool {
 	ended, expected, isUnexpected := p.namespace.TakeEnded(), p.getExpectedPaths(), false
 	p.closeSessions(ended)
 	for _, volume := range ended {
-		if name := volume.Client.GetVolume(); expected[name] == volume.Path {
+		if name := volume.Client.GetVolume(); expected[name] == volume.Path && !volume.IsRemoved {
 			p.unmounted[name], isUnexpected = true, true
 		}
 	}
@@ -138,18 +156,19 @@ func (p *Process) updateVolumes() (isComplete bool) {
 	expected, mounted := p.getExpectedPaths(), p.namespace.ListVolumes()
 	var problems error
 	for _, volume := range mounted {
-		if name := volume.Client.GetVolume(); expected[name] != volume.Path {
+		if name := volume.Client.GetVolume(); expected[name] != volume.Path && !volume.IsRemoved {
 			if err := p.namespace.Remove(volume.Path); err != nil {
 				problems = errors.Join(problems, fmt.Errorf("volume %s has moved or left the map, and stays until no program uses it: %w", name, err))
 			}
 		}
 	}
+	mounted = p.namespace.ListVolumes()
 	for _, name := range slices.Sorted(maps.Keys(expected)) {
-		// A volume that is in the way ends first, and Run then calls this again.
+		// Either it is mounted, or a volume that is in use must be removed first.
 		isInTheWay := func(volume fusefs.Volume) bool {
 			_, isAbove := findRelativePath(volume.Path, expected[name])
 			_, isBelow := findRelativePath(expected[name], volume.Path)
-			return volume.Client.GetVolume() == name || isAbove || isBelow
+			return !volume.IsRemoved && (isAbove || isBelow)
 		}
 		if !p.unmounted[name] && !slices.ContainsFunc(mounted, isInTheWay) {
 			problems = errors.Join(problems, p.addVolume(name, expected[name]))

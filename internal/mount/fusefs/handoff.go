@@ -27,6 +27,7 @@ type State struct {
 // VolumeState is one volume of a State.
 type VolumeState struct {
 	Path         string
+	IsRemoved    bool
 	DeviceNumber uint64
 	Root         *protocol.Node // the subdirectory, once it is known
 	Device       fusedev.State
@@ -83,7 +84,7 @@ func (v *mountedVolume) suspend() VolumeState {
 	v.Client.Suspend()
 	tables, writers := fs.exportTables()
 	return VolumeState{
-		Path: v.Path, DeviceNumber: fs.deviceNumber.Load(), Root: fs.root.reference.Load(),
+		Path: v.Path, IsRemoved: v.IsRemoved, DeviceNumber: fs.deviceNumber.Load(), Root: fs.root.reference.Load(),
 		Device: fs.device.Export(), Client: v.Client.Export(writers), Tables: tables,
 	}
 }
@@ -91,7 +92,7 @@ func (v *mountedVolume) suspend() VolumeState {
 // Adopt returns the namespace of a suspended process, whose ListFiles are open
 // from firstDescriptor on. It changes nothing outside this process, and start
 // cannot fail. state replaces the options that describe the mount.
-func Adopt(options Options, state *State, firstDescriptor int, getClientOptions func(volume string) client.Options) (n *Namespace, start func(), err error) {
+func Adopt(options Options, state *State, firstDescriptor int, getClientOptions func(volume, path string) client.Options) (n *Namespace, start func(), err error) {
 	options.Description, options.Mountpoint = state.Description, state.Mountpoint
 	n = newNamespace(options)
 	if state.HasRoot {
@@ -102,7 +103,7 @@ func Adopt(options Options, state *State, firstDescriptor int, getClientOptions 
 	starts := make([]func(), len(state.Volumes))
 	for index := range state.Volumes {
 		volume := &state.Volumes[index]
-		if starts[index], err = n.adoptVolume(volume, firstDescriptor+1+index*fusedev.FileCount, getClientOptions(volume.Client.Volume)); err != nil {
+		if starts[index], err = n.adoptVolume(volume, firstDescriptor+1+index*fusedev.FileCount, getClientOptions(volume.Client.Volume, volume.Path)); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -124,7 +125,7 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	if fs.device, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {
 		return nil, err
 	}
-	n.register(&mountedVolume{Volume{state.Path, session}, fs})
+	n.register(&mountedVolume{Volume{state.Path, session, state.IsRemoved}, fs})
 	return func() {
 		// An inherited writeback must find the page drops, and a recall the inherited releases.
 		session.DropInheritedPages(cachedFiles, state.Client.HasStalePages)

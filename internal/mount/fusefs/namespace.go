@@ -33,6 +33,8 @@ const SourcePrefix = "nelfs:"
 type Volume struct {
 	Path   string // absolute within the mountpoint, and not below another volume's
 	Client *client.Client
+	// IsRemoved: Remove has taken it from Path. It ends with its last bind mount or open file.
+	IsRemoved bool
 }
 
 // Description is what the mount command asked for, and what an upgrade keeps.
@@ -259,13 +261,18 @@ func (n *Namespace) register(volume *mountedVolume) {
 // Remove unmounts the volume at path, or gives EBUSY while it is in use.
 func (n *Namespace) Remove(path string) error {
 	for _, volume := range n.volumes {
-		if volume.Path == path && volume.isAttached() {
+		if volume.Path != path || volume.IsRemoved {
+			continue
+		}
+		if volume.isAttached() {
 			if err := unmount(n.getPath(volume.Volume), 0); err != nil {
 				return err
 			}
+			volume.IsRemoved = true
 			defer n.root.removeDirectory(path)
 			return detachDeadMounts(n.getPath(volume.Volume))
 		}
+		volume.IsRemoved = true
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -22,10 +23,39 @@ type subdirectory struct {
 	reference atomic.Pointer[protocol.Node]
 }
 
-// call is Call for a request whose zero references stand for the mount's root.
+// call is Call for a request whose zero references stand for the mount's root. Its
+// ESTALE means that a file is gone, so a reference from before a restore gives EIO.
 func (fs *fileSystem) call(request *protocol.Request) (*protocol.Reply, error) {
 	fs.device.BeginWait()
 	defer fs.device.EndWait()
+	root := fs.root.reference.Load()
+	reply, err := fs.callAtRoot(request)
+	if isUnauthentic(reply) && root != nil && fs.forgetUnauthenticRoot(root) {
+		reply, err = fs.callAtRoot(request)
+	}
+	if isUnauthentic(reply) {
+		reply.Errno = unix.EIO
+	}
+	return reply, err
+}
+
+func isUnauthentic(reply *protocol.Reply) bool {
+	return reply != nil && reply.Status == protocol.StatusUnauthentic
+}
+
+// forgetUnauthenticRoot makes findRoot look the subdirectory up again if root is from before a restore, and reports that.
+func (fs *fileSystem) forgetUnauthenticRoot(root *protocol.Node) bool {
+	reply, _ := fs.client.Call(&protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Base: *root}})
+	if !isUnauthentic(reply) {
+		return false
+	}
+	if fs.root.reference.CompareAndSwap(root, nil) {
+		fs.logger.Warn("the volume has been restored; looking the mounted subdirectory up again", "subdirectory", fs.root.path)
+	}
+	return true
+}
+
+func (fs *fileSystem) callAtRoot(request *protocol.Request) (*protocol.Reply, error) {
 	isAtRoot := func(location *protocol.Location) bool { return location != nil && location.Base == protocol.Node{} }
 	if fs.root.path == "" || !isAtRoot(&request.Target) && !isAtRoot(request.Destination) {
 		return fs.client.Call(request)
@@ -52,7 +82,7 @@ func (fs *fileSystem) call(request *protocol.Request) (*protocol.Reply, error) {
 	return fs.client.Call(&moved)
 }
 
-// findRoot looks the subdirectory up as root, until that has succeeded once.
+// findRoot looks the subdirectory up as root, until that has succeeded once in the volume's history.
 // Like a bind mount, the mount then follows that directory and not its name.
 func (fs *fileSystem) findRoot() (*protocol.Node, unix.Errno, error) {
 	if root := fs.root.reference.Load(); root != nil {
@@ -69,10 +99,11 @@ func (fs *fileSystem) findRoot() (*protocol.Node, unix.Errno, error) {
 	case reply.Status == protocol.StatusSymlink || !reply.GetLastEntry().Attributes.IsDirectory():
 		return nil, unix.ENOTDIR, nil
 	}
-	if entry := reply.GetLastEntry(); fs.root.reference.CompareAndSwap(nil, &entry.Node) {
+	entry := reply.GetLastEntry()
+	if fs.root.reference.CompareAndSwap(nil, &entry.Node) {
 		fs.nodes.setAttributes(fs.nodes.get(fusedev.RootID), &entry.Attributes) // they outlast its removal
 	}
-	return fs.root.reference.Load(), 0, nil
+	return cmp.Or(fs.root.reference.Load(), &entry.Node), 0, nil
 }
 
 // checkRoot returns an error if the server promptly refuses the subdirectory. A later refusal is logged.

@@ -35,6 +35,9 @@ type Peer interface {
 // Connect resumes the session of hello's instance, or starts one and ends that
 // of the mount's previous instance. The caller must close the Account.
 func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connection, error) {
+	if err := v.checkNamespacePath(hello); err != nil {
+		return nil, err
+	}
 	lostPosition, err := v.checkWitness(host, hello.Witness)
 	if err := cmp.Or(err, v.Err()); err != nil {
 		return nil, err
@@ -85,6 +88,16 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 		Session: current, Account: account, Recalls: recalls, Version: hello.Version, attempt: hello.Attempt,
 		LostPosition: lostPosition, Replay: replay,
 	}, nil
+}
+
+// checkNamespacePath refuses the mount of a removed volume whose name this one has taken. A volume
+// succeeds that one only at the same path, as after a restore, or with the history that the mount has seen.
+func (v *Volume) checkNamespacePath(hello *protocol.Hello) error {
+	own := v.options.NamespacePath
+	if own == "" || hello.NamespacePath == "" || hello.NamespacePath == own || hello.Witness.Seal == v.history.makeSeal(hello.Witness) {
+		return nil
+	}
+	return fmt.Errorf("the volume at %q was removed, and %q now names another at %q; unmount the former", hello.NamespacePath, hello.Volume, own)
 }
 
 // StartRecalls follows the replay that a connection's Welcome required. Until then its client reads nothing but the replay's replies.

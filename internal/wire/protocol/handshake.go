@@ -39,6 +39,8 @@ type Hello struct {
 	HasPages bool
 	// IsSecondary: the connection joins the open one with the same Instance and Attempt; since version 2.
 	IsSecondary bool
+	// NamespacePath, if not empty, is the path that the volume had when it was mounted; since version 2.
+	NamespacePath string
 
 	// AcceptNumber is not sent: the server numbers connections as it accepts
 	// them, so a dead instance's precede those of its successor.
@@ -56,6 +58,7 @@ func (h *Hello) Code(c *codec.Codec) {
 	c.Bool(&h.HasPages)
 	if h.Version >= 2 {
 		c.Bool(&h.IsSecondary)
+		c.String(&h.NamespacePath, MaxPathSize)
 	}
 }
 

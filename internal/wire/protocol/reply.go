@@ -30,6 +30,9 @@ const (
 	StatusWaiting
 	// StatusRecalling is StatusExecuted for a mutation that may return only after an OpAwaitRecalls.
 	StatusRecalling
+	// StatusUnauthentic: a node or handle of the request was not issued to this host in the volume's
+	// current history, as after a restore. Errno is ESTALE, but the file may well exist; since version 2.
+	StatusUnauthentic
 )
 
 // Deferral describes a change that was acknowledged before its flush.
