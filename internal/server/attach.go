@@ -26,7 +26,7 @@ func (s *Server) Attach(name string, v *volume.Volume) {
 }
 
 // Detach ends the connections of the named volume, and returns once their calls
-// have. Later clients are refused with cause; nil makes the name unknown.
+// have. The volume cannot be attached again. Later clients are refused with cause; nil makes the name unknown.
 func (s *Server) Detach(name string, cause error) {
 	if cause == nil {
 		s.replaceVolume(name, nil)
@@ -47,8 +47,12 @@ func (s *Server) replaceVolume(name string, next *servedVolume) {
 	}
 	for c := range previous.connections {
 		c.cancel()
+		c.stream.Close() // now, so that no call whose wait is interrupted is answered
 	}
 	s.mu.Unlock()
+	if previous.Volume != nil {
+		previous.InterruptClientWaits()
+	}
 	previous.running.Wait()
 }
 

@@ -17,7 +17,7 @@ import (
 // to another file and delete the row.
 func TestDifferences(t *testing.T) {
 	dirpair.Run(t, checkLinkOfDescriptorUsesCachedMode,
-		checkReadOnlyMappingSeesStoresAfterWriteback, checkDirectoryLocksAreLocal, checkFIFOsAndSocketsAreLocal, checkInotifyIsLocal,
+		checkDirectoryLocksAreLocal, checkFIFOsAndSocketsAreLocal, checkInotifyIsLocal,
 		checkLockOwnerOnOtherMount, checkErrorPrecedence, checkLeadingDotNeedsNoSearchPermission, checkPathDescriptorOfSpecialFile,
 		checkPathDescriptorOfPrivateDirectory, checkWatchOfDescriptorNeedsOnlySearchPermission,
 		checkRemovedDirectoryIsReadOnly, checkUnsupportedCalls, checkOpenerDecidesSetuidRemoval,
@@ -41,18 +41,6 @@ func checkLinkOfDescriptorUsesCachedMode(t *testing.T, p pair) {
 		fstat(t, b)
 		require.NoError(t, linkDescriptor(b, p.B+"/second"))
 	})
-}
-
-func checkReadOnlyMappingSeesStoresAfterWriteback(t *testing.T, p pair) {
-	writeFile(t, p.A+"/file", "old", 0o644)
-	writable := mapFile(t, open(t, p.A+"/file", unix.O_RDWR), 3, unix.MAP_SHARED)
-	store(t, writable, "new")
-	readOnly := mapFile(t, open(t, p.B+"/file", unix.O_RDONLY), 3, unix.MAP_PRIVATE)
-	if p.Cluster == nil { // On a mount, the kernel's periodic writeback decides.
-		requireMemory(t, readOnly, "new")
-	}
-	require.NoError(t, unix.Msync(writable, unix.MS_SYNC))
-	require.Eventually(t, func() bool { return string(readOnly) == "new" }, hangTimeout, hangTimeout/10000)
 }
 
 func checkDirectoryLocksAreLocal(t *testing.T, p pair) {

@@ -21,7 +21,8 @@ func TestMappings(t *testing.T) {
 		checkStoresSurviveChmodAndUnlink, checkMappingAgreesWithOwnDescriptor, checkNewMappingIsCurrent,
 		checkExistingMappingSeesWrites, checkMappingOfGrownFile, checkMappingBeyondTruncatedEnd, checkPrivateMapping,
 		checkReadSeesStoresWithoutMsync, checkStoreKeepsOtherClientsWrite, checkSharedMappingsAreCoherent,
-		checkAtomicInstructionsOnSharedMappings, checkWriteFromMappingOfSameFile, checkWritesRaceWithStoresToSamePage)
+		checkAtomicInstructionsOnSharedMappings, checkWriteFromMappingOfSameFile, checkWritesRaceWithStoresToSamePage,
+		checkReadOnlyMappingSeesStores, checkSendfileSeesStores)
 }
 
 // mapFile skips the rest of a check whose mapping the kernel must refuse, once it has.
@@ -256,4 +257,23 @@ func checkWriteFromMappingOfSameFile(t *testing.T, p pair) {
 	require.NoError(t, getError(unix.Pread(a, memory[:pageSize], pageSize)))
 	require.NoError(t, unix.Munmap(memory))
 	requireFile(t, p.B+"/file", content[pageSize:2*pageSize]+content[pageSize:]+content)
+}
+
+func checkReadOnlyMappingSeesStores(t *testing.T, p pair) {
+	writeFile(t, p.A+"/file", "old", 0o644)
+	writable := mapFile(t, open(t, p.A+"/file", unix.O_RDWR), 3, unix.MAP_SHARED)
+	store(t, writable, "new")
+	readOnly := mapFile(t, open(t, p.B+"/file", unix.O_RDONLY), 3, unix.MAP_PRIVATE)
+	requireMemory(t, readOnly, "new")
+	store(t, writable, "end")
+	requireMemory(t, readOnly, "end")
+}
+
+func checkSendfileSeesStores(t *testing.T, p pair) {
+	writeFile(t, p.A+"/file", "old", 0o644)
+	store(t, mapFile(t, open(t, p.A+"/file", unix.O_RDWR), 3, unix.MAP_SHARED), "new")
+	writeFile(t, p.B+"/copy", "", 0o644)
+	_, err := unix.Sendfile(open(t, p.B+"/copy", unix.O_WRONLY), open(t, p.B+"/file", unix.O_RDONLY), nil, 3)
+	require.NoError(t, err)
+	requireContent(t, open(t, p.B+"/copy", unix.O_RDONLY), "new")
 }

@@ -3,6 +3,7 @@ package conformance
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,7 @@ func TestPermissions(t *testing.T) {
 		checkVerdictsAreNotShared, checkRelativePathNeedsNoAncestors, checkListingAndSearchAreIndependent,
 		checkSpecialFilePermissions, checkSpecialFileNeedsNoPermissionForStat, checkAllGroupsCount, checkAccessUsesRealUser,
 		checkDefaultACLReplacesUmask, checkChmodChangesACLMask, checkSetgidDirectory, checkStickyDirectory,
-		checkWritesClearSetuid, checkChownClearsSetuid, checkOwnerOnlyCalls)
+		checkWritesClearSetuid, checkEarlierStoresKeepSetuid, checkChownClearsSetuid, checkOwnerOnlyCalls)
 }
 
 const (
@@ -290,6 +291,21 @@ func checkWritesClearSetuid(t *testing.T, p pair) {
 				require.Equal(t, unix.S_IFREG|test.expectedMode, lstat(t, a).Mode, "%s: %+v", name, test)
 			})
 		}
+	}
+}
+
+func checkEarlierStoresKeepSetuid(t *testing.T, p pair) {
+	for index, directory := range []string{p.A, p.B} {
+		name, fd := fmt.Sprint("/file", index), 0
+		runAs(t, alice, func() {
+			writeFile(t, p.A+name, "old", 0o755)
+			fd = open(t, p.A+name, unix.O_RDWR)
+		})
+		memory := mapFile(t, fd, 3, unix.MAP_SHARED)
+		store(t, memory, "new")
+		require.NoError(t, unix.Chmod(directory+name, 0o6755))
+		require.NoError(t, unix.Msync(memory, unix.MS_SYNC))
+		requirePermissions(t, p.B+name, 0o6755)
 	}
 }
 

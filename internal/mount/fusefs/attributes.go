@@ -143,8 +143,8 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		}
 		request = target.newRequest(protocol.OpSetAttributes, &in.InHeader)
 	}
-	if request.Change = convertChange(in); request.Change.Mask == protocol.ChangeTimes {
-		fs.writeBackPages(u.node) // a later writeback would change the mtime
+	if request.Change = convertChange(in); request.Change.IsUndoneByWrite() {
+		fs.writeBackPages(u.node)
 	}
 	if request.Change.Mask == protocol.ChangeSize {
 		return u.truncateFile(request, target, out)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -29,7 +30,11 @@ const (
 // use whatever the open flags say. The kernel writes a shared mapping back in
 // whole pages and announces no mmap. So while a file is open O_RDWR, a READ into
 // the page cache is answered only when no other client has pages of it.
+//
+// Lock order: mu, then nodeTable.mu.
 type pageCache struct {
+	isContended atomic.Bool // a READ has had to take the pages from an owner
+
 	mu          sync.Mutex
 	isOwner     bool
 	isClaiming  bool   // a READ is trying to make this client the owner
@@ -76,11 +81,19 @@ func (t *nodeTable) getPageCache(cached *node) (cache *pageCache, reader, writer
 		if open.usesPageCache.Load() {
 			reader = open
 		}
-		if open.remote.Access == unix.R_OK|unix.W_OK {
+		if open.canDirtyPages() {
 			writer = open
 		}
 	}
 	return cached.pages, reader, writer
+}
+
+func (h *handle) canDirtyPages() bool { return h.remote.Access == unix.R_OK|unix.W_OK }
+
+func (t *nodeTable) listPageWriters(cached *node) []*handle {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(cached.handles)), func(open *handle) bool { return !open.canDirtyPages() })
 }
 
 // hasPages reports whether a node's page cache has ever been used.
@@ -98,21 +111,50 @@ func (fs *fileSystem) readPages(source *handle, in *fuse.ReadIn, request *protoc
 	request.Flags, request.Mode = protocol.FlagPageCache, protocol.ReadPart
 	source.usesPageCache.Store(true)
 	c, _, writer := fs.nodes.getPageCache(source.node)
+	if writer == nil {
+		return fs.readSharedPages(source, c, in, *request, output)
+	}
 	c.mu.Lock()
-	for writer != nil && (!c.isOwner || source.node.activeWriteCount.Load() > 0) {
-		c.waiting[in] = struct{}{}
-		c.signalLocked()
-		writeCount := c.waitForWritesLocked(source.node)
-		reply, status := fs.takeOwnershipLocked(c, *request)
-		delete(c.waiting, in)
-		// A write that began meanwhile has skipped this READ, whose data may precede it.
-		if !status.Ok() || reply != nil && source.node.startedWriteCount.Load() == writeCount {
+	for !c.isOwner || source.node.activeWriteCount.Load() > 0 {
+		reply, status := c.readAsWaiterLocked(source.node, in, func() (*protocol.Reply, fuse.Status) { return fs.takeOwnershipLocked(source, c, *request) })
+		if !status.Ok() || reply != nil {
 			c.mu.Unlock()
 			return reply, status
 		}
 	}
 	c.mu.Unlock()
 	return fs.readWindow(source, c, request, output)
+}
+
+// readSharedPages is for a file that no handle can dirty. If another client owns its pages, that one loses them first.
+func (fs *fileSystem) readSharedPages(source *handle, c *pageCache, in *fuse.ReadIn, request protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	request.Flags |= protocol.FlagComplete
+	reply, status := fs.readWindow(source, c, &request, output)
+	if status != fuse.EAGAIN {
+		return reply, status
+	}
+	c.isContended.Store(true)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for {
+		reply, status = c.readAsWaiterLocked(source.node, in, func() (*protocol.Reply, fuse.Status) { return fs.sendExclusiveReadLocked(c, request) })
+		if !status.Ok() || reply != nil {
+			return reply, status
+		}
+	}
+}
+
+// readAsWaiterLocked runs readLocked while invalidations skip the pages of in. It returns no reply if the READ must start again.
+func (c *pageCache) readAsWaiterLocked(cached *node, in *fuse.ReadIn, readLocked func() (*protocol.Reply, fuse.Status)) (*protocol.Reply, fuse.Status) {
+	c.waiting[in] = struct{}{}
+	defer delete(c.waiting, in)
+	c.signalLocked()
+	writeCount := c.waitForWritesLocked(cached)
+	reply, status := readLocked()
+	if cached.startedWriteCount.Load() != writeCount { // That write has skipped this READ, whose data may precede it.
+		return nil, status
+	}
+	return reply, status
 }
 
 // waitForWritesLocked returns the node's startedWriteCount at a time when no write was active.
@@ -148,10 +190,8 @@ func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end fu
 	}
 }
 
-// takeOwnershipLocked sends request as an exclusive read until no recall has
-// overlapped it. It returns no reply if another READ made this client the owner.
-func (fs *fileSystem) takeOwnershipLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
-	request.Flags |= protocol.FlagExclusive
+// takeOwnershipLocked makes this client the owner. It returns a reply only if request itself did so.
+func (fs *fileSystem) takeOwnershipLocked(source *handle, c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	for c.isClaiming && !c.isOwner {
 		c.waitLocked()
 	}
@@ -161,6 +201,25 @@ func (fs *fileSystem) takeOwnershipLocked(c *pageCache, request protocol.Request
 	c.isClaiming = true
 	defer c.signalLocked()
 	defer func() { c.isClaiming = false }()
+	// The server permits the writeback by the handle that takes the pages.
+	if !source.canDirtyPages() {
+		for _, writer := range fs.nodes.listPageWriters(source.node) {
+			claim := writer.newOwnRequest(protocol.OpRead)
+			claim.Flags, claim.Mode, claim.OpenFlags, claim.LockSession = request.Flags, request.Mode, request.OpenFlags, 0
+			if _, status := fs.sendExclusiveReadLocked(c, *claim); status != fuse.EACCES {
+				c.isOwner = status.Ok()
+				return nil, status
+			}
+		}
+	}
+	reply, status := fs.sendExclusiveReadLocked(c, request)
+	c.isOwner = status.Ok()
+	return reply, status
+}
+
+// sendExclusiveReadLocked sends request with FlagExclusive until no recall has overlapped it.
+func (fs *fileSystem) sendExclusiveReadLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
+	request.Flags |= protocol.FlagExclusive
 	for backoff := time.Duration(0); ; {
 		for c.activeCount > 0 {
 			c.waitLocked()
@@ -170,7 +229,6 @@ func (fs *fileSystem) takeOwnershipLocked(c *pageCache, request protocol.Request
 		reply, status := fs.send(&request)
 		c.mu.Lock()
 		if !status.Ok() || c.recallCount == recallCount {
-			c.isOwner = status.Ok()
 			return reply, status
 		}
 		// The recall may have come before the grant, for a claim that was ahead in
@@ -237,7 +295,7 @@ func (c *pageCache) mayHaveStores() bool {
 
 func (fs *fileSystem) dropNodePages(cached *node) {
 	c, _, writer := fs.nodes.getPageCache(cached)
-	if writer != nil {
+	if writer != nil || c.isContended.Load() {
 		time.Sleep(ownershipTime)
 	}
 	fs.giveUpPages(c, cached)
@@ -260,9 +318,8 @@ func (fs *fileSystem) invalidateLocked(c *pageCache, cached *node, within pageRa
 	// A pass can block on the page of a READ that has not arrived yet. It is then
 	// left to finish by itself, and a new one skips that page too.
 	for isComplete := false; !isComplete; {
-		skipped, changed, done := slices.Collect(maps.Keys(c.waiting)), c.getChangedLocked(), make(chan struct{})
-		ranges := getRangesBetween(skipped)
-		c.mu.Unlock()
+		skipped, done := maps.Clone(c.waiting), make(chan struct{})
+		ranges := getRangesBetween(slices.Collect(maps.Keys(skipped)))
 		go func() {
 			for _, pages := range ranges {
 				if pages, ok := pages.intersect(within); ok {
@@ -271,12 +328,28 @@ func (fs *fileSystem) invalidateLocked(c *pageCache, cached *node, within pageRa
 			}
 			close(done)
 		}()
+		isComplete = c.waitForPassLocked(skipped, done)
+	}
+}
+
+// waitForPassLocked reports whether done is closed before a READ waits that is not in skipped.
+// No other event may end the wait, since each abandoned pass keeps a thread.
+func (c *pageCache) waitForPassLocked(skipped map[*fuse.ReadIn]struct{}, done <-chan struct{}) bool {
+	for {
+		for read := range c.waiting {
+			if _, isSkipped := skipped[read]; !isSkipped {
+				return false
+			}
+		}
+		changed := c.getChangedLocked()
+		c.mu.Unlock()
 		select {
 		case <-done:
-			isComplete = true
+			c.mu.Lock()
+			return true
 		case <-changed:
+			c.mu.Lock()
 		}
-		c.mu.Lock()
 	}
 }
 

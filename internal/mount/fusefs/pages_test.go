@@ -1,11 +1,13 @@
 package fusefs
 
 import (
+	"maps"
 	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -83,4 +85,29 @@ func TestRangesBetweenReads(t *testing.T) {
 	page := uint64(os.Getpagesize())
 	reads := []*fuse.ReadIn{{Offset: 5 * page, Size: 1}, {Offset: 0, Size: uint32(page)}, {Offset: page, Size: uint32(page)}}
 	require.Equal(t, []pageRange{{2 * page, 3 * page}, {6 * page, 0}}, getRangesBetween(reads))
+}
+
+// Each pass that an invalidation abandons keeps a thread in the kernel.
+func TestOnlyNewReadEndsInvalidationPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		skipped := map[*fuse.ReadIn]struct{}{new(fuse.ReadIn): {}}
+		cache, results := &pageCache{waiting: maps.Clone(skipped)}, make(chan bool, 1)
+		go func() {
+			cache.mu.Lock()
+			defer cache.mu.Unlock()
+			results <- cache.waitForPassLocked(skipped, nil)
+		}()
+		signalChange := func(change func()) {
+			synctest.Wait()
+			cache.mu.Lock()
+			change()
+			cache.signalLocked()
+			cache.mu.Unlock()
+			synctest.Wait()
+		}
+		signalChange(func() {}) // as the end of a write does
+		require.Empty(t, results)
+		signalChange(func() { cache.waiting[new(fuse.ReadIn)] = struct{}{} })
+		require.False(t, <-results)
+	})
 }

@@ -27,6 +27,9 @@ import (
 type Table struct {
 	mu      sync.RWMutex
 	clients map[uint64]*Client // by session
+	// interrupted is closed by Interrupt. It is constant once there is a client.
+	interrupted   chan struct{}
+	isInterrupted atomic.Bool
 
 	// unknownPageCount is the clients that may have pages from the previous process
 	// or primary. The two fields below it are constant once a call has started.
@@ -35,13 +38,30 @@ type Table struct {
 	unknownPagesDropped chan struct{}
 }
 
+func (t *Table) initializeLocked() {
+	if t.clients == nil {
+		t.clients, t.unknownPagesDropped, t.interrupted = map[uint64]*Client{}, make(chan struct{}), make(chan struct{})
+	}
+}
+
+// Interrupt makes each Batch.Wait, now and later, return the sessions that have not answered.
+func (t *Table) Interrupt() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.initializeLocked()
+	if !t.isInterrupted.Swap(true) {
+		close(t.interrupted)
+	}
+}
+
+// IsInterrupted reports whether Interrupt has been called.
+func (t *Table) IsInterrupted() bool { return t.isInterrupted.Load() }
+
 // AddSession registers a session. Only one that was recovered before the first call mayHavePages.
 func (t *Table) AddSession(session uint64, mayHavePages bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.clients == nil {
-		t.clients, t.unknownPagesDropped = map[uint64]*Client{}, make(chan struct{})
-	}
+	t.initializeLocked()
 	client := &Client{table: t, session: session, createdAt: time.Now(), byKey: map[recallKey]*recall{}, byNumber: map[uint64]*recall{}}
 	t.clients[session] = client
 	if mayHavePages {
@@ -106,7 +126,7 @@ func (t *Table) MayHaveUnknownPages() bool {
 // WaitForUnknownPages blocks while MayHaveUnknownPages.
 func (t *Table) WaitForUnknownPages() {
 	if t.MayHaveUnknownPages() {
-		waitUntil(t.unknownPagesDropped, t.unknownPageLeaseEnd)
+		t.waitUntil(t.unknownPagesDropped, t.unknownPageLeaseEnd)
 	}
 }
 

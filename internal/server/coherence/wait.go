@@ -76,6 +76,8 @@ func (p Pending) wait(deadline time.Time) (isAnswered bool) {
 		default:
 		}
 		switch now := time.Now(); {
+		case p.client.table.IsInterrupted():
+			return false
 		case !now.Before(expiry), !now.Before(deadline):
 			if p.kind == Attributes || p.kind == CleanPages { // the call proceeds, or has taken effect
 				p.client.markOverdue(p.recall, p.done)
@@ -84,7 +86,7 @@ func (p Pending) wait(deadline time.Time) (isAnswered bool) {
 		case deadline.Before(expiry):
 			expiry = deadline
 		}
-		waitUntil(p.done, expiry)
+		p.client.table.waitUntil(p.done, expiry)
 	}
 }
 
@@ -110,12 +112,13 @@ func (p Pending) getExpiry() (expiry time.Time, isLeaseEnd bool) {
 	}
 }
 
-// waitUntil blocks until done is closed, or until deadline.
-func waitUntil(done <-chan struct{}, deadline time.Time) {
+// waitUntil blocks until done is closed, until deadline, or until Interrupt.
+func (t *Table) waitUntil(done <-chan struct{}, deadline time.Time) {
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
 	select {
 	case <-done:
+	case <-t.interrupted:
 	case <-timer.C:
 	}
 }

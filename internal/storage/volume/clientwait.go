@@ -57,11 +57,18 @@ func (v *Volume) executeInSlot(call *Call, attempt func() (session.Result, error
 		call.enterPhase(phasePostponed)
 		call.relevantGroups, call.lockedFiles = nil, nil // the next attempt walks its path again
 		recallErr = call.clientWait.nextRecall()
+		if v.recalls.IsInterrupted() { // the next process or primary gets the call again
+			return session.Result{IsLate: true}, nil
+		}
 		if recallErr != nil { // through the slot, since a retransmission may have succeeded meanwhile
 			attempt = func() (session.Result, error) { return session.Result{Errno: toErrno(recallErr)}, v.Err() }
 		}
 	}
 }
+
+// InterruptClientWaits ends the waits for recalls, which no client can answer once the
+// volume has lost its connections for good. No reply may be sent afterwards.
+func (v *Volume) InterruptClientWaits() { v.recalls.Interrupt() }
 
 // prepareClientWait gives up the call's tokens, and starts its timeout.
 func (c *Call) prepareClientWait() {

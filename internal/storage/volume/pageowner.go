@@ -5,7 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"nelmark.example/nelfs/internal/server/coherence"
+	"nelmark.example/nelfs/internal/server/identity"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -14,9 +17,12 @@ const ownerSweepInterval = 10 * time.Second
 // pageOwners changes for a file only under its pages lock.
 type pageOwners struct {
 	sessions sync.Map // by protocol.FileID
+	// readOnlyFiles has the files whose owner took the pages through a handle that may not write. It is not logged.
+	readOnlyFiles sync.Map
 }
 
 func (t *pageOwners) apply(owner record.PageOwner) {
+	t.readOnlyFiles.Delete(owner.File)
 	if owner.Session == 0 {
 		t.sessions.Delete(owner.File)
 	} else {
@@ -44,6 +50,25 @@ func (v *Volume) getOtherPageOwner(call *Call, file protocol.FileID) uint64 {
 		return owner
 	}
 	return 0
+}
+
+// checkWriter is checkOpener for a change. An owner's writeback was permitted when it took the pages:
+// the stores may precede a revocation, and the kernel sends those of all users through one handle.
+// If that handle has lost its permission, the pages are recalled, so that the next fault is checked.
+func (v *Volume) checkWriter(call *Call, file *tree.File) error {
+	request := call.Request
+	err := call.checkOpener(file)
+	if err == nil || request.Op != protocol.OpWrite || request.Flags&(protocol.FlagPageCache|protocol.FlagAppend) != protocol.FlagPageCache {
+		return err
+	}
+	if _, isReadOnly := v.pageOwners.readOnlyFiles.Load(file.ID); isReadOnly || v.pageOwners.get(file.ID) != call.Session.ID {
+		return err
+	}
+	if call.user == nil { // the database does not know the opener
+		call.user = &User{User: identity.User{Granted: request.Handle.Opener}}
+	}
+	v.recalls.Start(coherence.DirtyPages, file.ID, call.Session.ID)
+	return nil
 }
 
 // mayHaveDirtyPages relies on a writable mapping keeping its file open for writing.

@@ -102,9 +102,8 @@ func (c *Call) waitForPages(batch coherence.Batch) error {
 func (p *plan) checkOtherClients() error {
 	v, call, request, file := p.volume, p.call, p.call.Request, p.intent.File
 	changesBytes := changesData(request) && p.intent.Op != protocol.OpCreate
-	// A later writeback would change the mtime.
-	changesTimes := request.Op == protocol.OpSetAttributes && request.Change.Mask == protocol.ChangeTimes
-	if !changesBytes && !changesTimes || request.Flags&protocol.FlagPageCache != 0 {
+	followsWriteback := request.Op == protocol.OpSetAttributes && request.Change.IsUndoneByWrite()
+	if !changesBytes && !followsWriteback || request.Flags&protocol.FlagPageCache != 0 {
 		return nil
 	}
 	if changesBytes { // An exec can precede the reassertion of a handle whose session has ended.
@@ -164,15 +163,75 @@ func (v *Volume) preparePageRead(call *Call) error {
 			return err
 		}
 	}
-	if call.Request.Flags&protocol.FlagExclusive == 0 {
+	file, flags := v.GetBaseID(&call.Request.Target), call.Request.Flags
+	if flags&protocol.FlagExclusive == 0 {
+		return v.checkPagesComplete(call)
+	}
+	if err := v.checkPageReader(call); err != nil {
+		return err
+	}
+	if flags&protocol.FlagComplete != 0 {
+		return v.evictPageOwner(call, file)
+	}
+	return v.grantPageOwnership(call, file)
+}
+
+// checkPageReader keeps a handle that has lost its permission from taking pages.
+func (v *Volume) checkPageReader(call *Call) error {
+	file, err := v.openBase(&call.Request.Target, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return call.checkOpener(file)
+}
+
+// checkPagesComplete gives EAGAIN to a read with FlagComplete, without FlagExclusive, if
+// another client may have stores. It must be repeated once the read has its hold.
+func (v *Volume) checkPagesComplete(call *Call) error {
+	request := call.Request
+	if request.Flags&(protocol.FlagComplete|protocol.FlagExclusive) == protocol.FlagComplete && v.getOtherPageOwner(call, v.GetBaseID(&request.Target)) != 0 {
+		return unix.EAGAIN
+	}
+	return nil
+}
+
+// evictPageOwner is takePages for a reader, which leaves the pages of other readers.
+func (v *Volume) evictPageOwner(call *Call, file protocol.FileID) error {
+	call.prepareClientWait()
+	call.clientWait.pagesLocks = v.keys.LockAll(makePagesLock(file))
+	owner := v.getOtherPageOwner(call, file)
+	if owner == 0 {
 		return nil
 	}
-	owner := record.PageOwner{File: v.GetBaseID(&call.Request.Target), Session: call.Session.ID}
-	err := v.takePages(call, owner.File)
-	if err == nil && v.pageOwners.get(owner.File) != owner.Session {
-		err = v.commitRecord(&record.Record{PageOwner: &owner})
+	if v.holds.MayHold(owner, file, protocol.HoldPages) {
+		if err := v.recallPages(call, file, []uint64{owner}); err != nil {
+			return err
+		}
 	}
-	return err
+	return v.endPageOwnership(file)
+}
+
+func (v *Volume) grantPageOwnership(call *Call, file protocol.FileID) error {
+	if err := v.takePages(call, file); err != nil {
+		return err
+	}
+	isNewOwner := v.pageOwners.get(file) != call.Session.ID
+	if isNewOwner {
+		if err := v.commitRecord(&record.Record{PageOwner: &record.PageOwner{File: file, Session: call.Session.ID}}); err != nil {
+			return err
+		}
+	}
+	if call.Request.Handle.Access&unix.W_OK == 0 {
+		v.pageOwners.readOnlyFiles.Store(file, true)
+	} else {
+		v.pageOwners.readOnlyFiles.Delete(file)
+	}
+	if !isNewOwner {
+		return nil
+	}
+	// A reader either has its hold by now, or finds this owner in checkPagesComplete.
+	return v.recallPages(call, file, call.Account.FindOthers(file, protocol.HoldPages))
 }
 
 // writeBackPages returns once other clients' stores to their mappings of file have arrived.

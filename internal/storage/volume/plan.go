@@ -254,7 +254,7 @@ func (p *plan) lockOpenTarget() (*tree.File, error) {
 		return nil, err
 	}
 	p.intent.IsOpen = true
-	return file, p.call.checkOpener(file)
+	return file, p.volume.checkWriter(p.call, file)
 }
 
 func (p *plan) setFile(file *tree.File) {

@@ -200,10 +200,16 @@ func (v *Volume) readFile(call *Call) error {
 			return err
 		}
 	}
+	var err error
 	if call.Request.Mode != 0 {
-		return v.readVersionedFile(call, access)
+		err = v.readVersionedFile(call, access)
+	} else {
+		err = v.readOpenFile(call, access, keylock.Read, readData)
 	}
-	return v.readOpenFile(call, access, keylock.Read, readData)
+	if err == nil {
+		err = v.checkPagesComplete(call)
+	}
+	return err
 }
 
 func readData(call *Call, file *tree.File) error {

@@ -187,6 +187,11 @@ type AttributeChange struct {
 	AccessTime, ModifyTime Timestamp
 }
 
+// IsUndoneByWrite reports whether a later write would undo the change. The writeback of earlier stores must precede it then.
+func (a *AttributeChange) IsUndoneByWrite() bool {
+	return a.Mask == ChangeTimes || a.Mask == ChangeMode && a.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
+}
+
 // Code implements codec.Message.
 func (a *AttributeChange) Code(c *codec.Codec) {
 	codec.Unsigned(c, &a.Mask)
