@@ -70,6 +70,7 @@ var scenarios = []scenario{
 	{name: "chown as a user", makeRequest: change("file", newOwner), err: unix.EPERM},
 	{name: "utimens", makeRequest: change("file", protocol.AttributeChange{Mask: protocol.ChangeTimes, ModifyTime: protocol.Timestamp{Seconds: 5}})},
 	{name: "touch", makeRequest: change("file", protocol.AttributeChange{Mask: protocol.ChangeTimes, AccessTime: now, ModifyTime: now})},
+	{name: "touch of an append-only file", makeRequest: change("file", protocol.AttributeChange{Mask: protocol.ChangeTimes, AccessTime: now, ModifyTime: now}), setUp: func(f *fixture) error { return f.setAppendOnly(true) }},
 	{name: "truncate down", makeRequest: change("file", protocol.AttributeChange{Mask: protocol.ChangeSize, Size: 5000}), setUp: setPrivileges},
 	{name: "truncate up", makeRequest: change("file", protocol.AttributeChange{Mask: protocol.ChangeSize, Size: 50_000})},
 	{name: "ftruncate of an orphan", makeRequest: truncateOpenFile("orphan", 2)},

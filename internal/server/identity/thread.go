@@ -71,21 +71,27 @@ func RunAs(credentials protocol.Credentials, action func() error) error {
 	if err != nil {
 		return err
 	} else if dropsCapabilities {
-		return runWithoutCapabilities(credentials.MissingCapabilities&protocol.FileCapabilities, action)
+		return runWithCapabilities(0, credentials.MissingCapabilities&protocol.FileCapabilities, action)
 	}
 	return action()
 }
 
-// runWithoutCapabilities calls action while the locked thread's effective set lacks dropped.
-func runWithoutCapabilities(dropped uint32, action func() error) error {
+// RunWithoutResourceLimits is RunAs with CAP_SYS_RESOURCE, if the process has it. ext4
+// then enforces no quota, and allows the use of its reserved blocks.
+func RunWithoutResourceLimits(credentials protocol.Credentials, action func() error) error {
+	return RunAs(credentials, func() error { return runWithCapabilities(1<<unix.CAP_SYS_RESOURCE, 0, action) })
+}
+
+// runWithCapabilities calls action while the locked thread's effective set has the permitted ones of added, and lacks dropped.
+func runWithCapabilities(added, dropped uint32, action func() error) error {
 	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
 	var original [2]unix.CapUserData
 	if err := unix.Capget(&header, &original[0]); err != nil {
 		return os.NewSyscallError("capget", err)
 	}
-	reduced := original
-	reduced[0].Effective &^= dropped
-	if err := unix.Capset(&header, &reduced[0]); err != nil {
+	changed := original
+	changed[0].Effective = (changed[0].Effective | added&changed[0].Permitted) &^ dropped
+	if err := unix.Capset(&header, &changed[0]); err != nil {
 		return os.NewSyscallError("capset", err)
 	}
 	defer func() {

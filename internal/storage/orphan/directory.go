@@ -4,12 +4,14 @@
 package orphan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -24,10 +26,9 @@ const (
 	nameFormat = "%x-%x"
 	// The reserve file gives up its blocks, one step at a time, when the
 	// directory must grow on a full disk.
-	reserveName   = "reserve"
-	reserveSize   = 16 << 20
-	reserveStep   = 1 << 20
-	minRefillStep = 4096
+	reserveName = "reserve"
+	reserveSize = 16 << 20
+	reserveStep = 1 << 20
 )
 
 // Directory is the set of hidden links. The caller of Link and Unlink holds the
@@ -106,11 +107,12 @@ func (d *Directory) Contains(id protocol.FileID) bool {
 	return ok
 }
 
-// List returns the files that have a hidden link.
+// List returns the files that have a hidden link, by inode number.
 func (d *Directory) List() (files []protocol.FileID) {
 	for id := range d.files.Range {
 		files = append(files, id.(protocol.FileID))
 	}
+	slices.SortFunc(files, func(a, b protocol.FileID) int { return cmp.Compare(a.Inode, b.Inode) })
 	return files
 }
 
@@ -162,17 +164,4 @@ func (d *Directory) shrinkReserve() bool {
 func (d *Directory) ReleaseReserve() { _ = d.reserve.Truncate(0) }
 
 // RefillReserve takes back as much of the reserve as the disk has room for.
-func (d *Directory) RefillReserve() {
-	status, err := d.reserve.Stat()
-	if err != nil {
-		return
-	}
-	for size, step := status.Size(), int64(reserveSize); size < reserveSize && step >= minRefillStep; {
-		step = min(step, reserveSize-size)
-		if unix.Fallocate(int(d.reserve.Fd()), 0, size, step) == nil {
-			size += step
-		} else {
-			step /= 2
-		}
-	}
-}
+func (d *Directory) RefillReserve() { tree.GrowFile(int(d.reserve.Fd()), reserveSize) }

@@ -92,3 +92,19 @@ func TestHolderIsRecalledTwice(t *testing.T) {
 		require.EqualValues(t, 2, recallCount.Load())
 	})
 }
+
+func TestPinnedFileIsFreedOnlyAfterUnpin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, path := makeDirectory(t)
+		reaper := NewReaper(directory, new(keylock.Table), directory.Unlink)
+		reaper.Pin(testFile)
+		startReaper(t, reaper)
+		time.Sleep(time.Minute)
+		require.FileExists(t, filepath.Join(path, FormatName(testFile)))
+
+		reaper.Unpin(testFile)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		require.NoFileExists(t, filepath.Join(path, FormatName(testFile)))
+	})
+}

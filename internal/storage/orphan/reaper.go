@@ -33,6 +33,7 @@ type Reaper struct {
 	mu          spin.Mutex
 	added       []protocol.FileID // their holders have not been told
 	released    []protocol.FileID
+	pinned      map[protocol.FileID]bool // true if a round has skipped the file
 	needsReview bool
 	isWorking   bool
 	lastChange  time.Time // when a file was last added or released
@@ -41,7 +42,7 @@ type Reaper struct {
 // NewReaper returns a Reaper and, as its Holds, the table that it listens to.
 // free removes a hidden link; it is called with the inode locked.
 func NewReaper(directory *Directory, locks *keylock.Table, free func(protocol.FileID) error) *Reaper {
-	r := &Reaper{directory: directory, locks: locks, free: free, wake: make(chan struct{}, 1)}
+	r := &Reaper{directory: directory, locks: locks, free: free, wake: make(chan struct{}, 1), pinned: map[protocol.FileID]bool{}}
 	r.Holds = hold.NewTable(r)
 	r.OnBulkRelease()
 	return r
@@ -50,6 +51,34 @@ func NewReaper(directory *Directory, locks *keylock.Table, free func(protocol.Fi
 // Add announces a new orphan.
 func (r *Reaper) Add(file protocol.FileID) {
 	r.update(func() { r.added, r.lastChange = append(r.added, file), time.Now() })
+}
+
+// Pin keeps a new file, which has no hold yet, from being freed until Unpin. It never blocks.
+func (r *Reaper) Pin(file protocol.FileID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pinned[file] = false
+}
+
+// Unpin ends a Pin, if file has one.
+func (r *Reaper) Unpin(file protocol.FileID) {
+	r.mu.Lock()
+	isSkipped := r.pinned[file]
+	delete(r.pinned, file)
+	r.mu.Unlock()
+	if isSkipped {
+		r.OnRelease(file)
+	}
+}
+
+func (r *Reaper) skipIfPinned(file protocol.FileID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, isPinned := r.pinned[file]
+	if isPinned {
+		r.pinned[file] = true
+	}
+	return isPinned
 }
 
 // OnRelease implements hold.Listener.
@@ -153,7 +182,7 @@ func (r *Reaper) reap(candidates []protocol.FileID, stop <-chan struct{}) error 
 
 func (r *Reaper) reapFile(file protocol.FileID) error {
 	isHeld := func() bool { return len(r.Holds.FindAccounts(file, protocol.HoldReference)) > 0 }
-	if isHeld() { // a file in use may stay locked for long
+	if r.skipIfPinned(file) || isHeld() { // a file in use may stay locked for long
 		return nil
 	}
 	lock := keylock.Request{Key: keylock.Key{Inode: file.Inode}, Mode: keylock.Exclusive}

@@ -153,9 +153,10 @@ func (i *Intent) MakesOrphan() bool {
 var TimeOmitted = protocol.Timestamp{Nanoseconds: unix.UTIME_OMIT}
 
 // HasLoggedTime reports whether the intent's time replaces the kernel's. A synced
-// change needs none, but a write gets it anyway, so that it can carry a mark.
+// change needs none, but a write gets it anyway, so that it can carry a mark. An
+// append-only inode accepts no explicit time.
 func (i *Intent) HasLoggedTime() bool {
-	return !i.IsSynced() || i.Op == protocol.OpWrite && !i.IsAppendOnly
+	return !i.IsAppendOnly && (!i.IsSynced() || i.Op == protocol.OpWrite)
 }
 
 // GetTimes returns the times that a successful intent leaves on its file.

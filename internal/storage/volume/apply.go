@@ -9,7 +9,6 @@ import (
 
 	"nelmark.example/nelfs/internal/server/identity"
 	"nelmark.example/nelfs/internal/server/session"
-	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -22,8 +21,7 @@ type execution struct {
 	driver executionDriver
 	volume *Volume
 	id     record.RequestID
-	locks  *[]keylock.Request // which the driver's caller releases
-	newID  protocol.FileID    // of the file that it creates, if that is logged
+	newID  protocol.FileID // of the file that it creates, if that is logged
 	// target is the intent's file. A live create brings it along, without a name and with hasAssignedID.
 	target        *tree.File
 	hasAssignedID bool
@@ -34,6 +32,7 @@ type execution struct {
 	payload              []byte // of a write
 	isWrittenInPlace     bool   // the file has the payload already
 	count                uint64 // bytes written
+	writeErr             error  // what cut a write short
 	hasSynced            bool   // the target
 }
 
@@ -43,6 +42,10 @@ type executionDriver interface {
 	openFile(id protocol.FileID, flags int) (*tree.File, error)
 	// stampDirectory returns the mtime of a directory that the intent has changed.
 	stampDirectory(directory *tree.File) (protocol.Timestamp, error)
+	// runAsUser runs the system call with the intent's credentials.
+	runAsUser(action func() error) error
+	// linkTemporary gives the file of an OpCreateTemporary its hidden link.
+	linkTemporary() error
 }
 
 // openInputs opens the files and maps the payload. closeInputs must follow, after an error too.
@@ -130,18 +133,12 @@ func (e *execution) runCall(execute func(*execution) error) error {
 			return v.fail(err)
 		}
 	}
-	err := v.runAllocating(e.Credentials, func() error { return execute(e) })
+	err := e.driver.runAsUser(func() error { return execute(e) })
 	if err == nil && e.Op == protocol.OpCreateTemporary {
 		v.tree.Aliases.Assign(e.target, e.newID)
-		// The reaper must not see the file before its creator's hold. Only the end
-		// of a call on the inode number's previous file can delay this lock.
-		lock := makeInodeLock(e.target.ID, keylock.Exclusive)
-		v.keys.Lock(lock)
-		if err = v.orphans.Link(e.target); err != nil {
-			v.keys.Unlock(lock)
-			return err
+		if err = e.driver.linkTemporary(); err == nil {
+			e.Orphan = e.target.ID
 		}
-		e.Orphan, *e.locks = e.target.ID, append(*e.locks, lock)
 	}
 	return err
 }
@@ -167,7 +164,7 @@ func (e *execution) settleFiles(callErr error) (err error) {
 		v.tree.Aliases.Assign(e.target, e.File)
 	}
 	if accessTime, modifyTime := e.GetTimes(); accessTime != record.TimeOmitted || modifyTime != record.TimeOmitted {
-		return e.target.SetTimes(accessTime, modifyTime)
+		return v.restoreTimes(e.target, accessTime, modifyTime)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ type liveExecution struct {
 func newLiveExecution(p *plan, isEarly bool) *liveExecution {
 	e := &liveExecution{isEarly: isEarly}
 	e.execution = execution{
-		driver: e, volume: p.volume, id: p.call.getRequestID(), Intent: &p.intent, locks: &p.locks,
+		driver: e, volume: p.volume, id: p.call.getRequestID(), Intent: &p.intent,
 		target: p.created, hasAssignedID: p.created != nil, fileSet: p.takeFiles(),
 	}
 	return e
@@ -60,6 +60,22 @@ func (e *liveExecution) openFile(id protocol.FileID, flags int) (*tree.File, err
 		return e.add(e.volume.tree.OpenShared(id, flags))
 	}
 	return e.add(e.volume.tree.OpenFile(id, flags))
+}
+
+func (e *liveExecution) runAsUser(action func() error) error {
+	return e.volume.runAllocating(e.Credentials, action)
+}
+
+// linkTemporary pins the file until its creator has a hold. It must not lock the inode
+// instead, since the holder of that lock may be waiting for room in the log.
+func (e *liveExecution) linkTemporary() error {
+	v := e.volume
+	v.reaper.Pin(e.target.ID)
+	err := v.orphans.Link(e.target)
+	if err != nil {
+		v.reaper.Unpin(e.target.ID)
+	}
+	return err
 }
 
 func (e *liveExecution) stampDirectory(directory *tree.File) (protocol.Timestamp, error) {

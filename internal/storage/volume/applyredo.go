@@ -1,12 +1,13 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/server/identity"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -16,10 +17,13 @@ import (
 type redoExecution struct {
 	execution
 	unprotected *tree.File // the target, while its append-only flag is cleared
+	// mayBeAcknowledged: a client may have been told of its success, so no limit on space applies.
+	mayBeAcknowledged bool
 }
 
 // applyIntent returns the outcome record. newID is that of the created file, if the log has it.
-func (r *redo) applyIntent(change loggedChange, newID protocol.FileID) (*record.Record, error) {
+// If mayBeAcknowledged is true, a failure that the live call need not have had is an error.
+func (r *redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAcknowledged bool) (*record.Record, error) {
 	operation, ok := operations[change.intent.Op]
 	if !ok {
 		return nil, fmt.Errorf("unknown operation %v", change.intent.Op)
@@ -27,10 +31,8 @@ func (r *redo) applyIntent(change loggedChange, newID protocol.FileID) (*record.
 	if change.intent.Op == protocol.OpWrite {
 		operation.execute = repeatWrite
 	}
-	var locks []keylock.Request
-	defer func() { r.volume.keys.Unlock(locks...) }()
-	e := new(redoExecution)
-	e.execution = execution{driver: e, volume: r.volume, id: change.id, Intent: change.intent, locks: &locks, newID: newID}
+	e := &redoExecution{mayBeAcknowledged: mayBeAcknowledged}
+	e.execution = execution{driver: e, volume: r.volume, id: change.id, Intent: change.intent, newID: newID}
 	defer e.closeInputs()
 	if callErr := e.openInputs(); callErr != nil {
 		return e.reportOpenFailure(callErr)
@@ -48,8 +50,29 @@ func (r *redo) applyIntent(change loggedChange, newID protocol.FileID) (*record.
 	if err := e.restoreProtection(); err != nil {
 		return nil, fmt.Errorf("set the append-only flag: %w", err)
 	}
+	if err := e.checkFailure(cmp.Or(callErr, e.writeErr)); err != nil {
+		return nil, err
+	}
 	return e.completeCall(callErr)
 }
+
+// checkFailure returns an error unless callErr, which may be nil, can be the call's outcome.
+func (e *redoExecution) checkFailure(callErr error) error {
+	if callErr == nil || !e.mayBeAcknowledged || e.volume.isFinalFailure(e.Intent, callErr) {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errNotRepeated, callErr)
+}
+
+func (e *redoExecution) runAsUser(action func() error) error {
+	if !e.mayBeAcknowledged {
+		return e.volume.runAllocating(e.Credentials, action)
+	}
+	return identity.RunWithoutResourceLimits(e.Credentials, action)
+}
+
+// linkTemporary needs no pin, since the reaper is not running.
+func (e *redoExecution) linkTemporary() error { return e.volume.orphans.Link(e.target) }
 
 // reportOpenFailure accepts only a file that was freed after the reply, or that the live call could not open either.
 func (e *redoExecution) reportOpenFailure(callErr error) (*record.Record, error) {
@@ -59,7 +82,7 @@ func (e *redoExecution) reportOpenFailure(callErr error) (*record.Record, error)
 	if !errors.Is(callErr, unix.ESTALE) && !errors.Is(callErr, unix.EPERM) && !errors.Is(callErr, unix.ETXTBSY) {
 		return nil, callErr
 	}
-	return e.makeRecord(callErr), nil
+	return e.makeRecord(callErr), e.checkFailure(callErr)
 }
 
 // openFile clears the append-only flag for a write, since the repair of a torn one

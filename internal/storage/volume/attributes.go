@@ -33,8 +33,8 @@ func prepareSetAttributes(p *plan) error {
 	if err != nil {
 		return err
 	}
-	// Whether such a truncate sets the mtime is up to the file system.
-	if change.Mask == protocol.ChangeSize && change.Size == file.Attributes.Size {
+	// Whether such a truncate sets the mtime is up to the file system, and an append-only inode takes only the kernel's time.
+	if change.Mask == protocol.ChangeSize && change.Size == file.Attributes.Size || change.Mask == protocol.ChangeTimes && file.IsAppendOnly {
 		p.intent.Durability = record.DurableBySync
 	}
 	// The system call decides. These checks add the IDs that the database dropped.

@@ -95,17 +95,17 @@ func (c *content) truncateWrites() {
 }
 
 func (v *Volume) restoreContents(contents contentTable) error {
-	return restoreFiles(contents, v.restoreContent)
+	return restoreFiles(v, contents, v.restoreContent)
 }
 
 // restoreFiles runs restore for each file in parallel.
-func restoreFiles[T any](files map[protocol.FileID]T, restore func(protocol.FileID, T) error) error {
+func restoreFiles[T any](v *Volume, files map[protocol.FileID]T, restore func(protocol.FileID, T) error) error {
 	var group errgroup.Group
 	group.SetLimit(maxParallelFileCount)
 	for id, expected := range files {
 		group.Go(func() error {
 			if err := restore(id, expected); err != nil && !errors.Is(err, unix.ESTALE) { // or else it was freed
-				return fmt.Errorf("restore the data of inode %d: %w", id.Inode, err)
+				return fmt.Errorf("restore the data of %s: %w", v.describeFile(id), addRedoRemedy(err))
 			}
 			return nil
 		})
@@ -127,6 +127,10 @@ func (v *Volume) restoreContent(id protocol.FileID, expected *content) error {
 	if len(damaged) == 0 && file.Attributes.Size == expected.size && file.Attributes.ModifyTime == expected.modifyTime {
 		return nil
 	}
+	return v.suspendAppendOnly(file, func() error { return v.repairContent(id, expected, damaged) })
+}
+
+func (v *Volume) repairContent(id protocol.FileID, expected *content, damaged []extent) error {
 	writable, err := v.tree.OpenFile(id, unix.O_WRONLY)
 	if err != nil {
 		return err

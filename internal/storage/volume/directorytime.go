@@ -162,18 +162,20 @@ func (v *Volume) stampDirectory(directory *tree.File, modifyTime protocol.Timest
 		}
 	}
 	order.latest = modifyTime
+	err := setDirectoryTime(directory, modifyTime)
+	if errors.Is(err, unix.EPERM) { // an append-only directory keeps the kernel's time, so that is logged
+		err = directory.Stat()
+		modifyTime = directory.Attributes.ModifyTime
+	}
 	if changing, ok := order.changing[directory.ID]; ok {
 		changing.modifyTime = modifyTime
 		order.changing[directory.ID] = changing
 	}
-	return modifyTime, setDirectoryTime(directory, modifyTime)
+	return modifyTime, err
 }
 
 func setDirectoryTime(directory *tree.File, modifyTime protocol.Timestamp) error {
-	if err := directory.SetTimes(record.TimeOmitted, modifyTime); !errors.Is(err, unix.EPERM) { // append-only: it keeps the kernel's time
-		return err
-	}
-	return nil
+	return directory.SetTimes(record.TimeOmitted, modifyTime)
 }
 
 // directoryTimes is what the log says of each directory's mtime.
@@ -208,15 +210,15 @@ func (d directoryTimes) add(in *record.Intent, end *record.Record, isUnsynced, i
 }
 
 // restore sets the mtimes that differ.
-func (d directoryTimes) restore(t *tree.Tree) error {
+func (d directoryTimes) restore(v *Volume) error {
 	for id, expected := range d {
 		if !expected.isUnsynced {
 			continue
 		}
-		directory, err := t.OpenFile(id, unix.O_PATH)
+		directory, err := v.tree.OpenFile(id, unix.O_PATH)
 		if err == nil {
 			if err = directory.Stat(); err == nil && directory.Attributes.ModifyTime != expected.modifyTime {
-				err = setDirectoryTime(directory, expected.modifyTime)
+				err = v.restoreTimes(directory, record.TimeOmitted, expected.modifyTime)
 			}
 			directory.Close()
 		}

@@ -79,7 +79,7 @@ func (f *follower) prepareSnapshot() (*followerState, error) {
 	if f.applyErr != nil {
 		return nil, f.applyErr
 	}
-	if err := f.directoryTimes.restore(f.volume.tree); err != nil {
+	if err := f.directoryTimes.restore(f.volume); err != nil {
 		return nil, err
 	}
 	state := f.followerState
@@ -171,7 +171,7 @@ func (f *follower) applyBatch(batch receivedBatch) error {
 		}
 		if len(f.finished) > 0 {
 			if err := f.applyChange(f.finished[0], position); err != nil {
-				return fmt.Errorf("apply the change at position %d of the primary's log: %w", primaryPosition, err)
+				return fmt.Errorf("apply the change at position %d of the primary's log: %w", primaryPosition, f.volume.describeChange(f.finished[0].intent, err))
 			}
 		}
 		return nil
@@ -268,7 +268,7 @@ func (f *follower) settleSyncedFile(change loggedChange) error {
 		err = unix.Fchmod(file.FD, logged.Mode&^unix.S_IFMT)
 	}
 	if err == nil && file.Attributes.ModifyTime != logged.ModifyTime {
-		err = file.SetTimes(record.TimeOmitted, logged.ModifyTime)
+		err = f.volume.restoreTimes(file, record.TimeOmitted, logged.ModifyTime)
 	}
 	return cmp.Or(err, unix.Fsync(file.FD))
 }
@@ -282,6 +282,12 @@ func (f *follower) finish() error {
 		return err
 	}
 	f.finished = nil // only shipped payloads need a rollback, which takes no history
+	defer f.refillReserves()
+	if len(f.redo.unfinished) > 0 {
+		if err := f.lendReserves(); err != nil {
+			return err
+		}
+	}
 	if err := f.rollBackAndComplete(); err != nil {
 		return err
 	}

@@ -70,6 +70,9 @@ func (v *Volume) Mutate(call *Call) error {
 		if isAnswered {
 			v.setResult(call, result) // before the unlock, so that the holds precede any unlink
 		}
+		if request.Op == protocol.OpCreateTemporary {
+			v.reaper.Unpin(p.intent.Orphan)
+		}
 		p.unlock()
 		if isAnswered {
 			err = v.finishSharedAppend(p)
@@ -131,7 +134,10 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 	if !v.admissions.admit(p.call) {
 		return session.Result{IsLate: true}, nil
 	}
+	unsettledSize := p.getUnsettledSize()
+	v.unsettledSize.Add(unsettledSize)
 	result, err := v.commitIntent(p)
+	v.unsettledSize.Add(-unsettledSize)
 	v.expireListedNames(&p.intent)
 	if err != nil {
 		return result, v.fail(err)

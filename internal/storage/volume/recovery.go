@@ -33,6 +33,9 @@ func (v *Volume) recover() (err error) {
 		return fmt.Errorf("export directory %q is not the directory that state directory %q belongs to; %s",
 			v.options.ExportDirectory, v.options.StateDirectory, rollbackRemedy)
 	}
+	if err := v.restoreAppendOnlyFlags(); err != nil {
+		return fmt.Errorf("recover export directory %q: %w", v.options.ExportDirectory, err)
+	}
 	if v.follower != nil {
 		r = v.follower.redo
 		if err = v.follower.recover(batches); errors.Is(err, errNotRepeated) || errors.Is(err, unix.ENOSPC) {

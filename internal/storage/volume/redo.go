@@ -13,7 +13,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-var errNotRepeated = errors.New("had succeeded, and now gives")
+var errNotRepeated = errors.New("it may have been acknowledged, and now gives")
 
 // loggedChange is a change to the tree that the log describes.
 type loggedChange struct {
@@ -47,6 +47,7 @@ type redo struct {
 	directoryTimes directoryTimes
 	notes          *aliasNotes
 	redoneCount    int
+	lentUndoSize   uint64 // see lendReserves
 }
 
 func newRedo(v *Volume) *redo {
@@ -73,8 +74,12 @@ func (r *redo) run() (err error) {
 	if r.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.path); err != nil {
 		return err
 	}
+	defer v.allocateUndoReserve() // after the redo has taken the space that it needs
+	defer r.refillReserves()
 	if len(r.finished)+len(r.unfinished) > 0 {
-		v.orphans.ReleaseReserve()
+		if err := r.lendReserves(); err != nil {
+			return err
+		}
 		// After a kill, what the tree shows may be in the page cache only.
 		if err := v.tree.Sync(v.marker.file); err != nil {
 			return err
@@ -89,7 +94,6 @@ func (r *redo) run() (err error) {
 	if err := r.settleUndoRecords(); err != nil {
 		return err
 	}
-	defer v.allocateUndoReserve() // after the redo has taken the space that it needs
 	contents := contentTable{}
 	for _, change := range r.finished {
 		isUnsynced := change.position > r.syncedPosition
@@ -142,7 +146,7 @@ func (r *redo) rollBackMarkedFiles(histories map[protocol.FileID]*contentHistory
 			selected[m.File] = &m
 		}
 	}
-	return restoreFiles(selected, func(file protocol.FileID, m *record.Mark) error { return v.rollBackFile(m, histories[file]) })
+	return restoreFiles(v, selected, func(file protocol.FileID, m *record.Mark) error { return v.rollBackFile(m, histories[file]) })
 }
 
 func (r *redo) redoMetadata() error {
@@ -168,7 +172,7 @@ func (r *redo) redoMetadata() error {
 			err = r.redoIntent(change)
 		}
 		if err := cmp.Or(err, v.step("redone")); err != nil {
-			return fmt.Errorf("redo the change at log position %d: %w", change.position, err)
+			return fmt.Errorf("redo the change at log position %d: %w", change.position, v.describeFailure(change.intent, err))
 		}
 		if err := cmp.Or(v.marker.advance(change.position), v.step("marker-advanced")); err != nil {
 			return err
@@ -209,14 +213,14 @@ func (r *redo) repeatSuccess(change loggedChange) (tree.Alias, error) {
 	if in.IsCreation() {
 		in.File = newID
 	}
-	end, err := r.applyIntent(change, newID)
+	end, err := r.applyIntent(change, newID, true)
 	switch {
 	case err != nil:
 		return tree.Alias{}, err
 	case end.Outcome.Errno != 0:
-		return tree.Alias{}, fmt.Errorf("%v %w: %w", in.Op, errNotRepeated, end.Outcome.Errno)
+		return tree.Alias{}, fmt.Errorf("%w: %w", errNotRepeated, end.Outcome.Errno)
 	case end.Outcome.Count != change.end.Outcome.Count:
-		return tree.Alias{}, fmt.Errorf("%v %w: %d of %d bytes", in.Op, errNotRepeated, end.Outcome.Count, change.end.Outcome.Count)
+		return tree.Alias{}, fmt.Errorf("%w: %d of %d bytes", errNotRepeated, end.Outcome.Count, change.end.Outcome.Count)
 	}
 	return end.Effects.NewFile, nil
 }
@@ -232,27 +236,34 @@ func (r *redo) completeAllUnfinished() error {
 	if err := r.completeUnfinished(true); err != nil {
 		return err
 	}
-	r.volume.orphans.RefillReserve() // the others were never acknowledged, so they may fail
+	r.refillReserves() // the others were never acknowledged, so they may fail
 	if err := r.completeUnfinished(false); err != nil {
 		return err
 	}
-	return r.directoryTimes.restore(r.volume.tree)
+	return r.directoryTimes.restore(r.volume)
 }
 
 // completeUnfinished may take any order: they all held their locks at the crash.
 // Those that may have been acknowledged come first, so that a new file without
 // a logged ID cannot take the inode number of one that has.
 func (r *redo) completeUnfinished(mayBeAcknowledged bool) error {
+	var pending []loggedChange
 	for _, change := range r.listUnfinished() {
 		if flushesOutcome := change.intent.IsSynced() || change.intent.Op == protocol.OpMakeNode; flushesOutcome == mayBeAcknowledged {
 			continue
 		}
-		if change.intent.IsUnlogged() { // it is rolled back, and its client replays or retransmits it
-			continue
+		if !change.intent.IsUnlogged() { // or else it is rolled back, and its client replays or retransmits it
+			pending = append(pending, change)
 		}
-		end, err := r.applyIntent(change, protocol.FileID{})
-		if err != nil {
-			return fmt.Errorf("complete the %v at log position %d: %w", change.intent.Op, change.position, err)
+	}
+	for retryCount := len(pending); len(pending) > 0; pending = pending[1:] {
+		change := pending[0]
+		end, err := r.applyIntent(change, protocol.FileID{}, mayBeAcknowledged)
+		if isDiskFull(err) && retryCount > 0 { // another of them may free what the live call took
+			pending, retryCount = append(pending, change), retryCount-1
+			continue
+		} else if err != nil {
+			return fmt.Errorf("complete the change at log position %d: %w", change.position, r.volume.describeFailure(change.intent, err))
 		}
 		r.volume.applyRecord(change.position, end)
 		r.directoryTimes.add(change.intent, end, true, true)

@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"errors"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/server/session"
@@ -44,12 +46,21 @@ func (p *plan) planRemoval(b *binding) {
 }
 
 // freeOrphan removes a hidden link for the reaper. That is logged so that redo
-// has the room which later changes took.
+// has the room which later changes took; a descriptor keeps that room until then.
 func (v *Volume) freeOrphan(file protocol.FileID) error {
 	if v.Err() != nil { // a failed call may have left the file without its hold
 		return nil
 	}
+	kept, err := v.tree.OpenFile(file, unix.O_PATH)
+	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) {
+		v.reaper.OnBulkRelease() // the next review tries again
+		return nil
+	}
+	defer kept.Close() // it is nil after any other error, which must not keep the link
 	if err := v.removeOrphan(file); err != nil {
+		return err
+	}
+	if err := v.step("orphan-removed"); err != nil {
 		return err
 	}
 	return v.logRecord(&record.Record{FreedOrphan: file, Mark: &record.Mark{File: file}}, func(position uint64) error {

@@ -97,7 +97,20 @@ func (v *Volume) mapStage(session, stageID, length uint64) ([]byte, error) {
 
 func (v *Volume) removeStage(session, stageID uint64) {
 	if stageID != 0 {
-		_ = os.Remove(v.getStagePath(session, stageID)) // sweepStages tries again
+		v.freeStage(v.getStagePath(session, stageID), os.Remove)
+	}
+}
+
+// freeStage frees the blocks of the stage at path once remove has durably unlinked it, since
+// a power loss would otherwise take them back from later writes. sweepStages retries a failure.
+func (v *Volume) freeStage(path string, remove func(path string) error) {
+	stage, err := os.Open(path)
+	if err != nil {
+		return
+	}
+	defer stage.Close()
+	if remove(path) == nil {
+		_ = v.syncStageDirectory("stage-removed") // an error has stopped the volume
 	}
 }
 
@@ -107,28 +120,24 @@ func (v *Volume) sweepStages() {
 	for _, stage := range stages {
 		status, err := stage.Info()
 		if err == nil && time.Since(status.ModTime()) > maxStageAge && !strings.HasPrefix(stage.Name(), undoPrefix) {
-			v.removeUnusedStage(filepath.Join(v.getStageDirectory(), stage.Name()))
+			v.freeStage(filepath.Join(v.getStageDirectory(), stage.Name()), v.removeUnusedStage)
 		}
 	}
 }
 
 // removeUnusedStage keeps the stage of a running write, which recovery may need.
-func (v *Volume) removeUnusedStage(path string) {
-	stage, err := os.Open(path)
-	if err != nil {
-		return
-	}
-	defer stage.Close() // frees the blocks, after the unlock
+func (v *Volume) removeUnusedStage(path string) error {
 	v.admissions.mu.Lock()
 	defer v.admissions.mu.Unlock()
 	for call := range v.admissions.admitted {
 		if v.getStagePath(call.Session.ID, call.Request.StageID) == path {
-			return
+			return unix.EBUSY
 		}
 	}
-	if v.Err() == nil {
-		_ = os.Remove(path) // the next sweep tries again
+	if err := v.Err(); err != nil {
+		return err
 	}
+	return os.Remove(path)
 }
 
 // clearStages removes all stages and undo records of a replica whose tree a copy will replace.

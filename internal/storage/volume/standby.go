@@ -180,7 +180,7 @@ func (s *Standby) Settle() error {
 	if v.follower == nil {
 		return nil
 	}
-	return cmp.Or(v.Err(), v.follower.directoryTimes.restore(v.tree))
+	return cmp.Or(v.Err(), v.follower.directoryTimes.restore(v))
 }
 
 // Promote consumes s, and returns the volume as Open would. The caller must know

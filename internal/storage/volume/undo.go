@@ -119,6 +119,8 @@ func (v *Volume) removeUndoRecord(u *undoRecord) error {
 	if u.hasImage { // the reserve is free only once the removal is durable
 		v.inPlace.reserveMu.Lock()
 		defer v.inPlace.reserveMu.Unlock()
+		image, _ := os.Open(v.getUndoPath(u)) // keeps its blocks until then; without a free descriptor, the sync fails too
+		defer image.Close()
 	}
 	if err := os.Remove(v.getUndoPath(u)); err != nil {
 		return v.fail(err)

@@ -195,6 +195,30 @@ func (v *Volume) allocateUndoReserve() {
 	}
 }
 
+// releaseUndoReserve frees the reserve, unless it has an image, and returns the freed size.
+func (v *Volume) releaseUndoReserve() uint64 {
+	reserve, err := v.openUndoReserve()
+	if err != nil {
+		return 0
+	}
+	defer reserve.Close()
+	if reserve.Attributes.LinkCount > 1 || unix.Ftruncate(reserve.FD, 0) != nil {
+		return 0
+	}
+	return reserve.Attributes.Size
+}
+
+// refillUndoReserve gives the reserve size bytes, or as many as are free.
+func (v *Volume) refillUndoReserve(size uint64) {
+	if size == 0 {
+		return
+	}
+	if reserve, err := v.openUndoReserve(); err == nil {
+		defer reserve.Close()
+		tree.GrowFile(reserve.FD, int64(size))
+	}
+}
+
 // imageReader reads an undo image. The zero value is the image of a write that destroys nothing.
 type imageReader struct {
 	fileProtection

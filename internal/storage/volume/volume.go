@@ -2,8 +2,7 @@
 // docs/recovery.md argues why each step is safe.
 //
 // Lock order: a file's pages, a session slot, the admission gate, names, inodes,
-// and a log reservation. The holder of a reservation takes no further lock,
-// except that of an inode which it has just created.
+// and a log reservation. The holder of a reservation takes no further lock.
 package volume
 
 import (
@@ -72,6 +71,7 @@ type Volume struct {
 	unlogged      unloggedFiles
 	pageOwners    pageOwners
 	backlog       backlog
+	unsettledSize atomic.Int64 // the sum of getUnsettledSize over the running mutations
 	monitor       monitor
 	isServing     bool
 

@@ -11,10 +11,6 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// minRedoSpace is the free space below which writes are synced, so that a redo
-// never needs the last blocks of the disk.
-const minRedoSpace = 16 << 20
-
 func prepareWrite(p *plan) error {
 	request, in := p.call.Request, &p.intent
 	file, err := p.lockOpenTarget()
@@ -46,8 +42,8 @@ func prepareWrite(p *plan) error {
 		}
 		return p.writeInPlace(file)
 	}
-	usage, err := p.volume.tree.GetUsage()
-	if err == nil && usage.AvailableBlockCount*usage.BlockSize < minRedoSpace+in.Length {
+	hasSpace, err := p.volume.hasRedoSpace(in.Length)
+	if !hasSpace {
 		in.Durability = record.DurableBySync
 	}
 	return err
@@ -66,6 +62,7 @@ func executeWrite(e *execution) error {
 		// An append lands whole or not at all, on a full disk too.
 		e.count = 0
 	case e.count > 0:
+		e.writeErr = err
 		return nil // a short write, as on a local disk
 	}
 	return err

@@ -1,0 +1,41 @@
+package volume
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// The holder of the lock on a reused inode number may be waiting for room in the log, which the creation pins.
+func TestTemporaryFileNeedsNoInodeLock(t *testing.T) {
+	v := openTestVolume(t)
+	original := operations[protocol.OpCreateTemporary]
+	defer func() { operations[protocol.OpCreateTemporary] = original }()
+	var hasWaited atomic.Bool
+	var unlockTimer *time.Timer
+	locking := original
+	locking.execute = func(e *execution) error {
+		err := original.execute(e)
+		if err == nil {
+			lock := makeInodeLock(e.target.ID, keylock.Exclusive)
+			v.keys.Lock(lock)
+			unlockTimer = time.AfterFunc(time.Minute, func() {
+				hasWaited.Store(true)
+				v.keys.Unlock(lock)
+			})
+		}
+		return err
+	}
+	operations[protocol.OpCreateTemporary] = locking
+
+	reply := v.connect()(protocol.Request{Op: protocol.OpCreateTemporary, OpenFlags: unix.O_RDWR, Mode: 0o600})
+	require.NoError(t, reply.GetError())
+	require.False(t, hasWaited.Load(), "the holder of a log reservation waited for an inode lock")
+	unlockTimer.Stop()
+}
