@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/dirpair"
 )
 
@@ -297,10 +299,12 @@ func checkWritesClearSetuid(t *testing.T, p pair) {
 func checkEarlierStoresKeepSetuid(t *testing.T, p pair) {
 	for index, directory := range []string{p.A, p.B} {
 		name, fd := fmt.Sprint("/file", index), 0
-		runAs(t, alice, func() {
-			writeFile(t, p.A+name, "old", 0o755)
-			fd = open(t, p.A+name, unix.O_RDWR)
-		})
+		require.NoError(t, identity.RunAs(protocol.Credentials{UID: uint32(alice.UID), GID: uint32(alice.GID)}, func() (err error) {
+			fd, err = unix.Open(p.A+name, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o755)
+			return err
+		}))
+		defer unix.Close(fd)
+		require.NoError(t, unix.Ftruncate(fd, 3))
 		memory := mapFile(t, fd, 3, unix.MAP_SHARED)
 		store(t, memory, "new")
 		require.NoError(t, unix.Chmod(directory+name, 0o6755))
