@@ -1,10 +1,7 @@
 package diskfault
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -72,37 +69,22 @@ func TestFailedFlushIsNeverReportedAsSuccess(t *testing.T) {
 // kernel marks the unwritten pages clean.
 func TestDeviceWriteErrorLosesNoAcknowledgedData(t *testing.T) {
 	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
-		m.Stop()
-		require.NoError(t, m.Image.Unmount())
-		m.Image.HasWriteCache = false // it has no discard
-		require.NoError(t, errors.Join(m.Image.Mount(), m.Start()))
+		m.RemoveWriteCache()
+		require.NoError(t, m.Start())
 		client := m.NewClient("client")
 		file := client.Open("file", 0)
-		image, err := os.OpenFile(m.Image.Path, os.O_RDWR, 0)
-		require.NoError(t, err)
-		require.NoError(t, errors.Join(unix.Fallocate(int(image.Fd()), 0, 0, machine.ImageSize), image.Close()))
-		output, err := exec.Command("fstrim", m.Image.Mountpoint).CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		pool := filepath.Dir(m.Image.Path)
-		resizePool := func(blockCount uint64) {
-			require.NoError(t, unix.Mount("", pool, "", unix.MS_REMOUNT, fmt.Sprint("nr_blocks=", blockCount)))
-		}
-		var usage unix.Statfs_t
-		require.Eventually(t, func() bool { // XFS discards in the background
-			return unix.Statfs(pool, &usage) == nil && (usage.Blocks-usage.Bfree)*blockSize < machine.ImageSize/3
-		}, time.Minute, 100*time.Millisecond)
-		resizePool(usage.Blocks - usage.Bfree)
+		endErrors := m.FailWritesToFreeBlocks()
 
 		// The call that meets the error is the first without a reply.
 		var content []byte
 		var request *protocol.Request
-		for err == nil {
+		for err := error(nil); err == nil; {
 			require.Less(t, len(content), 4*logSize, "no call noticed the write errors")
 			request = client.Number(file.NewAppend(makeData(protocol.MaxDataSize)), 0)
 			content = append(content, request.Data...)
 			_, err = client.Send(*request)
 		}
-		resizePool(usage.Blocks)
+		endErrors()
 
 		restartServer(t, m, client) // with the same page cache
 		reply, err := client.Send(*request)

@@ -1,7 +1,9 @@
 package treecopy
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -17,7 +19,9 @@ type Range struct{ Offset, End uint64 }
 type Changes struct {
 	Names map[protocol.FileID]map[string]bool // by directory
 	Files map[protocol.FileID][]Range         // their attributes, and these ranges
-	Count int                                 // of mutations
+	// Allocations are ranges that may have been preallocated, and whose data is as before.
+	Allocations map[protocol.FileID][]Range
+	Count       int // of mutations; a large write counts several times
 }
 
 // AddName notes that a name was added to directory, removed, or given to another file.
@@ -34,21 +38,56 @@ func (c *Changes) AddName(directory protocol.FileID, name string) {
 
 // AddFile notes a change to the attributes of file, and to data, which may be empty.
 func (c *Changes) AddFile(file protocol.FileID, data Range) {
-	if file == OrphanDirectory {
-		return
-	}
-	if c.Files == nil {
-		c.Files = map[protocol.FileID][]Range{}
-	}
-	ranges := c.Files[file]
-	data.Offset -= data.Offset % blockSize
-	switch last := len(ranges) - 1; {
-	case last < 0:
-		c.Files[file] = []Range{data}
-	case data.End == 0:
-	case data.Offset <= ranges[last].End && ranges[last].Offset <= data.End:
-		ranges[last] = Range{min(ranges[last].Offset, data.Offset), max(ranges[last].End, data.End)}
-	default:
-		c.Files[file] = append(ranges, data)
+	if file != OrphanDirectory {
+		addRange(&c.Files, file, data)
 	}
 }
+
+// AddAllocation notes that a range of file was preallocated.
+func (c *Changes) AddAllocation(file protocol.FileID, allocated Range) {
+	addRange(&c.Allocations, file, allocated)
+}
+
+func addRange(table *map[protocol.FileID][]Range, file protocol.FileID, added Range) {
+	if *table == nil {
+		*table = map[protocol.FileID][]Range{}
+	}
+	if ranges := (*table)[file]; len(ranges) == 0 || added.End != 0 {
+		added.Offset -= added.Offset % blockSize
+		(*table)[file] = appendRange(ranges, added)
+	}
+}
+
+// appendRange extends the last of ranges if added overlaps or adjoins it.
+func appendRange(ranges []Range, added Range) []Range {
+	last := len(ranges) - 1
+	if last < 0 || added.Offset > ranges[last].End || ranges[last].Offset > added.End {
+		return append(ranges, added)
+	}
+	ranges[last] = Range{min(ranges[last].Offset, added.Offset), max(ranges[last].End, added.End)}
+	return ranges
+}
+
+// merge adds other, and leaves no ranges of its files that overlap.
+func (c *Changes) merge(other *Changes) {
+	for directory, names := range other.Names {
+		for name := range names {
+			c.AddName(directory, name)
+		}
+	}
+	mergeRanges(&c.Files, other.Files)
+	mergeRanges(&c.Allocations, other.Allocations)
+}
+
+func mergeRanges(table *map[protocol.FileID][]Range, other map[protocol.FileID][]Range) {
+	for file, ranges := range other {
+		ranges = slices.Concat((*table)[file], ranges)
+		slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Offset, b.Offset) })
+		delete(*table, file)
+		for _, added := range ranges {
+			addRange(table, file, added)
+		}
+	}
+}
+
+func (c *Changes) isEmpty() bool { return len(c.Names)+len(c.Files)+len(c.Allocations) == 0 }

@@ -1,16 +1,17 @@
 package treecopy
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -31,6 +32,7 @@ const (
 // is zero if the file is gone.
 type Summary struct {
 	Attributes      protocol.Attributes
+	Protection      Protection
 	Xattrs, Content Digest // the content is its data, its entries with their IDs, or its target
 	ChangeTime      protocol.Timestamp
 }
@@ -48,19 +50,19 @@ func (t *Tree) Summarize(files []protocol.FileID, summaries *[]Summary) error {
 }
 
 func (t *Tree) summarizeFile(id protocol.FileID) (Summary, error) {
-	file, err := t.openWithAttributes(id, unix.O_RDONLY)
+	file, err := t.openWithAttributes(id, unix.O_RDONLY, nil)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer file.Close()
 	own := &file.Attributes
-	s := Summary{ChangeTime: own.ChangeTime, Attributes: protocol.Attributes{
+	s := Summary{ChangeTime: own.ChangeTime, Protection: getProtection(file), Attributes: protocol.Attributes{
 		Mode: own.Mode, UID: own.UID, GID: own.GID, Device: own.Device, ModifyTime: own.ModifyTime,
 	}}
 	if !own.IsDirectory() {
 		s.Attributes.Size, s.Attributes.LinkCount = own.Size, own.LinkCount
 	}
-	xattrs, err := readXattrs(file)
+	_, xattrs, err := t.readXattrs(file)
 	if err != nil {
 		return s, err
 	}
@@ -92,26 +94,39 @@ func addToSet(set *Digest, member []byte) {
 }
 
 // hashData leaves out blocks of zeros, so that holes cost nothing and do not count.
+// It reads from the disk: a failed writeback leaves clean pages that the disk lacks.
 func hashData(file *tree.File) (Digest, error) {
+	_, err := unix.FcntlInt(uintptr(file.FD), unix.F_SETFL, unix.O_DIRECT|unix.O_NOATIME)
+	if err != nil && !errors.Is(err, unix.EINVAL) { // tmpfs before Linux 6.6
+		return Digest{}, err
+	}
 	hash, size := sha256.New(), file.Attributes.Size
+	buffer := allocateAligned(int(min(size+-size%blockSize, maxReadSize)))
 	for offset := uint64(0); offset < size; offset += maxReadSize {
 		dataOffset, err := findData(file, offset, size)
 		if err != nil {
 			return Digest{}, err
 		}
 		offset = dataOffset - dataOffset%blockSize
-		blocks, err := readBlocks(file, offset, size)
+		count, err := unix.Pread(file.FD, buffer, int64(offset))
 		if err != nil {
 			return Digest{}, err
 		}
-		for index, block := range blocks {
-			if !bytes.Equal(block, zeroBlock[:len(block)]) {
-				hash.Write(binary.BigEndian.AppendUint64(nil, offset+uint64(index)*blockSize))
+		for start := 0; start < count; start += blockSize {
+			if block := buffer[start:min(start+blockSize, count)]; !isZero(block) {
+				hash.Write(binary.BigEndian.AppendUint64(nil, offset+uint64(start)))
 				hash.Write(block)
 			}
 		}
 	}
 	return Digest(hash.Sum(nil)), nil
+}
+
+// allocateAligned returns a buffer for O_DIRECT.
+func allocateAligned(size int) []byte {
+	buffer := make([]byte, size+pageSize)
+	start := -uintptr(unsafe.Pointer(&buffer[0])) % pageSize
+	return buffer[start:][:size]
 }
 
 // describeDifference returns "" if the files are equal.
@@ -132,6 +147,9 @@ func (s *Summary) describeDifference(own *Summary) string {
 				parts = append(parts, fmt.Sprintf("%s on the primary and %s on the standby", expected, actual))
 			}
 		}
+	}
+	if s.Protection != own.Protection {
+		parts = append(parts, fmt.Sprintf("%v on the primary and %v on the standby", s.Protection, own.Protection))
 	}
 	if s.Xattrs != own.Xattrs {
 		parts = append(parts, "extended attributes differ")

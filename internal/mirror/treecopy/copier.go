@@ -27,6 +27,8 @@ const (
 	maxNamesPerBatch = 1024
 	// entryCost is what one file counts against the rate limit, beside its data.
 	entryCost = 1024
+	// maxRetryCount is how often the last round repeats a name that waits for a change to another.
+	maxRetryCount = 3
 )
 
 // Options configure a Copier.
@@ -56,15 +58,27 @@ type Copier struct {
 	tree *Tree
 	// The scan is limited in rate. Changes are not, or they could outrun the copy.
 	scan, changes queue
+	sweep         queue         // see reviewShortage; nothing else runs until it is empty
+	backlog       Changes       // changes that wait, merged, until the earlier ones have left their queue
 	fileLocks     keylock.Table // held from the read of a file to the end of its update
+	protections   sync.Map      // by file ID: the Protection to set at the round's end
+	dropped       sync.Map      // the IDs of large files; see dropCachedData
 
 	mu             sync.Mutex                             // guards the names in the tree, and these fields
 	directoryTimes map[protocol.FileID]protocol.Timestamp // the source's mtimes of the visited directories
 	touched        map[protocol.FileID]bool               // directories whose mtime may differ from that
 	compared       map[protocol.FileID]bool               // large files that a second visit can skip
-	postponed      Changes                                // names for the next round
+	postponed      Changes                                // for the next round
+	shortage       error                                  // the lack of space for which this round has postponed something
+	shortageCount  int                                    // of consecutive rounds with a shortage
 
-	lastRoundDuplicates map[protocol.FileID]bool // see postponeDuplicate; nil outside RunLastRound
+	lastRoundFailures map[entryKey]int // see mayRetry; nil outside RunLastRound
+}
+
+type entryKey struct {
+	directory protocol.FileID
+	name      string
+	file      protocol.FileID
 }
 
 // task carries no result of the source, which a later round could have outdated.
@@ -96,9 +110,9 @@ func (q *queue) pop() (next task) {
 // run returns, with no task running, once the queue is empty or queueTimeout has passed.
 func (q *queue) run(ctx context.Context) error {
 	deadline := time.Now().Add(queueTimeout)
-	group, ctx := errgroup.WithContext(ctx)
+	group, taskCtx := errgroup.WithContext(ctx)
 	finished := make(chan struct{}, workerCount)
-	for runningCount := 0; ctx.Err() == nil && time.Now().Before(deadline); runningCount-- {
+	for runningCount := 0; taskCtx.Err() == nil && time.Now().Before(deadline); runningCount-- {
 		for ; runningCount < workerCount; runningCount++ {
 			next := q.pop()
 			if next == nil {
@@ -106,7 +120,7 @@ func (q *queue) run(ctx context.Context) error {
 			}
 			group.Go(func() error {
 				defer func() { finished <- struct{}{} }()
-				return next(ctx, q)
+				return next(taskCtx, q)
 			})
 		}
 		if runningCount == 0 {
@@ -114,10 +128,10 @@ func (q *queue) run(ctx context.Context) error {
 		}
 		<-finished
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// NewCopier starts a copy into t, whose root has the source's root ID.
+// NewCopier starts a copy into t, whose root has the source's root ID. t must be synced.
 func NewCopier(t *Tree, options Options) (*Copier, error) {
 	c := &Copier{
 		Options: options, tree: t, directoryTimes: map[protocol.FileID]protocol.Timestamp{},
@@ -129,54 +143,85 @@ func NewCopier(t *Tree, options Options) (*Copier, error) {
 		c.pushScan(&c.scan, root)
 	}
 	c.pushUpdate(&c.scan, t.Root, Range{})
-	return c, os.MkdirAll(options.DetachedPath, 0o700)
+	if err := os.MkdirAll(options.DetachedPath, 0o700); !c.noteShortage(err) {
+		return c, err
+	}
+	c.shortageCount = sweepInterval - 1
+	return c, c.reviewShortage()
 }
 
 // RunRound reads changes again, and continues the scan. The source must have
 // taken changes after the previous round ended.
 func (c *Copier) RunRound(ctx context.Context, changes *Changes) error {
-	for _, next := range []Changes{*changes, c.postponed} {
-		for directory, names := range next.Names {
-			c.pushNames(&c.changes, directory, names)
-		}
-		for file, ranges := range next.Files {
-			for _, data := range ranges {
-				c.pushUpdate(&c.changes, file, data)
-			}
-		}
+	c.backlog.merge(changes)
+	if err := c.sweep.run(ctx); err != nil || len(c.sweep.tasks) > 0 {
+		return err
 	}
+	if err := os.MkdirAll(c.DetachedPath, 0o700); err != nil { // NewCopier may have found no space
+		return err
+	}
+	c.backlog.merge(&c.postponed)
 	c.postponed = Changes{}
-	for _, q := range []*queue{&c.changes, &c.scan} {
-		if err := cmp.Or(q.run(ctx), ctx.Err()); err != nil {
+	if err := c.changes.run(ctx); err != nil {
+		return err
+	}
+	if len(c.changes.tasks) == 0 {
+		c.pushBacklog()
+		if err := c.changes.run(ctx); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(c.removeDetached(false), c.restoreDirectoryTimes(), c.OnStep("round-copied"))
+	if err := c.scan.run(ctx); err != nil {
+		return err
+	}
+	if err := c.removeDetached(false); err != nil && !c.noteShortage(err) {
+		return err
+	}
+	return cmp.Or(c.restoreDirectoryTimes(), c.restoreProtections(), c.reviewShortage(), c.OnStep("round-copied"))
 }
 
-// IsScanning reports whether some of the tree has not been visited yet.
-func (c *Copier) IsScanning() bool { return len(c.scan.tasks) > 0 }
+func (c *Copier) pushBacklog() {
+	for directory, names := range c.backlog.Names {
+		c.pushNames(&c.changes, directory, names)
+	}
+	for file, ranges := range c.backlog.Files {
+		for _, data := range ranges {
+			c.pushUpdate(&c.changes, file, data)
+		}
+	}
+	for file, ranges := range c.backlog.Allocations {
+		for _, allocated := range ranges {
+			c.pushAllocation(&c.changes, file, allocated)
+		}
+	}
+	c.backlog = Changes{}
+}
 
-// IsBehind reports whether the last round left some of its changes for the next.
-func (c *Copier) IsBehind() bool { return len(c.changes.tasks) > 0 }
+// IsScanning reports whether some of the tree has not been visited yet, or has found no space.
+func (c *Copier) IsScanning() bool { return len(c.scan.tasks) > 0 || c.shortageCount > 0 }
+
+// IsBehind reports whether the last round lacked the time for some of its changes.
+func (c *Copier) IsBehind() bool {
+	return len(c.sweep.tasks) == 0 && (len(c.changes.tasks) > 0 || !c.backlog.isEmpty())
+}
 
 // RunLastRound completes the copy, if the source has stood still from the taking
 // of changes to its end. Otherwise, more rounds may follow.
 func (c *Copier) RunLastRound(ctx context.Context, changes *Changes) error {
-	c.lastRoundDuplicates = map[protocol.FileID]bool{}
-	defer func() { c.lastRoundDuplicates = nil }()
+	c.lastRoundFailures = map[entryKey]int{}
+	defer func() { c.lastRoundFailures = nil }()
 	// Each round places at least the postponed directory that is nearest to the root.
 	for isDone := false; !isDone; changes = new(Changes) {
 		if err := c.RunRound(ctx, changes); err != nil {
 			return err
 		}
-		isDone = !c.IsScanning() && !c.IsBehind() && len(c.postponed.Names) == 0
+		isDone = !c.IsScanning() && !c.IsBehind() && c.postponed.isEmpty()
 	}
 	return nil
 }
 
 // Finish follows the last round. It removes the files that have no name.
-func (c *Copier) Finish() error { return c.removeDetached(true) }
+func (c *Copier) Finish() error { return cmp.Or(c.removeDetached(true), c.restoreProtections()) }
 
 func (c *Copier) restoreDirectoryTimes() error {
 	for id := range c.touched {
@@ -187,7 +232,7 @@ func (c *Copier) restoreDirectoryTimes() error {
 		directory, err := c.tree.open(id, unix.O_PATH)
 		if err == nil {
 			if err = directory.Stat(); err == nil && directory.Attributes.ModifyTime != modifyTime {
-				err = directory.SetTimes(protocol.Timestamp{Nanoseconds: unix.UTIME_OMIT}, modifyTime)
+				err = cmp.Or(c.unprotectFile(directory), directory.SetTimes(protocol.Timestamp{Nanoseconds: unix.UTIME_OMIT}, modifyTime))
 			}
 			directory.Close()
 		}

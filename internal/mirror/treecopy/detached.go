@@ -1,6 +1,7 @@
 package treecopy
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -17,10 +18,13 @@ import (
 
 // detach removes entry, which may be absent, from directory.
 func (c *Copier) detach(directory *tree.File, entry *Entry) error {
-	switch {
-	case entry.ID == protocol.FileID{}:
+	if entry.ID == (protocol.FileID{}) {
 		return nil
-	case !entry.Attributes.IsDirectory() && entry.Attributes.LinkCount > 1:
+	}
+	if err := cmp.Or(c.unprotectFile(directory), c.unprotect(entry.ID, entry.Protection)); err != nil {
+		return err
+	}
+	if !entry.Attributes.IsDirectory() && entry.Attributes.LinkCount > 1 {
 		return unix.Unlinkat(directory.FD, entry.Name, 0)
 	}
 	return unix.Renameat(directory.FD, entry.Name, unix.AT_FDCWD, c.DetachedPath+"/"+rand.Text())
@@ -71,6 +75,9 @@ func (c *Copier) removeEntry(directory *tree.File, name string, isLive, removesA
 	case isLive:
 		return nil
 	}
+	if err := cmp.Or(c.unprotectFile(directory), c.unprotect(entry.ID, entry.Protection)); err != nil {
+		return err
+	}
 	flags := 0
 	if entry.Attributes.IsDirectory() {
 		child, err := c.tree.OpenDirectory(directory.GetPath() + "/" + name)
@@ -84,6 +91,7 @@ func (c *Copier) removeEntry(directory *tree.File, name string, isLive, removesA
 	}
 	delete(c.directoryTimes, entry.ID)
 	delete(c.compared, entry.ID)
+	c.dropped.Delete(entry.ID)
 	c.tree.Aliases.Remove(entry.ID)
 	return unix.Unlinkat(directory.FD, name, flags)
 }

@@ -1,6 +1,7 @@
 package treecopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,20 +69,55 @@ func (c *Copier) pushListing(q *queue, request ListRequest, unlisted map[string]
 		}
 		defer directory.Close()
 		for _, entry := range listing.Entries {
-			if err := c.copyEntry(q, request.Directory, directory, &entry); err != nil {
-				return fmt.Errorf("copy %q in the directory with inode %d: %w", entry.Name, request.Directory.Inode, err)
+			if err := c.copyOrPostponeEntry(q, request.Directory, directory, &entry); err != nil {
+				return err
 			}
 		}
 		return q.limiter.WaitN(ctx, min(len(listing.Entries)*entryCost, maxReadSize))
 	})
 }
 
-// copyEntry makes a name refer to the file that it has in the source.
-func (c *Copier) copyEntry(q *queue, directoryID protocol.FileID, directory *tree.File, entry *Entry) error {
+// copyOrPostponeEntry leaves a name for the next round if other names have to change first.
+func (c *Copier) copyOrPostponeEntry(q *queue, directoryID protocol.FileID, directory *tree.File, entry *Entry) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	cause := c.copyEntry(q, directoryID, directory, entry)
+	if cause == nil {
+		return nil
+	}
+	err := fmt.Errorf("copy %q in the directory with inode %d: %w", entry.Name, directoryID.Inode, cause)
+	switch {
+	case errors.Is(cause, errCycle), c.noteShortage(err):
+	// At the limit of links, a name can be added once the one that it replaces is removed.
+	case errors.Is(cause, errDuplicateInode), errors.Is(cause, unix.EMLINK):
+		if !c.mayRetry(directoryID, entry) {
+			return err
+		}
+	default:
+		return err
+	}
+	c.postponed.AddName(directoryID, entry.Name)
+	return nil
+}
+
+// mayRetry reports false for an entry that keeps failing while the source stands still. c.mu is held.
+func (c *Copier) mayRetry(directory protocol.FileID, entry *Entry) bool {
+	if c.lastRoundFailures == nil {
+		return true
+	}
+	key := entryKey{directory, entry.Name, entry.ID}
+	c.lastRoundFailures[key]++
+	return c.lastRoundFailures[key] <= maxRetryCount
+}
+
+// errDuplicateInode: the entry's ID would replace the other file's here, and no change
+// would make the copy read that file again. It passes if the file is being created or removed.
+var errDuplicateInode = errors.New("it was created directly in the export, and has the inode number of another file; replace it with a copy that is made through a mount")
+
+// copyEntry makes a name refer to the file that it has in the source. c.mu is held.
+func (c *Copier) copyEntry(q *queue, directoryID protocol.FileID, directory *tree.File, entry *Entry) error {
 	if entry.HasDuplicateInode {
-		return c.postponeDuplicate(directoryID, entry)
+		return errDuplicateInode
 	}
 	present, err := c.tree.describeEntry(directory, entry.Name)
 	if err != nil {
@@ -92,11 +128,7 @@ func (c *Copier) copyEntry(q *queue, directoryID protocol.FileID, directory *tre
 		if err := c.detach(directory, &present); err != nil || entry.ID == (protocol.FileID{}) {
 			return err
 		}
-		present.Attributes, err = c.attach(directory, entry)
-		if errors.Is(err, errCycle) {
-			c.postponed.AddName(directoryID, entry.Name)
-			return nil
-		} else if err != nil {
+		if present.Attributes, err = c.attach(directory, entry); err != nil {
 			return err
 		}
 		if err := c.OnStep("entry-copied"); err != nil {
@@ -136,28 +168,15 @@ func (c *Copier) visit(q *queue, entry *Entry, own *protocol.Attributes) {
 	c.pushUpdate(q, entry.ID, data)
 }
 
-var errDuplicateInode = errors.New("it was created directly in the export, and has the inode number of another file; replace it with a copy that is made through a mount")
-
-// postponeDuplicate leaves entry for the next round: its ID would replace the other
-// file's here, and no change would make the copy read that file again. It is an
-// error if the entry stays so while the source stands still. c.mu is held.
-func (c *Copier) postponeDuplicate(directoryID protocol.FileID, entry *Entry) error {
-	if c.lastRoundDuplicates[entry.ID] {
-		return errDuplicateInode
-	}
-	if c.lastRoundDuplicates != nil {
-		c.lastRoundDuplicates[entry.ID] = true
-	}
-	c.postponed.AddName(directoryID, entry.Name)
-	return nil
-}
-
 // errCycle: the directory is still an ancestor of its new parent, which has yet to move.
 var errCycle = errors.New("the move would make a cycle")
 
 // attach gives the entry's file its name, which is absent. It returns the file's
 // earlier attributes, which are zero if it had to be created.
 func (c *Copier) attach(directory *tree.File, entry *Entry) (own protocol.Attributes, _ error) {
+	if err := c.unprotectFile(directory); err != nil {
+		return own, err
+	}
 	file, err := c.tree.OpenFile(entry.ID, unix.O_PATH)
 	if errors.Is(err, unix.ESTALE) {
 		return own, c.create(directory, entry)
@@ -165,7 +184,7 @@ func (c *Copier) attach(directory *tree.File, entry *Entry) (own protocol.Attrib
 		return own, err
 	}
 	defer file.Close()
-	switch err := file.Stat(); {
+	switch err := c.unprotectFile(file); {
 	case err != nil:
 		return own, err
 	case file.Attributes.LinkCount == 0: // removed by this copy or an earlier one
@@ -205,7 +224,7 @@ func (c *Copier) moveDirectory(moved, destination *tree.File, name string) error
 	}
 	defer parent.Close()
 	oldName, err := c.findName(parent, moved)
-	if err != nil {
+	if err := cmp.Or(err, c.unprotectFile(parent)); err != nil {
 		return err
 	}
 	c.touched[parent.ID], c.touched[moved.ID] = true, true

@@ -4,10 +4,10 @@ package treecopy
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +18,7 @@ import (
 
 const (
 	blockSize   = 64 << 10 // the unit of comparison
+	pageSize    = 4 << 10  // the unit of holes
 	maxReadSize = 32 * blockSize
 	listingSize = 32 << 10 // bytes of getdents records
 )
@@ -56,6 +57,7 @@ type Entry struct {
 	ID         protocol.FileID // zero if the name is absent
 	Attributes protocol.Attributes
 	LinkTarget []byte
+	Protection Protection
 	// HasDuplicateInode: ID is only the kernel's, and another file's ID has that inode
 	// number. The file is being created or removed, or was not created by the server.
 	HasDuplicateInode bool
@@ -69,14 +71,19 @@ type ReadRequest struct {
 	File        protocol.FileID
 	Offset, End uint64 // Offset is at a block boundary
 	Digests     []Digest
+	OmitsData   bool // it asks only which parts of the range are allocated
 }
 
 // Content answers a ReadRequest up to NextOffset.
 type Content struct {
 	IsGone     bool
 	Attributes protocol.Attributes
+	Protection Protection
 	Xattrs     map[string][]byte
+	XattrNames []string // in the file system's order; the first release omits them
 	Extents    []Extent
+	// Allocated has the ranges with disk space. After the last block it includes those beyond the file's end.
+	Allocated  []Range
 	NextOffset uint64
 }
 
@@ -113,13 +120,17 @@ func ignoreGone(err error) error {
 	return err
 }
 
-// openWithAttributes opens a regular file or a directory for access, and any other with O_PATH.
-func (t *Tree) openWithAttributes(id protocol.FileID, access int) (*tree.File, error) {
+// openWithAttributes opens a regular file or a directory for access, and any other
+// with O_PATH. beforeOpen, unless it is nil, gets the file before it is opened for access.
+func (t *Tree) openWithAttributes(id protocol.FileID, access int, beforeOpen func(*tree.File) error) (*tree.File, error) {
 	file, err := t.open(id, unix.O_PATH)
 	if err != nil {
 		return nil, err
 	}
-	if err := file.Stat(); err != nil {
+	if err = file.Stat(); err == nil && beforeOpen != nil {
+		err = beforeOpen(file)
+	}
+	if err != nil {
 		file.Close()
 		return nil, err
 	}
@@ -131,7 +142,7 @@ func (t *Tree) openWithAttributes(id protocol.FileID, access int) (*tree.File, e
 	defer file.Close()
 	opened, err := t.open(id, access|unix.O_NOATIME)
 	if err == nil {
-		opened.Attributes = file.Attributes
+		opened.Attributes, opened.IsAppendOnly, opened.IsImmutable = file.Attributes, file.IsAppendOnly, file.IsImmutable
 	}
 	return opened, err
 }
@@ -139,6 +150,10 @@ func (t *Tree) openWithAttributes(id protocol.FileID, access int) (*tree.File, e
 // readNames returns one page of an open directory's names, and the next offset or zero.
 func readNames(directory *tree.File, offset uint64) (names []string, nextOffset uint64, _ error) {
 	entries, err := directory.ReadDirectory(offset, listingSize)
+	// ext4 limits a removed directory's offsets to its size, since it is no longer hashed (is_dx_dir).
+	if errors.Is(err, unix.EINVAL) && directory.Stat() == nil && directory.Attributes.LinkCount == 0 {
+		err = unix.ENOENT
+	}
 	for _, entry := range entries {
 		if nextOffset = entry.NextOffset; entry.Name != "." && entry.Name != ".." {
 			names = append(names, entry.Name)
@@ -207,10 +222,8 @@ func (t *Tree) describeEntry(directory *tree.File, name string) (Entry, error) {
 		return entry, ignoreGone(err)
 	}
 	defer file.Close()
-	if err = file.Stat(); file.IsAppendOnly || file.IsImmutable {
-		return entry, errors.New("it is append-only or immutable, which cannot be mirrored; clear that with chattr -ai while the server is stopped")
-	}
-	entry.HasDuplicateInode = t.Aliases.HasDuplicateInode(file.ID)
+	err = file.Stat()
+	entry.Protection, entry.HasDuplicateInode = getProtection(file), t.Aliases.HasDuplicateInode(file.ID)
 	if entry.ID, entry.Attributes = file.ID, file.Attributes; err == nil && file.Attributes.GetType() == unix.S_IFLNK {
 		entry.LinkTarget, err = file.ReadLink()
 	}
@@ -219,15 +232,30 @@ func (t *Tree) describeEntry(directory *tree.File, name string) (Entry, error) {
 
 // Read implements Source.
 func (t *Tree) Read(request *ReadRequest, content *Content) error {
-	file, err := t.openWithAttributes(request.File, unix.O_RDONLY)
+	file, err := t.openWithAttributes(request.File, unix.O_RDONLY, nil)
 	if content.IsGone = isGone(err); err != nil {
 		return ignoreGone(err)
 	}
 	defer file.Close()
-	content.Attributes, content.NextOffset = file.Attributes, request.End
-	if content.Xattrs, err = readXattrs(file); err != nil || file.Attributes.GetType() != unix.S_IFREG {
+	content.Attributes, content.Protection, content.NextOffset = file.Attributes, getProtection(file), request.End
+	if content.XattrNames, content.Xattrs, err = t.readXattrs(file); err != nil || file.Attributes.GetType() != unix.S_IFREG {
 		return err
 	}
+	if !request.OmitsData {
+		if err := readExtents(file, request, content); err != nil {
+			return err
+		}
+	}
+	allocated := Range{request.Offset, content.NextOffset}
+	if allocated.End >= file.Attributes.Size {
+		allocated.End = EndOfFile
+	}
+	content.Allocated, err = t.listAllocated(file, allocated)
+	return err
+}
+
+// readExtents sets the Extents and the NextOffset of content.
+func readExtents(file *tree.File, request *ReadRequest, content *Content) error {
 	start, end := request.Offset, min(request.End, file.Attributes.Size)
 	if start >= end {
 		return nil
@@ -240,16 +268,32 @@ func (t *Tree) Read(request *ReadRequest, content *Content) error {
 	blocks, err := readBlocks(file, start, end)
 	content.NextOffset = start + maxReadSize
 	for index, block := range blocks {
-		extent := Extent{Offset: start + uint64(index)*blockSize, Length: uint64(len(block))}
-		if !bytes.Equal(block, zeroBlock[:len(block)]) {
-			extent.Data = block
-		}
 		if index >= len(request.Digests) || request.Digests[index] != sha256.Sum256(block) {
-			content.Extents = append(content.Extents, extent)
+			content.Extents = appendBlock(content.Extents, start+uint64(index)*blockSize, block)
 		}
 	}
 	return err
 }
+
+// appendBlock splits block into runs of data and of zero pages, so that a sparse file stays sparse.
+func appendBlock(extents []Extent, offset uint64, block []byte) []Extent {
+	isZeroPage := func(start int) bool { return isZero(block[start:min(start+pageSize, len(block))]) }
+	for start, end := 0, 0; start < len(block); start = end {
+		isZeroRun := isZeroPage(start)
+		for end < len(block) && isZeroPage(end) == isZeroRun {
+			end = min(end+pageSize, len(block))
+		}
+		extent := Extent{Offset: offset + uint64(start), Length: uint64(end - start)}
+		if !isZeroRun {
+			extent.Data = block[start:end]
+		}
+		extents = append(extents, extent)
+	}
+	return extents
+}
+
+// isZero takes at most blockSize bytes.
+func isZero(data []byte) bool { return bytes.Equal(data, zeroBlock[:len(data)]) }
 
 // findData returns the offset of the first data from start on, and at most end.
 func findData(file *tree.File, start, end uint64) (uint64, error) {
@@ -261,34 +305,11 @@ func findData(file *tree.File, start, end uint64) (uint64, error) {
 }
 
 // readBlocks reads the blocks from start that begin before end, up to maxReadSize.
-func readBlocks(file *tree.File, start, end uint64) (blocks [][]byte, _ error) {
+func readBlocks(file *tree.File, start, end uint64) ([][]byte, error) {
 	length := min(end-start, maxReadSize)
 	data := make([]byte, min(length+-length%blockSize, file.Attributes.Size-min(start, file.Attributes.Size)))
 	count, err := file.ReadAt(data, start)
-	for offset := 0; offset < count; offset += blockSize {
-		blocks = append(blocks, data[offset:min(offset+blockSize, count)])
-	}
-	return blocks, err
-}
-
-// readXattrs leaves out an attribute that is removed meanwhile.
-func readXattrs(file *tree.File) (map[string][]byte, error) {
-	xattrs := map[string][]byte{}
-	names, err := file.ListXattrs()
-	for name := range strings.SplitSeq(string(names), "\x00") {
-		if name == "" || strings.HasPrefix(name, "trusted.SGI_ACL_") { // XFS lists each ACL under both names
-			continue
-		}
-		if value, readErr := file.ReadXattr(name); readErr == nil {
-			xattrs[name] = value
-		} else if !errors.Is(readErr, unix.ENODATA) {
-			err = cmp.Or(err, readErr)
-		}
-	}
-	if errors.Is(err, unix.ERANGE) {
-		return readXattrs(file)
-	}
-	return xattrs, err
+	return slices.Collect(slices.Chunk(data[:count], blockSize)), err
 }
 
 // FindLive implements Source.

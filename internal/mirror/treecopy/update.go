@@ -1,7 +1,6 @@
 package treecopy
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -23,9 +22,9 @@ func (c *Copier) pushUpdate(q *queue, id protocol.FileID, data Range) {
 				return err
 			}
 		}
-		content, err := c.updateFile(id, data)
+		content, err := c.updateFile(ReadRequest{File: id, Offset: data.Offset, End: data.End})
 		if err != nil {
-			return fmt.Errorf("copy inode %d: %w", id.Inode, err)
+			return c.postponeUpdate(id, err, func() { c.postponed.AddFile(id, data) })
 		}
 		if content.Attributes.GetType() == unix.S_IFREG {
 			end := min(data.End, content.Attributes.Size)
@@ -38,25 +37,64 @@ func (c *Copier) pushUpdate(q *queue, id protocol.FileID, data Range) {
 	})
 }
 
+// pushAllocation is pushUpdate for a range whose data has not changed.
+func (c *Copier) pushAllocation(q *queue, id protocol.FileID, allocated Range) {
+	q.push(func(context.Context, *queue) error {
+		if _, err := c.updateFile(ReadRequest{File: id, Offset: allocated.Offset, End: allocated.End, OmitsData: true}); err != nil {
+			return c.postponeUpdate(id, err, func() { c.postponed.AddAllocation(id, allocated) })
+		}
+		return nil
+	})
+}
+
+// postponeUpdate calls postpone if err is a lack of space, and otherwise returns it.
+func (c *Copier) postponeUpdate(id protocol.FileID, err error, postpone func()) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err = fmt.Errorf("copy inode %d: %w", id.Inode, err); !c.noteShortage(err) {
+		return err
+	}
+	postpone()
+	return nil
+}
+
+func (c *Copier) openForUpdate(id protocol.FileID) (*tree.File, error) {
+	return c.tree.openWithAttributes(id, unix.O_RDWR, func(file *tree.File) error { return c.unprotect(id, getProtection(file)) })
+}
+
 // updateFile returns an empty Content if either tree lacks the file.
-func (c *Copier) updateFile(id protocol.FileID, data Range) (content Content, _ error) {
+func (c *Copier) updateFile(request ReadRequest) (content Content, _ error) {
+	id := request.File
 	lock := keylock.Request{Key: keylock.Key{Inode: id.Inode}, Mode: keylock.Exclusive}
 	c.fileLocks.Lock(lock)
 	defer c.fileLocks.Unlock(lock)
-	file, err := c.tree.openWithAttributes(id, unix.O_RDWR)
+	file, err := c.openForUpdate(id)
 	if err != nil {
 		return content, ignoreGone(err)
 	}
 	defer file.Close()
-	request := ReadRequest{File: id, Offset: data.Offset, End: data.End}
-	if request.Digests, err = computeDigests(file, data); err != nil {
+	if err := c.dropCachedData(file); err != nil {
+		return content, err
+	}
+	if !request.OmitsData {
+		request.Digests, err = computeDigests(file, Range{request.Offset, request.End})
+	}
+	if errors.Is(err, unix.EIO) { // ext4 cannot read a block whose allocation failed at writeback
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return content, c.emptyFile(file)
+	} else if err != nil {
 		return content, err
 	}
 	if err := c.Source.Read(&request, &content); err != nil || content.IsGone {
 		return Content{}, err
 	}
+	c.expectProtection(id, content.Protection)
 	if file.Attributes.GetType() == unix.S_IFREG {
 		if err := updateData(file, &content); err != nil {
+			return content, err
+		}
+		if err := c.tree.updateAllocation(file, content.Allocated); err != nil {
 			return content, err
 		}
 	}
@@ -67,7 +105,28 @@ func (c *Copier) updateFile(id protocol.FileID, data Range) (content Content, _ 
 		}
 		c.mu.Unlock()
 	}
-	return content, updateAttributes(file, &content)
+	return content, c.tree.updateAttributes(file, &content)
+}
+
+// emptyFile frees a file's data, which the next round copies again. c.mu is held.
+func (c *Copier) emptyFile(file *tree.File) error {
+	c.postponed.AddFile(file.ID, Range{End: EndOfFile})
+	return unix.Ftruncate(file.FD, 0)
+}
+
+// dropCachedData precedes any use of a file's data. A writeback that failed before this
+// copy began has left clean pages that the disk lacks, and whose digests would match.
+// The tree was synced since, so no such page is dirty; a later failure fails a checkpoint.
+func (c *Copier) dropCachedData(file *tree.File) error {
+	if file.Attributes.GetType() != unix.S_IFREG || file.Attributes.Size == 0 {
+		return nil
+	}
+	if file.Attributes.Size > maxReadSize { // a smaller file is cheap to drop again, and costs no memory here
+		if _, isDropped := c.dropped.LoadOrStore(file.ID, true); isDropped {
+			return nil
+		}
+	}
+	return unix.Fadvise(file.FD, 0, 0, unix.FADV_DONTNEED)
 }
 
 // computeDigests returns none for a range that has no data here.
@@ -96,23 +155,29 @@ func updateData(file *tree.File, content *Content) (err error) {
 		case err != nil:
 		case extent.Data != nil:
 			_, err = file.WriteAt(extent.Data, extent.Offset)
-		case extent.Offset < ownSize:
+		case extent.Offset >= ownSize:
+		case extent.Length >= blockSize || !isHole(file, Range{extent.Offset, extent.Offset + extent.Length}):
 			err = unix.Fallocate(file.FD, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(extent.Offset), int64(extent.Length))
 		}
 	}
 	return err
 }
 
+func isHole(file *tree.File, data Range) bool {
+	offset, err := findData(file, data.Offset, data.End)
+	return err == nil && offset == data.End
+}
+
 // updateAttributes changes only what differs, so that an equal file keeps its
 // ctime. Each step may undo what a later one sets, and none an earlier one.
-func updateAttributes(file *tree.File, content *Content) error {
+func (t *Tree) updateAttributes(file *tree.File, content *Content) error {
 	own, expected := &file.Attributes, &content.Attributes
 	if own.UID != expected.UID || own.GID != expected.GID {
 		if err := unix.Fchownat(file.FD, "", int(expected.UID), int(expected.GID), unix.AT_EMPTY_PATH); err != nil {
 			return err
 		}
 	}
-	if err := cmp.Or(updateXattrs(file, content.Xattrs), file.Stat()); err != nil {
+	if err := cmp.Or(t.updateXattrs(file, content), file.Stat()); err != nil {
 		return err
 	}
 	if own.Mode != expected.Mode && own.GetType() != unix.S_IFLNK {
@@ -124,21 +189,4 @@ func updateAttributes(file *tree.File, content *Content) error {
 		return nil
 	}
 	return file.SetTimes(expected.AccessTime, expected.ModifyTime)
-}
-
-func updateXattrs(file *tree.File, expected map[string][]byte) error {
-	own, err := readXattrs(file)
-	for name := range own {
-		if _, ok := expected[name]; !ok {
-			err = errors.Join(err, unix.Removexattr(file.GetPath(), name))
-		}
-	}
-	for name, value := range expected {
-		if ownValue, ok := own[name]; !ok || !bytes.Equal(ownValue, value) {
-			if setErr := unix.Setxattr(file.GetPath(), name, value, 0); setErr != nil {
-				err = errors.Join(err, fmt.Errorf("set extended attribute %q: %w", name, setErr))
-			}
-		}
-	}
-	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"nelmark.example/nelfs/internal/mirror/treecopy"
@@ -77,6 +78,10 @@ func (v *Volume) trackChange(in *record.Intent, created protocol.FileID) {
 	case in.Op == protocol.OpWrite, in.Op == protocol.OpAllocate:
 		start := min(in.Offset, treecopy.EndOfFile)
 		data = treecopy.Range{Offset: min(start, in.PriorSize), End: start + min(in.Length, treecopy.EndOfFile-start)}
+		if in.Op == protocol.OpAllocate && in.Mode&^unix.FALLOC_FL_KEEP_SIZE == 0 { // it changes no existing data
+			c.AddAllocation(in.File, treecopy.Range{Offset: start, End: data.End})
+			data = treecopy.Range{Offset: in.PriorSize, End: max(data.End, in.PriorSize)}
+		}
 	case in.Change.Mask == protocol.ChangeSize:
 		data = treecopy.Range{Offset: min(in.Change.Size, in.PriorSize), End: treecopy.EndOfFile}
 	}
