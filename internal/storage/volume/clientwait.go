@@ -58,9 +58,8 @@ func (v *Volume) executeInSlot(call *Call, attempt func() (session.Result, error
 		call.relevantGroups, call.lockedFiles = nil, nil // the next attempt walks its path again
 		recallErr = call.clientWait.nextRecall()
 		if v.recalls.IsInterrupted() { // the next process or primary gets the call again
-			return session.Result{IsLate: true}, nil
-		}
-		if recallErr != nil { // through the slot, since a retransmission may have succeeded meanwhile
+			attempt = func() (session.Result, error) { return session.Result{IsLate: true}, nil }
+		} else if recallErr != nil { // through the slot, since a retransmission may have succeeded meanwhile
 			attempt = func() (session.Result, error) { return session.Result{Errno: toErrno(recallErr)}, v.Err() }
 		}
 	}
