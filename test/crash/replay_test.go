@@ -2,6 +2,7 @@ package crash
 
 import (
 	"errors"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
@@ -119,4 +121,33 @@ func TestDeferredWritesWaitForAnOverdueFlush(t *testing.T) {
 	time.AfterFunc(time.Second, func() { close(diskFailure) })
 	_, err := writer.Send(*writer.Number(newDeferrableAppend(file, "overdue"), 0))
 	require.Error(t, err, "a write was acknowledged over 100 ms after one that is not durable")
+}
+
+func TestWritesAreDurableAfterTheEndOfDeferral(t *testing.T) {
+	t.Parallel()
+	m := machine.New(t, "ext4")
+	m.Options.LogSize = 4 << 20
+	m.Initialize()
+	for _, lastData := range []string{"", ", later"} {
+		opened, err := volume.Open(m.Options)
+		require.NoError(t, err)
+		m.Serve(opened)
+		writer, name := m.NewClient("writer"+lastData), "file"+lastData
+		file := writer.Open(name, 0)
+		writer.MustCall(newDeferrableAppend(file, "durable"))
+		sendDeferredAppend(t, writer, file, ", deferred")
+		require.NoError(t, opened.EndDeferral())
+		if lastData != "" {
+			writer.MustCall(newDeferrableAppend(file, lastData))
+		}
+		require.Error(t, opened.Fail(errors.New("handed over")))
+		m.Stop()
+		_ = opened.Close() // it repeats the failure
+
+		require.NoError(t, m.Start())
+		content, err := os.ReadFile(m.GetPath(name))
+		require.NoError(t, err)
+		require.Equal(t, "durable, deferred"+lastData, string(content))
+		m.Stop()
+	}
 }

@@ -16,6 +16,8 @@ type manual struct {
 	machines map[string]*machine
 	blocks   map[string][]string // by heading: those that have not run yet
 	token    string
+	// beforeFreeze, if not nil, precedes each fsfreeze --freeze.
+	beforeFreeze func()
 }
 
 func newManual(t *testing.T, machines map[string]*machine) *manual {
@@ -43,6 +45,9 @@ func (m *manual) runBlock(heading string) (output string) {
 			"SNAPSHOT", "cp --sparse=always /shared/"+name+".img /shared/snapshot.img",
 			"RESTORE", "mv /shared/snapshot.img /shared/"+name+".img",
 		).Replace(command)
+		if strings.HasPrefix(command, "fsfreeze --freeze") && m.beforeFreeze != nil {
+			m.beforeFreeze()
+		}
 		if strings.HasPrefix(command, "ls ") { // A mount learns of a change a little later.
 			output = host.waitUntil(command)
 		} else {
@@ -89,7 +94,7 @@ func bootStudio(t *testing.T, store2FileSystem string) (_ *manual, store1, store
 }
 
 // mirrorHeadings are the sections that TestMirroringManual runs.
-var mirrorHeadings = []string{"Mirror a volume", "Replace a server"}
+var mirrorHeadings = []string{"Mirror a volume", "Back up a mirrored volume", "Replace a server"}
 
 // TestDeploymentManual runs every other command of docs/deployment.md.
 func TestDeploymentManual(t *testing.T) {
@@ -192,6 +197,30 @@ func checkBackup(t *testing.T, manual *manual, server, workstation *machine) {
 	server.run("test -e /srv/disk1/renders/marker") // A removed volume keeps its files.
 }
 
+// checkMirroredBackup starts with server as the standby, under calls that a standby is slow to apply.
+func checkMirroredBackup(t *testing.T, manual *manual, administrator, server, workstation *machine) {
+	writerResult := make(chan error, 1)
+	go func() {
+		_, err := workstation.try(`for writer in {1..8}; do (
+			mkdir -p /mnt/nelfs/assets/job/$writer && cd /mnt/nelfs/assets/job/$writer
+			for ((number = 1; ; number++)); do
+				fallocate -l 4096 new; mv new $number; echo ./$writer/$number >>/tmp/returned; [ ! -e /tmp/stop ] || break
+			done) & pids+=($!); done
+			for pid in ${pids[@]}; do wait $pid; done`)
+		writerResult <- err
+	}()
+	workstation.waitUntil("(($(wc -l </tmp/returned) >= 100))")
+	var returned string
+	manual.beforeFreeze = func() { returned = workstation.run("cat /tmp/returned") }
+	manual.runBlock("Back up a mirrored volume")
+	workstation.run("touch /tmp/stop")
+	require.NoError(t, <-writerResult, "a snapshot is only a delay")
+	archived := server.run("mount -o ro,nouuid,norecovery /shared/snapshot.img /mnt/snapshot && (cd /mnt/snapshot/assets/job && find .) && umount /mnt/snapshot")
+	require.Subset(t, strings.Fields(archived), strings.Fields(returned))
+	administrator.run("rm /shared/snapshot.img && nelfs volume wait-sync && nelfs volume switch assets store2 && nelfs volume wait-sync")
+	workstation.run("rm -r /mnt/nelfs/assets/job")
+}
+
 func TestMirroringManual(t *testing.T) {
 	t.Parallel()
 	manual, store1, store2, store3, ws1 := bootStudio(t, "xfs")
@@ -203,6 +232,7 @@ func TestMirroringManual(t *testing.T) {
 	store1.run("nelfs volume wait-sync assets")
 	require.Equal(t, store1.describeTree("/srv/disk1/projects"), store3.describeTree("/srv/disk1/projects"))
 	ws1.waitUntil("echo before >/mnt/nelfs/assets/new")
+	checkMirroredBackup(t, manual, store1, store3, ws1)
 
 	store2.run("kill -KILL $(cat /run/nelfs-server.pid)")
 	ws1.run("echo after >>/mnt/nelfs/assets/new")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusefs"
 	"nelmark.example/nelfs/test/crash/machine"
@@ -71,4 +72,21 @@ func TestEveryChangeButAnExtensionIsFlushed(t *testing.T) {
 	}
 	const describeFiles = `cd $OUT; stat -c '%n %A %u' *; find . -type f | sort | xargs sha256sum`
 	require.Equal(t, runScript(describeFiles, localDirectory), runScript(describeFiles, mountpoint))
+}
+
+// The mount cannot tell whether it has the option sync.
+func TestCopyFileRangeFlushesBeforeItReturns(t *testing.T) {
+	mountpoint, flushCount := startMount(t)
+	require.NoError(t, os.WriteFile(mountpoint+"/source", make([]byte, 500), 0o644))
+	source, err := os.Open(mountpoint + "/source")
+	require.NoError(t, err)
+	defer source.Close()
+	target, err := os.Create(mountpoint + "/target")
+	require.NoError(t, err)
+	defer target.Close()
+	flushCount.Store(0)
+	count, err := unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), nil, 500, 0)
+	require.NoError(t, err)
+	require.Equal(t, 500, count)
+	require.EqualValues(t, 1, flushCount.Load())
 }

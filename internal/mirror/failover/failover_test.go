@@ -97,6 +97,16 @@ func TestPauses(t *testing.T) {
 	}
 }
 
+func TestPlannedHandoverFlushesDeferredWrites(t *testing.T) {
+	runModel(t, 0, func(t *testing.T, m *model) {
+		require.NoError(t, m.servers["a"].process.manager.Switch(t.Context(), "volume"))
+		m.requireRoles(RoleStandby, RolePrimary)
+		m.stop("b", false)
+		m.requireRoles(RolePrimary, "")
+		require.Zero(t, m.unflushedStopCount.Load())
+	})
+}
+
 func TestStaleReplicaServesOnlyWhenForced(t *testing.T) {
 	for name, makeStale := range map[string]func(*model){
 		"dropped": func(m *model) {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 // and a write at each tick, and must have all acknowledged writes.
 type model struct {
 	t *testing.T
+	// unflushedStopCount is how often a primary has dropped its deferred writes.
+	unflushedStopCount atomic.Int64
 
 	mu           sync.Mutex // guards everything in this file
 	random       *rand.Rand
@@ -215,11 +218,12 @@ type modelReplica struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	stopShipping context.CancelFunc
-	standby      *modelFollower // connected
-	synced       *modelFollower // must acknowledge each write, until the record has no standby
-	isInSync     bool
-	leaseEnd     time.Time
+	hasEndedDeferral atomic.Bool
+	stopShipping     context.CancelFunc
+	standby          *modelFollower // connected
+	synced           *modelFollower // must acknowledge each write, until the record has no standby
+	isInSync         bool
+	leaseEnd         time.Time
 }
 
 func (r *modelReplica) GetReplicaID() uint64     { return r.id }
@@ -229,7 +233,15 @@ func (r *modelReplica) Close() error             { _ = r.Fail(errors.New("closed
 func (r *modelReplica) Attach()                  { r.change(func() { r.attached = r }) }
 func (r *modelReplica) Promote() (Volume, error) { return r, nil }
 
+func (r *modelReplica) EndDeferral() error {
+	r.hasEndedDeferral.Store(true)
+	return nil
+}
+
 func (r *modelReplica) Fail(cause error) error {
+	if errors.Is(cause, errNotPrimary) && !r.hasEndedDeferral.Load() {
+		r.unflushedStopCount.Add(1)
+	}
 	r.cancel(cause)
 	return r.Err()
 }

@@ -57,6 +57,7 @@ func (s *service) run(ctx context.Context) error {
 		}
 		select {
 		case <-ctx.Done():
+			s.flushBeforeHandover()
 			return nil
 		case <-s.volume.Done():
 			return s.volume.Err()
@@ -65,9 +66,30 @@ func (s *service) run(ctx context.Context) error {
 		case request := <-s.commands:
 			err := s.prepareCommand(ctx, request.isForce)
 			if request.result <- err; err == nil {
+				s.flushBeforeHandover()
 				return errNotPrimary
 			}
 		}
+	}
+}
+
+// flushBeforeHandover keeps a planned stop from being a crash for deferred writes. It
+// outwaits the removal of a silent standby. After its timeout, they depend on their replay.
+func (s *service) flushBeforeHandover() {
+	const flushTimeout = replica.LeaseDuration + storeTimeout
+	if s.term == nil { // Close flushes.
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = s.volume.EndDeferral() // An error has stopped the volume.
+	}()
+	select {
+	case <-done:
+	case <-time.After(flushTimeout):
+		s.logger.Warn("stopping without a flush of the log, so the latest writes depend on their clients' replay", "timeout", flushTimeout,
+			"remedy", "check this disk, the standby and etcd with `nelfs status`")
 	}
 }
 

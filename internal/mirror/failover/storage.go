@@ -42,6 +42,7 @@ type Volume interface {
 	Replica
 	Attach()
 	GetWitness() protocol.Witness
+	EndDeferral() error
 	Fail(cause error) error
 	NewPrimary(replica.Membership) Primary
 }

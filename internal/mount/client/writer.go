@@ -15,7 +15,7 @@ import (
 
 // maxRetainedSize bounds the bytes that wait to become durable. Beyond it, each
 // write waits for its flush.
-const maxRetainedSize = 32 << 20
+const maxRetainedSize = protocol.MaxRetainedSize
 
 // Writer makes the changes through one open file. With FlagDeferrable, the server may
 // acknowledge one before it is durable. The client then retains it, and replays
@@ -205,6 +205,7 @@ func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome, timeo
 	isForfeited := welcome.Replay == protocol.ReplayForfeited || welcome.Session != c.session
 	c.mu.Unlock()
 
+	hasFailed := make([]bool, len(lost))
 	if welcome.Replay == protocol.ReplayRequired {
 		for index := range lost {
 			lost[index].request.Tag = uint64(index + 1)
@@ -221,19 +222,20 @@ func (c *Client) replayWrites(stream *rpc.Conn, welcome *protocol.Welcome, timeo
 				return fmt.Errorf("replay writes: %w", err)
 			}
 			if reply.Tag > 0 && reply.Tag < lastTag {
+				hasFailed[reply.Tag-1] = reply.Errno != 0
 				timeout.Restart()
 				c.mu.Lock()
 				c.addProgressLocked(&run, progressStep{end: time.Now(), maxLength: maxFrameGap})
 				c.mu.Unlock()
 			}
 		}
-		isForfeited, welcome.Clock = reply.Errno != 0, reply.Clock // the last fails if any has
+		isForfeited, welcome.Clock = reply.Errno != 0 && reply.Errno != protocol.ErrPartialReplay, reply.Clock
 	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, write := range lost {
-		if file := write.request.Target.Base.ID; isForfeited && !write.writer.hasLostWrites {
+	for index, write := range lost {
+		if file := write.request.Target.Base.ID; (isForfeited || hasFailed[index]) && !write.writer.hasLostWrites {
 			write.writer.hasFailed, write.writer.hasLostWrites = true, true
 			c.losses[file] = &writeLoss{number: c.lossCount.Add(1)}
 			c.logger.Error("the server restarted without writes that were not yet synced; the descriptor gives EIO", "inode", file.Inode,

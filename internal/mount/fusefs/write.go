@@ -217,8 +217,8 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 			break
 		}
 	}
-	if copied > 0 {
-		status = fuse.OK
+	if copied > 0 { // Unlike a WRITE, the request does not show whether the mount has the option sync.
+		status = fuse.ToStatus(target.writer.Flush(target.node.reference, in.Uid))
 	}
 	return uint32(copied), status
 }

@@ -24,6 +24,8 @@ type Connection struct {
 	LostPosition uint64
 	Replay       protocol.ReplayState
 	attempt      uint64
+	// failedReplays are the files for which an OpReplay of this connection has failed. The mount's lock guards it.
+	failedReplays []protocol.FileID
 }
 
 // Peer is the other end of a Connection. Its methods must not block.

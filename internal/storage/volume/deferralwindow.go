@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"math"
 	"time"
 
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -14,8 +15,9 @@ const deferralWindowFactor = 10
 // deferralWindow bounds what exists only in the memory of this server and its
 // clients, however slow the disk is and however long a standby has been unreachable.
 type deferralWindow struct {
-	mu     spin.Mutex
-	groups []deferralGroup // oldest first; each spans at most FlushDelay
+	mu       spin.Mutex
+	groups   []deferralGroup // oldest first; each spans at most FlushDelay
+	isClosed bool            // no write may be acknowledged before it is durable
 }
 
 type deferralGroup struct {
@@ -27,6 +29,9 @@ type deferralGroup struct {
 func (w *deferralWindow) add(position, durablePosition wal.Position, flushDelay time.Duration) (overduePosition wal.Position) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.isClosed {
+		return position
+	}
 	for len(w.groups) > 0 && w.groups[0].lastPosition < durablePosition {
 		w.groups = w.groups[1:]
 	}
@@ -50,4 +55,14 @@ func (v *Volume) waitForDeferralWindow(position wal.Position) error {
 		return v.log.Flush(overduePosition)
 	}
 	return nil
+}
+
+// EndDeferral precedes a planned handover. Once it returns nil, every write that
+// has been or will be acknowledged is durable, on the standby too.
+func (v *Volume) EndDeferral() error {
+	w := &v.backlog.deferrals
+	w.mu.Lock()
+	w.isClosed = true // a write that has passed add is in the log already
+	w.mu.Unlock()
+	return v.flushLog(math.MaxUint64)
 }

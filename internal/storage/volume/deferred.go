@@ -2,6 +2,7 @@ package volume
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -118,21 +119,48 @@ func (v *Volume) Replay(call *Call) {
 	switch {
 	case v.Err() != nil || !writer.IsCurrent(call.attempt) || writer.ForfeitedEpoch.Load() == v.GetWitness().Epoch:
 		call.setError(unix.EIO)
+	case request.Flags&protocol.FlagComplete != 0 && len(call.failedReplays) > 0:
+		v.forfeitReplayLocked(writer) // it flushes the other files' writes, and reports the failure even if this reply is lost
+		call.setError(protocol.ErrPartialReplay)
 	case request.Flags&protocol.FlagComplete != 0:
 		if v.flushLog(math.MaxUint64) == nil {
 			v.marks.endReplay(writer.ID)
 		}
 	case replayed == nil || m.Session != writer.ID || m.IncludesChange(request):
+	case slices.Contains(call.failedReplays, m.File): // it would leave a hole
+		call.setError(unix.EIO)
 	case v.replayChange(call, &m):
 		v.marks.noteReplayProgress(writer.ID)
 	default:
 		// The file keeps its mark, so after a crash here the replay starts again.
-		// The forfeit reports the failure, even if this reply is lost.
 		if err := v.step("replay-failed"); err != nil {
 			_ = v.fail(err)
 		}
-		v.forfeitReplayLocked(writer)
+		call.failedReplays = append(call.failedReplays, m.File)
 		call.setError(unix.EIO)
+	}
+}
+
+// waitForReplaySpace precedes a call that may allocate length bytes. Recovery has freed the space of the writes that
+// are yet to be replayed, so the call waits while it could take that, until their writers are overdue.
+func (v *Volume) waitForReplaySpace(call *Call, length uint64) {
+	const pollInterval = 20 * time.Millisecond
+	isShort := func() bool {
+		sessionCount := v.marks.countAwaitedWithin(v.options.ReplayTimeout)
+		if sessionCount == 0 {
+			return false
+		}
+		usage, err := v.tree.GetUsage()
+		free := usage.AvailableBlockCount * usage.BlockSize
+		return err == nil && free-min(free, length) < uint64(sessionCount)*protocol.MaxRetainedSize
+	}
+	if call.Request.Op == protocol.OpReplay || !v.hasReplays.Load() || !isShort() {
+		return
+	}
+	call.BeforeClientWait()
+	defer call.resumeWork()
+	for isWaiting := true; isWaiting; {
+		isWaiting = v.waitFor(nil, time.After(pollInterval)) && isShort()
 	}
 }
 

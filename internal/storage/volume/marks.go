@@ -24,6 +24,7 @@ type markTable struct {
 	isEnding  map[uint64]bool // by session: the log has a record that removes its marks
 	// lastReplayTime is when each session in replays last had a change applied.
 	lastReplayTime map[uint64]time.Time
+	awaitedSince   time.Time
 }
 
 func (t *markTable) initialize() {
@@ -129,6 +130,7 @@ func (t *markTable) canExpire() bool {
 func (t *markTable) awaitReplays() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.awaitedSince = time.Now()
 	for _, m := range t.files {
 		if t.replays[m.Session] == nil {
 			t.replays[m.Session] = make(chan struct{})
@@ -140,6 +142,16 @@ func (t *markTable) listAwaited() []uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.Sorted(maps.Keys(t.replays))
+}
+
+// countAwaitedWithin returns the number of awaited sessions, or zero once they have been awaited for timeout.
+func (t *markTable) countAwaitedWithin(timeout time.Duration) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.awaitedSince) >= timeout {
+		return 0
+	}
+	return len(t.replays)
 }
 
 func (t *markTable) isAwaited(session uint64) bool {

@@ -109,6 +109,11 @@ func (r *redo) run() (err error) {
 			delete(contents, change.intent.File)
 		}
 	}
+	if v.options.keepsExtensions {
+		if err := r.keepUnloggedExtensions(contents); err != nil {
+			return err
+		}
+	}
 	if err := v.restoreContents(contents); err != nil {
 		return err
 	}

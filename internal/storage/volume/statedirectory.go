@@ -66,6 +66,7 @@ func AcceptRollback(options Options) error {
 		return err
 	}
 	// Complete the unfinished calls if the log still allows it.
+	options.keepsExtensions = true
 	if v, err := load(options, false); err == nil {
 		if v, err = newStandby(v).Promote(); err == nil {
 			_ = v.Close()

@@ -13,6 +13,7 @@ import (
 
 func prepareWrite(p *plan) error {
 	request, in := p.call.Request, &p.intent
+	p.volume.waitForReplaySpace(p.call, max(request.Length, uint64(len(request.Data))))
 	file, err := p.lockOpenTarget()
 	if err != nil {
 		return err
@@ -109,6 +110,9 @@ func prepareAllocate(p *plan) error {
 		return unix.EOPNOTSUPP // the other modes are not idempotent, and FUSE does not send them
 	}
 	p.intent.Mode, p.intent.Offset, p.intent.Length, p.intent.Durability = request.Mode, request.Offset, request.Length, record.DurableBySync
+	if request.Mode&unix.FALLOC_FL_PUNCH_HOLE == 0 {
+		p.volume.waitForReplaySpace(p.call, request.Length)
+	}
 	_, err := p.lockOpenTarget()
 	return err
 }

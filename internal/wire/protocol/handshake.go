@@ -3,6 +3,8 @@ package protocol
 import (
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/wire/codec"
 )
 
@@ -71,6 +73,13 @@ const (
 	ReplayRequired                       // send each as an OpReplay, and then FlagComplete, before any other call
 	ReplayForfeited                      // the server has stopped waiting for them
 )
+
+// MaxRetainedSize bounds the bytes that a client may have to replay.
+const MaxRetainedSize = 32 << 20
+
+// ErrPartialReplay answers the last OpReplay if exactly the writes whose OpReplay
+// failed are lost, and the others are durable. After any other error, all may be lost.
+const ErrPartialReplay = unix.ECANCELED
 
 // Welcome is the first frame from a server. In every version, it starts with Refusal.
 type Welcome struct {
