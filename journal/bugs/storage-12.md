@@ -20,4 +20,4 @@ The reaper holds a descriptor, removes the link, logs that, and only then closes
 
 ## Test
 
-`TestRedoFitsDuringTheRemovalOfAnOrphan` and `TestRedoFitsDuringATruncation` in test/diskfault.
+`TestOrphanStaysAllocatedUntilItsRemovalIsLogged` in internal/storage/volume, and `TestRedoFitsDuringATruncation` in test/diskfault.

@@ -27,6 +27,12 @@ func TestUnsafeFileSystemIsRefused(t *testing.T) {
 	for cause, makeUnsafe := range map[string]func(*testing.T, *machine.Machine){
 		"no journal":  tuneFeatures("^has_journal"),
 		"fast_commit": tuneFeatures("fast_commit"),
+		"inline_data": func(t *testing.T, m *machine.Machine) { // tune2fs cannot set it
+			require.NoError(t, m.Image.Unmount())
+			output, err := exec.Command("debugfs", "-w", "-R", "feature inline_data", m.Image.Path).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			require.NoError(t, m.Image.Mount())
+		},
 		"nobarrier": func(t *testing.T, m *machine.Machine) {
 			require.NoError(t, errors.Join(m.Image.Unmount(), m.Image.Mount("nobarrier")))
 		},

@@ -137,19 +137,6 @@ func TestRedoFitsDuringATruncation(t *testing.T) {
 	})
 }
 
-func TestRedoFitsDuringTheRemovalOfAnOrphan(t *testing.T) {
-	runWithRedoFixture(t, false, func(t *testing.T, f *redoFixture) {
-		f.createLargeFile(t)
-		f.pauseStep.Store(new("orphan-removed"))
-		f.client.MustCall(machine.NewRequest(protocol.OpUnlink, "large"))
-		f.client.ReleaseHolds()
-		<-f.paused
-		require.Less(t, getDiskFreeSize(t, f.Machine), uint64(redoFreeSize/2), "blocks are free whose removal the log lacks")
-		f.cutPower(t)
-		require.NoError(t, f.Start())
-	})
-}
-
 func getDiskFreeSize(t *testing.T, m *machine.Machine) uint64 {
 	var usage unix.Statfs_t
 	require.NoError(t, errors.Join(m.Sync(), unix.Statfs(m.Image.Mountpoint, &usage)))

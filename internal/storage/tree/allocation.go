@@ -1,6 +1,11 @@
 package tree
 
-import "golang.org/x/sys/unix"
+import (
+	"math"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // GrowFile extends the file of fd with allocated blocks, up to maxSize bytes or until the disk is full.
 func GrowFile(fd int, maxSize int64) {
@@ -17,4 +22,84 @@ func GrowFile(fd int, maxSize int64) {
 			step /= 2
 		}
 	}
+}
+
+// Extent is a range of a file's bytes.
+type Extent struct{ Start, End uint64 }
+
+// fiemapRequest is struct fiemap of include/uapi/linux/fiemap.h.
+type fiemapRequest struct {
+	start, length               uint64
+	_, mappedCount, capacity, _ uint32
+	extents                     [64]struct {
+		start, _, length, _, _ uint64
+		_                      [4]uint32
+	}
+}
+
+const (
+	ioctlFiemap          = 0xc020660b // FS_IOC_FIEMAP
+	ioctlGetXFlags       = 0x801c581f // FS_IOC_FSGETXATTR
+	xfsPreallocationFlag = 0x2        // FS_XFLAG_PREALLOC
+)
+
+// ListExtents returns the parts of limits that have blocks or a delayed allocation, in order. f is not O_PATH.
+func (f *File) ListExtents(limits Extent) (extents []Extent, _ error) {
+	for offset := limits.Start; offset < limits.End; {
+		request := fiemapRequest{start: offset, length: limits.End - offset}
+		request.capacity = uint32(len(request.extents))
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(f.FD), ioctlFiemap, uintptr(unsafe.Pointer(&request))); errno != 0 {
+			return nil, errno
+		}
+		for _, mapped := range request.extents[:request.mappedCount] {
+			extents = append(extents, Extent{max(mapped.start, offset), min(mapped.start+mapped.length, limits.End)})
+			offset = mapped.start + mapped.length
+		}
+		if request.mappedCount < request.capacity {
+			break
+		}
+	}
+	return extents, nil
+}
+
+// MayHavePreallocation is false if blocks beyond the end of f can only be XFS's speculative ones. f is not O_PATH.
+func (f *File) MayHavePreallocation() bool {
+	var status unix.Statfs_t
+	if unix.Fstatfs(f.FD, &status) != nil || status.Type != unix.XFS_SUPER_MAGIC {
+		return true
+	}
+	var attributes [7]uint32 // struct fsxattr
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(f.FD), ioctlGetXFlags, uintptr(unsafe.Pointer(&attributes)))
+	return errno != 0 || attributes[0]&xfsPreallocationFlag != 0
+}
+
+// HasPreallocation reports whether fallocate has given f blocks beyond its end. It needs a current Stat.
+func (f *File) HasPreallocation() bool {
+	blockSize := max(uint64(f.Attributes.BlockSize), 1)
+	extents, _ := f.ListExtents(Extent{(f.Attributes.Size + blockSize - 1) / blockSize * blockSize, math.MaxInt64}) // tmpfs has no such call
+	return len(extents) > 0 && f.MayHavePreallocation()
+}
+
+// RestoreSize is ftruncate for a change of size that no user has asked for. ftruncate frees
+// all blocks beyond size unless it extends the file, so it would undo a preallocation.
+func (f *File) RestoreSize(size uint64) error {
+	if err := f.Stat(); err != nil {
+		return err
+	}
+	if f.Attributes.Size < size || !f.HasPreallocation() {
+		return unix.Ftruncate(f.FD, int64(size))
+	} else if f.Attributes.Size == size {
+		return nil
+	}
+	extents, err := f.ListExtents(Extent{size, math.MaxInt64})
+	if err != nil {
+		return err
+	}
+	if err := unix.Ftruncate(f.FD, int64(size)); err != nil {
+		return err
+	}
+	for _, freed := range extents { // another file may have taken the space
+		_ = unix.Fallocate(f.FD, unix.FALLOC_FL_KEEP_SIZE, int64(freed.Start), int64(freed.End-freed.Start))
+	}
+	return nil
 }

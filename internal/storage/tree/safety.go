@@ -20,6 +20,7 @@ var ErrUnsafeFileSystem = errors.New("recovery from power loss is not sound on t
 const (
 	ext4CompatibleFeaturesOffset = 1024 + 0x5c
 	ext4FeatureFastCommit        = 0x400
+	ext4FeatureInlineData        = 0x8000 // of the incompatible features, which follow the compatible ones
 )
 
 // xfsGeometry is struct xfs_fsop_geom_v1 of fs/xfs/libxfs/xfs_fs.h.
@@ -107,12 +108,16 @@ func checkExt4(directory string) error {
 		return err
 	}
 	defer func() { _ = device.Close() }()
-	var features [4]byte
+	var features [8]byte
 	if _, err := device.ReadAt(features[:], ext4CompatibleFeaturesOffset); err != nil {
 		return err
 	}
 	if binary.LittleEndian.Uint32(features[:])&ext4FeatureFastCommit != 0 {
 		return fmt.Errorf("ext4 has fast_commit; remove it with tune2fs -O ^fast_commit /dev/%s", name)
+	}
+	// open_by_handle_at needs a directory's "..", which ext4_get_parent does not find in an inline one.
+	if binary.LittleEndian.Uint32(features[4:])&ext4FeatureInlineData != 0 {
+		return errors.New("ext4 has inline_data, so small directories cannot be opened by their IDs; copy the tree to a file system without that feature")
 	}
 	return nil
 }

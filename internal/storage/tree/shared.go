@@ -125,10 +125,11 @@ func (s *sharedSlot) removeDescriptors(isSelected func(descriptor *sharedDescrip
 	}
 }
 
-// ForgetFile drops the alias and the shared descriptors of a file that has lost its last link. id may be zero.
+// ForgetFile drops the alias and the descriptors of a file that has lost its last link. id may be zero.
 func (t *Tree) ForgetFile(id protocol.FileID) {
 	if id != (protocol.FileID{}) {
 		getSharedSlot(id).removeDescriptors(func(d *sharedDescriptor, _ int) bool { return d.tree == t && d.id == id })
+		t.writeback.removeFile(id)
 		t.Aliases.Remove(id)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +37,7 @@ type Tree struct {
 	mountID        int
 	rootFD         int
 	fileSystemType int64
+	writeback      writebackTable
 }
 
 // Open opens the export directory, which is on ext4, XFS or tmpfs.
@@ -89,6 +91,7 @@ func (t *Tree) GetFileSystemType() int64 { return t.fileSystemType }
 // Close releases the export directory.
 func (t *Tree) Close() {
 	t.CloseShared()
+	t.writeback.removeFilesBefore(math.MaxUint64)
 	t.Aliases.close()
 	_ = unix.Close(t.rootFD)
 }
@@ -248,11 +251,14 @@ func (t *Tree) ModifiesExchangedDirectories() bool { return t.fileSystemType == 
 // Sync makes everything on the file system durable. regularFile is any on it.
 // XFS's syncfs flushes the device only by forcing its log, which does nothing if
 // that is clean. fdatasync of a regular file always flushes it (xfs_file_fsync).
+// After a failure, each later call fails too.
 func (t *Tree) Sync(regularFile *File) error {
-	if err := unix.Syncfs(t.rootFD); err != nil {
-		return err
-	}
-	return unix.Fdatasync(regularFile.FD)
+	return t.writeback.runSync(func() error {
+		if err := unix.Syncfs(t.rootFD); err != nil {
+			return err
+		}
+		return unix.Fdatasync(regularFile.FD)
+	})
 }
 
 // GetUsage returns the file system's capacity.

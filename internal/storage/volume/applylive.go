@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"errors"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/record"
@@ -47,7 +49,24 @@ func (e *liveExecution) applyIntent() (*record.Record, error) {
 	if callErr == nil && e.MakesOrphan() { // after a redo, the start reviews every orphan
 		v.reaper.Add(e.Orphan)
 	}
+	if err := e.checkWriteback(callErr); err != nil {
+		return nil, err
+	}
 	return e.completeCall(callErr)
+}
+
+// checkWriteback keeps a failed writeback from becoming the call's result, or from going unnoticed by later reads.
+func (e *liveExecution) checkWriteback(callErr error) error {
+	v := e.volume
+	_, changesData := e.GetFinalSize()
+	switch {
+	case errors.Is(callErr, unix.EIO): // XFS reports it from a truncation
+		return v.tree.Sync(v.marker.file)
+	case callErr != nil || !changesData || e.Op == protocol.OpCreate || e.IsSynced() || v.tree.WatchWriteback(e.File):
+		return nil
+	}
+	trigger(v.backlog.isLarge) // that sync frees descriptors
+	return e.syncTarget()
 }
 
 // openFile reuses a descriptor of the plan, or of the file's previous write, if it can.

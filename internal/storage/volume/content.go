@@ -124,6 +124,9 @@ func (v *Volume) restoreContent(id protocol.FileID, expected *content) error {
 	if err := cmp.Or(err, file.Stat()); err != nil {
 		return err
 	}
+	if len(expected.writes) > 0 && file.Attributes.Size >= expected.size && !v.tree.HasStoredSize(file, expected.size) {
+		damaged = expected.writes // their writeback has failed, although zeros read back as they should
+	}
 	if len(damaged) == 0 && file.Attributes.Size == expected.size && file.Attributes.ModifyTime == expected.modifyTime {
 		return nil
 	}
@@ -138,7 +141,7 @@ func (v *Volume) repairContent(id protocol.FileID, expected *content, damaged []
 	defer writable.Close()
 	// XFS reports an earlier failure of writeback, once, from the next call that waits for any.
 	_ = unix.SyncFileRange(writable.FD, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
-	if err := unix.Ftruncate(writable.FD, int64(expected.size)); err != nil {
+	if err := writable.RestoreSize(expected.size); err != nil {
 		return err
 	}
 	for _, page := range damaged {

@@ -188,7 +188,15 @@ func (v *Volume) readOpenFile(call *Call, access uint32, mode keylock.Mode, read
 	if err := call.checkOpener(file); err != nil {
 		return err
 	}
-	return read(call, file)
+	return v.checkRead(file, read(call, file))
+}
+
+// checkRead takes the result of a read of file. It stops the volume if that may have missed a write, whose writeback has failed.
+func (v *Volume) checkRead(file *tree.File, readErr error) error {
+	if err := v.tree.CheckWriteback(file.ID); err != nil {
+		return v.fail(err)
+	}
+	return readErr
 }
 
 func (v *Volume) readFile(call *Call) error {

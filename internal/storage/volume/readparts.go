@@ -100,7 +100,7 @@ func (v *Volume) readLockedPart(call *Call, lock *readLock) error {
 		return err
 	}
 	call.Reply.Count = lock.dataVersion
-	return readData(call, file)
+	return v.checkRead(file, readData(call, file))
 }
 
 func (v *Volume) lockForRead(call *Call, key readLockKey) error {

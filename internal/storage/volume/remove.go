@@ -60,9 +60,6 @@ func (v *Volume) freeOrphan(file protocol.FileID) error {
 	if err := v.removeOrphan(file); err != nil {
 		return err
 	}
-	if err := v.step("orphan-removed"); err != nil {
-		return err
-	}
 	return v.logRecord(&record.Record{FreedOrphan: file, Mark: &record.Mark{File: file}}, func(position uint64) error {
 		v.trackChange(&record.Intent{Orphan: file}, protocol.FileID{})
 		return v.marker.advance(position)
