@@ -36,7 +36,7 @@ func (t *Thread) MayHoldUnvalidatedDentry() bool {
 	case errors.Is(err, unix.ENOENT), errors.Is(err, unix.ESRCH):
 		return false
 	case stack.ContainsAny("fuse_dentry_revalidate"),
-		!stack.ContainsAny("entry_SYS", "] asm_", "ret_from_fork", "el0"): // without a kernel entry point it is incomplete
+		!stack.IsComplete():
 		return true
 	case !stack.ContainsAny("lookup", "walk", "path_", "filename_"):
 		return false
@@ -45,6 +45,18 @@ func (t *Thread) MayHoldUnvalidatedDentry() bool {
 	function, _ := readProcFile(fmt.Sprintf("/proc/%d/wchan", t.id))
 	laterContent, _ := readProcFile(stackPath)
 	return len(function) <= 1 || !bytes.Equal(content, laterContent)
+}
+
+// SampleKernelStack returns the thread's stack at this moment, which is incomplete
+// while it is on a CPU. Any goroutine may call it, at any time.
+func (t *Thread) SampleKernelStack() KernelStack {
+	stack, _ := readProcFile(fmt.Sprintf("/proc/%d/stack", t.id))
+	return stack
+}
+
+// IsComplete reports whether the stack reaches an entry point of the kernel.
+func (s KernelStack) IsComplete() bool {
+	return s.ContainsAny("entry_SYS", "] asm_", "ret_from_fork", "el0")
 }
 
 // CanReadKernelStacks reports whether stacks show the names of functions to this process.

@@ -85,6 +85,7 @@ func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 		u.recordFoundFile(name, found)
 	}
 	u.fs.dropOutdatedTail(found)
+	u.fs.discardResizingLookup(found)
 	u.finishLookup(found, entry, out)
 	return fuse.OK
 }

@@ -53,5 +53,5 @@ func (fs *fileSystem) applyRecalledSize(file *node) (isApplied bool) {
 		return false
 	}
 	fs.dropOutdatedTail(file)
-	return fs.extendKernelSize(file, attributes.Size) && fs.nodes.recordConfirmation(file, attributes, resetCount, false)
+	return fs.mayChangeSize(file) && fs.extendKernelSize(file, attributes.Size) && fs.nodes.recordConfirmation(file, attributes, resetCount, false)
 }

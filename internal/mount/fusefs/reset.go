@@ -71,11 +71,17 @@ func (t *nodeTable) getSizeVersion(file *node) sizeVersion {
 // version is from before the request that gave entry.
 func (u *upcall) prepareReset(entry *protocol.Entry, version sizeVersion) *protocol.Entry {
 	u.expectReset(u.node)
-	if u.fs.nodes.getSizeVersion(u.node) == version {
-		return entry
+	defer u.excludeSizeChanges()() // first, so that a confirmation sees it or changes the version
+	if u.fs.nodes.getSizeVersion(u.node) != version {
+		entry = u.refetchEntry(u.node, entry)
+		u.fs.scheduleRefresh(u.node)
 	}
-	defer u.fs.scheduleRefresh(u.node)
-	return u.refetchEntry(u.node, entry)
+	if u.node.size.isTruncating.Load() { // by this upcall, which has the inode lock
+		u.fs.extendForTruncation(u.node, entry.Attributes.Size)
+	} else {
+		u.fs.extendBeforeReply(u.node, entry.Attributes.Size)
+	}
+	return entry
 }
 
 // expectResetByOpen follows addHandle for a CREATE or an open with O_TRUNC. It

@@ -25,8 +25,6 @@ const (
 	// A confirmation fails after both of these, since one attempt on an overloaded server can exceed any time.
 	confirmTimeout         = 25 * time.Second
 	minConfirmAttemptCount = 20
-	// extensionTimeout bounds the wait of ExtendSize for a page that a READ has locked.
-	extensionTimeout = 100 * time.Millisecond
 )
 
 // sizeState is what the mount knows of a node's i_size. Its zero value means a size of zero.
@@ -40,6 +38,8 @@ type sizeState struct {
 	// lastWriter is the thread of the latest write, until it is known that the kernel has applied that write's end.
 	lastWriter atomic.Uint32
 	reset      atomic.Pointer[sizeReset] // the latest
+	// exclusiveReset is the latest reply to a SETATTR or LINK, until it is known to be applied.
+	exclusiveReset atomic.Pointer[sizeReset]
 
 	// nodeTable.mu guards the rest.
 	minimum, maximum uint64
@@ -283,6 +283,9 @@ func (fs *fileSystem) tryConfirmSize(source *refreshSource) fuse.Status {
 		action, resetCount = fs.nodes.chooseSizeAction(file, source.observed)
 	}
 	fs.dropOutdatedTail(file)
+	if action != keepSize && action != discardReplies && !fs.mayChangeSize(file) {
+		return fuse.EAGAIN
+	}
 	switch action {
 	case keepSize:
 		return fuse.OK
@@ -297,6 +300,7 @@ func (fs *fileSystem) tryConfirmSize(source *refreshSource) fuse.Status {
 			return fs.replaceKernelSize(source)
 		}
 	case replaceSize:
+		fs.extendBeforeReply(file, source.observed.attributes.Size)
 		status := fs.replaceKernelSize(source)
 		if !status.Ok() {
 			fs.ensureMinimumSize(file, source.observed)
@@ -346,20 +350,6 @@ func (fs *fileSystem) fetchEntry(file *node, user protocol.Credentials) (*protoc
 		return nil, status
 	}
 	return reply.GetLastEntry(), fuse.OK
-}
-
-// extendKernelSize raises i_size, and returns false if that has not ended within extensionTimeout.
-func (fs *fileSystem) extendKernelSize(file *node, size uint64) bool {
-	if !fs.nodes.hasPages(file) {
-		fs.notifySize(file, size)
-		return true
-	}
-	var isExtended atomic.Bool
-	waitWithTimeout(func() {
-		fs.notifySize(file, size)
-		isExtended.Store(true)
-	}, extensionTimeout)
-	return isExtended.Load()
 }
 
 // confirmReplySize is confirmSize for a system call whose own reply carries the size.

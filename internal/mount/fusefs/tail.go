@@ -10,7 +10,9 @@ import (
 )
 
 // The kernel pads a short READ into the page cache with zeros, and sendfile and
-// mappings show them as data once i_size is beyond that READ's end.
+// mappings show them as data once i_size is beyond that READ's end. Data that a READ
+// returns beyond i_size counts as padding too: a writeback (iomap_writeback_handle_eof),
+// a fallocate or a truncation upwards zeroes it in place.
 //
 // Invariant: no size reaches the kernel while it has, or is about to get, the
 // padding of a READ that ended below that size. So every size is announced first.
@@ -20,8 +22,10 @@ import (
 type tailState struct {
 	lastTimeout atomic.Pointer[readTimeout] // needs no lock
 	activeReads []*pageRead
+	extensions  []*extension // in progress
 	isPadded    bool
 	paddedFrom  uint64
+	surplusEnd  uint64 // the end of the data that READs may have returned beyond i_size, or zero
 
 	// isOutdated means that the pages from outdatedFrom on must be dropped. It is read without the lock.
 	isOutdated    atomic.Bool
@@ -78,11 +82,10 @@ func (fs *fileSystem) readCurrentPages(source *handle, in *fuse.ReadIn, request 
 	for hasYielded := false; ; {
 		read, openCount := fs.nodes.beginPageRead(source.node), cache.beginVersionedRead()
 		reply, status := fs.readPagesOnce(source, in, request, output)
-		isShort, end := status.Ok() && len(reply.Data) < int(in.Size), uint64(0)
-		if isShort {
-			end = in.Offset + uint64(len(reply.Data))
+		isCurrent, extensions := fs.nodes.endPageRead(source.node, read, in, reply, status)
+		for _, pending := range extensions {
+			pending.waitUntilApplied()
 		}
-		isCurrent := fs.nodes.endPageRead(source.node, read, isShort, end)
 		switch {
 		case !status.Ok():
 			return reply, status
@@ -104,18 +107,31 @@ func (t *nodeTable) beginPageRead(file *node) *pageRead {
 	return read
 }
 
-// endPageRead returns false if the kernel must not get the reply. end is where a reply that isShort ends.
-func (t *nodeTable) endPageRead(file *node, read *pageRead, isShort bool, end uint64) (isCurrent bool) {
+// endPageRead returns false if the kernel must not get the reply, and the extensions that must precede it.
+func (t *nodeTable) endPageRead(file *node, read *pageRead, in *fuse.ReadIn, reply *protocol.Reply, status fuse.Status) (isCurrent bool, _ []*extension) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	tail := &file.size.tail
+	s, tail := &file.size, &file.size.tail
 	tail.activeReads = slices.DeleteFunc(tail.activeReads, func(other *pageRead) bool { return other == read })
-	switch {
-	case !isShort:
-	case end < read.maxAnnouncedSize:
-		return false
-	case !tail.isPadded || end < tail.paddedFrom:
-		tail.isPadded, tail.paddedFrom = true, end
+	if !status.Ok() {
+		return true, nil
 	}
-	return true
+	isShort, end := len(reply.Data) < int(in.Size), in.Offset+uint64(len(reply.Data))
+	switch minSize := max(s.minimum, s.appendOffsets.minimum, in.Offset); {
+	case isShort && end < read.maxAnnouncedSize:
+		return false, nil
+	case end > minSize:
+		tail.recordPadding(minSize)
+		tail.surplusEnd = max(tail.surplusEnd, end)
+		return true, slices.Clone(tail.extensions)
+	case isShort:
+		tail.recordPadding(end)
+	}
+	return true, nil
+}
+
+func (s *tailState) recordPadding(offset uint64) {
+	if !s.isPadded || offset < s.paddedFrom {
+		s.isPadded, s.paddedFrom = true, offset
+	}
 }

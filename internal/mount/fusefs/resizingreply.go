@@ -1,0 +1,100 @@
+package fusefs
+
+import (
+	"math"
+	"time"
+)
+
+// When a reply changes i_size, even upwards, the kernel zeroes the rest of the page at that size in
+// place and discards the later pages, dirty or not (truncate_pagecache). Only then does it drop the
+// zeroed page. If i_size rises in between, sendfile shows those zeros and writeback stores them.
+// A SETATTR that raises i_size also zeroes the bytes that it adds, although they may be another client's.
+//
+// Invariant: while a file has pages, only a notification or this mount's own change raises i_size, and nothing
+// does during a SETATTR or LINK reply. So the kernel is made to discard an ordinary lookup's size, a notification
+// precedes every other reply, and confirmations wait. The inode lock excludes writes, and the next SETATTR or LINK.
+
+// maxReplyApplyTime bounds the wait for a thread that is seen not to have applied its reply.
+const maxReplyApplyTime = 10 * time.Second
+
+// excludeSizeChanges makes mayChangeSize false until the kernel has applied the upcall's reply. end precedes that reply.
+func (u *upcall) excludeSizeChanges() (end func()) {
+	unanswered := u.newSizeReset()
+	unanswered.end = math.MaxInt64
+	u.node.size.exclusiveReset.Store(unanswered)
+	return func() { u.node.size.exclusiveReset.Store(u.newSizeReset()) }
+}
+
+// mayChangeSize precedes a confirmation's change of i_size. If it returns
+// true, a SETATTR or LINK in progress will fetch the size again.
+func (fs *fileSystem) mayChangeSize(file *node) bool {
+	if !fs.nodes.hasPages(file) {
+		return true
+	}
+	fs.nodes.mu.Lock()
+	fs.nodes.markChangedLocked(file)
+	fs.nodes.mu.Unlock()
+	reset := file.size.exclusiveReset.Load()
+	if reset != nil && reset.mayBeUnapplied() {
+		return false
+	}
+	file.size.exclusiveReset.CompareAndSwap(reset, nil)
+	return true
+}
+
+// mayBeUnapplied is for the reply to a SETATTR or LINK. A thread that is not
+// scheduled can exceed replyApplyTime, but then it shows its stack.
+func (r *sizeReset) mayBeUnapplied() bool {
+	if r.end == math.MaxInt64 {
+		return true
+	} else if r.hasCallEnded() || !isBefore(r.end+int64(maxReplyApplyTime)) {
+		return false
+	}
+	if stack := r.thread.SampleKernelStack(); stack.IsComplete() {
+		return stack.ContainsAny("fuse_do_setattr", "fuse_link")
+	}
+	return isBefore(r.end)
+}
+
+// extendForTruncation is extendBeforeReply for the reply to a truncation, which can drop no page.
+// The kernel must still zero what lies beyond the data that it has read.
+func (fs *fileSystem) extendForTruncation(file *node, size uint64) {
+	fs.nodes.mu.Lock()
+	size, file.size.tail.surplusEnd = min(size, file.size.tail.surplusEnd), 0
+	fs.nodes.mu.Unlock()
+	if size > 0 {
+		waitWithTimeout(func() { fs.notifySize(file, size) }, extensionTimeout)
+	}
+}
+
+// extendBeforeReply raises i_size to size, so that a reply which the kernel will apply can only lower it.
+func (fs *fileSystem) extendBeforeReply(file *node, size uint64) {
+	if file.isDirectory || size == 0 || file.size.isTruncating.Load() || !fs.nodes.hasPages(file) {
+		return
+	}
+	fs.nodes.mu.Lock()
+	s := &file.size
+	mayRaise := size > s.minimum || s.mayHaveUnappliedWrite()
+	s.maximum = max(s.maximum, size)
+	fs.nodes.mu.Unlock()
+	if mayRaise {
+		fs.extendKernelSize(file, size)
+	}
+}
+
+// discardResizingLookup precedes the reply to a lookup that the table has recorded. The
+// size of an open file does not depend on it, and the next open or stat confirms that size.
+func (fs *fileSystem) discardResizingLookup(file *node) {
+	if file.isDirectory {
+		return
+	}
+	fs.nodes.mu.Lock()
+	s := &file.size
+	// Without an upper bound every lookup would be discarded, and link(2) would never see a new owner.
+	mayResize := (s.minimum != s.maximum || s.mayHaveUnappliedWrite()) && (s.maximum != math.MaxUint64 || !s.hasPermissionChange)
+	mustDiscard := mayResize && file.pages != nil && len(file.handles) > 0
+	fs.nodes.mu.Unlock()
+	if mustDiscard {
+		fs.device.InvalidateAttributes(file.id)
+	}
+}
