@@ -16,7 +16,7 @@ const (
 	shortRound = 250 * time.Millisecond
 	// checkpointInterval bounds what an interrupted catch-up copies again.
 	checkpointInterval = 10 * time.Second
-	// minMutationLimit keeps calls far from their timeout.
+	// minMutationLimit is per second. Large writes have a limit of their own; see volume.ChangeTracker.
 	minMutationLimit = 100
 )
 

@@ -27,6 +27,8 @@ const (
 	// After a failed catch-up, the next waits from minRetryDelay up to maxRetryDelay.
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = time.Minute
+
+	directoryCheckInterval = time.Second
 )
 
 // FollowerOptions configure a Follower.
@@ -38,11 +40,11 @@ type FollowerOptions struct {
 
 // Follower brings a standby up to its primary, and keeps it there.
 type Follower struct {
-	options FollowerOptions
-	standby *volume.Standby
-	cancel  context.CancelFunc
-	stopped chan struct{}
-	heardAt atomic.Int64 // by the standby's clock, before the lease that this caused was granted
+	options    FollowerOptions
+	standby    *volume.Standby
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	heardAt    atomic.Int64 // by the standby's clock, before the lease that this caused was granted
 
 	mu            sync.Mutex
 	status        FollowerStatus
@@ -66,17 +68,26 @@ type Report = treecopy.Report
 func NewFollower(s *volume.Standby, options FollowerOptions) *Follower {
 	options.BytesPerSecond, options.Logger = cmp.Or(options.BytesPerSecond, DefaultBytesPerSecond), cmp.Or(options.Logger, slog.Default())
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &Follower{options: options, standby: s, cancel: cancel, stopped: make(chan struct{}), progress: new(treecopy.Progress)}
+	f := &Follower{options: options, standby: s, cancel: cancel, progress: new(treecopy.Progress)}
 	f.heardAt.Store(int64(s.ReadClock())) // an earlier process may have granted a lease just now
-	go f.run(ctx)
-	go func() {
-		select {
-		case <-s.Done():
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
+	f.goroutines.Go(func() { f.run(ctx) })
+	f.goroutines.Go(func() { f.watchStandby(ctx) })
 	return f
+}
+
+// watchStandby ends the Follower once the standby has stopped, or has lost its directories.
+func (f *Follower) watchStandby(ctx context.Context) {
+	defer f.cancel()
+	for {
+		select {
+		case <-f.standby.Done():
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(directoryCheckInterval):
+			_ = f.standby.CheckDirectories() // an error has stopped it
+		}
+	}
 }
 
 // GetSilence returns the time since the last lease that this replica may have granted.
@@ -87,7 +98,7 @@ func (f *Follower) GetSilence() time.Duration {
 // Close returns once nothing more is acknowledged or granted.
 func (f *Follower) Close() {
 	f.cancel()
-	<-f.stopped
+	f.goroutines.Wait()
 }
 
 // WaitForLeaseEnd follows Close. When it returns, no lease from this replica is running.
@@ -128,7 +139,6 @@ func (f *Follower) Verify(ctx context.Context) (Report, error) {
 }
 
 func (f *Follower) run(ctx context.Context) {
-	defer close(f.stopped)
 	for delay := minRetryDelay; ; {
 		hasCopyFailed, err := f.runAttachment(ctx)
 		f.mu.Lock()
@@ -199,7 +209,7 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 func (f *Follower) grantLeases(primary *remote, leases *channel, primaryID uint64, isReady *atomic.Bool) error {
 	for renewal := (Renewal{}); ; {
 		timeout := copySilenceTimeout / 3
-		if renewal.StandbyTime, renewal.IsReady = time.Now(), isReady.Load(); renewal.IsReady {
+		if renewal.StandbyTime, renewal.StandbyFloor, renewal.IsReady = time.Now(), f.standby.GetClockFloor(), isReady.Load(); renewal.IsReady {
 			timeout = renewTimeout
 		}
 		// A connection that has gone silent may never fail by itself.
@@ -215,7 +225,7 @@ func (f *Follower) grantLeases(primary *remote, leases *channel, primaryID uint6
 		}
 		f.heardAt.Store(int64(f.standby.ReadClock()))
 		if next.IsPaired {
-			f.standby.NotePairing(volume.Pairing{PeerID: primaryID, PeerTime: next.PrimaryTime, OwnTime: renewal.StandbyTime})
+			f.standby.NotePairing(volume.Pairing{PeerID: primaryID, PeerFloor: next.PrimaryFloor, OwnFloor: renewal.StandbyFloor})
 		}
 		renewal = next
 	}

@@ -56,11 +56,13 @@ type Request[T any] struct {
 type Renewal struct {
 	PrimaryClock time.Duration // the lease counts from here
 	PrimaryTime  time.Time
-	IsPaired     bool // the standby is in sync, and no batch is overdue
+	PrimaryFloor volume.ClockFloor // the first release omits both floors
+	IsPaired     bool              // the standby is in sync, and no batch is overdue
 
 	// The standby adds these.
-	StandbyTime time.Time
-	IsReady     bool // its copy is complete and durable
+	StandbyTime  time.Time // for a primary of the first release
+	StandbyFloor volume.ClockFloor
+	IsReady      bool // its copy is complete and durable
 }
 
 // RoundRequest asks for the changes since the previous round.

@@ -204,11 +204,14 @@ func TestOldDiskReadsOnlyWhatChanged(t *testing.T) {
 	write("old")
 	p.startStandby(1 << 30)
 	p.waitUntilInSync()
-	pairedAt := time.Now()
-	p.waitUntil("a later pairing is saved", func() bool {
-		status, err := os.Stat(p.disks[1].Options.StateDirectory + "/pairing")
-		return err == nil && status.ModTime().Sub(pairedAt) > 8*time.Second
+	copySeconds := time.Now().Unix()
+	p.waitUntil("both floors are later than the copy", func() bool {
+		return min(p.volume.GetClockFloor().Seconds, p.standby.GetClockFloor().Seconds) > copySeconds
 	})
+	for range 3 { // The first write may use an earlier renewal, and each saves the Pairing of the one before it.
+		floor := p.standby.GetClockFloor()
+		p.waitUntil("the pairing file is written again", func() bool { return p.standby.GetClockFloor() != floor })
+	}
 	p.stopStandby()
 	write("new") // with the same size and mtime
 	p.startStandby(1 << 20)

@@ -83,7 +83,7 @@ func (s *Service) Renew(request *Request[Renewal], reply *Renewal) error {
 			p.updateLeaseLocked()
 		}
 		if granted.IsPaired {
-			v.NotePairing(volume.Pairing{PeerID: a.replicaID, PeerTime: granted.StandbyTime, OwnTime: granted.PrimaryTime})
+			v.NotePairing(volume.Pairing{PeerID: a.replicaID, PeerFloor: granted.StandbyFloor, OwnFloor: granted.PrimaryFloor})
 		}
 		return nil
 	})
@@ -91,7 +91,7 @@ func (s *Service) Renew(request *Request[Renewal], reply *Renewal) error {
 		time.Sleep(renewInterval)
 	}
 	return s.runLocked(request.Token, func(a *attachment) error {
-		*reply = Renewal{PrimaryClock: v.ReadClock(), PrimaryTime: time.Now(), IsPaired: p.record == recordsStandby && a.getLagLocked() < time.Second}
+		*reply = Renewal{PrimaryClock: v.ReadClock(), PrimaryTime: time.Now(), PrimaryFloor: v.GetClockFloor(), IsPaired: p.record == recordsStandby && a.getLagLocked() < time.Second}
 		return nil
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -102,6 +103,14 @@ func (t *Table) Apply(request Held) {
 	t.storeListLocked(key, slices.Replace(list, first, end, owned...))
 }
 
+// Restore adds the next lock from ListLocks to a table that has only the earlier ones. It takes constant time.
+func (t *Table) Restore(held Held) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.counts[held.Session]++
+	t.lists[held.getListKey()] = append(t.lists[held.getListKey()], held)
+}
+
 // WouldSplit reports whether request lies strictly inside one of its owner's
 // locks, which is how an Unlock can add a range.
 func (t *Table) WouldSplit(request Held) bool {
@@ -119,15 +128,22 @@ func findNeighbors(list []Held, request Held) (first, end int) {
 	isOwned := func(index int) bool { return index < len(list) && list[index].getOwnerKey() == request.getOwnerKey() }
 	hasGap := func(lower, upper protocol.Lock) bool { return lower.End < upper.Start && upper.Start-lower.End > 1 }
 	for first < len(list) && !isOwned(first) {
-		first++
+		first = skipOwner(list, first)
 	}
-	for isOwned(first) && hasGap(list[first].Lock, request.Lock) {
-		first++
-	}
+	first += sort.Search(len(list)-first, func(count int) bool { return !isOwned(first+count) || !hasGap(list[first+count].Lock, request.Lock) })
 	for end = first; isOwned(end) && !hasGap(request.Lock, list[end].Lock); {
 		end++
 	}
 	return first, end
+}
+
+// skipOwner returns the index after the locks of the owner of list[index].
+func skipOwner(list []Held, index int) int {
+	owner, rest := list[index].getOwnerKey(), list[index+1:]
+	if len(rest) == 0 || rest[0].getOwnerKey() != owner {
+		return index + 1
+	}
+	return index + 1 + sort.Search(len(rest), func(count int) bool { return rest[count].getOwnerKey() != owner })
 }
 
 // replaceRange returns one owner's sorted locks after request.
@@ -192,8 +208,8 @@ func (t *Table) CountLocks(session uint64) int {
 	return t.counts[session]
 }
 
-// ListLocks returns every lock, with files in no particular order. Applying them
-// in sequence to an empty table reproduces this one.
+// ListLocks returns every lock, with files in no particular order. Applying or
+// restoring them in sequence to an empty table reproduces this one.
 func (t *Table) ListLocks() []Held {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

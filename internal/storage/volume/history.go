@@ -24,7 +24,7 @@ type history struct {
 	secret [32]byte // keys every authenticator
 	root   protocol.FileID
 	// epochs are consecutive. Each Position is where that epoch's log ended,
-	// except in the last, which is the running one.
+	// except in the last, which is the running one. Seal is zero or forcedSeal.
 	epochs []protocol.Witness
 }
 
@@ -48,6 +48,25 @@ func (h *history) startEpoch(root protocol.FileID, position uint64) {
 	}
 	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: makeRandomID()})
 	h.epochs = h.epochs[max(len(h.epochs)-maxEpochCount, 0):]
+}
+
+// forcedSeal marks an epoch after which the volume went on without proof that it was in sync.
+const forcedSeal = 1
+
+func (h *history) markForced() { h.epochs[len(h.epochs)-1].Seal = forcedSeal }
+
+// wasForcedSince reports whether h has that mark in or after the last epoch that it
+// shares with other. Only then can other have acknowledged calls that h lacks.
+func (h *history) wasForcedSince(other *history) bool {
+	for _, epoch := range slices.Backward(h.epochs) {
+		if epoch.Seal == forcedSeal {
+			return true
+		}
+		if _, isShared := other.findEnd(protocol.Witness{Epoch: epoch.Epoch, Nonce: epoch.Nonce}, 0); isShared {
+			break
+		}
+	}
+	return false
 }
 
 // getEpochNonce returns that of the last epoch, or zero before the first.

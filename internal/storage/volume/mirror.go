@@ -47,11 +47,12 @@ type Identity struct {
 	ReplicaID      uint64
 	FileSystemType int64
 	History        []byte
+	ClockEra       uint64 // of its ClockFloor; the first release omits it
 }
 
 // GetIdentity returns the volume's Identity, which includes its secret.
 func (v *Volume) GetIdentity() Identity {
-	return Identity{v.replicaID, v.tree.GetFileSystemType(), codec.Append(nil, &v.history)}
+	return Identity{v.replicaID, v.tree.GetFileSystemType(), codec.Append(nil, &v.history), v.GetClockFloor().Era}
 }
 
 // GetReplicaID returns a random number that names the state directory. A replaced disk has another.

@@ -63,7 +63,7 @@ func (v *Volume) Mutate(call *Call) error {
 		if request.Op == protocol.OpLock {
 			return v.changeLock(call)
 		}
-		v.waitForCopy()
+		v.waitForCopy(call)
 		p := &plan{volume: v, call: call}
 		result, err := v.mutateTree(p, request.Op)
 		isAnswered = err == nil

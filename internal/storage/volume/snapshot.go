@@ -96,7 +96,11 @@ func (v *Volume) setSharedState(state *sharedState) error {
 		v.sessions.Add(restored)
 	}
 	for _, held := range state.locks {
-		v.applyLock(held)
+		if held.Lock.Family < firstUseFamily {
+			v.fileLocks.Restore(held)
+		} else {
+			v.applyLock(held)
+		}
 	}
 	for _, m := range state.marks {
 		v.marks.replayRecord(m.Position, &record.Record{Mark: &m})

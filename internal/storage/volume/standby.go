@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mirror/treecopy"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -35,6 +37,8 @@ type Standby struct {
 	volume  *Volume
 	backlog *semaphore.Weighted
 	queue   chan queuedBatch
+	// openExportPath leads to the open export directory, wherever that is now.
+	openExportPath string
 }
 
 type queuedBatch struct {
@@ -70,6 +74,8 @@ func OpenStandby(options Options) (*Standby, error) {
 
 func newStandby(v *Volume) *Standby {
 	s := &Standby{volume: v, backlog: semaphore.NewWeighted(maxBacklogCost), queue: make(chan queuedBatch, maxBacklogCost)}
+	root, _ := v.tree.OpenFile(v.tree.Root, unix.O_PATH) // it borrows the tree's descriptor
+	s.openExportPath = root.GetPath()
 	go s.runApplier()
 	return s
 }
@@ -91,6 +97,9 @@ func (s *Standby) GetTree() *treecopy.Tree { return s.volume.GetTree() }
 
 // NotePairing is as for a Volume.
 func (s *Standby) NotePairing(pairing Pairing) { s.volume.NotePairing(pairing) }
+
+// GetClockFloor is as for a Volume.
+func (s *Standby) GetClockFloor() ClockFloor { return s.volume.GetClockFloor() }
 
 // CanServe reports whether the copy is complete and its history contains floor, which may be zero.
 func (s *Standby) CanServe(floor protocol.Witness) bool {
@@ -143,8 +152,10 @@ func (s *Standby) runApplier() {
 	isDue := make(chan struct{}, 1)
 	for next := range s.queue {
 		err := v.flushLog(next.position)
+		v.checkClock()
 		if v.roleMu.Lock(); err == nil && v.Err() == nil {
 			err = v.follower.applyBatch(next.receivedBatch)
+			v.checkClock()
 		}
 		if err != nil {
 			_ = v.fail(err)
@@ -202,6 +213,7 @@ func (s *Standby) Promote() (*Volume, error) {
 
 func (s *Standby) finishFollowing() error {
 	v := s.volume
+	v.checkClock()
 	v.roleMu.Lock()
 	f, err := v.follower, v.Err()
 	switch {
@@ -258,11 +270,11 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 		return nil, fmt.Errorf("export directory %q is on a file system of type %#x, and the primary's on %#x; use the same type, since their limits differ",
 			v.options.ExportDirectory, own, primary.FileSystemType)
 	}
-	if !bytes.Equal(adopted.secret[:], v.history.secret[:]) {
-		if entries, err := os.ReadDir(v.options.ExportDirectory); err != nil || len(entries) > 0 {
-			return nil, cmp.Or(err, fmt.Errorf("export directory %q has files that are not a copy of this volume's history; move them elsewhere, since the copy would remove them",
-				v.options.ExportDirectory))
-		}
+	if v.checkClock(); s.CheckDirectories() != nil || v.Err() != nil {
+		return nil, v.Err()
+	}
+	if err := s.checkDisposable(&adopted); err != nil {
+		return nil, err
 	}
 	if err := s.markIncomplete(&adopted); err != nil {
 		return nil, err
@@ -270,9 +282,48 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 	if err := v.clearStages(); err != nil {
 		return nil, err
 	}
-	options.DetachedPath, options.OnStep = filepath.Join(v.options.StateDirectory, detachedDirectoryName), v.step
-	options.SourceTime, options.OwnTime = v.readPairedTimes(primary.ReplicaID)
+	options.DetachedPath = filepath.Join(v.options.StateDirectory, detachedDirectoryName)
+	options.OnStep = func(step string) error { return cmp.Or(v.pairing.checkClock(), v.step(step)) }
+	options.SourceTime, options.OwnTime = v.getPairedTimes(primary)
 	return treecopy.NewCopier(v.GetTree(), options)
+}
+
+// checkDisposable returns an error if a copy from a primary with the adopted history could remove the only copy of a file.
+func (s *Standby) checkDisposable(adopted *history) error {
+	v := s.volume
+	v.roleMu.Lock()
+	isFormerPrimary := v.follower == nil
+	v.roleMu.Unlock()
+	var content string
+	switch {
+	case !bytes.Equal(adopted.secret[:], v.history.secret[:]):
+		content = "are not a copy of this volume's history"
+	case isFormerPrimary && adopted.wasForcedSince(&v.history):
+		content = "may be missing on the primary, which was forced"
+	default:
+		return nil
+	}
+	directory, err := os.Open(s.openExportPath)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if _, err := directory.Readdirnames(1); errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("export directory %q has files that %s; move them elsewhere, with state directory %q, since the copy would remove them",
+		v.options.ExportDirectory, content, v.options.StateDirectory)
+}
+
+// MarkForced durably notes that this replica is about to serve without proof that it is in sync.
+func (s *Standby) MarkForced() error {
+	v := s.volume
+	v.roleMu.Lock()
+	v.history.markForced()
+	v.roleMu.Unlock()
+	return cmp.Or(s.Checkpoint(), s.Checkpoint()) // the log falls back to the older one
 }
 
 func (s *Standby) markIncomplete(adopted *history) error {

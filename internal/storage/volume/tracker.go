@@ -1,8 +1,8 @@
 package volume
 
 import (
-	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
@@ -13,28 +13,63 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
+const (
+	// dataUnitSize is how much of a write counts as one mutation against the limit.
+	dataUnitSize = 256 << 10
+	// A mutation waits for a copy for at most maxCopyDelay, and only while its
+	// deadline is more than minRemainingTime away. So the limit fails no call.
+	maxCopyDelay     = 10 * time.Second
+	minRemainingTime = 15 * time.Second
+)
+
 // ChangeTracker collects what changes in a primary while a replica copies it.
 // A change is added after it is made, and before its reservation is released.
 type ChangeTracker struct {
 	volume  *Volume
-	limiter *rate.Limiter
+	stopped chan struct{}
+	stop    func()
 
 	mu      sync.Mutex
 	changes treecopy.Changes
+	limit   rate.Limit
+	// Each has the whole limit, so that large writes delay no other mutation.
+	calls, dataUnits pacer
+}
+
+// pacer is the time, by ReadClock, at which the next unit of work may start.
+type pacer time.Duration
+
+// reserve returns the delay before count units. Its debt is bounded, since some calls cannot wait.
+func (p *pacer) reserve(now time.Duration, count uint64, limit rate.Limit) time.Duration {
+	if count == 0 || limit == rate.Inf {
+		return 0
+	}
+	start := max(now, time.Duration(*p))
+	cost := time.Duration(min(float64(count)/float64(limit), maxCopyDelay.Seconds()) * float64(time.Second))
+	*p = pacer(min(start+cost, now+maxCopyDelay))
+	return start - now
 }
 
 // TrackChanges replaces any earlier ChangeTracker.
 func (v *Volume) TrackChanges() *ChangeTracker {
-	t := &ChangeTracker{volume: v, limiter: rate.NewLimiter(rate.Inf, 1)}
+	t := &ChangeTracker{volume: v, limit: rate.Inf, stopped: make(chan struct{})}
+	t.stop = sync.OnceFunc(func() { close(t.stopped) })
 	v.tracker.Store(t)
 	return t
 }
 
 // Stop ends the tracking, and the limit on mutations.
-func (t *ChangeTracker) Stop() { t.volume.tracker.CompareAndSwap(t, nil) }
+func (t *ChangeTracker) Stop() {
+	t.volume.tracker.CompareAndSwap(t, nil)
+	t.stop()
+}
 
 // LimitMutations slows the volume's mutations, for a copy that cannot keep up with them.
-func (t *ChangeTracker) LimitMutations(perSecond rate.Limit) { t.limiter.SetLimit(perSecond) }
+func (t *ChangeTracker) LimitMutations(perSecond rate.Limit) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.limit = perSecond
+}
 
 // Take returns the changes since the last call.
 func (t *ChangeTracker) Take() (changes treecopy.Changes) {
@@ -44,15 +79,40 @@ func (t *ChangeTracker) Take() (changes treecopy.Changes) {
 	return changes
 }
 
+// reserveDelay returns how long call must wait for the copy.
+func (t *ChangeTracker) reserveDelay(call *Call) time.Duration {
+	request, now := call.Request, t.volume.ReadClock()
+	size := uint64(len(request.Data))
+	if request.StageID != 0 {
+		size = request.Length
+	}
+	allowed := call.getDeadline() - now - minRemainingTime
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return min(max(t.calls.reserve(now, 1, t.limit), t.dataUnits.reserve(now, size/dataUnitSize, t.limit)), allowed)
+}
+
 // waitForCopy precedes a mutation's locks.
-func (v *Volume) waitForCopy() {
-	if t := v.tracker.Load(); t != nil {
-		_ = t.limiter.Wait(context.Background()) // fails only for a context
+func (v *Volume) waitForCopy(call *Call) {
+	defer v.checkClock()
+	t := v.tracker.Load()
+	if t == nil {
+		return
+	}
+	if delay := t.reserveDelay(call); delay > 0 {
+		call.BeforeClientWait()
+		defer call.resumeWork()
+		select {
+		case <-time.After(delay):
+		case <-t.stopped:
+		case <-v.stopped:
+		}
 	}
 }
 
 // trackChange takes an intent that has been executed, even if it failed.
 func (v *Volume) trackChange(in *record.Intent, created protocol.FileID) {
+	v.checkClock()
 	t := v.tracker.Load()
 	if t == nil {
 		return
@@ -60,7 +120,9 @@ func (v *Volume) trackChange(in *record.Intent, created protocol.FileID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c := &t.changes
-	c.Count++
+	if c.Count++; in.Op == protocol.OpWrite {
+		c.Count += int(in.Length / dataUnitSize)
+	}
 	for _, name := range [...]record.EntryName{in.Entry, in.Source} {
 		if name.Name != "" {
 			c.AddName(name.Parent, name.Name)

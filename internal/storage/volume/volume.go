@@ -77,7 +77,7 @@ type Volume struct {
 
 	replicaID uint64
 	mirroring
-	pairing pairingState
+	pairing pairingFile
 	// roleMu orders snapshots with changes of role, and guards follower, which is nil on a primary.
 	roleMu   sync.Mutex
 	follower *follower
@@ -124,6 +124,9 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 		}
 	}()
 	if v.stateLock, err = options.lockState(); err != nil {
+		return nil, err
+	}
+	if err := v.pairing.load(v.stateLock, options.PairingMargin); err != nil {
 		return nil, err
 	}
 	if v.tree, err = tree.Open(options.ExportDirectory); err != nil {

@@ -1,0 +1,41 @@
+package volume
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+const callTimeout = 25 * time.Second
+
+// newLimitedTracker has a clock that stands at zero, and allows 100 mutations a second.
+func newLimitedTracker() *ChangeTracker {
+	tracker := (&Volume{options: Options{Clock: func() time.Duration { return 0 }}}).TrackChanges()
+	tracker.LimitMutations(100)
+	return tracker
+}
+
+func newTimedCall(request protocol.Request, deadline time.Duration) *Call {
+	request.Sequence, request.Deadline = 1, deadline
+	return &Call{Connection: &Connection{Session: new(session.Session)}, Request: &request}
+}
+
+func TestMutationLimitSlowsLargeWritesAlone(t *testing.T) {
+	tracker, write := newLimitedTracker(), protocol.Request{Op: protocol.OpWrite, StageID: 1, Length: 50 << 20}
+	require.Zero(t, tracker.reserveDelay(newTimedCall(write, callTimeout)))
+	require.Equal(t, 2*time.Second, tracker.reserveDelay(newTimedCall(write, callTimeout)))
+	require.Equal(t, 20*time.Millisecond, tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpUnlink}, callTimeout)))
+}
+
+func TestMutationLimitKeepsCallsFarFromTheirDeadlines(t *testing.T) {
+	tracker, unlink := newLimitedTracker(), protocol.Request{Op: protocol.OpUnlink}
+	for range 4000 {
+		require.LessOrEqual(t, tracker.reserveDelay(newTimedCall(unlink, time.Hour)), maxCopyDelay)
+	}
+	require.Equal(t, time.Second, tracker.reserveDelay(newTimedCall(unlink, minRemainingTime+time.Second)))
+	require.Negative(t, tracker.reserveDelay(newTimedCall(unlink, time.Second)))
+}
