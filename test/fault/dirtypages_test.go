@@ -63,3 +63,74 @@ func TestStoresSurviveStopOfTheirMount(t *testing.T) {
 	content := workload.MustGet(os.ReadFile(filepath.Join(cluster.GetMountPath(1, 0), "file")))
 	require.Equal(t, size/os.Getpagesize(), strings.Count(string(content), "A"))
 }
+
+func TestStoresSurviveEndOfSessionUnlessAnotherClientUsedTheFile(t *testing.T) {
+	t.Parallel()
+	cluster := workload.StartCluster(t, testcluster.Options{Servers: 1, Clients: 2})
+	getPath := func(client int, name string) string { return filepath.Join(cluster.GetMountPath(client, 0), name) }
+	expectedContents := map[string]string{"unused": "new", "read": "old", "written": "oWd"}
+	var mappers []*workload.Mapper
+	for name := range expectedContents {
+		require.NoError(t, os.WriteFile(getPath(1, name), []byte("old"), 0o644))
+		mappers = append(mappers, workload.StartMapper(t, getPath(0, name)))
+	}
+	for _, mapper := range mappers {
+		mapper.Store([]byte("new"))
+	}
+	cluster.PauseNode("client0")
+	workload.MustGet(cluster.RunAdmin("evict", "client0"))
+	require.Equal(t, "old", string(workload.MustGet(os.ReadFile(getPath(1, "read")))))
+	written := workload.MustGet(os.OpenFile(getPath(1, "written"), os.O_WRONLY, 0))
+	workload.MustGet(written.WriteAt([]byte("W"), 1))
+	require.NoError(t, written.Close())
+	cluster.ResumeNode("client0")
+	for _, mapper := range mappers {
+		mapper.Close()
+	}
+	workload.MustGet(os.ReadFile(getPath(0, "unused"))) // which waits for the writeback
+	for name, expected := range expectedContents {
+		require.Equal(t, expected, string(workload.MustGet(os.ReadFile(getPath(1, name)))), name)
+	}
+}
+
+func TestStoreToHoleFaultsOnAFullDisk(t *testing.T) {
+	const size, freeSize = 24 << 20, 4 << 20
+	cluster := testcluster.Start(t, testcluster.Options{Servers: 1, Clients: 1, Disk: "image", ImageSize: 1 << 30})
+	file := workload.MustGet(os.Create(filepath.Join(cluster.GetMountPath(0, 0), "file")))
+	defer file.Close()
+	require.NoError(t, file.Truncate(size))
+	memory := workload.MustGet(unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
+	defer func() { require.NoError(t, unix.Munmap(memory)) }()
+	limitFreeSpace(t, cluster, 1, freeSize)
+	pageSize := os.Getpagesize()
+	for offset := 0; offset < size; offset += pageSize {
+		require.NoError(t, workload.CopyInKernel(make([]byte, 1), memory[offset:offset+1]), "a load needs no space")
+	}
+	require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_UN)) // which drops the pages
+	storeCount := 0
+	for storeCount < size/pageSize && workload.CopyInKernel(memory[storeCount*pageSize:][:1], []byte("A")) == nil {
+		storeCount++
+	}
+	require.NoError(t, unix.Msync(memory, unix.MS_SYNC))
+	require.Equal(t, storeCount, strings.Count(string(workload.MustGet(os.ReadFile(file.Name()))), "A"))
+	require.Greater(t, storeCount*pageSize, freeSize/2)
+}
+
+// A restarted server has no holds, and knows the owner only from its log.
+func TestReadAfterRestartWaitsForOwnerOfDirtyPage(t *testing.T) {
+	m := createDirtyMapping(t, 0)
+	m.cluster.PauseNode("client0")
+	m.cluster.KillNode(server)
+	m.cluster.StartNode(server)
+	file := workload.MustGet(os.Open(m.path))
+	defer file.Close()
+	content, results := make([]byte, 8), make(chan error, 1)
+	go func() {
+		_, err := file.ReadAt(content, 0)
+		results <- err
+	}()
+	time.Sleep(time.Second)
+	m.cluster.ResumeNode("client0")
+	require.NoError(t, <-results)
+	require.Equal(t, "A.......", string(content))
+}

@@ -125,7 +125,7 @@ func (c *Client) dropAllPagesLocked() {
 // isStaleWritebackLocked reports whether a call may write back a page that this
 // client lost with its session, and so undo other clients' writes.
 func (c *Client) isStaleWritebackLocked(pending *call) bool {
-	if !isWriteback(&pending.request) {
+	if !isWriteback(&pending.request) || pending.request.PageSession != 0 { // the server checks that one
 		return false
 	}
 	c.holds.stalePageDrops = slices.DeleteFunc(c.holds.stalePageDrops, isClosed)

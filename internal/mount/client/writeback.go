@@ -17,8 +17,8 @@ import (
 )
 
 // The kernel sends a dirty page once, and calls it clean whatever the reply is. So the
-// client keeps a copy, and repeats its write until the server answers or the session ends.
-// A repetition is harmless, since no other client may change the file meanwhile.
+// client keeps a copy, and repeats its write until the server answers. A repetition is harmless:
+// no other client may change the file meanwhile, or else the server refuses its PageSession.
 //
 // Invariants, for the pages that WriteBack has acknowledged before the server has them:
 //   - Each later call on the file waits for them, and fails if its own timeout comes first.
@@ -45,8 +45,7 @@ type writebackTable struct {
 	nextLossLog    time.Time
 }
 
-// writebackQueue is one file's batches, which one goroutine writes in order. Pages are added
-// only to a batch that has not started, so there are at most two in one session.
+// writebackQueue is one file's batches, which one goroutine writes in order.
 type writebackQueue struct {
 	batches []*writebackBatch
 	stalled chan struct{} // closed from a write's timeout until the end of its batch
@@ -66,6 +65,13 @@ func isWriteback(request *protocol.Request) bool {
 	return request.Op == protocol.OpWrite && request.Flags&protocol.FlagPageCache != 0
 }
 
+// GetSession returns the ID of the latest session, for Request.PageSession.
+func (c *Client) GetSession() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session
+}
+
 // WriteBack is Call for an OpWrite with FlagPageCache, at an offset that is a multiple of the page size.
 // It succeeds before the server has the data if the server does not answer, or if mayWriteBehind.
 func (c *Client) WriteBack(request *protocol.Request, mayWriteBehind bool) error {
@@ -73,12 +79,11 @@ func (c *Client) WriteBack(request *protocol.Request, mayWriteBehind bool) error
 	template.Offset, template.Data = 0, nil
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// The server refuses the write in any other session, in which another client may have changed the pages.
-	template.LockSession = cmp.Or(template.LockSession, c.session)
-	if template.LockSession != c.session || c.isStaleWritebackLocked(&call{request: template}) {
+	if c.isStaleWritebackLocked(&call{request: template}) {
 		c.logLostPagesLocked(request, unix.EIO)
 		return unix.EIO
 	}
+	template.PageSession = cmp.Or(template.PageSession, c.session)
 	file := request.Target.Base.ID
 	if c.writebacks.queues[file] == nil {
 		c.holds.addLocal(file, writebackHolds)
@@ -110,7 +115,7 @@ func (c *Client) queuePagesLocked(template *protocol.Request, offset uint64, dat
 		table.queues[file] = queue
 		go c.runWritebackQueue(file, queue)
 	}
-	if len(queue.batches) == 0 || queue.getLastBatch().isStarted || queue.getLastBatch().template.LockSession != template.LockSession {
+	if len(queue.batches) == 0 || !queue.getLastBatch().acceptsPages(template) {
 		queue.batches = append(queue.batches, &writebackBatch{template: *template, pages: map[uint64][]byte{}, done: make(chan struct{})})
 	}
 	batch := queue.getLastBatch()
@@ -123,6 +128,10 @@ func (c *Client) queuePagesLocked(template *protocol.Request, offset uint64, dat
 }
 
 func (q *writebackQueue) getLastBatch() *writebackBatch { return q.batches[len(q.batches)-1] }
+
+func (b *writebackBatch) acceptsPages(template *protocol.Request) bool {
+	return !b.isStarted && b.template.LockSession == template.LockSession && b.template.PageSession == template.PageSession
+}
 
 // visitWrites joins adjacent pages into requests, in ascending order.
 func (b *writebackBatch) visitWrites(visit func(*protocol.Request)) {
@@ -147,10 +156,7 @@ func (c *Client) runWritebackQueue(file protocol.FileID, queue *writebackQueue) 
 		batch := queue.batches[0]
 		batch.isStarted = true
 		c.mu.Unlock()
-		var group errgroup.Group
-		group.SetLimit(maxParallelWritebackCount)
-		batch.visitWrites(func(write *protocol.Request) { group.Go(func() error { return c.writePages(queue, write) }) })
-		errno, _ := errors.AsType[unix.Errno](group.Wait())
+		errno, _ := errors.AsType[unix.Errno](c.writeBatch(queue, batch))
 		c.mu.Lock()
 		queue.batches = slices.Delete(queue.batches, 0, 1)
 		if isClosed(queue.stalled) {
@@ -160,6 +166,23 @@ func (c *Client) runWritebackQueue(file protocol.FileID, queue *writebackQueue) 
 	}
 	delete(c.writebacks.queues, file)
 	c.releaseLocked(file, writebackHolds)
+}
+
+// writeBatch writes the file's first page last. A header there, such as that of
+// SQLite's WAL index, must not refer to pages that are lost if this host fails meanwhile.
+func (c *Client) writeBatch(queue *writebackQueue, batch *writebackBatch) error {
+	var group errgroup.Group
+	group.SetLimit(maxParallelWritebackCount)
+	header := new(protocol.Request)
+	batch.visitWrites(func(write *protocol.Request) {
+		if write.Offset == 0 {
+			header = write
+		} else {
+			group.Go(func() error { return c.writePages(queue, write) })
+		}
+	})
+	err := group.Wait()
+	return cmp.Or(err, c.writePages(queue, header))
 }
 
 func (c *Client) endBatchLocked(batch *writebackBatch, errno unix.Errno) {
@@ -184,15 +207,16 @@ func (c *Client) endBatchLocked(batch *writebackBatch, errno unix.Errno) {
 func (c *Client) writePages(queue *writebackQueue, write *protocol.Request) error {
 	for len(write.Data) > 0 {
 		reply, err := c.call(write, nil)
-		if err == nil {
-			err = reply.GetError()
-		}
 		switch {
-		case errors.Is(err, unix.ETIMEDOUT):
+		case err != nil && c.isClosing.Load():
+			return err
+		case errors.Is(err, unix.EIO): // the session has ended during the call
+			continue
+		case err != nil, reply.Errno == unix.ETIMEDOUT:
 			c.waitToRetry(queue)
 			continue
-		case err != nil:
-			return err
+		case reply.Errno != 0:
+			return reply.Errno
 		case reply.Count == 0: // the file ends before these pages
 			write.Data = nil
 		default:
@@ -227,7 +251,7 @@ func (c *Client) waitToRetry(queue *writebackQueue) {
 func (c *Client) logLostPagesLocked(write *protocol.Request, cause unix.Errno) {
 	if now := time.Now(); now.After(c.writebacks.nextLossLog) {
 		c.writebacks.nextLossLog = now.Add(time.Second)
-		c.logger.Error("stores to a shared mapping are lost, since the server refused them or the session has ended", "error", cause,
+		c.logger.Error("stores to a shared mapping are lost, since the server refused them, or another client used the file after this session had ended", "error", cause,
 			"path", metrics.EscapeName(c.findPathLocked(&write.Target)), "uid", write.Caller.UID, "remedy", "write the file again")
 	}
 }

@@ -23,13 +23,13 @@ var mappedFile = protocol.Node{ID: protocol.FileID{Inode: 1}}
 
 // pageServer is a scripted server with one file.
 type pageServer struct {
-	mu         sync.Mutex
-	content    map[uint64]byte // the first byte of each page, by page index
-	writeCount int
-	writeTime  time.Duration
-	writeErrno unix.Errno
-	session    uint64
-	isDown     bool
+	mu           sync.Mutex
+	content      map[uint64]byte // the first byte of each page, by page index
+	writeOffsets []uint64
+	writeTime    time.Duration
+	writeErrno   unix.Errno
+	session      uint64
+	isDown       bool
 }
 
 func (s *pageServer) update(change func()) {
@@ -51,12 +51,12 @@ func (s *pageServer) answerRequest(request *protocol.Request) *protocol.Reply {
 		return new(protocol.Reply)
 	case request.Deadline == 0:
 		return &protocol.Reply{Status: protocol.StatusLate}
-	case request.LockSession != s.session:
+	case request.PageSession != s.session:
 		return &protocol.Reply{Errno: unix.EIO}
 	case s.writeErrno != 0:
 		return &protocol.Reply{Errno: s.writeErrno}
 	default:
-		s.writeCount++
+		s.writeOffsets = append(s.writeOffsets, request.Offset)
 		for offset := 0; offset < len(request.Data); offset += pageSize {
 			s.content[(request.Offset+uint64(offset))/uint64(pageSize)] = request.Data[offset]
 		}
@@ -173,7 +173,7 @@ func TestRecallWaitsForJoinedWriteback(t *testing.T) {
 		c.mu.Unlock()
 		<-dropped
 		s.requireContent(t, expected)
-		s.update(func() { require.LessOrEqual(t, s.writeCount, 2) })
+		s.update(func() { require.LessOrEqual(t, len(s.writeOffsets), 2) })
 	})
 }
 
@@ -217,5 +217,18 @@ func TestSuccessorWritesAcknowledgedPages(t *testing.T) {
 		successor.Resume()
 		successor.Close()
 		s.requireContent(t, map[uint64]byte{0: 'b', 2: 'c'})
+	})
+}
+
+func TestFirstPageIsWrittenLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, c := startPageServer(t, time.Second)
+		require.NoError(t, writeBackPage(c, 1, 'a', true))
+		synctest.Wait() // the other pages form one batch
+		for index := range uint64(2 * maxParallelWritebackCount) {
+			require.NoError(t, writeBackPage(c, 2*index, 'a', true))
+		}
+		require.NoError(t, c.WaitForWriteback(mappedFile.ID))
+		s.update(func() { require.Zero(t, s.writeOffsets[2*maxParallelWritebackCount]) })
 	})
 }

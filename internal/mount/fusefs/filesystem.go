@@ -29,6 +29,7 @@ type volumeClient interface {
 	WaitForLock(ctx context.Context, request *protocol.Request) error
 	Release(file protocol.FileID, kinds protocol.HoldSet)
 	NewWriter() *client.Writer
+	GetSession() uint64
 	WriteBack(request *protocol.Request, mayWriteBehind bool) error
 	WaitForWriteback(file protocol.FileID) error
 	FlushPages(file protocol.FileID) error

@@ -31,17 +31,19 @@ const (
 // whole pages and announces no mmap. So while a file is open O_RDWR, a READ into
 // the page cache is answered only when no other client has pages of it.
 //
-// Lock order: mu, then nodeTable.mu.
+// Lock order: mu, then nodeTable.mu or the client's lock.
 type pageCache struct {
 	isContended atomic.Bool // a READ has had to take the pages from an owner
 
-	mu          sync.Mutex
-	isOwner     bool
-	isClaiming  bool   // a READ is trying to make this client the owner
-	recallCount uint64 // DropPages calls that have begun
-	activeCount int    // those that have not ended
-	versions    pageVersions
-	scan        scanState
+	mu           sync.Mutex
+	isOwner      bool
+	ownerSession uint64 // in which this client last became the owner; zero for inherited pages
+	space        spaceAccount
+	isClaiming   bool   // a READ is trying to make this client the owner
+	recallCount  uint64 // DropPages calls that have begun
+	activeCount  int    // those that have not ended
+	versions     pageVersions
+	scan         scanState
 	// waiting are the READs that may be waiting for a write, or for another client,
 	// which may be waiting for this one's DropPages. Both must skip their locked pages.
 	waiting map[*fuse.ReadIn]struct{}
@@ -114,6 +116,20 @@ func (fs *fileSystem) readPages(source *handle, in *fuse.ReadIn, request *protoc
 	if writer == nil {
 		return fs.readSharedPages(source, c, in, *request, output)
 	}
+	for {
+		reply, status := fs.readOwnedPages(source, c, in, request, output)
+		mustReread := false
+		if status.Ok() && source.canDirtyPages() {
+			mustReread, status = fs.admitZeroPages(source, c, in, reply.Data)
+		}
+		if !mustReread {
+			return reply, status
+		}
+	}
+}
+
+// readOwnedPages is for a file that some handle can dirty.
+func (fs *fileSystem) readOwnedPages(source *handle, c *pageCache, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	c.mu.Lock()
 	for !c.isOwner || source.node.activeWriteCount.Load() > 0 {
 		reply, status := c.readAsWaiterLocked(source.node, in, func() (*protocol.Reply, fuse.Status) { return fs.takeOwnershipLocked(source, c, *request) })
@@ -206,15 +222,27 @@ func (fs *fileSystem) takeOwnershipLocked(source *handle, c *pageCache, request 
 		for _, writer := range fs.nodes.listPageWriters(source.node) {
 			claim := writer.newOwnRequest(protocol.OpRead)
 			claim.Flags, claim.Mode, claim.OpenFlags, claim.LockSession = request.Flags, request.Mode, request.OpenFlags, 0
-			if _, status := fs.sendExclusiveReadLocked(c, *claim); status != fuse.EACCES {
-				c.isOwner = status.Ok()
+			if _, status := fs.sendClaimLocked(c, *claim); status != fuse.EACCES {
 				return nil, status
 			}
 		}
 	}
-	reply, status := fs.sendExclusiveReadLocked(c, request)
-	c.isOwner = status.Ok()
-	return reply, status
+	return fs.sendClaimLocked(c, request)
+}
+
+// sendClaimLocked sets isOwner and ownerSession if request succeeds.
+func (fs *fileSystem) sendClaimLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
+	for {
+		session := fs.client.GetSession()
+		reply, status := fs.sendExclusiveReadLocked(c, request)
+		if !status.Ok() {
+			return reply, status
+		}
+		if fs.client.GetSession() == session {
+			c.isOwner, c.ownerSession = true, session
+			return reply, status
+		}
+	}
 }
 
 // sendExclusiveReadLocked sends request with FlagExclusive until no recall has overlapped it.
@@ -265,6 +293,7 @@ func (fs *fileSystem) sendWriteback(target *handle, request *protocol.Request) f
 	c, _, _ := fs.nodes.getPageCache(target.node)
 	c.mu.Lock()
 	isDropping := c.versions.dropCount > 0
+	request.PageSession = c.ownerSession
 	c.mu.Unlock()
 	var end uint64
 	err := fs.client.WriteBack(request, isDropping)
@@ -303,13 +332,18 @@ func (fs *fileSystem) dropNodePages(cached *node) {
 
 func (fs *fileSystem) giveUpPages(c *pageCache, cached *node) {
 	c.mu.Lock()
-	c.isOwner = false
+	defer c.mu.Unlock()
+	fs.giveUpPagesLocked(c, cached)
+}
+
+// giveUpPagesLocked releases c.mu meanwhile.
+func (fs *fileSystem) giveUpPagesLocked(c *pageCache, cached *node) {
+	c.isOwner, c.space = false, spaceAccount{credit: c.space.credit}
 	c.recallCount++
 	c.activeCount++
 	fs.dropAllLocked(c, cached)
 	c.activeCount--
 	c.signalLocked()
-	c.mu.Unlock()
 }
 
 // invalidateLocked writes back and drops the pages in within, except those of
@@ -319,7 +353,7 @@ func (fs *fileSystem) invalidateLocked(c *pageCache, cached *node, within pageRa
 	// left to finish by itself, and a new one skips that page too.
 	for isComplete := false; !isComplete; {
 		skipped, done := maps.Clone(c.waiting), make(chan struct{})
-		ranges := getRangesBetween(slices.Collect(maps.Keys(skipped)))
+		ranges := moveFirstPageToEnd(getRangesBetween(slices.Collect(maps.Keys(skipped))))
 		go func() {
 			for _, pages := range ranges {
 				if pages, ok := pages.intersect(within); ok {
@@ -369,6 +403,19 @@ func (r pageRange) intersect(other pageRange) (common pageRange, ok bool) {
 		return pageRange{offset, 0}, true
 	}
 	return pageRange{offset, end - offset}, offset < end
+}
+
+// moveFirstPageToEnd orders ascending ranges as the client writes them. A thread blocks at its first store to
+// a dropped page, so a header in the first page then refers to no store that its other pages lack.
+func moveFirstPageToEnd(ranges []pageRange) []pageRange {
+	firstPage := pageRange{0, uint64(os.Getpagesize())}
+	if ranges[0].offset != 0 {
+		return ranges
+	}
+	if rest, ok := ranges[0].intersect(pageRange{offset: firstPage.length}); ok {
+		return slices.Concat([]pageRange{rest}, ranges[1:], []pageRange{firstPage})
+	}
+	return slices.Concat(ranges[1:], ranges[:1])
 }
 
 // getRangesBetween returns the pages that none of reads covers.

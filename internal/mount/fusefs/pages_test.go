@@ -111,3 +111,10 @@ func TestOnlyNewReadEndsInvalidationPass(t *testing.T) {
 		require.False(t, <-results)
 	})
 }
+
+func TestFirstPageIsDroppedLast(t *testing.T) {
+	page := uint64(os.Getpagesize())
+	require.Equal(t, []pageRange{{page, 0}, {0, page}}, moveFirstPageToEnd([]pageRange{{}}))
+	require.Equal(t, []pageRange{{2 * page, 0}, {0, page}}, moveFirstPageToEnd([]pageRange{{0, page}, {2 * page, 0}}))
+	require.Equal(t, []pageRange{{page, 0}}, moveFirstPageToEnd([]pageRange{{page, 0}}))
+}

@@ -1,9 +1,12 @@
 package volume
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/server/coherence"
 	"nelmark.example/nelfs/internal/server/identity"
@@ -12,7 +15,11 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-const ownerSweepInterval = 10 * time.Second
+const (
+	ownerSweepInterval = 10 * time.Second
+	// endedOwnerRetention is how long a mount whose session has ended may come back with its stores.
+	endedOwnerRetention = 24 * time.Hour
+)
 
 // pageOwners changes for a file only under its pages lock.
 type pageOwners struct {
@@ -58,6 +65,13 @@ func (v *Volume) getOtherPageOwner(call *Call, file protocol.FileID) uint64 {
 func (v *Volume) checkWriter(call *Call, file *tree.File) error {
 	request := call.Request
 	err := call.checkOpener(file)
+	if owner := request.PageSession; owner != 0 && owner != call.Session.ID {
+		// The inode lock orders this check with the read or write that ends the ownership.
+		if v.pageOwners.get(file.ID) != owner || v.sessions.Get(owner) != nil {
+			return unix.EIO
+		}
+		return err
+	}
 	if err == nil || request.Op != protocol.OpWrite || request.Flags&(protocol.FlagPageCache|protocol.FlagAppend) != protocol.FlagPageCache {
 		return err
 	}
@@ -91,7 +105,10 @@ func (v *Volume) applyUnflushed(r *record.Record) error {
 
 // runOwnerSweeper forgets the owners that have released their pages, the uses of programs that have ended, and acknowledged refreshes.
 func (v *Volume) runOwnerSweeper() {
+	var endTimes map[uint64]time.Time // of the sessions that have ended and are owners
 	for v.waitFor(nil, time.After(ownerSweepInterval)) {
+		knownEndTimes := endTimes
+		endTimes = map[uint64]time.Time{}
 		v.sweepRefreshLog()
 		for _, key := range v.programUses.listKeys() {
 			v.endFinishedUses(key.use, key.file)
@@ -100,6 +117,11 @@ func (v *Volume) runOwnerSweeper() {
 			hasPages := func() bool { return v.holds.MayHold(owner.Session, owner.File, protocol.HoldPages) }
 			if hasPages() {
 				continue
+			}
+			if v.sessions.Get(owner.Session) == nil {
+				if endTimes[owner.Session] = cmp.Or(knownEndTimes[owner.Session], time.Now()); time.Since(endTimes[owner.Session]) < endedOwnerRetention {
+					continue
+				}
 			}
 			lock := makePagesLock(owner.File)
 			v.keys.Lock(lock)

@@ -236,10 +236,21 @@ func (v *Volume) grantPageOwnership(call *Call, file protocol.FileID) error {
 
 // writeBackPages returns once other clients' stores to their mappings of file have arrived.
 func (v *Volume) writeBackPages(call *Call, file protocol.FileID) error {
-	if owner := v.getOtherPageOwner(call, file); owner == 0 || !v.holds.MayHold(owner, file, protocol.HoldPages) {
+	owner := v.getOtherPageOwner(call, file)
+	if owner == 0 {
 		return nil
 	}
-	return v.recallPages(call, file, nil)
+	if v.holds.MayHold(owner, file, protocol.HoldPages) {
+		if err := v.recallPages(call, file, nil); err != nil {
+			return err
+		}
+	}
+	if v.sessions.Get(owner) != nil {
+		return nil
+	}
+	// Stores that this read misses must never arrive.
+	defer v.unlockPages(call)
+	return v.evictPageOwner(call, file)
 }
 
 // getChangedFile returns the file of a successful call that changesData.

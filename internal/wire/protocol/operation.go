@@ -97,12 +97,14 @@ type Flags uint8
 
 // The flags of a Request.
 const (
-	FlagFollow     Flags = 1 << iota // a symlink in the last component gives StatusSymlink too
-	FlagExecute                      // the open is for exec: X_OK is checked instead of R_OK
-	FlagAppend                       // the server chooses the offset
-	FlagPageCache                    // the data enters the page cache, or is written back from it
-	FlagLinkable                     // Target came from OpCreateTemporary and never had a name
-	FlagComplete                     // this OpReassert or OpReplay is the last
-	FlagExclusive                    // with FlagPageCache: the pages may be dirtied, so other clients lose theirs first
-	FlagDeferrable                   // the client retains the changes to this file that are acknowledged before their flush
+	FlagFollow    Flags = 1 << iota // a symlink in the last component gives StatusSymlink too
+	FlagExecute                     // the open is for exec: X_OK is checked instead of R_OK
+	FlagAppend                      // the server chooses the offset
+	FlagPageCache                   // the data enters the page cache, or is written back from it
+	FlagLinkable                    // Target came from OpCreateTemporary and never had a name
+	FlagComplete                    // this OpReassert or OpReplay is the last; with FlagPageCache, see FlagExclusive
+	// FlagExclusive, with FlagPageCache: the pages may be dirtied, so other clients lose theirs first.
+	// FlagComplete asks only for their stores. With FlagExclusive it recalls those, and without it gives EAGAIN if there may be any.
+	FlagExclusive
+	FlagDeferrable // the client retains the changes to this file that are acknowledged before their flush
 )

@@ -38,6 +38,9 @@ type Request struct {
 	// LockSession, if not zero, is the session in which Handle took a lock.
 	// The call gives EIO in any other session, since that lock was lost.
 	LockSession uint64
+	// PageSession, if not zero, is the session that owned the pages of a writeback. If that
+	// has ended, the call gives EIO unless no other session has used the file's data since.
+	PageSession uint64
 
 	OpenFlags, Mode, Umask          uint32
 	Device, Offset, Length, StageID uint64
@@ -98,9 +101,9 @@ func (r *Request) Code(c *codec.Codec) {
 	c.Bytes(&r.Data, MaxDataSize)
 }
 
-// codeFlags has IsResumed, IsAtEnd and IsNumbered as further flags, which leaves every other request as in version 1.
+// codeFlags has IsResumed, IsAtEnd, IsNumbered and the presence of PageSession as further flags, which leaves every other request as in version 1.
 func (r *Request) codeFlags(c *codec.Codec) {
-	const resumedFlag, atEndFlag, numberedFlag = 1 << 8, 1 << 9, 1 << 10
+	const resumedFlag, atEndFlag, numberedFlag, pageSessionFlag = 1 << 8, 1 << 9, 1 << 10, 1 << 11
 	flags := uint16(r.Flags)
 	if r.IsResumed {
 		flags |= resumedFlag
@@ -111,10 +114,16 @@ func (r *Request) codeFlags(c *codec.Codec) {
 	if r.IsNumbered {
 		flags |= numberedFlag
 	}
+	if r.PageSession != 0 {
+		flags |= pageSessionFlag
+	}
 	coded := flags
 	if codec.Unsigned(c, &coded); coded != flags {
 		r.Flags, r.IsResumed, r.IsAtEnd = Flags(coded), coded&resumedFlag != 0, coded&atEndFlag != 0
 		r.IsNumbered = coded&numberedFlag != 0
+	}
+	if coded&pageSessionFlag != 0 {
+		codec.Unsigned(c, &r.PageSession)
 	}
 }
 

@@ -1,0 +1,107 @@
+package fusefs
+
+import (
+	"bytes"
+	"os"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A store to a hole needs space, but sends no request, and its writeback may come after the
+// program has exited. The READ of the page is the last moment at which a full disk can stop it.
+//
+// Invariant: a file whose holes do not fit on the volume has no more pages of zeros in the page
+// cache, since they were last written back, than the volume had space for. Nothing is reserved.
+
+const (
+	// maxUncheckedSize is how many bytes of zeros may be read between two queries of the free space.
+	maxUncheckedSize = 64 << 20
+	// spaceMargin is for the file system's own blocks, and for an instruction that needs several pages.
+	spaceMargin = 64 << 10
+)
+
+// spaceAccount counts the bytes in a node's pages of zeros. pageCache.mu guards it.
+type spaceAccount struct {
+	cachedSize uint64 // read since the pages were last dropped
+	credit     uint64 // what may be read before the next query
+}
+
+var zeroPage = make([]byte, os.Getpagesize())
+
+func countZeroPageBytes(data []byte) (size uint64) {
+	for page := range slices.Chunk(data, len(zeroPage)) {
+		if bytes.HasPrefix(zeroPage, page) {
+			size += uint64(len(zeroPage))
+		}
+	}
+	return size
+}
+
+// admitZeroPages precedes the reply to a READ of data through a handle that can dirty it.
+// If mustReread, it has dropped the other pages, and the caller must discard data.
+func (fs *fileSystem) admitZeroPages(source *handle, c *pageCache, in *fuse.ReadIn, data []byte) (mustReread bool, status fuse.Status) {
+	size := countZeroPageBytes(data)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if size > c.space.credit {
+		c.mu.Unlock()
+		freeSize, isLimited := fs.querySpace(source)
+		c.mu.Lock()
+		isReadahead := int(in.Size) > len(zeroPage) // After its failure the kernel reads the one page that it needs.
+		neededSize := c.space.cachedSize + size + spaceMargin
+		if isReadahead {
+			neededSize += spaceMargin
+		}
+		switch {
+		case !isLimited:
+			c.space.credit = size + maxUncheckedSize
+		case neededSize <= freeSize:
+			c.space.credit = size + min(maxUncheckedSize, (freeSize-neededSize)/2)
+		case !isReadahead && freeSize >= 2*spaceMargin: // The writeback shows which of the pages need space.
+			c.waiting[in] = struct{}{}
+			defer delete(c.waiting, in)
+			c.signalLocked()
+			fs.giveUpPagesLocked(c, source.node)
+			return true, fuse.OK
+		case isReadahead || !isSplicing(in.Pid):
+			return false, fuse.Status(unix.ENOSPC)
+		default:
+			c.space.credit = size
+		}
+	}
+	c.space.cachedSize, c.space.credit = c.space.cachedSize+size, c.space.credit-size
+	return false, fuse.OK
+}
+
+// querySpace returns the space that any user may use, if that is known to be less than the holes in the file of source.
+func (fs *fileSystem) querySpace(source *handle) (freeSize uint64, isLimited bool) {
+	opener := source.getOpener()
+	found, status := fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: opener, Target: protocol.Location{Base: source.node.reference}})
+	if !status.Ok() {
+		return 0, false
+	}
+	attributes := &found.GetLastEntry().Attributes
+	holeSize := attributes.Size - min(attributes.Size, 512*attributes.BlockCount)
+	if holeSize == 0 {
+		return 0, false
+	}
+	reply, status := fs.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: opener})
+	if !status.Ok() {
+		return 0, false
+	}
+	freeSize = reply.Usage.AvailableBlockCount * reply.Usage.BlockSize
+	return freeSize, freeSize < holeSize+spaceMargin
+}
+
+// isSplicing reports whether the thread reads pages for sendfile or splice, which store nothing.
+func isSplicing(threadID uint32) bool {
+	thread := caller.NewThread(threadID)
+	defer thread.Close()
+	invocation, _ := thread.ReadInvocation()
+	return !invocation.IsFault && (invocation.Number == unix.SYS_SENDFILE || invocation.Number == unix.SYS_SPLICE)
+}
