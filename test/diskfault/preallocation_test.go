@@ -1,11 +1,14 @@
 package diskfault
 
 import (
+	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
@@ -51,4 +54,65 @@ func TestRecoveryKeepsPreallocation(t *testing.T) {
 		requireContent(t, m, "new", extension.Data)
 		require.GreaterOrEqual(t, getAllocatedSize(t, m, "new"), int64(preallocatedSize), "after a rollback")
 	})
+}
+
+func TestFailedCallsKeepPreallocation(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
+		client := m.NewClient("client")
+		file := createPreallocatedFile(client, "file")
+		shrinkDisk(t, m, client, 2<<20)
+		allocate := file.NewRequest(protocol.OpAllocate)
+		allocate.Length = machine.ImageSize
+		require.Equal(t, unix.ENOSPC, client.Call(allocate).Errno)
+		require.EqualValues(t, preallocatedSize, getAllocatedSize(t, m, "file"))
+		requireContent(t, m, "file", nil)
+
+		fillDisk(t, m, client, "large")
+		const recordSize = 900_000
+		for range preallocatedSize / recordSize {
+			client.MustCall(file.NewAppend(makeData(recordSize)))
+		}
+		require.Equal(t, unix.ENOSPC, client.Call(file.NewAppend(makeData(recordSize))).Errno)
+		require.GreaterOrEqual(t, getAllocatedSize(t, m, "file"), int64(preallocatedSize))
+	})
+}
+
+// The server cannot cut a part off such a file again.
+func TestAppendOnlyFileGrowsWholeOrNotAtAll(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
+		client := m.NewClient("client")
+		file := client.Open("file", unix.O_APPEND)
+		backing, err := os.Open(m.GetPath("file"))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(tree.SetInodeFlag(int(backing.Fd()), tree.AppendOnlyFlag, true), backing.Close()))
+		shrinkDisk(t, m, client, 2<<20)
+		allocate := file.NewRequest(protocol.OpAllocate)
+		allocate.Length = 4 << 20
+		require.Equal(t, unix.ENOSPC, client.Call(allocate).Errno)
+		requireContent(t, m, "file", nil)
+
+		var content []byte
+		for data := makeData(300_000); ; content = append(content, data...) {
+			reply := client.Call(file.NewAppend(data))
+			if reply.Errno == unix.ENOSPC {
+				break
+			}
+			require.EqualValues(t, len(data), reply.Count)
+		}
+		require.NotEmpty(t, content)
+		requireContent(t, m, "file", content)
+	})
+}
+
+func TestWriteAcrossTheSizeLimitIsShort(t *testing.T) {
+	t.Parallel()
+	const maxFileSize = 1<<44 - blockSize // of ext4
+	m := startMachine(t, "ext4")
+	client := m.NewClient("client")
+	write := client.Open("file", 0).NewRequest(protocol.OpWrite)
+	write.Offset, write.Data = maxFileSize-5, makeData(10)
+	require.EqualValues(t, 5, client.MustCall(write).Count)
+	m.CutPower()
+	restartServer(t, m, client)
+	require.EqualValues(t, maxFileSize, client.LookUp("file").Attributes.Size)
 }

@@ -39,10 +39,11 @@ type Call struct {
 	progress   *progressTracker
 	generation *callGeneration // counts the call while it runs
 
-	thread         *identity.Thread // nil unless the call may leave its user's credentials on the thread
-	user           *User            // from the latest ResolveUser that succeeded
-	relevantGroups []uint32         // for selectGroups, once every file that the call checks is locked
-	lockedFiles    []*tree.File     // those files, for a mutation
+	goroutineThread *identity.Thread // may be nil
+	thread          *identity.Thread // nil unless the call may leave its user's credentials on the thread
+	user            *User            // from the latest ResolveUser that succeeded
+	relevantGroups  []uint32         // for selectGroups, once every file that the call checks is locked
+	lockedFiles     []*tree.File     // those files, for a mutation
 
 	// These spare most reads every allocation.
 	requestStorage protocol.Request
@@ -80,6 +81,7 @@ func (c *Call) Recycle() {
 // UseThread precedes the execution of any call by the goroutine that owns
 // thread, and restores as much of the server's credentials as the call needs.
 func (c *Call) UseThread(thread *identity.Thread) {
+	c.goroutineThread = thread
 	switch op := c.Request.Op; {
 	case op == protocol.OpLookup, op == protocol.OpAccess, op == protocol.OpOpen, op == protocol.OpReadLink, op == protocol.OpGetXattr, op == protocol.OpRead:
 		// Their checks set the caller's credentials, and their other steps succeed with any or use identity.RunAsRoot.

@@ -59,12 +59,14 @@ func (v *Volume) isAwaitingReplay(call *Call, file protocol.FileID) bool {
 }
 
 // waitForReplay blocks while isAwaitingReplay. It precedes the inode lock, which the replay needs.
+// Any number of calls may wait here, so none may have a thread to itself or run as a user.
 func (v *Volume) waitForReplay(call *Call, file protocol.FileID) error {
 	if !v.isAwaitingReplay(call, file) {
 		return nil
 	}
 	if m, replayed := v.marks.find(file); replayed != nil {
 		v.marks.noteWaiter(m.Session)
+		call.goroutineThread.Release()
 		call.BeforeClientWait()
 		call.startDetachTimer()
 		defer call.resumeWork()

@@ -154,10 +154,15 @@ func (p *plan) endInPlaceWrite(hasSucceeded bool) error {
 // prepareToLock precedes a call's lock on file. If an in-place write or a readLock has that lock,
 // the call gives up its share of the server, which their parts and other calls need.
 func (t *inPlaceTable) prepareToLock(call *Call, file protocol.FileID) {
-	_, isWritten := t.files.Load(file)
-	if (isWritten || t.readLocks.hasFile(file)) && call.BeforeClientWait != nil {
+	if t.isLockedAcrossCalls(file) && call.BeforeClientWait != nil {
 		call.BeforeClientWait()
 	}
+}
+
+// isLockedAcrossCalls reports whether an in-place write or a readLock has the lock of file.
+func (t *inPlaceTable) isLockedAcrossCalls(file protocol.FileID) bool {
+	_, isWritten := t.files.Load(file)
+	return isWritten || t.readLocks.hasFile(file)
 }
 
 // excludeWrites ends the running writes, and holds later ones back until readmit is called.

@@ -190,7 +190,7 @@ func (v *Volume) readLastComponent(call *Call, p *knownPath) error {
 		return errUnknownPath
 	}
 
-	inodeLock, err := v.lockInode(call, file.ID, keylock.Read)
+	inodeLock, err := v.lockWalkedInode(call, file.ID)
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,12 @@ func (v *Volume) Read(call *Call) {
 		err = v.testLock(call)
 	default:
 		err = v.readTarget(call)
+		for errors.Is(err, errMustRecall) { // see lockWalkedInode
+			call.Reply.Entries = nil
+			if err = call.clientWait.nextRecall(); err == nil {
+				err = v.readTarget(call)
+			}
+		}
 	}
 	if err == nil && call.Reply.Handle != nil {
 		err = v.checkTextBusy(call)

@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -84,6 +85,33 @@ func (v *Volume) walk(call *Call, base *tree.File, path string, visit func(file 
 	}
 }
 
+// maxWalkWaiterCount bounds the threads that wait in walks for a large write or read.
+const maxWalkWaiterCount = 256
+
+// walkWaiterCount is for all volumes, because the thread limit is the process's.
+var walkWaiterCount atomic.Int32
+
+// lockWalkedInode is lockInode for a walk, which has a thread to itself for the user's credentials.
+// So that waits for another client take a bounded number of threads, it may postpone the call.
+func (v *Volume) lockWalkedInode(call *Call, file protocol.FileID) (keylock.Request, error) {
+	mustPostpone := v.isAwaitingReplay(call, file)
+	if !mustPostpone && v.inPlace.isLockedAcrossCalls(file) {
+		mustPostpone = walkWaiterCount.Add(1) > maxWalkWaiterCount
+		defer walkWaiterCount.Add(-1)
+	}
+	if !mustPostpone {
+		return v.lockInode(call, file, keylock.Read)
+	}
+	return keylock.Request{}, call.postpone(func() error {
+		call.goroutineThread.Release()
+		lock, err := v.lockInode(call, file, keylock.Read)
+		if err == nil {
+			v.keys.Unlock(lock)
+		}
+		return err
+	})
+}
+
 func (v *Volume) visitChild(call *Call, directory *tree.File, name string, isLast bool, visit func(*tree.File, bool) error) (*tree.File, error) {
 	if err := checkName(name); err != nil {
 		return nil, err
@@ -96,7 +124,7 @@ func (v *Volume) visitChild(call *Call, directory *tree.File, name string, isLas
 	if err != nil {
 		return nil, err
 	}
-	inodeLock, err := v.lockInode(call, child.ID, keylock.Read)
+	inodeLock, err := v.lockWalkedInode(call, child.ID)
 	if err != nil {
 		return child, err
 	}

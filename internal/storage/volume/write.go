@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/server/session"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -56,9 +57,18 @@ func executeWrite(e *execution) error {
 		e.count = e.Length
 		return nil
 	}
+	// Only a synced write can find the disk full.
+	if e.IsSynced() && e.Offset >= e.PriorSize && e.mustAllocateFirst() {
+		if err := e.allocateFirst(); err != nil {
+			return err
+		}
+	}
 	err := e.writePayload()
 	switch {
 	case err == nil:
+	case errors.Is(err, unix.EFBIG) && e.count > 0: // it ends at the size limit, as on a local disk
+		e.writeErr = err
+		return nil
 	case e.Offset >= e.PriorSize && e.undoExtension() == nil:
 		// An append lands whole or not at all, on a full disk too.
 		e.count = 0
@@ -97,11 +107,47 @@ func (e *execution) writePayload() error {
 	return nil
 }
 
+// undoExtension gives the file its prior size, and keeps its preallocated blocks.
 func (e *execution) undoExtension() error {
 	if err := e.target.Stat(); err != nil || e.target.Attributes.Size == e.PriorSize {
 		return err
 	}
-	return unix.Ftruncate(e.target.FD, int64(e.PriorSize))
+	return e.target.RestoreSize(e.PriorSize)
+}
+
+// mustAllocateFirst reports whether the undo of a failed extension would be refused, or would
+// free preallocated blocks for other files to take.
+func (e *execution) mustAllocateFirst() bool {
+	return e.IsAppendOnly || e.target.Stat() == nil && e.target.HasPreallocation()
+}
+
+// allocateFirst gives blocks to the intent's range and changes nothing else. It leaves
+// every error other than ENOSPC and EDQUOT to the system call that follows.
+func (e *execution) allocateFirst() error {
+	end := e.Offset + e.Length
+	if _, err := unix.Seek(e.target.FD, int64(end), unix.SEEK_SET); err != nil || end < e.Offset { // beyond the size limit
+		return nil
+	}
+	extents, _ := e.target.ListExtents(tree.Extent{Start: e.Offset, End: end}) // tmpfs has no such call
+	var holes []tree.Extent                                                    // XFS needs free space even to allocate a range that has its blocks
+	offset, missingSize := e.Offset, uint64(0)
+	for _, extent := range append(extents, tree.Extent{Start: end, End: end}) {
+		if offset < extent.Start {
+			holes, missingSize = append(holes, tree.Extent{Start: offset, End: extent.Start}), missingSize+extent.Start-offset
+		}
+		offset = extent.End
+	}
+	// On ext4 a failed fallocate keeps what it got. XFS checks first, and can reclaim more than it shows as free.
+	usage, err := e.volume.tree.GetUsage()
+	if err == nil && e.volume.tree.GetFileSystemType() == unix.EXT4_SUPER_MAGIC && missingSize > usage.FreeBlockCount*usage.BlockSize {
+		return unix.ENOSPC
+	}
+	for _, hole := range holes {
+		if err := unix.Fallocate(e.target.FD, unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start)); isDiskFull(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 func prepareAllocate(p *plan) error {
@@ -119,14 +165,21 @@ func prepareAllocate(p *plan) error {
 
 func executeAllocate(e *execution) error {
 	var err error
-	if e.Mode&^unix.FALLOC_FL_KEEP_SIZE == unix.FALLOC_FL_ZERO_RANGE { // XFS zeroes first, and may then find no room
-		err = unix.Fallocate(e.target.FD, unix.FALLOC_FL_KEEP_SIZE, int64(e.Offset), int64(e.Length))
+	switch e.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
+	case 0:
+		if e.mustAllocateFirst() { // ext4 extends the file as it goes
+			err = e.allocateFirst()
+		}
+	case unix.FALLOC_FL_ZERO_RANGE:
+		if !e.IsAppendOnly { // XFS zeroes first, and may then find no room
+			err = e.allocateFirst()
+		}
 	}
-	if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) {
+	if err == nil {
 		err = unix.Fallocate(e.target.FD, e.Mode, int64(e.Offset), int64(e.Length))
 	}
 	if err != nil {
-		_ = e.undoExtension() // ext4 extends the file as it goes; only an append-only file keeps that
+		_ = e.undoExtension() // the call has failed anyway
 	}
 	return err
 }

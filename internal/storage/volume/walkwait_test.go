@@ -1,0 +1,84 @@
+package volume
+
+import (
+	"math"
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+func countThreads() int {
+	samples := []metrics.Sample{{Name: "/sched/threads/total:threads"}}
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64())
+}
+
+// requireBoundedThreads starts lookups of "file", which must all wait until endWait has run.
+func requireBoundedThreads(t *testing.T, v *testVolume, endWait func()) {
+	const callCount = 1000
+	connection, err := v.Connect("host", &protocol.Hello{MountName: "reader", Attempt: 1}, silentPeer{})
+	require.NoError(t, err)
+	user := User{User: identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000}}}
+	initialCount := countThreads()
+	var group sync.WaitGroup
+	var endedCount atomic.Int32
+	for range callCount {
+		isWaiting := make(chan struct{})
+		call := &Call{
+			Connection: connection, Request: &protocol.Request{Op: protocol.OpLookup, Caller: user.Granted, Target: protocol.Location{Path: "file"}, Deadline: math.MaxInt64},
+			ResolveUser: func(*protocol.Request) (User, error) { return user, nil }, BeforeClientWait: sync.OnceFunc(func() { close(isWaiting) }),
+		}
+		group.Go(func() {
+			var thread identity.Thread
+			defer thread.Release()
+			call.UseThread(&thread)
+			v.Read(call)
+			endedCount.Add(1)
+			assert.NoError(t, call.Reply.GetError())
+			assert.Len(t, call.Reply.Entries, 1)
+		})
+		<-isWaiting
+	}
+	assert.Less(t, countThreads()-initialCount, callCount/2)
+	assert.Zero(t, endedCount.Load())
+	endWait()
+	group.Wait()
+}
+
+func createEmptyFile(t *testing.T, v *testVolume) protocol.FileID {
+	reply := v.connect()(protocol.Request{Op: protocol.OpCreate, Target: protocol.Location{Path: "file"}, OpenFlags: unix.O_CREAT | unix.O_RDWR, Mode: 0o644})
+	require.NoError(t, reply.GetError())
+	return reply.GetLastEntry().Node.ID
+}
+
+func TestWaitsForAReplayTakeNoThreads(t *testing.T) {
+	v := openTestVolume(t, func(options *Options) { options.ReplayTimeout = time.Hour })
+	const writer = 1
+	v.marks.replayRecord(math.MaxInt64, &record.Record{Mark: &record.Mark{File: createEmptyFile(t, v), Session: writer}})
+	v.marks.awaitReplays()
+	v.hasReplays.Store(true)
+	requireBoundedThreads(t, v, func() { v.marks.endReplay(writer) })
+}
+
+func TestWaitsForALargeWriteTakeFewThreads(t *testing.T) {
+	v := openTestVolume(t)
+	file := createEmptyFile(t, v)
+	lock := makeInodeLock(file, keylock.Exclusive)
+	v.keys.Lock(lock)
+	v.inPlace.files.Store(file, nil)
+	requireBoundedThreads(t, v, func() {
+		v.inPlace.files.Delete(file)
+		v.keys.Unlock(lock)
+	})
+}
