@@ -37,7 +37,13 @@ type Record struct {
 	MayHaveLease bool `json:"may_have_lease,omitempty"`
 	// WriteCount lets a writer invalidate its earlier attempts without any other change.
 	WriteCount uint64 `json:"write_count,omitempty"`
+	// LastEpoch is all that remains of the record of a volume that is no longer mirrored.
+	// Clients ignore a primary whose epoch is below one that they have seen.
+	LastEpoch uint64 `json:"last_epoch,omitempty"`
 }
+
+// GetNextEpoch returns the epoch of the next replica that starts to serve.
+func (r *Record) GetNextEpoch() uint64 { return max(r.Epoch, r.LastEpoch) + 1 }
 
 type storedRecord struct {
 	Format int `json:"format"`
@@ -46,7 +52,7 @@ type storedRecord struct {
 
 // UpdateRecord reads the record of key, and stores what change makes of it, by
 // compare-and-swap. It writes nothing if change leaves the record as it is or
-// fails, and deletes a record whose Epoch becomes zero. It returns the record
+// fails, and deletes a record that becomes zero. It returns the record
 // that was current at some instant during the call.
 //
 // change runs again after each conflict, which can be with a duplicate of its own
@@ -69,7 +75,7 @@ func (c *Coordinator) UpdateRecord(ctx context.Context, key string, change func(
 			return current, err
 		}
 		write := clientv3.OpDelete(key)
-		if changed.Epoch != 0 {
+		if changed != (Record{}) {
 			text, _ := json.Marshal(storedRecord{recordFormat, changed}) // It has only numbers and strings.
 			write = clientv3.OpPut(key, string(text))
 		}

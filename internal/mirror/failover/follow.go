@@ -87,8 +87,37 @@ func (c *candidate) decide(record *coordinator.Record) (isClaimed bool) {
 	if !isClaimed || !c.standby.CanServe(record.Floor) {
 		return false
 	}
-	*record = coordinator.Record{Epoch: record.Epoch + 1, Primary: c.self, Floor: record.Floor, MayHaveLease: mayHaveLease}
+	if record.Standby != (coordinator.Replica{}) {
+		c.displaced = displacement{c.self, *record}
+	}
+	*record = coordinator.Record{Epoch: record.GetNextEpoch(), Primary: c.self, Floor: record.Floor, MayHaveLease: mayHaveLease}
 	return true
+}
+
+// displacement is a claim that removes the other in-sync replica from record.
+type displacement struct {
+	claimant coordinator.Replica
+	record   coordinator.Record
+}
+
+// withdrawClaim follows a failure. If this replica has claimed the volume and has not served
+// since, the other still has every acknowledged call, and returns to the record. The claim's
+// epoch stays, so a primary that is still running is deposed, and has to claim again.
+func (r *role) withdrawClaim(ctx context.Context) {
+	displaced := r.displaced
+	if displaced.record.Epoch == 0 {
+		return
+	}
+	_, err := r.updateRecord(ctx, func(record *coordinator.Record) error {
+		if epoch := record.Epoch; epoch > displaced.record.Epoch && record.Primary == displaced.claimant {
+			*record = displaced.record
+			record.Epoch = epoch
+		}
+		return nil
+	})
+	if err != nil {
+		r.logger.Warn("cannot return the volume to its other replica", "error", err, "remedy", "restore a majority of etcd")
+	}
 }
 
 func (c *candidate) startFollowing(record coordinator.Record) error {

@@ -50,14 +50,16 @@ type model struct {
 type modelDisk struct {
 	id, writeCount uint64
 	isComplete     bool
+	isForced       bool
 	marker         string
 }
 
 type modelServer struct {
-	name       string
-	disk       modelDisk
-	isStoreCut bool
-	process    *modelProcess // nil while it is down
+	name           string
+	disk           modelDisk
+	isStoreCut     bool
+	failsPromotion bool
+	process        *modelProcess // nil while it is down
 }
 
 // modelProcess implements Store and Storage.
@@ -148,9 +150,7 @@ func (p *modelProcess) UpdateRecord(ctx context.Context, _ string, change func(*
 			if p.revision != revision {
 				return false
 			}
-			if p.record, p.revision = changed, revision+1; changed.Epoch == 0 {
-				p.record = none
-			}
+			p.record, p.revision = changed, revision+1
 			return true
 		}
 		if isUnknown {
@@ -226,12 +226,24 @@ type modelReplica struct {
 	leaseEnd         time.Time
 }
 
-func (r *modelReplica) GetReplicaID() uint64     { return r.id }
-func (r *modelReplica) Done() <-chan struct{}    { return r.ctx.Done() }
-func (r *modelReplica) Err() error               { return context.Cause(r.ctx) }
-func (r *modelReplica) Close() error             { _ = r.Fail(errors.New("closed")); return nil }
-func (r *modelReplica) Attach()                  { r.change(func() { r.attached = r }) }
-func (r *modelReplica) Promote() (Volume, error) { return r, nil }
+func (r *modelReplica) GetReplicaID() uint64  { return r.id }
+func (r *modelReplica) Done() <-chan struct{} { return r.ctx.Done() }
+func (r *modelReplica) Err() error            { return context.Cause(r.ctx) }
+func (r *modelReplica) Close() error          { _ = r.Fail(errors.New("closed")); return nil }
+func (r *modelReplica) Attach()               { r.change(func() { r.attached = r }) }
+
+func (r *modelReplica) Promote() (Volume, error) {
+	defer r.lock()()
+	if r.server.failsPromotion {
+		return nil, r.Fail(errors.New("the disk has failed"))
+	}
+	return r, nil
+}
+
+func (r *modelReplica) MarkForced() error {
+	r.change(func() { r.server.disk.isForced = true })
+	return nil
+}
 
 func (r *modelReplica) EndDeferral() error {
 	r.hasEndedDeferral.Store(true)

@@ -45,6 +45,9 @@ type role struct {
 	pendingForce chan error
 	// closeErr is nil if the replica last served, and then left its tree complete and durable.
 	closeErr error
+	// displaced is the latest claim, until this replica serves or is forced.
+	displaced displacement
+	lastEpoch uint64 // in which this process has served
 
 	mu         sync.Mutex
 	assignment assignment
@@ -90,6 +93,7 @@ func (r *role) run(ctx context.Context) (err error) {
 				lastFailure = err.Error()
 				r.logger.Error("volume is not served", "error", err)
 			}
+			r.withdrawClaim(ctx)
 			r.waitAfterFailure(ctx, err, delay)
 			err, delay = nil, min(2*delay, maxReopenDelay)
 		}
@@ -172,17 +176,18 @@ func (r *role) forcePrimary(ctx context.Context) error {
 		return err // The history stays as it is while etcd is down.
 	}
 	// Without a record the copy may well be current, and then its sessions go on.
-	self, err := r.inspectCopy()
+	r.displaced = displacement{}
+	self, err := r.markCopyForced()
 	if err != nil || record.Epoch != 0 {
 		if err = r.storage.AcceptRollback(); err == nil {
-			self, err = r.inspectCopy()
+			self, err = r.markCopyForced()
 		}
 	}
 	if err != nil {
 		return err
 	}
 	_, err = r.updateRecord(ctx, func(record *coordinator.Record) error {
-		*record = coordinator.Record{Epoch: record.Epoch + 1, Primary: self, MayHaveLease: true}
+		*record = coordinator.Record{Epoch: max(record.GetNextEpoch(), r.lastEpoch+1), Primary: self, MayHaveLease: true}
 		return nil
 	})
 	if err == nil {
@@ -191,14 +196,17 @@ func (r *role) forcePrimary(ctx context.Context) error {
 	return err
 }
 
-// inspectCopy returns an error unless the closed disk has a complete copy.
-func (r *role) inspectCopy() (self coordinator.Replica, err error) {
+// markCopyForced returns an error unless the closed disk has a complete copy.
+// The mark keeps the other replica from replacing files that this one may lack.
+func (r *role) markCopyForced() (self coordinator.Replica, err error) {
 	standby, err := r.storage.OpenStandby()
 	if err != nil {
 		return self, err
 	}
 	if self = r.identify(standby); !standby.CanServe(protocol.Witness{}) {
 		err = errors.New("the copy is incomplete")
+	} else {
+		err = standby.MarkForced()
 	}
 	return self, errors.Join(err, standby.Close())
 }

@@ -25,6 +25,7 @@ type service struct {
 // serve answers calls from opened, and closes it. epoch is zero for an unmirrored volume.
 func (r *role) serve(ctx context.Context, opened Volume, epoch uint64) error {
 	s := &service{role: r, volume: opened}
+	r.displaced = displacement{}
 	if epoch != 0 {
 		s.startTerm(epoch)
 	}
@@ -116,22 +117,22 @@ func (s *service) recordFloor(ctx context.Context) error {
 
 // startMirroring creates the record of a volume that is in use.
 func (s *service) startMirroring(ctx context.Context, a assignment) error {
-	first := coordinator.Record{Epoch: 1, Primary: s.identify(s.volume)}
+	self := s.identify(s.volume)
 	record, err := s.updateRecord(ctx, func(record *coordinator.Record) error {
 		if record.Epoch == 0 && !a.isFirst {
 			return errors.New("the cluster map must list the server that has the original first")
 		} else if record.Epoch == 0 {
-			*record = first
+			*record = coordinator.Record{Epoch: max(record.GetNextEpoch(), s.lastEpoch+1), Primary: self}
 		}
 		return nil
 	})
-	if err == nil && record != first {
+	if err == nil && record != (coordinator.Record{Epoch: record.Epoch, Primary: self}) {
 		err = errNotPrimary // As a candidate it obeys that record.
 	} else if err == nil {
 		err = s.storage.WriteMarker(a.key)
 	}
 	if err == nil {
-		s.startTerm(first.Epoch)
+		s.startTerm(record.Epoch)
 	}
 	return err
 }
@@ -149,7 +150,7 @@ func (s *service) stopMirroring(ctx context.Context) error {
 	s.term = nil
 	s.logger.Info("the volume is no longer mirrored")
 	// A record that remains costs a restart of the volume when it is mirrored again.
-	_ = ended.updateRecord(ctx, func(record *coordinator.Record) { record.Epoch = 0 })
+	_ = ended.updateRecord(ctx, func(record *coordinator.Record) { *record = coordinator.Record{LastEpoch: record.Epoch} })
 	return nil
 }
 
@@ -213,6 +214,7 @@ func (s *service) release(isFinal bool) (wait func()) {
 }
 
 func (s *service) startTerm(epoch uint64) {
+	s.lastEpoch = epoch
 	s.term = &term{role: s.role, epoch: epoch, self: s.identify(s.volume), peer: s.getAssignment().peer.Name, sockets: map[net.Conn]bool{}}
 	s.term.primary = s.volume.NewPrimary(s.term)
 }

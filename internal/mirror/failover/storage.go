@@ -51,6 +51,7 @@ type Volume interface {
 type Standby interface {
 	Replica
 	CanServe(floor protocol.Witness) bool
+	MarkForced() error
 	Promote() (Volume, error)
 	NewFollower(dial func(context.Context) (net.Conn, error)) Follower
 }
