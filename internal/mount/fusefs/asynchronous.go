@@ -272,6 +272,9 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 	if t.origin == caller.Uninspectable {
 		return 0, t.refuseRequest(uninspectableReason)
 	}
+	if call.Kind == caller.KindWriteVector && call.GetFlags()&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 && t.isOutsideCall() {
+		t.origin, t.call = caller.Undetermined, caller.TransferCall{}
+	}
 	if call.Kind == caller.KindWrite || call.Kind == caller.KindWriteVector {
 		return getAppendFlag(openFlags, call.GetFlags()), fuse.OK
 	}

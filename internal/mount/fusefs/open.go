@@ -51,6 +51,9 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if in.Flags&unix.O_TRUNC != 0 {
 		fs.nodes.recordEmptying(fs.handles.get(out.Fh), u.newSizeReset())
 		u.expectResetByOpen(u.node)
+		if fs.nodes.hasOtherWriter(fs.handles.get(out.Fh)) {
+			fs.scheduleRefreshAfter(u.node, 0)
+		}
 		return fuse.OK
 	}
 	status = u.confirmOpenedSize(reply, clock)
@@ -121,6 +124,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if err == nil && closed.holds&protocol.HoldWrite != 0 {
 		err = fs.client.FlushPages(closed.node.reference.ID)
 	}
+	fs.confirmEmptiedSize(closed)
 	fs.unlockOnClose(closed.node, func(owner lockOwner, _ heldLock) bool {
 		return owner == lockOwner{protocol.PosixLock, in.LockOwner}
 	})

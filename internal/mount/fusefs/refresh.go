@@ -199,11 +199,14 @@ func (t *nodeTable) listOpeners(file *node) map[fuse.Owner]struct{} {
 	return openers
 }
 
-// scheduleRefresh refreshes file after replyApplyTime. A file has at most one such timer.
-func (fs *fileSystem) scheduleRefresh(file *node) {
+// scheduleRefresh refreshes file after replyApplyTime.
+func (fs *fileSystem) scheduleRefresh(file *node) { fs.scheduleRefreshAfter(file, replyApplyTime) }
+
+// scheduleRefreshAfter refreshes file after delay. A file has at most one such timer.
+func (fs *fileSystem) scheduleRefreshAfter(file *node, delay time.Duration) {
 	wasScheduled := file.size.isRefreshScheduled.Swap(true)
 	if !wasScheduled {
-		time.AfterFunc(replyApplyTime, func() {
+		time.AfterFunc(delay, func() {
 			file.size.isRefreshScheduled.Store(false)
 			fs.refreshIfOpen(file)
 		})

@@ -95,6 +95,28 @@ func (u *upcall) expectResetByOpen(file *node) (mayBeResized bool) {
 	return mayBeResized
 }
 
+// hasOtherWriter reports whether a write of this mount may have overlapped the open with O_TRUNC that gave
+// truncating. The kernel zeroes its size at the end of that open, even if the write followed the truncation.
+func (t *nodeTable) hasOtherWriter(truncating *handle) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for open := range truncating.node.handles {
+		if open != truncating && open.holds&protocol.HoldWrite != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// confirmEmptiedSize repairs such a size at a close that is the handle's first use.
+func (fs *fileSystem) confirmEmptiedSize(closed *handle) {
+	if closed.isEmptying.Load() && fs.nodes.hasOtherWriter(closed) {
+		fs.nodes.endEmptying(closed)
+		// After a failure the open's scheduled refresh remains.
+		fs.confirmSizeUntil(closed.node, closed.getOpener(), sizeObservation{}, func() bool { return true })
+	}
+}
+
 // refetchEntry replaces entry, unless the server gives no answer. A scheduled refresh covers that.
 func (u *upcall) refetchEntry(file *node, entry *protocol.Entry) *protocol.Entry {
 	defer u.expectReset(file)

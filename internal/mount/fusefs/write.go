@@ -105,7 +105,9 @@ func (t *transfer) writeFragment(request *protocol.Request) (count uint64, statu
 func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	u, target, buffer, firstSize := t.upcall, t.handle, t.wholeBuffer, t.size
 	if buffer.Size == 0 {
-		buffer = u.thread.ReadWriteBuffer(&t.call)
+		if buffer = u.thread.ReadWriteBuffer(&t.call); buffer.Size > firstSize && t.isOutsideCall() {
+			buffer = caller.Buffer{}
+		}
 	}
 	size := buffer.Size
 	if size > firstSize {
@@ -133,7 +135,19 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	var status fuse.Status
 	split.written, status = u.fs.sendWrite(target, &whole)
 	split.isSent, split.remaining = true, uint64(len(whole.Data)) // the kernel stops at an unreadable page too
+	if split.written > firstSize {                                // a thread that is killed sends no further request
+		u.fs.extendKernelSize(target.node, first.Offset+split.written)
+	}
 	return status
+}
+
+// isOutsideCall reports whether the kernel makes a WRITE after the end of the write
+// system call that the thread's registers still show, as for a core dump.
+func (t *transfer) isOutsideCall() bool {
+	if stack := t.thread.ReadKernelStack(); stack.IsComplete() {
+		return stack.ContainsAny("coredump", "task_work_run")
+	}
+	return t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode)
 }
 
 // sendWrite returns the number of bytes written.
@@ -193,32 +207,4 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	}
 	fs.dropOutdatedTail(target.node)
 	return status
-}
-
-// CopyFileRange copies through this process. The kernel's fallback would go
-// through the page cache, in smaller writes.
-func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	source, target := fs.handles.get(in.FhIn), fs.handles.get(in.FhOut)
-	target.node.size.lastWriter.Store(in.Pid)
-	var copied uint64
-	status := fuse.OK
-	for length := min(in.Len, maxSystemCallSize); copied < length; {
-		read := source.newRequest(protocol.OpRead, &in.InHeader)
-		read.Offset, read.Length = in.OffIn+copied, min(length-copied, protocol.MaxDataSize)
-		var reply *protocol.Reply
-		if reply, status = fs.send(read); !status.Ok() || len(reply.Data) == 0 {
-			break
-		}
-		write := target.newRequest(protocol.OpWrite, &in.InHeader)
-		write.Offset, write.Data, write.Flags = in.OffOut+copied, reply.Data, target.deferralFlag
-		var count uint64
-		count, status = fs.sendWrite(target, write)
-		if copied += count; count < read.Length {
-			break
-		}
-	}
-	if copied > 0 { // Unlike a WRITE, the request does not show whether the mount has the option sync.
-		status = fuse.ToStatus(target.writer.Flush(target.node.reference, in.Uid))
-	}
-	return uint32(copied), status
 }

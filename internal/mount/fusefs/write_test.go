@@ -2,6 +2,8 @@ package fusefs
 
 import (
 	"bytes"
+	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -90,4 +92,30 @@ func TestHandleFailsAfterWriteWithUnknownOutcome(t *testing.T) {
 	require.ErrorIs(t, err, unix.EIO)
 	require.ErrorIs(t, unix.Fsync(descriptor), unix.EIO)
 	require.ErrorIs(t, unix.Close(descriptor), unix.EIO)
+}
+
+// A killed thread sends no further request of its write, so the first must give the kernel the whole size.
+func TestKilledSplitWriteIsWholeInCachedSize(t *testing.T) {
+	const size = 8 << 20
+	cluster := testcluster.Start(t, testcluster.Options{Clients: 1, Identity: "client"})
+	path := cluster.GetMountPath(0, 0) + "/file"
+	reader := openFile(t, path, unix.O_RDONLY|unix.O_CREAT)
+	command := exec.Command("dd", fmt.Sprint("bs=", size), "iflag=fullblock", "conv=notrunc", "of="+path)
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	_, err = input.Write(make([]byte, size-1)) // it has opened the file once it reads
+	require.NoError(t, err)
+	cluster.PauseNode("server0")
+	_, err = input.Write([]byte{0})
+	assert.NoError(t, err)
+	assert.Eventually(t, func() bool {
+		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", command.Process.Pid))
+		return bytes.HasPrefix(call, fmt.Append(nil, unix.SYS_WRITE, " "))
+	}, waitTimeout, waitInterval)
+	assert.NoError(t, command.Process.Kill())
+	cluster.ResumeNode("server0")
+	require.ErrorContains(t, command.Wait(), "killed")
+	// The write is absent if the mount had not received its request yet.
+	require.EqualValues(t, statFile(t, cluster.GetExportPath(0)+"/file").Size, readCachedSize(t, reader))
 }

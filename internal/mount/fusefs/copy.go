@@ -1,0 +1,64 @@
+package fusefs
+
+import (
+	"os"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// After the reply to a copy, the kernel discards every page that the copied range touches, without writeback
+// (__fuse_copy_file_range). If one of them may have a store, the mount has the kernel use its fallback.
+
+// statusCopyFallback makes the kernel copy through the source's page cache, in smaller writes.
+const statusCopyFallback = fuse.Status(unix.EOPNOTSUPP)
+
+// mayDiscardStores reports whether a shared mapping may have a store in the pages of a range of target. Without
+// pages, a first fault would have to overtake the reply, so only the bytes beside the range are considered.
+func (t *nodeTable) mayDiscardStores(target *node, offset, length uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	pageSize, end := uint64(os.Getpagesize()), offset+length
+	sharesPage := offset%pageSize != 0 || end%pageSize != 0 && end < target.size.maximum
+	for open := range target.handles {
+		if open.remote.Access == unix.R_OK|unix.W_OK && (sharesPage || target.pages != nil) {
+			return true
+		}
+	}
+	return false
+}
+
+// CopyFileRange copies through this process.
+func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	source, target := fs.handles.get(in.FhIn), fs.handles.get(in.FhOut)
+	if fs.nodes.mayDiscardStores(target.node, in.OffOut, in.Len) {
+		return 0, statusCopyFallback
+	}
+	target.node.size.lastWriter.Store(in.Pid)
+	var copied uint64
+	status := fuse.OK
+	for length := min(in.Len, maxSystemCallSize); copied < length; {
+		read := source.newRequest(protocol.OpRead, &in.InHeader)
+		read.Offset, read.Length = in.OffIn+copied, min(length-copied, protocol.MaxDataSize)
+		var reply *protocol.Reply
+		if reply, status = fs.send(read); !status.Ok() || len(reply.Data) == 0 {
+			break
+		}
+		write := target.newRequest(protocol.OpWrite, &in.InHeader)
+		write.Offset, write.Data, write.Flags = in.OffOut+copied, reply.Data, target.deferralFlag
+		var count uint64
+		count, status = fs.sendWrite(target, write)
+		if copied += count; count < read.Length {
+			break
+		}
+	}
+	if copied > 0 { // Unlike a WRITE, the request does not show whether the mount has the option sync.
+		status = fuse.ToStatus(target.writer.Flush(target.node.reference, in.Uid))
+	}
+	if status.Ok() && copied > 0 && fs.nodes.mayDiscardStores(target.node, in.OffOut, copied) { // it was opened or mapped meanwhile
+		return 0, statusCopyFallback
+	}
+	return uint32(copied), status
+}
