@@ -65,11 +65,12 @@ func followServerMap(ctx context.Context, server *control.Server, known config.C
 }
 
 // followClusterMap runs control.Follower.Follow for the map in file.
-func followClusterMap(ctx context.Context, file string, known config.ClusterMap, credentials *pki.Credentials, logger *slog.Logger, onChange func(config.ClusterMap)) {
+func followClusterMap(ctx context.Context, file string, known config.ClusterMap, credentials *pki.Credentials, logger *slog.Logger, dials *control.DialWatch, onChange func(config.ClusterMap)) {
 	follower, err := control.NewFollower(file, credentials, logger)
 	if err != nil {
 		logger.Error("the cluster map and the certificate are not refreshed; correct the file and restart", "error", err)
 		return
 	}
+	go follower.RefreshWhileDialing(ctx, dials)
 	follower.Follow(ctx, known, onChange)
 }

@@ -214,5 +214,32 @@ func (a administrator) moveVolume(template provision.Replica, volume, location s
 	if _, err := a.waitForSync(a.ctx, volume); err != nil {
 		return err
 	}
-	return a.retireReplica(volume, a.GetMap().Volumes[volume].Servers[0])
+	source := a.GetMap().Volumes[volume].Servers[0]
+	if err := a.waitForMounts(volume, source); err != nil {
+		return err
+	}
+	return a.retireReplica(volume, source)
+}
+
+// directHostsRoute takes a volume's name, and returns server.Server.ListDirectHosts.
+const directHostsRoute = "GET /v1/direct-hosts"
+
+// waitForMounts returns nil once each mount that is connected to source knows the volume's other server.
+func (a administrator) waitForMounts(volume, source string) error {
+	const timeout, reportInterval = 90 * time.Second, 10 * time.Second // a map arrives within 70 s
+	for start, nextReport := time.Now(), time.Duration(0); a.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		var hosts []string
+		// A source that does not answer serves no mount, or is of the first release.
+		if err := a.callServer(a.ctx, source, directHostsRoute, volume, &hosts); err != nil || len(hosts) == 0 {
+			break
+		}
+		problem := fmt.Sprintf("the mounts of %d hosts, such as %s, do not know the new server of %s yet", len(hosts), hosts[0], volume)
+		if elapsed := time.Since(start); elapsed > timeout {
+			return fmt.Errorf("%s, and would lose their locks; run `nelfs doctor` there, and repeat this command", problem)
+		} else if elapsed >= nextReport {
+			nextReport += reportInterval
+			fmt.Println(problem)
+		}
+	}
+	return a.ctx.Err()
 }

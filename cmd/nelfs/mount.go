@@ -6,17 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/control"
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mount/daemon"
 	"nelmark.example/nelfs/internal/mount/fusefs"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/sys/spin"
+	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 type mountArguments struct {
@@ -97,8 +100,15 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 	if options.ConfigFile, err = filepath.Abs(*arguments.configPath); err != nil {
 		return nil, err
 	}
+	var dials control.DialWatch
 	options.NewDialer = func(clusterMap config.ClusterMap, volume string) daemon.Dialer {
-		return credentials.NewDialer(clusterMap.Volumes[volume], settings.SimulatedDelay.Duration)
+		dial := credentials.NewDialer(clusterMap.Volumes[volume], settings.SimulatedDelay.Duration)
+		return func(ctx context.Context) (net.Conn, error) {
+			if !rpc.IsSecondaryDial(ctx) {
+				defer dials.Begin()()
+			}
+			return dial(ctx)
+		}
 	}
 	listen := func() error { return startProfiler(settings.Source, settings.Process, logger) }
 	if parent != nil {
@@ -117,7 +127,7 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 		}
 		notifyReady(logger, "mountpoint", arguments.mountpoint)
 	}
-	go followClusterMap(ctx, settings.ClusterMapFile, settings.ClusterMap, credentials, logger, process.SetClusterMap)
+	go followClusterMap(ctx, settings.ClusterMapFile, settings.ClusterMap, credentials, logger, &dials, process.SetClusterMap)
 	return process, nil
 }
 

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/control"
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/cluster/revocation"
 	"nelmark.example/nelfs/internal/mirror/coordinator"
@@ -60,6 +62,7 @@ func runServer(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
+	controlServer.Handle(directHostsRoute, control.JSON(func(_ *http.Request, volume string) ([]string, error) { return service.ListDirectHosts(volume), nil }), pki.RoleAdmin)
 	etcd, err := newCoordinator(settings, credentials, logger)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync"
 
 	"nelmark.example/nelfs/internal/storage/volume"
@@ -54,6 +55,21 @@ func (s *Server) replaceVolume(name string, next *servedVolume) {
 		previous.InterruptClientWaits()
 	}
 	previous.running.Wait()
+}
+
+// ListDirectHosts returns the hosts that are connected to the named volume as if it had no other server.
+func (s *Server) ListDirectHosts(name string) (hosts []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if served := s.volumes[name]; served != nil {
+		for _, c := range served.mainConnections {
+			if !c.hasSearched {
+				hosts = append(hosts, c.host)
+			}
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
 }
 
 // acquireVolume returns the named volume or nil, and makes Detach end c.

@@ -25,6 +25,7 @@ type connection struct {
 	receiver    *rpc.Receiver
 	host        string
 	isRootHost  bool
+	hasSearched bool // for the primary, so the client knows that the volume is mirrored
 	logger      *slog.Logger
 	ctx         context.Context // ends with the connection
 	cancel      context.CancelFunc

@@ -199,6 +199,7 @@ func (s *Server) serveAccepted(socket net.Conn, host string, acceptNumber uint64
 	s.mu.Unlock()
 	defer s.connections.Done()
 	c := newConnection(s, socket, host)
+	c.hasSearched = handler != nil
 	c.serve(acceptNumber)
 	c.releaseVolume()
 }

@@ -155,8 +155,8 @@ func (s *Service) listHosts(*http.Request, any) (hosts []HostRecord, err error) 
 	return hosts, nil
 }
 
-// revoke returns the current map for a host that is already revoked, so that the
-// command can be repeated until every server confirms.
+// revoke can be repeated until every server confirms. Each time it also revokes the enrollment
+// that follows a revoked one, since a restored authority has no record of whether that was issued.
 func (s *Service) revoke(request *http.Request, input RevokeRequest) ([]byte, error) {
 	roles := pki.Roles
 	if input.Role != "" {
@@ -164,26 +164,22 @@ func (s *Service) revoke(request *http.Request, input RevokeRequest) ([]byte, er
 	}
 	current := s.follower.GetMap()
 	var hosts []pki.Host
-	wasRevoked := false
 	for _, role := range roles {
 		host := pki.Host{Role: role, Name: input.Name}
 		if err := host.Check(); err != nil {
 			return nil, err
 		}
-		if input.IsUnlisted || s.findCertificate(host) != nil {
+		if input.IsUnlisted || s.findCertificate(host) != nil || current.Revocations.WasRevoked(host) {
 			hosts = append(hosts, host)
 		}
-		wasRevoked = wasRevoked || current.Revocations.WasRevoked(host)
 	}
 	switch {
-	case len(hosts) == 0 && !wasRevoked:
+	case len(hosts) == 0:
 		return nil, fmt.Errorf("no host named %q is enrolled; see `nelfs host list`, or pass --unlisted if it joined after the authority's last backup", input.Name)
 	case slices.Contains(hosts, pki.Host{Role: pki.RoleServer, Name: current.Authority}):
 		return nil, fmt.Errorf("server %q is the authority, which cannot be revoked; pass --role to revoke another of its roles", input.Name)
 	case slices.Contains(hosts, control.GetPeer(request)):
 		return nil, fmt.Errorf("%v cannot revoke itself; run this command as another administrator, or pass --role", control.GetPeer(request))
-	case len(hosts) == 0:
-		return current.Text, nil
 	}
 	// A host could otherwise come back with the token that it joined with.
 	if _, err := s.deleteTokens(func(token TokenRecord) bool {

@@ -105,6 +105,12 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 	if clusterMap.Version != current.Version {
 		return nil, control.ErrConflict
 	}
+	// A name that is not enrolled could go to any host with a token. Only here is that check atomic with revoke.
+	for _, name := range clusterMap.RootHosts {
+		if host := (pki.Host{Role: pki.RoleClient, Name: name}); !slices.Contains(current.RootHosts, name) && (host.Check() != nil || s.findCertificate(host) == nil) {
+			return nil, fmt.Errorf("no client named %q is enrolled; run `nelfs join` on it first, and see `nelfs host list`", name)
+		}
+	}
 	clusterMap.Authority, clusterMap.RevocationList = current.Authority, current.RevocationList
 	if clusterMap.RevokedUsers == nil { // The first release's commands omit the field.
 		clusterMap.RevokedUsers = current.RevokedUsers

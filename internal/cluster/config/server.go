@@ -88,7 +88,7 @@ func LoadServer(path string) (*Server, error) {
 		server.validateIdentity(),
 		source.CheckDuration("lease", server.Lease),
 		server.validate(source),
-		source.checkVolumes("", server.Volumes, checkDirectory),
+		source.checkLocalVolumes(server.Volumes, checkDirectory),
 		source.resolvePath("coordinator_directory", &server.CoordinatorDirectory),
 		server.EtcdTLS.validate(source),
 		server.loadClusterMap(),
@@ -165,8 +165,16 @@ func (s *Server) validateIdentity() error {
 	return nil
 }
 
-// CheckVolumes validates one server's volumes, whose paths are absolute.
-func CheckVolumes(volumes map[string]ServerVolume) error { return Source{}.checkVolumes("", volumes) }
+// CheckVolumes validates this server's volumes, whose paths are absolute.
+func CheckVolumes(volumes map[string]ServerVolume) error { return Source{}.checkLocalVolumes(volumes) }
+
+// checkLocalVolumes is checkVolumes for the volumes of this host.
+func (s Source) checkLocalVolumes(volumes map[string]ServerVolume, exportChecks ...func(string) error) error {
+	if err := s.checkVolumes("", volumes, exportChecks...); err != nil || len(volumes) < 2 {
+		return err
+	}
+	return s.checkLocations(volumes)
+}
 
 // checkVolumes validates one server's volumes, whose keys start with prefix, and
 // makes their paths absolute.

@@ -34,6 +34,8 @@ type Follower struct {
 	// current is never modified in place. If its signature is invalid, it has no
 	// Text and its Version is 0, so that any signed map replaces it.
 	current SignedMap
+	// isUnstored: current is later than file, which a workstation could not replace.
+	isUnstored bool
 	// appliedVersion is that of the last map that Follow's caller has acted on.
 	appliedVersion uint64
 	// refusalCount counts the times that a server refused this host's certificate.
@@ -74,9 +76,42 @@ func (f *Follower) reload() error {
 			f.logger.Warn("the next map from a server replaces this one", "file", f.file, "error", verifyErr)
 		}
 	}
-	f.text, f.current = text, current
+	if f.text = text; !f.isUnstored || current.Version >= f.current.Version {
+		f.current, f.isUnstored = current, false
+	}
 	f.broadcastLocked()
 	return nil
+}
+
+// store makes signed the current map. The caller has the flock. A workstation uses it even if
+// its disk is full, or it would lose each volume that moves. A server enforces only what it has stored.
+func (f *Follower) store(signed SignedMap) error {
+	err := signed.Store(f.file, f.credentials.Files.RevocationList)
+	if err == nil {
+		return f.reload()
+	} else if pki.GetRole(f.credentials.GetCertificate()) != pki.RoleClient {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if signed.Version > f.current.Version {
+		f.logger.Warn("using a cluster map that cannot be stored", "error", err, "remedy", "free space, or a restart uses an earlier map")
+		f.current, f.isUnstored = signed, true
+		f.broadcastLocked()
+	}
+	return nil
+}
+
+// syncFile reads the changes of other processes, and stores a map that store could not.
+func (f *Follower) syncFile() error {
+	err := f.reload()
+	f.mutex.Lock()
+	isUnstored, text := f.isUnstored, f.current.Text
+	f.mutex.Unlock()
+	if isUnstored {
+		return f.Install(text)
+	}
+	return err
 }
 
 func (f *Follower) broadcastLocked() {
@@ -116,15 +151,15 @@ func (f *Follower) Install(text []byte) error {
 	}
 	defer lock.Close()
 	isDamaged := f.reload() != nil
+	f.mutex.Lock()
+	isDamaged = isDamaged || f.isUnstored
+	f.mutex.Unlock()
 	switch current := f.GetMap(); {
 	case signed.Version > current.Version, signed.Version == current.Version && isDamaged:
 		if !signed.Revocations.Contains(current.Revocations) {
 			f.logger.Error("a later cluster map lacks a revocation", "error", errDiverged)
 		}
-		if err := signed.Store(f.file, f.credentials.Files.RevocationList); err != nil {
-			return err
-		}
-		if err := f.reload(); err != nil {
+		if err := f.store(signed); err != nil {
 			return err
 		}
 	case signed.Version == current.Version && !bytes.Equal(text, current.Text), !current.Revocations.Contains(signed.Revocations):
@@ -180,7 +215,7 @@ func (f *Follower) Follow(ctx context.Context, known config.ClusterMap, onChange
 		f.repeat(ctx, "renew this host's certificate", filePollInterval, func(ctx context.Context, _ int) error { return f.Renew(ctx) })
 	})
 	group.Go(func() {
-		f.repeat(ctx, "read the cluster map", filePollInterval, func(context.Context, int) error { return f.reload() })
+		f.repeat(ctx, "read the cluster map", filePollInterval, func(context.Context, int) error { return f.syncFile() })
 	})
 	for {
 		current := f.GetMap()

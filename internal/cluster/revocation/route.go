@@ -19,7 +19,7 @@ const routeUsesFiles = "GET /v1/users/files"
 // Register lets administrators refresh the copies that resolver holds.
 func Register(server *control.Server, resolver *identity.Resolver) {
 	server.Handle(routeRefresh, control.JSON(func(_ *http.Request, revoked protocol.Credentials) (bool, error) {
-		return resolver.Refresh(revoked), nil
+		return resolver.Refresh(revoked)
 	}), pki.RoleAdmin)
 	server.Handle(routeUsesFiles, control.JSON(func(*http.Request, struct{}) (bool, error) {
 		return resolver.UsesFiles(), nil

@@ -71,6 +71,9 @@ func (c *Coordinator) Configure(clusterMap config.ClusterMap) {
 	} else if c.member == nil && (slices.Contains(clusterMap.Coordinators, c.options.Name) || len(clusterMap.Coordinators) > 0 && hasData(c.options.Directory)) {
 		c.member = startMember(c)
 	}
+	if c.member != nil && !slices.Contains(clusterMap.Coordinators, c.options.Name) {
+		c.member.omissionCount.Add(1)
+	}
 	c.mu.Unlock()
 }
 
@@ -92,7 +95,7 @@ func (c *Coordinator) ServeConnection(socket net.Conn, protocol string) {
 		_, _ = member.exchangeState(socket) // The peer repeats it.
 	case protocol == pki.ProtocolEtcdPeer && member.isServingPeers.Load():
 		member.relayInbound(socket, getPeerSocketName(c.options.Name))
-	case protocol == pki.ProtocolEtcdClient && member.hasTrustedRecords.Load():
+	case protocol == pki.ProtocolEtcdClient && member.hasTrustedRecords.Load() && member.isCompared():
 		member.relayInbound(socket, clientSocketName)
 	}
 }
@@ -108,7 +111,10 @@ type MemberStatus struct {
 // GetStatus returns nil unless this server is a coordinator. It does not block.
 func (c *Coordinator) GetStatus() *MemberStatus {
 	if member := c.getMember(); member != nil && slices.Contains(c.getMap().Coordinators, c.options.Name) {
-		return member.status.Load()
+		if status := member.status.Load(); member.isCompared() || !status.IsVoter {
+			return status
+		}
+		return &MemberStatus{Error: "it may still belong to a former etcd"}
 	}
 	return nil
 }

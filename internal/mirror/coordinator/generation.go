@@ -34,6 +34,8 @@ type generations struct {
 	Format int               `json:"format"`
 	Own    uint64            `json:"own"`
 	Seen   map[string]uint64 `json:"seen"` // by server, this one included
+	// ClusterID is that of the etcd to which the data belongs, or zero until its process has reported it.
+	ClusterID uint64 `json:"cluster_id,omitempty"`
 }
 
 // peerState is what two coordinators tell each other.
@@ -43,6 +45,7 @@ type peerState struct {
 	HasData      bool              `json:"has_data"`
 	IsRunning    bool              `json:"is_running"`
 	IsVoter      bool              `json:"is_voter"`
+	ClusterID    uint64            `json:"cluster_id,omitempty"`
 
 	index int // in the receiver's list of coordinators
 }
@@ -63,7 +66,7 @@ func (m *member) loadGenerations() error {
 		return fmt.Errorf("%s: this program reads format %d, not %d; run the version of nelfs that wrote it, or a later one", m.getGenerationPath(), generationFormat, loaded.Format)
 	}
 	m.mu.Lock()
-	m.generations.Own = loaded.Own
+	m.generations.Own, m.generations.ClusterID = loaded.Own, loaded.ClusterID
 	m.mu.Unlock()
 	m.mergeGenerations(loaded.Seen)
 	return nil
@@ -93,7 +96,7 @@ func (m *member) countGeneration() {
 // advanceGeneration adds step to the highest known generation, which declares the disk current.
 func (m *member) advanceGeneration(step uint64) error {
 	m.mu.Lock()
-	next := generations{generationFormat, max(m.generations.Own, m.generations.Seen[m.name]) + step, maps.Clone(m.generations.Seen)}
+	next := generations{generationFormat, max(m.generations.Own, m.generations.Seen[m.name]) + step, maps.Clone(m.generations.Seen), m.generations.ClusterID}
 	m.mu.Unlock()
 	text, _ := json.Marshal(next) // It has only numbers and strings.
 	if err := config.ReplaceFile(m.getGenerationPath(), text, 0o600); err != nil {
@@ -113,7 +116,7 @@ func (m *member) exchangeState(socket net.Conn) (peer peerState, err error) {
 		return peer, errors.New("the generations are not loaded")
 	}
 	m.mu.Lock()
-	own.Seen = maps.Clone(m.generations.Seen)
+	own.Seen, own.ClusterID = maps.Clone(m.generations.Seen), m.generations.ClusterID
 	m.mu.Unlock()
 	if err = errors.Join(socket.SetDeadline(time.Now().Add(exchangeTimeout)), json.NewEncoder(socket).Encode(own)); err == nil {
 		err = json.NewDecoder(io.LimitReader(socket, config.MaxFileSize)).Decode(&peer)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -57,6 +58,8 @@ type member struct {
 	// answers nothing, so each request of the leader or of another joining member
 	// would wait for its timeout of 6 to 10 s. The relay refuses them instead.
 	isServingPeers atomic.Bool
+	// omissionCount is the number of maps that have not listed it; see isCompared.
+	omissionCount, comparedOmissionCount atomic.Uint64
 
 	// run owns these.
 	relays     map[string]net.Listener // by server
@@ -137,7 +140,10 @@ func (m *member) openDirectory() error {
 	return nil
 }
 
-var errNotListed = errors.New("this server is no longer a coordinator")
+var (
+	errNotListed  = errors.New("this server is no longer a coordinator")
+	errSuperseded = errors.New("its data is of a former etcd")
+)
 
 // prepareStart returns nil once the process may start, by the rules at member.
 func (m *member) prepareStart(ctx context.Context) (options processOptions, err error) {
@@ -154,7 +160,13 @@ func (m *member) prepareStart(ctx context.Context) (options processOptions, err 
 	if err := m.startRelays(); err != nil {
 		return options, err
 	}
-	peers := m.exchangeStates(ctx, coordinators)
+	compared, peers, isSuperseded := m.compareWithPeers(ctx)
+	if !slices.Equal(compared, coordinators) {
+		return options, errors.New("the coordinators have just changed")
+	} else if isSuperseded {
+		m.logger.Warn("erasing the data of a former etcd, since the coordinators have founded another")
+		return options, cmp.Or(m.eraseData(), errSuperseded)
+	}
 	runningCount := len(slices.DeleteFunc(slices.Clone(peers), func(peer peerState) bool { return !peer.IsRunning }))
 	isAgreed := !slices.ContainsFunc(peers, func(peer peerState) bool { return !slices.Equal(peer.Coordinators, coordinators) })
 	isFounder := isEmpty && coordinators[0] == m.name && isAgreed && len(peers) == len(coordinators)-1 &&
@@ -256,6 +268,7 @@ func (m *member) eraseData() error {
 	if err := errors.Join(os.RemoveAll(filepath.Join(m.coordinator.options.Directory, dataDirectoryName)), m.directory.Load().Sync()); err != nil {
 		return err
 	}
+	m.setClusterID(0)
 	return m.advanceGeneration(generationMargin)
 }
 
@@ -322,6 +335,7 @@ func (m *member) readStatus(ctx context.Context, local *clientv3.Client) (Member
 	if err != nil {
 		return MemberStatus{}, err
 	}
+	m.setClusterID(reply.Header.ClusterId)
 	if pool := m.coordinator.getPool(); reply.IsLearner {
 		if _, err = listMembers(ctx, pool); err == nil {
 			_, err = pool.getPreferred().MemberPromote(ctx, reply.Header.MemberId)
@@ -333,8 +347,10 @@ func (m *member) readStatus(ctx context.Context, local *clientv3.Client) (Member
 // maintainMembership returns when the process must stop.
 func (m *member) maintainMembership(ctx context.Context) error {
 	for {
-		coordinators := m.coordinator.getMap().Coordinators
-		peers := m.exchangeStates(ctx, coordinators)
+		coordinators, peers, isSuperseded := m.compareWithPeers(ctx)
+		if isSuperseded {
+			return errSuperseded
+		}
 		if m.isRolledBack() {
 			return errors.New("another coordinator has seen a later state of its disk")
 		}

@@ -24,7 +24,7 @@ const (
 	workerCount = 4
 	// iterationPause keeps the load low on a cluster in production.
 	iterationPause = 50 * time.Millisecond
-	// A call that takes this long, or fails, is the sign of an outage.
+	// minOutageDuration is how long lookups on both mounts must wait together to show an outage. A failed call shows one too.
 	minOutageDuration = 500 * time.Millisecond
 	// recoveryLimitFactor times the call limit is how long the audit waits for the server's return.
 	recoveryLimitFactor = 4
@@ -67,6 +67,7 @@ type worker struct {
 	iterations              []iteration
 	callCount, unknownCount int
 	longestCall             time.Duration
+	slowCalls               []interval // of at least minOutageDuration
 	err                     error
 }
 
@@ -77,7 +78,11 @@ func isOutcomeUnknown(err error) bool {
 func (w *worker) timeCall(call func() error) error {
 	w.callStart.Store(int64(metrics.ReadClock()))
 	err := call()
-	w.longestCall = max(w.longestCall, metrics.ReadClock()-time.Duration(w.callStart.Swap(0)))
+	end := metrics.ReadClock()
+	start := time.Duration(w.callStart.Swap(0))
+	if w.longestCall = max(w.longestCall, end-start); end-start >= minOutageDuration {
+		w.slowCalls = append(w.slowCalls, interval{start, end})
+	}
 	w.callCount++
 	return err
 }
@@ -202,8 +207,9 @@ func runWorkload(ctx context.Context, directory views, options Options) error {
 		workers[index] = &worker{index: index, directory: views{directory[index%2], directory[1-index%2]}}
 		running.Go(func() { workers[index].run(workloadContext) })
 	}
+	probers := startProbers(workloadContext, directory, &running)
 	timeoutResult := Result{Promise: "P5", Check: fmt.Sprintf("every call returns within %v", options.CallLimit)}
-	if err := waitForWorkers(workers, &running, options.CallLimit); err != nil {
+	if err := waitForWorkers(slices.Concat(workers, probers[:]), &running, options.CallLimit); err != nil {
 		timeoutResult.Status, timeoutResult.Detail = Failed, err.Error()
 		options.OnResult(timeoutResult)
 		return errors.New("the workload cannot be audited while a call is blocked")
@@ -245,7 +251,7 @@ func runWorkload(ctx context.Context, directory views, options Options) error {
 		result.Detail = fmt.Sprintf("%d calls, %d with an unknown outcome, the longest %v", total.callCount, total.unknownCount, total.longestCall.Round(time.Millisecond))
 		if err != nil {
 			result.Status, result.Detail = Failed, err.Error()
-		} else if total.unknownCount == 0 && total.longestCall < minOutageDuration {
+		} else if total.unknownCount == 0 && !hasCommonStall(probers) {
 			result.Status, result.Detail = Untested, "held for "+strconv.Itoa(total.callCount)+" calls that met no outage; cause one during --duration"
 		}
 		options.OnResult(result)

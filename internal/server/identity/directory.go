@@ -32,7 +32,7 @@ func NewDirectoryResolver(nameService NameService) (*Resolver, error) {
 	if _, err := exec.LookPath(nameService.getCommand()[0]); err != nil {
 		return nil, err
 	}
-	return &Resolver{source: newDirectorySource(nameService.fetchCurrentAccount)}, nil
+	return &Resolver{source: newDirectorySource(nameService.fetchCurrentAccount), nameService: &nameService}, nil
 }
 
 // directorySource is a user database in a directory service. It keeps a leased

@@ -101,11 +101,11 @@ func TestRefreshDiscardsRunningLookup(t *testing.T) {
 			go isMember(resolver)
 			time.Sleep(lookupLatency / 2)
 			directory.isMember.Store(false)
-			require.Equal(t, uid == 0, resolver.Refresh(protocol.Credentials{UID: uid, Groups: renderMember.Groups}))
+			require.Equal(t, uid == 0, mustRefresh(t, resolver, protocol.Credentials{UID: uid, Groups: renderMember.Groups}))
 			require.False(t, isMember(resolver))
 			time.Sleep(lookupLatency)
 			require.False(t, isMember(resolver))
-			require.True(t, resolver.Refresh(protocol.Credentials{UID: renderMember.UID}), "the user still exists")
+			require.True(t, mustRefresh(t, resolver, protocol.Credentials{UID: renderMember.UID}), "the user still exists")
 		})
 	}
 }

@@ -29,8 +29,13 @@ func (l *refusalLog) refuseUser(uid uint32, database string) error {
 		slog.Warn("refusing a uid that the user database does not list", "uid", uid, "database", database,
 			"remedy", "add the user on this server, with the uid that the client has")
 	}
-	return fmt.Errorf("uid %d is not in %s: %w", uid, database, unix.EACCES)
+	return unlistedError{fmt.Errorf("uid %d is not in %s: %w", uid, database, unix.EACCES)}
 }
+
+// unlistedError is an answer of the user database. Any other refusal is its failure.
+type unlistedError struct{ error }
+
+func (e unlistedError) Unwrap() error { return e.error }
 
 // convertToRefusal keeps only the text of cause, so that EACCES is the only errno
 // that the result wraps: ENOENT for a missing group file must not reach a client.

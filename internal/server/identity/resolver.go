@@ -3,6 +3,8 @@
 package identity
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -37,8 +39,9 @@ type accountSource interface {
 
 // Resolver checks the credentials that clients claim. It is safe for concurrent use.
 type Resolver struct {
-	source  accountSource                            // nil if claims are trusted
-	revoked atomic.Pointer[map[uint32]revokedAccess] // by uid
+	source      accountSource                            // nil if claims are trusted
+	nameService *NameService                             // nil unless it is behind source
+	revoked     atomic.Pointer[map[uint32]revokedAccess] // by uid
 }
 
 // NewClientResolver returns a Resolver that takes credentials as sent.
@@ -86,16 +89,39 @@ func (r *Resolver) Resolve(claimed protocol.Credentials) (User, error) {
 
 // Refresh serves `nelfs identity`. It discards the server's copy of
 // claimed.UID's entry, or of every entry if that is 0, and reports whether the
-// database still lists the user with all of claimed.Groups. It may block for seconds.
-func (r *Resolver) Refresh(claimed protocol.Credentials) (isGranted bool) {
+// database still lists the user with all of claimed.Groups. An error means that this is
+// unknown. It may block for seconds.
+func (r *Resolver) Refresh(claimed protocol.Credentials) (isGranted bool, _ error) {
 	if r.source != nil {
 		r.source.discardAccount(claimed.UID)
 	}
 	if r.source == nil || claimed.UID == 0 {
-		return true
+		return true, nil
 	}
 	account, err := r.source.findAccount(claimed.UID)
-	return err == nil && account.hasGroups(claimed.Groups)
+	if err == nil {
+		return account.hasGroups(claimed.Groups), nil
+	}
+	if _, isUnlisted := errors.AsType[unlistedError](err); isUnlisted {
+		err = r.checkNameService(claimed.Groups)
+	}
+	if err != nil {
+		return false, fmt.Errorf("cannot tell whether its user database grants what was revoked: %w; repair that, and repeat this command", err)
+	}
+	return false, nil
+}
+
+// checkNameService follows the answer that a user is not listed, which NSS also gives while it cannot reach its directory.
+func (r *Resolver) checkNameService(groups []uint32) error {
+	if r.nameService == nil || len(groups) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	defer cancel()
+	if _, err := r.nameService.getEntry(ctx, "group", fmt.Sprint(groups[0])); err != nil {
+		return fmt.Errorf("its name service finds neither the user nor the group, as in an outage (if both are deleted, revoke the user alone): %w", err)
+	}
+	return nil
 }
 
 func validateIDs(credentials protocol.Credentials) error {
