@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
+	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/ops/doctor"
 )
 
@@ -46,7 +48,34 @@ type diagnosis struct {
 }
 
 func (s *Service) listFindings(*http.Request, struct{}) (diagnosis, error) {
-	return diagnosis{append(s.Diagnose(), s.checkUsers()...), time.Now()}, nil
+	return diagnosis{slices.Concat(s.Diagnose(), s.checkUsers(), s.checkVolumes()), time.Now()}, nil
+}
+
+const diskFailureRemedy = "read that server's kernel log; stop the server, repair the disk and mount it again"
+
+// probeDisks returns the cause for each served volume whose file system has failed.
+func (s *Service) probeDisks() map[string]string {
+	failures := map[string]string{}
+	for name, served := range s.ListVolumes() {
+		if err := served.ProbeDisk(); err != nil {
+			failures[name] = err.Error()
+		}
+	}
+	return failures
+}
+
+// checkVolumes returns the failures that only the running server knows.
+func (s *Service) checkVolumes() (findings []doctor.Finding) {
+	for name, cause := range s.probeDisks() {
+		findings = append(findings, doctor.Finding{Level: doctor.Failure, Check: "disk", Detail: "the file system of " + name + " has failed: " + cause, Remedy: diskFailureRemedy})
+	}
+	for name, replica := range s.GetMirrors().Volumes {
+		if replica.Role == failover.RoleFailed {
+			findings = append(findings, doctor.Finding{Level: doctor.Failure, Check: "volume", Detail: name + " has stopped: " + replica.Error, Remedy: "do as that says"})
+		}
+	}
+	slices.SortFunc(findings, func(a, b doctor.Finding) int { return strings.Compare(a.Detail, b.Detail) })
+	return findings
 }
 
 func (s *Service) checkUsers() (findings []doctor.Finding) {

@@ -38,6 +38,7 @@ type serverReport struct {
 	Usages                  map[string]protocol.Usage
 	ForeignChanges          map[string]treewatch.Report
 	UserFindings            []doctor.Finding
+	DiskFailures            map[string]string // by volume
 }
 
 func (s *Service) readStatus(*http.Request, struct{}) (serverReport, error) {
@@ -53,7 +54,7 @@ func (s *Service) readStatus(*http.Request, struct{}) (serverReport, error) {
 			usage.BlockCount * usage.BlockSize, usage.AvailableBlockCount * usage.BlockSize, statistics.Log.FlushAge,
 		}
 	}
-	report.UserFindings = s.checkUsers()
+	report.UserFindings, report.DiskFailures = s.checkUsers(), s.probeDisks()
 	report.Time = time.Now()
 	return report, nil
 }
@@ -196,6 +197,10 @@ func (s *Status) describeVolume(volume *VolumeStatus, servers []string, reports 
 		volume.State = StateStalled
 		s.addProblem(doctor.Failure, "disk", "read that server's kernel log; thaw the file system if it is frozen",
 			"the log of %s on %s has waited %v for a flush", volume.Name, primary, volume.FlushAge.Round(time.Second))
+	}
+	if cause, hasFailed := reports[primary].DiskFailures[volume.Name]; hasFailed {
+		volume.State = StateUnavailable
+		s.addProblem(doctor.Failure, "disk", diskFailureRemedy, "the file system of %s on %s has failed: %s", volume.Name, primary, cause)
 	}
 	s.Problems = append(s.Problems, doctor.CheckSpace(volume.Name, reports[primary].Usages[volume.Name]))
 }

@@ -21,6 +21,8 @@ func (s Server) listProblems() (problems []string) {
 	for name, served := range s.ListVolumes() {
 		if served.GetFlushAge() > doctor.MaxFlushAge {
 			problems = append(problems, "volume "+name+" waits for its disk; read the kernel's log")
+		} else if served.ProbeDisk() != nil {
+			problems = append(problems, "the file system of volume "+name+" has failed; read the kernel's log")
 		}
 	}
 	return problems

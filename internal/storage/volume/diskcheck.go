@@ -16,12 +16,31 @@ import (
 // whole file system and there is a standby, it stops the volume, so that the
 // standby answers the call instead. Reads alone would never make a flush fail.
 func (v *Volume) CheckDisk(errno unix.Errno) {
-	if v.mirror.Load() == nil || !isDiskFailure(errno) {
+	if !isDiskFailure(errno) {
 		return
 	}
-	if err := v.stateLock.Sync(); err != nil {
+	if v.mirror.Load() == nil {
+		v.monitor.isDiskSuspect.Store(true)
+	} else if err := v.stateLock.Sync(); err != nil {
 		_ = v.fail(fmt.Errorf("a call got %w, and its file system has failed: %w", errno, err))
 	}
+}
+
+// ProbeDisk returns an error if the volume's whole file system has failed, which an idle
+// or unmirrored volume does not notice. It flushes only after a call has got such an error.
+func (v *Volume) ProbeDisk() (failure error) {
+	_ = v.runInspection(func() error { // a volume that has stopped reports its own cause
+		_, err := unix.Fgetxattr(int(v.stateLock.Fd()), "user.absent", nil) // EIO after a shutdown of ext4 or XFS
+		if !isDiskFailure(err) && v.monitor.isDiskSuspect.Swap(false) {
+			err = v.stateLock.Sync()
+		}
+		if isDiskFailure(err) {
+			v.monitor.isDiskSuspect.Store(true)
+			failure = err
+		}
+		return nil
+	})
+	return failure
 }
 
 func isDiskFailure(err error) bool {

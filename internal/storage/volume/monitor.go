@@ -13,6 +13,7 @@ import (
 type monitor struct {
 	calls                                      metrics.Monitor[*session.Session]
 	duplicateCount, expiryCount, evictionCount atomic.Uint64
+	isDiskSuspect                              atomic.Bool  // see ProbeDisk
 	inspections                                sync.RWMutex // shared while an administrator's request uses the tree or the log
 }
 
