@@ -97,6 +97,12 @@ func TestChangesByAnotherClientApplyToTheNextCall(t *testing.T) {
 	f.runRemotely("mv a/b/second old; rmdir a/b; ln -s ../other a/b")
 	process.requireResult("ok", "mkdir 511 a/b/third")
 	f.runRemotely("test -f old/file; test -f old/second; test -d other/third")
+
+	f.runRemotely("mkdir -m 777 a/c")
+	process.requireResult("ok", "write 0 a/c/file")
+	f.runRemotely("mv a a.real; ln -s a.real a") // a symlink above the parent
+	process.requireResult("ok", "mkdir 511 a/c/fourth")
+	f.runRemotely("test -d a.real/c/fourth")
 }
 
 func TestCreateDoesNotTruncateRunningProgram(t *testing.T) {

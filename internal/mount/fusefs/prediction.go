@@ -191,9 +191,8 @@ func (u *upcall) sendPredicted(p *prediction, request protocol.Request) (*protoc
 	hasPath := len(p.unverified) > 0
 	*p = prediction{}
 	reply, status := u.fs.send(&request)
-	// A parent that has become a symlink gives ENOTDIR.
-	if reply != nil && (reply.Status == protocol.StatusSymlink || hasPath && reply.Errno == unix.ENOTDIR ||
-		assumesAbsence && reply.Errno == unix.EEXIST) {
+	// A directory that has become a symlink gives ENOTDIR if it is the parent, and ELOOP further up.
+	if reply != nil && (hasPath && (reply.Errno == unix.ENOTDIR || reply.Errno == unix.ELOOP) || assumesAbsence && reply.Errno == unix.EEXIST) {
 		return nil, u.requestSecondWalk()
 	}
 	return reply, status
