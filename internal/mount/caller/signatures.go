@@ -29,6 +29,7 @@ type signature struct {
 	kind                          Kind
 	path, secondPath, flags, mask int
 	impliedFlags, impliedMask     uint32
+	usesTargetAttributes          bool // see SystemCall.UsesTargetAttributes
 }
 
 // signatures has the calls of every 64-bit architecture, by number.
@@ -57,20 +58,20 @@ var signatures = map[uint64]signature{
 	unix.SYS_SYMLINKAT:         {kind: KindOtherPath, path: 3},
 	unix.SYS_LINKAT:            {kind: KindOtherPath, path: 2, secondPath: 4},
 	unix.SYS_UNLINKAT:          {kind: KindOtherPath, path: 2},
-	unix.SYS_FCHMODAT:          {kind: KindOtherPath, path: 2},
-	unix.SYS_FCHMODAT2:         {kind: KindOtherPath, path: 2},
-	unix.SYS_UTIMENSAT:         {kind: KindOtherPath, path: 2},
+	unix.SYS_FCHMODAT:          {kind: KindOtherPath, path: 2, usesTargetAttributes: true},
+	unix.SYS_FCHMODAT2:         {kind: KindOtherPath, path: 2, usesTargetAttributes: true},
+	unix.SYS_UTIMENSAT:         {kind: KindOtherPath, path: 2, usesTargetAttributes: true},
 	unix.SYS_TRUNCATE:          {kind: KindOtherPath, path: 1},
 	unix.SYS_STATFS:            {kind: KindOtherPath, path: 1},
-	unix.SYS_SETXATTR:          {kind: KindOtherPath, path: 1},
-	unix.SYS_LSETXATTR:         {kind: KindOtherPath, path: 1},
-	unix.SYS_SETXATTRAT:        {kind: KindOtherPath, path: 2},
-	unix.SYS_LISTXATTR:         {kind: KindOtherPath, path: 1},
-	unix.SYS_LLISTXATTR:        {kind: KindOtherPath, path: 1, impliedFlags: unix.AT_SYMLINK_NOFOLLOW},
-	unix.SYS_LISTXATTRAT:       {kind: KindOtherPath, path: 2},
-	unix.SYS_REMOVEXATTR:       {kind: KindOtherPath, path: 1},
-	unix.SYS_LREMOVEXATTR:      {kind: KindOtherPath, path: 1},
-	unix.SYS_REMOVEXATTRAT:     {kind: KindOtherPath, path: 2},
+	unix.SYS_SETXATTR:          {kind: KindOtherPath, path: 1, usesTargetAttributes: true},
+	unix.SYS_LSETXATTR:         {kind: KindOtherPath, path: 1, usesTargetAttributes: true},
+	unix.SYS_SETXATTRAT:        {kind: KindOtherPath, path: 2, usesTargetAttributes: true},
+	unix.SYS_LISTXATTR:         {kind: KindOtherPath, path: 1, usesTargetAttributes: true},
+	unix.SYS_LLISTXATTR:        {kind: KindOtherPath, path: 1, impliedFlags: unix.AT_SYMLINK_NOFOLLOW, usesTargetAttributes: true},
+	unix.SYS_LISTXATTRAT:       {kind: KindOtherPath, path: 2, usesTargetAttributes: true},
+	unix.SYS_REMOVEXATTR:       {kind: KindOtherPath, path: 1, usesTargetAttributes: true},
+	unix.SYS_LREMOVEXATTR:      {kind: KindOtherPath, path: 1, usesTargetAttributes: true},
+	unix.SYS_REMOVEXATTRAT:     {kind: KindOtherPath, path: 2, usesTargetAttributes: true},
 	unix.SYS_INOTIFY_ADD_WATCH: {kind: KindOtherPath, path: 2},
 	unix.SYS_BIND:              {kind: KindOtherPath},
 

@@ -24,9 +24,9 @@ func init() {
 		unix.SYS_LINK:      {kind: KindOtherPath, path: 1, secondPath: 2},
 		unix.SYS_UNLINK:    {kind: KindOtherPath, path: 1},
 		unix.SYS_RMDIR:     {kind: KindOtherPath, path: 1},
-		unix.SYS_CHMOD:     {kind: KindOtherPath, path: 1},
-		unix.SYS_UTIME:     {kind: KindOtherPath, path: 1},
-		unix.SYS_UTIMES:    {kind: KindOtherPath, path: 1},
-		unix.SYS_FUTIMESAT: {kind: KindOtherPath, path: 2},
+		unix.SYS_CHMOD:     {kind: KindOtherPath, path: 1, usesTargetAttributes: true},
+		unix.SYS_UTIME:     {kind: KindOtherPath, path: 1, usesTargetAttributes: true},
+		unix.SYS_UTIMES:    {kind: KindOtherPath, path: 1, usesTargetAttributes: true},
+		unix.SYS_FUTIMESAT: {kind: KindOtherPath, path: 2, usesTargetAttributes: true},
 	})
 }

@@ -94,6 +94,12 @@ func (s *SystemCall) GetMask() uint32 {
 	return uint32(s.getArgument(signature.mask))
 }
 
+// UsesTargetAttributes reports whether a call of KindOtherPath reads or changes attributes of the file that
+// its path names. It then locks no parent, makes a request on that file, and walks again after ESTALE.
+func (s *SystemCall) UsesTargetAttributes() bool {
+	return s.Kind == KindOtherPath && signatures[s.Number].usesTargetAttributes
+}
+
 // IsLink reports whether the call is link or linkat.
 func (s *SystemCall) IsLink() bool {
 	return s.Kind == KindOtherPath && signatures[s.Number].secondPath != 0

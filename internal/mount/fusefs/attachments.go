@@ -42,6 +42,7 @@ type attachmentTable struct {
 	dueScanCount     atomic.Int32 // runs of watchAttachments that still scan
 	temporaryNames   sync.Map     // *node by name, during moveToTemporaryName
 	repairs          sync.Map     // has the *node of each running repairAttached
+	reattachments    sync.Map     // by the *node of each running reattachWatch: whether it must start again
 
 	walkEpoch atomic.Uint64 // of the latest earlierWalks
 

@@ -106,7 +106,7 @@ func (t *nodeTable) markMovePendingLocked(directory *node) {
 // do not walk again, and an open needs its second walk for sendCreate.
 func (u *upcall) mayHoldParentLock(name string) bool {
 	switch call := u.getSystemCall(); {
-	case call.Kind == caller.KindRename, call.Kind == caller.KindOtherPath, call.Kind == caller.KindUnknown,
+	case call.Kind == caller.KindRename, call.Kind == caller.KindOtherPath && !call.UsesTargetAttributes(), call.Kind == caller.KindUnknown,
 		call.Kind == caller.KindOpen && call.GetFlags()&unix.O_CREAT != 0:
 		paths := u.getPaths()
 		return paths[0] == "" || path.Base(paths[0]) == name || path.Base(paths[1]) == name

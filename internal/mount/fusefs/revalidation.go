@@ -149,6 +149,7 @@ func (u *upcall) protectDentry(start lookupStart, file protocol.Node, status fus
 	}
 	t.mu.Lock()
 	isMountpoint, isAttached := t.attachments.isMountpoint[known]
+	isWatched := known.isDirectory && known.watcher != nil
 	isInUse := known.isDirectory && (known.watcher != nil || len(known.handles) > 0)
 	t.mu.Unlock()
 	isKept := isAttached || isInUse && !isNameChanged
@@ -156,6 +157,9 @@ func (u *upcall) protectDentry(start lookupStart, file protocol.Node, status fus
 		isKept = u.followAttached(known, name, status.Ok())
 	}
 	if !isKept {
+		if isWatched && !isAttached && name == start.name && u.protectMovedWatch(known, name, status, out) {
+			return fuse.OK, true
+		}
 		return status, false
 	}
 
@@ -169,13 +173,19 @@ func (u *upcall) protectDentry(start lookupStart, file protocol.Node, status fus
 	if !isUnmount && (isMountpoint || isCovered || err != nil || !u.hasNextRequest(name.name) || !known.isDirectory) {
 		return statusKeepsDentry, true
 	}
+	return fuse.OK, u.confirmDentry(known, status, out)
+}
+
+// confirmDentry answers a revalidation with known, and makes the system call's requests on it fail
+// with status. It returns false if the kernel has forgotten known.
+func (u *upcall) confirmDentry(known *node, status fuse.Status, out *fuse.EntryOut) bool {
 	if u.mayKeepAnswers() {
 		state := u.getState()
 		u.fs.discardAnswers(state)
 		state.deferredFailures = append(state.deferredFailures, deferredFailure{known.reference, status})
 	}
 	u.fs.device.InvalidateAttributes(known.id) // those of the entry may be out of date
-	return fuse.OK, t.repeatEntry(known, out)
+	return u.fs.nodes.repeatEntry(known, out)
 }
 
 // followAttached handles an attached node that has lost name, and returns whether it still exists.
