@@ -107,6 +107,13 @@ func (d *Directory) Contains(id protocol.FileID) bool {
 	return ok
 }
 
+func (d *Directory) isEmpty() bool {
+	for range d.files.Range {
+		return false
+	}
+	return true
+}
+
 // List returns the files that have a hidden link, by inode number.
 func (d *Directory) List() (files []protocol.FileID) {
 	for id := range d.files.Range {

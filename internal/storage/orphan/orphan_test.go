@@ -71,9 +71,9 @@ func TestHoldGrantedUnderInodeLockPreventsReaping(t *testing.T) {
 		require.FileExists(t, filepath.Join(path, FormatName(testFile)))
 
 		account.Release(protocol.Hold{File: testFile, Kind: protocol.HoldReference, Count: 1})
-		require.True(t, reaper.WaitForSpace())
+		require.True(t, reaper.WaitForSpace(0))
 		require.NoFileExists(t, filepath.Join(path, FormatName(testFile)))
-		require.False(t, reaper.WaitForSpace())
+		require.False(t, reaper.WaitForSpace(0))
 	})
 }
 

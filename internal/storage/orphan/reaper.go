@@ -13,9 +13,6 @@ const (
 	// reviewInterval limits how often every orphan is examined, and separates
 	// the two recalls of a new one.
 	reviewInterval = 500 * time.Millisecond
-	// releaseLatency is the time in which a client releases a file that nothing uses.
-	releaseLatency = 300 * time.Millisecond
-	maxSpaceWait   = 5 * time.Second
 	// batchInterval separates two rounds, so that a series of unlinks neither wakes
 	// a thread nor sends a recall for each file.
 	batchInterval = 2 * time.Millisecond
@@ -36,7 +33,8 @@ type Reaper struct {
 	pinned      map[protocol.FileID]bool // true if a round has skipped the file
 	needsReview bool
 	isWorking   bool
-	lastChange  time.Time // when a file was last added or released
+	roundCount  uint64   // that have ended
+	changes     []change // of the last releaseLatency, in order; never modified in place
 }
 
 // NewReaper returns a Reaper and, as its Holds, the table that it listens to.
@@ -50,7 +48,10 @@ func NewReaper(directory *Directory, locks *keylock.Table, free func(protocol.Fi
 
 // Add announces a new orphan.
 func (r *Reaper) Add(file protocol.FileID) {
-	r.update(func() { r.added, r.lastChange = append(r.added, file), time.Now() })
+	r.update(func() {
+		r.added = append(r.added, file)
+		r.noteChangeLocked(file)
+	})
 }
 
 // Pin keeps a new file, which has no hold yet, from being freed until Unpin. It never blocks.
@@ -84,7 +85,10 @@ func (r *Reaper) skipIfPinned(file protocol.FileID) bool {
 // OnRelease implements hold.Listener.
 func (r *Reaper) OnRelease(file protocol.FileID) {
 	if r.directory.Contains(file) {
-		r.update(func() { r.released, r.lastChange = append(r.released, file), time.Now() })
+		r.update(func() {
+			r.released = append(r.released, file)
+			r.noteChangeLocked(file)
+		})
 	}
 }
 
@@ -135,7 +139,7 @@ func (r *Reaper) Run(stop <-chan struct{}) error {
 		}
 
 		r.mu.Lock()
-		r.isWorking = false
+		r.isWorking, r.roundCount = false, r.roundCount+1
 		if review == nil && (r.needsReview || len(recent)+len(older) > 0) {
 			review = time.After(reviewInterval)
 		}
@@ -180,35 +184,19 @@ func (r *Reaper) reap(candidates []protocol.FileID, stop <-chan struct{}) error 
 	return nil
 }
 
+func (r *Reaper) isHeld(file protocol.FileID) bool {
+	return len(r.Holds.FindAccounts(file, protocol.HoldReference)) > 0
+}
+
 func (r *Reaper) reapFile(file protocol.FileID) error {
-	isHeld := func() bool { return len(r.Holds.FindAccounts(file, protocol.HoldReference)) > 0 }
-	if r.skipIfPinned(file) || isHeld() { // a file in use may stay locked for long
+	if r.skipIfPinned(file) || r.isHeld(file) { // a file in use may stay locked for long
 		return nil
 	}
 	lock := keylock.Request{Key: keylock.Key{Inode: file.Inode}, Mode: keylock.Exclusive}
 	r.locks.Lock(lock)
 	defer r.locks.Unlock(lock)
-	if isHeld() || !r.directory.Contains(file) {
+	if r.isHeld(file) || !r.directory.Contains(file) {
 		return nil
 	}
 	return r.free(file)
-}
-
-// WaitForSpace waits for the files that were just unlinked or closed to be
-// freed, as a local disk would have done already. It returns false at once if
-// there are none.
-func (r *Reaper) WaitForSpace() (hasWaited bool) {
-	r.mu.Lock()
-	releasedBy := r.lastChange.Add(releaseLatency)
-	r.mu.Unlock()
-	for start := time.Now(); time.Since(start) < maxSpaceWait; hasWaited = true {
-		r.mu.Lock()
-		isWorking := r.isWorking
-		r.mu.Unlock()
-		if !isWorking && time.Now().After(releasedBy) {
-			break
-		}
-		time.Sleep(releaseLatency / 10)
-	}
-	return hasWaited
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -15,8 +13,7 @@ import (
 )
 
 // The kernel refuses explicit times, overwrites and truncations of an append-only inode, even to
-// root. Recovery and a standby need them, and so clear the flag. A note names the inode meanwhile:
-// a hard link in the state directory, which commits in order with the flag and needs no inode.
+// root. Recovery and a standby need them, and so clear the flag. A note names the inode meanwhile.
 
 const unprotectedNoteFormat = "unprotected-%x-%x"
 
@@ -26,11 +23,11 @@ func (v *Volume) suspendAppendOnly(file *tree.File, action func() error) error {
 	if !file.IsAppendOnly {
 		return action()
 	}
-	note := filepath.Join(v.options.StateDirectory, fmt.Sprintf(unprotectedNoteFormat, file.ID.Inode, file.ID.Generation))
-	if err := os.Link(v.marker.path, note); err != nil && !errors.Is(err, fs.ErrExist) {
+	note, err := v.addNote(fmt.Sprintf(unprotectedNoteFormat, file.ID.Inode, file.ID.Generation))
+	if err != nil {
 		return err
 	}
-	err := v.setAppendOnlyFlag(file.ID, false)
+	err = v.setAppendOnlyFlag(file.ID, false)
 	if err == nil {
 		if err := v.step("flag-cleared"); err != nil {
 			return err
@@ -57,20 +54,16 @@ func (v *Volume) setAppendOnlyFlag(id protocol.FileID, isSet bool) error {
 
 // restoreAppendOnlyFlags completes each suspendAppendOnly that a crash interrupted. It needs the checkpoint's aliases.
 func (v *Volume) restoreAppendOnlyFlags() error {
-	entries, err := os.ReadDir(v.options.StateDirectory)
-	for _, entry := range entries {
+	return v.settleNotes(func(name string) (bool, error) {
 		var id protocol.FileID
-		if _, err := fmt.Sscanf(entry.Name(), unprotectedNoteFormat, &id.Inode, &id.Generation); err != nil {
-			continue
+		if _, err := fmt.Sscanf(name, unprotectedNoteFormat, &id.Inode, &id.Generation); err != nil {
+			return false, nil
 		}
-		if err := v.setAppendOnlyFlag(id, true); err != nil && !errors.Is(err, unix.ESTALE) {
-			return err
+		if err := v.setAppendOnlyFlag(id, true); !errors.Is(err, unix.ESTALE) {
+			return true, err
 		}
-		if err := os.Remove(filepath.Join(v.options.StateDirectory, entry.Name())); err != nil {
-			return err
-		}
-	}
-	return err
+		return true, nil
+	})
 }
 
 // restoreTimes is SetTimes for a file that may be append-only. No call may be using the file.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/ops/metrics"
 	"nelmark.example/nelfs/internal/server/identity"
 	"nelmark.example/nelfs/internal/server/session"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -88,8 +89,8 @@ func (v *Volume) runAllocating(credentials protocol.Credentials, action func() e
 }
 
 // hasFreedSpace reports whether err is a full disk that may since have room.
-func (v *Volume) hasFreedSpace(err error) bool {
-	return (errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)) && v.reaper.WaitForSpace()
+func (v *Volume) hasFreedSpace(call *Call, err error) bool {
+	return isDiskFull(err) && v.reaper.WaitForSpace(metrics.ReadClock()-call.Arrival)
 }
 
 // openFiles opens what the system call needs, with privilege. The user's access

@@ -13,13 +13,14 @@ import (
 // liveExecution applies the intent of a running call, beside other calls.
 type liveExecution struct {
 	execution
+	call        *Call
 	isEarly     bool // an earlyCreation, which has begun the change to its directory
 	isReordered bool // a directory got another mtime than the intent's
 }
 
 // newLiveExecution takes over the descriptors of p.
 func newLiveExecution(p *plan, isEarly bool) *liveExecution {
-	e := &liveExecution{isEarly: isEarly}
+	e := &liveExecution{call: p.call, isEarly: isEarly}
 	e.execution = execution{
 		driver: e, volume: p.volume, id: p.call.getRequestID(), Intent: &p.intent,
 		target: p.created, hasAssignedID: p.created != nil, fileSet: p.takeFiles(),
@@ -43,7 +44,7 @@ func (e *liveExecution) applyIntent() (*record.Record, error) {
 	}
 	execute := operations[e.Op].execute
 	callErr := e.runCall(execute)
-	if v.hasFreedSpace(callErr) {
+	if v.hasFreedSpace(e.call, callErr) {
 		callErr = e.runCall(execute)
 	}
 	if callErr == nil && e.MakesOrphan() { // after a redo, the start reviews every orphan

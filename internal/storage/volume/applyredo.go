@@ -45,7 +45,7 @@ func (r *redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAckn
 		}
 	}
 	if !isApplied {
-		callErr = e.runCall(operation.execute)
+		callErr = e.repeatCall(operation.execute)
 	}
 	if err := e.restoreProtection(); err != nil {
 		return nil, fmt.Errorf("set the append-only flag: %w", err)
@@ -54,6 +54,22 @@ func (r *redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAckn
 		return nil, err
 	}
 	return e.completeCall(callErr)
+}
+
+// repeatCall is runCall, exempt from quotas if the call may have been acknowledged.
+func (e *redoExecution) repeatCall(execute func(*execution) error) error {
+	if !e.mayBeAcknowledged {
+		return e.runCall(execute)
+	}
+	err := e.volume.retryWithoutQuotas(func() error {
+		e.writeErr = nil
+		err := e.runCall(execute)
+		return cmp.Or(err, e.writeErr)
+	})
+	if errors.Is(e.writeErr, err) { // a short write is no failure
+		return nil
+	}
+	return err
 }
 
 // checkFailure returns an error unless callErr, which may be nil, can be the call's outcome.

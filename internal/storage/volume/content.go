@@ -104,7 +104,7 @@ func restoreFiles[T any](v *Volume, files map[protocol.FileID]T, restore func(pr
 	group.SetLimit(maxParallelFileCount)
 	for id, expected := range files {
 		group.Go(func() error {
-			if err := restore(id, expected); err != nil && !errors.Is(err, unix.ESTALE) { // or else it was freed
+			if err := v.retryWithoutQuotas(func() error { return restore(id, expected) }); err != nil && !errors.Is(err, unix.ESTALE) { // or else it was freed
 				return fmt.Errorf("restore the data of %s: %w", v.describeFile(id), addRedoRemedy(err))
 			}
 			return nil

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -44,7 +45,7 @@ func prepareCreate(p *plan) error {
 		p.created, err = p.volume.createUnnamed(b.parent, &p.intent)
 		return err
 	}
-	if err = p.prepareNewFile(b.checkCreation, create); p.volume.hasFreedSpace(err) {
+	if err = p.prepareNewFile(b.checkCreation, create); p.volume.hasFreedSpace(p.call, err) {
 		err = p.prepareNewFile(b.checkCreation, create)
 	}
 	if err == nil {
@@ -195,30 +196,48 @@ func isEntryPresent(e *execution) (bool, error) {
 	return id != protocol.FileID{}, err
 }
 
-// settleCreation is isEntryPresent for OpMakeNode, except that it removes a file
-// that lacks the ACLs it inherits, which XFS commits after the name. No later
+// settleCreation is isEntryPresent for OpMakeNode, except that it removes a file that lacks
+// its security label or the ACLs it inherits, which XFS commits after the name. No later
 // change to that file can have reached the disk.
 func settleCreation(e *execution) (bool, error) {
-	const minimalACLSize = 4 + 3*8 // one that the mode bits express in full
-	if isPresent, err := isEntryPresent(e); !isPresent || e.Mode&unix.S_IFMT == unix.S_IFLNK {
-		return isPresent, err
-	}
-	inherited, err := e.parent.ReadXattr(defaultACLName)
-	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EOPNOTSUPP) {
-		return true, nil
-	} else if err != nil {
+	if isPresent, err := isEntryPresent(e); !isPresent {
 		return false, err
 	}
 	child, err := e.add(e.volume.tree.OpenChild(e.parent, e.Entry.Name))
 	if err != nil {
 		return false, err
 	}
-	isComplete, flags := len(inherited) <= minimalACLSize || hasXattr(child.GetPath(), record.AccessACLName), 0
+	expectedNames, err := listInitialXattrs(e.parent, e.Mode&unix.S_IFMT)
+	if err != nil || !slices.ContainsFunc(expectedNames, func(name string) bool { return !hasXattr(child.GetPath(), name) }) {
+		return true, err
+	}
+	flags := 0
 	if e.Mode&unix.S_IFMT == unix.S_IFDIR {
-		isComplete, flags = isComplete && hasXattr(child.GetPath(), defaultACLName), unix.AT_REMOVEDIR
+		flags = unix.AT_REMOVEDIR
 	}
-	if isComplete {
-		return true, nil
+	if err := e.parent.Stat(); err != nil {
+		return false, err
 	}
-	return false, unix.Unlinkat(e.parent.FD, e.Entry.Name, flags)
+	return false, e.volume.suspendAppendOnly(e.parent, func() error { return unix.Unlinkat(e.parent.FD, e.Entry.Name, flags) })
+}
+
+// listInitialXattrs returns the names of the xattrs that a new file in parent gets.
+func listInitialXattrs(parent *tree.File, fileType uint32) (names []string, _ error) {
+	const minimalACLSize = 4 + 3*8 // one that the mode bits express in full
+	for _, label := range [...]string{"security.selinux", "security.SMACK64"} {
+		if hasXattr(parent.GetPath(), label) {
+			names = append(names, label)
+		}
+	}
+	inherited, err := parent.ReadXattr(defaultACLName)
+	if fileType == unix.S_IFLNK || errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EOPNOTSUPP) {
+		return names, nil
+	}
+	if len(inherited) > minimalACLSize {
+		names = append(names, record.AccessACLName)
+	}
+	if fileType == unix.S_IFDIR {
+		names = append(names, defaultACLName)
+	}
+	return names, err
 }

@@ -116,7 +116,7 @@ func (p *plan) waitToSaveUndoRecord(w *inPlaceWrite) error {
 	v := p.volume
 	save := func() error { return v.saveUndoRecord(&w.undoRecord, w.target, p.getCredentials()) }
 	err := save()
-	if v.hasFreedSpace(err) {
+	if v.hasFreedSpace(p.call, err) {
 		err = save()
 	}
 	for errors.Is(err, errReserveInUse) {
@@ -225,7 +225,7 @@ func (p *plan) writePart(part *protocol.Request, partCount int, backgroundSync *
 		return err
 	}
 	err := v.runAllocating(p.getCredentials(), write)
-	if v.hasFreedSpace(err) {
+	if v.hasFreedSpace(p.call, err) {
 		err = v.runAllocating(p.getCredentials(), write)
 	}
 	if err != nil {

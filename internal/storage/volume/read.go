@@ -34,6 +34,9 @@ func (v *Volume) Read(call *Call) {
 		err = v.awaitRecalls(call)
 	case protocol.OpTestLock:
 		err = v.testLock(call)
+	case protocol.OpGetUsage:
+		v.reaper.WaitForRecentOrphans(call.BeforeClientWait)
+		fallthrough
 	default:
 		err = v.readTarget(call)
 		for errors.Is(err, errMustRecall) { // see lockWalkedInode

@@ -50,9 +50,15 @@ func (v *Volume) stagePart(call *Call) error {
 		return err
 	}
 	// As the user, who may not use the file system's reserved blocks.
-	err := v.writeStagePart(call.Session.ID, &record.StagePart{StageID: request.StageID, Offset: request.Offset, Data: request.Data}, func(write func() error) error {
-		return v.runAllocating(call.user.Granted, write)
-	})
+	writePart := func() error {
+		return v.writeStagePart(call.Session.ID, &record.StagePart{StageID: request.StageID, Offset: request.Offset, Data: request.Data}, func(write func() error) error {
+			return v.runAllocating(call.user.Granted, write)
+		})
+	}
+	err := writePart()
+	if v.hasFreedSpace(call, err) {
+		err = writePart()
+	}
 	if err != nil {
 		// The client abandons the write. Parts that are still in flight make a
 		// new stage, which sweepStages removes.

@@ -1,0 +1,67 @@
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+)
+
+// No quota may refuse the redo of an acknowledged call: a grace period may have ended since, and redo may come
+// to the call before one that had freed quota for it. On ext4 CAP_SYS_RESOURCE is enough. XFS exempts nobody,
+// so its limits are turned off for that one step, and a note lets the next start turn them on after a crash.
+
+const suspendedQuotasNoteFormat = "quotas-suspended-%x"
+
+// quotaSuspensionMu is for all volumes, because some may share a file system.
+var quotaSuspensionMu sync.Mutex
+
+// retryWithoutQuotas runs action, and runs it again without limits if a quota may have refused it.
+func (v *Volume) retryWithoutQuotas(action func() error) error {
+	err := action()
+	if !isDiskFull(err) { // a project's quota gives ENOSPC
+		return err
+	}
+	quotaSuspensionMu.Lock()
+	defer quotaSuspensionMu.Unlock()
+	flags := v.tree.GetEnforcedQuotas()
+	if flags == 0 {
+		return err
+	}
+	note, noteErr := v.addNote(fmt.Sprintf(suspendedQuotasNoteFormat, flags))
+	if noteErr != nil {
+		return errors.Join(err, noteErr)
+	}
+	if v.tree.SetQuotaEnforcement(flags, false) == nil {
+		if err := v.step("quotas-suspended"); err != nil {
+			return err
+		}
+		err = action()
+	}
+	if enforceErr := v.enforceQuotas(flags); enforceErr != nil {
+		return v.fail(enforceErr)
+	}
+	return cmp.Or(os.Remove(note), err)
+}
+
+func (v *Volume) enforceQuotas(flags uint32) error {
+	if missing := flags &^ v.tree.GetEnforcedQuotas(); missing != 0 {
+		return v.tree.SetQuotaEnforcement(missing, true)
+	}
+	return nil
+}
+
+// restoreQuotas completes a retryWithoutQuotas that a crash interrupted.
+func (v *Volume) restoreQuotas() error {
+	return v.settleNotes(func(name string) (bool, error) {
+		var flags uint32
+		if _, err := fmt.Sscanf(name, suspendedQuotasNoteFormat, &flags); err != nil {
+			return false, nil
+		}
+		if err := v.enforceQuotas(flags); err != nil { // it has been mounted without them since
+			v.options.Logger.Warn("cannot enforce the quotas that an interrupted recovery had suspended", "error", err, "remedy", "mount the file system with its quota options")
+		}
+		return true, nil
+	})
+}
