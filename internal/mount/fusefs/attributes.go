@@ -149,7 +149,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	if request.Change.Mask == protocol.ChangeSize {
 		return u.truncateFile(request, target, out)
 	}
-	entry, status := u.changeAttributes(request, nil)
+	entry, status := u.changeAttributes(request)
 	if status == fuse.ENOENT && u.hasLostDirectory {
 		return u.changeLostDirectory(request.Change, out)
 	}
@@ -162,9 +162,9 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 }
 
 // changeAttributes sends a SETATTR.
-func (u *upcall) changeAttributes(request *protocol.Request, target *handle) (*protocol.Entry, fuse.Status) {
+func (u *upcall) changeAttributes(request *protocol.Request) (*protocol.Entry, fuse.Status) {
 	version := u.fs.nodes.getSizeVersion(u.node)
-	reply, status := u.sendChange(request, target)
+	reply, status := u.send(request)
 	if !status.Ok() {
 		return nil, status
 	}
@@ -175,7 +175,7 @@ func (u *upcall) changeAttributes(request *protocol.Request, target *handle) (*p
 func (u *upcall) truncateFile(request *protocol.Request, target *handle, out *fuse.AttrOut) fuse.Status {
 	u.node.size.isTruncating.Store(true)
 	defer u.node.size.isTruncating.Store(false)
-	entry, status := u.changeAttributes(request, target)
+	entry, status := u.changeAttributes(request)
 	if !status.Ok() {
 		return status
 	}

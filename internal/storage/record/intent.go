@@ -46,9 +46,7 @@ type Intent struct {
 	PriorModifyTime protocol.Timestamp
 	HadXattr        bool
 	IsAppendOnly    bool
-	PriorMetadata   *FileMetadata // as in a mark; of a new file, its first
-	PriorContent    LoggedContent // not stored
-	Run             ExtensionRun  // not stored
+	Run             ExtensionRun // not stored
 
 	// The arguments, as in protocol.Request. A write's offset is final.
 	IsOpen                          bool // the access to file was checked by an open
@@ -85,9 +83,6 @@ func (i *Intent) codeMark(c *codec.Codec) {
 		i.ChangeNumber = FirstChangeNumber
 	case numbered:
 		codec.Unsigned(c, &i.ChangeNumber)
-		if codec.Optional(c, &i.PriorMetadata) {
-			i.PriorMetadata.Code(c)
-		}
 	}
 }
 
@@ -135,7 +130,7 @@ func (i *Intent) Code(c *codec.Codec) {
 func (i *Intent) MakePriorMark(session uint64) *Mark {
 	return &Mark{
 		File: i.File, Session: session, Size: i.PriorSize, ModifyTime: i.PriorModifyTime,
-		ChangeNumber: i.ChangeNumber - 1, Metadata: i.PriorMetadata,
+		ChangeNumber: i.ChangeNumber - 1,
 	}
 }
 
@@ -195,14 +190,6 @@ func (i *Intent) GetFinalSize() (size uint64, changesData bool) {
 // IsInPlace reports whether the intent is a large write whose data precedes it.
 func (i *Intent) IsInPlace() bool { return i.Op == protocol.OpWrite && i.Mode == protocol.WriteInPlace }
 
-// ChangesOnlyMetadata reports whether a mark can describe all that the intent changes.
-func (i *Intent) ChangesOnlyMetadata() bool {
-	if i.Op == protocol.OpSetXattr || i.Op == protocol.OpRemoveXattr {
-		return IsDeferrableXattr(i.XattrName)
-	}
-	return i.Op == protocol.OpSetAttributes && i.Change.Mask != protocol.ChangeSize && i.Change.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
-}
-
 // HasPriorMark reports whether deferred changes to an existing file can follow the intent while its outcome is not durable.
 func (i *Intent) HasPriorMark() bool {
 	return i.SetsMark() && !i.IsSynced() && i.Op != protocol.OpCreate
@@ -211,20 +198,4 @@ func (i *Intent) HasPriorMark() bool {
 // MakesWhiteout reports whether the intent is a rename with RENAME_WHITEOUT.
 func (i *Intent) MakesWhiteout() bool {
 	return i.Op == protocol.OpRename && i.Mode&unix.RENAME_WHITEOUT != 0
-}
-
-// CanRollBack reports whether recovery can undo the intent without its record, if its file has a mark.
-func (i *Intent) CanRollBack(checkpointNumber uint64) bool {
-	isLogged := func(start, end uint64) bool {
-		return start >= i.PriorSize || i.PriorContent.CheckpointNumber == checkpointNumber && !i.PriorContent.Excluded.overlaps(start, end)
-	}
-	switch {
-	case !i.HasPriorMark():
-		return false
-	case i.Op == protocol.OpWrite:
-		return isLogged(i.Offset, i.Offset+i.Length)
-	case i.Change.Mask == protocol.ChangeSize:
-		return isLogged(i.Change.Size, i.PriorSize)
-	}
-	return i.PriorMetadata != nil
 }

@@ -177,7 +177,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 		return none, err
 	}
 	position, markOwner := v.marks.appendIntent(reservation, data, in)
-	isDeferred := markOwner == id.Session && (request.IsNumbered || in.IsExtension()) || markOwner != 0 && mayShareFlush(request)
+	isDeferred := markOwner == id.Session || markOwner != 0 && mayShareFlush(request)
 	early := v.beginEarlyCreation(p, position)
 	if !isDeferred && early == nil {
 		if err := v.log.Flush(position); err != nil {

@@ -131,7 +131,7 @@ func (r *redo) rollBackAndComplete() error {
 			r.volume.applyRecord(change.position, &record.Record{Mark: in.MakePriorMark(change.id.Session)})
 		}
 	}
-	err := r.rollBackMarkedFiles(collectHistories(r.finished), func(file protocol.FileID) bool {
+	err := r.rollBackMarkedFiles(func(file protocol.FileID) bool {
 		return unfinished[file] == nil || unfinished[file].HasPriorMark()
 	})
 	if err != nil {
@@ -141,17 +141,20 @@ func (r *redo) rollBackAndComplete() error {
 		return err
 	}
 	// An unfinished create has given its file a mark only now.
-	return r.rollBackMarkedFiles(nil, func(file protocol.FileID) bool { return unfinished[file] != nil })
+	return r.rollBackMarkedFiles(func(file protocol.FileID) bool { return unfinished[file] != nil })
 }
 
-func (r *redo) rollBackMarkedFiles(histories map[protocol.FileID]*contentHistory, isSelected func(protocol.FileID) bool) error {
+// rollBackMarkedFiles cuts off the deferred writes that were executed and never logged.
+func (r *redo) rollBackMarkedFiles(isSelected func(protocol.FileID) bool) error {
 	v, selected := r.volume, map[protocol.FileID]*record.Mark{}
 	for _, m := range v.marks.list() {
 		if isSelected(m.File) {
 			selected[m.File] = &m
 		}
 	}
-	return restoreFiles(v, selected, func(file protocol.FileID, m *record.Mark) error { return v.rollBackFile(m, histories[file]) })
+	return restoreFiles(v, selected, func(file protocol.FileID, m *record.Mark) error {
+		return v.restoreContent(file, &content{size: m.Size, modifyTime: m.ModifyTime})
+	})
 }
 
 func (r *redo) redoMetadata() error {
