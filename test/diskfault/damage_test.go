@@ -21,8 +21,8 @@ import (
 
 const acceptRollbackCommand = "nelfs volume accept-rollback"
 
-// damageStateFile flips a bit in the first occurrence of pattern.
-func damageStateFile(t *testing.T, m *machine.Machine, name string, pattern []byte) {
+// damageStateFile flips a bit in the first occurrence of pattern, and returns its offset.
+func damageStateFile(t *testing.T, m *machine.Machine, name string, pattern []byte) int64 {
 	file, err := os.OpenFile(filepath.Join(m.Options.StateDirectory, name), os.O_RDWR|os.O_SYNC, 0)
 	require.NoError(t, err)
 	defer file.Close()
@@ -32,6 +32,16 @@ func damageStateFile(t *testing.T, m *machine.Machine, name string, pattern []by
 	require.GreaterOrEqual(t, offset, 0, "%s lacks %q", name, pattern)
 	_, err = file.WriteAt([]byte{data[offset] ^ 1}, int64(offset))
 	require.NoError(t, err)
+	return int64(offset)
+}
+
+// damageLastBatch damages two blocks, which parity cannot restore: that with pattern, and the next.
+func damageLastBatch(t *testing.T, m *machine.Machine, pattern []byte) {
+	offset := damageStateFile(t, m, "log", pattern)
+	file, err := os.OpenFile(filepath.Join(m.Options.StateDirectory, "log"), os.O_WRONLY|os.O_SYNC, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(make([]byte, blockSize), (offset/blockSize+1)*blockSize)
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 // requireRemedyWorks accepts the loss, after which the tree is served and old handles are not.
@@ -54,7 +64,7 @@ func TestTornLogTailIsRepaired(t *testing.T) {
 		sendWithFailure(t, m, client, request, 1, true) // after the write of the intent, before its sync
 		require.NoError(t, m.CommitJournal())           // or else the disk might drop the batch whole
 		m.CutPower()
-		damageStateFile(t, m, "log", request.Data)
+		damageLastBatch(t, m, request.Data)
 
 		restartServer(t, m, client)
 		requireContent(t, m, "file", []byte("first"))
@@ -98,13 +108,24 @@ func TestCorruptStateIsRefused(t *testing.T) {
 	}
 }
 
+func TestDamagedLastRecordIsRestored(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
+		client := m.NewClient("client")
+		client.MustCall(client.Open("file", 0).NewAppend([]byte("acknowledged")))
+		m.CutPower()
+		damageStateFile(t, m, "log", []byte("acknowledged"))
+		restartServer(t, m, client)
+		requireContent(t, m, "file", []byte("acknowledged"))
+	})
+}
+
 // The log alone cannot tell this from a torn tail. The client's witness can.
 func TestCorruptLastRecordIsDetectedAsARollback(t *testing.T) {
 	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
 		client := m.NewClient("client")
 		client.MustCall(client.Open("file", 0).NewAppend([]byte("acknowledged")))
 		m.CutPower()
-		damageStateFile(t, m, "log", []byte("acknowledged"))
+		damageLastBatch(t, m, []byte("acknowledged"))
 		require.NoError(t, m.Start())
 		require.Error(t, client.Connect())
 		m.Stop()

@@ -77,6 +77,7 @@ func TestTornTailIsRepairedAndStaysDropped(t *testing.T) {
 	mustCommitRecord(t, log, makeRecord(0, blockSize))
 	lostBlock := readBlock(t, disk, "log", 3)
 	writeBlock(t, disk, "log", 3, make([]byte, blockSize))
+	writeBlock(t, disk, "log", 4, make([]byte, blockSize)) // the parity block
 
 	_, result := mustOpenLog(t, makeMemoryOptions(disk))
 	require.Equal(t, [][]byte{[]byte("kept")}, result.records)
@@ -85,6 +86,37 @@ func TestTornTailIsRepairedAndStaysDropped(t *testing.T) {
 	writeBlock(t, disk, "log", 3, lostBlock)
 	_, result = mustOpenLog(t, makeMemoryOptions(disk))
 	require.Equal(t, [][]byte{[]byte("kept")}, result.records)
+}
+
+func TestOneDamagedBlockOfTheLastBatchIsRestored(t *testing.T) {
+	const ringBlockCount = smallRingSize / blockSize
+	for _, earlierCount := range []int{1, ringBlockCount - 2} { // the second wraps around
+		for _, size := range []int{10, blockSize - 60, 3*blockSize + 100} {
+			disk := &memdisk.Disk{}
+			log := createLog(t, makeMemoryOptions(disk))
+			for range earlierCount {
+				mustCommitRecord(t, log, nil)
+				require.NoError(t, log.Checkpoint())
+			}
+			record := makeRecord(1, size)
+			mustCommitRecord(t, log, record)
+			for block := range (60 + size + blockSize - 1) / blockSize {
+				index := 1 + (earlierCount+block)%ringBlockCount
+				for name, damage := range map[string]func(*memdisk.Disk){
+					"flipped bit at 20": func(damaged *memdisk.Disk) { flipBit(t, damaged, "log", index*blockSize+20) },
+					"flipped bit at 65": func(damaged *memdisk.Disk) { flipBit(t, damaged, "log", index*blockSize+65) },
+					"zeros":             func(damaged *memdisk.Disk) { writeBlock(t, damaged, "log", index, make([]byte, blockSize)) },
+				} {
+					damaged := disk.Clone()
+					damage(damaged)
+					for range 2 { // the first start overwrites the parity block
+						_, result := mustOpenLog(t, makeMemoryOptions(damaged))
+						require.Equal(t, [][]byte{record}, result.records, "%s in block %d of %d bytes", name, block, size)
+					}
+				}
+			}
+		}
+	}
 }
 
 func TestDamagedBatchBelowACheckpointIsNotATornTail(t *testing.T) {
@@ -108,6 +140,7 @@ func TestRecordBytesCannotPassAsABatch(t *testing.T) {
 	mustCommitRecord(t, createLog(t, makeMemoryOptions(disk)), slices.Concat(make([]byte, blockSize-60), batch))
 	require.Equal(t, batch, readBlock(t, disk, "log", 2))
 	writeBlock(t, disk, "log", 1, make([]byte, blockSize)) // a torn write
+	writeBlock(t, disk, "log", 3, make([]byte, blockSize)) // which lacks its parity block too
 	log, result := mustOpenLog(t, makeMemoryOptions(disk))
 	require.Empty(t, result.records)
 

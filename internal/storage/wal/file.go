@@ -97,8 +97,11 @@ func (f *files) getCheckpointFileSize() uint64 {
 // writeBatch seals frame and makes it durable at position start, with one
 // device flush even where it wraps around the ring.
 func (f *files) writeBatch(frame []byte, start Position) error {
-	end := start + uint64(roundUpToBlock(len(frame)))
+	end, hasRecords := start+uint64(roundUpToBlock(len(frame))), len(frame) > headerSize
 	frame = sealFrame(frame, batchMagic, header{Identity: f.identity, Start: start, End: end})
+	if hasRecords {
+		frame, end = appendParity(frame, f.identity, start), end+blockSize
+	}
 	for position := start; position < end; {
 		offset := position % f.ringSize
 		part := frame[position-start:][:min(end-position, f.ringSize-offset)]

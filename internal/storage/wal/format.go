@@ -33,7 +33,7 @@
 // only the last one. Open follows the batches from the checkpoint's Start to the
 // first invalid one. That one was once durable, and the log is corrupt, if any
 // header in the ring has a higher Start or any checkpoint has a higher End.
-// Otherwise it is a torn tail, which no Flush has acknowledged.
+// Otherwise its parity block may restore it, and failing that it is a torn tail.
 //
 // Open and Close write an end marker after the last batch: a header without
 // records, which the next batch overwrites. It erases the header of a torn

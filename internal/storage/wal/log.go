@@ -69,7 +69,7 @@ type Log struct {
 
 	// head <= every pin <= batchStart, and head <= durable <= batchStart.
 	// getEndLocked() + reservedSize + blockSize <= head + ringSize; the last
-	// block is for the end marker.
+	// block is for the parity block or the end marker.
 	head         Position // Start of the newest durable checkpoint
 	batchStart   Position
 	batch        []byte // empty, or room for a header and the unwritten records
@@ -180,8 +180,8 @@ func (r *Reservation) AppendWith(record []byte, onAppend func(Position)) Positio
 	l.reservedSize += r.getSize()
 
 	offset := max(len(l.batch), headerSize)
-	if size := offset + lengthSize + len(record); size > cap(l.batch) {
-		l.batch = append(allocateAligned(2 * size)[:0], l.batch...)
+	if size := offset + lengthSize + len(record); size+blockSize > cap(l.batch) { // with room for the parity block
+		l.batch = append(allocateAligned(2*size + blockSize)[:0], l.batch...)
 	}
 	l.batch = append(binary.LittleEndian.AppendUint32(l.batch[:offset], uint32(len(record))), record...)
 	position := l.batchStart + uint64(offset)

@@ -69,6 +69,15 @@ func (l *Log) recover(restore func([]byte) error, replay func(Position, []byte) 
 	if err != nil {
 		return fmt.Errorf("%w%s", err, newest.fallbackNote)
 	}
+	if block := ring.repairBatch(end, newest.Start+f.ringSize); block != nil {
+		if records, end, err = ring.decodeRecords(newest.Start, newest.End); err != nil {
+			return err
+		}
+		// The sync below precedes the end marker, which replaces the parity block.
+		if _, err := f.ring.WriteAt(append(allocateAligned(blockSize)[:0], block.data...), int64(blockSize+block.position%f.ringSize)); err != nil {
+			return err
+		}
+	}
 
 	// A process that was killed may have left its last writes in a volatile cache.
 	if err := errors.Join(f.ring.Sync(), f.checkpoints[newest.Sequence%2].Sync()); err != nil {
