@@ -134,3 +134,33 @@ func TestReadAfterRestartWaitsForOwnerOfDirtyPage(t *testing.T) {
 	require.NoError(t, <-results)
 	require.Equal(t, "A.......", string(content))
 }
+
+// A program that keeps a lock while it uses shared memory never finds that memory older than a peer left it.
+func TestStoresLostUnderWriteLockFailFaultsUntilFileIsUnlocked(t *testing.T) {
+	m := createDirtyMapping(t, 0)
+	lockByte := func(file *os.File, offset int64, lockType int16) {
+		require.NoError(t, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: lockType, Start: offset, Len: 1}))
+	}
+	writer := workload.MustGet(os.OpenFile(filepath.Join(m.cluster.GetMountPath(0, 0), "file"), os.O_RDWR, 0))
+	defer writer.Close()
+	survivor := workload.MustGet(os.OpenFile(m.path, os.O_RDWR, 0))
+	defer survivor.Close()
+	memory := workload.MustGet(unix.Mmap(int(survivor.Fd()), 0, 8, unix.PROT_READ, unix.MAP_SHARED))
+	defer func() { require.NoError(t, unix.Munmap(memory)) }()
+	load := func() error { return workload.CopyInKernel(make([]byte, 8), memory) }
+	lockByte(survivor, 0, unix.F_RDLCK)
+	lockByte(writer, 1, unix.F_WRLCK)
+	m.memory[1] = 'L'
+	m.cluster.PauseNode("client0") // so that its watchdog's drop is not written back
+	m.cluster.KillNode("client0")
+	m.cluster.StartNode("client0")
+	require.ErrorIs(t, load(), unix.EFAULT)
+	for _, stopServer := range []func(string){m.cluster.KillNode, m.cluster.StopNode} { // the log has the loss, and then a checkpoint
+		stopServer(server)
+		m.cluster.StartNode(server)
+		require.ErrorIs(t, load(), unix.EFAULT)
+	}
+	lockByte(survivor, 0, unix.F_UNLCK)
+	lockByte(survivor, 0, unix.F_WRLCK)
+	require.NoError(t, load())
+}

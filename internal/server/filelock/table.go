@@ -215,3 +215,13 @@ func (t *Table) ListLocks() []Held {
 	defer t.mutex.Unlock()
 	return slices.Concat(slices.Collect(maps.Values(t.lists))...)
 }
+
+// ListFileLocks returns the locks of every family on file.
+func (t *Table) ListFileLocks(file protocol.FileID) (locks []Held) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, family := range [...]protocol.LockFamily{protocol.PosixLock, protocol.FlockLock} {
+		locks = append(locks, t.lists[Held{File: file, Lock: protocol.Lock{Family: family}}.getListKey()]...)
+	}
+	return locks
+}

@@ -186,6 +186,12 @@ type PageOwner struct {
 	Session uint64 // zero in a record that ends the ownership
 }
 
+// These values of PageOwner.Session change no owner. The IDs of sessions are odd.
+const (
+	PagesLost         = 2 // the owner's session has ended under a write lock
+	PageLossForgotten = 4 // the file has had no lock since
+)
+
 // Code implements codec.Message.
 func (o *PageOwner) Code(c *codec.Codec) {
 	o.File.Code(c)

@@ -126,6 +126,9 @@ func (v *Volume) EndSession(ended *session.Session) error {
 
 func (v *Volume) endSessionLocked(ended *session.Session) error {
 	ended.End()
+	if err := v.markLostPages(ended); err != nil {
+		return err
+	}
 	// First durable: a session that a restart revived would have lost its orphans.
 	if err := v.commitRecord(&record.Record{ID: record.RequestID{Session: ended.ID}, IsSessionEnd: true}); err != nil {
 		return err

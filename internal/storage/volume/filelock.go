@@ -100,6 +100,7 @@ func (v *Volume) changeLock(call *Call) (session.Result, error) {
 	v.keys.Lock(key)
 	defer v.keys.Unlock(key)
 
+	_ = v.checkLostPages(request.File) // which fails no lock; any other error has stopped the volume
 	result := session.Result{Count: call.Session.ID}
 	lockCount := v.fileLocks.CountLocks(request.Session)
 	if _, exists := v.fileLocks.FindConflict(request); exists {

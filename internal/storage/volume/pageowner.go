@@ -26,15 +26,28 @@ type pageOwners struct {
 	sessions sync.Map // by protocol.FileID
 	// readOnlyFiles has the files whose owner took the pages through a handle that may not write. It is not logged.
 	readOnlyFiles sync.Map
+	lostFiles     sync.Map // see markLostPages, which needs no pages lock
 }
 
 func (t *pageOwners) apply(owner record.PageOwner) {
-	t.readOnlyFiles.Delete(owner.File)
-	if owner.Session == 0 {
+	switch owner.Session {
+	case record.PagesLost:
+		t.lostFiles.Store(owner.File, true)
+	case record.PageLossForgotten:
+		t.lostFiles.Delete(owner.File)
+	case 0:
+		t.readOnlyFiles.Delete(owner.File)
 		t.sessions.Delete(owner.File)
-	} else {
+	default:
+		t.readOnlyFiles.Delete(owner.File)
 		t.sessions.Store(owner.File, owner.Session)
 	}
+}
+
+func (t *pageOwners) clear() {
+	t.sessions.Clear()
+	t.readOnlyFiles.Clear()
+	t.lostFiles.Clear()
 }
 
 func (t *pageOwners) get(file protocol.FileID) uint64 {
@@ -43,7 +56,12 @@ func (t *pageOwners) get(file protocol.FileID) uint64 {
 	return session
 }
 
+// list includes the files with record.PagesLost.
 func (t *pageOwners) list() (owners []record.PageOwner) {
+	for key := range t.lostFiles.Range {
+		file, _ := key.(protocol.FileID)
+		owners = append(owners, record.PageOwner{File: file, Session: record.PagesLost})
+	}
 	for key := range t.sessions.Range {
 		file, _ := key.(protocol.FileID)
 		owners = append(owners, record.PageOwner{File: file, Session: t.get(file)})
@@ -114,6 +132,10 @@ func (v *Volume) runOwnerSweeper() {
 			v.endFinishedUses(key.use, key.file)
 		}
 		for _, owner := range v.pageOwners.list() {
+			if owner.Session == record.PagesLost {
+				_ = v.checkLostPages(owner.File) // which may forget the loss
+				continue
+			}
 			hasPages := func() bool { return v.holds.MayHold(owner.Session, owner.File, protocol.HoldPages) }
 			if hasPages() {
 				continue

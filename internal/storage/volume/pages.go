@@ -163,7 +163,16 @@ func (v *Volume) preparePageRead(call *Call) error {
 			return err
 		}
 	}
-	file, flags := v.GetBaseID(&call.Request.Target), call.Request.Flags
+	file := v.GetBaseID(&call.Request.Target)
+	if err := v.waitForPageOwner(call, file); err != nil {
+		return err
+	}
+	return v.checkLostPages(file) // afterwards, since the end of the owner's session may have ended the wait
+}
+
+// waitForPageOwner does what the flags of a page read ask for.
+func (v *Volume) waitForPageOwner(call *Call, file protocol.FileID) error {
+	flags := call.Request.Flags
 	if flags&protocol.FlagExclusive == 0 {
 		return v.checkPagesComplete(call)
 	}

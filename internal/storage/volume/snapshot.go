@@ -89,7 +89,7 @@ func (v *Volume) setSharedState(state *sharedState) error {
 	v.history, v.sessions, v.fileLocks = state.history, session.NewTable(), filelock.NewTable()
 	v.witness.Store(nil)
 	v.marks.initialize()
-	v.pageOwners.sessions.Clear()
+	v.pageOwners.clear()
 	v.programUses.clear()
 	v.refreshLog.records.Clear()
 	for _, restored := range state.sessions {

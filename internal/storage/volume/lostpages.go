@@ -1,0 +1,51 @@
+package volume
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/server/filelock"
+	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A mount writes its pages back before an unlock. If its session ends under a write lock, its
+// program may have reported a change whose stores are lost, as SQLite does when only the unlock fails.
+// On one machine, shared memory is lost only with all of its users, and programs rely on that: they
+// keep a lock while they use it, and rebuild it if they find none.
+//
+// Invariant: after such a loss, no page of the file is read until it has been without any lock.
+
+// markLostPages precedes the end of a session, which has stopped making calls.
+func (v *Volume) markLostPages(ended *session.Session) error {
+	if v.fileLocks.CountLocks(ended.ID) == 0 {
+		return nil
+	}
+	isOwnWriteLock := func(held filelock.Held) bool { return held.Session == ended.ID && held.Lock.Type == protocol.WriteLock }
+	for _, owner := range v.pageOwners.list() {
+		if owner.Session != ended.ID || !v.mayHaveDirtyPages(owner) || !v.holds.MayHold(ended.ID, owner.File, protocol.HoldPages) ||
+			!slices.ContainsFunc(v.fileLocks.ListFileLocks(owner.File), isOwnWriteLock) {
+			continue
+		}
+		v.options.Logger.Error("a session has ended with stores that its write lock covered; faults on the file give SIGBUS until it has no lock",
+			"host", ended.Host, "inode", owner.File.Inode, "remedy", "restart the programs that `nelfs locks` lists for the file")
+		if err := v.applyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: owner.File, Session: record.PagesLost}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkLostPages gives EIO while file has lost pages and a lock, and forgets the loss once it has no lock.
+// It precedes each page read and each new lock.
+func (v *Volume) checkLostPages(file protocol.FileID) error {
+	if _, isLost := v.pageOwners.lostFiles.Load(file); !isLost {
+		return nil
+	}
+	if len(v.fileLocks.ListFileLocks(file)) > 0 {
+		return unix.EIO
+	}
+	return v.applyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file, Session: record.PageLossForgotten}})
+}
