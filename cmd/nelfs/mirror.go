@@ -187,13 +187,27 @@ func (a administrator) forcePrimary(volume, server string, acceptsLoss bool) err
 // retireReplica removes the replica on server once the other one is the primary.
 func (a administrator) retireReplica(volume, server string) error {
 	servers, err := a.listReplicas(volume, server)
-	if err == nil {
-		err = a.switchPrimary(volume, getOther(servers, server))
-	}
 	if err != nil {
 		return err
 	}
-	return a.removeReplicas(volume, server)
+	kept := getOther(servers, server)
+	if err := a.switchPrimary(volume, kept); err != nil {
+		return err
+	}
+	// The volume cannot fail over from the next step on, so the map must be able to change.
+	if err := a.callAuthority(control.RouteGetMap, nil, nil); err != nil {
+		return err
+	}
+	if err := a.callServer(a.ctx, kept, failover.RetireRoute, volume, nil); err != nil {
+		return fmt.Errorf("%s was not removed, because it may take over: %w; repeat this command once %s is the primary and runs this version", server, err, kept)
+	}
+	if err := a.removeReplicas(volume, server); err != nil {
+		return err
+	}
+	if err := a.waitUntilUnmirrored(volume, kept); err != nil {
+		return fmt.Errorf("%s is removed, but %s still depends on etcd: %w; see `nelfs status`", server, volume, err)
+	}
+	return nil
 }
 
 // moveVolume continues where an interrupted move has stopped.
@@ -211,8 +225,11 @@ func (a administrator) moveVolume(template provision.Replica, volume, location s
 		return err
 	}
 	time.Sleep(control.PropagationDelay) // Mounts must know the new server.
-	if _, err := a.waitForSync(a.ctx, volume); err != nil {
-		return err
+	// After the switch, the source may be retired, and then never counts as in sync.
+	if primary, _, _ := failover.TakeSurvey(a.ctx, a.NewClient(), a.GetMap().Volumes[volume].Servers).FindPrimary(volume); primary != target {
+		if _, err := a.waitForSync(a.ctx, volume); err != nil {
+			return err
+		}
 	}
 	source := a.GetMap().Volumes[volume].Servers[0]
 	if err := a.waitForMounts(volume, source); err != nil {

@@ -103,3 +103,18 @@ func TestWorkstationWithAFullDiskFollowsTheMap(t *testing.T) {
 		return control.SignedMap{ClusterMap: stored}
 	}, "projects")
 }
+
+// The manual restores a mirrored volume between the removal and the addition of its standby.
+func TestMirroredVolumeIsRestored(t *testing.T) {
+	t.Parallel()
+	store1, store2, store3 := startThreeServers(t)
+	store1.run("volume", "add", "--allow-unsafe-file-system", "assets", store2.createTree("assets"), store3.createTree("assets"))
+	store1.run("volume", "wait-sync")
+	store1.run("volume", "remove-replica", "assets", "store3")
+	store2.killServer()
+	require.Contains(t, store2.readFile("log"), "no longer mirrored")
+	store2.run("volume", "accept-rollback", "assets")
+	store2.startServer()
+	store1.run("volume", "add-replica", "--allow-unsafe-file-system", "assets", store3.createTree("assets2"))
+	store1.run("volume", "wait-sync")
+}

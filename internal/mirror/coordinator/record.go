@@ -37,6 +37,8 @@ type Record struct {
 	MayHaveLease bool `json:"may_have_lease,omitempty"`
 	// WriteCount lets a writer invalidate its earlier attempts without any other change.
 	WriteCount uint64 `json:"write_count,omitempty"`
+	// Retired names a server that is about to lose its replica, and so must not take over.
+	Retired string `json:"retired,omitempty"`
 	// LastEpoch is all that remains of the record of a volume that is no longer mirrored.
 	// Clients ignore a primary whose epoch is below one that they have seen.
 	LastEpoch uint64 `json:"last_epoch,omitempty"`

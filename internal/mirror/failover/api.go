@@ -13,6 +13,7 @@ import (
 const (
 	StatusRoute       = "GET /v1/mirrors"
 	SwitchRoute       = "POST /v1/mirrors/switch"
+	RetireRoute       = "POST /v1/mirrors/retire-standby"
 	ForceRoute        = "POST /v1/mirrors/force"
 	CompareRoute      = "POST /v1/mirrors/compare"
 	ConfirmCloseRoute = "POST /v1/mirrors/confirm-close"
@@ -31,6 +32,7 @@ func Register(routes *control.Server, m *Manager, c *coordinator.Coordinator) fu
 	for route, handler := range map[string]http.Handler{
 		StatusRoute:       control.JSON(func(*http.Request, any) (ServerStatus, error) { return getStatus(), nil }),
 		SwitchRoute:       control.JSON(func(r *http.Request, name string) (any, error) { return nil, m.Switch(r.Context(), name) }),
+		RetireRoute:       control.JSON(func(r *http.Request, name string) (any, error) { return nil, m.RetireStandby(r.Context(), name) }),
 		ForceRoute:        control.JSON(func(r *http.Request, name string) (any, error) { return nil, m.Force(r.Context(), name) }),
 		CompareRoute:      control.JSON(func(r *http.Request, name string) (replica.Report, error) { return m.Compare(r.Context(), name) }),
 		ConfirmCloseRoute: control.JSON(func(_ *http.Request, name string) (any, error) { return nil, m.ConfirmClose(name) }),

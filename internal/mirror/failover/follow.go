@@ -84,13 +84,14 @@ func (c *candidate) decide(record *coordinator.Record) (isClaimed bool) {
 		isClaimed = record.IsReleased && c.wasConnected.Load() || c.follower.GetSilence() >= replica.LeaseDuration
 		mayHaveLease = !record.IsReleased
 	}
+	isClaimed = isClaimed && record.Retired != c.self.Server
 	if !isClaimed || !c.standby.CanServe(record.Floor) {
 		return false
 	}
 	if record.Standby != (coordinator.Replica{}) {
 		c.displaced = displacement{c.self, *record}
 	}
-	*record = coordinator.Record{Epoch: record.GetNextEpoch(), Primary: c.self, Floor: record.Floor, MayHaveLease: mayHaveLease}
+	*record = coordinator.Record{Epoch: record.GetNextEpoch(), Primary: c.self, Floor: record.Floor, MayHaveLease: mayHaveLease, Retired: record.Retired}
 	return true
 }
 
@@ -218,6 +219,10 @@ func (c *candidate) publishState(record coordinator.Record, err error) {
 	switch previous := c.getState(); {
 	case err != nil:
 		next.Epoch, next.IsInSync, next.Error = previous.Epoch, previous.IsInSync, err.Error()
+	case record.Retired == c.self.Server:
+		next.Error = "this replica is being removed, and does not take over; if that was interrupted, repeat `nelfs volume remove-replica` or `move`"
+		c.setState(next)
+		return
 	case c.isInSync(record):
 		next.IsInSync = true
 	case c.getAssignment().peer.Name == "":

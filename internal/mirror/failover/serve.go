@@ -111,8 +111,13 @@ func (s *service) reconcile(ctx context.Context) error {
 }
 
 func (s *service) recordFloor(ctx context.Context) error {
-	floor := s.volume.GetWitness()
-	return s.term.updateRecord(ctx, func(record *coordinator.Record) { record.Floor, record.MayHaveLease = floor, false })
+	floor, peer := s.volume.GetWitness(), s.getAssignment().peer.Name
+	return s.term.updateRecord(ctx, func(record *coordinator.Record) {
+		record.Floor, record.MayHaveLease = floor, false
+		if record.Retired != peer && record.Retired != record.Standby.Server { // It has left the map, and the in-sync set.
+			record.Retired = ""
+		}
+	})
 }
 
 // startMirroring creates the record of a volume that is in use.
@@ -121,7 +126,7 @@ func (s *service) startMirroring(ctx context.Context, a assignment) error {
 	record, err := s.updateRecord(ctx, func(record *coordinator.Record) error {
 		if record.Epoch == 0 && !a.isFirst {
 			return errors.New("the cluster map must list the server that has the original first")
-		} else if record.Epoch == 0 {
+		} else if record.Epoch == 0 || a.isFirst && isOutlived(record, self) {
 			*record = coordinator.Record{Epoch: max(record.GetNextEpoch(), s.lastEpoch+1), Primary: self}
 		}
 		return nil
@@ -135,6 +140,12 @@ func (s *service) startMirroring(ctx context.Context, a assignment) error {
 		s.startTerm(record.Epoch)
 	}
 	return err
+}
+
+// isOutlived reports whether record is left from before the last standby's removal, and self, which
+// has served without a record since, has replaced its only replica, as `volume accept-rollback` does.
+func isOutlived(record *coordinator.Record, self coordinator.Replica) bool {
+	return record.Primary.Server == self.Server && record.Primary != self && (record.Standby.Server == "" || record.Standby.Server == record.Retired)
 }
 
 // stopMirroring makes the only in-sync replica independent of etcd.

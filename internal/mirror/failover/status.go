@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"nelmark.example/nelfs/internal/mirror/coordinator"
 	"nelmark.example/nelfs/internal/mirror/replica"
 )
 
@@ -63,6 +64,22 @@ func (m *Manager) GetStatus() map[string]Status {
 // returns as the switch begins.
 func (m *Manager) Switch(ctx context.Context, name string) error {
 	return m.sendCommand(ctx, name, command{})
+}
+
+// RetireStandby keeps the other server of the named volume, whose primary this one is, from
+// taking over. After it has returned nil, that server can leave the map whatever else happens.
+func (m *Manager) RetireStandby(ctx context.Context, name string) error {
+	r, err := m.findMirrored(name)
+	if err != nil {
+		return err
+	}
+	current, peer := r.getState().term, r.getAssignment().peer.Name
+	if current == nil {
+		return errNotPrimary
+	} else if peer == "" { // An earlier command has removed it.
+		return nil
+	}
+	return current.updateRecord(ctx, func(record *coordinator.Record) { record.Retired = peer })
 }
 
 // Force makes this server's copy of the named volume the only in-sync one. Unless
