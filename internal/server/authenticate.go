@@ -122,5 +122,8 @@ func (c *connection) resolveUser(request *protocol.Request) (volume.User, error)
 		return volume.User{User: identity.User{Granted: anonymous}, HasShrunk: !isAnonymous}, nil
 	}
 	user, err := c.server.options.Identity.Resolve(claimed)
+	if granted := &user.Granted; granted.UID == AnonymousID && granted.GID == AnonymousID && len(granted.Groups) == 0 {
+		granted.Groups = []uint32{AnonymousID} // grants nothing, but tells this listed user's handles from a squashed root's
+	}
 	return volume.User{User: user, HasShrunk: user.Claimed != nil}, err
 }

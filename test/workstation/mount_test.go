@@ -221,3 +221,16 @@ func TestMountReplacesAKilledOneAndEndsItsSession(t *testing.T) {
 		require.Empty(t, f.listMounts())
 	}
 }
+
+func TestFailedRemountChangesNoVolume(t *testing.T) {
+	f := newFixture(t)
+	f.mount("nelfs:/")
+	for _, busy := range []string{"vol0", "vol1"} {
+		writer := f.open(f.mountpoint+"/"+busy+"/open", unix.O_WRONLY|unix.O_CREAT)
+		output, err := tryRun("mount", "-t", "nelfs", "-o", "remount,ro", "nelfs:/", f.mountpoint)
+		require.Error(t, err)
+		require.Contains(t, output, "busy")
+		require.NoError(t, writer.Close())
+		f.run("touch", f.mountpoint+"/vol0/new", f.mountpoint+"/vol1/new")
+	}
+}

@@ -214,7 +214,9 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 		return steps, w.route.skip(len(entries) - 1).follow(string(reply.Data))
 	case len(entries) < w.count:
 		// Any other error may belong to the operation and not to this component.
-		if reply.Errno == unix.ENOENT || reply.Errno == unix.EACCES {
+		// So may EACCES without any entry: the check with the groups that the server drops reports none.
+		isDenied := reply.Errno == unix.EACCES && (len(entries) > 0 || w.count == 1 && w.request.Op == protocol.OpLookup)
+		if reply.Errno == unix.ENOENT || isDenied {
 			add(newRequest(protocol.OpLookup, w.route.names[len(entries)]), protocol.Reply{Errno: reply.Errno}, 0)
 		}
 		return steps, route{}

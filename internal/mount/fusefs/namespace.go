@@ -323,14 +323,24 @@ func (n *Namespace) TakeEnded() (ended []Volume) {
 
 // Remount gives every volume, and those added later, other MS_ flags.
 func (n *Namespace) Remount(flags uintptr) error {
-	for _, volume := range n.volumes {
-		if path := n.getPath(volume.Volume); volume.isAttached() {
-			if err := unix.Mount("", path, "", unix.MS_REMOUNT|mountFlags|flags, ""); err != nil {
-				return fmt.Errorf("remount %s: %w; `fuser -vm` lists the processes that write to it", path, err)
+	for index, volume := range n.volumes {
+		if err := n.remountVolume(volume, flags); err != nil {
+			for _, changed := range n.volumes[:index] {
+				err = errors.Join(err, n.remountVolume(changed, n.options.Flags))
 			}
+			return err
 		}
 	}
 	n.options.Flags = flags
+	return nil
+}
+
+func (n *Namespace) remountVolume(volume *mountedVolume, flags uintptr) error {
+	if path := n.getPath(volume.Volume); volume.isAttached() {
+		if err := unix.Mount("", path, "", unix.MS_REMOUNT|mountFlags|flags, ""); err != nil {
+			return fmt.Errorf("remount %s: %w; `fuser -vm` lists the processes that write to it", path, err)
+		}
+	}
 	return nil
 }
 

@@ -121,7 +121,7 @@ func (s *directorySource) runLookup(uid uint32, entry *directoryEntry) {
 	var found *account
 	err := s.processes.Acquire(ctx, 1)
 	if err == nil {
-		found, err = s.fetchAccount(ctx, uid)
+		found, err = s.fetchConfirmedAccount(ctx, uid)
 		s.processes.Release(1)
 	}
 	s.mutex.Lock()
@@ -136,6 +136,17 @@ func (s *directorySource) runLookup(uid uint32, entry *directoryEntry) {
 	}
 	close(entry.running)
 	entry.running = nil
+}
+
+// fetchConfirmedAccount asks again if groups may be missing: getent reports
+// no error if the directory becomes unreachable after it has read the user's entry.
+func (s *directorySource) fetchConfirmedAccount(ctx context.Context, uid uint32) (*account, error) {
+	previous := s.copyEntry(uid).account
+	found, err := s.fetchAccount(ctx, uid)
+	if err == nil && (previous == nil && len(found.groups) == 1 || previous != nil && !found.hasGroups(previous.groups)) {
+		return s.fetchAccount(ctx, uid)
+	}
+	return found, err
 }
 
 func (s *directorySource) discardAccount(uid uint32) {

@@ -128,3 +128,21 @@ func TestNameServiceOutputIsValidated(t *testing.T) {
 	_, err = fetchAccount(passwd, `echo "$3 202"; echo offline >&2; exit 1`)
 	require.ErrorContains(t, err, "offline")
 }
+
+// getent prints no group, and exits with 0, if the directory becomes unreachable after the user's entry was read.
+func TestOneAnswerWithoutGroupsTakesNoGroupAway(t *testing.T) {
+	for _, faultyLookup := range []int32{1, 2} { // the first lookup, and a renewal
+		synctest.Test(t, func(t *testing.T) {
+			directory := &fakeDirectory{}
+			resolver := &Resolver{source: newDirectorySource(func(ctx context.Context, uid uint32) (*account, error) {
+				directory.isMember.Store(directory.lookupCount.Load()+1 != faultyLookup)
+				return directory.fetchAccount(ctx, uid)
+			})}
+			for range 2 * DirectoryLease / time.Second {
+				require.True(t, isMember(resolver), "lookup %d had no groups", faultyLookup)
+				time.Sleep(time.Second)
+			}
+			time.Sleep(lookupTimeout) // Background lookups end.
+		})
+	}
+}

@@ -106,7 +106,7 @@ func prepareChangeXattr(p *plan) error {
 	return p.call.checkAsUser(func() error {
 		if fileType := file.Attributes.GetType(); strings.HasPrefix(in.XattrName, "user.") && (fileType == unix.S_IFREG || fileType == unix.S_IFDIR) {
 			// EPERM, for an immutable file or a sticky directory, is left to the system call.
-			if err := file.CheckAccess(unix.W_OK); errors.Is(err, unix.EACCES) && file.Attributes.Mode&unix.S_ISVTX == 0 {
+			if err := file.CheckAccess(unix.W_OK); errors.Is(err, unix.EACCES) && (fileType == unix.S_IFREG || file.Attributes.Mode&unix.S_ISVTX == 0) {
 				return err
 			}
 		}
