@@ -1,0 +1,23 @@
+# 13-11: watches, io_uring and root bypass permission checks
+
+State: open
+
+## Found by
+
+The first review of the release.
+
+## Symptom
+
+inotify needed no read permission, io_uring used old groups, and uid 0 needed no capabilities.
+
+## Cause
+
+None of the three is in a FUSE request.
+
+## Attempts
+
+All are checked now; see [caller-privileges.md](../caller-privileges.md). A watch on `.`, a descriptor or a volume's root causes no request at all, and stays unchecked.
+
+## Test
+
+`TestWatchNeedsReadPermission`, `TestIOURingUsesSubmitterGroups` and `TestRootHasOnlyItsCapabilities` cover the fixed part. `checkWatchOfDescriptorNeedsOnlySearchPermission` in `test/conformance/differences_test.go` asserts the difference.

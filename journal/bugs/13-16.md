@@ -1,0 +1,23 @@
+# 13-16: shared mappings and deleted files on older kernels
+
+State: open
+
+## Found by
+
+The first review of the release.
+
+## Symptom
+
+Before Linux 6.18 deleted files kept their space, and before 6.16 shared mappings were silently incoherent. Before 6.6 `MAP_SHARED` gives ENODEV.
+
+## Cause
+
+`fuse_file_mmap` refuses a shared mapping of a file with direct I/O before 6.6.
+
+## Attempts
+
+The first two are fixed; see [old-kernels.md](../old-kernels.md). Without direct I/O the kernel would answer `read` from its cache, so the explicit error stays.
+
+## Test
+
+`deleted-file-keeps-space.sh`; `shared-mapping.sh`, which is expected to fail.
