@@ -16,8 +16,8 @@ With a cold dentry cache, `open_by_handle_at` gives ESTALE for an inline directo
 
 ## Fix
 
-The server refuses that feature, like `fast_commit`: every call opens directories by ID, so they could also go stale under memory pressure. Recovery no longer accepts ESTALE for the directory of a name ([storage-11](storage-11.md)). A volume that is already on such a file system starts with the option for unsafe file systems; after a crash, list its tree with `find` first, which fills the dentry cache.
+The server refuses that feature, like `fast_commit`: every call opens directories by ID, so they could also go stale under memory pressure. Recovery no longer accepts ESTALE for the directory of a name ([storage-11](storage-11.md)). A volume that is already on such a file system starts with the option for unsafe file systems. Each start then walks its tree, which fills the dentry cache for the redo.
 
 ## Test
 
-`TestUnsafeFileSystemIsRefused` in test/diskfault.
+`TestUnsafeFileSystemIsRefused` and `TestRedoFindsInlineDirectories` in test/diskfault.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -115,4 +116,20 @@ func TestWriteAcrossTheSizeLimitIsShort(t *testing.T) {
 	m.CutPower()
 	restartServer(t, m, client)
 	require.EqualValues(t, maxFileSize, client.LookUp("file").Attributes.Size)
+}
+
+func TestFailedExtensionKeepsTheModifyTime(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
+		client := m.NewClient("client")
+		file := client.Open("file", 0)
+		expected := time.Unix(1_000_000_000, 0)
+		require.NoError(t, os.Chtimes(m.GetPath("file"), expected, expected))
+		shrinkDisk(t, m, client, 512<<10)
+		allocate := file.NewRequest(protocol.OpAllocate)
+		allocate.Length = protocol.MaxDataSize
+		for _, request := range []*protocol.Request{file.NewAppend(makeData(protocol.MaxDataSize)), allocate} {
+			require.Equal(t, unix.ENOSPC, client.Call(request).Errno)
+			require.Equal(t, expected.Unix(), client.LookUp("file").Attributes.ModifyTime.Seconds, "after a failed %v", request.Op)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,16 @@ import (
 
 // ErrUnsafeFileSystem means that a power loss could defeat recovery.
 var ErrUnsafeFileSystem = errors.New("recovery from power loss is not sound on this file system")
+
+var errInlineData = errors.New("ext4 has inline_data, so small directories cannot be opened by their IDs; copy the tree to a file system without that feature")
+
+// CacheInlineDirectories looks up every directory below directory if its file system has
+// inline_data. They can then be opened by their IDs, for as long as the kernel keeps them cached.
+func CacheInlineDirectories(directory string) {
+	if errors.Is(CheckFileSystem(directory), errInlineData) {
+		_ = filepath.WalkDir(directory+"/", func(string, fs.DirEntry, error) error { return nil }) // it returns no error
+	}
+}
 
 // From Documentation/filesystems/ext4/super.rst.
 const (
@@ -117,7 +128,7 @@ func checkExt4(directory string) error {
 	}
 	// open_by_handle_at needs a directory's "..", which ext4_get_parent does not find in an inline one.
 	if binary.LittleEndian.Uint32(features[4:])&ext4FeatureInlineData != 0 {
-		return errors.New("ext4 has inline_data, so small directories cannot be opened by their IDs; copy the tree to a file system without that feature")
+		return errInlineData
 	}
 	return nil
 }

@@ -152,8 +152,10 @@ func (e *execution) settleFiles(callErr error) (err error) {
 	if (callErr == nil) == (e.Op == protocol.OpLink) {
 		err = v.orphans.Unlink(e.Orphan)
 	}
-	if err != nil || callErr != nil {
+	if err != nil {
 		return err
+	} else if callErr != nil {
+		return e.restorePriorTime()
 	}
 	v.tree.ForgetFile(e.RemovedDirectory)
 	if e.IsCreation() && e.target == nil {
@@ -168,6 +170,19 @@ func (e *execution) settleFiles(callErr error) (err error) {
 		return v.restoreTimes(e.target, accessTime, modifyTime)
 	}
 	return nil
+}
+
+// restorePriorTime follows a failure. The kernel sets the mtime before it finds the disk full, and
+// a write that wrote nothing keeps the file's mark, whose mtime a restart would bring back.
+func (e *execution) restorePriorTime() error {
+	isUnchanged := e.Op == protocol.OpWrite && e.count == 0 || e.Op == protocol.OpAllocate && e.Mode&^unix.FALLOC_FL_KEEP_SIZE == 0
+	if !isUnchanged || e.IsAppendOnly {
+		return nil
+	}
+	if err := e.target.Stat(); err != nil || e.target.Attributes.ModifyTime == e.PriorModifyTime {
+		return err
+	}
+	return e.target.SetTimes(record.TimeOmitted, e.PriorModifyTime)
 }
 
 // makeRecord returns the outcome without what must be read from the tree.

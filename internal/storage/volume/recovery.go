@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/server/session"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 )
 
@@ -17,6 +18,9 @@ import (
 // it. It changes the log only by its final checkpoints, so after a crash it
 // starts again from the same records.
 func (v *Volume) recover() (err error) {
+	if v.options.AllowUnsafeFileSystem {
+		tree.CacheInlineDirectories(v.options.ExportDirectory)
+	}
 	r := newRedo(v)
 	var opening errgroup.Group
 	opening.Go(v.openOrphans) // listing 100,000 takes as long as the replay
