@@ -98,7 +98,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 		root:          subdirectory{path: options.Subdirectory},
 		nodes:         newNodeTable(filepath.Base(mountpoint)),
 		handles:       handleTable{byID: map[uint64]*handle{}},
-		locks:         lockTable{byNode: map[*node]map[lockOwner]heldLock{}},
+		locks:         newLockTable(),
 		calls:         newCallTable(),
 		ownCallTokens: make(chan struct{}, maxOwnCallCount),
 		writeMemory:   semaphore.NewWeighted(protocol.MaxWriteSize),

@@ -137,8 +137,10 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 		})
 	}
 	for _, owners := range fs.locks.byNode {
-		for owner, held := range owners {
-			state.Locks = append(state.Locks, LockState{owner.family, owner.id, held.handle.id, held.start, held.end})
+		for owner, locks := range owners {
+			for _, held := range locks {
+				state.Locks = append(state.Locks, LockState{owner.family, owner.id, held.handle.id, held.start, held.end})
+			}
 		}
 	}
 	return state, writers
@@ -225,8 +227,8 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 		fs.handles.byID[h.id], h.node.handles[h] = h, struct{}{}
 	}
 	for _, held := range state.Locks {
-		locker := fs.handles.byID[held.Handle]
-		fs.locks.recordLock(locker, &protocol.Lock{Family: held.Family, Owner: held.Owner, Start: held.Start, End: held.End}, locker.lockSession.Load())
+		locker, owner := fs.handles.byID[held.Handle], lockOwner{held.Family, held.Owner}
+		fs.locks.storeLocked(locker.node, owner, append(fs.locks.byNode[locker.node][owner], heldLock{locker, held.Start, held.End}))
 	}
 	for index := range state.Threads {
 		fs.importThread(&state.Threads[index], nodes)

@@ -1,37 +1,15 @@
 package fusefs
 
 import (
-	"math"
-	"sync"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// lockOwner is the kernel's owner for POSIX locks, and otherwise the handle's
-// ID: the kernel may reuse its owner before the asynchronous RELEASE arrives.
-type lockOwner struct {
-	family protocol.LockFamily
-	id     uint64
-}
-
-// heldLock says that an owner may have locks between start and end.
-type heldLock struct {
-	handle     *handle // the last one that locked
-	start, end uint64
-}
-
-// lockTable has what a close must unlock. The locks themselves are the server's.
-type lockTable struct {
-	mu     spin.Mutex
-	byNode map[*node]map[lockOwner]heldLock
-	failed []*protocol.Request // unlocks that the server has not acknowledged
-
-	retryMu sync.Mutex // held while failed unlocks are sent again
-}
+// maxLockAttemptCount leaves slots for unlocks. An attempt that meets a conflict keeps its slot
+// while the holder's mount, which may be this one, sends the unlocks of its closed descriptors.
+const maxLockAttemptCount = protocol.SlotCount / 2
 
 var (
 	lockTypes       = map[uint32]protocol.LockType{unix.F_UNLCK: protocol.Unlock, unix.F_RDLCK: protocol.ReadLock, unix.F_WRLCK: protocol.WriteLock}
@@ -88,13 +66,28 @@ func (fs *fileSystem) tryLock(locker *handle, request *protocol.Request) fuse.St
 	if request.Lock.Type == protocol.Unlock || request.Lock.Type == protocol.ReadLock && fs.locks.mayHoldLock(locker.node, request.Lock) {
 		fs.writeBackPages(locker.node)
 	}
-	if request.Lock.Type == protocol.Unlock {
+	status := fs.changeLock(locker, request)
+	if !status.Ok() || request.Lock.Type == protocol.Unlock {
+		return status
+	}
+	// The lock's previous owner may have resized the file without a recall to this client.
+	return fs.confirmLockedSize(locker)
+}
+
+// changeLock sends a lock or an unlock, and records its result.
+func (fs *fileSystem) changeLock(locker *handle, request *protocol.Request) fuse.Status {
+	lock := request.Lock
+	defer fs.locks.beginChange(locker.node, getLockOwner(lock))()
+	request.LockSession = locker.lockSession.Load()
+	if lock.Type == protocol.Unlock {
 		status := fs.sendUnlock(request)
 		if status.Ok() {
-			fs.locks.recordUnlock(locker.node, request.Lock)
+			fs.locks.recordUnlock(locker.node, lock)
 		}
 		return status
 	}
+	fs.locks.attemptTokens <- struct{}{}
+	defer func() { <-fs.locks.attemptTokens }()
 	// An earlier unlock by the same owner must not arrive after this lock.
 	if status := fs.retryUnlocks(); !status.Ok() {
 		return status
@@ -102,79 +95,21 @@ func (fs *fileSystem) tryLock(locker *handle, request *protocol.Request) fuse.St
 	reply, status := fs.send(request)
 	switch {
 	case status.Ok():
-		fs.locks.recordLock(locker, request.Lock, reply.Count)
-		// The lock's previous owner may have resized the file without a recall to this client.
-		return fs.confirmLockedSize(locker)
+		fs.locks.recordLock(locker, lock, reply.Count)
 	case reply == nil: // it may have been granted
-		fs.locks.recordLock(locker, request.Lock, request.LockSession)
+		fs.locks.recordLock(locker, lock, request.LockSession)
+	case status == fuse.EAGAIN && lock.Family == protocol.FlockLock: // a failed conversion drops the old lock
+		fs.locks.recordUnlock(locker.node, lock)
+		request.LockSession = locker.lockSession.Load()
 	}
 	return status
 }
 
-func (t *lockTable) recordLock(locker *handle, lock *protocol.Lock, session uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.byNode[locker.node] == nil {
-		t.byNode[locker.node] = map[lockOwner]heldLock{}
-	}
-	owner, held := lockOwner{lock.Family, lock.Owner}, heldLock{locker, lock.Start, lock.End}
-	if earlier, ok := t.byNode[locker.node][owner]; ok {
-		held.start, held.end = min(held.start, earlier.start), max(held.end, earlier.end)
-	}
-	t.byNode[locker.node][owner] = held
-	locker.lockSession.Store(session)
-}
-
-// mayHoldLock reports whether the owner of lock may have a lock in its range.
-func (t *lockTable) mayHoldLock(locked *node, lock *protocol.Lock) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	held, exists := t.byNode[locked][lockOwner{lock.Family, lock.Owner}]
-	return exists && lock.Start <= held.end && lock.End >= held.start
-}
-
-func (t *lockTable) recordUnlock(locked *node, lock *protocol.Lock) {
-	t.removeOwners(locked, func(owner lockOwner, held heldLock) bool {
-		return owner == lockOwner{lock.Family, lock.Owner} && lock.Start <= held.start && lock.End >= held.end
-	})
-}
-
-// removeOwners forgets the matching owners on a node, and returns the requests
-// that would unlock them. A handle with no lock left has none to lose.
-func (t *lockTable) removeOwners(locked *node, matches func(lockOwner, heldLock) bool) (unlocks []*protocol.Request) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	owners := t.byNode[locked]
-	for owner, held := range owners {
-		if !matches(owner, held) {
-			continue
-		}
-		unlock := held.handle.newOwnRequest(protocol.OpLock)
-		unlock.Lock = &protocol.Lock{Family: owner.family, Type: protocol.Unlock, Owner: owner.id, End: math.MaxInt64}
-		unlocks = append(unlocks, unlock)
-		delete(owners, owner)
-		if !hasLockThrough(owners, held.handle) {
-			held.handle.lockSession.Store(0)
-		}
-	}
-	if len(owners) == 0 {
-		delete(t.byNode, locked)
-	}
-	return unlocks
-}
-
-func hasLockThrough(owners map[lockOwner]heldLock, locker *handle) bool {
-	for _, held := range owners {
-		if held.handle == locker {
-			return true
-		}
-	}
-	return false
-}
-
-// unlockOnClose ends the matching owners' locks on a node.
-func (fs *fileSystem) unlockOnClose(locked *node, matches func(lockOwner, heldLock) bool) {
-	for _, unlock := range fs.locks.removeOwners(locked, matches) {
+// unlockOnClose ends an owner's locks on a node.
+func (fs *fileSystem) unlockOnClose(locked *node, owner lockOwner) {
+	defer fs.locks.beginChange(locked, owner)()
+	if unlock := fs.locks.newUnlockRequest(locked, owner); unlock != nil {
+		fs.locks.recordUnlock(locked, unlock.Lock)
 		fs.sendUnlock(unlock)
 	}
 }

@@ -2,11 +2,15 @@ package fusefs
 
 import (
 	"os"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -49,4 +53,53 @@ func TestFailedUnlockIsRetried(t *testing.T) {
 		m.control("reconnect")
 		waitUntil(t, name+" is unlocked", func() bool { return lock(other) == nil })
 	}
+}
+
+func TestLockThatOverlapsAnUnlockEndsAtClose(t *testing.T) {
+	m := startObservedMount(t)
+	writeFile(t, m.remote+"/file", "")
+	descriptor, err := unix.Open(m.path+"/file", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	lock, relocked := lockCalls["posix"], make(chan error, 1)
+	require.NoError(t, lock(descriptor))
+	m.runDuringCall("", func() { // the second lock may wait for the unlock
+		waitWithTimeout(func() { relocked <- lock(descriptor) }, 500*time.Millisecond)
+	})
+	require.NoError(t, unix.FcntlFlock(uintptr(descriptor), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
+	require.NoError(t, <-relocked)
+	require.NoError(t, unix.Close(descriptor))
+	require.NoError(t, lock(openFile(t, m.remote+"/file", unix.O_RDWR)))
+}
+
+// blockingClient answers no call until isReleased is closed.
+type blockingClient struct {
+	volumeClient
+	callCount  atomic.Int32
+	isReleased chan struct{}
+}
+
+func (c *blockingClient) Call(*protocol.Request) (*protocol.Reply, error) {
+	c.callCount.Add(1)
+	<-c.isReleased
+	return new(protocol.Reply), nil
+}
+
+func TestLockAttemptsLeaveSlotsForUnlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &blockingClient{isReleased: make(chan struct{})}
+		defer close(server.isReleased)
+		fs := &fileSystem{client: server, locks: newLockTable()}
+		startChange := func(lockType protocol.LockType, owner uint64) {
+			go fs.changeLock(&handle{node: new(node)}, &protocol.Request{Lock: &protocol.Lock{Type: lockType, Owner: owner}})
+		}
+		for owner := range uint64(2 * protocol.SlotCount) {
+			startChange(protocol.WriteLock, owner)
+		}
+		synctest.Wait()
+		attemptCount := server.callCount.Load()
+		require.Less(t, attemptCount, int32(protocol.SlotCount))
+		startChange(protocol.Unlock, 0)
+		synctest.Wait()
+		require.Equal(t, attemptCount+1, server.callCount.Load())
+	})
 }

@@ -113,7 +113,11 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	synced := fs.handles.get(in.Fh)
-	return fuse.ToStatus(synced.writer.Sync(synced.node.reference, in.Uid))
+	err := synced.writer.Sync(synced.node.reference, in.Uid)
+	if session := synced.lockSession.Load(); err == nil && session != 0 && session != fs.client.GetSession() { // its lock is lost
+		return fuse.EIO
+	}
+	return fuse.ToStatus(err)
 }
 
 // Flush comes at every close. It makes the handle's writes durable, and then ends
@@ -125,9 +129,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		err = fs.client.FlushPages(closed.node.reference.ID)
 	}
 	fs.confirmEmptiedSize(closed)
-	fs.unlockOnClose(closed.node, func(owner lockOwner, _ heldLock) bool {
-		return owner == lockOwner{protocol.PosixLock, in.LockOwner}
-	})
+	fs.unlockOnClose(closed.node, lockOwner{protocol.PosixLock, in.LockOwner})
 	return fuse.ToStatus(err)
 }
 
@@ -137,7 +139,9 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if released.holds&protocol.HoldWrite != 0 { // so that DrainReleases covers the holds of the writeback
 		_ = fs.client.WaitForWriteback(released.node.reference.ID) // it continues after a timeout
 	}
-	fs.unlockOnClose(released.node, func(_ lockOwner, held heldLock) bool { return held.handle == released })
+	for _, owner := range fs.locks.listOwners(released) {
+		fs.unlockOnClose(released.node, owner)
+	}
 	fs.removeHandle(in.Fh)
 }
 

@@ -1,0 +1,169 @@
+package fusefs
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"nelmark.example/nelfs/internal/sys/spin"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// lockOwner is the kernel's owner for POSIX locks, and otherwise the handle's
+// ID: the kernel may reuse its owner before the asynchronous RELEASE arrives.
+type lockOwner struct {
+	family protocol.LockFamily
+	id     uint64
+}
+
+func getLockOwner(lock *protocol.Lock) lockOwner { return lockOwner{lock.Family, lock.Owner} }
+
+// heldLock says that an owner may have locked the bytes from start to end, inclusive, through handle.
+type heldLock struct {
+	handle     *handle
+	start, end uint64
+}
+
+func (h heldLock) overlaps(lock *protocol.Lock) bool {
+	return lock.Start <= h.end && lock.End >= h.start
+}
+
+// lockTable has what a close must unlock, and the handles that have a lock to lose.
+// The locks themselves are the server's.
+//
+// Invariant: an owner's locks on a node change only between beginChange and its end, on
+// the server and here. The table therefore has the changes in the server's order.
+//
+// Lock order: beginChange, attemptTokens, retryMu, mu.
+type lockTable struct {
+	mu      spin.Mutex
+	byNode  map[*node]map[lockOwner][]heldLock // the latest last; never empty
+	changes map[lockChange]chan struct{}       // each is closed at its end
+	failed  []*protocol.Request                // unlocks that the server has not acknowledged
+
+	attemptTokens chan struct{} // see maxLockAttemptCount
+	retryMu       sync.Mutex    // held while failed unlocks are sent again
+}
+
+func newLockTable() lockTable {
+	return lockTable{
+		byNode: map[*node]map[lockOwner][]heldLock{}, changes: map[lockChange]chan struct{}{},
+		attemptTokens: make(chan struct{}, maxLockAttemptCount),
+	}
+}
+
+type lockChange struct {
+	node  *node
+	owner lockOwner
+}
+
+// beginChange waits for the owner's change in progress, if there is one.
+func (t *lockTable) beginChange(locked *node, owner lockOwner) (end func()) {
+	key, done := lockChange{locked, owner}, make(chan struct{})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for earlier := t.changes[key]; earlier != nil; earlier = t.changes[key] {
+		t.mu.Unlock()
+		<-earlier
+		t.mu.Lock()
+	}
+	t.changes[key] = done
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.changes, key)
+		close(done)
+	}
+}
+
+func (t *lockTable) recordLock(locker *handle, lock *protocol.Lock, session uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	owner, added := getLockOwner(lock), heldLock{locker, lock.Start, lock.End}
+	others := slices.DeleteFunc(t.byNode[locker.node][owner], func(held heldLock) bool {
+		isMerged := held.handle == locker && held.start <= lock.End+1 && lock.Start <= held.end+1 // no offset exceeds math.MaxInt64
+		if isMerged {
+			added.start, added.end = min(added.start, held.start), max(added.end, held.end)
+		}
+		return isMerged
+	})
+	t.storeLocked(locker.node, owner, append(others, added))
+	locker.lockSession.Store(session)
+}
+
+// recordUnlock notes that the owner of lock has none in its range. A handle with no lock left has none to lose.
+func (t *lockTable) recordUnlock(locked *node, lock *protocol.Lock) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	owner := getLockOwner(lock)
+	var remaining []heldLock
+	unlockers := map[*handle]struct{}{}
+	for _, held := range t.byNode[locked][owner] {
+		if !held.overlaps(lock) {
+			remaining = append(remaining, held)
+			continue
+		}
+		unlockers[held.handle] = struct{}{}
+		if held.start < lock.Start {
+			remaining = append(remaining, heldLock{held.handle, held.start, lock.Start - 1})
+		}
+		if held.end > lock.End {
+			remaining = append(remaining, heldLock{held.handle, lock.End + 1, held.end})
+		}
+	}
+	t.storeLocked(locked, owner, remaining)
+	for unlocker := range unlockers {
+		if len(t.listOwnersLocked(unlocker)) == 0 {
+			unlocker.lockSession.Store(0)
+		}
+	}
+}
+
+func (t *lockTable) storeLocked(locked *node, owner lockOwner, locks []heldLock) {
+	if len(locks) == 0 {
+		if delete(t.byNode[locked], owner); len(t.byNode[locked]) == 0 {
+			delete(t.byNode, locked)
+		}
+		return
+	}
+	if t.byNode[locked] == nil {
+		t.byNode[locked] = map[lockOwner][]heldLock{}
+	}
+	t.byNode[locked][owner] = locks
+}
+
+// mayHoldLock reports whether the owner of lock may have a lock in its range.
+func (t *lockTable) mayHoldLock(locked *node, lock *protocol.Lock) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.byNode[locked][getLockOwner(lock)], func(held heldLock) bool { return held.overlaps(lock) })
+}
+
+// listOwners returns the owners that have a lock through locker.
+func (t *lockTable) listOwners(locker *handle) []lockOwner {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.listOwnersLocked(locker)
+}
+
+func (t *lockTable) listOwnersLocked(locker *handle) (owners []lockOwner) {
+	for owner, locks := range t.byNode[locker.node] {
+		if slices.ContainsFunc(locks, func(held heldLock) bool { return held.handle == locker }) {
+			owners = append(owners, owner)
+		}
+	}
+	return owners
+}
+
+// newUnlockRequest returns the request that ends all of an owner's locks on a node, or nil if it has none.
+func (t *lockTable) newUnlockRequest(locked *node, owner lockOwner) *protocol.Request {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	locks := t.byNode[locked][owner]
+	if len(locks) == 0 {
+		return nil
+	}
+	unlock := locks[len(locks)-1].handle.newOwnRequest(protocol.OpLock) // an earlier one may be of an expired session
+	unlock.Lock = &protocol.Lock{Family: owner.family, Type: protocol.Unlock, Owner: owner.id, End: math.MaxInt64}
+	return unlock
+}

@@ -1,0 +1,23 @@
+# journal-2: two clients both get `flock` on a directory
+
+State: open
+
+## Found by
+
+A reading of the journal.
+
+## Symptom
+
+A lock on a directory excludes only processes of the same client, and no call fails.
+
+## Cause
+
+`fuse_dir_operations` has no `flock` or `lock` method, so the kernel takes the lock locally and sends no request. The mount can neither forward nor refuse it.
+
+## Attempts
+
+None. The preload library could intercept the call, but would then protect only the programs that use it, and a lock that some clients ignore excludes nobody.
+
+## Test
+
+`TestDifferences` in `test/conformance` asserts the difference.

@@ -1,0 +1,25 @@
+# mount-14: `flock` reports a conflict after the holder's `close`, across a server restart
+
+State: open
+
+## Found by
+
+The mount tester.
+
+## Symptom
+
+A holder closed its file while the server was down. Another client that reconnected first got EWOULDBLOCK in 3 of 10 rounds.
+
+## Cause
+
+The server reported the conflict at once if the holder's session had no connection. The last close of a description reaches the mount only after it has returned (`fuse_file_release`).
+
+## Attempts
+
+The server now waits 3 s for the holder's closes, connected or not. The script gave 0 of 10.
+
+A holder that stays unreachable for longer still causes EWOULDBLOCK, until it returns or its lease ends. The server cannot tell that lock from one that is still held, for which EWOULDBLOCK is the right answer.
+
+## Test
+
+`TestLockClosedDuringOutageCausesNoConflict` in `test/fault` covers the wait.
