@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
@@ -88,7 +89,7 @@ func TestLockAttemptsLeaveSlotsForUnlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := &blockingClient{isReleased: make(chan struct{})}
 		defer close(server.isReleased)
-		fs := &fileSystem{client: server, locks: newLockTable()}
+		fs := &fileSystem{client: server, device: new(fusedev.Connection), locks: newLockTable()}
 		startChange := func(lockType protocol.LockType, owner uint64) {
 			go fs.changeLock(&handle{node: new(node)}, &protocol.Request{Lock: &protocol.Lock{Type: lockType, Owner: owner}})
 		}
