@@ -22,7 +22,7 @@ func TestMappings(t *testing.T) {
 		checkExistingMappingSeesWrites, checkMappingOfGrownFile, checkMappingBeyondTruncatedEnd, checkPrivateMapping,
 		checkReadSeesStoresWithoutMsync, checkStoreKeepsOtherClientsWrite, checkSharedMappingsAreCoherent,
 		checkAtomicInstructionsOnSharedMappings, checkWriteFromMappingOfSameFile, checkWritesRaceWithStoresToSamePage,
-		checkReadOnlyMappingSeesStores, checkSendfileSeesStores)
+		checkReadOnlyMappingSeesStores, checkSendfileSeesStores, checkFileWithStoresHasBlocks)
 }
 
 // mapFile skips the rest of a check whose mapping the kernel must refuse, once it has.
@@ -276,4 +276,15 @@ func checkSendfileSeesStores(t *testing.T, p pair) {
 	_, err := unix.Sendfile(open(t, p.B+"/copy", unix.O_WRONLY), open(t, p.B+"/file", unix.O_RDONLY), nil, 3)
 	require.NoError(t, err)
 	requireContent(t, open(t, p.B+"/copy", unix.O_RDONLY), "new")
+}
+
+func checkFileWithStoresHasBlocks(t *testing.T, p pair) {
+	fd := open(t, p.A+"/file", unix.O_RDWR|unix.O_CREAT)
+	require.NoError(t, unix.Ftruncate(fd, 1<<20))
+	store(t, mapFile(t, fd, 3, unix.MAP_SHARED), "new")
+	for _, directory := range []string{p.A, p.B} {
+		var attributes unix.Stat_t
+		require.NoError(t, unix.Stat(directory+"/file", &attributes))
+		require.Positive(t, attributes.Blocks)
+	}
 }

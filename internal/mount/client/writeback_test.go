@@ -29,6 +29,7 @@ type pageServer struct {
 	writeTime    time.Duration
 	writeErrno   unix.Errno
 	session      uint64
+	fileSize     uint64 // zero for no limit
 	isDown       bool
 }
 
@@ -55,6 +56,8 @@ func (s *pageServer) answerRequest(request *protocol.Request) *protocol.Reply {
 		return &protocol.Reply{Errno: unix.EIO}
 	case s.writeErrno != 0:
 		return &protocol.Reply{Errno: s.writeErrno}
+	case s.fileSize != 0:
+		return &protocol.Reply{Count: min(uint64(len(request.Data)), s.fileSize-min(s.fileSize, request.Offset))}
 	default:
 		s.writeOffsets = append(s.writeOffsets, request.Offset)
 		for offset := 0; offset < len(request.Data); offset += pageSize {
@@ -230,5 +233,15 @@ func TestFirstPageIsWrittenLast(t *testing.T) {
 		}
 		require.NoError(t, c.WaitForWriteback(mappedFile.ID))
 		s.update(func() { require.Zero(t, s.writeOffsets[2*maxParallelWritebackCount]) })
+	})
+}
+
+// The kernel does not suspend writeback during an open with O_TRUNC.
+func TestWritebackBeyondEndOfFileSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, c := startPageServer(t, 0)
+		s.update(func() { s.fileSize = 1 })
+		require.NoError(t, writeBackPage(c, 0, 'a', false))
+		require.NoError(t, writeBackPage(c, 1, 'a', false))
 	})
 }

@@ -108,6 +108,22 @@ func (v *Volume) mayHaveDirtyPages(owner record.PageOwner) bool {
 	return v.holds.MayHold(owner.Session, owner.File, protocol.HoldWrite)
 }
 
+// countUnwrittenBlocks gives the last of entries a block if it has none, and may have stores that are not
+// written back. Otherwise `tar --sparse` takes the file for one hole, and does not ask with SEEK_DATA.
+func (v *Volume) countUnwrittenBlocks(entries []protocol.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	last := &entries[len(entries)-1]
+	if last.Attributes.BlockCount != 0 || last.Attributes.Size == 0 {
+		return
+	}
+	owner := record.PageOwner{File: last.Node.ID, Session: v.pageOwners.get(last.Node.ID)}
+	if owner.Session != 0 && v.mayHaveDirtyPages(owner) {
+		last.Attributes.BlockCount = 1
+	}
+}
+
 // endPageOwnership needs no flush: whatever depends on it comes later in the log.
 func (v *Volume) endPageOwnership(file protocol.FileID) error {
 	return v.applyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file}})

@@ -39,6 +39,7 @@ func (v *Volume) Read(call *Call) {
 		fallthrough
 	default:
 		err = v.readTarget(call)
+		v.countUnwrittenBlocks(call.Reply.Entries)
 		for errors.Is(err, errMustRecall) { // see lockWalkedInode
 			call.Reply.Entries = nil
 			if err = call.clientWait.nextRecall(); err == nil {

@@ -1,0 +1,29 @@
+# realwork-3: on a full volume, mold exits with 0 and leaves zeros
+
+State: open
+
+Fixed for a volume that is short of space when the pages are read. Open for a quota, and for space that another file takes between the fault and the writeback: only `msync`, `fsync`, `close` and the mount's log report those.
+
+## Found by
+
+The real-work tester.
+
+## Symptom
+
+A link through a shared mapping succeeded with 4 MiB free, and 5,122 of 6,146 pages of its output were wrong.
+
+## Cause
+
+A store reserves no space, and the writeback failed after the linker had closed its descriptor.
+
+## Attempts
+
+The mount counts the pages of zeros that it reads through a writable handle. If the file's holes exceed the available space, it writes the pages back before that count does, and fails the fault once less than 128 KiB are left. mold now reports the full disk.
+
+Cost: two calls for each 64 MiB of zeros. On a full volume, a load of zeros from a file with holes gives `SIGBUS` too if its descriptor is `O_RDWR`, also for root.
+
+Allocating the blocks at the READ would be exact, but a READ does not tell a load from a store, so reading a sparse file would fill it. A reservation without blocks does not exist on ext4 or XFS. Quotas were not attempted.
+
+## Test
+
+`TestStoreToHoleFaultsOnAFullDisk` failed without the fix.
