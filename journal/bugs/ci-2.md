@@ -20,4 +20,4 @@ The kernel walks a path again only once, and the mount used that retry for sever
 
 ## Test
 
-`TestPathCallFollowsReplacementOfItsDirectory` and `TestServerKills`.
+`TestWalkMeetsTwoDirectoriesThatCannotMove` and `TestServerKills`. The failure itself did not repeat, so its cause is an inference.

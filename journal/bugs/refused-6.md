@@ -12,7 +12,7 @@ As in the title.
 
 ## Cause
 
-See [coherence.md](../coherence.md), [fault-tests.md](../fault-tests.md) and [asynchronous-io.md](../asynchronous-io.md).
+See [coherence.md](../coherence.md) and [asynchronous-io.md](../asynchronous-io.md).
 
 ## Fix
 
