@@ -16,8 +16,8 @@ The copy takes no locks, so it can list a file before it has its ID, or after it
 
 ## Fix
 
-The source flags an entry whose inode number is in another file's ID, and the copy reads that name again in the next round. If the other file is removed before the check, dropping its alias is harmless. Treating the entry as absent would have silently omitted a file that was created directly in the export; the last round now fails for such a file, and names it.
+The standby never drops the alias of a file that it has. It gives the second ID with that inode number a key of its own, until the tracked change replaces the entry. At first the source flagged such entries instead, which failed in a rolling upgrade (upgrade-6).
 
 ## Test
 
-`TestCopyOfAFileWithoutItsIDKeepsOtherIDs` and `TestCopyRefusesTwoFilesWithOneInodeNumber` in `internal/mirror/treecopy`.
+`TestCopyOfAFileWithoutItsIDKeepsOtherIDs` and `TestCopyKeepsTwoIDsWithOneInodeNumber` in `internal/mirror/treecopy`.

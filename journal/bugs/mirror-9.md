@@ -16,8 +16,8 @@ The alias index is committed before the checkpoint. After a crash between the tw
 
 ## Fix
 
-Loading a checkpoint removes such an alias whole, so the next catch-up creates the file again. A standby that the first release has already damaged in this way is not repaired; `volume compare` reports it.
+Loading a checkpoint removes such an alias whole, so the next catch-up creates the file again. A catch-up also repairs an alias with one key, which the first release may have stored.
 
 ## Test
 
-`TestRestoreWithALaterIndexKeepsBothDirectionsEqual` in `internal/storage/tree`.
+`TestRestoreWithALaterIndexKeepsBothDirectionsEqual` in `internal/storage/tree`. `TestCopyRepairsAnAliasWithOneKey` in `internal/mirror/treecopy`.

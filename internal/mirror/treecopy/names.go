@@ -88,7 +88,7 @@ func (c *Copier) copyOrPostponeEntry(q *queue, directoryID protocol.FileID, dire
 	err := fmt.Errorf("copy %q in the directory with inode %d: %w", entry.Name, directoryID.Inode, cause)
 	switch {
 	case errors.Is(cause, errCycle), c.noteShortage(err):
-	// At the limit of links, a name can be added once the one that it replaces is removed.
+	// These pass once a name or a file that the source no longer has is removed.
 	case errors.Is(cause, errDuplicateInode), errors.Is(cause, unix.EMLINK):
 		if !c.mayRetry(directoryID, entry) {
 			return err
@@ -110,15 +110,8 @@ func (c *Copier) mayRetry(directory protocol.FileID, entry *Entry) bool {
 	return c.lastRoundFailures[key] <= maxRetryCount
 }
 
-// errDuplicateInode: the entry's ID would replace the other file's here, and no change
-// would make the copy read that file again. It passes if the file is being created or removed.
-var errDuplicateInode = errors.New("it was created directly in the export, and has the inode number of another file; replace it with a copy that is made through a mount")
-
 // copyEntry makes a name refer to the file that it has in the source. c.mu is held.
 func (c *Copier) copyEntry(q *queue, directoryID protocol.FileID, directory *tree.File, entry *Entry) error {
-	if entry.HasDuplicateInode {
-		return errDuplicateInode
-	}
 	present, err := c.tree.describeEntry(directory, entry.Name)
 	if err != nil {
 		return err
@@ -134,6 +127,11 @@ func (c *Copier) copyEntry(q *queue, directoryID protocol.FileID, directory *tre
 		if err := c.OnStep("entry-copied"); err != nil {
 			return err
 		}
+	} else if alias := (tree.Alias{ID: entry.ID, KernelID: present.kernelID}); entry.ID != (protocol.FileID{}) && !c.tree.Aliases.IsBound(alias) {
+		if err := c.bindAlias(alias); err != nil {
+			return err
+		}
+		present.Attributes = protocol.Attributes{} // no copy could open it
 	}
 	if entry.ID != (protocol.FileID{}) {
 		c.visit(q, entry, &present.Attributes)
@@ -189,7 +187,13 @@ func (c *Copier) attach(directory *tree.File, entry *Entry) (own protocol.Attrib
 		return own, err
 	case file.Attributes.LinkCount == 0: // removed by this copy or an earlier one
 		return own, c.create(directory, entry)
-	case file.Attributes.IsDirectory():
+	}
+	if alias := (tree.Alias{ID: file.ID, KernelID: file.KernelID}); !c.tree.Aliases.IsBound(alias) {
+		if err := c.bindAlias(alias); err != nil {
+			return own, err
+		}
+	}
+	if file.Attributes.IsDirectory() {
 		return file.Attributes, c.moveDirectory(file, directory, entry.Name)
 	}
 	return file.Attributes, file.Link(directory.FD, entry.Name)
@@ -197,6 +201,9 @@ func (c *Copier) attach(directory *tree.File, entry *Entry) (own protocol.Attrib
 
 // create makes an empty file that only root can use until its update.
 func (c *Copier) create(directory *tree.File, entry *Entry) (err error) {
+	if err := c.freeIDKey(entry.ID); err != nil {
+		return err
+	}
 	switch fileType := entry.Attributes.GetType(); fileType {
 	case unix.S_IFDIR:
 		err = unix.Mkdirat(directory.FD, entry.Name, 0o700)
@@ -213,7 +220,46 @@ func (c *Copier) create(directory *tree.File, entry *Entry) (err error) {
 		return err
 	}
 	defer file.Close()
-	c.tree.Aliases.Assign(file, entry.ID)
+	c.tree.Aliases.BindCopy(tree.Alias{ID: entry.ID, KernelID: file.KernelID})
+	return nil
+}
+
+// bindAlias repairs an alias of which a crash has left one direction.
+func (c *Copier) bindAlias(alias tree.Alias) error {
+	err := c.freeIDKey(alias.ID)
+	if err == nil {
+		c.tree.Aliases.BindCopy(alias)
+	}
+	return err
+}
+
+var errDuplicateInode = errors.New("two other files have its inode number, so one of them was created directly in the export; replace it with a copy that is made through a mount")
+
+// freeIDKey makes room for an alias of id. It never drops that of a file which exists here: the
+// source may well have that file, and no change would make the copy read it again.
+func (c *Copier) freeIDKey(id protocol.FileID) error {
+	otherCount := 0
+	for _, other := range c.tree.Aliases.ListIDs(id.Inode) {
+		if other == id {
+			return nil
+		}
+		file, err := c.tree.OpenFile(other, unix.O_PATH)
+		if err == nil {
+			err = file.Stat()
+			file.Close()
+		}
+		switch {
+		case ignoreGone(err) != nil:
+			return err
+		case err != nil || file.Attributes.LinkCount == 0:
+			c.tree.Aliases.Remove(other)
+		default:
+			otherCount++
+		}
+	}
+	if otherCount == tree.MaxIDsPerInode {
+		return errDuplicateInode
+	}
 	return nil
 }
 

@@ -58,9 +58,7 @@ type Entry struct {
 	Attributes protocol.Attributes
 	LinkTarget []byte
 	Protection Protection
-	// HasDuplicateInode: ID is only the kernel's, and another file's ID has that inode
-	// number. The file is being created or removed, or was not created by the server.
-	HasDuplicateInode bool
+	kernelID   protocol.FileID // it is not sent
 }
 
 // Digest identifies a block or the content of a file.
@@ -223,7 +221,7 @@ func (t *Tree) describeEntry(directory *tree.File, name string) (Entry, error) {
 	}
 	defer file.Close()
 	err = file.Stat()
-	entry.Protection, entry.HasDuplicateInode = getProtection(file), t.Aliases.HasDuplicateInode(file.ID)
+	entry.Protection, entry.kernelID = getProtection(file), file.KernelID
 	if entry.ID, entry.Attributes = file.ID, file.Attributes; err == nil && file.Attributes.GetType() == unix.S_IFLNK {
 		entry.LinkTarget, err = file.ReadLink()
 	}

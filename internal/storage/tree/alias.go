@@ -30,8 +30,21 @@ type aliasKey struct {
 	inode    uint64
 }
 
-func (a *Alias) getKeys() [2]aliasKey {
-	return [2]aliasKey{{false, a.ID.Inode}, {true, a.KernelID.Inode}}
+// secondKeyBit gives an inode number a second key. Two files can have it in their IDs if one was
+// created directly in the export, or lost its alias to the first release. A copy also sees
+// the kernel's ID of a file that has none yet or none any longer, and keeps files that are gone.
+const secondKeyBit = 1 << 63
+
+func getIDKeys(inode uint64) [2]aliasKey {
+	return [2]aliasKey{{false, inode}, {false, inode | secondKeyBit}}
+}
+
+func (a *Alias) getKernelKey() aliasKey { return aliasKey{true, a.KernelID.Inode} }
+
+// getKeys returns the keys that can have a: either of the first two, and the last.
+func (a *Alias) getKeys() [3]aliasKey {
+	keys := getIDKeys(a.ID.Inode)
+	return [3]aliasKey{keys[0], keys[1], a.getKernelKey()}
 }
 
 // AliasChange is a key's value where the index may have another.
@@ -87,8 +100,10 @@ func (t *Aliases) setLocked(key aliasKey, alias Alias) {
 
 // getKernelID returns false if id cannot name a file here.
 func (t *Aliases) getKernelID(id protocol.FileID) (protocol.FileID, bool) {
-	if alias := t.find(aliasKey{false, id.Inode}); alias.ID == id {
-		return alias.KernelID, true
+	for _, key := range getIDKeys(id.Inode) {
+		if alias := t.find(key); alias.ID == id {
+			return alias.KernelID, true
+		}
 	}
 	return id, id.Inode&syntheticBit == 0 && t.getID(id) == id
 }
@@ -100,10 +115,26 @@ func (t *Aliases) getID(kernelID protocol.FileID) protocol.FileID {
 	return kernelID
 }
 
-// HasDuplicateInode reports whether another file's ID has the inode number of id.
-func (t *Aliases) HasDuplicateInode(id protocol.FileID) bool {
-	alias := t.find(aliasKey{false, id.Inode})
-	return alias != Alias{} && alias.ID != id
+// IsBound reports whether both IDs of alias, which may be equal, lead to each other.
+func (t *Aliases) IsBound(alias Alias) bool {
+	kernelID, exists := t.getKernelID(alias.ID)
+	return exists && kernelID == alias.KernelID && t.getID(kernelID) == alias.ID
+}
+
+// ListIDs returns the IDs with an alias that have the inode number inode.
+func (t *Aliases) ListIDs(inode uint64) []protocol.FileID {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.listIDsLocked(inode)
+}
+
+func (t *Aliases) listIDsLocked(inode uint64) (ids []protocol.FileID) {
+	for _, key := range getIDKeys(inode) {
+		if alias := t.findLocked(key); alias != (Alias{}) {
+			ids = append(ids, alias.ID)
+		}
+	}
+	return ids
 }
 
 // TranslateListing replaces kernel inode numbers by those that clients see.
@@ -120,7 +151,7 @@ func (t *Aliases) Assign(file *File, logged protocol.FileID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	file.ID = cmp.Or(logged, file.KernelID)
-	for logged == (protocol.FileID{}) && t.findLocked(aliasKey{false, file.ID.Inode}) != (Alias{}) {
+	for logged == (protocol.FileID{}) && len(t.listIDsLocked(file.ID.Inode)) > 0 {
 		file.ID.Inode = (file.ID.Inode + 1) | syntheticBit
 	}
 	t.bindLocked(Alias{file.ID, file.KernelID})
@@ -138,8 +169,26 @@ func (t *Aliases) bindLocked(alias Alias) {
 		t.removeLocked(t.findLocked(key)) // an earlier file with either inode number no longer exists
 	}
 	if alias.ID != alias.KernelID {
-		for _, key := range alias.getKeys() {
+		t.setLocked(getIDKeys(alias.ID.Inode)[0], alias)
+		t.setLocked(alias.getKernelKey(), alias)
+	}
+}
+
+// MaxIDsPerInode is how many IDs with an alias can have one inode number.
+const MaxIDsPerInode = 2
+
+// BindCopy is Bind for a file of a copy, and keeps the other IDs with its inode number.
+// There must be fewer than MaxIDsPerInode of those.
+func (t *Aliases) BindCopy(alias Alias) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.removeIDLocked(alias.ID)
+	t.removeLocked(t.findLocked(alias.getKernelKey()))
+	for _, key := range getIDKeys(alias.ID.Inode) {
+		if alias.ID != alias.KernelID && t.findLocked(key) == (Alias{}) {
 			t.setLocked(key, alias)
+			t.setLocked(alias.getKernelKey(), alias)
+			return
 		}
 	}
 }
@@ -151,8 +200,14 @@ func (t *Aliases) Remove(id protocol.FileID) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if alias := t.findLocked(aliasKey{false, id.Inode}); alias.ID == id {
-		t.removeLocked(alias)
+	t.removeIDLocked(id)
+}
+
+func (t *Aliases) removeIDLocked(id protocol.FileID) {
+	for _, key := range getIDKeys(id.Inode) {
+		if alias := t.findLocked(key); alias.ID == id {
+			t.removeLocked(alias)
+		}
 	}
 }
 

@@ -81,7 +81,9 @@ func (t *Tree) SetSalt(salt uint32) {
 
 // AssignRoot gives the export directory the ID that another replica's has. No other call may be running.
 func (t *Tree) AssignRoot(id protocol.FileID) {
-	t.Aliases.Bind(Alias{id, t.rootKernelID})
+	if root := (Alias{id, t.rootKernelID}); !t.Aliases.IsBound(root) { // Bind drops other IDs with its inode number
+		t.Aliases.Bind(root)
+	}
 	t.Root = id
 }
 
