@@ -25,7 +25,15 @@ const switchTimeout = 15 * time.Second
 func init() {
 	addAdminCommand(volumeCommand, "switch NAME [SERVER]", "Make a volume's standby its primary; with SERVER, only if that is not the primary already", 0,
 		func(admin administrator, arguments []string) error {
-			return admin.switchPrimary(arguments[0], append(arguments, "")[1])
+			volume, target := arguments[0], append(arguments, "")[1]
+			servers, err := admin.listReplicas(volume, target)
+			if err == nil {
+				err = failover.TakeSurvey(admin.ctx, admin.NewClient(), servers).CheckSwitch(volume, target)
+			}
+			if err != nil {
+				return err
+			}
+			return admin.switchPrimary(volume, target)
 		}).Args = cobra.RangeArgs(1, 2)
 
 	addAdminCommand(volumeCommand, "wait-sync [NAME]", "Show the progress until a volume's standby, or every standby and coordinator, is in sync", 0,

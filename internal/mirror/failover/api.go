@@ -7,6 +7,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mirror/coordinator"
 	"nelmark.example/nelfs/internal/mirror/replica"
+	"nelmark.example/nelfs/internal/storage/record"
 )
 
 // Routes of the control API. Those that concern one volume take its name as input.
@@ -24,11 +25,13 @@ const (
 type ServerStatus struct {
 	Volumes     map[string]Status         `json:"volumes"`
 	Coordinator *coordinator.MemberStatus `json:"coordinator,omitempty"` // nil unless the server is one
+	// FormatVersion is that of the log which the server writes. The first release omits it.
+	FormatVersion int `json:"format_version,omitempty"`
 }
 
 // Register adds the routes, and returns the function behind StatusRoute, which does no I/O.
 func Register(routes *control.Server, m *Manager, c *coordinator.Coordinator) func() ServerStatus {
-	getStatus := func() ServerStatus { return ServerStatus{m.GetStatus(), c.GetStatus()} }
+	getStatus := func() ServerStatus { return ServerStatus{m.GetStatus(), c.GetStatus(), record.FormatVersion} }
 	for route, handler := range map[string]http.Handler{
 		StatusRoute:       control.JSON(func(*http.Request, any) (ServerStatus, error) { return getStatus(), nil }),
 		SwitchRoute:       control.JSON(func(r *http.Request, name string) (any, error) { return nil, m.Switch(r.Context(), name) }),

@@ -99,6 +99,18 @@ func (s Survey) CheckSync(volume string) error {
 	return err
 }
 
+// CheckSwitch returns an error if the named volume's primary could not follow target,
+// which would leave one copy after a switch. An empty target stands for the standby.
+func (s Survey) CheckSwitch(volume, target string) error {
+	primary, status, _ := s.FindPrimary(volume) // Without one, there is nothing to compare.
+	version := s.Servers[status.Peer].FormatVersion
+	if target != primary && version > s.Servers[primary].FormatVersion {
+		return fmt.Errorf("%s runs an older nelfs, which cannot be the standby of format version %d on %s; upgrade and restart %s, which also hands %s over",
+			primary, version, status.Peer, primary, volume)
+	}
+	return nil
+}
+
 // CheckAll is CheckSync for each mirrored volume whose servers were all asked. It
 // also checks that each coordinator that was asked votes, and knows a leader.
 func (s Survey) CheckAll() (err error) {
