@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	statusTimeout    = time.Second
+	statusTimeout = time.Second
+	// maxStatusTimeout is what the timeout grows to during a wait, so that the wait can end on a busy machine.
+	maxStatusTimeout = 10 * time.Second
 	surveyInterval   = 25 * time.Millisecond
 	progressInterval = 2 * time.Second
 )
@@ -36,7 +38,11 @@ func NewSurvey(clusterMap config.ClusterMap) Survey {
 
 // TakeSurvey asks the named servers concurrently.
 func TakeSurvey(ctx context.Context, admin *control.Client, servers []string) Survey {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	return takeSurvey(ctx, admin, servers, statusTimeout)
+}
+
+func takeSurvey(ctx context.Context, admin *control.Client, servers []string, timeout time.Duration) Survey {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	s := NewSurvey(admin.ClusterMap)
 	var group sync.WaitGroup
@@ -59,7 +65,7 @@ func TakeSurvey(ctx context.Context, admin *control.Client, servers []string) Su
 func WaitForSurvey(ctx context.Context, admin *control.Client, servers []string, progress io.Writer, check func(Survey) error) (Survey, error) {
 	var lastErr error
 	for start, lastReport := time.Now(), time.Now(); ; {
-		survey := TakeSurvey(ctx, admin, servers)
+		survey := takeSurvey(ctx, admin, servers, min(statusTimeout+time.Since(start)/4, maxStatusTimeout))
 		err := check(survey)
 		if err == nil {
 			return survey, nil

@@ -1,11 +1,19 @@
 package failover
 
 import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/control"
 )
 
 func TestSwitchToANewerFormatIsRefused(t *testing.T) {
@@ -19,4 +27,28 @@ func TestSwitchToANewerFormatIsRefused(t *testing.T) {
 	require.ErrorContains(t, makeSurvey(0, 4).CheckSwitch("volume", "b"), "upgrade and restart a")
 	require.NoError(t, makeSurvey(0, 4).CheckSwitch("volume", "a"))
 	require.NoError(t, makeSurvey(4, 4).CheckSwitch("volume", "b"))
+}
+
+func TestWaitGetsTheAnswerOfASlowServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const answer = "the slow server's answer"
+		admin := &control.Client{Dial: func(ctx context.Context, _ config.Endpoint) (net.Conn, error) {
+			select {
+			case <-time.After(3 * statusTimeout):
+				return nil, errors.New(answer)
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}}
+		admin.ClusterMap.Servers = map[string]config.MapServer{"a": {Address: "a.invalid:7440"}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := WaitForSurvey(ctx, admin, []string{"a"}, io.Discard, func(s Survey) error {
+			if strings.Contains(s.Errors["a"].Error(), answer) {
+				return nil
+			}
+			return s.Errors["a"]
+		})
+		require.NoError(t, err)
+	})
 }
