@@ -154,7 +154,7 @@ func (c *Client) deliverReplyLocked(connection *connection, reply *protocol.Repl
 	} else if reply.Status == protocol.StatusProgress {
 		c.acceptProgressLocked(connection, reply)
 	} else if reply.Status == protocol.StatusWaiting {
-		c.detachLocked(c.calls[reply.Tag])
+		c.detachLocked(c.calls[reply.Tag], reply)
 	} else if pending := c.calls[reply.Tag]; pending != nil {
 		connection.renewPageLeaseLocked(pending)
 		connection.unansweredSize -= pending.sentSize

@@ -37,11 +37,13 @@ func (c *Client) callFrom(request *protocol.Request, writer *Writer, start callS
 
 // detachLocked handles StatusWaiting. The server never executes a detached
 // mutation under its sequence number, so the call is not retransmitted.
-func (c *Client) detachLocked(pending *call) {
+func (c *Client) detachLocked(pending *call, notice *protocol.Reply) {
 	if pending != nil && !pending.isBound {
 		c.releaseAdmissionLocked(pending)
 		pending.isBound, pending.detachedAt = true, time.Now()
-		c.suspendCreditLocked(pending.timeout)
+		if notice.Count != protocol.CreditedWait {
+			c.suspendCreditLocked(pending.timeout)
+		}
 		if pending.timeout != nil {
 			pending.timeout.isDetached = true
 		}
@@ -58,7 +60,7 @@ func (c *Client) suspendCreditLocked(timeout *callTimeout) {
 
 // resumeCredit returns the start for the request that follows finished.
 func (c *Client) resumeCredit(finished *call, start callStart) callStart {
-	if finished.detachedAt.IsZero() {
+	if finished.detachedAt.IsZero() || finished.timeout.start.progress != nil { // its credit was not suspended
 		return start
 	}
 	return callStart{finished.timeout.start.time, c.GetProgress()}

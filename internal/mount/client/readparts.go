@@ -121,14 +121,14 @@ func (p partResult) hasFailed() bool { return p.err != nil || p.reply.Errno != 0
 func (r *largeRead) fetchLockedParts() {
 	r.request.StageID = rand.Uint64() | 1
 	lock := r.request
-	lock.Mode, lock.Length = protocol.BeginLockedRead, 0
+	lock.Mode = protocol.BeginLockedRead
 	result := r.send(&lock)
 	if result.hasFailed() {
 		r.parts = []partResult{result}
 		return
 	}
 	r.fetchParts()
-	lock.Mode = protocol.EndLockedRead
+	lock.Mode, lock.Length = protocol.EndLockedRead, 0
 	r.send(&lock) // after a failure the lock expires
 }
 

@@ -18,6 +18,9 @@ const streamedFileSize, pausedOffset, usedHeadSize = 32 << 20, 8 << 20, 1000
 func startPausedStream(t *testing.T, content []byte, observe func(*protocol.Request)) (_ ReadTail, resume func()) {
 	version, resumed := uint64(1), make(chan struct{})
 	c := startClient(t, func(request *protocol.Request) *protocol.Reply {
+		if request.Mode == protocol.BeginLockedRead { // its Length is the locked range, and it reads nothing
+			return &protocol.Reply{}
+		}
 		if request.Offset == pausedOffset && version == 1 {
 			<-resumed
 			version++

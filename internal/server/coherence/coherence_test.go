@@ -140,3 +140,15 @@ func TestClientIsToldOfEachOverdueRecallOnce(t *testing.T) {
 		require.Equal(t, []*protocol.Recall{notice, notice}, []*protocol.Recall{repeated[1], repeated[3]})
 	})
 }
+
+func TestPageOwnerOutlastsLongestOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outageTime = 22 * time.Second
+		var table Table
+		connectClient(&table, 1)
+		time.Sleep(time.Second) // since the last ping
+		time.AfterFunc(outageTime, table.GetClient(1).MarkHeard)
+		time.AfterFunc(outageTime+5*time.Second, func() { table.GetClient(1).Acknowledge(1) })
+		requireWait(t, table.Start(DirtyPages, testFile, 1), outageTime+5*time.Second)
+	})
+}

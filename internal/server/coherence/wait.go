@@ -12,8 +12,9 @@ const (
 	// PageLeaseTimeout is how long a silent client may still be using its pages.
 	PageLeaseTimeout = protocol.PageLease + time.Second
 	// OwnerTimeout is how long a client with dirty pages may be silent before the
-	// calls that need those pages fail. It outlasts a pause of 10 s.
-	OwnerTimeout = 12 * time.Second
+	// calls that need those pages fail. It outlasts an outage of 22 s, the ping
+	// interval before it and the reconnection after it.
+	OwnerTimeout = 24 * time.Second
 	// WritebackTimeout is how long a client that is not silent has to drop its pages.
 	WritebackTimeout = 20 * time.Second
 )
@@ -103,7 +104,11 @@ func (p Pending) getExpiry() (expiry time.Time, isLeaseEnd bool) {
 		leaseEnd, limit := heardAt+PageLeaseTimeout, start+WritebackTimeout
 		return c.createdAt.Add(min(leaseEnd, limit)), leaseEnd <= max(limit, time.Since(c.createdAt))
 	case DirtyPages:
-		return c.createdAt.Add(min(heardAt+OwnerTimeout, start+WritebackTimeout)), false
+		limit := start + WritebackTimeout
+		if time.Since(c.createdAt) >= limit && limit-heardAt >= AnswerTimeout { // it is silent, so its next frame moves start
+			return c.createdAt.Add(heardAt + OwnerTimeout), false
+		}
+		return c.createdAt.Add(min(heardAt+OwnerTimeout, limit)), false
 	default:
 		if heardAt < c.probedAt {
 			start = min(start, c.probedAt)

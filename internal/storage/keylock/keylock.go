@@ -100,6 +100,14 @@ func (t *Table) Lock(request Request) {
 	}
 }
 
+// HasWaiters reports whether a Lock of key is blocked.
+func (t *Table) HasWaiters(key Key) bool {
+	shard := t.getShard(key)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	return len(shard.states[key].waiters) > 0
+}
+
 // Unlock releases requests.
 func (t *Table) Unlock(requests ...Request) {
 	for _, request := range requests {

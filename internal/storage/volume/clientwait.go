@@ -16,9 +16,13 @@ import (
 // A mutation finds its conflicts with other clients under its locks, after its
 // permission check. It then gives up its locks and its slot, recalls, and starts again.
 
-// clientWaitTimeout bounds all of one call's waits for other clients. The call
-// fails before its own client gives up, which would fail calls on other files too.
-const clientWaitTimeout = coherence.WritebackTimeout + 2*time.Second
+const (
+	// clientWaitTimeout bounds all of one call's waits for other clients. The call fails before its own client gives up.
+	clientWaitTimeout = coherence.OwnerTimeout
+	// undetachedWaitTimeout replaces it for a call without a Detacher. It has a larger
+	// margin, since that client's own timeout would fail calls on other files too.
+	undetachedWaitTimeout = coherence.WritebackTimeout + 2*time.Second
+)
 
 // errMustRecall ends an attempt that has changed nothing. It is never a call's result.
 var errMustRecall = errors.New("the call must first recall from other clients")
@@ -72,9 +76,13 @@ func (v *Volume) InterruptClientWaits() { v.recalls.Interrupt() }
 // prepareClientWait gives up the call's tokens, and starts its timeout.
 func (c *Call) prepareClientWait() {
 	c.BeforeClientWait()
-	c.startDetachTimer()
+	c.startDetachTimer(0)
 	if c.clientWait.deadline.IsZero() {
-		c.clientWait.deadline = time.Now().Add(max(clientWaitTimeout-max(0, c.Request.WaitTime), coherence.PageLeaseTimeout))
+		timeout := clientWaitTimeout
+		if c.Detacher == nil {
+			timeout = undetachedWaitTimeout
+		}
+		c.clientWait.deadline = time.Now().Add(max(timeout-max(0, c.Request.WaitTime), coherence.PageLeaseTimeout))
 	}
 }
 

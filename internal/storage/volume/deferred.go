@@ -68,7 +68,7 @@ func (v *Volume) waitForReplay(call *Call, file protocol.FileID) error {
 		v.marks.noteWaiter(m.Session)
 		call.goroutineThread.Release()
 		call.BeforeClientWait()
-		call.startDetachTimer()
+		call.startDetachTimer(protocol.CreditedWait) // the outage may have used most of the call's timeout
 		defer call.resumeWork()
 		select {
 		case <-replayed:

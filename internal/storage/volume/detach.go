@@ -62,8 +62,8 @@ type detachedRecalls struct {
 // IsAnswered reports whether a notice has replaced the call's reply.
 func (c *Call) IsAnswered() bool { return c.detach.recalls != nil }
 
-// startDetachTimer precedes a wait for another client.
-func (c *Call) startDetachTimer() {
+// startDetachTimer precedes a wait for another client. waitKind is zero or protocol.CreditedWait.
+func (c *Call) startDetachTimer(waitKind uint64) {
 	state := &c.detach
 	isExempt := state.phase == phaseInSlot || state.phase == phasePostponed && c.Request.IsResumed
 	if c.Detacher == nil || isExempt || state.timer != nil || state.isDetached {
@@ -74,7 +74,7 @@ func (c *Call) startDetachTimer() {
 		defer close(state.hasFired)
 		state.isDetached = c.Detacher.ReserveWait(c)
 		if state.isDetached {
-			c.sendDetachNotice()
+			c.sendDetachNotice(waitKind)
 		}
 	})
 }
@@ -88,9 +88,9 @@ func (c *Call) enterPhase(next waitPhase) {
 	state.phase, state.timer = next, nil
 }
 
-func (c *Call) sendDetachNotice() {
+func (c *Call) sendDetachNotice(waitKind uint64) {
 	request := c.Request
-	notice := protocol.Reply{Tag: request.Tag, Status: protocol.StatusWaiting}
+	notice := protocol.Reply{Tag: request.Tag, Status: protocol.StatusWaiting, Count: waitKind}
 	switch c.detach.phase {
 	case phasePostponed:
 		result, _ := c.Session.Execute(request.Slot, request.Sequence, func() (session.Result, error) { return session.Result{IsLate: true}, nil })

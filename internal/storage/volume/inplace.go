@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -26,6 +27,8 @@ import (
 const (
 	// maxPartGap is how long a silent client keeps the file locked.
 	maxPartGap = 5 * time.Second
+	// maxContendedTransferTime is how long a slow client keeps a file locked that another call waits for.
+	maxContendedTransferTime = 2 * time.Second
 	// maxUnsyncedSize bounds a large write's dirty pages, for which the flushes of other calls may have to wait.
 	maxUnsyncedSize = 16 << 20
 	// reservePollInterval paces a write that waits for the undo reserve.
@@ -152,11 +155,26 @@ func (p *plan) endInPlaceWrite(hasSucceeded bool) error {
 }
 
 // prepareToLock precedes a call's lock on file. If an in-place write or a readLock has that lock,
-// the call gives up its share of the server, which their parts and other calls need.
+// the call gives up its share of the server, which their parts and other calls need, and is detached.
 func (t *inPlaceTable) prepareToLock(call *Call, file protocol.FileID) {
 	if t.isLockedAcrossCalls(file) && call.BeforeClientWait != nil {
 		call.BeforeClientWait()
+		call.startDetachTimer(protocol.CreditedWait)
 	}
+}
+
+// mustYieldLock reports whether a transfer must continue without the lock of file: another call waits for that, and both
+// networkTime, in which doneSize of totalSize bytes have crossed, and the time for the rest exceed maxContendedTransferTime.
+func (v *Volume) mustYieldLock(file protocol.FileID, networkTime time.Duration, doneSize, totalSize uint64) bool {
+	return networkTime > maxContendedTransferTime && doneSize < totalSize &&
+		networkTime.Seconds()*float64(totalSize-doneSize) > maxContendedTransferTime.Seconds()*float64(doneSize) &&
+		v.keys.HasWaiters(makeInodeLock(file, keylock.Read).Key)
+}
+
+// hasSpaceForCopy reports whether a temporary copy of size bytes would leave as many free.
+func (v *Volume) hasSpaceForCopy(size uint64) bool {
+	usage, err := v.tree.GetUsage()
+	return err == nil && usage.AvailableBlockCount*usage.BlockSize >= 2*size
 }
 
 // isLockedAcrossCalls reports whether an in-place write or a readLock has the lock of file.
@@ -190,14 +208,19 @@ func (p *plan) receiveParts() (err error) {
 		err = cmp.Or(backgroundSync.Wait(), err)
 	}()
 	isReceived := map[uint64]bool{}
+	var networkTime time.Duration
 	for receivedSize := uint64(0); err == nil && receivedSize < w.length; {
+		waitStart := time.Now()
 		select {
 		case <-v.stopped:
 			return v.Err()
 		case <-timeout.C:
 			return unix.ESTALE
 		case part := <-w.parts:
-			if !isReceived[part.Offset] {
+			networkTime += time.Since(waitStart)
+			if v.mustYieldLock(w.file, networkTime, receivedSize+uint64(len(part.Data)), w.length) && v.hasSpaceForCopy(w.length) {
+				err = unix.EEXIST // the client stages the write, which needs no lock until the commit
+			} else if !isReceived[part.Offset] {
 				isReceived[part.Offset] = true
 				receivedSize += uint64(len(part.Data))
 				err = p.writePart(part, len(isReceived), &backgroundSync)

@@ -100,7 +100,21 @@ func (v *Volume) readLockedPart(call *Call, lock *readLock) error {
 		return err
 	}
 	call.Reply.Count = lock.dataVersion
-	return v.checkRead(file, readData(call, file))
+	if v.needsSnapshot(call, file, lock) {
+		if err := v.replaceLockWithSnapshot(call, file, lock); err != nil {
+			return err
+		}
+	}
+	lock.sourceMu.RLock()
+	defer lock.sourceMu.RUnlock()
+	if lock.snapshot != nil {
+		return lock.readSnapshot(call)
+	}
+	start := time.Now()
+	err = readData(call, file)
+	lock.diskTime.Add(int64(time.Since(start)))
+	lock.sentSize.Add(uint64(len(call.Reply.Data)))
+	return v.checkRead(file, err)
 }
 
 func (v *Volume) lockForRead(call *Call, key readLockKey) error {
@@ -117,7 +131,10 @@ func (v *Volume) lockForRead(call *Call, key readLockKey) error {
 	if err != nil {
 		return err
 	}
-	lock := &readLock{dataVersion: v.getDataVersion(key.file), unlock: func() { v.keys.Unlock(inodeLock) }}
+	lock := &readLock{
+		dataVersion: v.getDataVersion(key.file), offset: call.Request.Offset, length: min(call.Request.Length, protocol.MaxWriteSize),
+		lockedAt: time.Now(), unlock: func() { v.keys.Unlock(inodeLock) },
+	}
 	if !v.inPlace.readLocks.add(key, lock) {
 		lock.unlock()
 	}
@@ -131,16 +148,28 @@ type readLockKey struct {
 
 // readLock is a shared lock on an inode that outlasts the call which took it.
 type readLock struct {
-	dataVersion uint64
-	unlock      func()
-	expiry      *time.Timer
-	parts       sync.WaitGroup // that are being read
-	partCount   int            // guarded by readLockTable.mu
+	dataVersion    uint64
+	offset, length uint64 // of the whole read
+	lockedAt       time.Time
+	expiry         *time.Timer
+	parts          sync.WaitGroup // that are being read
+	partCount      int            // guarded by readLockTable.mu
+	// These are totals of the parts that were read from the file.
+	diskTime atomic.Int64
+	sentSize atomic.Uint64
+	// hasSnapshotAttempt is set once, and isCopying during that attempt, in which the lock does not expire.
+	hasSnapshotAttempt, isCopying atomic.Bool
+
+	// sourceMu is held shared while a part is read, and exclusively to change the fields below.
+	sourceMu sync.RWMutex
+	snapshot *tree.File // nil while the inode is locked
+	unlock   func()     // releases the inode or the snapshot
 }
 
 // readLockTable has a volume's readLocks. Its zero value is empty.
 type readLockTable struct {
-	lockCount atomic.Int32 // spares other calls mu
+	lockCount    atomic.Int32 // spares other calls mu
+	snapshotSize atomic.Int64 // of all snapshots
 
 	mu          sync.Mutex
 	byKey       map[readLockKey]*readLock
@@ -157,7 +186,7 @@ func (t *readLockTable) add(key readLockKey, lock *readLock) bool {
 	if t.byKey[key] != nil || len(t.byKey) == maxReadLockCount {
 		return false
 	}
-	lock.expiry = time.AfterFunc(maxPartGap, func() { t.remove(key) })
+	lock.expiry = time.AfterFunc(maxPartGap, func() { t.expireLock(key, lock) })
 	t.byKey[key] = lock
 	t.countByFile[key.file]++
 	t.lockCount.Add(1)
@@ -179,6 +208,12 @@ func (t *readLockTable) use(key readLockKey) *readLock {
 	lock.partCount++
 	lock.parts.Add(1)
 	return lock
+}
+
+func (t *readLockTable) expireLock(key readLockKey, lock *readLock) {
+	if !lock.isCopying.Load() { // or else the end of the copy restarts the timer
+		t.remove(key)
+	}
 }
 
 func (t *readLockTable) remove(key readLockKey) {

@@ -26,7 +26,7 @@ const (
 	// Count is the total time, in nanoseconds, for which the server has been overloaded.
 	StatusProgress
 	// StatusWaiting precedes the reply to a call that waits for another client, and frees
-	// its slot. A mutation will not be executed under this sequence number.
+	// its slot. A mutation will not be executed under this sequence number. Count is zero or CreditedWait.
 	StatusWaiting
 	// StatusRecalling is StatusExecuted for a mutation that may return only after an OpAwaitRecalls.
 	StatusRecalling
@@ -34,6 +34,10 @@ const (
 	// current history, as after a restore. Errno is ESTALE, but the file may well exist; since version 2.
 	StatusUnauthentic
 )
+
+// CreditedWait is the Count of a StatusWaiting whose wait the server ends without the other
+// client. While the server makes progress, such a wait does not count toward the call's timeout.
+const CreditedWait = 1
 
 // Deferral describes a change that was acknowledged before its flush.
 type Deferral struct {
