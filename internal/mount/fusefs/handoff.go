@@ -121,6 +121,7 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	fs.root.reference.Store(state.Root)
 	cachedFiles := fs.importTables(&state.Tables, writers)
 	fs.adoptReadHolds(session)
+	fs.adoptDentries()
 	var startDevice func()
 	if fs.device, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {
 		return nil, err
@@ -133,6 +134,18 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 		session.Resume()
 		fs.startPeriodicTasks()
 	}, nil
+}
+
+// adoptDentries rebuilds what the predecessor knew of the imported nodes' dentries. It precedes
+// the first upcall, since a lookup protects a mount on a file only if a scan has found it.
+func (fs *fileSystem) adoptDentries() {
+	for _, imported := range fs.nodes.byID {
+		imported.isUsed.Store(true)
+	}
+	if len(fs.nodes.byID) > 1 { // the root cannot be renamed
+		fs.scanAttachments()
+		fs.nodes.attachments.dueScanCount.Store(scansAfterHint) // for a mount in progress, and for the watches
+	}
 }
 
 // adoptReadHolds completes the handles of a predecessor with protocol version 1.
