@@ -156,6 +156,9 @@ func (c *Credentials) Dial(ctx context.Context, server config.Endpoint, delay ti
 	tlsConfig.ServerName, tlsConfig.NextProtos = server.Name, protocols
 	c.useTickets(tlsConfig)
 	connection, err := rpc.StartTLS(ctx, netdelay.Wrap(socket, delay), tlsConfig)
+	if isInternalErrorAlert(err) && len(protocols) == 0 && rpc.GetNoticeHandler(ctx) != nil {
+		err = fmt.Errorf("%w, with which the first release refuses newer mounts; upgrade and restart that server", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", server.Address, err)
 	}

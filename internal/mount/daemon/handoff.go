@@ -18,7 +18,7 @@ import (
 // A mount process starts its successor with its descriptors, and they exchange:
 //
 //	predecessor                 successor
-//	an empty fusefs.State  ──►  loads its configuration
+//	an empty fusefs.State  ──►  loads its configuration, probes the servers
 //	                       ◄──  report
 //	suspends; the State    ──►  adopts it
 //	                       ◄──  report
@@ -138,13 +138,12 @@ func TakeOver(options Options, parent *Parent, version int) (_ *Process, err err
 	if err := parent.Decode(&state); err != nil {
 		return nil, fmt.Errorf("read the format of the running process: %w; unmount and mount again instead", err)
 	}
+	isOutdated := findOutdatedServers(options) // before the report, after which calls wait
 	if err := errors.Join(parent.Report(nil), parent.Decode(&state)); err != nil {
 		return nil, fmt.Errorf("read the state of the running process: %w", err)
 	}
-	for _, volume := range state.Volumes {
-		if _, exists := options.Settings.ClusterMap.Volumes[volume.Client.Volume]; !exists {
-			return nil, fmt.Errorf("volume %s is mounted, but no longer in the cluster map; unmount it first", volume.Client.Volume)
-		}
+	if err := checkVolumes(state.Volumes, options.Settings.ClusterMap, isOutdated); err != nil {
+		return nil, err
 	}
 	p.mountpoint, p.subdirectory = state.Mountpoint, state.Subdirectory
 	if p.path, err = parseSource(state.Source); err != nil {
