@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/fusectl"
 	"nelmark.example/nelfs/test/testcluster"
 	"nelmark.example/nelfs/test/workload"
 )
@@ -116,4 +117,29 @@ func TestNextMountAbortsPredecessorKilledDuringWriteback(t *testing.T) {
 		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 		return len(threads) <= 1
 	})
+}
+
+// The watchdog's drop of a dirty page waits for a WRITE that nobody answers. If the watchdog
+// is killed during that wait, it keeps the connection open, although the mount has exited.
+func TestNextMountAbortsConnectionOfKilledWatchdog(t *testing.T) {
+	t.Parallel()
+	m := createDirtyMapping(t, 0)
+	pid, mountPath := m.cluster.GetPID("client0"), m.cluster.GetMountPath(0, 0)
+	watchdogPID := getOnlyChild(pid)
+	defer func() {
+		if t.Failed() {
+			require.NoError(t, fusectl.AbortBelow(mountPath, "fuse.nelfs"))
+		}
+	}()
+	// The watchdog of a stopped mount makes the same drop, and no abort follows it.
+	m.cluster.PauseNode("client0")
+	workload.WaitUntil(t, workload.CallTimeLimit, "the watchdog drops the pages", func() bool { return isInSystemCall(watchdogPID, unix.SYS_WRITE) })
+	require.NoError(t, errors.Join(unix.Kill(watchdogPID, unix.SIGKILL), unix.Kill(pid, unix.SIGKILL)))
+	m.cluster.WaitForExit("client0")
+	result := make(chan error, 1)
+	go func() { result <- unix.Stat(mountPath+"/file", new(unix.Stat_t)) }()
+	require.NoError(t, m.cluster.TryStartNode("client0"))
+	workload.WaitUntil(t, workload.CallTimeLimit, "stat has returned", func() bool { return len(result) > 0 })
+	require.Contains(t, []error{unix.ENOTCONN, unix.ECONNABORTED, nil}, <-result) // nil: it started after the next mount
+	workload.WaitUntil(t, workload.CallTimeLimit, "the next mount serves", func() bool { return unix.Stat(mountPath+"/file", new(unix.Stat_t)) == nil })
 }

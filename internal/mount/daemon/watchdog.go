@@ -3,10 +3,12 @@ package daemon
 import (
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -24,6 +26,14 @@ import (
 // answered, and every caller hangs with it. So a second process aborts the
 // connections as soon as the mount begins to die. It first drops their pages,
 // which nothing would keep current any more, and does that for a stopped mount too.
+//
+// The watchdog's drop can block in the same way. If it is killed then, it keeps the
+// connection open. So both processes lock each abort file: see openOrphanedConnections.
+
+const (
+	mountLock fusectl.LockClass = iota
+	watchdogLock
+)
 
 const (
 	// WatchdogCommand is the subcommand that must call RunWatchdog with its argument.
@@ -86,8 +96,20 @@ func (c watchedConnection) abort() error {
 
 // startWatchdog returns once the FUSE connections are watched. The keys are their st_dev.
 func startWatchdog(connections map[uint64]fusedev.PageFiles) (stop func(), err error) {
+	// The mountLock is taken before the watchdogLock, and released after it.
+	lockedFiles, err := fusectl.OpenAbortFiles(slices.Collect(maps.Keys(connections)))
+	for _, file := range lockedFiles {
+		err = errors.Join(err, fusectl.AddLock(file, mountLock))
+	}
 	var files []*os.File
-	defer func() { closeFiles(files) }()
+	defer func() {
+		if closeFiles(files); err != nil {
+			closeFiles(lockedFiles)
+		}
+	}()
+	if err != nil {
+		return nil, err
+	}
 	for device, pages := range connections {
 		opened, err := openConnectionFiles(device, pages)
 		if err != nil {
@@ -121,12 +143,16 @@ func startWatchdog(connections map[uint64]fusedev.PageFiles) (stop func(), err e
 	return func() {
 		_ = command.Process.Kill() // it may have been killed already
 		<-exited
+		closeFiles(lockedFiles)
 	}, nil
 }
 
 // openConnectionFiles returns no file for a connection that has just ended, and so closed its own.
 func openConnectionFiles(device uint64, pages fusedev.PageFiles) ([]*os.File, error) {
 	files, err := fusectl.OpenAbortFiles([]uint64{device})
+	for _, file := range files {
+		err = errors.Join(err, fusectl.AddLock(file, watchdogLock))
+	}
 	for _, file := range []*os.File{pages.Device, pages.NodeIDs, pages.StallTimer} {
 		raw, _ := file.SyscallConn()               // fails only for a nil file
 		_ = raw.Control(func(descriptor uintptr) { // fails only for a closed file

@@ -25,6 +25,7 @@ const (
 	// A drop blocks until the abort if it meets a dirty page or an unanswered READ.
 	maxBlockedDropCount = 256
 	dropTimeout         = 500 * time.Millisecond
+	dropPollInterval    = time.Millisecond
 	// stallTimeout is a second more than the period of RenewPageTimer. The server
 	// lets others write 4 s after a mount's last frame, which is at most a second old.
 	stallTimeout = 2 * time.Second
@@ -132,23 +133,15 @@ func (c *Connection) GetPageFiles() PageFiles {
 // EndPageUse drops every page, and fails each later read of one.
 func (c *Connection) EndPageUse() {
 	c.pagedNodes.isClosed.Store(true)
-	dropPages(c.pagedNodes.file, c.write)
+	dropPages(c.pagedNodes.file, c.write, func() int { return 0 }, dropTimeout)
 }
 
-// DropInheritedPages drops the pages of another process's connection. device is not
-// an os.File, which would put it into Go's poller, where every request wakes a thread.
-func DropInheritedPages(device int, nodeIDs *os.File) {
-	dropPages(nodeIDs, func(message []byte) error {
-		_, err := unix.Write(device, message)
-		return err
-	})
-}
-
-// dropPages returns once each node's pages are dropped, or no drop has ended for
-// dropTimeout. The blocked ones finish when their requests are answered or aborted.
-func dropPages(nodeIDFile *os.File, write func(message []byte) error) {
+// dropPages returns once each node's drop has ended or is counted by countBlocked, or no drop has
+// ended for timeout. The blocked ones finish when their requests are answered or aborted.
+func dropPages(nodeIDFile *os.File, write func(message []byte) error, countBlocked func() int, timeout time.Duration) {
 	nodeIDs, _ := io.ReadAll(io.NewSectionReader(nodeIDFile, 0, math.MaxInt64)) // it is closed once the connection has ended
-	progress, done := make(chan struct{}, 1), make(chan struct{})
+	var endedCount atomic.Int64
+	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		var group errgroup.Group
@@ -157,21 +150,22 @@ func dropPages(nodeIDFile *os.File, write func(message []byte) error) {
 			group.Go(func() error {
 				notification := fuse.NotifyInvalInodeOut{Ino: binary.NativeEndian.Uint64(encoded)}
 				_ = write(encodeNotification(fuse.NOTIFY_INVAL_INODE, notification)) // fails only for a node or connection that is gone
-				select {
-				case progress <- struct{}{}:
-				default:
-				}
+				endedCount.Add(1)
 				return nil
 			})
 		}
 		_ = group.Wait() // no function fails
 	}()
-	for {
+	for lastCount, deadline := int64(0), time.Now().Add(timeout); ; {
 		select {
-		case <-progress:
 		case <-done:
 			return
-		case <-time.After(dropTimeout):
+		case <-time.After(dropPollInterval):
+		}
+		// endedCount is read first, so that no drop counts as both ended and blocked.
+		if count := endedCount.Load(); count != lastCount {
+			lastCount, deadline = count, time.Now().Add(timeout)
+		} else if int(count)+countBlocked() == len(nodeIDs)/nodeIDSize || time.Now().After(deadline) {
 			return
 		}
 	}

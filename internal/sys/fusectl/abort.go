@@ -13,10 +13,25 @@ import (
 
 // AbortBelow aborts the connections of the mounts of fileSystemType at and below the canonical mountpoint.
 func AbortBelow(mountpoint, fileSystemType string) error {
+	files, err := OpenAbortFilesBelow(mountpoint, fileSystemType)
+	return errors.Join(err, Abort(files))
+}
+
+// Abort aborts the connections of abortFiles, and closes the files.
+func Abort(abortFiles []*os.File) (err error) {
+	for _, file := range abortFiles {
+		_, writeErr := file.WriteString("1")
+		err = errors.Join(err, writeErr, file.Close())
+	}
+	return err
+}
+
+// OpenAbortFilesBelow is OpenAbortFiles for the mounts of fileSystemType at and below the canonical mountpoint.
+func OpenAbortFilesBelow(mountpoint, fileSystemType string) ([]*os.File, error) {
 	table, err := mounttable.Read()
 	top, exists := table.FindTop(mountpoint)
 	if !exists {
-		return err
+		return nil, err
 	}
 	var devices []uint64
 	for _, mount := range append(table.ListDescendants(top), top) {
@@ -24,12 +39,7 @@ func AbortBelow(mountpoint, fileSystemType string) error {
 			devices = append(devices, mount.Device)
 		}
 	}
-	files, err := OpenAbortFiles(devices)
-	for _, file := range files {
-		_, writeErr := file.WriteString("1")
-		err = errors.Join(err, writeErr, file.Close())
-	}
-	return err
+	return OpenAbortFiles(devices)
 }
 
 // OpenAbortFiles opens the connections' abort files in a private instance of
