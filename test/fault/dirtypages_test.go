@@ -106,7 +106,7 @@ func TestStoreToHoleFaultsOnAFullDisk(t *testing.T) {
 	for offset := 0; offset < size; offset += pageSize {
 		require.NoError(t, workload.CopyInKernel(make([]byte, 1), memory[offset:offset+1]), "a load needs no space")
 	}
-	require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_UN)) // which drops the pages
+	require.NoError(t, os.Chtimes(file.Name(), time.Now(), time.Now())) // which drops the pages
 	storeCount := 0
 	for storeCount < size/pageSize && workload.CopyInKernel(memory[storeCount*pageSize:][:1], []byte("A")) == nil {
 		storeCount++
@@ -114,6 +114,11 @@ func TestStoreToHoleFaultsOnAFullDisk(t *testing.T) {
 	require.NoError(t, unix.Msync(memory, unix.MS_SYNC))
 	require.Equal(t, storeCount, strings.Count(string(workload.MustGet(os.ReadFile(file.Name()))), "A"))
 	require.Greater(t, storeCount*pageSize, freeSize/2)
+
+	workload.MustGet(file.WriteAt(make([]byte, pageSize), 0))
+	require.NoError(t, workload.CopyInKernel(memory[:1], []byte("B")), "an allocated page of zeros needs no space")
+	require.NoError(t, unix.Mprotect(memory, unix.PROT_READ))
+	require.NoError(t, workload.CopyInKernel(make([]byte, 1), memory[size-1:]), "a read-only mapping needs no space")
 }
 
 // A restarted server has no holds, and knows the owner only from its log.

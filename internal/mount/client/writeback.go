@@ -192,7 +192,7 @@ func (c *Client) endBatchLocked(batch *writebackBatch, errno unix.Errno) {
 	if errno != 0 {
 		c.logLostPagesLocked(&batch.template, errno)
 		if batch.isAcknowledged {
-			c.losses[batch.template.Target.Base.ID] = &writeLoss{number: c.lossCount.Add(1), errno: errno, mustFailClose: true}
+			c.recordPageLossLocked(batch.template.Target.Base.ID, errno)
 		} else {
 			batch.errno = errno
 		}

@@ -139,6 +139,17 @@ func (w *Writer) reportLoss(file protocol.FileID) error {
 	return cmp.Or(loss.errno, unix.EIO)
 }
 
+// RecordPageLoss makes the next fsync and close of file report cause.
+func (c *Client) RecordPageLoss(file protocol.FileID, cause unix.Errno) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recordPageLossLocked(file, cause)
+}
+
+func (c *Client) recordPageLossLocked(file protocol.FileID, cause unix.Errno) {
+	c.losses[file] = &writeLoss{number: c.lossCount.Add(1), errno: cause, mustFailClose: true}
+}
+
 // FlushPages is WaitForWriteback for a close, and reports the pages that were lost after their acknowledgment.
 func (c *Client) FlushPages(file protocol.FileID) error {
 	if err := c.WaitForWriteback(file); err != nil {

@@ -32,6 +32,7 @@ type volumeClient interface {
 	GetSession() uint64
 	WriteBack(request *protocol.Request, mayWriteBehind bool) error
 	WaitForWriteback(file protocol.FileID) error
+	RecordPageLoss(file protocol.FileID, cause unix.Errno)
 	FlushPages(file protocol.FileID) error
 	HasOverdueRecalls() bool
 	WaitForOverdueRecalls(file protocol.FileID) error

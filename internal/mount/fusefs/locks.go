@@ -46,13 +46,14 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) f
 }
 
 func (fs *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return fs.tryLock(fs.newLockRequest(protocol.OpLock, in))
+	locker, request := fs.newLockRequest(protocol.OpLock, in)
+	return fs.tryLock(locker, request, in.Pid)
 }
 
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	locker, request := fs.newLockRequest(protocol.OpLock, in)
 	for {
-		if status := fs.tryLock(locker, request); status != fuse.EAGAIN {
+		if status := fs.tryLock(locker, request, in.Pid); status != fuse.EAGAIN {
 			return status
 		}
 		if err := fs.client.WaitForLock(&fuse.Context{Cancel: cancel}, request); err != nil {
@@ -61,10 +62,10 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 	}
 }
 
-func (fs *fileSystem) tryLock(locker *handle, request *protocol.Request) fuse.Status {
+func (fs *fileSystem) tryLock(locker *handle, request *protocol.Request, threadID uint32) fuse.Status {
 	// The stores that a lock protects must not outlast it only in this host's memory. A read lock may replace a write lock.
 	if request.Lock.Type == protocol.Unlock || request.Lock.Type == protocol.ReadLock && fs.locks.mayHoldLock(locker.node, request.Lock) {
-		fs.writeBackPages(locker.node)
+		fs.syncPagesForUnlock(locker.node, threadID)
 	}
 	status := fs.changeLock(locker, request)
 	if !status.Ok() || request.Lock.Type == protocol.Unlock {

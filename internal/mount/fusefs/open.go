@@ -123,6 +123,9 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 // Flush comes at every close. It makes the handle's writes durable, and then ends
 // the closing process's POSIX locks on the file.
 func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if _, isOwnCall := fs.nodes.refreshes.ownThreads.Load(in.Pid); isOwnCall { // see closeDuplicate
+		return fuse.OK
+	}
 	closed := fs.handles.get(in.Fh)
 	err := closed.writer.Flush(closed.node.reference, in.Uid)
 	if err == nil && closed.holds&protocol.HoldWrite != 0 {

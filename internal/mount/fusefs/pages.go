@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -19,9 +18,6 @@ import (
 )
 
 const (
-	// ownershipTime lets a program use the page that it faulted on, before a
-	// client that is faulting too takes it away.
-	ownershipTime        = time.Millisecond
 	maxClaimBackoff      = time.Second
 	maxParallelDropCount = 64
 )
@@ -33,12 +29,11 @@ const (
 //
 // Lock order: mu, then nodeTable.mu or the client's lock.
 type pageCache struct {
-	isContended atomic.Bool // a READ has had to take the pages from an owner
-
 	mu           sync.Mutex
 	isOwner      bool
 	ownerSession uint64 // in which this client last became the owner; zero for inherited pages
 	space        spaceAccount
+	tenure       tenure
 	isClaiming   bool   // a READ is trying to make this client the owner
 	recallCount  uint64 // DropPages calls that have begun
 	activeCount  int    // those that have not ended
@@ -139,17 +134,21 @@ func (fs *fileSystem) readOwnedPages(source *handle, c *pageCache, in *fuse.Read
 		}
 	}
 	c.mu.Unlock()
-	return fs.readWindow(source, c, request, output)
+	return fs.readUncontended(source, c, request, output)
+}
+
+func (fs *fileSystem) readUncontended(source *handle, c *pageCache, request *protocol.Request, output []byte) (reply *protocol.Reply, status fuse.Status) {
+	c.timeRead(func() { reply, status = fs.readWindow(source, c, request, output) })
+	return reply, status
 }
 
 // readSharedPages is for a file that no handle can dirty. If another client owns its pages, that one loses them first.
 func (fs *fileSystem) readSharedPages(source *handle, c *pageCache, in *fuse.ReadIn, request protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagComplete
-	reply, status := fs.readWindow(source, c, &request, output)
+	reply, status := fs.readUncontended(source, c, &request, output)
 	if status != fuse.EAGAIN {
 		return reply, status
 	}
-	c.isContended.Store(true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for {
@@ -256,7 +255,11 @@ func (fs *fileSystem) sendExclusiveReadLocked(c *pageCache, request protocol.Req
 		c.mu.Unlock()
 		reply, status := fs.send(&request)
 		c.mu.Lock()
-		if !status.Ok() || c.recallCount == recallCount {
+		if !status.Ok() {
+			return reply, status
+		}
+		if c.recallCount == recallCount {
+			c.tenure.restart(reply.Offset)
 			return reply, status
 		}
 		// The recall may have come before the grant, for a claim that was ahead in
@@ -307,26 +310,26 @@ func (fs *fileSystem) sendWriteback(target *handle, request *protocol.Request) f
 
 // writeBackPages makes the stores to this mount's shared mappings of a file precede its next call on that file.
 func (fs *fileSystem) writeBackPages(cached *node) {
-	if !fs.nodes.hasPages(cached) {
-		return
-	}
-	if c, _, writer := fs.nodes.getPageCache(cached); writer != nil && c.mayHaveStores() {
+	if fs.mayHaveDirtyPages(cached) {
+		c, _, _ := fs.nodes.getPageCache(cached)
 		fs.giveUpPages(c, cached)
 	}
 }
 
-// mayHaveStores reports whether this client is the owner, or has not finished dropping the owner's pages.
-func (c *pageCache) mayHaveStores() bool {
+// mayHaveDirtyPages reports whether this client is the owner, or has not finished dropping the owner's pages.
+func (fs *fileSystem) mayHaveDirtyPages(cached *node) bool {
+	if !fs.nodes.hasPages(cached) {
+		return false
+	}
+	c, _, writer := fs.nodes.getPageCache(cached)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.isOwner || c.activeCount > 0
+	return writer != nil && (c.isOwner || c.activeCount > 0)
 }
 
 func (fs *fileSystem) dropNodePages(cached *node) {
-	c, _, writer := fs.nodes.getPageCache(cached)
-	if writer != nil || c.isContended.Load() {
-		time.Sleep(ownershipTime)
-	}
+	c, _, _ := fs.nodes.getPageCache(cached)
+	c.waitForTenure()
 	fs.giveUpPages(c, cached)
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -17,12 +19,15 @@ import (
 //
 // Invariant: a file whose holes do not fit on the volume has no more pages of zeros in the page
 // cache, since they were last written back, than the volume had space for. Nothing is reserved.
+// The pages that a process reads which cannot store to them are exempt.
 
 const (
 	// maxUncheckedSize is how many bytes of zeros may be read between two queries of the free space.
 	maxUncheckedSize = 64 << 20
 	// spaceMargin is for the file system's own blocks, and for an instruction that needs several pages.
 	spaceMargin = 64 << 10
+	// mappingInspectionTimeout ends the deadlock with a fault that holds the lock of its address space.
+	mappingInspectionTimeout = 2 * time.Second
 )
 
 // spaceAccount counts the bytes in a node's pages of zeros. pageCache.mu guards it.
@@ -51,8 +56,9 @@ func (fs *fileSystem) admitZeroPages(source *handle, c *pageCache, in *fuse.Read
 	if size > c.space.credit {
 		c.mu.Unlock()
 		freeSize, isLimited := fs.querySpace(source)
-		c.mu.Lock()
 		isReadahead := int(in.Size) > len(zeroPage) // After its failure the kernel reads the one page that it needs.
+		isExempt := isLimited && (!fs.mayStore(source.node, in.Pid) || !isReadahead && fs.isAllocated(source, in.Offset))
+		c.mu.Lock()
 		neededSize := c.space.cachedSize + size + spaceMargin
 		if isReadahead {
 			neededSize += spaceMargin
@@ -62,16 +68,16 @@ func (fs *fileSystem) admitZeroPages(source *handle, c *pageCache, in *fuse.Read
 			c.space.credit = size + maxUncheckedSize
 		case neededSize <= freeSize:
 			c.space.credit = size + min(maxUncheckedSize, (freeSize-neededSize)/2)
+		case isExempt:
+			c.space.credit = size
 		case !isReadahead && freeSize >= 2*spaceMargin: // The writeback shows which of the pages need space.
 			c.waiting[in] = struct{}{}
 			defer delete(c.waiting, in)
 			c.signalLocked()
 			fs.giveUpPagesLocked(c, source.node)
 			return true, fuse.OK
-		case isReadahead || !isSplicing(in.Pid):
-			return false, fuse.Status(unix.ENOSPC)
 		default:
-			c.space.credit = size
+			return false, fuse.Status(unix.ENOSPC)
 		}
 	}
 	c.space.cachedSize, c.space.credit = c.space.cachedSize+size, c.space.credit-size
@@ -98,10 +104,23 @@ func (fs *fileSystem) querySpace(source *handle) (freeSize uint64, isLimited boo
 	return freeSize, freeSize < holeSize+spaceMargin
 }
 
-// isSplicing reports whether the thread reads pages for sendfile or splice, which store nothing.
-func isSplicing(threadID uint32) bool {
-	thread := caller.NewThread(threadID)
-	defer thread.Close()
-	invocation, _ := thread.ReadInvocation()
-	return !invocation.IsFault && (invocation.Number == unix.SYS_SENDFILE || invocation.Number == unix.SYS_SPLICE)
+// mayStore is false if the thread reads pages for a copy, or has no mapping through which it could change file.
+func (fs *fileSystem) mayStore(file *node, threadID uint32) bool {
+	var isReader atomic.Bool
+	waitWithTimeout(func() {
+		thread := caller.NewThread(threadID)
+		defer thread.Close()
+		invocation, _ := thread.ReadInvocation()
+		isCopying := !invocation.IsFault && slices.Contains([]uint64{unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE}, invocation.Number)
+		isReader.Store(isCopying || !caller.MayStoreToFile(threadID, fs.deviceNumber.Load(), file.reference.ID.Inode))
+	}, mappingInspectionTimeout)
+	return !isReader.Load()
+}
+
+// isAllocated reports whether the server has data, and no hole, at offset.
+func (fs *fileSystem) isAllocated(source *handle, offset uint64) bool {
+	request := source.newOwnRequest(protocol.OpSeek)
+	request.Offset, request.Mode, request.Flags = offset, unix.SEEK_DATA, protocol.FlagPageCache // which waits for no other client
+	reply, status := fs.send(request)
+	return status.Ok() && reply.Offset == offset
 }

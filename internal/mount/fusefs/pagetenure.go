@@ -1,0 +1,61 @@
+package fusefs
+
+import "time"
+
+// A store sends no request, so a mount whose descriptor is O_RDWR must own even the pages that it only
+// loads. Two that load would take them from each other at every fault. While the file does not change
+// from one turn to the next, a mount therefore keeps its pages for a multiple of the time it spent reading them.
+
+const (
+	// ownershipTime lets a program use the page that it faulted on, before a
+	// client that is faulting too takes it away.
+	ownershipTime = time.Millisecond
+	// maxTenure is well within the second by which the server outlasts the page lease.
+	maxTenure       = 400 * time.Millisecond
+	nextFaultTime   = 5 * time.Millisecond
+	tenureUseFactor = 4
+)
+
+// tenure is the time since a READ last took a node's pages from other clients. pageCache.mu guards it.
+type tenure struct {
+	pageVersion     uint64
+	isUnchanged     bool // the previous one had the same pageVersion
+	start, lastRead time.Time
+	readTime        time.Duration // of the READs that followed the first
+	activeReadCount int
+}
+
+func (t *tenure) restart(pageVersion uint64) {
+	t.isUnchanged = pageVersion != 0 && pageVersion == t.pageVersion
+	t.pageVersion, t.start, t.lastRead, t.readTime = pageVersion, time.Now(), time.Now(), 0
+}
+
+func (t *tenure) isOver() bool {
+	return !t.isUnchanged || time.Since(t.start) >= maxTenure ||
+		t.activeReadCount == 0 && time.Since(t.lastRead) >= nextFaultTime+tenureUseFactor*t.readTime
+}
+
+// timeRead runs a READ that waits for no other client.
+func (c *pageCache) timeRead(read func()) {
+	start := time.Now()
+	c.mu.Lock()
+	c.tenure.activeReadCount++
+	c.mu.Unlock()
+	read()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tenure.activeReadCount--
+	c.tenure.lastRead = time.Now()
+	c.tenure.readTime += time.Since(start)
+}
+
+// waitForTenure precedes the drop for a recall. A node that no READ has had to claim has no tenure.
+func (c *pageCache) waitForTenure() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for isOver := c.tenure.start.IsZero(); !isOver; isOver = c.tenure.isOver() {
+		c.mu.Unlock()
+		time.Sleep(ownershipTime)
+		c.mu.Lock()
+	}
+}
