@@ -16,7 +16,7 @@ The wait gave up the token that bounds threads, inside a walk that had locked it
 
 ## Fix
 
-A walk that meets such a file ends, waits as a plain goroutine, and starts again. Waits for a large write or read had the same flaw: 256 of them may keep their threads and so their position in the queue, and the others start again. A higher thread limit only moved the failure to the machine's process IDs.
+A walk that meets such a file ends, waits as a plain goroutine, and starts again. Waits for a large write or read had the same flaw: 256 of them may keep their threads and so their position in the queue, and the others start again. With only that, up to 12,844 threads still appeared when the wait ended, so 64 calls now resume at a time. A higher thread limit only moved the failure to the machine's process IDs.
 
 ## Test
 

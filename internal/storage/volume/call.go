@@ -36,8 +36,9 @@ type Call struct {
 	clientWait       clientWaitState
 	detach           detachState
 
-	progress   *progressTracker
-	generation *callGeneration // counts the call while it runs
+	progress     *progressTracker
+	generation   *callGeneration // counts the call while it runs
+	resumeTokens chan struct{}   // the call has one of these, unless this is nil
 
 	goroutineThread *identity.Thread // may be nil
 	thread          *identity.Thread // nil unless the call may leave its user's credentials on the thread

@@ -114,9 +114,25 @@ func (c *Call) resumeWork() {
 	}
 }
 
+// maxResumedCallCount bounds the calls that run again at once after a wait that any number
+// may share. They have given up the tokens which otherwise bound the server's threads.
+const maxResumedCallCount = 64
+
+// acquireResumeToken follows such a wait. The caller holds no name or inode lock. EndWork releases the token.
+func (v *Volume) acquireResumeToken(call *Call) {
+	if call.resumeTokens == nil {
+		v.resumeTokens <- struct{}{}
+		call.resumeTokens = v.resumeTokens
+	}
+}
+
 // EndWork stops counting the call as running. BeforeClientWait must call it,
 // since a volume whose oldest call waits for a client is not hung.
 func (c *Call) EndWork() {
+	if c.resumeTokens != nil {
+		<-c.resumeTokens
+		c.resumeTokens = nil
+	}
 	if c.generation != nil {
 		c.generation.runningCount.Add(-1)
 		c.generation = nil

@@ -55,6 +55,7 @@ type Volume struct {
 	admissions    admissionGate
 	inPlace       inPlaceTable
 	progress      progressTracker
+	resumeTokens  chan struct{} // see maxResumedCallCount
 	orphans       *orphan.Directory
 	reaper        *orphan.Reaper
 	holds         *hold.Table
@@ -113,6 +114,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	v := &Volume{options: options, sessions: session.NewTable(), fileLocks: filelock.NewTable(), stopped: make(chan struct{})}
 	v.admissions.initialize(options.Clock)
 	v.marks.initialize()
+	v.resumeTokens = make(chan struct{}, maxResumedCallCount)
 	v.leaseEnd.Store(int64(NoLease))
 	if v.replicaID = makeRandomID(); isNewStandby {
 		v.follower = newFollower(v, &followerState{})

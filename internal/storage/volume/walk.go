@@ -107,6 +107,7 @@ func (v *Volume) lockWalkedInode(call *Call, file protocol.FileID) (keylock.Requ
 		lock, err := v.lockInode(call, file, keylock.Read)
 		if err == nil {
 			v.keys.Unlock(lock)
+			v.acquireResumeToken(call)
 		}
 		return err
 	})

@@ -32,12 +32,21 @@ func requireBoundedThreads(t *testing.T, v *testVolume, endWait func()) {
 	user := User{User: identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000}}}
 	initialCount := countThreads()
 	var group sync.WaitGroup
-	var endedCount atomic.Int32
+	var endedCount, runningCount atomic.Int32
+	var hasWaitEnded, isUnbounded atomic.Bool
+	resolveUser := func(*protocol.Request) (User, error) {
+		if hasWaitEnded.Load() {
+			isUnbounded.CompareAndSwap(false, runningCount.Add(1) > callCount/2)
+			time.Sleep(50 * time.Millisecond)
+			runningCount.Add(-1)
+		}
+		return user, nil
+	}
 	for range callCount {
 		isWaiting := make(chan struct{})
 		call := &Call{
 			Connection: connection, Request: &protocol.Request{Op: protocol.OpLookup, Caller: user.Granted, Target: protocol.Location{Path: "file"}, Deadline: math.MaxInt64},
-			ResolveUser: func(*protocol.Request) (User, error) { return user, nil }, BeforeClientWait: sync.OnceFunc(func() { close(isWaiting) }),
+			ResolveUser: resolveUser, BeforeClientWait: sync.OnceFunc(func() { close(isWaiting) }),
 		}
 		group.Go(func() {
 			var thread identity.Thread
@@ -52,8 +61,10 @@ func requireBoundedThreads(t *testing.T, v *testVolume, endWait func()) {
 	}
 	assert.Less(t, countThreads()-initialCount, callCount/2)
 	assert.Zero(t, endedCount.Load())
+	hasWaitEnded.Store(true)
 	endWait()
 	group.Wait()
+	assert.False(t, isUnbounded.Load(), "most calls ran at once after the wait")
 }
 
 func createEmptyFile(t *testing.T, v *testVolume) protocol.FileID {
