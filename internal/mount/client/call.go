@@ -22,7 +22,8 @@ const (
 	deadlineMargin = time.Second
 	// maxClockRatePercent is how much slower than the client's the server's clock may run.
 	maxClockRatePercent = 5
-	maxReadCount        = 128
+	// The read tokens, part tokens and slots leave room for control calls within protocol.MaxCallCount.
+	maxReadCount, maxPartCount = 128, 32
 	// maxInlineSize is a total size of requests that fits in a socket's default send buffer.
 	maxInlineSize = 16 << 10
 	// fixedRequestSize bounds an encoded request without its variable parts.
@@ -51,6 +52,8 @@ type call struct {
 	isExcused       bool // it was abandoned while detached, and is no part of an outage
 	hasReservedSlot bool // its slot is from Client.reservedSlots
 	ownsData        bool // request.Data is a copy; see copyDeferrableDataLocked
+
+	tokens chan struct{} // the pool that has its token, unless it is a mutation
 
 	done  chan struct{} // closed once reply or err is set
 	reply *protocol.Reply
@@ -158,9 +161,19 @@ func recordLatency(slowCount *atomic.Int32, latency time.Duration) {
 	}
 }
 
+// selectTokens returns the pool for request. A large write or a locked read needs its
+// parts to release the file's lock, and the calls that wait for that may have every read token.
+func (c *Client) selectTokens(request *protocol.Request) chan struct{} {
+	if request.Op == protocol.OpStage || request.Op == protocol.OpRead && request.StageID != 0 && request.Mode != protocol.BeginLockedRead {
+		return c.partTokens
+	}
+	return c.readTokens
+}
+
 // admitCall takes a slot or a read token, and returns false if the call expires first.
 func (c *Client) admitCall(pending *call, timeout *callTimeout) bool {
-	freeSlots, readTokens := c.freeSlots, c.readTokens
+	pending.tokens = c.selectTokens(&pending.request)
+	freeSlots, readTokens := c.freeSlots, pending.tokens
 	if pending.request.Op.IsMutation() {
 		readTokens = nil
 	} else {
@@ -294,7 +307,7 @@ func (c *Client) releaseAdmissionLocked(pending *call) {
 	case pending.request.Op.IsMutation():
 		c.freeSlots <- pending.request.Slot
 	default:
-		<-c.readTokens
+		<-pending.tokens
 	}
 }
 

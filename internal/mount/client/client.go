@@ -54,7 +54,8 @@ type Client struct {
 	// the other calls, so that the server never stops reading for their number.
 	freeSlots     chan uint32
 	readTokens    chan struct{}
-	reservedSlots chan uint32 // see reserveSlot, which reservation starts
+	partTokens    chan struct{} // see selectTokens
+	reservedSlots chan uint32   // see reserveSlot, which reservation starts
 	reservation   sync.Once
 	dialTrigger   chan struct{} // cuts the reconnection backoff short
 
@@ -98,6 +99,7 @@ func newClient(options Options) *Client {
 		reservedSlots: make(chan uint32, 1),
 		writebacks:    writebackTable{queues: map[protocol.FileID]*writebackQueue{}},
 		readTokens:    make(chan struct{}, maxReadCount),
+		partTokens:    make(chan struct{}, maxPartCount),
 		dialTrigger:   make(chan struct{}, 1),
 		calls:         map[uint64]*call{},
 		losses:        map[protocol.FileID]*writeLoss{},

@@ -154,7 +154,12 @@ func (c *Client) importCallLocked(state *CallState, writers []*Writer) {
 			c.freeSlots <- slot
 		}
 	} else {
-		c.readTokens <- struct{}{}
+		select { // either pool, since the previous process may have had only one
+		case c.readTokens <- struct{}{}:
+			pending.tokens = c.readTokens
+		case c.partTokens <- struct{}{}:
+			pending.tokens = c.partTokens
+		}
 	}
 	c.calls[pending.request.Tag] = pending
 	c.outage.abandonedCount++

@@ -46,7 +46,7 @@ func (c *Client) ReadParts(request *protocol.Request, expectedSize uint64, head 
 // chooseParts sets parallelCount and partSize.
 func (r *largeRead) chooseParts() {
 	r.parallelCount = maxParallelPartCount
-	if len(r.client.readTokens) >= maxSplittingLoad {
+	if len(r.client.readTokens)+len(r.client.partTokens) >= maxSplittingLoad {
 		r.parallelCount = 1
 	}
 	r.partSize = min(max(divideUp(r.expectedSize, r.parallelCount*partAlignment)*partAlignment, minPartSize), protocol.MaxDataSize)
