@@ -16,11 +16,11 @@ Recalls were lost with their connection, and the catch-up is paced at ten files 
 
 ## Attempts
 
-A recall now outlives its connection and its server, and a size is raised by a notification, which needs no path. Two cases remain, for which there was no time:
+A recall now outlives its connection and its server, and a size is raised by a notification, which needs no path. A mount that has lost its session refreshes its open files one after the other, without the pacing; many such mounts each add one call at a time to the server. Two cases remain:
 
-- A mount that has lost its session still catches up at ten open files a second.
+- After the loss of a session, a size is old until its turn, one round trip for each open file. The calls that use it send no request.
 - A moved or unmounted mount does not learn of a lower size until a `stat`.
 
 ## Test
 
-`TestChangesDuringPartitionAreRefreshed` and `TestUndeliveredRefreshOutlivesItsServer` in `test/fault` cover the first part.
+`TestChangesDuringPartitionAreRefreshed` and `TestUndeliveredRefreshOutlivesItsServer` in `test/fault` cover the recalls. `TestNewSessionRefreshesOpenFilesWithoutPause` fails with the pacing.

@@ -22,7 +22,7 @@ import (
 const (
 	// refreshTimeout bounds how long the other client's call waits for a refresh.
 	refreshTimeout = 2 * time.Second
-	// RefreshAll paces all but the first unpacedRefreshCount files by refreshInterval:
+	// Within a session, RefreshAll paces all but the first unpacedRefreshCount files by refreshInterval:
 	// 4,000 clients then add 40,000 calls/s to a restarted server.
 	unpacedRefreshCount = 16
 	refreshInterval     = 100 * time.Millisecond
@@ -51,6 +51,8 @@ type refreshTable struct {
 	// moveCount is the renames and rmdirs that hold directory locks in this kernel.
 	moveCount atomic.Int32
 	passCount atomic.Uint64 // calls of RefreshAll
+	// refreshedSession is that of the last complete pass. Recalls outlive a connection, but not a session.
+	refreshedSession atomic.Uint64
 }
 
 // refreshSource is a file to refresh, a user who has access to it, and its attributes.
@@ -128,12 +130,13 @@ func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
 
 // RefreshAll implements client.Refresher. A later call ends an earlier one.
 func (fs *fileSystem) RefreshAll() {
-	pass := fs.nodes.refreshes.passCount.Add(1)
+	pass, session := fs.nodes.refreshes.passCount.Add(1), fs.client.GetSession()
+	isPaced := session == fs.nodes.refreshes.refreshedSession.Load()
 	for _, directory := range fs.nodes.listNodes(func(n *node) bool { return n.watcher != nil }) {
 		fs.repairDentry(directory, func() {})
 	}
 	for index, file := range fs.nodes.listNodes(func(n *node) bool { return !n.isDirectory && len(n.handles) > 0 }) {
-		if index >= unpacedRefreshCount {
+		if isPaced && index >= unpacedRefreshCount {
 			time.Sleep(refreshInterval)
 		}
 		if fs.nodes.refreshes.passCount.Load() != pass {
@@ -141,6 +144,7 @@ func (fs *fileSystem) RefreshAll() {
 		}
 		fs.refreshIfOpen(file)
 	}
+	fs.nodes.refreshes.refreshedSession.Store(session)
 }
 
 // takeMissedResize follows addHandle, and reports whether a recall for file came before it.
