@@ -54,7 +54,8 @@ func findLeftovers(t *testing.T, directory string) (leftovers []string) {
 		for _, path := range paths {
 			text, _ := os.ReadFile(path) // Unrelated ones come and go.
 			for line := range strings.Lines(string(text)) {
-				if strings.Contains(line, directory+"/") {
+				// Other packages' tests detach their copies of every mount with umount, in a namespace of their own.
+				if strings.Contains(line, directory+"/") && !strings.HasPrefix(line, "umount\x00") {
 					leftovers = append(leftovers, path+": "+line)
 				}
 			}
