@@ -4,6 +4,8 @@ FUZZ_TIME ?= 60s
 KERNELS ?= 6.1 6.12
 SET ?= quick
 SEEDS ?= 100000
+RELEASE_COMMIT := 1c02a8f
+RELEASE_BINARY := bin/release-$(RELEASE_COMMIT)/bin/nelfs
 LINTER_VERSION := v2.16.0
 LINTER := bin/golangci-lint-$(LINTER_VERSION)/golangci-lint
 NFPM_VERSION := v2.48.0
@@ -14,7 +16,7 @@ DIST ?= dist
 export PATH := $(PATH):/usr/sbin:/sbin
 
 .PHONY: build package demo prepare-test test test-crash test-deploy-scale test-differential test-failover test-history test-hot-files test-injected-bugs test-io-uring test-kernels test-power-loss \
-	test-reproductions test-revocation test-scale test-soak test-upgrade simulate fuzz lint
+	test-release-upgrade test-reproductions test-revocation test-scale test-soak test-upgrade simulate fuzz lint
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./test/history/nelfs-history
@@ -41,6 +43,11 @@ test: prepare-test
 # Runs a script for each known bug. SET is quick, long, a bug's ID or a script; see test/reproductions/bugs.txt.
 test-reproductions: prepare-test build
 	test/reproductions/run bin/nelfs $(SET)
+
+# Upgrades clusters and mounts of the latest release under load, and opens what they left in a power loss.
+test-release-upgrade: prepare-test build $(RELEASE_BINARY)
+	/usr/bin/python3 -B test/reproductions/upgrade_from_release.py $(RELEASE_BINARY) bin/nelfs
+	RELEASE_BINARY=$(abspath $(RELEASE_BINARY)) test/reproductions/run bin/nelfs release
 
 # The other test-* targets are the long versions of tests that `make test` runs briefly.
 LONG_TEST := go test -count=1 -timeout=3h -v
@@ -120,3 +127,8 @@ $(LINTER):
 
 $(NFPM):
 	GOBIN=$(abspath $(@D)) go install github.com/goreleaser/nfpm/v2/cmd/nfpm@$(NFPM_VERSION)
+
+$(RELEASE_BINARY):
+	mkdir -p bin
+	git archive --prefix=release-$(RELEASE_COMMIT)/ $(RELEASE_COMMIT) | tar -x -C bin
+	$(MAKE) -C bin/release-$(RELEASE_COMMIT) build

@@ -1,0 +1,65 @@
+#!/usr/bin/python3
+"""mapping-9: a plain pread on a healthy volume blocks while another thread's mmap waits for another, paused server.
+
+CONTROL=1 leaves the mmap out.
+"""
+import ctypes
+import mmap
+import os
+import signal
+import sys
+import threading
+import time
+import traceback
+
+from harness import Cluster, get_option, write_file
+
+IS_CONTROL, PAUSE_SECONDS = get_option("CONTROL", 0), 10
+is_ready = mmap.mmap(-1, 1)
+libc = ctypes.CDLL(None)
+libc.mmap.restype, libc.mmap.argtypes = ctypes.c_void_p, [
+    ctypes.c_void_p,
+    ctypes.c_size_t,
+    ctypes.c_int,
+    ctypes.c_int,
+    ctypes.c_int,
+    ctypes.c_long,
+]
+
+
+def measure_longest_read(cluster):
+    healthy, mapped = os.open(cluster.get_path(0, "file"), os.O_RDONLY), os.open(cluster.get_path(0, "file", 1), os.O_RDWR)
+    mapping, buffer = mmap.mmap(mapped, 0), bytearray(100)
+    mapping[0] = 1
+    if not IS_CONTROL:
+        threading.Timer(1.5, libc.mmap, (None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, mapped, 0)).start()
+    is_ready[0] = 1
+    longest, end = 0, time.monotonic() + 4
+    while (start := time.monotonic()) < end:  # it allocates no memory, which would wait on a local disk too
+        os.preadv(healthy, [buffer], 0)
+        longest = max(longest, time.monotonic() - start)
+    return longest
+
+
+def run_scenario(cluster):
+    for volume_index in range(2):
+        write_file(cluster.get_path(0, "file", volume_index), b"a" * 4096)
+    reader = cluster.start_child(measure_longest_read, cluster)
+    while not is_ready[0]:
+        time.sleep(0.01)
+    cluster.send_signal("server1", signal.SIGSTOP)
+    time.sleep(PAUSE_SECONDS)
+    cluster.send_signal("server1", signal.SIGCONT)
+    longest = cluster.wait_for_result(reader)
+    print(f"longest_read_seconds={longest:.2f}")
+    return int(longest > PAUSE_SECONDS / 2)
+
+
+try:
+    with Cluster(1, 2, ["--file-system", "ext4"], image_size=1 << 30) as cluster:
+        exit_status = run_scenario(cluster)
+except Exception as error:
+    traceback.print_exc()
+    print(f"set-up failed: {error}")
+    exit_status = 2
+sys.exit(exit_status)
