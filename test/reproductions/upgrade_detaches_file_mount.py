@@ -7,7 +7,7 @@ CONTROL=1 leaves the upgrade out. FROM_RELEASE=1 starts with the release's mount
 import os
 import time
 import upgrade_from_release
-from deployment import IS_CONTROL, log, read_file, run_command, try_call, write_file
+from deployment import IS_CONTROL, read_file, run_command, try_call, write_file
 
 
 def main(cluster):

@@ -10,7 +10,7 @@ import signal
 import subprocess
 import time
 import upgrade_from_release
-from deployment import IS_CONTROL, log, read_file, run_command, try_call, wait_until, write_file
+from deployment import IS_CONTROL, log, read_file, run_command, try_call, wait_until
 
 
 def store_and_call(worker, volume_path):
