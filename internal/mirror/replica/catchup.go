@@ -14,6 +14,9 @@ import (
 const (
 	// shortRound is a round after which the next may hold mutations back.
 	shortRound = 250 * time.Millisecond
+	// If rounds stay long at the lowest limit, a pause is tried after each pauseInterval. On a
+	// busy machine the calls slow the rounds down even below that limit, and a pause ends that.
+	pauseInterval = 10 * time.Second
 	// checkpointInterval bounds what an interrupted catch-up copies again.
 	checkpointInterval = 10 * time.Second
 	// minMutationLimit is per second. Large writes have a limit of their own; see volume.ChangeTracker.
@@ -28,7 +31,7 @@ func (f *Follower) catchUp(primary *remote, identity *volume.Identity, progress 
 	}
 	f.options.Logger.Info("the standby is catching up")
 	request := RoundRequest{MutationLimit: rate.Inf}
-	lastCheckpoint, isSynced := time.Now(), false
+	lastCheckpoint, lastPause, isSynced := time.Now(), time.Now(), false
 	for previousStart, previousDuration := time.Now(), time.Hour; ; {
 		var changes treecopy.Changes
 		request.Number++
@@ -53,13 +56,18 @@ func (f *Follower) catchUp(primary *remote, identity *volume.Identity, progress 
 		} else if copier.IsScanning() {
 			request.MutationLimit = rate.Inf
 		}
-		isClose := !copier.IsScanning() && !copier.IsBehind() && (duration < shortRound || request.MutationLimit == minMutationLimit && duration < pauseTimeout/2)
+		if request.Pauses || copier.IsScanning() {
+			lastPause = time.Now()
+		}
+		isThrottled := request.MutationLimit == minMutationLimit
+		isOverdue := isThrottled && time.Since(lastPause) > pauseInterval
+		isClose := !copier.IsScanning() && !copier.IsBehind() && (duration < shortRound || isThrottled && duration < pauseTimeout/2 || isOverdue)
 		if isClose && !isSynced || time.Since(lastCheckpoint) > checkpointInterval {
 			// Now, so that syncing the copy does not delay the first flushes of the log.
 			if err := f.standby.Checkpoint(); err != nil {
 				return 0, err
 			}
-			lastCheckpoint, isSynced, isClose, duration = time.Now(), isClose, false, time.Hour
+			lastCheckpoint, isSynced, isClose, duration = time.Now(), isClose, isClose && isOverdue, time.Hour
 		}
 		request.Pauses, previousStart, previousDuration = isClose && !request.Pauses, start, duration
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -325,4 +326,21 @@ func TestCatchUpCopiesAppendOnlyAndImmutableFiles(t *testing.T) {
 		p.catchUp()
 		requireFlags()
 	})
+}
+
+func TestCatchUpEndsIfOnlyAPauseShortensItsRounds(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, "ext4")
+	isPaused := func() bool {
+		p.primary.mu.Lock()
+		defer p.primary.mu.Unlock()
+		return p.primary.standby != nil && p.primary.standby.resume != nil
+	}
+	p.disks[1].Options.OnStep = func(step string) error {
+		if step == "round-copied" && !isPaused() {
+			time.Sleep(pauseTimeout)
+		}
+		return nil
+	}
+	p.catchUp()
 }
