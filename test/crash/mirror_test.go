@@ -54,7 +54,7 @@ func TestFailoverAtEveryStep(t *testing.T) {
 	var group sync.WaitGroup
 	pairs := make(chan struct{}, machineCount)
 	for _, s := range scenarios {
-		if strings.Contains(s.name, "append-only") { // a catch-up refuses such a file
+		if strings.Contains(s.name, "append-only") { // EraseStandby and Initialize cannot remove such a file
 			continue
 		}
 		for _, fileSystem := range machine.FileSystems {
