@@ -39,3 +39,34 @@ func TestDetachDoesNotWaitForPageOwner(t *testing.T) {
 		})
 	}
 }
+
+func TestPagesThatWereWrittenBackBeforeGoodbyeAreNotLost(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *Server) {
+		owner, other := startMount(t, s, "owner"), startMount(t, s, "other")
+		defer other.Close()
+		ownerFile, otherFile := owner.openFile("file"), other.openFile("file")
+		require.Zero(t, other.callFile(otherFile, protocol.Request{Op: protocol.OpLock, Lock: &protocol.Lock{Family: protocol.PosixLock, Type: protocol.ReadLock}}))
+		require.Zero(t, owner.callFile(ownerFile, exclusiveFlock))
+		require.Zero(t, owner.callFile(ownerFile, exclusiveRead))
+		time.Sleep(time.Second) // for the end of the reassertion
+		owner.WriteBackAllPages()
+		owner.Close()
+		require.Zero(t, other.callFile(otherFile, exclusiveRead))
+	})
+}
+
+func TestOwnCallsKeepPagesOfEndedSession(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *Server) {
+		owner := startMount(t, s, "owner")
+		defer owner.Close()
+		file := owner.openFile("file")
+		require.Zero(t, owner.callFile(file, exclusiveRead))
+		writeback := protocol.Request{Op: protocol.OpWrite, Flags: protocol.FlagPageCache, PageSession: owner.GetSession(), Data: []byte("x")}
+		go func() { _, _ = owner.Call(&protocol.Request{Op: protocol.OpGoodbye}) }()
+		time.Sleep(time.Second)
+		require.NotEqual(t, writeback.PageSession, owner.GetSession())
+		for _, request := range []protocol.Request{directRead, byteAppend, writeback} {
+			require.Zero(t, owner.callFile(file, request), request.Op)
+		}
+	})
+}

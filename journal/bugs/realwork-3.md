@@ -20,7 +20,7 @@ A store reserves no space, and the writeback failed after the linker had closed 
 
 The mount counts the pages of zeros that it reads through a writable handle. If the file's holes exceed the available space, it writes the pages back before that count does, and fails the fault once less than 128 KiB are left. mold now reports the full disk.
 
-Cost: two calls for each 64 MiB of zeros. On a full volume, a load of zeros from a file with holes gives `SIGBUS` too if its descriptor is `O_RDWR`, also for root.
+Cost: two calls for each 64 MiB of zeros. On a full volume, a load from a hole gives `SIGBUS` too if the process has a writable shared mapping of the file, also for root (mapping-3).
 
 Allocating the blocks at the READ would be exact, but a READ does not tell a load from a store, so reading a sparse file would fill it. A reservation without blocks does not exist on ext4 or XFS. Quotas were not attempted.
 

@@ -213,10 +213,15 @@ func (c *Client) reportHolds(connection *connection, pending []<-chan struct{}, 
 // sendReleases returns false if connection has ended.
 func (c *Client) sendReleases(connection *connection) bool {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.connection != connection {
-		c.mu.Unlock()
 		return false
 	}
+	c.sendReleasesLocked(connection)
+	return true
+}
+
+func (c *Client) sendReleasesLocked(connection *connection) {
 	releases, recallNumbers := c.holds.releases, c.holds.recallNumbers
 	c.holds.releases, c.holds.recallNumbers = nil, nil
 	if !connection.isReasserted { // a release removes the previous connection's hold too
@@ -224,12 +229,10 @@ func (c *Client) sendReleases(connection *connection) bool {
 		c.holds.releases = slices.DeleteFunc(slices.Clone(releases), func(hold protocol.Hold) bool { return !isReference(hold) })
 		releases = slices.DeleteFunc(releases, isReference)
 	}
-	c.mu.Unlock()
 	for batch := range slices.Chunk(releases, protocol.MaxHoldsPerCall) {
-		c.startBoundCall(connection, &protocol.Request{Op: protocol.OpRelease, Holds: batch})
+		c.startBoundCallLocked(connection, &protocol.Request{Op: protocol.OpRelease, Holds: batch})
 	}
 	for _, number := range recallNumbers {
-		c.startBoundCall(connection, &protocol.Request{Op: protocol.OpRelease, Offset: number})
+		c.startBoundCallLocked(connection, &protocol.Request{Op: protocol.OpRelease, Offset: number})
 	}
-	return true
 }

@@ -325,6 +325,9 @@ func (c *Client) WriteBackAllPages() {
 		c.holds.pageDrops = slices.DeleteFunc(c.holds.pageDrops, isClosed)
 		return len(c.holds.pageDrops)+len(c.writebacks.queues) == 0
 	})
+	if c.connection != nil { // before the goodbye, or else the server counts the dropped pages as lost
+		c.sendReleasesLocked(c.connection)
+	}
 }
 
 func (c *Client) waitAtShutdownLocked(isDone func() bool) {

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -20,6 +21,9 @@ import (
 
 // markLostPages precedes the end of a session, which has stopped making calls.
 func (v *Volume) markLostPages(ended *session.Session) error {
+	if ended.HasHadPages.Load() {
+		v.pageOwners.endedSessions.Store(ended.ID, endedOwner{ended.Identity, time.Now()})
+	}
 	if v.fileLocks.CountLocks(ended.ID) == 0 {
 		return nil
 	}

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -10,6 +9,7 @@ import (
 
 	"nelmark.example/nelfs/internal/server/coherence"
 	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/server/session"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -27,6 +27,34 @@ type pageOwners struct {
 	// readOnlyFiles has the files whose owner took the pages through a handle that may not write. It is not logged.
 	readOnlyFiles sync.Map
 	lostFiles     sync.Map // see markLostPages, which needs no pages lock
+	// endedSessions has an endedOwner by session ID. It is not logged.
+	endedSessions sync.Map
+}
+
+// endedOwner is a session that may have owned pages when it ended.
+type endedOwner struct {
+	session.Identity
+	endTime time.Time
+}
+
+// getEndTime counts from now for a session that ended before this start.
+func (t *pageOwners) getEndTime(id uint64) time.Time {
+	value, _ := t.endedSessions.LoadOrStore(id, endedOwner{endTime: time.Now()})
+	ended, _ := value.(endedOwner)
+	return ended.endTime
+}
+
+// forgetEndedSessions keeps those that own pages.
+func (t *pageOwners) forgetEndedSessions() {
+	isOwner := map[any]bool{}
+	for _, owner := range t.list() {
+		isOwner[owner.Session] = true
+	}
+	for id := range t.endedSessions.Range {
+		if !isOwner[id] {
+			t.endedSessions.Delete(id)
+		}
+	}
 }
 
 func (t *pageOwners) apply(owner record.PageOwner) {
@@ -69,12 +97,18 @@ func (t *pageOwners) list() (owners []record.PageOwner) {
 	return slices.DeleteFunc(owners, func(owner record.PageOwner) bool { return owner.Session == 0 })
 }
 
-// getOtherPageOwner returns zero if file has no owner, or the call's session is the owner.
+// getOtherPageOwner returns zero if file has no owner, or the call's client is the owner. That
+// orders its calls with its own writeback, also if it has the pages from a session that has ended.
 func (v *Volume) getOtherPageOwner(call *Call, file protocol.FileID) uint64 {
-	if owner := v.pageOwners.get(file); owner != call.Session.ID {
-		return owner
+	owner := v.pageOwners.get(file)
+	if owner == 0 || owner == call.Session.ID {
+		return 0
 	}
-	return 0
+	value, _ := v.pageOwners.endedSessions.Load(owner)
+	if ended, exists := value.(endedOwner); exists && ended.Host == call.Session.Host && ended.Instance == call.Session.Instance {
+		return 0
+	}
+	return owner
 }
 
 // checkWriter is checkOpener for a change. An owner's writeback was permitted when it took the pages:
@@ -139,10 +173,8 @@ func (v *Volume) applyUnflushed(r *record.Record) error {
 
 // runOwnerSweeper forgets the owners that have released their pages, the uses of programs that have ended, and acknowledged refreshes.
 func (v *Volume) runOwnerSweeper() {
-	var endTimes map[uint64]time.Time // of the sessions that have ended and are owners
 	for v.waitFor(nil, time.After(ownerSweepInterval)) {
-		knownEndTimes := endTimes
-		endTimes = map[uint64]time.Time{}
+		v.pageOwners.forgetEndedSessions()
 		v.sweepRefreshLog()
 		for _, key := range v.programUses.listKeys() {
 			v.endFinishedUses(key.use, key.file)
@@ -156,10 +188,8 @@ func (v *Volume) runOwnerSweeper() {
 			if hasPages() {
 				continue
 			}
-			if v.sessions.Get(owner.Session) == nil {
-				if endTimes[owner.Session] = cmp.Or(knownEndTimes[owner.Session], time.Now()); time.Since(endTimes[owner.Session]) < endedOwnerRetention {
-					continue
-				}
+			if v.sessions.Get(owner.Session) == nil && time.Since(v.pageOwners.getEndTime(owner.Session)) < endedOwnerRetention {
+				continue
 			}
 			lock := makePagesLock(owner.File)
 			v.keys.Lock(lock)
