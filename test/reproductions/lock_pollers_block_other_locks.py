@@ -24,7 +24,8 @@ def poll_lock(path):
         while True:
             with contextlib.suppress(OSError):
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            time.sleep(.2)
+            time.sleep(0.2)
+
     for _ in range(POLLER_COUNT):
         threading.Thread(target=poll_repeatedly, args=(os.open(path, os.O_RDONLY),)).start()
     time.sleep(300)
@@ -44,7 +45,7 @@ def run_scenario(cluster):
     time.sleep(3)
     cluster.send_signal("client1", signal.SIGSTOP)
     with open(cluster.get_path(0, "unrelated"), "w") as unrelated:
-        latencies = measure_calls(lambda: (fcntl.flock(unrelated, fcntl.LOCK_EX), fcntl.flock(unrelated, fcntl.LOCK_UN)), DURATION, .02)
+        latencies = measure_calls(lambda: (fcntl.flock(unrelated, fcntl.LOCK_EX), fcntl.flock(unrelated, fcntl.LOCK_UN)), DURATION, 0.02)
     cluster.send_signal("client1", signal.SIGCONT)
     for child in children:
         cluster.kill_child(child)
