@@ -1,6 +1,6 @@
 # journal-9: One failed replay forfeits all writes of a session
 
-State: fixed
+State: open
 
 ## Found by
 

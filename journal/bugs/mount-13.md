@@ -16,7 +16,7 @@ A poller's ENOENT invalidated the dentry, as in [mount-7](mount-7.md), and remov
 
 ## Fix
 
-That of mount-7: the poller's lookup confirms the dentry.
+That of mount-7: the poller's lookup confirms the dentry. Pollers that make other calls still cause it; see [mapping-7](mapping-7.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # permissions-10: identity revoke confirms without reading the database
 
-State: fixed
+State: open
 
 ## Found by
 
