@@ -72,6 +72,7 @@ func (v *Volume) waitForReplay(call *Call, file protocol.FileID) error {
 		defer call.resumeWork()
 		select {
 		case <-replayed:
+			v.acquireResumeToken(call)
 		case <-v.stopped:
 		case <-time.After(maxReplayWait):
 			return unix.ETIMEDOUT
