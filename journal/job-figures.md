@@ -1,0 +1,124 @@
+# What the fixes of lost data cost, and the figures before them
+
+## Cost
+
+Commit 924b5c3 against d873b26, through the mount, by the method of docs/benchmarks.md: three alternating runs on an idle machine with Linux 6.18. The fixes were not measured one by one. Copy and extract pay for the flushes of [attribute changes](bugs/core-1.md).
+
+| Case | Before | After |
+|---|---|---|
+| `create-rename`, µs | 3,680, 3,140, 2,850 | 3,440, 3,630, 3,690 |
+| `unlink`, µs | 1,120, 824, 850 | 1,040, 1,030, 1,100 |
+| `append`, µs | 234, 206, 180 | 204, 208, 214 |
+| Writes of 1 MiB, MiB/s | 142, 504, 532 | 499, 479, 510 |
+| Reads of 1 MiB, MiB/s | 684, 790, 855 | 700, 699, 728 |
+| Build, ms | 1,600, 1,460, 1,660 | 1,740, 1,590, 1,720 |
+| Import, ms | 1,860, 2,100, 2,010 | 2,050, 1,700, 2,120 |
+| Render, ms | 874, 1,040, 893 | 1,050, 836, 949 |
+| Git, ms | 1,090, 886, 842 | 1,140, 886, 898 |
+| Copy, ms | 729, 616, 586 | 826, 712, 814 |
+| Extract, ms | 470, 368, 357 | 621, 518, 532 |
+
+The rest of this file was measured on the code of d873b26, with the peers and the speed targets.
+
+![Times of a build, an import and a render job, on a local disk, nelfs and its peers](times.svg)
+
+## Jobs
+
+Milliseconds with `--job-size 30`, without added delay. The jobs compute little, so they show the file system's cost at its largest.
+
+| Job | Local | Mount (range) | ÷ local | ÷ [roofline](../docs/benchmarks.md#jobs) | `nelfs run` (range) | ÷ local | ÷ roofline |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Build | 224 | 1,629 (1,479–1,679) | 7.3 | 4.8 | 881 (865–902) | 3.9 | 2.7 |
+| Import | 95 | 1,283 (1,228–1,425) | 14 | 5.5 | 854 (809–865) | 9.0 | 4.0 |
+| Render | 36 | 873 (836–958) | 24 | 7.3 | 656 (621–730) | 18 | 5.9 |
+| Git | 27 | 868 (863–874) | 32 | 5.1 | 771 (714–806) | 29 | 4.9 |
+| Copy | 13 | 573 (526–613) | 44 | 5.1 | 552 (531–586) | 42 | 5.2 |
+| Extract | 14 | 380 (322–386) | 27 | 4.5 | 377 (358–387) | 27 | 5.1 |
+
+## Peers
+
+A separate series, without `--peer`. Three file systems were measured at a time, on separate CPUs and one disk, and nelfs's
+jobs took up to 31% longer than above. Compare only within this table.
+
+| | Local | Mount | `nelfs run` | MooseFS strict | MooseFS default | sshfs default |
+|---|--:|--:|--:|--:|--:|--:|
+| Build, ms | 251 | 1,657 | 1,156 | 10,928 | 8,501 | 833 |
+| Import, ms | 110 | 1,347 | 905 | 4,683 | 364 | 263 |
+| Render, ms | 37 | 964 | 656 | 2,636 | 580 | 593 |
+| Git, ms | 27 | 1,032 | 882 | 2,287 | 677 | 573 |
+| Copy, ms | 10 | 753 | 680 | 1,670 | 431 | 322 |
+| Extract, ms | 14 | 473 | 436 | 1,261 | 392, two runs | 335 |
+| `create-rename`, µs | 42 | 3,381 | | 4,485 | 2,693 | 1,651 |
+| `unlink`, µs | 17 | 970 | | 856 | 512 | 378 |
+| Sequential write, MiB/s | 1,780 | 416 | | 582 | 295 | 586 |
+| Sequential read, MiB/s | 7,328 | 666 | | 862 | 333 | 427 |
+
+**Strict** turns off MooseFS 3.0.117's client caches, and syncs its changelog and, at close, its chunks. With **default**
+settings it and sshfs 3.7.3 cache, can return stale answers, and acknowledge mutations before they are durable. The peers use
+neither encryption nor a loop device.
+
+## A real build
+
+Redis 7.0.15 with `make -j5 MALLOC=libc`; the built server must print its version. The four ran at once, on separate CPUs.
+
+| | Local | `nelfs run` | MooseFS default | sshfs default |
+|---|--:|--:|--:|--:|
+| Seconds (range) | 17.3 (15.3–17.4) | 32.1 (31.6–33.9) | 39.1 (39.1–41.7) | 32.2 (32.0–34.7) |
+
+## With network delay
+
+Milliseconds with `nelfs cluster up --delay`, from the same series as the peers. The simulated delay busy-waits on the
+workstation's CPUs, which a real network does not.
+
+| Job | Mount, 100 µs | `nelfs run`, 100 µs | Mount, 200 µs | `nelfs run`, 200 µs |
+|---|--:|--:|--:|--:|
+| Build | 2,018 | 1,597 | 2,412 | 1,638 |
+| Import | 1,944 | 1,431 | 2,096 | 1,466 |
+| Render | 1,398 | 1,144 | 1,444 | 1,194 |
+
+Without a cache, each serial call waits for the network, so nelfs needs a low-latency one. With delay, these jobs run at
+0.9 to 1.2 times the speed of commit 1c02a8f.
+
+## Targets
+
+A speedup is against commit 1c02a8f, in alternating runs. Three figures for a call are those of `libc`, `libc-computing` and `libc-busy`.
+
+| Measure | Target | Measured | Met |
+|---|---|---|---|
+| `stat` under `nelfs run`, speedup | 2.5, 4, 4 | 1.7, 1.3, 1.9 | no |
+| Failed `open` under `nelfs run`, speedup | 2.5, 4, 4 | 1.5, 1.3, 2.0 | no |
+| `open` + `close` under `nelfs run`, speedup | 3, 4, 4 | 1.5, 1.3, 1.7 | no |
+| Those calls through the mount, speedup | 1.5, 2, 3 | 1.1–1.4, 1.0–1.1, 1.1–1.3 | no |
+| Those calls in `libc-overloaded`, p50 | under 1 ms | 0.15–0.80 ms | yes |
+| `stat` from 32 callers under `nelfs run` | 250,000/s | 68,000/s | no |
+| The workstation's CPU time for each | 100 µs | 281 µs | no |
+| Build, import, render under `nelfs run`, speedup | 3 | 1.3, 1.0, 1.0 | no |
+| The same through the mount | 2 | 1.1, 1.2, 1.1 | no |
+| Git, copy, extract under `nelfs run`, speedup | 2.5 | 1.1, 1.5, 1.4 | no |
+| Each job's time ÷ its roofline | 1.3 | 2.7–7.3 | no |
+| `unlink`: two round trips + 1.2 flushes + 100 µs | 440 µs | 876 µs | no |
+| `create-rename` and `unlink`, speed ÷ MooseFS strict | 3, 2 | 1.3, 0.9 | no |
+| Reads of 1 MiB and of 16 MiB | 2,048 MiB/s | 820, 1,696 MiB/s | no |
+| First scan of a mapping | 1,536 MiB/s | 1,152 MiB/s | no |
+| Reads of 64 KiB, time ÷ bare TLS | 1.3 | 2.8 | no |
+| Sequential write, unmirrored and mirrored, rate ÷ local | 80% | 29%, 20% | no |
+| Sequential read and write, speed ÷ the best peer | 2, 1.2 | 0.8, 0.7 | no |
+| Generated build under `nelfs run` | twice the best caching peer's speed, or 1.3 times the local time | 0.7; 3.9 | no |
+| Redis | the same | 1.0; 1.9 | no |
+| LevelDB | the same | not measured | |
+
+## Mutations and large files
+
+| Case | Mount (range) | Roofline |
+|---|--:|--:|
+| `create-rename`, µs | 3,295 (3,223–3,323) | |
+| `append`, µs | 177 (156–200) | |
+| `unlink`, µs | 876 (823–891) | |
+| `readdir`, µs | 695 (585–725) | |
+| Writes of 1 MiB, MiB/s | 527 (468–565) | 1,789 |
+| The same, mirrored | 392 (385–423) | 2,009 |
+| Writes of 16 MiB, MiB/s | 409 (388–460) | 1,972 |
+| Reads of 64 KiB, MiB/s | 271 (257–302) | 763 |
+| Reads of 1 MiB, MiB/s | 820 (722–911) | 911 |
+| Reads of 16 MiB, MiB/s | 1,696 (1,688–1,826) | 885 for each connection |
+| First scan of a mapping, MiB/s | 1,152 (834–1,223) | 898 for each connection |
