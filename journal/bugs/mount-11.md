@@ -16,7 +16,7 @@ Each poll kept a mutation slot while the server waited for the same mount's clos
 
 ## Fix
 
-A mount sends at most 32 lock attempts at a time for each volume, which leaves half of the slots. Further attempts queue, for up to 3 s if those 32 wait for a silent holder. Letting unlocks use the slot that is reserved for writeback was tried first, but takes that slot from every mount that has used a lock.
+A mount sends at most 32 lock attempts at a time for each volume, which leaves half of the slots. Further attempts queue; see [mapping-10](mapping-10.md). Letting unlocks use the slot that is reserved for writeback was tried first, but takes that slot from every mount that has used a lock.
 
 ## Test
 

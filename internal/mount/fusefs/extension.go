@@ -14,19 +14,23 @@ import (
 const (
 	// extensionTimeout bounds the wait of ExtendSize for a page that a READ has locked.
 	extensionTimeout = 100 * time.Millisecond
-	// maxExtensionDelay bounds the wait of a READ for an extension whose thread is not scheduled.
+	// maxExtensionDelay bounds the wait for an extension whose thread is not scheduled.
 	maxExtensionDelay = 2 * time.Second
+	// maxUndelayedExtensionCount is the threads that may wait for one file's pages before each further one waits extensionTimeout.
+	maxUndelayedExtensionCount = 32
 )
 
 // extension is a notification that raises the i_size of a file with pages. It begins when no page has
 // padding below its size, and a READ with data beyond the old size is not answered until it is applied.
 type extension struct {
-	thread atomic.Pointer[caller.Thread] // nil until it runs
-	done   chan struct{}
+	thread       atomic.Pointer[caller.Thread] // nil until it runs
+	done         chan struct{}
+	earlierCount int // of the file's extensions that were in progress at its start
 }
 
-// extendKernelSize raises i_size, and returns false if that has not ended within extensionTimeout.
-// It waits for writeback, so neither a writeback nor a truncation may call it.
+// extendKernelSize raises i_size, and returns false if that is not known to have taken effect. It does not wait
+// for a READ of the last page, which may be waiting for a write, and that write for a refresh. It does
+// wait for writeback, so neither a writeback nor a truncation may call it.
 func (fs *fileSystem) extendKernelSize(file *node, size uint64) bool {
 	if !fs.nodes.hasPages(file) {
 		fs.notifySize(file, size)
@@ -43,7 +47,10 @@ func (fs *fileSystem) extendKernelSize(file *node, size uint64) bool {
 		started.thread.Store(caller.NewThread(uint32(unix.Gettid())))
 		fs.notifySize(file, size)
 	}()
-	return started.waitUntilDone(extensionTimeout)
+	if started.earlierCount >= maxUndelayedExtensionCount {
+		started.waitUntilDone(extensionTimeout)
+	}
+	return started.waitUntilApplied()
 }
 
 // beginExtension returns false if a page must be dropped first.
@@ -54,7 +61,7 @@ func (t *nodeTable) beginExtension(file *node, started *extension, size uint64) 
 	if tail.announceSize(size); tail.isOutdated.Load() {
 		return false
 	}
-	tail.extensions = append(tail.extensions, started)
+	started.earlierCount, tail.extensions = len(tail.extensions), append(tail.extensions, started)
 	return true
 }
 
@@ -75,16 +82,23 @@ func (e *extension) waitUntilDone(timeout time.Duration) (isDone bool) {
 	}
 }
 
-// waitUntilApplied is for a READ. fuse_notify_store sets i_size and then waits
-// for the last page, which that READ may have locked. Only its stack shows that.
-func (e *extension) waitUntilApplied() {
+// waitUntilApplied returns false after a timeout. fuse_notify_store sets i_size and then
+// waits for the last page, which a READ may have locked. Only its stack shows that.
+func (e *extension) waitUntilApplied() (isApplied bool) {
 	start := time.Now()
-	for backoff := firstSizeBackoff; !e.waitUntilDone(backoff) && time.Since(start) < maxExtensionDelay; backoff = min(2*backoff, maxSizeBackoff) {
+	for backoff := firstSizeBackoff; !e.waitUntilDone(backoff); backoff = min(2*backoff, maxSizeBackoff) {
+		timeout := maxExtensionDelay
 		if thread := e.thread.Load(); thread != nil {
 			stack := thread.SampleKernelStack()
-			if stack.ContainsAny("filemap_get_folio", "pagecache_get_page") || !stack.IsComplete() && time.Since(start) > extensionTimeout {
-				return
+			if stack.ContainsAny("filemap_get_folio", "pagecache_get_page") {
+				return true
+			} else if !stack.IsComplete() {
+				timeout = extensionTimeout
 			}
 		}
+		if time.Since(start) > timeout {
+			return false
+		}
 	}
+	return true
 }

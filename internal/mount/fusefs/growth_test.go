@@ -1,11 +1,15 @@
 package fusefs
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -87,4 +91,40 @@ func TestModeChangeReplyKeepsSizeOfLaterOpen(t *testing.T) {
 	})
 	require.NoError(t, unix.Chmod(m.path+"/file", 0o600))
 	require.Equal(t, 2, readCachedSize(t, <-descriptor))
+}
+
+// The READ waits for this mount's own change, which could itself be waiting for the other client's append.
+func TestRefreshDoesNotWaitForLockedLastPage(t *testing.T) {
+	m := startObservedMount(t)
+	writeFile(t, m.remote+"/file", "0")
+	descriptor, output := openFile(t, m.path+"/file", unix.O_RDWR), openFile(t, t.TempDir()+"/copy", unix.O_WRONLY|unix.O_CREAT)
+	appender := openFile(t, m.remote+"/file", unix.O_WRONLY|unix.O_APPEND)
+	m.control("hold", "")
+	var calls sync.WaitGroup
+	calls.Go(func() { assert.NoError(t, unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, 1)) })
+	hold := strconv.Itoa(m.control("wait"))
+	defer calls.Wait()
+	defer m.control("resume", hold)
+	threadID := make(chan int)
+	calls.Go(func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threadID <- unix.Gettid()
+		_, err := unix.Sendfile(output, descriptor, new(int64), 1)
+		assert.NoError(t, err)
+	})
+	syscallPath := fmt.Sprintf("/proc/self/task/%d/syscall", <-threadID)
+	waitUntil(t, "sendfile blocks", func() bool {
+		call, _ := os.ReadFile(syscallPath)
+		return bytes.HasPrefix(call, fmt.Append(nil, unix.SYS_SENDFILE, " "))
+	})
+	for attempt := 1; ; attempt++ { // a slow host may delay any one of them
+		start := time.Now()
+		_, err := unix.Write(appender, []byte("a"))
+		require.NoError(t, err)
+		if time.Since(start) < refreshTimeout {
+			break
+		}
+		require.Less(t, attempt, 5, "each append waited for a refresh that timed out")
+	}
 }

@@ -1,6 +1,9 @@
 package fusefs
 
 import (
+	"sync"
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -10,6 +13,9 @@ import (
 // maxLockAttemptCount leaves slots for unlocks. An attempt that meets a conflict keeps its slot
 // while the holder's mount, which may be this one, sends the unlocks of its closed descriptors.
 const maxLockAttemptCount = protocol.SlotCount / 2
+
+// maxAttemptSlotTime exceeds the wait after which the server detaches an attempt, which frees its slot.
+const maxAttemptSlotTime = 250 * time.Millisecond
 
 var (
 	lockTypes       = map[uint32]protocol.LockType{unix.F_UNLCK: protocol.Unlock, unix.F_RDLCK: protocol.ReadLock, unix.F_WRLCK: protocol.WriteLock}
@@ -88,7 +94,9 @@ func (fs *fileSystem) changeLock(locker *handle, request *protocol.Request) fuse
 		return status
 	}
 	fs.locks.attemptTokens <- struct{}{}
-	defer func() { <-fs.locks.attemptTokens }()
+	releaseToken := sync.OnceFunc(func() { <-fs.locks.attemptTokens })
+	defer releaseToken()
+	defer time.AfterFunc(maxAttemptSlotTime, releaseToken).Stop()
 	// An earlier unlock by the same owner must not arrive after this lock.
 	if status := fs.retryUnlocks(); !status.Ok() {
 		return status

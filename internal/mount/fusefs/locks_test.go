@@ -102,5 +102,8 @@ func TestLockAttemptsLeaveSlotsForUnlocks(t *testing.T) {
 		startChange(protocol.Unlock, 0)
 		synctest.Wait()
 		require.Equal(t, attemptCount+1, server.callCount.Load())
+		time.Sleep(maxAttemptSlotTime)
+		synctest.Wait()
+		require.Equal(t, 2*attemptCount+1, server.callCount.Load(), "attempts that are detached must not delay the others")
 	})
 }

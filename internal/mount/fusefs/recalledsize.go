@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"math"
 	"time"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -54,4 +55,53 @@ func (fs *fileSystem) applyRecalledSize(file *node) (isApplied bool) {
 	}
 	fs.dropOutdatedTail(file)
 	return fs.mayChangeSize(file) && fs.extendKernelSize(file, attributes.Size) && fs.nodes.recordConfirmation(file, attributes, resetCount, false)
+}
+
+// refreshRecalledFile is refreshOpenFile for a recall. Another confirmation may hold confirmMu while it waits for the root's
+// lock, whose holder waits for a write, and that write for this recall. So after a delay the size is raised without confirmMu.
+func (fs *fileSystem) refreshRecalledFile(file *node) {
+	const bypassDelay = 100 * time.Millisecond
+	fs.nodes.mu.Lock()
+	recalled := file.size.recalled
+	fs.nodes.mu.Unlock()
+	if recalled.size == 0 || time.Since(processStart)-recalled.receivedAt > missedResizeTime {
+		fs.refreshOpenFile(file)
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		fs.refreshOpenFile(file)
+	}()
+	for start, isRaised, isCurrent := time.Now(), false, false; !isRaised || !isCurrent && time.Since(start) < refreshTimeout; {
+		select {
+		case <-done:
+			return
+		case <-time.After(bypassDelay):
+		}
+		if !isRaised {
+			isRaised, isCurrent = fs.raiseAsWrite(file, recalled)
+		}
+	}
+}
+
+// raiseAsWrite raises i_size and records that like a write of this mount, which confirmations
+// in progress allow for. isCurrent is false if i_size may be above the file's size.
+func (fs *fileSystem) raiseAsWrite(file *node, recalled recalledSize) (isRaised, isCurrent bool) {
+	s := &file.size
+	if s.isTruncating.Load() || s.isResetPending() || !fs.mayChangeSize(file) {
+		return false, false
+	}
+	fs.nodes.mu.Lock()
+	isSuperseded := s.appendOffsets.truncatedAt > recalled.clock || s.recalled.size != 0 && s.recalled.size < recalled.size
+	isCurrent = s.maximum <= recalled.size
+	fs.nodes.mu.Unlock()
+	if isSuperseded {
+		return false, false
+	}
+	s.lastWriter.Store(math.MaxUint32) // no thread's, so that no stat takes the raise as applied
+	fs.nodes.recordResize(file, recalled.size)
+	isRaised = fs.extendKernelSize(file, recalled.size)
+	fs.scheduleRefresh(file)
+	return isRaised, isCurrent
 }

@@ -60,6 +60,7 @@ type refreshSource struct {
 	node            *node
 	user            protocol.Credentials
 	observed        sizeObservation
+	isSizeOnly      bool          // see confirmSizeUntil
 	isAbandoned     atomic.Bool   // nobody waits for its lookup any more
 	cachedLinkCount atomic.Uint32 // the kernel's, after that lookup
 }
@@ -123,7 +124,7 @@ func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
 		case open != nil:
 			fs.nodes.refreshes.missedResizes.Delete(file)
 			changed.size.recallCount.Add(1)
-			fs.refreshOpenFile(changed)
+			fs.refreshRecalledFile(changed)
 		}
 	}
 }
@@ -178,7 +179,7 @@ func (fs *fileSystem) refreshOpenFile(file *node) {
 	status := fuse.OK
 	if isApplied := fs.applyRecalledSize(file); !isApplied {
 		for opener := range fs.nodes.listOpeners(file) {
-			status = fs.confirmSizeUntil(file, protocol.Credentials{UID: opener.Uid, GID: opener.Gid}, sizeObservation{}, func() bool {
+			status = fs.confirmSizeUntil(file, protocol.Credentials{UID: opener.Uid, GID: opener.Gid}, sizeObservation{}, true, func() bool {
 				return isResizing() || time.Since(start) > refreshTimeout
 			})
 			if status != fuse.EACCES { // the server has removed that user, but perhaps not the others

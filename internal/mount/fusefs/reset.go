@@ -113,7 +113,7 @@ func (fs *fileSystem) confirmEmptiedSize(closed *handle) {
 	if closed.isEmptying.Load() && fs.nodes.hasOtherWriter(closed) {
 		fs.nodes.endEmptying(closed)
 		// After a failure the open's scheduled refresh remains.
-		fs.confirmSizeUntil(closed.node, closed.getOpener(), sizeObservation{}, func() bool { return true })
+		fs.confirmSizeUntil(closed.node, closed.getOpener(), sizeObservation{}, true, func() bool { return true })
 	}
 }
 

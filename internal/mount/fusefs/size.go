@@ -214,6 +214,18 @@ func (t *nodeTable) chooseSizeAction(file *node, observed sizeObservation) (size
 	}
 }
 
+// chooseExtension reports whether extendSize can take the place of replaceSize, if permissions do not matter.
+func (t *nodeTable) chooseExtension(file *node, observed sizeObservation) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s, size := &file.size, observed.attributes.Size
+	if size == 0 || s.maximum > s.getLimit(observed) {
+		return false
+	}
+	s.maximum = max(s.maximum, size)
+	return true
+}
+
 // recordConfirmation notes that i_size was at least attributes.Size, or equal to
 // it if isExact. It returns false if a reply since resetCount may have undone that.
 func (t *nodeTable) recordConfirmation(file *node, attributes *protocol.Attributes, resetCount uint64, isExact bool) bool {
@@ -243,7 +255,7 @@ func (t *nodeTable) recordConfirmation(file *node, attributes *protocol.Attribut
 // confirmSize returns once the kernel has the observed size or a later one. user has access to the file.
 func (fs *fileSystem) confirmSize(file *node, user protocol.Credentials, observed sizeObservation) fuse.Status {
 	start, failedCount := time.Now(), 0
-	status := fs.confirmSizeUntil(file, user, observed, func() bool {
+	status := fs.confirmSizeUntil(file, user, observed, false, func() bool {
 		if !file.size.isTruncating.Load() { // the truncation has its own timeout
 			failedCount++
 		}
@@ -256,9 +268,10 @@ func (fs *fileSystem) confirmSize(file *node, user protocol.Credentials, observe
 }
 
 // confirmSizeUntil is confirmSize, but returns EAGAIN if shouldStop after a failed attempt.
-func (fs *fileSystem) confirmSizeUntil(file *node, user protocol.Credentials, observed sizeObservation, shouldStop func() bool) fuse.Status {
+// isSizeOnly leaves a change of permissions to the next stat, since that needs the root's lock.
+func (fs *fileSystem) confirmSizeUntil(file *node, user protocol.Credentials, observed sizeObservation, isSizeOnly bool, shouldStop func() bool) fuse.Status {
 	for backoff := firstSizeBackoff; ; backoff = min(2*backoff, maxSizeBackoff) {
-		status := fs.tryConfirmSize(&refreshSource{node: file, user: user, observed: observed})
+		status := fs.tryConfirmSize(&refreshSource{node: file, user: user, observed: observed, isSizeOnly: isSizeOnly})
 		if status != fuse.EAGAIN || shouldStop() {
 			return status
 		}
@@ -281,6 +294,9 @@ func (fs *fileSystem) tryConfirmSize(source *refreshSource) fuse.Status {
 		}
 		source.observed = sizeObservation{&entry.Attributes, clock}
 		action, resetCount = fs.nodes.chooseSizeAction(file, source.observed)
+	}
+	if action == replaceSize && source.isSizeOnly && fs.nodes.chooseExtension(file, source.observed) {
+		action = extendSize
 	}
 	fs.dropOutdatedTail(file)
 	if action != keepSize && action != discardReplies && !fs.mayChangeSize(file) {
