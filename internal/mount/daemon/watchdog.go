@@ -129,7 +129,7 @@ func startWatchdog(connections map[uint64]fusedev.PageFiles) (stop func(), err e
 		defer close(exited)
 		// The signal comes when this thread ends, and it does nothing that blocks SIGKILL.
 		runtime.LockOSThread()
-		err := spin.StartWithoutPriority(command.Start)
+		err := startWithBlockedSignal(command)
 		if err == nil {
 			_, _ = io.Copy(io.Discard, ready)
 		}
@@ -145,6 +145,17 @@ func startWatchdog(connections map[uint64]fusedev.PageFiles) (stop func(), err e
 		<-exited
 		closeFiles(lockedFiles)
 	}, nil
+}
+
+// startWithBlockedSignal starts command from a locked thread, which keeps parentDeathSignal blocked.
+// The child inherits that mask, so a signal that precedes its signal.Notify stays pending, and is not discarded.
+func startWithBlockedSignal(command *exec.Cmd) error {
+	var blocked unix.Sigset_t
+	blocked.Val[0] = 1 << (parentDeathSignal - 1)
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, nil); err != nil {
+		return os.NewSyscallError("pthread_sigmask", err)
+	}
+	return spin.StartWithoutPriority(command.Start)
 }
 
 // openConnectionFiles returns no file for a connection that has just ended, and so closed its own.
