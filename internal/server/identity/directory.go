@@ -118,12 +118,7 @@ func (s *directorySource) runLookup(uid uint32, entry *directoryEntry) {
 	started := bootclock.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	var found *account
-	err := s.processes.Acquire(ctx, 1)
-	if err == nil {
-		found, err = s.fetchConfirmedAccount(ctx, uid)
-		s.processes.Release(1)
-	}
+	found, isConfirmed, err := s.fetchConfirmedAccount(ctx, uid)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil && entry.err == nil && !errors.Is(err, ErrNotFound) {
@@ -132,7 +127,10 @@ func (s *directorySource) runLookup(uid uint32, entry *directoryEntry) {
 	}
 	// A failure may be a short outage, so the previous account keeps its lease.
 	if entry.err, entry.renewal = err, bootclock.Now().Add(retryInterval); err == nil {
-		entry.account, entry.expiry, entry.renewal = found, started.Add(DirectoryLease), started.Add(renewalAge)
+		entry.account, entry.expiry = found, started.Add(DirectoryLease)
+		if isConfirmed {
+			entry.renewal = started.Add(renewalAge)
+		}
 	}
 	close(entry.running)
 	entry.running = nil
@@ -140,13 +138,30 @@ func (s *directorySource) runLookup(uid uint32, entry *directoryEntry) {
 
 // fetchConfirmedAccount asks again if groups may be missing: getent reports
 // no error if the directory becomes unreachable after it has read the user's entry.
-func (s *directorySource) fetchConfirmedAccount(ctx context.Context, uid uint32) (*account, error) {
-	previous := s.copyEntry(uid).account
-	found, err := s.fetchAccount(ctx, uid)
-	if err == nil && (previous == nil && len(found.groups) == 1 || previous != nil && !found.hasGroups(previous.groups)) {
-		return s.fetchAccount(ctx, uid)
+// If that lookup times out and uid has no valid lease, the result is the first answer, with isConfirmed false.
+func (s *directorySource) fetchConfirmedAccount(ctx context.Context, uid uint32) (_ *account, isConfirmed bool, _ error) {
+	previous := s.copyEntry(uid)
+	first, err := s.fetchAccountInSlot(ctx, uid)
+	if err != nil {
+		return nil, false, err
 	}
-	return found, err
+	if previous.account == nil && len(first.groups) != 1 || previous.account != nil && first.hasGroups(previous.account.groups) {
+		return first, true, nil
+	}
+	second, err := s.fetchAccountInSlot(ctx, uid) // behind the queued first lookups of other users
+	if err != nil && ctx.Err() != nil && !bootclock.Now().Before(previous.expiry) {
+		return first, false, nil
+	}
+	return second, err == nil, err
+}
+
+// fetchAccountInSlot runs one lookup in one of the maxLookupCount process slots.
+func (s *directorySource) fetchAccountInSlot(ctx context.Context, uid uint32) (*account, error) {
+	if err := s.processes.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.processes.Release(1)
+	return s.fetchAccount(ctx, uid)
 }
 
 func (s *directorySource) discardAccount(uid uint32) {

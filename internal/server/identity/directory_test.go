@@ -2,11 +2,13 @@ package identity
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -143,6 +145,30 @@ func TestOneAnswerWithoutGroupsTakesNoGroupAway(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 			time.Sleep(lookupTimeout) // Background lookups end.
+		})
+	}
+}
+
+// One lookup for each user fits into lookupTimeout, and two do not.
+func TestSlowDirectoryRefusesNoUserWithOnlyAPrimaryGroup(t *testing.T) {
+	for userCount, latency := range map[uint32]time.Duration{1: 6 * time.Second, 8 * maxLookupCount: 800 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newDirectorySource(func(ctx context.Context, _ uint32) (*account, error) {
+				select {
+				case <-time.After(latency):
+					return &account{primaryGID: 101, groups: []uint32{101}}, nil
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			})
+			var group sync.WaitGroup
+			for index := range userCount {
+				group.Go(func() {
+					_, err := source.findAccount(1000 + index)
+					assert.NoError(t, err, "user %d of %d", index, userCount)
+				})
+			}
+			group.Wait()
 		})
 	}
 }
