@@ -160,3 +160,8 @@ func trigger(channel chan<- struct{}) {
 	default:
 	}
 }
+
+// NewSiblingName returns the MountName for a further session of this process with the same volume.
+func (c *Client) NewSiblingName() string {
+	return protocol.NewSiblingName(c.options.MountName, c.instance)
+}

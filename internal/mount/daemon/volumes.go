@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"path"
 	"slices"
@@ -122,8 +121,11 @@ func (p *Process) getNamespacePath(mountedPath string) string {
 func (p *Process) newVolume(name, path string) fusefs.Volume {
 	options := p.getClientOptions(name, path)
 	isNamed := func(volume fusefs.Volume) bool { return volume.Client.GetVolume() == name }
-	if p.namespace != nil && slices.ContainsFunc(p.namespace.ListVolumes(), isNamed) { // under one name, this session would end that one's
-		options.MountName += fmt.Sprintf("-%08x", rand.Uint32())
+	if p.namespace != nil {
+		mounted := p.namespace.ListVolumes()
+		if index := slices.IndexFunc(mounted, isNamed); index >= 0 { // under one name, this session would end that one's
+			options.MountName = mounted[index].Client.NewSiblingName()
+		}
 	}
 	return fusefs.Volume{Path: path, Client: client.New(options)}
 }

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 type mountKey struct{ host, mountName string }
@@ -15,11 +17,12 @@ type Table struct {
 	byID       map[uint64]*Session
 	byMount    map[mountKey]*Session
 	hostCounts map[string]int
+	siblings   map[uint64]*Session // by ID, those with a name from protocol.NewSiblingName
 }
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{byID: map[uint64]*Session{}, byMount: map[mountKey]*Session{}, hostCounts: map[string]int{}}
+	return &Table{byID: map[uint64]*Session{}, byMount: map[mountKey]*Session{}, hostCounts: map[string]int{}, siblings: map[uint64]*Session{}}
 }
 
 // Add inserts session, unless its ID is present.
@@ -31,6 +34,9 @@ func (t *Table) Add(session *Session) {
 		existing = session
 		t.byID[session.ID] = session
 		t.hostCounts[session.Host]++
+		if _, _, isSibling := protocol.ParseSiblingName(session.MountName); isSibling {
+			t.siblings[session.ID] = session
+		}
 	}
 	t.byMount[mountKey{session.Host, session.MountName}] = existing
 }
@@ -44,6 +50,7 @@ func (t *Table) Remove(id uint64) {
 		return
 	}
 	delete(t.byID, id)
+	delete(t.siblings, id)
 	if key := (mountKey{session.Host, session.MountName}); t.byMount[key] == session {
 		delete(t.byMount, key)
 	}
@@ -64,6 +71,19 @@ func (t *Table) FindByMount(host, mountName string) (*Session, int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.byMount[mountKey{host, mountName}], t.hostCounts[host]
+}
+
+// ListStaleSiblings returns the mount's sibling sessions that belong to another instance than instance.
+func (t *Table) ListStaleSiblings(host, mountName string, instance uint64) (stale []*Session) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, sibling := range t.siblings {
+		baseName, baseInstance, _ := protocol.ParseSiblingName(sibling.MountName)
+		if sibling.Host == host && baseName == mountName && baseInstance != instance {
+			stale = append(stale, sibling)
+		}
+	}
+	return stale
 }
 
 // List returns the sessions in the order of their IDs.

@@ -45,6 +45,9 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 		return nil, err
 	}
 	defer v.keys.Unlock(v.lockMount(host, hello.MountName))
+	if err := v.endStaleSiblings(host, hello); err != nil {
+		return nil, err
+	}
 	current, hostCount := v.sessions.FindByMount(host, hello.MountName)
 	if current != nil && current.Instance != hello.Instance {
 		if hello.AcceptNumber < current.AcceptNumber { // a delayed Hello of the predecessor
@@ -90,6 +93,25 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 		Session: current, Account: account, Recalls: recalls, Version: hello.Version, attempt: hello.Attempt,
 		LostPosition: lostPosition, Replay: replay,
 	}, nil
+}
+
+// endStaleSiblings ends the sibling sessions of the mount's previous instances.
+// Lock order: the mount's lock, which the caller holds, and then a sibling's.
+func (v *Volume) endStaleSiblings(host string, hello *protocol.Hello) error {
+	for _, sibling := range v.sessions.ListStaleSiblings(host, hello.MountName, hello.Instance) {
+		lock := v.lockMount(host, sibling.MountName)
+		var err error
+		// A lower AcceptNumber is a delayed Hello of the sibling's predecessor.
+		if v.sessions.Get(sibling.ID) == sibling && hello.AcceptNumber >= sibling.AcceptNumber {
+			err = v.endSessionLocked(sibling)
+			sibling.Disconnect()
+		}
+		v.keys.Unlock(lock)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkNamespacePath refuses the mount of a removed volume whose name this one has taken. A volume
