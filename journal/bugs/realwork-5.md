@@ -1,23 +1,29 @@
 # realwork-5: `sendfile` delivers NUL bytes from a growing log
 
-State: fixed
+State: open
 
 ## Found by
 
-The real-work tester.
+The real-work tester. CI found the remaining case.
 
 ## Symptom
 
-5,592 of 584,616 bytes that followed an appender were zeros.
+5,592 of 584,616 bytes that followed an appender were zeros. Now a transfer ends in zeros only rarely, on an overloaded host: in 1 of 32 runs of the test under the race detector.
 
 ## Cause
 
 A short READ pads the last page with zeros, and a larger size exposed them before the page was dropped.
 
-## Fix
+The remaining case is inferred. `filemap_splice_read` takes a reference to the page and then reads `i_size`. A reader that is preempted between the two uses the dropped page with the new size. A load with readers at idle priority showed it once in two runs.
+
+## Attempts
 
 Every size is announced first, so that the padded page is dropped and a short READ in progress is repeated ([kernel-state-refresh.md](../kernel-state-refresh.md)). The script found none among 662,139 bytes. [client-5](client-5.md) was another route to the symptom.
 
+A `stat` or the mount's own lookup could also raise the size ahead of a slow write of this mount, which makes the kernel zero the last page beyond it. That was found by reading and is closed, but did not reproduce.
+
+The kernel sends no request between the reference and the size. Storing the new bytes into the old page does not close that gap, since `fuse_notify_store` raises the size before it copies them.
+
 ## Test
 
-`TestCopiesOfGrowingFileHaveItsDataAndSize` in `test/fault`, and `FollowerSeesOnlyWrittenBytes` of `TestAppend` in `test/conformance`.
+`TestCopiesOfGrowingFileHaveItsDataAndSize` in `test/fault` logs up to two copies that end in zeros as an expected failure. `TestStatExtendsPagedFileBeforeSlowWriteIsApplied` covers the slow write.

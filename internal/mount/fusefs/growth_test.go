@@ -128,3 +128,21 @@ func TestRefreshDoesNotWaitForLockedLastPage(t *testing.T) {
 		require.Less(t, attempt, 5, "each append waited for a refresh that timed out")
 	}
 }
+
+// A lookup needs the root's lock, whose holder may be waiting for the refresh.
+func TestRefreshAfterOwnAllocationNeedsNoLookup(t *testing.T) {
+	m := startObservedMount(t)
+	descriptor := openFile(t, m.path+"/file", unix.O_RDWR|unix.O_CREAT)
+	appender := openFile(t, m.remote+"/file", unix.O_WRONLY|unix.O_APPEND)
+	for attempt := 1; ; attempt++ { // a late recall needs one
+		require.NoError(t, unix.Fallocate(descriptor, 0, 0, 1))
+		require.NoError(t, unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, 1))
+		priorCount := m.control("count calls")
+		_, err := unix.Write(appender, []byte("a"))
+		require.NoError(t, err)
+		if m.control("count calls") == priorCount {
+			break
+		}
+		require.Less(t, attempt, 100, "each refresh asked the server")
+	}
+}

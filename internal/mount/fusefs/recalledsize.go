@@ -60,7 +60,8 @@ func (fs *fileSystem) applyRecalledSize(file *node) (isApplied bool) {
 // refreshRecalledFile is refreshOpenFile for a recall. Another confirmation may hold confirmMu while it waits for the root's
 // lock, whose holder waits for a write, and that write for this recall. So after a delay the size is raised without confirmMu.
 func (fs *fileSystem) refreshRecalledFile(file *node) {
-	const bypassDelay = 100 * time.Millisecond
+	// The next recall is queued behind this one, and the server waits 3 s for both.
+	const bypassDelay, maxRaisedWait = 100 * time.Millisecond, time.Second
 	fs.nodes.mu.Lock()
 	recalled := file.size.recalled
 	fs.nodes.mu.Unlock()
@@ -73,7 +74,7 @@ func (fs *fileSystem) refreshRecalledFile(file *node) {
 		defer close(done)
 		fs.refreshOpenFile(file)
 	}()
-	for start, isRaised, isCurrent := time.Now(), false, false; !isRaised || !isCurrent && time.Since(start) < refreshTimeout; {
+	for start, isRaised, isCurrent := time.Now(), false, false; !isRaised || !isCurrent && time.Since(start) < maxRaisedWait; {
 		select {
 		case <-done:
 			return

@@ -262,7 +262,12 @@ func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.S
 		return fuse.ENOENT, true
 	}
 	source, nodes := call.source.Load(), u.fs.nodes
-	file := source.node
+	file, mayRaise := source.node, false
+	defer func() {
+		if mayRaise { // the write will raise i_size by itself, without zeroing a page
+			u.fs.device.InvalidateAttributes(file.id)
+		}
+	}()
 	nodes.mu.Lock()
 	defer nodes.mu.Unlock()
 	if nodes.byID[file.id] == nil || source.isAbandoned.Load() || file.size.isOutdated(source.observed) {
@@ -270,6 +275,7 @@ func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.S
 	}
 	entry := &protocol.Entry{Node: file.reference, Attributes: *source.observed.attributes}
 	entry.Attributes.Size = file.size.getLimit(source.observed)
+	mayRaise = file.pages != nil && entry.Attributes.Size > source.observed.attributes.Size
 	file.lookupCount++
 	nodes.setAttributesLocked(file, &entry.Attributes, nodes.clock.Load())
 	call.answer.Store(&hiddenAnswer{entry.Attributes, file.size.resetCount})

@@ -74,7 +74,7 @@ func (fs *fileSystem) extendBeforeReply(file *node, size uint64) {
 	}
 	fs.nodes.mu.Lock()
 	s := &file.size
-	mayRaise := size > s.minimum || s.mayHaveUnappliedWrite()
+	mayRaise := size > s.minimum || s.mayHaveUnappliedWrite(true)
 	s.maximum = max(s.maximum, size)
 	fs.nodes.mu.Unlock()
 	if mayRaise {
@@ -91,7 +91,7 @@ func (fs *fileSystem) discardResizingLookup(file *node) {
 	fs.nodes.mu.Lock()
 	s := &file.size
 	// Without an upper bound every lookup would be discarded, and link(2) would never see a new owner.
-	mayResize := (s.minimum != s.maximum || s.mayHaveUnappliedWrite()) && (s.maximum != math.MaxUint64 || !s.hasPermissionChange)
+	mayResize := (s.minimum != s.maximum || s.mayHaveUnappliedWrite(!s.hasPermissionChange)) && (s.maximum != math.MaxUint64 || !s.hasPermissionChange)
 	mustDiscard := mayResize && file.pages != nil && len(file.handles) > 0
 	fs.nodes.mu.Unlock()
 	if mustDiscard {

@@ -111,8 +111,13 @@ func (s *sizeState) isOutdated(observed sizeObservation) bool {
 }
 
 // mayHaveUnappliedWrite reports whether minimum counts a write whose thread may not have run since its reply.
-func (s *sizeState) mayHaveUnappliedWrite() bool {
-	return s.lastWriter.Load() != 0 && time.Since(processStart)-s.lastWriteTime < replyApplyTime
+// A write to a file that hasPages also waits for READs before its reply, and a reply that overtook it would zero data.
+func (s *sizeState) mayHaveUnappliedWrite(hasPages bool) bool {
+	maxAge := replyApplyTime
+	if hasPages {
+		maxAge = maxReplyApplyTime
+	}
+	return s.lastWriter.Load() != 0 && time.Since(processStart)-s.lastWriteTime < maxAge
 }
 
 func (s *sizeState) markUnknown() {
@@ -143,6 +148,14 @@ func (t *nodeTable) recordResize(resized *node, writeEnd uint64) {
 	if s.emptyingCount == 0 {
 		s.minimum = max(s.minimum, writeEnd)
 	}
+}
+
+// recordDataChange notes a change that leaves i_size as it is.
+func (t *nodeTable) recordDataChange(changed *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.markChangedLocked(changed)
+	changed.attributes = protocol.Attributes{}
 }
 
 // recordEmptying notes an open with O_TRUNC. The kernel zeroes its size once more at
@@ -198,7 +211,7 @@ func (t *nodeTable) chooseSizeAction(file *node, observed sizeObservation) (size
 	limit := s.getLimit(observed)
 	s.tail.announceSize(size)
 	switch isCurrent := size <= s.minimum && s.maximum <= limit; {
-	case isCurrent && !s.hasPermissionChange && size > 0 && s.mayHaveUnappliedWrite():
+	case isCurrent && !s.hasPermissionChange && size > 0 && s.mayHaveUnappliedWrite(file.pages != nil):
 		return extendSize, s.resetCount
 	case isCurrent && s.modifyTime == observed.attributes.ModifyTime:
 		return keepSize, s.resetCount

@@ -76,3 +76,14 @@ func TestForwardedSizeStaysOutdatedAfterAnotherOldReply(t *testing.T) {
 	table.setAttributes(file, &reply.Entries[0].Attributes)
 	require.True(t, table.hasNewerState(name, reply.Entries, forwardClock))
 }
+
+// The write's handler can wait long for a READ. If the stat's reply raised i_size meanwhile, the kernel would zero the last page beyond it.
+func TestStatExtendsPagedFileBeforeSlowWriteIsApplied(t *testing.T) {
+	table, file := new(nodeTable), &node{pages: new(pageCache)}
+	file.size.initialize(&protocol.Attributes{Size: 64})
+	file.size.lastWriter.Store(1)
+	table.recordResize(file, 128)
+	file.size.lastWriteTime -= 2 * replyApplyTime
+	action, _ := table.chooseSizeAction(file, sizeObservation{&protocol.Attributes{Size: 128}, table.getClock()})
+	require.Equal(t, extendSize, action)
+}

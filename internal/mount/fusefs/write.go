@@ -201,8 +201,14 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
 	_, status := fs.send(request)
 	fs.nodes.endEmptying(target)
-	fs.nodes.recordResize(target.node, 0)
-	if status.Ok() && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
+	switch { // An unknown size would make each refresh need the root's lock.
+	case !status.Ok():
+		fs.nodes.recordResize(target.node, 0)
+	case in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0:
+		fs.nodes.recordDataChange(target.node)
+	default:
+		target.node.size.lastWriter.Store(in.Pid)
+		fs.nodes.recordResize(target.node, in.Offset+in.Length)
 		fs.nodes.recordExtension(target.node, in.Offset+in.Length, false)
 	}
 	fs.dropOutdatedTail(target.node)
