@@ -35,6 +35,8 @@ type Reaper struct {
 	isWorking   bool
 	roundCount  uint64   // that have ended
 	changes     []change // of the last releaseLatency, in order; never modified in place
+	// The latest series of waits for space, in which each began within releaseLatency of the end of another.
+	seriesStart, seriesEnd time.Time
 }
 
 // NewReaper returns a Reaper and, as its Holds, the table that it listens to.

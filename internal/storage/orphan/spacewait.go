@@ -13,6 +13,8 @@ const (
 	// releaseLatency is the time in which a client releases a file that nothing uses.
 	releaseLatency = 300 * time.Millisecond
 	maxSpaceWait   = 5 * time.Second
+	// shortReleaseLatency replaces releaseLatency in a series of waits that has lasted maxSpaceWait.
+	shortReleaseLatency = 20 * time.Millisecond
 )
 
 // change is the addition or a release of an orphan.
@@ -45,9 +47,27 @@ func (r *Reaper) WaitForSpace(callAge time.Duration) (mayHaveFreed bool) {
 	if !mayHaveFreed && r.directory.isEmpty() {
 		return false
 	}
-	time.Sleep(releaseLatency - callAge)
+	time.Sleep(r.planWait(callAge, mayHaveFreed))
 	r.waitForPendingWork(arrival.Add(maxSpaceWait))
 	return true
+}
+
+// planWait returns how long a call that is callAge old waits for a release. A client's kernel sends
+// the calls for one inode in series, so their waits add up, and must be short unless an orphan has changed.
+func (r *Reaper) planWait(callAge time.Duration, hasRecentChange bool) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now, latency := time.Now(), releaseLatency
+	if now.Sub(r.seriesEnd) > releaseLatency {
+		r.seriesStart = now
+	} else if !hasRecentChange && now.Sub(r.seriesStart) > maxSpaceWait {
+		latency = shortReleaseLatency
+	}
+	wait := max(latency-callAge, 0)
+	if end := now.Add(wait); end.After(r.seriesEnd) {
+		r.seriesEnd = end
+	}
+	return wait
 }
 
 // WaitForRecentOrphans waits until the files that were just unlinked or released are freed,

@@ -63,3 +63,21 @@ func TestWaitForRecentOrphansIgnoresAFileInUse(t *testing.T) {
 		reaper.WaitForRecentOrphans(func() { t.Error("it waited") })
 	})
 }
+
+// A client's kernel sends the calls for one inode in series, so each arrives after the previous wait.
+func TestSerialCallsBesideAnOpenOrphanWaitBriefly(t *testing.T) {
+	runWithHeldOrphan(t, func(t *testing.T, reaper *Reaper, release func()) {
+		time.Sleep(time.Minute)
+		start := time.Now()
+		for range 128 {
+			reaper.WaitForSpace(0)
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Less(t, time.Since(start), 10*time.Second)
+
+		time.Sleep(time.Second)
+		time.AfterFunc(releaseLatency/2, release)
+		require.True(t, reaper.WaitForSpace(0))
+		require.False(t, reaper.directory.Contains(testFile))
+	})
+}
