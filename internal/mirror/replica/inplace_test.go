@@ -2,13 +2,18 @@ package replica
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mirror/treecopy"
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -41,4 +46,57 @@ func TestCatchUpDropsThePartsOfAnUndoneWrite(t *testing.T) {
 	copied, err := os.ReadFile(p.disks[1].GetPath("file"))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(old, copied))
+}
+
+func setInodeFlag(t *testing.T, path string, flag uint32) {
+	file := openFile(t, path, os.O_RDONLY)
+	require.NoError(t, errors.Join(tree.SetInodeFlag(int(file.Fd()), flag, true), file.Close()))
+}
+
+func TestStandbyFollowsALargeAppendToAnAppendOnlyFile(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, p *pair) {
+		c := newCaller(t, p.volume, "writer")
+		file, ok := c.create("file")
+		require.True(t, ok)
+		setInodeFlag(t, p.disks[0].GetPath("file"), tree.AppendOnlyFlag)
+		p.startStandby(0)
+		p.waitUntilInSync()
+		const writeCount = 3
+		for range writeCount {
+			c.writeInPlace(file.NewAppend(nil))
+		}
+		p.stopPrimary() // so that no catch-up can repair the standby
+		p.promoteStandby()
+
+		expected, err := os.ReadFile(p.disks[0].GetPath("file"))
+		require.NoError(t, err)
+		require.NotEmpty(t, expected)
+		actual, err := os.ReadFile(p.disks[1].GetPath("file"))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), "the replicas have %d and %d bytes", len(expected), len(actual))
+		for _, disk := range p.disks {
+			require.ErrorIs(t, os.Truncate(disk.GetPath("file"), 0), unix.EPERM)
+		}
+	})
+}
+
+func TestCatchUpStartsWithTheUndoRecordOfAProtectedFile(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, p *pair) {
+		c := newCaller(t, p.volume, "writer")
+		flags, ids := map[string]uint32{"log": tree.AppendOnlyFlag, "fixed": immutableFlag}, map[string]protocol.FileID{}
+		for name := range flags {
+			file, ok := c.create(name)
+			require.True(t, ok)
+			ids[name] = p.volume.GetBaseID(&file.NewRequest(protocol.OpWrite).Target)
+		}
+		p.catchUp()
+		for name, flag := range flags {
+			setInodeFlag(t, p.disks[1].GetPath(name), flag)
+			recordName := fmt.Sprintf("undo-1-0-1-%x-%x-%x-0-1-0-0-0-0", flag, ids[name].Inode, ids[name].Generation)
+			require.NoError(t, os.WriteFile(filepath.Join(p.disks[1].Options.StateDirectory, "stages", recordName), nil, 0o600))
+		}
+		tracker, copier, _ := p.startCopy()
+		defer tracker.Stop()
+		require.NoError(t, copier.RunLastRound(t.Context(), new(treecopy.Changes)))
+	})
 }

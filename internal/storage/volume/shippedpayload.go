@@ -3,11 +3,13 @@ package volume
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -48,9 +50,9 @@ func (w *PayloadWriter) Write(payload *Payload) error {
 	if err := w.waitForRecord(payload.PriorPosition); err != nil {
 		return err
 	}
-	file, err := v.tree.OpenFile(payload.File, unix.O_WRONLY)
+	file, err := w.openTarget(payload.File)
 	if err != nil {
-		return v.fail(err)
+		return v.fail(fmt.Errorf("open %s for a payload: %w", v.describeFile(payload.File), err))
 	}
 	defer file.Close()
 	_, err = file.WriteAt(payload.Data, payload.Offset)
@@ -61,6 +63,35 @@ func (w *PayloadWriter) Write(payload *Payload) error {
 		return v.fail(err)
 	}
 	return nil
+}
+
+// openTarget opens a file for writes at any offset. Only the open needs the append-only flag cleared.
+// The applier is not using such a file: the primary has it locked until the payloads are durable.
+func (w *PayloadWriter) openTarget(id protocol.FileID) (*tree.File, error) {
+	v := w.standby.volume
+	target, err := v.tree.OpenFile(id, unix.O_WRONLY)
+	if !errors.Is(err, unix.EPERM) {
+		return target, err
+	}
+	protected, err := v.tree.OpenFile(id, unix.O_PATH)
+	if err != nil {
+		return nil, err
+	}
+	defer protected.Close()
+	w.standby.appendOnlyMu.Lock()
+	defer w.standby.appendOnlyMu.Unlock()
+	if err := protected.Stat(); err != nil {
+		return nil, err
+	}
+	err = v.suspendAppendOnly(protected, func() (err error) {
+		target, err = v.tree.OpenFile(id, unix.O_WRONLY)
+		return err
+	})
+	if err != nil {
+		target.Close()
+		return nil, err
+	}
+	return target, nil
 }
 
 func (w *PayloadWriter) waitForRecord(position wal.Position) error {

@@ -154,7 +154,10 @@ func (v *Volume) clearStages() error {
 	}
 	for _, u := range records { // a power loss can keep a part without its ctime, by which the copy finds changes
 		if file, openErr := v.tree.OpenFile(u.file, unix.O_PATH); openErr == nil {
-			err = errors.Join(err, file.SetTimes(record.TimeOmitted, protocol.Timestamp{Nanoseconds: unix.UTIME_NOW}))
+			// An append-only file takes only these times. An immutable one got its ctime with that flag, after the parts.
+			if touchErr := file.SetTimes(timeNow, timeNow); touchErr != nil && (file.Stat() != nil || !file.IsImmutable) {
+				err = errors.Join(err, fmt.Errorf("set the times of %s: %w", v.describeFile(u.file), touchErr))
+			}
 			file.Close()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -39,6 +40,8 @@ type Standby struct {
 	queue   chan queuedBatch
 	// openExportPath leads to the open export directory, wherever that is now.
 	openExportPath string
+	// appendOnlyMu is held while a PayloadWriter clears an append-only flag. It is taken with no other lock.
+	appendOnlyMu sync.Mutex
 }
 
 type queuedBatch struct {
