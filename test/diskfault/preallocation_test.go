@@ -133,3 +133,15 @@ func TestFailedExtensionKeepsTheModifyTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAllocationBeyondTheAvailableSpaceTakesNone(t *testing.T) {
+	t.Parallel()
+	m := startMachine(t, "ext4")
+	client := m.NewClient("client")
+	file := createPreallocatedFile(client, "file")
+	usage := client.MustCall(machine.NewRequest(protocol.OpGetUsage, "")).Usage
+	allocate := file.NewRequest(protocol.OpAllocate)
+	allocate.Length = preallocatedSize + (usage.AvailableBlockCount+usage.FreeBlockCount)/2*usage.BlockSize
+	require.Equal(t, unix.ENOSPC, client.Call(allocate).Errno)
+	require.EqualValues(t, preallocatedSize, getAllocatedSize(t, m, "file"))
+}

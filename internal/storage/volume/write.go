@@ -139,8 +139,14 @@ func (e *execution) allocateFirst() error {
 	}
 	// On ext4 a failed fallocate keeps what it got. XFS checks first, and can reclaim more than it shows as free.
 	usage, err := e.volume.tree.GetUsage()
-	if err == nil && e.volume.tree.GetFileSystemType() == unix.EXT4_SUPER_MAGIC && missingSize > usage.FreeBlockCount*usage.BlockSize {
-		return unix.ENOSPC
+	if err == nil && e.volume.tree.GetFileSystemType() == unix.EXT4_SUPER_MAGIC {
+		usableBlockCount := usage.FreeBlockCount
+		if _, isLive := e.driver.(*liveExecution); isLive && e.Credentials.UID != 0 { // root and redo may use reserved blocks
+			usableBlockCount = usage.AvailableBlockCount
+		}
+		if missingSize > usableBlockCount*usage.BlockSize {
+			return unix.ENOSPC
+		}
 	}
 	for _, hole := range holes {
 		if err := unix.Fallocate(e.target.FD, unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start)); isDiskFull(err) {
