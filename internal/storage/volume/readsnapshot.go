@@ -29,6 +29,7 @@ func (l *readLock) getDataSize(file *tree.File) uint64 {
 // replaceLockWithSnapshot keeps the inode locked if the copy fails, or if the snapshots
 // would take more space than they leave. An error has stopped the volume.
 func (v *Volume) replaceLockWithSnapshot(call *Call, file *tree.File, lock *readLock) error {
+	call.thread.Release() // it may have the credentials of any earlier call, and the copy needs the server's
 	lock.isCopying.Store(true)
 	defer func() {
 		lock.isCopying.Store(false)
