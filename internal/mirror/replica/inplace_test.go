@@ -100,3 +100,24 @@ func TestCatchUpStartsWithTheUndoRecordOfAProtectedFile(t *testing.T) {
 		require.NoError(t, copier.RunLastRound(t.Context(), new(treecopy.Changes)))
 	})
 }
+
+func TestStandbyAcceptsADirectoryThatBecameImmutable(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, "ext4")
+	require.NoError(t, errors.Join(os.Mkdir(p.disks[0].GetPath("directory"), 0o700), os.Chmod(p.disks[0].GetPath("directory"), 0o777)))
+	p.startStandby(0)
+	p.waitUntilInSync()
+	c := newCaller(t, p.volume, "writer")
+	// The standby applies changes in order, so the second file shows that the first is complete.
+	for _, path := range []string{"directory/file", "later"} {
+		_, ok := c.create(path)
+		require.True(t, ok)
+	}
+	p.waitUntil("the standby has both files", func() bool {
+		_, err := os.Stat(p.disks[1].GetPath("later"))
+		return err == nil
+	})
+	setInodeFlag(t, p.disks[1].GetPath("directory"), immutableFlag)
+	p.promoteStandby()
+	require.FileExists(t, p.disks[0].GetPath("directory/file"))
+}

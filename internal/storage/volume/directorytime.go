@@ -220,6 +220,9 @@ func (d directoryTimes) restore(v *Volume) error {
 			if err = directory.Stat(); err == nil && directory.Attributes.ModifyTime != expected.modifyTime {
 				err = v.restoreTimes(directory, record.TimeOmitted, expected.modifyTime)
 			}
+			if errors.Is(err, unix.EPERM) && directory.IsImmutable { // chattr +i followed the change, and fixes the times
+				err = nil
+			}
 			directory.Close()
 		}
 		if err != nil && !errors.Is(err, unix.ESTALE) { // or else it was removed
