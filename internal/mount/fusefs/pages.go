@@ -247,7 +247,8 @@ func (fs *fileSystem) sendClaimLocked(c *pageCache, request protocol.Request) (*
 // sendExclusiveReadLocked sends request with FlagExclusive until no recall has overlapped it.
 func (fs *fileSystem) sendExclusiveReadLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagExclusive
-	for backoff := time.Duration(0); ; {
+	c.tenure.hasClaimed = true
+	for backoff, claimStart := time.Duration(0), time.Now(); ; {
 		for c.activeCount > 0 {
 			c.waitLocked()
 		}
@@ -259,7 +260,7 @@ func (fs *fileSystem) sendExclusiveReadLocked(c *pageCache, request protocol.Req
 			return reply, status
 		}
 		if c.recallCount == recallCount {
-			c.tenure.restart(reply.Offset)
+			c.tenure.restart(reply.Offset, time.Since(claimStart))
 			return reply, status
 		}
 		// The recall may have come before the grant, for a claim that was ahead in

@@ -14,24 +14,28 @@ const (
 	maxTenure       = 400 * time.Millisecond
 	nextFaultTime   = 5 * time.Millisecond
 	tenureUseFactor = 4
+	// maxClaimWait exceeds one other client's tenure. A claim that has waited longer keeps its pages only
+	// for ownershipTime. So does every claim that is still ahead of it then, which bounds its wait.
+	maxClaimWait = maxTenure * 3 / 2
 )
 
 // tenure is the time since a READ last took a node's pages from other clients. pageCache.mu guards it.
 type tenure struct {
 	pageVersion     uint64
-	isUnchanged     bool // the previous one had the same pageVersion
+	hasClaimed      bool // a READ has asked for other clients' pages, perhaps without a reply yet
+	isExtensible    bool // the previous one had the same pageVersion, and the claim waited at most maxClaimWait
 	start, lastRead time.Time
 	readTime        time.Duration // of the READs that followed the first
 	activeReadCount int
 }
 
-func (t *tenure) restart(pageVersion uint64) {
-	t.isUnchanged = pageVersion != 0 && pageVersion == t.pageVersion
+func (t *tenure) restart(pageVersion uint64, claimWait time.Duration) {
+	t.isExtensible = pageVersion != 0 && pageVersion == t.pageVersion && claimWait <= maxClaimWait
 	t.pageVersion, t.start, t.lastRead, t.readTime = pageVersion, time.Now(), time.Now(), 0
 }
 
 func (t *tenure) isOver() bool {
-	return !t.isUnchanged || time.Since(t.start) >= maxTenure ||
+	return !t.isExtensible || time.Since(t.start) >= maxTenure ||
 		t.activeReadCount == 0 && time.Since(t.lastRead) >= nextFaultTime+tenureUseFactor*t.readTime
 }
 
@@ -50,10 +54,11 @@ func (c *pageCache) timeRead(read func()) {
 }
 
 // waitForTenure precedes the drop for a recall. A node that no READ has had to claim has no tenure.
+// Any other waits at least ownershipTime, since the recall may have overtaken the reply that grants its claim.
 func (c *pageCache) waitForTenure() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for isOver := c.tenure.start.IsZero(); !isOver; isOver = c.tenure.isOver() {
+	for isOver := !c.tenure.hasClaimed; !isOver; isOver = c.tenure.isOver() {
 		c.mu.Unlock()
 		time.Sleep(ownershipTime)
 		c.mu.Lock()

@@ -10,9 +10,9 @@ import (
 
 func TestPagesOfUnchangedFileAreKeptForTheirReadTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache := new(pageCache)
+		cache := &pageCache{tenure: tenure{hasClaimed: true}}
 		measureWait := func(pageVersion uint64, readTime time.Duration) time.Duration {
-			cache.tenure.restart(pageVersion)
+			cache.tenure.restart(pageVersion, maxTenure)
 			cache.timeRead(func() { time.Sleep(readTime) })
 			start := time.Now()
 			cache.waitForTenure()
@@ -23,5 +23,27 @@ func TestPagesOfUnchangedFileAreKeptForTheirReadTime(t *testing.T) {
 		require.Equal(t, nextFaultTime+tenureUseFactor*readTime, measureWait(1, readTime))
 		require.Equal(t, maxTenure/2, measureWait(1, maxTenure/2))
 		require.Equal(t, ownershipTime, measureWait(2, readTime), "a writer must not wait")
+	})
+}
+
+func TestClaimThatWaitedForSeveralTenuresGetsNoExtension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := &pageCache{tenure: tenure{hasClaimed: true, pageVersion: 1}}
+		cache.tenure.restart(1, 2*maxTenure)
+		cache.timeRead(func() { time.Sleep(maxTenure / 2) })
+		start := time.Now()
+		cache.waitForTenure()
+		require.Equal(t, ownershipTime, time.Since(start))
+	})
+}
+
+func TestRecallWaitsForReplyToFirstClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, start := new(pageCache), time.Now()
+		cache.waitForTenure()
+		require.Zero(t, time.Since(start))
+		cache.tenure.hasClaimed = true
+		cache.waitForTenure()
+		require.Equal(t, ownershipTime, time.Since(start))
 	})
 }
