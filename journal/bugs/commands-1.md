@@ -16,7 +16,7 @@ The fix of core-3 credits the server's progress during a `CreditedWait`, so that
 
 ## Attempts
 
-No code was changed. Reverting core-3 gives `ETIMEDOUT` after a single outage of 5 s, which is worse than a late error after two outages. Failing a call that is 25 s old once the server is silent needs an expiry that moves earlier. But the server may start a mutation until the deadline that was sent, so credited calls would first need short deadlines. docs/guarantees.md states the exception.
+No code was changed. Reverting core-3 gives `ETIMEDOUT` after a single outage of 5 s, which is worse than a late error after two outages. Failing a call that is 25 s old once the server is silent needs an expiry that moves earlier. But the server may start a mutation until the deadline that was sent, so credited calls would first need short deadlines.
 
 ## Test
 

@@ -20,4 +20,4 @@ None yet: there was no time.
 
 ## Test
 
-None yet.
+`user_namespace_root_is_denied.py`, which is expected to fail.

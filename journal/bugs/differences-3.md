@@ -20,4 +20,4 @@ They are documented now, which is no fix.
 
 ## Test
 
-None yet.
+`file_lease_is_local.py`, which is expected to fail.

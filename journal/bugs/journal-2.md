@@ -20,4 +20,4 @@ None. The preload library could intercept the call, but would then protect only 
 
 ## Test
 
-`TestDifferences` in `test/conformance` asserts the difference.
+`TestDifferences` in `test/conformance` asserts the difference. `directory_flock_is_local.py`, which is expected to fail.

@@ -20,4 +20,4 @@ None yet: there was no time.
 
 ## Test
 
-None yet.
+`removed_user_keeps_lock.py`, which is expected to fail.

@@ -20,4 +20,4 @@ None yet: there was no time.
 
 ## Test
 
-None yet.
+`signal_waits_for_paused_server.py`, which is expected to fail.

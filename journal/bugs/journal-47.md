@@ -20,4 +20,4 @@ None yet: there was no time.
 
 ## Test
 
-None yet.
+`bad_pointer_raises_sigsegv.py`, which is expected to fail.

@@ -22,7 +22,7 @@ const FormatVersion = 4
 const OldestFormatVersion = 3
 
 // MaxOutcomeSize bounds the encoding of a record that has only an ID and an outcome.
-const MaxOutcomeSize = 512 + MaxMetadataSize
+const MaxOutcomeSize = 576
 
 // RequestID names a mutation.
 type RequestID struct {
