@@ -344,3 +344,29 @@ func TestCatchUpEndsIfOnlyAPauseShortensItsRounds(t *testing.T) {
 	}
 	p.catchUp()
 }
+
+func TestVerifyOutlastsAReconnection(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, "ext4")
+	require.NoError(t, os.WriteFile(p.disks[0].GetPath("file"), makeData(8<<20), 0o600))
+	p.startStandby(4 << 20)
+	p.waitUntilInSync()
+	countSockets := func() int {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return len(p.sockets)
+	}
+	socketCount, result := countSockets(), make(chan error, 1)
+	var report Report
+	go func() {
+		var err error
+		report, err = p.follower.Verify(t.Context())
+		result <- err
+	}()
+	p.waitUntil("the comparison has connected", func() bool { return countSockets() > socketCount || len(result) > 0 })
+	p.resetConnections(true)
+	p.waitUntil("the primary has dropped the standby", func() bool { return !p.primary.GetStatus().IsInSync })
+	p.resetConnections(false)
+	require.NoError(t, <-result)
+	require.Empty(t, report.Differences)
+}

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -43,6 +42,7 @@ type Follower struct {
 	options    FollowerOptions
 	standby    *volume.Standby
 	cancel     context.CancelFunc
+	done       <-chan struct{} // closed by cancel
 	goroutines sync.WaitGroup
 	heardAt    atomic.Int64 // by the standby's clock, before the lease that this caused was granted
 
@@ -68,7 +68,7 @@ type Report = treecopy.Report
 func NewFollower(s *volume.Standby, options FollowerOptions) *Follower {
 	options.BytesPerSecond, options.Logger = cmp.Or(options.BytesPerSecond, DefaultBytesPerSecond), cmp.Or(options.Logger, slog.Default())
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &Follower{options: options, standby: s, cancel: cancel, progress: new(treecopy.Progress)}
+	f := &Follower{options: options, standby: s, cancel: cancel, done: ctx.Done(), progress: new(treecopy.Progress)}
 	f.heardAt.Store(int64(s.ReadClock())) // an earlier process may have granted a lease just now
 	f.goroutines.Go(func() { f.run(ctx) })
 	f.goroutines.Go(func() { f.watchStandby(ctx) })
@@ -115,27 +115,6 @@ func (f *Follower) GetStatus() FollowerStatus {
 	status := f.status
 	status.IsFollowing, status.FileCount, status.ByteCount = f.primary != nil, f.progress.FileCount.Load(), f.progress.ByteCount.Load()
 	return status
-}
-
-// Verify compares every file with the primary's, while the volume is in use.
-func (f *Follower) Verify(ctx context.Context) (Report, error) {
-	f.mu.Lock()
-	attached := f.primary
-	if attached == nil {
-		f.mu.Unlock()
-		return Report{}, errors.New("the standby is not following its primary; wait for it to catch up")
-	}
-	f.verifications.Add(1)
-	f.mu.Unlock()
-	defer f.verifications.Done()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(attached.ctx, cancel)()
-	primary := &remote{ctx, newChannel(f.options.Dial), attached.token} // the log must not wait behind these calls
-	defer primary.channel.disconnect(nil)
-	return treecopy.Compare(ctx, primary, f.standby.GetTree(), f.options.BytesPerSecond, func() error {
-		return cmp.Or(callRemote(primary, "Flush", true, new(bool)), f.standby.Settle())
-	})
 }
 
 func (f *Follower) run(ctx context.Context) {
