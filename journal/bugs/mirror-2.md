@@ -21,3 +21,5 @@ A name or range that finds no space is postponed, and the round goes on. After t
 ## Test
 
 `TestCatchUpFreesSpaceOnAFullDisk` and `TestCatchUpStartsOnAFullDisk` in `internal/mirror/replica`.
+
+`full_standby_never_recovers.py` needed a larger image. With the undo reserves of two volumes, 1 GiB no longer held the files that remain, and it failed in 4 of 5 runs for that reason.

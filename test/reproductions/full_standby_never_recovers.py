@@ -12,6 +12,8 @@ import traceback
 from harness import Cluster, get_option
 
 IS_CONTROL, TIMEOUT = get_option("CONTROL", 0), get_option("TIMEOUT", 80)
+# Beside the state of two volumes, the standby's disk must hold "neighbor" and "new", or no catch-up could end.
+IMAGE_SIZE = 1280 << 20
 
 
 def write_mib(path, size):
@@ -49,7 +51,7 @@ def run_scenario(cluster):
 
 
 try:
-    with Cluster(1, 3, ["--replicas", "2", "--file-system", get_option("FILE_SYSTEM", "ext4")], image_size=1 << 30) as cluster:
+    with Cluster(1, 3, ["--replicas", "2", "--file-system", get_option("FILE_SYSTEM", "ext4")], image_size=IMAGE_SIZE) as cluster:
         exit_status = run_scenario(cluster)
 except Exception as error:
     traceback.print_exc()

@@ -530,7 +530,8 @@ def check_power_loss(cluster):
     for worker in killed_workers:
         cluster.workers.remove(worker)
         error = wait_until(worker.poll_result, f"{worker.name} has stopped")["error"]
-        if not re.search(r"ENOTCONN|ECONNABORTED|not connected|connection abort", error):
+        # A mount that dies in a write above 1 MiB can give a short count (13-3). finish_scenario checks that write's effect.
+        if not re.search(r"ENOTCONN|ECONNABORTED|not connected|connection abort|of 2500000 bytes.*: got \d+, expected 2500000", error):
             raise CheckError(f"{worker.name}: {error}")
     cluster.binary = cluster.new_binary
     killed.start()  # This ends the killed mount's sessions.
