@@ -114,7 +114,8 @@ func (p *sequencePair) runRound() {
 		if err := p.Replica.Err(); !p.standby.isCrashed.Load() {
 			require.NoError(p.t, err)
 		}
-		require.Less(p.t, time.Since(start), 2*time.Minute, "the workers make no progress")
+		require.Less(p.t, time.Since(start), 2*time.Minute, "the workers make no progress; the victim is the standby: %t; its status: %+v",
+			victim == p.standby, p.follower.GetStatus())
 	}
 
 	isInSync := p.IsInSync()
