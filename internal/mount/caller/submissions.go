@@ -38,11 +38,25 @@ type Submission struct {
 	Flags       uint32 // RWF_ flags
 	// StartsInWorker: the first attempt may be a worker's, and is nonblocking even so.
 	StartsInWorker bool
+	// ID is the same in each copy of one io_uring submission, and zero for Linux AIO.
+	ID SubmissionID
 
 	address            uint64 // of the buffer, or of the vector
 	userData           uint64
 	isVector, isCompat bool
 	isAlone            bool // no other request of its ring is pending, or it is of Linux AIO
+	isBeingSubmitted   bool // the program may not change it or its vector yet
+}
+
+// SubmissionID is the inode of a ring, the index of an entry, and the count of earlier submissions.
+type SubmissionID struct {
+	ring            uint64
+	index, sequence uint32
+}
+
+// HasCertainBuffer reports whether the descriptor, offset and buffer of s are those that the kernel uses.
+func (s Submission) HasCertainBuffer() bool {
+	return s.Descriptor >= 0 && s.Offset != FilePosition && (s.Size != 0 || s.isVector && s.isBeingSubmitted)
 }
 
 // MayOverwriteVector reports whether s and other may both be pending with one vector, which then describes only
@@ -90,7 +104,10 @@ func (o opcode) makeSubmission(descriptor int32, address, offset, length uint64,
 }
 
 // Ring is the mappings of one io_uring instance in a process.
-type Ring struct{ header, entries unix.RemoteIovec }
+type Ring struct {
+	header, entries unix.RemoteIovec
+	inode           uint64
+}
 
 // ListRings returns the rings that the thread's process has mapped.
 func (t *Thread) ListRings() []Ring {
@@ -107,7 +124,7 @@ func (t *Thread) ListRings() []Ring {
 		}
 		if _, ok := indexes[inode]; !ok {
 			indexes[inode] = len(rings)
-			rings = append(rings, Ring{})
+			rings = append(rings, Ring{inode: inode})
 		}
 		switch ring, region := &rings[indexes[inode]], (unix.RemoteIovec{Base: uintptr(start), Len: int(end - start)}); offset {
 		case 0:
@@ -144,21 +161,25 @@ func (t *Thread) hasPersonalityEntry() bool {
 func (t *Thread) ReadRing(ring Ring) (submissions []Submission, isIncomplete bool) {
 	entries := t.readEntries(ring)
 	layout, err := readRingLayout()
-	headerSize := int(max(layout.SubmissionTailOffset, layout.CompletionTailOffset, layout.CountOffset)) + 4
+	headerSize := int(max(layout.SubmissionHeadOffset, layout.SubmissionTailOffset, layout.CompletionTailOffset, layout.CountOffset)) + 4
 	var pendingCount int32 // too low if a request completes many times, and too high if one posts no completion
+	var head, tail, entryCount uint32
 	if header := t.Gather(make([]byte, headerSize), ring.header); err == nil && len(header) == headerSize {
 		getField := func(offset uint32) int32 { return int32(binary.NativeEndian.Uint32(header[offset:])) }
 		pendingCount = getField(layout.SubmissionTailOffset) - getField(layout.CompletionTailOffset)
 		isIncomplete = pendingCount > getField(layout.CountOffset)
+		head, tail, entryCount = uint32(getField(layout.SubmissionHeadOffset)), uint32(getField(layout.SubmissionTailOffset)), uint32(getField(layout.CountOffset))
 	}
 	hasDrain := slices.ContainsFunc(entries, func(e uring.Entry) bool { return e.Flags&entryDrain != 0 }) // it affects other entries too
-	for _, entry := range entries {
+	for index, entry := range entries {
 		code := ringOpcodes[entry.Opcode]
 		if code.operation == 0 {
 			continue
 		}
 		submission := code.makeSubmission(entry.FD, entry.Address, entry.Offset, uint64(entry.Length), entry.TransferFlags)
 		submission.userData, submission.isAlone = entry.UserData, pendingCount == 1
+		laterCount := (tail - 1 - uint32(index)) & (entryCount - 1) // programs use the entries in turn
+		submission.ID, submission.isBeingSubmitted = SubmissionID{ring.inode, uint32(index), tail - 1 - laterCount}, laterCount < tail-head
 		submission.StartsInWorker = hasDrain || entry.Flags&entryAsync != 0
 		if entry.Flags&entryFixedFile != 0 {
 			submission.Descriptor = -1
@@ -193,7 +214,7 @@ func (t *Thread) ReadControlBlocks(call *TransferCall) (submissions []Submission
 		_, err := binary.Decode(data, binary.NativeEndian, &block)
 		if code, ok := aioOpcodes[block.Opcode]; ok && err == nil {
 			submission := code.makeSubmission(block.Descriptor, block.Address, block.Offset, block.Length, block.Flags)
-			submission.isCompat, submission.isAlone = call.isCompat, true
+			submission.isCompat, submission.isAlone, submission.isBeingSubmitted = call.isCompat, true, true
 			submissions = append(submissions, submission)
 		}
 	}

@@ -3,6 +3,8 @@ package fusefs
 import (
 	"cmp"
 	"errors"
+	"slices"
+	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -16,6 +18,7 @@ import (
 //
 // Invariant: a read into shared memory is answered only after its data has been stored through
 // the caller's page tables. Those pages are dirty, so whatever drops them writes them back first.
+// The exception is an asynchronous read whose buffer is uncertain, since a store to another would corrupt it.
 
 // storeTokens bounds the threads that such stores block in page faults.
 var storeTokens = make(chan struct{}, 256)
@@ -25,7 +28,11 @@ func (fs *fileSystem) storeInSharedBuffer(source *handle, in *fuse.ReadIn, data 
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
 	t := u.newTransfer(source, caller.Read, in.Offset, uint64(in.Size))
-	regions := t.findSharedRegions(uint64(len(data)))
+	findRegions := t.findSubmittedRegions
+	if t.origin == caller.Synchronous {
+		findRegions = t.findSharedRegions
+	}
+	regions := findRegions(uint64(len(data)))
 	if len(regions) == 0 {
 		return fuse.OK
 	}
@@ -49,7 +56,7 @@ func (fs *fileSystem) storeInSharedBuffer(source *handle, in *fuse.ReadIn, data 
 // unless that is private or the request is not part of a read system call.
 func (t *transfer) findSharedRegions(count uint64) []unix.RemoteIovec {
 	buffer := t.thread.ReadDestination(&t.call)
-	if t.origin != caller.Synchronous || buffer.Size < t.size || buffer.Size == t.size && t.thread.IsPrivateMemory(buffer.SliceRegions(0, count)) {
+	if buffer.Size < t.size || buffer.Size == t.size && t.thread.IsPrivateMemory(buffer.SliceRegions(0, count)) {
 		return nil
 	}
 	start, ok := t.thread.ReadStartOffset(&t.call)
@@ -63,4 +70,86 @@ func (t *transfer) findSharedRegions(count uint64) []unix.RemoteIovec {
 		return nil
 	}
 	return regions
+}
+
+// findSubmittedRegions is findSharedRegions for a request of io_uring or Linux AIO. It
+// returns nil unless exactly one submission can be the request's, and its buffer maps a remote file.
+func (t *transfer) findSubmittedRegions(count uint64) []unix.RemoteIovec {
+	mappings := t.thread.ListRemoteMappings()
+	if len(mappings) == 0 {
+		return nil
+	}
+	candidates := slices.DeleteFunc(t.listSubmissions(), func(s caller.Submission) bool { return !t.mayBePartOf(s) })
+	if len(candidates) != 1 || !candidates[0].HasCertainBuffer() {
+		return nil
+	}
+	read := candidates[0]
+	buffer, start := t.thread.ReadSubmissionBuffer(read), t.offset-read.Offset
+	if start+t.size > buffer.Size {
+		return nil
+	}
+	if t.origin != caller.LinuxAIO && (start+t.size == buffer.Size || count < t.size) {
+		answeredReads.add(read.ID)
+	}
+	regions := buffer.SliceRegions(start, count)
+	if !slices.ContainsFunc(mappings, func(m caller.Mapping) bool { return m.Overlaps(regions) }) {
+		return nil
+	}
+	return regions
+}
+
+// listSubmissions returns nil if an entry of a pending request is known to have been overwritten.
+func (t *transfer) listSubmissions() (submissions []caller.Submission) {
+	if t.origin == caller.LinuxAIO {
+		return t.thread.ReadControlBlocks(&t.call)
+	}
+	for _, ring := range t.thread.ListRings() {
+		queued, isIncomplete := t.thread.ReadRing(ring)
+		if isIncomplete {
+			return nil
+		}
+		submissions = append(submissions, queued...)
+	}
+	return submissions
+}
+
+// mayBePartOf reports whether s may be pending, and the READ may be one of its requests.
+func (t *transfer) mayBePartOf(s caller.Submission) bool {
+	switch start := t.offset - s.Offset; {
+	case s.Operation != caller.Read:
+		return false
+	case isAtPosition(s):
+	case s.Offset > t.offset, start != 0 && !caller.MayBeSplit(start, s.BufferCount):
+		return false
+	case s.HasCertainBuffer():
+		if size := t.thread.ReadSubmissionBuffer(s).Size; size < start+t.size || size > start+t.size && !caller.MayBeSplit(t.size, s.BufferCount) {
+			return false
+		}
+	}
+	return !answeredReads.contains(s.ID) && (s.Descriptor < 0 || !t.thread.IsOtherFile(s.Descriptor, t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode))
+}
+
+// answeredReads has the completed reads that a ring may still contain. A descriptor's number can be reused, so all volumes share it.
+var answeredReads submissionSet
+
+// submissionSet is emptied when it has maxRetryCount elements. Its zero value is empty.
+type submissionSet struct {
+	mu  sync.Mutex
+	ids map[caller.SubmissionID]struct{}
+}
+
+func (s *submissionSet) add(id caller.SubmissionID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ids == nil || len(s.ids) == maxRetryCount {
+		s.ids = map[caller.SubmissionID]struct{}{}
+	}
+	s.ids[id] = struct{}{}
+}
+
+func (s *submissionSet) contains(id caller.SubmissionID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, exists := s.ids[id]
+	return exists
 }
