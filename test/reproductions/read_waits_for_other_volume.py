@@ -41,7 +41,7 @@ def measure_longest_read(cluster):
     mapping, buffer = mmap.mmap(mapped, 0), bytearray(100)
     mapping[0] = 1
     pool, pread_buffer = concurrent.futures.ThreadPoolExecutor(2), ctypes.create_string_buffer(100)
-    reads = lambda: libc.pread(healthy, pread_buffer, 100, 0), lambda: os.preadv(healthy, [buffer], 0)
+    reads = [lambda: libc.pread(healthy, pread_buffer, 100, 0), lambda: os.preadv(healthy, [buffer], 0)]
     calls = [pool.submit(measure_longest_call, read) for read in reads]
     if not IS_CONTROL:
         threading.Timer(1.5, libc.mmap, (None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, mapped, 0)).start()
