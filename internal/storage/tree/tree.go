@@ -11,10 +11,8 @@ package tree
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -142,20 +140,6 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 
 func (t *Tree) borrowRoot() *File {
 	return &File{FD: t.rootFD, ID: t.Root, KernelID: t.rootKernelID, isBorrowed: true}
-}
-
-// openByHandle retries ENOMEM, which ext4 gives instead of ESTALE while a create
-// is reusing the inode number (I_CREATING in find_inode_fast, fs/inode.c).
-func openByHandle(mountFD int, handle unix.FileHandle, flags int) (int, error) {
-	const maxDelay = 4 * time.Second
-	for delay := 50 * time.Microsecond; ; delay *= 2 {
-		fd, err := unix.OpenByHandleAt(mountFD, handle, flags)
-		if !errors.Is(err, unix.ENOMEM) || delay > maxDelay {
-			return fd, err
-		}
-		pause := unix.NsecToTimespec(int64(delay))
-		_ = unix.Nanosleep(&pause, nil) // an early wake-up only retries sooner
-	}
 }
 
 // OpenChild looks name up in directory with the calling thread's credentials.
