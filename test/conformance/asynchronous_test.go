@@ -307,15 +307,19 @@ func checkRingOffsetsWithReusedEntry(t *testing.T, p pair) {
 	}
 }
 
-// requireOverwriteOrRefusal submits entry, a write of "xxx" at offset 3 of a file with "000111222", and holds it
-// back until replacement has overwritten it in the queue. replacement must fail with EBADF.
-func requireOverwriteOrRefusal(t *testing.T, reader int, entry, replacement uring.Entry) {
+// runWithReplacedEntry holds entry back until replacement has overwritten it in the queue. Two further results are 1.
+func runWithReplacedEntry(t *testing.T, entry, replacement uring.Entry) []int {
 	var pipe [2]int
 	require.NoError(t, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
 	defer closeFile(t, pipe[0])
 	defer closeFile(t, pipe[1])
 	token := makeBuffer(t, 1)
-	results := newRing(t, 2, 0).run(makeEntry(ringRead, entryLink, pipe[0], token, filePosition), entry, makeEntry(ringWrite, 0, pipe[1], token, filePosition), replacement)
+	return newRing(t, 2, 0).run(makeEntry(ringRead, entryLink, pipe[0], token, filePosition), entry, makeEntry(ringWrite, 0, pipe[1], token, filePosition), replacement)
+}
+
+// requireOverwriteOrRefusal replaces entry, a write of "xxx" at offset 3 of a file with "000111222". replacement must fail with EBADF.
+func requireOverwriteOrRefusal(t *testing.T, reader int, entry, replacement uring.Entry) {
+	results := runWithReplacedEntry(t, entry, replacement)
 	result, content := 3, "000xxx222"
 	if slices.Contains(results, refused) { // also the result of RWF_NOAPPEND before Linux 6.9
 		result, content = refused, "000111222"

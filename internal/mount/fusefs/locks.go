@@ -42,6 +42,10 @@ func (fs *fileSystem) newLockRequest(op protocol.Op, in *fuse.LkIn) (*handle, *p
 }
 
 func (fs *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	if call := fs.findOwnCall(in.Pid); call != nil { // see identifyHandle
+		call.handleID.Store(in.Fh)
+		return fuse.EAGAIN
+	}
 	_, request := fs.newLockRequest(protocol.OpTestLock, in)
 	reply, status := fs.send(request)
 	out.Lk.Typ = unix.F_UNLCK

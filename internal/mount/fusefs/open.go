@@ -123,7 +123,7 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 // Flush comes at every close. It makes the handle's writes durable, and then ends
 // the closing process's POSIX locks on the file.
 func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if _, isOwnCall := fs.nodes.refreshes.ownThreads.Load(in.Pid); isOwnCall { // see closeDuplicate
+	if fs.findOwnCall(in.Pid) != nil { // see closeDuplicate and positionLock
 		return fuse.OK
 	}
 	closed := fs.handles.get(in.Fh)
@@ -131,6 +131,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if err == nil && closed.holds&protocol.HoldWrite != 0 {
 		err = fs.client.FlushPages(closed.node.reference.ID)
 	}
+	closed.ring.waitForDuplicate()
 	fs.confirmEmptiedSize(closed)
 	fs.unlockOnClose(closed.node, lockOwner{protocol.PosixLock, in.LockOwner})
 	return fuse.ToStatus(err)

@@ -14,7 +14,8 @@ func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byt
 	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only direct reads name an owner
 		count := 0
-		status := fs.guardRead(source, in, func() (_ int, status fuse.Status) {
+		status := fs.guardRead(source, in, func(offset uint64) (_ int, status fuse.Status) {
+			request.Offset = offset
 			count, status = fs.readDirectly(source, &in.InHeader, request, output)
 			return count, status
 		})

@@ -76,6 +76,8 @@ type ownCall struct {
 	// source is the file that the next lookup of the hidden name finds.
 	source atomic.Pointer[refreshSource]
 	answer atomic.Pointer[hiddenAnswer]
+
+	handleID atomic.Uint64 // see identifyHandle
 }
 
 // callOnSelf runs action with a descriptor of the mount's root, unless the
@@ -107,8 +109,10 @@ func (fs *fileSystem) callOnRoot(action func(root int, call *ownCall)) {
 }
 
 // getOwnCall returns nil unless the caller is the mount itself.
-func (u *upcall) getOwnCall() *ownCall {
-	value, _ := u.fs.nodes.refreshes.ownThreads.Load(u.header.Pid)
+func (u *upcall) getOwnCall() *ownCall { return u.fs.findOwnCall(u.header.Pid) }
+
+func (fs *fileSystem) findOwnCall(threadID uint32) *ownCall {
+	value, _ := fs.nodes.refreshes.ownThreads.Load(threadID)
 	call, _ := value.(*ownCall)
 	return call
 }

@@ -1,0 +1,185 @@
+package conformance
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/fusefs"
+	"nelmark.example/nelfs/internal/sys/uring"
+	"nelmark.example/nelfs/test/dirpair"
+)
+
+// TestRingFilePosition accepts no refusal: each request's entry is intact, and names a descriptor.
+func TestRingFilePosition(t *testing.T) {
+	dirpair.Run(t, checkRingTransfersAdvancePosition, checkLinkedRingTransfersAdvancePosition, checkRingAppendsAdvancePosition,
+		checkRingPositionFollowsSeek, checkRingPositionsOfTwoOpens, checkRingReadOutlastsEntry, checkEmptyRingWriteLosesNothing)
+}
+
+// TestRingDifferences asserts the results that differ from a local disk's.
+func TestRingDifferences(t *testing.T) {
+	dirpair.Run(t, checkRegisteredFileAtPositionIsRefused, checkReusedEntryLendsAppendFlag)
+}
+
+// checkRegisteredFileAtPositionIsRefused gives the mount no descriptor through which to correct the position.
+func checkRegisteredFileAtPositionIsRefused(t *testing.T, p pair) {
+	const registerFiles, entryFixedFile = 2, 1 << 0
+	a, b := openBoth(t, p, "")
+	r, descriptor, data := newRing(t, 8, 0), int32(a), makeBuffer(t, 3)
+	_, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, r.fd, registerFiles, uintptr(unsafe.Pointer(&descriptor)), 1, 0, 0)
+	require.Zero(t, errno, "io_uring_register")
+	features, err := fusefs.ProbeKernel()
+	require.NoError(t, err)
+	result, content := 3, string(data)
+	if p.Cluster != nil && !features.AdvancesRingPosition {
+		result, content = refused, ""
+	}
+	require.Equal(t, []int{result}, r.run(makeEntry(ringWrite, entryFixedFile, 0, data, filePosition)))
+	requireContent(t, b, content)
+}
+
+// checkReusedEntryLendsAppendFlag replaces the entry of a pending write by an append of the same data, after another
+// client has extended the file. The write's offset is then one that the kernel may have chosen for that append.
+func checkReusedEntryLendsAppendFlag(t *testing.T, p pair) {
+	a, b := openBoth(t, p, "")
+	write(t, a, "000")
+	require.NoError(t, getError(unix.Pwrite(b, []byte("111222"), 3)))
+	data := makeBuffer(t, 3)
+	copy(data, "xxx")
+	replacement := makeEntry(ringWrite, 0, open(t, p.A+"/file", unix.O_RDONLY), data, 0)
+	replacement.TransferFlags = unix.RWF_APPEND
+	require.ElementsMatch(t, []int{1, 3, 1, -int(unix.EBADF)}, runWithReplacedEntry(t, makeEntry(ringWrite, 0, a, data, 3), replacement))
+	requireContent(t, b, map[bool]string{false: "000xxx222", true: "000111222xxx"}[p.Cluster != nil])
+}
+
+// makeVectorEntry returns an entry at the file position with one buffer, as libuv submits it.
+func makeVectorEntry(t *testing.T, opcode, flags uint8, fd int, buffer []byte) uring.Entry {
+	vector := makeBuffer(t, 16)
+	binary.NativeEndian.PutUint64(vector, getAddress(buffer))
+	binary.NativeEndian.PutUint64(vector[8:], uint64(len(buffer)))
+	return makeEntry(opcode, flags, fd, vector[:1], filePosition)
+}
+
+func requirePosition(t *testing.T, fd, expected int) {
+	t.Helper()
+	require.EqualValues(t, expected, seek(t, fd, 0, io.SeekCurrent))
+}
+
+func checkRingTransfersAdvancePosition(t *testing.T, p pair) {
+	for _, setupFlags := range []uint32{0, setupPolling} {
+		for _, flags := range []uint8{0, entryAsync} {
+			for _, size := range []int{6, 2*mebibyte + 1} {
+				a, b := openBoth(t, p, "")
+				r, data, buffer := newRing(t, 8, setupFlags), makeBuffer(t, 5*size/2), makeBuffer(t, 3*size)
+				for part := range slices.Chunk(data, size) {
+					require.Equal(t, []int{len(part)}, r.run(makeVectorEntry(t, ringWriteVector, flags, a, part)))
+				}
+				requirePosition(t, a, len(data))
+				requireContent(t, b, string(data))
+				seek(t, a, 0, io.SeekStart)
+				for index, count := range []int{size, size, size / 2, 0} {
+					require.Equal(t, []int{count}, r.run(makeVectorEntry(t, ringReadVector, flags, a, buffer[index%3*size:][:size])), "read %d of %d bytes", index, size)
+				}
+				requirePosition(t, a, len(data))
+				require.True(t, bytes.HasPrefix(buffer, data), "size %d, flags %#x", size, flags)
+			}
+		}
+	}
+}
+
+// checkLinkedRingTransfersAdvancePosition starts each request before the mount can correct the position.
+func checkLinkedRingTransfersAdvancePosition(t *testing.T, p pair) {
+	const entryCount = 16
+	for _, size := range []int{3, mebibyte + 1} {
+		a, b := openBoth(t, p, "")
+		data, buffer := makeBuffer(t, entryCount*size), makeBuffer(t, entryCount*size)
+		transferAll := func(opcode uint8, memory []byte) {
+			var entries []uring.Entry
+			for part := range slices.Chunk(memory, size) {
+				entries = append(entries, makeEntry(opcode, entryLink, a, part, filePosition))
+			}
+			require.Equal(t, slices.Repeat([]int{size}, entryCount), newRing(t, entryCount, 0).run(entries...))
+			requirePosition(t, a, len(memory))
+		}
+		transferAll(ringWrite, data)
+		requireContent(t, b, string(data))
+		seek(t, a, 0, io.SeekStart)
+		transferAll(ringRead, buffer)
+		require.True(t, bytes.Equal(data, buffer), "size %d", size)
+	}
+}
+
+func checkRingAppendsAdvancePosition(t *testing.T, p pair) {
+	for _, size := range []int{3, 2 * mebibyte} {
+		_, b := openBoth(t, p, "12")
+		a, r, data := open(t, p.A+"/file", unix.O_WRONLY|unix.O_APPEND), newRing(t, 8, 0), makeBuffer(t, 3*size)
+		for offset := 0; offset < len(data); offset += size {
+			require.Equal(t, []int{size}, r.run(makeVectorEntry(t, ringWriteVector, 0, a, data[offset:][:size])))
+			requirePosition(t, a, 2+offset+size)
+		}
+		requireContent(t, b, "12"+string(data))
+	}
+}
+
+// checkRingPositionFollowsSeek returns to the offset that the kernel stores by mistake.
+func checkRingPositionFollowsSeek(t *testing.T, p pair) {
+	a, b := openBoth(t, p, "")
+	r, expected := newRing(t, 8, 0), ""
+	for range 50 {
+		data := makeBuffer(t, 3)
+		require.Equal(t, []int{3}, r.run(makeEntry(ringWrite, 0, a, makeBuffer(t, 3), filePosition)))
+		seek(t, a, -3, io.SeekCurrent)
+		require.Equal(t, []int{3}, r.run(makeEntry(ringWrite, 0, a, data, filePosition)))
+		write(t, a, "-")
+		expected += string(data) + "-"
+	}
+	requireContent(t, b, expected)
+}
+
+func checkRingPositionsOfTwoOpens(t *testing.T, p pair) {
+	first, _ := openBoth(t, p, "123456")
+	second, r, buffer := open(t, p.A+"/file", unix.O_RDONLY), newRing(t, 8, 0), makeBuffer(t, 2)
+	for _, expected := range []string{"12", "34", "56"} {
+		for _, fd := range []int{second, first} {
+			require.Equal(t, []int{2}, r.run(makeEntry(ringRead, 0, fd, buffer, filePosition)))
+			require.Equal(t, expected, string(buffer))
+		}
+	}
+}
+
+// checkRingReadOutlastsEntry overwrites the only queue entry after the read's first attempt.
+func checkRingReadOutlastsEntry(t *testing.T, p pair) {
+	a, _ := openBoth(t, p, "123456")
+	r, buffer := newRing(t, 1, 0), makeBuffer(t, 2)
+	for _, expected := range []string{"12", "34", "56"} {
+		require.ElementsMatch(t, []int{2, 0}, r.run(makeEntry(ringRead, 0, a, buffer, filePosition), uring.Entry{}))
+		require.Equal(t, expected, string(buffer))
+	}
+}
+
+// checkEmptyRingWriteLosesNothing races a request that the mount does not see with the correction of the position.
+func checkEmptyRingWriteLosesNothing(t *testing.T, p pair) {
+	a, b := openBoth(t, p, "")
+	r, expected := newRing(t, 8, 0), ""
+	for range 200 {
+		data := makeBuffer(t, 3)
+		entry := makeEntry(ringWrite, 0, a, data, filePosition)
+		result := r.run(entry)[0]
+		if p.Cluster != nil && result == -int(unix.EIO) {
+			t.Logf("the position was lost at offset %d", len(expected))
+			seek(t, a, 0, io.SeekEnd)
+			continue
+		}
+		require.Equal(t, 3, result)
+		entry.Length = 0
+		require.Equal(t, []int{0}, r.run(entry))
+		expected += string(data)
+	}
+	requireContent(t, b, expected)
+}
