@@ -63,9 +63,9 @@ test-differential: prepare-test
 	$(LONG_TEST) ./test/differential -run TestAgainstLocalDisk -rapid.checks=1000 -rapid.seed=0
 	$(LONG_TEST) ./test/preload -run IdenticalResults -preload.calls=100000
 
-# At least 500 failovers under load. Each round is a cluster that suffers every fault.
+# At least 500 failovers under load. Each round is a cluster that suffers every fault. The check of their delay needs an idle machine.
 test-failover: prepare-test
-	$(LONG_TEST) ./test/mirror -run TestFaultsUnderLoad -rounds 28 -parallel 4
+	$(LONG_TEST) ./test/mirror -run TestFaultsUnderLoad -rounds 28 -parallel 4 -check-delay
 
 # Compares latencies, so it needs an idle machine.
 test-hot-files: prepare-test

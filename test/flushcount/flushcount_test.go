@@ -64,6 +64,8 @@ func TestEveryChangeButAnExtensionIsFlushed(t *testing.T) {
 		{"ln -s extended $OUT/symlink", 1},
 		{"exec 3>$OUT/open; chmod 600 $OUT/open; chmod 640 $OUT/open; chown 1 $OUT/open", 4},
 		{"dd if=input of=$OUT/synchronous bs=10 count=3 oflag=sync", 4},
+		{"dd if=input of=$OUT/data-synchronous bs=10 count=3 oflag=dsync", 4},
+		{callOnNewFile("flagged", "[os.pwritev(f, [b'one'], offset, os.RWF_DSYNC) for offset in (0, 3, 6)]"), 4},
 	} {
 		flushCount.Store(0)
 		runScript(program.script, mountpoint)
