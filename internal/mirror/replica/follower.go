@@ -53,7 +53,8 @@ type Follower struct {
 	verifications sync.WaitGroup // they end with primary's context
 }
 
-// FollowerStatus is the progress of a catch-up. The totals are those of the primary's whole file system.
+// FollowerStatus is the progress of a catch-up. The totals are those of the primary's whole
+// file system, or the counts once repeated copies of changing files have exceeded those.
 type FollowerStatus struct {
 	IsFollowing                    bool
 	FileCount, ByteCount           uint64
@@ -114,6 +115,7 @@ func (f *Follower) GetStatus() FollowerStatus {
 	defer f.mu.Unlock()
 	status := f.status
 	status.IsFollowing, status.FileCount, status.ByteCount = f.primary != nil, f.progress.FileCount.Load(), f.progress.ByteCount.Load()
+	status.TotalFileCount, status.TotalByteCount = max(status.TotalFileCount, status.FileCount), max(status.TotalByteCount, status.ByteCount)
 	return status
 }
 
