@@ -179,6 +179,9 @@ func prepareLink(p *plan) error {
 	if err := p.call.checkAsUser(b.checkCreation); err != nil {
 		return err
 	}
+	if err := p.call.checkLinkSource(file); err != nil {
+		return err
+	}
 	if file.Attributes.LinkCount == 0 {
 		if request.Flags&protocol.FlagLinkable == 0 {
 			return unix.ENOENT
