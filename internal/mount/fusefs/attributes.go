@@ -47,6 +47,12 @@ func convertAttributes(entry *protocol.Entry) fuse.Attr {
 func (u *upcall) getAttributes(isForSeek bool) (*protocol.Entry, fuse.Status) {
 	startClock := u.fs.nodes.getClock()
 	reply, status := u.send(newRequest(protocol.OpLookup, ""))
+	if status == fuse.EACCES {
+		status = u.retryAsOpener(func() (status fuse.Status) {
+			reply, status = u.sendToServer(newRequest(protocol.OpLookup, ""))
+			return status
+		})
+	}
 	switch {
 	case status.Ok():
 		entry := reply.GetLastEntry()
@@ -248,6 +254,14 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 	fs.threads.channels.parents.closeAll()
 	// The base is the root, since the caller's directory may have been removed.
 	reply, status := fs.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(header)})
+	if status == fuse.EACCES {
+		u := fs.beginUpcall(header)
+		defer u.end()
+		status = u.retryAsOpener(func() (status fuse.Status) {
+			reply, status = fs.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(u.header)})
+			return status
+		})
+	}
 	if !status.Ok() {
 		return status
 	}

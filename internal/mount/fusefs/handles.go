@@ -40,7 +40,12 @@ func (h *handle) newOwnRequest(op protocol.Op) *protocol.Request {
 	return request
 }
 
+// getOpener returns the caller of requests that need no permission. A squashed root stays
+// root, since the server need not list the user whom it became.
 func (h *handle) getOpener() protocol.Credentials {
+	if h.remote == nil || h.remote.Opener.IsAnonymous() {
+		return protocol.Credentials{}
+	}
 	return protocol.Credentials{UID: h.remote.Opener.UID, GID: h.remote.Opener.GID}
 }
 
