@@ -159,17 +159,8 @@ func (t *Thread) hasPersonalityEntry() bool {
 // ReadRing returns the submissions that a ring's queue still contains, completed or not.
 // isIncomplete is true if more requests are pending than the queue has entries.
 func (t *Thread) ReadRing(ring Ring) (submissions []Submission, isIncomplete bool) {
-	entries := t.readEntries(ring)
-	layout, err := readRingLayout()
-	headerSize := int(max(layout.SubmissionHeadOffset, layout.SubmissionTailOffset, layout.CompletionTailOffset, layout.CountOffset)) + 4
-	var pendingCount int32 // too low if a request completes many times, and too high if one posts no completion
-	var head, tail, entryCount uint32
-	if header := t.Gather(make([]byte, headerSize), ring.header); err == nil && len(header) == headerSize {
-		getField := func(offset uint32) int32 { return int32(binary.NativeEndian.Uint32(header[offset:])) }
-		pendingCount = getField(layout.SubmissionTailOffset) - getField(layout.CompletionTailOffset)
-		isIncomplete = pendingCount > getField(layout.CountOffset)
-		head, tail, entryCount = uint32(getField(layout.SubmissionHeadOffset)), uint32(getField(layout.SubmissionTailOffset)), uint32(getField(layout.CountOffset))
-	}
+	entries, state := t.readEntries(ring), t.readQueueState(ring)
+	isIncomplete = state.pendingCount > int32(state.entryCount)
 	hasDrain := slices.ContainsFunc(entries, func(e uring.Entry) bool { return e.Flags&entryDrain != 0 }) // it affects other entries too
 	for index, entry := range entries {
 		code := ringOpcodes[entry.Opcode]
@@ -177,9 +168,9 @@ func (t *Thread) ReadRing(ring Ring) (submissions []Submission, isIncomplete boo
 			continue
 		}
 		submission := code.makeSubmission(entry.FD, entry.Address, entry.Offset, uint64(entry.Length), entry.TransferFlags)
-		submission.userData, submission.isAlone = entry.UserData, pendingCount == 1
-		laterCount := (tail - 1 - uint32(index)) & (entryCount - 1) // programs use the entries in turn
-		submission.ID, submission.isBeingSubmitted = SubmissionID{ring.inode, uint32(index), tail - 1 - laterCount}, laterCount < tail-head
+		submission.userData, submission.isAlone = entry.UserData, state.pendingCount == 1
+		laterCount := (state.tail - 1 - uint32(index)) & (state.entryCount - 1) // programs use the entries in turn
+		submission.ID, submission.isBeingSubmitted = SubmissionID{ring.inode, uint32(index), state.tail - 1 - laterCount}, laterCount < state.tail-state.head
 		submission.StartsInWorker = hasDrain || entry.Flags&entryAsync != 0
 		if entry.Flags&entryFixedFile != 0 {
 			submission.Descriptor = -1
@@ -249,4 +240,23 @@ func (t *Thread) ReadPosition(descriptor int32) (position uint64, ok bool) {
 	content, _ := readProcFile(fmt.Sprintf("/proc/%d/fdinfo/%d", t.id, descriptor))
 	_, err := fmt.Sscanf(string(content), "pos: %d", &position)
 	return position, err == nil
+}
+
+// queueState is a part of a ring's header.
+type queueState struct {
+	head, tail, entryCount uint32 // of the submission queue
+	pendingCount           int32  // too low if a request completes many times, and too high if one posts no completion
+}
+
+// readQueueState returns the zero value if the header is unreadable.
+func (t *Thread) readQueueState(ring Ring) queueState {
+	layout, err := readRingLayout()
+	headerSize := int(max(layout.SubmissionHeadOffset, layout.SubmissionTailOffset, layout.CompletionTailOffset, layout.CountOffset)) + 4
+	header := t.Gather(make([]byte, headerSize), ring.header)
+	if err != nil || len(header) < headerSize {
+		return queueState{}
+	}
+	getField := func(offset uint32) uint32 { return binary.NativeEndian.Uint32(header[offset:]) }
+	tail := getField(layout.SubmissionTailOffset)
+	return queueState{getField(layout.SubmissionHeadOffset), tail, getField(layout.CountOffset), int32(tail - getField(layout.CompletionTailOffset))}
 }

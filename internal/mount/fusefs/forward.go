@@ -38,8 +38,8 @@ func (u *upcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
 			return nil, status
 		}
 	}
-	if reply == nil {
-		return u.sendToServer(new(*request))
+	if reply == nil || u.isDeniedUnderMount(reply) {
+		return u.sendSingleLookup(name)
 	}
 	return u.acceptReply(request, reply)
 }
@@ -221,7 +221,7 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 		}
 		return steps, route{}
 	case w.route.searchesLast(w.count) && reply.Errno == unix.EACCES && last[0].Attributes.IsDirectory():
-		steps[len(steps)-1].reply = protocol.Reply{Errno: unix.EACCES}
+		steps[len(steps)-1].reply = protocol.Reply{Errno: unix.EACCES, Entries: last} // see isDeniedUnderMount
 		return steps, route{}
 	}
 
