@@ -145,3 +145,47 @@ func TestAllocationBeyondTheAvailableSpaceTakesNone(t *testing.T) {
 	require.Equal(t, unix.ENOSPC, client.Call(allocate).Errno)
 	require.EqualValues(t, preallocatedSize, getAllocatedSize(t, m, "file"))
 }
+
+// checkFailedAllocations requires that a fallocate, which adjust may change, fails and leaves each kind of file as it was.
+func checkFailedAllocations(t *testing.T, m *machine.Machine, expectedErrno unix.Errno, adjust func(_ *machine.Client, _ *protocol.Request, allocatedSize uint64)) {
+	client := m.NewClient("client")
+	files := map[string]machine.File{
+		"preallocated": createPreallocatedFile(client, "preallocated"), "append-only": client.Open("append-only", unix.O_APPEND),
+		"sparse": client.Open("sparse", 0), "plain": client.Open("plain", 0),
+	}
+	for _, file := range files {
+		client.MustCall(file.NewAppend([]byte("data")))
+	}
+	require.NoError(t, os.Truncate(m.GetPath("sparse"), 1<<20+100))
+	backing, err := os.Open(m.GetPath("append-only"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(tree.SetInodeFlag(int(backing.Fd()), tree.AppendOnlyFlag, true), backing.Close()))
+	require.NoError(t, m.Sync())
+
+	for name, file := range files {
+		content, err := os.ReadFile(m.GetPath(name))
+		require.NoError(t, err)
+		expected := client.LookUp(name).Attributes
+		for _, mode := range []uint32{0, unix.FALLOC_FL_KEEP_SIZE} {
+			allocate := file.NewRequest(protocol.OpAllocate)
+			allocate.Mode, allocate.Length = mode, 4*preallocatedSize
+			adjust(client, allocate, expected.BlockCount*512)
+			require.Equal(t, expectedErrno, client.Call(allocate).Errno)
+			actual := client.LookUp(name).Attributes
+			// ext4 keeps the index block of an extent tree that has grown.
+			require.Contains(t, []uint64{0, blockSize / 512}, actual.BlockCount-expected.BlockCount, "%s with mode %d", name, mode)
+			require.Equal(t, expected.ModifyTime, actual.ModifyTime, "%s with mode %d", name, mode)
+			requireContent(t, m, name, content)
+		}
+	}
+	require.Equal(t, unix.EPERM, client.Call(machine.NewRequest(protocol.OpUnlink, "append-only")).Errno)
+}
+
+// Root's call fits in the free space, but not beside the blocks that ext4 keeps for itself.
+func TestAllocationThatBarelyFailsTakesNoBlocks(t *testing.T) {
+	t.Parallel()
+	checkFailedAllocations(t, startMachine(t, "ext4"), unix.ENOSPC, func(client *machine.Client, allocate *protocol.Request, allocatedSize uint64) {
+		usage := client.MustCall(machine.NewRequest(protocol.OpGetUsage, "")).Usage
+		allocate.Caller, allocate.Length = protocol.Credentials{}, allocatedSize+usage.FreeBlockCount*usage.BlockSize-1<<20
+	})
+}

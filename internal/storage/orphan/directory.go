@@ -36,7 +36,7 @@ const (
 type Directory struct {
 	directory *os.File
 	reserve   *os.File
-	spaceMu   sync.RWMutex // exclusive while the reserve has lent blocks; held only for system calls
+	spaceMu   sync.RWMutex // exclusive while freed blocks are meant for one caller; held only for system calls
 
 	// files mirrors the directory's entries, by protocol.FileID. Every stat reads
 	// it; behind an RWMutex, those readers and the unlinks formed a convoy.
@@ -147,6 +147,13 @@ func (d *Directory) UseSpace(allocate func() error) error {
 	d.spaceMu.RLock()
 	defer d.spaceMu.RUnlock()
 	return allocate()
+}
+
+// UseSpaceExclusively runs system calls while no UseSpace does. action must not call Link or UseSpace.
+func (d *Directory) UseSpaceExclusively(action func() error) error {
+	d.spaceMu.Lock()
+	defer d.spaceMu.Unlock()
+	return action()
 }
 
 // Unlink removes the hidden link of id, if it has one.

@@ -35,6 +35,7 @@ type execution struct {
 	count                uint64 // bytes written
 	writeErr             error  // what cut a write short
 	hasSynced            bool   // the target
+	priorAllocation      *priorAllocation
 }
 
 // executionDriver is a liveExecution or a redoExecution.
@@ -155,7 +156,7 @@ func (e *execution) settleFiles(callErr error) (err error) {
 	if err != nil {
 		return err
 	} else if callErr != nil {
-		return e.restorePriorTime()
+		return cmp.Or(e.restorePriorAllocation(), e.restorePriorTime())
 	}
 	v.tree.ForgetFile(e.RemovedDirectory)
 	if e.IsCreation() && e.target == nil {

@@ -46,7 +46,9 @@ type inPlaceTable struct {
 	running    sync.RWMutex
 	isExcluded atomic.Bool // the running writes must give up, and start again
 	reserveMu  sync.Mutex  // held while the undo reserve gets or loses an image
-	readLocks  readLockTable
+	// hasLentReserve: a replay has shrunk the undo reserve, which sweepStages restores.
+	hasLentReserve atomic.Bool
+	readLocks      readLockTable
 }
 
 // inPlaceWrite is a write from its undoRecord until its outcome.
