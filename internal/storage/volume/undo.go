@@ -145,8 +145,13 @@ func (v *Volume) syncStageDirectory(step string) error {
 // settleUndoRecord removes the record, and first the write unless it succeeded. An error has stopped the volume.
 func (v *Volume) settleUndoRecord(u *undoRecord, hasSucceeded bool) error {
 	if !hasSucceeded {
-		if err := v.undoWrite(u); err != nil && !errors.Is(err, unix.ESTALE) { // or else it was freed
-			return v.fail(fmt.Errorf("undo a write to inode %d: %w", u.file.Inode, err))
+		undo := func() error { return v.undoWrite(u) }
+		err := undo()
+		if isDiskFull(err) {
+			err = v.orphans.UseReserve(func() error { return v.retryWithoutQuotas(undo) })
+		}
+		if err != nil && !errors.Is(err, unix.ESTALE) { // or else it was freed
+			return v.fail(fmt.Errorf("undo a write to inode %d: %w", u.file.Inode, addRedoRemedy(err)))
 		}
 	}
 	return v.removeUndoRecord(u)
@@ -206,9 +211,10 @@ func (v *Volume) undoWrite(u *undoRecord) error {
 	return cmp.Or(err, unix.Fsync(file.FD))
 }
 
-// restoreReplacedData needs no free space: it writes only pages that differ from the image, which have blocks.
+// restoreReplacedData writes only pages that differ from the image, which have blocks. A truncation or punch needs
+// space if it zeroes part of a block that another file shares, even if the write has not reached that block.
 func (v *Volume) restoreReplacedData(u *undoRecord, file *tree.File, image *imageReader) error {
-	if err := unix.Ftruncate(file.FD, int64(u.priorSize)); err != nil {
+	if err := unix.Ftruncate(file.FD, int64(u.priorSize)); err != nil && (!isDiskFull(err) || file.Stat() != nil || file.Attributes.Size != u.priorSize) {
 		return err
 	}
 	end := u.getReplacedEnd()
@@ -222,7 +228,7 @@ func (v *Volume) restoreReplacedData(u *undoRecord, file *tree.File, image *imag
 		}
 		if offset < saved.Offset {
 			freed = append(freed, record.ByteRange{Start: offset, End: saved.Offset})
-			if err := unix.Fallocate(file.FD, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(offset), int64(saved.Offset-offset)); err != nil {
+			if err := restoreZeros(file, offset, saved.Offset); err != nil {
 				return err
 			}
 		}
@@ -238,6 +244,17 @@ func (v *Volume) restoreReplacedData(u *undoRecord, file *tree.File, image *imag
 		offset = saved.Offset + uint64(len(saved.Data))
 	}
 	return restoreAllocation(file, append(freed, record.ByteRange{Start: u.priorSize, End: math.MaxInt64}), u.priorBlockCount)
+}
+
+// restoreZeros punches a hole from start to end. A lack of space is no error if the range reads as zeros.
+func restoreZeros(file *tree.File, start, end uint64) error {
+	err := unix.Fallocate(file.FD, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(start), int64(end-start))
+	if isDiskFull(err) {
+		if nonzeroOffset, readErr := findNonzeroBlock(file, start, end); readErr != nil || nonzeroOffset == end {
+			return readErr
+		}
+	}
+	return err
 }
 
 // restoreAllocation allocates the freed ranges, in order, until file has blockCount blocks again.
