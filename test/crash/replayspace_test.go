@@ -65,6 +65,13 @@ func fillReservedBlocks(t *testing.T, m *machine.Machine, freeSize int64) {
 	require.NoError(t, filler.Sync())
 }
 
+// removeReplayReserves leaves a replay only freeSize bytes.
+func removeReplayReserves(t *testing.T, m *machine.Machine, freeSize int64) {
+	require.NoError(t, os.Truncate(filepath.Join(m.Options.StateDirectory, "undo-reserve"), 0))
+	require.NoError(t, m.Sync())
+	fillReservedBlocks(t, m, freeSize)
+}
+
 // The full disk stands for a standby that has less space than its primary had.
 func TestReplayUsesTheUndoReserve(t *testing.T) {
 	t.Parallel()
@@ -125,8 +132,7 @@ func TestWaitForReplaySpaceDelaysOnlyAllocations(t *testing.T) {
 func TestFailedReplayLosesOnlyItsFile(t *testing.T) {
 	t.Parallel()
 	m, files, isOffline := restartWithRetainedAppends(t, 200<<10, 10)
-	require.NoError(t, os.Truncate(filepath.Join(m.Options.StateDirectory, "undo-reserve"), 0))
-	fillReservedBlocks(t, m, 64<<10)
+	removeReplayReserves(t, m, 64<<10)
 	isOffline.Store(false)
 	require.ErrorIs(t, files[0].writer.Flush(files[0].Node, 0), unix.EIO)
 	require.NoError(t, files[1].writer.Flush(files[1].Node, 0))
