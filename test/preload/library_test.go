@@ -161,14 +161,14 @@ func TestRunStartsBeforeTheServerPackagesInitialize(t *testing.T) {
 func TestMalformedUpcallsAreRefused(t *testing.T) {
 	root := testcluster.Start(t, testcluster.Options{Clients: 1}).GetMountPath(0, 0)
 	require.NoError(t, os.WriteFile(root+"/file", nil, 0o644))
-	var status unix.Stat_t
-	require.NoError(t, unix.Stat(root, &status))
+	var status unix.Statx_t
+	require.NoError(t, unix.Statx(unix.AT_FDCWD, root, 0, unix.STATX_MNT_ID, &status))
 	reply := make([]byte, 4096)
 	sendRequest := func(request string, reply []byte) error {
-		_, err := unix.Getxattr(root, "system.nelfs.1.v2."+strings.Replace(request, "DEVICE", fmt.Sprintf("%x", unix.Minor(status.Dev)), 1), reply)
+		_, err := unix.Getxattr(root, "system.nelfs.1.v3."+strings.Replace(request, "DEVICE", fmt.Sprintf("%x.%x", status.Dev_minor, status.Mnt_id), 1), reply)
 		return err
 	}
-	for _, request := range []string{"", "4", "4.0.x.DEVICE.file", "fffffffff.0.0.DEVICE.file", "4.0.0.0.file"} {
+	for _, request := range []string{"", "4", "4.0.x.DEVICE.file", "fffffffff.0.0.DEVICE.file", "4.0.0.0.0.file"} {
 		assert.ErrorIs(t, sendRequest(request, reply), unix.ENOTSUP, request)
 	}
 	const declined = "\xfe\xff\xff\xff"

@@ -114,11 +114,13 @@ func TestProtectedSymlinks(t *testing.T) {
 func TestLibraryLeavesProtectedSymlinksToKernel(t *testing.T) {
 	m, setLevel := startStickyMount(t)
 	require.NoError(t, errors.Join(unix.Symlink("own", m.remote+"/sticky/sibling"), unix.Lchown(m.remote+"/sticky/sibling", otherUID, -1)))
+	var root unix.Statx_t
+	require.NoError(t, unix.Statx(unix.AT_FDCWD, m.path, 0, unix.STATX_MNT_ID, &root))
 	for level, expected := range map[string]fuse.Status{"0": fuse.OK, "1": statusDeclined} {
 		setLevel(level)
 		for base, path := range map[string]string{m.path: "sticky/sibling", m.path + "/sticky": "sibling"} {
 			reply := make([]byte, unix.PathMax)
-			_, err := unix.Getxattr(base, fmt.Sprintf("%s%x.0.0.%x.%s", libraryPrefix+libraryVersion, libraryStat, unix.Minor(statFile(t, m.path).Dev), path), reply)
+			_, err := unix.Getxattr(base, fmt.Sprintf("%s%x.0.0.%x.%x.%s", libraryPrefix+libraryVersion, libraryStat, root.Dev_minor, root.Mnt_id, path), reply)
 			require.NoError(t, err)
 			var status fuse.Status
 			copy(getBytes(&status), reply[4:])
