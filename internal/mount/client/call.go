@@ -49,6 +49,7 @@ type call struct {
 	// isAbandoned: the caller has given up. The call keeps its slot, and is
 	// still retransmitted, so that its outcome is settled and logged.
 	isAbandoned     bool
+	isRetransmitted bool
 	isExcused       bool // it was abandoned while detached, and is no part of an outage
 	hasReservedSlot bool // its slot is from Client.reservedSlots
 	ownsData        bool // request.Data is a copy; see copyDeferrableDataLocked
@@ -122,7 +123,7 @@ func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, 
 		return nil, unix.ETIMEDOUT
 	}
 	pending.timeout = timeout
-	if !c.waitForAcknowledgedPages(request, timeout) || !c.waitForResentCalls(timeout) || !c.admitCall(pending, timeout) {
+	if !c.waitForStalePages(request, timeout) || !c.waitForAcknowledgedPages(request, timeout) || !c.waitForResentCalls(timeout) || !c.admitCall(pending, timeout) {
 		c.logUnexecuted(request)
 		return nil, unix.ETIMEDOUT
 	}
@@ -282,8 +283,14 @@ func (c *Client) registerLocked(pending *call) {
 func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
 	c.holds.add(reply.GrantedFile, reply.Granted)
 	c.retainLocked(pending, reply)
+	if pending.isRetransmitted {
+		reply.MarkRetransmitted()
+	}
 	switch {
 	case pending.isAbandoned:
+		if reply.Status != protocol.StatusLate {
+			c.recallFailedCallLocked(pending, reply)
+		}
 		c.releaseLocked(reply.GrantedFile, reply.Granted)
 		c.finishLocked(pending, reply, nil)
 	case c.connection.hasOutlivedPageLeaseLocked(pending, reply):

@@ -87,7 +87,7 @@ func (c *connection) stampLocked(pending *call) {
 	case pending.request.Op.IsMutation():
 		pending.request.Deadline = c.getDeadlineLocked(pending)
 	}
-	pending.sentAt = bootclock.Now()
+	pending.isRetransmitted, pending.sentAt = !pending.sentAt.IsZero(), bootclock.Now()
 }
 
 // serveConnection delivers replies until the connection fails.

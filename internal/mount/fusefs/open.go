@@ -50,7 +50,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	*out = fuse.OpenOut{Fh: fs.addHandle(u.node, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
 	if in.Flags&unix.O_TRUNC != 0 {
 		fs.nodes.recordEmptying(fs.handles.get(out.Fh), u.newSizeReset())
-		u.expectResetByOpen(u.node)
+		u.expectResetByOpen(u.node, reply)
 		if fs.nodes.hasOtherWriter(fs.handles.get(out.Fh)) {
 			fs.scheduleRefreshAfter(u.node, 0)
 		}
@@ -107,7 +107,7 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 		created.isLinkable.Store(in.Flags&unix.O_EXCL == 0)
 	}
 	out.OpenOut = fuse.OpenOut{Fh: fs.addHandle(created, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
-	u.updateCreatedEntry(created, reply.GetLastEntry(), &out.EntryOut)
+	u.updateCreatedEntry(created, reply, &out.EntryOut)
 	return fuse.OK
 }
 

@@ -20,6 +20,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byt
 			return count, status
 		})
 		if status.Ok() && count > 0 {
+			fs.confirmEmptiedSize(source)
 			status = fs.storeInSharedBuffer(source, in, output[:count])
 		}
 		if !status.Ok() {
