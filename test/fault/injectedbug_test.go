@@ -16,7 +16,7 @@ var injectBugs = flag.Bool("inject-bugs", false, "run TestInjectedBugsAreDetecte
 // Patterns for the output of a test that failed for the right reason.
 const (
 	// A job panics with the errno of its call. These are what a repeated or lost mutation gives.
-	wrongJobResult  = `panic: (file exists|no such file or directory|the unlinked file has .*)|not linearizable\s+.*|Not equal|should have \d+ item|expected \d+ bytes`
+	wrongJobResult  = `panic: (file exists|directory not empty|no such file or directory|the unlinked file has .*)|not linearizable\s+.*|Not equal|should have \d+ item|expected \d+ bytes`
 	lostSyncedWrite = `has \d+ bytes; expected .*`
 	notLinearizable = `not linearizable\s+.*`
 )
