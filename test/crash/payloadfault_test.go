@@ -53,8 +53,8 @@ func TestPrimaryWithHungDiskStops(t *testing.T) {
 					}
 					return false
 				})
-				client.MustCall(&change)
-				go func() { _, _ = client.Send(protocol.Request{Op: protocol.OpSync, Target: change.Target}) }()
+				request := client.Number(&change, 0)
+				go func() { _, _ = client.Send(*request) }()
 			}
 			select {
 			case <-p.volume.Done():

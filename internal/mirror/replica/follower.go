@@ -169,6 +169,9 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 			return err
 		}
 		group.Go(func() error { return f.follow(primary, position) })
+		if joined.AwaitsApplication {
+			group.Go(func() error { return f.reportAppliedPositions(primary) })
+		}
 		for queue := range joined.PayloadQueueCount {
 			group.Go(func() error { return f.receivePayloads(primary, queue) })
 		}
@@ -224,6 +227,20 @@ func (f *Follower) follow(primary *remote, position wal.Position) error {
 				return err
 			}
 			position = part.Batch.End
+		}
+	}
+}
+
+// reportAppliedPositions releases the replies that wait for this replica's tree.
+func (f *Follower) reportAppliedPositions(primary *remote) error {
+	for {
+		select {
+		case <-primary.ctx.Done():
+			return context.Cause(primary.ctx)
+		case position := <-f.standby.GetAppliedPositions():
+			if err := callRemote(primary, "ReportApplied", position, new(bool)); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -29,6 +29,9 @@ type Mirror interface {
 	ShipPayload(payload Payload)
 	// SyncPayloads has the standby make the shipped payloads durable. wait is as for Ship.
 	SyncPayloads() (wait func() error)
+	// WaitUntilApplied returns once the standby's tree has the flushed record at
+	// position, or the standby can no longer be promoted, or the volume has stopped.
+	WaitUntilApplied(position wal.Position)
 }
 
 // mirroring is a primary's side of replication.
@@ -115,6 +118,19 @@ func (v *Volume) shipBatch(batch wal.Batch) (wait func() error) {
 	}
 	batch.Payload = bytes.Clone(batch.Payload)
 	return (*mirror).Ship(&record.ShippedBatch{Batch: batch, ConfirmedPosition: v.log.GetDurablePosition()})
+}
+
+// waitForStandbyTree precedes the reply to a change, and to its retransmissions. A backup can freeze
+// the standby's file system at any time, and copies its tree without its log. The caller holds no lock.
+func (v *Volume) waitForStandbyTree() error {
+	mirror := v.mirror.Load()
+	if mirror == nil {
+		return nil
+	}
+	if position := v.backlog.lastPosition.Load(); v.flushLog(position) == nil {
+		(*mirror).WaitUntilApplied(position)
+	}
+	return v.Err()
 }
 
 // SetLeaseEnd says until when, by ReadClock, no other replica can take over.

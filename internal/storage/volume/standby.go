@@ -38,6 +38,8 @@ type Standby struct {
 	volume  *Volume
 	backlog *semaphore.Weighted
 	queue   chan queuedBatch
+	// appliedPositions holds the latest that GetAppliedPositions has not delivered. Its sender holds roleMu.
+	appliedPositions chan wal.Position
 	// openExportPath leads to the open export directory, wherever that is now.
 	openExportPath string
 	// appendOnlyMu is held while a PayloadWriter clears an append-only flag. It is taken with no other lock.
@@ -77,6 +79,7 @@ func OpenStandby(options Options) (*Standby, error) {
 
 func newStandby(v *Volume) *Standby {
 	s := &Standby{volume: v, backlog: semaphore.NewWeighted(maxBacklogCost), queue: make(chan queuedBatch, maxBacklogCost)}
+	s.appliedPositions = make(chan wal.Position, 1)
 	root, _ := v.tree.OpenFile(v.tree.Root, unix.O_PATH) // it borrows the tree's descriptor
 	s.openExportPath = root.GetPath()
 	go s.runApplier()
@@ -178,6 +181,17 @@ func (s *Standby) runApplier() {
 	if checkpoint != nil {
 		checkpoint.Stop()
 	}
+}
+
+// GetAppliedPositions delivers the position, in the primary's log, of the latest record that the tree has.
+func (s *Standby) GetAppliedPositions() <-chan wal.Position { return s.appliedPositions }
+
+func (s *Standby) replaceAppliedPosition(position wal.Position) {
+	select {
+	case <-s.appliedPositions:
+	default:
+	}
+	s.appliedPositions <- position
 }
 
 func (s *Standby) waitForApplier() {
@@ -355,6 +369,8 @@ func (s *Standby) setState(shared *sharedState, state followerState, checkpointC
 	if err == nil {
 		v.tree.AssignRoot(v.history.root)
 		v.follower = newFollower(v, &state)
+		v.follower.onApplied = s.replaceAppliedPosition
+		s.replaceAppliedPosition(0) // an earlier one may be of another primary's log
 		v.follower.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.path)
 	}
 	if err == nil {
