@@ -268,6 +268,7 @@ func (p *plan) setFile(file *tree.File) {
 	}
 	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
 	if m, _ := p.volume.marks.find(file.ID); m.Session == 0 && changesData(p.call.Request) { // a marked file has no capabilities
-		p.hasSideEffects = p.hasSideEffects || hasXattr(file.GetPath(), capabilitiesName)
+		hasCapabilities, err := hasXattr(file.GetPath(), capabilitiesName)
+		p.hasSideEffects = p.hasSideEffects || hasCapabilities || err != nil
 	}
 }
