@@ -252,11 +252,14 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	fs.threads.channels.parents.closeAll()
+	u := fs.beginUpcall(header)
+	defer u.end()
+	if status := u.getDeferredFailure(u.node.reference); !status.Ok() {
+		return status
+	}
 	// The base is the root, since the caller's directory may have been removed.
 	reply, status := fs.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(header)})
 	if status == fuse.EACCES {
-		u := fs.beginUpcall(header)
-		defer u.end()
 		status = u.retryAsOpener(func() (status fuse.Status) {
 			reply, status = fs.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(u.header)})
 			return status

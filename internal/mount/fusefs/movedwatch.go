@@ -1,11 +1,13 @@
 package fusefs
 
 import (
+	"errors"
 	"path"
 	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // A walk can find the dentry of a watched directory just before a rename moves it. If the
@@ -31,8 +33,9 @@ func (u *upcall) protectMovedWatch(directory *node, name entryName, status fuse.
 func (u *upcall) usesOnlyLastComponent(name string) bool {
 	paths := u.getPaths()
 	parents, last := path.Split(strings.TrimRight(paths[0], "/"))
+	call := u.getSystemCall()
 	return last == name && paths[1] == "" && !strings.Contains("/"+parents, "/"+name+"/") &&
-		(u.hasNextRequest(name) || u.mayKeepAnswers() && u.getSystemCall().UsesTargetAttributes())
+		(u.hasNextRequest(name) || u.mayKeepAnswers() && (call.UsesTargetAttributes() || call.Number == unix.SYS_STATFS))
 }
 
 // reattachWatch looks a directory's current path up. The kernel invalidates the dentry when
@@ -46,8 +49,10 @@ func (fs *fileSystem) reattachWatch(directory *node) {
 		for delay := firstMoveBackoff; delay < 2*time.Second; delay *= 8 {
 			time.Sleep(delay)
 			if watcher := t.getWatcher(directory); watcher != nil {
-				if location, _ := fs.locateDirectory(directory, watcher); location != "" {
-					_ = fs.lookUpAs(watcher, location) // the next attempt follows any failure
+				if location, isStale := fs.locateDirectory(directory, watcher); isStale {
+					fs.repairDentry(directory, func() {})
+				} else if location != "" && errors.Is(fs.lookUpAs(watcher, location), unix.ENOENT) && delay > time.Second {
+					t.attachments.reattachments.Store(directory, true) // the last attempt has itself raced with a rename
 				}
 			}
 			if mustRestart, _ := t.attachments.reattachments.Load(directory); mustRestart == true {

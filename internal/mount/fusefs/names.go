@@ -80,6 +80,7 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 	_, status := u.send(newRequest(op, name))
 	if status.Ok() {
 		fs.nodes.recordRemoval(entryName{u.node, name})
+		u.reattachAliased()
 	}
 	return status
 }
@@ -102,6 +103,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 		fs.nodes.recordRename(entryName{u.node, oldName}, entryName{newParent, newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
 		fs.watchNewAncestors(entryName{newParent, newName})
 		fs.watchNewAncestors(entryName{u.node, oldName}) // after an exchange
+		u.reattachAliased()
 	}
 	return status
 }

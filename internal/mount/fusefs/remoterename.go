@@ -57,8 +57,9 @@ func (u *upcall) isExclusiveRename(source, target entryName) bool {
 //
 // If its one dentry has another parent, the kernel moves that, which repairs getcwd and ".."
 // for its users. The move fails with ESTALE while a rename or the old parent holds a lock. So it is
-// attempted only if the kernel would walk again. Otherwise the node retires, and the lookup
-// succeeds with a new inode.
+// attempted only if the kernel would walk again. Otherwise the lookup succeeds with a
+// new inode, and the node retires. A watched node never does, since no refresh would find it
+// again: the new inode is an alias, which serves this call alone, and reattachWatch makes the move.
 //
 // The kernel applies concurrent replies in any order, so after a directory's first move the table
 // cannot tell where the dentry is. Only a revalidation, which moves nothing, is then certain to succeed.
@@ -71,10 +72,18 @@ func (u *upcall) registerDirectory(name entryName, reply *protocol.Reply, clock 
 	known := t.byFile[file]
 	if known != nil && known.mayMoveLocked(u.node) && (isLastWalk || known.isReserved && !known.isUsed.Load() || known.isAncestorLocked(u.node)) {
 		appearsInPlace := known.name.parent == u.node && !known.isMovePending.Load()
+		isMovableWatch := known.watcher != nil && !known.isAncestorLocked(u.node)
 		t.mu.Unlock()
-		isKept := u.isRevalidation(appearsInPlace) || u.prepareAttachedMove(known, holdsParent)
+		isKept := u.isRevalidation(appearsInPlace) || u.prepareAttachedMove(known, holdsParent) ||
+			isMovableWatch && u.prepareWatchedMove(known, holdsParent, appearsInPlace)
 		t.mu.Lock()
-		if current := t.byFile[file]; current != nil && (!isKept || current != known) {
+		switch current := t.byFile[file]; {
+		case current == nil, isKept && current == known:
+		case current.watcher != nil:
+			state.aliasedWatches = append(state.aliasedWatches, current)
+			go u.fs.reattachWatch(current)
+			return t.registerLocked(name, reply, clock, true)
+		default:
 			t.retireLocked(current)
 		}
 	}
@@ -121,15 +130,47 @@ func (u *upcall) prepareAttachedMove(directory *node, holdsParent bool) (isAttac
 	if _, isAttached = u.fs.scanAttachments()[directory]; !isAttached {
 		return false
 	}
-	user, _ := u.readCredentials() // the lookup has read them already
 	if holdsParent || u.getOwnCall() != nil {
+		user, _ := u.readCredentials() // the lookup has read them already
 		go u.fs.repairAttached(directory, &user)
-	} else if u.node.id == fusedev.RootID {
-		u.fs.moveToTemporaryName(directory, "", &user)
-	} else if location := u.fs.getKnownLocation(u.node); location != "" {
-		u.fs.moveToTemporaryName(directory, location, &user)
+	} else {
+		u.moveBelowParent(directory)
 	}
 	return true
+}
+
+// prepareWatchedMove returns whether the lookup may name a watched directory's own inode. An alias must not
+// become a working directory or stay open. If a rename moves one, the directory's users follow only afterwards.
+func (u *upcall) prepareWatchedMove(directory *node, holdsParent, appearsInPlace bool) bool {
+	switch call := u.getSystemCall(); {
+	case call.Kind == caller.KindRename: // if the table is wrong, the second walk gets the alias
+		return appearsInPlace && !u.getState().mayBeLastWalk
+	case holdsParent, u.getOwnCall() != nil:
+		return false
+	case call.Number == unix.SYS_CHDIR, call.Kind == caller.KindOpen, call.Kind == caller.KindOpenHow:
+		return u.moveBelowParent(directory)
+	default:
+		return false
+	}
+}
+
+// moveBelowParent reports whether it has given a directory's dentry a temporary name in the upcall's node.
+func (u *upcall) moveBelowParent(directory *node) bool {
+	location := ""
+	if u.node.id != fusedev.RootID {
+		if location = u.fs.getKnownLocation(u.node); location == "" {
+			return false
+		}
+	}
+	user, _ := u.readCredentials() // the lookup has read them already
+	return u.fs.moveToTemporaryName(directory, location, &user)
+}
+
+// reattachAliased follows a rename or removal, which the kernel may apply to aliases.
+func (u *upcall) reattachAliased() {
+	for _, directory := range u.getState().aliasedWatches {
+		go u.fs.reattachWatch(directory)
+	}
 }
 
 // confirmMove begins each upcall. A request on the directory shows that the thread's

@@ -134,6 +134,8 @@ func (fs *fileSystem) repairDentry(directory *node, onAttempt func()) {
 		}
 		if err := fs.lookUpAs(watcher, location); !isMoveRace(err) {
 			break
+		} else if attempt == maxMoveAttemptCount-1 && errors.Is(err, unix.ESTALE) { // the old parent is busy
+			go fs.reattachWatch(directory)
 		}
 		onAttempt()
 		time.Sleep(firstMoveBackoff << attempt)
@@ -170,8 +172,7 @@ func (fs *fileSystem) watchNewAncestors(name entryName) {
 func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) (err error) {
 	fs.callOnSelf(func(root int, _ *ownCall) {
 		err = identity.RunAs(*user, func() error {
-			how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
-			descriptor, err := unix.Openat2(root, location, how)
+			descriptor, err := openDirectory(root, location)
 			if err != nil {
 				return err
 			}
@@ -180,6 +181,20 @@ func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) (err
 		})
 	})
 	return err
+}
+
+// openDirectory returns an O_PATH descriptor. location may exceed PATH_MAX.
+func openDirectory(base int, location string) (int, error) {
+	if len(location) >= unix.PathMax {
+		split := strings.LastIndexByte(location[:unix.PathMax], '/')
+		ancestor, err := openDirectory(base, location[:max(split, 0)])
+		if err != nil {
+			return -1, err
+		}
+		defer unix.Close(ancestor)
+		return openDirectory(ancestor, location[split+1:])
+	}
+	return unix.Openat2(base, location, &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV})
 }
 
 // watchOpenDirectories runs once a second. Watching each directory from its open
