@@ -90,6 +90,11 @@ func (h *history) makeSeal(witness protocol.Witness) uint64 {
 	return binary.BigEndian.Uint64(h.deriveKey(fmt.Sprintf("witness %d %d %d", witness.Epoch, witness.Nonce, witness.Position)))
 }
 
+// isVerifiable reports whether seen is authentic, and not older than the history.
+func (h *history) isVerifiable(seen protocol.Witness) bool {
+	return seen.Epoch >= h.epochs[0].Epoch && seen.Seal == h.makeSeal(seen)
+}
+
 // makeWitness returns a point in the last epoch.
 func (h *history) makeWitness(position uint64) protocol.Witness {
 	witness := h.epochs[len(h.epochs)-1]
@@ -128,13 +133,14 @@ func (v *Volume) GetWitness() protocol.Witness {
 	}
 	witness := v.history.makeWitness(position)
 	v.witness.Store(&witness)
+	trigger(v.hasNewWitness)
 	return witness
 }
 
 // checkWitness returns the Welcome.LostPosition for a witness. It stops the volume,
 // across restarts too, if host has seen a point in its history that the disk lacks.
 func (v *Volume) checkWitness(host string, seen protocol.Witness) (lostPosition uint64, _ error) {
-	if seen.Epoch < v.history.epochs[0].Epoch || seen.Seal != v.history.makeSeal(seen) {
+	if !v.history.isVerifiable(seen) {
 		return 1, nil
 	}
 	if end, isContained := v.history.findEnd(seen, v.log.GetDurablePosition()); isContained {

@@ -66,11 +66,15 @@ func OpenStandby(options Options) (*Standby, error) {
 	}
 	s := newStandby(v)
 	marker := filepath.Join(options.StateDirectory, rollbackMarkerName)
-	if _, err := os.Stat(marker); err == nil { // only a catch-up can make it current
+	rollbackErr := v.checkStoredWitness()
+	if rollbackErr != nil {
+		v.options.Logger.Warn("this replica is stale", "error", rollbackErr, "remedy", "none, if the other replica serves; otherwise see `nelfs status`")
+	}
+	if _, err := os.Stat(marker); err == nil || rollbackErr != nil { // only a catch-up can make it current
 		if err := cmp.Or(s.markIncomplete(&v.history), v.Err()); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
-		if err := os.Remove(marker); err != nil {
+		if err := os.RemoveAll(marker); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
 	}

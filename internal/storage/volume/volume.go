@@ -47,6 +47,8 @@ type Volume struct {
 	history   history                          // constant once Open has returned
 	witness   atomic.Pointer[protocol.Witness] // the latest result of GetWitness
 
+	hasNewWitness chan struct{} // wakes runWitnessWriter
+
 	sessions      *session.Table
 	fileLocks     *filelock.Table
 	keys          keylock.Table
@@ -101,7 +103,10 @@ func Open(options Options) (*Volume, error) {
 	if v.follower != nil {
 		err = fmt.Errorf("state directory %q is a standby's, which may be out of date; serve it as a mirrored volume or, to accept the loss, run `nelfs volume accept-rollback`",
 			options.StateDirectory)
-	} else if err = v.start(); err == nil {
+	} else if err = v.checkStoredWitness(); err == nil {
+		err = v.start()
+	}
+	if err == nil {
 		return v, nil
 	}
 	_ = v.Close()
@@ -115,6 +120,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	v.admissions.initialize(options.Clock)
 	v.marks.initialize()
 	v.resumeTokens = make(chan struct{}, maxResumedCallCount)
+	v.hasNewWitness = make(chan struct{}, 1)
 	v.leaseEnd.Store(int64(NoLease))
 	if v.replicaID = makeRandomID(); isNewStandby {
 		v.follower = newFollower(v, &followerState{})
@@ -178,6 +184,9 @@ func (v *Volume) start() (err error) {
 	v.background.Go(v.runFlusher)
 	v.background.Go(v.runSyncer)
 	v.background.Go(v.runOwnerSweeper)
+	if v.options.WitnessPath != "" {
+		v.background.Go(v.runWitnessWriter)
+	}
 	v.background.Go(func() {
 		if err := v.reaper.Run(v.stopped); err != nil {
 			_ = v.fail(err)
