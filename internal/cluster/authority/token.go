@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -119,18 +120,30 @@ func readToken(path string) (record TokenRecord, err error) {
 	return record, err
 }
 
-// findToken returns the record of secret, unless it has expired.
+// formatDeletion returns the token's entry in the map's DeletedTokens: its ID, and its expiry in Unix time.
+func (r TokenRecord) formatDeletion() string { return fmt.Sprint(r.ID, "@", r.Expiry.Unix()) }
+
+func isDeletionExpired(entry string) bool {
+	_, expiry, _ := strings.Cut(entry, "@")
+	seconds, _ := strconv.ParseInt(expiry, 10, 64)
+	return time.Now().Unix() > seconds
+}
+
+func (s *Service) isTokenValid(record TokenRecord) bool {
+	return time.Now().Before(record.Expiry) && !slices.Contains(s.follower.GetMap().DeletedTokens, record.formatDeletion())
+}
+
+// findToken returns the record of secret, unless it has expired or was deleted.
 func (s *Service) findToken(secret string) (TokenRecord, error) {
 	record, err := readToken(s.getTokenPath(hashSecret(secret)))
-	if errors.Is(err, os.ErrNotExist) || (err == nil && time.Now().After(record.Expiry)) {
+	if errors.Is(err, os.ErrNotExist) || (err == nil && !s.isTokenValid(record)) {
 		err = errors.New("the token has expired, was deleted or is mistyped; make another with `nelfs token create`")
 	}
 	return record, err
 }
 
-// deleteTokens durably deletes the tokens that have expired or that match, and
-// returns the others in order of expiry.
-func (s *Service) deleteTokens(match func(TokenRecord) bool) (remaining []TokenRecord, err error) {
+// listTokens returns the valid tokens in order of expiry, and durably removes the files of the others.
+func (s *Service) listTokens(*http.Request, any) (remaining []TokenRecord, err error) {
 	directory, err := os.Open(filepath.Dir(s.getTokenPath("")))
 	if err != nil {
 		return nil, err
@@ -149,7 +162,7 @@ func (s *Service) deleteTokens(match func(TokenRecord) bool) (remaining []TokenR
 		if err != nil {
 			return nil, err
 		}
-		if time.Now().Before(record.Expiry) && !match(record) {
+		if s.isTokenValid(record) {
 			remaining = append(remaining, record)
 		} else if err := os.Remove(s.getTokenPath(hash)); err != nil {
 			return nil, err
@@ -159,18 +172,26 @@ func (s *Service) deleteTokens(match func(TokenRecord) bool) (remaining []TokenR
 	return remaining, directory.Sync()
 }
 
-func (s *Service) listTokens(*http.Request, any) ([]TokenRecord, error) {
-	return s.deleteTokens(func(TokenRecord) bool { return false })
+// markTokensDeleted ends the tokens that match once clusterMap is committed. The
+// other servers have the map, so the deletion outlasts a restore of the authority.
+func (s *Service) markTokensDeleted(clusterMap *config.ClusterMap, match func(TokenRecord) bool) (isFound bool, _ error) {
+	tokens, err := s.listTokens(nil, nil)
+	clusterMap.DeletedTokens = slices.DeleteFunc(clusterMap.DeletedTokens, isDeletionExpired)
+	for _, token := range tokens {
+		if match(token) {
+			clusterMap.DeletedTokens, isFound = append(clusterMap.DeletedTokens, token.formatDeletion()), true
+		}
+	}
+	return isFound, err
 }
 
 func (s *Service) deleteToken(_ *http.Request, id string) (any, error) {
-	isFound := false
-	_, err := s.deleteTokens(func(record TokenRecord) bool {
-		isFound = isFound || record.ID == id
-		return record.ID == id
-	})
-	if err == nil && !isFound {
-		err = fmt.Errorf("no token has the ID %q; see `nelfs token list`", id)
+	clusterMap := s.follower.GetMap().Clone()
+	if isFound, err := s.markTokensDeleted(&clusterMap, func(record TokenRecord) bool { return record.ID == id }); err != nil {
+		return nil, err
+	} else if !isFound {
+		return nil, fmt.Errorf("no token has the ID %q; see `nelfs token list`", id)
 	}
+	_, err := s.commit(clusterMap)
 	return nil, err
 }
