@@ -14,7 +14,7 @@ import (
 )
 
 // newTree returns an empty tree, and the directory that contains its export.
-func newTree(t *testing.T, salt uint32) (*Tree, string) {
+func newTree(t *testing.T, salt uint64) (*Tree, string) {
 	directory := t.TempDir()
 	for _, name := range []string{"export", "orphans"} {
 		require.NoError(t, os.Mkdir(filepath.Join(directory, name), 0o755))

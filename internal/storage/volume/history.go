@@ -84,6 +84,20 @@ func makeRandomID() uint64 {
 	return binary.BigEndian.Uint64(id[:]) | 1<<63
 }
 
+// shortSaltFlag is set in each replica ID of the first release, whose salt had 32 bits.
+const shortSaltFlag = 1 << 63
+
+// makeReplicaID returns a number whose upper half is not zero, and that lacks shortSaltFlag.
+func makeReplicaID() uint64 { return makeRandomID() >> 1 }
+
+// getSalt returns the salt of the file IDs that a replica issues.
+func getSalt(replicaID uint64) uint64 {
+	if replicaID&shortSaltFlag != 0 {
+		return uint64(uint32(replicaID))
+	}
+	return replicaID
+}
+
 // makeSeal authenticates a witness, so that one from a history that a rollback
 // erased can be told from one that is invented or of another volume.
 func (h *history) makeSeal(witness protocol.Witness) uint64 {

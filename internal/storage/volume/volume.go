@@ -122,7 +122,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	v.resumeTokens = make(chan struct{}, maxResumedCallCount)
 	v.hasNewWitness = make(chan struct{}, 1)
 	v.leaseEnd.Store(int64(NoLease))
-	if v.replicaID = makeRandomID(); isNewStandby {
+	if v.replicaID = makeReplicaID(); isNewStandby {
 		v.follower = newFollower(v, &followerState{})
 	}
 	v.backlog.initialize()
@@ -151,7 +151,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	if v.clock, err = openFileClock(); err != nil {
 		return nil, err
 	}
-	v.tree.SetSalt(uint32(v.replicaID)) // a checkpoint replaces both
+	v.tree.SetSalt(getSalt(v.replicaID)) // a checkpoint replaces both
 	return v, v.recover()
 }
 
