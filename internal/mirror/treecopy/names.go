@@ -193,10 +193,12 @@ func (c *Copier) attach(directory *tree.File, entry *Entry) (own protocol.Attrib
 			return own, err
 		}
 	}
-	if file.Attributes.IsDirectory() {
-		return file.Attributes, c.moveDirectory(file, directory, entry.Name)
-	}
-	return file.Attributes, file.Link(directory.FD, entry.Name)
+	return file.Attributes, c.tree.moveIntoProject(file, directory, func() error {
+		if file.Attributes.IsDirectory() {
+			return c.moveDirectory(file, directory, entry.Name)
+		}
+		return file.Link(directory.FD, entry.Name)
+	})
 }
 
 // create makes an empty file that only root can use until its update.
