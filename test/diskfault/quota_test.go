@@ -115,6 +115,21 @@ func TestReplayIsExemptFromQuotas(t *testing.T) {
 	}
 }
 
+// XFS charges a punch to the quota, which the failed write has used up.
+func TestLargeWriteToASparseFileBeyondTheQuotaIsUndone(t *testing.T) {
+	t.Parallel()
+	const fileSize = 16 << 20
+	m := startMachineWithQuotas(t, "xfs")
+	setQuota(t, m, 2<<20, 100)
+	client := m.NewClient("client")
+	write := client.Open("file", 0).NewRequest(protocol.OpWrite)
+	require.NoError(t, os.Truncate(m.GetPath("file"), fileSize))
+	write.Data = makeData(4 << 20)
+	require.Equal(t, unix.EDQUOT, client.Call(client.SetInPlace(write)).Errno)
+	requireContent(t, m, "file", make([]byte, fileSize))
+	require.Equal(t, unix.EDQUOT, client.Call(client.SetInPlace(write)).Errno, "the quota is no longer enforced")
+}
+
 func TestAllocationBeyondTheQuotaTakesNoBlocks(t *testing.T) {
 	t.Parallel()
 	m := startMachineWithQuotas(t, "ext4")

@@ -102,6 +102,7 @@ func (f *File) CheckEncryptionKey() error {
 
 // Inode flags, from include/uapi/linux/fs.h.
 const (
+	ImmutableFlag      = 0x10       // FS_IMMUTABLE_FL
 	AppendOnlyFlag     = 0x20       // FS_APPEND_FL
 	ProjectInheritFlag = 0x20000000 // FS_PROJINHERIT_FL
 )
