@@ -50,7 +50,7 @@ type call struct {
 	// still retransmitted, so that its outcome is settled and logged.
 	isAbandoned     bool
 	isRetransmitted bool
-	isExcused       bool // it was abandoned while detached, and is no part of an outage
+	isExcused       bool // it was abandoned while detached or by a killed thread, and is no part of an outage
 	hasReservedSlot bool // its slot is from Client.reservedSlots
 	ownsData        bool // request.Data is a copy; see copyDeferrableDataLocked
 
@@ -118,13 +118,16 @@ func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, 
 	}
 	timeout := c.startTimeout(start)
 	defer timeout.stop()
+	timeout.waitingThread = request.GetWaitingThread()
 	if !c.waitUntilAvailable(timeout) {
 		c.logRefusal(request)
 		return nil, unix.ETIMEDOUT
 	}
 	pending.timeout = timeout
 	if !c.waitForStalePages(request, timeout) || !c.waitForAcknowledgedPages(request, timeout) || !c.waitForResentCalls(timeout) || !c.admitCall(pending, timeout) {
-		c.logUnexecuted(request)
+		if !timeout.isKilled { // which is final after the expiry
+			c.logUnexecuted(request)
+		}
 		return nil, unix.ETIMEDOUT
 	}
 	spin.RecordCall()

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/ops/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -168,6 +169,9 @@ func (r *largeRead) isLast(part partResult) bool {
 // fetchPart also copies the part's share of head, while that is in this CPU's cache.
 func (r *largeRead) fetchPart(offset uint64) partResult {
 	request := r.request
+	if thread := request.GetWaitingThread(); thread != 0 && time.Since(r.startTime) > StallTime && caller.IsKilled(thread) {
+		return partResult{err: unix.EINTR}
+	}
 	request.Offset, request.Length = request.Offset+offset, min(r.partSize, request.Length-offset)
 	result := r.send(&request)
 	if !result.hasFailed() {

@@ -34,6 +34,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	}
 	request := directory.newRequest(protocol.OpReadDirectory, &in.InHeader)
 	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
+	request.SetWaitingThread(in.Pid)
 	reply, status := fs.send(request)
 	if status == statusStale { // it was removed
 		return fuse.ENOENT

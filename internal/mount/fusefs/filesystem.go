@@ -42,8 +42,8 @@ type volumeClient interface {
 }
 
 // fileSystem serves one volume. It implements fuse.RawFileSystem and
-// client.Kernel. Only a lock wait heeds its cancel channel: a signal never
-// abandons any other call.
+// client.Kernel. Only a lock wait heeds its cancel channel. Of the other
+// calls, a fatal signal ends those whose request has a waiting thread.
 //
 // Lock order: thread.mu, lockTable.retryMu, then any one of the tables' mutexes,
 // which are never held during I/O.

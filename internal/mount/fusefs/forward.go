@@ -174,6 +174,7 @@ func (u *upcall) sendWalks(walks []*walk) fuse.Status {
 	}
 	send := func(w *walk) {
 		w.request.Target.Base, w.request.Caller = u.node.reference, credentials
+		w.request.SetWaitingThread(u.header.Pid)
 		w.reply, w.status = u.fs.send(w.request)
 	}
 	var group sync.WaitGroup

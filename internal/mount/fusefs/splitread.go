@@ -56,6 +56,7 @@ func (fs *fileSystem) keepsSplitRead(id uint32, t *thread) bool {
 func (fs *fileSystem) readDirectly(source *handle, header *fuse.InHeader, request *protocol.Request, output []byte) (int, fuse.Status) {
 	u := fs.beginUpcall(header)
 	defer u.end()
+	request.SetWaitingThread(header.Pid)
 	if u.systemCallID != 0 { // which ends the state with its system call
 		split := &u.getState().splitRead
 		if split.handle == source && split.nextOffset == request.Offset && split.remaining >= request.Length {

@@ -49,6 +49,20 @@ type Request struct {
 	Holds                           []Hold
 	Name                            string
 	Data                            []byte
+
+	waitingThread uint32 // not sent
+}
+
+// SetWaitingThread names the only thread that needs the reply. If that is killed, the client
+// stops waiting for a stalled request, unless it is a mutation, whose outcome must be fixed first.
+func (r *Request) SetWaitingThread(id uint32) { r.waitingThread = id }
+
+// GetWaitingThread returns zero if the request must not be given up.
+func (r *Request) GetWaitingThread() uint32 {
+	if r.Op.IsMutation() {
+		return 0
+	}
+	return r.waitingThread
 }
 
 // ReplayedChange is the operation of a deferred change, and its Deferral's fields.
