@@ -92,3 +92,18 @@ func TestCopyFileRangeFlushesBeforeItReturns(t *testing.T) {
 	require.Equal(t, 500, count)
 	require.EqualValues(t, 1, flushCount.Load())
 }
+
+// A known issue: the kernel sends a mount no request for syncfs.
+func TestSyncfsFlushesNothing(t *testing.T) {
+	mountpoint, flushCount := startMount(t)
+	file, err := os.Create(mountpoint + "/file")
+	require.NoError(t, err)
+	defer file.Close()
+	flushCount.Store(0)
+	_, err = file.WriteString("deferred")
+	require.NoError(t, err)
+	require.NoError(t, unix.Syncfs(int(file.Fd())))
+	require.Zero(t, flushCount.Load())
+	require.NoError(t, file.Sync())
+	require.EqualValues(t, 1, flushCount.Load())
+}
