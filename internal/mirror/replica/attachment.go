@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -75,6 +76,16 @@ func (a *attachment) WaitUntilApplied(position wal.Position) {
 		a.progressedAt = p.volume.ReadClock()
 	}
 	for a.awaitedPosition = max(a.awaitedPosition, position); a.appliedPosition < position && p.standby == a && p.volume.Err() == nil; {
+		p.waitLocked(nil)
+	}
+}
+
+// Drop implements volume.Mirror.
+func (a *attachment) Drop(cause error) {
+	p := a.primary
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for a.dropCause = cmp.Or(a.dropCause, cause); p.standby == a && p.volume.Err() == nil; {
 		p.waitLocked(nil)
 	}
 }

@@ -35,6 +35,7 @@ type execution struct {
 	count                uint64 // bytes written
 	writeErr             error  // what cut a write short
 	hasSynced            bool   // the target
+	hasBegunToClear      bool   // a range, with a punch or FALLOC_FL_ZERO_RANGE
 	priorAllocation      *priorAllocation
 }
 

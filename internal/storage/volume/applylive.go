@@ -56,6 +56,7 @@ func (e *liveExecution) applyIntent() (*record.Record, error) {
 	if err := e.checkWriteback(callErr); err != nil {
 		return nil, err
 	}
+	e.dropStandbyAfterPartialFailure(callErr)
 	return e.completeCall(callErr)
 }
 

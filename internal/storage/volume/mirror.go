@@ -32,6 +32,8 @@ type Mirror interface {
 	// WaitUntilApplied returns once the standby's tree has the flushed record at
 	// position, or the standby can no longer be promoted, or the volume has stopped.
 	WaitUntilApplied(position wal.Position)
+	// Drop returns once the standby can no longer be promoted, or the volume has stopped.
+	Drop(cause error)
 }
 
 // mirroring is a primary's side of replication.
@@ -51,11 +53,12 @@ type Identity struct {
 	FileSystemType int64
 	History        []byte
 	ClockEra       uint64 // of its ClockFloor; the first release omits it
+	HasNanoseconds bool   // in its files' times; the first release omits it
 }
 
 // GetIdentity returns the volume's Identity, which includes its secret.
 func (v *Volume) GetIdentity() Identity {
-	return Identity{v.replicaID, v.tree.GetFileSystemType(), codec.Append(nil, &v.history), v.GetClockFloor().Era}
+	return Identity{v.replicaID, v.tree.GetFileSystemType(), codec.Append(nil, &v.history), v.GetClockFloor().Era, v.tree.HasNanoseconds()}
 }
 
 // GetReplicaID returns a random number that names the state directory. A replaced disk has another.

@@ -291,6 +291,10 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 		return nil, fmt.Errorf("export directory %q is on a file system of type %#x, and the primary's on %#x; use the same type, since their limits differ",
 			v.options.ExportDirectory, own, primary.FileSystemType)
 	}
+	if primary.HasNanoseconds && !v.tree.HasNanoseconds() {
+		return nil, fmt.Errorf("export directory %q is on a file system with 128-byte inodes, which would drop the nanoseconds of the primary's times; format it with mkfs.ext4 -I 256",
+			v.options.ExportDirectory)
+	}
 	if v.checkClock(); s.CheckDirectories() != nil || v.Err() != nil {
 		return nil, v.Err()
 	}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -173,10 +174,11 @@ func executeAllocate(e *execution) error {
 		}
 	case unix.FALLOC_FL_ZERO_RANGE:
 		if !e.IsAppendOnly { // XFS zeroes first, and may then find no room
-			err = e.allocateFirst()
+			err = cmp.Or(e.allocateFirst(), e.checkRoomToZero())
 		}
 	}
 	if err == nil {
+		e.hasBegunToClear = e.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0
 		err = unix.Fallocate(e.target.FD, e.Mode, int64(e.Offset), int64(e.Length))
 	}
 	if err != nil {
