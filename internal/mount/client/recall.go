@@ -39,6 +39,13 @@ type Refresher interface {
 	RefreshAll()
 }
 
+// PageClaimer is a Kernel that makes reads with FlagExclusive.
+type PageClaimer interface {
+	// NotePageRecall precedes the DropPages for a recall, whose number may be zero.
+	// It runs under the Client's lock, so it must not block or use the Client.
+	NotePageRecall(file protocol.FileID, number uint64)
+}
+
 type noKernel struct{}
 
 func (noKernel) EvictFiles([]protocol.FileID) {}
@@ -56,6 +63,11 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 	if refresher, ok := c.kernel.(Refresher); ok && recall.Kind&protocol.RecallRefresh != 0 {
 		for _, file := range recall.Files {
 			refresher.NoteRecalledSize(file, recall.Size)
+		}
+	}
+	if claimer, ok := c.kernel.(PageClaimer); ok && recall.Kind&^protocol.RecallOverdue == protocol.HoldPages {
+		for _, file := range recall.Files {
+			claimer.NotePageRecall(file, recall.Number)
 		}
 	}
 	if kind := recall.Kind &^ protocol.RecallOverdue; kind != recall.Kind {

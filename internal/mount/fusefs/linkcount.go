@@ -78,7 +78,7 @@ func (u *upcall) raiseLinkCount(file *node, lockedDirectories ...*node) {
 	file.size.confirmMu.Lock() // the lookup sets the size too
 	defer file.size.confirmMu.Unlock()
 	for start := time.Now(); time.Since(start) < refreshTimeout; {
-		source, clock := &refreshSource{node: file, user: getCaller(u.header)}, u.fs.nodes.beginObservation(file)
+		source, clock := &refreshSource{needsLinkCount: true, node: file, user: getCaller(u.header)}, u.fs.nodes.beginObservation(file)
 		entry, status := u.fs.fetchEntry(file, source.user)
 		if !status.Ok() || entry.Attributes.LinkCount == 0 {
 			return

@@ -25,7 +25,8 @@ type node struct {
 
 	activeWriteCount  atomic.Int32 // see excludePages
 	startedWriteCount atomic.Uint64
-	isAllocating      atomic.Bool // the active write is a fallocate
+	isAllocating      atomic.Bool   // the active write is a fallocate
+	pageRecallNumber  atomic.Uint64 // see NotePageRecall
 
 	size sizeState
 

@@ -50,8 +50,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	*out = fuse.OpenOut{Fh: fs.addHandle(u.node, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
 	if in.Flags&unix.O_TRUNC != 0 {
 		fs.nodes.recordEmptying(fs.handles.get(out.Fh), u.newSizeReset())
-		u.expectResetByOpen(u.node, reply)
-		if fs.nodes.hasOtherWriter(fs.handles.get(out.Fh)) {
+		if mayBeResized := u.expectResetByOpen(u.node, reply); mayBeResized || fs.nodes.hasOtherWriter(fs.handles.get(out.Fh)) {
 			fs.scheduleRefreshAfter(u.node, 0)
 		}
 		return fuse.OK

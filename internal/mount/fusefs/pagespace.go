@@ -74,7 +74,7 @@ func (fs *fileSystem) admitZeroPages(source *handle, c *pageCache, in *fuse.Read
 			c.waiting[in] = struct{}{}
 			defer delete(c.waiting, in)
 			c.signalLocked()
-			fs.giveUpPagesLocked(c, source.node)
+			fs.giveUpPagesLocked(c, source.node, unnumberedRecall)
 			return true, fuse.OK
 		default:
 			return false, fuse.Status(unix.ENOSPC)

@@ -65,23 +65,24 @@ func (fs *fileSystem) refreshRecalledFile(file *node) {
 	fs.nodes.mu.Lock()
 	recalled := file.size.recalled
 	fs.nodes.mu.Unlock()
-	if recalled.size == 0 || time.Since(processStart)-recalled.receivedAt > missedResizeTime {
+	mayRaise := recalled.size != 0 && time.Since(processStart)-recalled.receivedAt <= missedResizeTime
+	if !mayRaise && !fs.nodes.hasPages(file) {
 		fs.refreshOpenFile(file)
 		return
 	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		fs.refreshOpenFile(file)
-	}()
-	for start, isRaised, isCurrent := time.Now(), false, false; !isRaised || !isCurrent && time.Since(start) < maxRaisedWait; {
+	clock, done := fs.startRefresh(file)
+	for start, lastRaise, isRaised, isCurrent := time.Now(), time.Now(), false, false; !isRaised || !isCurrent && time.Since(start) < maxRaisedWait; {
 		select {
 		case <-done:
 			return
-		case <-time.After(bypassDelay):
+		case <-time.After(blockedRefreshPollInterval):
 		}
-		if !isRaised {
+		if fs.acknowledgeBlockedRefresh(file, clock) {
+			return
+		}
+		if mayRaise && !isRaised && time.Since(lastRaise) >= bypassDelay {
 			isRaised, isCurrent = fs.raiseAsWrite(file, recalled)
+			lastRaise = time.Now()
 		}
 	}
 }
@@ -90,7 +91,7 @@ func (fs *fileSystem) refreshRecalledFile(file *node) {
 // in progress allow for. isCurrent is false if i_size may be above the file's size.
 func (fs *fileSystem) raiseAsWrite(file *node, recalled recalledSize) (isRaised, isCurrent bool) {
 	s := &file.size
-	if s.isTruncating.Load() || s.isResetPending() || !fs.mayChangeSize(file) {
+	if s.isTruncating.Load() || s.isResetPending() || s.hasAcknowledgedReplacement() || !fs.mayChangeSize(file) {
 		return false, false
 	}
 	fs.nodes.mu.Lock()

@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -63,6 +64,9 @@ type refreshSource struct {
 	isSizeOnly      bool          // see confirmSizeUntil
 	isAbandoned     atomic.Bool   // nobody waits for its lookup any more
 	cachedLinkCount atomic.Uint32 // the kernel's, after that lookup
+	needsLinkCount  bool
+	activeLookup    atomic.Pointer[hiddenLookup] // during that lookup
+	isAcknowledged  atomic.Bool                  // see acknowledgeBlockedRefresh
 }
 
 // hiddenAnswer is what a lookup of the hidden name gave the kernel.
@@ -225,15 +229,26 @@ func (fs *fileSystem) scheduleRefreshAfter(file *node, delay time.Duration) {
 // replaceKernelSize sets i_size to any value, or returns EAGAIN if the kernel discards it.
 // The timeout ends a deadlock: a seek has its file's lock, for which an unlink with the root's may wait.
 func (fs *fileSystem) replaceKernelSize(source *refreshSource) fuse.Status {
-	var status atomic.Int32
-	status.Store(int32(statusOwnCallTimeout))
-	waitWithTimeout(func() {
-		result := statusNoOwnCall
-		fs.callOnSelf(func(root int, call *ownCall) { result = fs.statHiddenName(root, call, source) })
-		status.Store(int32(result))
-	}, refreshTimeout)
-	source.isAbandoned.Store(true)
-	return fuse.Status(status.Load())
+	source.node.size.replacement.Store(source)
+	defer source.node.size.replacement.CompareAndSwap(source, nil)
+	defer source.isAbandoned.Store(true)
+	result := make(chan fuse.Status, 1)
+	go func() {
+		status := statusNoOwnCall
+		fs.callOnSelf(func(root int, call *ownCall) { status = fs.statHiddenName(root, call, source) })
+		result <- status
+	}()
+	for start := time.Now(); time.Since(start) < refreshTimeout; {
+		select {
+		case status := <-result:
+			return status
+		case <-time.After(blockedRefreshPollInterval):
+		}
+		if fs.confirmBlockedRefresh(source) {
+			return fuse.OK
+		}
+	}
+	return statusOwnCallTimeout
 }
 
 // statHiddenName looks a file up under a hidden name, since it may have no other that the user can reach.
@@ -241,13 +256,16 @@ func (fs *fileSystem) statHiddenName(root int, call *ownCall, source *refreshSou
 	name := fmt.Sprint(hiddenPrefix, unix.Gettid())
 	var cached unix.Statx_t
 	call.source.Store(source)
+	source.activeLookup.Store(&hiddenLookup{call, caller.NewThread(uint32(unix.Gettid()))})
 	err := unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached)
+	source.activeLookup.Store(nil)
 	if err != nil {
 		return fuse.EAGAIN
 	}
 	source.cachedLinkCount.Store(cached.Nlink)
 	answer := call.answer.Load()
-	isConfirmed := cached.Size == answer.attributes.Size && fs.nodes.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
+	isConfirmed := cached.Size == answer.attributes.Size && !source.isAbandoned.Load() &&
+		fs.nodes.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
 	call.source.Store(nil)
 	_ = unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, 0, &cached) // ENOENT removes the dentry, which would keep the inode
 	if !isConfirmed {

@@ -38,8 +38,13 @@ func TestUnconditionalSizeInReplyKeepsRemoteAppend(t *testing.T) {
 	m.runDuringCalls("file", func() {}, appendRemotely) // the lookup, and the create
 	descriptor := openFile(t, m.path+"/file", unix.O_RDWR|unix.O_CREAT|unix.O_EXCL)
 	require.Equal(t, 1, readCachedSize(t, descriptor), "after the create")
-	m.runDuringCall("", appendRemotely)
+	appended := make(chan struct{})
+	m.runDuringCall("", func() {
+		defer close(appended)
+		appendRemotely()
+	})
 	require.NoError(t, unix.Fchmod(descriptor, 0o600))
+	<-appended // already closed, unless the held call was the refresh that follows the create
 	require.Equal(t, 2, readCachedSize(t, descriptor), "after fchmod")
 }
 

@@ -91,11 +91,7 @@ func (u *upcall) expectResetByOpen(file *node, reply *protocol.Reply) (mayBeResi
 	if u.fs.takeMissedResize(file) || reply.IsRetransmitted() { // after a restart, no hold made the server recall the size
 		file.size.recallCount.Add(1)
 	}
-	mayBeResized = file.size.recallCount.Load() > 0
-	if mayBeResized {
-		u.fs.scheduleRefreshAfter(file, 0)
-	}
-	return mayBeResized
+	return file.size.recallCount.Load() > 0
 }
 
 // hasOtherWriter reports whether a write of this mount may have overlapped the open with O_TRUNC that gave
@@ -133,6 +129,7 @@ func (u *upcall) refetchEntry(file *node, entry *protocol.Entry) *protocol.Entry
 // updateCreatedEntry follows addHandle for a CREATE.
 func (u *upcall) updateCreatedEntry(created *node, reply *protocol.Reply, out *fuse.EntryOut) {
 	if mayBeResized := u.expectResetByOpen(created, reply); mayBeResized {
+		u.fs.scheduleRefresh(created)
 		entry := u.refetchEntry(created, reply.GetLastEntry())
 		u.fs.nodes.setAttributes(created, &entry.Attributes)
 		u.fs.dropOutdatedTail(created)

@@ -40,6 +40,7 @@ type sizeState struct {
 	reset      atomic.Pointer[sizeReset] // the latest
 	// exclusiveReset is the latest reply to a SETATTR or LINK, until it is known to be applied.
 	exclusiveReset atomic.Pointer[sizeReset]
+	replacement    atomic.Pointer[refreshSource] // during replaceKernelSize
 
 	// nodeTable.mu guards the rest.
 	minimum, maximum uint64

@@ -217,6 +217,10 @@ func (v *Volume) readFile(call *Call) error {
 		if err != nil {
 			return err
 		}
+		if call.Request.Flags&protocol.FlagExclusive != 0 { // under the pages lock, and before the read
+			recallNumber := call.Recalls.GetLastNumber()
+			defer func() { call.Reply.Count = recallNumber }()
+		}
 	}
 	var err error
 	if call.Request.Mode != 0 {
