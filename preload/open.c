@@ -135,7 +135,11 @@ int forward_open(int directory_fd, const char *path, int flags, mode_t mode) {
 
 static int open_path(int directory_fd, const char *path, int flags, mode_t mode) {
     int fd = forward_open(directory_fd, path, flags, mode);
-    return fd == DECLINED ? get_next()->openat(directory_fd, path, flags, mode) : fd;
+    if (fd != DECLINED)
+        return fd;
+    // A sanitizer behind this library may intercept open and not openat.
+    return directory_fd == AT_FDCWD ? get_next()->open(path, flags, mode)
+                                    : get_next()->openat(directory_fd, path, flags, mode);
 }
 
 static bool needs_mode(int flags) { return (flags & O_CREAT) != 0 || is_temporary(flags); }

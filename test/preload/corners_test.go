@@ -19,3 +19,11 @@ func TestUnusualProcessStatesGiveLocalResults(t *testing.T) {
 		assert.Equal(t, expected, runCommand(t, "env", "LD_PRELOAD="+f.library, program, name, f.local, f.remote), name)
 	}
 }
+
+func TestThreadSanitizerReportsNoFalseRace(t *testing.T) {
+	f := startFixture(t)
+	program := f.cluster.GetDirectory() + "/racefree"
+	runCommand(t, "gcc", "-fsanitize=thread", "-pthread", "-o", program, "testdata/racefree.c")
+	runCommand(t, program, f.local)
+	runCommand(t, "env", "LD_PRELOAD="+f.library, program, f.local)
+}
