@@ -20,8 +20,8 @@ After EACCES for a GETATTR or STATFS, the mount repeats the request as the file'
 
 Dropping the server's resolution lost, since a removed user's descriptors would go on working for `fstat`.
 
-The same mistake elsewhere: the mount's own requests for a squashed root's descriptor ran as uid 65534. A server that does not list that user refused them, and the file's size was not refreshed. They now run as root, which the server squashes.
+The same mistake elsewhere: the mount's own requests for a squashed root's descriptor ran as uid 65534. A server that does not list that user refused them, and neither a file's size nor an open directory's location was refreshed. They now run as root, which the server squashes.
 
 ## Test
 
-`TestInheritedDescriptorHasItsOpenersRights` and `TestSizeOfSquashedRootsFileIsRefreshed` in test/permission; `inherited_descriptor_fails_fstat.py`.
+`TestInheritedDescriptorHasItsOpenersRights`, `TestSizeOfSquashedRootsFileIsRefreshed` and `TestSquashedRootsOpenDirectoryFollowsRename` in test/permission; `inherited_descriptor_fails_fstat.py`.

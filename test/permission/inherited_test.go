@@ -1,7 +1,10 @@
 package permission
 
 import (
+	"fmt"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -44,4 +47,15 @@ func TestSizeOfSquashedRootsFileIsRefreshed(t *testing.T) {
 	size, err := unix.IoctlGetInt(descriptor, unix.TIOCINQ) // FIONREAD makes no request.
 	require.NoError(t, err)
 	require.Equal(t, 2, size)
+}
+
+func TestSquashedRootsOpenDirectoryFollowsRename(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, testcluster.Options{}) // Its passwd file lacks the user nobody.
+	descriptor := openAs(t, user{}, f.createFile(t, "old/", 0o755, 0, 0), unix.O_DIRECTORY)
+	require.NoError(t, unix.Rename(f.getPath(0, "old"), f.getPath(0, "new")))
+	require.Eventually(t, func() bool {
+		path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor))
+		return path == f.getPath(1, "new")
+	}, time.Minute, 10*time.Millisecond)
 }

@@ -205,7 +205,11 @@ func (fs *fileSystem) watchOpenDirectories() {
 	}
 	for _, directory := range fs.nodes.listNodes(isUnwatched) {
 		if _, open := fs.nodes.findOpenFile(directory.reference.ID); open != nil && open.remote != nil {
-			fs.watchDirectory(directory, &open.remote.Opener)
+			watcher := &open.remote.Opener
+			if watcher.IsAnonymous() { // see getOpener
+				watcher = new(open.getOpener())
+			}
+			fs.watchDirectory(directory, watcher)
 		}
 	}
 }
