@@ -130,12 +130,14 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 	}
 	fs.deviceNumber.Store(unix.Mkdev(root.Dev_major, root.Dev_minor))
 	fs.setFaultWindow()
+	fs.cacheHiddenDirectory()
 	fs.startPeriodicTasks()
 	return fs, nil
 }
 
 func (fs *fileSystem) startPeriodicTasks() {
 	go fs.runPeriodically(fs.evictUnusedNodes)
+	go fs.runPeriodically(fs.restoreHiddenDirectory)
 	go fs.runPeriodically(fs.closeIdleThreads)
 	go fs.runPeriodically(fs.limitCallAge)
 	go fs.runPeriodically(fs.device.RenewPageTimer)

@@ -57,8 +57,8 @@ func (fs *fileSystem) applyRecalledSize(file *node) (isApplied bool) {
 	return fs.mayChangeSize(file) && fs.extendKernelSize(file, attributes.Size) && fs.nodes.recordConfirmation(file, attributes, resetCount, false)
 }
 
-// refreshRecalledFile is refreshOpenFile for a recall. Another confirmation may hold confirmMu while it waits for the root's
-// lock, whose holder waits for a write, and that write for this recall. So after a delay the size is raised without confirmMu.
+// refreshRecalledFile is refreshOpenFile for a recall. Another confirmation may hold confirmMu while it waits for a
+// page, whose READ waits for a write, and that write for this recall. So after a delay the size is raised without confirmMu.
 func (fs *fileSystem) refreshRecalledFile(file *node) {
 	// The next recall is queued behind this one, and the server waits 3 s for both.
 	const bypassDelay, maxRaisedWait = 100 * time.Millisecond, time.Second

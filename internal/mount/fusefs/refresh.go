@@ -28,7 +28,7 @@ const (
 	unpacedRefreshCount = 16
 	refreshInterval     = 100 * time.Millisecond
 	// maxOwnCallCount bounds the threads of a volume's calls on itself. Those that
-	// block wait for the root's lock or for the server, as a further one would.
+	// block wait for a lock or for the server, as a further one would.
 	maxOwnCallCount = 128
 	// missedResizeTime outlasts the interval between a LOOKUP's call and its OPEN.
 	missedResizeTime = 3 * time.Second
@@ -36,8 +36,8 @@ const (
 
 // The results of a call on the mount itself. No program gets them.
 const (
-	statusNoOwnCall      = fuse.Status(unix.ENOLCK) // the volume was detached
-	statusOwnCallTimeout = fuse.Status(unix.ETIME)  // its root or a page of the file stays locked
+	statusNoOwnCall      = fuse.Status(unix.ENOLCK) // the volume was detached, or the kernel has forgotten the file
+	statusOwnCallTimeout = fuse.Status(unix.ETIME)  // a page of the file, or the root, stays locked
 )
 
 // hiddenPrefix starts the names under which the mount's own threads look open files up.
@@ -54,6 +54,7 @@ type refreshTable struct {
 	passCount atomic.Uint64 // calls of RefreshAll
 	// refreshedSession is that of the last complete pass. Recalls outlive a connection, but not a session.
 	refreshedSession atomic.Uint64
+	hiddenDirectory  *node // nodeTable.mu guards it
 }
 
 // refreshSource is a file to refresh, a user who has access to it, and its attributes.
@@ -227,7 +228,7 @@ func (fs *fileSystem) scheduleRefreshAfter(file *node, delay time.Duration) {
 }
 
 // replaceKernelSize sets i_size to any value, or returns EAGAIN if the kernel discards it.
-// The timeout ends a deadlock: a seek has its file's lock, for which an unlink with the root's may wait.
+// The timeout ends the wait for a locked page, or for the root's lock if the kernel has evicted the hidden directory.
 func (fs *fileSystem) replaceKernelSize(source *refreshSource) fuse.Status {
 	source.node.size.replacement.Store(source)
 	defer source.node.size.replacement.CompareAndSwap(source, nil)
@@ -253,13 +254,15 @@ func (fs *fileSystem) replaceKernelSize(source *refreshSource) fuse.Status {
 
 // statHiddenName looks a file up under a hidden name, since it may have no other that the user can reach.
 func (fs *fileSystem) statHiddenName(root int, call *ownCall, source *refreshSource) fuse.Status {
-	name := fmt.Sprint(hiddenPrefix, unix.Gettid())
+	name := fmt.Sprint(hiddenPrefix, "/", hiddenPrefix, unix.Gettid())
 	var cached unix.Statx_t
 	call.source.Store(source)
 	source.activeLookup.Store(&hiddenLookup{call, caller.NewThread(uint32(unix.Gettid()))})
 	err := unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached)
 	source.activeLookup.Store(nil)
-	if err != nil {
+	if err != nil && fs.nodes.get(source.node.id) == nil {
+		return statusNoOwnCall
+	} else if err != nil {
 		return fuse.EAGAIN
 	}
 	source.cachedLinkCount.Store(cached.Nlink)
@@ -280,6 +283,10 @@ func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.S
 		return fuse.OK, false
 	}
 	call := u.getOwnCall()
+	if call != nil && name.name == hiddenPrefix {
+		u.fs.nodes.registerHiddenDirectory(out)
+		return fuse.OK, true
+	}
 	if call == nil || call.source.Load() == nil {
 		return fuse.ENOENT, true
 	}

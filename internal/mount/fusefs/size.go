@@ -282,7 +282,7 @@ func (fs *fileSystem) confirmSize(file *node, user protocol.Credentials, observe
 }
 
 // confirmSizeUntil is confirmSize, but returns EAGAIN if shouldStop after a failed attempt.
-// isSizeOnly leaves a change of permissions to the next stat, since that needs the root's lock.
+// isSizeOnly leaves a change of permissions to the next stat, since that needs a call on the mount itself.
 func (fs *fileSystem) confirmSizeUntil(file *node, user protocol.Credentials, observed sizeObservation, isSizeOnly bool, shouldStop func() bool) fuse.Status {
 	for backoff := firstSizeBackoff; ; backoff = min(2*backoff, maxSizeBackoff) {
 		status := fs.tryConfirmSize(&refreshSource{node: file, user: user, observed: observed, isSizeOnly: isSizeOnly})
