@@ -175,6 +175,17 @@ func TestLogWithoutACommitFileGetsOne(t *testing.T) {
 	require.ErrorIs(t, err, wal.ErrCorrupt)
 }
 
+// A log of the first release has no commit record.
+func TestDamagedBatchBelowALaterBatchIsNotATornTail(t *testing.T) {
+	disk := &memdisk.Disk{}
+	log := createLog(t, makeMemoryOptions(disk))
+	writeUnacknowledgedRecord(t, disk, log, []byte("damaged"))
+	writeUnacknowledgedRecord(t, disk, log, []byte("later"))
+	flipBit(t, disk, "log", blockSize+60)
+	_, _, err := openLog(makeMemoryOptions(disk))
+	require.ErrorIs(t, err, wal.ErrCorrupt)
+}
+
 func TestDamagedBatchBelowACheckpointIsNotATornTail(t *testing.T) {
 	disk := &memdisk.Disk{}
 	log := createLog(t, makeMemoryOptions(disk))
