@@ -1,6 +1,8 @@
 package preload
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,6 +11,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -103,6 +106,31 @@ func TestChangesByAnotherClientApplyToTheNextCall(t *testing.T) {
 	f.runRemotely("mv a a.real; ln -s a.real a") // a symlink above the parent
 	process.requireResult("ok", "mkdir 511 a/c/fourth")
 	f.runRemotely("test -d a.real/c/fourth")
+}
+
+// The kernel applies a mutation to the inodes that its lookups got, which inotify and /proc show.
+func TestMutationsReachTheCurrentInodes(t *testing.T) {
+	f := startFixture(t)
+	f.runRemotely("mkdir output; touch log")
+	process := f.startDriver(true)
+	process.requireResult("ok", "chdir 0 %s", f.local)
+
+	process.requireResult("ok", "watch 0 output")
+	f.runRemotely("mv output previous; mkdir output")
+	process.requireResult("ok", "keep %d output/file", unix.O_CREAT)
+	process.requireResult("ok", "list 0 previous")
+	assert.Contains(t, process.execute("kept 0 -"), "/output/file =>")
+	assert.Equal(t, " => ok", process.execute("events 0 -"))
+
+	var descriptor int
+	_, err := fmt.Sscanf(process.execute("keep 0 log"), "fd=%d", &descriptor)
+	require.NoError(t, err)
+	f.runRemotely("mv log log.1; touch log")
+	process.requireResult("ok", "unlink 0 log")
+	cached, _, _ := strings.Cut(process.execute("statx %d /proc/self/fd/%d %d", unix.AT_STATX_DONT_SYNC, descriptor, unix.STATX_NLINK), " ")
+	encoded, err := hex.DecodeString(cached)
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, binary.NativeEndian.Uint32(encoded[unsafe.Offsetof(unix.Statx_t{}.Nlink):]), "the kernel's link count of log.1")
 }
 
 func TestCreateDoesNotTruncateRunningProgram(t *testing.T) {
