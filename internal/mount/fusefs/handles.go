@@ -23,6 +23,7 @@ type handle struct {
 	usesPageCache atomic.Bool
 	isEmptying    atomic.Bool // see recordEmptying
 	ring          ringState
+	shortOffsets  shortOffsets
 }
 
 // newRequest returns a request on the handle, for the caller in header.

@@ -49,6 +49,7 @@ type HandleState struct {
 	Holds                 protocol.HoldSet
 	DeferralFlag          protocol.Flags
 	UsesPageCache         bool
+	ShortOffsets          []uint64
 }
 
 // LockState is a heldLock and its owner.
@@ -133,7 +134,7 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 		writers = append(writers, h.writer)
 		state.Handles = append(state.Handles, HandleState{
 			ID: h.id, Node: h.node.id, LockSession: h.lockSession.Load(), Remote: h.remote, Holds: h.holds,
-			DeferralFlag: h.deferralFlag, UsesPageCache: h.usesPageCache.Load(),
+			DeferralFlag: h.deferralFlag, UsesPageCache: h.usesPageCache.Load(), ShortOffsets: h.shortOffsets.export(),
 		})
 	}
 	for _, owners := range fs.locks.byNode {
@@ -221,6 +222,7 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 		h := &handle{id: open.ID, node: nodes.find(open.Node), remote: open.Remote, writer: writers[index], holds: open.Holds, deferralFlag: open.DeferralFlag}
 		h.lockSession.Store(open.LockSession)
 		h.usesPageCache.Store(open.UsesPageCache)
+		h.shortOffsets.add(open.ShortOffsets)
 		if h.node.handles == nil {
 			h.node.handles = map[*handle]struct{}{}
 		}

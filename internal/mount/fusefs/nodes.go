@@ -30,8 +30,9 @@ type node struct {
 
 	size sizeState
 
-	removalEnd atomic.Int64 // see isLosingLink
-	linkEnd    atomic.Int64 // see mayGainLink
+	removalEnd  atomic.Int64            // see isLosingLink
+	lastRemoval atomic.Pointer[removal] // see endFinishedCalls
+	linkEnd     atomic.Int64            // see mayGainLink
 
 	// nodeTable.mu guards the rest.
 	lookupCount  uint64                // without those of its stableDirectory
