@@ -72,7 +72,7 @@ func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 	// An alias node makes the kernel send RENAME, so that the server decides.
 	source, isAlias := u.recordRenameLookup(name, entry.Node.ID)
 	switch fileType := entry.Attributes.GetType(); {
-	case isAlias && u.isExclusiveRename(source, name):
+	case isAlias && u.isExclusiveRename(source, name), !isAlias && u.mustHideRenameTarget(name, entry):
 		return fuse.ENOENT
 	case fileType == unix.S_IFDIR && !isAlias:
 		u.finishLookup(u.registerDirectory(name, reply, clock), entry, out)

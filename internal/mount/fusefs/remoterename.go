@@ -53,6 +53,45 @@ func (u *upcall) isExclusiveRename(source, target entryName) bool {
 		path.Base(paths[0]) == source.name && path.Base(paths[1]) == target.name
 }
 
+// mustHideRenameTarget reports whether the kernel would refuse the caller's rename for the types of target and
+// of a source that has changed since its lookup. If it finds no target it sends RENAME, so that the server decides.
+// It then also invalidates the target's dentry, so a directory that is in use is never hidden.
+func (u *upcall) mustHideRenameTarget(name entryName, target *protocol.Entry) bool {
+	if call := u.getSystemCall(); call.Kind != caller.KindRename || call.GetFlags()&(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return false
+	}
+	paths, lookups, t := u.getPaths(), &u.getState().renameLookups, u.fs.nodes
+	index := slices.Index(lookups.names, name) - 1
+	if index < 0 || name.name != path.Base(paths[1]) || lookups.names[index].name != path.Base(paths[0]) {
+		return false
+	}
+	sourceName := lookups.names[index]
+	t.mu.Lock()
+	source, known := t.byFile[lookups.files[index]], t.byFile[target.Node.ID]
+	isRefused := source != nil && source.isDirectory != target.Attributes.IsDirectory()
+	isInUse := known != nil && (t.isAttachedLocked(known) || known.isDirectory && (known.watcher != nil || len(known.handles) > 0))
+	t.mu.Unlock()
+	if !isRefused || isInUse {
+		return false
+	}
+	if stack := u.thread.ReadKernelStack(); !stack.IsComplete() || stack.IsInnerComponent() {
+		return false
+	}
+	user, _ := u.readCredentials() // the lookup has read them already
+	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.parent.reference, Path: sourceName.name}})
+	if !status.Ok() {
+		return status == fuse.ENOENT || status == statusStale
+	}
+	u.fs.releaseHolds(reply)
+	// A source that has left its name and returned has a new ctime.
+	current := reply.GetLastEntry()
+	if current.Node.ID == source.reference.ID && current.Attributes.ChangeTime == t.getAttributes(source).ChangeTime {
+		return false
+	}
+	_, isAttached := u.fs.scanAttachments()[known]
+	return !isAttached
+}
+
 // registerDirectory is register for a lookup that has found a directory.
 //
 // If its one dentry has another parent, the kernel moves that, which repairs getcwd and ".."
