@@ -22,7 +22,7 @@ Before it answers a direct read, the mount checks in `/proc` that the buffer is 
 
 The check is one or two reads from `/proc`. Medians of a 4 KiB `pread`, in two alternating runs on a loaded host: 131 and 112 µs before, 134 and 112 µs after. A read into any shared memory also costs a thread and two copies, which was not measured.
 
-For an asynchronous read, the buffer is that of the only submission that can be the request's. A ring keeps completed entries, so the mount remembers those that it has answered. It looks only if the process has a writable shared mapping of a remote file, which costs each such read a walk over its mappings.
+For an asynchronous read, the buffer is that of the only submission that can be the request's. The mount looks only if the process has a writable shared mapping of a remote file, which costs each such read a walk over its mappings.
 
 ## Attempts
 
@@ -31,6 +31,7 @@ For an asynchronous read, the buffer is that of the only submission that can be 
 | `FOPEN_KEEP_CACHE` and explicit invalidation, with a writeback in place of a reader's recall | `fuse_file_mmap` drops all pages of a file with direct I/O and sends no request. A remote write or a lost connection must drop them too |
 | Delay drops while a direct read is in progress | The same, and two mounts that read each other's targets would deadlock |
 | Store to the newest of several matching entries, or match registered files | A completed read of another file can match, and the store would corrupt its buffer |
+| Remember the entries that have been answered | [callers-4](callers-4.md) |
 | Refuse an ambiguous read | It would fail programs whose pages nothing drops |
 | Report the removal of a pinned page, from a BPF tracepoint | A `write` from a mapping pins pages too, and loses nothing |
 

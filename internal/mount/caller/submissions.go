@@ -38,25 +38,23 @@ type Submission struct {
 	Flags       uint32 // RWF_ flags
 	// StartsInWorker: the first attempt may be a worker's, and is nonblocking even so.
 	StartsInWorker bool
-	// ID is the same in each copy of one io_uring submission, and zero for Linux AIO.
-	ID SubmissionID
 
 	address            uint64 // of the buffer, or of the vector
 	userData           uint64
 	isVector, isCompat bool
 	isAlone            bool // no other request of its ring is pending, or it is of Linux AIO
-	isBeingSubmitted   bool // the program may not change it or its vector yet
-}
-
-// SubmissionID is the inode of a ring, the index of an entry, and the count of earlier submissions.
-type SubmissionID struct {
-	ring            uint64
-	index, sequence uint32
+	mayBePending       bool // its ring has a pending request, or it is of Linux AIO
+	hasStableVector    bool // it is of Linux AIO, whose io_submit has not returned
 }
 
 // HasCertainBuffer reports whether the descriptor, offset and buffer of s are those that the kernel uses.
 func (s Submission) HasCertainBuffer() bool {
-	return s.Descriptor >= 0 && s.Offset != FilePosition && (s.Size != 0 || s.isVector && s.isBeingSubmitted)
+	return s.mayBePending && s.Descriptor >= 0 && s.Offset != FilePosition && (s.Size != 0 || s.isVector && s.hasStableVector)
+}
+
+// HasSameTransfer reports whether s and other read or write the same range of a file at the same addresses.
+func (s Submission) HasSameTransfer(other Submission) bool {
+	return s.Offset == other.Offset && s.Size == other.Size && s.address == other.address && s.BufferCount == other.BufferCount
 }
 
 // MayOverwriteVector reports whether s and other may both be pending with one vector, which then describes only
@@ -104,10 +102,7 @@ func (o opcode) makeSubmission(descriptor int32, address, offset, length uint64,
 }
 
 // Ring is the mappings of one io_uring instance in a process.
-type Ring struct {
-	header, entries unix.RemoteIovec
-	inode           uint64
-}
+type Ring struct{ header, entries unix.RemoteIovec }
 
 // ListRings returns the rings that the thread's process has mapped.
 func (t *Thread) ListRings() []Ring {
@@ -124,7 +119,7 @@ func (t *Thread) ListRings() []Ring {
 		}
 		if _, ok := indexes[inode]; !ok {
 			indexes[inode] = len(rings)
-			rings = append(rings, Ring{inode: inode})
+			rings = append(rings, Ring{})
 		}
 		switch ring, region := &rings[indexes[inode]], (unix.RemoteIovec{Base: uintptr(start), Len: int(end - start)}); offset {
 		case 0:
@@ -162,15 +157,14 @@ func (t *Thread) ReadRing(ring Ring) (submissions []Submission, isIncomplete boo
 	entries, state := t.readEntries(ring), t.readQueueState(ring)
 	isIncomplete = state.pendingCount > int32(state.entryCount)
 	hasDrain := slices.ContainsFunc(entries, func(e uring.Entry) bool { return e.Flags&entryDrain != 0 }) // it affects other entries too
-	for index, entry := range entries {
+	for _, entry := range entries {
 		code := ringOpcodes[entry.Opcode]
 		if code.operation == 0 {
 			continue
 		}
 		submission := code.makeSubmission(entry.FD, entry.Address, entry.Offset, uint64(entry.Length), entry.TransferFlags)
 		submission.userData, submission.isAlone = entry.UserData, state.pendingCount == 1
-		laterCount := (state.tail - 1 - uint32(index)) & (state.entryCount - 1) // programs use the entries in turn
-		submission.ID, submission.isBeingSubmitted = SubmissionID{ring.inode, uint32(index), state.tail - 1 - laterCount}, laterCount < state.tail-state.head
+		submission.mayBePending = state.pendingCount > 0
 		submission.StartsInWorker = hasDrain || entry.Flags&entryAsync != 0
 		if entry.Flags&entryFixedFile != 0 {
 			submission.Descriptor = -1
@@ -205,7 +199,7 @@ func (t *Thread) ReadControlBlocks(call *TransferCall) (submissions []Submission
 		_, err := binary.Decode(data, binary.NativeEndian, &block)
 		if code, ok := aioOpcodes[block.Opcode]; ok && err == nil {
 			submission := code.makeSubmission(block.Descriptor, block.Address, block.Offset, block.Length, block.Flags)
-			submission.isCompat, submission.isAlone, submission.isBeingSubmitted = call.isCompat, true, true
+			submission.isCompat, submission.isAlone, submission.mayBePending, submission.hasStableVector = call.isCompat, true, true, true
 			submissions = append(submissions, submission)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -73,23 +72,21 @@ func (t *transfer) findSharedRegions(count uint64) []unix.RemoteIovec {
 }
 
 // findSubmittedRegions is findSharedRegions for a request of io_uring or Linux AIO. It
-// returns nil unless exactly one submission can be the request's, and its buffer maps a remote file.
+// returns nil unless all submissions that can be the request's have one buffer, which maps a remote
+// file. A ring does not show which of its entries have completed, and a program may use them in any order.
 func (t *transfer) findSubmittedRegions(count uint64) []unix.RemoteIovec {
 	mappings := t.thread.ListRemoteMappings()
 	if len(mappings) == 0 {
 		return nil
 	}
 	candidates := slices.DeleteFunc(t.listSubmissions(), func(s caller.Submission) bool { return !t.mayBePartOf(s) })
-	if len(candidates) != 1 || !candidates[0].HasCertainBuffer() {
+	if len(candidates) == 0 || slices.ContainsFunc(candidates, func(s caller.Submission) bool { return !s.HasCertainBuffer() || !s.HasSameTransfer(candidates[0]) }) {
 		return nil
 	}
 	read := candidates[0]
 	buffer, start := t.thread.ReadSubmissionBuffer(read), t.offset-read.Offset
 	if start+t.size > buffer.Size {
 		return nil
-	}
-	if t.origin != caller.LinuxAIO && (start+t.size == buffer.Size || count < t.size) {
-		answeredReads.add(read.ID)
 	}
 	regions := buffer.SliceRegions(start, count)
 	if !slices.ContainsFunc(mappings, func(m caller.Mapping) bool { return m.Overlaps(regions) }) {
@@ -113,7 +110,7 @@ func (t *transfer) listSubmissions() (submissions []caller.Submission) {
 	return submissions
 }
 
-// mayBePartOf reports whether s may be pending, and the READ may be one of its requests.
+// mayBePartOf reports whether the READ may be one of the requests of s.
 func (t *transfer) mayBePartOf(s caller.Submission) bool {
 	switch start := t.offset - s.Offset; {
 	case s.Operation != caller.Read:
@@ -126,30 +123,5 @@ func (t *transfer) mayBePartOf(s caller.Submission) bool {
 			return false
 		}
 	}
-	return !answeredReads.contains(s.ID) && (s.Descriptor < 0 || !t.thread.IsOtherFile(s.Descriptor, t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode))
-}
-
-// answeredReads has the completed reads that a ring may still contain. A descriptor's number can be reused, so all volumes share it.
-var answeredReads submissionSet
-
-// submissionSet is emptied when it has maxRetryCount elements. Its zero value is empty.
-type submissionSet struct {
-	mu  sync.Mutex
-	ids map[caller.SubmissionID]struct{}
-}
-
-func (s *submissionSet) add(id caller.SubmissionID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ids == nil || len(s.ids) == maxRetryCount {
-		s.ids = map[caller.SubmissionID]struct{}{}
-	}
-	s.ids[id] = struct{}{}
-}
-
-func (s *submissionSet) contains(id caller.SubmissionID) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, exists := s.ids[id]
-	return exists
+	return s.Descriptor < 0 || !t.thread.IsOtherFile(s.Descriptor, t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode)
 }
