@@ -42,6 +42,8 @@ type Options struct {
 	SourceTime, OwnTime protocol.Timestamp
 	Progress            *Progress
 	OnStep              func(step string) error
+	// RetryWithoutQuotas runs action, and again if a quota refuses it: a user may be above a limit in the source.
+	RetryWithoutQuotas func(action func() error) error
 }
 
 // Progress counts the files that were visited, and the bytes that were found equal or copied.

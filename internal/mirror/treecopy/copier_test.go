@@ -50,7 +50,8 @@ func startDuplicateInodeCopy(t *testing.T) *duplicateInodeCopy {
 	source.Aliases.Assign(c.oldFile, protocol.FileID{Inode: c.newFile.ID.Inode, Generation: c.newFile.ID.Generation + 1})
 	var err error
 	c.Copier, err = NewCopier(replica, Options{
-		Source: source, DetachedPath: t.TempDir(), BytesPerSecond: 1 << 30, Progress: new(Progress), OnStep: func(string) error { return nil },
+		RetryWithoutQuotas: func(action func() error) error { return action() },
+		Source:             source, DetachedPath: t.TempDir(), BytesPerSecond: 1 << 30, Progress: new(Progress), OnStep: func(string) error { return nil },
 	})
 	require.NoError(t, err)
 	require.NoError(t, c.RunRound(t.Context(), new(Changes)))

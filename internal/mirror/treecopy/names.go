@@ -81,7 +81,7 @@ func (c *Copier) pushListing(q *queue, request ListRequest, unlisted map[string]
 func (c *Copier) copyOrPostponeEntry(q *queue, directoryID protocol.FileID, directory *tree.File, entry *Entry) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	cause := c.copyEntry(q, directoryID, directory, entry)
+	cause := c.RetryWithoutQuotas(func() error { return c.copyEntry(q, directoryID, directory, entry) })
 	if cause == nil {
 		return nil
 	}

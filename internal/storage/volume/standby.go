@@ -309,6 +309,7 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 	}
 	options.DetachedPath = filepath.Join(v.options.StateDirectory, detachedDirectoryName)
 	options.OnStep = func(step string) error { return cmp.Or(v.pairing.checkClock(), v.step(step)) }
+	options.RetryWithoutQuotas = v.retryWithoutQuotas
 	options.SourceTime, options.OwnTime = v.getPairedTimes(primary)
 	return treecopy.NewCopier(v.GetTree(), options)
 }
