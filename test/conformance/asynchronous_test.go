@@ -63,6 +63,8 @@ type ring struct {
 	parameters [30]uint32 // struct io_uring_params
 	header     []byte
 	entries    []uring.Entry
+
+	afterSubmission func() // if set, run calls it before it waits
 }
 
 func newRing(t *testing.T, entryCount, flags uint32) *ring {
@@ -104,6 +106,11 @@ func (r *ring) run(entries ...uring.Entry) (results []int) {
 		}
 		remaining = remaining[count:]
 		tail.Add(uint32(count)) // at once, or a polling thread would break a link
+		if count > 0 && r.afterSubmission != nil {
+			_, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, r.fd, uintptr(count), 0, 0, 0, 0)
+			require.Zero(r.t, errno, "io_uring_enter")
+			r.afterSubmission()
+		}
 		_, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, r.fd, uintptr(getQueuedCount()), uintptr(1-min(len(remaining), 1)), getEventsAndWake, 0, 0)
 		require.Contains(r.t, []unix.Errno{0, unix.EINTR}, errno, "io_uring_enter")
 		for ; head.Load() != r.getWord(completionTail, 0).Load(); head.Add(1) {

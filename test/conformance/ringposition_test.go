@@ -3,6 +3,8 @@ package conformance
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -19,7 +21,8 @@ import (
 // TestRingFilePosition accepts no refusal: each request's entry is intact, and names a descriptor.
 func TestRingFilePosition(t *testing.T) {
 	dirpair.Run(t, checkRingTransfersAdvancePosition, checkLinkedRingTransfersAdvancePosition, checkRingAppendsAdvancePosition,
-		checkRingPositionFollowsSeek, checkRingPositionsOfTwoOpens, checkRingReadOutlastsEntry, checkEmptyRingWriteLosesNothing)
+		checkRingPositionFollowsSeek, checkRingPositionsOfTwoOpens, checkRingReadOutlastsEntry, checkEmptyRingWriteLosesNothing,
+		checkCopyAfterRingWriteOverwritesNothing, checkCopyAfterRingReadRepeatsNothing, checkRingWriteLeavesReusedDescriptor, checkRingWriteWithUnreadablePage)
 }
 
 // TestRingDifferences asserts the results that differ from a local disk's.
@@ -182,4 +185,85 @@ func checkEmptyRingWriteLosesNothing(t *testing.T, p pair) {
 		expected += string(data)
 	}
 	requireContent(t, b, expected)
+}
+
+// copyAtPositions calls sendfile, splice or copy_file_range, which take no f_pos_lock.
+var copyAtPositions = []func(t *testing.T, target, source, size int) (int, error){
+	func(_ *testing.T, target, source, size int) (int, error) {
+		return unix.Sendfile(target, source, nil, size)
+	},
+	func(_ *testing.T, target, source, size int) (int, error) {
+		return unix.CopyFileRange(source, nil, target, nil, size, 0)
+	},
+	func(t *testing.T, target, source, size int) (int, error) {
+		var pipe [2]int
+		require.NoError(t, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
+		defer closeFile(t, pipe[0])
+		defer closeFile(t, pipe[1])
+		count, err := unix.Splice(source, nil, pipe[1], nil, size, 0)
+		if err == nil {
+			count, err = unix.Splice(pipe[0], nil, target, nil, int(count), 0)
+		}
+		return int(count), err
+	},
+}
+
+func checkCopyAfterRingWriteOverwritesNothing(t *testing.T, p pair) {
+	writeFile(t, p.A+"/source", "body", 0o644)
+	r, header := newRing(t, 8, 0), makeBuffer(t, 6)
+	for index, copyData := range slices.Repeat(copyAtPositions, 10) {
+		name := fmt.Sprint("/target", index)
+		writeFile(t, p.A+name, "", 0o644)
+		a, b, source := open(t, p.A+name, unix.O_RDWR), open(t, p.B+name, unix.O_RDONLY), open(t, p.A+"/source", unix.O_RDONLY)
+		require.Equal(t, []int{6}, r.run(makeEntry(ringWrite, 0, a, header, filePosition)))
+		expected := string(header) + "body"
+		if _, err := copyData(t, a, source, 4); p.Cluster != nil && errors.Is(err, unix.EINVAL) {
+			expected = string(header)
+		} else {
+			require.NoError(t, err)
+		}
+		requireContent(t, b, expected)
+	}
+}
+
+func checkCopyAfterRingReadRepeatsNothing(t *testing.T, p pair) {
+	r, header := newRing(t, 8, 0), makeBuffer(t, 6)
+	for index, copyData := range slices.Repeat(copyAtPositions, 5) {
+		sourcePath, targetPath := fmt.Sprint(p.A, "/source", index), fmt.Sprint(p.A, "/target", index)
+		writeFile(t, sourcePath, "HEADERbody", 0o644)
+		writeFile(t, targetPath, "", 0o644)
+		source, target := open(t, sourcePath, unix.O_RDONLY), open(t, targetPath, unix.O_RDWR)
+		require.Equal(t, []int{6}, r.run(makeEntry(ringRead, 0, source, header, filePosition)))
+		expected := "body"
+		if _, err := copyData(t, target, source, 4); p.Cluster != nil && errors.Is(err, unix.EINVAL) {
+			expected = ""
+		} else {
+			require.NoError(t, err)
+		}
+		requireContent(t, target, expected)
+	}
+}
+
+// checkRingWriteLeavesReusedDescriptor gives a pending write's descriptor number to another open of its file.
+func checkRingWriteLeavesReusedDescriptor(t *testing.T, p pair) {
+	writeFile(t, p.A+"/file", "", 0o644)
+	r, data, other := newRing(t, 8, 0), makeBuffer(t, 6), open(t, p.A+"/file", unix.O_RDWR)
+	for range 20 {
+		descriptor := open(t, p.A+"/file", unix.O_RDWR)
+		r.afterSubmission = func() { require.NoError(t, unix.Dup3(other, descriptor, unix.O_CLOEXEC)) }
+		result := r.run(makeEntry(ringWrite, 0, descriptor, data, filePosition))[0]
+		require.True(t, result == len(data) || mayRefuse(p, result), "result %d", result)
+		requirePosition(t, other, 0)
+	}
+}
+
+// checkRingWriteWithUnreadablePage is a short write, after which the kernel stores no position.
+func checkRingWriteWithUnreadablePage(t *testing.T, p pair) {
+	a, _ := openBoth(t, p, "")
+	r, data := newRing(t, 8, 0), makeBuffer(t, mebibyte+3*pageSize)
+	readableSize := mebibyte + 2*pageSize - int(getAddress(data))%pageSize
+	require.NoError(t, unix.Mprotect(data[readableSize:][:pageSize], unix.PROT_NONE))
+	require.InDelta(t, readableSize, r.run(makeEntry(ringWrite, 0, a, data, filePosition))[0], mebibyte)
+	seek(t, a, 0, io.SeekStart) // a store that the mount has given up waiting for would make this position fail
+	write(t, a, "x")
 }

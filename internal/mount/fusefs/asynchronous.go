@@ -30,7 +30,7 @@ const statusRefused = fuse.Status(unix.EOPNOTSUPP)
 const maxRetryCount = 1 << 16
 
 // ringState is what a handle's asynchronous requests leave for later ones. A handoff
-// drops it, which at worst fails a request.
+// drops all but positionState, which at worst fails a request.
 type ringState struct {
 	mu           sync.Mutex
 	rings        []caller.Ring      // of the process that made the last request
@@ -246,7 +246,7 @@ func (fs *fileSystem) guardRead(source *handle, in *fuse.ReadIn, read func(offse
 
 // admitRead returns mustBeComplete for an attempt that may be nonblocking. key describes its retry.
 func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) {
-	if status := t.checkLostPosition(); !status.Ok() || t.origin == caller.Synchronous || t.origin == caller.LinuxAIO {
+	if status := t.checkPosition(); !status.Ok() || t.origin == caller.Synchronous || t.origin == caller.LinuxAIO {
 		return false, status
 	}
 	if t.origin == caller.Uninspectable {
@@ -300,7 +300,7 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 	if t.origin == caller.Uninspectable {
 		return 0, t.refuseRequest(uninspectableReason)
 	}
-	if status := t.checkLostPosition(); !status.Ok() {
+	if status := t.checkPosition(); !status.Ok() {
 		return 0, status
 	}
 	if call.Kind == caller.KindWriteVector && call.GetFlags()&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 && t.isOutsideCall() {

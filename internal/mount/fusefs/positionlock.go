@@ -64,7 +64,7 @@ func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
 					continue
 				}
 				defer unix.Close(duplicate)
-				if fs.isDescriptorOf(duplicate, target.node) && (len(descriptors) == 1 || call.identifyHandle(duplicate) == target.id) {
+				if fs.isDescriptorOf(duplicate, target.node) && call.identifyHandle(duplicate) == target.id {
 					l.original, l.duplicate, err = descriptor, int32(duplicate), nil
 					break
 				}

@@ -19,14 +19,18 @@ import (
 // request's first offset as that position. The mount corrects this with a positionLock.
 //
 // Invariant: from before the reply until the correction, the mount holds f_pos_lock, so no
-// system call sees the stale position. The next io_uring request takes no lock and can start
+// lseek, read or write sees the stale position. The next io_uring request takes no lock and can start
 // with it. So a request at the file position is executed at the current position, whatever its offset.
+// positioncopy.go has the other calls that take no lock.
 
 // errUpdateInProgress fails a handoff, after which no process would correct the position.
 var errUpdateInProgress = errors.New("an io_uring request at the file position is in progress; repeat the upgrade")
 
 // errSharedBuffer refuses a read that storeInSharedBuffer could not protect.
 var errSharedBuffer = errors.New("the read's buffer is a shared mapping of a remote file")
+
+// errCachedPages refuses an update that checkCopyPosition could not protect.
+var errCachedPages = errors.New("the file is readable and has cached pages")
 
 // positionUpdateCount is the positionUpdates of this process.
 var positionUpdateCount atomic.Int32
@@ -39,9 +43,10 @@ type positionState struct {
 	lastLock atomic.Pointer[positionLock]
 
 	// ringState.mu guards the rest.
-	waitingUpdate *positionUpdate // whose reply has been sent
-	staleOffsets  []uint64        // the positions before and during the latest update
-	lostPosition  *uint64         // see tryFinish
+	waitingUpdate   *positionUpdate // whose reply has been sent
+	staleOffsets    []uint64        // the latest update's first offset, and the position at its start
+	updatedPosition uint64          // which that update has set
+	lostPosition    *uint64         // see tryFinish
 }
 
 // positionUpdate is one io_uring request at the file position, which may have several FUSE requests.
@@ -51,11 +56,12 @@ type positionUpdate struct {
 	threadID    uint32
 	operation   caller.Operation
 	isAppend    bool
+	isWritable  bool
 	firstOffset uint64 // which the kernel will store
 	nextOffset  uint64 // of the next FUSE request
 	position    uint64 // at which that request is executed
 	pendingSize int64  // by which prepareTransfer has advanced the position
-	deadline    time.Time
+	repliedAt   time.Time
 }
 
 // usesFilePosition reports whether each submission that the request may be is at the position of a descriptor.
@@ -72,6 +78,9 @@ func (s *ringState) isStaleOffset(offset uint64) bool {
 
 // beginPositionUpdate sets update. The kernel has chosen the offset of an append, from which it would count the position.
 func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
+	if t.handle.remote.Access&unix.R_OK != 0 && t.fs.nodes.hasPages(t.handle.node) {
+		return t.refusePosition(errCachedPages)
+	}
 	var descriptors []int32
 	var mappings []caller.Mapping
 	if t.operation == caller.Read {
@@ -102,16 +111,15 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 	position, ok := lock.readPosition()
 	update := &positionUpdate{
 		state: state, lock: lock, threadID: t.header.Pid, operation: t.operation,
-		isAppend: isAppend, firstOffset: t.offset, nextOffset: t.offset, position: position,
+		isAppend: isAppend, isWritable: t.handle.remote.Access&unix.W_OK != 0, firstOffset: t.offset, nextOffset: t.offset, position: position,
 	}
-	// The kernel has checked the request's own offset against RLIMIT_FSIZE.
-	isShiftable := t.offset < position && state.isStaleOffset(t.offset) && (t.operation == caller.Read || position+t.size <= t.thread.ReadFileSizeLimit())
+	isShiftable := t.offset < position && state.isStaleOffset(t.offset)
 	if !ok || !isAppend && t.offset != position && !isShiftable {
 		update.end()
 		return t.refusePosition(errPositionInUse)
 	}
 	state.mu.Lock()
-	state.staleOffsets, state.lostPosition = []uint64{t.offset, position}, nil
+	state.staleOffsets, state.updatedPosition, state.lostPosition = []uint64{t.offset, position}, t.offset, nil
 	state.continuation = writeContinuation{}
 	state.mu.Unlock()
 	t.update = update
@@ -158,7 +166,7 @@ func (p *positionUpdate) waitForStore(size uint64) {
 	p.state.mu.Lock()
 	defer p.state.mu.Unlock()
 	p.position, p.nextOffset, p.pendingSize = p.getOffset()+size, p.nextOffset+size, 0
-	p.state.waitingUpdate, p.deadline = p, time.Now().Add(positionTimeout)
+	p.state.waitingUpdate, p.state.updatedPosition, p.repliedAt = p, p.position, time.Now()
 	go func() {
 		for delay := 10 * time.Microsecond; !p.tryFinish(); delay = min(2*delay, 10*time.Millisecond) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(delay))), nil) // time.Sleep takes a millisecond
@@ -174,7 +182,7 @@ func (p *positionUpdate) isStored() bool {
 
 // tryFinish corrects the position once the kernel has stored it. It returns false if it must be repeated.
 //
-// An empty io_uring request has no FUSE request. If one starts with the stale position and stores
+// An empty io_uring request or splice has no FUSE request. If one starts with the stale position and stores
 // that after the correction, the result looks like a seek back. checkLostPosition then fails the next use.
 func (p *positionUpdate) tryFinish() bool {
 	p.state.mu.Lock()
@@ -182,17 +190,23 @@ func (p *positionUpdate) tryFinish() bool {
 	if p.state.waitingUpdate != p {
 		return true
 	}
-	isStored := p.isStored()
-	if !isStored && time.Now().Before(p.deadline) {
+	hasEnded := time.Since(p.repliedAt) > time.Millisecond && p.hasLeftRequest() || p.isStored()
+	if !hasEnded && time.Since(p.repliedAt) < positionTimeout {
 		return false
 	}
 	p.lock.unlock()
-	if p.position != p.firstOffset && (!isStored || p.hasEmptySubmission()) {
+	if p.position != p.firstOffset && (!hasEnded || p.hasEmptySubmission() || p.isWritable && hasSplicingThread(p.threadID)) {
 		p.state.lostPosition = &p.firstOffset
 	}
 	p.state.waitingUpdate = nil
 	p.end()
 	return true
+}
+
+// hasLeftRequest shows the end of a write that the kernel has shortened by itself, and so stores no position for.
+func (p *positionUpdate) hasLeftRequest() bool {
+	stack := caller.NewThread(p.threadID).SampleKernelStack()
+	return stack.IsComplete() && !stack.ContainsAny("io_issue_sqe", "io_wq_submit_work", "io_read", "io_write", "kiocb_done", "fuse_")
 }
 
 func (p *positionUpdate) hasEmptySubmission() bool {
@@ -259,6 +273,14 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 		return t.writeFragment(request)
 	}
 	p, offset := t.update, t.update.getOffset()
+	if offset != t.offset { // the kernel has applied RLIMIT_FSIZE to the request's offset
+		limit := t.thread.ReadFileSizeLimit()
+		if offset >= limit {
+			p.abort(0)
+			return 0, fuse.Status(unix.EFBIG)
+		}
+		request.Data = request.Data[:min(t.size, limit-offset)]
+	}
 	if err := p.prepareTransfer(t.size); err != nil {
 		p.abort(0)
 		return 0, t.refusePosition(err)
@@ -276,6 +298,15 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 	return count, status
 }
 
+// checkPosition precedes a direct read or write.
+func (t *transfer) checkPosition() fuse.Status {
+	status := t.checkLostPosition()
+	if _, usesPosition := t.call.GetCopyDescriptor(t.operation); status.Ok() && usesPosition {
+		return t.handle.ring.checkCopyPosition(t.header.Pid, t.operation, t.offset, true)
+	}
+	return status
+}
+
 // checkLostPosition fails a request at a position that tryFinish may have failed to correct.
 // statusRefused would make the caller repeat it there.
 func (t *transfer) checkLostPosition() fuse.Status {
@@ -286,7 +317,7 @@ func (t *transfer) checkLostPosition() fuse.Status {
 	if !isLost || !slices.Contains(t.listPositions(), t.offset) {
 		return fuse.OK
 	}
-	t.refuseRequest("an empty io_uring request may have reset the file position, so its next use gives EIO")
+	t.refuseRequest("an empty io_uring request or a splice may have reset the file position, so its next use gives EIO")
 	return fuse.EIO
 }
 

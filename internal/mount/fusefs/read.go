@@ -4,6 +4,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -27,6 +28,9 @@ func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byt
 			return nil, status
 		}
 		return fuse.ReadResultData(output[:count]), fuse.OK
+	}
+	if status := source.ring.checkCopyPosition(in.Pid, caller.Read, in.Offset, false); !status.Ok() {
+		return nil, status
 	}
 	reply, status := fs.readCurrentPages(source, in, request, output)
 	if !status.Ok() {

@@ -26,10 +26,14 @@ type renameLookups struct {
 // found file too, if any. vfs_rename would then return success without an
 // upcall, although another client may have made the same rename in between.
 func (u *upcall) recordRenameLookup(name entryName, file protocol.FileID) (source entryName, isFound bool) {
-	if u.getSystemCall().Kind != caller.KindRename {
+	kind := u.getSystemCall().Kind
+	if kind != caller.KindRename && (kind != caller.KindUnknown || !u.isAtRenamedName()) {
 		return entryName{}, false
 	}
 	lookups := &u.getState().renameLookups
+	if last := len(lookups.names) - 1; kind == caller.KindUnknown && last >= 0 && lookups.names[last] != name { // the state outlives such a call
+		*lookups = renameLookups{lookups.names[last:], lookups.files[last:]}
+	}
 	if len(lookups.names) > protocol.MaxPathSize {
 		*lookups = renameLookups{}
 	}
@@ -43,6 +47,12 @@ func (u *upcall) recordRenameLookup(name entryName, file protocol.FileID) (sourc
 		return lookups.names[earlier], true
 	}
 	return entryName{}, false
+}
+
+// isAtRenamedName reports whether a caller whose system call cannot be decoded looks up the source or target of a rename.
+func (u *upcall) isAtRenamedName() bool {
+	stack := u.thread.ReadKernelStack()
+	return stack.ContainsAny("renameat", "sys_rename") && !stack.IsInnerComponent()
 }
 
 // isExclusiveRename reports whether the caller renames source to target with
