@@ -21,3 +21,5 @@ Both replicas of a test share a clock that advances only while the test has cut 
 ## Test
 
 The tests of `internal/mirror/replica`.
+
+Reviewed by a developer who did not write it: the assertions are unchanged, but with the clock stopped these tests no longer notice a healthy pair whose lease is not renewed; that is left to test/mirror and the simulation.

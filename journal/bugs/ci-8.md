@@ -21,3 +21,5 @@ The two minutes now count from the victim's last step. Steps of a standby that i
 ## Test
 
 Those two tests.
+
+Reviewed by a developer who did not write it: it is as strict but for speed, since each step that counts as progress also brings the crash point nearer.

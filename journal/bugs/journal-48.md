@@ -21,3 +21,5 @@ Writers with `O_DSYNC` and `RWF_DSYNC` lose their mount together with the server
 ## Test
 
 `TestSynchronousWritesSurviveLossOfServerAndClient`, its injected bug "O_DSYNC does not flush", and two rows of `TestEveryChangeButAnExtensionIsFlushed`.
+
+Reviewed by a developer who did not write it: it only adds checks; the two tests share the former assertions.

@@ -27,3 +27,5 @@ Options that lost: an end marker in the ring lies next to the batch, so one burs
 ## Test
 
 `TestDamageNeverDropsAnAcknowledgedBatch`, `TestLogWithoutACommitFileGetsOne` and `TestOneDamagedBlockOfTheLastBatchIsRestored` in internal/storage/wal. `TestDamagedLastRecordIsRestored` and `TestCorruptLastRecordIsRefused` in test/diskfault; the latter replaces a test that expected the start to succeed. Two tests of torn tails now restore the earlier commit record, as a crash during the batch's write leaves it.
+
+Reviewed by a developer who did not write it: the replacement is stricter, and `TestRolledBackDiskIsRefused` still detects an ignored witness; test/crash has no crash point at the commit record, which only package wal covers.

@@ -21,3 +21,5 @@ It depends on the load of the machine.
 ## Test
 
 `TestFaultsUnderLoad` with `-check-delay`.
+
+Reviewed by a developer who did not write it: `-check-delay` only adds a check, and nothing is looser.

@@ -25,3 +25,5 @@ It still gives EIO if all of those are used up, as on a full standby that takes 
 ## Test
 
 `TestReplayUsesTheUndoReserve` and `TestOtherClientLeavesSpaceForAReplay` in test/crash. `TestReplayIsExemptFromQuotas` in test/diskfault needs a kernel with quotas; on Linux 6.12 it failed before the fix and passed with it. `TestFailedReplayLosesOnlyItsFile` and `TestDeferredWritesAreReplayedOrReportedOnAFullDisk` assert the EIO that remains; they now remove the reserves first.
+
+Reviewed by a developer who did not write it: the assertions are unchanged, and only the set-up removes more space.

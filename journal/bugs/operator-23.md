@@ -31,3 +31,5 @@ A replica that is not in sync still has an old tree; see [journal-40](journal-40
 ## Test
 
 `TestStandbyTreeHasEveryAcknowledgedCall` and `TestStandbyWithAHungApplierIsDropped` in internal/mirror/replica, and `standby_archive_lacks_calls.py`.
+
+Reviewed by a developer who did not write it: the three changed tests keep their assertions and limits; only the second partition test still has deferred writes to lose.

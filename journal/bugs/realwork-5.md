@@ -27,3 +27,5 @@ The kernel sends no request between the reference and the size. Storing the new 
 ## Test
 
 `TestCopiesOfGrowingFileHaveItsDataAndSize` in `test/fault` logs up to two copies that end in zeros as an expected failure. `TestStatExtendsPagedFileBeforeSlowWriteIsApplied` covers the slow write.
+
+Reviewed by a developer who did not write it: the tolerance is looser than the promise, since it also hides up to two copies that end in zeros for another cause; zeros before data and short copies still fail.

@@ -21,3 +21,5 @@ A ping's reply counts as service while that connection has a call in a `Credited
 ## Test
 
 Seed 41 failed at c6f2215, and passes there with this change. The simulation's injected bugs are still detected.
+
+Reviewed by a developer who did not write it: a credited wait hides an outage of that mount's other calls, as any other call's reply already did, and a wait that never ends still fails the run.

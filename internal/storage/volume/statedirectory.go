@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -65,17 +66,33 @@ func AcceptRollback(options Options) error {
 	if err := options.checkLayout(); err != nil {
 		return err
 	}
-	// Complete the unfinished calls if the log still allows it.
 	options.keepsExtensions = true
-	if v, err := load(options, false); err == nil {
-		if v, err = newStandby(v).Promote(); err == nil {
-			_ = v.Close()
-		}
+	if err := completeLoggedCalls(options); isRepairable(err) {
+		return fmt.Errorf("the log is kept, since it may have acknowledged calls that the tree lacks: %w; "+
+			"repair that and repeat this command or, to lose those calls, first delete the file \"log\" in %q", err, options.StateDirectory)
 	}
 	if err := createState(options, false); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(options.StateDirectory, rollbackMarkerName))
+}
+
+// completeLoggedCalls recovers the volume, and closes it.
+func completeLoggedCalls(options Options) error {
+	v, err := load(options, false)
+	if err == nil {
+		v, err = newStandby(v).Promote()
+	}
+	if err != nil {
+		return err
+	}
+	return v.Close()
+}
+
+// isRepairable reports whether a recovery has failed for a state of the machine, and not for the content of its log or tree.
+func isRepairable(err error) bool {
+	causes := []error{unix.EIO, unix.ENOSPC, unix.EDQUOT, unix.EROFS, unix.ENOKEY, unix.ENOMEM, unix.EMFILE, unix.ENFILE}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 func createState(options Options, isStandby bool) error {
