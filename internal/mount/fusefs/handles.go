@@ -78,6 +78,9 @@ func (fs *fileSystem) addHandle(opened *node, openFlags uint32, reply *protocol.
 	}
 	opened.handles[added] = struct{}{}
 	fs.nodes.mu.Unlock()
+	if added.holds&protocol.HoldExecute != 0 {
+		fs.scheduleProgramWatch(added.id)
+	}
 	return added.id
 }
 

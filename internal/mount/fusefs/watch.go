@@ -15,12 +15,14 @@ import (
 )
 
 // getcwd and ".." read dentries. So the mount watches working directories,
-// directories that stay open, and their ancestors: it holds a reference to each,
+// directories that stay open or have a running program, and their ancestors: it holds a reference to each,
 // and when another client moves one, it looks the new path up, which moves the dentry.
 
 const (
 	maxMoveAttemptCount = 10
 	firstMoveBackoff    = 2 * time.Millisecond
+	// programWatchDelay spares the short programs of a build a round trip, and their directories' renames a recall.
+	programWatchDelay = 2 * time.Second
 )
 
 // watchWorkingDirectory follows a successful ACCESS, which chdir and fchdir always send.
@@ -205,11 +207,26 @@ func (fs *fileSystem) watchOpenDirectories() {
 	}
 	for _, directory := range fs.nodes.listNodes(isUnwatched) {
 		if _, open := fs.nodes.findOpenFile(directory.reference.ID); open != nil && open.remote != nil {
-			watcher := &open.remote.Opener
-			if watcher.IsAnonymous() { // see getOpener
-				watcher = new(open.getOpener())
-			}
-			fs.watchDirectory(directory, watcher)
+			fs.watchDirectory(directory, open.getWatcher())
 		}
 	}
+}
+
+func (h *handle) getWatcher() *protocol.Credentials {
+	if h.remote.Opener.IsAnonymous() { // see getOpener
+		return new(h.getOpener())
+	}
+	return &h.remote.Opener
+}
+
+// scheduleProgramWatch watches the directory of a program that is still running after programWatchDelay, for /proc/PID/exe.
+func (fs *fileSystem) scheduleProgramWatch(handleID uint64) {
+	time.AfterFunc(programWatchDelay, func() {
+		if open := fs.handles.get(handleID); open != nil {
+			fs.nodes.mu.Lock()
+			directory := open.node.name.parent
+			fs.nodes.mu.Unlock()
+			fs.watchDirectory(directory, open.getWatcher())
+		}
+	})
 }
