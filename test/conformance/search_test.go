@@ -3,6 +3,7 @@ package conformance
 import (
 	"encoding/binary"
 	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,7 +18,7 @@ import (
 
 // TestChecksAtLookup covers the permissions that the kernel uses without a request of their own.
 func TestChecksAtLookup(t *testing.T) {
-	dirpair.Run(t, checkDotInSymlinkNeedsSearchPermission, checkDotOnCoveringMount, checkUndecodedCallsOnSpecialFiles)
+	dirpair.Run(t, checkDotInSymlinkNeedsSearchPermission, checkDotAfterKnownName, checkDotOnCoveringMount, checkUndecodedCallsOnSpecialFiles)
 }
 
 // Opcodes of linux/io_uring.h.
@@ -67,6 +68,27 @@ func checkDotInSymlinkNeedsSearchPermission(t *testing.T, p pair) {
 		})
 		assert.Equal(t, expected, r.runPathEntry(parent+"/file", makeStatxEntry(t)), name)
 		assert.NoError(t, r.runPathEntry(p.B+"/"+name, makeStatxEntry(t)), name)
+	}
+}
+
+// The directory's name also occurs in the call's path, or in the target that an earlier request has followed.
+func checkDotAfterKnownName(t *testing.T, p pair) {
+	makeDirectory(t, p.A+"/data", 0o755)
+	makeDirectory(t, p.A+"/data/data", 0o700)
+	writeFile(t, p.A+"/data/file", "data", 0o666)
+	require.NoError(t, errors.Join(unix.Symlink("data/../file", p.A+"/data/link"), unix.Symlink("data", p.A+"/data/alias")))
+	outside := dirpair.MakeDirectory(t, os.TempDir())
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(outside)) })
+	require.NoError(t, errors.Join(unix.Mkdir(outside+"/data", 0o755), unix.Symlink(p.B+"/data/data/../file", outside+"/data/data")))
+	runAs(t, alice, func() {
+		assert.Equal(t, unix.EACCES, unix.Truncate(p.B+"/data/link", 0))
+		// This asserts a known issue: the mount cannot see the target of a symlink outside the volume.
+		requireDifference[error](t, p, unix.EACCES, nil, unix.Truncate(outside+"/data/data", 0))
+	})
+	r := newRing(t, 1, 0)
+	for range 3 {
+		assert.NoError(t, r.runPathEntry(p.B+"/data/alias", makeStatxEntry(t)))
+		assert.Equal(t, unix.EACCES, r.runPathEntry(p.B+"/data/data/../file", makeStatxEntry(t)))
 	}
 }
 

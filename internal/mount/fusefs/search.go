@@ -40,19 +40,33 @@ func (u *upcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status) {
 // mayPrecedeDot returns false if name is in the caller's paths or in the targets of their
 // symlinks, and none of those has "." or ".." after a name.
 func (u *upcall) mayPrecedeDot(name string) bool {
-	isKnown := false
-	for _, text := range u.getState().followedLinks.listTexts(u.getPaths()) {
-		components, hasName := strings.Split(text, "/"), false
-		for _, component := range components {
-			isDot := component == "." || component == ".."
-			if isDot && hasName {
-				return true
-			}
-			hasName = hasName || !isDot && component != ""
-		}
-		isKnown = isKnown || slices.Contains(components, name)
+	paths := u.getPaths()
+	if paths[0] == "" { // It cannot be decoded, and followedLinks may be those of an earlier io_uring request.
+		return true
 	}
-	return !isKnown
+	texts := u.getState().followedLinks.listTexts(paths)
+	isKnown := slices.ContainsFunc(texts, func(text string) bool { return slices.Contains(strings.Split(text, "/"), name) })
+	return !isKnown || slices.ContainsFunc(texts, hasDotAfterName)
+}
+
+func hasDotAfterName(path string) bool {
+	hasName := false
+	for component := range strings.SplitSeq(path, "/") {
+		isDot := component == "." || component == ".."
+		if isDot && hasName {
+			return true
+		}
+		hasName = hasName || !isDot && component != ""
+	}
+	return false
+}
+
+// expectTarget follows a READLINK. If p has not foreseen that, a name in target
+// could otherwise be taken for one in the path argument, which no dot follows.
+func (p *plan) expectTarget(target string) {
+	if len(p.steps) == 0 && len(p.rest.names) == 0 && hasDotAfterName(target) {
+		p.rest = parseRoute(target)
+	}
 }
 
 // isDeniedUnderMount reports whether a step denies the search of a directory that a mount covers for

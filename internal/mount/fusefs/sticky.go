@@ -126,6 +126,7 @@ func (u *upcall) checkFollow(target string) fuse.Status {
 	}
 	isInner := state.followedLinks.isInner(name.name, u.getPaths())
 	state.followedLinks[name.name] = target
+	state.plan.expectTarget(target)
 	parent := u.getWalkedAttributes(name.parent)
 	if u.isExemptFromProtection(parent, &attributes) {
 		return fuse.OK
