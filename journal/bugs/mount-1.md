@@ -40,3 +40,5 @@ An `O_DIRECT` read from another file system into a mapping of a nelfs file sends
 ## Test
 
 `TestReadIntoMappingSurvivesDropOfItsPages` failed in all six cases without the fix. `TestSplitReadIntoMappingEndsWithTheSource` checks the offsets of a split read. `TestAsynchronousReadIntoMappingSurvivesDropOfItsPages` failed in all five cases without the fix, and `TestRingReadLeavesBufferOfCompletedEntryUnchanged` checks an ambiguous ring.
+
+`direct_read_into_mapping_lost.py` is expected to fail.

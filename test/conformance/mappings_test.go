@@ -22,7 +22,7 @@ func TestMappings(t *testing.T) {
 		checkExistingMappingSeesWrites, checkMappingOfGrownFile, checkMappingBeyondTruncatedEnd, checkPrivateMapping,
 		checkReadSeesStoresWithoutMsync, checkStoreKeepsOtherClientsWrite, checkSharedMappingsAreCoherent,
 		checkAtomicInstructionsOnSharedMappings, checkWriteFromMappingOfSameFile, checkWritesRaceWithStoresToSamePage,
-		checkReadOnlyMappingSeesStores, checkSendfileSeesStores, checkFileWithStoresHasBlocks)
+		checkReadOnlyMappingSeesStores, checkSendfileSeesStores, checkFileWithStoresHasBlocks, checkStatShowsTimeOfStore)
 }
 
 // mapFile skips the rest of a check whose mapping the kernel must refuse, once it has.
@@ -286,5 +286,21 @@ func checkFileWithStoresHasBlocks(t *testing.T, p pair) {
 		var attributes unix.Stat_t
 		require.NoError(t, unix.Stat(directory+"/file", &attributes))
 		require.Positive(t, attributes.Blocks)
+	}
+}
+
+func checkStatShowsTimeOfStore(t *testing.T, p pair) {
+	for index, directory := range []string{p.A, p.B} {
+		name, oldTime := fmt.Sprint("/file", index), unix.Timespec{Sec: 1}
+		writeFile(t, p.A+name, "old", 0o644)
+		require.NoError(t, unix.UtimesNano(p.A+name, []unix.Timespec{oldTime, oldTime}))
+		memory := mapFile(t, open(t, p.A+name, unix.O_RDWR), 3, unix.MAP_SHARED)
+		store(t, memory, "new")
+		modifyTime, residency := lstat(t, directory+name).Mtim, make([]byte, 1)
+		require.NotEqual(t, oldTime, modifyTime, directory)
+		require.Equal(t, modifyTime, lstat(t, directory+name).Mtim, "a second stat")
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&memory[0])), 1, uintptr(unsafe.Pointer(&residency[0])))
+		require.Zero(t, errno)
+		require.NotZero(t, residency[0]&1, "the stats have dropped the page")
 	}
 }

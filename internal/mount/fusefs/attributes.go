@@ -44,12 +44,12 @@ func convertAttributes(entry *protocol.Entry) fuse.Attr {
 
 // getAttributes returns the current attributes of the upcall's node. A removed
 // directory keeps its last ones, with no links.
-func (u *upcall) getAttributes(isForSeek bool) (*protocol.Entry, fuse.Status) {
+func (u *upcall) getAttributes(isForSeek, includesStores bool) (*protocol.Entry, fuse.Status) {
 	startClock := u.fs.nodes.getClock()
-	reply, status := u.send(newRequest(protocol.OpLookup, ""))
+	reply, status := fetchAttributes(u.send, includesStores)
 	if status == fuse.EACCES {
 		status = u.retryAsOpener(func() (status fuse.Status) {
-			reply, status = u.sendToServer(newRequest(protocol.OpLookup, ""))
+			reply, status = fetchAttributes(u.sendToServer, includesStores)
 			return status
 		})
 	}
@@ -77,7 +77,7 @@ func (u *upcall) getAttributes(isForSeek bool) (*protocol.Entry, fuse.Status) {
 
 func (u *upcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fuse.Status) {
 	clock := u.fs.nodes.getClock() // a forwarded reply is older, but hasNewerState has found no change since
-	entry, status := u.getAttributes(isForSeek)
+	entry, status := u.getAttributes(isForSeek, !isForSeek)
 	if status.Ok() && entry.Attributes.GetType() == unix.S_IFREG {
 		status = u.confirmReplySize(sizeObservation{&entry.Attributes, clock})
 	}
@@ -130,7 +130,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	// before a change that will clear them on the server.
 	if in.Valid&^fuse.FATTR_FH == 0 && u.getSystemCall().Kind != caller.KindChangeOwner {
 		version := fs.nodes.getSizeVersion(u.node)
-		entry, status := u.getAttributes(false)
+		entry, status := u.getAttributes(false, false)
 		if status.Ok() {
 			entry = u.prepareReset(entry, version)
 			fs.nodes.setAttributes(u.node, &entry.Attributes)

@@ -231,7 +231,7 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 	// The kernel refreshes a regular file's mode before it checks for execution.
 	checksExecution := fileType == unix.S_IFREG && w.finalOp != 0 && (final.Flags&protocol.FlagExecute != 0 || final.Mode&unix.X_OK != 0)
 	if w.finalOp == protocol.OpLookup || checksExecution {
-		add(newRequest(protocol.OpLookup, ""), protocol.Reply{Entries: last}, 0)
+		add(newRequest(protocol.OpLookup, ""), protocol.Reply{Entries: last, Count: reply.Count}, 0)
 	}
 	if w.finalOp == protocol.OpAccess || w.finalOp == protocol.OpGetXattr || w.finalOp == protocol.OpListXattrs ||
 		w.finalOp == protocol.OpReadLink && fileType == unix.S_IFLNK ||

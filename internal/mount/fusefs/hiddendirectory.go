@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -54,4 +55,12 @@ func (fs *fileSystem) restoreHiddenDirectory() {
 	if !isCached && hasOpenFile {
 		fs.cacheHiddenDirectory()
 	}
+}
+
+// getHiddenName returns the calling thread's path below the root.
+func getHiddenName() string { return fmt.Sprint(hiddenPrefix, "/", hiddenPrefix, unix.Gettid()) }
+
+// removeHiddenName makes a lookup fail, which removes the dentry that would keep the inode.
+func removeHiddenName(root int, name string) {
+	_ = unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, 0, new(unix.Statx_t))
 }

@@ -168,6 +168,8 @@ func (u *upcall) inspectPath(request *libraryRequest) ([]byte, fuse.Status) {
 		return nil, statusDeclined
 	case !status.Ok():
 		return nil, status
+	case request.op == libraryStat && result.reply.Count == protocol.MayHaveStores: // see fetchAttributes
+		return nil, statusDeclined
 	case request.op == libraryStat:
 		return u.encodeStatx(result.reply.GetLastEntry()), fuse.OK
 	default:

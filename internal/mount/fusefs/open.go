@@ -35,6 +35,9 @@ func newOpenRequest(path string, flags uint32) *protocol.Request {
 func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
+	if u.openSyncedFile(out) {
+		return fuse.OK
+	}
 	// The kernel makes this check only after the open, which has truncated by then.
 	if in.Flags&(unix.O_ACCMODE|unix.O_TRUNC) == unix.O_RDONLY|unix.O_TRUNC && fs.isRunning(u.node) {
 		return fuse.Status(unix.ETXTBSY)
@@ -138,6 +141,9 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 
 // Release comes some time after the last close, and ends the handle's other locks.
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	if in.Fh == noHandleID {
+		return
+	}
 	released := fs.handles.get(in.Fh)
 	if released.holds&protocol.HoldWrite != 0 { // so that DrainReleases covers the holds of the writeback
 		_ = fs.client.WaitForWriteback(released.node.reference.ID) // it continues after a timeout

@@ -24,6 +24,10 @@ func (fs *fileSystem) NoteRecalledSize(file protocol.FileID, size uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if recalled := t.byFile[file]; recalled != nil {
+		if size == protocol.TruncatedSize {
+			size = 0
+			recalled.size.isTruncationRecalled.Store(true)
+		}
 		recalled.size.recalled = recalledSize{size, t.clock.Load(), time.Since(processStart)}
 	}
 }
@@ -62,6 +66,9 @@ func (fs *fileSystem) applyRecalledSize(file *node) (isApplied bool) {
 func (fs *fileSystem) refreshRecalledFile(file *node) {
 	// The next recall is queued behind this one, and the server waits 3 s for both.
 	const bypassDelay, maxRaisedWait = 100 * time.Millisecond, time.Second
+	if file.size.isTruncationRecalled.Swap(false) {
+		fs.waitForOwnWrite(file)
+	}
 	fs.nodes.mu.Lock()
 	recalled := file.size.recalled
 	fs.nodes.mu.Unlock()
@@ -84,6 +91,18 @@ func (fs *fileSystem) refreshRecalledFile(file *node) {
 			isRaised, isCurrent = fs.raiseAsWrite(file, recalled)
 			lastRaise = time.Now()
 		}
+	}
+}
+
+// waitForOwnWrite precedes the refresh for another client's truncation. The kernel raises i_size to the end
+// of a write after its reply, although the truncation may have followed that write, and then releases the inode lock.
+// The wait is short, since the write may be waiting for a third client's write, and that for this recall.
+func (fs *fileSystem) waitForOwnWrite(file *node) {
+	fs.nodes.mu.Lock()
+	mayRaise := file.activeWriteCount.Load() > 0 || file.size.mayHaveUnappliedWrite(false)
+	fs.nodes.mu.Unlock()
+	if mayRaise && !file.size.isTruncating.Load() {
+		waitWithTimeout(func() { fs.device.WaitForInodeLock(file.id) }, replyApplyTime)
 	}
 }
 

@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"crypto/rand"
-	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -82,35 +82,48 @@ type ownCall struct {
 	source atomic.Pointer[refreshSource]
 	answer atomic.Pointer[hiddenAnswer]
 
-	handleID atomic.Uint64 // see identifyHandle
+	syncedFile atomic.Pointer[node] // see syncHiddenName
+	handleID   atomic.Uint64        // see identifyHandle
 }
 
-// callOnSelf runs action with a descriptor of the mount's root, unless the
-// mountpoint no longer shows this volume. See runWithoutDescriptors for what action may use.
+// callOnSelf runs action with a descriptor of the mount's root, unless no path
+// shows this volume any more. See runWithoutDescriptors for what action may use.
 func (fs *fileSystem) callOnSelf(action func(root int, call *ownCall)) {
 	fs.ownCallTokens <- struct{}{}
 	defer func() { <-fs.ownCallTokens }()
-	err := runWithoutDescriptors(func() { fs.callOnRoot(action) })
-	if err != nil {
-		fs.logger.Error("cannot start a thread for a call on the mount itself", "error", err)
+	isDone := false
+	callAt := func(path string) {
+		if err := runWithoutDescriptors(func() { isDone = fs.callOnRoot(path, action) }); err != nil {
+			fs.logger.Error("cannot start a thread for a call on the mount itself", "error", err)
+		}
+	}
+	if callAt(fs.device.GetMountpoint()); isDone {
+		return
+	}
+	mounts, _ := mounttable.Read() // without it, the volume counts as detached
+	for _, moved := range mounts {
+		if !isDone && moved.Device == fs.deviceNumber.Load() && moved.Root == "/" {
+			callAt(moved.Path)
+		}
 	}
 }
 
-// callOnRoot is callOnSelf on a locked thread.
-func (fs *fileSystem) callOnRoot(action func(root int, call *ownCall)) {
-	root, err := unix.Open(fs.device.GetMountpoint(), unix.O_PATH|unix.O_CLOEXEC, 0)
+// callOnRoot is callOnSelf on a locked thread. It returns false if path is not on this volume.
+func (fs *fileSystem) callOnRoot(path string, action func(root int, call *ownCall)) bool {
+	root, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return
+		return false
 	}
 	defer unix.Close(root)
 	var status unix.Statx_t
 	if unix.Statx(root, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status) != nil || unix.Mkdev(status.Dev_major, status.Dev_minor) != fs.deviceNumber.Load() {
-		return
+		return false
 	}
 	id, call := uint32(unix.Gettid()), new(ownCall)
 	fs.nodes.refreshes.ownThreads.Store(id, call)
 	defer fs.nodes.refreshes.ownThreads.Delete(id)
 	action(root, call)
+	return true
 }
 
 // getOwnCall returns nil unless the caller is the mount itself.
@@ -254,7 +267,7 @@ func (fs *fileSystem) replaceKernelSize(source *refreshSource) fuse.Status {
 
 // statHiddenName looks a file up under a hidden name, since it may have no other that the user can reach.
 func (fs *fileSystem) statHiddenName(root int, call *ownCall, source *refreshSource) fuse.Status {
-	name := fmt.Sprint(hiddenPrefix, "/", hiddenPrefix, unix.Gettid())
+	name := getHiddenName()
 	var cached unix.Statx_t
 	call.source.Store(source)
 	source.activeLookup.Store(&hiddenLookup{call, caller.NewThread(uint32(unix.Gettid()))})
@@ -270,14 +283,14 @@ func (fs *fileSystem) statHiddenName(root int, call *ownCall, source *refreshSou
 	isConfirmed := cached.Size == answer.attributes.Size && !source.isAbandoned.Load() &&
 		fs.nodes.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
 	call.source.Store(nil)
-	_ = unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, 0, &cached) // ENOENT removes the dentry, which would keep the inode
+	removeHiddenName(root, name)
 	if !isConfirmed {
 		return fuse.EAGAIN
 	}
 	return fuse.OK
 }
 
-// lookUpHidden answers the lookups of statHiddenName, and no other.
+// lookUpHidden answers the lookups of statHiddenName and syncHiddenName, and no other.
 func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
 	if !strings.HasPrefix(name.name, hiddenPrefix) {
 		return fuse.OK, false
@@ -286,6 +299,9 @@ func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.S
 	if call != nil && name.name == hiddenPrefix {
 		u.fs.nodes.registerHiddenDirectory(out)
 		return fuse.OK, true
+	}
+	if call != nil && call.syncedFile.Load() != nil {
+		return u.fs.lookUpSyncedFile(call.syncedFile.Load(), out), true
 	}
 	if call == nil || call.source.Load() == nil {
 		return fuse.ENOENT, true

@@ -93,8 +93,9 @@ func (fs *fileSystem) discardResizingLookup(file *node) {
 	// Without an upper bound every lookup would be discarded, and link(2) would never see a new owner.
 	mayResize := (s.minimum != s.maximum || s.mayHaveUnappliedWrite(!s.hasPermissionChange)) && (s.maximum != math.MaxUint64 || !s.hasPermissionChange)
 	mustDiscard := mayResize && file.pages != nil && len(file.handles) > 0
+	mayDiscard := file.pages != nil && !s.hasPermissionChange
 	fs.nodes.mu.Unlock()
-	if mustDiscard {
+	if mustDiscard || mayDiscard && fs.mayHaveDirtyPages(file) { // The mtime of its own writeback would make the kernel drop the pages.
 		fs.device.InvalidateAttributes(file.id)
 	}
 }

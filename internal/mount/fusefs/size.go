@@ -31,10 +31,11 @@ const (
 //
 // Lock order: confirmMu, then nodeTable.mu.
 type sizeState struct {
-	confirmMu          sync.Mutex // held during one attempt to confirm
-	isRefreshScheduled atomic.Bool
-	isTruncating       atomic.Bool // a SETATTR of the size is in progress
-	recallCount        atomic.Uint64
+	confirmMu            sync.Mutex // held during one attempt to confirm
+	isRefreshScheduled   atomic.Bool
+	isTruncating         atomic.Bool // a SETATTR of the size is in progress
+	recallCount          atomic.Uint64
+	isTruncationRecalled atomic.Bool // since the start of the latest refresh for a recall
 	// lastWriter is the thread of the latest write, until it is known that the kernel has applied that write's end.
 	lastWriter atomic.Uint32
 	reset      atomic.Pointer[sizeReset] // the latest

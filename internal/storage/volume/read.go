@@ -38,14 +38,15 @@ func (v *Volume) Read(call *Call) {
 		v.reaper.WaitForRecentOrphans(call.BeforeClientWait)
 		fallthrough
 	default:
+		v.recallStores(call)
 		err = v.readTarget(call)
-		v.countUnwrittenBlocks(call.Reply.Entries)
 		for errors.Is(err, errMustRecall) { // see lockWalkedInode
 			call.Reply.Entries = nil
 			if err = call.clientWait.nextRecall(); err == nil {
 				err = v.readTarget(call)
 			}
 		}
+		v.markStores(call)
 	}
 	if err == nil && call.Reply.Handle != nil {
 		err = v.checkTextBusy(call)
