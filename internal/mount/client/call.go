@@ -54,6 +54,8 @@ type call struct {
 	hasReservedSlot bool // its slot is from Client.reservedSlots
 	ownsData        bool // request.Data is a copy; see copyDeferrableDataLocked
 
+	lateRead *lateRead // nil unless a reply has outlived the page lease
+
 	tokens chan struct{} // the pool that has its token, unless it is a mutation
 
 	done  chan struct{} // closed once reply or err is set
@@ -284,6 +286,9 @@ func (c *Client) registerLocked(pending *call) {
 
 // acceptReplyLocked handles the reply to a call on the current connection.
 func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
+	if !pending.isAbandoned && c.repeatPageReadLocked(pending, reply) {
+		return
+	}
 	c.holds.add(reply.GrantedFile, reply.Granted)
 	c.retainLocked(pending, reply)
 	if pending.isRetransmitted {
@@ -296,8 +301,6 @@ func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
 		}
 		c.releaseLocked(reply.GrantedFile, reply.Granted)
 		c.finishLocked(pending, reply, nil)
-	case c.connection.hasOutlivedPageLeaseLocked(pending, reply):
-		c.resendReadLocked(pending)
 	case reply.Status != protocol.StatusLate, pending.isBound:
 		c.finishLocked(pending, reply, nil)
 	case time.Until(pending.timeout.updateExpiryLocked()) > deadlineMargin:
