@@ -47,6 +47,11 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) f
 		return fuse.EAGAIN
 	}
 	_, request := fs.newLockRequest(protocol.OpTestLock, in)
+	if !fs.locks.isSettled.Load() {
+		if status := fs.retryUnlocks(); !status.Ok() {
+			return status
+		}
+	}
 	reply, status := fs.send(request)
 	out.Lk.Typ = unix.F_UNLCK
 	if status.Ok() && reply.Lock != nil {
@@ -134,6 +139,7 @@ func (fs *fileSystem) sendUnlock(unlock *protocol.Request) fuse.Status {
 		fs.locks.mu.Lock()
 		defer fs.locks.mu.Unlock()
 		fs.locks.failed = append(fs.locks.failed, unlock)
+		fs.locks.isSettled.Store(false)
 	}
 	return status
 }
@@ -155,5 +161,14 @@ func (fs *fileSystem) retryUnlocks() fuse.Status {
 		}
 		t.failed = t.failed[1:]
 	}
+	t.isSettled.Store(true)
 	return fuse.OK
+}
+
+// settleUnlocks precedes a reply that shows a program that the server is reachable again. The
+// locks of its closed files must have ended by then, since no conflict drains a POSIX lock.
+func (fs *fileSystem) settleUnlocks() {
+	if !fs.locks.isSettled.Load() {
+		fs.retryUnlocks() // a failure is a further outage
+	}
 }
