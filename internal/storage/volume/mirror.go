@@ -39,8 +39,9 @@ type Mirror interface {
 // mirroring is a primary's side of replication.
 type mirroring struct {
 	// mirror is set only while the log is paused, so it is constant for the holder of a reservation, or becomes nil.
-	mirror  atomic.Pointer[Mirror]
-	tracker atomic.Pointer[ChangeTracker]
+	mirror    atomic.Pointer[Mirror]
+	tracker   atomic.Pointer[ChangeTracker]
+	isProbing atomic.Bool // see probeStalledLog
 
 	leaseEnd     atomic.Int64 // a time of Options.Clock, or NoLease
 	leaseMu      sync.Mutex
@@ -134,6 +135,23 @@ func (v *Volume) waitForStandbyTree() error {
 		(*mirror).WaitUntilApplied(position)
 	}
 	return v.Err()
+}
+
+// minProbedStallTime exceeds the age that the progress time of a busy volume has at a tick.
+const minProbedStallTime = 3 * tickInterval / 2
+
+// probeStalledLog runs at each tick, and logs an empty record while a mirrored volume makes no progress.
+// A primary stops only if a log write hangs, and a call can block on the disk before it has made one.
+func (v *Volume) probeStalledLog() {
+	if v.mirror.Load() == nil {
+		return
+	}
+	if now := v.ReadClock(); now-v.progress.readProgressTime(now) >= minProbedStallTime && v.isProbing.CompareAndSwap(false, true) {
+		v.background.Go(func() {
+			defer v.isProbing.Store(false)
+			_ = v.logRecord(new(record.Record), v.log.Flush) // an error has stopped the volume
+		})
+	}
 }
 
 // SetLeaseEnd says until when, by ReadClock, no other replica can take over.

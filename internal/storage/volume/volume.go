@@ -286,6 +286,7 @@ func (v *Volume) runTicks() {
 				expired.Disconnect()
 			})
 		}
+		v.probeStalledLog()
 		if time.Duration(tick)*tickInterval >= v.options.ReplayTimeout {
 			v.forfeitReplays()
 		}
