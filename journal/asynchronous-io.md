@@ -50,7 +50,7 @@ Refusing every request at offset −1 broke programs that had worked, such as a 
 
 The next io_uring request takes no lock, so it can start with the stale position. The mount executes it at the current one. A split transfer repeats the hold for each part. A read is served only in its blocking attempt, after 128 refused ones. Each request costs a thread.
 
-An empty request makes no FUSE request, and stores the position that it started with. One that followed each write undid the correction once in 200 writes of a test, and after 412 in Node.js. The mount then cannot tell that from a seek back. If the queue has an empty entry, a transfer at that position gives `EIO`. A vector that the program reuses before the mount reads it can hide such an entry; that was not seen.
+An empty request makes no FUSE request, and stores the position that it started with. One that followed each write undid the correction once in 200 writes of a test, and after 412 in Node.js. The mount then cannot tell that from a seek back. So a transfer at that position gives `EIO`, unless the file is read-only and the queue has no entry that may be empty. `sendfile`, `splice` and `copy_file_range` take no lock either: see [callers-1](bugs/callers-1.md).
 
 ## Without CAP_SYS_PTRACE
 

@@ -16,9 +16,9 @@ The correction of [13-1](13-1.md) holds `f_pos_lock`, which these calls do not t
 
 ## Fix
 
-A request of such a call gives `EINVAL`, on which programs fall back, if it has the stale offset. A read into the page cache does not show its offset, so it is refused until the position has moved, and a readable file with pages gets `EOPNOTSUPP` from io_uring as before. `splice` stores its position even after an error or without a request, so the next transfer there gives `EIO`.
+A request of such a call gives `EINVAL`, on which programs fall back, if it has the stale offset. A read into the page cache does not show its offset, so it is refused until the position has moved, and a readable file with pages gets `EOPNOTSUPP` from io_uring as before. `splice` stores its position even after an error or without a request, and that looks like a seek back. So on a writable file every transfer at the stale position gives `EIO`, also after a real seek. Sampling the threads for a `splice` lost, because a running thread shows no stack.
 
-Two narrower races were not seen, and are not closed: another open caches the pages between the check and the correction, or an empty `splice` runs on a CPU during the correction itself.
+No write can use the stale position now. A `sendfile` could still read from it, if another open cached that page between the mount's last check and the call. That was not seen.
 
 ## Test
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"unsafe"
 
@@ -27,7 +28,7 @@ func TestRingFilePosition(t *testing.T) {
 
 // TestRingDifferences asserts the results that differ from a local disk's.
 func TestRingDifferences(t *testing.T) {
-	dirpair.Run(t, checkRegisteredFileAtPositionIsRefused, checkReusedEntryLendsAppendFlag)
+	dirpair.Run(t, checkRegisteredFileAtPositionIsRefused, checkReusedEntryLendsAppendFlag, checkSeekBackAfterRingWriteFails)
 }
 
 // checkRegisteredFileAtPositionIsRefused gives the mount no descriptor through which to correct the position.
@@ -85,7 +86,7 @@ func checkRingTransfersAdvancePosition(t *testing.T, p pair) {
 				}
 				requirePosition(t, a, len(data))
 				requireContent(t, b, string(data))
-				seek(t, a, 0, io.SeekStart)
+				a = open(t, p.A+"/file", unix.O_RDONLY)
 				for index, count := range []int{size, size, size / 2, 0} {
 					require.Equal(t, []int{count}, r.run(makeVectorEntry(t, ringReadVector, flags, a, buffer[index%3*size:][:size])), "read %d of %d bytes", index, size)
 				}
@@ -112,7 +113,7 @@ func checkLinkedRingTransfersAdvancePosition(t *testing.T, p pair) {
 		}
 		transferAll(ringWrite, data)
 		requireContent(t, b, string(data))
-		seek(t, a, 0, io.SeekStart)
+		a = open(t, p.A+"/file", unix.O_RDONLY)
 		transferAll(ringRead, buffer)
 		require.True(t, bytes.Equal(data, buffer), "size %d", size)
 	}
@@ -132,17 +133,32 @@ func checkRingAppendsAdvancePosition(t *testing.T, p pair) {
 
 // checkRingPositionFollowsSeek returns to the offset that the kernel stores by mistake.
 func checkRingPositionFollowsSeek(t *testing.T, p pair) {
-	a, b := openBoth(t, p, "")
-	r, expected := newRing(t, 8, 0), ""
+	writeFile(t, p.A+"/file", strings.Repeat("abc-", 50), 0o644)
+	a, r, buffer := open(t, p.A+"/file", unix.O_RDONLY), newRing(t, 8, 0), makeBuffer(t, 3)
 	for range 50 {
-		data := makeBuffer(t, 3)
-		require.Equal(t, []int{3}, r.run(makeEntry(ringWrite, 0, a, makeBuffer(t, 3), filePosition)))
+		require.Equal(t, []int{3}, r.run(makeEntry(ringRead, 0, a, buffer, filePosition)))
 		seek(t, a, -3, io.SeekCurrent)
-		require.Equal(t, []int{3}, r.run(makeEntry(ringWrite, 0, a, data, filePosition)))
-		write(t, a, "-")
-		expected += string(data) + "-"
+		require.Equal(t, []int{3}, r.run(makeEntry(ringRead, 0, a, buffer, filePosition)))
+		require.Equal(t, "abc", string(buffer))
+		require.NoError(t, getError(unix.Read(a, buffer[:1])))
+		require.Equal(t, "-", string(buffer[:1]))
 	}
-	requireContent(t, b, expected)
+}
+
+// checkSeekBackAfterRingWriteFails leaves the position as an empty splice can, without any request.
+func checkSeekBackAfterRingWriteFails(t *testing.T, p pair) {
+	a, b := openBoth(t, p, "")
+	r, data := newRing(t, 8, 0), makeBuffer(t, 3)
+	require.Equal(t, []int{3}, r.run(makeEntry(ringWrite, 0, a, data, filePosition)))
+	seek(t, a, 0, io.SeekStart)
+	var expected error
+	if p.Cluster != nil && !dirpair.ProbeKernel(t).AdvancesRingPosition {
+		expected = unix.EIO
+		require.Equal(t, []int{-int(unix.EIO)}, r.run(makeEntry(ringWrite, 0, a, makeBuffer(t, 3), filePosition)))
+	}
+	require.Equal(t, expected, getError(unix.Write(a, data)))
+	require.NoError(t, getError(unix.Pwrite(a, data, 0)))
+	requireContent(t, b, string(data))
 }
 
 func checkRingPositionsOfTwoOpens(t *testing.T, p pair) {

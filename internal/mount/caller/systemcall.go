@@ -100,6 +100,18 @@ func (s *SystemCall) UsesTargetAttributes() bool {
 	return s.Kind == KindOtherPath && signatures[s.Number].usesTargetAttributes
 }
 
+// UsesPosition reports whether the call is a read or write at the file position of its first argument.
+func (s *SystemCall) UsesPosition() bool {
+	switch s.Number {
+	case unix.SYS_READ, unix.SYS_WRITE, unix.SYS_READV, unix.SYS_WRITEV:
+		return true
+	case unix.SYS_PREADV2, unix.SYS_PWRITEV2:
+		return int32(s.Arguments[3]) == -1 // a 32-bit process passes the offset in two halves
+	default:
+		return false
+	}
+}
+
 // GetCopyDescriptor returns the descriptor that sendfile, splice or copy_file_range
 // reads or writes, and whether the call is one of those and uses that file's position.
 func (s *SystemCall) GetCopyDescriptor(operation Operation) (descriptor int32, usesPosition bool) {

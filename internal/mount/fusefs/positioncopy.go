@@ -1,11 +1,6 @@
 package fusefs
 
 import (
-	"fmt"
-	"path/filepath"
-	"slices"
-	"strconv"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -37,20 +32,12 @@ func (s *ringState) checkCopyPosition(threadID uint32, operation caller.Operatio
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if position, _ := thread.ReadPosition(descriptor); s.waitingUpdate == nil && position != s.updatedPosition { // the program has moved it
+	position, _ := thread.ReadPosition(descriptor)
+	if s.waitingUpdate == nil && position != s.updatedPosition && !s.isLostLocked(position) { // the program has moved it
 		return fuse.OK
 	}
 	if call.Number == unix.SYS_SPLICE { // which stores its position even after an error
 		s.lostPosition = new(s.staleOffsets[0])
 	}
 	return statusStaleCopy
-}
-
-// hasSplicingThread reports whether the process of a thread is in splice, which may end without a request.
-func hasSplicingThread(threadID uint32) bool {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", threadID)) // the pattern is valid
-	return slices.ContainsFunc(paths, func(path string) bool {
-		id, _ := strconv.ParseUint(filepath.Base(path), 10, 32) // each name is a number
-		return caller.NewThread(uint32(id)).SampleKernelStack().ContainsAny("sys_splice", "do_splice")
-	})
 }

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -96,11 +97,6 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 	}
 	state := &t.handle.ring
 	state.updateMu.Lock()
-	status := t.checkLostPosition()
-	if !status.Ok() {
-		state.updateMu.Unlock()
-		return status
-	}
 	lock, err := t.newPositionLock(descriptors)
 	if err != nil {
 		state.updateMu.Unlock()
@@ -112,6 +108,10 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 	update := &positionUpdate{
 		state: state, lock: lock, threadID: t.header.Pid, operation: t.operation,
 		isAppend: isAppend, isWritable: t.handle.remote.Access&unix.W_OK != 0, firstOffset: t.offset, nextOffset: t.offset, position: position,
+	}
+	if !isAppend && state.isLost(position) {
+		update.end()
+		return t.failLostPosition()
 	}
 	isShiftable := t.offset < position && state.isStaleOffset(t.offset)
 	if !ok || !isAppend && t.offset != position && !isShiftable {
@@ -183,19 +183,21 @@ func (p *positionUpdate) isStored() bool {
 // tryFinish corrects the position once the kernel has stored it. It returns false if it must be repeated.
 //
 // An empty io_uring request or splice has no FUSE request. If one starts with the stale position and stores
-// that after the correction, the result looks like a seek back. checkLostPosition then fails the next use.
+// that after the correction, the result looks like a seek back, so a transfer there must fail.
+// Only the queue of a read-only file can rule that out, since no splice writes to it.
 func (p *positionUpdate) tryFinish() bool {
 	p.state.mu.Lock()
 	defer p.state.mu.Unlock()
 	if p.state.waitingUpdate != p {
 		return true
 	}
-	hasEnded := time.Since(p.repliedAt) > time.Millisecond && p.hasLeftRequest() || p.isStored()
-	if !hasEnded && time.Since(p.repliedAt) < positionTimeout {
+	hasLeft := p.operation == caller.Write && time.Since(p.repliedAt) > time.Millisecond && p.hasLeftRequest()
+	isStored := p.isStored()
+	if !hasLeft && !isStored && time.Since(p.repliedAt) < positionTimeout {
 		return false
 	}
 	p.lock.unlock()
-	if p.position != p.firstOffset && (!hasEnded || p.hasEmptySubmission() || p.isWritable && hasSplicingThread(p.threadID)) {
+	if p.position != p.firstOffset && (!hasLeft && !isStored || isStored && (p.isWritable || p.mayHaveEmptySubmission())) {
 		p.state.lostPosition = &p.firstOffset
 	}
 	p.state.waitingUpdate = nil
@@ -205,17 +207,20 @@ func (p *positionUpdate) tryFinish() bool {
 
 // hasLeftRequest shows the end of a write that the kernel has shortened by itself, and so stores no position for.
 func (p *positionUpdate) hasLeftRequest() bool {
-	stack := caller.NewThread(p.threadID).SampleKernelStack()
-	return stack.IsComplete() && !stack.ContainsAny("io_issue_sqe", "io_wq_submit_work", "io_read", "io_write", "kiocb_done", "fuse_")
+	thread := caller.NewThread(p.threadID)
+	stack := thread.SampleKernelStack()
+	return stack.IsComplete() && !stack.ContainsAny("io_issue_sqe", "io_wq_submit_work", "io_read", "io_write", "kiocb_done", "fuse_") &&
+		bytes.Equal(stack, thread.SampleKernelStack()) // a thread that starts to run tears the sample
 }
 
-func (p *positionUpdate) hasEmptySubmission() bool {
+// mayHaveEmptySubmission counts every vector, which the program may have reused.
+func (p *positionUpdate) mayHaveEmptySubmission() bool {
 	thread := caller.NewThread(p.threadID)
 	defer thread.Close()
 	return slices.ContainsFunc(p.state.rings, func(ring caller.Ring) bool {
 		submissions, _ := thread.ReadRing(ring)
 		return slices.ContainsFunc(submissions, func(s caller.Submission) bool {
-			return isAtPosition(s) && s.Descriptor == p.lock.original && thread.ReadSubmissionBuffer(s).Size == 0
+			return isAtPosition(s) && s.Descriptor == p.lock.original && s.Size == 0
 		})
 	})
 }
@@ -242,10 +247,10 @@ func (p *positionUpdate) end() {
 // readAtPosition calls read, which returns a byte count, for a request that has an update.
 func (t *transfer) readAtPosition(read func(offset uint64) (int, fuse.Status)) fuse.Status {
 	p := t.update
-	if p.position != t.offset { // the kernel has written another range back
-		t.fs.writeBackPages(t.handle.node)
-	}
 	count, status := read(p.position)
+	if status.Ok() && t.fs.nodes.hasPages(t.handle.node) { // it has been mapped meanwhile
+		status = t.refusePosition(errCachedPages)
+	}
 	if !status.Ok() {
 		count = 0
 	}
@@ -298,26 +303,34 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 	return count, status
 }
 
-// checkPosition precedes a direct read or write.
+// checkPosition precedes a direct read or write. beginPositionUpdate has the check for io_uring.
 func (t *transfer) checkPosition() fuse.Status {
-	status := t.checkLostPosition()
-	if _, usesPosition := t.call.GetCopyDescriptor(t.operation); status.Ok() && usesPosition {
-		return t.handle.ring.checkCopyPosition(t.header.Pid, t.operation, t.offset, true)
+	state := &t.handle.ring
+	if _, usesPosition := t.call.GetCopyDescriptor(t.operation); usesPosition {
+		return state.checkCopyPosition(t.header.Pid, t.operation, t.offset, true)
 	}
-	return status
+	if t.origin == caller.Synchronous && t.call.UsesPosition() && state.isLost(t.offset) {
+		if position, _ := t.thread.ReadPosition(int32(t.call.Arguments[0])); position == t.offset { // an append has another offset
+			return t.failLostPosition()
+		}
+	}
+	return fuse.OK
 }
 
-// checkLostPosition fails a request at a position that tryFinish may have failed to correct.
-// statusRefused would make the caller repeat it there.
-func (t *transfer) checkLostPosition() fuse.Status {
-	state := &t.handle.ring
-	state.mu.Lock()
-	isLost := state.lostPosition != nil && *state.lostPosition == t.offset
-	state.mu.Unlock()
-	if !isLost || !slices.Contains(t.listPositions(), t.offset) {
-		return fuse.OK
-	}
-	t.refuseRequest("an empty io_uring request or a splice may have reset the file position, so its next use gives EIO")
+// isLost reports whether position may be the stale one, stored again after tryFinish has corrected it.
+func (s *ringState) isLost(position uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.isLostLocked(position)
+}
+
+func (s *ringState) isLostLocked(position uint64) bool {
+	return s.lostPosition != nil && *s.lostPosition == position
+}
+
+// failLostPosition does not give statusRefused, after which the caller would repeat the transfer there.
+func (t *transfer) failLostPosition() fuse.Status {
+	t.refuseRequest("the file position is back at the start of an io_uring request, which may be the kernel's mistake, so its use gives EIO")
 	return fuse.EIO
 }
 
