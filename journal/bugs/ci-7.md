@@ -22,4 +22,4 @@ Both replicas of a test share a clock that advances only while the test has cut 
 
 The tests of `internal/mirror/replica`.
 
-Reviewed by a developer who did not write it: the assertions are unchanged, but with the clock stopped these tests no longer notice a healthy pair whose lease is not renewed; that is left to test/mirror and the simulation.
+Reviewed by a developer who did not write it: the assertions are unchanged, but with the clock stopped these tests no longer notice a healthy pair whose lease is not renewed. `TestHealthyPairRenewsItsLease` now advances the clock itself, and checks that.

@@ -38,6 +38,7 @@ type pair struct {
 	t          testing.TB
 	disks      [2]*machine.Machine // the primary's, then the standby's
 	membership *fakeMembership
+	clock      *faultClock
 	volume     *volume.Volume
 	primary    *Primary
 	standby    *volume.Standby
@@ -52,11 +53,11 @@ type pair struct {
 
 func newPair(t testing.TB, fileSystem string) *pair {
 	p := &pair{t: t}
-	clock := &faultClock{hasFault: p.hasFault, lastRead: time.Now()}
+	p.clock = &faultClock{hasFault: p.hasFault, lastRead: time.Now()}
 	for index := range p.disks {
 		disk := machine.New(t, fileSystem)
 		disk.Options.FlushDelay, disk.Options.SyncInterval, disk.Options.LogSize = 0, 300*time.Millisecond, 16<<20
-		disk.Options.MaxAliasChanges, disk.Options.PairingMargin, disk.Options.Clock = 32, time.Millisecond, clock.read
+		disk.Options.MaxAliasChanges, disk.Options.PairingMargin, disk.Options.Clock = 32, time.Millisecond, p.clock.read
 		p.disks[index] = disk
 	}
 	p.disks[0].Initialize()
