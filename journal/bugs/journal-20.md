@@ -18,7 +18,9 @@ Tokens and hosts were stored only on the authority's disk.
 
 Deleted tokens are fixed. The signed map lists them until they expire, on a line that is a comment to the first release, and the authority asks the other servers for their map before its first join. So `token delete` now makes a new version of the map.
 
-Names are still unprotected, but for those of servers, revoked hosts and hosts with root, which the map has. Listing all there would send a new map to every workstation at each join. [permissions-19](permissions-19.md) fixed the revocation of such hosts.
+[volumes-5](volumes-5.md) closed the gap before that map arrives.
+
+Names are still unprotected from a shared token that is made after the restore, but for those of servers, revoked hosts and hosts with root, which the map has. Listing all there would send a new map to every workstation at each join. [permissions-19](permissions-19.md) fixed the revocation of such hosts.
 
 ## Test
 

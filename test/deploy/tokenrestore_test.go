@@ -11,6 +11,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/pki"
 )
 
+// Hard links stand for a snapshot of the disk, whose restore leaves no trace in the files.
 func TestRestoredAuthorityRefusesDeletedTokens(t *testing.T) {
 	t.Parallel()
 	store1 := startAuthority(t)
@@ -20,7 +21,7 @@ func TestRestoredAuthorityRefusesDeletedTokens(t *testing.T) {
 		tokens[name] = store1.run("token", "create", "--name", name)
 	}
 	backup := t.TempDir()
-	runCommand(t, "cp", "-a", store1.directory+"/.", backup)
+	runCommand(t, "cp", "-al", store1.directory+"/.", backup)
 	for line := range strings.Lines(store1.run("token", "list")) {
 		if strings.Contains(line, "deleted") {
 			store1.run("token", "delete", strings.Fields(line)[0])
@@ -43,7 +44,7 @@ func TestRestoredAuthorityRefusesDeletedTokens(t *testing.T) {
 	require.NotContains(t, keys, "deleted_tokens", "the first release rejects unknown keys")
 
 	store1.killServer()
-	runCommand(t, "bash", "-c", `rm -r "$2"/* && cp -a "$1"/. "$2"`, "bash", backup, store1.directory)
+	runCommand(t, "bash", "-c", `rm -r "$2"/* && cp -al "$1"/. "$2"`, "bash", backup, store1.directory)
 	store1.startServer()
 	waitForEqualMaps()
 	for name, token := range tokens {
@@ -54,4 +55,18 @@ func TestRestoredAuthorityRefusesDeletedTokens(t *testing.T) {
 			h.requireFailure("was deleted", arguments...)
 		}
 	}
+}
+
+func TestAuthorityRefusesTheTokensOfAnArchive(t *testing.T) {
+	t.Parallel()
+	store1 := startAuthority(t)
+	token, archive := store1.run("token", "create"), t.TempDir()+"/authority.tar"
+	runCommand(t, "tar", "-cf", archive, "-C", store1.directory, "authority")
+	store1.killServer()
+	runCommand(t, "rm", "-r", store1.getPath("authority"))
+	runCommand(t, "tar", "-xpf", archive, "-C", store1.directory)
+	store1.startServer()
+	h := newHost(t, "ws1")
+	h.requireFailure("predates a restore", h.buildArguments(pki.RoleClient, "join", token)...)
+	store1.enroll(pki.RoleClient, "ws1")
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a restore of the authority, a shared token takes the name of a workstation that joined after the backup.
+"""After a restore of the authority, a new shared token takes the name of a workstation that joined after the backup.
 
 CONTROL=1 leaves out the restore.
 """
@@ -8,9 +8,9 @@ from deployment import IS_CONTROL, Workstation, run_command, run_script
 
 def main(deployment):
     authority, _ = deployment.add_servers(2)
-    token = max(deployment.run_admin("token", "create").stdout.split(), key=len)
 
     def join(directory_name):
+        token = max(deployment.run_admin("token", "create").stdout.split(), key=len)
         host = Workstation(deployment, directory_name)
         return host.run_nelfs("join", token, "--name", "ws1", "--metrics=false", "--mountpoint", host.mountpoint, check=False)
 

@@ -17,6 +17,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/control"
 	"nelmark.example/nelfs/internal/cluster/pki"
@@ -67,6 +69,8 @@ type TokenRecord struct {
 	Name   string    `toml:"name,omitempty"`
 	Expiry time.Time `toml:"expiry"`
 	ID     string    `toml:"-"` // the start of HASH
+
+	isRestored bool // its file was unpacked from a backup
 }
 
 // TokenRequest is the input of RouteCreateToken.
@@ -116,8 +120,17 @@ func readToken(path string) (record TokenRecord, err error) {
 	if _, err = config.Decode(path, &record); err == nil && record.Format != tokenFormat {
 		err = fmt.Errorf("%s: this program reads format %d, not %d; upgrade nelfs or delete the file", path, tokenFormat, record.Format)
 	}
-	record.ID = fmt.Sprintf("%.*s", tokenIDSize, filepath.Base(path))
+	record.ID, record.isRestored = fmt.Sprintf("%.*s", tokenIDSize, filepath.Base(path)), isRestoredFile(path)
 	return record, err
+}
+
+// isRestoredFile reports whether the file was created after its mtime, as by tar or cp -a.
+func isRestoredFile(path string) bool {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return false
+	}
+	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).After(time.Unix(status.Mtime.Sec, int64(status.Mtime.Nsec)))
 }
 
 // formatDeletion returns the token's entry in the map's DeletedTokens: its ID, and its expiry in Unix time.
@@ -129,15 +142,16 @@ func isDeletionExpired(entry string) bool {
 	return time.Now().Unix() > seconds
 }
 
+// isTokenValid refuses a restored token: it may have been deleted since, and the map that says so may be unreachable.
 func (s *Service) isTokenValid(record TokenRecord) bool {
-	return time.Now().Before(record.Expiry) && !slices.Contains(s.follower.GetMap().DeletedTokens, record.formatDeletion())
+	return !record.isRestored && time.Now().Before(record.Expiry) && !slices.Contains(s.follower.GetMap().DeletedTokens, record.formatDeletion())
 }
 
 // findToken returns the record of secret, unless it has expired or was deleted.
 func (s *Service) findToken(secret string) (TokenRecord, error) {
 	record, err := readToken(s.getTokenPath(hashSecret(secret)))
 	if errors.Is(err, os.ErrNotExist) || (err == nil && !s.isTokenValid(record)) {
-		err = errors.New("the token has expired, was deleted or is mistyped; make another with `nelfs token create`")
+		err = errors.New("the token has expired, was deleted, predates a restore of the authority or is mistyped; make another with `nelfs token create`")
 	}
 	return record, err
 }
