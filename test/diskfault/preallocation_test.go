@@ -3,9 +3,12 @@ package diskfault
 import (
 	"errors"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -187,5 +190,36 @@ func TestAllocationThatBarelyFailsTakesNoBlocks(t *testing.T) {
 	checkFailedAllocations(t, startMachine(t, "ext4"), unix.ENOSPC, func(client *machine.Client, allocate *protocol.Request, allocatedSize uint64) {
 		usage := client.MustCall(machine.NewRequest(protocol.OpGetUsage, "")).Usage
 		allocate.Caller, allocate.Length = protocol.Credentials{}, allocatedSize+usage.FreeBlockCount*usage.BlockSize-1<<20
+	})
+}
+
+// The write fails beyond its file's blocks, while another client takes every block that becomes free.
+func TestUndoKeepsPreallocationOnAContendedDisk(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
+		client, other := m.NewClient("client"), m.NewClient("other")
+		file := client.Open("file", 0)
+		allocate := file.NewRequest(protocol.OpAllocate)
+		allocate.Length = preallocatedSize
+		client.MustCall(allocate)
+		shrinkDisk(t, m, client, 2<<20)
+		filler, _ := fillDisk(t, m, other, "filler")
+		var isDone atomic.Bool
+		var group sync.WaitGroup
+		group.Go(func() {
+			for !isDone.Load() {
+				_, err := other.Send(*other.Number(filler.NewAppend(makeData(64<<10)), 0))
+				assert.NoError(t, err)
+			}
+		})
+		defer group.Wait()
+		defer isDone.Store(true)
+
+		write := file.NewRequest(protocol.OpWrite)
+		for range 5 {
+			write.Data = makeData(2 * preallocatedSize)
+			require.Equal(t, unix.ENOSPC, client.Call(client.SetInPlace(write)).Errno)
+			requireContent(t, m, "file", make([]byte, preallocatedSize))
+			require.GreaterOrEqual(t, getAllocatedSize(t, m, "file"), int64(preallocatedSize))
+		}
 	})
 }
