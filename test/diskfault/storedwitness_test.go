@@ -44,6 +44,34 @@ func TestStoredWitnessRevealsARollback(t *testing.T) {
 	})
 }
 
+func TestDiskFromBeforeAnAcceptedRollbackIsRefused(t *testing.T) {
+	t.Parallel()
+	m := machine.New(t, "ext4")
+	m.Options.WitnessPath = filepath.Join(t.TempDir(), "witnesses", "volume")
+	m.Initialize()
+	require.NoError(t, m.Start())
+	client := m.NewClient("client")
+	file := client.Open("file", 0)
+	client.MustCall(file.NewAppend([]byte("first")))
+	m.Stop()
+	require.NoError(t, m.Image.Unmount())
+	output, err := exec.Command("cp", "--sparse=always", m.Image.Path, m.Image.Path+".old").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.NoError(t, m.Image.Mount())
+	for range 2 {
+		require.NoError(t, volume.AcceptRollback(m.Options))
+		restartServer(t, m)
+		restartServer(t, m)
+		m.Stop()
+	}
+
+	require.NoError(t, errors.Join(m.Image.Unmount(), os.Rename(m.Image.Path+".old", m.Image.Path), m.Image.Mount()))
+	for range 2 {
+		require.ErrorContains(t, m.Start(), "the disk was rolled back")
+	}
+	requireRemedyWorks(t, m, client, file)
+}
+
 func TestUnwritableWitnessPathStopsNoCall(t *testing.T) {
 	t.Parallel()
 	m := machine.New(t, "ext4")

@@ -25,6 +25,7 @@ const (
 	detachedDirectoryName = "detached"
 	pairingName           = "pairing"
 	rollbackMarkerName    = "rolled-back"
+	acceptedRollbackName  = "rollback-accepted"
 )
 
 const (
@@ -74,7 +75,14 @@ func AcceptRollback(options Options) error {
 	if err := createState(options, false); err != nil {
 		return err
 	}
-	return os.RemoveAll(filepath.Join(options.StateDirectory, rollbackMarkerName))
+	if err := os.RemoveAll(filepath.Join(options.StateDirectory, rollbackMarkerName)); err != nil {
+		return err
+	}
+	// A hard link, which needs no inode.
+	if err := os.Link(filepath.Join(options.StateDirectory, markerName), filepath.Join(options.StateDirectory, acceptedRollbackName)); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 // completeLoggedCalls recovers the volume, and closes it.

@@ -1,9 +1,12 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -45,9 +48,7 @@ func (v *Volume) writeWitnesses() error {
 // primary, and lacks a point in its history that the server has stored.
 func (v *Volume) checkStoredWitness() error {
 	text, _ := os.ReadFile(v.options.WitnessPath) // without it, nothing is known
-	var replicaID uint64
-	var seen protocol.Witness
-	_, _ = fmt.Sscanf(string(text), storedWitnessFormat, &replicaID, &seen.Epoch, &seen.Nonce, &seen.Position, &seen.Seal)
+	replicaID, seen := parseStoredWitness(string(text))
 	if v.follower != nil || replicaID != v.replicaID || !v.history.isVerifiable(seen) {
 		return nil
 	}
@@ -56,4 +57,54 @@ func (v *Volume) checkStoredWitness() error {
 	}
 	return fmt.Errorf("the disk was rolled back: %q has epoch %d at log position %d, which this disk's log does not contain; %s",
 		v.options.WitnessPath, seen.Epoch, seen.Position, rollbackRemedy)
+}
+
+// parseStoredWitness returns zeros for a damaged line.
+func parseStoredWitness(line string) (replicaID uint64, seen protocol.Witness) {
+	_, _ = fmt.Sscanf(line, storedWitnessFormat, &replicaID, &seen.Epoch, &seen.Nonce, &seen.Position, &seen.Seal)
+	return replicaID, seen
+}
+
+// AcceptRollback starts a history whose witnesses say nothing to a disk of the former one. So it leaves
+// acceptedRollbackName, on which the next start keeps the former history's last witness in a second file.
+const supersededSuffix = ",superseded" // url.PathEscape leaves no comma in a volume's own file name
+
+// checkSupersededHistories follows checkStoredWitness for an unmirrored volume. It returns
+// an error if this disk is from before an AcceptRollback that the server has served.
+func (v *Volume) checkSupersededHistories() error {
+	if v.options.WitnessPath == "" {
+		return nil
+	}
+	path := v.options.WitnessPath + supersededSuffix
+	text, _ := os.ReadFile(path) // without it, nothing is known
+	for line := range strings.Lines(string(text)) {
+		if replicaID, seen := parseStoredWitness(line); replicaID == v.replicaID && seen.Seal == v.history.makeSeal(seen) {
+			return fmt.Errorf("the disk was rolled back: by %q, it is from before an accepted rollback; %s", path, rollbackRemedy)
+		}
+	}
+	if err := v.keepSupersededWitness(path); err != nil {
+		v.options.Logger.Warn("cannot store the history that the accepted rollback has ended, so its disk would be served", "error", err,
+			"remedy", "erase or detach that disk")
+	}
+	return nil
+}
+
+// keepSupersededWitness precedes the first writeWitnesses of a new history.
+func (v *Volume) keepSupersededWitness(path string) error {
+	markerPath := filepath.Join(v.options.StateDirectory, acceptedRollbackName)
+	if _, err := os.Stat(markerPath); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	text, _ := os.ReadFile(v.options.WitnessPath) // the server may never have had the volume
+	if replicaID, _ := parseStoredWitness(string(text)); replicaID != 0 && replicaID != v.replicaID {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND|os.O_SYNC, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(text)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return os.Remove(markerPath)
 }

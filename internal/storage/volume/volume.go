@@ -103,7 +103,7 @@ func Open(options Options) (*Volume, error) {
 	if v.follower != nil {
 		err = fmt.Errorf("state directory %q is a standby's, which may be out of date; serve it as a mirrored volume or, to accept the loss, run `nelfs volume accept-rollback`",
 			options.StateDirectory)
-	} else if err = v.checkStoredWitness(); err == nil {
+	} else if err = cmp.Or(v.checkStoredWitness(), v.checkSupersededHistories()); err == nil {
 		err = v.start()
 	}
 	if err == nil {
