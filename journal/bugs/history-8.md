@@ -18,7 +18,7 @@ A lookup that sees the new parent before the refresh does must move the dentry, 
 
 The lasting error is fixed. A watched directory keeps its inode. Such a lookup gets an alias for that one call, and the mount then moves the real dentry, for as long as the kernel refuses the locks. `chdir` and `open` would keep an alias, so for them the mount moves the dentry first. `statfs` takes a deferred failure as `stat` does.
 
-A delay remains, usually of milliseconds. `__d_unalias` only tries the old parent's lock and the rename mutex, and `lookup_fast` invalidates a dentry whose revalidation fails even if it has moved meanwhile. `getcwd` and `..` make no request that could wait for the repair.
+A delay remains, usually of milliseconds. `__d_unalias` only tries the old parent's lock and the rename mutex, and `lookup_fast` invalidates a dentry whose revalidation fails even if it has moved meanwhile. A forwarded reply that predates the rename can also move the dentry back, after which the mount repairs it again; a test that looked twice failed once in CI for that reason. `getcwd` and `..` make no request that could wait for the repair.
 
 ## Test
 

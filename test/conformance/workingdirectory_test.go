@@ -94,17 +94,18 @@ func checkMoveOfAncestorBesideStatOfOldName(t *testing.T, p pair) {
 	renameBesidePollers(t, p.A+"/first/job", p.A+"/second/job", "/work", tryStat)
 }
 
-// waitForGetcwd allows for the repair that follows a lookup which could not move the dentry.
+// waitForGetcwd allows for the repair that follows a lookup which could not move the dentry. It does
+// not look again, since a walk that began before the rename can still move the dentry back for a moment.
 func waitForGetcwd(t *testing.T, process *dirpair.Process, expected string) {
 	t.Helper()
 	process.Run(func() {
-		for deadline := time.Now().Add(hangTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-			if actual, _ := unix.Getwd(); actual == expected {
-				return
-			}
+		actual, err := unix.Getwd()
+		for deadline := time.Now().Add(hangTimeout); actual != expected && time.Now().Before(deadline); actual, err = unix.Getwd() {
+			time.Sleep(time.Millisecond)
 		}
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
 	})
-	requireGetcwd(t, process, expected)
 }
 
 // moveBetweenParents moves the parent of a working directory through moverRoot, while poll uses both its paths.
