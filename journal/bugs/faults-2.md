@@ -16,10 +16,12 @@ The kernel truncates its cache only after a success, and the server recalls only
 
 ## Fix
 
-When a write, an allocation or a truncation fails with an unknown outcome, and again when it is settled, the client recalls that file's pages and size from itself. These recalls are overdue, so later replies wait for them. A further change of the file waits for the drop before it is sent. A settled `rename` or `rmdir` refreshes the watched directories; that case was found by reading, and has no test.
+When a write, an allocation or a truncation fails with an unknown outcome, and again when it is settled, the client recalls that file's pages and size from itself. These recalls are overdue, so later replies wait for them. A further change of the file waits for the drop before it is sent.
+
+The end of an outage refreshes the watched directories, and later replies wait up to 2 s for that. Refreshing when a `rename` was settled was not enough: no reply waited for it, and its calls failed while another call was unsettled, so `getcwd` gave the old path.
 
 Dropping the pages inside the truncation lost: the kernel writes no dirty page back until it has ended.
 
 ## Test
 
-`TestTruncationWithUnknownOutcomeDropsPagesBeforeNextChange` and `TestAbandonedTruncationIsRefreshedOnceSettled` failed without the fix. `timed_out_call_leaves_stale_cache.py` passes.
+`TestTruncationWithUnknownOutcomeDropsPagesBeforeNextChange` and `TestAbandonedTruncationIsRefreshedOnceSettled` failed without the fix, as did `TestDirectoriesAreRefreshedAfterLastAbandonedCall`. `timed_out_call_leaves_stale_cache.py` and `timed_out_rename_keeps_old_path.py` pass.

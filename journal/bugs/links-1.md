@@ -22,4 +22,4 @@ Until the mount is reachable, the lock still conflicts; that is a known issue, a
 
 ## Test
 
-`TestFailedUnlockPrecedesNextReply`.
+`TestFailedUnlockPrecedesNextReply` and `closed_lock_outlasts_outage.py`.

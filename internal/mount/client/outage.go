@@ -130,6 +130,7 @@ func (c *Client) abandonCall(pending *call) bool {
 func (c *Client) settleAbandonedLocked(pending *call) {
 	if c.outage.abandonedCount--; c.outage.abandonedCount == 0 {
 		c.outage.notifyProbe()
+		c.refreshDirectoriesLocked() // an abandoned call, or a recall whose refresh has failed, may have moved one
 	}
 	c.logOutcomeLocked(pending)
 }

@@ -32,8 +32,8 @@ func (c *Client) recallFailedCallLocked(failed *call, reply *protocol.Reply) {
 		return
 	}
 	isMove := request.Op == protocol.OpRename || request.Op == protocol.OpRemoveDirectory
-	if refresher, ok := c.kernel.(Refresher); ok && isMove && reply != nil && reply.Errno == 0 {
-		go refresher.RefreshAll()
+	if isMove && reply != nil && reply.Errno == 0 && c.outage.abandonedCount == 0 { // otherwise the end of the outage does it
+		c.refreshDirectoriesLocked()
 	}
 	if !mayChangeData(request) {
 		return
@@ -49,6 +49,22 @@ func (c *Client) recallFailedCallLocked(failed *call, reply *protocol.Reply) {
 	}
 	c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.RecallRefresh, Files: []protocol.FileID{file}})
 	c.markOverdueLocked(protocol.RecallRefresh, file)
+}
+
+// refreshDirectoriesLocked has the kernel locate its directories, and makes WaitForOverdueRecalls wait for that.
+// It must not run during an outage, which fails the calls of a refresh at once.
+func (c *Client) refreshDirectoriesLocked() {
+	refresher, ok := c.kernel.(Refresher)
+	if !ok || !c.holds.mayHoldDirectory || c.isClosing.Load() {
+		return
+	}
+	_, completeLocked := c.addOverdueLocked(protocol.FileID{})
+	go func() {
+		refresher.RefreshAll()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		completeLocked()
+	}()
 }
 
 // waitForStalePages precedes request, and returns false if timeout expires first.

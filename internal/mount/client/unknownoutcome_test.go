@@ -92,3 +92,43 @@ func TestReplyShowsRetransmission(t *testing.T) {
 		}
 	})
 }
+
+// locatingKernel needs a call, and a second, to find its directories.
+type locatingKernel struct {
+	cachingKernel
+	client    *Client
+	isLocated atomic.Bool
+}
+
+func (k *locatingKernel) RefreshAll() {
+	_, err := k.client.Call(&protocol.Request{Op: protocol.OpLocate})
+	time.Sleep(time.Second)
+	k.isLocated.Store(err == nil)
+}
+
+func TestDirectoriesAreRefreshedAfterLastAbandonedCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tags := make(chan uint64, 2)
+		c := startClient(t, func(request *protocol.Request) *protocol.Reply {
+			if request.Op == protocol.OpLocate {
+				return new(protocol.Reply)
+			}
+			tags <- request.Tag
+			return nil
+		})
+		kernel := &locatingKernel{client: c}
+		c.SetKernel(kernel)
+		kernel.RefreshAll()
+		for _, op := range []protocol.Op{protocol.OpRename, protocol.OpUnlink} {
+			go func() { _, _ = c.Call(&protocol.Request{Op: op}) }()
+			synctest.Wait()
+		}
+		kernel.isLocated.Store(false)
+		for range 2 {
+			time.Sleep(CallTimeout + time.Second)
+			c.acceptMainFrame(c.connection, &protocol.Reply{Tag: <-tags})
+		}
+		require.NoError(t, c.WaitForOverdueRecalls(mappedFile.ID))
+		require.True(t, kernel.isLocated.Load())
+	})
+}
