@@ -289,18 +289,23 @@ func checkFileWithStoresHasBlocks(t *testing.T, p pair) {
 	}
 }
 
+// The stats must keep the page. Memory pressure or the end of a page lease can drop it in one attempt.
 func checkStatShowsTimeOfStore(t *testing.T, p pair) {
+	const attemptCount = 3
 	for index, directory := range []string{p.A, p.B} {
-		name, oldTime := fmt.Sprint("/file", index), unix.Timespec{Sec: 1}
-		writeFile(t, p.A+name, "old", 0o644)
-		require.NoError(t, unix.UtimesNano(p.A+name, []unix.Timespec{oldTime, oldTime}))
-		memory := mapFile(t, open(t, p.A+name, unix.O_RDWR), 3, unix.MAP_SHARED)
-		store(t, memory, "new")
-		modifyTime, residency := lstat(t, directory+name).Mtim, make([]byte, 1)
-		require.NotEqual(t, oldTime, modifyTime, directory)
-		require.Equal(t, modifyTime, lstat(t, directory+name).Mtim, "a second stat")
-		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&memory[0])), 1, uintptr(unsafe.Pointer(&residency[0])))
-		require.Zero(t, errno)
+		residency := make([]byte, 1)
+		for attempt := 0; attempt < attemptCount && residency[0]&1 == 0; attempt++ {
+			name, oldTime := fmt.Sprint("/file", index, "-", attempt), unix.Timespec{Sec: 1}
+			writeFile(t, p.A+name, "old", 0o644)
+			require.NoError(t, unix.UtimesNano(p.A+name, []unix.Timespec{oldTime, oldTime}))
+			memory := mapFile(t, open(t, p.A+name, unix.O_RDWR), 3, unix.MAP_SHARED)
+			store(t, memory, "new")
+			modifyTime := lstat(t, directory+name).Mtim
+			require.NotEqual(t, oldTime, modifyTime, directory)
+			require.Equal(t, modifyTime, lstat(t, directory+name).Mtim, "a second stat")
+			_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&memory[0])), 1, uintptr(unsafe.Pointer(&residency[0])))
+			require.Zero(t, errno)
+		}
 		require.NotZero(t, residency[0]&1, "the stats have dropped the page")
 	}
 }

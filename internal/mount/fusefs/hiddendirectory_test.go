@@ -12,17 +12,23 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
+// If the host has just dropped its dentries, the first attempt restores that of the hidden directory.
 func TestSizeIsLoweredWhileRootIsLocked(t *testing.T) {
-	m := startObservedMount(t, "plain")
+	const attemptCount = 3
+	m, isLowered := startObservedMount(t, "plain"), false
 	writeFile(t, m.remote+"/file", "content")
 	reader, created := openFile(t, m.path+"/file", unix.O_RDONLY), make(chan error, 1)
-	m.control("hold", "directory") // its lookup, for which mkdir has the root's lock
-	go func() { created <- os.Mkdir(m.path+"/directory", 0o755) }()
-	hold := m.control("wait")
-	assert.NoError(t, os.Truncate(m.remote+"/file", 1))
-	assert.Eventually(t, func() bool { return readCachedSize(t, reader) == 1 }, waitTimeout/3, waitInterval, "the size is lowered")
-	m.control("resume", strconv.Itoa(hold))
-	require.NoError(t, <-created)
+	for size := attemptCount; size > 0 && !isLowered; size-- {
+		name := "directory" + strconv.Itoa(size)
+		m.control("hold", name) // its lookup, for which mkdir has the root's lock
+		go func() { created <- os.Mkdir(m.path+"/"+name, 0o755) }()
+		hold := m.control("wait")
+		assert.NoError(t, os.Truncate(m.remote+"/file", int64(size)))
+		isLowered = readCachedSize(t, reader) == size
+		m.control("resume", strconv.Itoa(hold))
+		require.NoError(t, <-created)
+	}
+	require.True(t, isLowered)
 }
 
 // ConfirmForgottenSize counts the attempts to confirm the size of the only open file, through a node that the kernel lacks.
