@@ -44,6 +44,29 @@ func TestStoredWitnessRevealsARollback(t *testing.T) {
 	})
 }
 
+// Each recovery starts an epoch, so after 4,096 refused starts the stored witness says nothing, like a missing one.
+func TestRefusalOutlastsTheStoredWitness(t *testing.T) {
+	t.Parallel()
+	m := machine.New(t, "ext4")
+	m.Options.WitnessPath = filepath.Join(t.TempDir(), "witnesses", "volume")
+	m.Initialize()
+	require.NoError(t, m.Start())
+	client := m.NewClient("client")
+	file := client.Open("file", 0)
+	client.MustCall(file.NewAppend([]byte("first")))
+	output, err := exec.Command("cp", "--sparse=always", m.Image.Path, m.Image.Path+".old").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	client.MustCall(file.NewAppend([]byte(", lost")))
+	m.Stop()
+	require.NoError(t, errors.Join(m.Image.Unmount(), os.Rename(m.Image.Path+".old", m.Image.Path), m.Image.Mount()))
+
+	require.ErrorContains(t, m.Start(), "the disk was rolled back")
+	require.NoError(t, os.Remove(m.Options.WitnessPath))
+	m.CutPower()
+	require.ErrorContains(t, m.Start(), "the disk was rolled back")
+	requireRemedyWorks(t, m, client, file)
+}
+
 func TestDiskFromBeforeAnAcceptedRollbackIsRefused(t *testing.T) {
 	t.Parallel()
 	m := machine.New(t, "ext4")

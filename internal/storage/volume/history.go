@@ -160,8 +160,24 @@ func (v *Volume) checkWitness(host string, seen protocol.Witness) (lostPosition 
 	if end, isContained := v.history.findEnd(seen, v.log.GetDurablePosition()); isContained {
 		return end, nil
 	}
-	evidence := fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)
-	v.stop(fmt.Errorf("the disk was rolled back: %s; %s", evidence, rollbackRemedy))
-	err := os.WriteFile(filepath.Join(v.options.StateDirectory, rollbackMarkerName), []byte(evidence), 0o600)
-	return 0, errors.Join(v.Err(), err, v.tree.Sync(v.marker.file))
+	rollback := rollbackError{fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)}
+	v.stop(rollback)
+	return 0, errors.Join(v.Err(), v.markRolledBack(rollback))
+}
+
+// rollbackError reports a disk that has gone back in time.
+type rollbackError struct{ evidence string }
+
+func (e rollbackError) Error() string {
+	return fmt.Sprintf("the disk was rolled back: %s; %s", e.evidence, rollbackRemedy)
+}
+
+// markRolledBack makes every later start fail before its recovery. Each recovery
+// adds an epoch, and maxEpochCount of them would make every witness unverifiable.
+func (v *Volume) markRolledBack(rollback rollbackError) error {
+	err := os.WriteFile(filepath.Join(v.options.StateDirectory, rollbackMarkerName), []byte(rollback.evidence), 0o600)
+	if isDiskFull(err) {
+		_, err = v.addNote(rollbackMarkerName)
+	}
+	return errors.Join(err, v.tree.Sync(v.marker.file))
 }

@@ -128,7 +128,7 @@ func (o *Options) checkState() error {
 			"mount the right disk or, for a new volume, run `nelfs volume init`", o.StateDirectory)
 	}
 	if evidence, err := os.ReadFile(filepath.Join(o.StateDirectory, rollbackMarkerName)); err == nil {
-		return fmt.Errorf("the disk was rolled back: %s; %s", evidence, rollbackRemedy)
+		return rollbackError{string(evidence)}
 	}
 	return o.checkLayout()
 }

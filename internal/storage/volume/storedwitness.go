@@ -55,8 +55,7 @@ func (v *Volume) checkStoredWitness() error {
 	if _, isContained := v.history.findEnd(seen, v.log.GetDurablePosition()); isContained {
 		return nil
 	}
-	return fmt.Errorf("the disk was rolled back: %q has epoch %d at log position %d, which this disk's log does not contain; %s",
-		v.options.WitnessPath, seen.Epoch, seen.Position, rollbackRemedy)
+	return rollbackError{fmt.Sprintf("%q has epoch %d at log position %d, which this disk's log does not contain", v.options.WitnessPath, seen.Epoch, seen.Position)}
 }
 
 // parseStoredWitness returns zeros for a damaged line.
@@ -79,7 +78,7 @@ func (v *Volume) checkSupersededHistories() error {
 	text, _ := os.ReadFile(path) // without it, nothing is known
 	for line := range strings.Lines(string(text)) {
 		if replicaID, seen := parseStoredWitness(line); replicaID == v.replicaID && seen.Seal == v.history.makeSeal(seen) {
-			return fmt.Errorf("the disk was rolled back: by %q, it is from before an accepted rollback; %s", path, rollbackRemedy)
+			return rollbackError{fmt.Sprintf("by %q, it is from before an accepted rollback", path)}
 		}
 	}
 	if err := v.keepSupersededWitness(path); err != nil {

@@ -109,6 +109,9 @@ func Open(options Options) (*Volume, error) {
 	if err == nil {
 		return v, nil
 	}
+	if rollback, isRolledBack := errors.AsType[rollbackError](err); isRolledBack {
+		err = errors.Join(err, v.markRolledBack(rollback))
+	}
 	_ = v.Close()
 	return nil, err
 }
