@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"errors"
 	"path"
 	"strings"
 	"time"
@@ -13,19 +12,22 @@ import (
 // A walk can find the dentry of a watched directory just before a rename moves it. If the
 // revalidation then fails, the kernel invalidates the dentry under its new name, and getcwd gives
 // ENOENT at and below it until that name is looked up. This file is protectDentry for such
-// a directory without mounts, for which no call may get statusKeepsDentry.
+// a directory without mounts, for which no program may get statusKeepsDentry.
 
 // protectMovedWatch precedes the reply to a revalidation that contradicts a watched directory.
-// It returns true if it has confirmed the dentry, and left status for the caller's next request.
-func (u *upcall) protectMovedWatch(directory *node, name entryName, status fuse.Status, out *fuse.EntryOut) (isAnswered bool) {
-	if u.getOwnCall() != nil { // a repair must be able to invalidate a removed directory
-		return false
+// If it keeps the dentry for a program, it leaves status for that caller's next request.
+func (u *upcall) protectMovedWatch(directory *node, name entryName, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
+	if call := u.getOwnCall(); call != nil { // a repair must be able to invalidate a removed or replaced directory
+		if status == fuse.ENOENT && call.keepsWatches.Load() {
+			return statusKeepsDentry, true
+		}
+		return status, false
 	}
 	if status == fuse.ENOENT && u.usesOnlyLastComponent(name.name) && u.confirmDentry(directory, status, out) {
-		return true
+		return fuse.OK, true
 	}
 	go u.fs.reattachWatch(directory)
-	return false
+	return status, false
 }
 
 // usesOnlyLastComponent reports whether name ends the caller's path, and its call then makes a request
@@ -51,7 +53,7 @@ func (fs *fileSystem) reattachWatch(directory *node) {
 			if watcher := t.getWatcher(directory); watcher != nil {
 				if location, isStale := fs.locateDirectory(directory, watcher); isStale {
 					fs.repairDentry(directory, func() {})
-				} else if location != "" && errors.Is(fs.lookUpAs(watcher, location), unix.ENOENT) && delay > time.Second {
+				} else if location != "" && isMoveRace(fs.lookUpAs(watcher, location)) && delay > time.Second {
 					t.attachments.reattachments.Store(directory, true) // the last attempt has itself raced with a rename
 				}
 			}

@@ -82,8 +82,9 @@ type ownCall struct {
 	source atomic.Pointer[refreshSource]
 	answer atomic.Pointer[hiddenAnswer]
 
-	syncedFile atomic.Pointer[node] // see syncHiddenName
-	handleID   atomic.Uint64        // see identifyHandle
+	syncedFile   atomic.Pointer[node] // see syncHiddenName
+	handleID     atomic.Uint64        // see identifyHandle
+	keepsWatches atomic.Bool          // see lookUpAs
 }
 
 // callOnSelf runs action with a descriptor of the mount's root, unless no path

@@ -142,6 +142,9 @@ func (u *upcall) registerDirectory(name entryName, reply *protocol.Reply, clock 
 		if known.name.parent != u.node {
 			t.markMovePendingLocked(known)
 		}
+		if known.watcher != nil && u.getOwnCall() == nil { // the reply may predate a rename, and so move the dentry back
+			go u.fs.reattachWatch(known)
+		}
 	}
 	found := t.registerLocked(name, reply, clock, false)
 	found.isReserved = found.isReserved || isLastWalk

@@ -131,7 +131,7 @@ func (fs *fileSystem) repairDentry(directory *node, onAttempt func()) {
 			break
 		}
 		if location == "" { // A failed lookup of the old name makes getcwd give ENOENT.
-			_ = fs.lookUpAs(watcher, fs.getKnownLocation(directory))
+			_ = fs.walkAs(watcher, fs.getKnownLocation(directory), false)
 			return
 		}
 		if err := fs.lookUpAs(watcher, location); !isMoveRace(err) {
@@ -170,9 +170,15 @@ func (fs *fileSystem) watchNewAncestors(name entryName) {
 	}
 }
 
-// lookUpAs looks a path below the root up with a user's permissions.
-func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) (err error) {
-	fs.callOnSelf(func(root int, _ *ownCall) {
+// lookUpAs looks a path below the root up with a user's permissions. If a rename has
+// outdated that path, it gives statusKeepsDentry, and leaves watched directories valid.
+func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) error {
+	return fs.walkAs(user, location, true)
+}
+
+func (fs *fileSystem) walkAs(user *protocol.Credentials, location string, keepsWatches bool) (err error) {
+	fs.callOnSelf(func(root int, call *ownCall) {
+		call.keepsWatches.Store(keepsWatches)
 		err = identity.RunAs(*user, func() error {
 			descriptor, err := openDirectory(root, location)
 			if err != nil {
