@@ -21,6 +21,7 @@ The first change refused every such request with `EOPNOTSUPP`, which broke libuv
 What remains:
 
 - A registered file has no descriptor, and an overwritten queue entry does not show its offset (`io_kiocb_update_pos` has replaced the −1). Both still give `EOPNOTSUPP`.
+- An append whose entry has been overwritten has the file's size as its offset, like any extending write. It is served, and leaves the position at its start.
 - An empty request sends nothing to the mount, and can store the stale position again. A transfer there gives `EIO`, even after a real seek back, which `checkSeekBackAfterRingWriteFails` asserts.
 - `sendfile`, `splice` and `copy_file_range` can start with the stale position, and then give `EINVAL`: see [callers-1](callers-1.md).
 

@@ -19,9 +19,9 @@ import (
 	"nelmark.example/nelfs/test/dirpair"
 )
 
-// TestRingFilePosition accepts no refusal: each request's entry is intact, and names a descriptor.
+// TestRingFilePosition accepts a refusal only where a check says so: each request's entry is intact, and names a descriptor.
 func TestRingFilePosition(t *testing.T) {
-	dirpair.Run(t, checkRingTransfersAdvancePosition, checkLinkedRingTransfersAdvancePosition, checkRingAppendsAdvancePosition,
+	dirpair.Run(t, checkRingTransfersAdvancePosition, checkLinkedRingTransfersAdvancePosition, checkRingAppendsAdvancePosition, checkRingAppendBesideCompletedAppend,
 		checkRingPositionFollowsSeek, checkRingPositionsOfTwoOpens, checkRingReadOutlastsEntry, checkEmptyRingWriteLosesNothing,
 		checkCopyAfterRingWriteOverwritesNothing, checkCopyAfterRingReadRepeatsNothing, checkRingWriteLeavesReusedDescriptor, checkRingWriteWithUnreadablePage)
 }
@@ -128,6 +128,24 @@ func checkRingAppendsAdvancePosition(t *testing.T, p pair) {
 			requirePosition(t, a, 2+offset+size)
 		}
 		requireContent(t, b, "12"+string(data))
+	}
+}
+
+// checkRingAppendBesideCompletedAppend may be refused, since the kernel forwards both appends alike.
+func checkRingAppendBesideCompletedAppend(t *testing.T, p pair) {
+	a, b := openBoth(t, p, "")
+	r, data := newRing(t, 8, 0), makeBuffer(t, 8)
+	runAppend := func(record []byte, offset uint64) int {
+		entry := makeEntry(ringWrite, 0, a, record, offset)
+		entry.TransferFlags = unix.RWF_APPEND
+		return r.run(entry)[0]
+	}
+	require.Equal(t, 4, runAppend(data[:4], 0))
+	if result := runAppend(data[4:], filePosition); mayRefuse(p, result) {
+		requireContent(t, b, string(data[:4]))
+	} else {
+		require.Equal(t, 4, result)
+		requirePosition(t, a, len(data))
 	}
 }
 

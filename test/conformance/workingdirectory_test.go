@@ -23,6 +23,20 @@ func TestWorkingDirectoryBesidePollers(t *testing.T) {
 
 func TestDeepWorkingDirectory(t *testing.T) { dirpair.Run(t, checkRemoteMoveBeyondPathMax) }
 
+func TestWorkingDirectoryDifferences(t *testing.T) {
+	dirpair.Run(t, checkMoveIntoPrivateDirectoryIsMissed)
+}
+
+// checkMoveIntoPrivateDirectoryIsMissed moves a working directory to a path that its user cannot look up.
+func checkMoveIntoPrivateDirectoryIsMissed(t *testing.T, p pair) {
+	makeDirectory(t, p.A+"/work", 0o755)
+	makeDirectory(t, p.A+"/private", 0o700)
+	process := dirpair.StartProcess(t, alice)
+	process.Run(func() { require.NoError(t, unix.Chdir(p.B+"/work")) })
+	require.NoError(t, unix.Rename(p.A+"/work", p.A+"/private/work"))
+	requireGetcwd(t, process, p.B+map[bool]string{false: "/private/work", true: "/work"}[p.Cluster != nil])
+}
+
 // checkRemoteMoveBeyondPathMax uses a path that neither the server's /proc shows, nor one system call takes.
 func checkRemoteMoveBeyondPathMax(t *testing.T, p pair) {
 	name := strings.Repeat("d", unix.NAME_MAX)

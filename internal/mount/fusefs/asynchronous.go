@@ -137,7 +137,9 @@ func (t *transfer) searchRings(rings []caller.Ring, openFlags uint32) {
 		t.matches, t.hasIncompleteRing = append(t.matches, t.selectMatches(submissions, openFlags)...), t.hasIncompleteRing || isIncomplete
 	}
 	if slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return !isAtPosition(s) }) {
-		t.matches = slices.DeleteFunc(t.matches, t.isAtOtherPosition)
+		t.matches = slices.DeleteFunc(t.matches, func(s caller.Submission) bool {
+			return (t.operation != caller.Write || !isAppend(openFlags, s.Flags)) && t.isAtOtherPosition(s) // an append's offset is the size
+		})
 	}
 }
 
