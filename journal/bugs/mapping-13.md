@@ -16,7 +16,7 @@ The reader's READ keeps its page locked while it waits for the owner's writeback
 
 ## Fix
 
-The kernel sets `i_size` before it waits for a page. The mount acknowledges the recall once the stack of its lookup shows `truncate_pagecache`. It raises no size until that has ended, since it would discard later stores. The longest round fell from 2.5 s to 0.1 s, and to 0.7 s with `O_TRUNC`.
+The kernel sets `i_size` before it waits for a page. The mount acknowledges the recall once the stack of its lookup shows `truncate_pagecache`. It raises no size until that has ended, since it would discard later stores ([caches-1](caches-1.md)). The longest round fell from 2.5 s to 0.1 s, and to 0.7 s with `O_TRUNC`.
 
 A kernel without stack traces still waits for the 2 s. Not waiting for such a client's refresh lost: its kernel could show the old size after the truncation had returned.
 

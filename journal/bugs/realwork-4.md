@@ -2,7 +2,7 @@
 
 State: open
 
-Fixed while the owner of the pages answers. Open if it is silent for 3 s, or runs the first release.
+Fixed while the owner of the pages answers. Open if it is silent for 3 s, has a write lease on the file, or runs the first release.
 
 ## Found by
 
@@ -22,7 +22,7 @@ Neither `stat` nor a page read made the owner write back.
 
 The reply to a lookup now marks a file that has an owner. A `stat` then asks again, and the server first has the owner write back. The owner opens the file under a hidden name and calls `sync_file_range`, since the notification would also drop its pages, and with them the data of [mount-1](mount-1.md)'s reads. The kernel still drops them for the new mtime if the file's mode or link count has changed since its first lookup.
 
-Cost: each `stat` of such a file takes two more round trips and a thread, and flushes its stores. The open shows in inotify and breaks a write lease on that client.
+Cost: each `stat` of such a file takes two more round trips and a thread, and flushes its stores. The open shows in inotify; see [caches-2](caches-2.md).
 
 Failing the `stat` for a silent owner lost: `ls -l` would fail for every idle mapping of a sleeping workstation. Showing the current time would change at each call, and `tar` would exit with 1.
 

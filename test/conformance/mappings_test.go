@@ -22,7 +22,7 @@ func TestMappings(t *testing.T) {
 		checkExistingMappingSeesWrites, checkMappingOfGrownFile, checkMappingBeyondTruncatedEnd, checkPrivateMapping,
 		checkReadSeesStoresWithoutMsync, checkStoreKeepsOtherClientsWrite, checkSharedMappingsAreCoherent,
 		checkAtomicInstructionsOnSharedMappings, checkWriteFromMappingOfSameFile, checkWritesRaceWithStoresToSamePage,
-		checkReadOnlyMappingSeesStores, checkSendfileSeesStores, checkFileWithStoresHasBlocks, checkStatShowsTimeOfStore)
+		checkReadOnlyMappingSeesStores, checkSendfileSeesStores, checkFileWithStoresHasBlocks, checkStatShowsTimeOfStore, checkStatKeepsLeaseOfMappedFile)
 }
 
 // mapFile skips the rest of a check whose mapping the kernel must refuse, once it has.
@@ -308,4 +308,16 @@ func checkStatShowsTimeOfStore(t *testing.T, p pair) {
 		}
 		require.NotZero(t, residency[0]&1, "the stats have dropped the page")
 	}
+}
+
+func checkStatKeepsLeaseOfMappedFile(t *testing.T, p pair) {
+	fd := open(t, p.A+"/file", unix.O_RDWR|unix.O_CREAT)
+	require.NoError(t, unix.Ftruncate(fd, 3))
+	store(t, mapFile(t, fd, 3, unix.MAP_SHARED), "new")
+	require.NoError(t, getError(unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_WRLCK)))
+	lstat(t, p.B+"/file")
+	lease, err := unix.FcntlInt(uintptr(fd), unix.F_GETLEASE, 0)
+	require.NoError(t, err)
+	require.Equal(t, unix.F_WRLCK, lease)
+	require.NoError(t, getError(unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK)))
 }

@@ -181,6 +181,9 @@ func (u *upcall) changeAttributes(request *protocol.Request) (*protocol.Entry, f
 func (u *upcall) truncateFile(request *protocol.Request, target *handle, out *fuse.AttrOut) fuse.Status {
 	u.node.size.isTruncating.Store(true)
 	defer u.node.size.isTruncating.Store(false)
+	if !u.fs.waitForDiscardedPages(u.node) {
+		return fuse.Status(unix.ETIMEDOUT)
+	}
 	entry, status := u.changeAttributes(request)
 	if !status.Ok() {
 		return status

@@ -10,8 +10,8 @@ import (
 // others (invalidate_inode_pages2). Both steps wait for the pages of a READ, which may be waiting for another
 // client's writeback. That client writes nothing back until its truncation, and so this mount's refresh, has ended.
 //
-// Invariant: a recall is acknowledged in either step. A confirmation ends only in the
-// second, and raiseAsWrite waits for that, since the first would discard later stores.
+// Invariant: a recall is acknowledged in either step. A confirmation ends only in the second, and
+// nothing raises i_size before that, also after a timeout, since the first would discard later stores.
 
 const blockedRefreshPollInterval = 5 * time.Millisecond
 
@@ -56,19 +56,44 @@ func (fs *fileSystem) startRefresh(file *node) (clock uint64, _ <-chan struct{})
 }
 
 // acknowledgeBlockedRefresh reports whether the kernel is in the first step, with a size
-// that was observed since clock. A write of this mount would raise that size by itself.
+// that the file has had since clock. A write of this mount would raise that size by itself.
 func (fs *fileSystem) acknowledgeBlockedRefresh(file *node, clock uint64) bool {
 	source := file.size.replacement.Load()
-	if source == nil || source.observed.clock < clock || file.activeWriteCount.Load() > 0 ||
-		source.findBlockedAnswer("truncate_pagecache", "truncate_inode_pages") == nil {
+	if source == nil || file.activeWriteCount.Load() > 0 {
 		return false
+	}
+	answer := source.findBlockedAnswer("truncate_pagecache", "truncate_inode_pages")
+	if answer == nil {
+		return false
+	}
+	if source.observed.clock < clock { // an earlier confirmation may already have the size that the recall is for
+		if entry, status := fs.fetchEntry(file, source.user); !status.Ok() || entry.Attributes.Size != answer.attributes.Size {
+			return false
+		}
 	}
 	source.isAcknowledged.Store(true)
 	return true
 }
 
-// hasAcknowledgedReplacement reports whether such a refresh is still in progress.
-func (s *sizeState) hasAcknowledgedReplacement() bool {
-	source := s.replacement.Load()
-	return source != nil && source.isAcknowledged.Load()
+// mayBeDiscardingPages reports whether the kernel has the answer to a lookup, and may not have ended its first step.
+func (s *sizeState) mayBeDiscardingPages() bool {
+	source := s.lastChange.Load()
+	if source == nil {
+		return false
+	}
+	lookup := source.activeLookup.Load()
+	return lookup != nil && lookup.call.answer.Load() != nil && source.findBlockedAnswer("invalidate_inode_pages2") == nil
+}
+
+// waitForDiscardedPages precedes a reply after which the kernel may raise i_size by itself. The caller
+// must not count as an active write, for which a READ would wait. It returns false after confirmTimeout.
+func (fs *fileSystem) waitForDiscardedPages(file *node) bool {
+	start := time.Now()
+	for backoff := firstSizeBackoff; file.size.mayBeDiscardingPages() && fs.nodes.hasPages(file); backoff = min(2*backoff, maxSizeBackoff) {
+		if time.Since(start) > confirmTimeout {
+			return false
+		}
+		time.Sleep(backoff)
+	}
+	return true
 }

@@ -202,6 +202,7 @@ func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end fu
 	return func() {
 		written.activeWriteCount.Add(-1)
 		withCache((*pageCache).signalLocked)
+		fs.waitForDiscardedPages(written) // the READ that it waits for times out first
 	}
 }
 

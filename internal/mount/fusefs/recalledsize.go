@@ -110,7 +110,7 @@ func (fs *fileSystem) waitForOwnWrite(file *node) {
 // in progress allow for. isCurrent is false if i_size may be above the file's size.
 func (fs *fileSystem) raiseAsWrite(file *node, recalled recalledSize) (isRaised, isCurrent bool) {
 	s := &file.size
-	if s.isTruncating.Load() || s.isResetPending() || s.hasAcknowledgedReplacement() || !fs.mayChangeSize(file) {
+	if s.isTruncating.Load() || s.isResetPending() || !fs.mayChangeSize(file) {
 		return false, false
 	}
 	fs.nodes.mu.Lock()

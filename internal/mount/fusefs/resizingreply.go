@@ -34,6 +34,9 @@ func (fs *fileSystem) mayChangeSize(file *node) bool {
 	fs.nodes.mu.Lock()
 	fs.nodes.markChangedLocked(file)
 	fs.nodes.mu.Unlock()
+	if file.size.mayBeDiscardingPages() {
+		return false
+	}
 	reset := file.size.exclusiveReset.Load()
 	if reset != nil && reset.mayBeUnapplied() {
 		return false

@@ -42,6 +42,7 @@ type sizeState struct {
 	// exclusiveReset is the latest reply to a SETATTR or LINK, until it is known to be applied.
 	exclusiveReset atomic.Pointer[sizeReset]
 	replacement    atomic.Pointer[refreshSource] // during replaceKernelSize
+	lastChange     atomic.Pointer[refreshSource] // the latest confirmation that may have changed i_size, whose lookup can outlast it
 
 	// nodeTable.mu guards the rest.
 	minimum, maximum uint64
@@ -316,6 +317,9 @@ func (fs *fileSystem) tryConfirmSize(source *refreshSource) fuse.Status {
 	fs.dropOutdatedTail(file)
 	if action != keepSize && action != discardReplies && !fs.mayChangeSize(file) {
 		return fuse.EAGAIN
+	}
+	if action == extendSize || action == replaceSize {
+		file.size.lastChange.Store(source)
 	}
 	switch action {
 	case keepSize:

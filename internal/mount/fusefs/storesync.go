@@ -2,6 +2,9 @@ package fusefs
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -30,7 +33,7 @@ func fetchAttributes(send func(*protocol.Request) (*protocol.Reply, fuse.Status)
 // WriteBackStores implements client.PageClaimer.
 func (fs *fileSystem) WriteBackStores(files []protocol.FileID) {
 	for _, id := range files {
-		if file, open := fs.nodes.findOpenFile(id); open != nil && fs.mayHaveDirtyPages(file) {
+		if file, open := fs.nodes.findOpenFile(id); open != nil && fs.mayHaveDirtyPages(file) && !fs.hasWriteLease(file) {
 			var syncErr error
 			fs.callOnSelf(func(root int, call *ownCall) { syncErr = syncHiddenName(root, call, file) })
 			if errno, hasFailed := errors.AsType[unix.Errno](syncErr); hasFailed { // the kernel no longer reports it to a close
@@ -38,6 +41,25 @@ func (fs *fileSystem) WriteBackStores(files []protocol.FileID) {
 			}
 		}
 	}
+}
+
+// hasWriteLease reports whether an open of file would signal a program. Only a file's sole user can have such a lease.
+func (fs *fileSystem) hasWriteLease(file *node) bool {
+	fs.nodes.mu.Lock()
+	openCount := len(file.handles)
+	fs.nodes.mu.Unlock()
+	if openCount != 1 {
+		return false
+	}
+	device := fs.deviceNumber.Load()
+	name := fmt.Sprintf(" %02x:%02x:%d ", unix.Major(device), unix.Minor(device), file.reference.ID.Inode)
+	locks, err := os.ReadFile("/proc/locks")
+	for line := range strings.Lines(string(locks)) {
+		if strings.Contains(line, " LEASE ") && strings.Contains(line, name) {
+			return true
+		}
+	}
+	return err != nil
 }
 
 // syncHiddenName returns only the error of a writeback.
@@ -48,7 +70,7 @@ func syncHiddenName(root int, call *ownCall, file *node) error {
 	call.syncedFile.Store(nil)
 	defer removeHiddenName(root, name)
 	if err != nil {
-		return nil //nolint:nilerr // The file has been closed meanwhile, or has a lease.
+		return nil //nolint:nilerr // The file has been closed meanwhile.
 	}
 	defer unix.Close(descriptor)
 	return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
