@@ -1,6 +1,6 @@
 # records-1: an io_uring append at offset −1 leaves the position at its start
 
-State: fixed
+State: open
 
 ## Found by
 
@@ -14,10 +14,10 @@ With a completed append of the same size in the queue, the append succeeded with
 
 The mount discarded the real entry because the request's offset was not the position. An append's offset is the file's size.
 
-## Fix
+## Attempts
 
-That filter skips appends. Two such entries now give `EOPNOTSUPP`, as other ambiguous requests do. An append whose entry has been overwritten can still leave the position at its start: see [13-1](13-1.md).
+The loss is now an explicit error: that filter skips appends. Two such entries now give `EOPNOTSUPP`, as other ambiguous requests do. An append whose entry has been overwritten can still leave the position at its start: see [13-1](13-1.md).
 
 ## Test
 
-`checkRingAppendBesideCompletedAppend` in `test/conformance`.
+`checkRingAppendBesideCompletedAppend` in `test/conformance`. `io_uring_append_keeps_position.py` is expected to fail with that error.
