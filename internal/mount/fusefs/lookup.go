@@ -75,7 +75,11 @@ func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 	case isAlias && u.isExclusiveRename(source, name), !isAlias && u.mustHideRenameTarget(name, entry):
 		return fuse.ENOENT
 	case fileType == unix.S_IFDIR && !isAlias:
-		u.finishLookup(u.registerDirectory(name, reply, clock), entry, out)
+		directory := u.registerDirectory(name, reply, clock)
+		if directory == nil {
+			return fuse.ENOENT
+		}
+		u.finishLookup(directory, entry, out)
 		return fuse.OK
 	case fileType == unix.S_IFIFO, fileType == unix.S_IFSOCK:
 		if status := u.authorizeSpecialFile(name.name, entry); !status.Ok() {

@@ -64,14 +64,19 @@ func (u *upcall) isExclusiveRename(source, target entryName) bool {
 }
 
 // mustHideRenameTarget reports whether the kernel would refuse the caller's rename for the types of target and
-// of a source that has changed since its lookup. If it finds no target it sends RENAME, so that the server decides.
+// of a source that has changed since its lookup, or is its ancestor. If it finds no target it sends RENAME, so that the server decides.
 // It then also invalidates the target's dentry, so a directory that is in use is never hidden.
 func (u *upcall) mustHideRenameTarget(name entryName, target *protocol.Entry) bool {
-	if call := u.getSystemCall(); call.Kind != caller.KindRename || call.GetFlags()&(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+	if !u.isReplacingRename() {
 		return false
 	}
 	paths, lookups, t := u.getPaths(), &u.getState().renameLookups, u.fs.nodes
 	index := slices.Index(lookups.names, name) - 1
+	for earlier := index; earlier >= 0 && lookups.names[index].name != path.Base(paths[0]); earlier-- {
+		if u.isBelowAliased(u.node, lookups.files[earlier]) { // the source may have been a component of the target's path
+			index = earlier
+		}
+	}
 	if index < 0 || name.name != path.Base(paths[1]) || lookups.names[index].name != path.Base(paths[0]) {
 		return false
 	}
@@ -81,12 +86,18 @@ func (u *upcall) mustHideRenameTarget(name entryName, target *protocol.Entry) bo
 	isRefused := source != nil && source.isDirectory != target.Attributes.IsDirectory()
 	isInUse := known != nil && (t.isAttachedLocked(known) || known.isDirectory && (known.watcher != nil || len(known.handles) > 0))
 	t.mu.Unlock()
-	if !isRefused || isInUse {
+	if !isRefused || isInUse || !u.isAtLastComponent() {
 		return false
 	}
-	if stack := u.thread.ReadKernelStack(); !stack.IsComplete() || stack.IsInnerComponent() {
+	if !u.isBelowAliased(u.node, source.reference.ID) && !u.hasSourceChanged(sourceName, source) {
 		return false
 	}
+	_, isAttached := u.fs.scanAttachments()[known]
+	return !isAttached
+}
+
+// hasSourceChanged reports whether source may have lost sourceName since the caller's lookup.
+func (u *upcall) hasSourceChanged(sourceName entryName, source *node) bool {
 	user, _ := u.readCredentials() // the lookup has read them already
 	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.parent.reference, Path: sourceName.name}})
 	if !status.Ok() {
@@ -95,14 +106,10 @@ func (u *upcall) mustHideRenameTarget(name entryName, target *protocol.Entry) bo
 	u.fs.releaseHolds(reply)
 	// A source that has left its name and returned has a new ctime.
 	current := reply.GetLastEntry()
-	if current.Node.ID == source.reference.ID && current.Attributes.ChangeTime == t.getAttributes(source).ChangeTime {
-		return false
-	}
-	_, isAttached := u.fs.scanAttachments()[known]
-	return !isAttached
+	return current.Node.ID != source.reference.ID || current.Attributes.ChangeTime != u.fs.nodes.getAttributes(source).ChangeTime
 }
 
-// registerDirectory is register for a lookup that has found a directory.
+// registerDirectory is register for a lookup that has found a directory. It returns nil to hide a rename's target: see renameloop.go.
 //
 // If its one dentry has another parent, the kernel moves that, which repairs getcwd and ".."
 // for its users. The move fails with ESTALE while a rename or the old parent holds a lock. So it is
@@ -125,12 +132,16 @@ func (u *upcall) registerDirectory(name entryName, reply *protocol.Reply, clock 
 		t.mu.Unlock()
 		isKept := u.isRevalidation(appearsInPlace) || u.prepareAttachedMove(known, holdsParent) ||
 			isMovableWatch && u.prepareWatchedMove(known, holdsParent, appearsInPlace)
+		isHidden := !isKept && isMovableWatch && u.isTargetAboveSource(name, file)
 		t.mu.Lock()
 		switch current := t.byFile[file]; {
 		case current == nil, isKept && current == known:
 		case current.watcher != nil:
 			state.aliasedWatches = append(state.aliasedWatches, current)
 			go u.fs.reattachWatch(current)
+			if isHidden {
+				return nil
+			}
 			return t.registerLocked(name, reply, clock, true)
 		default:
 			t.retireLocked(current)
