@@ -18,8 +18,10 @@ The refresh's lookup was still in `truncate_pagecache`, behind a locked page, af
 
 Until that step has ended, no confirmation changes the size, and the mount's own writes, allocations and truncations of that file wait. None of 681 stores was lost.
 
+A reviewer then lost a store through `fchmod`, whose reply also raises `i_size`. Each SETATTR and LINK reply now waits too. By reading, the loss remains possible if successive READs block that step for over 25 s, since only a truncation fails at that limit.
+
 Cost: those calls wait for the READ that has the page locked.
 
 ## Test
 
-`TestExtensionWaitsUntilRefreshHasDiscardedPages` failed for `pwrite` without the fix. `truncation_refresh_discards_later_store.py` passes.
+`TestExtensionWaitsUntilRefreshHasDiscardedPages` failed for `pwrite` and `fchmod` without the fix. `truncation_refresh_discards_later_store.py` passes.

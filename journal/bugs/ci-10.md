@@ -21,3 +21,5 @@ This test and one in `test/fault` first make a call that may get either errno, a
 ## Test
 
 That test.
+
+Reviewed by a developer who did not write it: it is as strict.

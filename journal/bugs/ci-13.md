@@ -16,8 +16,10 @@ Only a write in a run of extensions reaches that step, and an idle file loses it
 
 ## Fix
 
-The test writes until one call hangs. The replicas' clock runs only from then on, in ticks of the test, so that no stall drops the standby either. The limit is still 10 s. It passes with the pause, and fails for both steps if the primary ignores its own overdue write.
+The test writes until one call hangs. The replicas' clock runs only from then on, in ticks of the test, so that no stall of the process drops the standby either. The limit is still 10 s. It passes with the pause, and fails for both steps if the primary ignores its own overdue write.
 
 ## Test
 
 That test.
+
+Reviewed by a developer who did not write it: it is as strict. A stall of the standby's own disk for 3 s after the hang would still fail it.

@@ -21,3 +21,5 @@ The test runs before the parallel ones. A real server forks only for `identity =
 ## Test
 
 That test.
+
+Reviewed by a developer who did not write it: it is as strict.

@@ -30,4 +30,4 @@ The inference is unconfirmed. About 17,000 copies by readers at idle priority ha
 
 `TestCopiesOfGrowingFileHaveItsDataAndSize` in `test/fault` logs up to two copies as an expected failure, if their zeros run from inside one page to the end of that page or of the copy. Any other zero fails it. `TestStatExtendsPagedFileBeforeSlowWriteIsApplied` covers the slow write.
 
-Reviewed by a developer who did not write it: the tolerance is looser than the promise, since it also hides up to two copies that end in zeros for another cause; zeros before data and short copies still fail.
+Reviewed by a developer who did not write it: the tolerance is looser than the promise, since it hides up to two copies, from any cause, whose zeros run from inside a page to the end of that page or of the copy, even if data follows. Other zeros and short copies fail, as does a third such copy.

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"os"
 	"strconv"
 	"testing"
@@ -81,7 +82,11 @@ func TestRefreshDoesNotWaitForLockedPage(t *testing.T) {
 // The refresh would discard a store to the extension.
 func TestExtensionWaitsUntilRefreshHasDiscardedPages(t *testing.T) {
 	const size = 16 << 12
+	var exportPath string
 	for name, extend := range map[string]func(descriptor int) error{
+		"/fchmod": func(descriptor int) error { // its reply has the server's size
+			return errors.Join(os.Truncate(exportPath, size), unix.Fchmod(descriptor, 0o600))
+		},
 		"/ftruncate": func(descriptor int) error { return unix.Ftruncate(descriptor, size) },
 		"/pwrite": func(descriptor int) error {
 			_, err := unix.Pwrite(descriptor, []byte("x"), size-1)
@@ -90,7 +95,8 @@ func TestExtensionWaitsUntilRefreshHasDiscardedPages(t *testing.T) {
 	} {
 		m := startObservedMount(t)
 		descriptor, resume := m.holdPageRead(name)
-		assert.NoError(t, os.Truncate(m.export+name, 1))
+		exportPath = m.export + name
+		assert.NoError(t, os.Truncate(exportPath, 1))
 		for start := time.Now(); readCachedSize(t, descriptor) != 1 && time.Since(start) < waitTimeout; {
 			assert.NoError(t, m.observer.Call("Observer.RecallSize", 0, new(bool)))
 		}

@@ -72,6 +72,7 @@ func (t *nodeTable) getSizeVersion(file *node) sizeVersion {
 func (u *upcall) prepareReset(entry *protocol.Entry, version sizeVersion) *protocol.Entry {
 	u.expectReset(u.node)
 	defer u.excludeSizeChanges()() // first, so that a confirmation sees it or changes the version
+	u.fs.waitForDiscardedPages(u.node)
 	if u.fs.nodes.getSizeVersion(u.node) != version {
 		entry = u.refetchEntry(u.node, entry)
 		u.fs.scheduleRefresh(u.node)
