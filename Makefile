@@ -36,10 +36,8 @@ prepare-test:
 	@scripts/prepare-machine test
 
 # Each package runs whole clusters, whose timeouts fail if too many share the CPUs.
-# The slowest start first, so that none of them runs alone at the end.
-SLOW_PACKAGES := ./test/crash ./internal/mount/fusefs ./test/conformance ./test/differential ./test/fault
 test: prepare-test
-	go test -count=1 -timeout=45m -p $$((($$(nproc) + 7) / 8)) $(TEST_FLAGS) $(SLOW_PACKAGES) ./...
+	go test -count=1 -timeout=45m -p $$((($$(nproc) + 7) / 8)) $(TEST_FLAGS) ./...
 	go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/mount/fusedev -io-uring
 
 # Runs a script for each known bug. SET is quick, long, a bug's ID or a script; see test/reproductions/bugs.txt.

@@ -2,6 +2,7 @@
 package flushcount
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -33,6 +34,11 @@ func startMount(t *testing.T) (mountpoint string, flushCount *atomic.Int64) {
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, namespace.Unmount()) })
+	// The kernel sends POLL once. If package os caused it, its epoll_ctl would block a stop of the world, and so this mount.
+	probe, err := unix.Open(mountpoint+"/probe", unix.O_CREAT|unix.O_RDONLY|unix.O_CLOEXEC, 0o600)
+	require.NoError(t, err)
+	_, err = unix.Poll([]unix.PollFd{{Fd: int32(probe), Events: unix.POLLIN}}, 0)
+	require.NoError(t, errors.Join(err, unix.Close(probe), unix.Unlink(mountpoint+"/probe")))
 	return mountpoint, flushCount
 }
 
