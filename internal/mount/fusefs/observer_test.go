@@ -52,7 +52,6 @@ type Observer struct {
 	fs               *fileSystem
 	isUnreachable    atomic.Bool
 	ignoresRefreshes atomic.Bool
-	retransmitsOpens atomic.Bool
 	failsReadsLate   atomic.Bool
 	heldPath         atomic.Pointer[string]
 	held             chan chan struct{} // closing the element resumes the call
@@ -110,14 +109,7 @@ func (o *Observer) Call(request *protocol.Request) (*protocol.Reply, error) {
 		return &protocol.Reply{Errno: unix.ETIMEDOUT}, nil
 	}
 	defer o.holdReply(request)
-	reply, err := o.Client.Call(request)
-	if err == nil && request.Op == protocol.OpCreate && o.retransmitsOpens.Load() {
-		reply.MarkRetransmitted()
-		resumed := make(chan struct{})
-		o.held <- resumed
-		<-resumed
-	}
-	return reply, err
+	return o.Client.Call(request)
 }
 
 func (o *Observer) holdReply(request *protocol.Request) {
@@ -157,8 +149,6 @@ func (o *Observer) Control(command [2]string, result *int) error {
 		o.isUnreachable.Store(command[0] == "disconnect")
 	case "ignore refreshes", "apply refreshes":
 		o.ignoresRefreshes.Store(command[0] == "ignore refreshes")
-	case "retransmit opens": // each that creates or truncates is held until "wait" and "resume"
-		o.retransmitsOpens.Store(true)
 	case "fail reads late":
 		o.failsReadsLate.Store(true)
 	case "drain":

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -93,7 +94,7 @@ func (v *Volume) locateDirectory(call *Call) error {
 	}
 	call.grant(directory.ID, protocol.HoldReference)
 	root, rootErr := v.readKernelPath(v.GetBaseID(request.Destination))
-	path, err := directory.ReadLocation()
+	path, err := os.Readlink(directory.GetPath())
 	if err := errors.Join(err, rootErr); err != nil {
 		return err
 	}
