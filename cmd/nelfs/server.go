@@ -138,6 +138,7 @@ func newManager(settings *config.Server, credentials *pki.Credentials, service *
 		NewStorage: func(name string, serverVolume config.ServerVolume) failover.Storage {
 			options := buildVolumeOptions(serverVolume)
 			options.Lease, options.Logger = settings.Lease.Duration, logger.With("volume", name)
+			options.WitnessPath = settings.GetWitnessPath(credentials.GetName(), name)
 			options.OnForeignChange = func(report treewatch.Report) { foreignChanges.Store(name, report) }
 			return failover.Disk{Name: name, ID: serverVolume.ID, Options: options, Server: service, CatchUpRate: settings.CatchUpRate}
 		},

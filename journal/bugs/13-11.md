@@ -16,7 +16,7 @@ None of the three is in a FUSE request.
 
 ## Attempts
 
-All are checked now; see [caller-privileges.md](../caller-privileges.md). A watch on `.`, a descriptor or a volume's root causes no request at all, and stays unchecked.
+All are checked now; see [caller-privileges.md](../caller-privileges.md). A watch on `.`, a descriptor or a volume's root causes no request at all, and stays unchecked: `inotify_find_inode` calls `path_permission` with `MAY_READ`, for which `fuse_permission` sends nothing.
 
 ## Test
 

@@ -19,8 +19,10 @@ Recalls were lost with their connection, and the catch-up is paced at ten files 
 A recall now outlives its connection and its server, and a size is raised by a notification, which needs no path. A mount that has lost its session refreshes its open files one after the other, without the pacing; many such mounts each add one call at a time to the server. Two cases remain:
 
 - After the loss of a session, a size is old until its turn, one round trip for each open file. The calls that use it send no request.
-- A moved or unmounted mount does not learn of a lower size until a `stat`.
+- A lazily unmounted mount does not learn of a lower size until a `stat`. Only a lookup lowers it, and a descriptor that the mount kept for that would keep the volume from ending. A moved or covered mount finds another path to itself in the mount table.
 
 ## Test
 
 `TestChangesDuringPartitionAreRefreshed` and `TestUndeliveredRefreshOutlivesItsServer` in `test/fault` cover the recalls. `TestNewSessionRefreshesOpenFilesWithoutPause` fails with the pacing.
+
+`TestSizeIsLoweredOnMovedMount` failed without the search. `unmounted_volume_keeps_old_size.py` is expected to fail.

@@ -16,7 +16,7 @@ After another client's `chmod` or `chown`, until `fstat`.
 
 ## Attempts
 
-None yet: there was no time.
+Not built; it needs the recall of [permissions-6](permissions-6.md), also after each write that clears a setuid bit. Hiding that bit from the kernel's copy would avoid the recall, but the reply to `stat` is also that copy.
 
 ## Test
 

@@ -16,8 +16,10 @@ The mount can only estimate when a system call began, and errs on the early side
 
 ## Attempts
 
-None yet: there was no time.
+Reproduced with pauses of 4.5 s and 21 s, a second apart. Until a scan of all threads has run, a newly seen call may have been queued in the kernel since the first pause, and is dated back to it. Erring the other way breaks the 30 s bound, which is the stronger promise.
+
+Only the true start decides both. The BPF program could store it, but mounts of different versions share that program and its map. That was not built.
 
 ## Test
 
-None yet.
+`second_outage_fails_calls_early.py` shows the bug.

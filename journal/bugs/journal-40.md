@@ -8,7 +8,7 @@ The reader of the journal and the documents; the operator tester reproduced it.
 
 ## Symptom
 
-A freeze of over 25 s fails writes, and then reads on that mount. An archive without the log can hold a part of a large write that was running.
+A freeze of over 25 s fails writes, and then reads on that mount. An archive without the log can hold a part of a large write that was running. An archive of a replica that is not in sync is silently old.
 
 ## Cause
 
@@ -20,6 +20,8 @@ No fix keeps both promises. Linux has no call that asks whether a file system is
 
 The part of a write belongs to a call that had not returned. Restoring the snapshot itself undoes it.
 
+No nelfs command runs in the first release's procedure, so none can refuse a replica that is down or catching up. The manual now starts with `volume switch`, which does.
+
 ## Test
 
-`known_long_freeze_fails_writes.py`.
+`known_long_freeze_fails_writes.py` and `stale_replica_archive_lacks_calls.py`.

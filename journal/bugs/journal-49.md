@@ -16,8 +16,8 @@ The kernel's checks precede the request.
 
 ## Attempts
 
-None yet: there was no time.
+The kernel makes these checks before it sends a request (`may_delete`, `may_open`), so the mount cannot change their order. Repeating each such call as root on the local disk would confirm the second reason for about half of the pairs. That is not built: there was no time.
 
 ## Test
 
-None yet.
+`TestAgainstLocalDisk` lists the pairs in `permutedErrnos`, and requires that both sides fail and change nothing.

@@ -18,8 +18,8 @@ Every failure to find the user counted as "not granted".
 
 Only the answer that the user is not listed confirms; a failure is retried and then reported. `getent` gives that same answer while nslcd is down, so a membership is then confirmed only if the group is found.
 
-For a whole user there is no such second question. If the directory still lists the user and no server can reach it, `revoke USER` still confirms. Other users that the server has seen lost as witnesses, since they may be local or deleted too.
+For a whole user there is no such second question. If the directory still lists the user and no server can reach it, `revoke USER` still confirms. Other users that the server has seen lost as witnesses, since they may be local or deleted too. An action such as `[NOTFOUND=return]` in `getent --service` could show that a module is unavailable, but so is one that `nsswitch.conf` lists and that is not running, so the command would never confirm on such a server. That was not built.
 
 ## Test
 
-`TestRefreshFailsWithUnreadableFiles` and `TestRefreshFailsDuringADirectoryOutage` in internal/server/identity.
+`TestRefreshFailsWithUnreadableFiles` and `TestRefreshFailsDuringADirectoryOutage` in internal/server/identity. `TestRefreshOfUserConfirmsDuringADirectoryOutage` asserts the rest.

@@ -1,14 +1,19 @@
 package crash
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
@@ -48,10 +53,86 @@ func restartWithRetainedAppends(t *testing.T, sizes ...int) (m *machine.Machine,
 	return m, files, isOffline
 }
 
+// fillReservedBlocks leaves freeSize bytes, even for root.
+func fillReservedBlocks(t *testing.T, m *machine.Machine, freeSize int64) {
+	filler, err := os.Create(filepath.Join(m.Image.Mountpoint, "filler"))
+	require.NoError(t, err)
+	defer filler.Close()
+	tree.GrowFile(int(filler.Fd()), machine.ImageSize)
+	status, err := filler.Stat()
+	require.NoError(t, err)
+	require.NoError(t, filler.Truncate(status.Size()-freeSize))
+	require.NoError(t, filler.Sync())
+}
+
+// removeReplayReserves leaves a replay only freeSize bytes.
+func removeReplayReserves(t *testing.T, m *machine.Machine, freeSize int64) {
+	require.NoError(t, os.Truncate(filepath.Join(m.Options.StateDirectory, "undo-reserve"), 0))
+	require.NoError(t, m.Sync())
+	fillReservedBlocks(t, m, freeSize)
+}
+
+// The full disk stands for a standby that has less space than its primary had.
+func TestReplayUsesTheUndoReserve(t *testing.T) {
+	t.Parallel()
+	sizes := []int{200 << 10, 200 << 10, 10}
+	m, files, isOffline := restartWithRetainedAppends(t, sizes...)
+	fillReservedBlocks(t, m, 0)
+	isOffline.Store(false)
+	for _, file := range files {
+		require.NoError(t, file.writer.Flush(file.Node, 0))
+	}
+	m.CutPower()
+	require.NoError(t, m.Start())
+	reader := m.NewClient("reader")
+	for index, size := range sizes {
+		require.Equal(t, describeData([]byte("synced\n"+string(makeData(1, size)))), describeData(reader.ReadFile(reader.Open(fmt.Sprint(index), 0))))
+	}
+}
+
+// The absent writer stays offline until the other mount's calls have returned.
+func TestWaitForReplaySpaceDelaysOnlyAllocations(t *testing.T) {
+	t.Parallel()
+	m, _, isOffline := restartWithRetainedAppends(t, 10)
+	require.NoError(t, os.WriteFile(m.GetPath("existing"), []byte("old"), 0o666))
+	require.NoError(t, os.Chmod(m.GetPath("existing"), 0o666))
+	other := m.NewProductClient("other", nil)
+	open := machine.NewRequest(protocol.OpCreate, "existing")
+	open.OpenFlags = unix.O_RDWR | unix.O_CREAT
+	reply, err := other.Call(open)
+	require.NoError(t, err)
+	file := machine.GetFile(reply)
+	writeByte := func(offset uint64) error {
+		write := file.NewRequest(protocol.OpWrite)
+		write.Offset, write.Data = offset, []byte("x")
+		reply, err := other.Call(write)
+		if err != nil {
+			return err
+		}
+		return reply.GetError()
+	}
+	leaveFreeSpace(t, m.Image.Mountpoint, 4<<20)
+
+	var allocations errgroup.Group
+	var finishedCount atomic.Int32
+	for index := range uint64(2 * protocol.SlotCount) {
+		allocations.Go(func() error {
+			defer finishedCount.Add(1)
+			return writeByte((index + 1) << 16)
+		})
+	}
+	for start := time.Now(); time.Since(start) < time.Second; { // in which the allocations take all slots
+		require.NoError(t, writeByte(0))
+	}
+	require.Zero(t, finishedCount.Load())
+	isOffline.Store(false)
+	require.NoError(t, allocations.Wait())
+}
+
 func TestFailedReplayLosesOnlyItsFile(t *testing.T) {
 	t.Parallel()
 	m, files, isOffline := restartWithRetainedAppends(t, 200<<10, 10)
-	leaveFreeSpace(t, m.Image.Mountpoint, 64<<10)
+	removeReplayReserves(t, m, 64<<10)
 	isOffline.Store(false)
 	require.ErrorIs(t, files[0].writer.Flush(files[0].Node, 0), unix.EIO)
 	require.NoError(t, files[1].writer.Flush(files[1].Node, 0))

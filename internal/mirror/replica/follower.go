@@ -53,7 +53,8 @@ type Follower struct {
 	verifications sync.WaitGroup // they end with primary's context
 }
 
-// FollowerStatus is the progress of a catch-up. The totals are those of the primary's whole file system.
+// FollowerStatus is the progress of a catch-up. The totals are those of the primary's whole
+// file system, or the counts once repeated copies of changing files have exceeded those.
 type FollowerStatus struct {
 	IsFollowing                    bool
 	FileCount, ByteCount           uint64
@@ -114,6 +115,7 @@ func (f *Follower) GetStatus() FollowerStatus {
 	defer f.mu.Unlock()
 	status := f.status
 	status.IsFollowing, status.FileCount, status.ByteCount = f.primary != nil, f.progress.FileCount.Load(), f.progress.ByteCount.Load()
+	status.TotalFileCount, status.TotalByteCount = max(status.TotalFileCount, status.FileCount), max(status.TotalByteCount, status.ByteCount)
 	return status
 }
 
@@ -167,6 +169,9 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 			return err
 		}
 		group.Go(func() error { return f.follow(primary, position) })
+		if joined.AwaitsApplication {
+			group.Go(func() error { return f.reportAppliedPositions(primary) })
+		}
 		for queue := range joined.PayloadQueueCount {
 			group.Go(func() error { return f.receivePayloads(primary, queue) })
 		}
@@ -222,6 +227,20 @@ func (f *Follower) follow(primary *remote, position wal.Position) error {
 				return err
 			}
 			position = part.Batch.End
+		}
+	}
+}
+
+// reportAppliedPositions releases the replies that wait for this replica's tree.
+func (f *Follower) reportAppliedPositions(primary *remote) error {
+	for {
+		select {
+		case <-primary.ctx.Done():
+			return context.Cause(primary.ctx)
+		case position := <-f.standby.GetAppliedPositions():
+			if err := callRemote(primary, "ReportApplied", position, new(bool)); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -44,6 +44,7 @@ type JoinReply struct {
 	Primary                        volume.Identity
 	TotalFileCount, TotalByteCount uint64 // used on the primary's file system
 	PayloadQueueCount              uint64 // zero from the first release, which has no FetchPayload
+	AwaitsApplication              bool   // false from the first release, which has no ReportApplied
 }
 
 // Request is an argument in an attachment.

@@ -90,14 +90,6 @@ func (c *Copier) updateFile(request ReadRequest) (content Content, _ error) {
 		return Content{}, err
 	}
 	c.expectProtection(id, content.Protection)
-	if file.Attributes.GetType() == unix.S_IFREG {
-		if err := updateData(file, &content); err != nil {
-			return content, err
-		}
-		if err := c.tree.updateAllocation(file, content.Allocated); err != nil {
-			return content, err
-		}
-	}
 	if content.Attributes.IsDirectory() {
 		c.mu.Lock()
 		if _, isVisited := c.directoryTimes[id]; isVisited {
@@ -105,7 +97,20 @@ func (c *Copier) updateFile(request ReadRequest) (content Content, _ error) {
 		}
 		c.mu.Unlock()
 	}
-	return content, c.tree.updateAttributes(file, &content)
+	return content, c.RetryWithoutQuotas(func() error { return c.tree.applyContent(file, &content) })
+}
+
+// applyContent can be repeated after an error. It must not take Copier.mu, which precedes the lock of RetryWithoutQuotas.
+func (t *Tree) applyContent(file *tree.File, content *Content) error {
+	if file.Attributes.GetType() == unix.S_IFREG {
+		if err := updateData(file, content); err != nil {
+			return err
+		}
+		if err := t.updateAllocation(file, content.Allocated); err != nil {
+			return err
+		}
+	}
+	return t.updateAttributes(file, content)
 }
 
 // emptyFile frees a file's data, which the next round copies again. c.mu is held.

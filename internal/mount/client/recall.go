@@ -39,6 +39,15 @@ type Refresher interface {
 	RefreshAll()
 }
 
+// PageClaimer is a Kernel that makes reads with FlagExclusive.
+type PageClaimer interface {
+	// NotePageRecall precedes the DropPages for a recall, whose number may be zero.
+	// It runs under the Client's lock, so it must not block or use the Client.
+	NotePageRecall(file protocol.FileID, number uint64)
+	// WriteBackStores writes the files' dirty pages back, and keeps them.
+	WriteBackStores(files []protocol.FileID)
+}
+
 type noKernel struct{}
 
 func (noKernel) EvictFiles([]protocol.FileID) {}
@@ -56,6 +65,11 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 	if refresher, ok := c.kernel.(Refresher); ok && recall.Kind&protocol.RecallRefresh != 0 {
 		for _, file := range recall.Files {
 			refresher.NoteRecalledSize(file, recall.Size)
+		}
+	}
+	if claimer, ok := c.kernel.(PageClaimer); ok && recall.Kind&^protocol.RecallOverdue == protocol.HoldPages {
+		for _, file := range recall.Files {
+			claimer.NotePageRecall(file, recall.Number)
 		}
 	}
 	if kind := recall.Kind &^ protocol.RecallOverdue; kind != recall.Kind {
@@ -77,7 +91,7 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 	switch kind {
 	case protocol.HoldPages:
 		c.holds.pageDrops = append(slices.DeleteFunc(c.holds.pageDrops, isClosed), done)
-	case protocol.HoldReference, protocol.RecallRefresh:
+	case protocol.HoldReference, protocol.RecallRefresh, protocol.RecallStores:
 	default: // one drain serves every file
 		kind, files = protocol.HoldWrite, []protocol.FileID{{}}
 	}
@@ -99,7 +113,7 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 		}
 	}
 	c.queueRecallLocked(kind, files, func() {
-		if kind == protocol.HoldPages {
+		if kind == protocol.HoldPages || kind == protocol.RecallStores {
 			c.runAfterWritebackLocked(files, completeLocked)
 		} else {
 			completeLocked()

@@ -100,6 +100,10 @@ func deliverRecall(kernel Kernel, kind protocol.HoldSet, files []protocol.FileID
 		if refresher, ok := kernel.(Refresher); ok {
 			refresher.RefreshFiles(files)
 		}
+	case protocol.RecallStores:
+		if claimer, ok := kernel.(PageClaimer); ok {
+			claimer.WriteBackStores(files)
+		}
 	default:
 		kernel.DrainReleases()
 	}

@@ -45,6 +45,7 @@ type secondary struct {
 	reply   *protocol.Reply // partly read, or nil
 
 	idleTickCount, missedReportCount int
+	traffic                          rpc.TrafficSample
 }
 
 // secondaryPool is the secondary connections of a main one. Client.mu guards it.
@@ -193,12 +194,17 @@ func (c *Client) acceptSecondaryFrame(main *connection, s *secondary, reply *pro
 	if isDone = reply.Status != protocol.StatusWaiting; isDone {
 		pool.releaseLocked(s, reply.AllowsSecondary)
 	}
+	c.deliverAfterRecallsLocked(main, reply)
+	return isDone
+}
+
+// deliverAfterRecallsLocked delivers a reply from a secondary connection, or keeps it until its recalls have arrived.
+func (c *Client) deliverAfterRecallsLocked(main *connection, reply *protocol.Reply) {
 	if reply.RecallCount > main.recallCount {
-		pool.earlyReplies = append(pool.earlyReplies, reply)
+		main.secondaries.earlyReplies = append(main.secondaries.earlyReplies, reply)
 	} else {
 		c.deliverReplyLocked(main, reply)
 	}
-	return isDone
 }
 
 func (p *secondaryPool) releaseLocked(s *secondary, isKept bool) {
@@ -219,11 +225,7 @@ func (c *Client) deliverEarlyRepliesLocked(main *connection) {
 	replies := pool.earlyReplies
 	pool.earlyReplies = nil
 	for _, reply := range replies {
-		if reply.RecallCount > main.recallCount {
-			pool.earlyReplies = append(pool.earlyReplies, reply)
-		} else {
-			c.deliverReplyLocked(main, reply)
-		}
+		c.deliverAfterRecallsLocked(main, reply)
 	}
 }
 
@@ -234,6 +236,15 @@ func (p *secondaryPool) countReportLocked() (hasLostCall bool) {
 		hasLostCall = hasLostCall || s.missedReportCount > maxMissedReportCount
 	}
 	return hasLostCall
+}
+
+// sampleTrafficLocked runs once in each monitorInterval. A heartbeat cannot overtake a slow frame, so a transfer counts as one.
+func (p *secondaryPool) sampleTrafficLocked() {
+	for _, s := range p.busy {
+		if s.stream.SampleTraffic(&s.traffic) {
+			s.missedReportCount = 0
+		}
+	}
 }
 
 // closeUnusedLocked runs once in each monitorInterval.

@@ -37,6 +37,7 @@ const (
 )
 
 const (
+	lookupOpcode                    = 1
 	forgetOpcode, batchForgetOpcode = 2, 42
 	readOpcode, writeOpcode         = 15, 16
 	releaseOpcode, releaseDirOpcode = 18, 29
@@ -50,8 +51,9 @@ type requestKind struct {
 
 // slowCall is a system call that a stall has delayed.
 type slowCall struct {
-	start      time.Time
-	invocation caller.Invocation
+	start        time.Time
+	invocation   caller.Invocation
+	systemCallID caller.SystemCallID // at its latest request
 	// isOnVolume: it has made a request, or its arguments name the volume. Otherwise
 	// its thread may be blocked on something else, which must not fail calls here.
 	isOnVolume                  bool
@@ -110,6 +112,11 @@ func (fs *fileSystem) BeginRequest(header fuse.InHeader) {
 	call.isOnVolume, call.hasNewRequest = true, true
 	if (header.Opcode == readOpcode || header.Opcode == writeOpcode) && call.invocation.IsCountedTransfer() {
 		return
+	}
+	previousID := call.systemCallID
+	call.systemCallID = caller.NewThread(header.Pid).GetSystemCallID()
+	if header.Opcode == lookupOpcode && previousID != 0 && previousID == call.systemCallID && call.invocation.Kind != caller.KindUnknown {
+		return // one path has several symlinks in a directory
 	}
 	kind := requestKind{header.Opcode, header.NodeId}
 	if call.requestCounts[kind]++; call.requestCounts[kind] > maxRepeatCount { // a loop of identical calls

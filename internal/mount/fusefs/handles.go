@@ -23,6 +23,7 @@ type handle struct {
 	usesPageCache atomic.Bool
 	isEmptying    atomic.Bool // see recordEmptying
 	ring          ringState
+	shortOffsets  shortOffsets
 }
 
 // newRequest returns a request on the handle, for the caller in header.
@@ -40,7 +41,12 @@ func (h *handle) newOwnRequest(op protocol.Op) *protocol.Request {
 	return request
 }
 
+// getOpener returns the caller of requests that need no permission. A squashed root stays
+// root, since the server need not list the user whom it became.
 func (h *handle) getOpener() protocol.Credentials {
+	if h.remote == nil || h.remote.Opener.IsAnonymous() {
+		return protocol.Credentials{}
+	}
 	return protocol.Credentials{UID: h.remote.Opener.UID, GID: h.remote.Opener.GID}
 }
 
@@ -72,6 +78,9 @@ func (fs *fileSystem) addHandle(opened *node, openFlags uint32, reply *protocol.
 	}
 	opened.handles[added] = struct{}{}
 	fs.nodes.mu.Unlock()
+	if added.holds&protocol.HoldExecute != 0 {
+		fs.scheduleProgramWatch(added.id)
+	}
 	return added.id
 }
 

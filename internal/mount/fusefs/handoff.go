@@ -62,6 +62,13 @@ func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), e
 		n.allowChannels(true)
 		return nil, nil, err
 	}
+	if err = waitForPositionUpdates(); err != nil {
+		for _, device := range devices {
+			device.Resume()
+		}
+		n.allowChannels(true)
+		return nil, nil, err
+	}
 	state = &State{Description: n.options.Description, Mountpoint: n.options.Mountpoint, HasRoot: n.root != nil, Volumes: make([]VolumeState, len(n.volumes))}
 	var group sync.WaitGroup
 	for index, volume := range n.volumes {

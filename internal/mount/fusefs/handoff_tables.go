@@ -49,6 +49,10 @@ type HandleState struct {
 	Holds                 protocol.HoldSet
 	DeferralFlag          protocol.Flags
 	UsesPageCache         bool
+	ShortOffsets          []uint64
+	StaleOffsets          []uint64
+	UpdatedPosition       uint64
+	LostPositions         []uint64 // at most one; gob omits a pointer to zero
 }
 
 // LockState is a heldLock and its owner.
@@ -131,10 +135,15 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 	state.LastHandleID, state.FailedUnlocks = fs.handles.lastID, fs.locks.failed
 	for _, h := range fs.handles.byID {
 		writers = append(writers, h.writer)
-		state.Handles = append(state.Handles, HandleState{
+		exported := HandleState{
 			ID: h.id, Node: h.node.id, LockSession: h.lockSession.Load(), Remote: h.remote, Holds: h.holds,
-			DeferralFlag: h.deferralFlag, UsesPageCache: h.usesPageCache.Load(),
-		})
+			DeferralFlag: h.deferralFlag, UsesPageCache: h.usesPageCache.Load(), ShortOffsets: h.shortOffsets.export(),
+			StaleOffsets: h.ring.staleOffsets, UpdatedPosition: h.ring.updatedPosition,
+		}
+		if h.ring.lostPosition != nil {
+			exported.LostPositions = []uint64{*h.ring.lostPosition}
+		}
+		state.Handles = append(state.Handles, exported)
 	}
 	for _, owners := range fs.locks.byNode {
 		for owner, locks := range owners {
@@ -221,6 +230,11 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 		h := &handle{id: open.ID, node: nodes.find(open.Node), remote: open.Remote, writer: writers[index], holds: open.Holds, deferralFlag: open.DeferralFlag}
 		h.lockSession.Store(open.LockSession)
 		h.usesPageCache.Store(open.UsesPageCache)
+		h.shortOffsets.add(open.ShortOffsets)
+		h.ring.staleOffsets, h.ring.updatedPosition = open.StaleOffsets, open.UpdatedPosition
+		if len(open.LostPositions) > 0 {
+			h.ring.lostPosition = &open.LostPositions[0]
+		}
 		if h.node.handles == nil {
 			h.node.handles = map[*handle]struct{}{}
 		}

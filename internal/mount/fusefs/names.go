@@ -80,6 +80,7 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 	_, status := u.send(newRequest(op, name))
 	if status.Ok() {
 		fs.nodes.recordRemoval(entryName{u.node, name})
+		u.reattachAliased()
 	}
 	return status
 }
@@ -87,6 +88,7 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
+	lookups := u.getState().renameLookups
 	u.getState().renameLookups = renameLookups{}
 	newParent, clock := fs.nodes.get(in.Newdir), fs.nodes.getClock()
 	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.mayExchangeDetachMounts(entryName{u.node, oldName}) || fs.mayExchangeDetachMounts(entryName{newParent, newName})) {
@@ -102,6 +104,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 		fs.nodes.recordRename(entryName{u.node, oldName}, entryName{newParent, newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
 		fs.watchNewAncestors(entryName{newParent, newName})
 		fs.watchNewAncestors(entryName{u.node, oldName}) // after an exchange
+		u.reattachAliased()
 	}
-	return status
+	return u.correctLoopError(status, lookups, entryName{u.node, oldName}, entryName{newParent, newName}, in.Flags)
 }

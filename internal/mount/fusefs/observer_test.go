@@ -52,6 +52,7 @@ type Observer struct {
 	fs               *fileSystem
 	isUnreachable    atomic.Bool
 	ignoresRefreshes atomic.Bool
+	retransmitsOpens atomic.Bool
 	failsReadsLate   atomic.Bool
 	heldPath         atomic.Pointer[string]
 	held             chan chan struct{} // closing the element resumes the call
@@ -109,7 +110,14 @@ func (o *Observer) Call(request *protocol.Request) (*protocol.Reply, error) {
 		return &protocol.Reply{Errno: unix.ETIMEDOUT}, nil
 	}
 	defer o.holdReply(request)
-	return o.Client.Call(request)
+	reply, err := o.Client.Call(request)
+	if err == nil && request.Op == protocol.OpCreate && o.retransmitsOpens.Load() {
+		reply.MarkRetransmitted()
+		resumed := make(chan struct{})
+		o.held <- resumed
+		<-resumed
+	}
+	return reply, err
 }
 
 func (o *Observer) holdReply(request *protocol.Request) {
@@ -149,6 +157,8 @@ func (o *Observer) Control(command [2]string, result *int) error {
 		o.isUnreachable.Store(command[0] == "disconnect")
 	case "ignore refreshes", "apply refreshes":
 		o.ignoresRefreshes.Store(command[0] == "ignore refreshes")
+	case "retransmit opens": // each that creates or truncates is held until "wait" and "resume"
+		o.retransmitsOpens.Store(true)
 	case "fail reads late":
 		o.failsReadsLate.Store(true)
 	case "drain":

@@ -18,6 +18,9 @@ type recallBarrier struct{ *fileSystem }
 
 // waitForRecalls returns the status of a request that has been handled, or ETIMEDOUT.
 func (b recallBarrier) waitForRecalls(header *fuse.InHeader, status fuse.Status) fuse.Status {
+	if status.Ok() { // writes and large reads do not use fs.call
+		b.settleUnlocks()
+	}
 	if status == fuse.Status(unix.ETIMEDOUT) || !b.client.HasOverdueRecalls() {
 		return status
 	}

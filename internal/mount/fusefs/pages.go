@@ -34,9 +34,9 @@ type pageCache struct {
 	ownerSession uint64 // in which this client last became the owner; zero for inherited pages
 	space        spaceAccount
 	tenure       tenure
-	isClaiming   bool   // a READ is trying to make this client the owner
-	recallCount  uint64 // DropPages calls that have begun
-	activeCount  int    // those that have not ended
+	isClaiming   bool // a READ is trying to make this client the owner
+	drops        dropHistory
+	activeCount  int // drops that have not ended
 	versions     pageVersions
 	scan         scanState
 	// waiting are the READs that may be waiting for a write, or for another client,
@@ -202,6 +202,7 @@ func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end fu
 	return func() {
 		written.activeWriteCount.Add(-1)
 		withCache((*pageCache).signalLocked)
+		fs.waitForDiscardedPages(written) // the READ that it waits for times out first
 	}
 }
 
@@ -244,7 +245,7 @@ func (fs *fileSystem) sendClaimLocked(c *pageCache, request protocol.Request) (*
 	}
 }
 
-// sendExclusiveReadLocked sends request with FlagExclusive until no recall has overlapped it.
+// sendExclusiveReadLocked sends request with FlagExclusive until no drop may have followed its grant.
 func (fs *fileSystem) sendExclusiveReadLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagExclusive
 	c.tenure.hasClaimed = true
@@ -252,19 +253,18 @@ func (fs *fileSystem) sendExclusiveReadLocked(c *pageCache, request protocol.Req
 		for c.activeCount > 0 {
 			c.waitLocked()
 		}
-		recallCount, start := c.recallCount, time.Now()
+		earlierDrops, start := c.drops, time.Now()
 		c.mu.Unlock()
 		reply, status := fs.send(&request)
 		c.mu.Lock()
 		if !status.Ok() {
 			return reply, status
 		}
-		if c.recallCount == recallCount {
+		if c.activeCount == 0 && c.drops.precedesGrant(earlierDrops, reply.Count) {
 			c.tenure.restart(reply.Offset, time.Since(claimStart))
 			return reply, status
 		}
-		// The recall may have come before the grant, for a claim that was ahead in
-		// the queue. Two clients that repeated at once would void each other for ever.
+		// Two clients that repeated at once could void each other's claims for ever.
 		backoff = min(backoff+time.Since(start), maxClaimBackoff)
 		c.mu.Unlock()
 		time.Sleep(rand.N(backoff + 1))
@@ -331,19 +331,21 @@ func (fs *fileSystem) mayHaveDirtyPages(cached *node) bool {
 func (fs *fileSystem) dropNodePages(cached *node) {
 	c, _, _ := fs.nodes.getPageCache(cached)
 	c.waitForTenure()
-	fs.giveUpPages(c, cached)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	fs.giveUpPagesLocked(c, cached, cached.pageRecallNumber.Swap(0))
 }
 
 func (fs *fileSystem) giveUpPages(c *pageCache, cached *node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	fs.giveUpPagesLocked(c, cached)
+	fs.giveUpPagesLocked(c, cached, unnumberedRecall)
 }
 
-// giveUpPagesLocked releases c.mu meanwhile.
-func (fs *fileSystem) giveUpPagesLocked(c *pageCache, cached *node) {
+// giveUpPagesLocked releases c.mu meanwhile. recallNumber is the highest of the recalls that it is for.
+func (fs *fileSystem) giveUpPagesLocked(c *pageCache, cached *node, recallNumber uint64) {
 	c.isOwner, c.space = false, spaceAccount{credit: c.space.credit}
-	c.recallCount++
+	c.drops.add(recallNumber)
 	c.activeCount++
 	fs.dropAllLocked(c, cached)
 	c.activeCount--

@@ -36,23 +36,33 @@ func (fs *fileSystem) syncPagesForUnlock(locked *node, threadID uint32) {
 
 // closeDuplicate reports whether the thread's descriptor is of file, and returns the result of closing a duplicate.
 func (fs *fileSystem) closeDuplicate(file *node, threadID uint32, descriptor int) (isClosed bool, err error) {
-	const threadFlag = unix.O_EXCL // PIDFD_THREAD
-	pidfd, err := unix.PidfdOpen(int(threadID), threadFlag)
-	if err != nil { // Before Linux 6.9, only a main thread has a pidfd.
-		if pidfd, err = unix.PidfdOpen(int(threadID), 0); err != nil {
-			return false, err
-		}
-	}
-	defer unix.Close(pidfd)
-	duplicate, err := unix.PidfdGetfd(pidfd, descriptor, 0)
+	duplicate, err := duplicateDescriptor(threadID, descriptor)
 	if err != nil {
 		return false, err
 	}
 	ownID := uint32(unix.Gettid())
 	fs.nodes.refreshes.ownThreads.Store(ownID, new(ownCall))
 	defer fs.nodes.refreshes.ownThreads.Delete(ownID)
-	var status unix.Statx_t
-	isOfFile := unix.Statx(duplicate, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status) == nil &&
-		unix.Mkdev(status.Dev_major, status.Dev_minor) == fs.deviceNumber.Load() && status.Ino == file.reference.ID.Inode
+	isOfFile := fs.isDescriptorOf(duplicate, file)
 	return isOfFile, unix.Close(duplicate)
+}
+
+// duplicateDescriptor copies a descriptor of another thread. Closing the copy can be a call on the mount itself.
+func duplicateDescriptor(threadID uint32, descriptor int) (int, error) {
+	const threadFlag = unix.O_EXCL // PIDFD_THREAD
+	pidfd, err := unix.PidfdOpen(int(threadID), threadFlag)
+	if err != nil { // Before Linux 6.9, only a main thread has a pidfd.
+		if pidfd, err = unix.PidfdOpen(int(threadID), 0); err != nil {
+			return -1, err
+		}
+	}
+	defer unix.Close(pidfd)
+	return unix.PidfdGetfd(pidfd, descriptor, 0)
+}
+
+// isDescriptorOf makes no upcall.
+func (fs *fileSystem) isDescriptorOf(descriptor int, file *node) bool {
+	var status unix.Statx_t
+	return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status) == nil &&
+		unix.Mkdev(status.Dev_major, status.Dev_minor) == fs.deviceNumber.Load() && status.Ino == file.reference.ID.Inode
 }

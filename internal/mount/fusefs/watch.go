@@ -15,12 +15,14 @@ import (
 )
 
 // getcwd and ".." read dentries. So the mount watches working directories,
-// directories that stay open, and their ancestors: it holds a reference to each,
+// directories that stay open or have a running program, and their ancestors: it holds a reference to each,
 // and when another client moves one, it looks the new path up, which moves the dentry.
 
 const (
 	maxMoveAttemptCount = 10
 	firstMoveBackoff    = 2 * time.Millisecond
+	// programWatchDelay spares the short programs of a build a round trip, and their directories' renames a recall.
+	programWatchDelay = 2 * time.Second
 )
 
 // watchWorkingDirectory follows a successful ACCESS, which chdir and fchdir always send.
@@ -129,11 +131,13 @@ func (fs *fileSystem) repairDentry(directory *node, onAttempt func()) {
 			break
 		}
 		if location == "" { // A failed lookup of the old name makes getcwd give ENOENT.
-			_ = fs.lookUpAs(watcher, fs.getKnownLocation(directory))
+			_ = fs.walkAs(watcher, fs.getKnownLocation(directory), false)
 			return
 		}
 		if err := fs.lookUpAs(watcher, location); !isMoveRace(err) {
 			break
+		} else if attempt == maxMoveAttemptCount-1 && errors.Is(err, unix.ESTALE) { // the old parent is busy
+			go fs.reattachWatch(directory)
 		}
 		onAttempt()
 		time.Sleep(firstMoveBackoff << attempt)
@@ -166,12 +170,17 @@ func (fs *fileSystem) watchNewAncestors(name entryName) {
 	}
 }
 
-// lookUpAs looks a path below the root up with a user's permissions.
-func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) (err error) {
-	fs.callOnSelf(func(root int, _ *ownCall) {
+// lookUpAs looks a path below the root up with a user's permissions. If a rename has
+// outdated that path, it gives statusKeepsDentry, and leaves watched directories valid.
+func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) error {
+	return fs.walkAs(user, location, true)
+}
+
+func (fs *fileSystem) walkAs(user *protocol.Credentials, location string, keepsWatches bool) (err error) {
+	fs.callOnSelf(func(root int, call *ownCall) {
+		call.keepsWatches.Store(keepsWatches)
 		err = identity.RunAs(*user, func() error {
-			how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
-			descriptor, err := unix.Openat2(root, location, how)
+			descriptor, err := openDirectory(root, location)
 			if err != nil {
 				return err
 			}
@@ -182,6 +191,20 @@ func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) (err
 	return err
 }
 
+// openDirectory returns an O_PATH descriptor. location may exceed PATH_MAX.
+func openDirectory(base int, location string) (int, error) {
+	if len(location) >= unix.PathMax {
+		split := strings.LastIndexByte(location[:unix.PathMax], '/')
+		ancestor, err := openDirectory(base, location[:max(split, 0)])
+		if err != nil {
+			return -1, err
+		}
+		defer unix.Close(ancestor)
+		return openDirectory(ancestor, location[split+1:])
+	}
+	return unix.Openat2(base, location, &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV})
+}
+
 // watchOpenDirectories runs once a second. Watching each directory from its open
 // would double the round trips of a program that scans a tree.
 func (fs *fileSystem) watchOpenDirectories() {
@@ -190,7 +213,26 @@ func (fs *fileSystem) watchOpenDirectories() {
 	}
 	for _, directory := range fs.nodes.listNodes(isUnwatched) {
 		if _, open := fs.nodes.findOpenFile(directory.reference.ID); open != nil && open.remote != nil {
-			fs.watchDirectory(directory, &open.remote.Opener)
+			fs.watchDirectory(directory, open.getWatcher())
 		}
 	}
+}
+
+func (h *handle) getWatcher() *protocol.Credentials {
+	if h.remote.Opener.IsAnonymous() { // see getOpener
+		return new(h.getOpener())
+	}
+	return &h.remote.Opener
+}
+
+// scheduleProgramWatch watches the directory of a program that is still running after programWatchDelay, for /proc/PID/exe.
+func (fs *fileSystem) scheduleProgramWatch(handleID uint64) {
+	time.AfterFunc(programWatchDelay, func() {
+		if open := fs.handles.get(handleID); open != nil {
+			fs.nodes.mu.Lock()
+			directory := open.node.name.parent
+			fs.nodes.mu.Unlock()
+			fs.watchDirectory(directory, open.getWatcher())
+		}
+	})
 }

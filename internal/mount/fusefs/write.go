@@ -54,7 +54,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	u.node.size.lastWriter.Store(in.Pid)
 	request.Flags = getDeferralFlag(in.Flags)
 	t := u.newTransfer(target, caller.Write, in.Offset, uint64(len(data)))
-	if split := &u.getState().splitWrite; !split.isSent || !split.isContinuedBy(target, request) {
+	if split := &u.getState().splitWrite; !t.resumePositionUpdate() && (!split.isSent || !split.isContinuedBy(target, request)) {
 		flags, status := t.admitWrite(in.Flags, data)
 		if !status.Ok() {
 			fs.nodes.recordExtension(u.node, 0, false)
@@ -63,7 +63,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		}
 		request.Flags, request.IsAtEnd = request.Flags|flags, t.mustBeAtEnd
 	}
-	count, status := t.writeFragment(request)
+	count, status := t.writeAtPosition(request)
 	if count < t.size {
 		t.recordFailedWrite(in.Flags, status != statusRefused || t.mayBeContinuation)
 	}

@@ -106,6 +106,7 @@ func mountTwice(t *testing.T, backing string, d *defect) (mounts [2]string) {
 		require.NoError(t, err)
 		t.Cleanup(func() {
 			require.NoError(t, syscall.Unmount(mounts[index], syscall.MNT_DETACH))
+			require.NoError(t, os.Remove(mounts[index])) // it also detaches the copies in other mount namespaces
 			server.Wait()
 		})
 	}

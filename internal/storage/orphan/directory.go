@@ -36,7 +36,7 @@ const (
 type Directory struct {
 	directory *os.File
 	reserve   *os.File
-	spaceMu   sync.RWMutex // exclusive while the reserve has lent blocks; held only for system calls
+	spaceMu   sync.RWMutex // exclusive while freed blocks are meant for one caller; held only for system calls
 
 	// files mirrors the directory's entries, by protocol.FileID. Every stat reads
 	// it; behind an RWMutex, those readers and the unlinks formed a convoy.
@@ -125,14 +125,10 @@ func (d *Directory) List() (files []protocol.FileID) {
 
 // Link gives file a hidden link, unless it has one.
 func (d *Directory) Link(file *tree.File) error {
-	err := file.LinkWithPrivilege(d.getFD(), FormatName(file.ID))
+	link := func() error { return file.LinkWithPrivilege(d.getFD(), FormatName(file.ID)) }
+	err := link()
 	if errors.Is(err, unix.ENOSPC) {
-		d.spaceMu.Lock()
-		for errors.Is(err, unix.ENOSPC) && d.shrinkReserve() {
-			err = file.LinkWithPrivilege(d.getFD(), FormatName(file.ID))
-		}
-		d.RefillReserve()
-		d.spaceMu.Unlock()
+		err = d.UseReserve(link)
 	}
 	if err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
@@ -147,6 +143,27 @@ func (d *Directory) UseSpace(allocate func() error) error {
 	d.spaceMu.RLock()
 	defer d.spaceMu.RUnlock()
 	return allocate()
+}
+
+// UseSpaceExclusively runs system calls while no UseSpace does. action must not call Link or UseSpace.
+func (d *Directory) UseSpaceExclusively(action func() error) error {
+	d.spaceMu.Lock()
+	defer d.spaceMu.Unlock()
+	return action()
+}
+
+// UseReserve is UseSpaceExclusively, and repeats action with more of the reserve's blocks while it gives ENOSPC.
+func (d *Directory) UseReserve(action func() error) error {
+	return d.UseSpaceExclusively(func() error {
+		err, hasShrunk := action(), false
+		for errors.Is(err, unix.ENOSPC) && d.shrinkReserve() {
+			err, hasShrunk = action(), true
+		}
+		if hasShrunk { // or else a recovery may have borrowed all of it
+			d.RefillReserve()
+		}
+		return err
+	})
 }
 
 // Unlink removes the hidden link of id, if it has one.

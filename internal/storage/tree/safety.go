@@ -67,6 +67,13 @@ func CheckFileSystem(directory string) error {
 	return nil
 }
 
+// HasNanoseconds is false on ext4 with 128-byte inodes, which have room for neither those nor a birth time.
+func (t *Tree) HasNanoseconds() bool {
+	var status unix.Statx_t
+	err := unix.Statx(t.rootFD, "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status)
+	return err != nil || t.fileSystemType != unix.EXT4_SUPER_MAGIC || status.Mask&unix.STATX_BTIME != 0
+}
+
 func checkXFS(directory string) error {
 	file, err := os.Open(directory)
 	if err != nil {

@@ -3,18 +3,16 @@
 // A file ID is the inode number and generation, so it converts to and from the
 // kernel's file handle with no index, except for the files in Aliases. On XFS
 // the upper half of Generation comes from the birth time: XFS counts generations
-// up, so after a power loss it issues those of the lost files again. The lower half
-// is XORed with a salt, so that another replica's ID never names an inode here, even
+// up, so after a power loss it issues those of the lost files again. Generation is
+// XORed with a salt, so that another replica's ID never names an inode here, even
 // if both trees are on one file system.
 package tree
 
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -33,7 +31,7 @@ type Tree struct {
 	Root           protocol.FileID
 	Aliases        Aliases
 	rootKernelID   protocol.FileID
-	salt           uint32
+	salt           uint64
 	mountID        int
 	rootFD         int
 	fileSystemType int64
@@ -74,8 +72,8 @@ func (t *Tree) identifyRoot() (err error) {
 }
 
 // SetSalt changes every kernel ID, and sets Root from the aliases. No other call may be running.
-func (t *Tree) SetSalt(salt uint32) {
-	t.rootKernelID.Generation ^= uint64(t.salt ^ salt)
+func (t *Tree) SetSalt(salt uint64) {
+	t.rootKernelID.Generation ^= t.salt ^ salt
 	t.salt, t.Root = salt, t.Aliases.getID(t.rootKernelID)
 }
 
@@ -105,12 +103,15 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 		return t.borrowRoot(), nil
 	}
 	kernelID, exists := t.Aliases.getKernelID(id)
-	if !exists {
+	unsalted := kernelID.Generation ^ t.salt
+	// ext4 must not get another replica's inode number. It reads the inode table without
+	// checking its bitmap, and reports corruption if that part is not initialized yet.
+	if !exists || unsalted>>32 != 0 && t.fileSystemType != unix.XFS_SUPER_MAGIC {
 		return nil, unix.ESTALE
 	}
 	file := &File{ID: id, KernelID: kernelID}
 	id = kernelID
-	order, generation := binary.NativeEndian, uint32(id.Generation)^t.salt
+	order, generation := binary.NativeEndian, uint32(unsalted)
 	handleType, handle := int32(handleInode32), make([]byte, 0, 12)
 	switch t.fileSystemType {
 	case unix.XFS_SUPER_MAGIC:
@@ -127,7 +128,7 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 		return nil, err
 	}
 	file.FD = fd
-	if birth, err := t.readBirth(fd, ""); err != nil || birth != id.Generation>>32 {
+	if birth, err := t.readBirth(fd, ""); err != nil || birth != unsalted>>32 {
 		file.Close()
 		return nil, cmp.Or(err, error(unix.ESTALE))
 	}
@@ -142,20 +143,6 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 
 func (t *Tree) borrowRoot() *File {
 	return &File{FD: t.rootFD, ID: t.Root, KernelID: t.rootKernelID, isBorrowed: true}
-}
-
-// openByHandle retries ENOMEM, which ext4 gives instead of ESTALE while a create
-// is reusing the inode number (I_CREATING in find_inode_fast, fs/inode.c).
-func openByHandle(mountFD int, handle unix.FileHandle, flags int) (int, error) {
-	const maxDelay = 4 * time.Second
-	for delay := 50 * time.Microsecond; ; delay *= 2 {
-		fd, err := unix.OpenByHandleAt(mountFD, handle, flags)
-		if !errors.Is(err, unix.ENOMEM) || delay > maxDelay {
-			return fd, err
-		}
-		pause := unix.NsecToTimespec(int64(delay))
-		_ = unix.Nanosleep(&pause, nil) // an early wake-up only retries sooner
-	}
 }
 
 // OpenChild looks name up in directory with the calling thread's credentials.
@@ -218,7 +205,7 @@ func (t *Tree) readKernelID(fd int, path string) (id protocol.FileID, mountID in
 		return id, mountID, err
 	}
 	birth, err := t.readBirth(fd, path)
-	id.Generation ^= birth<<32 | uint64(t.salt)
+	id.Generation ^= birth<<32 ^ t.salt
 	return id, mountID, err
 }
 

@@ -35,6 +35,8 @@ type execution struct {
 	count                uint64 // bytes written
 	writeErr             error  // what cut a write short
 	hasSynced            bool   // the target
+	hasBegunToClear      bool   // a range, with a punch or FALLOC_FL_ZERO_RANGE
+	priorAllocation      *priorAllocation
 }
 
 // executionDriver is a liveExecution or a redoExecution.
@@ -155,7 +157,7 @@ func (e *execution) settleFiles(callErr error) (err error) {
 	if err != nil {
 		return err
 	} else if callErr != nil {
-		return e.restorePriorTime()
+		return cmp.Or(e.restorePriorAllocation(), e.restorePriorTime())
 	}
 	v.tree.ForgetFile(e.RemovedDirectory)
 	if e.IsCreation() && e.target == nil {

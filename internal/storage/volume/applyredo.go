@@ -114,7 +114,11 @@ func (e *redoExecution) openFile(id protocol.FileID, flags int) (*tree.File, err
 		}
 		e.unprotected, flags = protected, unix.O_RDWR
 	}
-	return e.add(e.volume.tree.OpenFile(id, flags))
+	file, err := e.add(e.volume.tree.OpenFile(id, flags))
+	if err == nil && (id == e.Entry.Parent || id == e.Source.Parent) { // an absent name would count as removed already
+		err = file.CheckEncryptionKey()
+	}
+	return file, err
 }
 
 func (e *redoExecution) restoreProtection() error {

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -93,7 +94,9 @@ func prepareChangeXattr(p *plan) error {
 		in.Durability = record.DurableBySync
 	}
 	// A flag whose condition holds is dropped, so that the call can be repeated.
-	if in.HadXattr = hasXattr(file.GetPath(), in.XattrName); in.HadXattr {
+	if in.HadXattr, err = hasXattr(file.GetPath(), in.XattrName); err != nil {
+		return err
+	} else if in.HadXattr {
 		in.Mode &^= unix.XATTR_REPLACE
 	} else {
 		in.Mode &^= unix.XATTR_CREATE
@@ -114,9 +117,13 @@ func prepareChangeXattr(p *plan) error {
 	})
 }
 
-func hasXattr(path, name string) bool {
+// hasXattr gives an error if the disk cannot tell. An invalid name is absent.
+func hasXattr(path, name string) (bool, error) {
 	_, err := unix.Getxattr(path, name, nil)
-	return err == nil
+	if err != nil && slices.Contains(deterministicErrnos, toErrno(err)) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func executeSetXattr(e *execution) error {
@@ -126,5 +133,6 @@ func executeSetXattr(e *execution) error {
 func executeRemoveXattr(e *execution) error { return unix.Removexattr(e.target.GetPath(), e.XattrName) }
 
 func isXattrRemoved(e *execution) (bool, error) {
-	return e.HadXattr && !hasXattr(e.target.GetPath(), e.XattrName), nil
+	isPresent, err := hasXattr(e.target.GetPath(), e.XattrName)
+	return e.HadXattr && !isPresent && err == nil, err
 }

@@ -63,7 +63,11 @@ func (v *Volume) testLock(call *Call) error {
 		return err
 	}
 	v.drainConflicts(call, request)
-	if conflict, exists := v.fileLocks.FindConflict(request); exists {
+	find := v.fileLocks.FindConflict
+	if request.Lock.Type == protocol.Unlock {
+		find = v.fileLocks.FindOwnLock
+	}
+	if conflict, exists := find(request); exists {
 		if conflict.Session != request.Session {
 			conflict.Lock.PID = 0 // it names a process on another machine
 		}

@@ -61,6 +61,8 @@ type follower struct {
 	applyErr error
 	// noted has the aliases with a note, by the number of snapshots since.
 	noted [3][]tree.Alias
+	// onApplied, unless it is nil, gets each record's position in the primary's log.
+	onApplied func(wal.Position)
 }
 
 func newFollower(v *Volume, state *followerState) *follower {
@@ -173,6 +175,9 @@ func (f *follower) applyBatch(batch receivedBatch) error {
 			if err := f.applyChange(f.finished[0], position); err != nil {
 				return fmt.Errorf("apply the change at position %d of the primary's log: %w", primaryPosition, f.volume.describeChange(f.finished[0].intent, err))
 			}
+		}
+		if f.onApplied != nil {
+			f.onApplied(primaryPosition)
 		}
 		return nil
 	})

@@ -84,10 +84,29 @@ func makeRandomID() uint64 {
 	return binary.BigEndian.Uint64(id[:]) | 1<<63
 }
 
+// shortSaltFlag is set in each replica ID of the first release, whose salt had 32 bits.
+const shortSaltFlag = 1 << 63
+
+// makeReplicaID returns a number whose upper half is not zero, and that lacks shortSaltFlag.
+func makeReplicaID() uint64 { return makeRandomID() >> 1 }
+
+// getSalt returns the salt of the file IDs that a replica issues.
+func getSalt(replicaID uint64) uint64 {
+	if replicaID&shortSaltFlag != 0 {
+		return uint64(uint32(replicaID))
+	}
+	return replicaID
+}
+
 // makeSeal authenticates a witness, so that one from a history that a rollback
 // erased can be told from one that is invented or of another volume.
 func (h *history) makeSeal(witness protocol.Witness) uint64 {
 	return binary.BigEndian.Uint64(h.deriveKey(fmt.Sprintf("witness %d %d %d", witness.Epoch, witness.Nonce, witness.Position)))
+}
+
+// isVerifiable reports whether seen is authentic, and not older than the history.
+func (h *history) isVerifiable(seen protocol.Witness) bool {
+	return seen.Epoch >= h.epochs[0].Epoch && seen.Seal == h.makeSeal(seen)
 }
 
 // makeWitness returns a point in the last epoch.
@@ -128,20 +147,37 @@ func (v *Volume) GetWitness() protocol.Witness {
 	}
 	witness := v.history.makeWitness(position)
 	v.witness.Store(&witness)
+	trigger(v.hasNewWitness)
 	return witness
 }
 
 // checkWitness returns the Welcome.LostPosition for a witness. It stops the volume,
 // across restarts too, if host has seen a point in its history that the disk lacks.
 func (v *Volume) checkWitness(host string, seen protocol.Witness) (lostPosition uint64, _ error) {
-	if seen.Epoch < v.history.epochs[0].Epoch || seen.Seal != v.history.makeSeal(seen) {
+	if !v.history.isVerifiable(seen) {
 		return 1, nil
 	}
 	if end, isContained := v.history.findEnd(seen, v.log.GetDurablePosition()); isContained {
 		return end, nil
 	}
-	evidence := fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)
-	v.stop(fmt.Errorf("the disk was rolled back: %s; %s", evidence, rollbackRemedy))
-	err := os.WriteFile(filepath.Join(v.options.StateDirectory, rollbackMarkerName), []byte(evidence), 0o600)
-	return 0, errors.Join(v.Err(), err, v.tree.Sync(v.marker.file))
+	rollback := rollbackError{fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)}
+	v.stop(rollback)
+	return 0, errors.Join(v.Err(), v.markRolledBack(rollback))
+}
+
+// rollbackError reports a disk that has gone back in time.
+type rollbackError struct{ evidence string }
+
+func (e rollbackError) Error() string {
+	return fmt.Sprintf("the disk was rolled back: %s; %s", e.evidence, rollbackRemedy)
+}
+
+// markRolledBack makes every later start fail before its recovery. Each recovery
+// adds an epoch, and maxEpochCount of them would make every witness unverifiable.
+func (v *Volume) markRolledBack(rollback rollbackError) error {
+	err := os.WriteFile(filepath.Join(v.options.StateDirectory, rollbackMarkerName), []byte(rollback.evidence), 0o600)
+	if isDiskFull(err) {
+		_, err = v.addNote(rollbackMarkerName)
+	}
+	return errors.Join(err, v.tree.Sync(v.marker.file))
 }

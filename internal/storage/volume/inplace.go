@@ -39,23 +39,22 @@ type stageKey struct{ session, stageID uint64 }
 
 // inPlaceTable has a primary's in-place writes, and the reads that also keep a file locked between their parts.
 type inPlaceTable struct {
-	receivers sync.Map // from stageKey to *inPlaceWrite, while parts are missing
+	receivers sync.Map // from stageKey to *partReceiver, while parts are missing
 	files     sync.Map // the IDs of the files that the writes have locked
 	// running is held shared by each write, after the file's lock. No log record describes
 	// an undo, so the last round of a copy of the tree holds it exclusively.
 	running    sync.RWMutex
 	isExcluded atomic.Bool // the running writes must give up, and start again
 	reserveMu  sync.Mutex  // held while the undo reserve gets or loses an image
-	readLocks  readLockTable
+	// hasLentReserve: a replay has shrunk the undo reserve, which sweepStages restores.
+	hasLentReserve atomic.Bool
+	readLocks      readLockTable
 }
 
 // inPlaceWrite is a write from its undoRecord until its outcome.
 type inPlaceWrite struct {
 	undoRecord
-	target  *tree.File
-	parts   chan *protocol.Request
-	results chan error    // one for each part that was received
-	ended   chan struct{} // closed once no part will be received
+	target *tree.File
 }
 
 // writeInPlace receives the data of p's write into its locked file. It gives EEXIST if the
@@ -70,7 +69,6 @@ func (p *plan) writeInPlace(locked *tree.File) error {
 			id: p.call.getRequestID(), stageID: in.StageID, file: in.File, offset: in.Offset, length: in.Length,
 			priorSize: in.PriorSize, priorBlockCount: locked.Attributes.BlockCount, priorModifyTime: in.PriorModifyTime,
 		},
-		parts: make(chan *protocol.Request), results: make(chan error), ended: make(chan struct{}),
 	}
 	v.inPlace.files.Store(w.file, nil)
 	v.inPlace.running.RLock()
@@ -81,7 +79,7 @@ func (p *plan) writeInPlace(locked *tree.File) error {
 		return err
 	}
 	p.inPlace, in.Mode = w, protocol.WriteInPlace
-	if err := p.receiveParts(); err != nil {
+	if err := p.writeParts(); err != nil {
 		return err
 	}
 	return v.syncData(w.target)
@@ -171,12 +169,6 @@ func (v *Volume) mustYieldLock(file protocol.FileID, networkTime time.Duration, 
 		v.keys.HasWaiters(makeInodeLock(file, keylock.Read).Key)
 }
 
-// hasSpaceForCopy reports whether a temporary copy of size bytes would leave as many free.
-func (v *Volume) hasSpaceForCopy(size uint64) bool {
-	usage, err := v.tree.GetUsage()
-	return err == nil && usage.AvailableBlockCount*usage.BlockSize >= 2*size
-}
-
 // isLockedAcrossCalls reports whether an in-place write or a readLock has the lock of file.
 func (t *inPlaceTable) isLockedAcrossCalls(file protocol.FileID) bool {
 	_, isWritten := t.files.Load(file)
@@ -191,52 +183,41 @@ func (t *inPlaceTable) excludeWrites() (readmit func()) {
 	return t.running.Unlock
 }
 
-func (p *plan) receiveParts() (err error) {
+// writeParts takes the parts from the client, or from the buffer that an earlier attempt has filled.
+func (p *plan) writeParts() (err error) {
 	v, w := p.volume, p.inPlace
-	key := stageKey{w.id.Session, w.stageID}
-	v.inPlace.receivers.Store(key, w)
-	defer close(w.ended)
-	defer v.inPlace.receivers.Delete(key)
-	p.call.BeforeClientWait()
-
-	timeout := time.NewTimer(maxPartGap)
-	defer timeout.Stop()
 	var backgroundSync errgroup.Group // of the first half of maxUnsyncedSize, while the second arrives
 	backgroundSync.SetLimit(1)
 	defer func() {
 		p.call.resumeWork()
 		err = cmp.Or(backgroundSync.Wait(), err)
 	}()
-	isReceived := map[uint64]bool{}
-	var networkTime time.Duration
-	for receivedSize := uint64(0); err == nil && receivedSize < w.length; {
-		waitStart := time.Now()
-		select {
-		case <-v.stopped:
-			return v.Err()
-		case <-timeout.C:
-			return unix.ESTALE
-		case part := <-w.parts:
-			networkTime += time.Since(waitStart)
-			if v.mustYieldLock(w.file, networkTime, receivedSize+uint64(len(part.Data)), w.length) && v.hasSpaceForCopy(w.length) {
-				err = unix.EEXIST // the client stages the write, which needs no lock until the commit
-			} else if !isReceived[part.Offset] {
-				isReceived[part.Offset] = true
-				receivedSize += uint64(len(part.Data))
-				err = p.writePart(part, len(isReceived), &backgroundSync)
-				timeout.Reset(maxPartGap)
+	partCount := 0
+	write := func(offset uint64, data []byte) error {
+		partCount++
+		return p.writePart(offset, data, partCount, &backgroundSync)
+	}
+	buffer := p.call.clientWait.writeBuffer
+	if buffer == nil {
+		return v.receiveParts(p.call, w.file, w.length, func(part *protocol.Request, receivedSize uint64, networkTime time.Duration) error {
+			if v.mustYieldLock(w.file, networkTime, receivedSize, w.length) {
+				if err := p.yieldWriteLock(); err != nil {
+					return err
+				}
 			}
-			if err != nil || receivedSize == w.length { // before the reply, after which the client asks again
-				v.inPlace.receivers.Delete(key)
-			}
-			w.results <- err
-		}
+			return write(part.Offset, part.Data)
+		})
+	} else if uint64(len(buffer)) != w.length { // a writeback's length depends on the file's size
+		return unix.ESTALE
+	}
+	for offset := uint64(0); err == nil && offset < w.length; offset += protocol.MaxDataSize {
+		err = write(offset, buffer[offset:min(offset+protocol.MaxDataSize, w.length)])
 	}
 	return err
 }
 
 // writePart writes the partCount-th part to arrive.
-func (p *plan) writePart(part *protocol.Request, partCount int, backgroundSync *errgroup.Group) error {
+func (p *plan) writePart(offset uint64, data []byte, partCount int, backgroundSync *errgroup.Group) error {
 	v, w := p.volume, p.inPlace
 	p.call.resumeWork()
 	defer p.call.EndWork()
@@ -244,7 +225,7 @@ func (p *plan) writePart(part *protocol.Request, partCount int, backgroundSync *
 		return unix.ESTALE
 	}
 	write := func() error {
-		_, err := w.target.WriteAt(part.Data, w.offset+part.Offset)
+		_, err := w.target.WriteAt(data, w.offset+offset)
 		return err
 	}
 	err := v.runAllocating(p.getCredentials(), write)
@@ -272,28 +253,6 @@ func (v *Volume) syncData(file *tree.File) error {
 	}
 	v.noteProgress()
 	return nil
-}
-
-// deliverPart gives an OpStage to its in-place write, or ESTALE if that is not
-// receiving parts. A request without data asks only that.
-func (v *Volume) deliverPart(call *Call) error {
-	part := call.Request
-	value, _ := v.inPlace.receivers.Load(stageKey{call.Session.ID, part.StageID})
-	w, ok := value.(*inPlaceWrite)
-	switch {
-	case !ok || w.file != v.GetBaseID(&part.Target):
-		return unix.ESTALE
-	case len(part.Data) == 0:
-		return nil
-	case part.Offset%protocol.MaxDataSize != 0 || part.Offset >= w.length || uint64(len(part.Data)) != min(protocol.MaxDataSize, w.length-part.Offset):
-		return unix.EINVAL
-	}
-	select {
-	case w.parts <- part:
-		return <-w.results
-	case <-w.ended:
-		return unix.ESTALE
-	}
 }
 
 // shipInPlaceWrite gives the standby the write as payloads. They follow a stage part that has

@@ -83,6 +83,9 @@ func (v *Volume) Mutate(call *Call) error {
 	if isDuplicate && !result.IsLate {
 		v.monitor.duplicateCount.Add(1)
 	}
+	if err == nil && request.Op != protocol.OpLock && result.Errno == 0 && !result.IsLate {
+		err = v.waitForStandbyTree()
+	}
 	if err == nil && !isAnswered {
 		v.setResult(call, result)
 	}

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -94,7 +93,7 @@ func (v *Volume) locateDirectory(call *Call) error {
 	}
 	call.grant(directory.ID, protocol.HoldReference)
 	root, rootErr := v.readKernelPath(v.GetBaseID(request.Destination))
-	path, err := os.Readlink(directory.GetPath())
+	path, err := directory.ReadLocation()
 	if err := errors.Join(err, rootErr); err != nil {
 		return err
 	}

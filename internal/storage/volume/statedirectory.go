@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,7 @@ const (
 	detachedDirectoryName = "detached"
 	pairingName           = "pairing"
 	rollbackMarkerName    = "rolled-back"
+	acceptedRollbackName  = "rollback-accepted"
 )
 
 const (
@@ -65,17 +67,40 @@ func AcceptRollback(options Options) error {
 	if err := options.checkLayout(); err != nil {
 		return err
 	}
-	// Complete the unfinished calls if the log still allows it.
 	options.keepsExtensions = true
-	if v, err := load(options, false); err == nil {
-		if v, err = newStandby(v).Promote(); err == nil {
-			_ = v.Close()
-		}
+	if err := completeLoggedCalls(options); isRepairable(err) {
+		return fmt.Errorf("the log is kept, since it may have acknowledged calls that the tree lacks: %w; "+
+			"repair that and repeat this command or, to lose those calls, first delete the file \"log\" in %q", err, options.StateDirectory)
 	}
 	if err := createState(options, false); err != nil {
 		return err
 	}
-	return os.RemoveAll(filepath.Join(options.StateDirectory, rollbackMarkerName))
+	if err := os.RemoveAll(filepath.Join(options.StateDirectory, rollbackMarkerName)); err != nil {
+		return err
+	}
+	// A hard link, which needs no inode.
+	if err := os.Link(filepath.Join(options.StateDirectory, markerName), filepath.Join(options.StateDirectory, acceptedRollbackName)); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// completeLoggedCalls recovers the volume, and closes it.
+func completeLoggedCalls(options Options) error {
+	v, err := load(options, false)
+	if err == nil {
+		v, err = newStandby(v).Promote()
+	}
+	if err != nil {
+		return err
+	}
+	return v.Close()
+}
+
+// isRepairable reports whether a recovery has failed for a state of the machine, and not for the content of its log or tree.
+func isRepairable(err error) bool {
+	causes := []error{unix.EIO, unix.ENOSPC, unix.EDQUOT, unix.EROFS, unix.ENOKEY, unix.ENOMEM, unix.EMFILE, unix.ENFILE}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 func createState(options Options, isStandby bool) error {
@@ -103,7 +128,7 @@ func (o *Options) checkState() error {
 			"mount the right disk or, for a new volume, run `nelfs volume init`", o.StateDirectory)
 	}
 	if evidence, err := os.ReadFile(filepath.Join(o.StateDirectory, rollbackMarkerName)); err == nil {
-		return fmt.Errorf("the disk was rolled back: %s; %s", evidence, rollbackRemedy)
+		return rollbackError{string(evidence)}
 	}
 	return o.checkLayout()
 }

@@ -208,6 +208,31 @@ func (v *Volume) releaseUndoReserve() uint64 {
 	return reserve.Attributes.Size
 }
 
+// getIdleUndoReserveSize returns zero while the reserve has an image.
+func (v *Volume) getIdleUndoReserveSize() uint64 {
+	var status unix.Stat_t
+	if unix.Stat(filepath.Join(v.options.StateDirectory, undoReserveName), &status) != nil || status.Nlink > 1 {
+		return 0
+	}
+	return uint64(status.Size)
+}
+
+// shrinkUndoReserve durably frees up to size bytes of an idle reserve, and reports whether it freed any.
+func (v *Volume) shrinkUndoReserve(size uint64) bool {
+	if !v.inPlace.reserveMu.TryLock() { // its holder may be waiting for the caller's use of the space
+		return false
+	}
+	defer v.inPlace.reserveMu.Unlock()
+	idleSize := v.getIdleUndoReserveSize()
+	reserve, err := v.openUndoReserve()
+	if err != nil {
+		return false
+	}
+	defer reserve.Close()
+	v.inPlace.hasLentReserve.Store(true)
+	return idleSize > 0 && unix.Ftruncate(reserve.FD, int64(idleSize-min(idleSize, size))) == nil && v.syncData(reserve) == nil
+}
+
 // refillUndoReserve gives the reserve size bytes, or as many as are free.
 func (v *Volume) refillUndoReserve(size uint64) {
 	if size == 0 {

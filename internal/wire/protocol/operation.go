@@ -105,6 +105,7 @@ const (
 	FlagComplete                    // this OpReassert or OpReplay is the last; with FlagPageCache, see FlagExclusive
 	// FlagExclusive, with FlagPageCache: the pages may be dirtied, so other clients lose theirs first.
 	// FlagComplete asks only for their stores. With FlagExclusive it recalls those, and without it gives EAGAIN if there may be any.
+	// With FlagExclusive, Reply.Count is the number of the last recall that precedes the read; since version 2.
 	FlagExclusive
 	FlagDeferrable // the client retains the changes to this file that are acknowledged before their flush
 )
