@@ -61,8 +61,8 @@ func checkRemoteMoveBeyondPathMax(t *testing.T, p pair) {
 	process.Run(func() { require.NoError(t, tryStat("../label")) })
 }
 
-// startPollers repeats poll on path from several threads until the test ends. It may fail with ENOENT.
-func startPollers(t *testing.T, poll func(path string) error, path string) {
+// startPollers repeats poll on path from several threads until stop or the end of the test. It may fail with ENOENT.
+func startPollers(t *testing.T, poll func(path string) error, path string) (stop func()) {
 	var isStopped atomic.Bool
 	var pollers sync.WaitGroup
 	for range 3 {
@@ -74,10 +74,12 @@ func startPollers(t *testing.T, poll func(path string) error, path string) {
 			}
 		})
 	}
-	t.Cleanup(func() {
+	stop = func() {
 		isStopped.Store(true)
 		pollers.Wait()
-	})
+	}
+	t.Cleanup(stop)
+	return stop
 }
 
 // renameBesidePollers moves a directory between two paths, with a working directory at suffix below it.
@@ -129,13 +131,18 @@ func moveBetweenParents(t *testing.T, p pair, moverRoot string, moveCount int, p
 	require.NoError(t, os.Mkdir(p.A+"/second", 0o755))
 	process := dirpair.StartProcess(t, dirpair.User{})
 	process.Run(func() { require.NoError(t, unix.Chdir(p.A+source+"/work")) })
-	startPollers(t, poll, p.A+source)
-	startPollers(t, poll, p.A+target)
+	stopFirst, stopSecond := startPollers(t, poll, p.A+source), startPollers(t, poll, p.A+target)
 	for range moveCount {
 		require.NoError(t, unix.Rename(moverRoot+source, moverRoot+target))
 		waitForGetcwd(t, process, p.A+target+"/work")
 		source, target = target, source
 	}
+	// The last walk can still need a repair. After that, the path must stay, also through the mount's delayed lookups.
+	stopFirst()
+	stopSecond()
+	waitForGetcwd(t, process, p.A+source+"/work")
+	time.Sleep(1500 * time.Millisecond)
+	requireGetcwd(t, process, p.A+source+"/work")
 }
 
 // checkRemoteMoveBesideUnlinkOfName polls with a call that locks the parent, and so cannot move the dentry.
