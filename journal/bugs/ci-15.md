@@ -1,6 +1,6 @@
 # ci-15: a directory user got EACCES in two tests of test/permission
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -8,16 +8,16 @@ A run of the four packages of [ci-14](ci-14.md) with the race detector.
 
 ## Symptom
 
-`TestCommandReportsWhatIsNotRevoked` and `TestDirectoryRevocationAppliesToNextCall` got `EACCES` for uid 61001 at their first check, at a load average of 140.
+`TestCommandReportsWhatIsNotRevoked` and `TestDirectoryRevocationAppliesToNextCall` got `EACCES` for uid 61001 at their first check, at a load average of 140. The test's `nslcd` had died of `SIGKILL`.
 
 ## Cause
 
-Unknown. A slow first lookup and the change for [permissions-24](permissions-24.md) are both untested guesses.
+The tests started it with `Pdeathsig` from an unlocked thread, and the kernel sends that signal when the parent thread exits. A parallel test calls `ProbeKernel`, which takes an idle thread and ends it. The product was not at fault: it locks the thread for each such child.
 
-## Attempts
+## Fix
 
-None yet: there was no time.
+`testcluster.StartChild` keeps the parent thread locked until the test ends. `test/scale`, which also ends threads, had the same mistake twice.
 
 ## Test
 
-Those tests.
+`TestChildOutlivesCallingThread` in `test/testcluster`.

@@ -69,10 +69,10 @@ type ldapFixture struct {
 
 func startDaemon(t *testing.T, unshareFlags uintptr, name string, arguments ...string) *os.Process {
 	command := exec.Command(name, arguments...)
-	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unshareFlags, Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unshareFlags}
 	var output strings.Builder
 	command.Stdout, command.Stderr = &output, &output
-	require.NoError(t, command.Start(), "this test needs the packages slapd, ldap-utils, nslcd and libnss-ldapd")
+	require.NoError(t, testcluster.StartChild(t, command), "this test needs the packages slapd, ldap-utils, nslcd and libnss-ldapd")
 	t.Cleanup(func() {
 		_ = command.Process.Kill() // It may have exited.
 		if err := command.Wait(); t.Failed() {
