@@ -16,10 +16,10 @@ Only something outside the disk can know that it was once further on. That was a
 
 ## Attempts
 
-The restore of a volume's disk is fixed, mirrored or not. The server stores the witness of its replies in a file on its system disk, and checks it after recovery. That costs one unsynced write per flush, beside the call, so a slow or full system disk delays nothing.
+The restore of a volume's disk is fixed, mirrored or not. The server stores the witness of its replies in a file on its system disk, and checks it after recovery. That costs one write per flush and at most one sync per second, beside the call, so a slow or full system disk delays nothing.
 
-What remains is a rollback that takes this file along, as that of a whole virtual machine does, or one that loses only what the file lacked: the last moment before a kill, or the last 30 s before a power loss. An unmirrored volume without a surviving client then has no witness at all. For a mirrored one, a floor in etcd before each reply would put a Raft commit into every mutation, and stop a lone primary while etcd is down, which the manual promises not to do.
+What remains is a rollback that takes this file along, as that of a whole virtual machine does, or one that loses only what the file lacked: the last moment before a kill, or the last second before a power loss. A sync of the file before each reply would close only those two windows, and make every mutation wait for a second disk. An unmirrored volume without a surviving client then has no witness at all. For a mirrored one, a floor in etcd before each reply would put a Raft commit into every mutation, and stop a lone primary while etcd is down, which the manual promises not to do.
 
 ## Test
 
-`TestStoredWitnessRevealsARollback` in test/diskfault, and `restored_disk_serves_old_data.py`. `TestRolledBackDiskIsRefused`, which has no such file, shows what remains: new clients are served until an earlier one connects.
+`TestStoredWitnessRevealsARollback` and `TestStoredWitnessBecomesDurable` in test/diskfault, and `restored_disk_serves_old_data.py`. `TestRolledBackDiskIsRefused`, which has no such file, shows what remains: new clients are served until an earlier one connects.

@@ -5,7 +5,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,6 +71,36 @@ func TestRefusalOutlastsTheStoredWitness(t *testing.T) {
 
 func TestDiskFromBeforeAnAcceptedRollbackIsRefused(t *testing.T) {
 	t.Parallel()
+	requireSupersededDiskIsRefused(t, func(m *machine.Machine) {
+		restartServer(t, m)
+		restartServer(t, m)
+		m.Stop()
+	})
+}
+
+func TestAcceptedRollbackSurvivesAPowerLoss(t *testing.T) {
+	t.Parallel()
+	requireSupersededDiskIsRefused(t, func(m *machine.Machine) {
+		m.CutPower()
+		restartServer(t, m)
+		m.Stop()
+	})
+}
+
+// A forced replica of a mirrored volume starts by a promotion.
+func TestDiskFromBeforeAForcedPromotionIsRefused(t *testing.T) {
+	t.Parallel()
+	requireSupersededDiskIsRefused(t, func(m *machine.Machine) {
+		standby, err := volume.OpenStandby(m.Options)
+		require.NoError(t, err)
+		promoted, err := standby.Promote()
+		require.NoError(t, err)
+		require.NoError(t, promoted.Close())
+	})
+}
+
+// requireSupersededDiskIsRefused calls startAndStop after each AcceptRollback.
+func requireSupersededDiskIsRefused(t *testing.T, startAndStop func(*machine.Machine)) {
 	m := machine.New(t, "ext4")
 	m.Options.WitnessPath = filepath.Join(t.TempDir(), "witnesses", "volume")
 	m.Initialize()
@@ -83,9 +115,7 @@ func TestDiskFromBeforeAnAcceptedRollbackIsRefused(t *testing.T) {
 	require.NoError(t, m.Image.Mount())
 	for range 2 {
 		require.NoError(t, volume.AcceptRollback(m.Options))
-		restartServer(t, m)
-		restartServer(t, m)
-		m.Stop()
+		startAndStop(m)
 	}
 
 	require.NoError(t, errors.Join(m.Image.Unmount(), os.Rename(m.Image.Path+".old", m.Image.Path), m.Image.Mount()))
@@ -103,4 +133,32 @@ func TestUnwritableWitnessPathStopsNoCall(t *testing.T) {
 	require.NoError(t, m.Start())
 	client := m.NewClient("client")
 	client.MustCall(client.Open("file", 0).NewAppend([]byte("data")))
+}
+
+func TestStoredWitnessBecomesDurable(t *testing.T) {
+	t.Parallel()
+	m, systemDisk := machine.New(t, "ext4"), machine.New(t, "ext4")
+	m.Options.WitnessPath = filepath.Join(systemDisk.Image.Mountpoint, "witness")
+	m.Initialize()
+	require.NoError(t, m.Start())
+	client := m.NewClient("client")
+	client.MustCall(client.Open("file", 0).NewAppend([]byte("data")))
+	m.Stop()
+	witness, err := os.ReadFile(m.Options.WitnessPath)
+	require.NoError(t, err)
+	require.NotEmpty(t, witness)
+	require.Eventually(t, func() bool { return !isFileOpen(m.Options.WitnessPath) }, 2*time.Minute, 10*time.Millisecond)
+	systemDisk.CutPower()
+	durableWitness, err := os.ReadFile(m.Options.WitnessPath)
+	require.NoError(t, err)
+	require.Equal(t, string(witness), string(durableWitness))
+}
+
+// isFileOpen reports whether this process has a descriptor of path.
+func isFileOpen(path string) bool {
+	links, _ := filepath.Glob("/proc/self/fd/*")
+	return slices.ContainsFunc(links, func(link string) bool {
+		target, _ := os.Readlink(link)
+		return target == path
+	})
 }

@@ -104,9 +104,18 @@ func (h *history) makeSeal(witness protocol.Witness) uint64 {
 	return binary.BigEndian.Uint64(h.deriveKey(fmt.Sprintf("witness %d %d %d", witness.Epoch, witness.Nonce, witness.Position)))
 }
 
+// isAuthentic reports whether a replica with this history's secret has made seen.
+func (h *history) isAuthentic(seen protocol.Witness) bool { return seen.Seal == h.makeSeal(seen) }
+
 // isVerifiable reports whether seen is authentic, and not older than the history.
 func (h *history) isVerifiable(seen protocol.Witness) bool {
-	return seen.Epoch >= h.epochs[0].Epoch && seen.Seal == h.makeSeal(seen)
+	return seen.Epoch >= h.epochs[0].Epoch && h.isAuthentic(seen)
+}
+
+// isContradictedBy reports whether seen proves that the history, whose last epoch has reached lastPosition, lacks calls.
+func (h *history) isContradictedBy(seen protocol.Witness, lastPosition uint64) bool {
+	_, isContained := h.findEnd(seen, lastPosition)
+	return !isContained && h.isVerifiable(seen)
 }
 
 // makeWitness returns a point in the last epoch.

@@ -119,14 +119,20 @@ func (s *Standby) CanServe(floor protocol.Witness) bool {
 	}
 	v.roleMu.Lock()
 	defer v.roleMu.Unlock()
-	end := v.log.GetDurablePosition()
-	if v.follower != nil {
-		if end = v.follower.receivedPosition; !v.follower.isComplete || v.follower.applyErr != nil {
-			return false
-		}
+	end, isComplete := v.getHistoryEnd()
+	if !isComplete || v.follower != nil && v.follower.applyErr != nil {
+		return false
 	}
 	_, isContained := v.history.findEnd(floor, end)
 	return isContained || floor.Epoch == 0
+}
+
+// getHistoryEnd returns the position that the last epoch has reached here. The caller holds roleMu, or has just loaded the replica.
+func (v *Volume) getHistoryEnd() (position uint64, isComplete bool) {
+	if v.follower != nil {
+		return v.follower.receivedPosition, v.follower.isComplete
+	}
+	return v.log.GetDurablePosition(), true
 }
 
 // Receive logs the next part of the primary's log, which is applied in the
@@ -304,7 +310,7 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 	if err := s.markIncomplete(&adopted); err != nil {
 		return nil, err
 	}
-	if err := v.clearStages(); err != nil {
+	if err := cmp.Or(v.removeContradictingWitnesses(&adopted), v.clearStages()); err != nil {
 		return nil, err
 	}
 	options.DetachedPath = filepath.Join(v.options.StateDirectory, detachedDirectoryName)

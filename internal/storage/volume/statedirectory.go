@@ -79,10 +79,14 @@ func AcceptRollback(options Options) error {
 		return err
 	}
 	// A hard link, which needs no inode.
-	if err := os.Link(filepath.Join(options.StateDirectory, markerName), filepath.Join(options.StateDirectory, acceptedRollbackName)); !errors.Is(err, fs.ErrExist) {
+	if err := os.Link(filepath.Join(options.StateDirectory, markerName), filepath.Join(options.StateDirectory, acceptedRollbackName)); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return nil
+	directory, err := os.Open(options.StateDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // completeLoggedCalls recovers the volume, and closes it.

@@ -188,7 +188,7 @@ func (v *Volume) start() (err error) {
 	v.background.Go(v.runSyncer)
 	v.background.Go(v.runOwnerSweeper)
 	if v.options.WitnessPath != "" {
-		v.background.Go(v.runWitnessWriter)
+		v.startWitnessWriter()
 	}
 	v.background.Go(func() {
 		if err := v.reaper.Run(v.stopped); err != nil {
