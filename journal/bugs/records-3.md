@@ -1,6 +1,6 @@
 # records-3: a page fault fails only after 37 s if the owner is in a one-way partition
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,12 +12,12 @@ The owner of a dirty page stopped receiving, and went on sending. A fault on ano
 
 ## Cause
 
-From reading: the server hears the owner for 12 s, and then waits 24 s. The first READ ends at its own limit, and the kernel repeats it for the same fault.
+The server hears the owner for 12 s, and then waits 24 s, so the first READ ends at its own limit. The mount failed one repetition of such a READ at once, which is what `sendfile` makes. `filemap_fault` reads the page again after each retry of the fault, and that READ waited for the rest.
 
-## Attempts
+## Fix
 
-None yet: there was no time.
+After such a timeout, the file's page reads fail at once until each failed thread has entered another system call or exited, for at most 2 s. That includes threads which were waiting for the locked page, unless they run only after all the others have gone on. Without BPF the limit is 200 ms. The script's fault fails after 24.0 s.
 
 ## Test
 
-`page_fault_waits_twice_for_owner.py`, as an expected failure.
+`TestPageFaultWaitsForAnotherClientOnce` failed without the fix. `page_fault_waits_twice_for_owner.py` passes.

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,21 @@ func TestPageReadWaitsForAnotherClientOnce(t *testing.T) {
 	_, err := unix.Sendfile(output, reader, nil, 4)
 	require.ErrorIs(t, err, unix.ETIMEDOUT)
 	require.Equal(t, 1, m.control("count calls")-priorCount)
+}
+
+// A fault reads the page again after each of its retries. The next system call must ask the server.
+func TestPageFaultWaitsForAnotherClientOnce(t *testing.T) {
+	m := startObservedMount(t)
+	writeFile(t, m.remote+"/file", "data")
+	mapping := mapFile(t, openFile(t, m.path+"/file", unix.O_RDONLY), 4, unix.PROT_READ)
+	output := openFile(t, t.TempDir()+"/copy", unix.O_WRONLY|unix.O_CREAT)
+	m.control("fail reads late")
+	priorCount := m.control("count calls")
+	for callCount := 1; callCount <= 2; callCount++ {
+		_, _, errno := unix.Syscall(unix.SYS_WRITE, uintptr(output), uintptr(unsafe.Pointer(&mapping[0])), 4) // unix.Write would load it with -race
+		require.Equal(t, unix.EFAULT, errno)
+		require.Equal(t, callCount, m.control("count calls")-priorCount)
+	}
 }
 
 func readCachedSize(t *testing.T, descriptor int) int {
