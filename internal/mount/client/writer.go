@@ -65,11 +65,16 @@ func (w *Writer) Write(request *protocol.Request) (*protocol.Reply, error) {
 	}
 	reply, err := c.call(&write, w)
 	if err != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		w.hasFailed = true
+		w.RecordUnknownOutcome()
 	}
 	return reply, err
+}
+
+// RecordUnknownOutcome follows a write that fails although the server may have applied it.
+func (w *Writer) RecordUnknownOutcome() {
+	w.client.mu.Lock()
+	defer w.client.mu.Unlock()
+	w.hasFailed = true
 }
 
 // waitForRoom syncs the file if a large write could not be retained. That write

@@ -132,7 +132,9 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		version := fs.nodes.getSizeVersion(u.node)
 		entry, status := u.getAttributes(false, false)
 		if status.Ok() {
-			entry = u.prepareReset(entry, version)
+			entry, status = u.prepareReset(entry, version)
+		}
+		if status.Ok() {
 			fs.nodes.setAttributes(u.node, &entry.Attributes)
 			fs.dropOutdatedTail(u.node)
 			out.Attr = convertCachedAttributes(u.node, entry)
@@ -174,15 +176,15 @@ func (u *upcall) changeAttributes(request *protocol.Request) (*protocol.Entry, f
 	if !status.Ok() {
 		return nil, status
 	}
-	return u.prepareReset(reply.GetLastEntry(), version), fuse.OK
+	return u.prepareReset(reply.GetLastEntry(), version)
 }
 
 // truncateFile handles a SETATTR of the size. Until its reply the kernel takes no smaller size.
 func (u *upcall) truncateFile(request *protocol.Request, target *handle, out *fuse.AttrOut) fuse.Status {
 	u.node.size.isTruncating.Store(true)
 	defer u.node.size.isTruncating.Store(false)
-	if !u.fs.waitForDiscardedPages(u.node) {
-		return fuse.Status(unix.ETIMEDOUT)
+	if status := u.fs.waitForDiscardedPages(u.node); !status.Ok() {
+		return status
 	}
 	entry, status := u.changeAttributes(request)
 	if !status.Ok() {

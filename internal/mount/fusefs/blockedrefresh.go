@@ -3,6 +3,9 @@ package fusefs
 import (
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/mount/caller"
 )
 
@@ -86,14 +89,27 @@ func (s *sizeState) mayBeDiscardingPages() bool {
 }
 
 // waitForDiscardedPages precedes a reply after which the kernel may raise i_size by itself. The caller
-// must not count as an active write, for which a READ would wait. It returns false after confirmTimeout.
-func (fs *fileSystem) waitForDiscardedPages(file *node) bool {
+// must not count as an active write, for which a READ would wait. After confirmTimeout it returns ETIMEDOUT,
+// which must replace that reply even if the server has made the change. A refresh then gives the kernel the size.
+func (fs *fileSystem) waitForDiscardedPages(file *node) fuse.Status {
 	start := time.Now()
 	for backoff := firstSizeBackoff; file.size.mayBeDiscardingPages() && fs.nodes.hasPages(file); backoff = min(2*backoff, maxSizeBackoff) {
 		if time.Since(start) > confirmTimeout {
-			return false
+			fs.logger.Error("a change of a file timed out, since page reads still block the refresh of its size", "inode", file.reference.ID.Inode,
+				"remedy", "check the file, and repeat the call")
+			fs.nodes.recordWithheldSize(file)
+			fs.scheduleRefresh(file)
+			return fuse.Status(unix.ETIMEDOUT)
 		}
 		time.Sleep(backoff)
 	}
-	return true
+	return fuse.OK
+}
+
+// recordWithheldSize notes that the kernel does not get a size which the table may already have recorded.
+func (t *nodeTable) recordWithheldSize(file *node) {
+	t.recordResize(file, 0)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	file.size.appendOffsets.includeSize(0)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -79,6 +80,21 @@ func TestRefreshDoesNotWaitForLockedPage(t *testing.T) {
 	}
 }
 
+// RecallInode handles a recall of the open file with that st_ino.
+func (o *Observer) RecallInode(inode uint64, _ *bool) error {
+	file := o.fs.nodes.listNodes(func(n *node) bool { return n.reference.ID.Inode == inode && len(n.handles) > 0 })[0]
+	o.fs.RefreshFiles([]protocol.FileID{file.reference.ID})
+	return nil
+}
+
+// blockRefresh follows holdPageRead. It truncates that file to one byte, and leaves its refresh waiting for the locked pages.
+func (m *observedMount) blockRefresh(name string, descriptor int) {
+	assert.NoError(m.t, os.Truncate(m.export+name, 1))
+	for start := time.Now(); readCachedSize(m.t, descriptor) != 1 && time.Since(start) < waitTimeout; {
+		assert.NoError(m.t, m.observer.Call("Observer.RecallInode", statFile(m.t, m.export+name).Ino, new(bool)))
+	}
+}
+
 // The refresh would discard a store to the extension.
 func TestExtensionWaitsUntilRefreshHasDiscardedPages(t *testing.T) {
 	const size = 16 << 12
@@ -96,10 +112,7 @@ func TestExtensionWaitsUntilRefreshHasDiscardedPages(t *testing.T) {
 		m := startObservedMount(t)
 		descriptor, resume := m.holdPageRead(name)
 		exportPath = m.export + name
-		assert.NoError(t, os.Truncate(exportPath, 1))
-		for start := time.Now(); readCachedSize(t, descriptor) != 1 && time.Since(start) < waitTimeout; {
-			assert.NoError(t, m.observer.Call("Observer.RecallSize", 0, new(bool)))
-		}
+		m.blockRefresh(name, descriptor)
 		extended := make(chan error, 1)
 		go func() { extended <- extend(descriptor) }()
 		time.Sleep(300 * time.Millisecond) // in which an extension that does not wait usually ends
@@ -109,4 +122,45 @@ func TestExtensionWaitsUntilRefreshHasDiscardedPages(t *testing.T) {
 		waitUntil(t, "the file is extended", func() bool { return readCachedSize(t, descriptor) == size })
 		require.NoError(t, unix.Close(descriptor))
 	}
+}
+
+// Each call has its own file, so that all of them wait for confirmTimeout together.
+func TestExtensionFailsIfRefreshStaysBlocked(t *testing.T) {
+	const size = 16 << 12
+	m := startObservedMount(t)
+	require.NoError(t, os.Mkdir(m.remote+"/directory", 0o755))
+	extensions := map[string]func(descriptor int) error{
+		"/fallocate": func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) },
+		"/fchmod": func(descriptor int) error {
+			assert.NoError(t, os.Truncate(m.export+"/fchmod", size))
+			return unix.Fchmod(descriptor, 0o600)
+		},
+		"/link": func(descriptor int) error {
+			assert.NoError(t, os.Truncate(m.export+"/link", size))
+			return unix.Linkat(descriptor, "", unix.AT_FDCWD, m.path+"/directory/alias", unix.AT_EMPTY_PATH)
+		},
+		"/pwrite": func(descriptor int) error {
+			_, err := unix.Pwrite(descriptor, []byte("x"), size-1)
+			_, nextErr := unix.Pwrite(descriptor, []byte("x"), size-1)
+			assert.ErrorIs(t, nextErr, unix.EIO, "the write after one with an unknown outcome")
+			return err
+		},
+	}
+	descriptors, resumers := map[string]int{}, map[string]func(){}
+	for name := range extensions { // first, since a refresh's call could take the place of a READ
+		descriptors[name], resumers[name] = m.holdPageRead(name)
+	}
+	var calls sync.WaitGroup
+	for name, extend := range extensions {
+		descriptor := descriptors[name]
+		calls.Go(func() {
+			defer unix.Close(descriptor)
+			m.blockRefresh(name, descriptor)
+			assert.ErrorIs(t, extend(descriptor), unix.ETIMEDOUT, name)
+			assert.Equal(t, 1, readCachedSize(t, descriptor), name)
+			resumers[name]()
+			assert.Eventually(t, func() bool { return readCachedSize(t, descriptor) == size }, waitTimeout, waitInterval, name)
+		})
+	}
+	calls.Wait()
 }

@@ -53,7 +53,11 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 	switch status {
 	case fuse.OK:
 		u.node.isLinkable.Store(false)
-		*reply.GetLastEntry() = *u.prepareReset(reply.GetLastEntry(), version)
+		entry, status := u.prepareReset(reply.GetLastEntry(), version)
+		if !status.Ok() {
+			return status
+		}
+		*reply.GetLastEntry() = *entry
 		fs.registerNewName(entryName{parent, name}, reply, out)
 	case statusStale: // the file or the directory is gone
 		return fuse.ENOENT

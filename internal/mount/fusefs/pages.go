@@ -185,7 +185,8 @@ func (c *pageCache) waitForWritesLocked(cached *node) uint64 {
 // cache until end is called. The kernel drops the range before it sends a write,
 // but a fault can read it again before the write reaches the server. Once
 // dirtied and written back, that page would undo the write.
-func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end func()) {
+// end takes the result of the change, and returns the result for the kernel.
+func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end func(fuse.Status) fuse.Status) {
 	// The counts come first: a READ either sees them, or is seen by hasPages.
 	written.activeWriteCount.Add(1)
 	written.startedWriteCount.Add(1)
@@ -199,10 +200,13 @@ func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end fu
 		action(c)
 	}
 	withCache(func(c *pageCache) { fs.invalidateLocked(c, written, pageRange{offset, length}) })
-	return func() {
+	return func(status fuse.Status) fuse.Status {
 		written.activeWriteCount.Add(-1)
 		withCache((*pageCache).signalLocked)
-		fs.waitForDiscardedPages(written) // the READ that it waits for times out first
+		if !status.Ok() {
+			return status
+		}
+		return fs.waitForDiscardedPages(written)
 	}
 }
 

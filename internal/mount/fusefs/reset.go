@@ -69,10 +69,12 @@ func (t *nodeTable) getSizeVersion(file *node) sizeVersion {
 
 // prepareReset precedes such a reply about the upcall's node, and returns the entry for it.
 // version is from before the request that gave entry.
-func (u *upcall) prepareReset(entry *protocol.Entry, version sizeVersion) *protocol.Entry {
+func (u *upcall) prepareReset(entry *protocol.Entry, version sizeVersion) (*protocol.Entry, fuse.Status) {
 	u.expectReset(u.node)
 	defer u.excludeSizeChanges()() // first, so that a confirmation sees it or changes the version
-	u.fs.waitForDiscardedPages(u.node)
+	if status := u.fs.waitForDiscardedPages(u.node); !status.Ok() {
+		return nil, status
+	}
 	if u.fs.nodes.getSizeVersion(u.node) != version {
 		entry = u.refetchEntry(u.node, entry)
 		u.fs.scheduleRefresh(u.node)
@@ -82,7 +84,7 @@ func (u *upcall) prepareReset(entry *protocol.Entry, version sizeVersion) *proto
 	} else {
 		u.fs.extendBeforeReply(u.node, entry.Attributes.Size)
 	}
-	return entry
+	return entry, fuse.OK
 }
 
 // expectResetByOpen follows addHandle for a CREATE or an open with O_TRUNC. It

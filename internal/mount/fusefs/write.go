@@ -152,8 +152,16 @@ func (t *transfer) isOutsideCall() bool {
 
 // sendWrite returns the number of bytes written.
 func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint64, fuse.Status) {
-	reply, status := fs.sendWriteRequest(target, request)
-	if !status.Ok() {
+	length := uint64(len(request.Data))
+	if request.Flags&protocol.FlagAppend != 0 {
+		length = 0
+	}
+	endExclusion := fs.excludePages(target.node, request.Offset, length)
+	reply, writeStatus := fs.sendWriteRequest(target, request)
+	if status := endExclusion(writeStatus); !status.Ok() {
+		if writeStatus.Ok() { // a repeated append would land twice
+			target.writer.RecordUnknownOutcome()
+		}
 		return 0, status
 	}
 	// Another client's append came first. The kernel would add the count to its old size.
@@ -164,11 +172,6 @@ func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint
 }
 
 func (fs *fileSystem) sendWriteRequest(target *handle, request *protocol.Request) (*protocol.Reply, fuse.Status) {
-	length := uint64(len(request.Data))
-	if request.Flags&protocol.FlagAppend != 0 {
-		length = 0
-	}
-	defer fs.excludePages(target.node, request.Offset, length)()
 	// A deferrable write must overlap no other. The kernel's inode lock covers all but writeback.
 	if fs.nodes.hasPages(target.node) {
 		request.Flags &^= protocol.FlagDeferrable
@@ -196,7 +199,7 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	target := fs.handles.get(in.Fh)
 	target.node.isAllocating.Store(true)
 	defer target.node.isAllocating.Store(false)
-	defer fs.excludePages(target.node, in.Offset, in.Length)()
+	endExclusion := fs.excludePages(target.node, in.Offset, in.Length)
 	request := target.newRequest(protocol.OpAllocate, &in.InHeader)
 	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
 	_, status := fs.send(request)
@@ -212,5 +215,5 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 		fs.nodes.recordExtension(target.node, in.Offset+in.Length, false)
 	}
 	fs.dropOutdatedTail(target.node)
-	return status
+	return endExclusion(status)
 }
