@@ -27,4 +27,4 @@ What remains:
 
 ## Test
 
-`TestRingFilePosition`, `TestAsynchronousIO` and `TestAsynchronousDirectIO` in `test/conformance`. `checkRegisteredFileAtPositionIsRefused` asserts the refusal.
+`TestRingFilePosition`, `TestAsynchronousIO` and `TestAsynchronousDirectIO` in `test/conformance`. `checkRegisteredFileAtPositionIsRefused` asserts the refusal. `io_uring_reused_append_keeps_position.py` shows the overwritten append, and is expected to fail.

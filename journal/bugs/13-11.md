@@ -20,4 +20,4 @@ All are checked now; see [caller-privileges.md](../caller-privileges.md). A watc
 
 ## Test
 
-`TestWatchNeedsReadPermission`, `TestIOURingUsesSubmitterGroups` and `TestRootHasOnlyItsCapabilities` cover the fixed part. `checkWatchOfDescriptorNeedsOnlySearchPermission` in `test/conformance/differences_test.go` asserts the difference.
+`TestWatchNeedsReadPermission`, `TestIOURingUsesSubmitterGroups` and `TestRootHasOnlyItsCapabilities` cover the fixed part. `checkWatchOfDescriptorNeedsOnlySearchPermission` in `test/conformance/differences_test.go` asserts the difference. `watch_of_descriptor_skips_read_permission.py` shows the watch, and is expected to fail.

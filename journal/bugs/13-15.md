@@ -22,4 +22,4 @@ The rest is the kernel's. A LOOKUP from `fuse_dentry_revalidate` does not name t
 
 ## Test
 
-`TestSubmounts`, `denied-lookup-invalidates-dentry.sh` and `outage-invalidates-dentry.sh` cover the fixed part. `getRefusal` in `test/conformance/submounts_test.go` asserts ENOMEM on the affected kernels. No test stalls a lookup for a minute.
+`TestSubmounts`, `denied-lookup-invalidates-dentry.sh` and `outage-invalidates-dentry.sh` cover the fixed part. `getRefusal` in `test/conformance/submounts_test.go` asserts ENOMEM on the affected kernels. No test stalls a lookup for a minute. `denied_path_to_submount_gives_enomem.py` shows the ENOMEM, and is expected to fail. No script can: the thread must stall inside the kernel, between finding the dentry and sending its request, where no signal stops it.

@@ -22,4 +22,4 @@ All such buffers together get half of the available memory, and at most a quarte
 
 ## Test
 
-`TestSlowReadIsAtomicAndYieldsItsLock` and `TestSlowWriteIsAtomicAndYieldsItsLock` in `internal/server` now run on a nearly full volume. `TestSlowReadKeepsItsLockWithoutMemory` asserts what remains.
+`TestSlowReadIsAtomicAndYieldsItsLock` and `TestSlowWriteIsAtomicAndYieldsItsLock` in `internal/server` now run on a nearly full volume. `TestSlowReadKeepsItsLockWithoutMemory` asserts what remains. `slow_read_without_memory_blocks_file.py` shows an append that waits for over 40 s, and is expected to fail.

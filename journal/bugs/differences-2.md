@@ -22,4 +22,4 @@ The other two remain. AddressSanitizer refuses every preloaded library unless `A
 
 ## Test
 
-`TestListingBy32BitProcess` in `test/conformance` covers the fixed part.
+`TestListingBy32BitProcess` in `test/conformance` covers the fixed part. `library_aborts_sanitized_program.py` shows the abort, and is expected to fail. `revoked_host_gets_etimedout.py` shows the errno, and is expected to fail.

@@ -24,4 +24,4 @@ The kernel rules a fix out: `fuse_write_flags` omits `IOCB_APPEND`, and `io_subm
 
 ## Test
 
-`TestAppendsOf32BitProcesses` and `TestAsynchronousIO` in `test/conformance`. `checkReusedEntryLendsAppendFlag` asserts the remaining difference.
+`TestAppendsOf32BitProcesses` and `TestAsynchronousIO` in `test/conformance`. `checkReusedEntryLendsAppendFlag` asserts the remaining difference. `io_uring_write_takes_other_flags.py` shows the misplaced write, and is expected to fail.

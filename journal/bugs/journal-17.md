@@ -20,4 +20,4 @@ No code was tried. A guest whose clocks all stop cannot tell that it was paused,
 
 ## Test
 
-`TestStoppedClockOutlastsTheLease` in internal/mirror/replica shows the lease.
+`TestStoppedClockOutlastsTheLease` in internal/mirror/replica shows the lease. No script can show it on the programs: a stopped process's clocks keep running, a time namespace's offsets are fixed once it has a process, and the guest of `scripts/with-kernel` has no network to a standby.

@@ -20,4 +20,4 @@ None is left within NSS. It has no change notification, so only a query on every
 
 ## Test
 
-`TestLeaseRunsFromStartOfLookup` asserts the lease.
+`TestLeaseRunsFromStartOfLookup` asserts the lease. `directory_revocation_is_late.py` shows the late revocation, and is expected to fail.

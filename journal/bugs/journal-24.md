@@ -22,4 +22,4 @@ An entry or path that the program has reused, or a final symlink, leaves the fla
 
 ## Test
 
-`TestProtectedFilesOf32BitProgram` and `TestProtectedFilesOfIOURing` in internal/mount/fusefs cover the fixed part. The latter also asserts the miss behind a symlink.
+`TestProtectedFilesOf32BitProgram` and `TestProtectedFilesOfIOURing` in internal/mount/fusefs cover the fixed part. The latter also asserts the miss behind a symlink. `io_uring_open_skips_protected_regular.py` shows that miss, and is expected to fail.

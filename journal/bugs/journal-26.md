@@ -22,4 +22,4 @@ The kernel rules a fix out. `may_lookup` calls `fuse_permission`, which sends a 
 
 ## Test
 
-`checkLeadingDotNeedsNoSearchPermission` in `test/conformance/differences_test.go` asserts the difference.
+`checkLeadingDotNeedsNoSearchPermission` in `test/conformance/differences_test.go` asserts the difference. `leading_dot_skips_search_permission.py` shows it, and is expected to fail.

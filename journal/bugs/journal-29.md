@@ -20,4 +20,4 @@ No fix within this design. The client's kernel sees a `getxattr` on the base, an
 
 ## Test
 
-The `confined` driver of `TestRoundTripCounts` in test/preload asserts it: its seccomp filter forbids path calls, and it still gets attributes.
+The `confined` driver of `TestRoundTripCounts` in test/preload asserts it: its seccomp filter forbids path calls, and it still gets attributes. `library_skips_seccomp_filter.py` shows it for an inherited filter, and is expected to fail.

@@ -24,4 +24,4 @@ That remedy had a bug of its own, which is fixed. A catch-up failed for good wit
 
 ## Test
 
-In `internal/mirror/replica`: `TestCatchUpCopiesAppendOnlyAndImmutableFiles` and `TestCatchUpMovesFilesIntoAndOutOfProjects`. `TestCatchUpDoesNotCopyProjectIDs` shows what remains.
+In `internal/mirror/replica`: `TestCatchUpCopiesAppendOnlyAndImmutableFiles` and `TestCatchUpMovesFilesIntoAndOutOfProjects`. `TestCatchUpDoesNotCopyProjectIDs` shows what remains. `failover_drops_project_id.py` shows it after a switch, and is expected to fail.

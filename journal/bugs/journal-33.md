@@ -22,4 +22,4 @@ Other mutations still do. Their effect shows without a lock, in a parent's attri
 
 ## Test
 
-`TestOverdueMutationBlocksCallsThatCouldMissIt` in `internal/server`. Its `chmod` case asserts what remains.
+`TestOverdueMutationBlocksCallsThatCouldMissIt` in `internal/server`. Its `chmod` case asserts what remains. `overdue_chmod_blocks_volume.py` shows it on a frozen disk, and is expected to fail.

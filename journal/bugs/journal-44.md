@@ -20,4 +20,4 @@ The kernel rules a fix out. `fs/fuse` has no notification that calls `fsnotify`,
 
 ## Test
 
-`checkInotifyIsLocal`, `checkFIFOsAndSocketsAreLocal` and `checkLockOwnerOnOtherMount` in `test/conformance/differences_test.go` assert the differences.
+`checkInotifyIsLocal`, `checkFIFOsAndSocketsAreLocal` and `checkLockOwnerOnOtherMount` in `test/conformance/differences_test.go` assert the differences. `inotify_fifo_and_socket_are_local.py` shows the first three, and is expected to fail.

@@ -22,4 +22,4 @@ Callers outside the mount's PID namespace get EACCES. Setuid programs gain nothi
 
 ## Test
 
-`checkOpenerDecidesSetuidRemoval` in `test/conformance/differences_test.go` asserts the difference.
+`checkOpenerDecidesSetuidRemoval` in `test/conformance/differences_test.go` asserts the difference. `root_write_clears_setuid_bit.py` shows the cleared bit, and is expected to fail.

@@ -20,4 +20,4 @@ Unknown.
 
 ## Test
 
-`make test-crash`.
+`make test-crash`. No script can show a failure whose output and cause are unknown.

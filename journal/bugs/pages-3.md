@@ -26,4 +26,4 @@ None was built. These were examined:
 
 ## Test
 
-`TestStoresLostUnderWriteLockFailFaultsUntilFileIsUnlocked` asserts this behavior.
+`TestStoresLostUnderWriteLockFailFaultsUntilFileIsUnlocked` asserts this behavior. `dead_sqlite_writer_crashes_new_readers.py` shows it with SQLite, and is expected to fail.

@@ -25,4 +25,4 @@ A write can still land between two fragments where the mount cannot tell that th
 
 ## Test
 
-`TestLargeReadSeesEachWriteWholeOrNotAtAll`, `TestLargeReadIsAtomicAcrossAPauseOfItsCaller`, `TestLargeReadIsAtomicAfterLosingItsLock` and `large_read_is_torn.py`. The third replaces two tests of the removed streaming. `TestReadOfManyBuffersIsSeveralCalls` asserts what remains.
+`TestLargeReadSeesEachWriteWholeOrNotAtAll`, `TestLargeReadIsAtomicAcrossAPauseOfItsCaller`, `TestLargeReadIsAtomicAfterLosingItsLock` and `large_read_is_torn.py`. The third replaces two tests of the removed streaming. `TestReadOfManyBuffersIsSeveralCalls` asserts what remains. `readv_of_many_buffers_is_torn.py` shows the torn `readv`, and is expected to fail.

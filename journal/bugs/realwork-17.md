@@ -22,4 +22,4 @@ Watching from the `execve` would cost every short program in a new directory a r
 
 ## Test
 
-`checkProgramPathFollowsRename` in `test/conformance`, and `executable_path_is_stale.py`. `small_call_differences.py` shows the old name of a renamed file, and is expected to fail.
+`checkProgramPathFollowsRename` in `test/conformance`, and `executable_path_is_stale.py`. `small_call_differences.py` shows the old name of a renamed file, and is expected to fail. `executable_keeps_old_file_name.py` shows it for a running program, and is expected to fail.

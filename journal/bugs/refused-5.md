@@ -20,4 +20,4 @@ The explicit error replaced a silent detachment; see [second-walk.md](../second-
 
 ## Test
 
-`checkExchangeKeepsMount` in `test/conformance` asserts the error on those kernels.
+`checkExchangeKeepsMount` in `test/conformance` asserts the error on those kernels. `exchange_above_submount_gives_ebusy.py` shows it on Linux 6.12, and is expected to fail.
