@@ -23,18 +23,42 @@ func TestWorkingDirectoryBesidePollers(t *testing.T) {
 
 func TestDeepWorkingDirectory(t *testing.T) { dirpair.Run(t, checkRemoteMoveBeyondPathMax) }
 
-func TestWorkingDirectoryDifferences(t *testing.T) {
-	dirpair.Run(t, checkMoveIntoPrivateDirectoryIsMissed)
+func TestWorkingDirectoryInPrivateDirectory(t *testing.T) {
+	dirpair.Run(t, checkMoveIntoPrivateDirectory, checkMoveBelowSeparatePrivateDirectoriesIsMissed)
 }
 
-// checkMoveIntoPrivateDirectoryIsMissed moves a working directory to a path that its user cannot look up.
-func checkMoveIntoPrivateDirectoryIsMissed(t *testing.T, p pair) {
+// moveIntoPrivateDirectory moves alice's working directory to the path of names. Only root can search those that start with "private".
+func moveIntoPrivateDirectory(t *testing.T, p pair, names ...string) (process *dirpair.Process, parent string) {
 	makeDirectory(t, p.A+"/work", 0o755)
-	makeDirectory(t, p.A+"/private", 0o700)
-	process := dirpair.StartProcess(t, alice)
+	for _, name := range names {
+		parent += "/" + name
+		makeDirectory(t, p.A+parent, map[bool]uint32{false: 0o755, true: 0o700}[strings.HasPrefix(name, "private")])
+	}
+	writeFile(t, p.A+parent+"/sibling", "", 0o644)
+	process = dirpair.StartProcess(t, alice)
 	process.Run(func() { require.NoError(t, unix.Chdir(p.B+"/work")) })
-	require.NoError(t, unix.Rename(p.A+"/work", p.A+"/private/work"))
-	requireGetcwd(t, process, p.B+map[bool]string{false: "/private/work", true: "/work"}[p.Cluster != nil])
+	require.NoError(t, unix.Rename(p.A+"/work", p.A+parent+"/work"))
+	return process, parent
+}
+
+func checkMoveIntoPrivateDirectory(t *testing.T, p pair) {
+	process, parent := moveIntoPrivateDirectory(t, p, "public", "private1", "private2", "open")
+	requireGetcwd(t, process, p.B+parent+"/work")
+	process.Run(func() {
+		require.NoError(t, tryStat("../sibling"))
+		require.Equal(t, unix.EACCES, tryStat("../../open"))
+		require.Equal(t, unix.EACCES, tryStat(p.B+parent+"/work"))
+	})
+	require.NoError(t, unix.Rename(p.A+parent, p.A+"/public/private1/renamed"))
+	requireGetcwd(t, process, p.B+"/public/private1/renamed/work")
+}
+
+// checkMoveBelowSeparatePrivateDirectoriesIsMissed has a directory in the new path that alice can reach from
+// neither end. The kernel would let her ".." pass through private2 to that directory, so the server withholds it.
+func checkMoveBelowSeparatePrivateDirectoriesIsMissed(t *testing.T, p pair) {
+	process, parent := moveIntoPrivateDirectory(t, p, "private1", "open", "private2")
+	requireGetcwd(t, process, p.B+map[bool]string{false: parent + "/work", true: "/work"}[p.Cluster != nil])
+	process.Run(func() { require.Error(t, tryStat("../../private2")) })
 }
 
 // checkRemoteMoveBeyondPathMax uses a path that neither the server's /proc shows, nor one system call takes.

@@ -45,6 +45,9 @@ func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 	}
 	clock := u.fs.nodes.getClock()
 	reply, status := u.findEntry(name)
+	if status == fuse.EACCES {
+		reply, status = u.findWatchedAncestor(name.name)
+	}
 	if !status.Ok() {
 		return u.failLookup(start, status, out)
 	}

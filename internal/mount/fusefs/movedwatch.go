@@ -53,7 +53,7 @@ func (fs *fileSystem) reattachWatch(directory *node) {
 			if watcher := t.getWatcher(directory); watcher != nil {
 				if location, isStale := fs.locateDirectory(directory, watcher); isStale {
 					fs.repairDentry(directory, func() {})
-				} else if location != "" && isMoveRace(fs.lookUpAs(watcher, location)) && delay > time.Second {
+				} else if location != "" && isMoveRace(fs.lookUpWatched(directory, watcher, location)) && delay > time.Second {
 					t.attachments.reattachments.Store(directory, true) // the last attempt has itself raced with a rename
 				}
 			}

@@ -84,6 +84,7 @@ type ownCall struct {
 
 	syncedFile   atomic.Pointer[node] // see syncHiddenName
 	handleID     atomic.Uint64        // see identifyHandle
+	watched      atomic.Pointer[node] // see lookUpWatched
 	keepsWatches atomic.Bool          // see lookUpAs
 }
 

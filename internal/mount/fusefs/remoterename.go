@@ -260,12 +260,10 @@ func (u *upcall) requestSecondWalk() fuse.Status {
 
 // isAncestorLocked reports whether moving n below descendant would make a loop.
 func (n *node) isAncestorLocked(descendant *node) bool {
-	// Pending moves can leave a loop in the recorded names, hence the bound.
-	for range protocol.MaxPathSize {
-		if descendant == nil || descendant == n {
-			break
+	for ancestor := range descendant.walkToRootLocked {
+		if ancestor == n {
+			return true
 		}
-		descendant = descendant.name.parent
 	}
-	return descendant != nil
+	return false
 }

@@ -31,9 +31,8 @@ func (u *upcall) isAtLastComponent() bool {
 func (t *nodeTable) isAtOrBelow(n *node, directory protocol.FileID) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// Pending moves can leave a loop in the recorded names, hence the bound.
-	for depth := 0; n != nil && depth < protocol.MaxPathSize; depth, n = depth+1, n.name.parent {
-		if n.reference.ID == directory {
+	for ancestor := range n.walkToRootLocked {
+		if ancestor.reference.ID == directory {
 			return true
 		}
 	}

@@ -2,11 +2,11 @@ package fusefs
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
@@ -56,12 +56,14 @@ func (fs *fileSystem) holdDirectory(directory *node, watcher *protocol.Credentia
 func (t *nodeTable) setWatcher(directory *node, watcher *protocol.Credentials) (added []*node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// Pending moves can leave a loop in the recorded names, hence the bound.
-	for depth := 0; directory != nil && directory.id != fusedev.RootID && depth < protocol.MaxPathSize/2; depth++ {
-		if directory.watcher = watcher; directory.holds == 0 && !slices.Contains(added, directory) {
-			added = append(added, directory)
+	isAdded := map[*node]bool{}
+	for ancestor := range directory.walkToRootLocked {
+		if ancestor.id == fusedev.RootID {
+			break
 		}
-		directory = directory.name.parent
+		if ancestor.watcher = watcher; ancestor.holds == 0 && !isAdded[ancestor] {
+			added, isAdded[ancestor] = append(added, ancestor), true
+		}
 	}
 	return added
 }
@@ -131,10 +133,10 @@ func (fs *fileSystem) repairDentry(directory *node, onAttempt func()) {
 			break
 		}
 		if location == "" { // A failed lookup of the old name makes getcwd give ENOENT.
-			_ = fs.walkAs(watcher, fs.getKnownLocation(directory), false)
+			_ = fs.walkAs(watcher, fs.getKnownLocation(directory), false, nil)
 			return
 		}
-		if err := fs.lookUpAs(watcher, location); !isMoveRace(err) {
+		if err := fs.lookUpWatched(directory, watcher, location); !isMoveRace(err) {
 			break
 		} else if attempt == maxMoveAttemptCount-1 && errors.Is(err, unix.ESTALE) { // the old parent is busy
 			go fs.reattachWatch(directory)
@@ -173,11 +175,41 @@ func (fs *fileSystem) watchNewAncestors(name entryName) {
 // lookUpAs looks a path below the root up with a user's permissions. If a rename has
 // outdated that path, it gives statusKeepsDentry, and leaves watched directories valid.
 func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) error {
-	return fs.walkAs(user, location, true)
+	return fs.walkAs(user, location, true, nil)
 }
 
-func (fs *fileSystem) walkAs(user *protocol.Credentials, location string, keepsWatches bool) (err error) {
+// lookUpWatched is lookUpAs for the path of a watched directory, which user may be unable to search.
+func (fs *fileSystem) lookUpWatched(directory *node, user *protocol.Credentials, location string) error {
+	return fs.walkAs(user, location, true, directory)
+}
+
+// findWatchedAncestor follows a lookup of name that has given EACCES. For lookUpWatched, the server
+// reports the entry even so, if the user can reach it from the watched directory through "..".
+func (u *upcall) findWatchedAncestor(name string) (*protocol.Reply, fuse.Status) {
+	call := u.getOwnCall()
+	if call == nil || call.watched.Load() == nil {
+		return nil, fuse.EACCES
+	}
+	user, status := u.readCredentials()
+	if !status.Ok() {
+		return nil, status
+	}
+	reply, status := u.fs.send(&protocol.Request{
+		Op: protocol.OpLocate, Caller: user, Name: name,
+		Target: protocol.Location{Base: call.watched.Load().reference}, Destination: &protocol.Location{Base: u.node.reference},
+	})
+	if reply != nil {
+		u.replies = append(u.replies, reply)
+	}
+	if !status.Ok() || len(reply.Entries) == 0 { // an older server ignores Name
+		return nil, fuse.EACCES
+	}
+	return reply, fuse.OK
+}
+
+func (fs *fileSystem) walkAs(user *protocol.Credentials, location string, keepsWatches bool, watched *node) (err error) {
 	fs.callOnSelf(func(root int, call *ownCall) {
+		call.watched.Store(watched)
 		call.keepsWatches.Store(keepsWatches)
 		err = identity.RunAs(*user, func() error {
 			descriptor, err := openDirectory(root, location)
