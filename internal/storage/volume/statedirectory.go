@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 )
@@ -58,7 +59,7 @@ func initialize(options Options, isStandby bool) error {
 		_ = os.Remove(options.StateDirectory) // a symlink may have put it in the export
 		return err
 	}
-	return createState(options, isStandby)
+	return createState(options, isStandby, func(*Volume) error { return nil })
 }
 
 // AcceptRollback starts a new history from the tree as it is, after a rollback,
@@ -72,21 +73,17 @@ func AcceptRollback(options Options) error {
 		return fmt.Errorf("the log is kept, since it may have acknowledged calls that the tree lacks: %w; "+
 			"repair that and repeat this command or, to lose those calls, first delete the file \"log\" in %q", err, options.StateDirectory)
 	}
-	if err := createState(options, false); err != nil {
+	return createState(options, false, (*Volume).noteAcceptedRollback)
+}
+
+func (v *Volume) noteAcceptedRollback() error {
+	if err := os.RemoveAll(filepath.Join(v.options.StateDirectory, rollbackMarkerName)); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(filepath.Join(options.StateDirectory, rollbackMarkerName)); err != nil {
+	return v.orphans.UseReserve(func() error {
+		_, err := v.addNote(acceptedRollbackName)
 		return err
-	}
-	// A hard link, which needs no inode.
-	if err := os.Link(filepath.Join(options.StateDirectory, markerName), filepath.Join(options.StateDirectory, acceptedRollbackName)); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	directory, err := os.Open(options.StateDirectory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	})
 }
 
 // completeLoggedCalls recovers the volume, and closes it.
@@ -107,7 +104,8 @@ func isRepairable(err error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-func createState(options Options, isStandby bool) error {
+// createState replaces the log, and durably makes the changes of finish in the state directory.
+func createState(options Options, isStandby bool, finish func(*Volume) error) error {
 	if err := options.checkLayout(); err != nil {
 		return err
 	}
@@ -115,14 +113,29 @@ func createState(options Options, isStandby bool) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(wal.Create(options.getLogOptions()), lock.Close()); err != nil {
+	if err := errors.Join(createLog(options), lock.Close()); err != nil {
 		return err
 	}
 	v, err := load(options, isStandby)
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.MkdirAll(filepath.Join(options.StateDirectory, stageDirectoryName), 0o700), v.stateLock.Sync(), v.Close())
+	return errors.Join(os.MkdirAll(filepath.Join(options.StateDirectory, stageDirectoryName), 0o700), finish(v), v.stateLock.Sync(), v.Close())
+}
+
+// createLog borrows from the orphans' reserve on a full disk: a deleted log can need more blocks than it has freed.
+func createLog(options Options) error {
+	create := func() error { return wal.Create(options.getLogOptions()) }
+	err := create()
+	if !errors.Is(err, unix.ENOSPC) {
+		return err
+	}
+	orphans, openErr := orphan.OpenDirectory(filepath.Join(options.StateDirectory, orphanDirectoryName))
+	if openErr != nil {
+		return err
+	}
+	defer orphans.Close()
+	return orphans.UseReserve(create)
 }
 
 // checkState refuses a state directory that a server must not answer from.

@@ -173,15 +173,39 @@ func (f *files) allocate(directory string) error {
 		if name == logFileName {
 			size = blockSize + f.ringSize
 		}
-		file, err := os.OpenFile(filepath.Join(directory, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		file, err := os.OpenFile(filepath.Join(directory, name), os.O_WRONLY|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(unix.Fallocate(int(file.Fd()), 0, 0, int64(size)), file.Close()); err != nil {
+		if err := errors.Join(resetFile(file, int64(size)), file.Close()); err != nil {
 			return fmt.Errorf("allocate %d bytes for %s: %w", size, file.Name(), err)
 		}
 	}
 	return errors.Join(syncDirectory(directory), syncDirectory(filepath.Dir(directory)))
+}
+
+// resetFile gives file size bytes with blocks, and voids its header. It
+// keeps the blocks of a former log, which a full disk might not give back.
+func resetFile(file *os.File, size int64) error {
+	const sectorSize = 512 // the unit of Stat_t.Blocks
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return err
+	}
+	if status.Size > size {
+		if err := file.Truncate(size); err != nil {
+			return err
+		}
+	}
+	if status.Size < size || status.Blocks*sectorSize < status.Size { // XFS needs free space even for a range that has its blocks
+		if err := unix.Fallocate(int(file.Fd()), 0, 0, size); err != nil {
+			return err
+		}
+	}
+	if status.Size == 0 {
+		return nil
+	}
+	return writeDurably(file, make([]byte, blockSize), 0)
 }
 
 func syncDirectory(path string) error {

@@ -1,0 +1,77 @@
+package diskfault
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/test/crash/machine"
+)
+
+// exhaustDisk takes every block, the reserved ones too, and the state directory's room for names.
+func exhaustDisk(t *testing.T, m *machine.Machine) {
+	ballast, err := os.Create(filepath.Join(m.Image.Mountpoint, "ballast"))
+	require.NoError(t, err)
+	defer ballast.Close()
+	for offset, size := int64(0), int64(16<<20); size >= 1024; {
+		if unix.Fallocate(int(ballast.Fd()), 0, offset, size) == nil {
+			offset += size
+		} else {
+			size /= 2
+		}
+	}
+	for index := 0; err == nil; index++ {
+		err = os.Link(ballast.Name(), filepath.Join(m.Options.StateDirectory, fmt.Sprint(index)))
+	}
+	require.ErrorIs(t, err, unix.ENOSPC)
+	require.NoError(t, m.Sync())
+}
+
+func TestRollbackIsAcceptedOnAFullDisk(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
+		client := m.NewClient("client")
+		file := client.Open("file", 0)
+		client.MustCall(file.NewAppend([]byte("first")))
+		m.Stop()
+		exhaustDisk(t, m)
+		requireRemedyWorks(t, m, client, file)
+	})
+}
+
+func TestRollbackIsAcceptedOnAFullDiskWithoutALog(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
+		client := m.NewClient("client")
+		file := client.Open("file", 0)
+		client.MustCall(file.NewAppend([]byte("first")))
+		m.Stop()
+		require.NoError(t, os.Truncate(filepath.Join(m.Options.StateDirectory, "log"), 0))
+		require.NoError(t, m.Sync())
+		exhaustDisk(t, m)
+		requireRemedyWorks(t, m, client, file)
+	})
+}
+
+// Another process could take the blocks of a log that is freed and allocated again.
+func TestAcceptedRollbackKeepsTheBlocksOfTheLog(t *testing.T) {
+	t.Parallel()
+	m := startMachine(t, "ext4")
+	m.Stop()
+	checkpoint, err := os.OpenFile(filepath.Join(m.Options.StateDirectory, "checkpoint.1"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer checkpoint.Close()
+	const unusedOffset = logSize / 4
+	_, err = checkpoint.WriteAt([]byte("kept"), unusedOffset)
+	require.NoError(t, err)
+
+	require.NoError(t, volume.AcceptRollback(m.Options))
+	content := make([]byte, 4)
+	_, err = checkpoint.ReadAt(content, unusedOffset)
+	require.NoError(t, err)
+	require.Equal(t, "kept", string(content), "the block was freed")
+	require.NoError(t, m.Start())
+}
