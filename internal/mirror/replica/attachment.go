@@ -37,6 +37,7 @@ type attachment struct {
 	isFlushed           bool // batch, by the standby
 	isWriting           bool // batch, to the primary's own disk
 	payloads            payloadQueues
+	undoWaits           undoWaits
 
 	// The standby's tree has the records up to appliedPosition, and replies wait for those up to awaitedPosition.
 	appliedPosition, awaitedPosition wal.Position
@@ -122,6 +123,8 @@ func (a *attachment) findFaultLocked() error {
 		return fmt.Errorf("it has not flushed the log within %v; check its disk", flushTimeout)
 	case a.awaitedPosition > a.appliedPosition && now-a.progressedAt > flushTimeout:
 		return fmt.Errorf("it has applied no change for %v; check its disk", flushTimeout)
+	case a.undoWaits.waiterCount > 0 && now-a.undoWaits.progressedAt > flushTimeout:
+		return fmt.Errorf("it has saved none of the data that a write replaces for %v; check its disk", flushTimeout)
 	}
 	return nil
 }

@@ -170,7 +170,10 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 		}
 		group.Go(func() error { return f.follow(primary, position) })
 		if joined.AwaitsApplication {
-			group.Go(func() error { return f.reportAppliedPositions(primary) })
+			group.Go(func() error { return forwardReports(primary, "ReportApplied", f.standby.GetAppliedPositions()) })
+			undoReports := make(chan volume.UndoReport, 1)
+			group.Go(func() error { return f.standby.SaveUndoRecords(ctx, undoReports) })
+			group.Go(func() error { return forwardReports(primary, "ReportUndo", undoReports) })
 		}
 		for queue := range joined.PayloadQueueCount {
 			group.Go(func() error { return f.receivePayloads(primary, queue) })
@@ -227,20 +230,6 @@ func (f *Follower) follow(primary *remote, position wal.Position) error {
 				return err
 			}
 			position = part.Batch.End
-		}
-	}
-}
-
-// reportAppliedPositions releases the replies that wait for this replica's tree.
-func (f *Follower) reportAppliedPositions(primary *remote) error {
-	for {
-		select {
-		case <-primary.ctx.Done():
-			return context.Cause(primary.ctx)
-		case position := <-f.standby.GetAppliedPositions():
-			if err := callRemote(primary, "ReportApplied", position, new(bool)); err != nil {
-				return err
-			}
 		}
 	}
 }

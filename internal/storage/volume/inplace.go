@@ -68,6 +68,7 @@ func (p *plan) writeInPlace(locked *tree.File) error {
 		undoRecord: undoRecord{
 			id: p.call.getRequestID(), stageID: in.StageID, file: in.File, offset: in.Offset, length: in.Length,
 			priorSize: in.PriorSize, priorBlockCount: locked.Attributes.BlockCount, priorModifyTime: in.PriorModifyTime,
+			onProgress: func() error { v.noteProgress(); return nil },
 		},
 	}
 	v.inPlace.files.Store(w.file, nil)
@@ -267,6 +268,9 @@ func (v *Volume) shipInPlaceWrite(w *inPlaceWrite, mirror Mirror) error {
 		headerPosition = position
 		return v.log.Flush(position)
 	})
+	if err == nil && w.isLarge() {
+		mirror.WaitForUndoRecord(headerPosition, v.noteProgress)
+	}
 	for offset := uint64(0); err == nil && offset < w.length; offset += protocol.MaxDataSize {
 		data := make([]byte, min(protocol.MaxDataSize, w.length-offset))
 		if _, err = w.target.ReadAt(data, w.offset+offset); err == nil {

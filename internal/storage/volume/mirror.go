@@ -32,6 +32,9 @@ type Mirror interface {
 	// WaitUntilApplied returns once the standby's tree has the flushed record at
 	// position, or the standby can no longer be promoted, or the volume has stopped.
 	WaitUntilApplied(position wal.Position)
+	// WaitForUndoRecord is like WaitUntilApplied, for the standby's report that it has saved the large undo
+	// record whose header is at position. It calls onProgress, which must not block, while that work advances.
+	WaitForUndoRecord(position wal.Position, onProgress func())
 	// Drop returns once the standby can no longer be promoted, or the volume has stopped.
 	Drop(cause error)
 }

@@ -38,7 +38,11 @@ type undoRecord struct {
 	priorSize, priorBlockCount uint64
 	priorModifyTime            protocol.Timestamp
 	hasImage                   bool // the link's file has an undo image
+	// onProgress, unless it is nil, precedes each read for the image. Its error ends saveUndoRecord.
+	onProgress func() error
 }
+
+func (u *undoRecord) getStageKey() stageKey { return stageKey{u.id.Session, u.stageID} }
 
 // getReplacedEnd returns the end of the write's range inside the prior size, or offset if there is none.
 func (u *undoRecord) getReplacedEnd() uint64 {
@@ -89,7 +93,7 @@ func (v *Volume) listUndoRecords() (records []*undoRecord, _ error) {
 // saved nothing if it gives ENOSPC, EDQUOT or errReserveInUse. writer is whose free space the image may take.
 func (v *Volume) saveUndoRecord(u *undoRecord, source *tree.File, writer protocol.Credentials) error {
 	protection, protectionErr := readProtection(source)
-	start, err := findNonzeroBlock(source, u.offset, u.getReplacedEnd())
+	start, err := u.findReplacedData(source, u.offset)
 	if err := cmp.Or(protectionErr, err); err != nil {
 		return err
 	}

@@ -87,6 +87,21 @@ func findNonzeroBlock(file *tree.File, offset, end uint64) (uint64, error) {
 	return end, nil
 }
 
+// findReplacedData is findNonzeroBlock for the rest of the replaced range, with a call of onProgress for each maxUnsyncedSize bytes.
+func (u *undoRecord) findReplacedData(source *tree.File, offset uint64) (start uint64, err error) {
+	for end := u.getReplacedEnd(); ; offset = start {
+		if u.onProgress != nil {
+			if err := u.onProgress(); err != nil {
+				return 0, err
+			}
+		}
+		stepEnd := min(offset-offset%maxBlockSize+maxUnsyncedSize, end)
+		if start, err = findNonzeroBlock(source, offset, stepEnd); err != nil || start < stepEnd || stepEnd == end {
+			return start, err
+		}
+	}
+}
+
 // imageWriter writes an undo image of at most capacity bytes.
 type imageWriter struct {
 	volume         *Volume
@@ -118,7 +133,7 @@ func (w *imageWriter) saveImage(u *undoRecord, source *tree.File) error {
 		return err
 	}
 	for offset := u.offset; ; {
-		start, err := findNonzeroBlock(source, offset, end)
+		start, err := u.findReplacedData(source, offset)
 		if err != nil {
 			return err
 		}
