@@ -149,7 +149,7 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 		return false, err
 	}
 	joinCtx, cancel := context.WithTimeout(ctx, joinTimeout)
-	joined, err := call[JoinReply](joinCtx, data, "Join", &JoinRequest{version, f.standby.GetReplicaID(), f.standby.GetWitness(), record.FormatVersion})
+	joined, err := call[JoinReply](joinCtx, data, "Join", &JoinRequest{version, f.standby.GetReplicaID(), f.standby.GetWitness(), record.FormatVersion, f.standby.GetTree().Has32BitTimes()})
 	if cancel(); err != nil {
 		return false, err
 	}

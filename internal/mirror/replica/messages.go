@@ -36,6 +36,7 @@ type JoinRequest struct {
 	Witness   protocol.Witness
 	// FormatVersion is the latest whose records the standby can read. The first release omits it.
 	FormatVersion int
+	Has32BitTimes bool // in the standby's file system
 }
 
 // JoinReply also proves that the replica is not in the in-sync set.

@@ -178,6 +178,7 @@ func (p *Primary) Close() {
 		_ = p.volume.Fail(errors.New("it is no longer the primary"))
 	}
 	p.detachLocked()
+	p.volume.Set32BitTimes(false)
 	p.mu.Unlock()
 	p.reviewMu.Unlock()
 	p.goroutines.Wait()

@@ -69,6 +69,7 @@ func (s *Service) Join(request *JoinRequest, reply *JoinReply) error {
 	if p.ctx.Err() != nil {
 		return errDetached
 	}
+	v.Set32BitTimes(request.Has32BitTimes)
 	p.standby = &attachment{primary: p, token: rand.Uint64(), replicaID: request.ReplicaID, server: s.server, heardAt: v.ReadClock(), tracker: v.TrackChanges()}
 	*reply = JoinReply{p.standby.token, v.GetIdentity(), usage.FileCount - usage.FreeFileCount, (usage.BlockCount - usage.FreeBlockCount) * usage.BlockSize, payloadQueueCount, true}
 	return nil

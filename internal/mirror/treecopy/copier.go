@@ -233,7 +233,7 @@ func (c *Copier) restoreDirectoryTimes() error {
 		directory, err := c.tree.open(id, unix.O_PATH)
 		if err == nil {
 			if err = directory.Stat(); err == nil && directory.Attributes.ModifyTime != modifyTime {
-				err = cmp.Or(c.unprotectFile(directory), directory.SetTimes(protocol.Timestamp{Nanoseconds: unix.UTIME_OMIT}, modifyTime))
+				err = cmp.Or(c.unprotectFile(directory), c.tree.copyTimes(directory, protocol.Timestamp{Nanoseconds: unix.UTIME_OMIT}, modifyTime))
 			}
 			directory.Close()
 		}

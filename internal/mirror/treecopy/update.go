@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 
 	"golang.org/x/sys/unix"
 
@@ -193,5 +194,14 @@ func (t *Tree) updateAttributes(file *tree.File, content *Content) error {
 	if own.ModifyTime == expected.ModifyTime {
 		return nil
 	}
-	return file.SetTimes(expected.AccessTime, expected.ModifyTime)
+	return t.copyTimes(file, expected.AccessTime, expected.ModifyTime)
+}
+
+// copyTimes gives an error for a modifyTime that the kernel would clamp.
+func (t *Tree) copyTimes(file *tree.File, accessTime, modifyTime protocol.Timestamp) error {
+	if modifyTime.Seconds >= math.MaxInt32 && modifyTime != (protocol.Timestamp{Seconds: math.MaxInt32}) && t.Has32BitTimes() {
+		return errors.New("its mtime is after January 2038, and the standby's XFS lacks bigtime; " +
+			"run `xfs_admin -O bigtime=1` on that disk, or `touch` what `find -newermt @2147483647` lists on a mount")
+	}
+	return file.SetTimes(accessTime, modifyTime)
 }

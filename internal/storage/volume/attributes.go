@@ -2,8 +2,10 @@ package volume
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +24,9 @@ func prepareSetAttributes(p *plan) error {
 		return unix.EINVAL
 	}
 	change := *request.Change
+	if change.Mask == protocol.ChangeTimes {
+		change.AccessTime, change.ModifyTime = p.volume.truncateTime(change.AccessTime), p.volume.truncateTime(change.ModifyTime)
+	}
 	p.intent.Change = change
 	if request.Handle != nil {
 		if change.Mask != protocol.ChangeSize {
@@ -64,6 +69,19 @@ func prepareSetAttributes(p *plan) error {
 		return p.volume.logPossibleWriters(file)
 	}
 	return err
+}
+
+// truncateTime is the kernel's timestamp_truncate for the more limited of the two replicas' file systems,
+// so that both store the same time. It leaves UTIME_NOW, UTIME_OMIT and invalid nanoseconds to the system call.
+func (v *Volume) truncateTime(value protocol.Timestamp) protocol.Timestamp {
+	switch {
+	case time.Duration(value.Nanoseconds) >= time.Second:
+	case !v.tree.HasNanoseconds():
+		return protocol.Timestamp{Seconds: min(value.Seconds, math.MaxInt32)}
+	case value.Seconds >= math.MaxInt32 && (v.has32BitTimes.Load() || v.tree.Has32BitTimes()):
+		return protocol.Timestamp{Seconds: math.MaxInt32}
+	}
+	return value
 }
 
 func executeSetAttributes(e *execution) error {

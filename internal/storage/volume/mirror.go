@@ -45,6 +45,8 @@ type mirroring struct {
 	mirror    atomic.Pointer[Mirror]
 	tracker   atomic.Pointer[ChangeTracker]
 	isProbing atomic.Bool // see probeStalledLog
+	// has32BitTimes: the latest standby to join stores no time after 2038, so calls set none.
+	has32BitTimes atomic.Bool
 
 	leaseEnd     atomic.Int64 // a time of Options.Clock, or NoLease
 	leaseMu      sync.Mutex
@@ -114,6 +116,9 @@ func (v *Volume) GetPausedState() PausedState {
 	state := v.getSharedState()
 	return PausedState{codec.Append(nil, &state), v.log.GetDurablePosition()}
 }
+
+// Set32BitTimes sets whether later calls clamp the times that they set, as XFS without bigtime does.
+func (v *Volume) Set32BitTimes(has32BitTimes bool) { v.has32BitTimes.Store(has32BitTimes) }
 
 // RemoveMirror stops shipping the log.
 func (v *Volume) RemoveMirror() { v.mirror.Store(nil) }
