@@ -123,7 +123,11 @@ func (a administrator) switchPrimary(volume, target string) error {
 	if err != nil {
 		return err
 	}
-	if primary, status, err := failover.TakeSurvey(a.ctx, a.NewClient(), servers).FindPrimary(volume); err == nil && primary == target && status.Error == "" {
+	survey, err := a.waitForServers(servers, func(survey failover.Survey) error { return survey.CheckLease(volume, target) })
+	if err != nil {
+		return err
+	}
+	if primary, status, err := survey.FindPrimary(volume); err == nil && primary == target && status.Error == "" {
 		return a.waitForPrimary(volume, target, 0)
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, switchTimeout)
