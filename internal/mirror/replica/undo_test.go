@@ -143,7 +143,7 @@ func TestPromotionDuringALargeUndoRecordKeepsTheOldData(t *testing.T) {
 			<-w.steps
 			w.follower.cancel()
 			_ = w.volume.Fail(ErrDeposed) // it returns the first cause
-			<-w.result
+			require.NotZero(t, <-w.result)
 			close(w.resume)
 			w.promoteStandby()
 			w.requireContent(0, w.oldData)
