@@ -115,7 +115,7 @@ func (e *redoExecution) openFile(id protocol.FileID, flags int) (*tree.File, err
 		e.unprotected, flags = protected, unix.O_RDWR
 	}
 	file, err := e.add(e.volume.tree.OpenFile(id, flags))
-	if err == nil && (id == e.Entry.Parent || id == e.Source.Parent) { // an absent name would count as removed already
+	if err == nil && (id == e.Entry.Parent || id == e.Source.Parent) && !e.RemovesEncodedName() { // an absent name would count as removed already
 		err = file.CheckEncryptionKey()
 	}
 	return file, err

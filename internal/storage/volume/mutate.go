@@ -196,7 +196,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 		return none, err
 	}
 	v.trackChange(in, end.Effects.NewFile.ID)
-	if in.MakesWhiteout() || p.isShortOfInodes {
+	if in.MakesWhiteout() || p.isShortOfInodes || in.RemovesEncodedName() {
 		end.SyncedPosition = v.backlog.lastPosition.Load()
 		if err := v.syncTree(); err != nil {
 			return none, err
@@ -219,7 +219,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	// Without the outcome, recovery repeats the intent. That need not give the
 	// same result after a failure, or for an ID or a time that the intent lacks.
 	switch {
-	case end.Outcome.Errno != 0 || e.hasSynced || in.MakesWhiteout() || in.Op == protocol.OpMakeNode || e.isReordered:
+	case end.Outcome.Errno != 0 || e.hasSynced || in.MakesWhiteout() || in.Op == protocol.OpMakeNode || e.isReordered || in.RemovesEncodedName():
 		if err := v.log.Flush(position); err != nil {
 			return none, err
 		}
