@@ -51,6 +51,8 @@ type directorySource struct {
 	nextSweep time.Time
 	// lastAnswer is when a lookup last returned an account.
 	lastAnswer time.Time
+	// lastAnsweredUID is whose that was, or 0.
+	lastAnsweredUID uint32
 }
 
 // directoryEntry has times of bootclock, since a lease also runs out during a suspend.
@@ -218,7 +220,7 @@ func (s *directorySource) fetchAccountInSlot(ctx context.Context, uid uint32) (*
 	found, err := s.fetchAccount(ctx, uid)
 	if err == nil {
 		s.mutex.Lock()
-		s.lastAnswer = time.Now()
+		s.lastAnswer, s.lastAnsweredUID = time.Now(), uid
 		s.mutex.Unlock()
 	}
 	return found, err

@@ -44,7 +44,7 @@ func TestRefreshFailsDuringADirectoryOutage(t *testing.T) {
 
 // This asserts a known issue. When it fails, remove that from the README.
 func TestRefreshOfUserConfirmsDuringADirectoryOutage(t *testing.T) {
-	resolver, err := NewDirectoryResolver(NameService{"sh", "-c", "exit 2", "getent"}) // as glibc does without nslcd
+	resolver, err := NewDirectoryResolver(NameService{"sh", "-c", "exit 2", "getent"}) // as a wrapper of getent does without nslcd
 	require.NoError(t, err)
 	require.False(t, mustRefresh(t, resolver, protocol.Credentials{UID: 5001}))
 }
