@@ -1,6 +1,6 @@
 # permissions-18: `nelfs run` resets ignored signals
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -8,18 +8,18 @@ The permissions tester.
 
 ## Symptom
 
-A write that should give EFBIG or EPIPE kills the job.
+A write that should give EFBIG or EPIPE kills the job. Some blocked signals, such as SIGTERM, were unblocked too.
 
 ## Cause
 
 The Go runtime installs handlers over ignored signals before `exec`, which then resets them.
 
-## Attempts
+## Fix
 
-Only SIGHUP and SIGINT stay ignored. `initsig` saves the other original dispositions in `runtime.fwdSig` before any Go code runs, and no API shows them. A `go:linkname` to that variable fails with `invalid reference to runtime.fwdSig`; `-checklinkname=0` would break a plain `go build`. The parent's `SigIgn` is wrong after `trap "" PIPE; exec nelfs run`.
+The runtime saves the original state in `runtime.fwdSig` and `runtime.initSigmask`, and no API shows them. The launcher finds both in its own symbol table, reads them through `/proc/self/mem`, and restores them before `exec`. That adds 2 to 4 ms to a launch. `make build`, `go build` and the packages keep the symbol table; an executable that someone has stripped resets the signals as before.
 
-What is left is not Go: a constructor in C, which would end the static build without cgo, or a reference to that variable from assembly. Setting the variables by hand keeps the signals.
+The linker refuses a `go:linkname` to those variables, a constructor in C would end the build without cgo, and the parent's `SigIgn` is wrong after `trap "" PIPE; exec nelfs run`.
 
 ## Test
 
-`run_resets_ignored_signals.py`, which is expected to fail.
+`TestRunKeepsIgnoredAndBlockedSignals` in `test/preload`, which also fails if a Go release renames the variables, and `run_resets_ignored_signals.py`.
