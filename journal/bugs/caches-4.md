@@ -14,10 +14,12 @@ The tester of the kernel's caches.
 
 The mount looks the new path up as the user who entered the directory last, and stops at EACCES. The walks over the recorded names end after 2,048 levels.
 
-## Attempts
+## Fix
 
-None: it was found too late. The mount could try each of the directory's users, and then a temporary name, as it does for a directory with mounts.
+When the mount's own lookup gets EACCES, it sends `locate` with that name. The server answers if the user can reach the same directory from the working directory through `..`, as on a local disk. The walks detect loops and have no depth limit.
+
+The bug remains if a directory of the new path can be reached from neither end, that is, between two unsearchable ones. The mount could be given that one too, but the kernel follows a leading `..` without a permission check ([journal-26](journal-26.md)), so the user would gain access to it. A server of the first release ignores the name.
 
 ## Test
 
-`checkMoveIntoPrivateDirectoryIsMissed` in `test/conformance` asserts the difference.
+`checkMoveIntoPrivateDirectory` in `test/conformance`, and `TestWatchCoversAncestorsAtAnyDepth` in `internal/mount/fusefs`. A move above 2,049 real levels also failed before and passed after, but takes 20 s and was not kept. `checkMoveBelowSeparatePrivateDirectoriesIsMissed` asserts the rest.
