@@ -18,6 +18,8 @@ The tests started it with `Pdeathsig` from an unlocked thread, and the kernel se
 
 `testcluster.StartChild` keeps the parent thread locked until the test ends. `test/scale`, which also ends threads, had the same mistake twice.
 
+Before that fix, a run of `.ci/run` also saw `TestServerThatMissedRevocationDoesNotServeOldCopy` wait a minute for its third `nslcd`. A killed daemon explains that. So would a slow start, and the log cannot tell them apart: the daemon's script unmounted its copy of each other test's mount in turn, and 15 of those had ended meanwhile. It now drops them all in one call, and the wait prints its last error. A wrong guess was that an unmount waits for a paused mount; it did not when tried.
+
 ## Test
 
 `TestChildOutlivesCallingThread` in `test/testcluster`.
