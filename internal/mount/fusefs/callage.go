@@ -149,6 +149,7 @@ func (t *callTable) isActive(id uint32) bool {
 
 // limitCallAge runs once a second.
 func (fs *fileSystem) limitCallAge() {
+	caller.AdvanceTick()
 	t, now, hasStalled := fs.calls, time.Now(), fs.client.TakeStall()
 	uninspected := map[uint32]*slowCall{}
 	t.mu.Lock()
@@ -167,7 +168,19 @@ func (fs *fileSystem) limitCallAge() {
 	if len(uninspected) > 0 {
 		waitWithTimeout(func() { fs.inspectCalls(uninspected, now) }, inspectionTimeout)
 	}
+	t.correctStarts()
 	fs.client.SetOldestStart(t.findOldestStart())
+}
+
+// correctStarts replaces each assumed start that the BPF program shows to be too early.
+func (t *callTable) correctStarts() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, call := range t.slowCalls {
+		if earliest := caller.GetEarliestCallStart(id); earliest.After(call.start) {
+			call.start = earliest
+		}
+	}
 }
 
 // postponeStartsLocked takes the time in which the server made progress out of the calls' ages.
