@@ -119,6 +119,7 @@ func buildResolver(settings *config.Server) (*identity.Resolver, error) {
 func newCoordinator(settings *config.Server, credentials *pki.Credentials, logger *slog.Logger) (_ *coordinator.Coordinator, err error) {
 	options := coordinator.Options{
 		Name: credentials.GetName(), Directory: settings.CoordinatorDirectory, Logger: logger,
+		WitnessPath: settings.GetWitnessPath(credentials.GetName(), ""), // no volume has the empty name
 		Dial: func(ctx context.Context, server config.Endpoint, protocol string) (net.Conn, error) {
 			return credentials.DialProtocol(ctx, server, 0, protocol)
 		},

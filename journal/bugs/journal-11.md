@@ -16,10 +16,10 @@ No running machine knows of the lost writes.
 
 ## Attempts
 
-For A and B, this is the same state as if C had failed first and nothing had been written. So the only fix is that a restarted member waits for both others, and then a single dead coordinator and one restart would stop every failover. The documented majority would no longer be enough, so it was not done. A mount that has seen the lost calls still stops the stale replica when it connects.
+A member now copies its generation into the directory of witnesses, as volumes do since [journal-4](journal-4.md). That reveals a restored `coordinator_directory`, and a restored disk of its own, without any other member. It costs one more synced file every 2 s. If two members are restored, etcd waits for `coordinator recover`.
 
-A witness on the system disk, as in [journal-4](journal-4.md), would not help: etcd's data is on that disk by default.
+It remains if the witness goes back too, as with a whole machine, or the system disk that has both by default. For A and B, that is the same state as if C had failed first and nothing had been written. So the only fix is that a restarted member waits for both others, and then a single dead coordinator and one restart would stop every failover. The documented majority would no longer be enough, so it was not done. A mount that has seen the lost calls still stops the stale replica when it connects.
 
 ## Test
 
-`TestRollbackIsUndetectedWithoutAMemberThatSawMore` in internal/mirror/coordinator shows the lost write. `TestMemberWithAnOldOrEmptyDiskDoesNotVote` has the cases that are detected.
+`TestRollbackIsUndetectedWithoutAMemberThatSawMore` in internal/mirror/coordinator shows the lost write. `TestWitnessRevealsARollbackThatNoMemberHasSeen` and `TestMemberWithAnOldOrEmptyDiskDoesNotVote` have the cases that are detected.

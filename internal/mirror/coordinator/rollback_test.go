@@ -1,15 +1,14 @@
 package coordinator
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// b is down from before the snapshot, so no running member knows of what a loses.
-func TestRollbackIsUndetectedWithoutAMemberThatSawMore(t *testing.T) {
-	_, servers := newCluster(t)
-	a, b, c := servers[0], servers[1], servers[2]
+// rollBackUnseen restarts a and b, of which a has lost epoch 2. b is down from before the snapshot, so no running member knows of that.
+func rollBackUnseen(a, b, c *testServer) {
 	a.setEpoch(1)
 	b.stop()
 	a.stop()
@@ -21,6 +20,24 @@ func TestRollbackIsUndetectedWithoutAMemberThatSawMore(t *testing.T) {
 	restore()
 	b.start()
 	a.start()
+}
+
+func TestWitnessRevealsARollbackThatNoMemberHasSeen(t *testing.T) {
+	_, servers := newCluster(t)
+	a, b, c := servers[0], servers[1], servers[2]
+	a.witnessPath = filepath.Join(t.TempDir(), "witnesses", "a")
+	rollBackUnseen(a, b, c)
+	a.requireNoMajority()
+	c.start()
+	require.EqualValues(t, 2, a.getEpoch())
+	waitForVoters(t, a, b, c)
+}
+
+// a has no witness, as if that had gone back in time too.
+func TestRollbackIsUndetectedWithoutAMemberThatSawMore(t *testing.T) {
+	_, servers := newCluster(t)
+	a := servers[0]
+	rollBackUnseen(a, servers[1], servers[2])
 	require.EqualValues(t, 1, a.getEpoch())
 	t.Log("expected failure (journal/bugs/journal-11.md): etcd has forgotten a committed write")
 }
