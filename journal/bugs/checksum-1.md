@@ -1,6 +1,6 @@
 # checksum-1: a corrupt ext4 inode counts as removed
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -8,16 +8,20 @@ The developer who fixed [disks-1](disks-1.md).
 
 ## Symptom
 
-A directory whose inode has a wrong checksum lists as empty through a subdirectory mount. The server's own file system gives `EBADMSG`. By reading, recovery skips such a file's logged writes.
+A directory whose inode has a wrong checksum lists as empty through a subdirectory mount. The server's own file system gives `EBADMSG`. Recovery skips such a file's logged writes.
 
 ## Cause
 
 `open_by_handle_at` gives `ESTALE`, and ext4 caches the block, so the test of disks-1 takes the inode for a free one. XFS reads a block that fails its verifier again, which that test notices.
 
-## Attempts
+## Fix
 
-None succeeded on paper. ext4 has no call that tells whether an inode number is allocated. `last_error_ino` in sysfs is written by a work queue after the call has returned, and holds only one inode.
+After an `ESTALE` on ext4 the server reads the inode's bit in its group's bitmap, from the block device, whose page cache ext4 itself uses. It gives `EIO` if for a second that bit stays set and no generation of the inode can be opened, and the superblock counts an error. The wait and the count keep an inode that is being created from looking corrupt.
+
+A removed file costs three more reads of cached blocks, and each ext4 volume one descriptor. Damage for which ext4 records no error, such as a zeroed inode without `metadata_csum`, still gives `ESTALE`.
+
+`last_error_ino` in sysfs lost: a work queue writes it after the call has returned, so every removed file would have to wait.
 
 ## Test
 
-`corrupt_inode_counts_as_removed.py`, as an expected failure.
+`TestCorruptInodeDoesNotCountAsRemoved` and `TestRecoveryKeepsTheLoggedWritesOfACorruptInode` in test/diskfault, on Linux 6.12 and 7.3, and `corrupt_inode_counts_as_removed.py`.

@@ -118,16 +118,21 @@ func checkXFS(directory string) error {
 	return nil
 }
 
+// getDeviceName returns the name that a block device has in /dev.
+func getDeviceName(device uint64) (string, error) {
+	link, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device)))
+	return filepath.Base(link), err
+}
+
 func checkExt4(directory string) error {
 	var status unix.Stat_t
 	if err := unix.Stat(directory, &status); err != nil {
 		return err
 	}
-	link, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(status.Dev), unix.Minor(status.Dev)))
+	name, err := getDeviceName(status.Dev)
 	if err != nil {
 		return err
 	}
-	name := filepath.Base(link)
 	journalTask, err := os.ReadFile(filepath.Join("/sys/fs/ext4", name, "journal_task"))
 	if err != nil {
 		return err

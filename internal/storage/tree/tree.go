@@ -11,8 +11,10 @@ package tree
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
+	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -35,6 +37,7 @@ type Tree struct {
 	mountID        int
 	rootFD         int
 	fileSystemType int64
+	ext4Device     *os.File // nil on other file systems
 	writeback      writebackTable
 }
 
@@ -57,7 +60,9 @@ func (t *Tree) identifyRoot() (err error) {
 	if err := unix.Fstatfs(t.rootFD, &status); err != nil {
 		return err
 	}
-	t.fileSystemType = status.Type
+	if t.fileSystemType = status.Type; status.Type == unix.EXT4_SUPER_MAGIC {
+		t.ext4Device = openExt4Device(t.rootFD)
+	}
 	var mountID int
 	if t.Root, mountID, err = t.readKernelID(t.rootFD, ""); err != nil {
 		return fmt.Errorf("name_to_handle_at: %w", err)
@@ -93,6 +98,7 @@ func (t *Tree) Close() {
 	t.CloseShared()
 	t.writeback.removeFilesBefore(math.MaxUint64)
 	t.Aliases.close()
+	_ = t.ext4Device.Close() // it was only read, or is nil
 	_ = unix.Close(t.rootFD)
 }
 
@@ -123,7 +129,11 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 	}
 	var fd int
 	var err error
-	identity.RunAsRoot(func() { fd, err = openByHandle(t.rootFD, unix.NewFileHandle(handleType, handle), flags|unix.O_CLOEXEC) })
+	identity.RunAsRoot(func() {
+		if fd, err = openByHandle(t.rootFD, unix.NewFileHandle(handleType, handle), flags|unix.O_CLOEXEC); errors.Is(err, unix.ESTALE) {
+			err = t.confirmRemoval(uint32(id.Inode))
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
