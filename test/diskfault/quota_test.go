@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
@@ -76,6 +80,55 @@ func TestRedoIsExemptFromQuotas(t *testing.T) {
 			require.Equal(t, unix.EDQUOT, client.Call(newMakeNode("new", unix.S_IFDIR, "")).Errno)
 		})
 	}
+}
+
+func TestRedoLeavesTheQuotasOfAnotherVolumeEnforced(t *testing.T) {
+	t.Parallel()
+	m := startMachineWithQuotas(t, "xfs")
+	served, recovered := m.Options, m.Options
+	recovered.ExportDirectory, recovered.StateDirectory = served.ExportDirectory+"2", served.StateDirectory+"2"
+	client := m.NewClient("client")
+	file := client.Open("file", 0)
+	m.Stop()
+	m.Options = recovered
+	m.Initialize()
+	require.NoError(t, m.Start())
+	writer := m.NewClient("writer")
+	writer.MustCall(writer.Open("file", 0).NewAppend(makeData(100_000)))
+	require.NoError(t, m.Image.ShutDown())
+	m.Stop()
+	require.NoError(t, errors.Join(m.Image.Unmount(), m.Image.Mount("usrquota")))
+	setMinimalQuota(t, m)
+	m.Options = served
+	restartServer(t, m, client)
+
+	creator := m.NewClient("creator")
+	var calls errgroup.Group
+	var appendReply, createReply *protocol.Reply
+	startCalls := sync.OnceFunc(func() {
+		calls.Go(func() (err error) {
+			appendReply, err = client.Send(*client.Number(file.NewAppend(makeData(100_000)), 0))
+			return err
+		})
+		calls.Go(func() (err error) {
+			create := machine.NewRequest(protocol.OpCreate, "new")
+			create.OpenFlags = unix.O_RDWR | unix.O_CREAT
+			createReply, err = creator.Send(*creator.Number(create, 0))
+			return err
+		})
+		time.Sleep(2 * time.Second) // in which calls that do not wait would run
+	})
+	recovered.OnStep = func(step string) error {
+		if step == "quotas-suspended" {
+			startCalls()
+		}
+		return nil
+	}
+	opened, err := volume.Open(recovered)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(opened.Close(), calls.Wait()))
+	require.NotNil(t, appendReply, "the redo did not suspend the quotas")
+	require.Equal(t, []unix.Errno{unix.EDQUOT, unix.EDQUOT}, []unix.Errno{appendReply.Errno, createReply.Errno})
 }
 
 func TestReplayIsExemptFromQuotas(t *testing.T) {

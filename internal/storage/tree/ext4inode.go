@@ -43,13 +43,9 @@ const (
 // as corrupt. It also covers the work queue that adds an error to the superblock's count.
 const maxInodeCreationTime = time.Second
 
-// openExt4Device returns nil if the device of fd's file system cannot be opened, which CheckFileSystem reports.
-func openExt4Device(fd int) *os.File {
-	var status unix.Stat_t
-	if unix.Fstat(fd, &status) != nil {
-		return nil
-	}
-	name, err := getDeviceName(status.Dev)
+// openExt4Device returns nil if the device cannot be opened, which CheckFileSystem reports.
+func openExt4Device(number uint64) *os.File {
+	name, err := getDeviceName(number)
 	if err != nil {
 		return nil
 	}

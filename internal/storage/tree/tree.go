@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -38,6 +39,7 @@ type Tree struct {
 	rootFD         int
 	fileSystemType int64
 	ext4Device     *os.File // nil on other file systems
+	quotaLock      *sync.RWMutex
 	writeback      writebackTable
 }
 
@@ -60,8 +62,13 @@ func (t *Tree) identifyRoot() (err error) {
 	if err := unix.Fstatfs(t.rootFD, &status); err != nil {
 		return err
 	}
+	var rootStatus unix.Stat_t
+	if err := unix.Fstat(t.rootFD, &rootStatus); err != nil {
+		return err
+	}
+	t.quotaLock = getQuotaLock(rootStatus.Dev)
 	if t.fileSystemType = status.Type; status.Type == unix.EXT4_SUPER_MAGIC {
-		t.ext4Device = openExt4Device(t.rootFD)
+		t.ext4Device = openExt4Device(rootStatus.Dev)
 	}
 	var mountID int
 	if t.Root, mountID, err = t.readKernelID(t.rootFD, ""); err != nil {

@@ -87,7 +87,9 @@ func (e *execution) completeCall(callErr error) (*record.Record, error) {
 
 // runAllocating is RunAs for system calls that may allocate blocks.
 func (v *Volume) runAllocating(credentials protocol.Credentials, action func() error) error {
-	return v.orphans.UseSpace(func() error { return identity.RunAs(credentials, action) })
+	return v.orphans.UseSpace(func() error {
+		return v.tree.RunUnderQuotas(func() error { return identity.RunAs(credentials, action) })
+	})
 }
 
 // hasFreedSpace reports whether err is a full disk that may since have room.

@@ -5,17 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 )
 
 // No quota may refuse the redo of an acknowledged call: a grace period may have ended since, and redo may come
 // to the call before one that had freed quota for it. On ext4 CAP_SYS_RESOURCE is enough. XFS exempts nobody,
 // so its limits are turned off for that one step, and a note lets the next start turn them on after a crash.
+// The allocating calls of every volume on that file system wait meanwhile. Lock order: orphans.UseSpace, then the tree's quota lock.
 
 const suspendedQuotasNoteFormat = "quotas-suspended-%x"
-
-// quotaSuspensionMu is for all volumes, because some may share a file system.
-var quotaSuspensionMu sync.Mutex
 
 // retryWithoutQuotas runs action, and runs it again without limits if a quota may have refused it.
 func (v *Volume) retryWithoutQuotas(action func() error) error {
@@ -23,12 +20,19 @@ func (v *Volume) retryWithoutQuotas(action func() error) error {
 	if !isDiskFull(err) { // a project's quota gives ENOSPC
 		return err
 	}
-	quotaSuspensionMu.Lock()
-	defer quotaSuspensionMu.Unlock()
-	flags := v.tree.GetEnforcedQuotas()
+	var flags uint32
+	_ = v.tree.RunUnderQuotas(func() error { // another volume may have suspended them
+		flags = v.tree.GetEnforcedQuotas()
+		return nil
+	})
 	if flags == 0 {
 		return err
 	}
+	return v.tree.RunWithQuotaControl(func() error { return v.runWithoutQuotas(flags, action, err) })
+}
+
+// runWithoutQuotas returns err, the result of the first attempt, if it cannot suspend the quota types in flags.
+func (v *Volume) runWithoutQuotas(flags uint32, action func() error, err error) error {
 	note, noteErr := v.addNote(fmt.Sprintf(suspendedQuotasNoteFormat, flags))
 	if noteErr != nil {
 		return errors.Join(err, noteErr)
