@@ -13,8 +13,8 @@ import (
 	"nelmark.example/nelfs/test/crash/machine"
 )
 
-// exhaustDisk takes every block, the reserved ones too, and the state directory's room for names.
-func exhaustDisk(t *testing.T, m *machine.Machine) {
+// exhaustDisk takes every block, the reserved ones too, and the room for names in directory.
+func exhaustDisk(t *testing.T, m *machine.Machine, directory string) {
 	ballast, err := os.Create(filepath.Join(m.Image.Mountpoint, "ballast"))
 	require.NoError(t, err)
 	defer ballast.Close()
@@ -26,7 +26,7 @@ func exhaustDisk(t *testing.T, m *machine.Machine) {
 		}
 	}
 	for index := 0; err == nil; index++ {
-		err = os.Link(ballast.Name(), filepath.Join(m.Options.StateDirectory, fmt.Sprint(index)))
+		err = os.Link(ballast.Name(), filepath.Join(directory, fmt.Sprint(index)))
 	}
 	require.ErrorIs(t, err, unix.ENOSPC)
 	require.NoError(t, m.Sync())
@@ -38,7 +38,7 @@ func TestRollbackIsAcceptedOnAFullDisk(t *testing.T) {
 		file := client.Open("file", 0)
 		client.MustCall(file.NewAppend([]byte("first")))
 		m.Stop()
-		exhaustDisk(t, m)
+		exhaustDisk(t, m, m.Options.StateDirectory)
 		requireRemedyWorks(t, m, client, file)
 	})
 }
@@ -51,7 +51,7 @@ func TestRollbackIsAcceptedOnAFullDiskWithoutALog(t *testing.T) {
 		m.Stop()
 		require.NoError(t, os.Truncate(filepath.Join(m.Options.StateDirectory, "log"), 0))
 		require.NoError(t, m.Sync())
-		exhaustDisk(t, m)
+		exhaustDisk(t, m, m.Options.StateDirectory)
 		requireRemedyWorks(t, m, client, file)
 	})
 }

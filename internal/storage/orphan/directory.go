@@ -125,16 +125,20 @@ func (d *Directory) List() (files []protocol.FileID) {
 
 // Link gives file a hidden link, unless it has one.
 func (d *Directory) Link(file *tree.File) error {
-	link := func() error { return file.LinkWithPrivilege(d.getFD(), FormatName(file.ID)) }
-	err := link()
-	if errors.Is(err, unix.ENOSPC) {
-		err = d.UseReserve(link)
-	}
+	err := d.AddName(func() error { return file.LinkWithPrivilege(d.getFD(), FormatName(file.ID)) })
 	if err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}
 	d.files.Store(file.ID, nil)
 	return nil
+}
+
+// AddName runs link, which adds a name below the state directory, with the reserve if that needs a block on a full disk.
+func (d *Directory) AddName(link func() error) error {
+	if err := link(); !errors.Is(err, unix.ENOSPC) {
+		return err
+	}
+	return d.UseReserve(link)
 }
 
 // UseSpace runs system calls that may allocate blocks, at a time when they
@@ -145,7 +149,7 @@ func (d *Directory) UseSpace(allocate func() error) error {
 	return allocate()
 }
 
-// UseSpaceExclusively runs system calls while no UseSpace does. action must not call Link or UseSpace.
+// UseSpaceExclusively runs system calls while no UseSpace does. action must not call Link, AddName or UseSpace.
 func (d *Directory) UseSpaceExclusively(action func() error) error {
 	d.spaceMu.Lock()
 	defer d.spaceMu.Unlock()

@@ -115,7 +115,10 @@ func (v *Volume) saveUndoRecord(u *undoRecord, source *tree.File, writer protoco
 func isDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 func (v *Volume) linkUndoRecord(u *undoRecord, sourcePath string) error {
-	if err := unix.Linkat(unix.AT_FDCWD, sourcePath, unix.AT_FDCWD, v.getUndoPath(u), unix.AT_SYMLINK_FOLLOW); err != nil {
+	link := func() error {
+		return unix.Linkat(unix.AT_FDCWD, sourcePath, unix.AT_FDCWD, v.getUndoPath(u), unix.AT_SYMLINK_FOLLOW)
+	}
+	if err := v.orphans.AddName(link); err != nil {
 		return err
 	}
 	return v.syncStageDirectory("undo-saved")
