@@ -129,7 +129,7 @@ func (c *Client) acceptMainFrame(connection *connection, reply *protocol.Reply) 
 		connection.recallCount++
 		c.deliverEarlyRepliesLocked(connection)
 	case isReport:
-		hasLostCall := connection.secondaries.countReportLocked()
+		hasLostCall := c.countReportLocked(&connection.secondaries)
 		if hasLostCall {
 			c.nextSecondaryDial = time.Now().Add(secondaryBackoff)
 			connection.stream.Close()
