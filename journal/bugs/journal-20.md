@@ -20,7 +20,7 @@ Deleted tokens are fixed. The signed map lists them until they expire, on a line
 
 [volumes-5](volumes-5.md) closed the gap before that map arrives.
 
-Names are still unprotected from a shared token that is made after the restore, but for those of servers, revoked hosts and hosts with root, which the map has. Listing all there would send a new map to every workstation at each join. [permissions-19](permissions-19.md) fixed the revocation of such hosts.
+Names are still unprotected from a shared token that is made after the restore, but for those of servers, revoked hosts and hosts with root, which the map has. Listing all there would send a new map to every workstation at each join. Copying each name to the other servers was designed and not built: a join would have to wait for servers that may be down, or leave its name unprotected, and a cluster of one server has no other. [permissions-19](permissions-19.md) fixed the revocation of such hosts.
 
 ## Test
 

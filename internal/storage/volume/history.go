@@ -38,15 +38,18 @@ func (h *history) Code(c *codec.Codec) {
 
 // startEpoch ends the last epoch, if there is one, at position.
 func (h *history) startEpoch(root protocol.FileID, position uint64) {
-	number := uint64(1)
+	number, nonce := uint64(1), makeRandomID()
 	if len(h.epochs) == 0 {
 		_, _ = rand.Read(h.secret[:])
 		h.root = root
 	} else {
 		last := &h.epochs[len(h.epochs)-1]
 		last.Position, number = position, last.Epoch+1
+		if h.wasForced() && last.Seal != forcedSeal {
+			nonce = nonce&^branchMask | last.Nonce&branchMask
+		}
 	}
-	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: makeRandomID()})
+	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: nonce})
 	h.epochs = h.epochs[max(len(h.epochs)-maxEpochCount, 0):]
 }
 
@@ -54,6 +57,19 @@ func (h *history) startEpoch(root protocol.FileID, position uint64) {
 const forcedSeal = 1
 
 func (h *history) markForced() { h.epochs[len(h.epochs)-1].Seal = forcedSeal }
+
+// branchMask selects the bits of a nonce that all epochs since the latest forcedSeal share. They tell a
+// witness of the calls that the force has discarded from one of a later rollback, which may have the same epoch number.
+const branchMask = 1<<24 - 1
+
+func (h *history) wasForced() bool {
+	return slices.ContainsFunc(h.epochs, func(epoch protocol.Witness) bool { return epoch.Seal == forcedSeal })
+}
+
+// isDiscardedByForce reports whether seen is of calls that the history lacks, and from before its latest force.
+func (h *history) isDiscardedByForce(seen protocol.Witness, lastPosition uint64) bool {
+	return (seen.Nonce^h.getEpochNonce())&branchMask != 0 && h.isContradictedBy(seen, lastPosition) && h.wasForced()
+}
 
 // wasForcedSince reports whether h has that mark in or after the last epoch that it
 // shares with other. Only then can other have acknowledged calls that h lacks.
@@ -158,6 +174,10 @@ func (v *Volume) GetWitness() protocol.Witness {
 	v.witness.Store(&witness)
 	trigger(v.hasNewWitness)
 	return witness
+}
+
+func (v *Volume) isDiscardedByForce(seen protocol.Witness) bool {
+	return v.history.isDiscardedByForce(seen, v.log.GetDurablePosition())
 }
 
 // checkWitness returns the Welcome.LostPosition for a witness. It stops the volume,

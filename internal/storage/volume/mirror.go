@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"path/filepath"
 	"sync"
@@ -79,7 +80,11 @@ func (v *Volume) GetTree() *treecopy.Tree {
 func (v *Volume) Fail(cause error) error { return v.fail(cause) }
 
 // CheckStandby stops the volume if server has seen a point in its history that the disk lacks.
+// After a force it only refuses server, whose copy has the discarded calls.
 func (v *Volume) CheckStandby(server string, seen protocol.Witness) error {
+	if v.isDiscardedByForce(seen) {
+		return fmt.Errorf("the replica on %s has calls that its primary, which was forced, lacks; move its export and state directories elsewhere, since the copy would remove files", server)
+	}
 	_, err := v.checkWitness(server, seen)
 	return err
 }
