@@ -2,7 +2,7 @@
 
 State: open
 
-Fixed for leases. Open for inotify.
+Fixed if the mount finds a descriptor of the file. Open otherwise, and for a watch that was added through a descriptor.
 
 ## Found by
 
@@ -18,10 +18,16 @@ The owner opens the file to write its pages back without dropping them.
 
 ## Attempts
 
-If the file has one user on the owner's mount, the mount looks for a lease in `/proc/locks`, and then leaves the file alone. The `stat` shows the old mtime in that case. A lease that is taken between that check and the open is still broken.
+If `/proc/locks` shows a lease, or a watch has looked the file up, the mount closes a duplicate of a program's descriptor instead. It searches the threads that have opened the file or read its pages. A `close` waits for that duplicate, which would otherwise delay the last close and give a false `ETXTBSY` or lock conflict.
 
-A duplicate of the program's descriptor would cause no event. It was not built: a mapping needs no descriptor, and the duplicate would delay the program's last close, which gives a false `ETXTBSY` or lock conflict.
+Without a descriptor, a watched file is still opened, and a leased one shows the old mtime. A lease that is taken between the check and the open is still broken.
+
+| Option | Why it lost |
+|---|---|
+| Drop the pages of a watched file | Each drop can lose the data of [mount-1](mount-1.md)'s reads |
+| `syncfs` on the mount | It writes back every file's pages, and waits for none |
+| A descriptor from a fanotify permission event, which causes no events | It needs a permission listener on each volume |
 
 ## Test
 
-`TestMappings/StatKeepsLeaseOfMappedFile` failed without the check. `stat_breaks_lease_of_mapped_file.py` is expected to fail with events and without a signal.
+`TestMappings/StatGivesWatchNoEvent` and `StatKeepsLeaseOfMappedFile` failed without the duplicate. `stat_breaks_lease_of_mapped_file.py` passes, and `stat_opens_watched_file_without_descriptor.py` is expected to fail.

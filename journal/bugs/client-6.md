@@ -22,6 +22,8 @@ A size that was too high remained, in 928 of those 4,526. The kernel raises `i_s
 
 It remains if the write takes longer, or if two other clients write: each write waits for the other client's refresh, so those cannot wait for the writes. With an unconditional wait of 500 ms, three clients made 24 rounds in 10 s instead of 512. The server therefore leaves the mark out when it sees two writes. They then made 115 rounds, of which 56 had a wrong size until the repeated refresh; before, 342 of the 512 had.
 
+A second refresh was built and left out. The truncation waited up to 500 ms for the writes that overlapped it, and then refreshed their clients again; a refresh was marked for each client without a write in progress. The script then gave 3 wrong sizes in 341 rounds. It cannot be exact: an append that the kernel begins during the refresh takes the old size as its offset, and `fuse_write_update_attr` raises `i_size` to that end. The new wait was also not tried beside mapped files, where the write can be waiting for the truncating client.
+
 ## Test
 
 `TestRefreshRaisesSizeDuringOwnAllocation` covers the first part, and `TestTruncationWaitsForOverlappingExtension` failed without the second. `truncation_beside_two_appenders.py` is expected to fail.

@@ -267,6 +267,25 @@ func TestSuccessorHasAWatchdogWhenTheUpgradeReturns(t *testing.T) {
 	}
 }
 
+// The watchdog drops the pages of the nodes in that file if the successor dies before it has done so.
+func TestSuccessorListsInheritedPagesForItsWatchdog(t *testing.T) {
+	f := newFixture(t)
+	f.mount("nelfs:/")
+	f.writeFile(f.mountpoint+"/vol0/file", "content")
+	_, err := unix.Sendfile(int(f.open(os.DevNull, unix.O_WRONLY).Fd()), int(f.open(f.mountpoint+"/vol0/file", unix.O_RDONLY).Fd()), nil, 1)
+	require.NoError(t, err)
+	f.upgrade()
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", f.getProcess()))
+	require.NoError(t, err)
+	var nodeIDs string
+	for _, path := range paths {
+		if target, _ := os.Readlink(path); strings.Contains(target, "nelfs-paged-nodes") { // another descriptor may have been closed
+			nodeIDs += f.readFile(path)
+		}
+	}
+	require.NotEmpty(t, strings.Trim(nodeIDs, "\x00"))
+}
+
 // This is the exchange of `systemctl reload` for a unit of Type=notify.
 func TestSupervisorLearnsTheNewProcess(t *testing.T) {
 	f := newFixture(t)

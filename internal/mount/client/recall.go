@@ -14,6 +14,12 @@ const releaseDelay = 20 * time.Millisecond
 // reassertBatchSize bounds what a restarted server keeps of each client that waits for its turn.
 const reassertBatchSize = 256
 
+// cleanDropDelay is well within the second by which the server outlasts the page lease.
+const cleanDropDelay = 100 * time.Millisecond
+
+// cleanPagesKind is the recallQueue of DropCleanPages. No server sends it.
+const cleanPagesKind = protocol.HoldPages | protocol.HoldRead
+
 // Kernel is the user of a Client's holds. Its methods run on background
 // goroutines, and may block and make calls.
 type Kernel interface {
@@ -46,6 +52,13 @@ type PageClaimer interface {
 	NotePageRecall(file protocol.FileID, number uint64)
 	// WriteBackStores writes the files' dirty pages back, and keeps them.
 	WriteBackStores(files []protocol.FileID)
+}
+
+// CleanPageDropper is a Kernel whose DropPages can wait for the server.
+type CleanPageDropper interface {
+	// DropCleanPages follows a DropPages that is queued or running after the end of the
+	// page lease. It drops the pages that may become stale, and does not wait for the server.
+	DropCleanPages(files []protocol.FileID)
 }
 
 type noKernel struct{}
@@ -123,6 +136,9 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 
 // dropAllPagesLocked runs when recalls may no longer be arriving.
 func (c *Client) dropAllPagesLocked() {
+	if _, ok := c.kernel.(CleanPageDropper); ok && len(c.holds.pages)+len(c.listUnfinishedLocked(protocol.HoldPages)) > 0 {
+		time.AfterFunc(cleanDropDelay, c.dropRemainingCleanPages)
+	}
 	files := slices.Collect(maps.Keys(c.holds.pages))
 	if len(files) == 0 {
 		return
@@ -134,6 +150,13 @@ func (c *Client) dropAllPagesLocked() {
 			c.markOverdueLocked(protocol.HoldPages, file)
 		}
 	}
+}
+
+// dropRemainingCleanPages has workers of its own, since writebacks and unanswered page reads can block all those of DropPages.
+func (c *Client) dropRemainingCleanPages() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queueRecallLocked(cleanPagesKind, c.listUnfinishedLocked(protocol.HoldPages), nil)
 }
 
 // isStaleWritebackLocked reports whether a call may write back a page that this

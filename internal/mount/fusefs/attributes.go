@@ -87,6 +87,9 @@ func (u *upcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fuse.Sta
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
+	if status, isAnswered := u.answerDetachedStat(out); isAnswered {
+		return status
+	}
 	entry, status := u.getAttributesForStat(in.Flags()&fuse.FUSE_GETATTR_FH != 0)
 	if status.Ok() {
 		out.Attr = convertAttributes(entry)

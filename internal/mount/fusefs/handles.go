@@ -21,7 +21,8 @@ type handle struct {
 
 	lockSession   atomic.Uint64 // the session of its locks, or zero
 	usesPageCache atomic.Bool
-	isEmptying    atomic.Bool // see recordEmptying
+	isEmptying    atomic.Bool   // see recordEmptying
+	userThreadID  atomic.Uint32 // see findUserDescriptor
 	ring          ringState
 	shortOffsets  shortOffsets
 }

@@ -133,6 +133,11 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	if fs.device, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {
 		return nil, err
 	}
+	for _, paged := range fs.nodes.listNodes(func(imported *node) bool { return imported.pages != nil }) { // for this process's watchdog
+		if err := fs.device.AddPagedNode(paged.id); err != nil {
+			return nil, err
+		}
+	}
 	n.register(&mountedVolume{Volume{state.Path, session, state.IsRemoved}, fs})
 	return func() {
 		// An inherited writeback must find the page drops, and a recall the inherited releases.

@@ -39,6 +39,7 @@ type NodeState struct {
 	Watcher                                                  *protocol.Credentials
 	RemovalTime, LinkTime                                    time.Duration // until removalEnd and linkEnd
 	IsDirectory, IsLinkable, IsMovePending, IsUnlinked       bool
+	MayHaveWatch                                             bool
 	HasHardLinks, HasPages, IsIndexedByFile, IsIndexedByName bool
 }
 
@@ -163,7 +164,7 @@ func (t *nodeTable) exportNodeLocked(n *node) NodeState {
 		Watcher:         n.watcher,
 		MinAppendOffset: minOffset, AppendOffsetCount: maxOffset - minOffset + 1,
 		RemovalTime: max(0, time.Duration(n.removalEnd.Load())-now), LinkTime: max(0, time.Duration(n.linkEnd.Load())-now),
-		IsDirectory: n.isDirectory, IsLinkable: n.isLinkable.Load(), IsMovePending: n.isMovePending.Load(), IsUnlinked: n.isUnlinked,
+		IsDirectory: n.isDirectory, IsLinkable: n.isLinkable.Load(), IsMovePending: n.isMovePending.Load(), IsUnlinked: n.isUnlinked, MayHaveWatch: n.mayHaveWatch.Load(),
 		HasHardLinks: n.hasHardLinks, HasPages: n.pages != nil, IsIndexedByFile: t.byFile[n.reference.ID] == n, IsIndexedByName: t.byName[n.name] == n,
 	}
 }
@@ -258,6 +259,7 @@ func (t *nodeTable) importNode(state *NodeState, nodes nodeFinder) *node {
 	n.size.markUnknown()
 	n.size.appendOffsets.setRange(state.MinAppendOffset, state.MinAppendOffset+state.AppendOffsetCount-1)
 	n.isLinkable.Store(state.IsLinkable)
+	n.mayHaveWatch.Store(state.MayHaveWatch)
 	n.isMovePending.Store(state.IsMovePending)
 	n.hasMoved = n.isDirectory
 	n.removalEnd.Store(int64(now + state.RemovalTime))
@@ -271,7 +273,7 @@ func (t *nodeTable) importNode(state *NodeState, nodes nodeFinder) *node {
 	}
 	if state.HasPages {
 		cache, _, _ := t.getPageCache(n)
-		cache.versions.hasReads = true // of an unknown version
+		cache.isInherited, cache.versions.hasReads = true, true // of an unknown version
 	}
 	return n
 }

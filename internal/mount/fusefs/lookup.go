@@ -93,6 +93,9 @@ func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 	if !found.isDirectory {
 		u.recordFoundFile(name, found)
 	}
+	if purpose == caller.PurposeWatch {
+		found.mayHaveWatch.Store(true)
+	}
 	u.fs.dropOutdatedTail(found)
 	u.fs.discardResizingLookup(found)
 	u.finishLookup(found, entry, out)

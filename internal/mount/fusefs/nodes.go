@@ -28,6 +28,9 @@ type node struct {
 	isAllocating      atomic.Bool   // the active write is a fallocate
 	pageRecallNumber  atomic.Uint64 // see NotePageRecall
 
+	mayHaveWatch  atomic.Bool                   // an inotify or fanotify watch has looked it up; never cleared
+	lastStoreSync atomic.Pointer[chan struct{}] // see waitForStoreSync
+
 	size sizeState
 
 	removalEnd  atomic.Int64            // see isLosingLink

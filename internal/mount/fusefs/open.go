@@ -51,6 +51,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		return status
 	}
 	*out = fuse.OpenOut{Fh: fs.addHandle(u.node, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
+	fs.handles.get(out.Fh).userThreadID.Store(u.header.Pid)
 	if in.Flags&unix.O_TRUNC != 0 {
 		fs.nodes.recordEmptying(fs.handles.get(out.Fh), u.newSizeReset())
 		if mayBeResized := u.expectResetByOpen(u.node, reply); mayBeResized || fs.nodes.hasOtherWriter(fs.handles.get(out.Fh)) {
@@ -109,6 +110,7 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 		created.isLinkable.Store(in.Flags&unix.O_EXCL == 0)
 	}
 	out.OpenOut = fuse.OpenOut{Fh: fs.addHandle(created, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
+	fs.handles.get(out.Fh).userThreadID.Store(u.header.Pid)
 	u.updateCreatedEntry(created, reply, &out.EntryOut)
 	return fuse.OK
 }
@@ -134,6 +136,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		err = fs.client.FlushPages(closed.node.reference.ID)
 	}
 	closed.ring.waitForDuplicate()
+	closed.node.waitForStoreSync()
 	fs.confirmEmptiedSize(closed)
 	fs.unlockOnClose(closed.node, lockOwner{protocol.PosixLock, in.LockOwner})
 	return fuse.ToStatus(err)

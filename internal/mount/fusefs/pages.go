@@ -31,6 +31,7 @@ const (
 type pageCache struct {
 	mu           sync.Mutex
 	isOwner      bool
+	isInherited  bool   // it may have a predecessor's stores, and no drop has begun
 	ownerSession uint64 // in which this client last became the owner; zero for inherited pages
 	space        spaceAccount
 	tenure       tenure
@@ -41,8 +42,21 @@ type pageCache struct {
 	scan         scanState
 	// waiting are the READs that may be waiting for a write, or for another client,
 	// which may be waiting for this one's DropPages. Both must skip their locked pages.
-	waiting map[*fuse.ReadIn]struct{}
+	waiting readSet
+	reading readSet       // all READs in progress
 	changed chan struct{} // closed when waiting grows, or a claim, DropPages or write ends
+}
+
+// readSet is READs into the page cache, whose pages are locked.
+type readSet map[*fuse.ReadIn]struct{}
+
+func (s readSet) isSubsetOf(other readSet) bool {
+	for read := range s {
+		if _, isShared := other[read]; !isShared {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *pageCache) getChangedLocked() <-chan struct{} {
@@ -72,7 +86,7 @@ func (t *nodeTable) getPageCache(cached *node) (cache *pageCache, reader, writer
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if cached.pages == nil {
-		cached.pages = &pageCache{waiting: map[*fuse.ReadIn]struct{}{}, scan: scanState{windows: map[uint64]*aheadWindow{}}}
+		cached.pages = &pageCache{waiting: readSet{}, reading: readSet{}, scan: scanState{windows: map[uint64]*aheadWindow{}}}
 	}
 	for open := range cached.handles {
 		if open.usesPageCache.Load() {
@@ -107,6 +121,7 @@ func (fs *fileSystem) readPages(source *handle, in *fuse.ReadIn, request *protoc
 	}
 	request.Flags, request.Mode = protocol.FlagPageCache, protocol.ReadPart
 	source.usesPageCache.Store(true)
+	source.userThreadID.Store(in.Pid)
 	c, _, writer := fs.nodes.getPageCache(source.node)
 	if writer == nil {
 		return fs.readSharedPages(source, c, in, *request, output)
@@ -329,7 +344,7 @@ func (fs *fileSystem) mayHaveDirtyPages(cached *node) bool {
 	c, _, writer := fs.nodes.getPageCache(cached)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return writer != nil && (c.isOwner || c.activeCount > 0)
+	return writer != nil && (c.isOwner || c.isInherited || c.activeCount > 0)
 }
 
 func (fs *fileSystem) dropNodePages(cached *node) {
@@ -348,7 +363,7 @@ func (fs *fileSystem) giveUpPages(c *pageCache, cached *node) {
 
 // giveUpPagesLocked releases c.mu meanwhile. recallNumber is the highest of the recalls that it is for.
 func (fs *fileSystem) giveUpPagesLocked(c *pageCache, cached *node, recallNumber uint64) {
-	c.isOwner, c.space = false, spaceAccount{credit: c.space.credit}
+	c.isOwner, c.isInherited, c.space = false, false, spaceAccount{credit: c.space.credit}
 	c.drops.add(recallNumber)
 	c.activeCount++
 	fs.dropAllLocked(c, cached)
@@ -362,29 +377,29 @@ func (fs *fileSystem) invalidateLocked(c *pageCache, cached *node, within pageRa
 	// A pass can block on the page of a READ that has not arrived yet. It is then
 	// left to finish by itself, and a new one skips that page too.
 	for isComplete := false; !isComplete; {
-		skipped, done := maps.Clone(c.waiting), make(chan struct{})
-		ranges := moveFirstPageToEnd(getRangesBetween(slices.Collect(maps.Keys(skipped))))
-		go func() {
-			for _, pages := range ranges {
-				if pages, ok := pages.intersect(within); ok {
-					fs.device.InvalidatePages(cached.id, pages.offset, pages.length)
-				}
-			}
-			close(done)
-		}()
-		isComplete = c.waitForPassLocked(skipped, done)
+		skipped := maps.Clone(c.waiting)
+		isComplete = c.waitForPassLocked(skipped, fs.startPass(cached, skipped, within))
 	}
+}
+
+// startPass invalidates the pages in within, except those of skipped, and then closes its result.
+func (fs *fileSystem) startPass(cached *node, skipped readSet, within pageRange) <-chan struct{} {
+	done, ranges := make(chan struct{}), moveFirstPageToEnd(getRangesBetween(slices.Collect(maps.Keys(skipped))))
+	go func() {
+		defer close(done)
+		for _, pages := range ranges {
+			if pages, ok := pages.intersect(within); ok {
+				fs.device.InvalidatePages(cached.id, pages.offset, pages.length)
+			}
+		}
+	}()
+	return done
 }
 
 // waitForPassLocked reports whether done is closed before a READ waits that is not in skipped.
 // No other event may end the wait, since each abandoned pass keeps a thread.
-func (c *pageCache) waitForPassLocked(skipped map[*fuse.ReadIn]struct{}, done <-chan struct{}) bool {
-	for {
-		for read := range c.waiting {
-			if _, isSkipped := skipped[read]; !isSkipped {
-				return false
-			}
-		}
+func (c *pageCache) waitForPassLocked(skipped readSet, done <-chan struct{}) bool {
+	for c.waiting.isSubsetOf(skipped) {
 		changed := c.getChangedLocked()
 		c.mu.Unlock()
 		select {
@@ -395,6 +410,7 @@ func (c *pageCache) waitForPassLocked(skipped map[*fuse.ReadIn]struct{}, done <-
 			c.mu.Lock()
 		}
 	}
+	return false
 }
 
 // pageRange is the pages that a range of bytes touches. A zero length extends to the end.

@@ -20,18 +20,22 @@ func (fs *fileSystem) syncPagesForUnlock(locked *node, threadID uint32) {
 	thread := caller.NewThread(threadID)
 	call := thread.ReadSystemCall()
 	thread.Close()
-	var isClosed bool
-	var closeErr error
-	if call.Number == unix.SYS_FCNTL || call.Number == unix.SYS_FLOCK {
-		fs.ownCallTokens <- struct{}{}
-		_ = runWithoutDescriptors(func() { isClosed, closeErr = fs.closeDuplicate(locked, threadID, int(int32(call.Arguments[0]))) }) // isClosed shows a failure
-		<-fs.ownCallTokens
-	}
-	if !isClosed {
+	isLockCall := call.Number == unix.SYS_FCNTL || call.Number == unix.SYS_FLOCK
+	if !isLockCall || !fs.syncThroughDescriptor(locked, programDescriptor{threadID, int(int32(call.Arguments[0]))}) {
 		fs.writeBackPages(locked)
-	} else if errno, hasFailed := errors.AsType[unix.Errno](closeErr); hasFailed { // the kernel reports it to one close only
-		fs.client.RecordPageLoss(locked.reference.ID, errno)
 	}
+}
+
+// syncThroughDescriptor writes back the pages of file and keeps them. It returns false if it cannot use descriptor for that.
+func (fs *fileSystem) syncThroughDescriptor(file *node, descriptor programDescriptor) (isClosed bool) {
+	var closeErr error
+	fs.ownCallTokens <- struct{}{}
+	_ = runWithoutDescriptors(func() { isClosed, closeErr = fs.closeDuplicate(file, descriptor.threadID, descriptor.number) }) // isClosed shows a failure
+	<-fs.ownCallTokens
+	if errno, hasFailed := errors.AsType[unix.Errno](closeErr); isClosed && hasFailed { // the kernel reports it to one close only
+		fs.client.RecordPageLoss(file.reference.ID, errno)
+	}
+	return isClosed
 }
 
 // closeDuplicate reports whether the thread's descriptor is of file, and returns the result of closing a duplicate.
@@ -40,9 +44,8 @@ func (fs *fileSystem) closeDuplicate(file *node, threadID uint32, descriptor int
 	if err != nil {
 		return false, err
 	}
-	ownID := uint32(unix.Gettid())
-	fs.nodes.refreshes.ownThreads.Store(ownID, new(ownCall))
-	defer fs.nodes.refreshes.ownThreads.Delete(ownID)
+	_, unregister := fs.registerOwnCall()
+	defer unregister()
 	isOfFile := fs.isDescriptorOf(duplicate, file)
 	return isOfFile, unix.Close(duplicate)
 }

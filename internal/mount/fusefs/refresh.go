@@ -121,11 +121,17 @@ func (fs *fileSystem) callOnRoot(path string, action func(root int, call *ownCal
 	if unix.Statx(root, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status) != nil || unix.Mkdev(status.Dev_major, status.Dev_minor) != fs.deviceNumber.Load() {
 		return false
 	}
-	id, call := uint32(unix.Gettid()), new(ownCall)
-	fs.nodes.refreshes.ownThreads.Store(id, call)
-	defer fs.nodes.refreshes.ownThreads.Delete(id)
+	call, unregister := fs.registerOwnCall()
+	defer unregister()
 	action(root, call)
 	return true
+}
+
+// registerOwnCall makes the requests of the calling thread, which is locked, count as the mount's own.
+func (fs *fileSystem) registerOwnCall() (call *ownCall, unregister func()) {
+	id, call := uint32(unix.Gettid()), new(ownCall)
+	fs.nodes.refreshes.ownThreads.Store(id, call)
+	return call, func() { fs.nodes.refreshes.ownThreads.Delete(id) }
 }
 
 // getOwnCall returns nil unless the caller is the mount itself.
@@ -250,8 +256,11 @@ func (fs *fileSystem) replaceKernelSize(source *refreshSource) fuse.Status {
 	defer source.isAbandoned.Store(true)
 	result := make(chan fuse.Status, 1)
 	go func() {
-		status := statusNoOwnCall
-		fs.callOnSelf(func(root int, call *ownCall) { status = fs.statHiddenName(root, call, source) })
+		status, hasPath := statusNoOwnCall, false
+		fs.callOnSelf(func(root int, call *ownCall) { status, hasPath = fs.statHiddenName(root, call, source), true })
+		if !hasPath && source.isSizeOnly { // any other confirmation has a reply that carries the size
+			status = fs.statDetachedFile(source)
+		}
 		result <- status
 	}()
 	for start := time.Now(); time.Since(start) < refreshTimeout; {
@@ -270,26 +279,36 @@ func (fs *fileSystem) replaceKernelSize(source *refreshSource) fuse.Status {
 // statHiddenName looks a file up under a hidden name, since it may have no other that the user can reach.
 func (fs *fileSystem) statHiddenName(root int, call *ownCall, source *refreshSource) fuse.Status {
 	name := getHiddenName()
+	status, isAnswered := fs.applySource(call, source, func(cached *unix.Statx_t) error {
+		return unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, cached)
+	})
+	if isAnswered {
+		removeHiddenName(root, name)
+	}
+	return status
+}
+
+// applySource runs stat, whose request answerFromSource answers, and which returns the kernel's attributes after that.
+func (fs *fileSystem) applySource(call *ownCall, source *refreshSource, stat func(cached *unix.Statx_t) error) (_ fuse.Status, isAnswered bool) {
 	var cached unix.Statx_t
 	call.source.Store(source)
 	source.activeLookup.Store(&hiddenLookup{call, caller.NewThread(uint32(unix.Gettid()))})
-	err := unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached)
+	err := stat(&cached)
 	source.activeLookup.Store(nil)
-	if err != nil && fs.nodes.get(source.node.id) == nil {
-		return statusNoOwnCall
+	answer := call.answer.Load() // nil after a success if stat has reached another node of the file
+	if err != nil && fs.nodes.get(source.node.id) == nil || err == nil && answer == nil {
+		return statusNoOwnCall, false
 	} else if err != nil {
-		return fuse.EAGAIN
+		return fuse.EAGAIN, false
 	}
 	source.cachedLinkCount.Store(cached.Nlink)
-	answer := call.answer.Load()
 	isConfirmed := cached.Size == answer.attributes.Size && !source.isAbandoned.Load() &&
 		fs.nodes.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
 	call.source.Store(nil)
-	removeHiddenName(root, name)
 	if !isConfirmed {
-		return fuse.EAGAIN
+		return fuse.EAGAIN, true
 	}
-	return fuse.OK
+	return fuse.OK, true
 }
 
 // lookUpHidden answers the lookups of statHiddenName and syncHiddenName, and no other.
@@ -308,24 +327,31 @@ func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.S
 	if call == nil || call.source.Load() == nil {
 		return fuse.ENOENT, true
 	}
-	source, nodes := call.source.Load(), u.fs.nodes
+	return u.fs.answerFromSource(call, func(file *node, entry *protocol.Entry) {
+		file.lookupCount++
+		fillEntry(out, file, entry)
+	}), true
+}
+
+// answerFromSource calls fillLocked, with nodeTable.mu held, unless the attributes of call.source are outdated.
+func (fs *fileSystem) answerFromSource(call *ownCall, fillLocked func(*node, *protocol.Entry)) fuse.Status {
+	source, nodes := call.source.Load(), fs.nodes
 	file, mayRaise := source.node, false
 	defer func() {
 		if mayRaise { // the write will raise i_size by itself, without zeroing a page
-			u.fs.device.InvalidateAttributes(file.id)
+			fs.device.InvalidateAttributes(file.id)
 		}
 	}()
 	nodes.mu.Lock()
 	defer nodes.mu.Unlock()
 	if nodes.byID[file.id] == nil || source.isAbandoned.Load() || file.size.isOutdated(source.observed) {
-		return fuse.ENOENT, true
+		return fuse.ENOENT
 	}
 	entry := &protocol.Entry{Node: file.reference, Attributes: *source.observed.attributes}
 	entry.Attributes.Size = file.size.getLimit(source.observed)
 	mayRaise = file.pages != nil && entry.Attributes.Size > source.observed.attributes.Size
-	file.lookupCount++
 	nodes.setAttributesLocked(file, &entry.Attributes, nodes.clock.Load())
 	call.answer.Store(&hiddenAnswer{entry.Attributes, file.size.resetCount})
-	fillEntry(out, file, entry)
-	return fuse.OK, true
+	fillLocked(file, entry)
+	return fuse.OK
 }

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"errors"
 	"os"
+	"runtime"
 	"strconv"
 	"testing"
 	"time"
@@ -120,6 +121,25 @@ func TestTruncationWaitsForOverlappingExtension(t *testing.T) {
 		cachedSize = readCachedSize(t, descriptor)
 	}
 	require.Equal(t, truncatedSize, cachedSize)
+}
+
+// In the second round the opener's thread has ended, so the mount must search for the descriptor.
+func TestSizeIsLoweredOnDetachedMount(t *testing.T) {
+	first, second := startMounts(t)
+	writeFile(t, second+"/file0", "content")
+	writeFile(t, second+"/file1", "content")
+	opened := make(chan int)
+	go func() {
+		runtime.LockOSThread() // which ends the thread with this goroutine
+		defer close(opened)
+		opened <- openFile(t, first+"/file1", unix.O_RDONLY)
+	}()
+	readers := []int{openFile(t, first+"/file0", unix.O_RDONLY), <-opened}
+	require.NoError(t, unix.Unmount(first, unix.MNT_DETACH))
+	for index, reader := range readers {
+		require.NoError(t, unix.Truncate(second+"/file"+strconv.Itoa(index), 1))
+		waitUntil(t, "the size is lowered", func() bool { return readCachedSize(t, reader) == 1 })
+	}
 }
 
 func TestSizeIsLoweredOnMovedMount(t *testing.T) {

@@ -14,7 +14,8 @@ import (
 
 // A store advances the mtime only at its writeback, so a stat has the owner of the file's pages write them back.
 // The notification for that would drop them too, with the data of a read that has them pinned. So the
-// owner opens the file under a hidden name, without a handle, and calls sync_file_range.
+// owner opens the file under a hidden name, without a handle, and calls sync_file_range. That open would break
+// a lease and give a watch two events, so for such a file it closes a duplicate of a program's descriptor.
 
 // noHandleID is the handle of such an open. The kernel sends only a RELEASE for it.
 const noHandleID = 0
@@ -33,13 +34,41 @@ func fetchAttributes(send func(*protocol.Request) (*protocol.Reply, fuse.Status)
 // WriteBackStores implements client.PageClaimer.
 func (fs *fileSystem) WriteBackStores(files []protocol.FileID) {
 	for _, id := range files {
-		if file, open := fs.nodes.findOpenFile(id); open != nil && fs.mayHaveDirtyPages(file) && !fs.hasWriteLease(file) {
-			var syncErr error
-			fs.callOnSelf(func(root int, call *ownCall) { syncErr = syncHiddenName(root, call, file) })
-			if errno, hasFailed := errors.AsType[unix.Errno](syncErr); hasFailed { // the kernel no longer reports it to a close
-				fs.client.RecordPageLoss(id, errno)
-			}
+		if file, open := fs.nodes.findOpenFile(id); open != nil && fs.mayHaveDirtyPages(file) {
+			fs.syncStores(file)
 		}
+	}
+}
+
+func (fs *fileSystem) syncStores(file *node) {
+	hasLease := fs.hasWriteLease(file)
+	if isSynced := (hasLease || file.mayHaveWatch.Load()) && fs.syncStoresWithoutOpen(file); isSynced || hasLease {
+		return
+	}
+	var syncErr error
+	fs.callOnSelf(func(root int, call *ownCall) { syncErr = syncHiddenName(root, call, file) })
+	if errno, hasFailed := errors.AsType[unix.Errno](syncErr); hasFailed { // the kernel no longer reports it to a close
+		fs.client.RecordPageLoss(file.reference.ID, errno)
+	}
+}
+
+// syncStoresWithoutOpen returns false if it finds no descriptor. The client runs one such call for a file at a time.
+func (fs *fileSystem) syncStoresWithoutOpen(file *node) (isSynced bool) {
+	descriptor, isFound := fs.findUserDescriptor(file)
+	if !isFound {
+		return false
+	}
+	done := make(chan struct{})
+	file.lastStoreSync.Store(&done) // first, so that a close either sees it or prevents the duplicate
+	defer file.lastStoreSync.Store(nil)
+	defer close(done)
+	return fs.syncThroughDescriptor(file, descriptor)
+}
+
+// waitForStoreSync keeps that duplicate from delaying the end of an open file, and so of its locks and lease, beyond its last close.
+func (n *node) waitForStoreSync() {
+	if done := n.lastStoreSync.Load(); done != nil {
+		waitWithTimeout(func() { <-*done }, confirmTimeout) // its writeback fails after that time too
 	}
 }
 
@@ -79,14 +108,19 @@ func syncHiddenName(root int, call *ownCall, file *node) error {
 // lookUpSyncedFile answers the lookup of syncHiddenName. The kernel discards its attributes, unless it has just evicted the inode.
 func (fs *fileSystem) lookUpSyncedFile(file *node, out *fuse.EntryOut) fuse.Status {
 	defer fs.device.InvalidateAttributes(file.id)
-	fs.nodes.mu.Lock()
-	defer fs.nodes.mu.Unlock()
-	if fs.nodes.byID[file.id] == nil {
+	return fs.nodes.fillSyncedEntry(file, out)
+}
+
+// fillSyncedEntry counts one lookup.
+func (t *nodeTable) fillSyncedEntry(file *node, out *fuse.EntryOut) fuse.Status {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byID[file.id] == nil {
 		return fuse.ENOENT
 	}
 	file.lookupCount++
-	known := file.size.permissions
-	attributes := protocol.Attributes{Mode: known.mode, UID: known.uid, GID: known.gid, LinkCount: known.linkCount, Size: file.size.minimum}
+	known := file.size.permissions // zero after an upgrade, and the kernel sends no FORGET for a reply without a file type
+	attributes := protocol.Attributes{Mode: unix.S_IFREG | known.mode, UID: known.uid, GID: known.gid, LinkCount: known.linkCount, Size: file.size.minimum}
 	fillEntry(out, file, &protocol.Entry{Node: file.reference, Attributes: attributes})
 	return fuse.OK
 }
