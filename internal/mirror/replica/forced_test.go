@@ -49,6 +49,11 @@ func TestClientThatSawDiscardedCallsLosesOnlyItsSession(t *testing.T) {
 			resumed, err := p.connectWithWitness(2, protocol.Witness{})
 			require.NoError(t, err)
 			require.Equal(t, original.Session.ID, resumed.Session.ID, "a client that saw no discarded call keeps its session")
+			replaced, err := p.connectWithWitness(4, seen)
+			require.NoError(t, err)
+			require.NotEqual(t, original.Session.ID, replaced.Session.ID)
+			_, err = p.connectWithWitness(3, seen)
+			require.Error(t, err, "a delayed Hello has ended the new session")
 			p.mustCreate("later")
 		})
 	}
