@@ -1,8 +1,10 @@
 package diskfault
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -74,4 +76,22 @@ func TestAcceptedRollbackKeepsTheBlocksOfTheLog(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "kept", string(content), "the block was freed")
 	require.NoError(t, m.Start())
+}
+
+func TestRefusalOfAFullDiskOutlastsTheStoredWitness(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
+		m.Options.WitnessPath = filepath.Join(t.TempDir(), "witness")
+		m.Stop()
+		exhaustDisk(t, m, m.Options.StateDirectory)
+		output, err := exec.Command("cp", "--sparse=always", m.Image.Path, m.Image.Path+".old").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.NoError(t, m.Start())
+		m.NewClient("client")
+		m.Stop()
+		require.NoError(t, errors.Join(m.Image.Unmount(), os.Rename(m.Image.Path+".old", m.Image.Path), m.Image.Mount()))
+
+		require.ErrorContains(t, m.Start(), "the disk was rolled back")
+		require.NoError(t, os.Remove(m.Options.WitnessPath))
+		require.ErrorContains(t, m.Start(), "the disk was rolled back")
+	})
 }

@@ -206,7 +206,7 @@ func (e rollbackError) Error() string {
 func (v *Volume) markRolledBack(rollback rollbackError) error {
 	err := os.WriteFile(filepath.Join(v.options.StateDirectory, rollbackMarkerName), []byte(rollback.evidence), 0o600)
 	if isDiskFull(err) {
-		_, err = v.addNote(rollbackMarkerName)
+		err = v.addNoteWithReserve(rollbackMarkerName)
 	}
 	return errors.Join(err, v.tree.Sync(v.marker.file))
 }

@@ -80,10 +80,7 @@ func (v *Volume) noteAcceptedRollback() error {
 	if err := os.RemoveAll(filepath.Join(v.options.StateDirectory, rollbackMarkerName)); err != nil {
 		return err
 	}
-	return v.orphans.UseReserve(func() error {
-		_, err := v.addNote(acceptedRollbackName)
-		return err
-	})
+	return v.addNoteWithReserve(acceptedRollbackName)
 }
 
 // completeLoggedCalls recovers the volume, and closes it.
