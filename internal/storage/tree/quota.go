@@ -2,7 +2,6 @@ package tree
 
 import (
 	"os"
-	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,28 +14,6 @@ const (
 	quotaStatusCommand   = ('X'<<8 + 5) << 8  // Q_XGETQSTAT
 	quotaEnforcementMask = 1<<1 | 1<<3 | 1<<5 // FS_QUOTA_UDQ_ENFD, FS_QUOTA_GDQ_ENFD, FS_QUOTA_PDQ_ENFD
 )
-
-// quotaLocks has a *sync.RWMutex for each device number, since quotas are turned off for all trees on a file system.
-var quotaLocks sync.Map
-
-func getQuotaLock(device uint64) *sync.RWMutex {
-	lock, _ := quotaLocks.LoadOrStore(device, new(sync.RWMutex))
-	return lock.(*sync.RWMutex)
-}
-
-// RunUnderQuotas runs system calls while no RunWithQuotaControl does on this file system. action must call neither.
-func (t *Tree) RunUnderQuotas(action func() error) error {
-	t.quotaLock.RLock()
-	defer t.quotaLock.RUnlock()
-	return action()
-}
-
-// RunWithQuotaControl runs an action that may turn the quotas off until it returns. It must not call RunUnderQuotas.
-func (t *Tree) RunWithQuotaControl(action func() error) error {
-	t.quotaLock.Lock()
-	defer t.quotaLock.Unlock()
-	return action()
-}
 
 // GetEnforcedQuotas returns the flags of the quota types whose limits apply, or zero if it cannot tell.
 func (t *Tree) GetEnforcedQuotas() uint32 {

@@ -88,7 +88,7 @@ func (e *execution) completeCall(callErr error) (*record.Record, error) {
 // runAllocating is RunAs for system calls that may allocate blocks.
 func (v *Volume) runAllocating(credentials protocol.Credentials, action func() error) error {
 	return v.orphans.UseSpace(func() error {
-		return v.tree.RunUnderQuotas(func() error { return identity.RunAs(credentials, action) })
+		return v.tree.Allocate(func() error { return identity.RunAs(credentials, action) })
 	})
 }
 

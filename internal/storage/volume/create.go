@@ -99,7 +99,7 @@ func (p *plan) prepareNewFile(check, create func() error) error {
 		if err := check(); err != nil || !isFinal || create == nil {
 			return err
 		}
-		return p.volume.tree.RunUnderQuotas(create)
+		return p.volume.tree.Allocate(create)
 	})
 }
 

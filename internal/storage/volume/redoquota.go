@@ -10,7 +10,7 @@ import (
 // No quota may refuse the redo of an acknowledged call: a grace period may have ended since, and redo may come
 // to the call before one that had freed quota for it. On ext4 CAP_SYS_RESOURCE is enough. XFS exempts nobody,
 // so its limits are turned off for that one step, and a note lets the next start turn them on after a crash.
-// The allocating calls of every volume on that file system wait meanwhile. Lock order: orphans.UseSpace, then the tree's quota lock.
+// The allocating calls of every volume on that file system wait meanwhile. Lock order: orphans.UseSpace, then tree.Allocate.
 
 const suspendedQuotasNoteFormat = "quotas-suspended-%x"
 
@@ -21,18 +21,22 @@ func (v *Volume) retryWithoutQuotas(action func() error) error {
 		return err
 	}
 	var flags uint32
-	_ = v.tree.RunUnderQuotas(func() error { // another volume may have suspended them
+	_ = v.tree.Allocate(func() error { // another volume may have suspended them
 		flags = v.tree.GetEnforcedQuotas()
 		return nil
 	})
 	if flags == 0 {
 		return err
 	}
-	return v.tree.RunWithQuotaControl(func() error { return v.runWithoutQuotas(flags, action, err) })
+	return v.tree.AllocateExclusively(func() error { return v.repeatWithoutQuotas(action, err) })
 }
 
-// runWithoutQuotas returns err, the result of the first attempt, if it cannot suspend the quota types in flags.
-func (v *Volume) runWithoutQuotas(flags uint32, action func() error, err error) error {
+// repeatWithoutQuotas runs inside tree.AllocateExclusively. It returns err, the result of the first attempt, if it suspends no quota.
+func (v *Volume) repeatWithoutQuotas(action func() error, err error) error {
+	flags := v.tree.GetEnforcedQuotas()
+	if flags == 0 || !isDiskFull(err) {
+		return err
+	}
 	note, noteErr := v.addNote(fmt.Sprintf(suspendedQuotasNoteFormat, flags))
 	if noteErr != nil {
 		return errors.Join(err, noteErr)

@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"math"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,7 +13,10 @@ import (
 )
 
 // Recovery frees the space of the writes that are yet to be replayed. Invariant: until their writers are
-// overdue, no call reduces the free space plus the undo reserve below MaxRetainedSize for each of them.
+// overdue, no call on that file system reduces the free space plus the undo reserve below MaxRetainedSize for each of them.
+
+// replayingVolumes has each *Volume from its start until it is closed, or is found to await no replay.
+var replayingVolumes sync.Map
 
 const (
 	replaySpacePollInterval = 20 * time.Millisecond
@@ -23,7 +27,7 @@ const (
 // checkReplaySpace postpones p's write or allocation while it would take the space of an awaited replay.
 func (p *plan) checkReplaySpace() error {
 	v, call, in := p.volume, p.call, &p.intent
-	if call.Request.Op == protocol.OpReplay || !v.hasReplays.Load() {
+	if call.Request.Op == protocol.OpReplay {
 		return nil
 	}
 	// A large write may itself need the reserve, for the data that it replaces.
@@ -47,21 +51,34 @@ func (p *plan) checkReplaySpace() error {
 	})
 }
 
+// isShortOfReplaySpace counts v's own undo reserve only if countsReserve is true.
 func (v *Volume) isShortOfReplaySpace(allocatedSize uint64, countsReserve bool) bool {
-	sessionCount := v.marks.countAwaitedWithin(v.options.ReplayTimeout)
-	if sessionCount == 0 {
+	neededSize := uint64(0)
+	for key := range replayingVolumes.Range {
+		if other := key.(*Volume); !other.hasReplays.Load() {
+			replayingVolumes.Delete(other)
+		} else if other.tree.SharesFileSystem(v.tree) {
+			neededSize += other.getReplaySpaceSize(countsReserve || other != v)
+		}
+	}
+	if neededSize == 0 {
 		return false
 	}
 	usage, err := v.tree.GetUsage()
 	if err != nil {
 		return false
 	}
-	remainingSize := usage.AvailableBlockCount * usage.BlockSize
-	remainingSize -= min(remainingSize, allocatedSize)
-	if countsReserve {
-		remainingSize += v.getIdleUndoReserveSize()
+	availableSize := usage.AvailableBlockCount * usage.BlockSize
+	return availableSize-min(availableSize, allocatedSize) < neededSize
+}
+
+// getReplaySpaceSize returns the free space that the awaited replays may need.
+func (v *Volume) getReplaySpaceSize(countsReserve bool) uint64 {
+	size := uint64(v.marks.countAwaitedWithin(v.options.ReplayTimeout)) * protocol.MaxRetainedSize
+	if size > 0 && countsReserve {
+		size -= min(size, v.getIdleUndoReserveSize())
 	}
-	return remainingSize < uint64(sessionCount)*protocol.MaxRetainedSize
+	return size
 }
 
 // getUnallocatedSize returns how many of length bytes at offset have no blocks, or length if it cannot tell.
@@ -81,13 +98,19 @@ func (e *liveExecution) repeatReplayedWrite(execute func(*execution) error) erro
 	v := e.volume
 	e.isExemptFromLimits = true
 	defer func() { e.isExemptFromLimits = false }()
-	// No other call may allocate while the quotas are suspended, or take the lent blocks.
-	return v.orphans.UseSpaceExclusively(func() error {
-		for {
-			err := v.retryWithoutQuotas(func() error { return e.runCall(execute) })
-			if !errors.Is(err, unix.ENOSPC) || !v.shrinkUndoReserve(e.Length+replayLoanMargin) {
-				return err
+	run := func() error { return e.runCall(execute) }
+	runWithLoans := func() error {
+		for reserveSize, hasBorrowed := v.getIdleUndoReserveSize(), false; ; hasBorrowed = true {
+			err := v.repeatWithoutQuotas(run, run())
+			if errors.Is(err, unix.ENOSPC) && v.shrinkUndoReserve(e.Length+replayLoanMargin) {
+				continue
 			}
+			if hasBorrowed { // the following writes need what this one has left
+				v.refillUndoReserve(reserveSize)
+			}
+			return err
 		}
-	})
+	}
+	// No other call may allocate while the quotas are suspended, or take the lent blocks.
+	return v.orphans.UseSpaceExclusively(func() error { return v.tree.AllocateExclusively(runWithLoans) })
 }

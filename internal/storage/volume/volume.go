@@ -181,6 +181,7 @@ func (v *Volume) start() (err error) {
 	}
 	v.marks.awaitReplays()
 	v.hasReplays.Store(len(v.marks.listAwaited()) > 0)
+	replayingVolumes.Store(v, nil)
 	v.listings = v.newLister()
 	v.isServing = true
 	v.background.Go(v.runTicks)
@@ -203,6 +204,7 @@ func (v *Volume) start() (err error) {
 func (v *Volume) Close() (err error) {
 	v.stop(errClosed)
 	v.background.Wait()
+	replayingVolumes.Delete(v)
 	v.monitor.inspections.Lock()
 	defer v.monitor.inspections.Unlock()
 	if v.isServing && errors.Is(v.stopCause, errClosed) {
