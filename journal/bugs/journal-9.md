@@ -20,10 +20,12 @@ A failed replay loses only the rest of its file, and the client gives EIO only t
 
 A replayed write that finds no space is repeated like a redo: without quotas, in ext4's reserved blocks, and then in blocks of the 64 MiB undo reserve. No other call allocates meanwhile.
 
-It still gives EIO if all of those are used up, as on a full standby that takes over more than 64 MiB of unflushed writes. The disk then cannot hold the data. To rule that out, the primary would have to know the standby's free space before it defers a write. The slow reconnection in the report is 13-4.
+The unflushed writes of all clients together are limited to 48 MiB, so they fit that reserve, on a full standby too. Beyond that a write waits for a flush.
+
+A replay still gives EIO on a full disk that lacks the reserve: under 144 MiB were free at each start of that replica, or a recovery, an earlier replay or a large overwrite is using it. The disk then cannot hold the data. To rule that out, the primary would have to know the standby's free space before it defers a write. The slow reconnection in the report is 13-4.
 
 ## Test
 
-`TestReplayUsesTheUndoReserve` and `TestOtherClientLeavesSpaceForAReplay` in test/crash. `TestReplayIsExemptFromQuotas` in test/diskfault needs a kernel with quotas; on Linux 6.12 it failed before the fix and passed with it. `TestFailedReplayLosesOnlyItsFile` and `TestDeferredWritesAreReplayedOrReportedOnAFullDisk` assert the EIO that remains; they now remove the reserves first.
+`TestReplayUsesTheUndoReserve`, `TestDeferredWritesOfAllClientsFitTheUndoReserve` and `TestOtherClientLeavesSpaceForAReplay` in test/crash. `TestReplayIsExemptFromQuotas` in test/diskfault needs a kernel with quotas; on Linux 6.12 it failed before the fix and passed with it. `TestFailedReplayLosesOnlyItsFile` and `TestDeferredWritesAreReplayedOrReportedOnAFullDisk` assert the EIO that remains; they now remove the reserves first.
 
 Reviewed by a developer who did not write it: the assertions are unchanged, and only the set-up removes more space.

@@ -159,3 +159,66 @@ func TestOtherClientLeavesSpaceForAReplay(t *testing.T) {
 	require.NoError(t, files[0].writer.Flush(files[0].Node, 0))
 	require.EqualValues(t, len("synced\n")+size, other.LookUp("0").Attributes.Size)
 }
+
+func TestOtherVolumeLeavesSpaceForAReplay(t *testing.T) {
+	t.Parallel()
+	m, files, isOffline := restartWithRetainedAppends(t, 10)
+	other := m.StartSibling().NewClient("other")
+	allocate := other.Open("filler", 0).NewRequest(protocol.OpAllocate)
+	allocate.Length = 64 << 10
+	leaveFreeSpace(t, m.Image.Mountpoint, 4<<20)
+	time.AfterFunc(time.Second, func() { isOffline.Store(false) })
+	other.MustCall(allocate)
+	require.False(t, isOffline.Load(), "the allocation did not wait for the replay")
+	require.NoError(t, files[0].writer.Flush(files[0].Node, 0))
+}
+
+// Another writer would take it, and the reserve would not last for the following writes.
+func TestReplayLeavesNoneOfTheUndoReserveFree(t *testing.T) {
+	t.Parallel()
+	m, files, isOffline := restartWithRetainedAppends(t, 16<<10)
+	fillReservedBlocks(t, m, 0)
+	isOffline.Store(false)
+	require.NoError(t, files[0].writer.Flush(files[0].Node, 0))
+	reserve, err := os.Stat(filepath.Join(m.Options.StateDirectory, "undo-reserve"))
+	require.NoError(t, err)
+	require.Greater(t, reserve.Size(), m.Options.LogSize-128<<10)
+}
+
+// Each client retains up to 32 MiB, and a standby that takes over may have no other space for their replays.
+func TestDeferredWritesOfAllClientsFitTheUndoReserve(t *testing.T) {
+	t.Parallel()
+	const clientCount, reserveSize = 3, 64 << 20
+	m := machine.New(t, "ext4")
+	m.Options.LogSize = 8 << 20
+	m.Initialize()
+	var isDiskHung atomic.Bool
+	diskFailure := make(chan struct{})
+	m.InterceptSteps(func(step machine.Step) error {
+		if step.Name == "sync log" && isDiskHung.Load() {
+			<-diskFailure
+			return unix.EIO
+		}
+		return nil
+	})
+	require.NoError(t, m.Start())
+	var clients [clientCount]*machine.Client
+	var files [clientCount]machine.File
+	for index := range clients {
+		clients[index] = m.NewClient(fmt.Sprint("writer", index))
+		files[index] = clients[index].Open(fmt.Sprint(index), 0)
+		clients[index].MustCall(newDeferrableAppend(files[index], "marked"))
+	}
+	data := string(makeData(1, protocol.MaxDataSize))
+	isDiskHung.Store(true)
+	time.AfterFunc(3*time.Second, func() { close(diskFailure) })
+	for index := 0; ; index++ {
+		client := clients[index%clientCount]
+		reply, err := client.Send(*client.Number(newDeferrableAppend(files[index%clientCount], data), 0))
+		if err != nil {
+			break
+		}
+		require.NoError(t, reply.GetError())
+		require.Less(t, (index+1)*len(data), reserveSize, "that many bytes were acknowledged and are not durable")
+	}
+}

@@ -226,7 +226,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	case isDeferred && markOwner != id.Session:
 		p.unflushedPosition = position
 	case isDeferred || in.IsUnlogged():
-		if err := v.waitForDeferralWindow(position); err != nil {
+		if err := v.waitForDeferralWindow(position, in.Length); err != nil {
 			return none, err
 		}
 		end.Outcome.Deferral = &protocol.Deferral{Position: position, Time: in.Time}
