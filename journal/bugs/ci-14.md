@@ -1,6 +1,6 @@
 # ci-14: clusters time out while four packages start theirs at once
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,10 +14,10 @@ In the first, three tests of `test/deploy` failed after 33 to 51 s: a server did
 
 Inferred: starting the slowest packages first left `test/deploy`, `test/mirror`, `test/operate` and `test/permission` to run together, where long packages had taken some of those four slots. Run by themselves, the four wrote 17 GiB in their first 20 s, with I/O pressure at 62% and then CPU pressure at 79%; those seven failures did not recur in that one run. With the tests' directory frozen for 31 s, two of the deploy tests failed after 32 s, as in the first run. The first guess, a stall from outside, was wrong or incomplete.
 
-## Attempts
+## Fix
 
-The former order is restored. No full run has confirmed that. It only separates these packages by luck; a limit on the clusters that start at a time, across packages, would do so for certain.
+Each new replica writes its 64 MiB log. `testcluster.RunWithStartSlots` lets all test processes of a machine create at most 24 at a time, and the former order of the packages is restored. The four packages then passed together, beside other work.
 
 ## Test
 
-Those tests.
+`TestStartSlotsBoundConcurrentReplicas`, and those tests.
