@@ -68,7 +68,7 @@ func (v *Volume) Mutate(call *Call) error {
 		result, err := v.mutateTree(p, request.Op)
 		isAnswered = err == nil
 		if isAnswered {
-			v.setResult(call, result) // before the unlock, so that the holds precede any unlink
+			v.setResult(call, result, false) // before the unlock, so that the holds precede any unlink
 		}
 		if request.Op == protocol.OpCreateTemporary {
 			v.reaper.Unpin(p.intent.Orphan)
@@ -87,7 +87,7 @@ func (v *Volume) Mutate(call *Call) error {
 		err = v.waitForStandbyTree()
 	}
 	if err == nil && !isAnswered {
-		v.setResult(call, result)
+		v.setResult(call, result, true)
 	}
 	if err == nil {
 		v.finishRecalls(call, &changes, isDuplicate)
@@ -246,7 +246,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 }
 
 // setResult fills the reply, for the first execution and for a duplicate alike.
-func (v *Volume) setResult(c *Call, result session.Result) {
+func (v *Volume) setResult(c *Call, result session.Result, isDuplicate bool) {
 	request, reply := c.Request, &c.Reply
 	reply.Errno, reply.Offset, reply.Count, reply.Deferral = result.Errno, result.Offset, result.Count, result.Deferral
 	if result.IsLate {
@@ -261,9 +261,10 @@ func (v *Volume) setResult(c *Call, result session.Result) {
 	}
 	// A request that only reuses the ID of an open gets no handle.
 	if result.Open == (session.Open{Access: getOpenAccess(request), UID: request.Caller.UID}) {
-		// If the user was removed since the first execution, so is the handle's access.
-		opener := request.Caller
-		if c.user != nil || c.resolveUser() == nil {
+		var opener protocol.Credentials
+		if isDuplicate || c.user == nil {
+			opener = v.findRepeatedOpener(c, result.File)
+		} else {
 			opener = c.user.Granted
 		}
 		v.issueHandle(c, result.File, result.Attributes.IsDirectory(), opener)
