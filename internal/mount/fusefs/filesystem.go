@@ -136,6 +136,7 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 }
 
 func (fs *fileSystem) startPeriodicTasks() {
+	fs.scheduleInheritedProgramWatches()
 	go fs.runPeriodically(fs.evictUnusedNodes)
 	go fs.runPeriodically(fs.restoreHiddenDirectory)
 	go fs.runPeriodically(fs.closeIdleThreads)

@@ -19,6 +19,9 @@ type handle struct {
 	holds        protocol.HoldSet // some of protocol.OpenHolds
 	deferralFlag protocol.Flags   // for copy_file_range, whose request has no open flags
 
+	// programDirectory is where execve found the file. A lookup of another hard link changes the node's name.
+	programDirectory *node
+
 	lockSession   atomic.Uint64 // the session of its locks, or zero
 	usesPageCache atomic.Bool
 	isEmptying    atomic.Bool   // see recordEmptying
@@ -67,6 +70,9 @@ func (t *handleTable) get(id uint64) *handle {
 func (fs *fileSystem) addHandle(opened *node, openFlags uint32, reply *protocol.Reply) uint64 {
 	added := &handle{node: opened, remote: reply.Handle, writer: fs.client.NewWriter(), holds: takeHolds(reply, protocol.OpenHolds)}
 	added.deferralFlag = getDeferralFlag(openFlags)
+	if added.holds&protocol.HoldExecute != 0 {
+		added.programDirectory = fs.nodes.findKnownParent(opened)
+	}
 	fs.handles.mu.Lock()
 	fs.handles.lastID++
 	added.id = fs.handles.lastID

@@ -53,6 +53,7 @@ type HandleState struct {
 	ShortOffsets          []uint64
 	StaleOffsets          []uint64
 	UpdatedPosition       uint64
+	ProgramDirectory      uint64
 	LostPositions         []uint64 // at most one; gob omits a pointer to zero
 }
 
@@ -139,7 +140,7 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 		exported := HandleState{
 			ID: h.id, Node: h.node.id, LockSession: h.lockSession.Load(), Remote: h.remote, Holds: h.holds,
 			DeferralFlag: h.deferralFlag, UsesPageCache: h.usesPageCache.Load(), ShortOffsets: h.shortOffsets.export(),
-			StaleOffsets: h.ring.staleOffsets, UpdatedPosition: h.ring.updatedPosition,
+			StaleOffsets: h.ring.staleOffsets, UpdatedPosition: h.ring.updatedPosition, ProgramDirectory: h.programDirectory.getID(),
 		}
 		if h.ring.lostPosition != nil {
 			exported.LostPositions = []uint64{*h.ring.lostPosition}
@@ -229,6 +230,7 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 	fs.handles.lastID, fs.locks.failed = state.LastHandleID, state.FailedUnlocks
 	for index, open := range state.Handles {
 		h := &handle{id: open.ID, node: nodes.find(open.Node), remote: open.Remote, writer: writers[index], holds: open.Holds, deferralFlag: open.DeferralFlag}
+		h.programDirectory = fs.nodes.byID[open.ProgramDirectory]
 		h.lockSession.Store(open.LockSession)
 		h.usesPageCache.Store(open.UsesPageCache)
 		h.shortOffsets.add(open.ShortOffsets)

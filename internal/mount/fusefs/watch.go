@@ -2,6 +2,8 @@ package fusefs
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -258,13 +260,35 @@ func (h *handle) getWatcher() *protocol.Credentials {
 }
 
 // scheduleProgramWatch watches the directory of a program that is still running after programWatchDelay, for /proc/PID/exe.
+// It also watches the directory of the file's latest name, to which a rename may have moved it.
 func (fs *fileSystem) scheduleProgramWatch(handleID uint64) {
 	time.AfterFunc(programWatchDelay, func() {
-		if open := fs.handles.get(handleID); open != nil {
-			fs.nodes.mu.Lock()
-			directory := open.node.name.parent
-			fs.nodes.mu.Unlock()
-			fs.watchDirectory(directory, open.getWatcher())
+		open := fs.handles.get(handleID)
+		if open == nil {
+			return
 		}
+		if first := open.programDirectory; first != nil && fs.nodes.get(first.id) == first {
+			fs.watchDirectory(first, open.getWatcher())
+		}
+		fs.watchDirectory(fs.nodes.findKnownParent(open.node), open.getWatcher())
 	})
+}
+
+// findKnownParent returns the directory of a node's latest name, or nil if the kernel has forgotten that.
+func (t *nodeTable) findKnownParent(child *node) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byID[child.name.parent.getID()]
+}
+
+// scheduleInheritedProgramWatches replaces the timers of a predecessor.
+func (fs *fileSystem) scheduleInheritedProgramWatches() {
+	fs.handles.mu.Lock()
+	handles := slices.Collect(maps.Values(fs.handles.byID))
+	fs.handles.mu.Unlock()
+	for _, open := range handles {
+		if open.holds&protocol.HoldExecute != 0 {
+			fs.scheduleProgramWatch(open.id)
+		}
+	}
 }
