@@ -16,7 +16,7 @@ The kernel's checks precede the request.
 
 ## Attempts
 
-The kernel makes these checks before it sends a request (`may_delete`, `may_open`), so the mount cannot change their order. Repeating each such call as root on the local disk would confirm the second reason for about half of the pairs. That is not built: there was no time.
+The kernel makes these checks before it sends a request (`may_delete`, `may_open`), so the mount cannot change their order. For the eight pairs in which `unlink`, `rmdir` or `rename` gives `EISDIR` or `ENOTDIR`, the test repeats the call as root on the local disk, and requires the mount's errno. The other pairs still hide a wrong choice between their two errnos.
 
 ## Test
 

@@ -26,4 +26,4 @@ Confirming only the size at a seek lost: a lower size needs the lookup too.
 
 ## Test
 
-`TestSizeIsLoweredWhileRootIsLocked` and `TestRefreshOfForgottenFileIsNotRepeated` each failed without their change. `seek_deadlocks_with_link_in_root.py` passes.
+`TestSizeIsLoweredWhileRootIsLocked` and `TestRefreshOfForgottenFileIsNotRepeated` each failed without their change. `seek_deadlocks_with_link_in_root.py` passes. The first test allows three attempts, since the host can evict the dentry, so `TestHiddenDirectoryIsLookedUpAtStart` covers the first lookup. No test covers the lookup after an eviction.

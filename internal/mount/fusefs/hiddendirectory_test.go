@@ -31,6 +31,23 @@ func TestSizeIsLoweredWhileRootIsLocked(t *testing.T) {
 	require.True(t, isLowered)
 }
 
+// GetHiddenDirectoryID returns the node of the kernel's latest lookup of that directory, or 0 if there was none.
+func (o *Observer) GetHiddenDirectoryID(_ int, id *uint64) error {
+	o.fs.nodes.mu.Lock()
+	defer o.fs.nodes.mu.Unlock()
+	if directory := o.fs.nodes.refreshes.hiddenDirectory; directory != nil {
+		*id = directory.id
+	}
+	return nil
+}
+
+// The repeated attempts of TestSizeIsLoweredWhileRootIsLocked would hide that this lookup is missing.
+func TestHiddenDirectoryIsLookedUpAtStart(t *testing.T) {
+	m, id := startObservedMount(t, "plain"), uint64(0)
+	require.NoError(t, m.observer.Call("Observer.GetHiddenDirectoryID", 0, &id))
+	require.NotZero(t, id)
+}
+
 // ConfirmForgottenSize counts the attempts to confirm the size of the only open file, through a node that the kernel lacks.
 func (o *Observer) ConfirmForgottenSize(_ int, attemptCount *int) error {
 	forgotten := &node{id: 1 << 40, reference: o.findOpenFile().reference}
