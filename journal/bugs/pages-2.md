@@ -12,7 +12,7 @@ The mapping tester.
 
 ## Cause
 
-FUSE has `SB_I_NO_DATA_INTEGRITY`, for which a sync only starts the writeback. `fuse_sync_fs` sends the mount no request either; see [journal-8](journal-8.md).
+FUSE has `SB_I_NO_DATA_INTEGRITY`, for which `sync_inodes_sb` only wakes the flusher. `fuse_sync_fs` sends the mount no request either; see [journal-8](journal-8.md).
 
 ## Attempts
 

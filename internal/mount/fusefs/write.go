@@ -85,7 +85,11 @@ func getAppendFlag(openFlags, flags uint32) protocol.Flags {
 // writeFragment handles one WRITE request of a system call.
 func (t *transfer) writeFragment(request *protocol.Request) (count uint64, status fuse.Status) {
 	split, size := &t.getState().splitWrite, t.size
-	if !split.isContinuedBy(t.handle, request) {
+	switch {
+	case split.isContinuedBy(t.handle, request):
+	case split.isSent && t.isLaterFragment(request): // more of the buffer has become readable, so the count is short
+		split.remaining = size
+	default:
 		status = t.startSplitWrite(request)
 	}
 	if split.isSent {
@@ -99,6 +103,13 @@ func (t *transfer) writeFragment(request *protocol.Request) (count uint64, statu
 		split.remaining = 0
 	}
 	return count, status
+}
+
+// isLaterFragment reports whether request is known to follow another of the same system call, however large it is.
+func (t *transfer) isLaterFragment(request *protocol.Request) bool {
+	split := &t.getState().splitWrite
+	return split.handle == t.handle && split.nextOffset == request.Offset && t.origin == caller.Synchronous &&
+		(split.remaining > 0 || t.systemCallID != 0) && !t.isOutsideCall()
 }
 
 // startSplitWrite sends the caller's whole buffer, if first is only a part of it.
@@ -115,6 +126,7 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 		size = min(size, maxSystemCallSize, limit-min(limit, first.Offset))
 	}
 	split := &u.getState().splitWrite
+	isFirstFragment := t.systemCallID != 0 && split.handle == nil
 	*split = splitWrite{handle: target, remaining: max(size, firstSize)}
 	if size <= firstSize {
 		return fuse.OK
@@ -125,6 +137,9 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	defer recycle()
 	whole := *first
 	whole.Data = u.thread.Gather(memory, buffer.Regions...)
+	if isFirstFragment && len(whole.Data) >= len(first.Data) && !bytes.HasPrefix(whole.Data, first.Data) && t.isOwnDescriptorWrite() {
+		copy(whole.Data, first.Data) // another thread or process is changing the buffer
+	}
 	if !bytes.HasPrefix(whole.Data, first.Data) {
 		if first.Flags&protocol.FlagAppend != 0 {
 			split.isSent = true
@@ -147,7 +162,17 @@ func (t *transfer) isOutsideCall() bool {
 	if stack := t.thread.ReadKernelStack(); stack.IsComplete() {
 		return stack.ContainsAny("coredump", "task_work_run")
 	}
+	return t.isCallOnOtherFile()
+}
+
+func (t *transfer) isCallOnOtherFile() bool {
 	return t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode)
+}
+
+// isOwnDescriptorWrite reports whether the WRITE has the buffer of the thread's system call. One that
+// a stacked file system makes has other data, and the buffer of an asynchronous one is only inferred.
+func (t *transfer) isOwnDescriptorWrite() bool {
+	return t.origin == caller.Synchronous && t.wholeBuffer.Size == 0 && !t.isCallOnOtherFile()
 }
 
 // sendWrite returns the number of bytes written.
