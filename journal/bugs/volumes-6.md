@@ -12,12 +12,14 @@ An unmirrored server got SIGTERM when a write had replaced 90% of 900 MiB, on a 
 
 ## Cause
 
-The stop ends the connections, waits 5 s for parts, and then undoes the write while no call is served. The undo reads the range and its image, and rewrites it. By the code, recovery after a kill does the same before the volume answers.
+The stop ended the connections, waited 5 s for parts, and then undid the write while no call was served. The undo reads the range and its image, and rewrites it. Recovery after a kill does the same before the volume answers.
 
 ## Attempts
 
-None, for lack of time. A stop could undo the running writes while it still serves, but must then hold new ones back without making their clients stage them. Recovery would have to undo in the background, with only that file locked.
+The planned stop is fixed. It undoes the running writes while it still serves, and later large writes wait for that. The stop takes as long as before.
+
+After a crash the volume is still down for the undo. Recovery would have to undo in the background, with only that file locked. That was not built: its later steps restore that file's logged data and mark, and its checkpoints drop the records that say whether the write succeeded.
 
 ## Test
 
-`restart_in_large_overwrite_times_out_volume.py` shows the bug.
+`TestStopServesOtherCallsWhileItUndoesALargeWrite` in internal/server, and `restart_in_large_overwrite_times_out_volume.py`. `kill_in_large_overwrite_times_out_volume.py` shows what remains.

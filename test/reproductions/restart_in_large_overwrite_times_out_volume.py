@@ -62,7 +62,7 @@ def main(deployment):
         lambda: has_new_data(server.disk + "/data/cache", offset + WRITE_SIZE * 9 // 10), "90% are written", timeout=150, interval=0.01
     )
     start = time.monotonic()
-    server.process.terminate()
+    server.process.send_signal(signal.Signals[os.environ.get("STOP_SIGNAL", "SIGTERM")])
     with concurrent.futures.ThreadPoolExecutor() as executor:
         time.sleep(0.5)
         future = executor.submit(try_call, lambda: os.stat(other_path + "/small").st_size)

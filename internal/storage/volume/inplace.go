@@ -45,6 +45,7 @@ type inPlaceTable struct {
 	// an undo, so the last round of a copy of the tree holds it exclusively.
 	running    sync.RWMutex
 	isExcluded atomic.Bool // the running writes must give up, and start again
+	isEnded    atomic.Bool // the same, for good: the volume is about to stop
 	reserveMu  sync.Mutex  // held while the undo reserve gets or loses an image
 	// hasLentReserve: a replay has shrunk the undo reserve, which sweepStages restores.
 	hasLentReserve atomic.Bool
@@ -89,6 +90,9 @@ func (p *plan) writeInPlace(locked *tree.File) error {
 // startInPlaceWrite opens w's target and saves its undo record. An error leaves no record, or has stopped the volume.
 func (p *plan) startInPlaceWrite(w *inPlaceWrite) (err error) {
 	v, flags := p.volume, unix.O_RDWR|unix.O_NOATIME
+	if v.inPlace.isEnded.Load() {
+		return unix.ESTALE
+	}
 	if p.intent.IsAppendOnly {
 		flags |= unix.O_APPEND
 	}
@@ -184,6 +188,15 @@ func (t *inPlaceTable) excludeWrites() (readmit func()) {
 	return t.running.Unlock
 }
 
+// EndLargeWrites precedes a planned stop. It waits until the running in-place writes are undone, which can
+// outlast the other calls' timeout, so those must still be served. Later writes wait for it, and get ESTALE.
+func (v *Volume) EndLargeWrites() {
+	if v.Err() == nil { // or else recovery undoes them
+		v.inPlace.isEnded.Store(true)
+		v.inPlace.excludeWrites()()
+	}
+}
+
 // writeParts takes the parts from the client, or from the buffer that an earlier attempt has filled.
 func (p *plan) writeParts() (err error) {
 	v, w := p.volume, p.inPlace
@@ -222,7 +235,7 @@ func (p *plan) writePart(offset uint64, data []byte, partCount int, backgroundSy
 	v, w := p.volume, p.inPlace
 	p.call.resumeWork()
 	defer p.call.EndWork()
-	if v.inPlace.isExcluded.Load() || v.admissions.isLate(p.call) {
+	if v.inPlace.isExcluded.Load() || v.inPlace.isEnded.Load() || v.admissions.isLate(p.call) {
 		return unix.ESTALE
 	}
 	write := func() error {
