@@ -22,4 +22,4 @@ The mount never sees the target of a symlink outside the volume. To cover that, 
 
 ## Test
 
-`checkDotAfterKnownName` in test/conformance asserts both parts; `repeated_name_skips_search_permission.py` passes.
+`checkDotAfterKnownName` in test/conformance asserts both parts; `repeated_name_skips_search_permission.py` passes. `outside_symlink_skips_search_permission.py` shows the symlink outside the volume, and is expected to fail.

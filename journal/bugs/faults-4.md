@@ -30,4 +30,4 @@ Cost: a server that hears the bypass waits for the recall behind the queue, and 
 
 ## Test
 
-`page_faults_never_end_on_slow_link.py`, `TestLatePageReadIsConfirmedWithoutItsData` and `TestLatePageReadOfChangedFileIsFetchedAgain` cover the fixed part. `TestPageReadFailsIfEveryReplyIsLate` asserts the remaining failure.
+`page_faults_never_end_on_slow_link.py`, `TestLatePageReadIsConfirmedWithoutItsData` and `TestLatePageReadOfChangedFileIsFetchedAgain` cover the fixed part. `TestPageReadFailsIfEveryReplyIsLate` asserts the remaining failure. `page_fault_fails_on_long_round_trip.py` shows it with a round trip of 2.5 s, and is expected to fail.

@@ -22,4 +22,4 @@ It remains if the witness goes back too, as with a whole machine, or the system 
 
 ## Test
 
-`TestRollbackIsUndetectedWithoutAMemberThatSawMore` in internal/mirror/coordinator shows the lost write. `TestWitnessRevealsARollbackThatNoMemberHasSeen` and `TestMemberWithAnOldOrEmptyDiskDoesNotVote` have the cases that are detected.
+`TestRollbackIsUndetectedWithoutAMemberThatSawMore` in internal/mirror/coordinator shows the lost write. `TestWitnessRevealsARollbackThatNoMemberHasSeen` and `TestMemberWithAnOldOrEmptyDiskDoesNotVote` have the cases that are detected. `rolled_back_coordinator_promotes_stale_standby.py` shows the stale standby that takes over, and is expected to fail.

@@ -20,4 +20,4 @@ Not built; it needs the recall of [permissions-6](permissions-6.md), also after 
 
 ## Test
 
-`checkLinkOfDescriptorUsesCachedMode` in `test/conformance/differences_test.go` asserts the difference.
+`checkLinkOfDescriptorUsesCachedMode` in `test/conformance/differences_test.go` asserts the difference. `link_of_descriptor_uses_old_mode.py` shows it, and is expected to fail.

@@ -22,4 +22,4 @@ What remains is a rollback that takes this file along, as that of a whole virtua
 
 ## Test
 
-`TestStoredWitnessRevealsARollback` and `TestStoredWitnessBecomesDurable` in test/diskfault, and `restored_disk_serves_old_data.py`. `TestRolledBackDiskIsRefused`, which has no such file, shows what remains: new clients are served until an earlier one connects.
+`TestStoredWitnessRevealsARollback` and `TestStoredWitnessBecomesDurable` in test/diskfault, and `restored_disk_serves_old_data.py`. `TestRolledBackDiskIsRefused`, which has no such file, shows what remains: new clients are served until an earlier one connects. `restored_machine_serves_old_data.py` shows it with a witness file that is restored too, and is expected to fail.

@@ -24,4 +24,4 @@ The `ESTALE` remains too. `do_file_open` repeats a walk once, and a create canno
 
 ## Test
 
-`TestRenameComparesOnlyTypesThatExistedTogether` in `internal/mount/fusefs` covers the fixed part. `TestRetriedCreateDoesNotFollowRemovedSymlink` asserts the `ESTALE`.
+`TestRenameComparesOnlyTypesThatExistedTogether` in `internal/mount/fusefs` covers the fixed part. `TestRetriedCreateDoesNotFollowRemovedSymlink` asserts the `ESTALE`. `rename_compares_types_of_two_moments.py` shows the `EISDIR`, and is expected to fail.

@@ -20,4 +20,4 @@ None: it was the least harmful of the open bugs. A fix needs the server to keep 
 
 ## Test
 
-`checkRemovedDirectoryIsReadOnly` in `test/conformance/differences_test.go` asserts the difference.
+`checkRemovedDirectoryIsReadOnly` in `test/conformance/differences_test.go` asserts the difference. `removed_directory_keeps_old_attributes.py` shows it, and is expected to fail.

@@ -20,4 +20,4 @@ No mount can learn of the call on Linux 7.3. A patch that lets a privileged serv
 
 ## Test
 
-`TestSyncfsFlushesNothing` in `test/flushcount` asserts the difference.
+`TestSyncfsFlushesNothing` in `test/flushcount` asserts the difference. `crash_after_syncfs_loses_append.py` shows the lost append, and is expected to fail.

@@ -22,10 +22,10 @@ A replayed write that finds no space is repeated like a redo: without quotas, in
 
 The unflushed writes of all clients together are limited to 48 MiB, so they fit that reserve, on a full standby too. Beyond that a write waits for a flush.
 
-A replay still gives EIO on a full disk that lacks the reserve: under 144 MiB were free at each start of that replica, or a recovery, an earlier replay or a large overwrite is using it. The disk then cannot hold the data. To rule that out, the primary would have to know the standby's free space before it defers a write. The slow reconnection in the report is 13-4.
+A replay still gives EIO on a full disk that lacks the reserve: under 144 MiB were free at each start of that replica, or a recovery, an earlier replay or a large overwrite is using it. A program on the server can also take the blocks that the reserve releases. The disk then cannot hold the data. To rule that out, the primary would have to know the standby's free space before it defers a write. The slow reconnection in the report is 13-4.
 
 ## Test
 
-`TestReplayUsesTheUndoReserve`, `TestDeferredWritesOfAllClientsFitTheUndoReserve` and `TestOtherClientLeavesSpaceForAReplay` in test/crash. `TestReplayIsExemptFromQuotas` in test/diskfault needs a kernel with quotas; on Linux 6.12 it failed before the fix and passed with it. `TestFailedReplayLosesOnlyItsFile` and `TestDeferredWritesAreReplayedOrReportedOnAFullDisk` assert the EIO that remains; they now remove the reserves first.
+`TestReplayUsesTheUndoReserve`, `TestDeferredWritesOfAllClientsFitTheUndoReserve` and `TestOtherClientLeavesSpaceForAReplay` in test/crash. `TestReplayIsExemptFromQuotas` in test/diskfault needs a kernel with quotas; on Linux 6.12 it failed before the fix and passed with it. `TestFailedReplayLosesOnlyItsFile` and `TestDeferredWritesAreReplayedOrReportedOnAFullDisk` assert the EIO that remains; they now remove the reserves first. `local_writer_takes_space_of_replay.py` shows the loss beside a program that keeps the disk full, and is expected to fail.
 
 Reviewed by a developer who did not write it: the assertions are unchanged, and only the set-up removes more space.
