@@ -16,7 +16,7 @@ The mount makes one write for each MiB, and flushes them at the end. If that flu
 
 ## Attempts
 
-None built. A short count needs each part flushed by itself, and would still be wrong: the outcome of the part that timed out is unknown, so the target can have more than the count. One atomic write needs the whole range in memory, or a copy on the server, which the protocol lacks.
+None built. A short count needs each part flushed by itself, and would still be wrong: the outcome of the part that timed out is unknown, so the target can have more than the count. One atomic write needs the whole range in memory, or a copy on the server, which the protocol lacks. Copying at most 1 MiB in each call would be atomic, but gives a short count in plain use where a local disk gives none, which truncates the copies of programs that do not loop.
 
 ## Test
 
