@@ -22,4 +22,4 @@ The server waits 3 s, as for a closed `flock`, so the error remains for a client
 
 ## Test
 
-`TestDelayedCancellationCausesNoDeadlock` in `internal/server`, and `interrupted_wait_gives_false_deadlock.py`. `TestSilentClientStaysInDeadlockCycle` asserts the rest.
+`TestDelayedCancellationCausesNoDeadlock` in `internal/server`, and `interrupted_wait_gives_false_deadlock.py`. `TestSilentClientStaysInDeadlockCycle` asserts the rest. `unreachable_waiter_gives_false_deadlock.py` shows it with a delay of 6 s, and is expected to fail.

@@ -19,7 +19,7 @@ import traceback
 
 from harness import Cluster, get_option, write_file
 
-HOLD_SECONDS = 0 if get_option("CONTROL", 0) == 1 else 2
+HOLD_SECONDS = 0 if get_option("CONTROL", 0) == 1 else get_option("HOLD_SECONDS", 2)
 libc = ctypes.CDLL(None, use_errno=True)
 hold_end, has_returned = multiprocessing.RawValue("d", 0), multiprocessing.Event()
 
