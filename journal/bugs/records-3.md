@@ -16,7 +16,7 @@ The server hears the owner for 12 s, and then waits 24 s, so the first READ ends
 
 ## Fix
 
-After such a timeout, the file's page reads fail at once until each failed thread has entered another system call or exited, for at most 2 s. That includes threads which were waiting for the locked page, unless they run only after all the others have gone on. Without BPF the limit is 200 ms. The script's fault fails after 24.0 s.
+After such a timeout, the file's page reads fail at once until each failed thread has entered another system call or exited, for at most 2 s. Threads that were waiting for the locked page join them in the first 200 ms ([mounts-1](mounts-1.md)); a later one waits again. Without BPF the limit is 200 ms. The script's fault fails after 24.0 s.
 
 ## Test
 

@@ -14,6 +14,7 @@ import (
 // The kernel ignores the error of a readahead, and repeats the READ once for a copy (filemap_read_folio) and
 // up to three times for a fault (filemap_fault). So does each thread that has waited for the locked page.
 // After a long wait those READs fail at once, until each of their threads has entered another system call.
+// A waiter looks like a new caller, so it fails only just after the server itself has reported the timeout.
 
 const (
 	// minFinalReadTime is the wait after which a second one could exceed the 30 s of a system call.
@@ -26,10 +27,14 @@ const (
 type readTimeout struct {
 	failedCalls sync.Map // caller.SystemCallID by thread ID
 	end         int64    // for isBefore
+	waiterEnd   int64    // the same, for a thread that is not in failedCalls
 }
 
-func newReadTimeout(threadID uint32) *readTimeout {
+func newReadTimeout(threadID uint32, isFromServer bool) *readTimeout {
 	t, delay := new(readTimeout), maxReadRepeatDelay
+	if isFromServer { // in an outage, the client fails a waiter's call
+		t.waiterEnd = int64(time.Since(processStart) + replyApplyTime)
+	}
 	if t.addFailedCall(threadID) == 0 { // nothing shows the end of that call
 		delay = replyApplyTime
 	}
@@ -43,13 +48,13 @@ func (t *readTimeout) addFailedCall(threadID uint32) caller.SystemCallID {
 	return callID
 }
 
-// hasUnfinishedCall reports whether a fault or system call that the timeout has failed may still be in progress.
-func (t *readTimeout) hasUnfinishedCall() bool {
+// failsRead reports whether a READ of reader may belong to a fault or system call that the timeout has delayed.
+func (t *readTimeout) failsRead(reader uint32) bool {
 	if !isBefore(t.end) {
 		return false
 	}
 	for key, callID := range t.failedCalls.Range {
-		if threadID, _ := key.(uint32); caller.NewThread(threadID).GetSystemCallID() == callID {
+		if threadID, _ := key.(uint32); (threadID == reader || isBefore(t.waiterEnd)) && caller.NewThread(threadID).GetSystemCallID() == callID {
 			return true
 		}
 	}
@@ -60,14 +65,14 @@ func (t *readTimeout) hasUnfinishedCall() bool {
 func (fs *fileSystem) readPagesOnce(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	const statusTimeout = fuse.Status(unix.ETIMEDOUT)
 	lastTimeout := &source.node.size.tail.lastTimeout
-	if latest := lastTimeout.Load(); latest != nil && latest.hasUnfinishedCall() {
+	if latest := lastTimeout.Load(); latest != nil && latest.failsRead(in.Pid) {
 		latest.addFailedCall(in.Pid)
 		return nil, statusTimeout
 	}
 	start := time.Now()
 	reply, status := fs.readPages(source, in, request, output)
 	if status == statusTimeout && time.Since(start) >= minFinalReadTime {
-		lastTimeout.Store(newReadTimeout(in.Pid))
+		lastTimeout.Store(newReadTimeout(in.Pid, reply != nil))
 	}
 	return reply, status
 }
