@@ -16,7 +16,7 @@ The other mount's refresh for the lower size is in `truncate_pagecache`, behind 
 
 ## Attempts
 
-None was built: there was no time. Raising the size at once would bring back the loss of caches-1. The next thing to try is to write an owner's pages back when it answers the first truncation, or to fail the extension when a refresh gives up.
+None was built: there was no time. Raising the size at once would bring back the loss of caches-1. The next thing to try is to fail the extension when a refresh gives up.
 
 ## Test
 
