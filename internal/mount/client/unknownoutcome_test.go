@@ -132,3 +132,36 @@ func TestDirectoriesAreRefreshedAfterLastAbandonedCall(t *testing.T) {
 		require.True(t, kernel.isLocated.Load())
 	})
 }
+
+func TestWriterFailsAfterAppliedWriteTimesOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		reply    protocol.Reply
+		expected error
+	}{
+		"applied":              {protocol.Reply{Errno: unix.ETIMEDOUT, Count: 1}, unix.EIO},
+		"applied and detached": {protocol.Reply{Status: protocol.StatusRecalling, Count: 1}, unix.EIO},
+		"not applied":          {protocol.Reply{Errno: unix.ETIMEDOUT}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				writer := startClient(t, func(request *protocol.Request) *protocol.Reply {
+					switch request.Op {
+					case protocol.OpWrite:
+						return new(c.reply)
+					case protocol.OpAwaitRecalls:
+						return &protocol.Reply{Errno: unix.ETIMEDOUT}
+					}
+					return new(protocol.Reply)
+				}).NewWriter()
+				write := &protocol.Request{Op: protocol.OpWrite, Target: protocol.Location{Base: mappedFile}, Data: []byte("x")}
+				reply, err := writer.Write(write)
+				require.NoError(t, err)
+				require.Equal(t, unix.ETIMEDOUT, reply.Errno)
+				require.Equal(t, c.expected, writer.Flush(mappedFile, 0))
+				require.Equal(t, c.expected, writer.Sync(mappedFile, 0))
+				_, err = writer.Write(write)
+				require.Equal(t, c.expected, err)
+			})
+		})
+	}
+}

@@ -64,7 +64,8 @@ func (w *Writer) Write(request *protocol.Request) (*protocol.Reply, error) {
 		return nil, unix.EIO
 	}
 	reply, err := c.call(&write, w)
-	if err != nil {
+	// With a Count, the write is applied, and it is the wait for other clients' pages that has timed out.
+	if err != nil || reply.Errno == unix.ETIMEDOUT && reply.Count > 0 {
 		w.RecordUnknownOutcome()
 	}
 	return reply, err

@@ -54,6 +54,7 @@ type Observer struct {
 	ignoresRefreshes atomic.Bool
 	retransmitsOpens atomic.Bool
 	failsReadsLate   atomic.Bool
+	hasBlockedRecall atomic.Bool
 	heldPath         atomic.Pointer[string]
 	held             chan chan struct{} // closing the element resumes the call
 	resumers         sync.Map           // those elements, by the number that "wait" returned
@@ -120,6 +121,17 @@ func (o *Observer) Call(request *protocol.Request) (*protocol.Reply, error) {
 	return reply, err
 }
 
+func (o *Observer) HasOverdueRecalls() bool {
+	return o.hasBlockedRecall.Load() || o.Client.HasOverdueRecalls()
+}
+
+func (o *Observer) WaitForOverdueRecalls(file protocol.FileID) error {
+	if o.hasBlockedRecall.Load() {
+		return unix.ETIMEDOUT
+	}
+	return o.Client.WaitForOverdueRecalls(file)
+}
+
 func (o *Observer) holdReply(request *protocol.Request) {
 	if path := o.heldPath.Load(); path != nil && *path == request.Target.Path && o.heldPath.CompareAndSwap(path, nil) {
 		resumed := make(chan struct{})
@@ -161,6 +173,8 @@ func (o *Observer) Control(command [2]string, result *int) error {
 		o.retransmitsOpens.Store(true)
 	case "fail reads late":
 		o.failsReadsLate.Store(true)
+	case "block recalls", "unblock recalls": // as if one had been overdue for its whole timeout
+		o.hasBlockedRecall.Store(command[0] == "block recalls")
 	case "drain":
 		o.fs.device.DrainReleases()
 	case "count nodes":
