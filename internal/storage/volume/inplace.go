@@ -189,12 +189,18 @@ func (t *inPlaceTable) excludeWrites() (readmit func()) {
 }
 
 // EndLargeWrites precedes a planned stop. It waits until the running in-place writes are undone, which can
-// outlast the other calls' timeout, so those must still be served. Later writes wait for it, and get ESTALE.
+// outlast the other calls' timeout, so those must still be served. Later writes wait for it.
 func (v *Volume) EndLargeWrites() {
 	if v.Err() == nil { // or else recovery undoes them
 		v.inPlace.isEnded.Store(true)
 		v.inPlace.excludeWrites()()
 	}
+}
+
+// isRefusedByStop reports whether err may come from EndLargeWrites. Such a write is answered as late, so that
+// its client repeats it without using up an attempt, after the last of which it would need space for a stage.
+func (t *inPlaceTable) isRefusedByStop(request *protocol.Request, err error) bool {
+	return t.isEnded.Load() && request.Op == protocol.OpWrite && request.Mode == protocol.WriteInPlace && errors.Is(err, unix.ESTALE)
 }
 
 // writeParts takes the parts from the client, or from the buffer that an earlier attempt has filled.

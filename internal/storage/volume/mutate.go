@@ -128,6 +128,8 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 		return session.Result{}, v.Err()
 	case errors.Is(err, errMustRecall):
 		return session.Result{}, err
+	case v.inPlace.isRefusedByStop(request, err):
+		return session.Result{IsLate: true}, nil
 	case err != nil: // a failure that changed nothing needs no record
 		return session.Result{Errno: toErrno(err)}, nil
 	case p.unchanged != nil:
