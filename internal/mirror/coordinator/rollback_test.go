@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,30 @@ func rollBackUnseen(a, b, c *testServer) {
 	restore()
 	b.start()
 	a.start()
+}
+
+func TestThreeOldMembersNameTheirRemedy(t *testing.T) {
+	_, servers := newCluster(t)
+	members, restores := servers[:3], []func(){}
+	for _, s := range members {
+		s.stop()
+		s.witnessPath, restores = filepath.Join(t.TempDir(), "witness"), append(restores, s.takeSnapshot())
+	}
+	startAll := func() {
+		for _, s := range members {
+			s.start()
+		}
+	}
+	startAll()
+	waitForVoters(t, members...)
+	for index, s := range members {
+		s.stop()
+		restores[index]()
+	}
+	startAll()
+	require.Eventually(t, func() bool { return strings.Contains(members[0].getStatus().Error, "nelfs coordinator recover") }, testTimeout, retryDelay)
+	require.NoError(t, members[0].coordinator.Load().ForceMembership())
+	waitForVoters(t, members...)
 }
 
 func TestWitnessRevealsARollbackThatNoMemberHasSeen(t *testing.T) {
