@@ -18,6 +18,8 @@ The mount sent the buffer's readable part. The kernel's next request exceeded th
 
 A later request of the same system call gets only its share of what was written, and that short count ends the call. Without BPF this misses a readable part that ends exactly with a request.
 
+The first fix also missed that case with BPF if a page fault delayed the next request by 2 s, since the mount had then forgotten the call, and it repeated data of any content. The state now lasts until the call's whole size has been requested, so an idle thread and a handoff keep it.
+
 ## Test
 
-`TestSplitWriteFromGrowingBuffer` failed in three of three runs without the fix. `growing_buffer_repeats_large_write.py` passes.
+`TestSplitWriteFromGrowingBuffer` failed in three of three runs without the fix, and `TestSplitWriteFromGrowingBufferAcrossSlowFault` failed with the first fix. `growing_buffer_repeats_large_write.py` passes.

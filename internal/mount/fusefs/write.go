@@ -149,8 +149,13 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	}
 	var status fuse.Status
 	split.written, status = u.fs.sendWrite(target, &whole)
-	split.isSent, split.remaining = true, uint64(len(whole.Data)) // the kernel stops at an unreadable page too
-	if split.written > firstSize {                                // a thread that is killed sends no further request
+	split.isSent = true
+	// The kernel stops at an unreadable page too, unless that has become readable. A nonzero remaining keeps
+	// the state for that case, but without an ID an identical later call would be taken for the rest of this one.
+	if t.systemCallID == 0 {
+		split.remaining = uint64(len(whole.Data))
+	}
+	if split.written > firstSize { // a thread that is killed sends no further request
 		u.fs.extendKernelSize(target.node, first.Offset+split.written)
 	}
 	return status

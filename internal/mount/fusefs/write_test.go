@@ -98,6 +98,30 @@ func TestSplitWriteFromGrowingBuffer(t *testing.T) {
 	}
 }
 
+// The delays only make a defect show: the count must equal the size with any timing.
+func TestSplitWriteFromGrowingBufferAcrossSlowFault(t *testing.T) {
+	t.Parallel()
+	const size, readableSize = 4 << 20, 2 << 20
+	cluster := testcluster.Start(t, testcluster.Options{Clients: 1, Identity: "client"})
+	descriptor := openFile(t, cluster.GetMountPath(0, 0)+"/file", unix.O_CREAT|unix.O_WRONLY)
+	buffer, err := unix.Mmap(-1, 0, size, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, unix.Munmap(buffer)) }()
+	faults := blockPageFaults(t, buffer[readableSize:])
+	require.NoError(t, unix.Mprotect(buffer[readableSize:], unix.PROT_NONE))
+	cluster.PauseNode("server0")
+	var writer sync.WaitGroup
+	var count int
+	writer.Go(func() { count, err = unix.Write(descriptor, buffer) })
+	time.Sleep(time.Second)
+	assert.NoError(t, unix.Mprotect(buffer[readableSize:], unix.PROT_READ))
+	time.AfterFunc(4*time.Second, func() { faults.Close() }) // after closeIdleThreads has visited the thread
+	cluster.ResumeNode("server0")
+	writer.Wait()
+	require.NoError(t, err)
+	require.EqualValues(t, count, statFile(t, cluster.GetMountPath(0, 0)+"/file").Size)
+}
+
 func TestSplitWriteStopsAtUnreadablePage(t *testing.T) {
 	first, second := startMounts(t)
 	const readableSize = 3 << 20
