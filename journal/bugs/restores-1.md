@@ -16,7 +16,7 @@ Without a record the replica may be current, so the force keeps its history and 
 
 ## Fix
 
-All epochs since the latest force share 24 random bits of their nonces. A witness that the history lacks, with other bits, is from before the force: that client's session ends, and the volume goes on. A standby with such a witness is refused, and keeps its files. A rollback after the force is still detected.
+All epochs since the latest force share 32 bits of their nonces. A witness that the history lacks, with other bits that are not [those of a later force](replicas-4.md), is from before the force: that client's session ends, and the volume goes on. A standby with such a witness is refused, and keeps its files. A rollback after the force is still detected.
 
 Starting a new history at every force lost: it would end the sessions of a current replica, and its clients' unsynced writes with them. Comparing epoch numbers lost, since both branches use the same numbers.
 

@@ -60,19 +60,29 @@ func TestClientThatSawDiscardedCallsLosesOnlyItsSession(t *testing.T) {
 }
 
 func TestRollbackAfterAForceStopsTheVolume(t *testing.T) {
-	t.Parallel()
-	p := newPair(t, "ext4")
-	p.catchUp()
-	p.forceStandby()
-	p.stopPrimary()
-	restore := saveImage(t, p.disks[0])
-	p.openPrimary()
-	p.mustCreate("lost")
-	seen := p.volume.GetWitness()
-	p.stopPrimary()
-	restore()
-	p.openPrimary()
+	for name, laterForceCount := range map[string]int{"no later force": 0, "one later force": 1, "two later forces": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPair(t, "ext4")
+			p.catchUp()
+			p.forceStandby()
+			p.stopPrimary()
+			restore := saveImage(t, p.disks[0])
+			for range laterForceCount {
+				current, err := volume.OpenStandby(p.disks[0].Options)
+				require.NoError(t, err)
+				require.NoError(t, current.MarkForced())
+				require.NoError(t, current.Close())
+			}
+			p.openPrimary()
+			p.mustCreate("lost")
+			seen := p.volume.GetWitness()
+			p.stopPrimary()
+			restore()
+			p.openPrimary()
 
-	_, err := p.connectWithWitness(1, seen)
-	require.ErrorContains(t, err, "the disk was rolled back")
+			_, err := p.connectWithWitness(1, seen)
+			require.ErrorContains(t, err, "the disk was rolled back")
+		})
+	}
 }

@@ -45,9 +45,7 @@ func (h *history) startEpoch(root protocol.FileID, position uint64) {
 	} else {
 		last := &h.epochs[len(h.epochs)-1]
 		last.Position, number = position, last.Epoch+1
-		if h.wasForced() && last.Seal != forcedSeal {
-			nonce = nonce&^branchMask | last.Nonce&branchMask
-		}
+		nonce = h.assignBranch(nonce)
 	}
 	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: nonce})
 	h.epochs = h.epochs[max(len(h.epochs)-maxEpochCount, 0):]
@@ -58,17 +56,41 @@ const forcedSeal = 1
 
 func (h *history) markForced() { h.epochs[len(h.epochs)-1].Seal = forcedSeal }
 
-// branchMask selects the bits of a nonce that all epochs since the latest forcedSeal share. They tell a
-// witness of the calls that the force has discarded from one of a later rollback, which may have the same epoch number.
-const branchMask = 1<<24 - 1
+// All epochs since the latest forcedSeal share the bits of branchMask in their nonces. They tell a witness of the
+// calls that the force has discarded from one of a later rollback, which may have the same epoch number. A branch
+// has the random bits of the history's first force, the number of forces since, and 8 random bits of its own.
+// A chance match takes discarded calls for a rollback, which is the safe error.
+const (
+	firstForceMask = 0xffff0000
+	forceCountMask = 0x0000ff00
+	forceCountStep = 0x00000100
+	branchMask     = 0xffffffff
+)
 
-func (h *history) wasForced() bool {
-	return slices.ContainsFunc(h.epochs, func(epoch protocol.Witness) bool { return epoch.Seal == forcedSeal })
+func hasForcedEpoch(epochs []protocol.Witness) bool {
+	return slices.ContainsFunc(epochs, func(epoch protocol.Witness) bool { return epoch.Seal == forcedSeal })
+}
+
+// assignBranch returns the nonce of the epoch that follows the last, from a random number.
+func (h *history) assignBranch(random uint64) uint64 {
+	last, wasForcedEarlier := h.epochs[len(h.epochs)-1], hasForcedEpoch(h.epochs[:len(h.epochs)-1])
+	switch {
+	case last.Seal == forcedSeal && wasForcedEarlier:
+		count := min(last.Nonce&forceCountMask+forceCountStep, forceCountMask)
+		return random&^(firstForceMask|forceCountMask) | last.Nonce&firstForceMask | count
+	case last.Seal == forcedSeal:
+		return random &^ forceCountMask
+	case wasForcedEarlier:
+		return random&^branchMask | last.Nonce&branchMask
+	}
+	return random
 }
 
 // isDiscardedByForce reports whether seen is of calls that the history lacks, and from before its latest force.
 func (h *history) isDiscardedByForce(seen protocol.Witness, lastPosition uint64) bool {
-	return (seen.Nonce^h.getEpochNonce())&branchMask != 0 && h.isContradictedBy(seen, lastPosition) && h.wasForced()
+	own := h.getEpochNonce()
+	isOfLaterForce := (seen.Nonce^own)&firstForceMask == 0 && seen.Nonce&forceCountMask > own&forceCountMask
+	return (seen.Nonce^own)&branchMask != 0 && !isOfLaterForce && h.isContradictedBy(seen, lastPosition) && hasForcedEpoch(h.epochs)
 }
 
 // wasForcedSince reports whether h has that mark in or after the last epoch that it
