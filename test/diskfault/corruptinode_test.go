@@ -1,6 +1,7 @@
 package diskfault
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -72,4 +73,21 @@ func TestRecoveryKeepsTheLoggedWritesOfACorruptInode(t *testing.T) {
 	runDebugfs(t, m, "set_inode_field export/file checksum calc")
 	require.NoError(t, m.Start())
 	requireContent(t, m, "file", []byte("logged"))
+}
+
+// ext4 opens no inode that holds an xattr's value, although it is allocated.
+func TestFileWhoseInodeHoldsAnXattrCountsAsRemoved(t *testing.T) {
+	t.Parallel()
+	m := startMachine(t, "ext4", "-O", "ea_inode")
+	m.Stop()
+	require.NoError(t, errors.Join(os.WriteFile(m.GetPath("kept"), nil, 0o644), os.WriteFile(m.GetPath("removed"), nil, 0o644)))
+	require.NoError(t, m.Start())
+	client := m.NewClient("client")
+	removed := client.LookUp("removed").Node
+	m.Stop()
+	require.NoError(t, os.Remove(m.GetPath("removed")))
+	runDebugfs(t, m, "set_super_value error_count 1")
+	require.NoError(t, unix.Setxattr(m.GetPath("kept"), "user.large", makeData(8192), 0))
+	restartServer(t, m, client)
+	require.Equal(t, unix.ESTALE, client.Call(&protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Base: removed}}).Errno)
 }

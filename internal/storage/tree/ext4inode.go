@@ -13,7 +13,7 @@ import (
 // open_by_handle_at gives ESTALE for a corrupt inode too, and ext4 has no call that tells whether an inode
 // is allocated. Its bitmap is therefore read from the block device, whose page cache is ext4's own buffer cache.
 
-// Offsets and flags, from Documentation/filesystems/ext4/super.rst and group_descr.rst.
+// Offsets and flags, from Documentation/filesystems/ext4/super.rst, group_descr.rst and inodes.rst.
 const (
 	superblockOffset = 1024
 
@@ -21,6 +21,7 @@ const (
 	logBlockSizeOffset         = 0x18
 	blocksPerGroupOffset       = 0x20
 	inodesPerGroupOffset       = 0x28
+	inodeSizeOffset            = 0x58
 	incompatibleFeaturesOffset = 0x60
 	readOnlyFeaturesOffset     = 0x64
 	descriptorSizeOffset       = 0xfe
@@ -28,15 +29,21 @@ const (
 	errorCountOffset           = 0x194
 	backupGroupsOffset         = 0x24c
 
-	featureMetaGroups       = 0x10 // incompatible
-	feature64Bit            = 0x80 // incompatible
-	featureSparseSuperblock = 0x1  // read-only
+	featureMetaGroups       = 0x10  // incompatible
+	feature64Bit            = 0x80  // incompatible
+	featureXattrInodes      = 0x400 // incompatible
+	featureSparseSuperblock = 0x1   // read-only
 
 	shortDescriptorSize   = 32
 	inodeBitmapLowOffset  = 0x4
+	inodeTableLowOffset   = 0x8
 	groupFlagsOffset      = 0x12
 	inodeBitmapHighOffset = 0x24
+	inodeTableHighOffset  = 0x28
 	flagInodesUnused      = 0x1
+
+	inodeFlagsOffset = 0x20
+	flagXattrInode   = 0x200000
 )
 
 // maxInodeCreationTime is how long an allocated inode may be unopenable before it counts
@@ -69,7 +76,7 @@ func (t *Tree) confirmRemoval(inode uint32) error {
 		if _, err := t.ext4Device.ReadAt(superblock[:], superblockOffset); err != nil {
 			return unix.EIO
 		}
-		if isAllocated, err := superblock.isInodeAllocated(t.ext4Device, inode); err != nil {
+		if isAllocated, err := superblock.isFileAllocated(t.ext4Device, inode); err != nil {
 			return unix.EIO
 		} else if !isAllocated {
 			return unix.ESTALE
@@ -120,7 +127,8 @@ func (s *ext4Superblock) findDescriptor(group int64) int64 {
 	return block*blockSize + group%countPerBlock*s.getDescriptorSize()
 }
 
-func (s *ext4Superblock) isInodeAllocated(device *os.File, inode uint32) (bool, error) {
+// isFileAllocated is false for an inode that holds an xattr's value, which no handle opens.
+func (s *ext4Superblock) isFileAllocated(device *os.File, inode uint32) (bool, error) {
 	if inodeCount := s.getField(0); inode == 0 || int64(inode) > inodeCount {
 		return false, nil
 	}
@@ -133,8 +141,17 @@ func (s *ext4Superblock) isInodeAllocated(device *os.File, inode uint32) (bool, 
 		return false, nil
 	}
 	order := binary.LittleEndian
-	bitmapBlock := int64(order.Uint32(descriptor[inodeBitmapHighOffset:]))<<32 | int64(order.Uint32(descriptor[inodeBitmapLowOffset:]))
+	getBlockOffset := func(lowOffset, highOffset int) int64 {
+		return (int64(order.Uint32(descriptor[highOffset:]))<<32 | int64(order.Uint32(descriptor[lowOffset:]))) * s.getBlockSize()
+	}
 	var bits [1]byte
-	_, err := device.ReadAt(bits[:], bitmapBlock*s.getBlockSize()+index/8)
-	return bits[0]>>(index%8)&1 != 0, err
+	if _, err := device.ReadAt(bits[:], getBlockOffset(inodeBitmapLowOffset, inodeBitmapHighOffset)+index/8); err != nil || bits[0]>>(index%8)&1 == 0 {
+		return false, err
+	}
+	if s.getField(incompatibleFeaturesOffset)&featureXattrInodes == 0 {
+		return true, nil
+	}
+	var flags [4]byte
+	_, err := device.ReadAt(flags[:], getBlockOffset(inodeTableLowOffset, inodeTableHighOffset)+index*int64(order.Uint16(s[inodeSizeOffset:]))+inodeFlagsOffset)
+	return order.Uint32(flags[:])&flagXattrInode == 0, err
 }
