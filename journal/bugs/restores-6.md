@@ -18,6 +18,8 @@ XFS exempts nobody, so a redo, replay, undo or copy that a quota refuses is repe
 
 Each file system has a lock in the server. Allocating calls of all its volumes share it, and a suspension takes it exclusively. So they wait for each step that a quota has refused; without enforced quotas nothing takes it exclusively.
 
+A redo makes its hidden link outside the suspension. That link may borrow the reserve, whose lock comes first; by reading, a standby could otherwise deadlock with its own background undo task. No test shows that deadlock.
+
 The lock does not cover other processes on the server. After a kill during a suspension, the limits stay off until that volume's next recovery begins.
 
 ## Test

@@ -15,6 +15,7 @@ import (
 const suspendedQuotasNoteFormat = "quotas-suspended-%x"
 
 // retryWithoutQuotas runs action, and runs it again without limits if a quota may have refused it.
+// By the lock order, action must not use the orphans' space or reserve, as a hidden link does.
 func (v *Volume) retryWithoutQuotas(action func() error) error {
 	err := action()
 	if !isDiskFull(err) { // a project's quota gives ENOSPC
