@@ -120,6 +120,9 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 	fs.threads.byID.visitAll(func(id uint32, thread *thread) { // no upcall holds a thread, so this excludes everybody
 		fs.discardAnswers(&thread.state)
 		fs.discardAnnouncement(thread)
+		if callID := thread.state.id; callID != 0 && callID != thread.GetSystemCallID() {
+			thread.state.splitWrite = splitWrite{} // the successor has no ID to tell that its call has ended
+		}
 		state.Threads = append(state.Threads, thread.state.export(id))
 	})
 
