@@ -36,8 +36,10 @@ prepare-test:
 	@scripts/prepare-machine test
 
 # Each package runs whole clusters, whose timeouts fail if too many share the CPUs.
+# test/scale overloads the machine on purpose, so it runs by itself.
 test: prepare-test
-	go test -count=1 -timeout=45m -p $$((($$(nproc) + 7) / 8)) $(TEST_FLAGS) ./...
+	go test -count=1 -timeout=45m -p $$((($$(nproc) + 7) / 8)) $(TEST_FLAGS) $$(go list ./... | grep -v '/test/scale$$')
+	go test -count=1 -timeout=30m $(TEST_FLAGS) ./test/scale
 	go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/mount/fusedev -io-uring
 
 # Runs a script for each known bug. SET is quick, long, a bug's ID or a script; see test/reproductions/bugs.txt.
