@@ -1,6 +1,6 @@
 # permissions-21: the library ignores a detached read-only mount
 
-State: fixed
+State: open
 
 ## Found by
 
@@ -14,10 +14,10 @@ The permissions tester.
 
 The mount process reads only its own mount table.
 
-## Fix
+## Attempts
 
-The upcall now names the mount ID of its base, and the mount declines an ID that is not in its table. A channel already did. A false ID misleads only its sender.
+None yet: there was no time.
 
 ## Test
 
-`TestUnusualProcessStatesGiveLocalResults` in test/preload; `library_ignores_detached_mount.py`.
+`library_ignores_detached_mount.py`, which is expected to fail.

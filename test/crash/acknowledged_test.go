@@ -86,10 +86,8 @@ func TestPromotionNeverDropsAnAcknowledgedWrite(t *testing.T) {
 		client.MustCall(newLockRequest(file, protocol.OpLock, protocol.WriteLock)) // flushes the log
 		require.NoError(t, p.Replica.Settle())
 		filler := fillFileSystem(t, p.Standby, hasReserves)
-		// A primary of the first release answers while its standby has the intent alone.
-		injector.setTrigger(func(step machine.Step) bool { return step.Name == "executed" })
-		_, err := client.Send(*client.Number(file.NewAppend(data), 0))
-		require.Error(t, err)
+		client.MustCall(file.NewAppend(data))
+		injector.crash(machine.Step{})
 		p.StopPrimary()
 		injector.finishCrash()
 

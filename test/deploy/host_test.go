@@ -157,7 +157,5 @@ func (h *host) createTree(name string) string {
 }
 
 func (h *host) addVolume(name string, server *host) {
-	testcluster.RunWithStartSlots(h.t, 1, func() {
-		h.run("volume", "add", "--allow-unsafe-file-system", name, server.createTree(name))
-	})
+	h.run("volume", "add", "--allow-unsafe-file-system", name, server.createTree(name))
 }

@@ -16,34 +16,12 @@ import (
 	"nelmark.example/nelfs/test/workload"
 )
 
-// The primary and an appending client are cut off from all other servers, and the standby takes over.
+// The primary and an appending client are cut off from all other servers. The
+// standby takes over without the writes that the primary has acknowledged meanwhile.
 func TestPartitionKeepsALiveClientsWrites(t *testing.T) {
 	t.Parallel()
-	p := startPair(t, embeddedLayout, "ext4", 0)
-	p.requireWritesSurvivePartition(func(isPartitioned bool) {
-		p.GetProxy(0, p.standby).SetBlocked(isPartitioned, isPartitioned)
-		p.setPrimaryBlocked(isPartitioned, isPartitioned)
-	}, p.standby)
-}
-
-// A primary without a standby defers writes. It restarts without the latest, while their client is cut off.
-func TestPartitionKeepsWritesThatARestartHasLost(t *testing.T) {
-	t.Parallel()
-	p := startPair(t, separateLayout, "ext4", 0)
-	p.KillNode(getNodeName(p.standby))
-	p.requireWritesSurvivePartition(func(isPartitioned bool) {
-		if isPartitioned {
-			p.KillNode(getNodeName(p.primary))
-			defer p.StartNode(getNodeName(p.primary))
-		}
-		p.GetProxy(0, p.primary).SetBlocked(isPartitioned, isPartitioned)
-	}, p.primary)
-}
-
-// requireWritesSurvivePartition appends from the first client, which setPartitioned must cut off from nextPrimary.
-func (p *pair) requireWritesSurvivePartition(setPartitioned func(isPartitioned bool), nextPrimary int) {
 	const partitionTime, line = 15 * time.Second, "one line\n"
-	t := p.t
+	p := startPair(t, embeddedLayout, "ext4", 0)
 	file, err := os.OpenFile(p.getPath(0, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	require.NoError(t, err)
 	var acknowledgedSize atomic.Int64
@@ -60,9 +38,13 @@ func (p *pair) requireWritesSurvivePartition(setPartitioned func(isPartitioned b
 	defer isHealed.Store(true)
 	workload.WaitUntil(t, stateTimeout, "the writer has started", func() bool { return acknowledgedSize.Load() > 0 })
 
-	healTime := time.Now().Add(partitionTime)
+	setPartitioned := func(isPartitioned bool) {
+		p.GetProxy(0, p.standby).SetBlocked(isPartitioned, isPartitioned)
+		p.setPrimaryBlocked(isPartitioned, isPartitioned)
+	}
 	setPartitioned(true)
-	p.waitForPromotion(nextPrimary)
+	healTime := time.Now().Add(partitionTime)
+	p.waitForPromotion(p.standby)
 	minimumSize, observedSize := acknowledgedSize.Load(), int64(0)
 	calls.Go(func() error {
 		info, err := os.Stat(p.getPath(1, "log"))

@@ -205,5 +205,4 @@ def main():
     return with_files or with_directory, f"falsely_confirmed: server={with_files} directory={with_directory}"
 
 
-if __name__ == "__main__":
-    run_main(main)
+run_main(main)

@@ -95,7 +95,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.checkLogs()
 		assert.NoError(t, c.launcher.close())
 	})
-	RunWithStartSlots(t, c.local.Settings.Servers*c.local.Settings.Replicas, c.Up)
+	c.Up()
 	return c
 }
 

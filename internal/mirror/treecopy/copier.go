@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,8 +43,6 @@ type Options struct {
 	SourceTime, OwnTime protocol.Timestamp
 	Progress            *Progress
 	OnStep              func(step string) error
-	// RetryWithoutQuotas runs action, and again if a quota refuses it: a user may be above a limit in the source.
-	RetryWithoutQuotas func(action func() error) error
 }
 
 // Progress counts the files that were visited, and the bytes that were found equal or copied.
@@ -144,7 +143,7 @@ func NewCopier(t *Tree, options Options) (*Copier, error) {
 		c.pushScan(&c.scan, root)
 	}
 	c.pushUpdate(&c.scan, t.Root, Range{})
-	if err := c.createDetachedDirectory(); !c.noteShortage(err) {
+	if err := os.MkdirAll(options.DetachedPath, 0o700); !c.noteShortage(err) {
 		return c, err
 	}
 	c.shortageCount = sweepInterval - 1
@@ -158,7 +157,7 @@ func (c *Copier) RunRound(ctx context.Context, changes *Changes) error {
 	if err := c.sweep.run(ctx); err != nil || len(c.sweep.tasks) > 0 {
 		return err
 	}
-	if err := c.createDetachedDirectory(); err != nil { // NewCopier may have found no space
+	if err := os.MkdirAll(c.DetachedPath, 0o700); err != nil { // NewCopier may have found no space
 		return err
 	}
 	c.backlog.merge(&c.postponed)
@@ -233,7 +232,7 @@ func (c *Copier) restoreDirectoryTimes() error {
 		directory, err := c.tree.open(id, unix.O_PATH)
 		if err == nil {
 			if err = directory.Stat(); err == nil && directory.Attributes.ModifyTime != modifyTime {
-				err = cmp.Or(c.unprotectFile(directory), c.tree.copyTimes(directory, protocol.Timestamp{Nanoseconds: unix.UTIME_OMIT}, modifyTime))
+				err = cmp.Or(c.unprotectFile(directory), directory.SetTimes(protocol.Timestamp{Nanoseconds: unix.UTIME_OMIT}, modifyTime))
 			}
 			directory.Close()
 		}

@@ -19,7 +19,7 @@ import (
 type Thread struct {
 	id                    int
 	status, syscall, stat procFile
-	addressSpace          procFile // see openAddressSpace
+	pageMap               procFile
 	namespaces            [len(namespaceNames)]procFile
 	buffer                []byte
 	cache                 procCache
@@ -37,7 +37,7 @@ type procFile struct {
 // NewThread returns the thread whose ID is id. Close releases its descriptors.
 func NewThread(id uint32) *Thread {
 	return &Thread{
-		id: int(id), status: procFile{name: "status"}, syscall: procFile{name: "syscall"},
+		id: int(id), status: procFile{name: "status"}, syscall: procFile{name: "syscall"}, pageMap: procFile{name: "pagemap"},
 		stat: procFile{name: fmt.Sprintf("task/%d/stat", id)}, // /proc/TID/stat sums all threads
 	}
 }
@@ -47,7 +47,7 @@ func (t *Thread) Close() {
 	t.status.close()
 	t.syscall.close()
 	t.stat.close()
-	t.addressSpace.close()
+	t.pageMap.close()
 	for index := range t.namespaces {
 		t.namespaces[index].close()
 	}

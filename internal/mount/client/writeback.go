@@ -49,7 +49,6 @@ type writebackTable struct {
 type writebackQueue struct {
 	batches []*writebackBatch
 	stalled chan struct{} // closed from a write's timeout until the end of its batch
-	window  *writebackWindow
 }
 
 type writebackBatch struct {
@@ -112,7 +111,7 @@ func (c *Client) queuePagesLocked(template *protocol.Request, offset uint64, dat
 	table, file := &c.writebacks, template.Target.Base.ID
 	queue := table.queues[file]
 	if queue == nil {
-		queue = &writebackQueue{stalled: make(chan struct{}), window: newWritebackWindow()}
+		queue = &writebackQueue{stalled: make(chan struct{})}
 		table.queues[file] = queue
 		go c.runWritebackQueue(file, queue)
 	}
@@ -179,11 +178,7 @@ func (c *Client) writeBatch(queue *writebackQueue, batch *writebackBatch) error 
 		if write.Offset == 0 {
 			header = write
 		} else {
-			release := queue.window.acquireSpace(len(write.Data))
-			group.Go(func() error {
-				defer release()
-				return c.writePages(queue, write)
-			})
+			group.Go(func() error { return c.writePages(queue, write) })
 		}
 	})
 	err := group.Wait()

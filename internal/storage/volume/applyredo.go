@@ -45,7 +45,7 @@ func (r *redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAckn
 		}
 	}
 	if !isApplied {
-		callErr = e.runCall(operation.execute)
+		callErr = e.repeatCall(operation.execute)
 	}
 	if err := e.restoreProtection(); err != nil {
 		return nil, fmt.Errorf("set the append-only flag: %w", err)
@@ -56,6 +56,22 @@ func (r *redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAckn
 	return e.completeCall(callErr)
 }
 
+// repeatCall is runCall, exempt from quotas if the call may have been acknowledged.
+func (e *redoExecution) repeatCall(execute func(*execution) error) error {
+	if !e.mayBeAcknowledged {
+		return e.runCall(execute)
+	}
+	err := e.volume.retryWithoutQuotas(func() error {
+		e.writeErr = nil
+		err := e.runCall(execute)
+		return cmp.Or(err, e.writeErr)
+	})
+	if errors.Is(e.writeErr, err) { // a short write is no failure
+		return nil
+	}
+	return err
+}
+
 // checkFailure returns an error unless callErr, which may be nil, can be the call's outcome.
 func (e *redoExecution) checkFailure(callErr error) error {
 	if callErr == nil || !e.mayBeAcknowledged || e.volume.isFinalFailure(e.Intent, callErr) {
@@ -64,20 +80,11 @@ func (e *redoExecution) checkFailure(callErr error) error {
 	return fmt.Errorf("%w: %w", errNotRepeated, callErr)
 }
 
-// runAsUser is exempt from quotas if the call may have been acknowledged.
 func (e *redoExecution) runAsUser(action func() error) error {
 	if !e.mayBeAcknowledged {
 		return e.volume.runAllocating(e.Credentials, action)
 	}
-	err := e.volume.retryWithoutQuotas(func() error {
-		e.writeErr = nil
-		err := identity.RunWithoutResourceLimits(e.Credentials, action)
-		return cmp.Or(err, e.writeErr)
-	})
-	if errors.Is(e.writeErr, err) { // a short write is no failure
-		return nil
-	}
-	return err
+	return identity.RunWithoutResourceLimits(e.Credentials, action)
 }
 
 // linkTemporary needs no pin, since the reaper is not running.
@@ -107,11 +114,7 @@ func (e *redoExecution) openFile(id protocol.FileID, flags int) (*tree.File, err
 		}
 		e.unprotected, flags = protected, unix.O_RDWR
 	}
-	file, err := e.add(e.volume.tree.OpenFile(id, flags))
-	if err == nil && (id == e.Entry.Parent || id == e.Source.Parent) && !e.RemovesEncodedName() { // an absent name would count as removed already
-		err = file.CheckEncryptionKey()
-	}
-	return file, err
+	return e.add(e.volume.tree.OpenFile(id, flags))
 }
 
 func (e *redoExecution) restoreProtection() error {

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -99,7 +100,7 @@ func (p *plan) prepareNewFile(check, create func() error) error {
 		if err := check(); err != nil || !isFinal || create == nil {
 			return err
 		}
-		return p.volume.tree.Allocate(create)
+		return create()
 	})
 }
 
@@ -178,9 +179,6 @@ func prepareLink(p *plan) error {
 	if err := p.call.checkAsUser(b.checkCreation); err != nil {
 		return err
 	}
-	if err := p.call.checkLinkSource(file); err != nil {
-		return err
-	}
 	if file.Attributes.LinkCount == 0 {
 		if request.Flags&protocol.FlagLinkable == 0 {
 			return unix.ENOENT
@@ -210,11 +208,7 @@ func settleCreation(e *execution) (bool, error) {
 		return false, err
 	}
 	expectedNames, err := listInitialXattrs(e.parent, e.Mode&unix.S_IFMT)
-	isComplete := true
-	for index := 0; err == nil && isComplete && index < len(expectedNames); index++ {
-		isComplete, err = hasXattr(child.GetPath(), expectedNames[index])
-	}
-	if err != nil || isComplete {
+	if err != nil || !slices.ContainsFunc(expectedNames, func(name string) bool { return !hasXattr(child.GetPath(), name) }) {
 		return true, err
 	}
 	flags := 0
@@ -231,9 +225,7 @@ func settleCreation(e *execution) (bool, error) {
 func listInitialXattrs(parent *tree.File, fileType uint32) (names []string, _ error) {
 	const minimalACLSize = 4 + 3*8 // one that the mode bits express in full
 	for _, label := range [...]string{"security.selinux", "security.SMACK64"} {
-		if hasLabel, err := hasXattr(parent.GetPath(), label); err != nil {
-			return nil, err
-		} else if hasLabel {
+		if hasXattr(parent.GetPath(), label) {
 			names = append(names, label)
 		}
 	}

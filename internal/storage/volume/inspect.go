@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -166,7 +167,7 @@ func (v *Volume) NewPathFinder() func(protocol.FileID) string {
 
 func (v *Volume) readKernelPath(id protocol.FileID) (path string, err error) {
 	err = v.inspectFile(id, func(file *tree.File) (err error) {
-		path, err = file.ReadLocation()
+		path, err = os.Readlink(file.GetPath())
 		return err
 	})
 	return path, err

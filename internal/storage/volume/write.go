@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -15,6 +14,7 @@ import (
 
 func prepareWrite(p *plan) error {
 	request, in := p.call.Request, &p.intent
+	p.volume.waitForReplaySpace(p.call, max(request.Length, uint64(len(request.Data))))
 	file, err := p.lockOpenTarget()
 	if err != nil {
 		return err
@@ -37,8 +37,6 @@ func prepareWrite(p *plan) error {
 	}
 	if in.Length == 0 {
 		p.unchanged = &session.Result{Offset: in.Offset}
-	} else if err := p.checkReplaySpace(); err != nil {
-		return err
 	} else if in.StageID != 0 && request.Mode == protocol.WriteInPlace {
 		err = p.checkOtherClients() // now, since the file changes before the intent
 		if err != nil {
@@ -130,20 +128,26 @@ func (e *execution) allocateFirst() error {
 	if _, err := unix.Seek(e.target.FD, int64(end), unix.SEEK_SET); err != nil || end < e.Offset { // beyond the size limit
 		return nil
 	}
-	// Only the holes, since XFS needs free space even to allocate a range that has its blocks.
-	holes, _ := e.target.ListHoles(tree.Extent{Start: e.Offset, End: end})
-	// On ext4 a failing fallocate fills the disk for a moment. XFS checks first, and can reclaim more than it shows as free.
+	extents, _ := e.target.ListExtents(tree.Extent{Start: e.Offset, End: end}) // tmpfs has no such call
+	var holes []tree.Extent                                                    // XFS needs free space even to allocate a range that has its blocks
+	offset, missingSize := e.Offset, uint64(0)
+	for _, extent := range append(extents, tree.Extent{Start: end, End: end}) {
+		if offset < extent.Start {
+			holes, missingSize = append(holes, tree.Extent{Start: offset, End: extent.Start}), missingSize+extent.Start-offset
+		}
+		offset = extent.End
+	}
+	// On ext4 a failed fallocate keeps what it got. XFS checks first, and can reclaim more than it shows as free.
 	usage, err := e.volume.tree.GetUsage()
 	if err == nil && e.volume.tree.GetFileSystemType() == unix.EXT4_SUPER_MAGIC {
 		usableBlockCount := usage.FreeBlockCount
-		if live, isLive := e.driver.(*liveExecution); isLive && !live.isExemptFromLimits && e.Credentials.UID != 0 { // the others may use reserved blocks
+		if _, isLive := e.driver.(*liveExecution); isLive && e.Credentials.UID != 0 { // root and redo may use reserved blocks
 			usableBlockCount = usage.AvailableBlockCount
 		}
-		if tree.SumSizes(holes) > usableBlockCount*usage.BlockSize {
+		if missingSize > usableBlockCount*usage.BlockSize {
 			return unix.ENOSPC
 		}
 	}
-	e.notePriorAllocation()
 	for _, hole := range holes {
 		if err := unix.Fallocate(e.target.FD, unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start)); isDiskFull(err) {
 			return err
@@ -158,27 +162,26 @@ func prepareAllocate(p *plan) error {
 		return unix.EOPNOTSUPP // the other modes are not idempotent, and FUSE does not send them
 	}
 	p.intent.Mode, p.intent.Offset, p.intent.Length, p.intent.Durability = request.Mode, request.Offset, request.Length, record.DurableBySync
-	if _, err := p.lockOpenTarget(); err != nil || request.Mode&unix.FALLOC_FL_PUNCH_HOLE != 0 {
-		return err
+	if request.Mode&unix.FALLOC_FL_PUNCH_HOLE == 0 {
+		p.volume.waitForReplaySpace(p.call, request.Length)
 	}
-	return p.checkReplaySpace()
+	_, err := p.lockOpenTarget()
+	return err
 }
 
 func executeAllocate(e *execution) error {
 	var err error
 	switch e.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
 	case 0:
-		e.notePriorAllocation()
 		if e.mustAllocateFirst() { // ext4 extends the file as it goes
 			err = e.allocateFirst()
 		}
 	case unix.FALLOC_FL_ZERO_RANGE:
 		if !e.IsAppendOnly { // XFS zeroes first, and may then find no room
-			err = cmp.Or(e.allocateFirst(), e.checkRoomToZero())
+			err = e.allocateFirst()
 		}
 	}
 	if err == nil {
-		e.hasBegunToClear = e.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0
 		err = unix.Fallocate(e.target.FD, e.Mode, int64(e.Offset), int64(e.Length))
 	}
 	if err != nil {
