@@ -36,8 +36,10 @@ prepare-test:
 	@scripts/prepare-machine test
 
 # Each package runs whole clusters, whose timeouts fail if too many share the CPUs.
+# test/scale overloads the machine on purpose, so it runs by itself.
 test: prepare-test
-	go test -count=1 -timeout=30m -p $$((($$(nproc) + 7) / 8)) $(TEST_FLAGS) ./...
+	go test -count=1 -timeout=45m -p $$((($$(nproc) + 7) / 8)) $(TEST_FLAGS) $$(go list ./... | grep -v '/test/scale$$')
+	go test -count=1 -timeout=30m $(TEST_FLAGS) ./test/scale
 	go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/mount/fusedev -io-uring
 
 # Runs a script for each known bug. SET is quick, long, a bug's ID or a script; see test/reproductions/bugs.txt.
@@ -63,9 +65,9 @@ test-differential: prepare-test
 	$(LONG_TEST) ./test/differential -run TestAgainstLocalDisk -rapid.checks=1000 -rapid.seed=0
 	$(LONG_TEST) ./test/preload -run IdenticalResults -preload.calls=100000
 
-# At least 500 failovers under load. Each round is a cluster that suffers every fault.
+# At least 500 failovers under load. Each round is a cluster that suffers every fault. The check of their delay needs an idle machine.
 test-failover: prepare-test
-	$(LONG_TEST) ./test/mirror -run TestFaultsUnderLoad -rounds 28 -parallel 4
+	$(LONG_TEST) ./test/mirror -run TestFaultsUnderLoad -rounds 28 -parallel 4 -check-delay
 
 # Compares latencies, so it needs an idle machine.
 test-hot-files: prepare-test

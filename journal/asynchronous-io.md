@@ -26,14 +26,31 @@ Only the last was built.
 | `FUSE_ASYNC_DIO` | It mends only consequence 2. The caller no longer waits, so its system call cannot be read, and the parts of an append arrive in parallel. A mount that was handed off keeps its old flags. |
 | Refuse all io_uring requests | It is simple, but breaks the programs with explicit offsets, whose results were mostly right. |
 | Refuse the requests whose offset equals the file position | Nearly every program starts with an explicit offset of 0, at position 0. |
-| Set the position through `pidfd_getfd` | io_uring stores the position after our reply. |
+| Set the position through `pidfd_getfd` before the reply | io_uring stores the position after it. See [below](#correcting-the-position). |
 | Find the submission in the caller's ring | Chosen. The entry usually outlives the request, and shows its offset, size and flags. |
 
-A request is served if its entry has an explicit offset or, when the entry has been reused, if its offset is not a position of the file. Otherwise it gets `EOPNOTSUPP`.
+A request is served if its entry has an explicit offset or, when the entry has been reused, if its offset is not a position of the file. One whose entry has offset −1 is [served too](#correcting-the-position). Any other gets `EOPNOTSUPP`.
 
 A read that may be short gets `EAGAIN` while the attempt may be nonblocking. io_uring retries 128 times, each an upcall without a server call, and then makes a blocking attempt in a worker, which it never continues. Recognizing the continuation instead is ambiguous: above 1 MiB it looks exactly like the first request.
 
 The kernel is identified by a read at offset −1 on a private FUSE mount, with and without `O_DIRECT`. Where the position advances, reads pay nothing. Elsewhere each read system call costs one read of `/proc/TID/syscall`.
+
+## Correcting the position
+
+Refusing every request at offset −1 broke programs that had worked, such as a `writeFile` or `readFile` of a small file in Node.js with libuv 1.46. `kiocb_done` stores the stale offset after the reply, and nothing can delay the completion that follows.
+
+| Option | Assessment |
+|---|---|
+| Keep a second position in the mount | `lseek` sends no request, so a seek back looks like the stale position. |
+| Make the request end without the store | That needs a short count or an error, or `FUSE_ASYNC_DIO` and a write that does not extend the file. |
+| Open without direct I/O | Reads would come from the cache. |
+| Seek after the store | The program can use the position first. |
+| Hold `f_pos_lock` in an `lseek(SEEK_DATA)` that the mount answers late | It takes the inode lock too. The next write can get that first, and then each waits for the other. |
+| Hold `f_pos_lock` in a `readv` whose vector is on a `userfaultfd` page | Chosen. When it resumes, it stores the position that it copied at its start. |
+
+The next io_uring request takes no lock, so it can start with the stale position. The mount executes it at the current one. A split transfer repeats the hold for each part. A read is served only in its blocking attempt, after 128 refused ones. Each request costs a thread.
+
+An empty request makes no FUSE request, and stores the position that it started with. One that followed each write undid the correction once in 200 writes of a test, and after 412 in Node.js. The mount then cannot tell that from a seek back. So a transfer at that position gives `EIO`, unless the file is read-only and the queue has no entry that may be empty. `sendfile`, `splice` and `copy_file_range` take no lock either: see [callers-1](bugs/callers-1.md).
 
 ## Without CAP_SYS_PTRACE
 
@@ -48,7 +65,8 @@ Node.js 20.9 wrote and read 2,000,000 bytes in seven ways, through io_uring with
 | 6.18, first release | 1.46 | `writeFile` left 524,288 bytes, and a read stream did not end in 200 s |
 | 6.18 | 1.46 | `ENOTSUP`; this libuv has no fallback |
 | 6.18 | 1.48 | All right |
-| 7.3 | Both | All right |
+| 7.3 with the fault, and with the correction | 1.46 | `writeFile`, `readFile`, `appendFile` and streams are right. Of 200 `writeFile` calls at once 143 gave `ENOTSUP`, since the ring has 64 entries; of 40, some did in one run of two. |
+| 7.3 without the fault | Both | All right |
 
 The first run on 7.3 found a fault of ours: `appendFile` was refused, because a completed `writev` of many buffers was still in the queue. The mount now compares each matching entry's buffer with the request's data, and sends the whole of a split append, as it does for `write`. The same code decodes the transfers of a 32-bit process.
 

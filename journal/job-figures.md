@@ -18,6 +18,23 @@ Commit 924b5c3 against d873b26, through the mount, by the method of docs/benchma
 | Copy, ms | 729, 616, 586 | 826, 712, 814 |
 | Extract, ms | 470, 368, 357 | 621, 518, 532 |
 
+Commit 4704c52 against be9e1db, likewise. By reading, mutations pay for the [commit record](bugs/journal-5.md), and reads of 16 MiB for being [atomic](bugs/realwork-13.md). An earlier set of these runs is left out: its host withheld the CPUs for 26 to 46 s in three of the six, and times varied threefold.
+
+| Case | Before | After |
+|---|---|---|
+| `create-rename`, µs | 3,030, 3,460, 3,630 | 4,920, 4,300, 5,020 |
+| `append`, µs | 175, 204, 203 | 230, 203, 206 |
+| `unlink`, µs | 868, 1,080, 1,180 | 1,550, 1,520, 1,470 |
+| Writes of 1 MiB, MiB/s | 218, 439, 483 | 470, 535, 501 |
+| Reads of 1 MiB, MiB/s | 850, 692, 706 | 731, 701, 834 |
+| Reads of 16 MiB, MiB/s | 1,424, 1,441, 1,521 | 975, 1,077, 1,078 |
+| Build, ms | 1,740, 1,760, 1,530 | 1,840, 1,760, 1,710 |
+| Import, ms | 2,000, 1,970, 1,770 | 1,850, 1,760, 1,770 |
+| Render, ms | 983, 1,120, 1,010 | 1,070, 1,040, 987 |
+| Git, ms | 954, 1,000, 926 | 1,110, 1,220, 1,070 |
+| Copy, ms | 778, 743, 740 | 982, 1,080, 1,110 |
+| Extract, ms | 561, 537, 533 | 803, 868, 829 |
+
 The rest of this file was measured on the code of d873b26, with the peers and the speed targets.
 
 ![Times of a build, an import and a render job, on a local disk, nelfs and its peers](times.svg)

@@ -44,7 +44,7 @@ Parts are atomic together if they have one data version, a counter that each mut
 
 Socket writes of 64 KiB in place of 128 KiB made no clear difference, and 32 KiB lost about 15%.
 
-In that table a 16 MiB read was fetched whole before the kernel got its first MiB. A read of 4 MiB or more now takes the server's lock first, so that its start can be answered while its rest arrives. If a restart or a pause ends that lock and a write then changes the start, the read shows both states, as ext4 can. The first version failed it instead, but the kernel turns that error into a short count, which programs take for the end of the file.
+In that table a 16 MiB read was fetched whole before the kernel got its first MiB. The results below are of a version that answered the start of a read while its rest arrived. That was removed, since a restart or a pause then tore the read ([realwork-13](bugs/realwork-13.md)).
 
 ## Writes
 
@@ -88,7 +88,3 @@ Three alternating pairs of runs on the quiet machine, before any of this and aft
 Every rate misses its target. A second run of `cc1` from the mount fell from 105, 479 and 130 ms to 17, 33 and 20.
 
 The larger window has a price: 50 random faults in a large mapping rose from 19, 46 and 25 ms to 77, 224 and 82. A window of 512 KiB halved that time, and scanned at 480 to 610 MiB/s where 1 MiB gave 320 to 780 (shared).
-
-## Reads below 4 MiB across a restart
-
-The manual said that only reads of 4 MiB or more can mix two writes after a restart. A fault check saw 4 of 442 reads of 3 MiB do so with server kills, split at 1 MiB, and 0 of 604 without. The cause has not been traced, and the manual now states the wider limit.

@@ -20,7 +20,7 @@ One case satisfies neither promise. After an opener loses any group, the repeate
 
 ## Dropping a group can grant access
 
-Intersecting the claimed and granted groups looks safe and is not: with mode 0604 the group is what denies. Removing ann from the group would have let her running process read the file. A call with a dropped group therefore runs its checks under both sets. The two passes walk the path separately, and the first counts only EACCES, so a racing rename or `protected_hardlinks` can escape the first. The caller then gets what a new login would.
+Intersecting the claimed and granted groups looks safe and is not: with mode 0604 the group is what denies. Removing ann from the group would have let her running process read the file. A call with a dropped group therefore runs its checks under both sets. The two passes walk the path separately, so they are [repeated](bugs/journal-27.md) if a rename comes between them.
 
 ## Noticing a change to the files
 

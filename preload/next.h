@@ -22,7 +22,7 @@ _Noreturn void __chk_fail(void);
     apply(access) apply(chdir) apply(faccessat) apply(fchdir) apply(fopen) apply(fstatat) apply(mkdir) apply(mkdirat) \
     apply(openat) apply(opendir) apply(readlink) apply(readlinkat) apply(rename) apply(renameat2) apply(statx) \
     apply(isatty) apply(prctl) apply(fstat) apply(umount2) apply(unlink) apply(unlinkat) apply(__openat_2) apply(__realpath_chk) \
-    apply(_exit) apply(execve) apply(execvp)
+    apply(open) apply(_exit) apply(execve) apply(execvp)
 // clang-format on
 
 #define DECLARE_NEXT(name) __typeof__(name) *name;

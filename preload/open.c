@@ -99,6 +99,17 @@ void set_reader_hint(int fd, bool is_set) {
         reader_hints[fd] = is_set;
 }
 
+// The kernel allocates the descriptor before it walks the path, so EMFILE precedes any error of the walk.
+static bool has_free_descriptor(void) {
+    int saved_errno = errno;
+    long fd = syscall(SYS_openat, AT_FDCWD, "/", O_PATH | O_CLOEXEC);
+    bool is_full = fd < 0 && errno == EMFILE;
+    if (fd >= 0)
+        syscall(SYS_close, fd);
+    errno = saved_errno;
+    return !is_full;
+}
+
 int forward_open(int directory_fd, const char *path, int flags, mode_t mode) {
     struct location location;
     struct open_reply reply = {0};
@@ -109,16 +120,26 @@ int forward_open(int directory_fd, const char *path, int flags, mode_t mode) {
     pthread_testcancel();
     int size = send_request(&location, request, &reply.header, sizeof reply);
     if (size < 0)
-        return size;
+        return size == DECLINED || has_free_descriptor() ? size : DECLINED;
     int fd = size > 0 ? open_from_parent(&location, flags, &reply)
                       : open_with_ticket(directory_fd, path, flags, mode, reply.header.ticket);
+    // Any further request discards the unused answers, whose open for writing would give other clients ETXTBSY.
+    if (fd < 0 && (flags & O_ACCMODE) != O_RDONLY && request.operation == OP_OPEN) {
+        int saved_errno = errno;
+        send_request(&location, (struct request){.operation = OP_PROBE}, &reply.header, sizeof reply);
+        errno = saved_errno;
+    }
     set_reader_hint(fd, (flags & O_ACCMODE) == O_RDONLY);
     return fd;
 }
 
 static int open_path(int directory_fd, const char *path, int flags, mode_t mode) {
     int fd = forward_open(directory_fd, path, flags, mode);
-    return fd == DECLINED ? get_next()->openat(directory_fd, path, flags, mode) : fd;
+    if (fd != DECLINED)
+        return fd;
+    // A sanitizer behind this library may intercept open and not openat.
+    return directory_fd == AT_FDCWD ? get_next()->open(path, flags, mode)
+                                    : get_next()->openat(directory_fd, path, flags, mode);
 }
 
 static bool needs_mode(int flags) { return (flags & O_CREAT) != 0 || is_temporary(flags); }

@@ -12,6 +12,9 @@
 
 #define FILTER_COUNT_LABEL "\nSeccomp_filters:"
 
+// ThreadSanitizer sees neither the library's atomic operations nor its opens, and would report false races.
+extern void __tsan_init(void) __attribute__((weak, visibility("default")));
+
 static atomic_bool is_tolerated;
 
 bool is_enabled(void) { return is_tolerated; }
@@ -32,7 +35,7 @@ static int count_filters(void) {
 void inspect_sandbox(void) {
     int saved_errno = errno;
     const char *tolerant_count = secure_getenv("NELFS_SECCOMP_FILTERS");
-    is_tolerated = count_filters() <= (tolerant_count == NULL ? 0 : atoi(tolerant_count));
+    is_tolerated = __tsan_init == NULL && count_filters() <= (tolerant_count == NULL ? 0 : atoi(tolerant_count));
     errno = saved_errno;
 }
 

@@ -5,7 +5,7 @@
 
 #include <stdbool.h>
 
-// Enables the library, unless the process has more filters than NELFS_SECCOMP_FILTERS.
+// Enables the library, unless the process has more filters than NELFS_SECCOMP_FILTERS, or runs under ThreadSanitizer.
 void inspect_sandbox(void);
 
 bool is_enabled(void);

@@ -8,7 +8,7 @@
 
 #include "channel.h"
 
-#define NAME_PREFIX "system.nelfs.1.v2."
+#define NAME_PREFIX "system.nelfs.1.v3."
 #define REPLY_MAGIC 0x6e656c31
 
 // Appends value in hexadecimal, and a dot. snprintf is not async-signal-safe.
@@ -25,7 +25,8 @@ size_t make_upcall(const struct location *location, struct request request, cons
                    struct reply_header *reply, size_t reply_size) {
     char name[XATTR_NAME_MAX + 1] = NAME_PREFIX, base[BASE_BUFFER_SIZE];
     char *end = name + strlen(NAME_PREFIX);
-    const uint32_t fields[] = {request.operation, request.flags, request.mode, location->base_id.device};
+    const uint32_t fields[] = {request.operation, request.flags, request.mode, location->base_id.device,
+                               (uint32_t)location->base_id.mount_id};
     for (size_t index = 0; index < sizeof fields / sizeof *fields; index++)
         end = append_number(end, fields[index]);
     if (memccpy(end, path, '\0', sizeof name - (size_t)(end - name)) == NULL)

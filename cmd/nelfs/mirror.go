@@ -123,7 +123,11 @@ func (a administrator) switchPrimary(volume, target string) error {
 	if err != nil {
 		return err
 	}
-	if primary, status, err := failover.TakeSurvey(a.ctx, a.NewClient(), servers).FindPrimary(volume); err == nil && primary == target && status.Error == "" {
+	survey, err := a.waitForServers(servers, func(survey failover.Survey) error { return survey.CheckLease(volume, target) })
+	if err != nil {
+		return err
+	}
+	if primary, status, err := survey.FindPrimary(volume); err == nil && primary == target && status.Error == "" {
 		return a.waitForPrimary(volume, target, 0)
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, switchTimeout)
@@ -173,7 +177,19 @@ func (a administrator) forcePrimary(volume, server string, acceptsLoss bool) err
 	if err != nil {
 		return err
 	}
-	survey, other := failover.TakeSurvey(a.ctx, a.NewClient(), servers), getOther(servers, server)
+	other, isOpening := getOther(servers, server), false
+	survey, err := a.waitForServers(servers, func(survey failover.Survey) error {
+		if survey.Errors[other] == nil { // One missing answer does not show that its recovery has ended.
+			isOpening = survey.Servers[other].Volumes[volume].IsOpening
+		}
+		if isOpening {
+			return fmt.Errorf("%s is still recovering its replica of %s, which may be in sync; wait for that, or stop that server first", other, volume)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	own, others := survey.Servers[server].Volumes[volume], survey.Servers[other].Volumes[volume]
 	switch {
 	case survey.Errors[server] != nil:

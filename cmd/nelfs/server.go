@@ -119,6 +119,7 @@ func buildResolver(settings *config.Server) (*identity.Resolver, error) {
 func newCoordinator(settings *config.Server, credentials *pki.Credentials, logger *slog.Logger) (_ *coordinator.Coordinator, err error) {
 	options := coordinator.Options{
 		Name: credentials.GetName(), Directory: settings.CoordinatorDirectory, Logger: logger,
+		WitnessPath: settings.GetWitnessPath(credentials.GetName(), ""), // no volume has the empty name
 		Dial: func(ctx context.Context, server config.Endpoint, protocol string) (net.Conn, error) {
 			return credentials.DialProtocol(ctx, server, 0, protocol)
 		},
@@ -138,6 +139,7 @@ func newManager(settings *config.Server, credentials *pki.Credentials, service *
 		NewStorage: func(name string, serverVolume config.ServerVolume) failover.Storage {
 			options := buildVolumeOptions(serverVolume)
 			options.Lease, options.Logger = settings.Lease.Duration, logger.With("volume", name)
+			options.WitnessPath = settings.GetWitnessPath(credentials.GetName(), name)
 			options.OnForeignChange = func(report treewatch.Report) { foreignChanges.Store(name, report) }
 			return failover.Disk{Name: name, ID: serverVolume.ID, Options: options, Server: service, CatchUpRate: settings.CatchUpRate}
 		},

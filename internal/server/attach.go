@@ -39,6 +39,11 @@ func (s *Server) Detach(name string, cause error) {
 func (s *Server) replaceVolume(name string, next *servedVolume) {
 	s.mu.Lock()
 	previous := s.volumes[name]
+	if s.mu.Unlock(); previous != nil && previous.Volume != nil {
+		previous.EndLargeWrites()
+	}
+	s.mu.Lock()
+	previous = s.volumes[name]
 	if s.volumes[name] = next; next == nil {
 		delete(s.volumes, name)
 	}

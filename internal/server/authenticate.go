@@ -16,9 +16,6 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// AnonymousID is the uid and gid of a squashed root. It needs no passwd entry.
-const AnonymousID = 65534
-
 // signer authenticates the nodes and handles of one host and volume. A file ID
 // is exactly one AES block, so its encryption is a MAC; a reply has one for each
 // component of its path. A handle has any length, and gets an HMAC.
@@ -116,14 +113,14 @@ func (c *connection) resolveUser(request *protocol.Request) (volume.User, error)
 	if request.Handle != nil {
 		claimed = request.Handle.Opener
 	}
-	isAnonymous := claimed.UID == AnonymousID && claimed.GID == AnonymousID && len(claimed.Groups) == 0
+	isAnonymous := claimed.IsAnonymous()
 	if isAnonymous && request.Handle != nil || claimed.UID == 0 && !c.isRootHost {
-		anonymous := protocol.Credentials{UID: AnonymousID, GID: AnonymousID}
+		anonymous := protocol.Credentials{UID: protocol.AnonymousID, GID: protocol.AnonymousID}
 		return volume.User{User: identity.User{Granted: anonymous}, HasShrunk: !isAnonymous}, nil
 	}
 	user, err := c.server.options.Identity.Resolve(claimed)
-	if granted := &user.Granted; granted.UID == AnonymousID && granted.GID == AnonymousID && len(granted.Groups) == 0 {
-		granted.Groups = []uint32{AnonymousID} // grants nothing, but tells this listed user's handles from a squashed root's
+	if granted := &user.Granted; granted.IsAnonymous() {
+		granted.Groups = []uint32{protocol.AnonymousID} // grants nothing, but tells this listed user's handles from a squashed root's
 	}
 	return volume.User{User: user, HasShrunk: user.Claimed != nil}, err
 }

@@ -87,6 +87,9 @@ func (c *connection) dispatchControl(call *volume.Call) {
 	switch request.Op {
 	case protocol.OpPing:
 		c.volume.ExtendDeadlines(call)
+		if c.isSecondary() { // the main connection's reports are queued behind its data
+			c.enqueueProgress()
+		}
 	case protocol.OpReassert:
 		if len(request.Holds) > 0 {
 			c.startReassertion(call)

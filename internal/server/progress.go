@@ -27,10 +27,18 @@ func (c *connection) enqueueProgressReport(now time.Duration) {
 		return
 	}
 	c.lastReport.Store(int64(now))
-	if progressTime, isServing := c.volume.ReadProgressTime(); isServing {
-		c.enqueueFrame(&protocol.Reply{Status: protocol.StatusProgress, Offset: uint64(progressTime), Count: uint64(rpc.ReadOverloadTime())})
+	if c.enqueueProgress() {
 		c.secondaries.sendHeartbeats()
 	}
+}
+
+// enqueueProgress returns false, and enqueues no report, while the volume may send no reply.
+func (c *connection) enqueueProgress() bool {
+	progressTime, isServing := c.volume.ReadProgressTime()
+	if isServing {
+		c.enqueueFrame(&protocol.Reply{Status: protocol.StatusProgress, Offset: uint64(progressTime), Count: uint64(rpc.ReadOverloadTime())})
+	}
+	return isServing
 }
 
 // noteQueuedClient runs while a client's handshake waits for CPU time, and reports

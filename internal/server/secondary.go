@@ -97,7 +97,7 @@ func (c *connection) joinMain() error {
 	set := &main.secondaries
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	if len(set.connections) >= protocol.MaxSecondaryCount {
+	if len(set.connections) > protocol.MaxSecondaryCount { // one more carries only pings
 		return errNoRoom
 	}
 	if set.connections == nil {

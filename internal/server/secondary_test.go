@@ -24,6 +24,7 @@ import (
 type replyRelay struct {
 	pause       sync.Mutex // held to delay the replies
 	isResetting atomic.Bool
+	isThrottled atomic.Bool // the replies pass at 16 KiB/s
 	dialCount   atomic.Int32
 }
 
@@ -39,7 +40,16 @@ func (w relayWriter) Write(data []byte) (int, error) {
 	if isResetting {
 		return 0, unix.ECONNRESET
 	}
-	return w.socket.Write(data)
+	const chunkSize = 1 << 10
+	offset := 0
+	for ; w.isThrottled.Load() && len(data)-offset > chunkSize; offset += chunkSize {
+		if _, err := w.socket.Write(data[offset : offset+chunkSize]); err != nil {
+			return offset, err
+		}
+		time.Sleep(time.Second / 16)
+	}
+	size, err := w.socket.Write(data[offset:])
+	return offset + size, err
 }
 
 func connectLoopback(t *testing.T) (near, far net.Conn) {

@@ -3,16 +3,20 @@ package server
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/sys/membuffer"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -56,9 +60,7 @@ func (m *testMount) readRange(file *protocol.Reply, offset, length uint64) []byt
 	if !assert.NoError(m.t, err) || !assert.Zero(m.t, reply.Errno) {
 		return nil
 	}
-	size, err := tail.MoveTo(data[len(reply.Data):])
-	assert.NoError(m.t, err)
-	return data[:len(reply.Data)+size]
+	return data[:len(reply.Data)+tail.MoveTo(data[len(reply.Data):])]
 }
 
 const (
@@ -66,8 +68,35 @@ const (
 	maxLockWaitTime  = 7 * time.Second // the limit on a contended transfer, and the longest gap between parts
 )
 
+// runWithFreeSpace serves a file system of its own, in which files can take about freeSize bytes.
+func runWithFreeSpace(t *testing.T, freeSize int, test func(*testing.T, *Server)) {
+	const stateSize = 20 << 20
+	directory := t.TempDir()
+	require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprint("size=", stateSize+freeSize)), "this test needs root, to mount tmpfs")
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	synctest.Test(t, func(t *testing.T) { runInDirectory(t, directory, nil, test) })
+}
+
+func TestSlowReadTakesNoSpaceFromWrites(t *testing.T) {
+	const otherSize = 2 * slowTransferSize
+	runWithFreeSpace(t, slowTransferSize+otherSize+8<<20, func(t *testing.T, s *Server) {
+		slow, fast := startSlowMount(t, s), startMount(t, s, "fast")
+		defer slow.Close()
+		defer fast.Close()
+		file, slowFile := fast.openFile("file"), slow.openFile("file")
+		fast.overwriteFile(file, make([]byte, slowTransferSize))
+		result := make(chan []byte, 1)
+		go func() { result <- slow.readRange(slowFile, 0, slowTransferSize) }()
+		time.Sleep(time.Second)
+		assert.Zero(t, fast.callFile(file, protocol.Request{Op: protocol.OpAllocate, Offset: slowTransferSize, Length: otherSize}))
+		assert.Empty(t, result, "the allocation waited for the whole read")
+		require.Len(t, <-result, slowTransferSize)
+	})
+}
+
+// Less than twice the size of the transfer is free.
 func TestSlowReadIsAtomicAndYieldsItsLock(t *testing.T) {
-	runWithServer(t, func(t *testing.T, s *Server) {
+	runWithFreeSpace(t, 2*slowTransferSize+8<<20, func(t *testing.T, s *Server) {
 		const offset = 4099
 		slow, fast := startSlowMount(t, s), startMount(t, s, "fast")
 		defer slow.Close()
@@ -85,8 +114,36 @@ func TestSlowReadIsAtomicAndYieldsItsLock(t *testing.T) {
 	})
 }
 
-func TestSlowWriteIsAtomicAndYieldsItsLock(t *testing.T) {
+// A known issue: with no room for a copy, only the lock keeps the read atomic.
+func TestSlowReadKeepsItsLockWithoutMemory(t *testing.T) {
+	defer membuffer.RefuseAllocations()()
 	runWithServer(t, func(t *testing.T, s *Server) {
+		slow, fast := startSlowMount(t, s), startMount(t, s, "fast")
+		defer slow.Close()
+		defer fast.Close()
+		file, slowFile, content := fast.openFile("file"), slow.openFile("file"), make([]byte, slowTransferSize)
+		fast.overwriteFile(file, content)
+		result := make(chan []byte, 1)
+		go func() { result <- slow.readRange(slowFile, 0, slowTransferSize) }()
+		time.Sleep(time.Second)
+		start := time.Now()
+		fast.overwriteFile(file, []byte("x"))
+		assert.Greater(t, time.Since(start), maxLockWaitTime)
+		require.True(t, bytes.Equal(content, <-result), "the read differs from the content at its start")
+	})
+}
+
+func TestSlowWriteIsAtomicAndYieldsItsLock(t *testing.T) {
+	checkSlowWrite(t, slowTransferSize+8<<20)
+}
+
+func TestSlowWriteUsesAStageWithoutMemory(t *testing.T) {
+	defer membuffer.RefuseAllocations()()
+	checkSlowWrite(t, 4*slowTransferSize)
+}
+
+func checkSlowWrite(t *testing.T, freeSize int) {
+	runWithFreeSpace(t, freeSize, func(t *testing.T, s *Server) {
 		slow, fast := startSlowMount(t, s), startMount(t, s, "fast")
 		defer slow.Close()
 		defer fast.Close()

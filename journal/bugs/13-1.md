@@ -12,12 +12,19 @@ Two writes at offset −1 left `456` in place of `123456`, and a read beyond the
 
 ## Cause
 
-On some kernels `fuse_direct_IO` advances a copy of the offset, and never that of the request. io_uring stores the position after the reply, so the mount cannot set it.
+On some kernels `fuse_direct_IO` advances a copy of the offset, and never that of the request. `kiocb_done` stores that as the position, after the reply. Debian's 7.2.13 and 7.3.11 still have this code.
 
 ## Attempts
 
-The loss is now an explicit error. The mount probes the kernel, and on an affected one answers a request at the file position with `EOPNOTSUPP`, on which libuv 1.48 falls back. Reads with an explicit offset give the right data. The script's two writes give `EOPNOTSUPP`, and its read is right. [asynchronous-io.md](../asynchronous-io.md) has the options that lost.
+The first change refused every such request with `EOPNOTSUPP`, which broke libuv 1.46. Now the mount serves it, and corrects the position while it holds the file's `f_pos_lock`. The script gives a local disk's results. [asynchronous-io.md](../asynchronous-io.md#correcting-the-position) has the options that lost, and the cost.
+
+What remains:
+
+- A registered file has no descriptor, and an overwritten queue entry does not show its offset (`io_kiocb_update_pos` has replaced the −1). Both still give `EOPNOTSUPP`.
+- An append whose entry has been overwritten has the file's size as its offset, like any extending write. It is served, and leaves the position at its start.
+- An empty request sends nothing to the mount, and can store the stale position again. A transfer there gives `EIO`, even after a real seek back, which `checkSeekBackAfterRingWriteFails` asserts.
+- `sendfile`, `splice` and `copy_file_range` can start with the stale position, and then give `EINVAL`: see [callers-1](callers-1.md).
 
 ## Test
 
-`TestAsynchronousIO` and `TestAsynchronousDirectIO` in `test/conformance`.
+`TestRingFilePosition`, `TestAsynchronousIO` and `TestAsynchronousDirectIO` in `test/conformance`. `checkRegisteredFileAtPositionIsRefused` asserts the refusal. `io_uring_reused_append_keeps_position.py` shows the overwritten append, and is expected to fail.

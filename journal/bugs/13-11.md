@@ -16,8 +16,8 @@ None of the three is in a FUSE request.
 
 ## Attempts
 
-All are checked now; see [caller-privileges.md](../caller-privileges.md). A watch on `.`, a descriptor or a volume's root causes no request at all, and stays unchecked.
+All are checked now; see [caller-privileges.md](../caller-privileges.md). A watch on `.`, a descriptor or a volume's root causes no request at all, and stays unchecked: `inotify_find_inode` calls `path_permission` with `MAY_READ`, for which `fuse_permission` sends nothing.
 
 ## Test
 
-`TestWatchNeedsReadPermission`, `TestIOURingUsesSubmitterGroups` and `TestRootHasOnlyItsCapabilities` cover the fixed part. `checkWatchOfDescriptorNeedsOnlySearchPermission` in `test/conformance/differences_test.go` asserts the difference.
+`TestWatchNeedsReadPermission`, `TestIOURingUsesSubmitterGroups` and `TestRootHasOnlyItsCapabilities` cover the fixed part. `checkWatchOfDescriptorNeedsOnlySearchPermission` in `test/conformance/differences_test.go` asserts the difference. `watch_of_descriptor_skips_read_permission.py` shows the watch, and is expected to fail.

@@ -16,7 +16,7 @@ Before Linux 6.18 deleted files kept their space, and before 6.16 shared mapping
 
 ## Attempts
 
-The first two are fixed; see [old-kernels.md](../old-kernels.md). Without direct I/O the kernel would answer `read` from its cache, so the explicit error stays.
+The first two are fixed; see [old-kernels.md](../old-kernels.md). `fuse_file_mmap` gives ENODEV unless the connection has `FUSE_DIRECT_IO_ALLOW_MMAP`, which Linux 6.1 lacks. Without direct I/O the kernel would answer `read` from its cache, so the explicit error stays.
 
 ## Test
 

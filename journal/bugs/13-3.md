@@ -18,8 +18,8 @@ A call timed out after 25 s however alive its server was. Every large write was 
 
 The three scripts no longer show it: a server that makes progress fails no call, a large write goes in place ([large-writes.md](../large-writes.md)), and the mount does not start without the capability.
 
-Two cases remain, and were not attempted. A write that replaces 64 MiB or more gives ENOSPC unless that much is free, since the old data is saved. If the mount dies during a split write, the write is whole or absent, but `fuse_direct_io` returns the count of the earlier parts.
+Two cases remain. A write that replaces 64 MiB or more gives ENOSPC unless that much is free; the first release needed the write's whole size. No fix keeps the write atomic: server and client can die together in its middle, so either the old or the new bytes must be on the disk twice. If the mount dies during a split write, the write is whole or absent, but `fuse_direct_io` returns the count of the earlier parts.
 
 ## Test
 
-`TestLargeWriteNeedsNoSecondCopy`, `TestLargeWritesOnAFullDisk`, `TestMountDiesAfterLargeWrite` and `TestMountNeedsPtraceCapability` in `test/fault`.
+`TestLargeWriteNeedsNoSecondCopy`, `TestLargeWritesOnAFullDisk`, `TestMountDiesAfterLargeWrite` and `TestMountNeedsPtraceCapability` in `test/fault`. The second asserts the remaining ENOSPC, and `killed_mount_gives_short_count.py` shows the short count.

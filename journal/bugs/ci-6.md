@@ -12,7 +12,7 @@ The comparison ended with "context canceled".
 
 ## Cause
 
-A lease renewal that takes over 2 s makes the standby redial. That ended its attachment, and the comparison with it.
+The primary drops a standby that is silent for 1.2 s. That ended its attachment, and the comparison with it.
 
 ## Fix
 

@@ -1,6 +1,6 @@
 # client-9: three small differences of the library
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,10 +14,12 @@ An open that fails with EMFILE gives another client ETXTBSY for up to 2 s. `acce
 
 An announced plan keeps its write hold; the mount sees `getxattr` and not `access`; the library does not stop at the root.
 
-## Attempts
+## Fix
 
-None yet: there was no time.
+- After a failed open for writing, the library sends one more request, which discards the announced plan and its hold.
+- The mount declines `access` without `AT_EACCESS` for a root that lacks a file capability, so the kernel makes the call.
+- It declines an inner `..` if the caller's root directory is on the volume.
 
 ## Test
 
-`library_small_differences.py`, which is expected to fail.
+`TestUnusualProcessStatesGiveLocalResults` in test/preload; `library_small_differences.py`.

@@ -16,7 +16,9 @@ The fix of core-3 credits the server's progress during a `CreditedWait`, so that
 
 ## Attempts
 
-No code was changed. Reverting core-3 gives `ETIMEDOUT` after a single outage of 5 s, which is worse than a late error after two outages. Failing a call that is 25 s old once the server is silent needs an expiry that moves earlier. But the server may start a mutation until the deadline that was sent, so credited calls would first need short deadlines.
+No code was changed, since for this sequence two promises exclude each other. A call has waited 20 s when the server pauses. To end within 30 s of its start, it must fail after at most 10 s of that pause; but a pause of 10 s must fail nothing. The first release kept both by waiting only 8 s for a writer, which lost the writes of live clients (13-4).
+
+A detached call is never executed, so its expiry could safely move earlier. That would only exchange a late error after a long outage for a false one after a short outage, and was not built.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # commands-4: a slow client's large read makes other writes give ENOSPC
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,12 +12,12 @@ One mount read 200 MiB in one call at 100 Mbit/s, and another appended to that f
 
 ## Cause
 
-A slow read that delays a change continues from a copy, which takes up to half of the free space until the read ends. A write that meets `ENOSPC` neither waits for that copy nor drops it.
+A slow read that delays a change continued from a copy, which took up to half of the free space until the read ended.
 
-## Attempts
+## Fix
 
-No code was changed. Without the copy, a slow read locks its file for the whole transfer. A fix must make every allocating call drop the copies and retry after `ENOSPC`; the reader then repeats its read as after a lost lock.
+The copy is now in the server's memory, within the limits in [core-5](core-5.md), so it takes neither disk space nor the reader's quota. Dropping a copy on disk at each `ENOSPC` lost: every allocating call would need the retry, and the slow read would start again.
 
 ## Test
 
-`slow_read_causes_false_enospc.py` shows the bug.
+`TestSlowReadTakesNoSpaceFromWrites` in `internal/server`, and `slow_read_causes_false_enospc.py`.

@@ -16,10 +16,10 @@ A locked read and an in-place write keep the inode lock while their data crosses
 
 ## Attempts
 
-A transfer now gives up the lock if another call waits, it has spent 2 s in the network, and the rest would take 2 s more. A write is undone and staged. A read's range is copied to a file without a name, which serves the remaining parts. Ending the read's lock without a copy lost, since it would tear the read. The costs are the write's repeated parts, and one local copy under the lock.
+A transfer gives up the lock if another call waits, it has spent 2 s in the network, and the rest would take 2 s more. A read's range is copied to memory, which serves the remaining parts. A write is undone, received into memory without the lock, and then made in place. Neither needs free disk space any more. The costs are the write's repeated parts, and one local copy under the lock.
 
-Both need twice the transfer's size of free space, so that they cause no `ENOSPC`. On a fuller volume the lock still lasts for the whole transfer. That case remains open.
+All such buffers together get half of the available memory, and at most a quarter of the cgroup's limit. Beyond that, a write goes to a stage if twice its size is free. Otherwise the lock still lasts for the whole transfer, and the server logs that for a read. That case remains open: an atomic transfer needs either the lock or room for its bytes. Ending a read's lock without a copy would let any steady writer starve it. A read's copy on disk lost to [commands-4](commands-4.md).
 
 ## Test
 
-`TestSlowReadIsAtomicAndYieldsItsLock` and `TestSlowWriteIsAtomicAndYieldsItsLock` in `internal/server`.
+`TestSlowReadIsAtomicAndYieldsItsLock` and `TestSlowWriteIsAtomicAndYieldsItsLock` in `internal/server` now run on a nearly full volume. `TestSlowReadKeepsItsLockWithoutMemory` asserts what remains. `slow_read_without_memory_blocks_file.py` shows an append that waits for over 40 s, and is expected to fail.

@@ -16,7 +16,7 @@ The server checks the call as the user outside that namespace.
 
 ## Attempts
 
-None yet: there was no time.
+Not built. `capable_wrt_inode_uidgid` grants such a capability only on files whose owner and group the namespace maps. So each request, handle and log record would carry the caller's ID maps, and the server would decide file by file which capabilities its thread gets, also during a walk and in redo. The server's user database has no subordinate IDs either, so it could not tell a true map from one that claims another user's files.
 
 ## Test
 

@@ -16,8 +16,10 @@ Directory offsets are 63-bit hashes.
 
 ## Attempts
 
-None yet: there was no time.
+A 32-bit process now gets small offsets, which number those of the server for each open directory. That takes about 40 bytes for each entry until the close, and such an offset is valid only for that descriptor. The upper half of the hash would need no memory, but two names with one value would be listed twice.
+
+The other two remain. AddressSanitizer refuses every preloaded library unless `ASAN_OPTIONS` says otherwise. A revoked host's connections are refused, which its mount cannot tell from an outage; the error is explicit.
 
 ## Test
 
-None yet.
+`TestListingBy32BitProcess` in `test/conformance` covers the fixed part. `library_aborts_sanitized_program.py` shows the abort, and is expected to fail. `revoked_host_gets_etimedout.py` shows the errno, and is expected to fail.

@@ -16,7 +16,7 @@ Leases and futexes are objects of one kernel.
 
 ## Attempts
 
-They are documented now, which is no fix.
+The kernel rules a fix out. `fuse_file_operations` has `generic_setlease` as its `setlease` method, which sends no request, and only this kernel's `break_lease` ends a lease. `get_futex_key` identifies a shared futex by the local inode, and a wait sends no request.
 
 ## Test
 

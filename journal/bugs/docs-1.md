@@ -1,23 +1,23 @@
 # docs-1: pages of the manual contradict each other
 
-State: open
+State: fixed
 
 ## Found by
 
-The tester who compared the documents with a local disk.
+The tester who listed the promises.
 
 ## Symptom
 
-On the delay of a revocation, stale data, client caching, when a mirror acknowledges, and more.
+The pages disagreed on ten points, such as what clients cache and whether a failed volume reopens.
 
 ## Cause
 
-They were written at different times.
+Summaries were not updated with the pages that have the details.
 
-## Attempts
+## Fix
 
-The pages on deferred writes were rewritten. The others have not been compared again.
+Each summary was checked against the code, and now agrees with or links to its page: caching, round trips, revocation, map propagation, etcd on the call path, reopening, `accept-rollback` of a mirrored volume and the oldest kernel. The fixes of [13-4](13-4.md) and [operator-23](operator-23.md) settled when unsynced writes are lost and when a mirror acknowledges. Stale data is a known issue, and no longer a narrower promise.
 
 ## Test
 
-None yet.
+None: prose.

@@ -1,23 +1,23 @@
 # docs-2: errors in the examples of the manual
 
-State: open
+State: fixed
 
 ## Found by
 
-The tester who compared the documents with a local disk.
+The tester of the operator's tools.
 
 ## Symptom
 
-A directory that `volume add` needs is never created, a read-only XFS snapshot needs `norecovery`, and packaged pages link to files that are not shipped.
+`volume add` needed a directory that the examples never create, an XFS snapshot needed `norecovery`, a catch-up's progress could exceed its total, and packaged pages linked to files that were not shipped.
 
 ## Cause
 
-Those examples are not run by a test.
+The test of the manual prepares those directories itself, and nothing checked the links.
 
-## Attempts
+## Fix
 
-None yet: there was no time.
+The deployment page names both steps. The total grows with the count. The packages include the changelog and the contributors' page, and the manual names files of the source tree without a link.
 
 ## Test
 
-None yet.
+`TestProgressNeverExceedsItsTotal`, and the check of the links in `TestPackagesInstallAndRunMainJob`.

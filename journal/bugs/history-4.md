@@ -21,3 +21,5 @@ The watchdog now drops the pages; see [killed-mount.md](../killed-mount.md). If 
 ## Test
 
 `TestEndedMountServesNoOldPage`, `TestStoppedMountServesNoOldPage` and `sendfile_stale_after_mount_kill.py` cover the fixed part.
+
+`sendfile_stale_after_watchdog_kill.py` is expected to fail: `filemap_splice_read` uses cached pages without a request, also after the connection is aborted.

@@ -8,18 +8,18 @@ The history tester.
 
 ## Symptom
 
-Another client moves a working directory to a new parent, while a second process on this mount names it in a call. `getcwd` gives ENOENT and `..` stays the old parent, for good.
+Another client moves a working directory to a new parent, while a second process on this mount names it in a call. `getcwd` gave ENOENT and `..` stayed the old parent, for good.
 
 ## Cause
 
-A lookup that sees the new parent before the refresh does must move the dentry, which can fail with ESTALE. If the kernel would not walk again, the mount gives it a new inode instead, and the working directory keeps the old one, which no refresh finds.
+A lookup that sees the new parent before the refresh does must move the dentry, which can fail with ESTALE. If the kernel would not walk again, the mount gave it a new inode instead, and the working directory kept the old one, which no refresh found.
 
 ## Attempts
 
-`utime`, `chmod` and the xattr calls were counted among the calls that lock the parent and do not walk again. They no longer are, and `working_directory_detached.py` passes. The bug remains for `mkdir`, `rename`, `link` and `O_CREAT` on the directory's own name, and for any call whose first attempt at the move fails. `getcwd` can also give ENOENT for some milliseconds if a walk through the old name races with the rename.
+The lasting error is fixed. A watched directory keeps its inode. Such a lookup gets an alias for that one call, and the mount then moves the real dentry, for as long as the kernel refuses the locks. `chdir` and `open` would keep an alias, so for them the mount moves the dentry first. `statfs` takes a deferred failure as `stat` does.
 
-Never replacing a watched directory's inode would give ESTALE in name races. Not tried: swapping the old inode back in at the refresh.
+A delay remains, usually of milliseconds. `__d_unalias` only tries the old parent's lock and the rename mutex, and `lookup_fast` invalidates a dentry whose revalidation fails even if it has moved meanwhile. A forwarded reply that predates the rename can also move the dentry back, after which the mount repairs it again; a test that looked twice failed once in CI for that reason. `getcwd` and `..` make no request that could wait for the repair.
 
 ## Test
 
-`working_directory_detached.py`, which has the fixed trigger.
+`TestWorkingDirectoryBesidePollers` in `test/conformance`. `working_directory_detached.py` passes. `working_directory_lags.py` is expected to fail.

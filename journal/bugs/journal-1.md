@@ -20,6 +20,8 @@ Transfers of 32-bit programs and low stacks are decoded, and those of io_uring a
 
 One case remains. If a program has reused the queue entry of a pending io_uring write, and the queue has another entry with the same data, the write takes that entry's flags. With no such entry it is executed only at the end of the file, or gives `EOPNOTSUPP`.
 
+The kernel rules a fix out: `fuse_write_flags` omits `IOCB_APPEND`, and `io_submit_sqe` copies the entry. The case also needs another client's resize since this mount's last write. Refusing it would refuse every io_uring append to a shared log.
+
 ## Test
 
-`TestAppendsOf32BitProcesses` and `TestAsynchronousIO` in `test/conformance`.
+`TestAppendsOf32BitProcesses` and `TestAsynchronousIO` in `test/conformance`. `checkReusedEntryLendsAppendFlag` asserts the remaining difference. `io_uring_write_takes_other_flags.py` shows the misplaced write, and is expected to fail.

@@ -16,10 +16,12 @@ At the end of such an open, `fuse_do_setattr` zeroes `i_size` under the inode lo
 
 ## Attempts
 
-If the file has another writer on this mount, the mount refreshes the size as soon as the opener enters another system call, or after 200 ms. A close of that descriptor confirms it before it returns. The script then gave 0 of 200.
+If the file has another writer on this mount, the mount refreshes the size as soon as the opener enters another system call, or after 200 ms. A close of that descriptor, or a read that returns data, confirms it before it returns. The script then gave 0 of 200.
 
 The size is still wrong from the end of the open until that refresh. The write cannot wait for the open, since it holds the lock that the open needs. Giving up `FUSE_ATOMIC_O_TRUNC` would end it, but changes every truncating open and cannot be changed in an upgrade in place; it was not tried.
 
 ## Test
 
 `TestAppendDuringTruncatingOpenReachesCachedSize` failed before that change.
+
+`truncating_open_hides_racing_write.py` keeps the descriptor open, and is expected to fail.

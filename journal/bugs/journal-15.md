@@ -16,11 +16,14 @@ Recalls were lost with their connection, and the catch-up is paced at ten files 
 
 ## Attempts
 
-A recall now outlives its connection and its server, and a size is raised by a notification, which needs no path. A mount that has lost its session refreshes its open files one after the other, without the pacing; many such mounts each add one call at a time to the server. Two cases remain:
+A recall now outlives its connection and its server, and a size is raised by a notification, which needs no path. A mount that has lost its session refreshes its open files one after the other, without the pacing; many such mounts each add one call at a time to the server.
 
-- After the loss of a session, a size is old until its turn, one round trip for each open file. The calls that use it send no request.
-- A moved or unmounted mount does not learn of a lower size until a `stat`.
+A moved or covered mount finds another path to itself in the mount table. A lazily unmounted one has none, and a descriptor of its own would keep the volume from ending. It therefore stats the file through a program's descriptor in `/proc`, and answers that GETATTR like the lookup. It searches every process if the opener has none.
+
+One case remains: after the loss of a session, a size is old until its turn, one round trip for each open file. `FIONREAD` and `filemap_splice_read` use `i_size` without a request.
 
 ## Test
 
-`TestChangesDuringPartitionAreRefreshed` and `TestUndeliveredRefreshOutlivesItsServer` in `test/fault` cover the recalls. `TestNewSessionRefreshesOpenFilesWithoutPause` fails with the pacing.
+`TestChangesDuringPartitionAreRefreshed` and `TestUndeliveredRefreshOutlivesItsServer` in `test/fault` cover the recalls. `TestNewSessionRefreshesOpenFilesWithoutPause` fails with the pacing. `TestSizeIsLoweredOnMovedMount` and `TestSizeIsLoweredOnDetachedMount` failed without their searches.
+
+`unmounted_volume_keeps_old_size.py` passes, and `new_session_keeps_old_sizes.py` is expected to fail.

@@ -16,7 +16,13 @@ The kernel follows `..` without a request, and the mount watches an open directo
 
 ## Attempts
 
-None yet: there was no time.
+None was built.
+
+| Option | Assessment |
+|---|---|
+| Check the descriptor's directory when a path starts with `..` | A create's first request comes with the old parent locked. `__d_unalias` needs that lock, so the dentry cannot move, and the second walk fails in the same way. |
+| Watch each directory from its open | It should work, for one more round trip at each open. But every rename of a directory that is being listed would then wait for a recall, and a reconnection would check every such directory. That change was too wide for the time that was left. |
+| Watch the target of `O_PATH` after a second | FUSE shows neither that open nor its close, so every such directory would be watched. |
 
 ## Test
 

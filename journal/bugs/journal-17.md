@@ -16,8 +16,8 @@ Leases and deadlines rely on the guest's clock.
 
 ## Attempts
 
-None. It comes from reading, and was not reproduced.
+No code was tried. A guest whose clocks all stop cannot tell that it was paused, since its time of day is corrected only later. The primary could ask the standby before each reply, which adds a round trip to every read and fails each one during a short outage of the standby. That would not stop the late effect of a call, whose deadline has no other clock.
 
 ## Test
 
-None yet.
+`TestStoppedClockOutlastsTheLease` in internal/mirror/replica shows the lease. No script can show it on the programs: a stopped process's clocks keep running, a time namespace's offsets are fixed once it has a process, and the guest of `scripts/with-kernel` has no network to a standby.

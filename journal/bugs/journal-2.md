@@ -16,7 +16,7 @@ A lock on a directory excludes only processes of the same client, and no call fa
 
 ## Attempts
 
-None. The preload library could intercept the call, but would then protect only the programs that use it, and a lock that some clients ignore excludes nobody.
+The kernel rules a fix out. `flock` calls `locks_lock_file_wait` if the file has no `flock` method, and in Linux 7.3.11 `fuse_dir_operations` still has none. The preload library could intercept the call, but would then protect only the programs that use it, and a lock that some clients ignore excludes nobody.
 
 ## Test
 

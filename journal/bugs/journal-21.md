@@ -16,8 +16,8 @@ The cluster map has no lease.
 
 ## Attempts
 
-None yet: there was no time.
+No code was tried. For the server, a missed revocation looks like an outage of the authority and the other servers, through which file calls are promised to work until certificates expire. A lease on the map would break that promise. `host revoke` names the server and exits with 1, so it reports no false success.
 
 ## Test
 
-None yet.
+`isolated_server_admits_revoked_host.py`. `TestCertificatesRenewWithoutRestart` in test/deploy asserts that an expiry ends no connection.

@@ -16,8 +16,8 @@ Each user's entry is leased for 30 s.
 
 ## Attempts
 
-None yet: there was no time.
+None is left within NSS. It has no change notification, so only a query on every call could apply a change to the next one. That is two processes and 5 to 250 ms for each call, and every outage of the directory would refuse everybody at once. A shorter lease only moves the bound, and shortens the outage that users survive. `nelfs identity` applies a change at once.
 
 ## Test
 
-`TestLeaseRunsFromStartOfLookup` asserts the lease.
+`TestLeaseRunsFromStartOfLookup` asserts the lease. `directory_revocation_is_late.py` shows the late revocation, and is expected to fail.

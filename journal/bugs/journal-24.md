@@ -16,8 +16,10 @@ The mount applies them, and cannot decode those calls.
 
 ## Attempts
 
-None yet: there was no time.
+Fixed for 32-bit programs, whose `open`, `openat` and `creat` the mount now decodes, and for an io_uring open whose queue entry still exists and names the file.
+
+An entry or path that the program has reused, or a final symlink, leaves the flags unknown: `fuse_send_open` removes `O_CREAT`, and the lookup's stack is the same without it. Refusing all such opens would deny plain reads of other users' files in sticky directories. For another user's FIFO such an open needs both read and write permission.
 
 ## Test
 
-None yet.
+`TestProtectedFilesOf32BitProgram` and `TestProtectedFilesOfIOURing` in internal/mount/fusefs cover the fixed part. The latter also asserts the miss behind a symlink. `io_uring_open_skips_protected_regular.py` shows that miss, and is expected to fail.

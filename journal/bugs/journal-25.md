@@ -16,8 +16,8 @@ After another client's `chmod` or `chown`, until `fstat`.
 
 ## Attempts
 
-None yet: there was no time.
+Not built; it needs the recall of [permissions-6](permissions-6.md), also after each write that clears a setuid bit. Hiding that bit from the kernel's copy would avoid the recall, but the reply to `stat` is also that copy.
 
 ## Test
 
-`checkLinkOfDescriptorUsesCachedMode` in `test/conformance/differences_test.go` asserts the difference.
+`checkLinkOfDescriptorUsesCachedMode` in `test/conformance/differences_test.go` asserts the difference. `link_of_descriptor_uses_old_mode.py` shows it, and is expected to fail.

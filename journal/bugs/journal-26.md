@@ -16,8 +16,10 @@ The tester who read the journal, the documents and the tests for admitted faults
 
 ## Attempts
 
-None yet: there was no time.
+The kernel rules a fix out. `may_lookup` calls `fuse_permission`, which sends a request only with `MAY_ACCESS` or `MAY_CHDIR`, and `handle_dots` makes no lookup. So `openat(fd, "..", O_PATH)` sends nothing at all, and a check at the later GETATTR or OPENDIR would stop no program that means to pass.
+
+`default_permissions` would have the client's kernel decide every call, with its own groups and without root squash, after a GETATTR for each component.
 
 ## Test
 
-`checkLeadingDotNeedsNoSearchPermission` in `test/conformance/differences_test.go` asserts the difference.
+`checkLeadingDotNeedsNoSearchPermission` in `test/conformance/differences_test.go` asserts the difference. `leading_dot_skips_search_permission.py` shows it, and is expected to fail.

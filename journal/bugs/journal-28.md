@@ -12,12 +12,16 @@ The revocation does not apply. A rewrite in place gives false EACCES for a momen
 
 ## Cause
 
-The server compares the file's attributes, which a store need not change.
+The server compares the file's attributes. Only the first store to a dirty page faults and sets them.
 
 ## Attempts
 
-None yet: there was no time.
+Fixed on file systems with writeback: before it reads a file, the server starts its writeback with `sync_file_range`, which write-protects the pages (`folio_clear_dirty_for_io`). So each later store faults and sets the timestamps. It waits for the disk only if `cachestat` shows a page that is still dirty, or before Linux 6.5.
+
+tmpfs has no writeback and no `page_mkwrite`, and overlayfs does not pass `sync_file_range` down. Comparing the content on every call would read up to 100 MB. A read lease would show a writable mapping, but makes the `O_NONBLOCK` opens of `useradd` fail.
+
+During a rewrite in place the file really lacks the user, as it does for the server's own `getpwuid`.
 
 ## Test
 
-None yet.
+`TestStoreToMappedGroupFileAppliesToNextCall` in internal/server/identity covers the fixed part. `TestStoreToGroupFileOnTmpfsIsMissed` asserts the rest. `store_to_group_file_is_missed.py` shows it on a running server, and is expected to fail.

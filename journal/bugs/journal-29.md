@@ -16,8 +16,8 @@ The request travels as a `getxattr`.
 
 ## Attempts
 
-None yet: there was no time.
+No fix within this design. The client's kernel sees a `getxattr` on the base, and the mount cannot evaluate a security module's, seccomp's or audit's rules for a call that was never made. Declining callers with a seccomp filter would cover one of the three, and no filter that denies `stat` and allows `getxattr` hides much. Denying `getxattr` on the volume's directories closes the upcall, and with it the channel.
 
 ## Test
 
-None yet.
+The `confined` driver of `TestRoundTripCounts` in test/preload asserts it: its seccomp filter forbids path calls, and it still gets attributes. `library_skips_seccomp_filter.py` shows it for an inherited filter, and is expected to fail.

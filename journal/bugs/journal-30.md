@@ -16,8 +16,8 @@ Certificates carry a role and no list of volumes.
 
 ## Attempts
 
-None yet: there was no time.
+No code was tried. Export rules by host are a new feature. etcd's own permissions would not confine a server: a coordinator has the data files and speaks Raft, and any server's connection reaches the same Raft port. The security manual states this trust.
 
 ## Test
 
-None yet.
+In `TestConcurrentUpdatesSurviveTheLossOfEachMember`, in internal/mirror/coordinator, servers change the record of a volume that the map does not give them. There is no script. No command makes a server change another volume's record, so that takes a modified server; and no setting excludes a workstation from a volume, so a mount has no refusal to expect.

@@ -16,8 +16,10 @@ No call may observe the tree before the outcome of a call that its client has gi
 
 ## Attempts
 
-None yet: there was no time.
+A write, `fallocate` or truncation no longer blocks other files. Those can run long on a healthy disk, and every call that could see them takes the file's lock.
+
+Other mutations still do. Their effect shows without a lock, in a parent's attributes or in the kernel's search of a known path, and they are overdue only if the disk has hung for over 20 s. Locking the parent exclusively would serialize all changes in a directory.
 
 ## Test
 
-None yet.
+`TestOverdueMutationBlocksCallsThatCouldMissIt` in `internal/server`. Its `chmod` case asserts what remains. `overdue_chmod_blocks_volume.py` shows it on a frozen disk, and is expected to fail.

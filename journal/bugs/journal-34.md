@@ -1,6 +1,6 @@
 # journal-34: calls can fail in an outage of less than 22 s
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -8,16 +8,20 @@ The tester who read the journal, the documents and the tests for admitted faults
 
 ## Symptom
 
-Within seconds of another outage, after 17 s, or 12 s on an overloaded client.
+Within seconds of another outage, after 17 s, or 12 s on an overloaded client. It was reproduced with pauses of 4.5 s and 21 s, a second apart.
 
 ## Cause
 
-The mount can only estimate when a system call began, and errs on the early side.
+The mount could only estimate when a system call began. Until a scan of all threads had run, a newly seen call may have been queued in the kernel since the first pause, and was dated back to it.
 
-## Attempts
+## Fix
 
-None yet: there was no time.
+Each mount advances a counter in the BPF map once a second, and remembers when. The program copies that counter into the thread's record at each system call, which gives a start that is at most about a second early and never late. The later of that and the estimate counts.
+
+The cost is four instructions for each system call of the host, and 16 MiB for the map. Reading a clock in the program lost, since it would write the record at every call. Storing a time in place of a counter lost, since mounts can be in different time namespaces.
+
+A mount without BPF still has only the estimate. And a new call still fails early beside one that has reached its limit, because it may hold a lock that the old one needs. The known issues have both.
 
 ## Test
 
-None yet.
+`TestNewCallIsNotDatedBackToAnEarlierStall` in internal/mount/fusefs, and `second_outage_fails_calls_early.py`.

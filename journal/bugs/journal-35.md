@@ -16,8 +16,10 @@ The mount cannot see the start of those system calls.
 
 ## Attempts
 
-None. It comes from reading, and was not reproduced.
+The symlinks were reproduced: a `stat` through 35 of them took 48 s of repeated outages. The mount took the ninth lookup in one directory for a loop of calls. It now compares the system call's ID, which its BPF program provides.
+
+Without BPF that case remains, as does that of callers outside the PID namespace, whose requests have thread ID zero (`fuse_get_req`). Outages of under 2 s cannot be told from a slow server, which must fail no call.
 
 ## Test
 
-None yet.
+`TestSymlinkChainThroughManyShortOutages` in `test/fault`. `short_outages_exceed_timeout.py` shows the last case.

@@ -16,8 +16,8 @@ Only the servers decide on a failover.
 
 ## Attempts
 
-None yet: there was no time.
+No code was tried. A failover at a workstation's request would let one faulty link move a volume away from all others, and back again if those cannot reach the standby. The standby could relay calls instead, which is a new feature. Without a majority of etcd, a replica cannot tell its peer's restart from a partition in which the peer takes over.
 
 ## Test
 
-None yet.
+`partial_partition_has_no_failover.py`.

@@ -16,8 +16,10 @@ Only a lock wait can be interrupted, since the outcome of any other call would b
 
 ## Attempts
 
-None yet: there was no time.
+A fatal signal now ends, within about a second, a stalled lookup, `stat`, open of an existing file, listing or `read`. The call's timer reads the thread's pending signals, since with io_uring the kernel can lose an INTERRUPT. The request stays in flight, so that its holds are released, and starts no outage.
+
+A mutation still waits. The server may execute it until its deadline, and whoever reaps the process could otherwise see it take effect afterwards. So do `close` and `fsync`, and a thread in a page fault or behind a kernel lock. A signal with a handler interrupts nothing, as on a local disk. git's loop is its own: it ignores the error of `readdir`.
 
 ## Test
 
-`signal_waits_for_paused_server.py`, which is expected to fail.
+`TestFatalSignalEndsReadsDuringAnOutage` in `test/fault`, and `signal_waits_for_paused_server.py`. `signal_waits_for_mutation.py` shows what remains.

@@ -1,6 +1,6 @@
 # journal-39: a death just after an upgrade leaves no watchdog
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -8,16 +8,16 @@ The tester who read the journal, the documents and the tests for admitted faults
 
 ## Symptom
 
-If the successor dies between the commit and the start of its watchdog, the mount is lost.
+If the successor died between the commit and the start of its watchdog, nothing dropped its pages or aborted its connections.
 
 ## Cause
 
-The watchdog starts after the commit.
+The watchdog started after the report on which the predecessor stops its own.
 
-## Attempts
+## Fix
 
-None. It comes from reading, and was not reproduced.
+The successor starts its watchdog after the commit, and before it serves or reports. Until that report the predecessor's watchdog runs, and a successor that serves nothing cannot block on a page. Starting it before the commit lost: a predecessor that kills its successor and resumes would have its connections aborted. The cost is one process start in the upgrade's pause.
 
 ## Test
 
-None yet.
+`TestSuccessorHasAWatchdogWhenTheUpgradeReturns` in `test/workstation`.

@@ -8,18 +8,18 @@ A review of the journal. The storage tester reproduced it.
 
 ## Symptom
 
-A disk that was restored to an older image serves its older data until a client connects that has seen more. On a mirrored volume this needs a standby that is out of sync, and a loss of less than the last second.
+A disk that was restored to an older image served its older data until a client connected that had seen more. On a mirrored volume this needed a standby that was out of sync, and a loss of less than the last second.
 
 ## Cause
 
-Only something outside the disk can know that it was once further on. That is a client, the standby, or the floor in etcd, which is written once a second.
+Only something outside the disk can know that it was once further on. That was a client, the standby, or the floor in etcd, which is written once a second.
 
 ## Attempts
 
-No code was tried. An unmirrored volume without a surviving client has no such witness: its restored disk equals, bit for bit, one that lost power at that time.
+The restore of a volume's disk is fixed, mirrored or not. The server stores the witness of its replies in a file on its system disk, and checks it after recovery. That costs one write per flush and at most one sync per second, beside the call, so a slow or full system disk delays nothing.
 
-For a mirrored volume that is alone, the primary could write the floor before it acknowledges each flush. That puts a Raft commit into every mutation, loads the etcd that all failovers need, and stops the volume while etcd is down, which the manual promises not to do. Waiting only while etcd answers would narrow the window at the first two costs; that is left to try.
+What remains is a rollback that takes this file along, as that of a whole virtual machine does, or one that loses only what the file lacked: the last moment before a kill, or the last second before a power loss. A sync of the file before each reply would close only those two windows, and make every mutation wait for a second disk. An unmirrored volume without a surviving client then has no witness at all. For a mirrored one, a floor in etcd before each reply would put a Raft commit into every mutation, and stop a lone primary while etcd is down, which the manual promises not to do.
 
 ## Test
 
-`restored_disk_serves_old_data.py` in test/reproductions.
+`TestStoredWitnessRevealsARollback` and `TestStoredWitnessBecomesDurable` in test/diskfault, and `restored_disk_serves_old_data.py`. `TestRolledBackDiskIsRefused`, which has no such file, shows what remains: new clients are served until an earlier one connects. `restored_machine_serves_old_data.py` shows it with a witness file that is restored too, and is expected to fail.

@@ -16,8 +16,12 @@ The kernel looks the source and the target up separately, and checks their types
 
 ## Attempts
 
-None yet: there was no time.
+When the types differ, the mount now looks the source up again. If that has changed, it reports no target, so that the kernel sends the rename and the server decides.
+
+An absent target invalidates its dentry, so the wrong error remains for a target that is a working directory, is open or has mounts. `vfs_rename` checks the types through `may_delete_dentry`, without a request.
+
+The `ESTALE` remains too. `do_file_open` repeats a walk once, and a create cannot return a symlink.
 
 ## Test
 
-The history model accepts the first.
+`TestRenameComparesOnlyTypesThatExistedTogether` in `internal/mount/fusefs` covers the fixed part. `TestRetriedCreateDoesNotFollowRemovedSymlink` asserts the `ESTALE`. `rename_compares_types_of_two_moments.py` shows the `EISDIR`, and is expected to fail.

@@ -16,8 +16,8 @@ They are objects of one kernel.
 
 ## Attempts
 
-None yet: there was no time.
+The kernel rules a fix out. `fs/fuse` has no notification that calls `fsnotify`, `fifo_open` gives a FIFO a pipe of this kernel, and `unix_find_bsd` looks a socket up by its local inode. For another client's lock, `convert_fuse_file_lock` accepts only a PID of this host, and any other than 0 would name an unrelated process.
 
 ## Test
 
-`checkInotifyIsLocal` in `test/conformance/differences_test.go` asserts the difference.
+`checkInotifyIsLocal`, `checkFIFOsAndSocketsAreLocal` and `checkLockOwnerOnOtherMount` in `test/conformance/differences_test.go` assert the differences. `inotify_fifo_and_socket_are_local.py` shows the first three, and is expected to fail.

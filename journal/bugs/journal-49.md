@@ -16,8 +16,8 @@ The kernel's checks precede the request.
 
 ## Attempts
 
-None yet: there was no time.
+The kernel makes these checks before it sends a request (`may_delete`, `may_open`), so the mount cannot change their order. For the eight pairs in which `unlink`, `rmdir` or `rename` gives `EISDIR` or `ENOTDIR`, the test repeats the call as root on the local disk, and requires the mount's errno. The other pairs still hide a wrong choice between their two errnos.
 
 ## Test
 
-None yet.
+`TestAgainstLocalDisk` lists the pairs in `permutedErrnos`, and requires that both sides fail and change nothing. `errno_of_second_reason.py` shows two of the substitutions, and is expected to fail.

@@ -20,4 +20,4 @@ None yet: there was no time.
 
 ## Test
 
-None yet.
+None: this is a gap in the tests, with no known wrong behavior for a script to show.

@@ -16,8 +16,8 @@ Unknown.
 
 ## Attempts
 
-500 more faults did not repeat it.
+500 more faults did not repeat it. It failed at a load average of 300, where its former limit on speed, [ci-8](ci-8.md), is a likely cause. Without the output that cannot be shown.
 
 ## Test
 
-`make test-crash`.
+`make test-crash`. No script can show a failure whose output and cause are unknown.

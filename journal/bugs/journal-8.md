@@ -16,8 +16,8 @@ The kernel sends no request: `fuse_sync_fs` returns at once unless `fc->sync_fs`
 
 ## Attempts
 
-`fuseblk` needs a block device for each mounted volume, and a synchronous DESTROY at unmount; it was not tried. The only other fix is to defer no write, which makes each append wait for a flush. `fsync` and `close` are not affected, and the mount option `sync` ends the deferral.
+No mount can learn of the call on Linux 7.3. A patch that lets a privileged server ask for it (`FUSE_HAS_SYNCFS`) has been applied upstream, but the test machine's kernel lacks it, so its use could not be tested and was not built. `fuseblk` needs a block device for each mounted volume and a synchronous DESTROY at unmount, and changes the file system's type; it was not tried. The only other fix is to defer no write, which makes each append wait for a flush. `fsync` and `close` are not affected, and the mount option `sync` ends the deferral.
 
 ## Test
 
-None: showing it takes two kills within 10 ms.
+`TestSyncfsFlushesNothing` in `test/flushcount` asserts the difference. `crash_after_syncfs_loses_append.py` shows the lost append, and is expected to fail.

@@ -14,12 +14,18 @@ After a restart, another client filled the disk. One file's replay failed, and t
 
 Recovery frees the space of the writes that it cuts off, nothing kept that space for their replay, and the first failure ended the replay.
 
-## Fix
+## Attempts
 
-A failed replay loses only the rest of its file, and the client gives EIO only there. While writers are awaited, for at most 23 s, a write or fallocate waits if it would leave less than 32 MiB for each of them. That wait is the cost, on a nearly full disk only. A reserve file lost, since it gives other clients a false ENOSPC.
+A failed replay loses only the rest of its file, and the client gives EIO only there. While writers are awaited, for at most 23 s, a call waits if it would leave less than 32 MiB for each of them (see [redo-5](redo-5.md)). A reserve file for that purpose lost, since it gives other clients a false ENOSPC.
 
-The replay of a file can still fail, with EIO, if its owner's quota was used up meanwhile or the standby that took over has less space. The slow reconnection in the report is 13-4.
+A replayed write that finds no space is repeated like a redo: without quotas, in ext4's reserved blocks, and then in blocks of the 64 MiB undo reserve. No other call allocates meanwhile.
+
+The unflushed writes of all clients together are limited to 48 MiB, so they fit that reserve, on a full standby too. Beyond that a write waits for a flush.
+
+A replay still gives EIO on a full disk that lacks the reserve: under 144 MiB were free at each start of that replica, or a recovery, an earlier replay or a large overwrite is using it. A program on the server can also take the blocks that the reserve releases. The disk then cannot hold the data. To rule that out, the primary would have to know the standby's free space before it defers a write. The slow reconnection in the report is 13-4.
 
 ## Test
 
-`TestFailedReplayLosesOnlyItsFile` and `TestOtherClientLeavesSpaceForAReplay` in test/crash.
+`TestReplayUsesTheUndoReserve`, `TestDeferredWritesOfAllClientsFitTheUndoReserve` and `TestOtherClientLeavesSpaceForAReplay` in test/crash. `TestReplayIsExemptFromQuotas` in test/diskfault needs a kernel with quotas; on Linux 6.12 it failed before the fix and passed with it. `TestFailedReplayLosesOnlyItsFile` and `TestDeferredWritesAreReplayedOrReportedOnAFullDisk` assert the EIO that remains; they now remove the reserves first. `local_writer_takes_space_of_replay.py` shows the loss beside a program that keeps the disk full, and is expected to fail.
+
+Reviewed by a developer who did not write it: the assertions are unchanged, and only the set-up removes more space.

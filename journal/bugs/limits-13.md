@@ -1,6 +1,6 @@
 # limits-13: a move of a very deep working directory is missed
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -8,16 +8,16 @@ The limits tester.
 
 ## Symptom
 
-`../name` opens the file in the old parent.
+`../name` opened the file in the old parent.
 
 ## Cause
 
-The server takes the location from `/proc/self/fd`, which fails once the export's prefix and the path reach 4,096 bytes. The mount takes that error for no move.
+The server took the location from `/proc/self/fd`, which fails once the export's prefix and the path reach 4,096 bytes. The mount took that error for no move.
 
-## Attempts
+## Fix
 
-None yet: there was no time.
+The server finds the last components in the ancestors' listings, for paths of up to 64 KiB. The mount looks a long path up in parts.
 
 ## Test
 
-`deep_directory_move_missed.py`, which is expected to fail.
+`TestDeepWorkingDirectory` in `test/conformance`, and `deep_directory_move_missed.py`.

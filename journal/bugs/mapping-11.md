@@ -1,6 +1,6 @@
 # mapping-11: on a slow link, a call behind many dirty pages times out, and so do unrelated calls
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,12 +12,16 @@ With 8 Mbit/s toward a healthy server, `futimens` or an unlock after stores to 4
 
 ## Cause
 
-Inferred from the code. Since the fix of [realwork-10](realwork-10.md), the call waits for the file's whole write-behind queue within one timeout, which the queue's progress does not renew. Its age also shortens the timeouts of the queue's own writes.
+The queue kept eight writes of 1 MiB unanswered. They shared the link and arrived together, so the main connection was silent for 8 s at a time. A silence of over 3 s counts as an outage, and the server's progress then renews no timeout.
 
-## Attempts
+## Fix
 
-None. Renewing the timeout at each completed write needs the same change to the age of the system call, on which every outage bound depends, and there was no time to test that.
+A file's unanswered writeback is limited to a window of 1 to 8 MiB. It grows with each write that takes under 1 s, and shrinks with each that takes over 2 s. At 8 Mbit/s, `futimens` and the unlock succeed after 51 s, and the longest unrelated `stat` took 0.2 s instead of 22 s. They also succeed at 3.2 Mbit/s.
+
+Cost: a large writeback takes about three more round trips. On a server whose flush takes over 1 s, it moves 1 MiB for each flush.
+
+Counting each completed write as progress lost: the other calls would still have waited for 20 s.
 
 ## Test
 
-Only the script.
+`TestWritebackOnSlowLinkHasOneUnansweredWrite` fails with a fixed window of 8 MiB. `unlock_times_out_on_slow_link.py` passes.

@@ -1,6 +1,6 @@
 # mapping-13: truncating a mapped file deadlocks for 2 s with `sendfile` on another mount
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,12 +12,14 @@ One client truncated, extended and stored to a mapped file, and another called `
 
 ## Cause
 
-Inferred: the reader's READ keeps its page locked while it waits for the owner's writeback. The owner writes nothing back during its truncation, which waits for the reader's refresh, and lowering the size needs that page.
+The reader's READ keeps its page locked while it waits for the owner's writeback. The owner writes nothing back during its truncation, which waits for the reader's refresh, and lowering the size needs that page.
 
-## Attempts
+## Fix
 
-None, for lack of time.
+The kernel sets `i_size` before it waits for a page. The mount acknowledges the recall once the stack of its lookup shows `truncate_pagecache`. It raises no size until that has ended, since it would discard later stores ([caches-1](caches-1.md)). The longest round fell from 2.5 s to 0.1 s, and to 0.7 s with `O_TRUNC`.
+
+A kernel without stack traces still waits for the 2 s. Not waiting for such a client's refresh lost: its kernel could show the old size after the truncation had returned.
 
 ## Test
 
-Only the script.
+`TestRefreshDoesNotWaitForLockedPage` failed without the fix. `truncation_deadlocks_with_mapped_reader.py` passes.

@@ -1,6 +1,6 @@
 # mapping-7: ".." keeps the old parent after a rename beside statfs of the old name
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,12 +12,12 @@ As [mount-13](mount-13.md), but the pollers call `statfs`, watch the name, or wa
 
 ## Cause
 
-Those calls make no request on the directory, so the mount cannot confirm the dentry. The kernel invalidates it, and the next rename gets a new inode before the repair has run.
+The kernel invalidated the dentry after such a call's failed lookup, and the next rename got a new inode before the repair had run.
 
-## Attempts
+## Fix
 
-None yet. `statfs` could take the deferred failure as `stat` does; the other calls need the fix that [history-8](history-8.md) needs.
+That rename uses the watched inode if its dentry has the same parent, and otherwise an alias, after which the mount moves the real dentry. `statfs` no longer invalidates it. [history-8](history-8.md) has the milliseconds that remain.
 
 ## Test
 
-`poller_detaches_working_directory.py`, which is expected to fail.
+`TestWorkingDirectoryBesidePollers` in `test/conformance`, and `poller_detaches_working_directory.py`.

@@ -2,6 +2,8 @@
 
 State: open
 
+Fixed for `read` and `pread` on Linux 7.3. Open for `readv` and `preadv`, and for kernels that take `mmap_lock` for the check.
+
 ## Found by
 
 The mapping tester.
@@ -16,8 +18,10 @@ Since the fix for [mount-1](mount-1.md), each read checks `/proc/TID/pagemap`, w
 
 ## Attempts
 
-None, for lack of time. The check stays, since without it a read can lose data silently. Skipping it after a timeout would bring that loss back. `PROCMAP_QUERY` may avoid the lock on recent kernels, and was not tried.
+The check now uses `PROCMAP_QUERY`, which locks only the buffer's mapping. The longest `pread` fell from 8.5 s to 0.01 s. Kernels without that call keep the check of `pagemap`.
+
+A vector must first be read from the caller's memory. `process_vm_readv` and `/proc/PID/mem` both waited for `mmap_lock`. Skipping the check after a timeout would bring the silent loss back. Answering the writeback after 1 s of stall would end the `mmap`, but `munmap` would then return with stores that only the workstation has.
 
 ## Test
 
-Only the script.
+`read_waits_for_other_volume.py` is expected to fail for `preadv`, and its symptom requires that `pread` does not wait.

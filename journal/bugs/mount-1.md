@@ -2,7 +2,7 @@
 
 State: open
 
-Fixed for `read`, `pread` and their vector forms from a nelfs file. Open for a source that the mount does not serve, and for asynchronous I/O.
+Fixed for `read`, `pread` and their vector forms from a nelfs file, and for io_uring and Linux AIO when the read's submission is unambiguous. Open for a source that the mount does not serve, and for the other asynchronous reads, which [mount.md](../../docs/mount.md#pages) lists.
 
 ## Found by
 
@@ -18,9 +18,11 @@ The mount tester, and independently the history and real-work testers.
 
 ## Fix
 
-Before it answers a direct read, the mount checks in `/proc/TID/pagemap` that the buffer is private memory. Otherwise it stores the data through the caller's page tables with `process_vm_writev`, and reads it back. The pages are then dirty, and any drop writes them back.
+Before it answers a direct read, the mount checks in `/proc` that the buffer is private memory. Otherwise it stores the data through the caller's page tables with `process_vm_writev`, and reads it back. The pages are then dirty, and any drop writes them back.
 
 The check is one or two reads from `/proc`. Medians of a 4 KiB `pread`, in two alternating runs on a loaded host: 131 and 112 µs before, 134 and 112 µs after. A read into any shared memory also costs a thread and two copies, which was not measured.
+
+For an asynchronous read, the buffer is that of the only submission that can be the request's. The mount looks only if the process has a writable shared mapping of a remote file, which costs each such read a walk over its mappings.
 
 ## Attempts
 
@@ -28,10 +30,15 @@ The check is one or two reads from `/proc`. Medians of a 4 KiB `pread`, in two a
 |---|---|
 | `FOPEN_KEEP_CACHE` and explicit invalidation, with a writeback in place of a reader's recall | `fuse_file_mmap` drops all pages of a file with direct I/O and sends no request. A remote write or a lost connection must drop them too |
 | Delay drops while a direct read is in progress | The same, and two mounts that read each other's targets would deadlock |
-| Store the data of io_uring reads too | The queue keeps completed entries, so a match can name a buffer that has been freed |
+| Store to the newest of several matching entries, or match registered files | A completed read of another file can match, and the store would corrupt its buffer |
+| Remember the entries that have been answered | [callers-4](callers-4.md) |
+| Refuse an ambiguous read | It would fail programs whose pages nothing drops |
+| Report the removal of a pinned page, from a BPF tracepoint | A `write` from a mapping pins pages too, and loses nothing |
 
-An `O_DIRECT` read from another file system into a mapping of a nelfs file sends the mount no request, so it cannot be protected. Linux AIO was not attempted.
+An `O_DIRECT` read from another file system into a mapping of a nelfs file sends the mount no request, so it cannot be protected.
 
 ## Test
 
-`TestReadIntoMappingSurvivesDropOfItsPages` failed in all six cases without the fix. `TestSplitReadIntoMappingEndsWithTheSource` checks the offsets of a split read.
+`TestReadIntoMappingSurvivesDropOfItsPages` failed in all six cases without the fix. `TestSplitReadIntoMappingEndsWithTheSource` checks the offsets of a split read. `TestAsynchronousReadIntoMappingSurvivesDropOfItsPages` failed in all five cases without the fix, and `TestRingReadLeavesBufferOfCompletedEntryUnchanged` checks an ambiguous ring.
+
+`direct_read_into_mapping_lost.py` is expected to fail.

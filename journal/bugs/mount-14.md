@@ -18,8 +18,8 @@ The server reported the conflict at once if the holder's session had no connecti
 
 The server now waits 3 s for the holder's closes, connected or not. The script gave 0 of 10.
 
-A holder that stays unreachable for longer still causes EWOULDBLOCK, until it returns or its lease ends. The server cannot tell that lock from one that is still held, for which EWOULDBLOCK is the right answer.
+A holder that stays unreachable for longer still causes EWOULDBLOCK, until it returns or its lease ends. The server cannot tell that lock from one that is still held, for which EWOULDBLOCK is the right answer. Nor can the holder's `close` wait for the unlock: its FLUSH does not say whether it is the last (`fuse_flush`), and the RELEASE is sent in the background.
 
 ## Test
 
-`TestLockClosedDuringOutageCausesNoConflict` in `test/fault` covers the wait.
+`TestLockClosedDuringOutageCausesNoConflict` in `test/fault` covers the wait. `flock_conflict_with_unreachable_closer.py` shows what remains.

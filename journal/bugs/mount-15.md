@@ -16,8 +16,16 @@ Each has its own; the script names them.
 
 ## Attempts
 
-None yet: there was no time.
+`F_OFD_GETLK` with `F_UNLCK` now returns the description's own lock. The deletion event is [realwork-16](realwork-16.md). The others remain:
+
+| Difference | Reason |
+|---|---|
+| `F_GETLK` gives a PID for an OFD lock, and not −1 | `convert_fuse_file_lock` maps a reply's PID through `find_pid_ns`, which cannot give −1. |
+| `lseek` beyond the server's largest size succeeds | `fuse_sb_defaults` sets `s_maxbytes` to the maximum, and `SEEK_SET` sends no request. |
+| A mapped store leaves the mtime until its writeback | `fuse_page_mkwrite` sends no request. |
+| `/proc/self/fd` keeps a name that another client has changed | `d_path` sends no request, and the server reports only the moves of directories. |
+| Unaligned `O_DIRECT` succeeds | The mount could refuse it, but programs that work with the release would then fail. |
 
 ## Test
 
-`small_call_differences.py`, which is expected to fail.
+`small_call_differences.py`, which is expected to fail. `checkQueryOfOwnDescriptionLock` in `test/conformance` covers the fixed query.

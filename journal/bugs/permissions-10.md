@@ -18,8 +18,14 @@ Every failure to find the user counted as "not granted".
 
 Only the answer that the user is not listed confirms; a failure is retried and then reported. `getent` gives that same answer while nslcd is down, so a membership is then confirmed only if the group is found.
 
-For a whole user there is no such second question. If the directory still lists the user and no server can reach it, `revoke USER` still confirms. Other users that the server has seen lost as witnesses, since they may be local or deleted too.
+For a whole user, the server asks `getent --service='ldap [NOTFOUND=return] files' passwd 0`, which reaches the files only if the module is unavailable. It does not confirm if `nsswitch.conf` lists directory modules and none answers. It also looks the latest known user up, which fails if SSSD is offline, and then asks for the revoked user again. Cost: a server that lists only unused directory modules must remove them from `nsswitch.conf`.
+
+The command still confirms during an outage if:
+
+- `getent_command` is set and exits with 2, since such a command need not know `--service`;
+- one of two directory modules answers. Requiring all would fail wherever an unused one is installed;
+- SSSD is offline, and has cached neither that user nor the server's latest one. `sssctl domain-status` would need D-Bus and the `ifp` service.
 
 ## Test
 
-`TestRefreshFailsWithUnreadableFiles` and `TestRefreshFailsDuringADirectoryOutage` in internal/server/identity.
+`TestRefreshFailsWithUnreadableFiles`, `TestRefreshFailsDuringADirectoryOutage` and `outage_test.go` in internal/server/identity. `TestRefreshOfUserConfirmsDuringADirectoryOutage` asserts the rest. `user_revocation_confirms_in_outage.py` shows it with a `getent_command`, and is expected to fail.

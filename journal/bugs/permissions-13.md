@@ -16,7 +16,7 @@ The kernel's FUSE ACL handlers use one page.
 
 ## Attempts
 
-None yet: there was no time.
+The kernel rules a fix out. `do_getxattr` and `do_setxattr` give the two ACL names to `__fuse_get_acl`, which asks with a buffer of `PAGE_SIZE`, and to `fuse_set_acl`, which returns E2BIG above that size before any request. Such an ACL is still enforced, and can be edited on the server.
 
 ## Test
 

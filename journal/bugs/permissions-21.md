@@ -1,6 +1,6 @@
 # permissions-21: the library ignores a detached read-only mount
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,10 +14,10 @@ The permissions tester.
 
 The mount process reads only its own mount table.
 
-## Attempts
+## Fix
 
-None yet: there was no time.
+The upcall now names the mount ID of its base, and the mount declines an ID that is not in its table. A channel already did. A false ID misleads only its sender.
 
 ## Test
 
-`library_ignores_detached_mount.py`, which is expected to fail.
+`TestUnusualProcessStatesGiveLocalResults` in test/preload; `library_ignores_detached_mount.py`.

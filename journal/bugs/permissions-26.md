@@ -1,6 +1,6 @@
 # permissions-26: fs.protected_symlinks is misapplied behind a local symlink
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,10 +14,10 @@ An inner symlink is denied, and a final one is allowed.
 
 The mount decides by the path argument, which lacks the targets of symlinks outside the volume.
 
-## Attempts
+## Fix
 
-None yet: there was no time.
+The caller's kernel stack decides: `pick_link` applies `may_follow_link` only with `WALK_TRAILING`, which `link_path_walk` never passes. The stack is read only for another user's symlink in a directory that may be sticky. The path still decides on a kernel without stacks.
 
 ## Test
 
-`protected_symlinks_misapplied.py`, which is expected to fail.
+`TestProtectedSymlinksBehindOutsideSymlink` in internal/mount/fusefs; `protected_symlinks_misapplied.py`.

@@ -1,6 +1,6 @@
 # permissions-27: MOUNTPOINT/. gives EACCES above an unsearchable directory
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,10 +14,10 @@ A 1777 tmpfs covers a 0700 directory, and `stat("cache/.")` is denied.
 
 The mount checks the search permission of the covered directory for a search that the kernel makes in the covering one.
 
-## Attempts
+## Fix
 
-None yet: there was no time.
+If the search of a directory is denied and a mount covers it for the caller, the lookup succeeds.
 
 ## Test
 
-`covering_mount_dot_gives_eacces.py`, which is expected to fail.
+`checkDotOnCoveringMount` in test/conformance; `covering_mount_dot_gives_eacces.py`.

@@ -12,11 +12,13 @@ Through an old descriptor, if another user has brought the pages into the cache.
 
 ## Cause
 
-`sendfile` is served from the page cache without a request.
+`fuse_splice_read` calls `filemap_splice_read` despite `FOPEN_DIRECT_IO`, and that sends no request for a cached page.
 
 ## Attempts
 
-None yet: there was no time.
+The kernel rules a fix out: all descriptors of an inode share its pages, and the mount sees only the READ that fills one. Refusing that READ while a removed user has the file open would deny the other users, and an inode for each user would break their shared mappings.
+
+Linux has since changed `fuse_splice_read` to use `copy_splice_read` for such files, so that each `sendfile` is a checked READ. The source of 6.12.124 has that change; the 7.3 build of the tests still shows the bug.
 
 ## Test
 

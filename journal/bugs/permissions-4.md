@@ -16,7 +16,9 @@ The only check is at the lookup, and a magic link causes none.
 
 ## Attempts
 
-None yet: there was no time.
+The kernel rules a fix out. `nd_jump_link` and a mount's root make no lookup, and FUSE has no `d_weak_revalidate`. `may_open` and `unix_find_bsd` then call `fuse_permission`, which sends no request for `MAY_READ` or `MAY_WRITE`, and `init_special_inode` gives the file the operations of a pipe.
+
+Demanding read and write permission for every open of a FIFO would refuse the ordinary reader of a 0644 one. For `default_permissions`, see [journal-26](journal-26.md).
 
 ## Test
 

@@ -16,7 +16,7 @@ Its user reads it from `/proc/PID/mem`.
 
 ## Attempts
 
-None yet: there was no time.
+The kernel rules a fix out: `would_dump` calls `inode_permission(MAY_READ)`, for which `fuse_permission` returns 0 without a request, and no other process can clear a process's dumpable flag. The mount could only refuse to execute such a binary, which a local disk allows. For `default_permissions`, see [journal-26](journal-26.md).
 
 ## Test
 

@@ -16,7 +16,7 @@ The server sets the logged mtime after the write, which stamps the ctime anew.
 
 ## Attempts
 
-None yet: there was no time.
+No code was tried. The kernel's own stamp cannot be kept: the reply precedes the flush of the outcome, so recovery could not restore that mtime. Reporting the mtime for a ctime that is only slightly later would hide a `chmod` just after a write. A stored ctime has the costs in [realwork-15](realwork-15.md).
 
 ## Test
 

@@ -16,7 +16,11 @@ A ctime cannot be set, so the replicas differ. The server would have to report l
 
 ## Attempts
 
-None yet: there was no time.
+No code was tried. These designs lost:
+
+- A logged ctime in an xattr of each file adds a system call to every `stat` and change, needs space on a full disk, and appears in every archive.
+- A table in memory loses entries, and the ctime then changes without a failover too.
+- A mount could keep the old ctime if all other attributes are equal after a failover. That would hide a real change, such as a write whose mtime was set back, which is worse than reporting a false one.
 
 ## Test
 

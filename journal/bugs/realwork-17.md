@@ -16,8 +16,10 @@ Only working directories and open directories are watched.
 
 ## Attempts
 
-None yet: there was no time.
+The directory of a program that has run for 2 s is now watched, with its ancestors, and a move during those 2 s is followed then. The script passes.
+
+Watching from the `execve` would cost every short program in a new directory a round trip. A rename of the file itself is still missed, since the server reports only the moves of directories.
 
 ## Test
 
-`executable_path_is_stale.py`, which is expected to fail.
+`checkProgramPathFollowsRename` in `test/conformance`, and `executable_path_is_stale.py`. `small_call_differences.py` shows the old name of a renamed file, and is expected to fail. `executable_keeps_old_file_name.py` shows it for a running program, and is expected to fail.

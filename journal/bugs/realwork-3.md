@@ -22,8 +22,12 @@ The mount counts the pages of zeros that it reads through a writable handle. If 
 
 Cost: two calls for each 64 MiB of zeros. On a full volume, a load from a hole gives `SIGBUS` too if the process has a writable shared mapping of the file, also for root (mapping-3).
 
-Allocating the blocks at the READ would be exact, but a READ does not tell a load from a store, so reading a sparse file would fill it. A reservation without blocks does not exist on ext4 or XFS. Quotas were not attempted.
+Allocating the blocks at the READ would be exact, but a READ does not tell a load from a store, so reading a sparse file would fill it. A reservation without blocks does not exist on ext4 or XFS.
+
+Repeating a refused writeback until there is space would block every call on that file, a truncation too, for an unbounded time. Writing it into the reserved blocks would take those that redo needs. Neither was built. Nor was a `SIGBUS` for a program that is in `munmap` at the refusal: a writeback names no thread, and a program that exits without that call already has its status. Quotas were not attempted: the test kernel has no quota format.
 
 ## Test
 
 `TestStoreToHoleFaultsOnAFullDisk` failed without the fix.
+
+`other_file_takes_space_of_stores.py` is expected to fail.

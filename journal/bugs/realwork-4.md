@@ -2,7 +2,7 @@
 
 State: open
 
-Fixed for `sendfile` and `st_blocks`. Open for the mtime, which advances only at the writeback.
+Fixed while the owner of the pages answers. Open if it is silent for 3 s, has a write lease on the file, or runs the first release.
 
 ## Found by
 
@@ -20,8 +20,12 @@ Neither `stat` nor a page read made the owner write back.
 
 `sendfile` is fixed with realwork-11. A file without blocks that may have stores now shows one block, so `tar` asks with `SEEK_DATA`, which writes them back. It then exits with 1, since the mtime changes meanwhile.
 
-The mtime is not fixed. Showing the current time while a file has an owner would be wrong for every idle mapping. A recall at each `stat` would be right, and was designed but not built: the mount's own size refreshes use the same call and must not wait, each `ls -l` would drop all pages of a mapped file, and it would fail while the owner is unreachable.
+The reply to a lookup now marks a file that has an owner. A `stat` then asks again, and the server first has the owner write back. The owner opens the file under a hidden name and calls `sync_file_range`, since the notification would also drop its pages, and with them the data of [mount-1](mount-1.md)'s reads. The kernel still drops them for the new mtime if the file's mode or link count has changed since its first lookup.
+
+Cost: each `stat` of such a file takes two more round trips and a thread, and flushes its stores. The open shows in inotify; see [caches-2](caches-2.md).
+
+Failing the `stat` for a silent owner lost: `ls -l` would fail for every idle mapping of a sleeping workstation. Showing the current time would change at each call, and `tar` would exit with 1.
 
 ## Test
 
-`TestMappings/FileWithStoresHasBlocks` failed without the change. The script still shows the bug.
+`TestMappings/FileWithStoresHasBlocks` failed without its change, and `TestMappings/StatShowsTimeOfStore` covers the mtime. `backup_of_mapped_file_has_zeros.py` failed before, and passes. `stat_misses_stores_of_silent_client.py` is expected to fail.

@@ -24,6 +24,10 @@ A `stat` or the mount's own lookup could also raise the size ahead of a slow wri
 
 The kernel sends no request between the reference and the size. Storing the new bytes into the old page does not close that gap, since `fuse_notify_store` raises the size before it copies them.
 
+The inference is unconfirmed, but the symptom repeats. With readers at idle priority beside busy processes, three of three runs had zeros, after 2,000 to 10,500 copies; 25,000 copies with `pread` had none. Waiting for the thread of the last READ to leave `filemap_splice_read` has not been tried.
+
 ## Test
 
-`TestCopiesOfGrowingFileHaveItsDataAndSize` in `test/fault` logs up to two copies that end in zeros as an expected failure. `TestStatExtendsPagedFileBeforeSlowWriteIsApplied` covers the slow write.
+`TestCopiesOfGrowingFileHaveItsDataAndSize` in `test/fault` logs up to two copies as an expected failure, if their zeros run from inside one page to the end of that page or of the copy. Any other zero fails it. `TestStatExtendsPagedFileBeforeSlowWriteIsApplied` covers the slow write. `preempted_sendfile_returns_zeros.py` shows the zeros under preemption, and is expected to fail.
+
+Reviewed by a developer who did not write it: the tolerance is looser than the promise, since it hides up to two copies, from any cause, whose zeros run from inside a page to the end of that page or of the copy, even if data follows. Other zeros and short copies fail, as does a third such copy.

@@ -1,6 +1,6 @@
 # redo-3: On ext4 a failed fallocate keeps all free space
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -8,18 +8,18 @@ The recovery tester.
 
 ## Symptom
 
-A user asked for 4 MiB more than was available, in a file with some preallocation. The call gave ENOSPC, and the empty file kept 751 MiB. This is a regression from the fix of limits-14.
+A user asked for 4 MiB more than was available, in a file with some preallocation. The call gave ENOSPC, and the empty file kept 751 MiB. This was a regression from the fix of limits-14.
 
 ## Cause
 
-A failed fallocate on ext4 keeps what it got, so the server first compares the size with the free space. That figure included the reserved blocks.
+A failed fallocate on ext4 keeps what it got. The server compared the size with the free space first, but that cannot foresee a quota, or the blocks that ext4 keeps for itself.
 
-## Attempts
+## Fix
 
-The live call of a user other than root is now compared with the available space, which ends the reported case. Root and redo keep the larger limit, since they may use reserved blocks. Cost: a user whom `resuid` or `resgid` names cannot extend a preallocated or append-only file into the reserve.
+The server lists the file's extents before the call. After a failure it punches the former holes, truncates the file to its size, and allocates the earlier blocks beyond the end again, while no other call may allocate. A punch alone cannot do it, since ext4 ignores a hole beyond the end. This also covers `FALLOC_FL_KEEP_SIZE` on a file without preallocation, and holes inside the file.
 
-By the code, the blocks are still kept if a quota refuses the call, or if it misses by very little: for root, by less than the 16 MiB that ext4 keeps for itself. Truncating the file to its size frees them. The server cannot punch them out, since ext4 ignores a hole beyond the end.
+ext4 keeps the index block of an extent tree that has grown. A user whom `resuid` or `resgid` names cannot extend a preallocated or append-only file into the reserved blocks.
 
 ## Test
 
-`TestAllocationBeyondTheAvailableSpaceTakesNone` in test/diskfault shows the part that is fixed.
+`TestAllocationThatBarelyFailsTakesNoBlocks`, `TestAllocationBeyondTheAvailableSpaceTakesNone` and `TestAllocationBeyondTheQuotaTakesNoBlocks` in test/diskfault. The last needs a kernel with quotas; on Linux 6.12 it failed before the fix and passed with it.

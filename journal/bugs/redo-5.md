@@ -1,6 +1,6 @@
 # redo-5: On a nearly full disk, a dead writer delays all changes of a healthy mount
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -8,16 +8,18 @@ The recovery tester.
 
 ## Symptom
 
-With 28 MiB free, a writer died together with the server. After the restart, 80 small overwrites on another mount took 34 s, and a create and unlink beside them 23 s. No call failed. This is a regression from the fix of journal-9.
+With 28 MiB free, a writer died together with the server. After the restart, 80 small overwrites on another mount took 34 s, and a create and unlink beside them 23 s. No call failed. This was a regression from the fix of journal-9.
 
 ## Cause
 
-`waitForReplaySpace` delays every write while less than 32 MiB for each absent writer is free, also one that allocates nothing. It waits inside a mutation slot, so 64 such writes take all slots of their mount.
+Every write waited while less than 32 MiB for each absent writer was free, also one that allocates nothing. It waited inside a mutation slot, so 64 such writes took all slots of their mount.
 
-## Attempts
+## Fix
 
-None. The wait protects acknowledged writes, and precedes the lock under which an overwrite could be told from an allocation. A fix would have to wait outside the slot.
+The check now runs under the file's lock, and counts only the bytes without blocks. A call that must wait gives up its locks and its slot. A replay may use the undo reserve, so that counts as free space, and two absent writers delay nobody.
+
+What remains is the price of journal-9: with more absent writers, a call that would take the space of their replays waits for up to 23 s.
 
 ## Test
 
-None in Go. The script is `replay_space_wait_blocks_mount.py`.
+`TestWaitForReplaySpaceDelaysOnlyAllocations` in test/crash, and `replay_space_wait_blocks_mount.py`.

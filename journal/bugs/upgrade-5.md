@@ -28,4 +28,4 @@ Judged by reasoning and not built: answering the WRITE from the watchdog leaves 
 
 ## Test
 
-`TestNextMountAbortsConnectionOfKilledWatchdog` in `test/fault`, and `TestDropOfInheritedPagesDoesNotWaitForBlockedWrites` in `internal/mount/fusedev`.
+`TestNextMountAbortsConnectionOfKilledWatchdog` in `test/fault`, and `TestDropOfInheritedPagesDoesNotWaitForBlockedWrites` in `internal/mount/fusedev`. `killed_watchdog_blocks_callers.py` shows a caller that blocks until the next mount, and is expected to fail.

@@ -63,6 +63,8 @@ type ring struct {
 	parameters [30]uint32 // struct io_uring_params
 	header     []byte
 	entries    []uring.Entry
+
+	afterSubmission func() // if set, run calls it before it waits
 }
 
 func newRing(t *testing.T, entryCount, flags uint32) *ring {
@@ -104,6 +106,11 @@ func (r *ring) run(entries ...uring.Entry) (results []int) {
 		}
 		remaining = remaining[count:]
 		tail.Add(uint32(count)) // at once, or a polling thread would break a link
+		if count > 0 && r.afterSubmission != nil {
+			_, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, r.fd, uintptr(count), 0, 0, 0, 0)
+			require.Zero(r.t, errno, "io_uring_enter")
+			r.afterSubmission()
+		}
 		_, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, r.fd, uintptr(getQueuedCount()), uintptr(1-min(len(remaining), 1)), getEventsAndWake, 0, 0)
 		require.Contains(r.t, []unix.Errno{0, unix.EINTR}, errno, "io_uring_enter")
 		for ; head.Load() != r.getWord(completionTail, 0).Load(); head.Add(1) {
@@ -307,15 +314,19 @@ func checkRingOffsetsWithReusedEntry(t *testing.T, p pair) {
 	}
 }
 
-// requireOverwriteOrRefusal submits entry, a write of "xxx" at offset 3 of a file with "000111222", and holds it
-// back until replacement has overwritten it in the queue. replacement must fail with EBADF.
-func requireOverwriteOrRefusal(t *testing.T, reader int, entry, replacement uring.Entry) {
+// runWithReplacedEntry holds entry back until replacement has overwritten it in the queue. Two further results are 1.
+func runWithReplacedEntry(t *testing.T, entry, replacement uring.Entry) []int {
 	var pipe [2]int
 	require.NoError(t, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
 	defer closeFile(t, pipe[0])
 	defer closeFile(t, pipe[1])
 	token := makeBuffer(t, 1)
-	results := newRing(t, 2, 0).run(makeEntry(ringRead, entryLink, pipe[0], token, filePosition), entry, makeEntry(ringWrite, 0, pipe[1], token, filePosition), replacement)
+	return newRing(t, 2, 0).run(makeEntry(ringRead, entryLink, pipe[0], token, filePosition), entry, makeEntry(ringWrite, 0, pipe[1], token, filePosition), replacement)
+}
+
+// requireOverwriteOrRefusal replaces entry, a write of "xxx" at offset 3 of a file with "000111222". replacement must fail with EBADF.
+func requireOverwriteOrRefusal(t *testing.T, reader int, entry, replacement uring.Entry) {
+	results := runWithReplacedEntry(t, entry, replacement)
 	result, content := 3, "000xxx222"
 	if slices.Contains(results, refused) { // also the result of RWF_NOAPPEND before Linux 6.9
 		result, content = refused, "000111222"

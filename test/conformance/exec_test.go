@@ -3,6 +3,7 @@ package conformance
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -16,7 +17,8 @@ import (
 )
 
 func TestExec(t *testing.T) {
-	dirpair.Run(t, checkExecAfterClose, checkExecOfFileOpenForWriting, checkWriteToRunningBinary, checkRunningBinarySurvivesReplacement,
+	dirpair.Run(t, checkProgramPathFollowsRename,
+		checkExecAfterClose, checkExecOfFileOpenForWriting, checkWriteToRunningBinary, checkRunningBinarySurvivesReplacement,
 		checkReadOnlyTruncationOfRunningBinary, checkRunningScriptIsWritable, checkExecPermission)
 }
 
@@ -131,4 +133,20 @@ func checkExecPermission(t *testing.T, p pair) {
 	require.NoError(t, getError(runProgram(root, b)))
 	require.NoError(t, unix.Chmod(a, 0o644))
 	require.ErrorIs(t, getError(runProgram(root, b)), unix.EACCES)
+}
+
+func checkProgramPathFollowsRename(t *testing.T, p pair) {
+	makeDirectory(t, p.A+"/release", 0o755)
+	installProgram(t, "sleep", p.A+"/release/sleep", 0o755)
+	command := exec.Command(p.B+"/release/sleep", "1000")
+	require.NoError(t, command.Start())
+	defer func() {
+		require.NoError(t, command.Process.Kill())
+		require.Error(t, command.Wait())
+	}()
+	link := fmt.Sprintf("/proc/%d/exe", command.Process.Pid)
+	for _, names := range [][2]string{{"/release", "/previous"}, {"/previous", "/oldest"}} {
+		require.NoError(t, unix.Rename(p.A+names[0], p.A+names[1]))
+		requireLink(t, link, p.B+names[1]+"/sleep")
+	}
 }

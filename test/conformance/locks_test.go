@@ -19,7 +19,7 @@ import (
 func TestLocks(t *testing.T) {
 	dirpair.Run(t, checkLockModes, checkLockRanges, checkDescriptionLocksEndWithLastClose, checkPosixLocksEndWithAnyClose,
 		checkLocksEndWithExit, checkLockWaitEndsWithKill, checkLockFamilies, checkLocksFollowInode, checkLockWaitBlocksNobodyElse,
-		checkLockWaitIsInterruptible, checkDeadlockDetection, checkDescriptionLocksHaveNoDeadlockDetection, checkLocksExclude)
+		checkLockWaitIsInterruptible, checkDeadlockDetection, checkDescriptionLocksHaveNoDeadlockDetection, checkLocksExclude, checkQueryOfOwnDescriptionLock)
 }
 
 // A lockFunction locks a whole file. lockType is F_RDLCK, F_WRLCK or F_UNLCK.
@@ -108,6 +108,22 @@ func checkLockRanges(t *testing.T, p pair) {
 		require.NoError(t, lockRange(second.fd, unix.F_SETLK, unix.F_WRLCK, 40, 10))
 		require.Equal(t, unix.EAGAIN, lockRange(second.fd, unix.F_SETLK, unix.F_WRLCK, 40, 11))
 	})
+}
+
+// checkQueryOfOwnDescriptionLock uses F_OFD_GETLK with F_UNLCK, which gives EINVAL before Linux 6.5.
+func checkQueryOfOwnDescriptionLock(t *testing.T, p pair) {
+	a, b := openBoth(t, p, "")
+	require.NoError(t, errors.Join(lockRange(b, unix.F_OFD_SETLK, unix.F_WRLCK, 1, 2), lockRange(a, unix.F_OFD_SETLK, unix.F_RDLCK, 5, 5)))
+	for length, expected := range map[int64][3]int64{0: {unix.F_RDLCK, 5, 5}, 5: {unix.F_UNLCK, 0, 5}} {
+		lock := unix.Flock_t{Type: unix.F_UNLCK, Len: length}
+		err := unix.FcntlFlock(uintptr(a), unix.F_OFD_GETLK, &lock)
+		if errors.Is(err, unix.EINVAL) {
+			require.Equal(t, unix.EINVAL, lockRange(open(t, "/dev/null", unix.O_RDWR), unix.F_OFD_GETLK, unix.F_UNLCK, 0, 0), "the kernel has this query")
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, expected, [3]int64{int64(lock.Type), lock.Start, lock.Len}, "type, start and length in the first %d bytes", length)
+	}
 }
 
 // close returns before the kernel sends RELEASE, so the last step is a race.

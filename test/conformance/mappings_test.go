@@ -3,6 +3,7 @@ package conformance
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync/atomic"
@@ -22,7 +23,8 @@ func TestMappings(t *testing.T) {
 		checkExistingMappingSeesWrites, checkMappingOfGrownFile, checkMappingBeyondTruncatedEnd, checkPrivateMapping,
 		checkReadSeesStoresWithoutMsync, checkStoreKeepsOtherClientsWrite, checkSharedMappingsAreCoherent,
 		checkAtomicInstructionsOnSharedMappings, checkWriteFromMappingOfSameFile, checkWritesRaceWithStoresToSamePage,
-		checkReadOnlyMappingSeesStores, checkSendfileSeesStores, checkFileWithStoresHasBlocks)
+		checkReadOnlyMappingSeesStores, checkSendfileSeesStores, checkFileWithStoresHasBlocks, checkStatShowsTimeOfStore, checkStatKeepsLeaseOfMappedFile,
+		checkStatGivesWatchNoEvent)
 }
 
 // mapFile skips the rest of a check whose mapping the kernel must refuse, once it has.
@@ -287,4 +289,56 @@ func checkFileWithStoresHasBlocks(t *testing.T, p pair) {
 		require.NoError(t, unix.Stat(directory+"/file", &attributes))
 		require.Positive(t, attributes.Blocks)
 	}
+}
+
+// The stats must keep the page. Memory pressure or the end of a page lease can drop it in one attempt.
+func checkStatShowsTimeOfStore(t *testing.T, p pair) {
+	const attemptCount = 3
+	for index, directory := range []string{p.A, p.B} {
+		residency := make([]byte, 1)
+		for attempt := 0; attempt < attemptCount && residency[0]&1 == 0; attempt++ {
+			name, oldTime := fmt.Sprint("/file", index, "-", attempt), unix.Timespec{Sec: 1}
+			writeFile(t, p.A+name, "old", 0o644)
+			require.NoError(t, unix.UtimesNano(p.A+name, []unix.Timespec{oldTime, oldTime}))
+			memory := mapFile(t, open(t, p.A+name, unix.O_RDWR), 3, unix.MAP_SHARED)
+			store(t, memory, "new")
+			modifyTime := lstat(t, directory+name).Mtim
+			require.NotEqual(t, oldTime, modifyTime, directory)
+			require.Equal(t, modifyTime, lstat(t, directory+name).Mtim, "a second stat")
+			_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&memory[0])), 1, uintptr(unsafe.Pointer(&residency[0])))
+			require.Zero(t, errno)
+		}
+		require.NotZero(t, residency[0]&1, "the stats have dropped the page")
+	}
+}
+
+func checkStatGivesWatchNoEvent(t *testing.T, p pair) {
+	runtime.LockOSThread() // the mount finds the descriptor through this thread, which no other check may end
+	defer runtime.UnlockOSThread()
+	fd, oldTime := open(t, p.A+"/file", unix.O_RDWR|unix.O_CREAT), unix.Timespec{Sec: 1}
+	require.NoError(t, unix.Ftruncate(fd, 3))
+	require.NoError(t, unix.UtimesNano(p.A+"/file", []unix.Timespec{oldTime, oldTime}))
+	watcher, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(watcher)
+	require.NoError(t, getError(unix.InotifyAddWatch(watcher, p.A+"/file", unix.IN_OPEN|unix.IN_CLOSE)))
+	store(t, mapFile(t, fd, 3, unix.MAP_SHARED), "new")
+	require.NotEqual(t, oldTime, lstat(t, p.B+"/file").Mtim)
+	require.Equal(t, unix.EAGAIN, getError(unix.Read(watcher, make([]byte, 4096))))
+}
+
+func checkStatKeepsLeaseOfMappedFile(t *testing.T, p pair) {
+	runtime.LockOSThread() // as in checkStatGivesWatchNoEvent
+	defer runtime.UnlockOSThread()
+	fd := open(t, p.A+"/file", unix.O_RDWR|unix.O_CREAT)
+	require.NoError(t, unix.Ftruncate(fd, 3))
+	oldTime := unix.Timespec{Sec: 1}
+	require.NoError(t, unix.UtimesNano(p.A+"/file", []unix.Timespec{oldTime, oldTime}))
+	store(t, mapFile(t, fd, 3, unix.MAP_SHARED), "new")
+	require.NoError(t, getError(unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_WRLCK)))
+	require.NotEqual(t, oldTime, lstat(t, p.B+"/file").Mtim)
+	lease, err := unix.FcntlInt(uintptr(fd), unix.F_GETLEASE, 0)
+	require.NoError(t, err)
+	require.Equal(t, unix.F_WRLCK, lease)
+	require.NoError(t, getError(unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK)))
 }

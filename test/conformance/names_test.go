@@ -14,7 +14,43 @@ import (
 
 func TestNames(t *testing.T) {
 	dirpair.Run(t, checkNamesAreBytes, checkNameLengthLimit, checkRenameFlags, checkRenameErrors, checkHardLinksShareInode,
-		checkSymlinkTargetsAreVerbatim, checkSymlinksResolveInCallersNamespace, checkCreateThroughSymlink)
+		checkSymlinkTargetsAreVerbatim, checkSymlinksResolveInCallersNamespace, checkCreateThroughSymlink, checkDeletionAfterLinkIsReported, checkDeletionAfterOtherThreadsCallsIsReported)
+}
+
+// checkDeletionAfterOtherThreadsCallsIsReported leaves the threads of a refused link and of the first removal idle.
+func checkDeletionAfterOtherThreadsCallsIsReported(t *testing.T, p pair) {
+	writeFile(t, p.A+"/file", "", 0o644)
+	require.NoError(t, unix.Link(p.B+"/file", p.B+"/link"))
+	watcher, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	require.NoError(t, err)
+	defer closeFile(t, watcher)
+	require.NoError(t, getError(unix.InotifyAddWatch(watcher, p.A+"/file", unix.IN_DELETE_SELF)))
+	runAndLeaveIdle := func(expected error, call func() error) {
+		dirpair.StartProcess(t, root).Run(func() {
+			require.Equal(t, expected, call())
+			unix.Getppid() // the next system call shows that the last has ended
+		})
+	}
+	runAndLeaveIdle(unix.EEXIST, func() error { return unix.Link(p.A+"/file", p.A+"/link") })
+	runAndLeaveIdle(nil, func() error { return unix.Unlink(p.A + "/file") })
+	require.NoError(t, unix.Unlink(p.A+"/link"))
+	require.NoError(t, getError(unix.Read(watcher, make([]byte, pageSize))))
+}
+
+func checkDeletionAfterLinkIsReported(t *testing.T, p pair) {
+	writeFile(t, p.A+"/file", "", 0o644)
+	runAs(t, root, func() {
+		watcher, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+		require.NoError(t, err)
+		defer closeFile(t, watcher)
+		require.NoError(t, getError(unix.InotifyAddWatch(watcher, p.A+"/file", unix.IN_DELETE_SELF)))
+		require.NoError(t, unix.Link(p.A+"/file", p.A+"/link"))
+		require.Equal(t, unix.EEXIST, unix.Link(p.A+"/file", p.A+"/link"))
+		require.NoError(t, unix.Unlink(p.A+"/file"))
+		require.Equal(t, unix.EAGAIN, getError(unix.Read(watcher, make([]byte, pageSize))))
+		require.NoError(t, unix.Unlink(p.A+"/link"))
+		require.NoError(t, getError(unix.Read(watcher, make([]byte, pageSize))))
+	})
 }
 
 func checkNamesAreBytes(t *testing.T, p pair) {

@@ -59,3 +59,30 @@ func TestRestoredSnapshotKeepsDeferredWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestAcceptRollbackKeepsALogThatRecoveryCanStillApply(t *testing.T) {
+	t.Parallel()
+	m, injector := startEmptyVolume(t, "ext4", dropUnsynced)
+	client, data := m.NewClient("client"), makeData(1, protocol.MaxDataSize)
+	file := client.Open("file", 0)
+	require.NoError(t, m.Sync())
+	client.MustCall(file.NewAppend(data))
+	injector.finishCrash()
+
+	requireRecoveryOnFullDisk(t, func() error { return volume.AcceptRollback(m.Options) }, fillFileSystem(t, m, false), false)
+	content, err := os.ReadFile(m.GetPath("file"))
+	require.NoError(t, err)
+	require.Equal(t, describeData(data), describeData(content))
+}
+
+func TestAcceptRollbackWorksWithoutALog(t *testing.T) {
+	t.Parallel()
+	m, injector := startEmptyVolume(t, "ext4", dropUnsynced)
+	m.NewClient("client").Open("file", 0)
+	require.NoError(t, m.Sync())
+	injector.finishCrash()
+	require.NoError(t, os.Remove(m.Options.StateDirectory+"/log"))
+	require.NoError(t, volume.AcceptRollback(m.Options))
+	require.NoError(t, m.Start())
+	require.FileExists(t, m.GetPath("file"))
+}

@@ -86,8 +86,10 @@ func TestPromotionNeverDropsAnAcknowledgedWrite(t *testing.T) {
 		client.MustCall(newLockRequest(file, protocol.OpLock, protocol.WriteLock)) // flushes the log
 		require.NoError(t, p.Replica.Settle())
 		filler := fillFileSystem(t, p.Standby, hasReserves)
-		client.MustCall(file.NewAppend(data))
-		injector.crash(machine.Step{})
+		// A primary of the first release answers while its standby has the intent alone.
+		injector.setTrigger(func(step machine.Step) bool { return step.Name == "executed" })
+		_, err := client.Send(*client.Number(file.NewAppend(data), 0))
+		require.Error(t, err)
 		p.StopPrimary()
 		injector.finishCrash()
 

@@ -73,7 +73,7 @@ var interleavingBugs = []injectedBug{
 	{"orphans are freed before the reassertion", "storage/volume/volume.go", "AddSession(recovered.ID, true", "AddSession(recovered.ID, false"},
 	{"mknod is completed before create", "storage/volume/redo.go", "change.intent.IsSynced() || change.intent.Op == protocol.OpMakeNode", "change.intent.IsSynced()"},
 	{"whiteout gets no ID", "storage/volume/apply.go", "v.tree.Aliases.Assign(whiteout, e.newID)", ""},
-	{"write keeps capabilities", "storage/volume/plan.go", "|| hasXattr(file.GetPath(), capabilitiesName)", "|| false"},
+	{"write keeps capabilities", "storage/volume/plan.go", "|| hasCapabilities ||", "|| hasCapabilities && false ||"},
 	{"whiteout does not sync", "storage/volume/mutate.go", "if in.MakesWhiteout() || p.", "if p."},
 	{"creation of the last inodes does not sync", "storage/volume/mutate.go", "|| p.isShortOfInodes", ""},
 	{"failed replay removes the mark", "storage/volume/markchange.go", "e.SetsMark(), e.Op == protocol.OpWrite && e.count == 0:", "false:"},

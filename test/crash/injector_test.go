@@ -50,6 +50,7 @@ type injector struct {
 	mode    crashMode
 
 	trigger   atomic.Pointer[trigger]
+	stepCount atomic.Int64
 	isCrashed atomic.Bool // set under mu
 
 	mu     sync.Mutex // held while the injector uses the disk or random
@@ -60,6 +61,7 @@ type injector struct {
 func newInjector(t *testing.T, m *machine.Machine, mode crashMode, random *rand.Rand) *injector {
 	i := &injector{t: t, machine: m, mode: mode, random: random}
 	m.InterceptSteps(func(step machine.Step) error {
+		i.stepCount.Add(1)
 		var group sync.WaitGroup
 		group.Go(func() { // the step's own thread may have a user's credentials
 			if shouldCrash := i.trigger.Load(); !i.isCrashed.Load() && shouldCrash != nil && (*shouldCrash)(step) {

@@ -110,13 +110,13 @@ func (p *sequencePair) runRound() {
 	}
 	victim := pick(p.random, p.primary, p.standby)
 	p.armInjector(victim)
-	for start := time.Now(); !victim.isCrashed.Load() && !p.t.Failed(); time.Sleep(time.Millisecond) {
+	hasCrashed := victim.waitForCrash(func() bool {
 		if err := p.Replica.Err(); !p.standby.isCrashed.Load() {
 			require.NoError(p.t, err)
 		}
-		require.Less(p.t, time.Since(start), 2*time.Minute, "the workers make no progress; the victim is the standby: %t; its status: %+v",
-			victim == p.standby, p.follower.GetStatus())
-	}
+		return victim == p.primary || p.IsInSync() // a catch-up that never ends takes steps too
+	})
+	require.True(p.t, hasCrashed, "the workers make no progress; the victim is the standby: %t; its status: %+v", victim == p.standby, p.follower.GetStatus())
 
 	isInSync := p.IsInSync()
 	if victim == p.standby && (!isInSync || p.random.IntN(4) == 0) {

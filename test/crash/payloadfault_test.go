@@ -16,13 +16,15 @@ import (
 // A primary whose disk hangs in any step of a flush stops, so that its standby takes over.
 func TestPrimaryWithHungDiskStops(t *testing.T) {
 	t.Parallel()
-	changes, _ := makeRunScript()
+	const maxWriteCount, tickInterval = 60, 50 * time.Millisecond
+	data := makeData(1, protocol.MaxDataSize)
 	for _, hungStep := range []string{"sync log", "payloads-synced"} {
 		t.Run(hungStep, func(t *testing.T) {
 			t.Parallel()
-			p, startTime := newPair(t, "ext4"), time.Now()
+			p := newPair(t, "ext4")
+			var elapsed atomic.Int64 // since the hang, without the stalls of this process
 			for _, m := range []*machine.Machine{p.Primary, p.Standby} {
-				m.Options.LogSize, m.Options.Clock = 20<<20, func() time.Duration { return time.Hour + time.Since(startTime) }
+				m.Options.LogSize, m.Options.Clock = 20<<20, func() time.Duration { return time.Hour + time.Duration(elapsed.Load()) }
 			}
 			p.Primary.InterceptSteps(nil)
 			p.Primary.Initialize()
@@ -39,27 +41,31 @@ func TestPrimaryWithHungDiskStops(t *testing.T) {
 			resumed := make(chan struct{})
 			defer close(resumed)
 			var isHung atomic.Bool
-			for index, change := range changes[:5] {
-				change.Caller, change.Target.Base, change.Handle, change.Flags, change.IsNumbered = machine.User, file.Node, file.Handle, protocol.FlagDeferrable, true
+			for index := uint64(0); !isHung.Load(); index++ { // an idle file loses its mark, and then needs a new run
+				require.Less(t, index, uint64(maxWriteCount), "no write has reached the step")
+				write := file.NewRequest(protocol.OpWrite)
+				write.Offset, write.Data, write.Flags, write.IsNumbered = index*protocol.MaxDataSize, data, protocol.FlagDeferrable, true
 				if index < 4 {
-					client.MustCall(&change)
+					client.MustCall(write)
 					continue
 				}
-				client.MustCall(&protocol.Request{Op: protocol.OpSync, Target: change.Target})
-				primary.setTrigger(func(step machine.Step) bool {
-					if step.Name == hungStep {
-						isHung.Store(true)
-						<-resumed
-					}
-					return false
-				})
-				client.MustCall(&change)
-				go func() { _, _ = client.Send(protocol.Request{Op: protocol.OpSync, Target: change.Target}) }()
+				if index == 4 {
+					client.MustCall(&protocol.Request{Op: protocol.OpSync, Target: write.Target})
+					primary.setTrigger(func(step machine.Step) bool {
+						if step.Name == hungStep {
+							isHung.Store(true)
+							<-resumed
+						}
+						return false
+					})
+				}
+				request, result := client.Number(write, 0), make(chan error, 1)
+				go func() { _, err := client.Send(*request); result <- err }()
+				require.Eventually(t, func() bool { return isHung.Load() || len(result) > 0 }, 2*time.Minute, time.Millisecond)
 			}
-			select {
-			case <-p.volume.Done():
-			case <-time.After(10 * time.Second):
-				t.Errorf("the primary is running after 10 s; isHung=%v, isInSync=%v", isHung.Load(), p.IsInSync())
+			for ; p.volume.Err() == nil; elapsed.Add(int64(tickInterval)) {
+				require.Less(t, time.Duration(elapsed.Load()), 10*time.Second, "the primary is still running; isInSync=%v", p.IsInSync())
+				time.Sleep(tickInterval)
 			}
 		})
 	}

@@ -274,7 +274,9 @@ func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, c repl
 		return unix.EIO
 	})
 	require.NoError(t, m.Start())
-	if c.freeSpace != 0 {
+	if c.freeSpace != 0 && c.freeSpace < c.size {
+		removeReplayReserves(t, m, int64(c.freeSpace))
+	} else if c.freeSpace != 0 {
 		leaveFreeSpace(t, m.Image.Mountpoint, int64(c.freeSpace))
 	}
 	if c.crashStep != "" {

@@ -77,9 +77,7 @@ func runSequences(t *testing.T, fileSystem string, profile workerProfile, hasFai
 			require.True(t, injector.isCrashed.Load(), "recovery failed: %v", err)
 			recoveryCrashCount++
 		}
-		for start := time.Now(); !injector.isCrashed.Load() && !t.Failed(); time.Sleep(time.Millisecond) {
-			require.Less(t, time.Since(start), 2*time.Minute, "the workers make no progress")
-		}
+		require.True(t, injector.waitForCrash(func() bool { return true }), "the workers make no progress")
 		injector.finishCrash()
 	}
 	require.NoError(t, m.Start())
@@ -98,6 +96,21 @@ func startWithOccupiedInodes(t *testing.T, m *machine.Machine, count int) error 
 		defer occupant.Close()
 	}
 	return m.Start()
+}
+
+// waitForCrash returns false after two minutes without progress, which is a step at
+// which isServing returns true. The time for all steps depends on the machine's load.
+func (i *injector) waitForCrash(isServing func() bool) bool {
+	for lastProgress, lastCount := time.Now(), i.stepCount.Load(); !i.isCrashed.Load() && !i.t.Failed(); time.Sleep(time.Millisecond) {
+		count := i.stepCount.Load()
+		if isServing() && count != lastCount {
+			lastProgress = time.Now()
+		}
+		if lastCount = count; time.Since(lastProgress) >= 2*time.Minute {
+			return false
+		}
+	}
+	return true
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

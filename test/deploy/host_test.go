@@ -157,5 +157,7 @@ func (h *host) createTree(name string) string {
 }
 
 func (h *host) addVolume(name string, server *host) {
-	h.run("volume", "add", "--allow-unsafe-file-system", name, server.createTree(name))
+	testcluster.RunWithStartSlots(h.t, 1, func() {
+		h.run("volume", "add", "--allow-unsafe-file-system", name, server.createTree(name))
+	})
 }

@@ -65,6 +65,10 @@ func (m *machine) checkMainJob(startServer, startMount string) {
 	require.Equal(m.t, "nobody", m.run("stat -c %U /srv/disk1/projects/main"), "root is squashed")
 }
 
+// listBrokenLinksScript prints each relative link of the installed manual whose file is missing.
+const listBrokenLinksScript = `cd /usr/share/doc/nelfs && grep -roP --include='*.md' '\]\(\K(?!https?:)[^)#]+' . |
+	while IFS=: read -r page link; do test -e "$(dirname "$page")/$link" || echo "$page: $link"; done`
+
 func TestPackagesInstallAndRunMainJob(t *testing.T) {
 	t.Parallel()
 	for format, commands := range map[string]struct{ install, remove string }{
@@ -82,6 +86,7 @@ func TestPackagesInstallAndRunMainJob(t *testing.T) {
 			require.Empty(t, m.run("systemd-analyze verify --man=no /usr/lib/systemd/system/nelfs-{server,mount}.service"))
 			require.Contains(t, m.run("zcat /usr/share/man/man1/nelfs-volume-add.1.gz"), "STANDBY")
 			m.run("ls /usr/share/man/man1/nelfs{,-server,-mount}.1.gz /usr/share/man/man8/mount.nelfs.8.gz /usr/share/doc/nelfs/docs/deployment.md")
+			require.Empty(t, m.run(listBrokenLinksScript))
 			m.run("ls /usr/share/nelfs/monitoring/*.json /usr/share/nelfs/monitoring/*.y*ml")
 			require.Contains(t, m.run("source /usr/share/bash-completion/completions/nelfs && complete -p nelfs"), "__start_nelfs")
 

@@ -111,6 +111,12 @@ func (s *sequence) runStep(t *rapid.T) (name, errno string) {
 	if expected != actual && !isDocumentedDifference(name, expected.errno, actual.errno) {
 		s.fail(t, fmt.Sprint("the last call returned ", actual))
 	}
+	if expected != actual && isTypeMismatch(name, actual.errno) {
+		// Root lacks no permission, so the local disk must give it the mount's errno, and change nothing.
+		if resultOfRoot := d.reference.execute(users[0], run); resultOfRoot != actual {
+			s.fail(t, fmt.Sprint("the last call returned ", actual, ", and for root on the local disk ", resultOfRoot))
+		}
+	}
 	s.tree = s.compareTrees(t, s.subject.disk)
 	return name, expected.errno
 }
@@ -180,6 +186,11 @@ func (p *process) execute(user dirpair.User, run call) result {
 // gave the other one. See docs/local-disk-differences.md.
 func isDocumentedDifference(name, expected, actual string) bool {
 	return slices.Contains(permutedErrnos[name], expected+" "+actual)
+}
+
+// isTypeMismatch reports whether the call refused to remove or replace a file because of its type.
+func isTypeMismatch(name, errno string) bool {
+	return slices.Contains([]string{"unlink", "rmdir", "rename"}, name) && (errno == "EISDIR" || errno == "ENOTDIR")
 }
 
 // permutedErrnos has, for each call, pairs of the local errno and the mount's.

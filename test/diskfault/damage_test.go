@@ -119,17 +119,16 @@ func TestDamagedLastRecordIsRestored(t *testing.T) {
 	})
 }
 
-// The log alone cannot tell this from a torn tail. The client's witness can.
-func TestCorruptLastRecordIsDetectedAsARollback(t *testing.T) {
+// No client that has seen the record needs to connect.
+func TestCorruptLastRecordIsRefused(t *testing.T) {
 	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
 		client := m.NewClient("client")
 		client.MustCall(client.Open("file", 0).NewAppend([]byte("acknowledged")))
 		m.CutPower()
 		damageLastBatch(t, m, []byte("acknowledged"))
-		require.NoError(t, m.Start())
-		require.Error(t, client.Connect())
-		m.Stop()
-		require.ErrorContains(t, m.Start(), "rolled back")
+		err := m.Start()
+		require.ErrorIs(t, err, wal.ErrCorrupt)
+		require.ErrorContains(t, err, acceptRollbackCommand)
 	})
 }
 

@@ -18,8 +18,8 @@ func removeFileOfFullDisk(t *testing.T, m *machine.Machine, client *machine.Clie
 	owner.ReleaseHolds()
 }
 
+// It is not parallel: until its execve, another test's child has a copy of the server's descriptors, and so keeps the file.
 func TestUsageShowsARemovedFile(t *testing.T) {
-	t.Parallel()
 	m := startMachine(t, "ext4") // XFS frees in the background, on a local disk too
 	client := m.NewClient("client")
 	removeFileOfFullDisk(t, m, client)

@@ -3,9 +3,12 @@ package diskfault
 import (
 	"errors"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -144,4 +147,79 @@ func TestAllocationBeyondTheAvailableSpaceTakesNone(t *testing.T) {
 	allocate.Length = preallocatedSize + (usage.AvailableBlockCount+usage.FreeBlockCount)/2*usage.BlockSize
 	require.Equal(t, unix.ENOSPC, client.Call(allocate).Errno)
 	require.EqualValues(t, preallocatedSize, getAllocatedSize(t, m, "file"))
+}
+
+// checkFailedAllocations requires that a fallocate, which adjust may change, fails and leaves each kind of file as it was.
+func checkFailedAllocations(t *testing.T, m *machine.Machine, expectedErrno unix.Errno, adjust func(_ *machine.Client, _ *protocol.Request, allocatedSize uint64)) {
+	client := m.NewClient("client")
+	files := map[string]machine.File{
+		"preallocated": createPreallocatedFile(client, "preallocated"), "append-only": client.Open("append-only", unix.O_APPEND),
+		"sparse": client.Open("sparse", 0), "plain": client.Open("plain", 0),
+	}
+	for _, file := range files {
+		client.MustCall(file.NewAppend([]byte("data")))
+	}
+	require.NoError(t, os.Truncate(m.GetPath("sparse"), 1<<20+100))
+	backing, err := os.Open(m.GetPath("append-only"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(tree.SetInodeFlag(int(backing.Fd()), tree.AppendOnlyFlag, true), backing.Close()))
+	require.NoError(t, m.Sync())
+
+	for name, file := range files {
+		content, err := os.ReadFile(m.GetPath(name))
+		require.NoError(t, err)
+		expected := client.LookUp(name).Attributes
+		for _, mode := range []uint32{0, unix.FALLOC_FL_KEEP_SIZE} {
+			allocate := file.NewRequest(protocol.OpAllocate)
+			allocate.Mode, allocate.Length = mode, 4*preallocatedSize
+			adjust(client, allocate, expected.BlockCount*512)
+			require.Equal(t, expectedErrno, client.Call(allocate).Errno)
+			actual := client.LookUp(name).Attributes
+			// ext4 keeps the index block of an extent tree that has grown.
+			require.Contains(t, []uint64{0, blockSize / 512}, actual.BlockCount-expected.BlockCount, "%s with mode %d", name, mode)
+			require.Equal(t, expected.ModifyTime, actual.ModifyTime, "%s with mode %d", name, mode)
+			requireContent(t, m, name, content)
+		}
+	}
+	require.Equal(t, unix.EPERM, client.Call(machine.NewRequest(protocol.OpUnlink, "append-only")).Errno)
+}
+
+// Root's call fits in the free space, but not beside the blocks that ext4 keeps for itself.
+func TestAllocationThatBarelyFailsTakesNoBlocks(t *testing.T) {
+	t.Parallel()
+	checkFailedAllocations(t, startMachine(t, "ext4"), unix.ENOSPC, func(client *machine.Client, allocate *protocol.Request, allocatedSize uint64) {
+		usage := client.MustCall(machine.NewRequest(protocol.OpGetUsage, "")).Usage
+		allocate.Caller, allocate.Length = protocol.Credentials{}, allocatedSize+usage.FreeBlockCount*usage.BlockSize-1<<20
+	})
+}
+
+// The write fails beyond its file's blocks, while another client takes every block that becomes free.
+func TestUndoKeepsPreallocationOnAContendedDisk(t *testing.T) {
+	runOnEachFileSystem(t, func(t *testing.T, m *machine.Machine) {
+		client, other := m.NewClient("client"), m.NewClient("other")
+		file := client.Open("file", 0)
+		allocate := file.NewRequest(protocol.OpAllocate)
+		allocate.Length = preallocatedSize
+		client.MustCall(allocate)
+		shrinkDisk(t, m, client, 2<<20)
+		filler, _ := fillDisk(t, m, other, "filler")
+		var isDone atomic.Bool
+		var group sync.WaitGroup
+		group.Go(func() {
+			for !isDone.Load() {
+				_, err := other.Send(*other.Number(filler.NewAppend(makeData(64<<10)), 0))
+				assert.NoError(t, err)
+			}
+		})
+		defer group.Wait()
+		defer isDone.Store(true)
+
+		write := file.NewRequest(protocol.OpWrite)
+		for range 5 {
+			write.Data = makeData(2 * preallocatedSize)
+			require.Equal(t, unix.ENOSPC, client.Call(client.SetInPlace(write)).Errno)
+			requireContent(t, m, "file", make([]byte, preallocatedSize))
+			require.GreaterOrEqual(t, getAllocatedSize(t, m, "file"), int64(preallocatedSize))
+		}
+	})
 }

@@ -11,29 +11,55 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/testcluster"
 )
 
-const chunkSize = 1500
+const (
+	chunkSize   = 1500
+	createFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL | os.O_APPEND
+)
 
 // writtenFile is a file that a writer appended chunks to.
 type writtenFile struct {
 	name       string
 	content    []byte // every chunk that was passed to write
-	syncedSize int    // of content, when fsync or close last succeeded
+	syncedSize int    // of content, when a call that promises durability last succeeded
+}
+
+func (f *writtenFile) addChunk() []byte {
+	chunk := bytes.Repeat([]byte{byte(1 + rand.N(255))}, chunkSize)
+	f.content = append(f.content, chunk...)
+	return chunk
+}
+
+// appendSynchronously creates the file, and writes with O_DSYNC or with RWF_DSYNC.
+func (f *writtenFile) appendSynchronously(directory string) error {
+	openFlags, writeFlags := createFlags|unix.O_DSYNC, 0
+	if rand.N(2) == 0 {
+		openFlags, writeFlags = createFlags, unix.RWF_DSYNC
+	}
+	file, err := os.OpenFile(directory+"/"+f.name, openFlags, 0o644)
+	if err != nil {
+		return err
+	}
+	for index := 0; index < 32 && err == nil; index++ {
+		if _, err = unix.Pwritev2(int(file.Fd()), [][]byte{f.addChunk()}, -1, writeFlags); err == nil {
+			f.syncedSize = len(f.content)
+		}
+	}
+	return errors.Join(err, file.Close())
 }
 
 // appendChunks creates the file, and calls fsync after a random quarter of the writes.
 func (f *writtenFile) appendChunks(directory string) error {
-	file, err := os.OpenFile(directory+"/"+f.name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, 0o644)
+	file, err := os.OpenFile(directory+"/"+f.name, createFlags, 0o644)
 	if err != nil {
 		return err
 	}
 	for index := 0; index < 8 && err == nil; index++ {
-		chunk := bytes.Repeat([]byte{byte(1 + rand.N(255))}, chunkSize)
-		f.content = append(f.content, chunk...)
-		if _, err = file.Write(chunk); err == nil && rand.N(4) == 0 {
+		if _, err = file.Write(f.addChunk()); err == nil && rand.N(4) == 0 {
 			if err = file.Sync(); err == nil {
 				f.syncedSize = len(f.content)
 			}
@@ -49,6 +75,17 @@ func (f *writtenFile) appendChunks(directory string) error {
 // retransmitted. Each file must end at a whole write, at or after its last
 // acknowledged fsync or close.
 func TestSyncedWritesSurviveLossOfServerAndClient(t *testing.T) {
+	requireDurability(t, (*writtenFile).appendChunks)
+}
+
+// The same for each acknowledged write with O_DSYNC or RWF_DSYNC.
+func TestSynchronousWritesSurviveLossOfServerAndClient(t *testing.T) {
+	requireDurability(t, (*writtenFile).appendSynchronously)
+}
+
+type fileWriter func(file *writtenFile, directory string) error
+
+func requireDurability(t *testing.T, writeFile fileWriter) {
 	t.Parallel()
 	for _, fileSystem := range fileSystems {
 		t.Run(fileSystem, func(t *testing.T) {
@@ -56,7 +93,7 @@ func TestSyncedWritesSurviveLossOfServerAndClient(t *testing.T) {
 			cluster := testcluster.Start(t, testcluster.Options{Disk: "image", FileSystem: fileSystem, WriteCache: true})
 			syncedCount := 0
 			for cycle := range *powerLossCount {
-				for _, file := range writeUntilPowerLoss(cluster, cycle) {
+				for _, file := range writeUntilPowerLoss(cluster, cycle, writeFile) {
 					content, err := os.ReadFile(cluster.GetMountPath(1, 0) + "/" + file.name)
 					if len(file.content) > 0 { // Otherwise its create was not acknowledged.
 						require.NoError(t, err)
@@ -73,7 +110,7 @@ func TestSyncedWritesSurviveLossOfServerAndClient(t *testing.T) {
 }
 
 // writeUntilPowerLoss returns when the server and client0 have been restarted.
-func writeUntilPowerLoss(cluster *testcluster.Cluster, cycle int) (files []*writtenFile) {
+func writeUntilPowerLoss(cluster *testcluster.Cluster, cycle int, writeFile fileWriter) (files []*writtenFile) {
 	const writerCount = 4
 	var writers sync.WaitGroup
 	var filesMutex sync.Mutex
@@ -81,7 +118,7 @@ func writeUntilPowerLoss(cluster *testcluster.Cluster, cycle int) (files []*writ
 		writers.Go(func() {
 			for index, err := 0, error(nil); err == nil; index++ {
 				file := &writtenFile{name: fmt.Sprint(cycle, "-", writer, "-", index)}
-				err = file.appendChunks(cluster.GetMountPath(0, 0))
+				err = writeFile(file, cluster.GetMountPath(0, 0))
 				filesMutex.Lock()
 				files = append(files, file)
 				filesMutex.Unlock()

@@ -15,7 +15,8 @@ var injectBugs = flag.Bool("inject-bugs", false, "run TestInjectedBugsAreDetecte
 
 // Patterns for the output of a test that failed for the right reason.
 const (
-	wrongJobResult  = `panic: .*|not linearizable\s+.*|Not equal|should have \d+ item|expected \d+ bytes`
+	// A job panics with the errno of its call. These are what a repeated or lost mutation gives.
+	wrongJobResult  = `panic: (file exists|directory not empty|no such file or directory|the unlinked file has .*)|not linearizable\s+.*|Not equal|should have \d+ item|expected \d+ bytes`
 	lostSyncedWrite = `has \d+ bytes; expected .*`
 	notLinearizable = `not linearizable\s+.*`
 )
@@ -51,6 +52,10 @@ var injectedBugs = map[string]struct {
 	"fsync does not flush": {
 		"mount/fusefs/open.go", "synced.writer.Sync(synced.node.reference, in.Uid)", "func(any) error { return nil }(synced)",
 		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
+	},
+	"O_DSYNC does not flush": {
+		"mount/fusefs/write.go", "unix.O_SYNC|unix.O_DSYNC|unix.O_DIRECT", "unix.O_DIRECT",
+		map[string]string{"TestSynchronousWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"names are cached for 20 ms": {
 		"mount/fusefs/attributes.go", "fuse.EntryOut{NodeId:", "fuse.EntryOut{EntryValidNsec: 20e6, NodeId:",

@@ -1,6 +1,7 @@
 package fault_test
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -44,11 +45,16 @@ func TestLockClosedDuringOutageCausesNoConflict(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Proxy: true})
 	contender := openLogWithFlags(t, cluster, 1, unix.O_RDONLY)
-	holder := workload.MustGet(unix.Open(cluster.GetMountPath(0, 0)+"/log", unix.O_RDONLY|unix.O_CLOEXEC, 0))
-	require.NoError(t, unix.Flock(holder, unix.LOCK_EX))
-	cluster.KillNode("server0")
-	cluster.GetProxy(0, 0).SetBlocked(true, true)
-	require.NoError(t, unix.Close(holder))
+	func() {
+		// A child of a parallel test would inherit holder, and keep the lock until its execve ends.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+		holder := workload.MustGet(unix.Open(cluster.GetMountPath(0, 0)+"/log", unix.O_RDONLY|unix.O_CLOEXEC, 0))
+		require.NoError(t, unix.Flock(holder, unix.LOCK_EX))
+		cluster.KillNode("server0")
+		cluster.GetProxy(0, 0).SetBlocked(true, true)
+		require.NoError(t, unix.Close(holder))
+	}()
 	cluster.StartNode("server0")
 	require.NoError(t, unix.Fstat(contender, new(unix.Stat_t)))
 	start := time.Now()

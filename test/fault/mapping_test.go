@@ -109,6 +109,8 @@ func TestMountKilledDuringWritebackLeavesNoCallerHanging(t *testing.T) {
 	time.Sleep(6 * time.Second) // the mount loses its page lease, and waits for its writeback
 	m.cluster.KillNode("client0")
 	m.cluster.ResumeNode(server)
+	// A call that precedes the watchdog's abort waits for it.
+	require.Contains(t, []error{unix.ENOTCONN, unix.ECONNABORTED}, unix.Statfs(m.cluster.GetMountPath(0, 0), new(unix.Statfs_t)))
 	require.ErrorIs(t, unix.Stat(filepath.Join(m.cluster.GetMountPath(0, 0), "file"), new(unix.Stat_t)), unix.ENOTCONN)
 	m.cluster.StartNode("client0")
 	require.FileExists(t, filepath.Join(m.cluster.GetMountPath(0, 0), "file"))

@@ -118,6 +118,22 @@ func TestCallsQueuedThroughManyShortOutages(t *testing.T) {
 }
 
 // The old call cannot end before the new one, which holds the directory's lock.
+// The lookups of one call repeat on one directory, as those of a loop of calls do.
+func TestSymlinkChainThroughManyShortOutages(t *testing.T) {
+	r := startRepeatedOutages(t)
+	const linkCount = 35
+	r.openFile("0", unix.O_RDONLY)
+	for index := range linkCount { // on the server, which saves as many round trips
+		require.NoError(t, os.Symlink(fmt.Sprint(index), fmt.Sprint(r.cluster.GetExportPath(0), "/", index+1)))
+	}
+	r.startCall("stat", func() error { return unix.Stat(fmt.Sprint(r.directory, "/", linkCount), new(unix.Stat_t)) })
+	for range 4 {
+		r.setPartitioned(true, 4*time.Second)
+		r.setPartitioned(false, 4*slowRoundTrip)
+	}
+	r.finishInPartition()
+}
+
 func TestOldCallQueuedBehindNewCall(t *testing.T) {
 	r := startRepeatedOutages(t)
 	require.NoError(t, os.MkdirAll(r.directory+"/a/b", 0o755))

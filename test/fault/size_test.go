@@ -122,8 +122,8 @@ func startRepeating(t *testing.T) (repeatCall func(call func() error), stop func
 }
 
 // followFile returns a call that copies what reader has beyond the previous copy, and
-// checks that it reaches the size from fstat and has only the byte x. A copy that
-// ends in NUL bytes after its x bytes increments paddedCount instead.
+// checks that it reaches the size from fstat and has only the byte x. A copy
+// for which isPaddingOfOnePage increments paddedCount instead.
 func followFile(reader, output int, paddedCount *atomic.Int32) func() error {
 	var offset int64
 	return func() error {
@@ -148,13 +148,25 @@ func followFile(reader, output int, paddedCount *atomic.Int32) func() error {
 			return err
 		case offset < status.Size:
 			return fmt.Errorf("the copy ended at offset %d, after fstat gave size %d", offset, status.Size)
-		case bytes.Count(data[:count], []byte("x")) != len(bytes.TrimRight(data[:count], "\x00")):
-			return fmt.Errorf("the copy up to offset %d is %q", offset, data[:count])
-		case count > 0 && data[count-1] == 0:
+		case isPaddingOfOnePage(data[:count], int(offset)-count):
 			paddedCount.Add(1)
+		case bytes.Count(data[:count], []byte("x")) != count:
+			return fmt.Errorf("the copy up to offset %d is %q", offset, data[:count])
 		}
 		return nil
 	}
+}
+
+// isPaddingOfOnePage reports whether data, which is from offset, has only the byte x except for
+// NUL bytes from the inside of one page to the end of that page or of data.
+func isPaddingOfOnePage(data []byte, offset int) bool {
+	pageSize, start := os.Getpagesize(), bytes.IndexByte(data, 0)
+	if start < 0 || (offset+start)%pageSize == 0 {
+		return false
+	}
+	expected := bytes.Repeat([]byte("x"), len(data))
+	clear(expected[start:min(len(data), start+pageSize-(offset+start)%pageSize)])
+	return bytes.Equal(data, expected)
 }
 
 func TestCopiesOfGrowingFileHaveItsDataAndSize(t *testing.T) {
@@ -163,8 +175,8 @@ func TestCopiesOfGrowingFileHaveItsDataAndSize(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Clients: clientCount, Delay: 2 * time.Millisecond})
 	var paddedCount atomic.Int32
 	defer func() {
-		if count := paddedCount.Load(); count > 0 && assert.LessOrEqual(t, int(count), maxPaddedCount, "copies that end in NUL bytes") {
-			t.Logf("expected failure (journal/bugs/realwork-5.md): %d copies ended in NUL bytes, since their reader was preempted with a padded page", count)
+		if count := paddedCount.Load(); count > 0 && assert.LessOrEqual(t, int(count), maxPaddedCount, "copies with the padding of a page") {
+			t.Logf("expected failure (journal/bugs/realwork-5.md): %d copies had the padding of a page", count)
 		}
 	}()
 	repeatCall, stop := startRepeating(t)

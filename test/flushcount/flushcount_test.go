@@ -2,6 +2,7 @@
 package flushcount
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -33,6 +34,11 @@ func startMount(t *testing.T) (mountpoint string, flushCount *atomic.Int64) {
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, namespace.Unmount()) })
+	// The kernel sends POLL once. If package os caused it, its epoll_ctl would block a stop of the world, and so this mount.
+	probe, err := unix.Open(mountpoint+"/probe", unix.O_CREAT|unix.O_RDONLY|unix.O_CLOEXEC, 0o600)
+	require.NoError(t, err)
+	_, err = unix.Poll([]unix.PollFd{{Fd: int32(probe), Events: unix.POLLIN}}, 0)
+	require.NoError(t, errors.Join(err, unix.Close(probe), unix.Unlink(mountpoint+"/probe")))
 	return mountpoint, flushCount
 }
 
@@ -64,6 +70,8 @@ func TestEveryChangeButAnExtensionIsFlushed(t *testing.T) {
 		{"ln -s extended $OUT/symlink", 1},
 		{"exec 3>$OUT/open; chmod 600 $OUT/open; chmod 640 $OUT/open; chown 1 $OUT/open", 4},
 		{"dd if=input of=$OUT/synchronous bs=10 count=3 oflag=sync", 4},
+		{"dd if=input of=$OUT/data-synchronous bs=10 count=3 oflag=dsync", 4},
+		{callOnNewFile("flagged", "[os.pwritev(f, [b'one'], offset, os.RWF_DSYNC) for offset in (0, 3, 6)]"), 4},
 	} {
 		flushCount.Store(0)
 		runScript(program.script, mountpoint)
@@ -88,5 +96,20 @@ func TestCopyFileRangeFlushesBeforeItReturns(t *testing.T) {
 	count, err := unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), nil, 500, 0)
 	require.NoError(t, err)
 	require.Equal(t, 500, count)
+	require.EqualValues(t, 1, flushCount.Load())
+}
+
+// A known issue: the kernel sends a mount no request for syncfs.
+func TestSyncfsFlushesNothing(t *testing.T) {
+	mountpoint, flushCount := startMount(t)
+	file, err := os.Create(mountpoint + "/file")
+	require.NoError(t, err)
+	defer file.Close()
+	flushCount.Store(0)
+	_, err = file.WriteString("deferred")
+	require.NoError(t, err)
+	require.NoError(t, unix.Syncfs(int(file.Fd())))
+	require.Zero(t, flushCount.Load())
+	require.NoError(t, file.Sync())
 	require.EqualValues(t, 1, flushCount.Load())
 }

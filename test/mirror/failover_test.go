@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,10 +22,11 @@ import (
 var (
 	roundCount  = flag.Int("rounds", 0, "clusters that each suffer every fault once; 0 divides the faults among four clusters")
 	faultFilter = flag.String("faults", "", "with -rounds, only the faults whose names contain this text")
+	checkDelay  = flag.Bool("check-delay", false, "fail if a failover delays a call by more than 5 s; needs an otherwise idle machine")
 )
 
 // failoverTarget is the delay that a failover may cause. The report counts the
-// misses and no test fails on them, because they depend on the machine's load.
+// misses. They depend on the machine's load, so they fail the test only with -check-delay.
 const failoverTarget = 5 * time.Second
 
 // tally describes all injections of one fault.
@@ -34,6 +36,8 @@ type tally struct {
 }
 
 type report struct {
+	slowFailoverCount atomic.Int64
+
 	mu      sync.Mutex
 	tallies map[string]*tally
 }
@@ -71,7 +75,11 @@ func (r *report) String() string {
 func TestFaultsUnderLoad(t *testing.T) {
 	t.Parallel()
 	r := &report{tallies: map[string]*tally{}}
-	t.Cleanup(func() { t.Log(r) })
+	t.Cleanup(func() {
+		if t.Log(r); *checkDelay {
+			require.Zero(t, r.slowFailoverCount.Load(), "failovers that delayed a call by more than %v", failoverTarget)
+		}
+	})
 	all := slices.Concat(failovers, otherFaults)
 	rounds := slices.Collect(slices.Chunk(shuffleFaults(all), (len(all)+3)/4))
 	if *roundCount > 0 {
@@ -115,6 +123,9 @@ func (p *pair) runFaults(faults []fault, r *report) {
 		r.add(f, p.primary != formerPrimary, latencies)
 		if summary := latencies.Summarize(); summary.Max > failoverTarget {
 			p.t.Logf("slow: %v", summary)
+			if f.isFailover {
+				r.slowFailoverCount.Add(1)
+			}
 		}
 	}
 	probe.stop()

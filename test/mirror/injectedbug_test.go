@@ -44,7 +44,7 @@ var injectedBugs = map[string]struct {
 	},
 	"the standby ignores replies": {
 		injectedbug.Bug{File: "storage/volume/follower.go", Original: "f.volume.applyRecord(primaryPosition, next)", Replacement: "if next.Effects == nil { f.volume.applyRecord(primaryPosition, next) }"},
-		"-run=UnderLoad -rounds=4 -faults=r", "panic: |violate the model",
+		"-run=UnderLoad -rounds=4 -faults=r", "panic: (file exists|directory not empty|no such file or directory|the unlinked file has)|violate the model",
 	},
 	"each replica has its own directory offsets": {
 		injectedbug.Bug{File: "storage/volume/listing.go", Original: `deriveKey("directory offsets")`, Replacement: "deriveKey(v.options.StateDirectory)"},

@@ -16,12 +16,34 @@ import (
 	"nelmark.example/nelfs/test/workload"
 )
 
-// The primary and an appending client are cut off from all other servers. The
-// standby takes over without the writes that the primary has acknowledged meanwhile.
+// The primary and an appending client are cut off from all other servers, and the standby takes over.
 func TestPartitionKeepsALiveClientsWrites(t *testing.T) {
 	t.Parallel()
-	const partitionTime, line = 15 * time.Second, "one line\n"
 	p := startPair(t, embeddedLayout, "ext4", 0)
+	p.requireWritesSurvivePartition(func(isPartitioned bool) {
+		p.GetProxy(0, p.standby).SetBlocked(isPartitioned, isPartitioned)
+		p.setPrimaryBlocked(isPartitioned, isPartitioned)
+	}, p.standby)
+}
+
+// A primary without a standby defers writes. It restarts without the latest, while their client is cut off.
+func TestPartitionKeepsWritesThatARestartHasLost(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, separateLayout, "ext4", 0)
+	p.KillNode(getNodeName(p.standby))
+	p.requireWritesSurvivePartition(func(isPartitioned bool) {
+		if isPartitioned {
+			p.KillNode(getNodeName(p.primary))
+			defer p.StartNode(getNodeName(p.primary))
+		}
+		p.GetProxy(0, p.primary).SetBlocked(isPartitioned, isPartitioned)
+	}, p.primary)
+}
+
+// requireWritesSurvivePartition appends from the first client, which setPartitioned must cut off from nextPrimary.
+func (p *pair) requireWritesSurvivePartition(setPartitioned func(isPartitioned bool), nextPrimary int) {
+	const partitionTime, line = 15 * time.Second, "one line\n"
+	t := p.t
 	file, err := os.OpenFile(p.getPath(0, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	require.NoError(t, err)
 	var acknowledgedSize atomic.Int64
@@ -38,13 +60,9 @@ func TestPartitionKeepsALiveClientsWrites(t *testing.T) {
 	defer isHealed.Store(true)
 	workload.WaitUntil(t, stateTimeout, "the writer has started", func() bool { return acknowledgedSize.Load() > 0 })
 
-	setPartitioned := func(isPartitioned bool) {
-		p.GetProxy(0, p.standby).SetBlocked(isPartitioned, isPartitioned)
-		p.setPrimaryBlocked(isPartitioned, isPartitioned)
-	}
-	setPartitioned(true)
 	healTime := time.Now().Add(partitionTime)
-	p.waitForPromotion(p.standby)
+	setPartitioned(true)
+	p.waitForPromotion(nextPrimary)
 	minimumSize, observedSize := acknowledgedSize.Load(), int64(0)
 	calls.Go(func() error {
 		info, err := os.Stat(p.getPath(1, "log"))

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -33,10 +34,13 @@ directory %s
 
 // isolationScript runs in a private mount namespace, so that this machine's
 // own NSS configuration stays as it is. It first drops its copies of the mounts
-// that other tests need to unmount.
+// that other tests need to unmount, in one call, since each unmount can wait.
 const isolationScript = `
-findmnt -rno TARGET,FSTYPE,SOURCE | awk '$2 ~ /^fuse/ || $3 ~ "^/dev/loop" { print $1 }' | sort -r | xargs -r umount -lcin
 set -e
+for directory in / /dev /proc; do mount -n --bind $directory /mnt$directory; done
+cd /mnt
+pivot_root . mnt
+umount -lcin /mnt
 mount -nt tmpfs none /run
 `
 
@@ -69,10 +73,10 @@ type ldapFixture struct {
 
 func startDaemon(t *testing.T, unshareFlags uintptr, name string, arguments ...string) *os.Process {
 	command := exec.Command(name, arguments...)
-	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unshareFlags, Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unshareFlags}
 	var output strings.Builder
 	command.Stdout, command.Stderr = &output, &output
-	require.NoError(t, command.Start(), "this test needs the packages slapd, ldap-utils, nslcd and libnss-ldapd")
+	require.NoError(t, testcluster.StartChild(t, command), "this test needs the packages slapd, ldap-utils, nslcd and libnss-ldapd")
 	t.Cleanup(func() {
 		_ = command.Process.Kill() // It may have exited.
 		if err := command.Wait(); t.Failed() {
@@ -83,7 +87,10 @@ func startDaemon(t *testing.T, unshareFlags uintptr, name string, arguments ...s
 }
 
 func waitForSuccess(t *testing.T, command ...string) {
-	require.Eventually(t, func() bool { return exec.Command(command[0], command[1:]...).Run() == nil }, time.Minute, 20*time.Millisecond, "%q", command)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		output, err := exec.Command(command[0], command[1:]...).CombinedOutput()
+		assert.NoError(t, err, "%s", output)
+	}, time.Minute, 20*time.Millisecond, "%q", command)
 }
 
 // buildEditCommand returns a command that applies an LDIF text.

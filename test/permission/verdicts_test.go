@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -19,7 +19,7 @@ func withLocalGroup(listed user) user {
 
 func TestRemovalOfNobodyEndsItsDescriptors(t *testing.T) {
 	t.Parallel()
-	nobody := user{UID: server.AnonymousID, GID: server.AnonymousID}
+	nobody := user{UID: protocol.AnonymousID, GID: protocol.AnonymousID}
 	f := startFixture(t, testcluster.Options{}, nobody)
 	descriptor := openAs(t, nobody, f.createFile(t, "file", 0o666, 0, 0), unix.O_WRONLY)
 	require.NoError(t, writeByte(descriptor))

@@ -1,6 +1,8 @@
 package preload
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,6 +11,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -105,6 +108,31 @@ func TestChangesByAnotherClientApplyToTheNextCall(t *testing.T) {
 	f.runRemotely("test -d a.real/c/fourth")
 }
 
+// The kernel applies a mutation to the inodes that its lookups got, which inotify and /proc show.
+func TestMutationsReachTheCurrentInodes(t *testing.T) {
+	f := startFixture(t)
+	f.runRemotely("mkdir output; touch log")
+	process := f.startDriver(true)
+	process.requireResult("ok", "chdir 0 %s", f.local)
+
+	process.requireResult("ok", "watch 0 output")
+	f.runRemotely("mv output previous; mkdir output")
+	process.requireResult("ok", "keep %d output/file", unix.O_CREAT)
+	process.requireResult("ok", "list 0 previous")
+	assert.Contains(t, process.execute("kept 0 -"), "/output/file =>")
+	assert.Equal(t, " => ok", process.execute("events 0 -"))
+
+	var descriptor int
+	_, err := fmt.Sscanf(process.execute("keep 0 log"), "fd=%d", &descriptor)
+	require.NoError(t, err)
+	f.runRemotely("mv log log.1; touch log")
+	process.requireResult("ok", "unlink 0 log")
+	cached, _, _ := strings.Cut(process.execute("statx %d /proc/self/fd/%d %d", unix.AT_STATX_DONT_SYNC, descriptor, unix.STATX_NLINK), " ")
+	encoded, err := hex.DecodeString(cached)
+	require.NoError(t, err)
+	assert.EqualValues(t, 1, binary.NativeEndian.Uint32(encoded[unsafe.Offsetof(unix.Statx_t{}.Nlink):]), "the kernel's link count of log.1")
+}
+
 func TestCreateDoesNotTruncateRunningProgram(t *testing.T) {
 	f := startFixture(t)
 	f.runRemotely("cp /bin/sleep program")
@@ -161,14 +189,14 @@ func TestRunStartsBeforeTheServerPackagesInitialize(t *testing.T) {
 func TestMalformedUpcallsAreRefused(t *testing.T) {
 	root := testcluster.Start(t, testcluster.Options{Clients: 1}).GetMountPath(0, 0)
 	require.NoError(t, os.WriteFile(root+"/file", nil, 0o644))
-	var status unix.Stat_t
-	require.NoError(t, unix.Stat(root, &status))
+	var status unix.Statx_t
+	require.NoError(t, unix.Statx(unix.AT_FDCWD, root, 0, unix.STATX_MNT_ID, &status))
 	reply := make([]byte, 4096)
 	sendRequest := func(request string, reply []byte) error {
-		_, err := unix.Getxattr(root, "system.nelfs.1.v2."+strings.Replace(request, "DEVICE", fmt.Sprintf("%x", unix.Minor(status.Dev)), 1), reply)
+		_, err := unix.Getxattr(root, "system.nelfs.1.v3."+strings.Replace(request, "DEVICE", fmt.Sprintf("%x.%x", status.Dev_minor, status.Mnt_id), 1), reply)
 		return err
 	}
-	for _, request := range []string{"", "4", "4.0.x.DEVICE.file", "fffffffff.0.0.DEVICE.file", "4.0.0.0.file"} {
+	for _, request := range []string{"", "4", "4.0.x.DEVICE.file", "fffffffff.0.0.DEVICE.file", "4.0.0.0.0.file"} {
 		assert.ErrorIs(t, sendRequest(request, reply), unix.ENOTSUP, request)
 	}
 	const declined = "\xfe\xff\xff\xff"

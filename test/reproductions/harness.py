@@ -158,3 +158,42 @@ def write_file(path, data=b""):
 def create_and_unlink(path):
     os.close(os.open(path, os.O_CREAT | os.O_WRONLY))
     os.unlink(path)
+
+
+def set_user(uid):
+    os.setgroups([])
+    os.setgid(uid)
+    os.setuid(uid)
+
+
+def run_scenario_and_exit(scenario):
+    """Run scenario(), which returns (has_bug, result_line). Exit with 1, 0, or 2 if the set-up failed."""
+    try:
+        has_bug, result_line = scenario()
+    except Exception as error:
+        traceback.print_exc()
+        print(f"set-up failed: {error!r}")
+        sys.exit(2)
+    print(result_line)
+    sys.exit(int(has_bug))
+
+
+def compare_with_local_disk(function, options=("--identity", "client")):
+    """Exit with 1 if function(first, second) returns another result for two mounts of a volume than for a local directory.
+
+    Each call runs in a child process. With CONTROL=1, both use a local directory.
+    """
+
+    def compare_results():
+        os.umask(0)
+        with Cluster(2, options=options) as cluster:
+            reference, control = (f"{cluster.local_directory}/{name}/" for name in ("reference", "control"))
+            for path in reference, control:
+                os.mkdir(path, 0o1777)
+            subjects = (control, control) if get_option("CONTROL", 0) else (cluster.get_path(0), cluster.get_path(1))
+            expected, actual = (cluster.wait_for_result(cluster.start_child(function, *pair)) for pair in ((reference, reference), subjects))
+        if None in (expected, actual):
+            raise RuntimeError(f"{function.__name__} returned {expected} for the local directory and {actual} for the mounts")
+        return actual != expected, f"local={expected} nelfs={actual}"
+
+    run_scenario_and_exit(compare_results)

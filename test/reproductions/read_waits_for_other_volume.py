@@ -1,8 +1,9 @@
 #!/usr/bin/python3
-"""mapping-9: a plain pread on a healthy volume blocks while another thread's mmap waits for another, paused server.
+"""mapping-9: a preadv on a healthy volume blocks while another thread's mmap waits for another, paused server.
 
-CONTROL=1 leaves the mmap out.
+A third thread calls pread, which must not block. CONTROL=1 leaves the mmap out.
 """
+import concurrent.futures
 import ctypes
 import mmap
 import os
@@ -27,18 +28,25 @@ libc.mmap.restype, libc.mmap.argtypes = ctypes.c_void_p, [
 ]
 
 
+def measure_longest_call(call):
+    longest, end = 0, time.monotonic() + 4
+    while (start := time.monotonic()) < end:  # it allocates no memory, which would wait on a local disk too
+        call()
+        longest = max(longest, time.monotonic() - start)
+    return longest
+
+
 def measure_longest_read(cluster):
     healthy, mapped = os.open(cluster.get_path(0, "file"), os.O_RDONLY), os.open(cluster.get_path(0, "file", 1), os.O_RDWR)
     mapping, buffer = mmap.mmap(mapped, 0), bytearray(100)
     mapping[0] = 1
+    pool, pread_buffer = concurrent.futures.ThreadPoolExecutor(2), ctypes.create_string_buffer(100)
+    reads = [lambda: libc.pread(healthy, pread_buffer, 100, 0), lambda: os.preadv(healthy, [buffer], 0)]
+    calls = [pool.submit(measure_longest_call, read) for read in reads]
     if not IS_CONTROL:
         threading.Timer(1.5, libc.mmap, (None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, mapped, 0)).start()
     is_ready[0] = 1
-    longest, end = 0, time.monotonic() + 4
-    while (start := time.monotonic()) < end:  # it allocates no memory, which would wait on a local disk too
-        os.preadv(healthy, [buffer], 0)
-        longest = max(longest, time.monotonic() - start)
-    return longest
+    return [call.result() for call in calls]
 
 
 def run_scenario(cluster):
@@ -50,9 +58,9 @@ def run_scenario(cluster):
     cluster.send_signal("server1", signal.SIGSTOP)
     time.sleep(PAUSE_SECONDS)
     cluster.send_signal("server1", signal.SIGCONT)
-    longest = cluster.wait_for_result(reader)
-    print(f"longest_read_seconds={longest:.2f}")
-    return int(longest > PAUSE_SECONDS / 2)
+    longest_pread, longest = cluster.wait_for_result(reader)
+    print(f"longest_pread_seconds={longest_pread:.2f} longest_read_seconds={longest:.2f}")
+    return int(max(longest_pread, longest) > PAUSE_SECONDS / 2)
 
 
 try:

@@ -205,4 +205,5 @@ def main():
     return with_files or with_directory, f"falsely_confirmed: server={with_files} directory={with_directory}"
 
 
-run_main(main)
+if __name__ == "__main__":
+    run_main(main)

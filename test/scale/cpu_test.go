@@ -45,8 +45,8 @@ func startCluster(t *testing.T, options testcluster.Options) *testcluster.Cluste
 	defer setAffinity(t, os.Getpid(), &clientCPUs)
 	for range *competitorCount {
 		competitor := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done")
-		competitor.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL} // the scheduler may share by session
-		require.NoError(t, competitor.Start())
+		competitor.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // the scheduler may share by session
+		require.NoError(t, testcluster.StartChild(t, competitor))
 		t.Cleanup(func() { _ = competitor.Wait() })
 	}
 	return testcluster.Start(t, options)

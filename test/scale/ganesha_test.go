@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +21,7 @@ import (
 
 	"nelmark.example/nelfs/internal/dev/loadgen"
 	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/test/testcluster"
 )
 
 const ganeshaConfiguration = `
@@ -72,8 +72,8 @@ func (h *harness) startGanesha(t *testing.T, expirationSeconds int) (pid int, ad
 	// A private /run keeps it from the machine's rpcbind and D-Bus.
 	command := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-c",
 		`mount -t tmpfs tmpfs /run && ulimit -n $(ulimit -Hn) && exec ganesha.nfsd -F -f "$0" -L "$1" -p /run/ganesha.pid`, configPath, logPath)
-	command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(t, command.Start())
+	command.Stderr = os.Stderr
+	require.NoError(t, testcluster.StartChild(t, command))
 	t.Cleanup(func() { _ = command.Wait() })
 	h.waitUntil("Ganesha serves", func() bool {
 		log, _ := os.ReadFile(logPath)

@@ -33,6 +33,8 @@ const (
 // it sometimes delivers a mutation twice.
 type link struct {
 	isPing map[uint64]bool // by tag
+	// creditedWaits has the tags whose StatusWaiting had CreditedWait, until their final reply.
+	creditedWaits map[uint64]bool
 
 	mount   *mount
 	process *serverProcess
@@ -237,7 +239,7 @@ func (l *link) sendRequest(frame []byte) {
 	m.logEvent("%s link %d > %v tag %d slot %d deadline %v holds %d, %d bytes",
 		m.name, l.number, request.Op, request.Tag, request.Slot, request.Deadline, len(request.Holds), len(frame))
 	if l.isPing == nil {
-		l.isPing = map[uint64]bool{}
+		l.isPing, l.creditedWaits = map[uint64]bool{}, map[uint64]bool{}
 	}
 	l.isPing[request.Tag] = request.Op == protocol.OpPing
 	if request.Op == protocol.OpReplay && request.Flags&protocol.FlagComplete == 0 {
@@ -278,7 +280,13 @@ func (l *link) sendReply(frame []byte) {
 	var reply protocol.Reply
 	l.decodeFrame(frame, &reply)
 	m.logEvent("%s link %d < tag %d status %d errno %d recall %t, %d bytes", m.name, l.number, reply.Tag, reply.Status, reply.Errno, reply.Recall != nil, len(frame))
-	if reply.Tag != 0 && !l.isPing[reply.Tag] && reply.Status != protocol.StatusLate && m.getTime() >= l.process.machine.diskHungUntil {
+	if reply.Status == protocol.StatusWaiting && reply.Count == protocol.CreditedWait {
+		l.creditedWaits[reply.Tag] = true
+	} else {
+		delete(l.creditedWaits, reply.Tag)
+	}
+	// While a call waits for a replay or a large transfer, a ping's reply is the only sign of service.
+	if reply.Tag != 0 && (!l.isPing[reply.Tag] || len(l.creditedWaits) > 0) && reply.Status != protocol.StatusLate && m.getTime() >= l.process.machine.diskHungUntil {
 		m.service.noteReply(m.getTime())
 	}
 	if reply.Status == protocol.StatusLate {

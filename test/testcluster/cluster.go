@@ -95,7 +95,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.checkLogs()
 		assert.NoError(t, c.launcher.close())
 	})
-	c.Up()
+	RunWithStartSlots(t, c.local.Settings.Servers*c.local.Settings.Replicas, c.Up)
 	return c
 }
 

@@ -211,6 +211,8 @@ func TestMountReplacesAKilledOneAndEndsItsSession(t *testing.T) {
 			return count == 1
 		})
 		unix.Close(pidfd)
+		// A call that precedes the watchdog's abort waits for it.
+		require.Contains(t, []error{unix.ENOTCONN, unix.ECONNABORTED}, unix.Statfs(volume, new(unix.Statfs_t)))
 		require.ErrorIs(t, file.Close(), unix.ENOTCONN)
 		require.True(t, f.isLocked("file"))
 		f.mount(source)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
@@ -241,6 +242,48 @@ func TestFailedUpgradeLeavesTheOldProcessServing(t *testing.T) {
 	stopLoad()
 	require.True(t, f.isLocked("locked"))
 	f.requireFailure(1, "no running process has the mountpoint", f.binary, "upgrade", f.directory)
+}
+
+// The predecessor's watchdog has ended when the upgrade returns. A watchdog is ready once it has closed its output.
+func TestSuccessorHasAWatchdogWhenTheUpgradeReturns(t *testing.T) {
+	f := newFixture(t)
+	f.mount("nelfs:/")
+	for range 5 {
+		var output strings.Builder
+		require.NoError(t, daemon.Upgrade(f.binary, []string{f.mountpoint}, 0, &output))
+		var pid int
+		_, err := fmt.Sscanf(output.String(), f.mountpoint+": process %d", &pid)
+		require.NoError(t, err)
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+		require.NoError(t, err)
+		var children []string
+		for _, path := range paths {
+			content, _ := os.ReadFile(path) // the thread may have exited
+			children = append(children, strings.Fields(string(content))...)
+		}
+		require.Len(t, children, 1)
+		target, _ := os.Readlink("/proc/" + children[0] + "/fd/1")
+		require.NotContains(t, target, "pipe:")
+	}
+}
+
+// The watchdog drops the pages of the nodes in that file if the successor dies before it has done so.
+func TestSuccessorListsInheritedPagesForItsWatchdog(t *testing.T) {
+	f := newFixture(t)
+	f.mount("nelfs:/")
+	f.writeFile(f.mountpoint+"/vol0/file", "content")
+	_, err := unix.Sendfile(int(f.open(os.DevNull, unix.O_WRONLY).Fd()), int(f.open(f.mountpoint+"/vol0/file", unix.O_RDONLY).Fd()), nil, 1)
+	require.NoError(t, err)
+	f.upgrade()
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", f.getProcess()))
+	require.NoError(t, err)
+	var nodeIDs string
+	for _, path := range paths {
+		if target, _ := os.Readlink(path); strings.Contains(target, "nelfs-paged-nodes") { // another descriptor may have been closed
+			nodeIDs += f.readFile(path)
+		}
+	}
+	require.NotEmpty(t, strings.Trim(nodeIDs, "\x00"))
 }
 
 // This is the exchange of `systemctl reload` for a unit of Type=notify.

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"cmp"
+	"context"
 	"crypto"
 	"crypto/x509"
 	"fmt"
@@ -90,6 +91,7 @@ func Certify(files pki.Authority, issuer pki.Issuer, current control.SignedMap, 
 
 // join is idempotent for one key, so a host that lost the reply can ask again.
 func (s *Service) join(httpRequest *http.Request, input JoinRequest) (reply JoinReply, err error) {
+	s.catchUp.Do(func() { s.follower.CatchUp(context.Background()) })
 	token, err := s.findToken(input.Secret)
 	if err != nil {
 		return reply, err
@@ -182,7 +184,8 @@ func (s *Service) revoke(request *http.Request, input RevokeRequest) ([]byte, er
 		return nil, fmt.Errorf("%v cannot revoke itself; run this command as another administrator, or pass --role", control.GetPeer(request))
 	}
 	// A host could otherwise come back with the token that it joined with.
-	if _, err := s.deleteTokens(func(token TokenRecord) bool {
+	clusterMap := current.Clone()
+	if _, err := s.markTokensDeleted(&clusterMap, func(token TokenRecord) bool {
 		return slices.Contains(hosts, pki.Host{Role: token.Role, Name: token.Name})
 	}); err != nil {
 		return nil, err
@@ -191,7 +194,6 @@ func (s *Service) revoke(request *http.Request, input RevokeRequest) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	clusterMap := current.Clone()
 	clusterMap.RevocationList = string(list)
 	for _, host := range hosts {
 		removeHost(&clusterMap, host)

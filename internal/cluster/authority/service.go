@@ -40,7 +40,8 @@ type Service struct {
 	follower *control.Follower
 	logger   *slog.Logger
 
-	mutex sync.Mutex // held by each handler
+	mutex   sync.Mutex // held by each handler
+	catchUp sync.Once  // precedes the first join, since a restored map lacks the latest deleted tokens
 }
 
 // Register adds the routes of the authority in directory to server.
@@ -111,7 +112,7 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 			return nil, fmt.Errorf("no client named %q is enrolled; run `nelfs join` on it first, and see `nelfs host list`", name)
 		}
 	}
-	clusterMap.Authority, clusterMap.RevocationList = current.Authority, current.RevocationList
+	clusterMap.Authority, clusterMap.RevocationList, clusterMap.DeletedTokens = current.Authority, current.RevocationList, current.DeletedTokens
 	if clusterMap.RevokedUsers == nil { // The first release's commands omit the field.
 		clusterMap.RevokedUsers = current.RevokedUsers
 	}

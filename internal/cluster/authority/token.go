@@ -13,8 +13,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/control"
@@ -66,6 +69,8 @@ type TokenRecord struct {
 	Name   string    `toml:"name,omitempty"`
 	Expiry time.Time `toml:"expiry"`
 	ID     string    `toml:"-"` // the start of HASH
+
+	isRestored bool // its file was unpacked from a backup
 }
 
 // TokenRequest is the input of RouteCreateToken.
@@ -115,22 +120,44 @@ func readToken(path string) (record TokenRecord, err error) {
 	if _, err = config.Decode(path, &record); err == nil && record.Format != tokenFormat {
 		err = fmt.Errorf("%s: this program reads format %d, not %d; upgrade nelfs or delete the file", path, tokenFormat, record.Format)
 	}
-	record.ID = fmt.Sprintf("%.*s", tokenIDSize, filepath.Base(path))
+	record.ID, record.isRestored = fmt.Sprintf("%.*s", tokenIDSize, filepath.Base(path)), isRestoredFile(path)
 	return record, err
 }
 
-// findToken returns the record of secret, unless it has expired.
+// isRestoredFile reports whether the file was created after its mtime, as by tar or cp -a.
+func isRestoredFile(path string) bool {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return false
+	}
+	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).After(time.Unix(status.Mtime.Sec, int64(status.Mtime.Nsec)))
+}
+
+// formatDeletion returns the token's entry in the map's DeletedTokens: its ID, and its expiry in Unix time.
+func (r TokenRecord) formatDeletion() string { return fmt.Sprint(r.ID, "@", r.Expiry.Unix()) }
+
+func isDeletionExpired(entry string) bool {
+	_, expiry, _ := strings.Cut(entry, "@")
+	seconds, _ := strconv.ParseInt(expiry, 10, 64)
+	return time.Now().Unix() > seconds
+}
+
+// isTokenValid refuses a restored token: it may have been deleted since, and the map that says so may be unreachable.
+func (s *Service) isTokenValid(record TokenRecord) bool {
+	return !record.isRestored && time.Now().Before(record.Expiry) && !slices.Contains(s.follower.GetMap().DeletedTokens, record.formatDeletion())
+}
+
+// findToken returns the record of secret, unless it has expired or was deleted.
 func (s *Service) findToken(secret string) (TokenRecord, error) {
 	record, err := readToken(s.getTokenPath(hashSecret(secret)))
-	if errors.Is(err, os.ErrNotExist) || (err == nil && time.Now().After(record.Expiry)) {
-		err = errors.New("the token has expired, was deleted or is mistyped; make another with `nelfs token create`")
+	if errors.Is(err, os.ErrNotExist) || (err == nil && !s.isTokenValid(record)) {
+		err = errors.New("the token has expired, was deleted, predates a restore of the authority or is mistyped; make another with `nelfs token create`")
 	}
 	return record, err
 }
 
-// deleteTokens durably deletes the tokens that have expired or that match, and
-// returns the others in order of expiry.
-func (s *Service) deleteTokens(match func(TokenRecord) bool) (remaining []TokenRecord, err error) {
+// listTokens returns the valid tokens in order of expiry, and durably removes the files of the others.
+func (s *Service) listTokens(*http.Request, any) (remaining []TokenRecord, err error) {
 	directory, err := os.Open(filepath.Dir(s.getTokenPath("")))
 	if err != nil {
 		return nil, err
@@ -149,7 +176,7 @@ func (s *Service) deleteTokens(match func(TokenRecord) bool) (remaining []TokenR
 		if err != nil {
 			return nil, err
 		}
-		if time.Now().Before(record.Expiry) && !match(record) {
+		if s.isTokenValid(record) {
 			remaining = append(remaining, record)
 		} else if err := os.Remove(s.getTokenPath(hash)); err != nil {
 			return nil, err
@@ -159,18 +186,26 @@ func (s *Service) deleteTokens(match func(TokenRecord) bool) (remaining []TokenR
 	return remaining, directory.Sync()
 }
 
-func (s *Service) listTokens(*http.Request, any) ([]TokenRecord, error) {
-	return s.deleteTokens(func(TokenRecord) bool { return false })
+// markTokensDeleted ends the tokens that match once clusterMap is committed. The
+// other servers have the map, so the deletion outlasts a restore of the authority.
+func (s *Service) markTokensDeleted(clusterMap *config.ClusterMap, match func(TokenRecord) bool) (isFound bool, _ error) {
+	tokens, err := s.listTokens(nil, nil)
+	clusterMap.DeletedTokens = slices.DeleteFunc(clusterMap.DeletedTokens, isDeletionExpired)
+	for _, token := range tokens {
+		if match(token) {
+			clusterMap.DeletedTokens, isFound = append(clusterMap.DeletedTokens, token.formatDeletion()), true
+		}
+	}
+	return isFound, err
 }
 
 func (s *Service) deleteToken(_ *http.Request, id string) (any, error) {
-	isFound := false
-	_, err := s.deleteTokens(func(record TokenRecord) bool {
-		isFound = isFound || record.ID == id
-		return record.ID == id
-	})
-	if err == nil && !isFound {
-		err = fmt.Errorf("no token has the ID %q; see `nelfs token list`", id)
+	clusterMap := s.follower.GetMap().Clone()
+	if isFound, err := s.markTokensDeleted(&clusterMap, func(record TokenRecord) bool { return record.ID == id }); err != nil {
+		return nil, err
+	} else if !isFound {
+		return nil, fmt.Errorf("no token has the ID %q; see `nelfs token list`", id)
 	}
+	_, err := s.commit(clusterMap)
 	return nil, err
 }

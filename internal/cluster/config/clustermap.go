@@ -30,6 +30,8 @@ type ClusterMap struct {
 	RootHosts []string `toml:"root_hosts,omitempty"`
 	// RevokedUsers are denied by every server with IdentityServer, whatever its files list.
 	RevokedUsers []Revocation `toml:"revoked_users,omitempty"`
+	// DeletedTokens keep a restored authority from accepting them. Only it reads and changes them.
+	DeletedTokens []string `toml:"deleted_tokens,omitempty" json:"-"`
 	// Coordinators name the servers that embed etcd, unless EtcdEndpoints
 	// names an external one.
 	Coordinators  []string `toml:"coordinators,omitempty"`
@@ -87,7 +89,7 @@ func GetControlAddress(address string) string {
 func (m ClusterMap) Clone() ClusterMap {
 	clone := m
 	clone.RootHosts, clone.Coordinators, clone.EtcdEndpoints = slices.Clone(m.RootHosts), slices.Clone(m.Coordinators), slices.Clone(m.EtcdEndpoints)
-	clone.RevokedUsers = append([]Revocation{}, m.RevokedUsers...)
+	clone.RevokedUsers, clone.DeletedTokens = append([]Revocation{}, m.RevokedUsers...), slices.Clone(m.DeletedTokens)
 	clone.Servers, clone.Volumes = map[string]MapServer{}, map[string]Route{}
 	for name, server := range m.Servers {
 		server.Volumes = maps.Collect(maps.All(server.Volumes))

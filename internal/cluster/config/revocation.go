@@ -39,18 +39,20 @@ func (r *Revocation) UnmarshalText(text []byte) error {
 }
 
 // The first release rejects a map with an unknown key, and its mounts must keep
-// following the map. So a signed map has revoked_users on a line that is a
+// following the map. So a signed map has each of newKeys on a line that is a
 // comment to that release. The signature covers it like any other.
-const (
-	revokedUsersLine         = "\nrevoked_users = "
-	prefixedRevokedUsersLine = "\n#+ revoked_users = "
-)
+var newKeys = []string{"revoked_users", "deleted_tokens"}
+
+const newKeyPrefix = "#+ "
 
 // PrefixNewKeys converts an encoded cluster map to the form that every release reads.
-func PrefixNewKeys(text []byte) []byte {
-	return bytes.Replace(text, []byte(revokedUsersLine), []byte(prefixedRevokedUsersLine), 1)
-}
+func PrefixNewKeys(text []byte) []byte { return replaceKeyPrefix(text, "", newKeyPrefix) }
 
-func unprefixNewKeys(text []byte) []byte {
-	return bytes.Replace(text, []byte(prefixedRevokedUsersLine), []byte(revokedUsersLine), 1)
+func unprefixNewKeys(text []byte) []byte { return replaceKeyPrefix(text, newKeyPrefix, "") }
+
+func replaceKeyPrefix(text []byte, oldPrefix, newPrefix string) []byte {
+	for _, key := range newKeys {
+		text = bytes.Replace(text, []byte("\n"+oldPrefix+key+" = "), []byte("\n"+newPrefix+key+" = "), 1)
+	}
+	return text
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -93,6 +95,16 @@ func LoadServer(path string) (*Server, error) {
 		server.EtcdTLS.validate(source),
 		server.loadClusterMap(),
 	)
+}
+
+// GetWitnessPath returns the file in which server stores the log position of volume.
+// It changes with each flush, so it is never below /etc.
+func (s *Server) GetWitnessPath(server, volume string) string {
+	directory := s.Source.GetAbsolutePath("witnesses")
+	if strings.HasPrefix(directory, "/etc/") {
+		directory = "/var/lib/nelfs/witnesses"
+	}
+	return filepath.Join(directory, url.PathEscape(volume+"@"+server))
 }
 
 // ListVolumes returns the volumes of the server file, and those that clusterMap

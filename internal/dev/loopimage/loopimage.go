@@ -199,6 +199,14 @@ func (i Image) ShutDown() error {
 	return os.NewSyscallError("shut down "+i.Mountpoint, unix.IoctlSetPointerInt(int(mount.Fd()), ioctlShutdown, flagNoLogFlush))
 }
 
+// FailReads makes each read from the device give EIO, until endErrors is called. It requires HasWriteCache.
+func (i Image) FailReads() (endErrors func() error, _ error) {
+	setErrors := func(value string) error {
+		return unix.Setxattr(i.getBackingPath(), readErrorAttribute, []byte(value), 0)
+	}
+	return func() error { return setErrors("") }, setErrors("1")
+}
+
 // Unmount returns once the image's mount and loop device are gone.
 func (i Image) Unmount() error {
 	if err := removeMountpoint(i.Mountpoint); err != nil {

@@ -21,6 +21,8 @@ const (
 	cacheProcessName = "nelfs-write-cache"
 	// Setting powerLossAttribute on the cache's file cuts its power.
 	powerLossAttribute = "user.power-loss"
+	// While readErrorAttribute has a value that is not empty, every read fails.
+	readErrorAttribute = "user.read-error"
 	// atomicBlockSize is the unit that the simulated disk never tears.
 	atomicBlockSize = 4096
 	// maxUnflushedSize is the capacity of the cache. A full cache flushes itself.
@@ -52,6 +54,7 @@ type writeCache struct {
 	versions      map[int64][][]byte // by offset: a block's earlier contents, the flushed one first
 	unflushedSize int
 	hasLostPower  bool
+	failsReads    bool
 }
 
 // mountWriteCache mounts a writeCache for image at path, and opens it. Its process
@@ -111,6 +114,9 @@ func (*writeCache) Open(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fu
 
 func (c *writeCache) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	return fuse.ReadResultData(buffer[:in.Size]), c.runRequest(func() error {
+		if c.failsReads {
+			return unix.EIO
+		}
 		_, err := c.image.ReadAt(buffer[:in.Size], int64(in.Offset))
 		return err
 	})
@@ -145,9 +151,15 @@ func (c *writeCache) Fsync(<-chan struct{}, *fuse.FsyncIn) fuse.Status {
 
 func (c *writeCache) flushLocked() { c.versions, c.unflushedSize = map[int64][][]byte{}, 0 }
 
-// SetXAttr cuts the power. The share of blocks that revert varies between power
+// SetXAttr switches read errors, or cuts the power. The share of blocks that revert varies between power
 // losses, since some faults need a large write to survive whole, and others to vanish.
-func (c *writeCache) SetXAttr(_ <-chan struct{}, _ *fuse.SetXAttrIn, name string, _ []byte) fuse.Status {
+func (c *writeCache) SetXAttr(_ <-chan struct{}, _ *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	if name == readErrorAttribute {
+		return c.runRequest(func() error {
+			c.failsReads = len(value) > 0
+			return nil
+		})
+	}
 	if name != powerLossAttribute {
 		return fuse.ENOTSUP
 	}

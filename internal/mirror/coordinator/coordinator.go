@@ -31,6 +31,8 @@ type Options struct {
 	Name string // of this server
 	// Directory holds the embedded member's state. It is created when needed.
 	Directory string
+	// WitnessPath, unless it is empty, is a file outside Directory that reveals a rollback of that.
+	WitnessPath string
 	// Dial connects to another server's port, or to this one's.
 	Dial func(ctx context.Context, server config.Endpoint, protocol string) (net.Conn, error)
 	// ExternalTLS applies to the https URLs among the map's EtcdEndpoints.

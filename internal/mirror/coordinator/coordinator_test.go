@@ -41,6 +41,7 @@ type testServer struct {
 	t           *testing.T
 	name        string
 	directory   string
+	witnessPath string
 	cluster     *testCluster
 	coordinator atomic.Pointer[Coordinator] // nil while it is down
 }
@@ -98,7 +99,7 @@ func (s *testServer) acceptConnections(listener net.Listener) {
 
 func (s *testServer) start() {
 	coordinator := New(Options{
-		Name: s.name, Directory: s.directory, Logger: slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("server", s.name),
+		Name: s.name, Directory: s.directory, WitnessPath: s.witnessPath, Logger: slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("server", s.name),
 		Dial: func(ctx context.Context, server config.Endpoint, protocol string) (net.Conn, error) {
 			if check := s.cluster.checkDial; check != nil {
 				if err := check(s.name, protocol); err != nil {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"time"
 
@@ -29,7 +30,7 @@ const (
 
 // generations detect a rolled-back disk, which Raft assumes cannot happen. Each
 // running member counts up in a file beside its data, and tells the others every
-// value that is durable. A disk with less than they remember is old.
+// value that is durable. A disk with less than they or Options.WitnessPath remember is old.
 type generations struct {
 	Format int               `json:"format"`
 	Own    uint64            `json:"own"`
@@ -69,7 +70,22 @@ func (m *member) loadGenerations() error {
 	m.generations.Own, m.generations.ClusterID = loaded.Own, loaded.ClusterID
 	m.mu.Unlock()
 	m.mergeGenerations(loaded.Seen)
+	m.mergeGenerations(map[string]uint64{m.name: m.readWitness()})
 	return nil
+}
+
+// readWitness returns a generation that was durable, or zero.
+func (m *member) readWitness() uint64 {
+	text, _ := os.ReadFile(m.coordinator.options.WitnessPath) // Without it, nothing is known.
+	generation, _ := strconv.ParseUint(string(text), 10, 64)
+	return generation
+}
+
+// writeWitness ignores a failure, which leaves an older generation.
+func (m *member) writeWitness(generation uint64) {
+	if path := m.coordinator.options.WitnessPath; path != "" && os.MkdirAll(filepath.Dir(path), 0o700) == nil {
+		_ = config.ReplaceFile(path, strconv.AppendUint(nil, generation, 10), 0o600)
+	}
 }
 
 func (m *member) mergeGenerations(seen map[string]uint64) {
@@ -102,6 +118,7 @@ func (m *member) advanceGeneration(step uint64) error {
 	if err := config.ReplaceFile(m.getGenerationPath(), text, 0o600); err != nil {
 		return err
 	}
+	m.writeWitness(next.Own)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.generations.Own, m.generations.Seen[m.name] = next.Own, max(next.Own, m.generations.Seen[m.name])

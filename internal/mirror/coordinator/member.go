@@ -182,7 +182,11 @@ func (m *member) prepareStart(ctx context.Context) (options processOptions, err 
 		return options, errors.Join(m.markRecordsStale(), m.advanceGeneration(generationMargin))
 	case isEmpty, m.isRolledBack():
 		if runningCount == 0 || !isListed {
-			return options, errors.New("its data is missing or old, so it waits for a majority of the other coordinators")
+			remedy := ""
+			if !isEmpty {
+				remedy = "; if theirs is missing or old too, run `nelfs coordinator recover` for this server"
+			}
+			return options, errors.New("its data is missing or old, so it waits for a majority of the other coordinators" + remedy)
 		}
 		// Raft drops one of two concurrent changes of membership, which costs a timeout.
 		if time.Since(m.startedAt) < requestTimeout &&

@@ -71,7 +71,7 @@ func startRole(m *Manager, name string, settings config.ServerVolume, a assignme
 	r := &role{
 		manager: m, name: name, settings: settings, storage: m.options.NewStorage(name, settings), logger: m.options.Logger.With("volume", name),
 		started: make(chan struct{}), result: make(chan error, 1), wake: make(chan struct{}, 1), commands: make(chan command),
-		closeErr: errNotServed, assignment: a, state: state{Status: Status{Role: RoleWaiting}},
+		closeErr: errNotServed, assignment: a, state: state{Status: Status{Role: RoleWaiting, IsOpening: true}},
 	}
 	r.markStarted = sync.OnceFunc(func() { close(r.started) })
 	var ctx context.Context
@@ -124,7 +124,7 @@ func (r *role) runOnce(ctx context.Context) error {
 	}
 	r.storage.Detach(errNotPrimary)
 	if r.getState().Role != RoleFailed {
-		r.setState(state{Status: Status{Role: RoleWaiting}})
+		r.setState(state{Status: Status{Role: RoleWaiting, IsOpening: true}})
 	}
 	r.markStarted()
 	standby, err := r.storage.OpenStandby()

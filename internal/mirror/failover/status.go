@@ -31,6 +31,8 @@ type Status struct {
 	Lag      time.Duration `json:"lag,omitempty"` // of the standby; set on a primary
 	// HasLease proves that a primary has every acknowledged call.
 	HasLease bool `json:"has_lease,omitempty"`
+	// IsOpening: the server is still recovering this copy, so IsInSync is unknown.
+	IsOpening bool `json:"is_opening,omitempty"`
 	// These show the progress of the latest catch-up.
 	FileCount      uint64 `json:"file_count,omitempty"`
 	TotalFileCount uint64 `json:"total_file_count,omitempty"`

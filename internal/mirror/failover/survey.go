@@ -96,13 +96,42 @@ func (s Survey) FindPrimary(volume string) (primary string, status Status, err e
 	return primary, status, nil
 }
 
-// CheckSync returns nil if the named volume has a primary and a standby that can take over.
+// CheckSync returns nil if the named volume has a primary and an in-sync standby.
 func (s Survey) CheckSync(volume string) error {
 	_, primary, err := s.FindPrimary(volume)
 	if standby := s.Servers[primary.Peer].Volumes[volume]; err == nil && (!primary.IsInSync || standby.Role != RoleStandby || standby.Epoch != primary.Epoch) {
 		return fmt.Errorf("%s is not in sync: %s", volume, s.describeReplicas(volume))
 	}
 	return err
+}
+
+// CheckTakeover returns an error if etcd would keep the in-sync standby of the named volume from taking over.
+func (s Survey) CheckTakeover(volume string) error {
+	_, primary, _ := s.FindPrimary(volume) // CheckSync has its error.
+	if cause := s.Servers[primary.Peer].Volumes[volume].Error; cause != "" {
+		return errors.New(cause)
+	}
+	// The standby notices only after its request's timeout.
+	coordinators, answerCount := s.clusterMap.Coordinators, 0
+	for _, server := range coordinators {
+		if s.Servers[server].Coordinator != nil {
+			answerCount++
+		}
+	}
+	if len(coordinators) > 0 && answerCount <= len(coordinators)/2 {
+		return fmt.Errorf("only %d of the %d coordinators answer", answerCount, len(coordinators))
+	}
+	return nil
+}
+
+// CheckLease returns an error while server is the primary of the named volume, but may have been replaced without knowing it.
+func (s Survey) CheckLease(volume, server string) error {
+	primary, status, _ := s.FindPrimary(volume) // Without one, there is no lease to check.
+	// The first release reports neither its format nor its lease.
+	if primary == server && status.Role == RolePrimary && !status.HasLease && s.Servers[server].FormatVersion != 0 {
+		return fmt.Errorf("%s may no longer be the primary of %s, since it reaches neither its standby nor etcd: %s", server, volume, s.describeReplicas(volume))
+	}
+	return nil
 }
 
 // CheckSwitch returns an error if the named volume's primary could not follow target,

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/mirror/treecopy"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/storage/wal"
 )
 
 // attachment is a primary's view of a standby, from its Join until it is dropped.
@@ -35,6 +37,11 @@ type attachment struct {
 	isFlushed           bool // batch, by the standby
 	isWriting           bool // batch, to the primary's own disk
 	payloads            payloadQueues
+	undoWaits           undoWaits
+
+	// The standby's tree has the records up to appliedPosition, and replies wait for those up to awaitedPosition.
+	appliedPosition, awaitedPosition wal.Position
+	progressedAt                     time.Duration // when appliedPosition last grew, or fell behind
 }
 
 func (a *attachment) resumeLocked(mirror volume.Mirror) {
@@ -58,6 +65,29 @@ func (a *attachment) Ship(batch *record.ShippedBatch) (wait func() error) {
 			p.waitLocked(nil)
 		}
 		return p.volume.Err()
+	}
+}
+
+// WaitUntilApplied implements volume.Mirror.
+func (a *attachment) WaitUntilApplied(position wal.Position) {
+	p := a.primary
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if a.awaitedPosition <= a.appliedPosition {
+		a.progressedAt = p.volume.ReadClock()
+	}
+	for a.awaitedPosition = max(a.awaitedPosition, position); a.appliedPosition < position && p.standby == a && p.volume.Err() == nil; {
+		p.waitLocked(nil)
+	}
+}
+
+// Drop implements volume.Mirror.
+func (a *attachment) Drop(cause error) {
+	p := a.primary
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for a.dropCause = cmp.Or(a.dropCause, cause); p.standby == a && p.volume.Err() == nil; {
+		p.waitLocked(nil)
 	}
 }
 
@@ -91,6 +121,10 @@ func (a *attachment) findFaultLocked() error {
 		return errors.New("it has closed its connections")
 	case a.getLagLocked() > flushTimeout:
 		return fmt.Errorf("it has not flushed the log within %v; check its disk", flushTimeout)
+	case a.awaitedPosition > a.appliedPosition && now-a.progressedAt > flushTimeout:
+		return fmt.Errorf("it has applied no change for %v; check its disk", flushTimeout)
+	case a.undoWaits.waiterCount > 0 && now-a.undoWaits.progressedAt > flushTimeout:
+		return fmt.Errorf("it has saved none of the data that a write replaces for %v; check its disk", flushTimeout)
 	}
 	return nil
 }

@@ -53,7 +53,8 @@ type Follower struct {
 	verifications sync.WaitGroup // they end with primary's context
 }
 
-// FollowerStatus is the progress of a catch-up. The totals are those of the primary's whole file system.
+// FollowerStatus is the progress of a catch-up. The totals are those of the primary's whole
+// file system, or the counts once repeated copies of changing files have exceeded those.
 type FollowerStatus struct {
 	IsFollowing                    bool
 	FileCount, ByteCount           uint64
@@ -114,6 +115,7 @@ func (f *Follower) GetStatus() FollowerStatus {
 	defer f.mu.Unlock()
 	status := f.status
 	status.IsFollowing, status.FileCount, status.ByteCount = f.primary != nil, f.progress.FileCount.Load(), f.progress.ByteCount.Load()
+	status.TotalFileCount, status.TotalByteCount = max(status.TotalFileCount, status.FileCount), max(status.TotalByteCount, status.ByteCount)
 	return status
 }
 
@@ -147,7 +149,7 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 		return false, err
 	}
 	joinCtx, cancel := context.WithTimeout(ctx, joinTimeout)
-	joined, err := call[JoinReply](joinCtx, data, "Join", &JoinRequest{version, f.standby.GetReplicaID(), f.standby.GetWitness(), record.FormatVersion})
+	joined, err := call[JoinReply](joinCtx, data, "Join", &JoinRequest{version, f.standby.GetReplicaID(), f.standby.GetWitness(), record.FormatVersion, f.standby.GetTree().Has32BitTimes()})
 	if cancel(); err != nil {
 		return false, err
 	}
@@ -167,6 +169,12 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 			return err
 		}
 		group.Go(func() error { return f.follow(primary, position) })
+		if joined.AwaitsApplication {
+			group.Go(func() error { return forwardReports(primary, "ReportApplied", f.standby.GetAppliedPositions()) })
+			undoReports := make(chan volume.UndoReport, 1)
+			group.Go(func() error { return f.standby.SaveUndoRecords(ctx, undoReports) })
+			group.Go(func() error { return forwardReports(primary, "ReportUndo", undoReports) })
+		}
 		for queue := range joined.PayloadQueueCount {
 			group.Go(func() error { return f.receivePayloads(primary, queue) })
 		}

@@ -36,6 +36,7 @@ type JoinRequest struct {
 	Witness   protocol.Witness
 	// FormatVersion is the latest whose records the standby can read. The first release omits it.
 	FormatVersion int
+	Has32BitTimes bool // in the standby's file system
 }
 
 // JoinReply also proves that the replica is not in the in-sync set.
@@ -44,6 +45,7 @@ type JoinReply struct {
 	Primary                        volume.Identity
 	TotalFileCount, TotalByteCount uint64 // used on the primary's file system
 	PayloadQueueCount              uint64 // zero from the first release, which has no FetchPayload
+	AwaitsApplication              bool   // false from the first release, which has no ReportApplied
 }
 
 // Request is an argument in an attachment.

@@ -38,22 +38,26 @@ type pair struct {
 	t          testing.TB
 	disks      [2]*machine.Machine // the primary's, then the standby's
 	membership *fakeMembership
+	clock      *faultClock
 	volume     *volume.Volume
 	primary    *Primary
 	standby    *volume.Standby
 	follower   *Follower
 
+	lastFollower atomic.Pointer[Follower] // follower, for other goroutines
+	isCut        atomic.Bool              // set under mu
+
 	mu      sync.Mutex
-	isCut   bool
 	sockets []net.Conn
 }
 
 func newPair(t testing.TB, fileSystem string) *pair {
 	p := &pair{t: t}
+	p.clock = &faultClock{hasFault: p.hasFault, lastRead: time.Now()}
 	for index := range p.disks {
 		disk := machine.New(t, fileSystem)
 		disk.Options.FlushDelay, disk.Options.SyncInterval, disk.Options.LogSize = 0, 300*time.Millisecond, 16<<20
-		disk.Options.MaxAliasChanges, disk.Options.PairingMargin = 32, time.Millisecond
+		disk.Options.MaxAliasChanges, disk.Options.PairingMargin, disk.Options.Clock = 32, time.Millisecond, p.clock.read
 		p.disks[index] = disk
 	}
 	p.disks[0].Initialize()
@@ -68,6 +72,20 @@ func newPair(t testing.TB, fileSystem string) *pair {
 	return p
 }
 
+// hasFault reports whether the network is cut, or the standby is not running.
+func (p *pair) hasFault() bool {
+	follower := p.lastFollower.Load()
+	if follower == nil {
+		return true
+	}
+	select {
+	case <-follower.done:
+		return true
+	default:
+		return p.isCut.Load()
+	}
+}
+
 func (p *pair) serve(v *volume.Volume) {
 	p.volume, p.membership = v, new(fakeMembership)
 	p.primary = NewPrimary(v, p.membership, p.disks[0].Options.Logger)
@@ -76,7 +94,7 @@ func (p *pair) serve(v *volume.Volume) {
 func (p *pair) dial(context.Context) (net.Conn, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.isCut {
+	if p.isCut.Load() {
 		return nil, errors.New("the network is cut")
 	}
 	socket, primarySocket := net.Pipe()
@@ -92,7 +110,8 @@ func (p *pair) resetConnections(isCut bool) {
 	for _, socket := range p.sockets {
 		_ = socket.Close()
 	}
-	p.sockets, p.isCut = nil, isCut
+	p.sockets = nil
+	p.isCut.Store(isCut)
 }
 
 func (p *pair) startStandby(bytesPerSecond int64) {
@@ -100,6 +119,7 @@ func (p *pair) startStandby(bytesPerSecond int64) {
 	p.standby, err = volume.OpenStandby(p.disks[1].Options)
 	require.NoError(p.t, err)
 	p.follower = NewFollower(p.standby, FollowerOptions{Dial: p.dial, BytesPerSecond: bytesPerSecond, Logger: slog.New(slog.DiscardHandler)})
+	p.lastFollower.Store(p.follower)
 }
 
 func (p *pair) waitUntil(description string, condition func() bool) {

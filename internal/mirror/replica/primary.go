@@ -59,7 +59,7 @@ type Primary struct {
 	reviewMu sync.Mutex // held across changes to the record
 
 	mu              sync.Mutex    // also guards the attachment's fields
-	changed         chan struct{} // closed and replaced when a batch is shipped or flushed, or an attachment ends
+	changed         chan struct{} // closed and replaced when a batch is shipped, flushed or applied, or an attachment ends
 	record          recordState
 	standby         *attachment // or nil
 	connectionCount int
@@ -178,6 +178,7 @@ func (p *Primary) Close() {
 		_ = p.volume.Fail(errors.New("it is no longer the primary"))
 	}
 	p.detachLocked()
+	p.volume.Set32BitTimes(false)
 	p.mu.Unlock()
 	p.reviewMu.Unlock()
 	p.goroutines.Wait()

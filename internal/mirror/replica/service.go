@@ -69,8 +69,9 @@ func (s *Service) Join(request *JoinRequest, reply *JoinReply) error {
 	if p.ctx.Err() != nil {
 		return errDetached
 	}
+	v.Set32BitTimes(request.Has32BitTimes)
 	p.standby = &attachment{primary: p, token: rand.Uint64(), replicaID: request.ReplicaID, server: s.server, heardAt: v.ReadClock(), tracker: v.TrackChanges()}
-	*reply = JoinReply{p.standby.token, v.GetIdentity(), usage.FileCount - usage.FreeFileCount, (usage.BlockCount - usage.FreeBlockCount) * usage.BlockSize, payloadQueueCount}
+	*reply = JoinReply{p.standby.token, v.GetIdentity(), usage.FileCount - usage.FreeFileCount, (usage.BlockCount - usage.FreeBlockCount) * usage.BlockSize, payloadQueueCount, true}
 	return nil
 }
 
@@ -158,6 +159,7 @@ func (s *Service) Attach(request *Request[bool], isAttached *bool) error {
 	return s.runLocked(request.Token, func(a *attachment) error {
 		if a.resume != nil {
 			a.tracker.Stop()
+			a.appliedPosition = a.paused.Position // the position of no record
 			a.resumeLocked(a)
 			a.isAttached = true
 		}
@@ -185,6 +187,17 @@ func (s *Service) Fetch(request *Request[wal.Position], part *Part) error {
 		part.Batch.Batch, err = a.batch.GetPart(position, record.MaxShippedSize)
 		part.Batch.ConfirmedPosition, part.IsLast = a.batch.ConfirmedPosition, part.Batch.End == a.batch.End
 		return err
+	})
+}
+
+// ReportApplied says that the standby's tree has the records up to a position.
+func (s *Service) ReportApplied(request *Request[wal.Position], _ *bool) error {
+	return s.runLocked(request.Token, func(a *attachment) error {
+		if request.Argument > a.appliedPosition {
+			a.appliedPosition, a.progressedAt = request.Argument, s.primary.volume.ReadClock()
+			s.primary.notifyLocked()
+		}
+		return nil
 	})
 }
 

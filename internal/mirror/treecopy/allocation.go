@@ -38,7 +38,7 @@ type extentMap struct {
 func (t *Tree) listAllocated(file *tree.File, within Range) (allocated []Range, _ error) {
 	// XFS speculatively allocates beyond the end of a growing file, and frees that later.
 	if size := file.Attributes.Size; within.End > size && t.GetFileSystemType() == unix.XFS_SUPER_MAGIC {
-		var attributes [7]uint32 // struct fsxattr
+		var attributes fileAttributes
 		if err := controlFile(file, getAttributesRequest, unsafe.Pointer(&attributes)); err != nil {
 			return nil, fmt.Errorf("FS_IOC_FSGETXATTR: %w", err)
 		}

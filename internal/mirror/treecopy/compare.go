@@ -109,6 +109,9 @@ func hashData(file *tree.File) (Digest, error) {
 		}
 		offset = dataOffset - dataOffset%blockSize
 		count, err := unix.Pread(file.FD, buffer, int64(offset))
+		if errors.Is(err, unix.EIO) {
+			count, err = rereadThroughCache(file, buffer, offset)
+		}
 		if err != nil {
 			return Digest{}, err
 		}
@@ -120,6 +123,21 @@ func hashData(file *tree.File) (Digest, error) {
 		}
 	}
 	return Digest(hash.Sum(nil)), nil
+}
+
+// rereadThroughCache follows a direct read that gave EIO. On XFS one does if it meets a delayed
+// allocation (iomap_dio_iter). The clean pages are dropped first, so a real error recurs.
+func rereadThroughCache(file *tree.File, buffer []byte, offset uint64) (int, error) {
+	fd, err := unix.Open(file.GetPath(), unix.O_RDONLY|unix.O_NOATIME|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	buffered := tree.File{FD: fd}
+	defer buffered.Close()
+	if err := unix.Fadvise(fd, int64(offset), int64(len(buffer)), unix.FADV_DONTNEED); err != nil {
+		return 0, err
+	}
+	return buffered.ReadAt(buffer, offset)
 }
 
 // allocateAligned returns a buffer for O_DIRECT.

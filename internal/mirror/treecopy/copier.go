@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,6 +42,8 @@ type Options struct {
 	SourceTime, OwnTime protocol.Timestamp
 	Progress            *Progress
 	OnStep              func(step string) error
+	// RetryWithoutQuotas runs action, and again if a quota refuses it: a user may be above a limit in the source.
+	RetryWithoutQuotas func(action func() error) error
 }
 
 // Progress counts the files that were visited, and the bytes that were found equal or copied.
@@ -143,7 +144,7 @@ func NewCopier(t *Tree, options Options) (*Copier, error) {
 		c.pushScan(&c.scan, root)
 	}
 	c.pushUpdate(&c.scan, t.Root, Range{})
-	if err := os.MkdirAll(options.DetachedPath, 0o700); !c.noteShortage(err) {
+	if err := c.createDetachedDirectory(); !c.noteShortage(err) {
 		return c, err
 	}
 	c.shortageCount = sweepInterval - 1
@@ -157,7 +158,7 @@ func (c *Copier) RunRound(ctx context.Context, changes *Changes) error {
 	if err := c.sweep.run(ctx); err != nil || len(c.sweep.tasks) > 0 {
 		return err
 	}
-	if err := os.MkdirAll(c.DetachedPath, 0o700); err != nil { // NewCopier may have found no space
+	if err := c.createDetachedDirectory(); err != nil { // NewCopier may have found no space
 		return err
 	}
 	c.backlog.merge(&c.postponed)
@@ -232,7 +233,7 @@ func (c *Copier) restoreDirectoryTimes() error {
 		directory, err := c.tree.open(id, unix.O_PATH)
 		if err == nil {
 			if err = directory.Stat(); err == nil && directory.Attributes.ModifyTime != modifyTime {
-				err = cmp.Or(c.unprotectFile(directory), directory.SetTimes(protocol.Timestamp{Nanoseconds: unix.UTIME_OMIT}, modifyTime))
+				err = cmp.Or(c.unprotectFile(directory), c.tree.copyTimes(directory, protocol.Timestamp{Nanoseconds: unix.UTIME_OMIT}, modifyTime))
 			}
 			directory.Close()
 		}

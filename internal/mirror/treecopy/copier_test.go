@@ -14,7 +14,7 @@ import (
 )
 
 // newTree returns an empty tree, and the directory that contains its export.
-func newTree(t *testing.T, salt uint32) (*Tree, string) {
+func newTree(t *testing.T, salt uint64) (*Tree, string) {
 	directory := t.TempDir()
 	for _, name := range []string{"export", "orphans"} {
 		require.NoError(t, os.Mkdir(filepath.Join(directory, name), 0o755))
@@ -50,7 +50,8 @@ func startDuplicateInodeCopy(t *testing.T) *duplicateInodeCopy {
 	source.Aliases.Assign(c.oldFile, protocol.FileID{Inode: c.newFile.ID.Inode, Generation: c.newFile.ID.Generation + 1})
 	var err error
 	c.Copier, err = NewCopier(replica, Options{
-		Source: source, DetachedPath: t.TempDir(), BytesPerSecond: 1 << 30, Progress: new(Progress), OnStep: func(string) error { return nil },
+		RetryWithoutQuotas: func(action func() error) error { return action() },
+		Source:             source, DetachedPath: t.TempDir(), BytesPerSecond: 1 << 30, Progress: new(Progress), OnStep: func(string) error { return nil },
 	})
 	require.NoError(t, err)
 	require.NoError(t, c.RunRound(t.Context(), new(Changes)))

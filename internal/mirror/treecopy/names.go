@@ -81,7 +81,7 @@ func (c *Copier) pushListing(q *queue, request ListRequest, unlisted map[string]
 func (c *Copier) copyOrPostponeEntry(q *queue, directoryID protocol.FileID, directory *tree.File, entry *Entry) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	cause := c.copyEntry(q, directoryID, directory, entry)
+	cause := c.RetryWithoutQuotas(func() error { return c.copyEntry(q, directoryID, directory, entry) })
 	if cause == nil {
 		return nil
 	}
@@ -193,10 +193,12 @@ func (c *Copier) attach(directory *tree.File, entry *Entry) (own protocol.Attrib
 			return own, err
 		}
 	}
-	if file.Attributes.IsDirectory() {
-		return file.Attributes, c.moveDirectory(file, directory, entry.Name)
-	}
-	return file.Attributes, file.Link(directory.FD, entry.Name)
+	return file.Attributes, c.tree.moveIntoProject(file, directory, func() error {
+		if file.Attributes.IsDirectory() {
+			return c.moveDirectory(file, directory, entry.Name)
+		}
+		return file.Link(directory.FD, entry.Name)
+	})
 }
 
 // create makes an empty file that only root can use until its update.

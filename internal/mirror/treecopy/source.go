@@ -178,6 +178,10 @@ func (t *Tree) List(request *ListRequest, listing *Listing) error {
 		return ignoreGone(err)
 	}
 	defer directory.Close()
+	// Before and after, since the key can be added or removed at any time.
+	if err := checkEncryptionKey(directory, request.Directory); err != nil {
+		return err
+	}
 	names := request.Names
 	if len(names) == 0 {
 		if names, listing.NextOffset, err = readNames(directory, request.Offset); err != nil {
@@ -191,7 +195,16 @@ func (t *Tree) List(request *ListRequest, listing *Listing) error {
 		}
 		listing.Entries = append(listing.Entries, entry)
 	}
-	return nil
+	return checkEncryptionKey(directory, request.Directory)
+}
+
+// checkEncryptionKey refuses a directory that fscrypt lists with encoded names.
+func checkEncryptionKey(directory *tree.File, id protocol.FileID) error {
+	err := directory.CheckEncryptionKey()
+	if errors.Is(err, unix.ENOKEY) {
+		return fmt.Errorf("the directory with inode %d is encrypted: %w; add its key, or remove it", id.Inode, err)
+	}
+	return ignoreGone(err)
 }
 
 // listAll calls visit for each page of a directory.

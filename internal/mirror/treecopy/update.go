@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 
 	"golang.org/x/sys/unix"
 
@@ -90,14 +91,6 @@ func (c *Copier) updateFile(request ReadRequest) (content Content, _ error) {
 		return Content{}, err
 	}
 	c.expectProtection(id, content.Protection)
-	if file.Attributes.GetType() == unix.S_IFREG {
-		if err := updateData(file, &content); err != nil {
-			return content, err
-		}
-		if err := c.tree.updateAllocation(file, content.Allocated); err != nil {
-			return content, err
-		}
-	}
 	if content.Attributes.IsDirectory() {
 		c.mu.Lock()
 		if _, isVisited := c.directoryTimes[id]; isVisited {
@@ -105,7 +98,20 @@ func (c *Copier) updateFile(request ReadRequest) (content Content, _ error) {
 		}
 		c.mu.Unlock()
 	}
-	return content, c.tree.updateAttributes(file, &content)
+	return content, c.RetryWithoutQuotas(func() error { return c.tree.applyContent(file, &content) })
+}
+
+// applyContent can be repeated after an error. It must not take Copier.mu, which precedes the lock of RetryWithoutQuotas.
+func (t *Tree) applyContent(file *tree.File, content *Content) error {
+	if file.Attributes.GetType() == unix.S_IFREG {
+		if err := updateData(file, content); err != nil {
+			return err
+		}
+		if err := t.updateAllocation(file, content.Allocated); err != nil {
+			return err
+		}
+	}
+	return t.updateAttributes(file, content)
 }
 
 // emptyFile frees a file's data, which the next round copies again. c.mu is held.
@@ -188,5 +194,14 @@ func (t *Tree) updateAttributes(file *tree.File, content *Content) error {
 	if own.ModifyTime == expected.ModifyTime {
 		return nil
 	}
-	return file.SetTimes(expected.AccessTime, expected.ModifyTime)
+	return t.copyTimes(file, expected.AccessTime, expected.ModifyTime)
+}
+
+// copyTimes gives an error for a modifyTime that the kernel would clamp.
+func (t *Tree) copyTimes(file *tree.File, accessTime, modifyTime protocol.Timestamp) error {
+	if modifyTime.Seconds >= math.MaxInt32 && modifyTime != (protocol.Timestamp{Seconds: math.MaxInt32}) && t.Has32BitTimes() {
+		return errors.New("its mtime is after January 2038, and the standby's XFS lacks bigtime; " +
+			"run `xfs_admin -O bigtime=1` on that disk, or `touch` what `find -newermt @2147483647` lists on a mount")
+	}
+	return file.SetTimes(accessTime, modifyTime)
 }

@@ -115,3 +115,15 @@ func IsUninterruptible(id uint32) bool {
 	status, _ := thread.readFile(&thread.status)
 	return bytes.Contains(status, []byte("\nState:\tD"))
 }
+
+// IsKilled reports whether the thread will exit when its system call returns. The kernel
+// turns every fatal signal that dumps no core into a pending SIGKILL (complete_signal).
+func IsKilled(id uint32) bool {
+	thread := NewThread(id)
+	defer thread.Close()
+	status, _ := thread.readFile(&thread.status)
+	_, rest, _ := bytes.Cut(status, []byte("\nSigPnd:\t"))
+	mask, _, _ := bytes.Cut(rest, []byte("\n"))
+	pendingSignals, _ := strconv.ParseUint(string(mask), 16, 64) // zero after an error
+	return pendingSignals&(1<<(unix.SIGKILL-1)) != 0
+}

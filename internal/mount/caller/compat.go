@@ -13,18 +13,23 @@ type TransferCall struct {
 	isCompat bool // its pointers have 32 bits
 }
 
-// compatNumbers has the native numbers of a 32-bit process's transfers, by GOARCH. In a
+// IsCompat reports whether the call is a 32-bit process's.
+func (c *TransferCall) IsCompat() bool { return c.isCompat }
+
+// compatNumbers has the native numbers of a 32-bit process's transfers and listings, by GOARCH. In a
 // 64-bit process none of those keys transfers data, and its own transfers are not among them.
 var compatNumbers = map[string]map[uint64]uint64{
 	"amd64": {
 		3: unix.SYS_READ, 4: unix.SYS_WRITE, 11: unix.SYS_EXECVE, 93: unix.SYS_FTRUNCATE, 145: unix.SYS_READV, 146: unix.SYS_WRITEV,
 		180: unix.SYS_PREAD64, 181: unix.SYS_PWRITE64, 187: unix.SYS_SENDFILE, 194: unix.SYS_FTRUNCATE, 239: unix.SYS_SENDFILE,
 		248: unix.SYS_IO_SUBMIT, 313: unix.SYS_SPLICE, 333: unix.SYS_PREADV, 334: unix.SYS_PWRITEV, 378: unix.SYS_PREADV2, 379: unix.SYS_PWRITEV2,
+		141: unix.SYS_GETDENTS64, 220: unix.SYS_GETDENTS64,
 	},
 	"arm64": {
 		3: unix.SYS_READ, 4: unix.SYS_WRITE, 11: unix.SYS_EXECVE, 93: unix.SYS_FTRUNCATE, 145: unix.SYS_READV, 146: unix.SYS_WRITEV,
 		180: unix.SYS_PREAD64, 181: unix.SYS_PWRITE64, 187: unix.SYS_SENDFILE, 194: unix.SYS_FTRUNCATE, 239: unix.SYS_SENDFILE,
 		246: unix.SYS_IO_SUBMIT, 340: unix.SYS_SPLICE, 361: unix.SYS_PREADV, 362: unix.SYS_PWRITEV, 392: unix.SYS_PREADV2, 393: unix.SYS_PWRITEV2,
+		141: unix.SYS_GETDENTS64, 217: unix.SYS_GETDENTS64,
 	},
 }[runtime.GOARCH]
 

@@ -2,11 +2,9 @@ package caller
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"os"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -53,42 +51,6 @@ func (b Buffer) SliceRegions(offset, size uint64) (regions []unix.RemoteIovec) {
 		offset, size = offset-skipped, size-length
 	}
 	return regions
-}
-
-// The size and flags of an entry of /proc/TID/pagemap.
-const (
-	pageEntrySize = 8
-	pageIsShared  = 1 << 61 // of a file, or shared anonymous memory
-	pageIsPresent = 1 << 63
-)
-
-// IsPrivateMemory reports whether each page of regions is known to be present, anonymous and private.
-func (t *Thread) IsPrivateMemory(regions []unix.RemoteIovec) bool {
-	if cache := t.getCache(); !cache.hasPageMap { // the file shows the address space at its open, which execve replaces
-		t.pageMap.close()
-		cache.hasPageMap = true
-	}
-	defer t.pageMap.closeIfSurplus()
-	if t.open(&t.pageMap, unix.O_RDONLY) != nil {
-		return false
-	}
-	pageSize, buffer := uint64(os.Getpagesize()), t.getBuffer()
-	for _, region := range regions {
-		start, end := uint64(region.Base)/pageSize*pageEntrySize, (uint64(region.Base)+uint64(region.Len)+pageSize-1)/pageSize*pageEntrySize
-		for start < end && region.Len > 0 {
-			size, _ := unix.Pread(t.pageMap.descriptor, buffer[:min(end-start, uint64(len(buffer)))], int64(start))
-			if size <= 0 {
-				return false
-			}
-			for entry := range slices.Chunk(buffer[:size], pageEntrySize) {
-				if binary.NativeEndian.Uint64(entry)&(pageIsPresent|pageIsShared) != pageIsPresent {
-					return false
-				}
-			}
-			start += uint64(size)
-		}
-	}
-	return true
 }
 
 // maxStoreAttemptCount bounds the consecutive stores to one address that are not read back.

@@ -107,7 +107,7 @@ type procCache struct {
 	status *threadStatus
 	// False is read again: it may come from an error, or from an ID map that is not written yet.
 	sharesNamespaces, mapsAllIDs bool
-	hasPageMap                   bool // Thread.pageMap is closed, or was opened in this generation
+	hasAddressSpace              bool // Thread.addressSpace is closed, or was opened in this generation
 }
 
 // getCache returns the thread's cache, which it empties unless that is certainly current.

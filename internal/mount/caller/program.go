@@ -21,6 +21,8 @@ const (
 	threadsOffset     = uint32(unsafe.Offsetof(trackerMemory{}.threads))
 	rootChangesOffset = uint32(unsafe.Offsetof(trackerMemory{}.rootChanges))
 	classesOffset     = uint32(unsafe.Offsetof(trackerMemory{}.classes))
+	tickOffset        = uint32(unsafe.Offsetof(trackerMemory{}.tick))
+	entryTickOffset   = int16(unsafe.Offsetof(threadRecord{}.entryTick))
 	callIDOffset      = int16(unsafe.Offsetof(threadRecord{}.callID))
 	stateOffset       = int16(unsafe.Offsetof(threadRecord{}.state))
 )
@@ -107,11 +109,17 @@ func assembleCallEnd(mapDescriptor int) asm.Instructions {
 	}
 }
 
-// assembleCallClassification leaves the callClass of the new system call in R3.
+// assembleCallClassification stores the entryTick of the new system call, and leaves its callClass in R3.
 func assembleCallClassification(mapDescriptor int) asm.Instructions {
 	const numberOffset = 8 // the tracepoint's second argument
 	return asm.Instructions{
-		asm.LoadMem(asm.R0, contextRegister, numberOffset, asm.DWord).WithSymbol("classify"),
+		asm.LoadMapValue(asm.R1, mapDescriptor, tickOffset).WithSymbol("classify"),
+		asm.LoadMem(asm.R0, asm.R1, 0, asm.Word),
+		asm.LoadMem(asm.R1, recordRegister, entryTickOffset, asm.Word),
+		asm.JEq.Reg(asm.R0, asm.R1, "load_number"),
+		asm.StoreMem(recordRegister, entryTickOffset, asm.R0, asm.Word),
+
+		asm.LoadMem(asm.R0, contextRegister, numberOffset, asm.DWord).WithSymbol("load_number"),
 		asm.And.Imm(asm.R0, classCount-1),
 		asm.LoadMapValue(asm.R1, mapDescriptor, classesOffset),
 		asm.Add.Reg(asm.R1, asm.R0),

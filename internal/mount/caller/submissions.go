@@ -43,6 +43,18 @@ type Submission struct {
 	userData           uint64
 	isVector, isCompat bool
 	isAlone            bool // no other request of its ring is pending, or it is of Linux AIO
+	mayBePending       bool // its ring has a pending request, or it is of Linux AIO
+	hasStableVector    bool // it is of Linux AIO, whose io_submit has not returned
+}
+
+// HasCertainBuffer reports whether the descriptor, offset and buffer of s are those that the kernel uses.
+func (s Submission) HasCertainBuffer() bool {
+	return s.mayBePending && s.Descriptor >= 0 && s.Offset != FilePosition && (s.Size != 0 || s.isVector && s.hasStableVector)
+}
+
+// HasSameTransfer reports whether s and other read or write the same range of a file at the same addresses.
+func (s Submission) HasSameTransfer(other Submission) bool {
+	return s.Offset == other.Offset && s.Size == other.Size && s.address == other.address && s.BufferCount == other.BufferCount
 }
 
 // MayOverwriteVector reports whether s and other may both be pending with one vector, which then describes only
@@ -142,15 +154,8 @@ func (t *Thread) hasPersonalityEntry() bool {
 // ReadRing returns the submissions that a ring's queue still contains, completed or not.
 // isIncomplete is true if more requests are pending than the queue has entries.
 func (t *Thread) ReadRing(ring Ring) (submissions []Submission, isIncomplete bool) {
-	entries := t.readEntries(ring)
-	layout, err := readRingLayout()
-	headerSize := int(max(layout.SubmissionTailOffset, layout.CompletionTailOffset, layout.CountOffset)) + 4
-	var pendingCount int32 // too low if a request completes many times, and too high if one posts no completion
-	if header := t.Gather(make([]byte, headerSize), ring.header); err == nil && len(header) == headerSize {
-		getField := func(offset uint32) int32 { return int32(binary.NativeEndian.Uint32(header[offset:])) }
-		pendingCount = getField(layout.SubmissionTailOffset) - getField(layout.CompletionTailOffset)
-		isIncomplete = pendingCount > getField(layout.CountOffset)
-	}
+	entries, state := t.readEntries(ring), t.readQueueState(ring)
+	isIncomplete = state.pendingCount > int32(state.entryCount)
 	hasDrain := slices.ContainsFunc(entries, func(e uring.Entry) bool { return e.Flags&entryDrain != 0 }) // it affects other entries too
 	for _, entry := range entries {
 		code := ringOpcodes[entry.Opcode]
@@ -158,7 +163,8 @@ func (t *Thread) ReadRing(ring Ring) (submissions []Submission, isIncomplete boo
 			continue
 		}
 		submission := code.makeSubmission(entry.FD, entry.Address, entry.Offset, uint64(entry.Length), entry.TransferFlags)
-		submission.userData, submission.isAlone = entry.UserData, pendingCount == 1
+		submission.userData, submission.isAlone = entry.UserData, state.pendingCount == 1
+		submission.mayBePending = state.pendingCount > 0
 		submission.StartsInWorker = hasDrain || entry.Flags&entryAsync != 0
 		if entry.Flags&entryFixedFile != 0 {
 			submission.Descriptor = -1
@@ -193,7 +199,7 @@ func (t *Thread) ReadControlBlocks(call *TransferCall) (submissions []Submission
 		_, err := binary.Decode(data, binary.NativeEndian, &block)
 		if code, ok := aioOpcodes[block.Opcode]; ok && err == nil {
 			submission := code.makeSubmission(block.Descriptor, block.Address, block.Offset, block.Length, block.Flags)
-			submission.isCompat, submission.isAlone = call.isCompat, true
+			submission.isCompat, submission.isAlone, submission.mayBePending, submission.hasStableVector = call.isCompat, true, true, true
 			submissions = append(submissions, submission)
 		}
 	}
@@ -228,4 +234,23 @@ func (t *Thread) ReadPosition(descriptor int32) (position uint64, ok bool) {
 	content, _ := readProcFile(fmt.Sprintf("/proc/%d/fdinfo/%d", t.id, descriptor))
 	_, err := fmt.Sscanf(string(content), "pos: %d", &position)
 	return position, err == nil
+}
+
+// queueState is a part of a ring's header.
+type queueState struct {
+	head, tail, entryCount uint32 // of the submission queue
+	pendingCount           int32  // too low if a request completes many times, and too high if one posts no completion
+}
+
+// readQueueState returns the zero value if the header is unreadable.
+func (t *Thread) readQueueState(ring Ring) queueState {
+	layout, err := readRingLayout()
+	headerSize := int(max(layout.SubmissionHeadOffset, layout.SubmissionTailOffset, layout.CompletionTailOffset, layout.CountOffset)) + 4
+	header := t.Gather(make([]byte, headerSize), ring.header)
+	if err != nil || len(header) < headerSize {
+		return queueState{}
+	}
+	getField := func(offset uint32) uint32 { return binary.NativeEndian.Uint32(header[offset:]) }
+	tail := getField(layout.SubmissionTailOffset)
+	return queueState{getField(layout.SubmissionHeadOffset), tail, getField(layout.CountOffset), int32(tail - getField(layout.CompletionTailOffset))}
 }

@@ -100,6 +100,33 @@ func (s *SystemCall) UsesTargetAttributes() bool {
 	return s.Kind == KindOtherPath && signatures[s.Number].usesTargetAttributes
 }
 
+// UsesPosition reports whether the call is a read or write at the file position of its first argument.
+func (s *SystemCall) UsesPosition() bool {
+	switch s.Number {
+	case unix.SYS_READ, unix.SYS_WRITE, unix.SYS_READV, unix.SYS_WRITEV:
+		return true
+	case unix.SYS_PREADV2, unix.SYS_PWRITEV2:
+		return int32(s.Arguments[3]) == -1 // a 32-bit process passes the offset in two halves
+	default:
+		return false
+	}
+}
+
+// GetCopyDescriptor returns the descriptor that sendfile, splice or copy_file_range
+// reads or writes, and whether the call is one of those and uses that file's position.
+func (s *SystemCall) GetCopyDescriptor(operation Operation) (descriptor int32, usesPosition bool) {
+	switch isCopy := s.Number == unix.SYS_SPLICE || s.Number == unix.SYS_COPY_FILE_RANGE; {
+	case s.Number == unix.SYS_SENDFILE && operation == Write:
+		return int32(s.Arguments[0]), true
+	case s.Number == unix.SYS_SENDFILE:
+		return int32(s.Arguments[1]), s.Arguments[2] == 0
+	case operation == Write:
+		return int32(s.Arguments[2]), isCopy && s.Arguments[3] == 0
+	default:
+		return int32(s.Arguments[0]), isCopy && s.Arguments[1] == 0
+	}
+}
+
 // IsLink reports whether the call is link or linkat.
 func (s *SystemCall) IsLink() bool {
 	return s.Kind == KindOtherPath && signatures[s.Number].secondPath != 0

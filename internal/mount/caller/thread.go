@@ -19,7 +19,7 @@ import (
 type Thread struct {
 	id                    int
 	status, syscall, stat procFile
-	pageMap               procFile
+	addressSpace          procFile // see openAddressSpace
 	namespaces            [len(namespaceNames)]procFile
 	buffer                []byte
 	cache                 procCache
@@ -37,7 +37,7 @@ type procFile struct {
 // NewThread returns the thread whose ID is id. Close releases its descriptors.
 func NewThread(id uint32) *Thread {
 	return &Thread{
-		id: int(id), status: procFile{name: "status"}, syscall: procFile{name: "syscall"}, pageMap: procFile{name: "pagemap"},
+		id: int(id), status: procFile{name: "status"}, syscall: procFile{name: "syscall"},
 		stat: procFile{name: fmt.Sprintf("task/%d/stat", id)}, // /proc/TID/stat sums all threads
 	}
 }
@@ -47,7 +47,7 @@ func (t *Thread) Close() {
 	t.status.close()
 	t.syscall.close()
 	t.stat.close()
-	t.pageMap.close()
+	t.addressSpace.close()
 	for index := range t.namespaces {
 		t.namespaces[index].close()
 	}

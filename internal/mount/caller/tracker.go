@@ -21,7 +21,7 @@ const (
 	maxThreadCount      = 1 << 22    // PID_MAX_LIMIT
 	initialPIDNamespace = 0xeffffffc // PROC_PID_INIT_INO
 	// programName must change with the meaning of trackerMemory, since mounts of two versions can share a host.
-	programName = "nelfs_threads_4"
+	programName = "nelfs_threads_5"
 )
 
 // trackerMemory is the value of the map.
@@ -30,6 +30,7 @@ type trackerMemory struct {
 	// rootChanges has the number of chroot calls in its upper half, and in its lower those that may be in progress.
 	rootChanges atomic.Uint64
 	classes     [classCount]callClass // by system call number; constant
+	tick        atomic.Uint32         // see AdvanceTick
 }
 
 // threadRecord is written only by its thread, or while that is blocked in a request.
@@ -38,6 +39,8 @@ type threadRecord struct {
 	// callID odd at a call's first request, and the thread makes it even at its next system call or exit.
 	callID atomic.Uint32
 	state  atomic.Uint32 // see stateStable
+	// entryTick is trackerMemory.tick at the start of the thread's latest system call.
+	entryTick atomic.Uint32
 }
 
 type tracker struct {

@@ -56,5 +56,5 @@ func (t *Thread) ReadWatchedPath(call *SystemCall) string {
 // or of a final symlink's target. link_path_walk looks up all other components.
 func (t *Thread) IsAtLastComponent() bool {
 	stack := t.ReadKernelStack()
-	return len(stack) > 0 && !stack.ContainsAny("link_path_walk")
+	return len(stack) > 0 && !stack.IsInnerComponent()
 }

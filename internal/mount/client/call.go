@@ -49,9 +49,12 @@ type call struct {
 	// isAbandoned: the caller has given up. The call keeps its slot, and is
 	// still retransmitted, so that its outcome is settled and logged.
 	isAbandoned     bool
-	isExcused       bool // it was abandoned while detached, and is no part of an outage
+	isRetransmitted bool
+	isExcused       bool // it was abandoned while detached or by a killed thread, and is no part of an outage
 	hasReservedSlot bool // its slot is from Client.reservedSlots
 	ownsData        bool // request.Data is a copy; see copyDeferrableDataLocked
+
+	lateRead *lateRead // nil unless a reply has outlived the page lease
 
 	tokens chan struct{} // the pool that has its token, unless it is a mutation
 
@@ -117,13 +120,16 @@ func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, 
 	}
 	timeout := c.startTimeout(start)
 	defer timeout.stop()
+	timeout.waitingThread = request.GetWaitingThread()
 	if !c.waitUntilAvailable(timeout) {
 		c.logRefusal(request)
 		return nil, unix.ETIMEDOUT
 	}
 	pending.timeout = timeout
-	if !c.waitForAcknowledgedPages(request, timeout) || !c.waitForResentCalls(timeout) || !c.admitCall(pending, timeout) {
-		c.logUnexecuted(request)
+	if !c.waitForStalePages(request, timeout) || !c.waitForAcknowledgedPages(request, timeout) || !c.waitForResentCalls(timeout) || !c.admitCall(pending, timeout) {
+		if !timeout.isKilled { // which is final after the expiry
+			c.logUnexecuted(request)
+		}
 		return nil, unix.ETIMEDOUT
 	}
 	spin.RecordCall()
@@ -280,14 +286,21 @@ func (c *Client) registerLocked(pending *call) {
 
 // acceptReplyLocked handles the reply to a call on the current connection.
 func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
+	if !pending.isAbandoned && c.repeatPageReadLocked(pending, reply) {
+		return
+	}
 	c.holds.add(reply.GrantedFile, reply.Granted)
 	c.retainLocked(pending, reply)
+	if pending.isRetransmitted {
+		reply.MarkRetransmitted()
+	}
 	switch {
 	case pending.isAbandoned:
+		if reply.Status != protocol.StatusLate {
+			c.recallFailedCallLocked(pending, reply)
+		}
 		c.releaseLocked(reply.GrantedFile, reply.Granted)
 		c.finishLocked(pending, reply, nil)
-	case c.connection.hasOutlivedPageLeaseLocked(pending, reply):
-		c.resendReadLocked(pending)
 	case reply.Status != protocol.StatusLate, pending.isBound:
 		c.finishLocked(pending, reply, nil)
 	case time.Until(pending.timeout.updateExpiryLocked()) > deadlineMargin:

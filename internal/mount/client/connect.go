@@ -144,7 +144,7 @@ func (c *Client) detachConnection(connection *connection) {
 	defer c.mu.Unlock()
 	c.connection = nil
 	close(connection.closed)
-	connection.secondaries.closeAllLocked()
+	connection.secondaries.closeAllLocked(c.GetProgress())
 	for _, pending := range c.calls {
 		if pending.isBound {
 			c.finishLocked(pending, nil, unix.ECONNRESET)

@@ -47,6 +47,7 @@ type connection struct {
 	ownDelay       schedulingDelay
 
 	secondaries secondaryPool
+	bypass      bypassState
 	// These count stream alone, without the secondary connections.
 	lastFrame   time.Time
 	recallCount uint64
@@ -60,8 +61,11 @@ func (c *connection) getSlowCount(op protocol.Op) *atomic.Int32 {
 	return &c.slowCounts[0]
 }
 
+// observeClockLocked ignores a frame that a later one has overtaken on a secondary connection.
 func (c *connection) observeClockLocked(serverClock time.Duration, now time.Time) {
-	c.serverClock, c.clockReadAt = serverClock, now
+	if serverClock >= c.serverClock {
+		c.serverClock, c.clockReadAt = serverClock, now
+	}
 }
 
 // getDeadlineLocked errs on the early side, so the server's clock passes the
@@ -87,7 +91,7 @@ func (c *connection) stampLocked(pending *call) {
 	case pending.request.Op.IsMutation():
 		pending.request.Deadline = c.getDeadlineLocked(pending)
 	}
-	pending.sentAt = bootclock.Now()
+	pending.isRetransmitted, pending.sentAt = !pending.sentAt.IsZero(), bootclock.Now()
 }
 
 // serveConnection delivers replies until the connection fails.
@@ -125,7 +129,7 @@ func (c *Client) acceptMainFrame(connection *connection, reply *protocol.Reply) 
 		connection.recallCount++
 		c.deliverEarlyRepliesLocked(connection)
 	case isReport:
-		hasLostCall := connection.secondaries.countReportLocked()
+		hasLostCall := c.countReportLocked(&connection.secondaries)
 		if hasLostCall {
 			c.nextSecondaryDial = time.Now().Add(secondaryBackoff)
 			connection.stream.Close()
@@ -186,9 +190,12 @@ func (c *Client) monitorConnection(connection *connection) {
 		connection.ownDelay.noteTick(time.Now())
 		hasStalledCall := c.outage.limit.stalledCount > 0
 		isPinging := ping != nil && c.calls[ping.request.Tag] == ping
-		isSilent := isPinging && min(bootclock.Since(ping.sentAt), time.Since(connection.lastFrame)) >= connection.reports.getSilenceTimeout(connection.lastFrame)
+		c.checkCongestionLocked(connection, isPinging)
+		silenceLength := min(time.Since(connection.lastFrame), time.Since(connection.bypass.confirmedAt))
+		isSilent := isPinging && min(bootclock.Since(ping.sentAt), silenceLength) >= connection.reports.getSilenceTimeout(connection.lastFrame)
 		// Replies on secondary connections renew the leases, but show nothing about this one.
 		isBypassed := len(connection.secondaries.busy) > 0 || c.lastHeard.After(connection.lastFrame)
+		connection.secondaries.sampleTrafficLocked()
 		connection.secondaries.closeUnusedLocked()
 		c.mu.Unlock()
 

@@ -21,6 +21,7 @@ func (c *Client) callFrom(request *protocol.Request, writer *Writer, start callS
 		switch {
 		case errors.Is(err, unix.ECONNRESET): // it was detached, so it has not been executed
 		case err != nil:
+			c.recallFailedCall(pending, nil)
 			return nil, err
 		case reply.Status == protocol.StatusLate:
 			resumed := *request
@@ -28,8 +29,15 @@ func (c *Client) callFrom(request *protocol.Request, writer *Writer, start callS
 			resumed.WaitTime += time.Since(pending.detachedAt)
 			request = &resumed
 		case reply.Status == protocol.StatusRecalling:
-			return c.awaitRecalls(&pending.request, reply, start)
+			completed, err := c.awaitRecalls(&pending.request, reply, start)
+			if err != nil || completed.Errno != 0 {
+				c.recallFailedCall(pending, reply)
+			}
+			return completed, err
 		default:
+			if reply.Errno == unix.ETIMEDOUT {
+				c.recallFailedCall(pending, reply)
+			}
 			return reply, nil
 		}
 	}

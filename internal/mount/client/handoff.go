@@ -93,7 +93,7 @@ func (c *Client) Export(writers []*Writer) SessionState {
 		addWriter(writer)
 	}
 	for _, pending := range c.calls {
-		if pending.isAbandoned {
+		if pending.isAbandoned && !pending.isExcused { // an excused call has no effect to settle
 			state.AbandonedCalls = append(state.AbandonedCalls, CallState{Request: pending.request, WriterIndex: addWriter(pending.writer), IsSent: !pending.sentAt.IsZero()})
 		}
 	}

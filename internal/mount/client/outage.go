@@ -99,11 +99,14 @@ func (c *Client) abandonCall(pending *call) bool {
 		return false
 	}
 	pending.isAbandoned = true
-	// A wait for another client says nothing about a server that is still heard.
-	if pending.isExcused = pending.isBound && time.Since(c.lastHeard) < maxFrameGap; pending.isExcused {
+	switch {
+	case pending.timeout.isKilled:
+		pending.isExcused = true
+	case pending.isBound && time.Since(c.lastHeard) < maxFrameGap: // a wait for another client says nothing about a server that is still heard
+		pending.isExcused = true
 		c.logger.Error("call timed out while it waited for another client", c.describeCallLocked(&pending.request),
 			"remedy", "find the silent client with `nelfs status`")
-	} else {
+	default:
 		c.outage.abandonedCount++
 		c.outage.lastTimeout = time.Now()
 		c.logAbandonedLocked(pending)
@@ -127,6 +130,7 @@ func (c *Client) abandonCall(pending *call) bool {
 func (c *Client) settleAbandonedLocked(pending *call) {
 	if c.outage.abandonedCount--; c.outage.abandonedCount == 0 {
 		c.outage.notifyProbe()
+		c.refreshDirectoriesLocked() // an abandoned call, or a recall whose refresh has failed, may have moved one
 	}
 	c.logOutcomeLocked(pending)
 }

@@ -24,19 +24,23 @@ type overdueRecall struct {
 	file      protocol.FileID
 	arrivedAt time.Time
 	done      chan struct{}
+	// precedesChanges: see waitForStalePages. It is set before Client.mu is released.
+	precedesChanges bool
 }
 
 // markOverdueLocked has the kernel handle file, and makes WaitForOverdueRecalls wait for that.
-func (c *Client) markOverdueLocked(kind protocol.HoldSet, file protocol.FileID) {
-	c.queueRecallLocked(kind, []protocol.FileID{file}, c.addOverdueLocked(file))
+func (c *Client) markOverdueLocked(kind protocol.HoldSet, file protocol.FileID) *overdueRecall {
+	overdue, completeLocked := c.addOverdueLocked(file)
+	c.queueRecallLocked(kind, []protocol.FileID{file}, completeLocked)
+	return overdue
 }
 
 // addOverdueLocked makes WaitForOverdueRecalls wait for completeLocked.
-func (c *Client) addOverdueLocked(file protocol.FileID) (completeLocked func()) {
-	overdue := &overdueRecall{file, time.Now(), make(chan struct{})}
+func (c *Client) addOverdueLocked(file protocol.FileID) (_ *overdueRecall, completeLocked func()) {
+	overdue := &overdueRecall{file: file, arrivedAt: time.Now(), done: make(chan struct{})}
 	c.holds.overdueRecalls = append(c.holds.overdueRecalls, overdue)
 	c.overdueCount.Add(1)
-	return func() {
+	return overdue, func() {
 		close(overdue.done)
 		if c.overdueCount.Add(-1) == 0 {
 			c.holds.overdueRecalls = nil
@@ -57,7 +61,7 @@ func (c *Client) hasReadHoldLocked() bool {
 // or a directory may be held. A restarted server can send the refreshes that this client has missed only after that.
 func (c *Client) beginReassertionLocked(connection *connection) {
 	if c.holds.mayHoldDirectory || c.hasReadHoldLocked() {
-		connection.endReassertionLocked = c.addOverdueLocked(protocol.FileID{})
+		_, connection.endReassertionLocked = c.addOverdueLocked(protocol.FileID{})
 	}
 }
 

@@ -1,12 +1,19 @@
 package client
 
 import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/sys/bootclock"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // pageLeaseTime is the page lease, less the time that monitorConnection may need to notice its end.
 const pageLeaseTime = protocol.PageLease - monitorInterval
+
+// maxLateReplyCount replies that outlive the lease fail a page read. They take about CallTimeout or more.
+const maxLateReplyCount = int(CallTimeout / pageLeaseTime)
 
 // renewPageLeaseLocked notes that the server has answered a call.
 func (c *connection) renewPageLeaseLocked(answered *call) {
@@ -24,10 +31,54 @@ func (c *connection) hasOutlivedPageLeaseLocked(answered *call, reply *protocol.
 	return reply.Granted&protocol.HoldPages != 0 && c.leaseExpiredAt.Sub(answered.sentAt) > pageLeaseTime
 }
 
-// resendReadLocked discards the reply to a read, and repeats it.
-func (c *Client) resendReadLocked(pending *call) {
-	delete(c.calls, pending.request.Tag)
-	c.registerLocked(pending)
-	c.connection.enqueueLocked(pending)
-	go c.connection.stream.Flush()
+// lateRead is the state of a page read whose reply has outlived the page lease.
+type lateRead struct {
+	length     uint64 // of the caller's request
+	replyCount int
+	// unconfirmed, unless it is nil, has the data. The request then has no length, and asks only for the page version.
+	unconfirmed *protocol.Reply
+}
+
+// repeatPageReadLocked reports whether it has sent answered again or failed it, since reply may be stale.
+// Otherwise reply has the data of the caller's request.
+func (c *Client) repeatPageReadLocked(answered *call, reply *protocol.Reply) bool {
+	late, isLate := answered.lateRead, c.connection.hasOutlivedPageLeaseLocked(answered, reply)
+	isQuery := late != nil && late.unconfirmed != nil && reply.Granted&protocol.HoldPages != 0 && reply.Errno == 0
+	switch {
+	case isQuery && reply.Offset != late.unconfirmed.Offset:
+		late.unconfirmed, answered.request.Length = nil, late.length
+	case isQuery && !isLate:
+		reply.Data = late.unconfirmed.Data
+		return false
+	case !isLate:
+		return false
+	case late == nil:
+		late = &lateRead{length: answered.request.Length}
+		answered.lateRead = late
+	}
+	// Fetching the data again would keep a slow link congested.
+	if !isQuery && reply.Errno == 0 && reply.Offset != 0 {
+		late.unconfirmed, answered.request.Length = reply, 0
+	}
+	c.holds.queueRelease(reply.GrantedFile, protocol.HoldPages, 1) // the kernel gets no page from reply
+	if !c.connection.isOverloadedLocked() {
+		late.replyCount++
+	}
+	if late.replyCount == maxLateReplyCount {
+		c.logger.Error("page read failed, since each reply arrived after the end of the page lease", c.describeCallLocked(&answered.request),
+			"remedy", "map and execute files over a link whose round trip takes less than "+pageLeaseTime.String())
+		c.finishLocked(answered, nil, unix.ETIMEDOUT)
+		return true
+	}
+	c.resendLocked(answered)
+	if late.replyCount == 2 { // the next attempt then finds the link's queue empty
+		c.delayNewCallsLocked()
+	}
+	return true
+}
+
+// isOverloadedLocked reports whether a lack of CPU time, on either host, may be what delays replies.
+func (c *connection) isOverloadedLocked() bool {
+	now := time.Now()
+	return now.Sub(c.reports.lastOverload) < recoveryTime || c.ownDelay.get(now) > monitorInterval/2
 }

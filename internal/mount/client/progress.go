@@ -117,7 +117,7 @@ type reportHistory struct {
 func (c *Client) acceptProgressLocked(connection *connection, report *protocol.Reply) {
 	// On the server's clock, since a report's delay varies.
 	history, previous, age := &connection.reports, c.GetProgress().Time, max(0, report.Clock-time.Duration(report.Offset))
-	if end := c.lastHeard.Add(-age); report.Offset != history.progressClock && end.After(previous) {
+	if end := c.lastHeard.Add(-age); report.Offset > history.progressClock && end.After(previous) {
 		step := progressStep{end: end, maxLength: maxProgressGap + connection.ownDelay.get(c.lastHeard)}
 		if history.progressClock != 0 {
 			step.overloadTime = min(time.Duration(report.Count-history.overloadTotal), end.Sub(previous))
@@ -216,9 +216,20 @@ func (c *Client) getCommonDeadlineLocked(connection *connection) time.Duration {
 // deadline. New calls wait until the server has read it, or else a full queue
 // could make it late every time.
 func (c *Client) resendLateLocked(pending *call) {
+	c.resendLocked(pending)
+	c.delayNewCallsLocked()
+}
+
+// resendLocked sends an answered call again, with a new tag.
+func (c *Client) resendLocked(pending *call) {
 	delete(c.calls, pending.request.Tag)
 	c.registerLocked(pending)
 	c.connection.enqueueLocked(pending)
+	go c.connection.stream.Flush()
+}
+
+// delayNewCallsLocked makes new calls wait until the server has read the requests that were sent.
+func (c *Client) delayNewCallsLocked() {
 	c.outage.barrier.Store(c.startBoundCallLocked(c.connection, &protocol.Request{Op: protocol.OpPing}))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/ops/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -23,24 +24,24 @@ const (
 	partAlignment        = 4096
 	// maxSplittingLoad running reads keep enough cores busy. More parts would only take the read tokens of other calls.
 	maxSplittingLoad = 16
+	// minLockedReadSize is the size from which repeating a read costs more than the round trips of a lock.
+	minLockedReadSize = 4 << 20
 )
 
 // ReadParts is Call for an OpRead whose Length may exceed one frame, and of which the file
 // probably has expectedSize bytes. The reply's Data is in head, and the rest is in the tail.
+// It returns no byte before it has all, since a restart or a long pause can make it start again.
 func (c *Client) ReadParts(request *protocol.Request, expectedSize uint64, head []byte) (*protocol.Reply, ReadTail, error) {
 	startTime := metrics.ReadClock()
-	read := &largeRead{client: c, startTime: time.Now(), request: *request}
+	read := &largeRead{client: c, startTime: time.Now(), request: *request, head: head}
 	read.request.Mode = protocol.ReadPart
 	read.expectedSize = min(expectedSize, request.Length-1) + 1 // one more byte shows the end of the file
 	read.chooseParts()
-	if expectedSize < minStreamedSize {
-		defer read.record(startTime)
-		read.head = head
+	defer read.record(startTime)
+	if expectedSize < minLockedReadSize {
 		return read.fetchAtomically(0)
 	}
-	tail := read.startStream(func() { read.record(startTime) })
-	size, err := tail.MoveTo(head)
-	return &protocol.Reply{Data: head[:size]}, tail, err
+	return read.fetchAtomically(1)
 }
 
 // chooseParts sets parallelCount and partSize.
@@ -101,12 +102,6 @@ type largeRead struct {
 	parallelCount          uint64
 	// parts is the result of the latest attempt. It is complete up to its first failed or short element.
 	parts []partResult
-
-	// These are set if the read is streamed.
-	arrivals      []chan partResult // of each part but the last expected one
-	ended         chan struct{}     // until it is closed, request and parts belong to another goroutine
-	streamedParts []*protocol.Reply
-	isCanceled    atomic.Bool
 }
 
 type partResult struct {
@@ -161,9 +156,6 @@ func (r *largeRead) fetchRange(firstIndex, endIndex uint64) bool {
 			if r.isLast(r.parts[index]) {
 				hasEnded.Store(true)
 			}
-			if index < uint64(len(r.arrivals)) {
-				r.arrivals[index] <- r.parts[index]
-			}
 		}
 	}
 	r.client.runInParallel(int(min(endIndex-firstIndex, r.parallelCount)), fetchRemaining)
@@ -176,10 +168,10 @@ func (r *largeRead) isLast(part partResult) bool {
 
 // fetchPart also copies the part's share of head, while that is in this CPU's cache.
 func (r *largeRead) fetchPart(offset uint64) partResult {
-	if r.isCanceled.Load() {
-		return partResult{reply: new(protocol.Reply)}
-	}
 	request := r.request
+	if thread := request.GetWaitingThread(); thread != 0 && time.Since(r.startTime) > StallTime && caller.IsKilled(thread) {
+		return partResult{err: unix.EINTR}
+	}
 	request.Offset, request.Length = request.Offset+offset, min(r.partSize, request.Length-offset)
 	result := r.send(&request)
 	if !result.hasFailed() {
@@ -211,7 +203,7 @@ func (r *largeRead) joinParts() (*protocol.Reply, ReadTail, error) {
 			break
 		}
 	}
-	tail.take(0) // recycles the parts that are in head
+	tail.MoveTo(nil) // recycles the parts that are in head
 	joined.Data = r.head[:headSize]
 	return joined, tail, nil
 }

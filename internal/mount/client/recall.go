@@ -14,6 +14,12 @@ const releaseDelay = 20 * time.Millisecond
 // reassertBatchSize bounds what a restarted server keeps of each client that waits for its turn.
 const reassertBatchSize = 256
 
+// cleanDropDelay is well within the second by which the server outlasts the page lease.
+const cleanDropDelay = 100 * time.Millisecond
+
+// cleanPagesKind is the recallQueue of DropCleanPages. No server sends it.
+const cleanPagesKind = protocol.HoldPages | protocol.HoldRead
+
 // Kernel is the user of a Client's holds. Its methods run on background
 // goroutines, and may block and make calls.
 type Kernel interface {
@@ -39,6 +45,22 @@ type Refresher interface {
 	RefreshAll()
 }
 
+// PageClaimer is a Kernel that makes reads with FlagExclusive.
+type PageClaimer interface {
+	// NotePageRecall precedes the DropPages for a recall, whose number may be zero.
+	// It runs under the Client's lock, so it must not block or use the Client.
+	NotePageRecall(file protocol.FileID, number uint64)
+	// WriteBackStores writes the files' dirty pages back, and keeps them.
+	WriteBackStores(files []protocol.FileID)
+}
+
+// CleanPageDropper is a Kernel whose DropPages can wait for the server.
+type CleanPageDropper interface {
+	// DropCleanPages follows a DropPages that is queued or running after the end of the
+	// page lease. It drops the pages that may become stale, and does not wait for the server.
+	DropCleanPages(files []protocol.FileID)
+}
+
 type noKernel struct{}
 
 func (noKernel) EvictFiles([]protocol.FileID) {}
@@ -56,6 +78,11 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 	if refresher, ok := c.kernel.(Refresher); ok && recall.Kind&protocol.RecallRefresh != 0 {
 		for _, file := range recall.Files {
 			refresher.NoteRecalledSize(file, recall.Size)
+		}
+	}
+	if claimer, ok := c.kernel.(PageClaimer); ok && recall.Kind&^protocol.RecallOverdue == protocol.HoldPages {
+		for _, file := range recall.Files {
+			claimer.NotePageRecall(file, recall.Number)
 		}
 	}
 	if kind := recall.Kind &^ protocol.RecallOverdue; kind != recall.Kind {
@@ -77,7 +104,7 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 	switch kind {
 	case protocol.HoldPages:
 		c.holds.pageDrops = append(slices.DeleteFunc(c.holds.pageDrops, isClosed), done)
-	case protocol.HoldReference, protocol.RecallRefresh:
+	case protocol.HoldReference, protocol.RecallRefresh, protocol.RecallStores:
 	default: // one drain serves every file
 		kind, files = protocol.HoldWrite, []protocol.FileID{{}}
 	}
@@ -99,7 +126,7 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 		}
 	}
 	c.queueRecallLocked(kind, files, func() {
-		if kind == protocol.HoldPages {
+		if kind == protocol.HoldPages || kind == protocol.RecallStores {
 			c.runAfterWritebackLocked(files, completeLocked)
 		} else {
 			completeLocked()
@@ -109,6 +136,9 @@ func (c *Client) startRecallLocked(connection *connection, recall *protocol.Reca
 
 // dropAllPagesLocked runs when recalls may no longer be arriving.
 func (c *Client) dropAllPagesLocked() {
+	if _, ok := c.kernel.(CleanPageDropper); ok && len(c.holds.pages)+len(c.listUnfinishedLocked(protocol.HoldPages)) > 0 {
+		time.AfterFunc(cleanDropDelay, c.dropRemainingCleanPages)
+	}
 	files := slices.Collect(maps.Keys(c.holds.pages))
 	if len(files) == 0 {
 		return
@@ -120,6 +150,13 @@ func (c *Client) dropAllPagesLocked() {
 			c.markOverdueLocked(protocol.HoldPages, file)
 		}
 	}
+}
+
+// dropRemainingCleanPages has workers of its own, since writebacks and unanswered page reads can block all those of DropPages.
+func (c *Client) dropRemainingCleanPages() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queueRecallLocked(cleanPagesKind, c.listUnfinishedLocked(protocol.HoldPages), nil)
 }
 
 // isStaleWritebackLocked reports whether a call may write back a page that this

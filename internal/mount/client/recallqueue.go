@@ -1,6 +1,11 @@
 package client
 
-import "nelmark.example/nelfs/internal/wire/protocol"
+import (
+	"maps"
+	"slices"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
 
 // recallLimits bounds the work on one kind of recall, since each worker may block
 // a thread in the kernel. Kinds share no workers, since one may wait for another.
@@ -60,6 +65,15 @@ func (c *Client) queueRecallLocked(kind protocol.HoldSet, files []protocol.FileI
 	}
 }
 
+// listUnfinishedLocked returns the files that are queued or running for kind. One that is both appears twice.
+func (c *Client) listUnfinishedLocked(kind protocol.HoldSet) []protocol.FileID {
+	queue := c.holds.recallQueues[kind]
+	if queue == nil {
+		return nil
+	}
+	return slices.AppendSeq(slices.Collect(maps.Keys(queue.callbacks)), maps.Keys(queue.isRunning))
+}
+
 func (c *Client) runRecallWorker(queue *recallQueue, batchSize int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -96,9 +110,17 @@ func deliverRecall(kernel Kernel, kind protocol.HoldSet, files []protocol.FileID
 		kernel.EvictFiles(files)
 	case protocol.HoldPages:
 		kernel.DropPages(files)
+	case cleanPagesKind:
+		if dropper, ok := kernel.(CleanPageDropper); ok {
+			dropper.DropCleanPages(files)
+		}
 	case protocol.RecallRefresh:
 		if refresher, ok := kernel.(Refresher); ok {
 			refresher.RefreshFiles(files)
+		}
+	case protocol.RecallStores:
+		if claimer, ok := kernel.(PageClaimer); ok {
+			claimer.WriteBackStores(files)
 		}
 	default:
 		kernel.DrainReleases()

@@ -31,6 +31,8 @@ const (
 	maxIdleTickCount = 10
 	// maxMissedReportCount progress reports without a heartbeat show that a call is lost.
 	maxMissedReportCount = 8
+	// After creditedReportCount such reports, the server's progress no longer postpones the call's timeout.
+	creditedReportCount = 2
 	// secondaryBackoff follows a failed dial or a lost call.
 	secondaryBackoff = 30 * time.Second
 	// directWaitTime is how long a caller reads before a goroutine takes over, and its timeout applies.
@@ -45,6 +47,10 @@ type secondary struct {
 	reply   *protocol.Reply // partly read, or nil
 
 	idleTickCount, missedReportCount int
+	traffic                          rpc.TrafficSample
+	// suspendedTimeout is that of a call which may be lost, and creditedStart what a heartbeat gives back to it.
+	suspendedTimeout *callTimeout
+	creditedStart    callStart
 }
 
 // secondaryPool is the secondary connections of a main one. Client.mu guards it.
@@ -183,7 +189,7 @@ func (c *Client) acceptSecondaryFrame(main *connection, s *secondary, reply *pro
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	pool := &main.secondaries
-	s.missedReportCount = 0
+	s.noteHeartbeatLocked()
 	switch {
 	case c.connection != main:
 		return true
@@ -193,12 +199,17 @@ func (c *Client) acceptSecondaryFrame(main *connection, s *secondary, reply *pro
 	if isDone = reply.Status != protocol.StatusWaiting; isDone {
 		pool.releaseLocked(s, reply.AllowsSecondary)
 	}
+	c.deliverAfterRecallsLocked(main, reply)
+	return isDone
+}
+
+// deliverAfterRecallsLocked delivers a reply from a secondary connection, or keeps it until its recalls have arrived.
+func (c *Client) deliverAfterRecallsLocked(main *connection, reply *protocol.Reply) {
 	if reply.RecallCount > main.recallCount {
-		pool.earlyReplies = append(pool.earlyReplies, reply)
+		main.secondaries.earlyReplies = append(main.secondaries.earlyReplies, reply)
 	} else {
 		c.deliverReplyLocked(main, reply)
 	}
-	return isDone
 }
 
 func (p *secondaryPool) releaseLocked(s *secondary, isKept bool) {
@@ -219,21 +230,46 @@ func (c *Client) deliverEarlyRepliesLocked(main *connection) {
 	replies := pool.earlyReplies
 	pool.earlyReplies = nil
 	for _, reply := range replies {
-		if reply.RecallCount > main.recallCount {
-			pool.earlyReplies = append(pool.earlyReplies, reply)
-		} else {
-			c.deliverReplyLocked(main, reply)
-		}
+		c.deliverAfterRecallsLocked(main, reply)
 	}
 }
 
 // countReportLocked notes a progress report on the main connection, and reports whether a call is lost.
-func (p *secondaryPool) countReportLocked() (hasLostCall bool) {
-	for _, s := range p.busy {
+func (c *Client) countReportLocked(pool *secondaryPool) (hasLostCall bool) {
+	for _, s := range pool.busy {
 		s.missedReportCount++
 		hasLostCall = hasLostCall || s.missedReportCount > maxMissedReportCount
+		if s.missedReportCount != creditedReportCount {
+			continue
+		}
+		// Not only once it is lost: pings would have extended its deadline by then.
+		if pending := c.calls[s.tag]; pending != nil && pending.timeout != nil && pending.timeout.start.progress != nil && !pending.timeout.isDetached {
+			s.suspendedTimeout, s.creditedStart = pending.timeout, pending.timeout.start
+			c.suspendCreditLocked(pending.timeout)
+		}
 	}
 	return hasLostCall
+}
+
+func (s *secondary) noteHeartbeatLocked() {
+	s.missedReportCount = 0
+	s.resumeCreditLocked(s.creditedStart)
+}
+
+func (s *secondary) resumeCreditLocked(start callStart) {
+	if s.suspendedTimeout != nil && !s.suspendedTimeout.isDetached {
+		s.suspendedTimeout.start = start
+	}
+	s.suspendedTimeout = nil
+}
+
+// sampleTrafficLocked runs once in each monitorInterval. A heartbeat cannot overtake a slow frame, so a transfer counts as one.
+func (p *secondaryPool) sampleTrafficLocked() {
+	for _, s := range p.busy {
+		if s.stream.SampleTraffic(&s.traffic) {
+			s.noteHeartbeatLocked()
+		}
+	}
 }
 
 // closeUnusedLocked runs once in each monitorInterval.
@@ -248,8 +284,12 @@ func (p *secondaryPool) closeUnusedLocked() {
 	}
 }
 
-func (p *secondaryPool) closeAllLocked() {
+// closeAllLocked lets progress after the current one count again for the lost calls, which are retransmitted.
+func (p *secondaryPool) closeAllLocked(current *Progress) {
 	for _, s := range slices.Concat(p.idle, p.busy) {
 		s.stream.Close()
+		if s.suspendedTimeout != nil {
+			s.resumeCreditLocked(callStart{s.suspendedTimeout.start.time, current})
+		}
 	}
 }

@@ -3,6 +3,8 @@ package client
 import (
 	"sync/atomic"
 	"time"
+
+	"nelmark.example/nelfs/internal/mount/caller"
 )
 
 const (
@@ -54,9 +56,12 @@ type callTimeout struct {
 	start  callStart
 	timer  *time.Timer
 	state  atomic.Int32
+	// waitingThread, if not zero, ends the call by being killed. It is set before the timer starts.
+	waitingThread uint32
 	// Client.mu guards these once the call or the timer has started.
 	expiry     time.Time
 	hasExpired bool
+	isKilled   bool // it has expired early, since waitingThread was killed
 	isDetached bool // the call waits for another client
 }
 
@@ -104,6 +109,7 @@ func (t *callTimeout) updateExpiryLocked() time.Time {
 }
 
 func (t *callTimeout) check() {
+	isKilled := t.waitingThread != 0 && t.state.Load() != timeoutStopped && caller.IsKilled(t.waitingThread)
 	t.client.mu.Lock()
 	defer t.client.mu.Unlock()
 	// A wait for another client is no stall, which would make the mount scan the host's threads.
@@ -113,13 +119,16 @@ func (t *callTimeout) check() {
 	} else if t.state.Load() == timeoutStopped {
 		return
 	}
-	if remaining := time.Until(t.updateExpiryLocked()); remaining > 0 {
+	if remaining := time.Until(t.updateExpiryLocked()); remaining > 0 && !isKilled {
 		if t.state.Load() == timeoutRunning {
 			remaining = min(remaining, StallTime/4)
+		} else if t.waitingThread != 0 {
+			remaining = min(remaining, StallTime)
 		}
 		time.AfterFunc(remaining, t.check)
 		return
 	}
+	t.isKilled = isKilled
 	t.hasExpired = true
 	close(t.expired)
 }

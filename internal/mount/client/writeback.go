@@ -49,6 +49,7 @@ type writebackTable struct {
 type writebackQueue struct {
 	batches []*writebackBatch
 	stalled chan struct{} // closed from a write's timeout until the end of its batch
+	window  *writebackWindow
 }
 
 type writebackBatch struct {
@@ -111,7 +112,7 @@ func (c *Client) queuePagesLocked(template *protocol.Request, offset uint64, dat
 	table, file := &c.writebacks, template.Target.Base.ID
 	queue := table.queues[file]
 	if queue == nil {
-		queue = &writebackQueue{stalled: make(chan struct{})}
+		queue = &writebackQueue{stalled: make(chan struct{}), window: newWritebackWindow()}
 		table.queues[file] = queue
 		go c.runWritebackQueue(file, queue)
 	}
@@ -178,7 +179,11 @@ func (c *Client) writeBatch(queue *writebackQueue, batch *writebackBatch) error 
 		if write.Offset == 0 {
 			header = write
 		} else {
-			group.Go(func() error { return c.writePages(queue, write) })
+			release := queue.window.acquireSpace(len(write.Data))
+			group.Go(func() error {
+				defer release()
+				return c.writePages(queue, write)
+			})
 		}
 	})
 	err := group.Wait()

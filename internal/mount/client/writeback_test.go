@@ -236,6 +236,26 @@ func TestFirstPageIsWrittenLast(t *testing.T) {
 	})
 }
 
+func TestWritebackOnSlowLinkHasOneUnansweredWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeTime = StallTime * 11 / 10
+		_, c := startPageServer(t, writeTime)
+		for index := range uint64(maxWriteBehindSize / 2 / os.Getpagesize()) {
+			require.NoError(t, writeBackPage(c, 1+index, 'a', true))
+		}
+		for c.findAcknowledgedBatch(mappedFile.ID) != nil {
+			c.mu.Lock()
+			unansweredSize := 0
+			for _, pending := range c.calls {
+				unansweredSize += len(pending.request.Data)
+			}
+			c.mu.Unlock()
+			require.LessOrEqual(t, unansweredSize, protocol.MaxDataSize)
+			time.Sleep(writeTime / 2)
+		}
+	})
+}
+
 // The kernel does not suspend writeback during an open with O_TRUNC.
 func TestWritebackBeyondEndOfFileSucceeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

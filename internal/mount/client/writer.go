@@ -64,12 +64,18 @@ func (w *Writer) Write(request *protocol.Request) (*protocol.Reply, error) {
 		return nil, unix.EIO
 	}
 	reply, err := c.call(&write, w)
-	if err != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		w.hasFailed = true
+	// With a Count, the write is applied, and it is the wait for other clients' pages that has timed out.
+	if err != nil || reply.Errno == unix.ETIMEDOUT && reply.Count > 0 {
+		w.RecordUnknownOutcome()
 	}
 	return reply, err
+}
+
+// RecordUnknownOutcome follows a write that fails although the server may have applied it.
+func (w *Writer) RecordUnknownOutcome() {
+	w.client.mu.Lock()
+	defer w.client.mu.Unlock()
+	w.hasFailed = true
 }
 
 // waitForRoom syncs the file if a large write could not be retained. That write

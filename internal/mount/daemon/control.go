@@ -156,6 +156,10 @@ func (p *Process) handleRequest(ctx context.Context, request controlRequest) (is
 	reply := controlReply{Mountpoint: p.mountpoint}
 	switch request.Operation {
 	case upgradeOperation:
+		if strings.HasPrefix(request.Executable, p.mountpoint+"/") { // its page faults would wait for itself
+			err = fmt.Errorf("the new binary %s is on the mount that it would serve; install it on a local disk", request.Executable)
+			break
+		}
 		isReplaced, err = p.handOver(ctx, request.Executable, &reply)
 	case remountOperation:
 		err = p.namespace.Remount(request.Flags)

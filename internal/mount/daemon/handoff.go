@@ -22,7 +22,7 @@ import (
 //	                       ◄──  report
 //	suspends; the State    ──►  adopts it
 //	                       ◄──  report
-//	true, the commit       ──►  starts to serve
+//	true, the commit       ──►  starts its watchdog, and then to serve
 //	exits                  ◄──  report
 //
 // Before the commit the successor has changed nothing outside itself, so after
@@ -156,12 +156,14 @@ func TakeOver(options Options, parent *Parent, version int) (_ *Process, err err
 	if err := errors.Join(parent.Report(nil), parent.Decode(new(bool))); err != nil {
 		return nil, fmt.Errorf("the running process did not hand over: %w", err)
 	}
+	// After the commit, until which the predecessor may kill this process and resume. Before
+	// start, from which a death can leave a thread blocked and the connections open.
+	if err := p.restartWatchdog(); err != nil {
+		options.Logger.Error("serving without a watchdog until the next upgrade", "error", err)
+	}
 	start()
 	p.requests = p.control.serve()
 	_ = parent.Report(nil) // the mount is this process's, whatever has become of the parent
 	parent.file.Close()
-	if err := p.restartWatchdog(); err != nil {
-		options.Logger.Error("serving without a watchdog until the next upgrade", "error", err)
-	}
 	return p, nil
 }

@@ -35,6 +35,9 @@ func (c *Connection) InvalidateEntry(parentID uint64, name string) {
 	c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: parentID, NameLen: uint32(len(name))}, []byte(name+"\x00"))
 }
 
+// WaitForInodeLock takes and releases the lock of a node that is no directory, for which InvalidateEntry does nothing else.
+func (c *Connection) WaitForInodeLock(nodeID uint64) { c.InvalidateEntry(nodeID, "x") }
+
 // ExtendSize raises a node's cached size to size, which is not zero, and then
 // waits for an unanswered READ of the last page.
 //

@@ -125,7 +125,7 @@ func (c *Connection) waitUntilWritebackResumes(nodeID uint64) {
 		if locked == nil {
 			locked = make(chan struct{})
 			go func() {
-				c.InvalidateEntry(nodeID, "x") // takes the lock, and then finds that the node is no directory
+				c.WaitForInodeLock(nodeID)
 				close(locked)
 			}()
 		}

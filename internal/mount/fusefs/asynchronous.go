@@ -15,7 +15,7 @@ import (
 // The kernel may pass requests of io_uring and Linux AIO to fuse_direct_IO, which truncates the file
 // after a failed write and, where losesOffset is true, does not advance the request's offset. So:
 //
-//   - A request at the file position leaves the position unchanged. It is refused.
+//   - A request at the file position leaves the position unchanged. See positionupdate.go.
 //   - io_uring continues a short nonblocking attempt at its first offset. A read that may be
 //     short therefore gets EAGAIN until a worker makes the blocking attempt, which is final.
 //   - The truncation is to the kernel's size, which may predate another client's write. It is refused.
@@ -30,7 +30,7 @@ const statusRefused = fuse.Status(unix.EOPNOTSUPP)
 const maxRetryCount = 1 << 16
 
 // ringState is what a handle's asynchronous requests leave for later ones. A handoff
-// drops it, which at worst fails a request.
+// drops all but positionState, which at worst fails a request.
 type ringState struct {
 	mu           sync.Mutex
 	rings        []caller.Ring      // of the process that made the last request
@@ -38,6 +38,7 @@ type ringState struct {
 	writeFailure fuse.Status        // see recordFailedWrite
 	failedWriter uint32             // the thread whose latest write failed, or zero
 	continuation writeContinuation
+	positionState
 }
 
 // retryKey describes an expected READ request. The thread is zero for any worker, and
@@ -48,35 +49,39 @@ type retryKey struct {
 }
 
 type retry struct {
-	verdict      fuse.Status
-	attemptCount int
+	verdict fuse.Status
+	// positionMatches are the first attempt's matches, if it usesFilePosition. The queue may lose them during the retries.
+	positionMatches []caller.Submission
+	attemptCount    int
 }
 
 // maxNonblockingAttemptCount is APOLL_MAX_RETRY, after which io_uring gives a request to a worker.
 const maxNonblockingAttemptCount = 128
 
-func (s *ringState) expectRetry(key retryKey, verdict fuse.Status) {
+func (s *ringState) expectRetry(key retryKey, expected retry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.retries == nil || len(s.retries) == maxRetryCount {
 		s.retries = map[retryKey]retry{}
 	}
-	s.retries[key] = retry{verdict, s.retries[key].attemptCount + 1}
+	expected.attemptCount = s.retries[key].attemptCount + 1
+	s.retries[key] = expected
 }
 
-// findRetry returns the verdict for key, and forgets it if isFinal is true.
-func (s *ringState) findRetry(key retryKey, isFinal bool) (verdict fuse.Status, ok bool) {
+// findRetry returns the retry for key, and forgets it if isFinal is true.
+func (s *ringState) findRetry(key retryKey, isFinal bool) (found retry, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	found, ok := s.retries[key]
+	found, ok = s.retries[key]
 	switch {
 	case !isFinal:
 	case found.attemptCount > maxNonblockingAttemptCount*3/2: // identical reads share the key
-		s.retries[key] = retry{found.verdict, found.attemptCount - maxNonblockingAttemptCount}
+		found.attemptCount -= maxNonblockingAttemptCount
+		s.retries[key] = found
 	default:
 		delete(s.retries, key)
 	}
-	return found.verdict, ok
+	return found, ok
 }
 
 // transfer is one READ, WRITE or truncating SETATTR request.
@@ -90,7 +95,8 @@ type transfer struct {
 	wholeBuffer  caller.Buffer // of an asynchronous append that may be split
 	// mayBeContinuation: an earlier part of this io_uring write may have been executed.
 	mayBeContinuation bool
-	mustBeAtEnd       bool // see verifyAppendFlag
+	mustBeAtEnd       bool            // see verifyAppendFlag
+	update            *positionUpdate // of a request at the file position, which the handler must end or pass on
 
 	// findSubmissions sets these.
 	matches           []caller.Submission // those that the request may be the start of
@@ -131,7 +137,9 @@ func (t *transfer) searchRings(rings []caller.Ring, openFlags uint32) {
 		t.matches, t.hasIncompleteRing = append(t.matches, t.selectMatches(submissions, openFlags)...), t.hasIncompleteRing || isIncomplete
 	}
 	if slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return !isAtPosition(s) }) {
-		t.matches = slices.DeleteFunc(t.matches, t.isAtOtherPosition)
+		t.matches = slices.DeleteFunc(t.matches, func(s caller.Submission) bool {
+			return (t.operation != caller.Write || !isAppend(openFlags, s.Flags)) && t.isAtOtherPosition(s) // an append's offset is the size
+		})
 	}
 }
 
@@ -140,7 +148,7 @@ func (t *transfer) isAtOtherPosition(s caller.Submission) bool {
 		return false
 	}
 	position, ok := t.thread.ReadPosition(s.Descriptor)
-	return ok && position != t.offset
+	return ok && position != t.offset && !t.handle.ring.isStaleOffset(t.offset)
 }
 
 func (t *transfer) selectMatches(submissions []caller.Submission, openFlags uint32) []caller.Submission {
@@ -171,15 +179,24 @@ func (t *transfer) mayBeSplit() bool {
 // checkOffset refuses a request of io_uring unless it is known to have an explicit
 // offset: by all the submissions that it may be, or by differing from the file position.
 func (t *transfer) checkOffset() fuse.Status {
+	if t.usesFilePosition() { // which the caller may still serve
+		return statusRefused
+	}
 	mayBeAtPosition := slices.ContainsFunc(t.matches, isAtPosition)
 	if !mayBeAtPosition && (len(t.matches) == 0 || t.hasIncompleteRing) { // A registered file needs no descriptor, and starts at zero.
-		mayBeAtPosition = t.offset == 0 || slices.Contains(t.thread.ListPositions(t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode), t.offset)
+		mayBeAtPosition = t.offset == 0 || slices.Contains(t.listPositions(), t.offset) || t.handle.ring.isStaleOffset(t.offset)
 	}
 	if mayBeAtPosition {
-		return t.refuseRequest("this kernel does not advance the file position for io_uring")
+		return t.refuseRequest(ambiguousPositionReason)
 	}
 	return fuse.OK
 }
+
+func (t *transfer) listPositions() []uint64 {
+	return t.thread.ListPositions(t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode)
+}
+
+const ambiguousPositionReason = "an io_uring request may be at the file position, which this kernel does not advance, and its queue names no descriptor for certain"
 
 const uninspectableReason = "the caller's system call cannot be read; it must be in the mount's PID namespace"
 
@@ -201,7 +218,7 @@ func (fs *fileSystem) logRefusal(reason string, pid, uid uint32) fuse.Status {
 }
 
 // guardRead calls read, which returns a byte count, unless its result would be misplaced.
-func (fs *fileSystem) guardRead(source *handle, in *fuse.ReadIn, read func() (int, fuse.Status)) fuse.Status {
+func (fs *fileSystem) guardRead(source *handle, in *fuse.ReadIn, read func(offset uint64) (int, fuse.Status)) fuse.Status {
 	mustBeComplete, status := false, fuse.OK
 	key := retryKey{size: in.Size, offset: in.Offset}
 	if losesOffset(in.Flags) {
@@ -210,15 +227,20 @@ func (fs *fileSystem) guardRead(source *handle, in *fuse.ReadIn, read func() (in
 		if t.origin == caller.RingWorker {
 			key.thread = in.Pid
 		}
-		mustBeComplete, status = t.admitRead(key)
+		if !t.resumePositionUpdate() {
+			mustBeComplete, status = t.admitRead(key)
+		}
 		u.end()
+		if t.update != nil {
+			return t.readAtPosition(read)
+		}
 	}
 	if !status.Ok() {
 		return status
 	}
-	count, status := read()
+	count, status := read(in.Offset)
 	if mustBeComplete && count > 0 && count < int(in.Size) {
-		source.ring.expectRetry(key, fuse.OK)
+		source.ring.expectRetry(key, retry{})
 		return fuse.EAGAIN
 	}
 	return status
@@ -226,23 +248,26 @@ func (fs *fileSystem) guardRead(source *handle, in *fuse.ReadIn, read func() (in
 
 // admitRead returns mustBeComplete for an attempt that may be nonblocking. key describes its retry.
 func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) {
-	if t.origin == caller.Synchronous || t.origin == caller.LinuxAIO {
-		return false, fuse.OK
+	if status := t.checkPosition(); !status.Ok() || t.origin == caller.Synchronous || t.origin == caller.LinuxAIO {
+		return false, status
 	}
 	if t.origin == caller.Uninspectable {
 		return false, t.refuseRequest(uninspectableReason)
 	}
 	state, isWorker := &t.handle.ring, t.origin == caller.RingWorker
-	verdict, isRetry := state.findRetry(key, isWorker)
+	expected, isRetry := state.findRetry(key, isWorker)
 	if isRetry && !isWorker {
-		state.expectRetry(key, verdict)
+		state.expectRetry(key, expected)
 		return false, fuse.EAGAIN
 	} else if !isRetry && isWorker {
-		verdict, isRetry = state.findRetry(retryKey{size: key.size, offset: key.offset}, true)
+		expected, isRetry = state.findRetry(retryKey{size: key.size, offset: key.offset}, true)
 	}
 	_, mayContinue := state.findRetry(retryKey{thread: t.header.Pid, offset: t.offset}, true)
 	t.findSubmissions(0)
-	isBlocking := isRetry || mayContinue && len(t.matches) == 0
+	if expected.positionMatches != nil {
+		t.matches, t.hasIncompleteRing = append(t.matches, expected.positionMatches...), false
+	}
+	verdict, isBlocking := expected.verdict, isRetry || mayContinue && len(t.matches) == 0
 	if isRetry && verdict.Ok() && slices.ContainsFunc(t.matches, isAtPosition) { // an identical read may have left the verdict
 		verdict = t.checkOffset()
 	} else if !isBlocking {
@@ -254,15 +279,20 @@ func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) 
 	}
 	isWhole := len(t.matches) > 0 && !t.mayBeSplit()
 	switch {
+	case t.usesFilePosition() && isBlocking:
+		return false, t.beginPositionUpdate(false)
+	case t.usesFilePosition(): // only a blocking attempt is certain to end with the store
+		expected.positionMatches = t.matches
 	case isBlocking && verdict.Ok() && !isWhole:
-		state.expectRetry(retryKey{thread: t.header.Pid, offset: t.offset + t.size}, fuse.OK)
+		state.expectRetry(retryKey{thread: t.header.Pid, offset: t.offset + t.size}, retry{})
 		return false, fuse.OK
 	case isBlocking, isWorker && !verdict.Ok():
 		return false, verdict
 	case verdict.Ok() && (isWhole || isWorker && !t.mayBeSplit()):
 		return true, fuse.OK
 	}
-	state.expectRetry(key, verdict)
+	expected.verdict = verdict
+	state.expectRetry(key, expected)
 	return false, fuse.EAGAIN
 }
 
@@ -271,6 +301,9 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 	call := &t.call
 	if t.origin == caller.Uninspectable {
 		return 0, t.refuseRequest(uninspectableReason)
+	}
+	if status := t.checkPosition(); !status.Ok() {
+		return 0, status
 	}
 	if call.Kind == caller.KindWriteVector && call.GetFlags()&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 && t.isOutsideCall() {
 		t.origin, t.call = caller.Undetermined, caller.TransferCall{}
@@ -312,7 +345,12 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 	if !failure.Ok() {
 		return 0, failure
 	}
-	return flags, t.checkOffset()
+	if !t.usesFilePosition() {
+		return flags, t.checkOffset()
+	} else if t.findWriteEnd(data) == 0 { // the request's own entry has been overwritten
+		return 0, t.refuseRequest(ambiguousPositionReason)
+	}
+	return flags, t.beginPositionUpdate(flags == protocol.FlagAppend)
 }
 
 // writeContinuation is where the next part of an io_uring write would start.

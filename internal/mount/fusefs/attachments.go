@@ -302,16 +302,22 @@ func (t *nodeTable) listAttachedSubdirectories(parent *node) map[*node]entryName
 
 // moveToTemporaryName moves a dentry into the directory at parentLocation, which for the
 // root needs no permission. The next lookup of the real path moves the dentry there.
-func (fs *fileSystem) moveToTemporaryName(directory *node, parentLocation string, user *protocol.Credentials) {
+func (fs *fileSystem) moveToTemporaryName(directory *node, parentLocation string, user *protocol.Credentials) (hasMoved bool) {
 	name := temporaryPrefix + rand.Text()
 	fs.nodes.attachments.temporaryNames.Store(name, directory)
 	defer fs.nodes.attachments.temporaryNames.Delete(name)
+	var hasSucceeded atomic.Bool
 	waitWithTimeout(func() {
 		// ESTALE: the table has the new name, but the kernel did not get the locks for the move.
-		for attempt := 0; attempt < maxMoveAttemptCount && errors.Is(fs.lookUpAs(user, path.Join(parentLocation, name)), unix.ESTALE); attempt++ {
+		for attempt := range maxMoveAttemptCount {
+			if err := fs.lookUpAs(user, path.Join(parentLocation, name)); !errors.Is(err, unix.ESTALE) {
+				hasSucceeded.Store(err == nil)
+				return
+			}
 			time.Sleep(firstMoveBackoff << attempt)
 		}
 	}, refreshTimeout)
+	return hasSucceeded.Load()
 }
 
 // lookUpTemporary answers the lookup of moveToTemporaryName, and no other.

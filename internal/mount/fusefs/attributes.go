@@ -44,9 +44,15 @@ func convertAttributes(entry *protocol.Entry) fuse.Attr {
 
 // getAttributes returns the current attributes of the upcall's node. A removed
 // directory keeps its last ones, with no links.
-func (u *upcall) getAttributes(isForSeek bool) (*protocol.Entry, fuse.Status) {
+func (u *upcall) getAttributes(isForSeek, includesStores bool) (*protocol.Entry, fuse.Status) {
 	startClock := u.fs.nodes.getClock()
-	reply, status := u.send(newRequest(protocol.OpLookup, ""))
+	reply, status := fetchAttributes(u.send, includesStores)
+	if status == fuse.EACCES {
+		status = u.retryAsOpener(func() (status fuse.Status) {
+			reply, status = fetchAttributes(u.sendToServer, includesStores)
+			return status
+		})
+	}
 	switch {
 	case status.Ok():
 		entry := reply.GetLastEntry()
@@ -71,7 +77,7 @@ func (u *upcall) getAttributes(isForSeek bool) (*protocol.Entry, fuse.Status) {
 
 func (u *upcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fuse.Status) {
 	clock := u.fs.nodes.getClock() // a forwarded reply is older, but hasNewerState has found no change since
-	entry, status := u.getAttributes(isForSeek)
+	entry, status := u.getAttributes(isForSeek, !isForSeek)
 	if status.Ok() && entry.Attributes.GetType() == unix.S_IFREG {
 		status = u.confirmReplySize(sizeObservation{&entry.Attributes, clock})
 	}
@@ -81,6 +87,9 @@ func (u *upcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fuse.Sta
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
+	if status, isAnswered := u.answerDetachedStat(out); isAnswered {
+		return status
+	}
 	entry, status := u.getAttributesForStat(in.Flags()&fuse.FUSE_GETATTR_FH != 0)
 	if status.Ok() {
 		out.Attr = convertAttributes(entry)
@@ -124,9 +133,11 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	// before a change that will clear them on the server.
 	if in.Valid&^fuse.FATTR_FH == 0 && u.getSystemCall().Kind != caller.KindChangeOwner {
 		version := fs.nodes.getSizeVersion(u.node)
-		entry, status := u.getAttributes(false)
+		entry, status := u.getAttributes(false, false)
 		if status.Ok() {
-			entry = u.prepareReset(entry, version)
+			entry, status = u.prepareReset(entry, version)
+		}
+		if status.Ok() {
 			fs.nodes.setAttributes(u.node, &entry.Attributes)
 			fs.dropOutdatedTail(u.node)
 			out.Attr = convertCachedAttributes(u.node, entry)
@@ -168,13 +179,16 @@ func (u *upcall) changeAttributes(request *protocol.Request) (*protocol.Entry, f
 	if !status.Ok() {
 		return nil, status
 	}
-	return u.prepareReset(reply.GetLastEntry(), version), fuse.OK
+	return u.prepareReset(reply.GetLastEntry(), version)
 }
 
 // truncateFile handles a SETATTR of the size. Until its reply the kernel takes no smaller size.
 func (u *upcall) truncateFile(request *protocol.Request, target *handle, out *fuse.AttrOut) fuse.Status {
 	u.node.size.isTruncating.Store(true)
 	defer u.node.size.isTruncating.Store(false)
+	if status := u.fs.waitForDiscardedPages(u.node); !status.Ok() {
+		return status
+	}
 	entry, status := u.changeAttributes(request)
 	if !status.Ok() {
 		return status
@@ -246,8 +260,19 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	fs.threads.channels.parents.closeAll()
+	u := fs.beginUpcall(header)
+	defer u.end()
+	if status := u.getDeferredFailure(u.node.reference); !status.Ok() {
+		return status
+	}
 	// The base is the root, since the caller's directory may have been removed.
 	reply, status := fs.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(header)})
+	if status == fuse.EACCES {
+		status = u.retryAsOpener(func() (status fuse.Status) {
+			reply, status = fs.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(u.header)})
+			return status
+		})
+	}
 	if !status.Ok() {
 		return status
 	}

@@ -37,6 +37,7 @@ const (
 )
 
 const (
+	lookupOpcode                    = 1
 	forgetOpcode, batchForgetOpcode = 2, 42
 	readOpcode, writeOpcode         = 15, 16
 	releaseOpcode, releaseDirOpcode = 18, 29
@@ -50,8 +51,9 @@ type requestKind struct {
 
 // slowCall is a system call that a stall has delayed.
 type slowCall struct {
-	start      time.Time
-	invocation caller.Invocation
+	start        time.Time
+	invocation   caller.Invocation
+	systemCallID caller.SystemCallID // at its latest request
 	// isOnVolume: it has made a request, or its arguments name the volume. Otherwise
 	// its thread may be blocked on something else, which must not fail calls here.
 	isOnVolume                  bool
@@ -111,6 +113,11 @@ func (fs *fileSystem) BeginRequest(header fuse.InHeader) {
 	if (header.Opcode == readOpcode || header.Opcode == writeOpcode) && call.invocation.IsCountedTransfer() {
 		return
 	}
+	previousID := call.systemCallID
+	call.systemCallID = caller.NewThread(header.Pid).GetSystemCallID()
+	if header.Opcode == lookupOpcode && previousID != 0 && previousID == call.systemCallID && call.invocation.Kind != caller.KindUnknown {
+		return // one path has several symlinks in a directory
+	}
 	kind := requestKind{header.Opcode, header.NodeId}
 	if call.requestCounts[kind]++; call.requestCounts[kind] > maxRepeatCount { // a loop of identical calls
 		call.restart(time.Now())
@@ -142,6 +149,7 @@ func (t *callTable) isActive(id uint32) bool {
 
 // limitCallAge runs once a second.
 func (fs *fileSystem) limitCallAge() {
+	caller.AdvanceTick()
 	t, now, hasStalled := fs.calls, time.Now(), fs.client.TakeStall()
 	uninspected := map[uint32]*slowCall{}
 	t.mu.Lock()
@@ -160,7 +168,19 @@ func (fs *fileSystem) limitCallAge() {
 	if len(uninspected) > 0 {
 		waitWithTimeout(func() { fs.inspectCalls(uninspected, now) }, inspectionTimeout)
 	}
+	t.correctStarts()
 	fs.client.SetOldestStart(t.findOldestStart())
+}
+
+// correctStarts replaces each assumed start that the BPF program shows to be too early.
+func (t *callTable) correctStarts() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, call := range t.slowCalls {
+		if earliest := caller.GetEarliestCallStart(id); earliest.After(call.start) {
+			call.start = earliest
+		}
+	}
 }
 
 // postponeStartsLocked takes the time in which the server made progress out of the calls' ages.

@@ -1,11 +1,13 @@
 package fusefs
 
 import (
+	"cmp"
 	"os"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -33,6 +35,9 @@ func (t *nodeTable) mayDiscardStores(target *node, offset, length uint64) bool {
 // CopyFileRange copies through this process.
 func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	source, target := fs.handles.get(in.FhIn), fs.handles.get(in.FhOut)
+	if status := cmp.Or(source.ring.checkCopyPosition(in.Pid, caller.Read, in.OffIn, true), target.ring.checkCopyPosition(in.Pid, caller.Write, in.OffOut, true)); !status.Ok() {
+		return 0, status
+	}
 	if fs.nodes.mayDiscardStores(target.node, in.OffOut, in.Len) {
 		return 0, statusCopyFallback
 	}

@@ -78,7 +78,7 @@ func (u *upcall) findEntry(name entryName) (reply *protocol.Reply, status fuse.S
 		return reply, status
 	}
 	if found := &reply.GetLastEntry().Attributes; !found.IsDirectory() && found.UID != u.header.Uid {
-		status = u.checkCreateOfExisting(found, u.getOpenFlags())
+		status = u.checkCreateOfExisting(found, u.getOpenFlags(name.name))
 	}
 	return reply, status
 }

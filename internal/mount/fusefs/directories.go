@@ -29,11 +29,16 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	if directory.remote == nil {
 		return fuse.ENOENT
 	}
-	if in.Offset == math.MaxInt64 { // the end marker, after which the server lists nothing more
+	if in.Offset == 0 {
+		fs.detectShortOffsets(directory, &in.InHeader)
+	}
+	offset := directory.shortOffsets.expand(in.Offset)
+	if offset == math.MaxInt64 { // the end marker, after which the server lists nothing more
 		return fuse.OK
 	}
 	request := directory.newRequest(protocol.OpReadDirectory, &in.InHeader)
-	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
+	request.Offset, request.Length, request.OpenFlags = offset, uint64(in.Size), in.Flags&unix.O_NOATIME
+	request.SetWaitingThread(in.Pid)
 	reply, status := fs.send(request)
 	if status == statusStale { // it was removed
 		return fuse.ENOENT
@@ -41,7 +46,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 		return status
 	}
 	for _, entry := range reply.Listing {
-		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: entry.Inode, Mode: uint32(entry.Type) << 12, Off: entry.NextOffset}) {
+		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: entry.Inode, Mode: uint32(entry.Type) << 12, Off: directory.shortOffsets.shorten(entry.NextOffset)}) {
 			break
 		}
 	}

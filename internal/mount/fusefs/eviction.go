@@ -68,7 +68,7 @@ func (t *nodeTable) collectUnused() (ids []uint64, names []entryName) {
 	defer t.mu.Unlock()
 	t.endAllStabilityLocked() // so that each directory's next lookup resets idleSeconds
 	for _, file := range t.byID {
-		if file.id == fusedev.RootID {
+		if file.id == fusedev.RootID || file == t.refreshes.hiddenDirectory {
 			continue
 		}
 		file.idleSeconds++

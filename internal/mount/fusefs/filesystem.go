@@ -42,8 +42,8 @@ type volumeClient interface {
 }
 
 // fileSystem serves one volume. It implements fuse.RawFileSystem and
-// client.Kernel. Only a lock wait heeds its cancel channel: a signal never
-// abandons any other call.
+// client.Kernel. Only a lock wait heeds its cancel channel. Of the other
+// calls, a fatal signal ends those whose request has a waiting thread.
 //
 // Lock order: thread.mu, lockTable.retryMu, then any one of the tables' mutexes,
 // which are never held during I/O.
@@ -130,12 +130,15 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 	}
 	fs.deviceNumber.Store(unix.Mkdev(root.Dev_major, root.Dev_minor))
 	fs.setFaultWindow()
+	fs.cacheHiddenDirectory()
 	fs.startPeriodicTasks()
 	return fs, nil
 }
 
 func (fs *fileSystem) startPeriodicTasks() {
+	fs.scheduleInheritedProgramWatches()
 	go fs.runPeriodically(fs.evictUnusedNodes)
+	go fs.runPeriodically(fs.restoreHiddenDirectory)
 	go fs.runPeriodically(fs.closeIdleThreads)
 	go fs.runPeriodically(fs.limitCallAge)
 	go fs.runPeriodically(fs.device.RenewPageTimer)

@@ -38,8 +38,8 @@ func (u *upcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
 			return nil, status
 		}
 	}
-	if reply == nil {
-		return u.sendToServer(new(*request))
+	if reply == nil || u.isDeniedUnderMount(reply) {
+		return u.sendSingleLookup(name)
 	}
 	return u.acceptReply(request, reply)
 }
@@ -174,6 +174,7 @@ func (u *upcall) sendWalks(walks []*walk) fuse.Status {
 	}
 	send := func(w *walk) {
 		w.request.Target.Base, w.request.Caller = u.node.reference, credentials
+		w.request.SetWaitingThread(u.header.Pid)
 		w.reply, w.status = u.fs.send(w.request)
 	}
 	var group sync.WaitGroup
@@ -221,7 +222,7 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 		}
 		return steps, route{}
 	case w.route.searchesLast(w.count) && reply.Errno == unix.EACCES && last[0].Attributes.IsDirectory():
-		steps[len(steps)-1].reply = protocol.Reply{Errno: unix.EACCES}
+		steps[len(steps)-1].reply = protocol.Reply{Errno: unix.EACCES, Entries: last} // see isDeniedUnderMount
 		return steps, route{}
 	}
 
@@ -230,7 +231,7 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 	// The kernel refreshes a regular file's mode before it checks for execution.
 	checksExecution := fileType == unix.S_IFREG && w.finalOp != 0 && (final.Flags&protocol.FlagExecute != 0 || final.Mode&unix.X_OK != 0)
 	if w.finalOp == protocol.OpLookup || checksExecution {
-		add(newRequest(protocol.OpLookup, ""), protocol.Reply{Entries: last}, 0)
+		add(newRequest(protocol.OpLookup, ""), protocol.Reply{Entries: last, Count: reply.Count}, 0)
 	}
 	if w.finalOp == protocol.OpAccess || w.finalOp == protocol.OpGetXattr || w.finalOp == protocol.OpListXattrs ||
 		w.finalOp == protocol.OpReadLink && fileType == unix.S_IFLNK ||

@@ -19,10 +19,15 @@ type handle struct {
 	holds        protocol.HoldSet // some of protocol.OpenHolds
 	deferralFlag protocol.Flags   // for copy_file_range, whose request has no open flags
 
+	// programDirectory is where execve found the file. A lookup of another hard link changes the node's name.
+	programDirectory *node
+
 	lockSession   atomic.Uint64 // the session of its locks, or zero
 	usesPageCache atomic.Bool
-	isEmptying    atomic.Bool // see recordEmptying
+	isEmptying    atomic.Bool   // see recordEmptying
+	userThreadID  atomic.Uint32 // see findUserDescriptor
 	ring          ringState
+	shortOffsets  shortOffsets
 }
 
 // newRequest returns a request on the handle, for the caller in header.
@@ -40,7 +45,12 @@ func (h *handle) newOwnRequest(op protocol.Op) *protocol.Request {
 	return request
 }
 
+// getOpener returns the caller of requests that need no permission. A squashed root stays
+// root, since the server need not list the user whom it became.
 func (h *handle) getOpener() protocol.Credentials {
+	if h.remote == nil || h.remote.Opener.IsAnonymous() {
+		return protocol.Credentials{}
+	}
 	return protocol.Credentials{UID: h.remote.Opener.UID, GID: h.remote.Opener.GID}
 }
 
@@ -60,6 +70,9 @@ func (t *handleTable) get(id uint64) *handle {
 func (fs *fileSystem) addHandle(opened *node, openFlags uint32, reply *protocol.Reply) uint64 {
 	added := &handle{node: opened, remote: reply.Handle, writer: fs.client.NewWriter(), holds: takeHolds(reply, protocol.OpenHolds)}
 	added.deferralFlag = getDeferralFlag(openFlags)
+	if added.holds&protocol.HoldExecute != 0 {
+		added.programDirectory = fs.nodes.findKnownParent(opened)
+	}
 	fs.handles.mu.Lock()
 	fs.handles.lastID++
 	added.id = fs.handles.lastID
@@ -72,6 +85,9 @@ func (fs *fileSystem) addHandle(opened *node, openFlags uint32, reply *protocol.
 	}
 	opened.handles[added] = struct{}{}
 	fs.nodes.mu.Unlock()
+	if added.holds&protocol.HoldExecute != 0 {
+		fs.scheduleProgramWatch(added.id)
+	}
 	return added.id
 }
 

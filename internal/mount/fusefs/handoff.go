@@ -62,6 +62,13 @@ func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), e
 		n.allowChannels(true)
 		return nil, nil, err
 	}
+	if err = waitForPositionUpdates(); err != nil {
+		for _, device := range devices {
+			device.Resume()
+		}
+		n.allowChannels(true)
+		return nil, nil, err
+	}
 	state = &State{Description: n.options.Description, Mountpoint: n.options.Mountpoint, HasRoot: n.root != nil, Volumes: make([]VolumeState, len(n.volumes))}
 	var group sync.WaitGroup
 	for index, volume := range n.volumes {
@@ -125,6 +132,11 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	var startDevice func()
 	if fs.device, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {
 		return nil, err
+	}
+	for _, paged := range fs.nodes.listNodes(func(imported *node) bool { return imported.pages != nil }) { // for this process's watchdog
+		if err := fs.device.AddPagedNode(paged.id); err != nil {
+			return nil, err
+		}
 	}
 	n.register(&mountedVolume{Volume{state.Path, session, state.IsRemoved}, fs})
 	return func() {

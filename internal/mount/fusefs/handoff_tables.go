@@ -39,6 +39,7 @@ type NodeState struct {
 	Watcher                                                  *protocol.Credentials
 	RemovalTime, LinkTime                                    time.Duration // until removalEnd and linkEnd
 	IsDirectory, IsLinkable, IsMovePending, IsUnlinked       bool
+	MayHaveWatch                                             bool
 	HasHardLinks, HasPages, IsIndexedByFile, IsIndexedByName bool
 }
 
@@ -49,6 +50,11 @@ type HandleState struct {
 	Holds                 protocol.HoldSet
 	DeferralFlag          protocol.Flags
 	UsesPageCache         bool
+	ShortOffsets          []uint64
+	StaleOffsets          []uint64
+	UpdatedPosition       uint64
+	ProgramDirectory      uint64
+	LostPositions         []uint64 // at most one; gob omits a pointer to zero
 }
 
 // LockState is a heldLock and its owner.
@@ -114,6 +120,9 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 	fs.threads.byID.visitAll(func(id uint32, thread *thread) { // no upcall holds a thread, so this excludes everybody
 		fs.discardAnswers(&thread.state)
 		fs.discardAnnouncement(thread)
+		if callID := thread.state.id; callID != 0 && callID != thread.GetSystemCallID() {
+			thread.state.splitWrite = splitWrite{} // the successor has no ID to tell that its call has ended
+		}
 		state.Threads = append(state.Threads, thread.state.export(id))
 	})
 
@@ -131,10 +140,15 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 	state.LastHandleID, state.FailedUnlocks = fs.handles.lastID, fs.locks.failed
 	for _, h := range fs.handles.byID {
 		writers = append(writers, h.writer)
-		state.Handles = append(state.Handles, HandleState{
+		exported := HandleState{
 			ID: h.id, Node: h.node.id, LockSession: h.lockSession.Load(), Remote: h.remote, Holds: h.holds,
-			DeferralFlag: h.deferralFlag, UsesPageCache: h.usesPageCache.Load(),
-		})
+			DeferralFlag: h.deferralFlag, UsesPageCache: h.usesPageCache.Load(), ShortOffsets: h.shortOffsets.export(),
+			StaleOffsets: h.ring.staleOffsets, UpdatedPosition: h.ring.updatedPosition, ProgramDirectory: h.programDirectory.getID(),
+		}
+		if h.ring.lostPosition != nil {
+			exported.LostPositions = []uint64{*h.ring.lostPosition}
+		}
+		state.Handles = append(state.Handles, exported)
 	}
 	for _, owners := range fs.locks.byNode {
 		for owner, locks := range owners {
@@ -154,7 +168,7 @@ func (t *nodeTable) exportNodeLocked(n *node) NodeState {
 		Watcher:         n.watcher,
 		MinAppendOffset: minOffset, AppendOffsetCount: maxOffset - minOffset + 1,
 		RemovalTime: max(0, time.Duration(n.removalEnd.Load())-now), LinkTime: max(0, time.Duration(n.linkEnd.Load())-now),
-		IsDirectory: n.isDirectory, IsLinkable: n.isLinkable.Load(), IsMovePending: n.isMovePending.Load(), IsUnlinked: n.isUnlinked,
+		IsDirectory: n.isDirectory, IsLinkable: n.isLinkable.Load(), IsMovePending: n.isMovePending.Load(), IsUnlinked: n.isUnlinked, MayHaveWatch: n.mayHaveWatch.Load(),
 		HasHardLinks: n.hasHardLinks, HasPages: n.pages != nil, IsIndexedByFile: t.byFile[n.reference.ID] == n, IsIndexedByName: t.byName[n.name] == n,
 	}
 }
@@ -219,8 +233,14 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 	fs.handles.lastID, fs.locks.failed = state.LastHandleID, state.FailedUnlocks
 	for index, open := range state.Handles {
 		h := &handle{id: open.ID, node: nodes.find(open.Node), remote: open.Remote, writer: writers[index], holds: open.Holds, deferralFlag: open.DeferralFlag}
+		h.programDirectory = fs.nodes.byID[open.ProgramDirectory]
 		h.lockSession.Store(open.LockSession)
 		h.usesPageCache.Store(open.UsesPageCache)
+		h.shortOffsets.add(open.ShortOffsets)
+		h.ring.staleOffsets, h.ring.updatedPosition = open.StaleOffsets, open.UpdatedPosition
+		if len(open.LostPositions) > 0 {
+			h.ring.lostPosition = &open.LostPositions[0]
+		}
 		if h.node.handles == nil {
 			h.node.handles = map[*handle]struct{}{}
 		}
@@ -244,6 +264,7 @@ func (t *nodeTable) importNode(state *NodeState, nodes nodeFinder) *node {
 	n.size.markUnknown()
 	n.size.appendOffsets.setRange(state.MinAppendOffset, state.MinAppendOffset+state.AppendOffsetCount-1)
 	n.isLinkable.Store(state.IsLinkable)
+	n.mayHaveWatch.Store(state.MayHaveWatch)
 	n.isMovePending.Store(state.IsMovePending)
 	n.hasMoved = n.isDirectory
 	n.removalEnd.Store(int64(now + state.RemovalTime))
@@ -257,7 +278,7 @@ func (t *nodeTable) importNode(state *NodeState, nodes nodeFinder) *node {
 	}
 	if state.HasPages {
 		cache, _, _ := t.getPageCache(n)
-		cache.versions.hasReads = true // of an unknown version
+		cache.isInherited, cache.versions.hasReads = true, true // of an unknown version
 	}
 	return n
 }

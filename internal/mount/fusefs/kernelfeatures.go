@@ -3,6 +3,7 @@ package fusefs
 import (
 	"errors"
 	"log/slog"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -27,8 +28,7 @@ type KernelFeatures struct {
 // ProbeKernel tries each feature, once, on a mount of its own. After an error all are false.
 var ProbeKernel = sync.OnceValues(func() (features KernelFeatures, err error) {
 	probed := &featureProbe{probeFileSystem: probeFileSystem{fuse.NewDefaultRawFileSystem()}}
-	options := fusedev.Options{Protocol: protocolOptions, Logger: slog.New(slog.DiscardHandler)}
-	err = fusedev.ServeDetached(probed, options, func(connection *fusedev.Connection, root int) error {
+	canPrune, err := runProbe(probed, func(root int) error {
 		file, err := unix.Openat(root, "file", unix.O_CLOEXEC, 0)
 		if err != nil {
 			return err
@@ -38,14 +38,37 @@ var ProbeKernel = sync.OnceValues(func() (features KernelFeatures, err error) {
 		_ = unix.Statx(file, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BTIME, new(unix.Statx_t)) // only its request matters
 		features = KernelFeatures{
 			KeepsDentryAfterError: probed.keepsDentry(root), HasSharedMappings: canMapShared(file), HasBirthTime: probed.hasStatx.Load(),
-			HasPrune: connection.CanPrune(), RefusesFileHandles: errors.Is(handleErr, unix.EOPNOTSUPP),
-			ShowsStacks: caller.CanReadKernelStacks(),
+			RefusesFileHandles: errors.Is(handleErr, unix.EOPNOTSUPP),
 		}
 		return nil
 	})
-	features.AdvancesRingPosition = err == nil && !losesOffset(0)
+	if err == nil {
+		features.HasPrune, features.ShowsStacks, features.AdvancesRingPosition = canPrune, caller.CanReadKernelStacks(), !losesOffset(0)
+	}
 	return features, err
 })
+
+// runProbe serves fileSystem on a detached mount, and runs probe with the limits of
+// runWithoutDescriptors, so that a process that is killed meanwhile can exit.
+func runProbe(fileSystem fuse.RawFileSystem, probe func(root int) error) (canPrune bool, _ error) {
+	if _, err := listRuntimeDescriptors(); err != nil { // now, or it would cache those of this connection too
+		return false, err
+	}
+	options := fusedev.Options{Protocol: protocolOptions, Logger: slog.New(slog.DiscardHandler)}
+	err := fusedev.ServeDetached(fileSystem, options, func(connection *fusedev.Connection, sharedRoot int) error {
+		var probeErr error
+		err := runWithoutDescriptors(func() {
+			var root int
+			if root, probeErr = unix.Open("/proc/self/fd/"+strconv.Itoa(sharedRoot), unix.O_PATH|unix.O_CLOEXEC, 0); probeErr == nil {
+				defer unix.Close(root)
+				probeErr = probe(root)
+			}
+		})
+		canPrune = connection.CanPrune()
+		return errors.Join(err, probeErr)
+	})
+	return canPrune, err
+}
 
 // getKernelFeatures ignores a failure of the probe: the mount is correct without any feature.
 func getKernelFeatures() KernelFeatures {

@@ -23,7 +23,7 @@ import (
 const (
 	libraryPrefix = "system.nelfs.1."
 	// libraryVersion follows libraryPrefix. A mount refuses any other version without asking the server.
-	libraryVersion = "v2."
+	libraryVersion = "v3."
 	libraryMagic   = 0x6e656c31
 	// statusDeclined tells the library to make the ordinary system call.
 	statusDeclined = fuse.Status(-2)
@@ -58,7 +58,7 @@ type libraryRequest struct {
 	deviceMinor uint32 // of the base, in an upcall
 	route       route
 	hasRealIDs  bool  // the caller's real IDs equal its effective ones
-	mountID     int32 // of the base, on a channel
+	mountID     int32 // of the base
 }
 
 type libraryReply struct {
@@ -79,12 +79,13 @@ func (r *libraryReply) encode(output []byte) int {
 	return headerSize + copy(output[headerSize:], r.data)
 }
 
-// parseLibraryRequest decodes libraryVersion, four hexadecimal fields that end with a dot, and a relative path.
+// parseLibraryRequest decodes libraryVersion, five hexadecimal fields that end with a dot, and a relative path.
 func parseLibraryRequest(text string) (request libraryRequest, ok bool) {
 	if text, ok = strings.CutPrefix(text, libraryVersion); !ok {
 		return request, false
 	}
-	for _, field := range [...]*uint32{(*uint32)(&request.op), &request.flags, &request.mode, &request.deviceMinor} {
+	var mountID uint32
+	for _, field := range [...]*uint32{(*uint32)(&request.op), &request.flags, &request.mode, &request.deviceMinor, &mountID} {
 		var digits string
 		digits, text, _ = strings.Cut(text, ".")
 		value, err := strconv.ParseUint(digits, 16, 32)
@@ -93,7 +94,7 @@ func parseLibraryRequest(text string) (request libraryRequest, ok bool) {
 		}
 		*field = uint32(value)
 	}
-	request.route = parseRoute(text)
+	request.route, request.mountID = parseRoute(text), int32(mountID)
 	return request, true
 }
 
@@ -116,7 +117,7 @@ func (u *upcall) answerLibrary(text string, output []byte) (uint32, fuse.Status)
 	switch {
 	case request.op == libraryOpenChannel:
 		reply.status = u.openChannel(&request)
-	case u.thread.SharesNamespaces() && mounttable.IsPlain(u.fs.deviceNumber.Load()):
+	case u.thread.SharesNamespaces() && mounttable.IsPlain(u.fs.deviceNumber.Load()) && mounttable.HasMount(int(request.mountID)):
 		reply = u.executeLibraryRequest(&request)
 	case u.systemCallID == 0: // A channel, which knows the base's mount, cannot serve this caller either.
 		return 0, fuse.ENOTSUP
@@ -147,8 +148,8 @@ func (u *upcall) inspectPath(request *libraryRequest) ([]byte, fuse.Status) {
 	final := newRequest(protocol.OpLookup, "")
 	switch request.op { //nolint:exhaustive // The others are plain lookups.
 	case libraryAccess:
-		// access(2) checks the real IDs, and a request has the effective ones.
-		if request.flags&unix.AT_EACCESS == 0 && !request.hasRealIDs {
+		// access(2) checks the real IDs and root's permitted capabilities, and a request has the effective ones.
+		if request.flags&unix.AT_EACCESS == 0 && (!request.hasRealIDs || u.isConfinedRoot()) {
 			return nil, statusDeclined
 		}
 		final.Op, final.Mode = protocol.OpAccess, request.mode&7
@@ -167,11 +168,22 @@ func (u *upcall) inspectPath(request *libraryRequest) ([]byte, fuse.Status) {
 		return nil, statusDeclined
 	case !status.Ok():
 		return nil, status
+	case request.op == libraryStat && result.reply.Count == protocol.MayHaveStores: // see fetchAttributes
+		return nil, statusDeclined
 	case request.op == libraryStat:
 		return u.encodeStatx(result.reply.GetLastEntry()), fuse.OK
 	default:
 		return result.reply.Data, getStatus(result.reply)
 	}
+}
+
+// isConfinedRoot reports whether the caller has uid 0, and may lack an effective capability on files.
+func (u *upcall) isConfinedRoot() bool {
+	if u.header.Uid != 0 {
+		return false
+	}
+	credentials, status := u.readCredentials()
+	return !status.Ok() || credentials.MissingCapabilities != 0
 }
 
 // prepareOpen reports a failed walk, or makes a plan for the openat that follows.
@@ -229,6 +241,9 @@ func (u *upcall) resolvePath(r *resolution) fuse.Status {
 	r.reply = &protocol.Reply{}
 	credentials, status := u.readCredentials()
 	for symlinkCount := 0; status.Ok(); {
+		if len(r.route.names) > 0 && r.route.names[0] == ".." && u.thread.MayHaveRootOn(u.fs.deviceNumber.Load()) {
+			return statusDeclined // ".." stays at the caller's root
+		}
 		for len(r.route.names) > 0 && r.route.names[0] == ".." && len(r.names) > 0 {
 			r.route, r.names, r.nodes = r.route.skip(1), r.names[:len(r.names)-1], r.nodes[:len(r.nodes)-1]
 		}

@@ -42,7 +42,7 @@ func (c *libraryChannel) statOpenedFile(u *upcall, target mountedNode) libraryRe
 	if reply != nil {
 		c.fs.releaseHolds(reply)
 	}
-	if !status.Ok() || c.fs.client.HasOverdueRecalls() { // recallBarrier waits longer for the file's own
+	if !status.Ok() || reply.Count == protocol.MayHaveStores || c.fs.client.HasOverdueRecalls() { // recallBarrier waits longer for the file's own
 		return libraryReply{status: statusDeclined}
 	}
 	return libraryReply{status: fuse.OK, data: u.encodeStatx(reply.GetLastEntry())}

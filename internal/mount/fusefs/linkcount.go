@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -32,8 +33,31 @@ type foundFile struct {
 	isLinkSource, meetsRemoval bool
 }
 
+// removal is a system call that has had its reply, and the removalEnd that it has set.
+type removal struct {
+	threadID uint32
+	callID   caller.SystemCallID
+	end      int64
+}
+
+// hasCallEnded is false for a system call without an ID.
+func hasCallEnded(threadID uint32, callID caller.SystemCallID) bool {
+	return callID != 0 && caller.NewThread(threadID).GetSystemCallID() != callID
+}
+
+// endFinishedCalls ends the extra link for the calls that have returned. It would hide the file's deletion from inotify.
+func (fs *fileSystem) endFinishedCalls(file *node) {
+	if isBefore(file.linkEnd.Load()) {
+		fs.links.endFinishedLinks(file)
+	}
+	if last := file.lastRemoval.Load(); last != nil && isBefore(last.end) && hasCallEnded(last.threadID, last.callID) {
+		file.removalEnd.CompareAndSwap(last.end, int64(time.Since(processStart))) // unless another removal has begun
+	}
+}
+
 // recordFoundFile precedes the reply to a lookup.
 func (u *upcall) recordFoundFile(name entryName, file *node) {
+	u.fs.endFinishedCalls(file)
 	found := &u.getState().foundFile
 	*found = foundFile{name: name, node: file, isLinkSource: u.getSystemCall().IsLink()}
 	if found.isLinkSource {
@@ -66,7 +90,11 @@ func (u *upcall) beginRemoval(name entryName) (end func()) {
 	if isBefore(removed.linkEnd.Load()) && u.fs.links.hasLink(removed) {
 		u.raiseLinkCount(removed, u.node, name.parent)
 	}
-	return func() { removed.removalEnd.Store(int64(time.Since(processStart) + linkDropTime)) }
+	return func() {
+		last := &removal{u.header.Pid, u.systemCallID, int64(time.Since(processStart) + linkDropTime)}
+		removed.removalEnd.Store(last.end)
+		removed.lastRemoval.Store(last)
+	}
 }
 
 // raiseLinkCount returns once the kernel's count outlasts a removal, or the file has no name. Its lookup
@@ -78,7 +106,7 @@ func (u *upcall) raiseLinkCount(file *node, lockedDirectories ...*node) {
 	file.size.confirmMu.Lock() // the lookup sets the size too
 	defer file.size.confirmMu.Unlock()
 	for start := time.Now(); time.Since(start) < refreshTimeout; {
-		source, clock := &refreshSource{node: file, user: getCaller(u.header)}, u.fs.nodes.beginObservation(file)
+		source, clock := &refreshSource{needsLinkCount: true, node: file, user: getCaller(u.header)}, u.fs.nodes.beginObservation(file)
 		entry, status := u.fs.fetchEntry(file, source.user)
 		if !status.Ok() || entry.Attributes.LinkCount == 0 {
 			return

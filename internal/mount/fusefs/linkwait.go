@@ -37,9 +37,9 @@ type linkTable struct {
 
 // beginLink notes that link(2) has looked found up. callID may be zero.
 func (t *linkTable) beginLink(threadID uint32, callID caller.SystemCallID, found *node) {
-	found.extendLinkEnd()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	found.extendLinkEnd()
 	if t.byThread == nil {
 		t.byThread = map[uint32]*linkCall{}
 	}
@@ -55,13 +55,41 @@ func (t *linkTable) beginLink(threadID uint32, callID caller.SystemCallID, found
 func (t *linkTable) endLink(threadID uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.endLinkLocked(threadID)
+}
+
+// endFinishedLinks is endLink for the threads that have returned from a link(2) of file.
+func (t *linkTable) endFinishedLinks(file *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for threadID, call := range t.byThread {
+		if slices.Contains(call.nodes, file) && hasCallEnded(threadID, call.id) {
+			t.endLinkLocked(threadID)
+		}
+	}
+}
+
+func (t *linkTable) endLinkLocked(threadID uint32) {
+	call := t.byThread[threadID]
+	if call == nil {
+		return
+	}
 	delete(t.byThread, threadID)
+	for _, found := range call.nodes {
+		if !t.hasLinkLocked(found) {
+			found.linkEnd.Store(0)
+		}
+	}
 }
 
 // hasLink reports whether a link(2) of file may be in progress.
 func (t *linkTable) hasLink(file *node) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.hasLinkLocked(file)
+}
+
+func (t *linkTable) hasLinkLocked(file *node) bool {
 	for _, call := range t.byThread {
 		if slices.Contains(call.nodes, file) {
 			return true

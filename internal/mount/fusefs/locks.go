@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 // maxLockAttemptCount leaves slots for unlocks. An attempt that meets a conflict keeps its slot
 // while the holder's mount, which may be this one, sends the unlocks of its closed descriptors.
 const maxLockAttemptCount = protocol.SlotCount / 2
+
+// maxUnlockRetryCount is how many failed unlocks are sent again at a time. Every answer waits for all of them.
+const maxUnlockRetryCount = protocol.SlotCount
 
 // maxAttemptSlotTime exceeds the wait after which the server detaches an attempt, which frees its slot.
 const maxAttemptSlotTime = 250 * time.Millisecond
@@ -42,7 +46,16 @@ func (fs *fileSystem) newLockRequest(op protocol.Op, in *fuse.LkIn) (*handle, *p
 }
 
 func (fs *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	if call := fs.findOwnCall(in.Pid); call != nil { // see identifyHandle
+		call.handleID.Store(in.Fh)
+		return fuse.EAGAIN
+	}
 	_, request := fs.newLockRequest(protocol.OpTestLock, in)
+	if !fs.locks.isSettled.Load() {
+		if status := fs.retryUnlocks(); !status.Ok() {
+			return status
+		}
+	}
 	reply, status := fs.send(request)
 	out.Lk.Typ = unix.F_UNLCK
 	if status.Ok() && reply.Lock != nil {
@@ -130,6 +143,7 @@ func (fs *fileSystem) sendUnlock(unlock *protocol.Request) fuse.Status {
 		fs.locks.mu.Lock()
 		defer fs.locks.mu.Unlock()
 		fs.locks.failed = append(fs.locks.failed, unlock)
+		fs.locks.isSettled.Store(false)
 	}
 	return status
 }
@@ -142,14 +156,40 @@ func (fs *fileSystem) retryUnlocks() fuse.Status {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for len(t.failed) > 0 {
-		unlock := t.failed[0]
+		batch := slices.Clone(t.failed[:min(len(t.failed), maxUnlockRetryCount)])
 		t.mu.Unlock()
-		reply, status := fs.send(unlock)
+		unanswered, status := fs.sendUnlockBatch(batch)
 		t.mu.Lock()
-		if reply == nil {
+		if t.failed = t.failed[len(batch):]; len(unanswered) > 0 {
+			t.failed = append(unanswered, t.failed...)
 			return status
 		}
-		t.failed = t.failed[1:]
 	}
+	t.isSettled.Store(true)
 	return fuse.OK
+}
+
+// sendUnlockBatch sends unlocks in parallel, since their order does not matter. status is that of an unanswered one.
+func (fs *fileSystem) sendUnlockBatch(unlocks []*protocol.Request) (unanswered []*protocol.Request, status fuse.Status) {
+	var group sync.WaitGroup
+	var mu sync.Mutex
+	for _, unlock := range unlocks {
+		group.Go(func() {
+			if reply, failure := fs.send(unlock); reply == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				unanswered, status = append(unanswered, unlock), failure
+			}
+		})
+	}
+	group.Wait()
+	return unanswered, status
+}
+
+// settleUnlocks precedes a reply that shows a program that the server is reachable again. The
+// locks of its closed files must have ended by then, since no conflict drains a POSIX lock.
+func (fs *fileSystem) settleUnlocks() {
+	if !fs.locks.isSettled.Load() {
+		fs.retryUnlocks() // a failure is a further outage
+	}
 }

@@ -107,3 +107,25 @@ func TestLockAttemptsLeaveSlotsForUnlocks(t *testing.T) {
 		require.Equal(t, 2*attemptCount+1, server.callCount.Load(), "attempts that are detached must not delay the others")
 	})
 }
+
+func TestFailedUnlockPrecedesNextReply(t *testing.T) {
+	m, lock := startObservedMount(t), lockCalls["posix"]
+	writeFile(t, m.remote+"/file", "")
+	writeFile(t, m.remote+"/unrelated", "")
+	other, unrelated := openFile(t, m.remote+"/file", unix.O_RDWR), openFile(t, m.path+"/unrelated", unix.O_RDWR)
+	for name, call := range map[string]func() error{
+		"fstat":  func() error { return unix.Fstat(unrelated, new(unix.Stat_t)) },
+		"fchmod": func() error { return unix.Fchmod(unrelated, 0o600) },
+		"write":  func() error { _, err := unix.Write(unrelated, []byte("x")); return err },
+	} {
+		descriptor, err := unix.Open(m.path+"/file", unix.O_RDWR|unix.O_CLOEXEC, 0)
+		require.NoError(t, err)
+		require.NoError(t, lock(descriptor))
+		m.control("disconnect")
+		require.NoError(t, unix.Close(descriptor))
+		m.control("reconnect")
+		require.NoError(t, call())
+		require.NoError(t, lock(other), "the closed file's lock has outlasted %s", name)
+		require.NoError(t, unix.FcntlFlock(uintptr(other), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -43,6 +44,8 @@ type lockTable struct {
 
 	attemptTokens chan struct{} // see maxLockAttemptCount
 	retryMu       sync.Mutex    // held while failed unlocks are sent again
+	// isSettled is true only while failed is empty, and spares calls both mutexes. It is written under mu.
+	isSettled atomic.Bool
 }
 
 func newLockTable() lockTable {

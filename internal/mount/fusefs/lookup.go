@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"cmp"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -43,6 +45,9 @@ func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 	}
 	clock := u.fs.nodes.getClock()
 	reply, status := u.findEntry(name)
+	if status == fuse.EACCES {
+		reply, status = u.findWatchedAncestor(name.name)
+	}
 	if !status.Ok() {
 		return u.failLookup(start, status, out)
 	}
@@ -70,19 +75,26 @@ func (u *upcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 	// An alias node makes the kernel send RENAME, so that the server decides.
 	source, isAlias := u.recordRenameLookup(name, entry.Node.ID)
 	switch fileType := entry.Attributes.GetType(); {
-	case isAlias && u.isExclusiveRename(source, name):
+	case isAlias && u.isExclusiveRename(source, name), !isAlias && u.mustHideRenameTarget(name, entry):
 		return fuse.ENOENT
 	case fileType == unix.S_IFDIR && !isAlias:
-		u.finishLookup(u.registerDirectory(name, reply, clock), entry, out)
+		directory := u.registerDirectory(name, reply, clock)
+		if directory == nil {
+			return fuse.ENOENT
+		}
+		u.finishLookup(directory, entry, out)
 		return fuse.OK
 	case fileType == unix.S_IFIFO, fileType == unix.S_IFSOCK:
-		if status := u.authorizeSpecialFile(entry); !status.Ok() {
+		if status := u.authorizeSpecialFile(name.name, entry); !status.Ok() {
 			return u.failLookup(start, status, out)
 		}
 	}
 	found := u.fs.nodes.register(name, reply, clock, isAlias)
 	if !found.isDirectory {
 		u.recordFoundFile(name, found)
+	}
+	if purpose == caller.PurposeWatch {
+		found.mayHaveWatch.Store(true)
 	}
 	u.fs.dropOutdatedTail(found)
 	u.fs.discardResizingLookup(found)
@@ -115,8 +127,8 @@ func (u *upcall) failLookup(start lookupStart, status fuse.Status, out *fuse.Ent
 
 // authorizeSpecialFile checks a FIFO or socket at its lookup, because the kernel
 // opens or connects to it without another upcall.
-func (u *upcall) authorizeSpecialFile(entry *protocol.Entry) fuse.Status {
-	mask := u.getSpecialFileAccess(&entry.Attributes)
+func (u *upcall) authorizeSpecialFile(name string, entry *protocol.Entry) fuse.Status {
+	mask := u.getSpecialFileAccess(name, &entry.Attributes)
 	if mask == 0 {
 		return fuse.OK
 	}
@@ -137,7 +149,7 @@ func (u *upcall) checkAccess(entry *protocol.Entry, mask uint32) fuse.Status {
 }
 
 // getSpecialFileAccess returns the access that the caller's system call can gain.
-func (u *upcall) getSpecialFileAccess(attributes *protocol.Attributes) uint32 {
+func (u *upcall) getSpecialFileAccess(name string, attributes *protocol.Attributes) uint32 {
 	// A call that cannot be decoded, and a descriptor from O_PATH, can gain any
 	// access. The owner could gain it by chmod anyway.
 	anyAccess := uint32(unix.R_OK | unix.W_OK)
@@ -154,15 +166,30 @@ func (u *upcall) getSpecialFileAccess(attributes *protocol.Attributes) uint32 {
 		if flags, ok := u.thread.ReadOpenHowFlags(call); ok && isOwner {
 			return getOpenAccess(flags, anyAccess, isOwner)
 		}
-		return anyAccess
+		return u.findAccessFromStack(name, anyAccess)
 	case caller.KindUnknown, caller.KindWrite, caller.KindWriteVector, caller.KindResize:
 		if isOwner {
 			return 0
 		}
-		return anyAccess
+		return u.findAccessFromStack(name, anyAccess)
 	default:
 		return 0
 	}
+}
+
+// findAccessFromStack is getSpecialFileAccess for another user's file, if the registers do not show the access.
+// The stack cannot be forged, but the flags of an open can. So an open needs some access whatever they say:
+// with that, the caller could reopen a FIFO through /proc/self/fd anyway, and a socket cannot be opened.
+func (u *upcall) findAccessFromStack(name string, anyAccess uint32) (mask uint32) {
+	switch stack := u.thread.ReadKernelStack(); {
+	case stack.CannotUseSpecialFile():
+		return 0
+	case stack.IsOpen():
+		for _, flags := range u.thread.ListOpenFlags(stack, name) {
+			mask |= getOpenAccess(flags, anyAccess, false)
+		}
+	}
+	return cmp.Or(mask, anyAccess)
 }
 
 // getOpenAccess returns the access that an open of a special file needs.

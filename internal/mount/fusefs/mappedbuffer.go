@@ -3,6 +3,7 @@ package fusefs
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -16,6 +17,7 @@ import (
 //
 // Invariant: a read into shared memory is answered only after its data has been stored through
 // the caller's page tables. Those pages are dirty, so whatever drops them writes them back first.
+// The exception is an asynchronous read whose buffer is uncertain, since a store to another would corrupt it.
 
 // storeTokens bounds the threads that such stores block in page faults.
 var storeTokens = make(chan struct{}, 256)
@@ -25,7 +27,11 @@ func (fs *fileSystem) storeInSharedBuffer(source *handle, in *fuse.ReadIn, data 
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
 	t := u.newTransfer(source, caller.Read, in.Offset, uint64(in.Size))
-	regions := t.findSharedRegions(uint64(len(data)))
+	findRegions := t.findSubmittedRegions
+	if t.origin == caller.Synchronous {
+		findRegions = t.findSharedRegions
+	}
+	regions := findRegions(uint64(len(data)))
 	if len(regions) == 0 {
 		return fuse.OK
 	}
@@ -49,7 +55,7 @@ func (fs *fileSystem) storeInSharedBuffer(source *handle, in *fuse.ReadIn, data 
 // unless that is private or the request is not part of a read system call.
 func (t *transfer) findSharedRegions(count uint64) []unix.RemoteIovec {
 	buffer := t.thread.ReadDestination(&t.call)
-	if t.origin != caller.Synchronous || buffer.Size < t.size || buffer.Size == t.size && t.thread.IsPrivateMemory(buffer.SliceRegions(0, count)) {
+	if buffer.Size < t.size || buffer.Size == t.size && t.thread.IsPrivateMemory(buffer.SliceRegions(0, count)) {
 		return nil
 	}
 	start, ok := t.thread.ReadStartOffset(&t.call)
@@ -63,4 +69,59 @@ func (t *transfer) findSharedRegions(count uint64) []unix.RemoteIovec {
 		return nil
 	}
 	return regions
+}
+
+// findSubmittedRegions is findSharedRegions for a request of io_uring or Linux AIO. It
+// returns nil unless all submissions that can be the request's have one buffer, which maps a remote
+// file. A ring does not show which of its entries have completed, and a program may use them in any order.
+func (t *transfer) findSubmittedRegions(count uint64) []unix.RemoteIovec {
+	mappings := t.thread.ListRemoteMappings()
+	if len(mappings) == 0 {
+		return nil
+	}
+	candidates := slices.DeleteFunc(t.listSubmissions(), func(s caller.Submission) bool { return !t.mayBePartOf(s) })
+	if len(candidates) == 0 || slices.ContainsFunc(candidates, func(s caller.Submission) bool { return !s.HasCertainBuffer() || !s.HasSameTransfer(candidates[0]) }) {
+		return nil
+	}
+	read := candidates[0]
+	buffer, start := t.thread.ReadSubmissionBuffer(read), t.offset-read.Offset
+	if start+t.size > buffer.Size {
+		return nil
+	}
+	regions := buffer.SliceRegions(start, count)
+	if !slices.ContainsFunc(mappings, func(m caller.Mapping) bool { return m.Overlaps(regions) }) {
+		return nil
+	}
+	return regions
+}
+
+// listSubmissions returns nil if an entry of a pending request is known to have been overwritten.
+func (t *transfer) listSubmissions() (submissions []caller.Submission) {
+	if t.origin == caller.LinuxAIO {
+		return t.thread.ReadControlBlocks(&t.call)
+	}
+	for _, ring := range t.thread.ListRings() {
+		queued, isIncomplete := t.thread.ReadRing(ring)
+		if isIncomplete {
+			return nil
+		}
+		submissions = append(submissions, queued...)
+	}
+	return submissions
+}
+
+// mayBePartOf reports whether the READ may be one of the requests of s.
+func (t *transfer) mayBePartOf(s caller.Submission) bool {
+	switch start := t.offset - s.Offset; {
+	case s.Operation != caller.Read:
+		return false
+	case isAtPosition(s):
+	case s.Offset > t.offset, start != 0 && !caller.MayBeSplit(start, s.BufferCount):
+		return false
+	case s.HasCertainBuffer():
+		if size := t.thread.ReadSubmissionBuffer(s).Size; size < start+t.size || size > start+t.size && !caller.MayBeSplit(t.size, s.BufferCount) {
+			return false
+		}
+	}
+	return s.Descriptor < 0 || !t.thread.IsOtherFile(s.Descriptor, t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode)
 }

@@ -6,24 +6,28 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // A walk can find the dentry of a watched directory just before a rename moves it. If the
 // revalidation then fails, the kernel invalidates the dentry under its new name, and getcwd gives
 // ENOENT at and below it until that name is looked up. This file is protectDentry for such
-// a directory without mounts, for which no call may get statusKeepsDentry.
+// a directory without mounts, for which no program may get statusKeepsDentry.
 
 // protectMovedWatch precedes the reply to a revalidation that contradicts a watched directory.
-// It returns true if it has confirmed the dentry, and left status for the caller's next request.
-func (u *upcall) protectMovedWatch(directory *node, name entryName, status fuse.Status, out *fuse.EntryOut) (isAnswered bool) {
-	if u.getOwnCall() != nil { // a repair must be able to invalidate a removed directory
-		return false
+// If it keeps the dentry for a program, it leaves status for that caller's next request.
+func (u *upcall) protectMovedWatch(directory *node, name entryName, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
+	if call := u.getOwnCall(); call != nil { // a repair must be able to invalidate a removed or replaced directory
+		if status == fuse.ENOENT && call.keepsWatches.Load() {
+			return statusKeepsDentry, true
+		}
+		return status, false
 	}
 	if status == fuse.ENOENT && u.usesOnlyLastComponent(name.name) && u.confirmDentry(directory, status, out) {
-		return true
+		return fuse.OK, true
 	}
 	go u.fs.reattachWatch(directory)
-	return false
+	return status, false
 }
 
 // usesOnlyLastComponent reports whether name ends the caller's path, and its call then makes a request
@@ -31,8 +35,9 @@ func (u *upcall) protectMovedWatch(directory *node, name entryName, status fuse.
 func (u *upcall) usesOnlyLastComponent(name string) bool {
 	paths := u.getPaths()
 	parents, last := path.Split(strings.TrimRight(paths[0], "/"))
+	call := u.getSystemCall()
 	return last == name && paths[1] == "" && !strings.Contains("/"+parents, "/"+name+"/") &&
-		(u.hasNextRequest(name) || u.mayKeepAnswers() && u.getSystemCall().UsesTargetAttributes())
+		(u.hasNextRequest(name) || u.mayKeepAnswers() && (call.UsesTargetAttributes() || call.Number == unix.SYS_STATFS))
 }
 
 // reattachWatch looks a directory's current path up. The kernel invalidates the dentry when
@@ -46,8 +51,10 @@ func (fs *fileSystem) reattachWatch(directory *node) {
 		for delay := firstMoveBackoff; delay < 2*time.Second; delay *= 8 {
 			time.Sleep(delay)
 			if watcher := t.getWatcher(directory); watcher != nil {
-				if location, _ := fs.locateDirectory(directory, watcher); location != "" {
-					_ = fs.lookUpAs(watcher, location) // the next attempt follows any failure
+				if location, isStale := fs.locateDirectory(directory, watcher); isStale {
+					fs.repairDentry(directory, func() {})
+				} else if location != "" && isMoveRace(fs.lookUpWatched(directory, watcher, location)) && delay > time.Second {
+					t.attachments.reattachments.Store(directory, true) // the last attempt has itself raced with a rename
 				}
 			}
 			if mustRestart, _ := t.attachments.reattachments.Load(directory); mustRestart == true {

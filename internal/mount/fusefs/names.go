@@ -53,7 +53,11 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 	switch status {
 	case fuse.OK:
 		u.node.isLinkable.Store(false)
-		*reply.GetLastEntry() = *u.prepareReset(reply.GetLastEntry(), version)
+		entry, status := u.prepareReset(reply.GetLastEntry(), version)
+		if !status.Ok() {
+			return status
+		}
+		*reply.GetLastEntry() = *entry
 		fs.registerNewName(entryName{parent, name}, reply, out)
 	case statusStale: // the file or the directory is gone
 		return fuse.ENOENT
@@ -80,6 +84,7 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 	_, status := u.send(newRequest(op, name))
 	if status.Ok() {
 		fs.nodes.recordRemoval(entryName{u.node, name})
+		u.reattachAliased()
 	}
 	return status
 }
@@ -87,6 +92,7 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
+	lookups := u.getState().renameLookups
 	u.getState().renameLookups = renameLookups{}
 	newParent, clock := fs.nodes.get(in.Newdir), fs.nodes.getClock()
 	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.mayExchangeDetachMounts(entryName{u.node, oldName}) || fs.mayExchangeDetachMounts(entryName{newParent, newName})) {
@@ -102,6 +108,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 		fs.nodes.recordRename(entryName{u.node, oldName}, entryName{newParent, newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
 		fs.watchNewAncestors(entryName{newParent, newName})
 		fs.watchNewAncestors(entryName{u.node, oldName}) // after an exchange
+		u.reattachAliased()
 	}
-	return status
+	return u.correctLoopError(status, lookups, entryName{u.node, oldName}, entryName{newParent, newName}, in.Flags)
 }

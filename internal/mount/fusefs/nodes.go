@@ -25,12 +25,17 @@ type node struct {
 
 	activeWriteCount  atomic.Int32 // see excludePages
 	startedWriteCount atomic.Uint64
-	isAllocating      atomic.Bool // the active write is a fallocate
+	isAllocating      atomic.Bool   // the active write is a fallocate
+	pageRecallNumber  atomic.Uint64 // see NotePageRecall
+
+	mayHaveWatch  atomic.Bool                   // an inotify or fanotify watch has looked it up; never cleared
+	lastStoreSync atomic.Pointer[chan struct{}] // see waitForStoreSync
 
 	size sizeState
 
-	removalEnd atomic.Int64 // see isLosingLink
-	linkEnd    atomic.Int64 // see mayGainLink
+	removalEnd  atomic.Int64            // see isLosingLink
+	lastRemoval atomic.Pointer[removal] // see endFinishedCalls
+	linkEnd     atomic.Int64            // see mayGainLink
 
 	// nodeTable.mu guards the rest.
 	lookupCount  uint64                // without those of its stableDirectory

@@ -52,7 +52,9 @@ type Observer struct {
 	fs               *fileSystem
 	isUnreachable    atomic.Bool
 	ignoresRefreshes atomic.Bool
+	retransmitsOpens atomic.Bool
 	failsReadsLate   atomic.Bool
+	hasBlockedRecall atomic.Bool
 	heldPath         atomic.Pointer[string]
 	held             chan chan struct{} // closing the element resumes the call
 	resumers         sync.Map           // those elements, by the number that "wait" returned
@@ -109,7 +111,25 @@ func (o *Observer) Call(request *protocol.Request) (*protocol.Reply, error) {
 		return &protocol.Reply{Errno: unix.ETIMEDOUT}, nil
 	}
 	defer o.holdReply(request)
-	return o.Client.Call(request)
+	reply, err := o.Client.Call(request)
+	if err == nil && request.Op == protocol.OpCreate && o.retransmitsOpens.Load() {
+		reply.MarkRetransmitted()
+		resumed := make(chan struct{})
+		o.held <- resumed
+		<-resumed
+	}
+	return reply, err
+}
+
+func (o *Observer) HasOverdueRecalls() bool {
+	return o.hasBlockedRecall.Load() || o.Client.HasOverdueRecalls()
+}
+
+func (o *Observer) WaitForOverdueRecalls(file protocol.FileID) error {
+	if o.hasBlockedRecall.Load() {
+		return unix.ETIMEDOUT
+	}
+	return o.Client.WaitForOverdueRecalls(file)
 }
 
 func (o *Observer) holdReply(request *protocol.Request) {
@@ -149,8 +169,12 @@ func (o *Observer) Control(command [2]string, result *int) error {
 		o.isUnreachable.Store(command[0] == "disconnect")
 	case "ignore refreshes", "apply refreshes":
 		o.ignoresRefreshes.Store(command[0] == "ignore refreshes")
+	case "retransmit opens": // each that creates or truncates is held until "wait" and "resume"
+		o.retransmitsOpens.Store(true)
 	case "fail reads late":
 		o.failsReadsLate.Store(true)
+	case "block recalls", "unblock recalls": // as if one had been overdue for its whole timeout
+		o.hasBlockedRecall.Store(command[0] == "block recalls")
 	case "drain":
 		o.fs.device.DrainReleases()
 	case "count nodes":

@@ -35,6 +35,9 @@ func newOpenRequest(path string, flags uint32) *protocol.Request {
 func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
+	if u.openSyncedFile(out) {
+		return fuse.OK
+	}
 	// The kernel makes this check only after the open, which has truncated by then.
 	if in.Flags&(unix.O_ACCMODE|unix.O_TRUNC) == unix.O_RDONLY|unix.O_TRUNC && fs.isRunning(u.node) {
 		return fuse.Status(unix.ETXTBSY)
@@ -48,10 +51,10 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		return status
 	}
 	*out = fuse.OpenOut{Fh: fs.addHandle(u.node, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
+	fs.handles.get(out.Fh).userThreadID.Store(u.header.Pid)
 	if in.Flags&unix.O_TRUNC != 0 {
 		fs.nodes.recordEmptying(fs.handles.get(out.Fh), u.newSizeReset())
-		u.expectResetByOpen(u.node)
-		if fs.nodes.hasOtherWriter(fs.handles.get(out.Fh)) {
+		if mayBeResized := u.expectResetByOpen(u.node, reply); mayBeResized || fs.nodes.hasOtherWriter(fs.handles.get(out.Fh)) {
 			fs.scheduleRefreshAfter(u.node, 0)
 		}
 		return fuse.OK
@@ -107,7 +110,8 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 		created.isLinkable.Store(in.Flags&unix.O_EXCL == 0)
 	}
 	out.OpenOut = fuse.OpenOut{Fh: fs.addHandle(created, in.Flags, reply), OpenFlags: fuse.FOPEN_DIRECT_IO}
-	u.updateCreatedEntry(created, reply.GetLastEntry(), &out.EntryOut)
+	fs.handles.get(out.Fh).userThreadID.Store(u.header.Pid)
+	u.updateCreatedEntry(created, reply, &out.EntryOut)
 	return fuse.OK
 }
 
@@ -123,7 +127,7 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 // Flush comes at every close. It makes the handle's writes durable, and then ends
 // the closing process's POSIX locks on the file.
 func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if _, isOwnCall := fs.nodes.refreshes.ownThreads.Load(in.Pid); isOwnCall { // see closeDuplicate
+	if fs.findOwnCall(in.Pid) != nil { // see closeDuplicate and positionLock
 		return fuse.OK
 	}
 	closed := fs.handles.get(in.Fh)
@@ -131,6 +135,8 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if err == nil && closed.holds&protocol.HoldWrite != 0 {
 		err = fs.client.FlushPages(closed.node.reference.ID)
 	}
+	closed.ring.waitForDuplicate()
+	closed.node.waitForStoreSync()
 	fs.confirmEmptiedSize(closed)
 	fs.unlockOnClose(closed.node, lockOwner{protocol.PosixLock, in.LockOwner})
 	return fuse.ToStatus(err)
@@ -138,6 +144,9 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 
 // Release comes some time after the last close, and ends the handle's other locks.
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	if in.Fh == noHandleID {
+		return
+	}
 	released := fs.handles.get(in.Fh)
 	if released.holds&protocol.HoldWrite != 0 { // so that DrainReleases covers the holds of the writeback
 		_ = fs.client.WaitForWriteback(released.node.reference.ID) // it continues after a timeout

@@ -18,6 +18,9 @@ type recallBarrier struct{ *fileSystem }
 
 // waitForRecalls returns the status of a request that has been handled, or ETIMEDOUT.
 func (b recallBarrier) waitForRecalls(header *fuse.InHeader, status fuse.Status) fuse.Status {
+	if status.Ok() { // writes and large reads do not use fs.call
+		b.settleUnlocks()
+	}
 	if status == fuse.Status(unix.ETIMEDOUT) || !b.client.HasOverdueRecalls() {
 		return status
 	}
@@ -30,6 +33,15 @@ func (b recallBarrier) waitForRecalls(header *fuse.InHeader, status fuse.Status)
 	}
 	if err := b.client.WaitForOverdueRecalls(file); err != nil && status.Ok() {
 		return fuse.ToStatus(err)
+	}
+	return status
+}
+
+// waitAfterWrite is waitForRecalls for a request that has written count bytes through
+// the handle with handleID. An error then hides those bytes, so it fails the handle.
+func (b recallBarrier) waitAfterWrite(header *fuse.InHeader, handleID uint64, count uint32, status fuse.Status) fuse.Status {
+	if status = b.waitForRecalls(header, status); count > 0 && !status.Ok() {
+		b.handles.get(handleID).writer.RecordUnknownOutcome()
 	}
 	return status
 }
@@ -121,18 +133,18 @@ func (b recallBarrier) Read(cancel <-chan struct{}, in *fuse.ReadIn, output []by
 }
 
 func (b recallBarrier) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	header, isDirect := in.InHeader, in.WriteFlags&fuse.WRITE_CACHE == 0
+	header, handleID, isDirect := in.InHeader, in.Fh, in.WriteFlags&fuse.WRITE_CACHE == 0
 	count, status := b.fileSystem.Write(cancel, in, data)
 	if isDirect {
-		status = b.waitForRecalls(&header, status)
+		status = b.waitAfterWrite(&header, handleID, count, status)
 	}
 	return count, status
 }
 
 func (b recallBarrier) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	header := in.InHeader
+	header, handleID := in.InHeader, in.FhOut
 	count, status := b.fileSystem.CopyFileRange(cancel, in)
-	return count, b.waitForRecalls(&header, status)
+	return count, b.waitAfterWrite(&header, handleID, count, status)
 }
 
 func (b recallBarrier) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {

@@ -31,18 +31,32 @@ const (
 type pageCache struct {
 	mu           sync.Mutex
 	isOwner      bool
+	isInherited  bool   // it may have a predecessor's stores, and no drop has begun
 	ownerSession uint64 // in which this client last became the owner; zero for inherited pages
 	space        spaceAccount
 	tenure       tenure
-	isClaiming   bool   // a READ is trying to make this client the owner
-	recallCount  uint64 // DropPages calls that have begun
-	activeCount  int    // those that have not ended
+	isClaiming   bool // a READ is trying to make this client the owner
+	drops        dropHistory
+	activeCount  int // drops that have not ended
 	versions     pageVersions
 	scan         scanState
 	// waiting are the READs that may be waiting for a write, or for another client,
 	// which may be waiting for this one's DropPages. Both must skip their locked pages.
-	waiting map[*fuse.ReadIn]struct{}
+	waiting readSet
+	reading readSet       // all READs in progress
 	changed chan struct{} // closed when waiting grows, or a claim, DropPages or write ends
+}
+
+// readSet is READs into the page cache, whose pages are locked.
+type readSet map[*fuse.ReadIn]struct{}
+
+func (s readSet) isSubsetOf(other readSet) bool {
+	for read := range s {
+		if _, isShared := other[read]; !isShared {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *pageCache) getChangedLocked() <-chan struct{} {
@@ -72,7 +86,7 @@ func (t *nodeTable) getPageCache(cached *node) (cache *pageCache, reader, writer
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if cached.pages == nil {
-		cached.pages = &pageCache{waiting: map[*fuse.ReadIn]struct{}{}, scan: scanState{windows: map[uint64]*aheadWindow{}}}
+		cached.pages = &pageCache{waiting: readSet{}, reading: readSet{}, scan: scanState{windows: map[uint64]*aheadWindow{}}}
 	}
 	for open := range cached.handles {
 		if open.usesPageCache.Load() {
@@ -107,6 +121,7 @@ func (fs *fileSystem) readPages(source *handle, in *fuse.ReadIn, request *protoc
 	}
 	request.Flags, request.Mode = protocol.FlagPageCache, protocol.ReadPart
 	source.usesPageCache.Store(true)
+	source.userThreadID.Store(in.Pid)
 	c, _, writer := fs.nodes.getPageCache(source.node)
 	if writer == nil {
 		return fs.readSharedPages(source, c, in, *request, output)
@@ -185,7 +200,8 @@ func (c *pageCache) waitForWritesLocked(cached *node) uint64 {
 // cache until end is called. The kernel drops the range before it sends a write,
 // but a fault can read it again before the write reaches the server. Once
 // dirtied and written back, that page would undo the write.
-func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end func()) {
+// end takes the result of the change, and returns the result for the kernel.
+func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end func(fuse.Status) fuse.Status) {
 	// The counts come first: a READ either sees them, or is seen by hasPages.
 	written.activeWriteCount.Add(1)
 	written.startedWriteCount.Add(1)
@@ -199,9 +215,13 @@ func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end fu
 		action(c)
 	}
 	withCache(func(c *pageCache) { fs.invalidateLocked(c, written, pageRange{offset, length}) })
-	return func() {
+	return func(status fuse.Status) fuse.Status {
 		written.activeWriteCount.Add(-1)
 		withCache((*pageCache).signalLocked)
+		if !status.Ok() {
+			return status
+		}
+		return fs.waitForDiscardedPages(written)
 	}
 }
 
@@ -244,7 +264,7 @@ func (fs *fileSystem) sendClaimLocked(c *pageCache, request protocol.Request) (*
 	}
 }
 
-// sendExclusiveReadLocked sends request with FlagExclusive until no recall has overlapped it.
+// sendExclusiveReadLocked sends request with FlagExclusive until no drop may have followed its grant.
 func (fs *fileSystem) sendExclusiveReadLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagExclusive
 	c.tenure.hasClaimed = true
@@ -252,19 +272,18 @@ func (fs *fileSystem) sendExclusiveReadLocked(c *pageCache, request protocol.Req
 		for c.activeCount > 0 {
 			c.waitLocked()
 		}
-		recallCount, start := c.recallCount, time.Now()
+		earlierDrops, start := c.drops, time.Now()
 		c.mu.Unlock()
 		reply, status := fs.send(&request)
 		c.mu.Lock()
 		if !status.Ok() {
 			return reply, status
 		}
-		if c.recallCount == recallCount {
+		if c.activeCount == 0 && c.drops.precedesGrant(earlierDrops, reply.Count) {
 			c.tenure.restart(reply.Offset, time.Since(claimStart))
 			return reply, status
 		}
-		// The recall may have come before the grant, for a claim that was ahead in
-		// the queue. Two clients that repeated at once would void each other for ever.
+		// Two clients that repeated at once could void each other's claims for ever.
 		backoff = min(backoff+time.Since(start), maxClaimBackoff)
 		c.mu.Unlock()
 		time.Sleep(rand.N(backoff + 1))
@@ -325,25 +344,27 @@ func (fs *fileSystem) mayHaveDirtyPages(cached *node) bool {
 	c, _, writer := fs.nodes.getPageCache(cached)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return writer != nil && (c.isOwner || c.activeCount > 0)
+	return writer != nil && (c.isOwner || c.isInherited || c.activeCount > 0)
 }
 
 func (fs *fileSystem) dropNodePages(cached *node) {
 	c, _, _ := fs.nodes.getPageCache(cached)
 	c.waitForTenure()
-	fs.giveUpPages(c, cached)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	fs.giveUpPagesLocked(c, cached, cached.pageRecallNumber.Swap(0))
 }
 
 func (fs *fileSystem) giveUpPages(c *pageCache, cached *node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	fs.giveUpPagesLocked(c, cached)
+	fs.giveUpPagesLocked(c, cached, unnumberedRecall)
 }
 
-// giveUpPagesLocked releases c.mu meanwhile.
-func (fs *fileSystem) giveUpPagesLocked(c *pageCache, cached *node) {
-	c.isOwner, c.space = false, spaceAccount{credit: c.space.credit}
-	c.recallCount++
+// giveUpPagesLocked releases c.mu meanwhile. recallNumber is the highest of the recalls that it is for.
+func (fs *fileSystem) giveUpPagesLocked(c *pageCache, cached *node, recallNumber uint64) {
+	c.isOwner, c.isInherited, c.space = false, false, spaceAccount{credit: c.space.credit}
+	c.drops.add(recallNumber)
 	c.activeCount++
 	fs.dropAllLocked(c, cached)
 	c.activeCount--
@@ -356,29 +377,29 @@ func (fs *fileSystem) invalidateLocked(c *pageCache, cached *node, within pageRa
 	// A pass can block on the page of a READ that has not arrived yet. It is then
 	// left to finish by itself, and a new one skips that page too.
 	for isComplete := false; !isComplete; {
-		skipped, done := maps.Clone(c.waiting), make(chan struct{})
-		ranges := moveFirstPageToEnd(getRangesBetween(slices.Collect(maps.Keys(skipped))))
-		go func() {
-			for _, pages := range ranges {
-				if pages, ok := pages.intersect(within); ok {
-					fs.device.InvalidatePages(cached.id, pages.offset, pages.length)
-				}
-			}
-			close(done)
-		}()
-		isComplete = c.waitForPassLocked(skipped, done)
+		skipped := maps.Clone(c.waiting)
+		isComplete = c.waitForPassLocked(skipped, fs.startPass(cached, skipped, within))
 	}
+}
+
+// startPass invalidates the pages in within, except those of skipped, and then closes its result.
+func (fs *fileSystem) startPass(cached *node, skipped readSet, within pageRange) <-chan struct{} {
+	done, ranges := make(chan struct{}), moveFirstPageToEnd(getRangesBetween(slices.Collect(maps.Keys(skipped))))
+	go func() {
+		defer close(done)
+		for _, pages := range ranges {
+			if pages, ok := pages.intersect(within); ok {
+				fs.device.InvalidatePages(cached.id, pages.offset, pages.length)
+			}
+		}
+	}()
+	return done
 }
 
 // waitForPassLocked reports whether done is closed before a READ waits that is not in skipped.
 // No other event may end the wait, since each abandoned pass keeps a thread.
-func (c *pageCache) waitForPassLocked(skipped map[*fuse.ReadIn]struct{}, done <-chan struct{}) bool {
-	for {
-		for read := range c.waiting {
-			if _, isSkipped := skipped[read]; !isSkipped {
-				return false
-			}
-		}
+func (c *pageCache) waitForPassLocked(skipped readSet, done <-chan struct{}) bool {
+	for c.waiting.isSubsetOf(skipped) {
 		changed := c.getChangedLocked()
 		c.mu.Unlock()
 		select {
@@ -389,6 +410,7 @@ func (c *pageCache) waitForPassLocked(skipped map[*fuse.ReadIn]struct{}, done <-
 			c.mu.Lock()
 		}
 	}
+	return false
 }
 
 // pageRange is the pages that a range of bytes touches. A zero length extends to the end.

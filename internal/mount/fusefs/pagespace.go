@@ -74,7 +74,7 @@ func (fs *fileSystem) admitZeroPages(source *handle, c *pageCache, in *fuse.Read
 			c.waiting[in] = struct{}{}
 			defer delete(c.waiting, in)
 			c.signalLocked()
-			fs.giveUpPagesLocked(c, source.node)
+			fs.giveUpPagesLocked(c, source.node, unnumberedRecall)
 			return true, fuse.OK
 		default:
 			return false, fuse.Status(unix.ENOSPC)
@@ -112,7 +112,7 @@ func (fs *fileSystem) mayStore(file *node, threadID uint32) bool {
 		defer thread.Close()
 		invocation, _ := thread.ReadInvocation()
 		isCopying := !invocation.IsFault && slices.Contains([]uint64{unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE}, invocation.Number)
-		isReader.Store(isCopying || !caller.MayStoreToFile(threadID, fs.deviceNumber.Load(), file.reference.ID.Inode))
+		isReader.Store(isCopying || !thread.MayStoreToFile(fs.deviceNumber.Load(), file.reference.ID.Inode))
 	}, mappingInspectionTimeout)
 	return !isReader.Load()
 }

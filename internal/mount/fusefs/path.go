@@ -18,8 +18,7 @@ func (fs *fileSystem) FindPath(file protocol.FileID) (string, bool) {
 		current = nodes.byID[fusedev.RootID]
 	}
 	var names []string
-	// Pending moves can leave a loop in the recorded names, hence the bound.
-	for ; current != nil && len(names) < protocol.MaxPathSize/2; current = current.name.parent {
+	for current := range current.walkToRootLocked {
 		if current.id == fusedev.RootID {
 			slices.Reverse(names)
 			return path.Join(fs.device.GetMountpoint(), path.Join(names...)), true
@@ -27,4 +26,15 @@ func (fs *fileSystem) FindPath(file protocol.FileID) (string, bool) {
 		names = append(names, current.name.name)
 	}
 	return "", false
+}
+
+// walkToRootLocked yields n, which may be nil, and its recorded ancestors. Pending moves can leave
+// a loop in the recorded names, whose nodes it may yield several times before it ends (Brent's algorithm).
+func (n *node) walkToRootLocked(yield func(*node) bool) {
+	var checkpoint *node
+	for count := 1; n != nil && n != checkpoint && yield(n); n, count = n.name.parent, count+1 {
+		if count&(count-1) == 0 {
+			checkpoint = n
+		}
+	}
 }

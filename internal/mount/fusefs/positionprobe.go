@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"io"
-	"log/slog"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -24,8 +23,7 @@ func losesOffset(openFlags uint32) bool { return !probeFilePositions()[openFlags
 // It is false if that cannot be tried: callers may have io_uring although this process has not.
 func probeFilePosition(openFlags int) bool {
 	var position int64
-	options := fusedev.Options{Protocol: protocolOptions, Logger: slog.New(slog.DiscardHandler)}
-	err := fusedev.ServeDetached(&probeFileSystem{fuse.NewDefaultRawFileSystem()}, options, func(_ *fusedev.Connection, root int) error {
+	_, err := runProbe(&probeFileSystem{fuse.NewDefaultRawFileSystem()}, func(root int) error {
 		file, err := unix.Openat(root, "file", openFlags|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return err

@@ -17,7 +17,8 @@ import (
 //
 // No result depends on those answers: they are directories, then a regular file
 // or an absent name, for which the kernel always sends the mutation. And nothing
-// is speculative: the kernel has made its own checks by then.
+// is speculative: the kernel has made its own checks by then. But the kernel applies
+// the mutation to those inodes, so the server refuses it if they have lost their names.
 type prediction struct {
 	base    *node // of the first path
 	answers map[entryName]*node
@@ -168,6 +169,22 @@ func (u *upcall) verifyDirectory(directory *node, location protocol.Location) fu
 	return fuse.OK
 }
 
+// getExpectedEntry returns the inodes that the kernel has been given for a name without the server's confirmation.
+func (p *prediction) getExpectedEntry(location protocol.Location) (expected protocol.ExpectedEntry) {
+	for name, child := range p.answers {
+		if name.parent.reference != location.Base || name.name != location.Path {
+			continue
+		}
+		if _, isUnverified := p.unverified[name.parent]; isUnverified {
+			expected.Parent = name.parent.reference.ID
+		}
+		if child != nil {
+			expected.Child = child.reference.ID
+		}
+	}
+	return expected
+}
+
 // sendPredicted sends a mutation with the paths that the kernel walked, and ends
 // the prediction. It gives ESTALE, without a reply, if the kernel must see more.
 func (u *upcall) sendPredicted(p *prediction, request protocol.Request) (*protocol.Reply, fuse.Status) {
@@ -179,8 +196,15 @@ func (u *upcall) sendPredicted(p *prediction, request protocol.Request) (*protoc
 		}
 		return &location
 	}
+	// A rename may have used the answer for its source before it gave up the others.
+	if request.Op == protocol.OpRename && p.answers == nil && !u.getState().mayBeLastWalk {
+		*p = prediction{}
+		return nil, u.requestSecondWalk()
+	}
+	request.ExpectedEntries = []protocol.ExpectedEntry{p.getExpectedEntry(request.Target)}
 	request.Target = *restorePath(request.Target)
 	if request.Destination != nil {
+		request.ExpectedEntries = append(request.ExpectedEntries, p.getExpectedEntry(*request.Destination))
 		request.Destination = restorePath(*request.Destination)
 	}
 	// The kernel has not checked an existing file, for ETXTBSY or its type.
@@ -188,11 +212,11 @@ func (u *upcall) sendPredicted(p *prediction, request protocol.Request) (*protoc
 	if assumesAbsence {
 		request.OpenFlags |= unix.O_EXCL
 	}
-	hasPath := len(p.unverified) > 0
+	hasPath, hasAnswers := len(p.unverified) > 0, p.answers != nil
 	*p = prediction{}
 	reply, status := u.fs.send(&request)
 	// A directory that has become a symlink gives ENOTDIR if it is the parent, and ELOOP further up.
-	if reply != nil && (hasPath && (reply.Errno == unix.ENOTDIR || reply.Errno == unix.ELOOP) || assumesAbsence && reply.Errno == unix.EEXIST) {
+	if reply != nil && (hasAnswers && reply.Errno == unix.ESTALE || hasPath && (reply.Errno == unix.ENOTDIR || reply.Errno == unix.ELOOP) || assumesAbsence && reply.Errno == unix.EEXIST) {
 		return nil, u.requestSecondWalk()
 	}
 	return reply, status

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -54,6 +55,7 @@ func listRuntimeDescriptors() ([]uint, error) {
 	if runtimeDescriptors.sorted != nil {
 		return runtimeDescriptors.sorted, nil
 	}
+	time.Sleep(time.Microsecond) // the runtime starts its poller for the first timer
 	entries, err := os.ReadDir("/proc/self/fd")
 	if err != nil {
 		return nil, err

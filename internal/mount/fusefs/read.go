@@ -4,6 +4,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -14,17 +15,22 @@ func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byt
 	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only direct reads name an owner
 		count := 0
-		status := fs.guardRead(source, in, func() (_ int, status fuse.Status) {
+		status := fs.guardRead(source, in, func(offset uint64) (_ int, status fuse.Status) {
+			request.Offset = offset
 			count, status = fs.readDirectly(source, &in.InHeader, request, output)
 			return count, status
 		})
 		if status.Ok() && count > 0 {
+			fs.confirmEmptiedSize(source)
 			status = fs.storeInSharedBuffer(source, in, output[:count])
 		}
 		if !status.Ok() {
 			return nil, status
 		}
 		return fuse.ReadResultData(output[:count]), fuse.OK
+	}
+	if status := source.ring.checkCopyPosition(in.Pid, caller.Read, in.Offset, false); !status.Ok() {
+		return nil, status
 	}
 	reply, status := fs.readCurrentPages(source, in, request, output)
 	if !status.Ok() {

@@ -1,36 +1,78 @@
 package fusefs
 
 import (
+	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// minFinalReadTime is the wait after which a second one could exceed the 30 s of a system call.
-const minFinalReadTime = 5 * time.Second
+// The kernel ignores the error of a readahead, and repeats the READ once for a copy (filemap_read_folio) and
+// up to three times for a fault (filemap_fault). So does each thread that has waited for the locked page.
+// After a long wait those READs fail at once, until each of their threads has entered another system call.
+// A waiter looks like a new caller, so it fails only just after the server itself has reported the timeout.
+
+const (
+	// minFinalReadTime is the wait after which a second one could exceed the 30 s of a system call.
+	minFinalReadTime = 5 * time.Second
+	// maxReadRepeatDelay is for a thread that makes no further system call.
+	maxReadRepeatDelay = 2 * time.Second
+)
 
 // readTimeout is a READ into the page cache that has waited for another client, and failed.
 type readTimeout struct {
-	thread uint32
-	end    int64 // for isBefore
+	failedCalls sync.Map // caller.SystemCallID by thread ID
+	end         int64    // for isBefore
+	waiterEnd   int64    // the same, for a thread that is not in failedCalls
 }
 
-// readPagesOnce is readPages, but fails the READ with which the kernel repeats
-// a readahead that has timed out (filemap_read_folio).
+func newReadTimeout(threadID uint32, isFromServer bool) *readTimeout {
+	t, delay := new(readTimeout), maxReadRepeatDelay
+	if isFromServer { // in an outage, the client fails a waiter's call
+		t.waiterEnd = int64(time.Since(processStart) + replyApplyTime)
+	}
+	if t.addFailedCall(threadID) == 0 { // nothing shows the end of that call
+		delay = replyApplyTime
+	}
+	t.end = int64(time.Since(processStart) + delay)
+	return t
+}
+
+func (t *readTimeout) addFailedCall(threadID uint32) caller.SystemCallID {
+	callID := caller.NewThread(threadID).GetSystemCallID()
+	t.failedCalls.Store(threadID, callID)
+	return callID
+}
+
+// failsRead reports whether a READ of reader may belong to a fault or system call that the timeout has delayed.
+func (t *readTimeout) failsRead(reader uint32) bool {
+	if !isBefore(t.end) {
+		return false
+	}
+	for key, callID := range t.failedCalls.Range {
+		if threadID, _ := key.(uint32); (threadID == reader || isBefore(t.waiterEnd)) && caller.NewThread(threadID).GetSystemCallID() == callID {
+			return true
+		}
+	}
+	return false
+}
+
+// readPagesOnce is readPages, but fails the READs with which the kernel repeats one that has timed out.
 func (fs *fileSystem) readPagesOnce(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	const statusTimeout = fuse.Status(unix.ETIMEDOUT)
 	lastTimeout := &source.node.size.tail.lastTimeout
-	if latest := lastTimeout.Load(); latest != nil && latest.thread == in.Pid && isBefore(latest.end) {
-		lastTimeout.CompareAndSwap(latest, nil)
+	if latest := lastTimeout.Load(); latest != nil && latest.failsRead(in.Pid) {
+		latest.addFailedCall(in.Pid)
 		return nil, statusTimeout
 	}
 	start := time.Now()
 	reply, status := fs.readPages(source, in, request, output)
 	if status == statusTimeout && time.Since(start) >= minFinalReadTime {
-		lastTimeout.Store(&readTimeout{in.Pid, int64(time.Since(processStart) + replyApplyTime)})
+		lastTimeout.Store(newReadTimeout(in.Pid, reply != nil))
 	}
 	return reply, status
 }

@@ -24,6 +24,10 @@ func (fs *fileSystem) NoteRecalledSize(file protocol.FileID, size uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if recalled := t.byFile[file]; recalled != nil {
+		if size == protocol.TruncatedSize {
+			size = 0
+			recalled.size.isTruncationRecalled.Store(true)
+		}
 		recalled.size.recalled = recalledSize{size, t.clock.Load(), time.Since(processStart)}
 	}
 }
@@ -57,32 +61,48 @@ func (fs *fileSystem) applyRecalledSize(file *node) (isApplied bool) {
 	return fs.mayChangeSize(file) && fs.extendKernelSize(file, attributes.Size) && fs.nodes.recordConfirmation(file, attributes, resetCount, false)
 }
 
-// refreshRecalledFile is refreshOpenFile for a recall. Another confirmation may hold confirmMu while it waits for the root's
-// lock, whose holder waits for a write, and that write for this recall. So after a delay the size is raised without confirmMu.
+// refreshRecalledFile is refreshOpenFile for a recall. Another confirmation may hold confirmMu while it waits for a
+// page, whose READ waits for a write, and that write for this recall. So after a delay the size is raised without confirmMu.
 func (fs *fileSystem) refreshRecalledFile(file *node) {
 	// The next recall is queued behind this one, and the server waits 3 s for both.
 	const bypassDelay, maxRaisedWait = 100 * time.Millisecond, time.Second
+	if file.size.isTruncationRecalled.Swap(false) {
+		fs.waitForOwnWrite(file)
+	}
 	fs.nodes.mu.Lock()
 	recalled := file.size.recalled
 	fs.nodes.mu.Unlock()
-	if recalled.size == 0 || time.Since(processStart)-recalled.receivedAt > missedResizeTime {
+	mayRaise := recalled.size != 0 && time.Since(processStart)-recalled.receivedAt <= missedResizeTime
+	if !mayRaise && !fs.nodes.hasPages(file) {
 		fs.refreshOpenFile(file)
 		return
 	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		fs.refreshOpenFile(file)
-	}()
-	for start, isRaised, isCurrent := time.Now(), false, false; !isRaised || !isCurrent && time.Since(start) < maxRaisedWait; {
+	clock, done := fs.startRefresh(file)
+	for start, lastRaise, isRaised, isCurrent := time.Now(), time.Now(), false, false; !isRaised || !isCurrent && time.Since(start) < maxRaisedWait; {
 		select {
 		case <-done:
 			return
-		case <-time.After(bypassDelay):
+		case <-time.After(blockedRefreshPollInterval):
 		}
-		if !isRaised {
+		if fs.acknowledgeBlockedRefresh(file, clock) {
+			return
+		}
+		if mayRaise && !isRaised && time.Since(lastRaise) >= bypassDelay {
 			isRaised, isCurrent = fs.raiseAsWrite(file, recalled)
+			lastRaise = time.Now()
 		}
+	}
+}
+
+// waitForOwnWrite precedes the refresh for another client's truncation. The kernel raises i_size to the end
+// of a write after its reply, although the truncation may have followed that write, and then releases the inode lock.
+// The wait is short, since the write may be waiting for a third client's write, and that for this recall.
+func (fs *fileSystem) waitForOwnWrite(file *node) {
+	fs.nodes.mu.Lock()
+	mayRaise := file.activeWriteCount.Load() > 0 || file.size.mayHaveUnappliedWrite(false)
+	fs.nodes.mu.Unlock()
+	if mayRaise && !file.size.isTruncating.Load() {
+		waitWithTimeout(func() { fs.device.WaitForInodeLock(file.id) }, replyApplyTime)
 	}
 }
 

@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"crypto/rand"
-	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -27,7 +28,7 @@ const (
 	unpacedRefreshCount = 16
 	refreshInterval     = 100 * time.Millisecond
 	// maxOwnCallCount bounds the threads of a volume's calls on itself. Those that
-	// block wait for the root's lock or for the server, as a further one would.
+	// block wait for a lock or for the server, as a further one would.
 	maxOwnCallCount = 128
 	// missedResizeTime outlasts the interval between a LOOKUP's call and its OPEN.
 	missedResizeTime = 3 * time.Second
@@ -35,8 +36,8 @@ const (
 
 // The results of a call on the mount itself. No program gets them.
 const (
-	statusNoOwnCall      = fuse.Status(unix.ENOLCK) // the volume was detached
-	statusOwnCallTimeout = fuse.Status(unix.ETIME)  // its root or a page of the file stays locked
+	statusNoOwnCall      = fuse.Status(unix.ENOLCK) // the volume was detached, or the kernel has forgotten the file
+	statusOwnCallTimeout = fuse.Status(unix.ETIME)  // a page of the file, or the root, stays locked
 )
 
 // hiddenPrefix starts the names under which the mount's own threads look open files up.
@@ -53,6 +54,7 @@ type refreshTable struct {
 	passCount atomic.Uint64 // calls of RefreshAll
 	// refreshedSession is that of the last complete pass. Recalls outlive a connection, but not a session.
 	refreshedSession atomic.Uint64
+	hiddenDirectory  *node // nodeTable.mu guards it
 }
 
 // refreshSource is a file to refresh, a user who has access to it, and its attributes.
@@ -63,6 +65,9 @@ type refreshSource struct {
 	isSizeOnly      bool          // see confirmSizeUntil
 	isAbandoned     atomic.Bool   // nobody waits for its lookup any more
 	cachedLinkCount atomic.Uint32 // the kernel's, after that lookup
+	needsLinkCount  bool
+	activeLookup    atomic.Pointer[hiddenLookup] // during that lookup
+	isAcknowledged  atomic.Bool                  // see acknowledgeBlockedRefresh
 }
 
 // hiddenAnswer is what a lookup of the hidden name gave the kernel.
@@ -76,39 +81,64 @@ type ownCall struct {
 	// source is the file that the next lookup of the hidden name finds.
 	source atomic.Pointer[refreshSource]
 	answer atomic.Pointer[hiddenAnswer]
+
+	syncedFile   atomic.Pointer[node] // see syncHiddenName
+	handleID     atomic.Uint64        // see identifyHandle
+	watched      atomic.Pointer[node] // see lookUpWatched
+	keepsWatches atomic.Bool          // see lookUpAs
 }
 
-// callOnSelf runs action with a descriptor of the mount's root, unless the
-// mountpoint no longer shows this volume. See runWithoutDescriptors for what action may use.
+// callOnSelf runs action with a descriptor of the mount's root, unless no path
+// shows this volume any more. See runWithoutDescriptors for what action may use.
 func (fs *fileSystem) callOnSelf(action func(root int, call *ownCall)) {
 	fs.ownCallTokens <- struct{}{}
 	defer func() { <-fs.ownCallTokens }()
-	err := runWithoutDescriptors(func() { fs.callOnRoot(action) })
-	if err != nil {
-		fs.logger.Error("cannot start a thread for a call on the mount itself", "error", err)
+	isDone := false
+	callAt := func(path string) {
+		if err := runWithoutDescriptors(func() { isDone = fs.callOnRoot(path, action) }); err != nil {
+			fs.logger.Error("cannot start a thread for a call on the mount itself", "error", err)
+		}
+	}
+	if callAt(fs.device.GetMountpoint()); isDone {
+		return
+	}
+	mounts, _ := mounttable.Read() // without it, the volume counts as detached
+	for _, moved := range mounts {
+		if !isDone && moved.Device == fs.deviceNumber.Load() && moved.Root == "/" {
+			callAt(moved.Path)
+		}
 	}
 }
 
-// callOnRoot is callOnSelf on a locked thread.
-func (fs *fileSystem) callOnRoot(action func(root int, call *ownCall)) {
-	root, err := unix.Open(fs.device.GetMountpoint(), unix.O_PATH|unix.O_CLOEXEC, 0)
+// callOnRoot is callOnSelf on a locked thread. It returns false if path is not on this volume.
+func (fs *fileSystem) callOnRoot(path string, action func(root int, call *ownCall)) bool {
+	root, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return
+		return false
 	}
 	defer unix.Close(root)
 	var status unix.Statx_t
 	if unix.Statx(root, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status) != nil || unix.Mkdev(status.Dev_major, status.Dev_minor) != fs.deviceNumber.Load() {
-		return
+		return false
 	}
+	call, unregister := fs.registerOwnCall()
+	defer unregister()
+	action(root, call)
+	return true
+}
+
+// registerOwnCall makes the requests of the calling thread, which is locked, count as the mount's own.
+func (fs *fileSystem) registerOwnCall() (call *ownCall, unregister func()) {
 	id, call := uint32(unix.Gettid()), new(ownCall)
 	fs.nodes.refreshes.ownThreads.Store(id, call)
-	defer fs.nodes.refreshes.ownThreads.Delete(id)
-	action(root, call)
+	return call, func() { fs.nodes.refreshes.ownThreads.Delete(id) }
 }
 
 // getOwnCall returns nil unless the caller is the mount itself.
-func (u *upcall) getOwnCall() *ownCall {
-	value, _ := u.fs.nodes.refreshes.ownThreads.Load(u.header.Pid)
+func (u *upcall) getOwnCall() *ownCall { return u.fs.findOwnCall(u.header.Pid) }
+
+func (fs *fileSystem) findOwnCall(threadID uint32) *ownCall {
+	value, _ := fs.nodes.refreshes.ownThreads.Load(threadID)
 	call, _ := value.(*ownCall)
 	return call
 }
@@ -219,66 +249,109 @@ func (fs *fileSystem) scheduleRefreshAfter(file *node, delay time.Duration) {
 }
 
 // replaceKernelSize sets i_size to any value, or returns EAGAIN if the kernel discards it.
-// The timeout ends a deadlock: a seek has its file's lock, for which an unlink with the root's may wait.
+// The timeout ends the wait for a locked page, or for the root's lock if the kernel has evicted the hidden directory.
 func (fs *fileSystem) replaceKernelSize(source *refreshSource) fuse.Status {
-	var status atomic.Int32
-	status.Store(int32(statusOwnCallTimeout))
-	waitWithTimeout(func() {
-		result := statusNoOwnCall
-		fs.callOnSelf(func(root int, call *ownCall) { result = fs.statHiddenName(root, call, source) })
-		status.Store(int32(result))
-	}, refreshTimeout)
-	source.isAbandoned.Store(true)
-	return fuse.Status(status.Load())
+	source.node.size.replacement.Store(source)
+	defer source.node.size.replacement.CompareAndSwap(source, nil)
+	defer source.isAbandoned.Store(true)
+	result := make(chan fuse.Status, 1)
+	go func() {
+		status, hasPath := statusNoOwnCall, false
+		fs.callOnSelf(func(root int, call *ownCall) { status, hasPath = fs.statHiddenName(root, call, source), true })
+		if !hasPath && source.isSizeOnly { // any other confirmation has a reply that carries the size
+			status = fs.statDetachedFile(source)
+		}
+		result <- status
+	}()
+	for start := time.Now(); time.Since(start) < refreshTimeout; {
+		select {
+		case status := <-result:
+			return status
+		case <-time.After(blockedRefreshPollInterval):
+		}
+		if fs.confirmBlockedRefresh(source) {
+			return fuse.OK
+		}
+	}
+	return statusOwnCallTimeout
 }
 
 // statHiddenName looks a file up under a hidden name, since it may have no other that the user can reach.
 func (fs *fileSystem) statHiddenName(root int, call *ownCall, source *refreshSource) fuse.Status {
-	name := fmt.Sprint(hiddenPrefix, unix.Gettid())
-	var cached unix.Statx_t
-	call.source.Store(source)
-	err := unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached)
-	if err != nil {
-		return fuse.EAGAIN
+	name := getHiddenName()
+	status, isAnswered := fs.applySource(call, source, func(cached *unix.Statx_t) error {
+		return unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, cached)
+	})
+	if isAnswered {
+		removeHiddenName(root, name)
 	}
-	source.cachedLinkCount.Store(cached.Nlink)
-	answer := call.answer.Load()
-	isConfirmed := cached.Size == answer.attributes.Size && fs.nodes.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
-	call.source.Store(nil)
-	_ = unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, 0, &cached) // ENOENT removes the dentry, which would keep the inode
-	if !isConfirmed {
-		return fuse.EAGAIN
-	}
-	return fuse.OK
+	return status
 }
 
-// lookUpHidden answers the lookups of statHiddenName, and no other.
+// applySource runs stat, whose request answerFromSource answers, and which returns the kernel's attributes after that.
+func (fs *fileSystem) applySource(call *ownCall, source *refreshSource, stat func(cached *unix.Statx_t) error) (_ fuse.Status, isAnswered bool) {
+	var cached unix.Statx_t
+	call.source.Store(source)
+	source.activeLookup.Store(&hiddenLookup{call, caller.NewThread(uint32(unix.Gettid()))})
+	err := stat(&cached)
+	source.activeLookup.Store(nil)
+	answer := call.answer.Load() // nil after a success if stat has reached another node of the file
+	if err != nil && fs.nodes.get(source.node.id) == nil || err == nil && answer == nil {
+		return statusNoOwnCall, false
+	} else if err != nil {
+		return fuse.EAGAIN, false
+	}
+	source.cachedLinkCount.Store(cached.Nlink)
+	isConfirmed := cached.Size == answer.attributes.Size && !source.isAbandoned.Load() &&
+		fs.nodes.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
+	call.source.Store(nil)
+	if !isConfirmed {
+		return fuse.EAGAIN, true
+	}
+	return fuse.OK, true
+}
+
+// lookUpHidden answers the lookups of statHiddenName and syncHiddenName, and no other.
 func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
 	if !strings.HasPrefix(name.name, hiddenPrefix) {
 		return fuse.OK, false
 	}
 	call := u.getOwnCall()
+	if call != nil && name.name == hiddenPrefix {
+		u.fs.nodes.registerHiddenDirectory(out)
+		return fuse.OK, true
+	}
+	if call != nil && call.syncedFile.Load() != nil {
+		return u.fs.lookUpSyncedFile(call.syncedFile.Load(), out), true
+	}
 	if call == nil || call.source.Load() == nil {
 		return fuse.ENOENT, true
 	}
-	source, nodes := call.source.Load(), u.fs.nodes
+	return u.fs.answerFromSource(call, func(file *node, entry *protocol.Entry) {
+		file.lookupCount++
+		fillEntry(out, file, entry)
+	}), true
+}
+
+// answerFromSource calls fillLocked, with nodeTable.mu held, unless the attributes of call.source are outdated.
+func (fs *fileSystem) answerFromSource(call *ownCall, fillLocked func(*node, *protocol.Entry)) fuse.Status {
+	source, nodes := call.source.Load(), fs.nodes
 	file, mayRaise := source.node, false
 	defer func() {
 		if mayRaise { // the write will raise i_size by itself, without zeroing a page
-			u.fs.device.InvalidateAttributes(file.id)
+			fs.device.InvalidateAttributes(file.id)
 		}
 	}()
 	nodes.mu.Lock()
 	defer nodes.mu.Unlock()
 	if nodes.byID[file.id] == nil || source.isAbandoned.Load() || file.size.isOutdated(source.observed) {
-		return fuse.ENOENT, true
+		return fuse.ENOENT
 	}
 	entry := &protocol.Entry{Node: file.reference, Attributes: *source.observed.attributes}
 	entry.Attributes.Size = file.size.getLimit(source.observed)
 	mayRaise = file.pages != nil && entry.Attributes.Size > source.observed.attributes.Size
-	file.lookupCount++
 	nodes.setAttributesLocked(file, &entry.Attributes, nodes.clock.Load())
 	call.answer.Store(&hiddenAnswer{entry.Attributes, file.size.resetCount})
-	fillEntry(out, file, entry)
-	return fuse.OK, true
+	fillLocked(file, entry)
+	return fuse.OK
 }

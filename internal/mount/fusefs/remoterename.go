@@ -26,10 +26,14 @@ type renameLookups struct {
 // found file too, if any. vfs_rename would then return success without an
 // upcall, although another client may have made the same rename in between.
 func (u *upcall) recordRenameLookup(name entryName, file protocol.FileID) (source entryName, isFound bool) {
-	if u.getSystemCall().Kind != caller.KindRename {
+	kind := u.getSystemCall().Kind
+	if kind != caller.KindRename && (kind != caller.KindUnknown || !u.isAtRenamedName()) {
 		return entryName{}, false
 	}
 	lookups := &u.getState().renameLookups
+	if last := len(lookups.names) - 1; kind == caller.KindUnknown && last >= 0 && lookups.names[last] != name { // the state outlives such a call
+		*lookups = renameLookups{lookups.names[last:], lookups.files[last:]}
+	}
 	if len(lookups.names) > protocol.MaxPathSize {
 		*lookups = renameLookups{}
 	}
@@ -45,6 +49,12 @@ func (u *upcall) recordRenameLookup(name entryName, file protocol.FileID) (sourc
 	return entryName{}, false
 }
 
+// isAtRenamedName reports whether a caller whose system call cannot be decoded looks up the source or target of a rename.
+func (u *upcall) isAtRenamedName() bool {
+	stack := u.thread.ReadKernelStack()
+	return stack.ContainsAny("renameat", "sys_rename") && !stack.IsInnerComponent()
+}
+
 // isExclusiveRename reports whether the caller renames source to target with
 // RENAME_NOREPLACE, which the kernel sends only if it finds no target.
 func (u *upcall) isExclusiveRename(source, target entryName) bool {
@@ -53,12 +63,59 @@ func (u *upcall) isExclusiveRename(source, target entryName) bool {
 		path.Base(paths[0]) == source.name && path.Base(paths[1]) == target.name
 }
 
-// registerDirectory is register for a lookup that has found a directory.
+// mustHideRenameTarget reports whether the kernel would refuse the caller's rename for the types of target and
+// of a source that has changed since its lookup, or is its ancestor. If it finds no target it sends RENAME, so that the server decides.
+// It then also invalidates the target's dentry, so a directory that is in use is never hidden.
+func (u *upcall) mustHideRenameTarget(name entryName, target *protocol.Entry) bool {
+	if !u.isReplacingRename() {
+		return false
+	}
+	paths, lookups, t := u.getPaths(), &u.getState().renameLookups, u.fs.nodes
+	index := slices.Index(lookups.names, name) - 1
+	for earlier := index; earlier >= 0 && lookups.names[index].name != path.Base(paths[0]); earlier-- {
+		if u.isBelowAliased(u.node, lookups.files[earlier]) { // the source may have been a component of the target's path
+			index = earlier
+		}
+	}
+	if index < 0 || name.name != path.Base(paths[1]) || lookups.names[index].name != path.Base(paths[0]) {
+		return false
+	}
+	sourceName := lookups.names[index]
+	t.mu.Lock()
+	source, known := t.byFile[lookups.files[index]], t.byFile[target.Node.ID]
+	isRefused := source != nil && source.isDirectory != target.Attributes.IsDirectory()
+	isInUse := known != nil && (t.isAttachedLocked(known) || known.isDirectory && (known.watcher != nil || len(known.handles) > 0))
+	t.mu.Unlock()
+	if !isRefused || isInUse || !u.isAtLastComponent() {
+		return false
+	}
+	if !u.isBelowAliased(u.node, source.reference.ID) && !u.hasSourceChanged(sourceName, source) {
+		return false
+	}
+	_, isAttached := u.fs.scanAttachments()[known]
+	return !isAttached
+}
+
+// hasSourceChanged reports whether source may have lost sourceName since the caller's lookup.
+func (u *upcall) hasSourceChanged(sourceName entryName, source *node) bool {
+	user, _ := u.readCredentials() // the lookup has read them already
+	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.parent.reference, Path: sourceName.name}})
+	if !status.Ok() {
+		return status == fuse.ENOENT || status == statusStale
+	}
+	u.fs.releaseHolds(reply)
+	// A source that has left its name and returned has a new ctime.
+	current := reply.GetLastEntry()
+	return current.Node.ID != source.reference.ID || current.Attributes.ChangeTime != u.fs.nodes.getAttributes(source).ChangeTime
+}
+
+// registerDirectory is register for a lookup that has found a directory. It returns nil to hide a rename's target: see renameloop.go.
 //
 // If its one dentry has another parent, the kernel moves that, which repairs getcwd and ".."
 // for its users. The move fails with ESTALE while a rename or the old parent holds a lock. So it is
-// attempted only if the kernel would walk again. Otherwise the node retires, and the lookup
-// succeeds with a new inode.
+// attempted only if the kernel would walk again. Otherwise the lookup succeeds with a
+// new inode, and the node retires. A watched node never does, since no refresh would find it
+// again: the new inode is an alias, which serves this call alone, and reattachWatch makes the move.
 //
 // The kernel applies concurrent replies in any order, so after a directory's first move the table
 // cannot tell where the dentry is. Only a revalidation, which moves nothing, is then certain to succeed.
@@ -71,10 +128,22 @@ func (u *upcall) registerDirectory(name entryName, reply *protocol.Reply, clock 
 	known := t.byFile[file]
 	if known != nil && known.mayMoveLocked(u.node) && (isLastWalk || known.isReserved && !known.isUsed.Load() || known.isAncestorLocked(u.node)) {
 		appearsInPlace := known.name.parent == u.node && !known.isMovePending.Load()
+		isMovableWatch := known.watcher != nil && !known.isAncestorLocked(u.node)
 		t.mu.Unlock()
-		isKept := u.isRevalidation(appearsInPlace) || u.prepareAttachedMove(known, holdsParent)
+		isKept := u.isRevalidation(appearsInPlace) || u.prepareAttachedMove(known, holdsParent) ||
+			isMovableWatch && u.prepareWatchedMove(known, holdsParent, appearsInPlace)
+		isHidden := !isKept && isMovableWatch && u.isTargetAboveSource(name, file)
 		t.mu.Lock()
-		if current := t.byFile[file]; current != nil && (!isKept || current != known) {
+		switch current := t.byFile[file]; {
+		case current == nil, isKept && current == known:
+		case current.watcher != nil:
+			state.aliasedWatches = append(state.aliasedWatches, current)
+			go u.fs.reattachWatch(current)
+			if isHidden {
+				return nil
+			}
+			return t.registerLocked(name, reply, clock, true)
+		default:
 			t.retireLocked(current)
 		}
 	}
@@ -83,6 +152,9 @@ func (u *upcall) registerDirectory(name entryName, reply *protocol.Reply, clock 
 		known.hasMoved = true // a rename in progress may move the dentry, and recordRename then misses it
 		if known.name.parent != u.node {
 			t.markMovePendingLocked(known)
+		}
+		if known.watcher != nil && u.getOwnCall() == nil { // the reply may predate a rename, and so move the dentry back
+			go u.fs.reattachWatch(known)
 		}
 	}
 	found := t.registerLocked(name, reply, clock, false)
@@ -121,15 +193,47 @@ func (u *upcall) prepareAttachedMove(directory *node, holdsParent bool) (isAttac
 	if _, isAttached = u.fs.scanAttachments()[directory]; !isAttached {
 		return false
 	}
-	user, _ := u.readCredentials() // the lookup has read them already
 	if holdsParent || u.getOwnCall() != nil {
+		user, _ := u.readCredentials() // the lookup has read them already
 		go u.fs.repairAttached(directory, &user)
-	} else if u.node.id == fusedev.RootID {
-		u.fs.moveToTemporaryName(directory, "", &user)
-	} else if location := u.fs.getKnownLocation(u.node); location != "" {
-		u.fs.moveToTemporaryName(directory, location, &user)
+	} else {
+		u.moveBelowParent(directory)
 	}
 	return true
+}
+
+// prepareWatchedMove returns whether the lookup may name a watched directory's own inode. An alias must not
+// become a working directory or stay open. If a rename moves one, the directory's users follow only afterwards.
+func (u *upcall) prepareWatchedMove(directory *node, holdsParent, appearsInPlace bool) bool {
+	switch call := u.getSystemCall(); {
+	case call.Kind == caller.KindRename: // if the table is wrong, the second walk gets the alias
+		return appearsInPlace && !u.getState().mayBeLastWalk
+	case holdsParent, u.getOwnCall() != nil:
+		return false
+	case call.Number == unix.SYS_CHDIR, call.Kind == caller.KindOpen, call.Kind == caller.KindOpenHow:
+		return u.moveBelowParent(directory)
+	default:
+		return false
+	}
+}
+
+// moveBelowParent reports whether it has given a directory's dentry a temporary name in the upcall's node.
+func (u *upcall) moveBelowParent(directory *node) bool {
+	location := ""
+	if u.node.id != fusedev.RootID {
+		if location = u.fs.getKnownLocation(u.node); location == "" {
+			return false
+		}
+	}
+	user, _ := u.readCredentials() // the lookup has read them already
+	return u.fs.moveToTemporaryName(directory, location, &user)
+}
+
+// reattachAliased follows a rename or removal, which the kernel may apply to aliases.
+func (u *upcall) reattachAliased() {
+	for _, directory := range u.getState().aliasedWatches {
+		go u.fs.reattachWatch(directory)
+	}
 }
 
 // confirmMove begins each upcall. A request on the directory shows that the thread's
@@ -156,12 +260,10 @@ func (u *upcall) requestSecondWalk() fuse.Status {
 
 // isAncestorLocked reports whether moving n below descendant would make a loop.
 func (n *node) isAncestorLocked(descendant *node) bool {
-	// Pending moves can leave a loop in the recorded names, hence the bound.
-	for range protocol.MaxPathSize {
-		if descendant == nil || descendant == n {
-			break
+	for ancestor := range descendant.walkToRootLocked {
+		if ancestor == n {
+			return true
 		}
-		descendant = descendant.name.parent
 	}
-	return descendant != nil
+	return false
 }

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"unsafe"
@@ -38,6 +39,27 @@ func TestAttributeChangeMeetsTwoReplacementsOfItsDirectory(t *testing.T) {
 	defer func() { require.NoError(t, unix.Setfsuid(0)) }()
 	m.runDuringCalls("d", replace, replace, replace, replace)
 	require.Equal(t, unix.EPERM, unix.Chmod(m.path+"/d", 0o700))
+}
+
+// The kernel compares the types from two lookups. Here the source is gone before the target exists.
+func TestRenameComparesOnlyTypesThatExistedTogether(t *testing.T) {
+	m := startObservedMount(t)
+	createFile := func(path string) error { return os.WriteFile(path, nil, 0o644) }
+	createDirectory := func(path string) error { return os.Mkdir(path, 0o755) }
+	for _, test := range []struct {
+		createSource, createTarget func(path string) error
+		errno                      unix.Errno
+	}{{createFile, createDirectory, unix.EISDIR}, {createDirectory, createFile, unix.ENOTDIR}} {
+		require.NoError(t, test.createSource(m.remote+"/source"))
+		directory := openFile(t, m.path, unix.O_PATH) // two descriptors keep the lookups apart
+		m.runDuringCall("source", func() {
+			assert.NoError(t, errors.Join(os.Remove(m.remote+"/source"), test.createTarget(m.remote+"/target")))
+		})
+		require.Equal(t, unix.ENOENT, unix.Renameat(directory, "source", openFile(t, m.path, unix.O_PATH), "target"))
+		require.NoError(t, test.createSource(m.remote+"/source"))
+		require.Equal(t, test.errno, unix.Rename(m.path+"/source", m.path+"/target"))
+		require.NoError(t, errors.Join(os.Remove(m.remote+"/source"), os.Remove(m.remote+"/target")))
+	}
 }
 
 func TestCreateWithNoFollowMeetsTwoNewSymlinks(t *testing.T) {

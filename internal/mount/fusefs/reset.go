@@ -69,9 +69,12 @@ func (t *nodeTable) getSizeVersion(file *node) sizeVersion {
 
 // prepareReset precedes such a reply about the upcall's node, and returns the entry for it.
 // version is from before the request that gave entry.
-func (u *upcall) prepareReset(entry *protocol.Entry, version sizeVersion) *protocol.Entry {
+func (u *upcall) prepareReset(entry *protocol.Entry, version sizeVersion) (*protocol.Entry, fuse.Status) {
 	u.expectReset(u.node)
 	defer u.excludeSizeChanges()() // first, so that a confirmation sees it or changes the version
+	if status := u.fs.waitForDiscardedPages(u.node); !status.Ok() {
+		return nil, status
+	}
 	if u.fs.nodes.getSizeVersion(u.node) != version {
 		entry = u.refetchEntry(u.node, entry)
 		u.fs.scheduleRefresh(u.node)
@@ -81,18 +84,17 @@ func (u *upcall) prepareReset(entry *protocol.Entry, version sizeVersion) *proto
 	} else {
 		u.fs.extendBeforeReply(u.node, entry.Attributes.Size)
 	}
-	return entry
+	return entry, fuse.OK
 }
 
 // expectResetByOpen follows addHandle for a CREATE or an open with O_TRUNC. It
 // reports whether another client may have resized file since the server's reply.
-func (u *upcall) expectResetByOpen(file *node) (mayBeResized bool) {
+func (u *upcall) expectResetByOpen(file *node, reply *protocol.Reply) (mayBeResized bool) {
 	u.expectReset(file)
-	mayBeResized = u.fs.takeMissedResize(file) || file.size.recallCount.Load() > 0
-	if mayBeResized {
-		u.fs.scheduleRefresh(file)
+	if u.fs.takeMissedResize(file) || reply.IsRetransmitted() { // after a restart, no hold made the server recall the size
+		file.size.recallCount.Add(1)
 	}
-	return mayBeResized
+	return file.size.recallCount.Load() > 0
 }
 
 // hasOtherWriter reports whether a write of this mount may have overlapped the open with O_TRUNC that gave
@@ -108,12 +110,12 @@ func (t *nodeTable) hasOtherWriter(truncating *handle) bool {
 	return false
 }
 
-// confirmEmptiedSize repairs such a size at a close that is the handle's first use.
-func (fs *fileSystem) confirmEmptiedSize(closed *handle) {
-	if closed.isEmptying.Load() && fs.nodes.hasOtherWriter(closed) {
-		fs.nodes.endEmptying(closed)
+// confirmEmptiedSize repairs such a size, or one that lacks another client's write, at a read or close that is the handle's first use.
+func (fs *fileSystem) confirmEmptiedSize(used *handle) {
+	if used.isEmptying.Load() && (used.node.size.recallCount.Load() > 0 || fs.nodes.hasOtherWriter(used)) {
+		fs.nodes.endEmptying(used)
 		// After a failure the open's scheduled refresh remains.
-		fs.confirmSizeUntil(closed.node, closed.getOpener(), sizeObservation{}, true, func() bool { return true })
+		fs.confirmSizeUntil(used.node, used.getOpener(), sizeObservation{}, true, func() bool { return true })
 	}
 }
 
@@ -128,9 +130,10 @@ func (u *upcall) refetchEntry(file *node, entry *protocol.Entry) *protocol.Entry
 }
 
 // updateCreatedEntry follows addHandle for a CREATE.
-func (u *upcall) updateCreatedEntry(created *node, entry *protocol.Entry, out *fuse.EntryOut) {
-	if mayBeResized := u.expectResetByOpen(created); mayBeResized {
-		entry = u.refetchEntry(created, entry)
+func (u *upcall) updateCreatedEntry(created *node, reply *protocol.Reply, out *fuse.EntryOut) {
+	if mayBeResized := u.expectResetByOpen(created, reply); mayBeResized {
+		u.fs.scheduleRefresh(created)
+		entry := u.refetchEntry(created, reply.GetLastEntry())
 		u.fs.nodes.setAttributes(created, &entry.Attributes)
 		u.fs.dropOutdatedTail(created)
 		fillEntry(out, created, entry)

@@ -34,6 +34,9 @@ func (fs *fileSystem) mayChangeSize(file *node) bool {
 	fs.nodes.mu.Lock()
 	fs.nodes.markChangedLocked(file)
 	fs.nodes.mu.Unlock()
+	if file.size.mayBeDiscardingPages() {
+		return false
+	}
 	reset := file.size.exclusiveReset.Load()
 	if reset != nil && reset.mayBeUnapplied() {
 		return false
@@ -93,8 +96,9 @@ func (fs *fileSystem) discardResizingLookup(file *node) {
 	// Without an upper bound every lookup would be discarded, and link(2) would never see a new owner.
 	mayResize := (s.minimum != s.maximum || s.mayHaveUnappliedWrite(!s.hasPermissionChange)) && (s.maximum != math.MaxUint64 || !s.hasPermissionChange)
 	mustDiscard := mayResize && file.pages != nil && len(file.handles) > 0
+	mayDiscard := file.pages != nil && !s.hasPermissionChange
 	fs.nodes.mu.Unlock()
-	if mustDiscard {
+	if mustDiscard || mayDiscard && fs.mayHaveDirtyPages(file) { // The mtime of its own writeback would make the kernel drop the pages.
 		fs.device.InvalidateAttributes(file.id)
 	}
 }

@@ -157,8 +157,8 @@ func (u *upcall) protectDentry(start lookupStart, file protocol.Node, status fus
 		isKept = u.followAttached(known, name, status.Ok())
 	}
 	if !isKept {
-		if isWatched && !isAttached && name == start.name && u.protectMovedWatch(known, name, status, out) {
-			return fuse.OK, true
+		if isWatched && !isAttached && name == start.name {
+			return u.protectMovedWatch(known, name, status, out)
 		}
 		return status, false
 	}

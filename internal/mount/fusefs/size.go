@@ -31,15 +31,18 @@ const (
 //
 // Lock order: confirmMu, then nodeTable.mu.
 type sizeState struct {
-	confirmMu          sync.Mutex // held during one attempt to confirm
-	isRefreshScheduled atomic.Bool
-	isTruncating       atomic.Bool // a SETATTR of the size is in progress
-	recallCount        atomic.Uint64
+	confirmMu            sync.Mutex // held during one attempt to confirm
+	isRefreshScheduled   atomic.Bool
+	isTruncating         atomic.Bool // a SETATTR of the size is in progress
+	recallCount          atomic.Uint64
+	isTruncationRecalled atomic.Bool // since the start of the latest refresh for a recall
 	// lastWriter is the thread of the latest write, until it is known that the kernel has applied that write's end.
 	lastWriter atomic.Uint32
 	reset      atomic.Pointer[sizeReset] // the latest
 	// exclusiveReset is the latest reply to a SETATTR or LINK, until it is known to be applied.
 	exclusiveReset atomic.Pointer[sizeReset]
+	replacement    atomic.Pointer[refreshSource] // during replaceKernelSize
+	lastChange     atomic.Pointer[refreshSource] // the latest confirmation that may have changed i_size, whose lookup can outlast it
 
 	// nodeTable.mu guards the rest.
 	minimum, maximum uint64
@@ -281,7 +284,7 @@ func (fs *fileSystem) confirmSize(file *node, user protocol.Credentials, observe
 }
 
 // confirmSizeUntil is confirmSize, but returns EAGAIN if shouldStop after a failed attempt.
-// isSizeOnly leaves a change of permissions to the next stat, since that needs the root's lock.
+// isSizeOnly leaves a change of permissions to the next stat, since that needs a call on the mount itself.
 func (fs *fileSystem) confirmSizeUntil(file *node, user protocol.Credentials, observed sizeObservation, isSizeOnly bool, shouldStop func() bool) fuse.Status {
 	for backoff := firstSizeBackoff; ; backoff = min(2*backoff, maxSizeBackoff) {
 		status := fs.tryConfirmSize(&refreshSource{node: file, user: user, observed: observed, isSizeOnly: isSizeOnly})
@@ -314,6 +317,9 @@ func (fs *fileSystem) tryConfirmSize(source *refreshSource) fuse.Status {
 	fs.dropOutdatedTail(file)
 	if action != keepSize && action != discardReplies && !fs.mayChangeSize(file) {
 		return fuse.EAGAIN
+	}
+	if action == extendSize || action == replaceSize {
+		file.size.lastChange.Store(source)
 	}
 	switch action {
 	case keepSize:

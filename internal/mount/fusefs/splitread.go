@@ -2,9 +2,11 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
@@ -29,7 +31,6 @@ type splitRead struct {
 
 // discard makes any further request of the system call ask the server.
 func (s *splitRead) discard() {
-	s.tail.Cancel()
 	if s.reservedSize > 0 {
 		s.memory.Release(s.reservedSize)
 	}
@@ -44,16 +45,24 @@ func (s *splitRead) advance(size uint64, count int) {
 	}
 }
 
+// keepsSplitRead reports whether an idle thread has yet to take the rest of its read, as after a pause
+// of the mount. A thread that never does must not keep other reads waiting for the memory.
+func (fs *fileSystem) keepsSplitRead(id uint32, t *thread) bool {
+	return t.state.splitRead.handle != nil && t.GetSystemCallID() == t.state.id && t.idleSeconds <= maxCallGapSeconds &&
+		!errors.Is(unix.Kill(int(id), 0), unix.ESRCH) && fs.readMemory.TryAcquire(0) // which fails if a read waits
+}
+
 // readDirectly answers a READ that bypasses the page cache, and returns the count of bytes in output.
 func (fs *fileSystem) readDirectly(source *handle, header *fuse.InHeader, request *protocol.Request, output []byte) (int, fuse.Status) {
 	u := fs.beginUpcall(header)
 	defer u.end()
+	request.SetWaitingThread(header.Pid)
 	if u.systemCallID != 0 { // which ends the state with its system call
 		split := &u.getState().splitRead
 		if split.handle == source && split.nextOffset == request.Offset && split.remaining >= request.Length {
-			count, err := split.tail.MoveTo(output)
+			count := split.tail.MoveTo(output)
 			split.advance(request.Length, count)
-			return count, fuse.ToStatus(err)
+			return count, fuse.OK
 		}
 		split.discard()
 		if size := u.findSplitReadSize(request); size > request.Length {

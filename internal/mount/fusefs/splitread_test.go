@@ -3,10 +3,14 @@ package fusefs
 import (
 	"bytes"
 	"crypto/rand"
+	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -33,6 +37,22 @@ func TestLargeReadIsOneCallWithTheRightBytes(t *testing.T) {
 	}
 }
 
+// A known issue: a write can land between those calls.
+func TestReadOfManyBuffersIsSeveralCalls(t *testing.T) {
+	first, second := startMounts(t)
+	const bufferCount, bufferSize = 1000, 10
+	writeFile(t, second+"/file", string(make([]byte, bufferCount*bufferSize)))
+	descriptor, buffers := openFile(t, first+"/file", unix.O_RDONLY), make([][]byte, bufferCount)
+	for index := range buffers {
+		buffers[index] = make([]byte, bufferSize)
+	}
+	before := countReadCalls(t, first)
+	count, err := unix.Preadv(descriptor, buffers, 0)
+	require.NoError(t, err)
+	require.Equal(t, bufferCount*bufferSize, count)
+	require.Greater(t, countReadCalls(t, first)-before, 1)
+}
+
 func TestLargeReadSeesEachWriteWholeOrNotAtAll(t *testing.T) {
 	first, second := startMounts(t)
 	for _, size := range []int{1 << 20, 6 << 20} {
@@ -57,6 +77,47 @@ func TestLargeReadSeesEachWriteWholeOrNotAtAll(t *testing.T) {
 		}
 		group.Wait()
 	}
+}
+
+// blockPageFaults makes the first access to memory, which is unused, wait until the result is closed. That can be read then.
+func blockPageFaults(t *testing.T, memory []byte) *os.File {
+	const apiVersion, ioctlAPI, ioctlRegister, modeMissing = 0xaa, 0xc018aa3f, 0xc020aa00, 1 // include/uapi/linux/userfaultfd.h
+	descriptor, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
+	if errno == unix.ENOSYS || errno == unix.EPERM {
+		t.Skipf("this needs userfaultfd(2): %v", errno)
+	}
+	require.Zero(t, errno)
+	handshake, registration := [3]uint64{apiVersion}, [4]uint64{uint64(uintptr(unsafe.Pointer(&memory[0]))), uint64(len(memory)), modeMissing}
+	_, _, errno = unix.Syscall(unix.SYS_IOCTL, descriptor, ioctlAPI, uintptr(unsafe.Pointer(&handshake)))
+	require.Zero(t, errno)
+	_, _, errno = unix.Syscall(unix.SYS_IOCTL, descriptor, ioctlRegister, uintptr(unsafe.Pointer(&registration)))
+	require.Zero(t, errno)
+	return os.NewFile(descriptor, "userfaultfd")
+}
+
+func TestLargeReadIsAtomicAcrossAPauseOfItsCaller(t *testing.T) {
+	t.Parallel()
+	first, second := startMounts(t)
+	const size = 3 << 20
+	writeFile(t, second+"/file", strings.Repeat("a", size))
+	reader := openFile(t, first+"/file", unix.O_RDONLY)
+	buffer, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(buffer)) }()
+	faults := blockPageFaults(t, buffer[1<<20:])
+	var group sync.WaitGroup
+	group.Go(func() {
+		defer faults.Close()
+		_, err := faults.Read(make([]byte, 32))
+		assert.NoError(t, err)
+		time.Sleep(3 * time.Second) // in which the mount forgets idle threads
+		assert.NoError(t, os.WriteFile(second+"/file", bytes.Repeat([]byte("b"), size), 0o644))
+	})
+	count, err := unix.Read(reader, buffer)
+	group.Wait()
+	require.NoError(t, err)
+	require.Equal(t, size, count)
+	require.Equal(t, size, bytes.Count(buffer, []byte("a")))
 }
 
 func TestUnusedTailOfAReadAnswersNoLaterCall(t *testing.T) {

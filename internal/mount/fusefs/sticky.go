@@ -45,10 +45,7 @@ func getProtectedWriteBits(fileType uint32, isFollowed bool) uint32 {
 // checkStickyDirectory gives EACCES if the caller may not follow a symlink, or open a file with
 // O_CREAT, in parent. known has the parent's attributes, if this system call has fetched them.
 func (u *upcall) checkStickyDirectory(parent protocol.Node, known, file *protocol.Attributes, isFollowed bool) fuse.Status {
-	isExempt := func() bool {
-		return file.UID == u.header.Uid || known != nil && (known.Mode&unix.S_ISVTX == 0 || known.UID == file.UID)
-	}
-	if isExempt() {
+	if u.isExemptFromProtection(known, file) {
 		return fuse.OK
 	}
 	writeBits := getProtectedWriteBits(file.GetType(), isFollowed)
@@ -59,10 +56,15 @@ func (u *upcall) checkStickyDirectory(parent protocol.Node, known, file *protoco
 		}
 		known = &reply.GetLastEntry().Attributes
 	}
-	if writeBits == 0 || isExempt() || known.Mode&writeBits == 0 {
+	if writeBits == 0 || u.isExemptFromProtection(known, file) || known.Mode&writeBits == 0 {
 		return fuse.OK
 	}
 	return fuse.EACCES
+}
+
+// isExemptFromProtection reports whether no sysctl protects the caller from file. parent may be nil.
+func (u *upcall) isExemptFromProtection(parent, file *protocol.Attributes) bool {
+	return file.UID == u.header.Uid || parent != nil && (parent.Mode&unix.S_ISVTX == 0 || parent.UID == file.UID)
 }
 
 // getWalkedAttributes returns a directory's attributes if this system call has just looked it up.
@@ -73,13 +75,21 @@ func (u *upcall) getWalkedAttributes(directory *node) *protocol.Attributes {
 	return nil
 }
 
-// getOpenFlags returns the O_ flags of the caller's system call, or zero.
-func (u *upcall) getOpenFlags() (flags uint32) {
+// getOpenFlags returns the O_ flags of the caller's open of name, or zero. Of several candidates, it prefers one with O_CREAT.
+func (u *upcall) getOpenFlags(name string) (flags uint32) {
 	switch call := u.getSystemCall(); call.Kind { //nolint:exhaustive // The others open nothing.
 	case caller.KindOpen:
 		flags = call.GetFlags()
 	case caller.KindOpenHow:
 		flags, _ = u.thread.ReadOpenHowFlags(call)
+	case caller.KindUnknown:
+		if stack := u.thread.ReadKernelStack(); stack.IsOpen() {
+			for _, flags = range u.thread.ListOpenFlags(stack, name) {
+				if flags&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT {
+					break
+				}
+			}
+		}
 	}
 	return flags
 }
@@ -116,10 +126,24 @@ func (u *upcall) checkFollow(target string) fuse.Status {
 	}
 	isInner := state.followedLinks.isInner(name.name, u.getPaths())
 	state.followedLinks[name.name] = target
+	state.plan.expectTarget(target)
+	parent := u.getWalkedAttributes(name.parent)
+	if u.isExemptFromProtection(parent, &attributes) {
+		return fuse.OK
+	}
+	// The paths lack the targets of symlinks outside the volume, so they count only without a stack.
+	if stack := u.thread.ReadKernelStack(); stack.IsComplete() {
+		isInner = stack.IsInnerComponent() || stack.ContainsAny("readlinkat", "vfs_readlink")
+	}
 	if isInner {
 		return fuse.OK
 	}
-	return u.checkStickyDirectory(name.parent.reference, u.getWalkedAttributes(name.parent), &attributes, true)
+	return u.checkStickyDirectory(name.parent.reference, parent, &attributes, true)
+}
+
+// listTexts returns paths and the targets of the followed symlinks.
+func (l followedLinks) listTexts(paths [2]string) []string {
+	return slices.AppendSeq(paths[:], maps.Values(l))
 }
 
 // isInner reports whether name is certainly not the path's last component, which alone is protected.
@@ -129,7 +153,7 @@ func (l followedLinks) isInner(name string, paths [2]string) bool {
 		last = path.Base(l[last])
 	}
 	isComponent := func(text string) bool { return slices.Contains(strings.Split(text, "/"), name) }
-	return last != name && slices.ContainsFunc(slices.AppendSeq(paths[:], maps.Values(l)), isComponent)
+	return last != name && slices.ContainsFunc(l.listTexts(paths), isComponent)
 }
 
 // mayFollow reports whether the symlink that ends reply, to a walk from base, is certainly unprotected.

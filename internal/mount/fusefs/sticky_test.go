@@ -1,15 +1,20 @@
 package fusefs
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"testing"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/uring"
 )
 
 // The sysctls are machine-wide, so an observed mount reads them from a test's directory.
@@ -109,15 +114,72 @@ func TestProtectedSymlinks(t *testing.T) {
 func TestLibraryLeavesProtectedSymlinksToKernel(t *testing.T) {
 	m, setLevel := startStickyMount(t)
 	require.NoError(t, errors.Join(unix.Symlink("own", m.remote+"/sticky/sibling"), unix.Lchown(m.remote+"/sticky/sibling", otherUID, -1)))
+	var root unix.Statx_t
+	require.NoError(t, unix.Statx(unix.AT_FDCWD, m.path, 0, unix.STATX_MNT_ID, &root))
 	for level, expected := range map[string]fuse.Status{"0": fuse.OK, "1": statusDeclined} {
 		setLevel(level)
 		for base, path := range map[string]string{m.path: "sticky/sibling", m.path + "/sticky": "sibling"} {
 			reply := make([]byte, unix.PathMax)
-			_, err := unix.Getxattr(base, fmt.Sprintf("%s%x.0.0.%x.%s", libraryPrefix+libraryVersion, libraryStat, unix.Minor(statFile(t, m.path).Dev), path), reply)
+			_, err := unix.Getxattr(base, fmt.Sprintf("%s%x.0.0.%x.%x.%s", libraryPrefix+libraryVersion, libraryStat, root.Dev_minor, root.Mnt_id, path), reply)
 			require.NoError(t, err)
 			var status fuse.Status
 			copy(getBytes(&status), reply[4:])
 			assert.Equal(t, expected, status, "level %s, %s", level, path)
 		}
 	}
+}
+
+func TestProtectedSymlinksBehindOutsideSymlink(t *testing.T) {
+	m, setLevel := startStickyMount(t)
+	setLevel("1")
+	outside := t.TempDir()
+	require.NoError(t, errors.Join(unix.Mkdir(outside+"/link", 0o755),
+		unix.Symlink(m.path+"/sticky/link/file", outside+"/inner"), unix.Symlink(m.path+"/sticky/link", outside+"/link/final")))
+	assert.NoError(t, tryOpenAt(unix.AT_FDCWD, outside+"/inner", unix.O_RDONLY))
+	assert.Equal(t, unix.EACCES, tryOpenAt(unix.AT_FDCWD, outside+"/link/final", unix.O_RDONLY))
+}
+
+// tryRingOpen is tryOpenAt through a new io_uring instance.
+func tryRingOpen(t *testing.T, path string, flags uint32) error {
+	const opcode, getEvents, submissionTail, completions, resultOffset = 18, 1, 11, 25, 8
+	var parameters [30]uint32 // struct io_uring_params
+	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&parameters)), 0)
+	require.Zero(t, errno, "io_uring_setup")
+	defer unix.Close(int(ring))
+	var mappings [2][]byte
+	for index, offset := range []int64{0, uring.SubmissionsOffset} {
+		mapping, err := unix.Mmap(int(ring), offset, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+		mappings[index] = mapping
+	}
+	header, text := mappings[0], mappings[1][64:] // The path follows the only entry.
+	copy(text, path)
+	uring.CastEntries(mappings[1])[0] = uring.Entry{Opcode: opcode, FD: unix.AT_FDCWD, Address: uint64(uintptr(unsafe.Pointer(&text[0]))), TransferFlags: flags | unix.O_CLOEXEC}
+	binary.NativeEndian.PutUint32(header[parameters[submissionTail]:], 1)
+	for submittedCount := uintptr(1); submittedCount > 0 || errno == unix.EINTR; submittedCount = 0 {
+		_, _, errno = unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, submittedCount, 0, 0, 0, 0)
+		require.Zero(t, errno, "io_uring_enter")
+		_, _, errno = unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 0, 1, getEvents, 0, 0)
+	}
+	result := int32(binary.NativeEndian.Uint32(header[parameters[completions]+resultOffset:]))
+	if result < 0 {
+		return unix.Errno(-result)
+	}
+	return unix.Close(int(result))
+}
+
+func TestProtectedFilesOfIOURing(t *testing.T) {
+	m, setLevel := startStickyMount(t)
+	setLevel("1")
+	runtime.LockOSThread() // A request belongs to the thread that submits it.
+	defer runtime.UnlockOSThread()
+	for _, name := range []string{"/file", "/fifo"} {
+		assert.Equal(t, unix.EACCES, tryRingOpen(t, m.path+"/sticky"+name, unix.O_RDWR|unix.O_CREAT), name)
+		assert.NoError(t, tryRingOpen(t, m.path+"/sticky"+name, unix.O_RDWR), name)
+		assert.NoError(t, tryRingOpen(t, m.path+"/plain"+name, unix.O_RDWR|unix.O_CREAT), name)
+	}
+	// This asserts a known issue: no entry names the file.
+	require.NoError(t, unix.Symlink("sticky/file", m.remote+"/alias"))
+	assert.NoError(t, tryRingOpen(t, m.path+"/alias", unix.O_RDWR|unix.O_CREAT))
 }

@@ -36,6 +36,9 @@ func (fs *fileSystem) call(request *protocol.Request) (*protocol.Reply, error) {
 	if isUnauthentic(reply) {
 		reply.Errno = unix.EIO
 	}
+	if err == nil && request.Op != protocol.OpLock && request.Flags&protocol.FlagPageCache == 0 {
+		fs.settleUnlocks()
+	}
 	return reply, err
 }
 

@@ -31,6 +31,7 @@ type systemCallState struct {
 	isWalkingAgain bool  // see translateStatus
 
 	deferredFailures []deferredFailure
+	aliasedWatches   []*node // see registerDirectory
 }
 
 // announcement is what an upcall of libnelfs.so has prepared for the system call

@@ -79,6 +79,7 @@ func (fs *fileSystem) dropOutdatedTail(file *node) {
 // meanwhile, or may be older than the pages that an open has kept, and once after overdue recalls.
 func (fs *fileSystem) readCurrentPages(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	cache, _, _ := fs.nodes.getPageCache(source.node)
+	defer cache.trackRead(in)()
 	for hasYielded := false; ; {
 		read, openCount := fs.nodes.beginPageRead(source.node), cache.beginVersionedRead()
 		reply, status := fs.readPagesOnce(source, in, request, output)

@@ -78,7 +78,7 @@ func (t *threadTable) release(thread *thread) {
 func (fs *fileSystem) closeIdleThreads() {
 	fs.threads.channels.parents.closeUnused()
 	fs.threads.visitWaiting(func(id uint32, thread *thread) {
-		if thread.idleSeconds++; thread.idleSeconds < 2 {
+		if thread.idleSeconds++; thread.idleSeconds < 2 || fs.keepsSplitRead(id, thread) {
 			return
 		}
 		fs.discardAnswers(&thread.state)

@@ -1,8 +1,11 @@
 package fusefs
 
 import (
+	"os"
+	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -28,5 +31,24 @@ func TestAppendDuringTruncatingOpenReachesCachedSize(t *testing.T) {
 		} else {
 			waitUntil(t, "the size is refreshed", func() bool { return readCachedSize(t, reader) == expected })
 		}
+	}
+}
+
+// A restarted server recalls nothing from a client whose open it has not answered yet.
+func TestRetransmittedOpenGetsCurrentSize(t *testing.T) {
+	const record = "record"
+	m := startObservedMount(t)
+	writeFile(t, m.remote+"/truncated", "old")
+	m.control("ignore refreshes")
+	m.control("retransmit opens")
+	for _, name := range []string{"/created", "/truncated"} {
+		go func() {
+			defer m.control("resume", strconv.Itoa(m.control("wait")))
+			assert.NoError(t, os.WriteFile(m.remote+name, []byte(record), 0o644))
+		}()
+		descriptor := openFile(t, m.path+name, unix.O_RDWR|unix.O_CREAT|unix.O_TRUNC)
+		_, err := unix.Pread(descriptor, make([]byte, 1), 0)
+		require.NoError(t, err)
+		require.Equal(t, len(record), readCachedSize(t, descriptor), name)
 	}
 }

@@ -113,6 +113,7 @@ func (u *upcall) sendToServer(request *protocol.Request) (reply *protocol.Reply,
 		return nil, fuse.EACCES
 	}
 	request.Target.Base, request.Caller = u.node.reference, getCaller(u.header)
+	request.SetWaitingThread(u.header.Pid)
 	if needsGroups(request) {
 		if request.Caller, status = u.readCredentials(); !status.Ok() {
 			return nil, status

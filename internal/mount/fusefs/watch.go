@@ -2,11 +2,13 @@ package fusefs
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
@@ -15,12 +17,14 @@ import (
 )
 
 // getcwd and ".." read dentries. So the mount watches working directories,
-// directories that stay open, and their ancestors: it holds a reference to each,
+// directories that stay open or have a running program, and their ancestors: it holds a reference to each,
 // and when another client moves one, it looks the new path up, which moves the dentry.
 
 const (
 	maxMoveAttemptCount = 10
 	firstMoveBackoff    = 2 * time.Millisecond
+	// programWatchDelay spares the short programs of a build a round trip, and their directories' renames a recall.
+	programWatchDelay = 2 * time.Second
 )
 
 // watchWorkingDirectory follows a successful ACCESS, which chdir and fchdir always send.
@@ -54,12 +58,14 @@ func (fs *fileSystem) holdDirectory(directory *node, watcher *protocol.Credentia
 func (t *nodeTable) setWatcher(directory *node, watcher *protocol.Credentials) (added []*node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// Pending moves can leave a loop in the recorded names, hence the bound.
-	for depth := 0; directory != nil && directory.id != fusedev.RootID && depth < protocol.MaxPathSize/2; depth++ {
-		if directory.watcher = watcher; directory.holds == 0 && !slices.Contains(added, directory) {
-			added = append(added, directory)
+	isAdded := map[*node]bool{}
+	for ancestor := range directory.walkToRootLocked {
+		if ancestor.id == fusedev.RootID {
+			break
 		}
-		directory = directory.name.parent
+		if ancestor.watcher = watcher; ancestor.holds == 0 && !isAdded[ancestor] {
+			added, isAdded[ancestor] = append(added, ancestor), true
+		}
 	}
 	return added
 }
@@ -129,11 +135,13 @@ func (fs *fileSystem) repairDentry(directory *node, onAttempt func()) {
 			break
 		}
 		if location == "" { // A failed lookup of the old name makes getcwd give ENOENT.
-			_ = fs.lookUpAs(watcher, fs.getKnownLocation(directory))
+			_ = fs.walkAs(watcher, fs.getKnownLocation(directory), false, nil)
 			return
 		}
-		if err := fs.lookUpAs(watcher, location); !isMoveRace(err) {
+		if err := fs.lookUpWatched(directory, watcher, location); !isMoveRace(err) {
 			break
+		} else if attempt == maxMoveAttemptCount-1 && errors.Is(err, unix.ESTALE) { // the old parent is busy
+			go fs.reattachWatch(directory)
 		}
 		onAttempt()
 		time.Sleep(firstMoveBackoff << attempt)
@@ -166,12 +174,47 @@ func (fs *fileSystem) watchNewAncestors(name entryName) {
 	}
 }
 
-// lookUpAs looks a path below the root up with a user's permissions.
-func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) (err error) {
-	fs.callOnSelf(func(root int, _ *ownCall) {
+// lookUpAs looks a path below the root up with a user's permissions. If a rename has
+// outdated that path, it gives statusKeepsDentry, and leaves watched directories valid.
+func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) error {
+	return fs.walkAs(user, location, true, nil)
+}
+
+// lookUpWatched is lookUpAs for the path of a watched directory, which user may be unable to search.
+func (fs *fileSystem) lookUpWatched(directory *node, user *protocol.Credentials, location string) error {
+	return fs.walkAs(user, location, true, directory)
+}
+
+// findWatchedAncestor follows a lookup of name that has given EACCES. For lookUpWatched, the server
+// reports the entry even so, if the user can reach it from the watched directory through "..".
+func (u *upcall) findWatchedAncestor(name string) (*protocol.Reply, fuse.Status) {
+	call := u.getOwnCall()
+	if call == nil || call.watched.Load() == nil {
+		return nil, fuse.EACCES
+	}
+	user, status := u.readCredentials()
+	if !status.Ok() {
+		return nil, status
+	}
+	reply, status := u.fs.send(&protocol.Request{
+		Op: protocol.OpLocate, Caller: user, Name: name,
+		Target: protocol.Location{Base: call.watched.Load().reference}, Destination: &protocol.Location{Base: u.node.reference},
+	})
+	if reply != nil {
+		u.replies = append(u.replies, reply)
+	}
+	if !status.Ok() || len(reply.Entries) == 0 { // an older server ignores Name
+		return nil, fuse.EACCES
+	}
+	return reply, fuse.OK
+}
+
+func (fs *fileSystem) walkAs(user *protocol.Credentials, location string, keepsWatches bool, watched *node) (err error) {
+	fs.callOnSelf(func(root int, call *ownCall) {
+		call.watched.Store(watched)
+		call.keepsWatches.Store(keepsWatches)
 		err = identity.RunAs(*user, func() error {
-			how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
-			descriptor, err := unix.Openat2(root, location, how)
+			descriptor, err := openDirectory(root, location)
 			if err != nil {
 				return err
 			}
@@ -182,6 +225,20 @@ func (fs *fileSystem) lookUpAs(user *protocol.Credentials, location string) (err
 	return err
 }
 
+// openDirectory returns an O_PATH descriptor. location may exceed PATH_MAX.
+func openDirectory(base int, location string) (int, error) {
+	if len(location) >= unix.PathMax {
+		split := strings.LastIndexByte(location[:unix.PathMax], '/')
+		ancestor, err := openDirectory(base, location[:max(split, 0)])
+		if err != nil {
+			return -1, err
+		}
+		defer unix.Close(ancestor)
+		return openDirectory(ancestor, location[split+1:])
+	}
+	return unix.Openat2(base, location, &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV})
+}
+
 // watchOpenDirectories runs once a second. Watching each directory from its open
 // would double the round trips of a program that scans a tree.
 func (fs *fileSystem) watchOpenDirectories() {
@@ -190,7 +247,48 @@ func (fs *fileSystem) watchOpenDirectories() {
 	}
 	for _, directory := range fs.nodes.listNodes(isUnwatched) {
 		if _, open := fs.nodes.findOpenFile(directory.reference.ID); open != nil && open.remote != nil {
-			fs.watchDirectory(directory, &open.remote.Opener)
+			fs.watchDirectory(directory, open.getWatcher())
+		}
+	}
+}
+
+func (h *handle) getWatcher() *protocol.Credentials {
+	if h.remote.Opener.IsAnonymous() { // see getOpener
+		return new(h.getOpener())
+	}
+	return &h.remote.Opener
+}
+
+// scheduleProgramWatch watches the directory of a program that is still running after programWatchDelay, for /proc/PID/exe.
+// It also watches the directory of the file's latest name, to which a rename may have moved it.
+func (fs *fileSystem) scheduleProgramWatch(handleID uint64) {
+	time.AfterFunc(programWatchDelay, func() {
+		open := fs.handles.get(handleID)
+		if open == nil {
+			return
+		}
+		if first := open.programDirectory; first != nil && fs.nodes.get(first.id) == first {
+			fs.watchDirectory(first, open.getWatcher())
+		}
+		fs.watchDirectory(fs.nodes.findKnownParent(open.node), open.getWatcher())
+	})
+}
+
+// findKnownParent returns the directory of a node's latest name, or nil if the kernel has forgotten that.
+func (t *nodeTable) findKnownParent(child *node) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byID[child.name.parent.getID()]
+}
+
+// scheduleInheritedProgramWatches replaces the timers of a predecessor.
+func (fs *fileSystem) scheduleInheritedProgramWatches() {
+	fs.handles.mu.Lock()
+	handles := slices.Collect(maps.Values(fs.handles.byID))
+	fs.handles.mu.Unlock()
+	for _, open := range handles {
+		if open.holds&protocol.HoldExecute != 0 {
+			fs.scheduleProgramWatch(open.id)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	u.node.size.lastWriter.Store(in.Pid)
 	request.Flags = getDeferralFlag(in.Flags)
 	t := u.newTransfer(target, caller.Write, in.Offset, uint64(len(data)))
-	if split := &u.getState().splitWrite; !split.isSent || !split.isContinuedBy(target, request) {
+	if split := &u.getState().splitWrite; !t.resumePositionUpdate() && (!split.isSent || !split.isContinuedBy(target, request)) {
 		flags, status := t.admitWrite(in.Flags, data)
 		if !status.Ok() {
 			fs.nodes.recordExtension(u.node, 0, false)
@@ -63,7 +63,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		}
 		request.Flags, request.IsAtEnd = request.Flags|flags, t.mustBeAtEnd
 	}
-	count, status := t.writeFragment(request)
+	count, status := t.writeAtPosition(request)
 	if count < t.size {
 		t.recordFailedWrite(in.Flags, status != statusRefused || t.mayBeContinuation)
 	}
@@ -85,7 +85,11 @@ func getAppendFlag(openFlags, flags uint32) protocol.Flags {
 // writeFragment handles one WRITE request of a system call.
 func (t *transfer) writeFragment(request *protocol.Request) (count uint64, status fuse.Status) {
 	split, size := &t.getState().splitWrite, t.size
-	if !split.isContinuedBy(t.handle, request) {
+	switch {
+	case split.isContinuedBy(t.handle, request):
+	case split.isSent && t.isLaterFragment(request): // more of the buffer has become readable, so the count is short
+		split.remaining = size
+	default:
 		status = t.startSplitWrite(request)
 	}
 	if split.isSent {
@@ -99,6 +103,13 @@ func (t *transfer) writeFragment(request *protocol.Request) (count uint64, statu
 		split.remaining = 0
 	}
 	return count, status
+}
+
+// isLaterFragment reports whether request is known to follow another of the same system call, however large it is.
+func (t *transfer) isLaterFragment(request *protocol.Request) bool {
+	split := &t.getState().splitWrite
+	return split.handle == t.handle && split.nextOffset == request.Offset && t.origin == caller.Synchronous &&
+		(split.remaining > 0 || t.systemCallID != 0) && !t.isOutsideCall()
 }
 
 // startSplitWrite sends the caller's whole buffer, if first is only a part of it.
@@ -115,6 +126,7 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 		size = min(size, maxSystemCallSize, limit-min(limit, first.Offset))
 	}
 	split := &u.getState().splitWrite
+	isFirstFragment := t.systemCallID != 0 && split.handle == nil
 	*split = splitWrite{handle: target, remaining: max(size, firstSize)}
 	if size <= firstSize {
 		return fuse.OK
@@ -125,6 +137,9 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	defer recycle()
 	whole := *first
 	whole.Data = u.thread.Gather(memory, buffer.Regions...)
+	if isFirstFragment && len(whole.Data) >= len(first.Data) && !bytes.HasPrefix(whole.Data, first.Data) && t.isOwnDescriptorWrite() {
+		copy(whole.Data, first.Data) // another thread or process is changing the buffer
+	}
 	if !bytes.HasPrefix(whole.Data, first.Data) {
 		if first.Flags&protocol.FlagAppend != 0 {
 			split.isSent = true
@@ -134,8 +149,13 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	}
 	var status fuse.Status
 	split.written, status = u.fs.sendWrite(target, &whole)
-	split.isSent, split.remaining = true, uint64(len(whole.Data)) // the kernel stops at an unreadable page too
-	if split.written > firstSize {                                // a thread that is killed sends no further request
+	split.isSent = true
+	// The kernel stops at an unreadable page too, unless that has become readable. A nonzero remaining keeps
+	// the state for that case, but without an ID an identical later call would be taken for the rest of this one.
+	if t.systemCallID == 0 {
+		split.remaining = uint64(len(whole.Data))
+	}
+	if split.written > firstSize { // a thread that is killed sends no further request
 		u.fs.extendKernelSize(target.node, first.Offset+split.written)
 	}
 	return status
@@ -147,13 +167,31 @@ func (t *transfer) isOutsideCall() bool {
 	if stack := t.thread.ReadKernelStack(); stack.IsComplete() {
 		return stack.ContainsAny("coredump", "task_work_run")
 	}
+	return t.isCallOnOtherFile()
+}
+
+func (t *transfer) isCallOnOtherFile() bool {
 	return t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode)
+}
+
+// isOwnDescriptorWrite reports whether the WRITE has the buffer of the thread's system call. One that
+// a stacked file system makes has other data, and the buffer of an asynchronous one is only inferred.
+func (t *transfer) isOwnDescriptorWrite() bool {
+	return t.origin == caller.Synchronous && t.wholeBuffer.Size == 0 && !t.isCallOnOtherFile()
 }
 
 // sendWrite returns the number of bytes written.
 func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint64, fuse.Status) {
-	reply, status := fs.sendWriteRequest(target, request)
-	if !status.Ok() {
+	length := uint64(len(request.Data))
+	if request.Flags&protocol.FlagAppend != 0 {
+		length = 0
+	}
+	endExclusion := fs.excludePages(target.node, request.Offset, length)
+	reply, writeStatus := fs.sendWriteRequest(target, request)
+	if status := endExclusion(writeStatus); !status.Ok() {
+		if writeStatus.Ok() { // a repeated append would land twice
+			target.writer.RecordUnknownOutcome()
+		}
 		return 0, status
 	}
 	// Another client's append came first. The kernel would add the count to its old size.
@@ -164,11 +202,6 @@ func (fs *fileSystem) sendWrite(target *handle, request *protocol.Request) (uint
 }
 
 func (fs *fileSystem) sendWriteRequest(target *handle, request *protocol.Request) (*protocol.Reply, fuse.Status) {
-	length := uint64(len(request.Data))
-	if request.Flags&protocol.FlagAppend != 0 {
-		length = 0
-	}
-	defer fs.excludePages(target.node, request.Offset, length)()
 	// A deferrable write must overlap no other. The kernel's inode lock covers all but writeback.
 	if fs.nodes.hasPages(target.node) {
 		request.Flags &^= protocol.FlagDeferrable
@@ -196,7 +229,7 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	target := fs.handles.get(in.Fh)
 	target.node.isAllocating.Store(true)
 	defer target.node.isAllocating.Store(false)
-	defer fs.excludePages(target.node, in.Offset, in.Length)()
+	endExclusion := fs.excludePages(target.node, in.Offset, in.Length)
 	request := target.newRequest(protocol.OpAllocate, &in.InHeader)
 	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
 	_, status := fs.send(request)
@@ -212,5 +245,5 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 		fs.nodes.recordExtension(target.node, in.Offset+in.Length, false)
 	}
 	fs.dropOutdatedTail(target.node)
-	return status
+	return endExclusion(status)
 }

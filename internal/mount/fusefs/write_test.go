@@ -2,12 +2,15 @@ package fusefs
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -43,6 +46,80 @@ func TestSplitAppendsLandContiguously(t *testing.T) {
 			require.Equal(t, size, strings.Count(content[:size], content[:1]), "%s: an append was interleaved", name)
 		}
 	}
+}
+
+func TestSplitAppendFromChangingBuffer(t *testing.T) {
+	const size, roundCount = 4 << 20, 4
+	first, second := startMounts(t)
+	buffer, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, unix.Munmap(buffer)) }()
+	var updater sync.WaitGroup
+	var isStopped atomic.Bool
+	defer updater.Wait()
+	defer isStopped.Store(true)
+	updater.Go(func() {
+		for counter := uint64(0); !isStopped.Load(); counter++ {
+			binary.NativeEndian.PutUint64(buffer, counter)
+		}
+	})
+	descriptor := openFile(t, first+"/file", unix.O_CREAT|unix.O_WRONLY|unix.O_APPEND)
+	for range roundCount {
+		count, err := unix.Write(descriptor, buffer)
+		require.NoError(t, err)
+		require.Equal(t, size, count)
+	}
+	require.EqualValues(t, roundCount*size, statFile(t, second+"/file").Size)
+}
+
+// The mount reads the buffer's readable part, which then grows before the kernel's later fragments.
+func TestSplitWriteFromGrowingBuffer(t *testing.T) {
+	const size = 4 << 20
+	cluster := testcluster.Start(t, testcluster.Options{Clients: 1, Identity: "client"})
+	source, err := unix.MemfdCreate("source", unix.MFD_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(source)
+	buffer := mapFile(t, source, size, unix.PROT_READ)
+	for _, readableSize := range []int64{3 << 19, 2 << 20} { // within a fragment, and at its end
+		name := fmt.Sprint("/file", readableSize)
+		descriptor := openFile(t, cluster.GetMountPath(0, 0)+name, unix.O_CREAT|unix.O_WRONLY)
+		require.NoError(t, unix.Ftruncate(source, readableSize))
+		var extender sync.WaitGroup
+		extender.Go(func() {
+			for start, status := time.Now(), (unix.Stat_t{}); status.Size == 0 && time.Since(start) < waitTimeout; {
+				assert.NoError(t, unix.Stat(cluster.GetExportPath(0)+name, &status))
+			}
+			assert.NoError(t, unix.Ftruncate(source, size))
+		})
+		count, err := unix.Write(descriptor, buffer)
+		extender.Wait()
+		require.NoError(t, err)
+		require.EqualValues(t, count, statFile(t, cluster.GetExportPath(0)+name).Size)
+	}
+}
+
+// The delays only make a defect show: the count must equal the size with any timing.
+func TestSplitWriteFromGrowingBufferAcrossSlowFault(t *testing.T) {
+	t.Parallel()
+	const size, readableSize = 4 << 20, 2 << 20
+	cluster := testcluster.Start(t, testcluster.Options{Clients: 1, Identity: "client"})
+	descriptor := openFile(t, cluster.GetMountPath(0, 0)+"/file", unix.O_CREAT|unix.O_WRONLY)
+	buffer, err := unix.Mmap(-1, 0, size, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, unix.Munmap(buffer)) }()
+	faults := blockPageFaults(t, buffer[readableSize:])
+	require.NoError(t, unix.Mprotect(buffer[readableSize:], unix.PROT_NONE))
+	cluster.PauseNode("server0")
+	var writer sync.WaitGroup
+	var count int
+	writer.Go(func() { count, err = unix.Write(descriptor, buffer) })
+	time.Sleep(time.Second)
+	assert.NoError(t, unix.Mprotect(buffer[readableSize:], unix.PROT_READ))
+	time.AfterFunc(4*time.Second, func() { faults.Close() }) // after closeIdleThreads has visited the thread
+	cluster.ResumeNode("server0")
+	writer.Wait()
+	require.NoError(t, err)
+	require.EqualValues(t, count, statFile(t, cluster.GetMountPath(0, 0)+"/file").Size)
 }
 
 func TestSplitWriteStopsAtUnreadablePage(t *testing.T) {

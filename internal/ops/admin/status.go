@@ -90,7 +90,7 @@ func (r Replica) String() string {
 // The states of a volume.
 const (
 	StateOK          = "ok"
-	StateDegraded    = "degraded" // it is mirrored, and only one copy is current
+	StateDegraded    = "degraded" // it is mirrored, and its standby could not take over
 	StateStalled     = "stalled"  // its disk does not finish a flush
 	StateUnavailable = "unavailable"
 )
@@ -192,6 +192,10 @@ func (s *Status) describeVolume(volume *VolumeStatus, servers []string, reports 
 		volume.State = StateDegraded
 		s.addProblem(doctor.Warning, "mirror", "start its other server, and watch it catch up with `nelfs volume wait-sync "+volume.Name+"`",
 			"%s has no standby that could take over from %s", volume.Name, primary)
+	} else if err := survey.CheckTakeover(volume.Name); len(servers) > 1 && err != nil {
+		volume.State = StateDegraded
+		s.addProblem(doctor.Warning, "mirror", "restore a majority of etcd, and the standby's connection to it",
+			"the standby of %s could not take over from %s: %v", volume.Name, primary, err)
 	}
 	if volume.FlushAge > doctor.MaxFlushAge {
 		volume.State = StateStalled

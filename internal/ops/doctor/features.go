@@ -23,7 +23,8 @@ func CheckFUSEFeatures(features fusefs.KernelFeatures, probeErr error) []Finding
 	})
 	addUnless(features.KeepsDentryAfterError, newFinding("kernel",
 		"a failed lookup invalidates its dentry, so some calls on a mountpoint or a directory in use give ENOMEM for EACCES or ETIMEDOUT"))
-	addUnless(features.AdvancesRingPosition, newFinding("kernel", "an io_uring read or write at the file position gives EOPNOTSUPP on a mount"))
+	addUnless(features.AdvancesRingPosition, newFinding("kernel",
+		"io_uring does not advance the file position, so a mount does that, and gives EOPNOTSUPP for a registered file or a reused queue entry"))
 	addUnless(features.HasPrune, newFinding("kernel", "FUSE has no NOTIFY_PRUNE, so a mount evicts all its unused inodes to release one"))
 	addUnless(features.HasBirthTime, newFinding("kernel", "statx gives no birth time on a mount"))
 	addUnless(features.RefusesFileHandles, newFinding("kernel", "name_to_handle_at succeeds on a mount, but the handle of an unused file gives ESTALE"))

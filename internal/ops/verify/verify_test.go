@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -106,6 +107,7 @@ func mountTwice(t *testing.T, backing string, d *defect) (mounts [2]string) {
 		require.NoError(t, err)
 		t.Cleanup(func() {
 			require.NoError(t, syscall.Unmount(mounts[index], syscall.MNT_DETACH))
+			require.NoError(t, os.Remove(mounts[index])) // it also detaches the copies in other mount namespaces
 			server.Wait()
 		})
 	}
@@ -116,7 +118,7 @@ func mountTwice(t *testing.T, backing string, d *defect) (mounts [2]string) {
 func runChecks(t *testing.T, options Options) (map[Status]string, error) {
 	t.Helper()
 	names := map[Status]string{}
-	options.Duration, options.OnWorkload = 300*time.Millisecond, func() {}
+	options.Duration, options.OnWorkload = cmp.Or(options.Duration, 300*time.Millisecond), func() {}
 	options.OnResult = func(result Result) {
 		t.Log(result)
 		names[result.Status] += result.Promise + " " + result.Check + "\n"
@@ -187,6 +189,13 @@ func TestEachDefectFailsItsCheck(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWorkloadMakesCallsAfterItsDurationHasPassed(t *testing.T) {
+	mounts := mountTwice(t, t.TempDir(), &defect{onWrite: changeOneWrite("log", 2)})
+	names, err := runChecks(t, Options{Directories: mounts, Duration: time.Nanosecond})
+	require.NoError(t, err)
+	require.Contains(t, names[Failed], "P2 no call is repeated")
 }
 
 func TestUnknownOutcomeIsNoFailure(t *testing.T) {

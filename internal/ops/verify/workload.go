@@ -22,6 +22,8 @@ import (
 
 const (
 	workerCount = 4
+	// minIterationCount gives the audit a removed and a kept file from each worker, however slow the host is.
+	minIterationCount = 2
 	// iterationPause keeps the load low on a cluster in production.
 	iterationPause = 50 * time.Millisecond
 	// minOutageDuration is how long lookups on both mounts must wait together to show an outage. A failed call shows one too.
@@ -101,7 +103,7 @@ func (w *worker) getPaths(view, sequence int) (directory, temporary, final, log 
 }
 
 func (w *worker) run(ctx context.Context) {
-	for sequence := 0; ctx.Err() == nil; sequence++ {
+	for sequence := 0; sequence < minIterationCount || ctx.Err() == nil; sequence++ {
 		directory, temporary, final, log := w.getPaths(0, sequence)
 		steps := [stepCount]func() error{
 			stepMkdir: func() error { return w.timeCall(func() error { return os.Mkdir(directory, 0o700) }) },

@@ -87,6 +87,13 @@ func (c *Client) Acknowledge(number uint64) {
 	}
 }
 
+// GetLastNumber returns the number of the latest recall that has been sent.
+func (c *Client) GetLastNumber() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lastNumber
+}
+
 // SetSlotBatch stores the recalls that the mutation in slot has started.
 func (c *Client) SetSlotBatch(slot uint32, batch Batch) {
 	c.mu.Lock()

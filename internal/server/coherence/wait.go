@@ -32,6 +32,8 @@ const (
 	CleanPages
 	// DirtyPages asks that pages be written back and dropped.
 	DirtyPages
+	// Stores asks that pages be written back and kept.
+	Stores
 )
 
 func (k Kind) makeKey(file protocol.FileID) recallKey {
@@ -40,6 +42,8 @@ func (k Kind) makeKey(file protocol.FileID) recallKey {
 		return recallKey{kind: protocol.HoldWrite}
 	case Attributes:
 		return recallKey{protocol.RecallRefresh, file}
+	case Stores:
+		return recallKey{protocol.RecallStores, file}
 	default:
 		return recallKey{protocol.HoldPages, file}
 	}

@@ -41,7 +41,11 @@ func (h Held) conflictsWith(request Held) bool {
 	held, requested := h.Lock, request.Lock
 	return requested.Type != protocol.Unlock && h.getOwnerKey() != request.getOwnerKey() &&
 		(held.Type == protocol.WriteLock || requested.Type == protocol.WriteLock) &&
-		(held.Family == protocol.FlockLock || held.Start <= requested.End && requested.Start <= held.End)
+		(held.Family == protocol.FlockLock || h.overlaps(request))
+}
+
+func (h Held) overlaps(other Held) bool {
+	return h.Lock.Start <= other.Lock.End && other.Lock.Start <= h.Lock.End
 }
 
 // Table holds the locks of one volume. It is safe for concurrent use.
@@ -74,6 +78,18 @@ func (t *Table) FindConflict(request Held) (Held, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.findConflictLocked(request)
+}
+
+// FindOwnLock returns the first lock of request's owner in its range, as F_OFD_GETLK does for F_UNLCK.
+func (t *Table) FindOwnLock(request Held) (Held, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, held := range t.lists[request.getListKey()] {
+		if held.getOwnerKey() == request.getOwnerKey() && held.overlaps(request) {
+			return held, true
+		}
+	}
+	return Held{}, false
 }
 
 func (t *Table) findConflictLocked(request Held) (Held, bool) {

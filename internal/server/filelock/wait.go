@@ -53,6 +53,21 @@ func (t *Table) addWaiter(request Held) (*waiter, error) {
 	return added, nil
 }
 
+// ListCycleSessions returns the other sessions whose waits may be part of the cycle that request would complete.
+func (t *Table) ListCycleSessions(request Held) (sessions []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	visited := map[ownerKey]bool{}
+	t.waitsForLocked(request, request.getOwnerKey(), visited)
+	for owner := range visited {
+		if waiters := t.posixWaiters[owner]; len(waiters) > 0 && waiters[0].request.Session != request.Session {
+			sessions = append(sessions, waiters[0].request.Session)
+		}
+	}
+	slices.Sort(sessions)
+	return slices.Compact(sessions)
+}
+
 // waitsForLocked reports whether request is blocked by target, directly or
 // through other owners' POSIX waits.
 func (t *Table) waitsForLocked(request Held, target ownerKey, visited map[ownerKey]bool) bool {

@@ -3,6 +3,7 @@ package identity
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"os/exec"
@@ -21,9 +22,10 @@ const (
 	DirectoryLease = 30 * time.Second
 	// An entry in use is renewed in the background from this age on.
 	renewalAge = DirectoryLease / 2
-	// lookupTimeout includes the wait for one of maxLookupCount processes.
+	// lookupTimeout includes the wait for one of maxLookupCount process slots,
+	// but only since the name service last returned an account.
 	lookupTimeout  = 10 * time.Second
-	maxLookupCount = 16
+	maxLookupCount = 64
 )
 
 // NewDirectoryResolver returns a Resolver that grants what nameService has
@@ -47,6 +49,10 @@ type directorySource struct {
 	mutex     sync.RWMutex
 	entries   map[uint32]*directoryEntry
 	nextSweep time.Time
+	// lastAnswer is when a lookup last returned an account.
+	lastAnswer time.Time
+	// lastAnsweredUID is whose that was, or 0.
+	lastAnsweredUID uint32
 }
 
 // directoryEntry has times of bootclock, since a lease also runs out during a suspend.
@@ -103,8 +109,14 @@ func (s *directorySource) renewEntry(uid uint32) directoryEntry {
 		s.entries[uid] = entry
 	}
 	if entry.running == nil && !now.Before(entry.renewal) {
-		entry.running = make(chan struct{})
-		go s.runLookup(uid, entry)
+		// Only lookups that a call waits for are queued, so renewals cannot delay them without bound.
+		hasSlot := s.processes.TryAcquire(1)
+		if hasSlot || !now.Before(entry.expiry) {
+			entry.running = make(chan struct{})
+			go s.runLookup(uid, entry, hasSlot)
+		} else {
+			entry.renewal = now.Add(min(retryInterval, entry.expiry.Sub(now)))
+		}
 	}
 	if running := entry.running; running != nil && !now.Before(entry.expiry) {
 		s.mutex.Unlock()
@@ -114,11 +126,53 @@ func (s *directorySource) renewEntry(uid uint32) directoryEntry {
 	return *entry
 }
 
-func (s *directorySource) runLookup(uid uint32, entry *directoryEntry) {
-	started := bootclock.Now()
-	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+// waitForSlot takes a process slot, and returns the deadline of the lookup that runs in it.
+// It fails only if the name service has returned no account for lookupTimeout.
+func (s *directorySource) waitForSlot() (deadline time.Time, _ error) {
+	deadline = time.Now().Add(lookupTimeout)
+	extendDeadline := func() time.Duration {
+		s.mutex.RLock()
+		defer s.mutex.RUnlock()
+		if extended := s.lastAnswer.Add(lookupTimeout); extended.After(deadline) {
+			deadline = extended
+		}
+		return time.Until(deadline)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	found, isConfirmed, err := s.fetchConfirmedAccount(ctx, uid)
+	result := make(chan error)
+	go func() { result <- s.processes.Acquire(ctx, 1) }() // one call, which keeps its position in the queue
+	for remaining := lookupTimeout; remaining > 0; remaining = extendDeadline() {
+		select {
+		case err := <-result:
+			extendDeadline()
+			return deadline, err
+		case <-time.After(remaining):
+		}
+	}
+	cancel()
+	if err := <-result; err != nil {
+		return deadline, fmt.Errorf("none of %d running lookups has returned an account for %v", maxLookupCount, lookupTimeout)
+	}
+	return deadline, nil
+}
+
+func (s *directorySource) runLookup(uid uint32, entry *directoryEntry, hasSlot bool) {
+	var (
+		found       *account
+		isConfirmed bool
+		err         error
+	)
+	deadline := time.Now().Add(lookupTimeout)
+	if !hasSlot {
+		deadline, err = s.waitForSlot()
+	}
+	started := bootclock.Now()
+	if err == nil {
+		ctx, cancel := context.WithDeadline(context.Background(), deadline)
+		defer cancel()
+		found, isConfirmed, err = s.fetchConfirmedAccount(ctx, uid)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil && entry.err == nil && !errors.Is(err, ErrNotFound) {
@@ -139,6 +193,7 @@ func (s *directorySource) runLookup(uid uint32, entry *directoryEntry) {
 // fetchConfirmedAccount asks again if groups may be missing: getent reports
 // no error if the directory becomes unreachable after it has read the user's entry.
 // If that lookup times out and uid has no valid lease, the result is the first answer, with isConfirmed false.
+// The caller has taken a process slot, which this releases.
 func (s *directorySource) fetchConfirmedAccount(ctx context.Context, uid uint32) (_ *account, isConfirmed bool, _ error) {
 	previous := s.copyEntry(uid)
 	first, err := s.fetchAccountInSlot(ctx, uid)
@@ -148,20 +203,27 @@ func (s *directorySource) fetchConfirmedAccount(ctx context.Context, uid uint32)
 	if previous.account == nil && len(first.groups) != 1 || previous.account != nil && first.hasGroups(previous.account.groups) {
 		return first, true, nil
 	}
-	second, err := s.fetchAccountInSlot(ctx, uid) // behind the queued first lookups of other users
+	var second *account
+	err = s.processes.Acquire(ctx, 1) // behind the queued first lookups of other users
+	if err == nil {
+		second, err = s.fetchAccountInSlot(ctx, uid)
+	}
 	if err != nil && ctx.Err() != nil && !bootclock.Now().Before(previous.expiry) {
 		return first, false, nil
 	}
 	return second, err == nil, err
 }
 
-// fetchAccountInSlot runs one lookup in one of the maxLookupCount process slots.
+// fetchAccountInSlot runs one lookup, and releases the process slot that the caller has taken.
 func (s *directorySource) fetchAccountInSlot(ctx context.Context, uid uint32) (*account, error) {
-	if err := s.processes.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
 	defer s.processes.Release(1)
-	return s.fetchAccount(ctx, uid)
+	found, err := s.fetchAccount(ctx, uid)
+	if err == nil {
+		s.mutex.Lock()
+		s.lastAnswer, s.lastAnsweredUID = time.Now(), uid
+		s.mutex.Unlock()
+	}
+	return found, err
 }
 
 func (s *directorySource) discardAccount(uid uint32) {

@@ -172,3 +172,50 @@ func TestSlowDirectoryRefusesNoUserWithOnlyAPrimaryGroup(t *testing.T) {
 		})
 	}
 }
+
+// A lookup takes 160 ms, as with two getent processes of 80 ms.
+func TestBusyDirectoryRefusesNoUser(t *testing.T) {
+	for _, userCount := range []uint32{2000, 7000} { // the second exceeds the rate of renewals
+		synctest.Test(t, func(t *testing.T) {
+			source := newDirectorySource(func(ctx context.Context, _ uint32) (*account, error) {
+				select {
+				case <-time.After(160 * time.Millisecond):
+					return &account{primaryGID: 101, groups: []uint32{101, 202}}, nil
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			})
+			var group sync.WaitGroup
+			var failureCount atomic.Int32
+			for index := range userCount {
+				group.Go(func() {
+					for range 12 {
+						if _, err := source.findAccount(1000 + index); err != nil {
+							failureCount.Add(1)
+						}
+						time.Sleep(5 * time.Second)
+					}
+				})
+			}
+			group.Wait()
+			require.Zero(t, failureCount.Load(), "%d users", userCount)
+		})
+	}
+}
+
+func TestHungDirectoryRefusesQueuedUsersWithinTimeout(t *testing.T) {
+	runDirectoryTest(t, func(t *testing.T, directory *fakeDirectory, resolver *Resolver) {
+		directory.isHung.Store(true)
+		var group sync.WaitGroup
+		for index := range uint32(10 * maxLookupCount) {
+			time.Sleep(10 * time.Millisecond)
+			group.Go(func() {
+				started := time.Now()
+				_, err := resolver.Resolve(protocol.Credentials{UID: 1000 + index})
+				assert.ErrorIs(t, err, unix.EACCES)
+				assert.LessOrEqual(t, time.Since(started), lookupTimeout)
+			})
+		}
+		group.Wait()
+	})
+}

@@ -182,6 +182,7 @@ func (f *watchedFile) readTable() (table, fileVersion, error) {
 		// write(2) sets the timestamps before it copies data. SEEK_DATA takes the
 		// inode lock, which read(2) on ext4 does not, and so waits for such a write.
 		_, _ = unix.Seek(descriptor, 0, unix.SEEK_DATA)
+		writeProtectPages(descriptor)
 		var text strings.Builder
 		text.Grow(int(before.size))
 		if _, err := io.Copy(&text, io.NewSectionReader(file, 0, int64(before.size))); err != nil {
@@ -193,6 +194,18 @@ func (f *watchedFile) readTable() (table, fileVersion, error) {
 		}
 	}
 	return table{}, fileVersion{}, fmt.Errorf("%s: modified in place during each of %d reads; replace it by a rename", f.path, maxReadAttempts)
+}
+
+// writeProtectPages makes the next store to any shared mapping of a file fault, which sets
+// its timestamps. The start of a page's writeback does that, so tmpfs has no such protection.
+func writeProtectPages(descriptor int) {
+	// Without these calls the file is still readable, so their errors are ignored.
+	_ = unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+	// That skips a dirty page whose earlier writeback is in progress. Only then is the wait for the disk needed.
+	var pages unix.Cachestat_t
+	if err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{}, &pages, 0); err != nil || pages.Dirty > 0 {
+		_ = unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	}
 }
 
 // waitForClockTick returns once a new write would get a ctime other than

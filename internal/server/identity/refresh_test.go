@@ -41,3 +41,10 @@ func TestRefreshFailsDuringADirectoryOutage(t *testing.T) {
 		require.Equal(t, isKnown, err == nil, "%s: %v", script, err)
 	}
 }
+
+// This asserts a known issue. When it fails, remove that from the README.
+func TestRefreshOfUserConfirmsDuringADirectoryOutage(t *testing.T) {
+	resolver, err := NewDirectoryResolver(NameService{"sh", "-c", "exit 2", "getent"}) // as a wrapper of getent does without nslcd
+	require.NoError(t, err)
+	require.False(t, mustRefresh(t, resolver, protocol.Credentials{UID: 5001}))
+}

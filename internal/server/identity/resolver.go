@@ -99,25 +99,34 @@ func (r *Resolver) Refresh(claimed protocol.Credentials) (isGranted bool, _ erro
 		return true, nil
 	}
 	account, err := r.source.findAccount(claimed.UID)
+	if isUnlisted(err) && r.nameService != nil {
+		if err = r.checkNameService(claimed.Groups); err == nil { // an outage may have ended since the first answer
+			r.source.discardAccount(claimed.UID)
+			account, err = r.source.findAccount(claimed.UID)
+		}
+	}
 	if err == nil {
 		return account.hasGroups(claimed.Groups), nil
 	}
-	if _, isUnlisted := errors.AsType[unlistedError](err); isUnlisted {
-		err = r.checkNameService(claimed.Groups)
-	}
-	if err != nil {
+	if !isUnlisted(err) {
 		return false, fmt.Errorf("cannot tell whether its user database grants what was revoked: %w; repair that, and repeat this command", err)
 	}
 	return false, nil
 }
 
+func isUnlisted(err error) bool {
+	_, isFound := errors.AsType[unlistedError](err)
+	return isFound
+}
+
 // checkNameService follows the answer that a user is not listed, which NSS also gives while it cannot reach its directory.
 func (r *Resolver) checkNameService(groups []uint32) error {
-	if r.nameService == nil || len(groups) == 0 {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
+	if len(groups) == 0 {
+		source, _ := r.source.(*directorySource) // which has the name service
+		return errors.Join(r.nameService.checkDirectoryAvailable(ctx), source.checkLatestUser(ctx))
+	}
 	if _, err := r.nameService.getEntry(ctx, "group", fmt.Sprint(groups[0])); err != nil {
 		return fmt.Errorf("its name service finds neither the user nor the group, as in an outage (if both are deleted, revoke the user alone): %w", err)
 	}

@@ -255,3 +255,38 @@ func BenchmarkResolve(b *testing.B) {
 		}
 	})
 }
+
+// mapFirstMember returns the name "ann" in a shared mapping of a file that has sampleGroup.
+func mapFirstMember(t *testing.T, groupFile string) []byte {
+	file, err := os.OpenFile(groupFile, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	mapping, err := unix.Mmap(int(file.Fd()), 0, len(sampleGroup), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, unix.Munmap(mapping)) })
+	return mapping[strings.Index(sampleGroup, "ann,"):][:len("ann")]
+}
+
+func TestStoreToMappedGroupFileAppliesToNextCall(t *testing.T) {
+	database := createDatabase(t, samplePasswd, sampleGroup)
+	member := mapFirstMember(t, database.groupFile)
+	for _, name := range []string{"bob", "ann", "bob", "ann"} {
+		copy(member, name)
+		require.Equal(t, name == "ann", isMember(database.Resolver), "the group file lists %s", name)
+	}
+}
+
+// This asserts a known issue. When it fails, remove that from the README.
+func TestStoreToGroupFileOnTmpfsIsMissed(t *testing.T) {
+	descriptor, err := unix.MemfdCreate("group", unix.MFD_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(descriptor)
+	database := createDatabase(t, samplePasswd, sampleGroup)
+	require.NoError(t, errors.Join(os.Remove(database.groupFile), os.Symlink(fmt.Sprint("/proc/self/fd/", descriptor), database.groupFile)))
+	writeFile(t, database.groupFile, sampleGroup)
+	member := mapFirstMember(t, database.groupFile)
+	copy(member, "ann")
+	require.True(t, isMember(database.Resolver))
+	copy(member, "bob")
+	require.True(t, isMember(database.Resolver))
+}

@@ -10,8 +10,14 @@ type deadlineExtension struct {
 }
 
 // ExtendDeadlines moves the deadlines of the mutations below sequenceLimit to deadline, unless they are later.
+// It ignores a ping that a later one has overtaken on a secondary connection.
 func (s *Session) ExtendDeadlines(sequenceLimit uint64, deadline time.Duration) {
-	s.extension.Store(&deadlineExtension{sequenceLimit, deadline})
+	for {
+		previous := s.extension.Load()
+		if previous != nil && previous.sequenceLimit > sequenceLimit || s.extension.CompareAndSwap(previous, &deadlineExtension{sequenceLimit, deadline}) {
+			return
+		}
+	}
 }
 
 // GetDeadline returns the current deadline of the mutation that was sent with sequence and sentDeadline.

@@ -36,7 +36,7 @@ const (
 type Directory struct {
 	directory *os.File
 	reserve   *os.File
-	spaceMu   sync.RWMutex // exclusive while the reserve has lent blocks; held only for system calls
+	spaceMu   sync.RWMutex // exclusive while freed blocks are meant for one caller; held only for system calls
 
 	// files mirrors the directory's entries, by protocol.FileID. Every stat reads
 	// it; behind an RWMutex, those readers and the unlinks formed a convoy.
@@ -125,20 +125,20 @@ func (d *Directory) List() (files []protocol.FileID) {
 
 // Link gives file a hidden link, unless it has one.
 func (d *Directory) Link(file *tree.File) error {
-	err := file.LinkWithPrivilege(d.getFD(), FormatName(file.ID))
-	if errors.Is(err, unix.ENOSPC) {
-		d.spaceMu.Lock()
-		for errors.Is(err, unix.ENOSPC) && d.shrinkReserve() {
-			err = file.LinkWithPrivilege(d.getFD(), FormatName(file.ID))
-		}
-		d.RefillReserve()
-		d.spaceMu.Unlock()
-	}
+	err := d.AddName(func() error { return file.LinkWithPrivilege(d.getFD(), FormatName(file.ID)) })
 	if err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}
 	d.files.Store(file.ID, nil)
 	return nil
+}
+
+// AddName runs link, which adds a name below the state directory, with the reserve if that needs a block on a full disk.
+func (d *Directory) AddName(link func() error) error {
+	if err := link(); !errors.Is(err, unix.ENOSPC) {
+		return err
+	}
+	return d.UseReserve(link)
 }
 
 // UseSpace runs system calls that may allocate blocks, at a time when they
@@ -147,6 +147,27 @@ func (d *Directory) UseSpace(allocate func() error) error {
 	d.spaceMu.RLock()
 	defer d.spaceMu.RUnlock()
 	return allocate()
+}
+
+// UseSpaceExclusively runs system calls while no UseSpace does. action must not call Link, AddName or UseSpace.
+func (d *Directory) UseSpaceExclusively(action func() error) error {
+	d.spaceMu.Lock()
+	defer d.spaceMu.Unlock()
+	return action()
+}
+
+// UseReserve is UseSpaceExclusively, and repeats action with more of the reserve's blocks while it gives ENOSPC.
+func (d *Directory) UseReserve(action func() error) error {
+	return d.UseSpaceExclusively(func() error {
+		err, hasShrunk := action(), false
+		for errors.Is(err, unix.ENOSPC) && d.shrinkReserve() {
+			err, hasShrunk = action(), true
+		}
+		if hasShrunk { // or else a recovery may have borrowed all of it
+			d.RefillReserve()
+		}
+		return err
+	})
 }
 
 // Unlink removes the hidden link of id, if it has one.

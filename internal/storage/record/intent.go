@@ -199,3 +199,8 @@ func (i *Intent) HasPriorMark() bool {
 func (i *Intent) MakesWhiteout() bool {
 	return i.Op == protocol.OpRename && i.Mode&unix.RENAME_WHITEOUT != 0
 }
+
+// RemovesEncodedName reports whether the intent removes a name from an fscrypt directory without its key. That name resolves only while the key is absent.
+func (i *Intent) RemovesEncodedName() bool {
+	return i.IsSynced() && (i.Op == protocol.OpUnlink || i.Op == protocol.OpRemoveDirectory)
+}

@@ -62,6 +62,27 @@ func (f *File) ListExtents(limits Extent) (extents []Extent, _ error) {
 	return extents, nil
 }
 
+// ListHoles is the complement of ListExtents. After an error, as on tmpfs, the result is all of limits.
+func (f *File) ListHoles(limits Extent) (holes []Extent, _ error) {
+	extents, err := f.ListExtents(limits)
+	offset := limits.Start
+	for _, extent := range append(extents, Extent{limits.End, limits.End}) {
+		if offset < extent.Start {
+			holes = append(holes, Extent{offset, extent.Start})
+		}
+		offset = extent.End
+	}
+	return holes, err
+}
+
+// SumSizes returns the number of bytes in extents.
+func SumSizes(extents []Extent) (size uint64) {
+	for _, extent := range extents {
+		size += extent.End - extent.Start
+	}
+	return size
+}
+
 // MayHavePreallocation is false if blocks beyond the end of f can only be XFS's speculative ones. f is not O_PATH.
 func (f *File) MayHavePreallocation() bool {
 	var status unix.Statfs_t
@@ -95,6 +116,11 @@ func (f *File) RestoreSize(size uint64) error {
 	if err != nil {
 		return err
 	}
+	return f.TruncateAndAllocate(size, extents)
+}
+
+// TruncateAndAllocate sets the size, and leaves f with no blocks beyond it other than extents.
+func (f *File) TruncateAndAllocate(size uint64, extents []Extent) error {
 	if err := unix.Ftruncate(f.FD, int64(size)); err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ type File struct {
 	// Set by Stat.
 	Attributes                protocol.Attributes
 	IsAppendOnly, IsImmutable bool
+	isEncrypted               bool
 }
 
 // Close closes the descriptor. A nil File is allowed.
@@ -74,6 +75,7 @@ func (f *File) Stat() error {
 	}
 	f.IsAppendOnly = status.Attributes&unix.STATX_ATTR_APPEND != 0
 	f.IsImmutable = status.Attributes&unix.STATX_ATTR_IMMUTABLE != 0
+	f.isEncrypted = status.Attributes&unix.STATX_ATTR_ENCRYPTED != 0
 	f.Attributes = protocol.Attributes{
 		Mode: uint32(status.Mode), LinkCount: status.Nlink, UID: status.Uid, GID: status.Gid, BlockSize: status.Blksize,
 		Device: unix.Mkdev(status.Rdev_major, status.Rdev_minor), Size: status.Size, BlockCount: status.Blocks,
@@ -83,8 +85,24 @@ func (f *File) Stat() error {
 	return nil
 }
 
+// CheckEncryptionKey gives ENOKEY if the directory f uses fscrypt and its key has not been added.
+// Every name in it then gives ENOENT, and only a creation reports the cause.
+func (f *File) CheckEncryptionKey() error {
+	if err := f.Stat(); err != nil || !f.isEncrypted {
+		return err
+	}
+	fd, err := unix.Openat(f.FD, ".", unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		return unix.Close(fd)
+	} else if errors.Is(err, unix.ENOKEY) {
+		return err
+	}
+	return nil // the key precedes the allocation of an inode (fscrypt_prepare_new_inode)
+}
+
 // Inode flags, from include/uapi/linux/fs.h.
 const (
+	ImmutableFlag      = 0x10       // FS_IMMUTABLE_FL
 	AppendOnlyFlag     = 0x20       // FS_APPEND_FL
 	ProjectInheritFlag = 0x20000000 // FS_PROJINHERIT_FL
 )

@@ -38,10 +38,22 @@ const (
 type xfsGeometry struct {
 	_                  [5]uint64
 	realtimeBlockCount uint64
-	_                  [8]uint64
+	_                  [11]uint32
+	flags              uint32
+	_                  [2]uint64
 }
 
-const ioctlXFSGeometry = 0x80705864
+const (
+	ioctlXFSGeometry   = 0x80705864
+	xfsGeometryBigTime = 1 << 21
+)
+
+func readXFSGeometry(fd uintptr) (geometry xfsGeometry, _ error) {
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, ioctlXFSGeometry, uintptr(unsafe.Pointer(&geometry))); errno != 0 {
+		return geometry, os.NewSyscallError("XFS_IOC_FSGEOMETRY_V1", errno)
+	}
+	return geometry, nil
+}
 
 // CheckFileSystem returns nil if directory is on a file system that commits
 // each metadata operation atomically and in order, as recovery assumes.
@@ -67,6 +79,22 @@ func CheckFileSystem(directory string) error {
 	return nil
 }
 
+// HasNanoseconds is false on ext4 with 128-byte inodes, which have room for neither those nor a birth time.
+func (t *Tree) HasNanoseconds() bool {
+	var status unix.Statx_t
+	err := unix.Statx(t.rootFD, "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status)
+	return err != nil || t.fileSystemType != unix.EXT4_SUPER_MAGIC || status.Mask&unix.STATX_BTIME != 0
+}
+
+// Has32BitTimes is true on XFS without bigtime, which stores no time after January 2038.
+func (t *Tree) Has32BitTimes() bool {
+	if t.fileSystemType != unix.XFS_SUPER_MAGIC {
+		return false
+	}
+	geometry, err := readXFSGeometry(uintptr(t.rootFD))
+	return err == nil && geometry.flags&xfsGeometryBigTime == 0
+}
+
 func checkXFS(directory string) error {
 	file, err := os.Open(directory)
 	if err != nil {
@@ -80,9 +108,9 @@ func checkXFS(directory string) error {
 	if status.Mask&unix.STATX_BTIME == 0 {
 		return errors.New("XFS version 4 has no birth times, which file IDs need; copy the tree to a new file system")
 	}
-	var geometry xfsGeometry
-	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), ioctlXFSGeometry, uintptr(unsafe.Pointer(&geometry))); errno != 0 {
-		return os.NewSyscallError("XFS_IOC_FSGEOMETRY_V1", errno)
+	geometry, err := readXFSGeometry(file.Fd())
+	if err != nil {
+		return err
 	}
 	if geometry.realtimeBlockCount != 0 { // Tree.Sync flushes only the data device
 		return errors.New("XFS has a realtime device, whose cache syncfs does not flush; copy the tree to a file system without one")
@@ -90,16 +118,21 @@ func checkXFS(directory string) error {
 	return nil
 }
 
+// getDeviceName returns the name that a block device has in /dev.
+func getDeviceName(device uint64) (string, error) {
+	link, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device)))
+	return filepath.Base(link), err
+}
+
 func checkExt4(directory string) error {
 	var status unix.Stat_t
 	if err := unix.Stat(directory, &status); err != nil {
 		return err
 	}
-	link, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(status.Dev), unix.Minor(status.Dev)))
+	name, err := getDeviceName(status.Dev)
 	if err != nil {
 		return err
 	}
-	name := filepath.Base(link)
 	journalTask, err := os.ReadFile(filepath.Join("/sys/fs/ext4", name, "journal_task"))
 	if err != nil {
 		return err

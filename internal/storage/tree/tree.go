@@ -3,8 +3,8 @@
 // A file ID is the inode number and generation, so it converts to and from the
 // kernel's file handle with no index, except for the files in Aliases. On XFS
 // the upper half of Generation comes from the birth time: XFS counts generations
-// up, so after a power loss it issues those of the lost files again. The lower half
-// is XORed with a salt, so that another replica's ID never names an inode here, even
+// up, so after a power loss it issues those of the lost files again. Generation is
+// XORed with a salt, so that another replica's ID never names an inode here, even
 // if both trees are on one file system.
 package tree
 
@@ -14,7 +14,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
+	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -33,10 +34,12 @@ type Tree struct {
 	Root           protocol.FileID
 	Aliases        Aliases
 	rootKernelID   protocol.FileID
-	salt           uint32
+	salt           uint64
 	mountID        int
 	rootFD         int
 	fileSystemType int64
+	ext4Device     *os.File // nil on other file systems
+	allocationLock *sync.RWMutex
 	writeback      writebackTable
 }
 
@@ -59,7 +62,14 @@ func (t *Tree) identifyRoot() (err error) {
 	if err := unix.Fstatfs(t.rootFD, &status); err != nil {
 		return err
 	}
-	t.fileSystemType = status.Type
+	var rootStatus unix.Stat_t
+	if err := unix.Fstat(t.rootFD, &rootStatus); err != nil {
+		return err
+	}
+	t.allocationLock = getAllocationLock(rootStatus.Dev)
+	if t.fileSystemType = status.Type; status.Type == unix.EXT4_SUPER_MAGIC {
+		t.ext4Device = openExt4Device(rootStatus.Dev)
+	}
 	var mountID int
 	if t.Root, mountID, err = t.readKernelID(t.rootFD, ""); err != nil {
 		return fmt.Errorf("name_to_handle_at: %w", err)
@@ -74,8 +84,8 @@ func (t *Tree) identifyRoot() (err error) {
 }
 
 // SetSalt changes every kernel ID, and sets Root from the aliases. No other call may be running.
-func (t *Tree) SetSalt(salt uint32) {
-	t.rootKernelID.Generation ^= uint64(t.salt ^ salt)
+func (t *Tree) SetSalt(salt uint64) {
+	t.rootKernelID.Generation ^= t.salt ^ salt
 	t.salt, t.Root = salt, t.Aliases.getID(t.rootKernelID)
 }
 
@@ -95,6 +105,7 @@ func (t *Tree) Close() {
 	t.CloseShared()
 	t.writeback.removeFilesBefore(math.MaxUint64)
 	t.Aliases.close()
+	_ = t.ext4Device.Close() // it was only read, or is nil
 	_ = unix.Close(t.rootFD)
 }
 
@@ -105,12 +116,15 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 		return t.borrowRoot(), nil
 	}
 	kernelID, exists := t.Aliases.getKernelID(id)
-	if !exists {
+	unsalted := kernelID.Generation ^ t.salt
+	// ext4 must not get another replica's inode number. It reads the inode table without
+	// checking its bitmap, and reports corruption if that part is not initialized yet.
+	if !exists || unsalted>>32 != 0 && t.fileSystemType != unix.XFS_SUPER_MAGIC {
 		return nil, unix.ESTALE
 	}
 	file := &File{ID: id, KernelID: kernelID}
 	id = kernelID
-	order, generation := binary.NativeEndian, uint32(id.Generation)^t.salt
+	order, generation := binary.NativeEndian, uint32(unsalted)
 	handleType, handle := int32(handleInode32), make([]byte, 0, 12)
 	switch t.fileSystemType {
 	case unix.XFS_SUPER_MAGIC:
@@ -122,12 +136,16 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 	}
 	var fd int
 	var err error
-	identity.RunAsRoot(func() { fd, err = openByHandle(t.rootFD, unix.NewFileHandle(handleType, handle), flags|unix.O_CLOEXEC) })
+	identity.RunAsRoot(func() {
+		if fd, err = openByHandle(t.rootFD, unix.NewFileHandle(handleType, handle), flags|unix.O_CLOEXEC); errors.Is(err, unix.ESTALE) {
+			err = t.confirmRemoval(uint32(id.Inode))
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
 	file.FD = fd
-	if birth, err := t.readBirth(fd, ""); err != nil || birth != id.Generation>>32 {
+	if birth, err := t.readBirth(fd, ""); err != nil || birth != unsalted>>32 {
 		file.Close()
 		return nil, cmp.Or(err, error(unix.ESTALE))
 	}
@@ -142,20 +160,6 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 
 func (t *Tree) borrowRoot() *File {
 	return &File{FD: t.rootFD, ID: t.Root, KernelID: t.rootKernelID, isBorrowed: true}
-}
-
-// openByHandle retries ENOMEM, which ext4 gives instead of ESTALE while a create
-// is reusing the inode number (I_CREATING in find_inode_fast, fs/inode.c).
-func openByHandle(mountFD int, handle unix.FileHandle, flags int) (int, error) {
-	const maxDelay = 4 * time.Second
-	for delay := 50 * time.Microsecond; ; delay *= 2 {
-		fd, err := unix.OpenByHandleAt(mountFD, handle, flags)
-		if !errors.Is(err, unix.ENOMEM) || delay > maxDelay {
-			return fd, err
-		}
-		pause := unix.NsecToTimespec(int64(delay))
-		_ = unix.Nanosleep(&pause, nil) // an early wake-up only retries sooner
-	}
 }
 
 // OpenChild looks name up in directory with the calling thread's credentials.
@@ -218,7 +222,7 @@ func (t *Tree) readKernelID(fd int, path string) (id protocol.FileID, mountID in
 		return id, mountID, err
 	}
 	birth, err := t.readBirth(fd, path)
-	id.Generation ^= birth<<32 | uint64(t.salt)
+	id.Generation ^= birth<<32 ^ t.salt
 	return id, mountID, err
 }
 

@@ -65,7 +65,7 @@ func (t *Tree) ListXattrNames(file *File) (names []string, _ error) {
 }
 
 func (t *Tree) visitXFSXattrs(file *File, namespace uint32, visit func(name string)) error {
-	handle := &xfsHandle{generation: uint32(file.KernelID.Generation) ^ t.salt, inode: file.KernelID.Inode}
+	handle := &xfsHandle{generation: uint32(file.KernelID.Generation ^ t.salt), inode: file.KernelID.Inode}
 	handle.length = uint16(unsafe.Sizeof(*handle) - unsafe.Offsetof(handle.length) - unsafe.Sizeof(handle.length))
 	buffer, order := new([xfsMaxListSize]byte), binary.NativeEndian
 	request := xfsListRequest{handle: handle, handleSize: uint32(unsafe.Sizeof(*handle)), namespace: namespace, bufferSize: xfsMaxListSize, buffer: buffer}

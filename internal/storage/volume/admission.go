@@ -7,15 +7,18 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/sys/spin"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // admissionGate prevents late effects. A mutation starts only before its
 // deadline, but a slow disk can keep it running after its client has reported
 // a failure. From then on every new call waits for it, so that none sees its
 // effect absent, not even in a parent's attributes, and a later one present.
+// A change to a file's data, which can take that long on a healthy disk too, is
+// exempt: every call that could see it waits for the file's lock.
 type admissionGate struct {
 	clock func() time.Duration
-	// earliest is at most the deadline of every running mutation.
+	// earliest is at most the getOverdueTime of every running mutation.
 	earliest atomic.Int64
 
 	mu       spin.Mutex
@@ -34,7 +37,7 @@ func (g *admissionGate) admit(call *Call) bool {
 	call.resumeWork()
 	g.mu.Lock()
 	g.admitted[call] = struct{}{}
-	g.earliest.Store(min(g.earliest.Load(), int64(call.getDeadline())))
+	g.earliest.Store(min(g.earliest.Load(), call.getOverdueTime()))
 	g.mu.Unlock()
 	// After registering: a call that passed the gate did so before this check.
 	return !g.isLate(call)
@@ -43,6 +46,14 @@ func (g *admissionGate) admit(call *Call) bool {
 // getDeadline returns the time after which the call's client may report it as failed.
 func (c *Call) getDeadline() time.Duration {
 	return c.Session.GetDeadline(c.Request.Sequence, c.Request.Deadline)
+}
+
+// getOverdueTime returns the time from which the running call blocks all new ones.
+func (c *Call) getOverdueTime() int64 {
+	if changesData(c.Request) && c.Request.Op != protocol.OpCreate {
+		return math.MaxInt64
+	}
+	return int64(c.getDeadline())
 }
 
 // ExtendDeadlines applies the deadline of a ping to the mutations that its client sent before it.
@@ -84,7 +95,7 @@ func (g *admissionGate) waitForOverdue() {
 	for {
 		earliest := int64(math.MaxInt64)
 		for call := range g.admitted {
-			earliest = min(earliest, int64(call.getDeadline()))
+			earliest = min(earliest, call.getOverdueTime())
 		}
 		if g.earliest.Store(earliest); !isOverdue() {
 			return

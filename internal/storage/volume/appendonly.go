@@ -12,10 +12,19 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// The kernel refuses explicit times, overwrites and truncations of an append-only inode, even to
-// root. Recovery and a standby need them, and so clear the flag. A note names the inode meanwhile.
+// The kernel refuses explicit times, overwrites and truncations of an append-only or immutable inode, even
+// to root. Recovery and a standby need them, and so clear the flag. A note names the inode meanwhile.
 
-const unprotectedNoteFormat = "unprotected-%x-%x"
+// protectionFlag is such an inode flag.
+type protectionFlag struct {
+	value            uint32
+	name, noteFormat string
+}
+
+var (
+	appendOnlyFlag = protectionFlag{tree.AppendOnlyFlag, "append-only", "unprotected-%x-%x"}
+	immutableFlag  = protectionFlag{tree.ImmutableFlag, "immutable", "mutable-%x-%x"}
+)
 
 // suspendAppendOnly runs action while file, whose Stat is current, lacks the append-only flag.
 // No call may be using the file.
@@ -23,43 +32,63 @@ func (v *Volume) suspendAppendOnly(file *tree.File, action func() error) error {
 	if !file.IsAppendOnly {
 		return action()
 	}
-	note, err := v.addNote(fmt.Sprintf(unprotectedNoteFormat, file.ID.Inode, file.ID.Generation))
+	return v.suspendFlag(file.ID, appendOnlyFlag, action)
+}
+
+// suspendProtection is suspendAppendOnly for a file that may have become immutable since a logged change.
+func (v *Volume) suspendProtection(file *tree.File, action func() error) error {
+	if !file.IsImmutable {
+		return v.suspendAppendOnly(file, action)
+	}
+	// In this order, since ext4 changes no other flag of an immutable inode.
+	return v.suspendFlag(file.ID, immutableFlag, func() error { return v.suspendAppendOnly(file, action) })
+}
+
+func (v *Volume) suspendFlag(id protocol.FileID, flag protectionFlag, action func() error) error {
+	note, err := v.addNote(fmt.Sprintf(flag.noteFormat, id.Inode, id.Generation))
 	if err != nil {
 		return err
 	}
-	err = v.setAppendOnlyFlag(file.ID, false)
+	err = v.setProtectionFlag(id, flag, false)
 	if err == nil {
 		if err := v.step("flag-cleared"); err != nil {
 			return err
 		}
 		err = action()
 	}
-	if flagErr := v.setAppendOnlyFlag(file.ID, true); flagErr != nil {
+	if flagErr := v.setProtectionFlag(id, flag, true); flagErr != nil {
 		return errors.Join(err, flagErr)
 	}
 	return cmp.Or(err, os.Remove(note))
 }
 
-func (v *Volume) setAppendOnlyFlag(id protocol.FileID, isSet bool) error {
+func (v *Volume) setProtectionFlag(id protocol.FileID, flag protectionFlag, isSet bool) error {
 	file, err := v.tree.OpenFile(id, unix.O_RDONLY)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := tree.SetInodeFlag(file.FD, tree.AppendOnlyFlag, isSet); err != nil {
-		return fmt.Errorf("change the append-only flag of inode %d, which needs CAP_LINUX_IMMUTABLE: %w", file.KernelID.Inode, err)
+	if err := tree.SetInodeFlag(file.FD, flag.value, isSet); err != nil {
+		return fmt.Errorf("change the %s flag of inode %d, which needs CAP_LINUX_IMMUTABLE: %w", flag.name, file.KernelID.Inode, err)
 	}
 	return nil
 }
 
-// restoreAppendOnlyFlags completes each suspendAppendOnly that a crash interrupted. It needs the checkpoint's aliases.
+// restoreAppendOnlyFlags completes each suspendFlag that a crash interrupted. It needs the checkpoint's aliases.
 func (v *Volume) restoreAppendOnlyFlags() error {
+	if err := v.restoreFlag(appendOnlyFlag); err != nil {
+		return err
+	}
+	return v.restoreFlag(immutableFlag)
+}
+
+func (v *Volume) restoreFlag(flag protectionFlag) error {
 	return v.settleNotes(func(name string) (bool, error) {
 		var id protocol.FileID
-		if _, err := fmt.Sscanf(name, unprotectedNoteFormat, &id.Inode, &id.Generation); err != nil {
+		if _, err := fmt.Sscanf(name, flag.noteFormat, &id.Inode, &id.Generation); err != nil {
 			return false, nil
 		}
-		if err := v.setAppendOnlyFlag(id, true); !errors.Is(err, unix.ESTALE) {
+		if err := v.setProtectionFlag(id, flag, true); !errors.Is(err, unix.ESTALE) {
 			return true, err
 		}
 		return true, nil

@@ -35,6 +35,8 @@ type execution struct {
 	count                uint64 // bytes written
 	writeErr             error  // what cut a write short
 	hasSynced            bool   // the target
+	hasBegunToClear      bool   // a range, with a punch or FALLOC_FL_ZERO_RANGE
+	priorAllocation      *priorAllocation
 }
 
 // executionDriver is a liveExecution or a redoExecution.
@@ -85,7 +87,9 @@ func (e *execution) completeCall(callErr error) (*record.Record, error) {
 
 // runAllocating is RunAs for system calls that may allocate blocks.
 func (v *Volume) runAllocating(credentials protocol.Credentials, action func() error) error {
-	return v.orphans.UseSpace(func() error { return identity.RunAs(credentials, action) })
+	return v.orphans.UseSpace(func() error {
+		return v.tree.Allocate(func() error { return identity.RunAs(credentials, action) })
+	})
 }
 
 // hasFreedSpace reports whether err is a full disk that may since have room.
@@ -155,7 +159,7 @@ func (e *execution) settleFiles(callErr error) (err error) {
 	if err != nil {
 		return err
 	} else if callErr != nil {
-		return e.restorePriorTime()
+		return cmp.Or(e.restorePriorAllocation(), e.restorePriorTime())
 	}
 	v.tree.ForgetFile(e.RemovedDirectory)
 	if e.IsCreation() && e.target == nil {

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/server/identity"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -16,6 +17,8 @@ type liveExecution struct {
 	call        *Call
 	isEarly     bool // an earlyCreation, which has begun the change to its directory
 	isReordered bool // a directory got another mtime than the intent's
+	// isExemptFromLimits is set by repeatReplayedWrite, which has the exclusive use of the free space.
+	isExemptFromLimits bool
 }
 
 // newLiveExecution takes over the descriptors of p.
@@ -43,9 +46,9 @@ func (e *liveExecution) applyIntent() (*record.Record, error) {
 		}
 	}
 	execute := operations[e.Op].execute
-	callErr := e.runCall(execute)
+	callErr := e.runLiveCall(execute)
 	if v.hasFreedSpace(e.call, callErr) {
-		callErr = e.runCall(execute)
+		callErr = e.runLiveCall(execute)
 	}
 	if callErr == nil && e.MakesOrphan() { // after a redo, the start reviews every orphan
 		v.reaper.Add(e.Orphan)
@@ -53,7 +56,16 @@ func (e *liveExecution) applyIntent() (*record.Record, error) {
 	if err := e.checkWriteback(callErr); err != nil {
 		return nil, err
 	}
+	e.dropStandbyAfterPartialFailure(callErr)
 	return e.completeCall(callErr)
+}
+
+func (e *liveExecution) runLiveCall(execute func(*execution) error) error {
+	err := e.runCall(execute)
+	if isDiskFull(err) && e.call.Request.Op == protocol.OpReplay {
+		return e.repeatReplayedWrite(execute)
+	}
+	return err
 }
 
 // checkWriteback keeps a failed writeback from becoming the call's result, or from going unnoticed by later reads.
@@ -83,6 +95,9 @@ func (e *liveExecution) openFile(id protocol.FileID, flags int) (*tree.File, err
 }
 
 func (e *liveExecution) runAsUser(action func() error) error {
+	if e.isExemptFromLimits {
+		return identity.RunWithoutResourceLimits(e.Credentials, action)
+	}
 	return e.volume.runAllocating(e.Credentials, action)
 }
 

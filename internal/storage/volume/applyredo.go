@@ -45,7 +45,7 @@ func (r *redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAckn
 		}
 	}
 	if !isApplied {
-		callErr = e.repeatCall(operation.execute)
+		callErr = e.runCall(operation.execute)
 	}
 	if err := e.restoreProtection(); err != nil {
 		return nil, fmt.Errorf("set the append-only flag: %w", err)
@@ -56,22 +56,6 @@ func (r *redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAckn
 	return e.completeCall(callErr)
 }
 
-// repeatCall is runCall, exempt from quotas if the call may have been acknowledged.
-func (e *redoExecution) repeatCall(execute func(*execution) error) error {
-	if !e.mayBeAcknowledged {
-		return e.runCall(execute)
-	}
-	err := e.volume.retryWithoutQuotas(func() error {
-		e.writeErr = nil
-		err := e.runCall(execute)
-		return cmp.Or(err, e.writeErr)
-	})
-	if errors.Is(e.writeErr, err) { // a short write is no failure
-		return nil
-	}
-	return err
-}
-
 // checkFailure returns an error unless callErr, which may be nil, can be the call's outcome.
 func (e *redoExecution) checkFailure(callErr error) error {
 	if callErr == nil || !e.mayBeAcknowledged || e.volume.isFinalFailure(e.Intent, callErr) {
@@ -80,11 +64,20 @@ func (e *redoExecution) checkFailure(callErr error) error {
 	return fmt.Errorf("%w: %w", errNotRepeated, callErr)
 }
 
+// runAsUser is exempt from quotas if the call may have been acknowledged.
 func (e *redoExecution) runAsUser(action func() error) error {
 	if !e.mayBeAcknowledged {
 		return e.volume.runAllocating(e.Credentials, action)
 	}
-	return identity.RunWithoutResourceLimits(e.Credentials, action)
+	err := e.volume.retryWithoutQuotas(func() error {
+		e.writeErr = nil
+		err := identity.RunWithoutResourceLimits(e.Credentials, action)
+		return cmp.Or(err, e.writeErr)
+	})
+	if errors.Is(e.writeErr, err) { // a short write is no failure
+		return nil
+	}
+	return err
 }
 
 // linkTemporary needs no pin, since the reaper is not running.
@@ -114,7 +107,11 @@ func (e *redoExecution) openFile(id protocol.FileID, flags int) (*tree.File, err
 		}
 		e.unprotected, flags = protected, unix.O_RDWR
 	}
-	return e.add(e.volume.tree.OpenFile(id, flags))
+	file, err := e.add(e.volume.tree.OpenFile(id, flags))
+	if err == nil && (id == e.Entry.Parent || id == e.Source.Parent) && !e.RemovesEncodedName() { // an absent name would count as removed already
+		err = file.CheckEncryptionKey()
+	}
+	return file, err
 }
 
 func (e *redoExecution) restoreProtection() error {

@@ -2,7 +2,10 @@ package volume
 
 import (
 	"errors"
+	"math"
+	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,6 +24,9 @@ func prepareSetAttributes(p *plan) error {
 		return unix.EINVAL
 	}
 	change := *request.Change
+	if change.Mask == protocol.ChangeTimes {
+		change.AccessTime, change.ModifyTime = p.volume.truncateTime(change.AccessTime), p.volume.truncateTime(change.ModifyTime)
+	}
 	p.intent.Change = change
 	if request.Handle != nil {
 		if change.Mask != protocol.ChangeSize {
@@ -65,6 +71,19 @@ func prepareSetAttributes(p *plan) error {
 	return err
 }
 
+// truncateTime is the kernel's timestamp_truncate for the more limited of the two replicas' file systems,
+// so that both store the same time. It leaves UTIME_NOW, UTIME_OMIT and invalid nanoseconds to the system call.
+func (v *Volume) truncateTime(value protocol.Timestamp) protocol.Timestamp {
+	switch {
+	case time.Duration(value.Nanoseconds) >= time.Second:
+	case !v.tree.HasNanoseconds():
+		return protocol.Timestamp{Seconds: min(value.Seconds, math.MaxInt32)}
+	case value.Seconds >= math.MaxInt32 && (v.has32BitTimes.Load() || v.tree.Has32BitTimes()):
+		return protocol.Timestamp{Seconds: math.MaxInt32}
+	}
+	return value
+}
+
 func executeSetAttributes(e *execution) error {
 	change, path := &e.Change, e.target.GetPath()
 	switch {
@@ -93,7 +112,9 @@ func prepareChangeXattr(p *plan) error {
 		in.Durability = record.DurableBySync
 	}
 	// A flag whose condition holds is dropped, so that the call can be repeated.
-	if in.HadXattr = hasXattr(file.GetPath(), in.XattrName); in.HadXattr {
+	if in.HadXattr, err = hasXattr(file.GetPath(), in.XattrName); err != nil {
+		return err
+	} else if in.HadXattr {
 		in.Mode &^= unix.XATTR_REPLACE
 	} else {
 		in.Mode &^= unix.XATTR_CREATE
@@ -114,9 +135,13 @@ func prepareChangeXattr(p *plan) error {
 	})
 }
 
-func hasXattr(path, name string) bool {
+// hasXattr gives an error if the disk cannot tell. An invalid name is absent.
+func hasXattr(path, name string) (bool, error) {
 	_, err := unix.Getxattr(path, name, nil)
-	return err == nil
+	if err != nil && slices.Contains(deterministicErrnos, toErrno(err)) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func executeSetXattr(e *execution) error {
@@ -126,5 +151,6 @@ func executeSetXattr(e *execution) error {
 func executeRemoveXattr(e *execution) error { return unix.Removexattr(e.target.GetPath(), e.XattrName) }
 
 func isXattrRemoved(e *execution) (bool, error) {
-	return e.HadXattr && !hasXattr(e.target.GetPath(), e.XattrName), nil
+	isPresent, err := hasXattr(e.target.GetPath(), e.XattrName)
+	return e.HadXattr && !isPresent && err == nil, err
 }

@@ -45,6 +45,7 @@ type Call struct {
 	user            *User            // from the latest ResolveUser that succeeded
 	relevantGroups  []uint32         // for selectGroups, once every file that the call checks is locked
 	lockedFiles     []*tree.File     // those files, for a mutation
+	pass            passState
 
 	// These spare most reads every allocation.
 	requestStorage protocol.Request
@@ -144,10 +145,8 @@ func (c *Call) runAsUser(action func(isFinal bool) error) error {
 	if err := c.resolveUser(); err != nil {
 		return err
 	}
-	if claimed := c.user.Claimed; claimed != nil && c.mayDependOnDroppedIDs() {
-		if err := c.thread.RunAs(selectGroups(*claimed, c.relevantGroups), func() error { return action(false) }); errors.Is(err, unix.EACCES) {
-			return err
-		}
+	if c.user.Claimed != nil && c.mayDependOnDroppedIDs() {
+		return c.runBothPasses(action)
 	}
 	return c.thread.RunAs(selectGroups(c.user.Granted, c.relevantGroups), func() error { return action(true) })
 }

@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/server/coherence"
 	"nelmark.example/nelfs/internal/server/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/sys/membuffer"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -37,6 +38,8 @@ type clientWaitState struct {
 	pagesLocks     []keylock.Request // at most one
 	// ownedFile is the file whose pages a truncation has recalled as their owner, without the lock.
 	ownedFile protocol.FileID
+	// writeBuffer has the data of a large write that has given up its lock. It is from package membuffer.
+	writeBuffer []byte
 }
 
 // postpone ends the current attempt. recall runs before the next, and its error fails the call.
@@ -48,6 +51,7 @@ func (c *Call) postpone(recall func() error) error {
 // executeInSlot runs attempt at most once to completion, and between attempts the recalls that they postponed.
 func (v *Volume) executeInSlot(call *Call, attempt func() (session.Result, error)) (session.Result, error) {
 	defer v.unlockPages(call)
+	defer func() { membuffer.Free(call.clientWait.writeBuffer) }()
 	var recallErr error
 	for {
 		call.enterPhase(phaseInSlot)

@@ -40,7 +40,11 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 	if err := v.checkNamespacePath(hello); err != nil {
 		return nil, err
 	}
-	lostPosition, err := v.checkWitness(host, hello.Witness)
+	isDiscarded := v.isDiscardedByForce(hello.Witness)
+	lostPosition, err := uint64(1), error(nil) // as for a witness of another history
+	if !isDiscarded {
+		lostPosition, err = v.checkWitness(host, hello.Witness)
+	}
 	if err := cmp.Or(err, v.Err()); err != nil {
 		return nil, err
 	}
@@ -49,7 +53,8 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 		return nil, err
 	}
 	current, hostCount := v.sessions.FindByMount(host, hello.MountName)
-	if current != nil && current.Instance != hello.Instance {
+	// A session from before a force may lack replies and locks that its client has seen.
+	if current != nil && (current.Instance != hello.Instance || isDiscarded) {
 		if hello.AcceptNumber < current.AcceptNumber { // a delayed Hello of the predecessor
 			return nil, errors.New("a later instance of this mount has replaced this one; stop this process, or enroll each machine under a name of its own")
 		}

@@ -130,7 +130,7 @@ func (v *Volume) restoreContent(id protocol.FileID, expected *content) error {
 	if len(damaged) == 0 && file.Attributes.Size == expected.size && file.Attributes.ModifyTime == expected.modifyTime {
 		return nil
 	}
-	return v.suspendAppendOnly(file, func() error { return v.repairContent(id, expected, damaged) })
+	return v.suspendProtection(file, func() error { return v.repairContent(id, expected, damaged) })
 }
 
 func (v *Volume) repairContent(id protocol.FileID, expected *content, damaged []extent) error {

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"errors"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -100,7 +99,7 @@ func (p *plan) prepareNewFile(check, create func() error) error {
 		if err := check(); err != nil || !isFinal || create == nil {
 			return err
 		}
-		return create()
+		return p.volume.tree.Allocate(create)
 	})
 }
 
@@ -179,6 +178,9 @@ func prepareLink(p *plan) error {
 	if err := p.call.checkAsUser(b.checkCreation); err != nil {
 		return err
 	}
+	if err := p.call.checkLinkSource(file); err != nil {
+		return err
+	}
 	if file.Attributes.LinkCount == 0 {
 		if request.Flags&protocol.FlagLinkable == 0 {
 			return unix.ENOENT
@@ -208,7 +210,11 @@ func settleCreation(e *execution) (bool, error) {
 		return false, err
 	}
 	expectedNames, err := listInitialXattrs(e.parent, e.Mode&unix.S_IFMT)
-	if err != nil || !slices.ContainsFunc(expectedNames, func(name string) bool { return !hasXattr(child.GetPath(), name) }) {
+	isComplete := true
+	for index := 0; err == nil && isComplete && index < len(expectedNames); index++ {
+		isComplete, err = hasXattr(child.GetPath(), expectedNames[index])
+	}
+	if err != nil || isComplete {
 		return true, err
 	}
 	flags := 0
@@ -225,7 +231,9 @@ func settleCreation(e *execution) (bool, error) {
 func listInitialXattrs(parent *tree.File, fileType uint32) (names []string, _ error) {
 	const minimalACLSize = 4 + 3*8 // one that the mode bits express in full
 	for _, label := range [...]string{"security.selinux", "security.SMACK64"} {
-		if hasXattr(parent.GetPath(), label) {
+		if hasLabel, err := hasXattr(parent.GetPath(), label); err != nil {
+			return nil, err
+		} else if hasLabel {
 			names = append(names, label)
 		}
 	}

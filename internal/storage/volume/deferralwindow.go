@@ -2,6 +2,7 @@ package volume
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -11,6 +12,9 @@ import (
 // deferralWindowFactor times Options.FlushDelay is the longest time that the
 // acknowledged writes which are not durable may span.
 const deferralWindowFactor = 10
+
+// maxDeferredSize bounds the disk space of those writes, so that their replays fit the undo reserve, on a standby too.
+const maxDeferredSize = defaultUndoReserveSize * 3 / 4
 
 // deferralWindow bounds what exists only in the memory of this server and its
 // clients, however slow the disk is and however long a standby has been unreachable.
@@ -23,10 +27,11 @@ type deferralWindow struct {
 type deferralGroup struct {
 	startTime    time.Time
 	lastPosition wal.Position
+	size         uint64
 }
 
-// add notes a deferred write. It returns the position that must be durable before that write is acknowledged.
-func (w *deferralWindow) add(position, durablePosition wal.Position, flushDelay time.Duration) (overduePosition wal.Position) {
+// add notes a deferred write of size bytes. It returns the position that must be durable before that write is acknowledged.
+func (w *deferralWindow) add(position, durablePosition wal.Position, size uint64, flushDelay time.Duration) (overduePosition wal.Position) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.isClosed {
@@ -41,8 +46,10 @@ func (w *deferralWindow) add(position, durablePosition wal.Position, flushDelay 
 	}
 	latest := &w.groups[len(w.groups)-1]
 	latest.lastPosition = max(latest.lastPosition, position)
-	for _, group := range w.groups {
-		if now.Sub(group.startTime) > deferralWindowFactor*flushDelay {
+	latest.size += size + pageSize // it may begin a block
+	totalSize := uint64(0)
+	for _, group := range slices.Backward(w.groups) {
+		if totalSize += group.size; totalSize > maxDeferredSize || now.Sub(group.startTime) > deferralWindowFactor*flushDelay {
 			overduePosition = max(overduePosition, group.lastPosition)
 		}
 	}
@@ -50,8 +57,8 @@ func (w *deferralWindow) add(position, durablePosition wal.Position, flushDelay 
 }
 
 // waitForDeferralWindow precedes the acknowledgement of the deferred write at position.
-func (v *Volume) waitForDeferralWindow(position wal.Position) error {
-	if overduePosition := v.backlog.deferrals.add(position, v.log.GetDurablePosition(), v.options.FlushDelay); overduePosition != 0 {
+func (v *Volume) waitForDeferralWindow(position wal.Position, size uint64) error {
+	if overduePosition := v.backlog.deferrals.add(position, v.log.GetDurablePosition(), size, v.options.FlushDelay); overduePosition != 0 {
 		return v.log.Flush(overduePosition)
 	}
 	return nil

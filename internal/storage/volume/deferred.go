@@ -66,9 +66,7 @@ func (v *Volume) waitForReplay(call *Call, file protocol.FileID) error {
 	}
 	if m, replayed := v.marks.find(file); replayed != nil {
 		v.marks.noteWaiter(m.Session)
-		call.goroutineThread.Release()
-		call.BeforeClientWait()
-		call.startDetachTimer(protocol.CreditedWait) // the outage may have used most of the call's timeout
+		call.prepareReplayWait()
 		defer call.resumeWork()
 		select {
 		case <-replayed:
@@ -79,6 +77,13 @@ func (v *Volume) waitForReplay(call *Call, file protocol.FileID) error {
 		}
 	}
 	return v.Err()
+}
+
+// prepareReplayWait gives up the call's thread, tokens and slot.
+func (c *Call) prepareReplayWait() {
+	c.goroutineThread.Release()
+	c.BeforeClientWait()
+	c.startDetachTimer(protocol.CreditedWait) // the outage may have used most of the call's timeout
 }
 
 // flushWrites makes the deferred writes to file durable, unless they are of exceptSession.
@@ -141,29 +146,6 @@ func (v *Volume) Replay(call *Call) {
 		}
 		call.failedReplays = append(call.failedReplays, m.File)
 		call.setError(unix.EIO)
-	}
-}
-
-// waitForReplaySpace precedes a call that may allocate length bytes. Recovery has freed the space of the writes that
-// are yet to be replayed, so the call waits while it could take that, until their writers are overdue.
-func (v *Volume) waitForReplaySpace(call *Call, length uint64) {
-	const pollInterval = 20 * time.Millisecond
-	isShort := func() bool {
-		sessionCount := v.marks.countAwaitedWithin(v.options.ReplayTimeout)
-		if sessionCount == 0 {
-			return false
-		}
-		usage, err := v.tree.GetUsage()
-		free := usage.AvailableBlockCount * usage.BlockSize
-		return err == nil && free-min(free, length) < uint64(sessionCount)*protocol.MaxRetainedSize
-	}
-	if call.Request.Op == protocol.OpReplay || !v.hasReplays.Load() || !isShort() {
-		return
-	}
-	call.BeforeClientWait()
-	defer call.resumeWork()
-	for isWaiting := true; isWaiting; {
-		isWaiting = v.waitFor(nil, time.After(pollInterval)) && isShort()
 	}
 }
 

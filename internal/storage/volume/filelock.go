@@ -2,9 +2,12 @@ package volume
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/server/coherence"
 	"nelmark.example/nelfs/internal/server/filelock"
 	"nelmark.example/nelfs/internal/server/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
@@ -63,7 +66,11 @@ func (v *Volume) testLock(call *Call) error {
 		return err
 	}
 	v.drainConflicts(call, request)
-	if conflict, exists := v.fileLocks.FindConflict(request); exists {
+	find := v.fileLocks.FindConflict
+	if request.Lock.Type == protocol.Unlock {
+		find = v.fileLocks.FindOwnLock
+	}
+	if conflict, exists := find(request); exists {
 		if conflict.Session != request.Session {
 			conflict.Lock.PID = 0 // it names a process on another machine
 		}
@@ -78,10 +85,28 @@ func (v *Volume) WaitForLock(ctx context.Context, call *Call) {
 	if err == nil {
 		err = v.fileLocks.Wait(ctx, request)
 	}
+	if errors.Is(err, unix.EDEADLK) {
+		v.drainCancellations(ctx, v.fileLocks.ListCycleSessions(request))
+		err = v.fileLocks.Wait(ctx, request)
+	}
 	if ctx.Err() != nil {
 		err = unix.EINTR
 	}
 	call.setError(err)
+}
+
+// drainCancellations returns once the lock waits that signals have ended in sessions have left the
+// deadlock graph, or ctx ends. A client sends each OpCancel before it acknowledges a later recall.
+func (v *Volume) drainCancellations(ctx context.Context, sessions []uint64) {
+	batch, done := v.recalls.Start(coherence.Releases, protocol.FileID{}, sessions...), make(chan struct{})
+	go func() {
+		defer close(done)
+		batch.Wait(time.Now().Add(coherence.AnswerTimeout))
+	}()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
 }
 
 // changeLock executes an OpLock. One record is both its intent and its outcome.

@@ -61,10 +61,15 @@ type follower struct {
 	applyErr error
 	// noted has the aliases with a note, by the number of snapshots since.
 	noted [3][]tree.Alias
+	// onApplied, unless it is nil, gets each record's position in the primary's log.
+	onApplied func(wal.Position)
+	// undoTasks wait for SaveUndoRecords.
+	undoTasks     []undoTask
+	undoTaskAdded chan struct{}
 }
 
 func newFollower(v *Volume, state *followerState) *follower {
-	f := &follower{followerState: *state, redo: newRedo(v), inPlace: map[stageKey]*undoRecord{}}
+	f := &follower{followerState: *state, redo: newRedo(v), inPlace: map[stageKey]*undoRecord{}, undoTaskAdded: make(chan struct{}, 1)}
 	for index := range state.unfinished {
 		f.addRecord(0, &state.unfinished[index])
 	}
@@ -170,9 +175,12 @@ func (f *follower) applyBatch(batch receivedBatch) error {
 			f.finished = append(f.finished, loggedChange{id: next.ID, end: next})
 		}
 		if len(f.finished) > 0 {
-			if err := f.applyChange(f.finished[0], position); err != nil {
+			if err := f.applyChange(f.finished[0], position, primaryPosition); err != nil {
 				return fmt.Errorf("apply the change at position %d of the primary's log: %w", primaryPosition, f.volume.describeChange(f.finished[0].intent, err))
 			}
+		}
+		if f.onApplied != nil {
+			f.onApplied(primaryPosition)
 		}
 		return nil
 	})
@@ -181,7 +189,7 @@ func (f *follower) applyBatch(batch receivedBatch) error {
 }
 
 // applyChange takes a change that the tree lacks, has, or has in part if it is the first beyond the marker.
-func (f *follower) applyChange(change loggedChange, position wal.Position) (err error) {
+func (f *follower) applyChange(change loggedChange, position, primaryPosition wal.Position) (err error) {
 	v, in, end := f.volume, change.intent, change.end
 	if end.Effects != nil {
 		if in == nil {
@@ -199,7 +207,7 @@ func (f *follower) applyChange(change loggedChange, position wal.Position) (err 
 	}
 	switch {
 	case end.StagePart != nil:
-		err = f.applyPart(end)
+		err = f.applyPart(end, primaryPosition)
 	case in == nil:
 		err = v.removeOrphan(end.FreedOrphan)
 	case change.isUnloggedSuccess():

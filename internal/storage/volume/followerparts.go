@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -18,50 +19,75 @@ import (
 func (f *follower) loadUndoRecords() error {
 	records, err := f.volume.listUndoRecords()
 	for _, u := range records {
-		f.inPlace[stageKey{u.id.Session, u.stageID}] = u
+		f.inPlace[u.getStageKey()] = u
 	}
 	return err
 }
 
 // applyPart applies a record that has a stagePart.
-func (f *follower) applyPart(r *record.Record) error {
+func (f *follower) applyPart(r *record.Record, primaryPosition wal.Position) error {
 	if r.IsUndoRecord() {
-		return f.startInPlaceWrite(string(r.StagePart.Data))
+		return f.startInPlaceWrite(string(r.StagePart.Data), primaryPosition)
 	}
 	return f.volume.writeStagePart(r.ID.Session, r.StagePart, func(write func() error) error { return write() })
 }
 
 // startInPlaceWrite takes the header that shipInPlaceWrite has made.
-func (f *follower) startInPlaceWrite(header string) error {
+func (f *follower) startInPlaceWrite(header string, primaryPosition wal.Position) error {
 	name, modeText, _ := strings.Cut(header, " ")
 	u, err := parseUndoRecord(name)
 	mode, modeErr := strconv.ParseUint(modeText, 8, 32)
 	if err := cmp.Or(err, modeErr); err != nil {
 		return err
 	}
-	file, err := f.volume.tree.OpenFile(u.file, unix.O_RDONLY|unix.O_NOATIME)
+	// Restoring the file's earlier content would cut the parts off, so recovery must not need to.
+	if err := f.syncFile(u.file); err != nil {
+		return err
+	}
+	if isRecovering := f.onApplied == nil; u.isLarge() && !isRecovering {
+		f.queueUndoTask(undoTask{u, uint32(mode), primaryPosition})
+		return nil
+	}
+	// A record that has survived a crash has the image from before any part.
+	isSaved := f.inPlace[u.getStageKey()] != nil
+	if err := f.volume.prepareInPlaceWrite(u, uint32(mode), isSaved); errors.Is(err, errReserveInUse) {
+		return unix.ENOSPC
+	} else if err != nil {
+		return err
+	}
+	if !isSaved {
+		f.inPlace[u.getStageKey()] = u
+	}
+	return nil
+}
+
+func (f *follower) syncFile(id protocol.FileID) error {
+	file, err := f.volume.tree.OpenFile(id, unix.O_RDONLY|unix.O_NOATIME)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	// Restoring the file's earlier content would cut the parts off, so recovery must not need to.
-	if err := cmp.Or(unix.Fsync(file.FD), file.Stat()); err != nil {
+	return unix.Fsync(file.FD)
+}
+
+// prepareInPlaceWrite saves u on a standby, unless isSaved is true, and then gives its file the mode that the write has left.
+func (v *Volume) prepareInPlaceWrite(u *undoRecord, mode uint32, isSaved bool) error {
+	file, err := v.tree.OpenFile(u.file, unix.O_RDONLY|unix.O_NOATIME)
+	if err != nil {
 		return err
 	}
-	// A record that has survived a crash has the image from before any part.
-	if key := (stageKey{u.id.Session, u.stageID}); f.inPlace[key] == nil {
-		if err := f.volume.saveUndoRecord(u, file, protocol.Credentials{}); errors.Is(err, errReserveInUse) {
-			return unix.ENOSPC
-		} else if err != nil {
-			return err
-		}
-		f.inPlace[key] = u
+	defer file.Close()
+	if err = file.Stat(); err == nil && !isSaved {
+		err = v.saveUndoRecord(u, file, protocol.Credentials{})
 	}
-	if file.Attributes.Mode&^unix.S_IFMT == uint32(mode) {
+	if err != nil {
+		return err
+	}
+	if file.Attributes.Mode&^unix.S_IFMT == mode {
 		return nil
 	}
 	// The parts are written with privilege, which keeps setuid bits.
-	return cmp.Or(unix.Fchmod(file.FD, uint32(mode)), unix.Fsync(file.FD))
+	return cmp.Or(unix.Fchmod(file.FD, mode), unix.Fsync(file.FD))
 }
 
 // noteSurvivedPart is applyPart for a record that the tree has.

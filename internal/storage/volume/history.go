@@ -38,15 +38,16 @@ func (h *history) Code(c *codec.Codec) {
 
 // startEpoch ends the last epoch, if there is one, at position.
 func (h *history) startEpoch(root protocol.FileID, position uint64) {
-	number := uint64(1)
+	number, nonce := uint64(1), makeRandomID()
 	if len(h.epochs) == 0 {
 		_, _ = rand.Read(h.secret[:])
 		h.root = root
 	} else {
 		last := &h.epochs[len(h.epochs)-1]
 		last.Position, number = position, last.Epoch+1
+		nonce = h.assignBranch(nonce)
 	}
-	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: makeRandomID()})
+	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: nonce})
 	h.epochs = h.epochs[max(len(h.epochs)-maxEpochCount, 0):]
 }
 
@@ -54,6 +55,43 @@ func (h *history) startEpoch(root protocol.FileID, position uint64) {
 const forcedSeal = 1
 
 func (h *history) markForced() { h.epochs[len(h.epochs)-1].Seal = forcedSeal }
+
+// All epochs since the latest forcedSeal share the bits of branchMask in their nonces. They tell a witness of the
+// calls that the force has discarded from one of a later rollback, which may have the same epoch number. A branch
+// has the random bits of the history's first force, the number of forces since, and 8 random bits of its own.
+// A chance match takes discarded calls for a rollback, which is the safe error.
+const (
+	firstForceMask = 0xffff0000
+	forceCountMask = 0x0000ff00
+	forceCountStep = 0x00000100
+	branchMask     = 0xffffffff
+)
+
+func hasForcedEpoch(epochs []protocol.Witness) bool {
+	return slices.ContainsFunc(epochs, func(epoch protocol.Witness) bool { return epoch.Seal == forcedSeal })
+}
+
+// assignBranch returns the nonce of the epoch that follows the last, from a random number.
+func (h *history) assignBranch(random uint64) uint64 {
+	last, wasForcedEarlier := h.epochs[len(h.epochs)-1], hasForcedEpoch(h.epochs[:len(h.epochs)-1])
+	switch {
+	case last.Seal == forcedSeal && wasForcedEarlier:
+		count := min(last.Nonce&forceCountMask+forceCountStep, forceCountMask)
+		return random&^(firstForceMask|forceCountMask) | last.Nonce&firstForceMask | count
+	case last.Seal == forcedSeal:
+		return random &^ forceCountMask
+	case wasForcedEarlier:
+		return random&^branchMask | last.Nonce&branchMask
+	}
+	return random
+}
+
+// isDiscardedByForce reports whether seen is of calls that the history lacks, and from before its latest force.
+func (h *history) isDiscardedByForce(seen protocol.Witness, lastPosition uint64) bool {
+	own := h.getEpochNonce()
+	isOfLaterForce := (seen.Nonce^own)&firstForceMask == 0 && seen.Nonce&forceCountMask > own&forceCountMask
+	return (seen.Nonce^own)&branchMask != 0 && !isOfLaterForce && h.isContradictedBy(seen, lastPosition) && hasForcedEpoch(h.epochs)
+}
 
 // wasForcedSince reports whether h has that mark in or after the last epoch that it
 // shares with other. Only then can other have acknowledged calls that h lacks.
@@ -84,10 +122,38 @@ func makeRandomID() uint64 {
 	return binary.BigEndian.Uint64(id[:]) | 1<<63
 }
 
+// shortSaltFlag is set in each replica ID of the first release, whose salt had 32 bits.
+const shortSaltFlag = 1 << 63
+
+// makeReplicaID returns a number whose upper half is not zero, and that lacks shortSaltFlag.
+func makeReplicaID() uint64 { return makeRandomID() >> 1 }
+
+// getSalt returns the salt of the file IDs that a replica issues.
+func getSalt(replicaID uint64) uint64 {
+	if replicaID&shortSaltFlag != 0 {
+		return uint64(uint32(replicaID))
+	}
+	return replicaID
+}
+
 // makeSeal authenticates a witness, so that one from a history that a rollback
 // erased can be told from one that is invented or of another volume.
 func (h *history) makeSeal(witness protocol.Witness) uint64 {
 	return binary.BigEndian.Uint64(h.deriveKey(fmt.Sprintf("witness %d %d %d", witness.Epoch, witness.Nonce, witness.Position)))
+}
+
+// isAuthentic reports whether a replica with this history's secret has made seen.
+func (h *history) isAuthentic(seen protocol.Witness) bool { return seen.Seal == h.makeSeal(seen) }
+
+// isVerifiable reports whether seen is authentic, and not older than the history.
+func (h *history) isVerifiable(seen protocol.Witness) bool {
+	return seen.Epoch >= h.epochs[0].Epoch && h.isAuthentic(seen)
+}
+
+// isContradictedBy reports whether seen proves that the history, whose last epoch has reached lastPosition, lacks calls.
+func (h *history) isContradictedBy(seen protocol.Witness, lastPosition uint64) bool {
+	_, isContained := h.findEnd(seen, lastPosition)
+	return !isContained && h.isVerifiable(seen)
 }
 
 // makeWitness returns a point in the last epoch.
@@ -128,20 +194,41 @@ func (v *Volume) GetWitness() protocol.Witness {
 	}
 	witness := v.history.makeWitness(position)
 	v.witness.Store(&witness)
+	trigger(v.hasNewWitness)
 	return witness
+}
+
+func (v *Volume) isDiscardedByForce(seen protocol.Witness) bool {
+	return v.history.isDiscardedByForce(seen, v.log.GetDurablePosition())
 }
 
 // checkWitness returns the Welcome.LostPosition for a witness. It stops the volume,
 // across restarts too, if host has seen a point in its history that the disk lacks.
 func (v *Volume) checkWitness(host string, seen protocol.Witness) (lostPosition uint64, _ error) {
-	if seen.Epoch < v.history.epochs[0].Epoch || seen.Seal != v.history.makeSeal(seen) {
+	if !v.history.isVerifiable(seen) {
 		return 1, nil
 	}
 	if end, isContained := v.history.findEnd(seen, v.log.GetDurablePosition()); isContained {
 		return end, nil
 	}
-	evidence := fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)
-	v.stop(fmt.Errorf("the disk was rolled back: %s; %s", evidence, rollbackRemedy))
-	err := os.WriteFile(filepath.Join(v.options.StateDirectory, rollbackMarkerName), []byte(evidence), 0o600)
-	return 0, errors.Join(v.Err(), err, v.tree.Sync(v.marker.file))
+	rollback := rollbackError{fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)}
+	v.stop(rollback)
+	return 0, errors.Join(v.Err(), v.markRolledBack(rollback))
+}
+
+// rollbackError reports a disk that has gone back in time.
+type rollbackError struct{ evidence string }
+
+func (e rollbackError) Error() string {
+	return fmt.Sprintf("the disk was rolled back: %s; %s", e.evidence, rollbackRemedy)
+}
+
+// markRolledBack makes every later start fail before its recovery. Each recovery
+// adds an epoch, and maxEpochCount of them would make every witness unverifiable.
+func (v *Volume) markRolledBack(rollback rollbackError) error {
+	err := os.WriteFile(filepath.Join(v.options.StateDirectory, rollbackMarkerName), []byte(rollback.evidence), 0o600)
+	if isDiskFull(err) {
+		err = v.addNoteWithReserve(rollbackMarkerName)
+	}
+	return errors.Join(err, v.tree.Sync(v.marker.file))
 }

@@ -39,23 +39,23 @@ type stageKey struct{ session, stageID uint64 }
 
 // inPlaceTable has a primary's in-place writes, and the reads that also keep a file locked between their parts.
 type inPlaceTable struct {
-	receivers sync.Map // from stageKey to *inPlaceWrite, while parts are missing
+	receivers sync.Map // from stageKey to *partReceiver, while parts are missing
 	files     sync.Map // the IDs of the files that the writes have locked
 	// running is held shared by each write, after the file's lock. No log record describes
 	// an undo, so the last round of a copy of the tree holds it exclusively.
 	running    sync.RWMutex
 	isExcluded atomic.Bool // the running writes must give up, and start again
+	isEnded    atomic.Bool // the same, for good: the volume is about to stop
 	reserveMu  sync.Mutex  // held while the undo reserve gets or loses an image
-	readLocks  readLockTable
+	// hasLentReserve: a replay has shrunk the undo reserve, which sweepStages restores.
+	hasLentReserve atomic.Bool
+	readLocks      readLockTable
 }
 
 // inPlaceWrite is a write from its undoRecord until its outcome.
 type inPlaceWrite struct {
 	undoRecord
-	target  *tree.File
-	parts   chan *protocol.Request
-	results chan error    // one for each part that was received
-	ended   chan struct{} // closed once no part will be received
+	target *tree.File
 }
 
 // writeInPlace receives the data of p's write into its locked file. It gives EEXIST if the
@@ -69,8 +69,8 @@ func (p *plan) writeInPlace(locked *tree.File) error {
 		undoRecord: undoRecord{
 			id: p.call.getRequestID(), stageID: in.StageID, file: in.File, offset: in.Offset, length: in.Length,
 			priorSize: in.PriorSize, priorBlockCount: locked.Attributes.BlockCount, priorModifyTime: in.PriorModifyTime,
+			onProgress: func() error { v.noteProgress(); return nil },
 		},
-		parts: make(chan *protocol.Request), results: make(chan error), ended: make(chan struct{}),
 	}
 	v.inPlace.files.Store(w.file, nil)
 	v.inPlace.running.RLock()
@@ -81,7 +81,7 @@ func (p *plan) writeInPlace(locked *tree.File) error {
 		return err
 	}
 	p.inPlace, in.Mode = w, protocol.WriteInPlace
-	if err := p.receiveParts(); err != nil {
+	if err := p.writeParts(); err != nil {
 		return err
 	}
 	return v.syncData(w.target)
@@ -90,6 +90,9 @@ func (p *plan) writeInPlace(locked *tree.File) error {
 // startInPlaceWrite opens w's target and saves its undo record. An error leaves no record, or has stopped the volume.
 func (p *plan) startInPlaceWrite(w *inPlaceWrite) (err error) {
 	v, flags := p.volume, unix.O_RDWR|unix.O_NOATIME
+	if v.inPlace.isEnded.Load() {
+		return unix.ESTALE
+	}
 	if p.intent.IsAppendOnly {
 		flags |= unix.O_APPEND
 	}
@@ -171,12 +174,6 @@ func (v *Volume) mustYieldLock(file protocol.FileID, networkTime time.Duration, 
 		v.keys.HasWaiters(makeInodeLock(file, keylock.Read).Key)
 }
 
-// hasSpaceForCopy reports whether a temporary copy of size bytes would leave as many free.
-func (v *Volume) hasSpaceForCopy(size uint64) bool {
-	usage, err := v.tree.GetUsage()
-	return err == nil && usage.AvailableBlockCount*usage.BlockSize >= 2*size
-}
-
 // isLockedAcrossCalls reports whether an in-place write or a readLock has the lock of file.
 func (t *inPlaceTable) isLockedAcrossCalls(file protocol.FileID) bool {
 	_, isWritten := t.files.Load(file)
@@ -191,60 +188,64 @@ func (t *inPlaceTable) excludeWrites() (readmit func()) {
 	return t.running.Unlock
 }
 
-func (p *plan) receiveParts() (err error) {
-	v, w := p.volume, p.inPlace
-	key := stageKey{w.id.Session, w.stageID}
-	v.inPlace.receivers.Store(key, w)
-	defer close(w.ended)
-	defer v.inPlace.receivers.Delete(key)
-	p.call.BeforeClientWait()
+// EndLargeWrites precedes a planned stop. It waits until the running in-place writes are undone, which can
+// outlast the other calls' timeout, so those must still be served. Later writes wait for it.
+func (v *Volume) EndLargeWrites() {
+	if v.Err() == nil { // or else recovery undoes them
+		v.inPlace.isEnded.Store(true)
+		v.inPlace.excludeWrites()()
+	}
+}
 
-	timeout := time.NewTimer(maxPartGap)
-	defer timeout.Stop()
+// isRefusedByStop reports whether err may come from EndLargeWrites. Such a write is answered as late, so that
+// its client repeats it without using up an attempt, after the last of which it would need space for a stage.
+func (t *inPlaceTable) isRefusedByStop(request *protocol.Request, err error) bool {
+	return t.isEnded.Load() && request.Op == protocol.OpWrite && request.Mode == protocol.WriteInPlace && errors.Is(err, unix.ESTALE)
+}
+
+// writeParts takes the parts from the client, or from the buffer that an earlier attempt has filled.
+func (p *plan) writeParts() (err error) {
+	v, w := p.volume, p.inPlace
 	var backgroundSync errgroup.Group // of the first half of maxUnsyncedSize, while the second arrives
 	backgroundSync.SetLimit(1)
 	defer func() {
 		p.call.resumeWork()
 		err = cmp.Or(backgroundSync.Wait(), err)
 	}()
-	isReceived := map[uint64]bool{}
-	var networkTime time.Duration
-	for receivedSize := uint64(0); err == nil && receivedSize < w.length; {
-		waitStart := time.Now()
-		select {
-		case <-v.stopped:
-			return v.Err()
-		case <-timeout.C:
-			return unix.ESTALE
-		case part := <-w.parts:
-			networkTime += time.Since(waitStart)
-			if v.mustYieldLock(w.file, networkTime, receivedSize+uint64(len(part.Data)), w.length) && v.hasSpaceForCopy(w.length) {
-				err = unix.EEXIST // the client stages the write, which needs no lock until the commit
-			} else if !isReceived[part.Offset] {
-				isReceived[part.Offset] = true
-				receivedSize += uint64(len(part.Data))
-				err = p.writePart(part, len(isReceived), &backgroundSync)
-				timeout.Reset(maxPartGap)
+	partCount := 0
+	write := func(offset uint64, data []byte) error {
+		partCount++
+		return p.writePart(offset, data, partCount, &backgroundSync)
+	}
+	buffer := p.call.clientWait.writeBuffer
+	if buffer == nil {
+		return v.receiveParts(p.call, w.file, w.length, func(part *protocol.Request, receivedSize uint64, networkTime time.Duration) error {
+			if v.mustYieldLock(w.file, networkTime, receivedSize, w.length) {
+				if err := p.yieldWriteLock(); err != nil {
+					return err
+				}
 			}
-			if err != nil || receivedSize == w.length { // before the reply, after which the client asks again
-				v.inPlace.receivers.Delete(key)
-			}
-			w.results <- err
-		}
+			return write(part.Offset, part.Data)
+		})
+	} else if uint64(len(buffer)) != w.length { // a writeback's length depends on the file's size
+		return unix.ESTALE
+	}
+	for offset := uint64(0); err == nil && offset < w.length; offset += protocol.MaxDataSize {
+		err = write(offset, buffer[offset:min(offset+protocol.MaxDataSize, w.length)])
 	}
 	return err
 }
 
 // writePart writes the partCount-th part to arrive.
-func (p *plan) writePart(part *protocol.Request, partCount int, backgroundSync *errgroup.Group) error {
+func (p *plan) writePart(offset uint64, data []byte, partCount int, backgroundSync *errgroup.Group) error {
 	v, w := p.volume, p.inPlace
 	p.call.resumeWork()
 	defer p.call.EndWork()
-	if v.inPlace.isExcluded.Load() || v.admissions.isLate(p.call) {
+	if v.inPlace.isExcluded.Load() || v.inPlace.isEnded.Load() || v.admissions.isLate(p.call) {
 		return unix.ESTALE
 	}
 	write := func() error {
-		_, err := w.target.WriteAt(part.Data, w.offset+part.Offset)
+		_, err := w.target.WriteAt(data, w.offset+offset)
 		return err
 	}
 	err := v.runAllocating(p.getCredentials(), write)
@@ -274,28 +275,6 @@ func (v *Volume) syncData(file *tree.File) error {
 	return nil
 }
 
-// deliverPart gives an OpStage to its in-place write, or ESTALE if that is not
-// receiving parts. A request without data asks only that.
-func (v *Volume) deliverPart(call *Call) error {
-	part := call.Request
-	value, _ := v.inPlace.receivers.Load(stageKey{call.Session.ID, part.StageID})
-	w, ok := value.(*inPlaceWrite)
-	switch {
-	case !ok || w.file != v.GetBaseID(&part.Target):
-		return unix.ESTALE
-	case len(part.Data) == 0:
-		return nil
-	case part.Offset%protocol.MaxDataSize != 0 || part.Offset >= w.length || uint64(len(part.Data)) != min(protocol.MaxDataSize, w.length-part.Offset):
-		return unix.EINVAL
-	}
-	select {
-	case w.parts <- part:
-		return <-w.results
-	case <-w.ended:
-		return unix.ESTALE
-	}
-}
-
 // shipInPlaceWrite gives the standby the write as payloads. They follow a stage part that has
 // the request's whole ID, and as data the undoRecord and the mode that the write has left.
 func (v *Volume) shipInPlaceWrite(w *inPlaceWrite, mirror Mirror) error {
@@ -308,6 +287,9 @@ func (v *Volume) shipInPlaceWrite(w *inPlaceWrite, mirror Mirror) error {
 		headerPosition = position
 		return v.log.Flush(position)
 	})
+	if err == nil && w.isLarge() {
+		mirror.WaitForUndoRecord(headerPosition, v.noteProgress)
+	}
 	for offset := uint64(0); err == nil && offset < w.length; offset += protocol.MaxDataSize {
 		data := make([]byte, min(protocol.MaxDataSize, w.length-offset))
 		if _, err = w.target.ReadAt(data, w.offset+offset); err == nil {

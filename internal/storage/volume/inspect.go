@@ -3,7 +3,6 @@ package volume
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -167,7 +166,7 @@ func (v *Volume) NewPathFinder() func(protocol.FileID) string {
 
 func (v *Volume) readKernelPath(id protocol.FileID) (path string, err error) {
 	err = v.inspectFile(id, func(file *tree.File) (err error) {
-		path, err = os.Readlink(file.GetPath())
+		path, err = file.ReadLocation()
 		return err
 	})
 	return path, err

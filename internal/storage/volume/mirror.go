@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"path/filepath"
 	"sync"
@@ -29,13 +30,24 @@ type Mirror interface {
 	ShipPayload(payload Payload)
 	// SyncPayloads has the standby make the shipped payloads durable. wait is as for Ship.
 	SyncPayloads() (wait func() error)
+	// WaitUntilApplied returns once the standby's tree has the flushed record at
+	// position, or the standby can no longer be promoted, or the volume has stopped.
+	WaitUntilApplied(position wal.Position)
+	// WaitForUndoRecord is like WaitUntilApplied, for the standby's report that it has saved the large undo
+	// record whose header is at position. It calls onProgress, which must not block, while that work advances.
+	WaitForUndoRecord(position wal.Position, onProgress func())
+	// Drop returns once the standby can no longer be promoted, or the volume has stopped.
+	Drop(cause error)
 }
 
 // mirroring is a primary's side of replication.
 type mirroring struct {
 	// mirror is set only while the log is paused, so it is constant for the holder of a reservation, or becomes nil.
-	mirror  atomic.Pointer[Mirror]
-	tracker atomic.Pointer[ChangeTracker]
+	mirror    atomic.Pointer[Mirror]
+	tracker   atomic.Pointer[ChangeTracker]
+	isProbing atomic.Bool // see probeStalledLog
+	// has32BitTimes: the latest standby to join stores no time after 2038, so calls set none.
+	has32BitTimes atomic.Bool
 
 	leaseEnd     atomic.Int64 // a time of Options.Clock, or NoLease
 	leaseMu      sync.Mutex
@@ -48,11 +60,12 @@ type Identity struct {
 	FileSystemType int64
 	History        []byte
 	ClockEra       uint64 // of its ClockFloor; the first release omits it
+	HasNanoseconds bool   // in its files' times; the first release omits it
 }
 
 // GetIdentity returns the volume's Identity, which includes its secret.
 func (v *Volume) GetIdentity() Identity {
-	return Identity{v.replicaID, v.tree.GetFileSystemType(), codec.Append(nil, &v.history), v.GetClockFloor().Era}
+	return Identity{v.replicaID, v.tree.GetFileSystemType(), codec.Append(nil, &v.history), v.GetClockFloor().Era, v.tree.HasNanoseconds()}
 }
 
 // GetReplicaID returns a random number that names the state directory. A replaced disk has another.
@@ -67,7 +80,11 @@ func (v *Volume) GetTree() *treecopy.Tree {
 func (v *Volume) Fail(cause error) error { return v.fail(cause) }
 
 // CheckStandby stops the volume if server has seen a point in its history that the disk lacks.
+// After a force it only refuses server, whose copy has the discarded calls.
 func (v *Volume) CheckStandby(server string, seen protocol.Witness) error {
+	if v.isDiscardedByForce(seen) {
+		return fmt.Errorf("the replica on %s has calls that its primary, which was forced, lacks; move its export and state directories elsewhere, since the copy would remove files", server)
+	}
 	_, err := v.checkWitness(server, seen)
 	return err
 }
@@ -105,6 +122,9 @@ func (v *Volume) GetPausedState() PausedState {
 	return PausedState{codec.Append(nil, &state), v.log.GetDurablePosition()}
 }
 
+// Set32BitTimes sets whether later calls clamp the times that they set, as XFS without bigtime does.
+func (v *Volume) Set32BitTimes(has32BitTimes bool) { v.has32BitTimes.Store(has32BitTimes) }
+
 // RemoveMirror stops shipping the log.
 func (v *Volume) RemoveMirror() { v.mirror.Store(nil) }
 
@@ -115,6 +135,36 @@ func (v *Volume) shipBatch(batch wal.Batch) (wait func() error) {
 	}
 	batch.Payload = bytes.Clone(batch.Payload)
 	return (*mirror).Ship(&record.ShippedBatch{Batch: batch, ConfirmedPosition: v.log.GetDurablePosition()})
+}
+
+// waitForStandbyTree precedes the reply to a change, and to its retransmissions. A backup can freeze
+// the standby's file system at any time, and copies its tree without its log. The caller holds no lock.
+func (v *Volume) waitForStandbyTree() error {
+	mirror := v.mirror.Load()
+	if mirror == nil {
+		return nil
+	}
+	if position := v.backlog.lastPosition.Load(); v.flushLog(position) == nil {
+		(*mirror).WaitUntilApplied(position)
+	}
+	return v.Err()
+}
+
+// minProbedStallTime exceeds the age that the progress time of a busy volume has at a tick.
+const minProbedStallTime = 3 * tickInterval / 2
+
+// probeStalledLog runs at each tick, and logs an empty record while a mirrored volume makes no progress.
+// A primary stops only if a log write hangs, and a call can block on the disk before it has made one.
+func (v *Volume) probeStalledLog() {
+	if v.mirror.Load() == nil {
+		return
+	}
+	if now := v.ReadClock(); now-v.progress.readProgressTime(now) >= minProbedStallTime && v.isProbing.CompareAndSwap(false, true) {
+		v.background.Go(func() {
+			defer v.isProbing.Store(false)
+			_ = v.logRecord(new(record.Record), v.log.Flush) // an error has stopped the volume
+		})
+	}
 }
 
 // SetLeaseEnd says until when, by ReadClock, no other replica can take over.

@@ -68,7 +68,7 @@ func (v *Volume) Mutate(call *Call) error {
 		result, err := v.mutateTree(p, request.Op)
 		isAnswered = err == nil
 		if isAnswered {
-			v.setResult(call, result) // before the unlock, so that the holds precede any unlink
+			v.setResult(call, result, false) // before the unlock, so that the holds precede any unlink
 		}
 		if request.Op == protocol.OpCreateTemporary {
 			v.reaper.Unpin(p.intent.Orphan)
@@ -83,8 +83,11 @@ func (v *Volume) Mutate(call *Call) error {
 	if isDuplicate && !result.IsLate {
 		v.monitor.duplicateCount.Add(1)
 	}
+	if err == nil && request.Op != protocol.OpLock && result.Errno == 0 && !result.IsLate {
+		err = v.waitForStandbyTree()
+	}
 	if err == nil && !isAnswered {
-		v.setResult(call, result)
+		v.setResult(call, result, true)
 	}
 	if err == nil {
 		v.finishRecalls(call, &changes, isDuplicate)
@@ -125,6 +128,8 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 		return session.Result{}, v.Err()
 	case errors.Is(err, errMustRecall):
 		return session.Result{}, err
+	case v.inPlace.isRefusedByStop(request, err):
+		return session.Result{IsLate: true}, nil
 	case err != nil: // a failure that changed nothing needs no record
 		return session.Result{Errno: toErrno(err)}, nil
 	case p.unchanged != nil:
@@ -193,7 +198,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 		return none, err
 	}
 	v.trackChange(in, end.Effects.NewFile.ID)
-	if in.MakesWhiteout() || p.isShortOfInodes {
+	if in.MakesWhiteout() || p.isShortOfInodes || in.RemovesEncodedName() {
 		end.SyncedPosition = v.backlog.lastPosition.Load()
 		if err := v.syncTree(); err != nil {
 			return none, err
@@ -216,14 +221,14 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	// Without the outcome, recovery repeats the intent. That need not give the
 	// same result after a failure, or for an ID or a time that the intent lacks.
 	switch {
-	case end.Outcome.Errno != 0 || e.hasSynced || in.MakesWhiteout() || in.Op == protocol.OpMakeNode || e.isReordered:
+	case end.Outcome.Errno != 0 || e.hasSynced || in.MakesWhiteout() || in.Op == protocol.OpMakeNode || e.isReordered || in.RemovesEncodedName():
 		if err := v.log.Flush(position); err != nil {
 			return none, err
 		}
 	case isDeferred && markOwner != id.Session:
 		p.unflushedPosition = position
 	case isDeferred || in.IsUnlogged():
-		if err := v.waitForDeferralWindow(position); err != nil {
+		if err := v.waitForDeferralWindow(position, in.Length); err != nil {
 			return none, err
 		}
 		end.Outcome.Deferral = &protocol.Deferral{Position: position, Time: in.Time}
@@ -243,7 +248,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 }
 
 // setResult fills the reply, for the first execution and for a duplicate alike.
-func (v *Volume) setResult(c *Call, result session.Result) {
+func (v *Volume) setResult(c *Call, result session.Result, isDuplicate bool) {
 	request, reply := c.Request, &c.Reply
 	reply.Errno, reply.Offset, reply.Count, reply.Deferral = result.Errno, result.Offset, result.Count, result.Deferral
 	if result.IsLate {
@@ -258,9 +263,10 @@ func (v *Volume) setResult(c *Call, result session.Result) {
 	}
 	// A request that only reuses the ID of an open gets no handle.
 	if result.Open == (session.Open{Access: getOpenAccess(request), UID: request.Caller.UID}) {
-		// If the user was removed since the first execution, so is the handle's access.
-		opener := request.Caller
-		if c.user != nil || c.resolveUser() == nil {
+		var opener protocol.Credentials
+		if isDuplicate || c.user == nil {
+			opener = v.findRepeatedOpener(c, result.File)
+		} else {
 			opener = c.user.Granted
 		}
 		v.issueHandle(c, result.File, result.Attributes.IsDirectory(), opener)

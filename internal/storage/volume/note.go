@@ -19,6 +19,14 @@ func (v *Volume) addNote(name string) (path string, _ error) {
 	return path, nil
 }
 
+// addNoteWithReserve is addNote for a full disk too. The caller must not be in orphans.UseSpace.
+func (v *Volume) addNoteWithReserve(name string) error {
+	return v.orphans.AddName(func() error {
+		_, err := v.addNote(name)
+		return err
+	})
+}
+
 // settleNotes gives each name in the state directory to settle, and removes those that it reports as its notes.
 func (v *Volume) settleNotes(settle func(name string) (isNote bool, _ error)) error {
 	entries, err := os.ReadDir(v.options.StateDirectory)

@@ -62,3 +62,28 @@ func (v *Volume) issueHandle(call *Call, file protocol.FileID, isDirectory bool,
 		call.grant(file, use.getHoldKind())
 	}
 }
+
+// findRepeatedOpener returns the opener for the handle that a duplicate gets. The first execution may have
+// relied on IDs that the caller has lost since. So the handle has the granted IDs only if those suffice
+// for the open; otherwise it has the claimed ones, with which checkOpener checks each call.
+func (v *Volume) findRepeatedOpener(call *Call, id protocol.FileID) protocol.Credentials {
+	if call.resolveUser() == nil && (!call.user.HasShrunk || v.mayReopen(call, id)) {
+		return call.user.Granted
+	}
+	claimed := call.Request.Caller
+	if claimed.IsAnonymous() { // which would be taken for a squashed root, whom nothing revokes
+		claimed.Groups = []uint32{protocol.AnonymousID}
+	}
+	return claimed
+}
+
+// mayReopen reports whether the caller has the access of its open, or owns the file: a creator gets any access, whatever the mode.
+func (v *Volume) mayReopen(call *Call, id protocol.FileID) bool {
+	file, err := v.tree.OpenFile(id, unix.O_PATH)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return file.Stat() == nil && file.Attributes.UID == call.user.Granted.UID ||
+		call.checkAsUser(func() error { return file.CheckAccess(getOpenAccess(call.Request)) }) == nil
+}

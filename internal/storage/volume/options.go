@@ -21,6 +21,8 @@ type Options struct {
 	// StateDirectory holds the log and the orphans. It is outside the export
 	// and on the same mount, because an orphan is a hard link.
 	StateDirectory string
+	// WitnessPath, unless it is empty, is a file on another disk that reveals a rollback of this one.
+	WitnessPath string
 	// NamespacePath is the volume's path in a signed map, and otherwise empty.
 	NamespacePath string
 	// AllowUnsafeFileSystem accepts a file system on which a power loss may

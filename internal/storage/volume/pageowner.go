@@ -142,20 +142,33 @@ func (v *Volume) mayHaveDirtyPages(owner record.PageOwner) bool {
 	return v.holds.MayHold(owner.Session, owner.File, protocol.HoldWrite)
 }
 
-// countUnwrittenBlocks gives the last of entries a block if it has none, and may have stores that are not
-// written back. Otherwise `tar --sparse` takes the file for one hole, and does not ask with SEEK_DATA.
-func (v *Volume) countUnwrittenBlocks(entries []protocol.Entry) {
-	if len(entries) == 0 {
+// markStores sets MayHaveStores in the reply to a lookup. It also gives that entry a block if it has none, in case the
+// stores remain unwritten. Otherwise `tar --sparse` takes the file for one hole, and does not ask with SEEK_DATA.
+func (v *Volume) markStores(call *Call) {
+	reply := &call.Reply
+	if call.Request.Op != protocol.OpLookup || len(reply.Entries) == 0 {
 		return
 	}
-	last := &entries[len(entries)-1]
-	if last.Attributes.BlockCount != 0 || last.Attributes.Size == 0 {
-		return
-	}
+	last := reply.GetLastEntry()
 	owner := record.PageOwner{File: last.Node.ID, Session: v.pageOwners.get(last.Node.ID)}
-	if owner.Session != 0 && v.mayHaveDirtyPages(owner) {
-		last.Attributes.BlockCount = 1
+	if owner.Session != 0 && last.Attributes.Size != 0 && v.mayHaveDirtyPages(owner) {
+		reply.Count, last.Attributes.BlockCount = protocol.MayHaveStores, max(last.Attributes.BlockCount, 1)
 	}
+}
+
+// recallStores precedes a lookup with FlagPageCache. An owner that does not answer fails no stat: the mtime is then the server's.
+func (v *Volume) recallStores(call *Call) {
+	request := call.Request
+	if request.Op != protocol.OpLookup || request.Flags&protocol.FlagPageCache == 0 || request.Target.Path != "" {
+		return
+	}
+	file, err := v.openBase(&request.Target, unix.O_PATH)
+	if err != nil { // the lookup reports it
+		return
+	}
+	id := file.ID
+	file.Close()
+	call.waitForRecalls(v.recalls.Start(coherence.Stores, id, v.pageOwners.get(id)))
 }
 
 // endPageOwnership needs no flush: whatever depends on it comes later in the log.

@@ -75,6 +75,11 @@ func (b *binding) getEntryName() record.EntryName {
 	return record.EntryName{Parent: b.parent.ID, Name: b.name}
 }
 
+func (b *binding) matches(expected protocol.ExpectedEntry) bool {
+	var none protocol.FileID
+	return (expected.Parent == none || expected.Parent == b.parent.ID) && (expected.Child == none || b.child != nil && expected.Child == b.child.ID)
+}
+
 // checkSearch gives the errors of looking the name up as the user, except an absent name.
 func (b *binding) checkSearch() error {
 	if !b.parent.Attributes.IsDirectory() {
@@ -182,10 +187,13 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 		}
 	}
 	addInode(file, keylock.Exclusive)
-	for _, b := range bindings {
+	for index, b := range bindings {
 		v.directories.remove(b.getEntryName())
 		if b.child, b.lookupErr = p.add(v.tree.OpenChild(b.parent, b.name)); errors.Is(b.lookupErr, unix.ENOENT) {
 			b.lookupErr = nil
+		}
+		if expected := p.call.Request.ExpectedEntries; index < len(expected) && !b.matches(expected[index]) {
+			return unix.ESTALE
 		}
 		addInode(b.parent, keylock.Parent)
 		addInode(b.child, keylock.Exclusive)
@@ -268,6 +276,7 @@ func (p *plan) setFile(file *tree.File) {
 	}
 	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
 	if m, _ := p.volume.marks.find(file.ID); m.Session == 0 && changesData(p.call.Request) { // a marked file has no capabilities
-		p.hasSideEffects = p.hasSideEffects || hasXattr(file.GetPath(), capabilitiesName)
+		hasCapabilities, err := hasXattr(file.GetPath(), capabilitiesName)
+		p.hasSideEffects = p.hasSideEffects || hasCapabilities || err != nil
 	}
 }

@@ -38,14 +38,15 @@ func (v *Volume) Read(call *Call) {
 		v.reaper.WaitForRecentOrphans(call.BeforeClientWait)
 		fallthrough
 	default:
+		v.recallStores(call)
 		err = v.readTarget(call)
-		v.countUnwrittenBlocks(call.Reply.Entries)
 		for errors.Is(err, errMustRecall) { // see lockWalkedInode
 			call.Reply.Entries = nil
 			if err = call.clientWait.nextRecall(); err == nil {
 				err = v.readTarget(call)
 			}
 		}
+		v.markStores(call)
 	}
 	if err == nil && call.Reply.Handle != nil {
 		err = v.checkTextBusy(call)
@@ -216,6 +217,10 @@ func (v *Volume) readFile(call *Call) error {
 		defer v.unlockPages(call)
 		if err != nil {
 			return err
+		}
+		if call.Request.Flags&protocol.FlagExclusive != 0 { // under the pages lock, and before the read
+			recallNumber := call.Recalls.GetLastNumber()
+			defer func() { call.Reply.Count = recallNumber }()
 		}
 	}
 	var err error

@@ -162,14 +162,13 @@ type readLock struct {
 
 	// sourceMu is held shared while a part is read, and exclusively to change the fields below.
 	sourceMu sync.RWMutex
-	snapshot *tree.File // nil while the inode is locked
-	unlock   func()     // releases the inode or the snapshot
+	snapshot []byte // nil while the inode is locked
+	unlock   func() // releases the inode or the snapshot
 }
 
 // readLockTable has a volume's readLocks. Its zero value is empty.
 type readLockTable struct {
-	lockCount    atomic.Int32 // spares other calls mu
-	snapshotSize atomic.Int64 // of all snapshots
+	lockCount atomic.Int32 // spares other calls mu
 
 	mu          sync.Mutex
 	byKey       map[readLockKey]*readLock

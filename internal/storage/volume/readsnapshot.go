@@ -6,11 +6,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/sys/membuffer"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // A slow client's locked read would delay writers for its whole transfer. Once one waits, the read's range
-// is copied to a snapshot, a file without a name, which serves the remaining parts while the inode is unlocked.
+// is copied to a snapshot, which serves the remaining parts while the inode is unlocked. It is in memory, so that no write lacks its space.
 
 // needsSnapshot is true for at most one part of lock. Pages never come from a snapshot, since they outlast the read.
 func (v *Volume) needsSnapshot(call *Call, file *tree.File, lock *readLock) bool {
@@ -26,25 +27,20 @@ func (l *readLock) getDataSize(file *tree.File) uint64 {
 	return min(l.length, file.Attributes.Size-min(file.Attributes.Size, l.offset))
 }
 
-// replaceLockWithSnapshot keeps the inode locked if the copy fails, or if the snapshots
-// would take more space than they leave. An error has stopped the volume.
+// replaceLockWithSnapshot keeps the inode locked if the copy fails. An error has stopped the volume.
 func (v *Volume) replaceLockWithSnapshot(call *Call, file *tree.File, lock *readLock) error {
-	call.thread.Release() // it may have the credentials of any earlier call, and the copy needs the server's
 	lock.isCopying.Store(true)
 	defer func() {
 		lock.isCopying.Store(false)
 		lock.expiry.Reset(maxPartGap)
 	}()
-	size, totalSize := lock.getDataSize(file), &v.inPlace.readLocks.snapshotSize
-	snapshot, err := v.copyRange(call, file, lock.offset, size, uint64(totalSize.Add(int64(size))))
-	release := func() {
-		snapshot.Close()
-		totalSize.Add(-int64(size))
-	}
+	size := lock.getDataSize(file)
+	snapshot, err := v.copyRange(file, lock.offset, size)
+	release := func() { membuffer.Free(snapshot) }
 	if stopErr := v.checkRead(file, v.Err()); stopErr != nil || err != nil {
 		release()
 		v.options.Logger.Warn("a slow client's large read delays writers of its file, since its range could not be copied",
-			"host", call.Session.Host, "size", size, "error", err, "remedy", "keep twice that size free on the volume")
+			"host", call.Session.Host, "size", size, "error", err, "remedy", "give the server more memory, or read in smaller calls")
 		return stopErr
 	}
 	lock.sourceMu.Lock()
@@ -54,28 +50,18 @@ func (v *Volume) replaceLockWithSnapshot(call *Call, file *tree.File, lock *read
 	return nil
 }
 
-// copyRange gives ENOSPC unless twice totalSize is free. The caller must close the result, after an error too.
-func (v *Volume) copyRange(call *Call, source *tree.File, offset, size, totalSize uint64) (*tree.File, error) {
-	if !v.hasSpaceForCopy(totalSize) {
-		return nil, unix.ENOSPC
-	}
-	fd, err := unix.Open(v.getStageDirectory(), unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	writer := imageWriter{volume: v, file: &tree.File{FD: fd}, credentials: selectGroups(call.user.Granted, []uint32{}), capacity: size}
-	buffer := make([]byte, protocol.MaxDataSize)
-	for err == nil && writer.size < size {
-		data := buffer[:min(protocol.MaxDataSize, size-writer.size)]
+// copyRange returns a buffer that the caller must free, after an error too.
+func (v *Volume) copyRange(source *tree.File, offset, size uint64) ([]byte, error) {
+	buffer, err := membuffer.Allocate(size)
+	for start := uint64(0); err == nil && start < size; start += protocol.MaxDataSize {
+		data := buffer[start:min(start+protocol.MaxDataSize, size)]
 		var count int
-		if count, err = source.ReadAt(data, offset+writer.size); err == nil && count < len(data) {
+		if count, err = source.ReadAt(data, offset+start); err == nil && count < len(data) {
 			err = unix.ESTALE // another process has truncated it
-		} else if err == nil {
-			_, err = writer.Write(data)
-			v.noteProgress()
 		}
+		v.noteProgress()
 	}
-	return writer.file, err
+	return buffer, err
 }
 
 // readSnapshot is readData for a part of a read that has a snapshot.
@@ -86,9 +72,6 @@ func (l *readLock) readSnapshot(call *Call) error {
 		return unix.EINVAL
 	}
 	buffer := call.allocateData(int(max(1, request.Length)))
-	count, err := l.snapshot.ReadAt(buffer[:request.Length], offset)
-	if err == nil {
-		call.Reply.Data = buffer[:count]
-	}
-	return err
+	call.Reply.Data = buffer[:copy(buffer[:request.Length], l.snapshot[min(offset, uint64(len(l.snapshot))):])]
+	return nil
 }

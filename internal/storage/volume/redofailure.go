@@ -75,6 +75,10 @@ func addRedoRemedy(err error) error {
 		remedy = "enlarge the file system, or free space on it outside the export and state directories"
 	case errors.Is(err, unix.EDQUOT):
 		remedy = "raise the quota of the file's owner, group or project"
+	case errors.Is(err, unix.EIO):
+		remedy = "repair the disk or its file system, as the kernel's log says,"
+	case errors.Is(err, unix.ENOKEY):
+		remedy = "add the key of the encrypted directory"
 	case errors.Is(err, unix.ETXTBSY):
 		remedy = "end the process on this server that executes the file"
 	}

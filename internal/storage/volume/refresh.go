@@ -1,15 +1,18 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/server/coherence"
+	"nelmark.example/nelfs/internal/server/identity"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -76,6 +79,9 @@ func (v *Volume) locateDirectory(call *Call) error {
 		return err
 	}
 	defer directory.Close()
+	if request.Name != "" {
+		return v.findAncestor(call, directory)
+	}
 	// With the lock, a rename either is complete or will see the hold.
 	lock, err := v.lockInode(call, directory.ID, keylock.Read)
 	if err != nil {
@@ -93,14 +99,68 @@ func (v *Volume) locateDirectory(call *Call) error {
 		return unix.ENFILE
 	}
 	call.grant(directory.ID, protocol.HoldReference)
-	root, rootErr := v.readKernelPath(v.GetBaseID(request.Destination))
-	path, err := os.Readlink(directory.GetPath())
+	path, err := v.readRelativePath(request.Destination, directory)
+	if err == nil {
+		call.Reply.Data = []byte(path)
+	}
+	return err
+}
+
+// readRelativePath returns the path of directory below base, or EXDEV. It needs privilege.
+func (v *Volume) readRelativePath(base *protocol.Location, directory *tree.File) (string, error) {
+	root, rootErr := v.readKernelPath(v.GetBaseID(base))
+	path, err := directory.ReadLocation()
 	if err := errors.Join(err, rootErr); err != nil {
-		return err
+		return "", err
 	}
 	if path, err = filepath.Rel(root, path); err != nil || !filepath.IsLocal(path) {
-		return unix.EXDEV
+		return "", unix.EXDEV
 	}
-	call.Reply.Data = []byte(path)
-	return nil
+	return path, nil
+}
+
+// findAncestor executes an OpLocate with a Name. It looks that name up in Destination.Base, which the caller
+// need not be able to search, if the caller can reach the same directory from the target through "..".
+// Any other name gives EACCES, whether it exists or not.
+func (v *Volume) findAncestor(call *Call, directory *tree.File) error {
+	request := call.Request
+	path, err := v.readRelativePath(request.Destination, directory)
+	names := strings.Split(path, "/")
+	if err != nil || names[0] != request.Name || checkName(request.Name) != nil {
+		return unix.EACCES
+	}
+	var ancestor *tree.File // nil while it is directory
+	defer func() { ancestor.Close() }()
+	err = call.checkAsUser(func() error {
+		ancestor.Close()
+		ancestor = nil
+		for range names[1:] {
+			parent, err := v.tree.OpenChild(cmp.Or(ancestor, directory), "..")
+			ancestor.Close()
+			if ancestor = parent; err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	found := cmp.Or(ancestor, directory)
+	lock, err := v.lockInode(call, found.ID, keylock.Read)
+	if err != nil {
+		return err
+	}
+	defer v.keys.Unlock(lock)
+	identity.RunAsRoot(func() { path, err = v.readRelativePath(request.Destination, found) })
+	if err != nil || path != request.Name { // a rename has overtaken the walk
+		return unix.EACCES
+	}
+	if err := v.stat(found); err != nil {
+		return err
+	}
+	if !found.Attributes.IsDirectory() || found.Attributes.LinkCount == 0 {
+		return unix.EACCES
+	}
+	return call.addEntry(found)
 }

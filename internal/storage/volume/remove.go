@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 
 	"golang.org/x/sys/unix"
@@ -78,6 +79,9 @@ func prepareRemove(p *plan) error {
 		return err
 	}
 	p.planRemoval(b)
+	if b.child != nil && isEncryptionKeyAbsent(*b.parent) { // redo could not find the name once the key is added
+		p.intent.Durability = record.DurableBySync
+	}
 	return p.call.checkAsUser(func() error {
 		if err := b.checkPresent(); err != nil {
 			return err
@@ -97,7 +101,21 @@ func executeRemove(e *execution) error {
 // isEntryAbsent relies on the name having been present, and locked since.
 func isEntryAbsent(e *execution) (bool, error) {
 	isPresent, err := isEntryPresent(e)
-	return !isPresent, err
+	if err != nil || isPresent || !e.RemovesEncodedName() || isEncryptionKeyAbsent(*e.parent) {
+		return !isPresent, err
+	}
+	// With the key an encoded name is always absent, so only the file can tell. If it has a name, the call gets ENOENT.
+	removed := cmp.Or(e.Orphan, e.RemovedDirectory)
+	if removed == (protocol.FileID{}) {
+		return false, nil
+	}
+	attributes, err := e.volume.statIfPresent(removed)
+	return attributes.LinkCount == 0 || attributes.LinkCount == 1 && e.volume.orphans.Contains(removed), err
+}
+
+// isEncryptionKeyAbsent takes a copy of directory, whose attributes it reads again.
+func isEncryptionKeyAbsent(directory tree.File) bool {
+	return errors.Is(directory.CheckEncryptionKey(), unix.ENOKEY)
 }
 
 func prepareRename(p *plan) error {

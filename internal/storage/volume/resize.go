@@ -29,7 +29,7 @@ type resizeShard struct {
 
 // resizeState is what the overlapping resizes of one file share. resizeShard.mu guards it.
 type resizeState struct {
-	callCount, joinedCount int
+	callCount, joinedCount, truncationCount int
 	// runningCount is the calls that have not reached their refreshes, and waitingCount those that wait for the writers'.
 	runningCount, waitingCount int
 	hasStaleWriters            bool
@@ -48,6 +48,7 @@ type resize struct {
 	priorSize, epoch            uint64
 	isRunning, refreshesWriters bool
 	hasJoined                   bool // see joinResize
+	isTruncation                bool // it lowers the size
 }
 
 func (t *resizeTable) lockShard(file protocol.FileID) *resizeShard {
@@ -92,14 +93,21 @@ func (shard *resizeShard) addCallLocked(state *resizeState, in *record.Intent) *
 	}
 	state.callCount++
 	state.runningCount++
-	return &resize{shard: shard, state: state, file: in.File, priorSize: in.PriorSize, epoch: state.epoch, isRunning: true}
+	isTruncation := in.Op == protocol.OpSetAttributes && in.Change.Size < in.PriorSize
+	if isTruncation {
+		state.truncationCount++
+	}
+	return &resize{shard: shard, state: state, file: in.File, priorSize: in.PriorSize, epoch: state.epoch, isRunning: true, isTruncation: isTruncation}
 }
 
 // findSize returns zero if a refresh of file must go without a size.
 func (t *resizeTable) findSize(file protocol.FileID) uint64 {
 	shard := t.lockShard(file)
 	defer shard.mu.Unlock()
-	if state := shard.files[file]; state != nil && state.unpublishedCount == 0 {
+	switch state := shard.files[file]; {
+	case state != nil && state.truncationCount > 0 && state.callCount <= state.truncationCount+1: // two writes would wait for each other's refresh
+		return protocol.TruncatedSize
+	case state != nil && state.unpublishedCount == 0:
 		return state.size
 	}
 	return 0
@@ -146,6 +154,9 @@ func (r *resize) leave() (mustRefreshWriters bool) {
 	}
 	if r.hasJoined {
 		s.joinedCount--
+	}
+	if r.isTruncation {
+		s.truncationCount--
 	}
 	if s.callCount--; s.callCount == 0 {
 		delete(r.shard.files, r.file)

@@ -55,7 +55,10 @@ func (w *PayloadWriter) Write(payload *Payload) error {
 		return v.fail(fmt.Errorf("open %s for a payload: %w", v.describeFile(payload.File), err))
 	}
 	defer file.Close()
-	_, err = file.WriteAt(payload.Data, payload.Offset)
+	err = v.retryWithoutQuotas(func() error {
+		_, err := file.WriteAt(payload.Data, payload.Offset)
+		return err
+	})
 	if err == nil {
 		err = cmp.Or(w.written.add(file), v.step("payload-written"))
 	}

@@ -184,6 +184,6 @@ func (v *Volume) restoreSnapshot(data []byte) error {
 	if err := v.tree.Aliases.Restore(state.aliases, v.getAliasIndexPath()); err != nil {
 		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
 	}
-	v.tree.SetSalt(uint32(v.replicaID))
+	v.tree.SetSalt(getSalt(v.replicaID))
 	return nil
 }

@@ -122,6 +122,9 @@ func (v *Volume) freeStage(path string, remove func(path string) error) {
 
 // sweepStages removes the stages older than maxStageAge, whose writes were never committed.
 func (v *Volume) sweepStages() {
+	if v.inPlace.hasLentReserve.Load() && !v.hasReplays.Load() {
+		v.allocateUndoReserve()
+	}
 	stages, _ := os.ReadDir(v.getStageDirectory())
 	for _, stage := range stages {
 		status, err := stage.Info()

@@ -38,6 +38,8 @@ type Standby struct {
 	volume  *Volume
 	backlog *semaphore.Weighted
 	queue   chan queuedBatch
+	// appliedPositions holds the latest that GetAppliedPositions has not delivered. Its sender holds roleMu.
+	appliedPositions chan wal.Position
 	// openExportPath leads to the open export directory, wherever that is now.
 	openExportPath string
 	// appendOnlyMu is held while a PayloadWriter clears an append-only flag. It is taken with no other lock.
@@ -64,11 +66,15 @@ func OpenStandby(options Options) (*Standby, error) {
 	}
 	s := newStandby(v)
 	marker := filepath.Join(options.StateDirectory, rollbackMarkerName)
-	if _, err := os.Stat(marker); err == nil { // only a catch-up can make it current
+	rollbackErr := v.checkStoredWitness()
+	if rollbackErr != nil {
+		v.options.Logger.Warn("this replica is stale", "error", rollbackErr, "remedy", "none, if the other replica serves; otherwise see `nelfs status`")
+	}
+	if _, err := os.Stat(marker); err == nil || rollbackErr != nil { // only a catch-up can make it current
 		if err := cmp.Or(s.markIncomplete(&v.history), v.Err()); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
-		if err := os.Remove(marker); err != nil {
+		if err := os.RemoveAll(marker); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
 	}
@@ -77,6 +83,7 @@ func OpenStandby(options Options) (*Standby, error) {
 
 func newStandby(v *Volume) *Standby {
 	s := &Standby{volume: v, backlog: semaphore.NewWeighted(maxBacklogCost), queue: make(chan queuedBatch, maxBacklogCost)}
+	s.appliedPositions = make(chan wal.Position, 1)
 	root, _ := v.tree.OpenFile(v.tree.Root, unix.O_PATH) // it borrows the tree's descriptor
 	s.openExportPath = root.GetPath()
 	go s.runApplier()
@@ -112,14 +119,20 @@ func (s *Standby) CanServe(floor protocol.Witness) bool {
 	}
 	v.roleMu.Lock()
 	defer v.roleMu.Unlock()
-	end := v.log.GetDurablePosition()
-	if v.follower != nil {
-		if end = v.follower.receivedPosition; !v.follower.isComplete || v.follower.applyErr != nil {
-			return false
-		}
+	end, isComplete := v.getHistoryEnd()
+	if !isComplete || v.follower != nil && v.follower.applyErr != nil {
+		return false
 	}
 	_, isContained := v.history.findEnd(floor, end)
 	return isContained || floor.Epoch == 0
+}
+
+// getHistoryEnd returns the position that the last epoch has reached here. The caller holds roleMu, or has just loaded the replica.
+func (v *Volume) getHistoryEnd() (position uint64, isComplete bool) {
+	if v.follower != nil {
+		return v.follower.receivedPosition, v.follower.isComplete
+	}
+	return v.log.GetDurablePosition(), true
 }
 
 // Receive logs the next part of the primary's log, which is applied in the
@@ -178,6 +191,17 @@ func (s *Standby) runApplier() {
 	if checkpoint != nil {
 		checkpoint.Stop()
 	}
+}
+
+// GetAppliedPositions delivers the position, in the primary's log, of the latest record that the tree has.
+func (s *Standby) GetAppliedPositions() <-chan wal.Position { return s.appliedPositions }
+
+func (s *Standby) replaceAppliedPosition(position wal.Position) {
+	select {
+	case <-s.appliedPositions:
+	default:
+	}
+	s.appliedPositions <- position
 }
 
 func (s *Standby) waitForApplier() {
@@ -273,6 +297,10 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 		return nil, fmt.Errorf("export directory %q is on a file system of type %#x, and the primary's on %#x; use the same type, since their limits differ",
 			v.options.ExportDirectory, own, primary.FileSystemType)
 	}
+	if primary.HasNanoseconds && !v.tree.HasNanoseconds() {
+		return nil, fmt.Errorf("export directory %q is on a file system with 128-byte inodes, which would drop the nanoseconds of the primary's times; format it with mkfs.ext4 -I 256",
+			v.options.ExportDirectory)
+	}
 	if v.checkClock(); s.CheckDirectories() != nil || v.Err() != nil {
 		return nil, v.Err()
 	}
@@ -282,11 +310,12 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 	if err := s.markIncomplete(&adopted); err != nil {
 		return nil, err
 	}
-	if err := v.clearStages(); err != nil {
+	if err := cmp.Or(v.removeContradictingWitnesses(&adopted), v.clearStages()); err != nil {
 		return nil, err
 	}
 	options.DetachedPath = filepath.Join(v.options.StateDirectory, detachedDirectoryName)
 	options.OnStep = func(step string) error { return cmp.Or(v.pairing.checkClock(), v.step(step)) }
+	options.RetryWithoutQuotas = v.retryWithoutQuotas
 	options.SourceTime, options.OwnTime = v.getPairedTimes(primary)
 	return treecopy.NewCopier(v.GetTree(), options)
 }
@@ -355,6 +384,8 @@ func (s *Standby) setState(shared *sharedState, state followerState, checkpointC
 	if err == nil {
 		v.tree.AssignRoot(v.history.root)
 		v.follower = newFollower(v, &state)
+		v.follower.onApplied = s.replaceAppliedPosition
+		s.replaceAppliedPosition(0) // an earlier one may be of another primary's log
 		v.follower.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.path)
 	}
 	if err == nil {

@@ -6,10 +6,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 )
@@ -24,6 +26,7 @@ const (
 	detachedDirectoryName = "detached"
 	pairingName           = "pairing"
 	rollbackMarkerName    = "rolled-back"
+	acceptedRollbackName  = "rollback-accepted"
 )
 
 const (
@@ -56,7 +59,7 @@ func initialize(options Options, isStandby bool) error {
 		_ = os.Remove(options.StateDirectory) // a symlink may have put it in the export
 		return err
 	}
-	return createState(options, isStandby)
+	return createState(options, isStandby, func(*Volume) error { return nil })
 }
 
 // AcceptRollback starts a new history from the tree as it is, after a rollback,
@@ -65,20 +68,41 @@ func AcceptRollback(options Options) error {
 	if err := options.checkLayout(); err != nil {
 		return err
 	}
-	// Complete the unfinished calls if the log still allows it.
 	options.keepsExtensions = true
-	if v, err := load(options, false); err == nil {
-		if v, err = newStandby(v).Promote(); err == nil {
-			_ = v.Close()
-		}
+	if err := completeLoggedCalls(options); isRepairable(err) {
+		return fmt.Errorf("the log is kept, since it may have acknowledged calls that the tree lacks: %w; "+
+			"repair that and repeat this command or, to lose those calls, first delete the file \"log\" in %q", err, options.StateDirectory)
 	}
-	if err := createState(options, false); err != nil {
-		return err
-	}
-	return os.RemoveAll(filepath.Join(options.StateDirectory, rollbackMarkerName))
+	return createState(options, false, (*Volume).noteAcceptedRollback)
 }
 
-func createState(options Options, isStandby bool) error {
+func (v *Volume) noteAcceptedRollback() error {
+	if err := os.RemoveAll(filepath.Join(v.options.StateDirectory, rollbackMarkerName)); err != nil {
+		return err
+	}
+	return v.addNoteWithReserve(acceptedRollbackName)
+}
+
+// completeLoggedCalls recovers the volume, and closes it.
+func completeLoggedCalls(options Options) error {
+	v, err := load(options, false)
+	if err == nil {
+		v, err = newStandby(v).Promote()
+	}
+	if err != nil {
+		return err
+	}
+	return v.Close()
+}
+
+// isRepairable reports whether a recovery has failed for a state of the machine, and not for the content of its log or tree.
+func isRepairable(err error) bool {
+	causes := []error{unix.EIO, unix.ENOSPC, unix.EDQUOT, unix.EROFS, unix.ENOKEY, unix.ENOMEM, unix.EMFILE, unix.ENFILE}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// createState replaces the log, and durably makes the changes of finish in the state directory.
+func createState(options Options, isStandby bool, finish func(*Volume) error) error {
 	if err := options.checkLayout(); err != nil {
 		return err
 	}
@@ -86,14 +110,29 @@ func createState(options Options, isStandby bool) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(wal.Create(options.getLogOptions()), lock.Close()); err != nil {
+	if err := errors.Join(createLog(options), lock.Close()); err != nil {
 		return err
 	}
 	v, err := load(options, isStandby)
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.MkdirAll(filepath.Join(options.StateDirectory, stageDirectoryName), 0o700), v.stateLock.Sync(), v.Close())
+	return errors.Join(os.MkdirAll(filepath.Join(options.StateDirectory, stageDirectoryName), 0o700), finish(v), v.stateLock.Sync(), v.Close())
+}
+
+// createLog borrows from the orphans' reserve on a full disk: a deleted log can need more blocks than it has freed.
+func createLog(options Options) error {
+	create := func() error { return wal.Create(options.getLogOptions()) }
+	err := create()
+	if !errors.Is(err, unix.ENOSPC) {
+		return err
+	}
+	orphans, openErr := orphan.OpenDirectory(filepath.Join(options.StateDirectory, orphanDirectoryName))
+	if openErr != nil {
+		return err
+	}
+	defer orphans.Close()
+	return orphans.UseReserve(create)
 }
 
 // checkState refuses a state directory that a server must not answer from.
@@ -103,7 +142,7 @@ func (o *Options) checkState() error {
 			"mount the right disk or, for a new volume, run `nelfs volume init`", o.StateDirectory)
 	}
 	if evidence, err := os.ReadFile(filepath.Join(o.StateDirectory, rollbackMarkerName)); err == nil {
-		return fmt.Errorf("the disk was rolled back: %s; %s", evidence, rollbackRemedy)
+		return rollbackError{string(evidence)}
 	}
 	return o.checkLayout()
 }

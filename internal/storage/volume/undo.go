@@ -23,6 +23,8 @@ const (
 	undoFormat  = undoPrefix + "%x-%x-%x-%x-%x-%x-%x-%x-%x-%x-%x-%x"
 	imageSuffix = "-image"
 	sectorSize  = 512 // the unit of Attributes.BlockCount
+	// maxIndexGrowth bounds the blocks that a write adds to an extent tree. They stay, and count in BlockCount.
+	maxIndexGrowth = 256 << 10
 )
 
 // undoRecord has what removes an in-place write from its file. It is durable before the
@@ -36,7 +38,11 @@ type undoRecord struct {
 	priorSize, priorBlockCount uint64
 	priorModifyTime            protocol.Timestamp
 	hasImage                   bool // the link's file has an undo image
+	// onProgress, unless it is nil, precedes each read for the image. Its error ends saveUndoRecord.
+	onProgress func() error
 }
+
+func (u *undoRecord) getStageKey() stageKey { return stageKey{u.id.Session, u.stageID} }
 
 // getReplacedEnd returns the end of the write's range inside the prior size, or offset if there is none.
 func (u *undoRecord) getReplacedEnd() uint64 {
@@ -87,7 +93,7 @@ func (v *Volume) listUndoRecords() (records []*undoRecord, _ error) {
 // saved nothing if it gives ENOSPC, EDQUOT or errReserveInUse. writer is whose free space the image may take.
 func (v *Volume) saveUndoRecord(u *undoRecord, source *tree.File, writer protocol.Credentials) error {
 	protection, protectionErr := readProtection(source)
-	start, err := findNonzeroBlock(source, u.offset, u.getReplacedEnd())
+	start, err := u.findReplacedData(source, u.offset)
 	if err := cmp.Or(protectionErr, err); err != nil {
 		return err
 	}
@@ -109,7 +115,10 @@ func (v *Volume) saveUndoRecord(u *undoRecord, source *tree.File, writer protoco
 func isDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 func (v *Volume) linkUndoRecord(u *undoRecord, sourcePath string) error {
-	if err := unix.Linkat(unix.AT_FDCWD, sourcePath, unix.AT_FDCWD, v.getUndoPath(u), unix.AT_SYMLINK_FOLLOW); err != nil {
+	link := func() error {
+		return unix.Linkat(unix.AT_FDCWD, sourcePath, unix.AT_FDCWD, v.getUndoPath(u), unix.AT_SYMLINK_FOLLOW)
+	}
+	if err := v.orphans.AddName(link); err != nil {
 		return err
 	}
 	return v.syncStageDirectory("undo-saved")
@@ -146,7 +155,7 @@ func (v *Volume) syncStageDirectory(step string) error {
 func (v *Volume) settleUndoRecord(u *undoRecord, hasSucceeded bool) error {
 	if !hasSucceeded {
 		if err := v.undoWrite(u); err != nil && !errors.Is(err, unix.ESTALE) { // or else it was freed
-			return v.fail(fmt.Errorf("undo a write to inode %d: %w", u.file.Inode, err))
+			return v.fail(fmt.Errorf("undo a write to inode %d: %w", u.file.Inode, addRedoRemedy(err)))
 		}
 	}
 	return v.removeUndoRecord(u)
@@ -196,35 +205,56 @@ func (v *Volume) undoWrite(u *undoRecord) error {
 		return err
 	}
 	defer file.Close()
-	if err := v.restoreReplacedData(u, file, &image); err != nil {
+	var gaps []tree.Extent
+	err = v.retryWithReserve(func() (err error) {
+		gaps, err = v.restoreReplacedData(u, file)
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	err = cmp.Or(image.restorePrivileges(file), file.SetTimes(record.TimeOmitted, u.priorModifyTime))
+	if err := v.restoreGaps(u, file, gaps); err != nil {
+		return err
+	}
+	err = v.retryWithReserve(func() error {
+		return cmp.Or(image.restorePrivileges(file), file.SetTimes(record.TimeOmitted, u.priorModifyTime))
+	})
 	if err == nil && image.IsAppendOnly {
 		err = tree.SetInodeFlag(file.FD, tree.AppendOnlyFlag, true)
 	}
 	return cmp.Or(err, unix.Fsync(file.FD))
 }
 
-// restoreReplacedData needs no free space: it writes only pages that differ from the image, which have blocks.
-func (v *Volume) restoreReplacedData(u *undoRecord, file *tree.File, image *imageReader) error {
-	if err := unix.Ftruncate(file.FD, int64(u.priorSize)); err != nil {
+// runWithReserve runs action while no call allocates. If it finds no space, it gets the reserve's blocks and no quota.
+func (v *Volume) runWithReserve(action func() error) error {
+	return v.orphans.UseReserve(func() error { return v.retryWithoutQuotas(action) })
+}
+
+// retryWithReserve is runWithReserve for an action that rarely needs space, and may take long.
+func (v *Volume) retryWithReserve(action func() error) error {
+	if err := action(); !isDiskFull(err) {
 		return err
 	}
+	return v.runWithReserve(action)
+}
+
+// restoreReplacedData writes the pages that differ from the image. It returns the rest of the replaced range, which had zeros.
+func (v *Volume) restoreReplacedData(u *undoRecord, file *tree.File) (gaps []tree.Extent, _ error) {
+	image, err := v.openImage(u)
+	if err != nil {
+		return nil, err
+	}
+	defer image.close()
 	end := u.getReplacedEnd()
-	var freed []record.ByteRange
 	for offset := u.offset; offset < end; {
 		saved, err := image.readExtent()
 		if err != nil {
-			return err
+			return nil, err
 		} else if len(saved.Data) == 0 {
 			saved.Offset = end
 		}
 		if offset < saved.Offset {
-			freed = append(freed, record.ByteRange{Start: offset, End: saved.Offset})
-			if err := unix.Fallocate(file.FD, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(offset), int64(saved.Offset-offset)); err != nil {
-				return err
-			}
+			gaps = append(gaps, tree.Extent{Start: offset, End: saved.Offset})
 		}
 		expected := content{writes: []extent{{saved.Offset, saved.Data}}, size: u.priorSize}
 		damaged, err := expected.findDamagedPages(file)
@@ -232,23 +262,88 @@ func (v *Volume) restoreReplacedData(u *undoRecord, file *tree.File, image *imag
 			_, err = file.WriteAt(damaged[index].data, damaged[index].offset)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		v.noteProgress()
 		offset = saved.Offset + uint64(len(saved.Data))
 	}
-	return restoreAllocation(file, append(freed, record.ByteRange{Start: u.priorSize, End: math.MaxInt64}), u.priorBlockCount)
+	return gaps, nil
 }
 
-// restoreAllocation allocates the freed ranges, in order, until file has blockCount blocks again.
-// A range may still have its blocks: a few zeros between two saved extents count as one.
-func restoreAllocation(file *tree.File, freed []record.ByteRange, blockCount uint64) error {
-	for _, r := range freed {
-		if err := file.Stat(); err != nil || file.Attributes.BlockCount >= blockCount {
+// restoreGaps gives file its prior size, and zeros in gaps. That frees preallocated
+// blocks too, so it allocates them again before any call can take them.
+func (v *Volume) restoreGaps(u *undoRecord, file *tree.File, gaps []tree.Extent) error {
+	var missing []tree.Extent
+	hasFreed := false
+	err := v.runWithReserve(func() error {
+		if !hasFreed {
+			if err := cmp.Or(freeWrittenBlocks(u, file, gaps), file.Stat()); err != nil {
+				return err
+			}
+			// Only once, since a failed allocation can add blocks to the extent tree in place of data.
+			missing, hasFreed = listMissingBlocks(file, append(gaps, tree.Extent{Start: u.priorSize, End: math.MaxInt64}), u.priorBlockCount), true
+		}
+		return allocateHoles(file, missing)
+	})
+	if hasFreed && isDiskFull(err) { // another process has taken the space
+		return nil
+	}
+	return err
+}
+
+// freeWrittenBlocks leaves out each truncation or punch that would change nothing, and goes on if one such finds no
+// space. They need space to zero part of a block that another file shares, even if the write has not reached it.
+func freeWrittenBlocks(u *undoRecord, file *tree.File, gaps []tree.Extent) error {
+	undoRange := func(isChanged bool, free func() error) error {
+		if err := file.Stat(); err != nil || !isChanged && file.Attributes.BlockCount <= u.priorBlockCount {
 			return err
 		}
-		length := min(r.End-r.Start, (blockCount-file.Attributes.BlockCount)*sectorSize)
-		_ = unix.Fallocate(file.FD, unix.FALLOC_FL_KEEP_SIZE, int64(r.Start), int64(length)) // another file may have taken the space
+		if err := free(); isChanged || !isDiskFull(err) {
+			return err
+		}
+		return nil
+	}
+	err := file.Stat()
+	if err == nil {
+		err = undoRange(file.Attributes.Size != u.priorSize, func() error { return unix.Ftruncate(file.FD, int64(u.priorSize)) })
+	}
+	for index := 0; err == nil && index < len(gaps); index++ {
+		gap := gaps[index]
+		nonzeroOffset, readErr := findNonzeroBlock(file, gap.Start, gap.End) // a page whose write failed can be unreadable
+		err = undoRange(readErr != nil || nonzeroOffset < gap.End, func() error {
+			return unix.Fallocate(file.FD, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(gap.Start), int64(gap.End-gap.Start))
+		})
+	}
+	return err
+}
+
+// listMissingBlocks returns the first holes of the freed ranges that give file, whose Stat is current, blockCount blocks again.
+func listMissingBlocks(file *tree.File, freed []tree.Extent, blockCount uint64) (missing []tree.Extent) {
+	missingSize := (blockCount - min(blockCount, file.Attributes.BlockCount)) * sectorSize
+	for index := 0; index < len(freed) && missingSize > 0; index++ {
+		holes, _ := file.ListHoles(freed[index]) // tmpfs has no such call
+		for _, hole := range holes {
+			if hole.End-hole.Start > missingSize+maxIndexGrowth {
+				hole.End = hole.Start + missingSize
+			}
+			missing = append(missing, hole)
+			if missingSize -= min(missingSize, hole.End-hole.Start); missingSize == 0 {
+				break
+			}
+		}
+	}
+	return missing
+}
+
+// allocateHoles gives blocks to ranges, and returns only a lack of space.
+func allocateHoles(file *tree.File, ranges []tree.Extent) error {
+	for _, limits := range ranges {
+		holes, _ := file.ListHoles(limits) // XFS needs free space even to allocate a range that has its blocks
+		for _, hole := range holes {
+			if err := unix.Fallocate(file.FD, unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start)); isDiskFull(err) {
+				return err
+			}
+		}
 	}
 	return nil
 }

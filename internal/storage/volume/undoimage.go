@@ -87,6 +87,21 @@ func findNonzeroBlock(file *tree.File, offset, end uint64) (uint64, error) {
 	return end, nil
 }
 
+// findReplacedData is findNonzeroBlock for the rest of the replaced range, with a call of onProgress for each maxUnsyncedSize bytes.
+func (u *undoRecord) findReplacedData(source *tree.File, offset uint64) (start uint64, err error) {
+	for end := u.getReplacedEnd(); ; offset = start {
+		if u.onProgress != nil {
+			if err := u.onProgress(); err != nil {
+				return 0, err
+			}
+		}
+		stepEnd := min(offset-offset%maxBlockSize+maxUnsyncedSize, end)
+		if start, err = findNonzeroBlock(source, offset, stepEnd); err != nil || start < stepEnd || stepEnd == end {
+			return start, err
+		}
+	}
+}
+
 // imageWriter writes an undo image of at most capacity bytes.
 type imageWriter struct {
 	volume         *Volume
@@ -118,7 +133,7 @@ func (w *imageWriter) saveImage(u *undoRecord, source *tree.File) error {
 		return err
 	}
 	for offset := u.offset; ; {
-		start, err := findNonzeroBlock(source, offset, end)
+		start, err := u.findReplacedData(source, offset)
 		if err != nil {
 			return err
 		}
@@ -206,6 +221,31 @@ func (v *Volume) releaseUndoReserve() uint64 {
 		return 0
 	}
 	return reserve.Attributes.Size
+}
+
+// getIdleUndoReserveSize returns zero while the reserve has an image.
+func (v *Volume) getIdleUndoReserveSize() uint64 {
+	var status unix.Stat_t
+	if unix.Stat(filepath.Join(v.options.StateDirectory, undoReserveName), &status) != nil || status.Nlink > 1 {
+		return 0
+	}
+	return uint64(status.Size)
+}
+
+// shrinkUndoReserve durably frees up to size bytes of an idle reserve, and reports whether it freed any.
+func (v *Volume) shrinkUndoReserve(size uint64) bool {
+	if !v.inPlace.reserveMu.TryLock() { // its holder may be waiting for the caller's use of the space
+		return false
+	}
+	defer v.inPlace.reserveMu.Unlock()
+	idleSize := v.getIdleUndoReserveSize()
+	reserve, err := v.openUndoReserve()
+	if err != nil {
+		return false
+	}
+	defer reserve.Close()
+	v.inPlace.hasLentReserve.Store(true)
+	return idleSize > 0 && unix.Ftruncate(reserve.FD, int64(idleSize-min(idleSize, size))) == nil && v.syncData(reserve) == nil
 }
 
 // refillUndoReserve gives the reserve size bytes, or as many as are free.

@@ -47,6 +47,8 @@ type Volume struct {
 	history   history                          // constant once Open has returned
 	witness   atomic.Pointer[protocol.Witness] // the latest result of GetWitness
 
+	hasNewWitness chan struct{} // wakes runWitnessWriter
+
 	sessions      *session.Table
 	fileLocks     *filelock.Table
 	keys          keylock.Table
@@ -101,8 +103,14 @@ func Open(options Options) (*Volume, error) {
 	if v.follower != nil {
 		err = fmt.Errorf("state directory %q is a standby's, which may be out of date; serve it as a mirrored volume or, to accept the loss, run `nelfs volume accept-rollback`",
 			options.StateDirectory)
-	} else if err = v.start(); err == nil {
+	} else if err = cmp.Or(v.checkStoredWitness(), v.checkSupersededHistories()); err == nil {
+		err = v.start()
+	}
+	if err == nil {
 		return v, nil
+	}
+	if rollback, isRolledBack := errors.AsType[rollbackError](err); isRolledBack {
+		err = errors.Join(err, v.markRolledBack(rollback))
 	}
 	_ = v.Close()
 	return nil, err
@@ -115,8 +123,9 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	v.admissions.initialize(options.Clock)
 	v.marks.initialize()
 	v.resumeTokens = make(chan struct{}, maxResumedCallCount)
+	v.hasNewWitness = make(chan struct{}, 1)
 	v.leaseEnd.Store(int64(NoLease))
-	if v.replicaID = makeRandomID(); isNewStandby {
+	if v.replicaID = makeReplicaID(); isNewStandby {
 		v.follower = newFollower(v, &followerState{})
 	}
 	v.backlog.initialize()
@@ -145,7 +154,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	if v.clock, err = openFileClock(); err != nil {
 		return nil, err
 	}
-	v.tree.SetSalt(uint32(v.replicaID)) // a checkpoint replaces both
+	v.tree.SetSalt(getSalt(v.replicaID)) // a checkpoint replaces both
 	return v, v.recover()
 }
 
@@ -172,12 +181,16 @@ func (v *Volume) start() (err error) {
 	}
 	v.marks.awaitReplays()
 	v.hasReplays.Store(len(v.marks.listAwaited()) > 0)
+	replayingVolumes.Store(v, nil)
 	v.listings = v.newLister()
 	v.isServing = true
 	v.background.Go(v.runTicks)
 	v.background.Go(v.runFlusher)
 	v.background.Go(v.runSyncer)
 	v.background.Go(v.runOwnerSweeper)
+	if v.options.WitnessPath != "" {
+		v.startWitnessWriter()
+	}
 	v.background.Go(func() {
 		if err := v.reaper.Run(v.stopped); err != nil {
 			_ = v.fail(err)
@@ -191,6 +204,7 @@ func (v *Volume) start() (err error) {
 func (v *Volume) Close() (err error) {
 	v.stop(errClosed)
 	v.background.Wait()
+	replayingVolumes.Delete(v)
 	v.monitor.inspections.Lock()
 	defer v.monitor.inspections.Unlock()
 	if v.isServing && errors.Is(v.stopCause, errClosed) {
@@ -277,6 +291,7 @@ func (v *Volume) runTicks() {
 				expired.Disconnect()
 			})
 		}
+		v.probeStalledLog()
 		if time.Duration(tick)*tickInterval >= v.options.ReplayTimeout {
 			v.forfeitReplays()
 		}

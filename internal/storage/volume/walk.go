@@ -63,7 +63,7 @@ func (v *Volume) isRemoved(file *tree.File) bool {
 func (v *Volume) walk(call *Call, base *tree.File, path string, visit func(file *tree.File, isLast bool) error) error {
 	var current *tree.File // nil while it is base, which the caller closes
 	defer func() { current.Close() }()
-	if call.Request.Op.IsMutation() {
+	if call.Request.Op.IsMutation() && !call.pass.isRunning { // checkWalkedFile needs every component
 		current, path = v.openKnownPrefix(base, path)
 		if path == "" {
 			return visit(current, true)
@@ -131,6 +131,9 @@ func (v *Volume) visitChild(call *Call, directory *tree.File, name string, isLas
 	}
 	defer v.keys.Unlock(inodeLock)
 	if err := v.stat(child); err != nil {
+		return child, err
+	}
+	if err := call.checkWalkedFile(child); err != nil {
 		return child, err
 	}
 	if (!isLast || call.Request.Op.IsMutation()) && child.Attributes.IsDirectory() {

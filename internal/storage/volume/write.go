@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -14,7 +15,6 @@ import (
 
 func prepareWrite(p *plan) error {
 	request, in := p.call.Request, &p.intent
-	p.volume.waitForReplaySpace(p.call, max(request.Length, uint64(len(request.Data))))
 	file, err := p.lockOpenTarget()
 	if err != nil {
 		return err
@@ -37,6 +37,8 @@ func prepareWrite(p *plan) error {
 	}
 	if in.Length == 0 {
 		p.unchanged = &session.Result{Offset: in.Offset}
+	} else if err := p.checkReplaySpace(); err != nil {
+		return err
 	} else if in.StageID != 0 && request.Mode == protocol.WriteInPlace {
 		err = p.checkOtherClients() // now, since the file changes before the intent
 		if err != nil {
@@ -128,26 +130,20 @@ func (e *execution) allocateFirst() error {
 	if _, err := unix.Seek(e.target.FD, int64(end), unix.SEEK_SET); err != nil || end < e.Offset { // beyond the size limit
 		return nil
 	}
-	extents, _ := e.target.ListExtents(tree.Extent{Start: e.Offset, End: end}) // tmpfs has no such call
-	var holes []tree.Extent                                                    // XFS needs free space even to allocate a range that has its blocks
-	offset, missingSize := e.Offset, uint64(0)
-	for _, extent := range append(extents, tree.Extent{Start: end, End: end}) {
-		if offset < extent.Start {
-			holes, missingSize = append(holes, tree.Extent{Start: offset, End: extent.Start}), missingSize+extent.Start-offset
-		}
-		offset = extent.End
-	}
-	// On ext4 a failed fallocate keeps what it got. XFS checks first, and can reclaim more than it shows as free.
+	// Only the holes, since XFS needs free space even to allocate a range that has its blocks.
+	holes, _ := e.target.ListHoles(tree.Extent{Start: e.Offset, End: end})
+	// On ext4 a failing fallocate fills the disk for a moment. XFS checks first, and can reclaim more than it shows as free.
 	usage, err := e.volume.tree.GetUsage()
 	if err == nil && e.volume.tree.GetFileSystemType() == unix.EXT4_SUPER_MAGIC {
 		usableBlockCount := usage.FreeBlockCount
-		if _, isLive := e.driver.(*liveExecution); isLive && e.Credentials.UID != 0 { // root and redo may use reserved blocks
+		if live, isLive := e.driver.(*liveExecution); isLive && !live.isExemptFromLimits && e.Credentials.UID != 0 { // the others may use reserved blocks
 			usableBlockCount = usage.AvailableBlockCount
 		}
-		if missingSize > usableBlockCount*usage.BlockSize {
+		if tree.SumSizes(holes) > usableBlockCount*usage.BlockSize {
 			return unix.ENOSPC
 		}
 	}
+	e.notePriorAllocation()
 	for _, hole := range holes {
 		if err := unix.Fallocate(e.target.FD, unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start)); isDiskFull(err) {
 			return err
@@ -162,26 +158,27 @@ func prepareAllocate(p *plan) error {
 		return unix.EOPNOTSUPP // the other modes are not idempotent, and FUSE does not send them
 	}
 	p.intent.Mode, p.intent.Offset, p.intent.Length, p.intent.Durability = request.Mode, request.Offset, request.Length, record.DurableBySync
-	if request.Mode&unix.FALLOC_FL_PUNCH_HOLE == 0 {
-		p.volume.waitForReplaySpace(p.call, request.Length)
+	if _, err := p.lockOpenTarget(); err != nil || request.Mode&unix.FALLOC_FL_PUNCH_HOLE != 0 {
+		return err
 	}
-	_, err := p.lockOpenTarget()
-	return err
+	return p.checkReplaySpace()
 }
 
 func executeAllocate(e *execution) error {
 	var err error
 	switch e.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
 	case 0:
+		e.notePriorAllocation()
 		if e.mustAllocateFirst() { // ext4 extends the file as it goes
 			err = e.allocateFirst()
 		}
 	case unix.FALLOC_FL_ZERO_RANGE:
 		if !e.IsAppendOnly { // XFS zeroes first, and may then find no room
-			err = e.allocateFirst()
+			err = cmp.Or(e.allocateFirst(), e.checkRoomToZero())
 		}
 	}
 	if err == nil {
+		e.hasBegunToClear = e.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0
 		err = unix.Fallocate(e.target.FD, e.Mode, int64(e.Offset), int64(e.Length))
 	}
 	if err != nil {

@@ -1,6 +1,8 @@
 package wal_test
 
 import (
+	"errors"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +36,13 @@ func flipBit(t *testing.T, disk *memdisk.Disk, path string, offset int) {
 	block := readBlock(t, disk, path, offset/blockSize)
 	block[offset%blockSize] ^= 1 << (offset % 8)
 	writeBlock(t, disk, path, offset/blockSize, block)
+}
+
+// writeUnacknowledgedRecord leaves the disk as a crash between the sync of the batch and its commit record would.
+func writeUnacknowledgedRecord(t *testing.T, disk *memdisk.Disk, log *wal.Log, record []byte) {
+	commitRecord := readBlock(t, disk, "commit", 0)
+	mustCommitRecord(t, log, record)
+	writeBlock(t, disk, "commit", 0, commitRecord)
 }
 
 func TestBitFlipInAClosedLogIsDetectedOrHarmless(t *testing.T) {
@@ -74,7 +83,7 @@ func TestTornTailIsRepairedAndStaysDropped(t *testing.T) {
 	disk := &memdisk.Disk{}
 	log := createLog(t, makeMemoryOptions(disk))
 	mustCommitRecord(t, log, []byte("kept"))
-	mustCommitRecord(t, log, makeRecord(0, blockSize))
+	writeUnacknowledgedRecord(t, disk, log, makeRecord(0, blockSize))
 	lostBlock := readBlock(t, disk, "log", 3)
 	writeBlock(t, disk, "log", 3, make([]byte, blockSize))
 	writeBlock(t, disk, "log", 4, make([]byte, blockSize)) // the parity block
@@ -119,6 +128,64 @@ func TestOneDamagedBlockOfTheLastBatchIsRestored(t *testing.T) {
 	}
 }
 
+// Each subset of the last batch's two blocks, its parity block and the commit record is zeroed.
+func TestDamageNeverDropsAnAcknowledgedBatch(t *testing.T) {
+	disk := &memdisk.Disk{}
+	log := createLog(t, makeMemoryOptions(disk))
+	records := [][]byte{[]byte("first"), makeRecord(1, 2*blockSize-100)}
+	for _, record := range records {
+		mustCommitRecord(t, log, record)
+	}
+	blocks := []struct {
+		path  string
+		index int
+	}{{"log", 2}, {"log", 3}, {"log", 4}, {"commit", 0}}
+	for subset := range uint(1 << len(blocks)) {
+		damaged := disk.Crash(memdisk.DropUnsynced, nil)
+		for bit, block := range blocks {
+			if subset&(1<<bit) != 0 {
+				writeBlock(t, damaged, block.path, block.index, make([]byte, blockSize))
+			}
+		}
+		if _, result, err := openLog(makeMemoryOptions(damaged)); err == nil || bits.OnesCount(subset) <= 1 {
+			require.NoError(t, err, "subset %04b", subset)
+			require.Equal(t, records, result.records, "subset %04b", subset)
+		} else {
+			require.ErrorIs(t, err, wal.ErrCorrupt, "subset %04b", subset)
+		}
+	}
+}
+
+func TestLogWithoutACommitFileGetsOne(t *testing.T) {
+	options := wal.Options{Directory: t.TempDir(), Size: smallRingSize}
+	log := createLog(t, options)
+	mustCommitRecord(t, log, []byte("of the first release"))
+	require.NoError(t, log.Close())
+	require.NoError(t, os.Remove(filepath.Join(options.Directory, "commit")))
+
+	log, result := mustOpenLog(t, options)
+	require.Equal(t, [][]byte{[]byte("of the first release")}, result.records)
+	mustCommitRecord(t, log, []byte("acknowledged"))
+	require.NoError(t, log.Close())
+	file, err := os.OpenFile(filepath.Join(options.Directory, "log"), os.O_WRONLY|os.O_SYNC, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(make([]byte, 2*blockSize), 2*blockSize) // the batch and the end marker
+	require.NoError(t, errors.Join(err, file.Close()))
+	_, _, err = openLog(options)
+	require.ErrorIs(t, err, wal.ErrCorrupt)
+}
+
+// A log of the first release has no commit record.
+func TestDamagedBatchBelowALaterBatchIsNotATornTail(t *testing.T) {
+	disk := &memdisk.Disk{}
+	log := createLog(t, makeMemoryOptions(disk))
+	writeUnacknowledgedRecord(t, disk, log, []byte("damaged"))
+	writeUnacknowledgedRecord(t, disk, log, []byte("later"))
+	flipBit(t, disk, "log", blockSize+60)
+	_, _, err := openLog(makeMemoryOptions(disk))
+	require.ErrorIs(t, err, wal.ErrCorrupt)
+}
+
 func TestDamagedBatchBelowACheckpointIsNotATornTail(t *testing.T) {
 	disk := &memdisk.Disk{}
 	log := createLog(t, makeMemoryOptions(disk))
@@ -137,7 +204,7 @@ func TestRecordBytesCannotPassAsABatch(t *testing.T) {
 	mustCommitRecord(t, otherLog, []byte("batch of another log, valid for position 4096"))
 	batch := readBlock(t, otherDisk, "log", 2)
 
-	mustCommitRecord(t, createLog(t, makeMemoryOptions(disk)), slices.Concat(make([]byte, blockSize-60), batch))
+	writeUnacknowledgedRecord(t, disk, createLog(t, makeMemoryOptions(disk)), slices.Concat(make([]byte, blockSize-60), batch))
 	require.Equal(t, batch, readBlock(t, disk, "log", 2))
 	writeBlock(t, disk, "log", 1, make([]byte, blockSize)) // a torn write
 	writeBlock(t, disk, "log", 3, make([]byte, blockSize)) // which lacks its parity block too

@@ -59,20 +59,25 @@ func OpenFile(path string) (File, error) {
 type files struct {
 	ring        File
 	checkpoints [2]File
+	commit      File // nil if there was no space to create it
 	identity    uint64
 	ringSize    uint64
 }
 
-func (f *files) open(options Options) (err error) {
-	open := options.OpenFile
-	if open == nil {
-		open = OpenFile
+func (o *Options) openFile(name string) (File, error) {
+	if o.OpenFile == nil {
+		return OpenFile(filepath.Join(o.Directory, name))
 	}
-	if f.ring, err = open(filepath.Join(options.Directory, logFileName)); err != nil {
+	return o.OpenFile(filepath.Join(o.Directory, name))
+}
+
+// open leaves out the commit file, which needs the identity.
+func (f *files) open(options Options) (err error) {
+	if f.ring, err = options.openFile(logFileName); err != nil {
 		return err
 	}
 	for index, name := range checkpointFileNames {
-		if f.checkpoints[index], err = open(filepath.Join(options.Directory, name)); err != nil {
+		if f.checkpoints[index], err = options.openFile(name); err != nil {
 			return err
 		}
 	}
@@ -80,7 +85,7 @@ func (f *files) open(options Options) (err error) {
 }
 
 func (f *files) close() (err error) {
-	for _, file := range []File{f.ring, f.checkpoints[0], f.checkpoints[1]} {
+	for _, file := range []File{f.ring, f.checkpoints[0], f.checkpoints[1], f.commit} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}
@@ -152,6 +157,9 @@ func Create(options Options) (err error) {
 	if err := f.open(options); err != nil {
 		return err
 	}
+	if err := f.openCommitFile(options); err != nil {
+		return err
+	}
 	return f.format()
 }
 
@@ -165,15 +173,39 @@ func (f *files) allocate(directory string) error {
 		if name == logFileName {
 			size = blockSize + f.ringSize
 		}
-		file, err := os.OpenFile(filepath.Join(directory, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		file, err := os.OpenFile(filepath.Join(directory, name), os.O_WRONLY|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(unix.Fallocate(int(file.Fd()), 0, 0, int64(size)), file.Close()); err != nil {
+		if err := errors.Join(resetFile(file, int64(size)), file.Close()); err != nil {
 			return fmt.Errorf("allocate %d bytes for %s: %w", size, file.Name(), err)
 		}
 	}
 	return errors.Join(syncDirectory(directory), syncDirectory(filepath.Dir(directory)))
+}
+
+// resetFile gives file size bytes with blocks, and voids its header. It
+// keeps the blocks of a former log, which a full disk might not give back.
+func resetFile(file *os.File, size int64) error {
+	const sectorSize = 512 // the unit of Stat_t.Blocks
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return err
+	}
+	if status.Size > size {
+		if err := file.Truncate(size); err != nil {
+			return err
+		}
+	}
+	if status.Size < size || status.Blocks*sectorSize < status.Size { // XFS needs free space even for a range that has its blocks
+		if err := unix.Fallocate(int(file.Fd()), 0, 0, size); err != nil {
+			return err
+		}
+	}
+	if status.Size == 0 {
+		return nil
+	}
+	return writeDurably(file, make([]byte, blockSize), 0)
 }
 
 func syncDirectory(path string) error {
@@ -203,6 +235,9 @@ func (f *files) format() error {
 		}
 	}
 	if err := f.writeCheckpoint(header{}, nil); err != nil {
+		return err
+	}
+	if err := f.writeCommitRecord(0); err != nil {
 		return err
 	}
 	return writeDurably(f.ring, sealFrame(allocateAligned(headerSize), logMagic, header{Identity: f.identity, End: f.ringSize}), 0)

@@ -3,11 +3,12 @@
 //
 // # Files
 //
-// A log is three preallocated files, read and written in 4 KiB blocks:
+// A log is four preallocated files, read and written in 4 KiB blocks:
 //
 //	log            | file header | ring of Size bytes ...........................|
 //	checkpoint.0   | header | snapshot | padding |     even sequence numbers
 //	checkpoint.1   | header | snapshot | padding |     odd sequence numbers
+//	commit         | header | padding |                the end of the last durable batch
 //
 // A Position is an offset into an unbounded stream of batches, and the ring
 // holds position p at offset p mod Size. A batch is what one flush writes. It
@@ -17,7 +18,7 @@
 //	| header | length | record | length | record | ... | padding |
 //	^ Start  ^ position of the first record                      ^ End
 //
-// All three kinds of header have one layout (little-endian):
+// All kinds of header have one layout (little-endian):
 //
 //	0       4         8          16      24    32         40       48        52       56
 //	| magic | version | identity | start | end | sequence | length | payload | header |
@@ -33,7 +34,8 @@
 // only the last one. Open follows the batches from the checkpoint's Start to the
 // first invalid one. That one was once durable, and the log is corrupt, if any
 // header in the ring has a higher Start or any checkpoint has a higher End.
-// Otherwise its parity block may restore it, and failing that it is a torn tail.
+// Otherwise its parity block may restore it. Failing that, it is a torn tail
+// unless the commit record has a higher End.
 //
 // Open and Close write an end marker after the last batch: a header without
 // records, which the next batch overwrites. It erases the header of a torn
@@ -69,13 +71,14 @@ func newCorruptionError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 }
 
-// header starts the log file, each batch and each checkpoint.
+// header starts the log file, each batch, each checkpoint and the commit file.
 type header struct {
 	Magic    [4]byte
 	Version  uint32
 	Identity uint64
 	// Start and End are, for the log file, 0 and the ring size; for a batch, its
 	// extent; for a checkpoint, the first batch to replay and a durable position.
+	// A commit record has only End.
 	Start, End      Position
 	Sequence        uint64 // checkpoints only
 	Length          uint64 // of the payload, without padding

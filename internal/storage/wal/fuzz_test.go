@@ -50,9 +50,10 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, block, offset uint8, data []byte, repair bool) {
 		image := make([]byte, blockCount*blockSize)
 		disk := map[string]fixedFile{"log": image[:9*blockSize], "checkpoint.0": image[9*blockSize : 13*blockSize], "checkpoint.1": image[13*blockSize:]}
+		disk["commit"] = make(fixedFile, blockSize)
 		options := Options{OpenFile: func(path string) (File, error) { return disk[path], nil }}
 		original := files{identity: 1, ringSize: minimumRingSize}
-		require.NoError(t, errors.Join(original.open(options), original.format(),
+		require.NoError(t, errors.Join(original.open(options), original.openCommitFile(options), original.format(),
 			original.writeCheckpoint(header{Start: 6 * blockSize, End: 7 * blockSize, Sequence: 1}, []byte("snapshot")),
 			original.writeBatch(append(allocateAligned(headerSize), "\x01\x00\x00\x00a\x02\x00\x00\x00bc"...), 6*blockSize),
 			original.writeBatch(allocateAligned(headerSize+blockSize), 7*blockSize))) // wraps around

@@ -253,7 +253,10 @@ func (l *Log) writeBatch(batch []byte, start, end Position) error {
 	if l.options.Mirror != nil {
 		wait = l.options.Mirror(Batch{Start: start + headerSize, End: end, Payload: batch[headerSize:]})
 	}
-	if err := l.files.writeBatch(batch, start); err != nil || wait == nil {
+	if err := l.files.writeBatch(batch, start); err != nil {
+		return err
+	}
+	if err := l.files.writeCommitRecord(end); err != nil || wait == nil {
 		return err
 	}
 	return wait()

@@ -151,8 +151,8 @@ func TestConcurrentFlushesShareOneSync(t *testing.T) {
 		log := createLog(t, wal.Options{Size: 1 << 20, OpenFile: disk.OpenFile})
 		syncAllowed := make(chan struct{})
 		var syncCount, finishedCount atomic.Int32
-		disk.Intercept = func(operation memdisk.Operation, _ string) error {
-			if operation == memdisk.Sync {
+		disk.Intercept = func(operation memdisk.Operation, path string) error {
+			if operation == memdisk.Sync && path == "log" {
 				syncCount.Add(1)
 				<-syncAllowed
 			}
@@ -234,6 +234,7 @@ func TestFailureIsSticky(t *testing.T) {
 	}{
 		"log write": {memdisk.Write, "log"}, "log sync": {memdisk.Sync, "log"},
 		"checkpoint write": {memdisk.Write, "checkpoint.1"}, "checkpoint sync": {memdisk.Sync, "checkpoint.1"},
+		"commit write": {memdisk.Write, "commit"}, "commit sync": {memdisk.Sync, "commit"},
 		"snapshot": {},
 	} {
 		t.Run(name, func(t *testing.T) {

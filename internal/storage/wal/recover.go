@@ -42,6 +42,9 @@ func (l *Log) recover(restore func([]byte) error, replay func(Position, []byte) 
 	if err := f.readFileHeader(); err != nil {
 		return err
 	}
+	if err := f.openCommitFile(l.options); err != nil {
+		return err
+	}
 	// The last block comes first, so that a wrong ringSize cannot allocate more than the file's size.
 	if _, err := readBlocks(f.ring, logFileName, f.ringSize, blockSize); err != nil {
 		return err
@@ -78,12 +81,18 @@ func (l *Log) recover(restore func([]byte) error, replay func(Position, []byte) 
 			return err
 		}
 	}
+	if err := f.checkCommitRecord(ring, end); err != nil {
+		return fmt.Errorf("%w%s", err, newest.fallbackNote)
+	}
 
 	// A process that was killed may have left its last writes in a volatile cache.
 	if err := errors.Join(f.ring.Sync(), f.checkpoints[newest.Sequence%2].Sync()); err != nil {
 		return err
 	}
 	if err := f.writeEndMarker(end); err != nil {
+		return err
+	}
+	if err := f.writeCommitRecord(end); err != nil {
 		return err
 	}
 	l.head, l.batchStart, l.sequence = newest.Start, end, newest.Sequence
@@ -227,10 +236,14 @@ func (r ringImage) decodeRecords(start, durable Position) (records []record, end
 		}
 	}
 	if end < durable {
-		return nil, 0, newCorruptionError("the batch at position %d (offset %d of %s) is damaged or overwritten, although the log was durable up to position %d",
-			end, blockSize+end%size, logFileName, durable)
+		return nil, 0, r.newDamagedBatchError(end, durable)
 	}
 	return records, end, nil
+}
+
+func (r ringImage) newDamagedBatchError(start, durable Position) error {
+	return newCorruptionError("the batch at position %d (offset %d of %s) is damaged or overwritten, although the log was durable up to position %d",
+		start, blockSize+start%uint64(len(r.data)), logFileName, durable)
 }
 
 func (r ringImage) decodeBatchHeader(offset uint64) (header, bool) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -62,6 +63,9 @@ func Exec(library string, arguments []string) error {
 	); err != nil {
 		return err
 	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = restoreSignals() // a stripped executable still starts the command
 	return &os.PathError{Op: "exec", Path: program, Err: unix.Exec(program, arguments, os.Environ())}
 }
 

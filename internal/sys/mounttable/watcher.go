@@ -113,3 +113,9 @@ func IsPlain(device uint64) bool {
 	restrictions, exists := getOwnSummary().byDevice[device]
 	return exists && restrictions == 0
 }
+
+// HasMount reports whether the mount with that ID is in this process's table now. A detached mount is not.
+func HasMount(mountID int) bool {
+	_, exists := getOwnSummary().byMount[mountID]
+	return exists
+}

@@ -15,8 +15,8 @@ import (
 const SubmissionsOffset = submissionsOffset
 
 // Layout has the offsets, in the mapping at offset zero, of a ring's two tails and its
-// submission queue's entry count. They are the same for all rings of one kernel.
-type Layout struct{ SubmissionTailOffset, CompletionTailOffset, CountOffset uint32 }
+// submission queue's head and entry count. They are the same for all rings of one kernel.
+type Layout struct{ SubmissionHeadOffset, SubmissionTailOffset, CompletionTailOffset, CountOffset uint32 }
 
 // setUpMinimalRing creates a ring of one entry, which every kernel with io_uring supports.
 func setUpMinimalRing() (int, *parameters, error) {
@@ -35,7 +35,7 @@ func ReadLayout() (Layout, error) {
 		return Layout{}, err
 	}
 	offsets := unsafe.Slice(&p.submissionTail, 3) // tail, ring_mask, ring_entries
-	return Layout{offsets[0], p.completionTail, offsets[2]}, unix.Close(descriptor)
+	return Layout{p.submissionHead, offsets[0], p.completionTail, offsets[2]}, unix.Close(descriptor)
 }
 
 // ReadAtPosition reads one byte of file at offset -1, and returns after its completion, whatever its result.

@@ -1,6 +1,10 @@
 package protocol
 
-import "nelmark.example/nelfs/internal/wire/codec"
+import (
+	"math"
+
+	"nelmark.example/nelfs/internal/wire/codec"
+)
 
 // HoldSet is a set of ways in which a client uses a file. Only OpLocate grants
 // a hold on a directory.
@@ -26,6 +30,16 @@ const OpenHolds = HoldRead | HoldWrite | HoldExecute
 // open, or a HoldReference on such a directory.
 const RecallRefresh HoldSet = 1 << 7
 
+// TruncatedSize is the Size of a RecallRefresh during a truncation that at most one other resize overlaps. The size itself is unknown.
+const TruncatedSize = math.MaxUint64
+
+// RecallStores is a Recall.Kind that asks the owner of the files' pages to write them back, and lets it keep them.
+const RecallStores = HoldPages | HoldWrite
+
+// MayHaveStores is the Count of a reply to an OpLookup whose last entry may lack the mtime of stores to a
+// mapping. With FlagPageCache and an empty path, the call first sends RecallStores. Since version 2.
+const MayHaveStores = 1
+
 // RecallOverdue is added to the Kind of a recall that was sent before, once a call
 // has stopped waiting for it. This notice has no Number. It precedes every later reply.
 const RecallOverdue HoldSet = 1 << 6
@@ -50,8 +64,8 @@ type Recall struct {
 	// the client has released what it can.
 	Number uint64
 	// Kind is HoldReference for files that lost their last name, HoldPages for
-	// files that changed, or RecallRefresh. Any other asks for every close that
-	// has returned to a program to take effect, its unlocks included.
+	// files that changed, RecallStores or RecallRefresh. Any other asks for every close
+	// that has returned to a program to take effect, its unlocks included.
 	Kind  HoldSet
 	Files []FileID
 	// Size, if not zero, is the size of the one file of a RecallRefresh after the

@@ -32,7 +32,7 @@ const (
 	OpStage                        // Handle, StageID, Offset, Data: part of a large write
 	OpSync                         // returns once the file's deferred changes are durable
 	OpReplay                       // a lost change with Replayed, or a lost extension with Change.ModifyTime; or FlagComplete
-	OpLocate                       // Destination: Data is the directory's path below Destination.Base; grants a HoldReference
+	OpLocate                       // Destination: Data is the directory's path below Destination.Base; grants a HoldReference. With Name: Entries has that path's first component instead
 	OpAwaitRecalls                 // returns once the recalls of the mutation whose sequence number is Offset have ended
 )
 
@@ -105,6 +105,7 @@ const (
 	FlagComplete                    // this OpReassert or OpReplay is the last; with FlagPageCache, see FlagExclusive
 	// FlagExclusive, with FlagPageCache: the pages may be dirtied, so other clients lose theirs first.
 	// FlagComplete asks only for their stores. With FlagExclusive it recalls those, and without it gives EAGAIN if there may be any.
+	// With FlagExclusive, Reply.Count is the number of the last recall that precedes the read; since version 2.
 	FlagExclusive
 	FlagDeferrable // the client retains the changes to this file that are acknowledged before their flush
 )

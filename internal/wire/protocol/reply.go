@@ -101,8 +101,15 @@ type Reply struct {
 	Listing       []DirectoryEntry // empty at the end of the directory
 	Data          []byte
 
-	buffer *[maxPooledSize]byte // see Allocate
+	buffer          *[maxPooledSize]byte // see Allocate
+	isRetransmitted bool
 }
+
+// MarkRetransmitted notes, on the client, that the request was sent more than once.
+func (r *Reply) MarkRetransmitted() { r.isRetransmitted = true }
+
+// IsRetransmitted reports whether Entries may be those of an earlier execution.
+func (r *Reply) IsRetransmitted() bool { return r.isRetransmitted }
 
 // GetLastEntry returns the last element of Entries, which must not be empty.
 func (r *Reply) GetLastEntry() *Entry { return &r.Entries[len(r.Entries)-1] }

@@ -41,6 +41,9 @@ type Request struct {
 	// PageSession, if not zero, is the session that owned the pages of a writeback. If that
 	// has ended, the call gives EIO unless no other session has used the file's data since.
 	PageSession uint64
+	// ExpectedEntries describe the names in Target and Destination, in that order. A call
+	// that creates, removes or renames one gives ESTALE and has no effect if it differs.
+	ExpectedEntries []ExpectedEntry
 
 	OpenFlags, Mode, Umask          uint32
 	Device, Offset, Length, StageID uint64
@@ -49,7 +52,27 @@ type Request struct {
 	Holds                           []Hold
 	Name                            string
 	Data                            []byte
+
+	waitingThread uint32 // not sent
 }
+
+// SetWaitingThread names the only thread that needs the reply. If that is killed, the client
+// stops waiting for a stalled request, unless it is a mutation, whose outcome must be fixed first.
+func (r *Request) SetWaitingThread(id uint32) { r.waitingThread = id }
+
+// GetWaitingThread returns zero if the request must not be given up.
+func (r *Request) GetWaitingThread() uint32 {
+	if r.Op.IsMutation() {
+		return 0
+	}
+	return r.waitingThread
+}
+
+// ExpectedEntry is the directory that has a name, and the file of that name. A zero ID matches any, and no file too.
+type ExpectedEntry struct{ Parent, Child FileID }
+
+// maxExpectedEntryCount is for the two names of a rename.
+const maxExpectedEntryCount = 2
 
 // ReplayedChange is the operation of a deferred change, and its Deferral's fields.
 type ReplayedChange struct {
@@ -101,9 +124,9 @@ func (r *Request) Code(c *codec.Codec) {
 	c.Bytes(&r.Data, MaxDataSize)
 }
 
-// codeFlags has IsResumed, IsAtEnd, IsNumbered and the presence of PageSession as further flags, which leaves every other request as in version 1.
+// codeFlags has IsResumed, IsAtEnd, IsNumbered and the presence of PageSession and ExpectedEntries as further flags, which leaves every other request as in version 1.
 func (r *Request) codeFlags(c *codec.Codec) {
-	const resumedFlag, atEndFlag, numberedFlag, pageSessionFlag = 1 << 8, 1 << 9, 1 << 10, 1 << 11
+	const resumedFlag, atEndFlag, numberedFlag, pageSessionFlag, expectedFlag = 1 << 8, 1 << 9, 1 << 10, 1 << 11, 1 << 12
 	flags := uint16(r.Flags)
 	if r.IsResumed {
 		flags |= resumedFlag
@@ -117,6 +140,9 @@ func (r *Request) codeFlags(c *codec.Codec) {
 	if r.PageSession != 0 {
 		flags |= pageSessionFlag
 	}
+	if len(r.ExpectedEntries) > 0 {
+		flags |= expectedFlag
+	}
 	coded := flags
 	if codec.Unsigned(c, &coded); coded != flags {
 		r.Flags, r.IsResumed, r.IsAtEnd = Flags(coded), coded&resumedFlag != 0, coded&atEndFlag != 0
@@ -124,6 +150,12 @@ func (r *Request) codeFlags(c *codec.Codec) {
 	}
 	if coded&pageSessionFlag != 0 {
 		codec.Unsigned(c, &r.PageSession)
+	}
+	if coded&expectedFlag != 0 {
+		for index := range codec.List(c, &r.ExpectedEntries, maxExpectedEntryCount) {
+			r.ExpectedEntries[index].Parent.Code(c)
+			r.ExpectedEntries[index].Child.Code(c)
+		}
 	}
 }
 

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// The kernel changes its pages and sizes only after a call has succeeded, and the server recalls
+// them only from other clients. So a client recalls from itself what a failed call may have changed.
+//
+// Invariant: no later change of that file is sent while the kernel has the earlier pages. After an
+// extension they would show truncated bytes, and a store would write those back.
+
+// mayChangeData is also valid for an abandoned request, which has no Change.
+func mayChangeData(request *protocol.Request) bool {
+	return request.Op == protocol.OpWrite && !isWriteback(request) || request.Op == protocol.OpAllocate ||
+		request.Op == protocol.OpCreate && request.OpenFlags&unix.O_TRUNC != 0 ||
+		request.Op == protocol.OpSetAttributes && (request.Change == nil || request.Change.Mask == protocol.ChangeSize)
+}
+
+// recallFailedCall follows a call whose outcome is unknown to its caller. reply may be nil.
+func (c *Client) recallFailedCall(failed *call, reply *protocol.Reply) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recallFailedCallLocked(failed, reply)
+}
+
+func (c *Client) recallFailedCallLocked(failed *call, reply *protocol.Reply) {
+	request, file := &failed.request, failed.request.Target.Base.ID
+	if failed.sentAt.IsZero() || c.isClosing.Load() {
+		return
+	}
+	isMove := request.Op == protocol.OpRename || request.Op == protocol.OpRemoveDirectory
+	if isMove && reply != nil && reply.Errno == 0 && c.outage.abandonedCount == 0 { // otherwise the end of the outage does it
+		c.refreshDirectoriesLocked()
+	}
+	if !mayChangeData(request) {
+		return
+	}
+	if reply != nil && len(reply.Entries) > 0 {
+		file = reply.GetLastEntry().Node.ID
+	} else if request.Target.Path != "" {
+		return
+	}
+	if _, hasPages := c.holds.pages[file]; hasPages {
+		c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.HoldPages, Files: []protocol.FileID{file}})
+		c.markOverdueLocked(protocol.HoldPages, file).precedesChanges = true
+	}
+	c.startRecallLocked(c.connection, &protocol.Recall{Kind: protocol.RecallRefresh, Files: []protocol.FileID{file}})
+	c.markOverdueLocked(protocol.RecallRefresh, file)
+}
+
+// refreshDirectoriesLocked has the kernel locate its directories, and makes WaitForOverdueRecalls wait for that.
+// It must not run during an outage, which fails the calls of a refresh at once.
+func (c *Client) refreshDirectoriesLocked() {
+	refresher, ok := c.kernel.(Refresher)
+	if !ok || !c.holds.mayHoldDirectory || c.isClosing.Load() {
+		return
+	}
+	_, completeLocked := c.addOverdueLocked(protocol.FileID{})
+	go func() {
+		refresher.RefreshAll()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		completeLocked()
+	}()
+}
+
+// waitForStalePages precedes request, and returns false if timeout expires first.
+func (c *Client) waitForStalePages(request *protocol.Request, timeout *callTimeout) bool {
+	if !c.HasOverdueRecalls() || !mayChangeData(request) {
+		return true
+	}
+	for _, overdue := range c.listOverdueRecalls() {
+		if overdue.precedesChanges && overdue.file == request.Target.Base.ID {
+			select {
+			case <-overdue.done:
+			case <-timeout.getExpired():
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,115 @@
+package fusefs
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+)
+
+// The kernel applies a lookup's size, discards the pages beyond it (truncate_pagecache), and then drops the
+// others (invalidate_inode_pages2). Both steps wait for the pages of a READ, which may be waiting for another
+// client's writeback. That client writes nothing back until its truncation, and so this mount's refresh, has ended.
+//
+// Invariant: a recall is acknowledged in either step. A confirmation ends only in the second, and
+// nothing raises i_size before that, also after a timeout, since the first would discard later stores.
+
+const blockedRefreshPollInterval = 5 * time.Millisecond
+
+// hiddenLookup is the system call of statHiddenName that gives the kernel a size.
+type hiddenLookup struct {
+	call   *ownCall
+	thread *caller.Thread
+}
+
+// findBlockedAnswer returns the answer that the kernel is applying, if its thread sleeps in one of functions.
+func (s *refreshSource) findBlockedAnswer(functions ...string) *hiddenAnswer {
+	lookup := s.activeLookup.Load()
+	if lookup == nil || lookup.call.answer.Load() == nil || !lookup.thread.SampleKernelStack().ContainsAny(functions...) || s.activeLookup.Load() != lookup {
+		return nil
+	}
+	return lookup.call.answer.Load()
+}
+
+// confirmBlockedRefresh reports whether the lookup for source has reached the second step, and records its size.
+func (fs *fileSystem) confirmBlockedRefresh(source *refreshSource) bool {
+	answer := source.findBlockedAnswer("invalidate_inode_pages2")
+	if answer == nil || source.needsLinkCount {
+		return false
+	}
+	fs.nodes.mu.Lock()
+	source.node.size.tail.recordPadding(answer.attributes.Size) // the first step may have zeroed the rest of that page
+	fs.nodes.mu.Unlock()
+	return fs.nodes.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
+}
+
+// startRefresh runs refreshOpenFile in the background. Each later sizeObservation has at least clock.
+func (fs *fileSystem) startRefresh(file *node) (clock uint64, _ <-chan struct{}) {
+	fs.nodes.mu.Lock()
+	clock = fs.nodes.clock.Add(1)
+	fs.nodes.mu.Unlock()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		fs.refreshOpenFile(file)
+	}()
+	return clock, done
+}
+
+// acknowledgeBlockedRefresh reports whether the kernel is in the first step, with a size
+// that the file has had since clock. A write of this mount would raise that size by itself.
+func (fs *fileSystem) acknowledgeBlockedRefresh(file *node, clock uint64) bool {
+	source := file.size.replacement.Load()
+	if source == nil || file.activeWriteCount.Load() > 0 {
+		return false
+	}
+	answer := source.findBlockedAnswer("truncate_pagecache", "truncate_inode_pages")
+	if answer == nil {
+		return false
+	}
+	if source.observed.clock < clock { // an earlier confirmation may already have the size that the recall is for
+		if entry, status := fs.fetchEntry(file, source.user); !status.Ok() || entry.Attributes.Size != answer.attributes.Size {
+			return false
+		}
+	}
+	source.isAcknowledged.Store(true)
+	return true
+}
+
+// mayBeDiscardingPages reports whether the kernel has the answer to a lookup, and may not have ended its first step.
+func (s *sizeState) mayBeDiscardingPages() bool {
+	source := s.lastChange.Load()
+	if source == nil {
+		return false
+	}
+	lookup := source.activeLookup.Load()
+	return lookup != nil && lookup.call.answer.Load() != nil && source.findBlockedAnswer("invalidate_inode_pages2") == nil
+}
+
+// waitForDiscardedPages precedes a reply after which the kernel may raise i_size by itself. The caller
+// must not count as an active write, for which a READ would wait. After confirmTimeout it returns ETIMEDOUT,
+// which must replace that reply even if the server has made the change. A refresh then gives the kernel the size.
+func (fs *fileSystem) waitForDiscardedPages(file *node) fuse.Status {
+	start := time.Now()
+	for backoff := firstSizeBackoff; file.size.mayBeDiscardingPages() && fs.nodes.hasPages(file); backoff = min(2*backoff, maxSizeBackoff) {
+		if time.Since(start) > confirmTimeout {
+			fs.logger.Error("a change of a file timed out, since page reads still block the refresh of its size", "inode", file.reference.ID.Inode,
+				"remedy", "check the file, and repeat the call")
+			fs.nodes.recordWithheldSize(file)
+			fs.scheduleRefresh(file)
+			return fuse.Status(unix.ETIMEDOUT)
+		}
+		time.Sleep(backoff)
+	}
+	return fuse.OK
+}
+
+// recordWithheldSize notes that the kernel does not get a size which the table may already have recorded.
+func (t *nodeTable) recordWithheldSize(file *node) {
+	t.recordResize(file, 0)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	file.size.appendOffsets.includeSize(0)
+}

@@ -1,0 +1,29 @@
+package fusefs
+
+import "github.com/hanwen/go-fuse/v2/fuse"
+
+// A descriptor has its opener's rights, but the upcalls of fstat and fstatfs name no handle.
+// They need no permission, so the server refuses them only for a user whom it does not list.
+
+// retryAsOpener follows EACCES for such an upcall. If the caller has inherited a descriptor of the node, it
+// repeats send as the node's openers. After a success the rest of the upcall runs as that opener too.
+func (u *upcall) retryAsOpener(send func() fuse.Status) fuse.Status {
+	openers, original := u.fs.nodes.listOpeners(u.node), u.header
+	for opener := range openers {
+		if opener.Uid == original.Uid { // a removed user's own descriptor
+			return fuse.EACCES
+		}
+	}
+	if len(openers) == 0 || !u.thread.HasOpenFile(u.fs.deviceNumber.Load(), u.node.reference.ID.Inode) {
+		return fuse.EACCES
+	}
+	for opener := range openers {
+		u.header = new(*original)
+		u.header.Owner = opener
+		if status := send(); status != fuse.EACCES {
+			return status
+		}
+	}
+	u.header = original
+	return fuse.EACCES
+}

@@ -1,0 +1,151 @@
+package fusefs
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/sys/faultgate"
+)
+
+// readv and writev take the file's f_pos_lock, copy its position, read their vector, and finally
+// store the copy. So one that blocks on its vector, which then turns out to be empty, delays every
+// lseek, read and write on that open file, and undoes any store that io_uring makes meanwhile.
+
+const (
+	// positionTimeout bounds each wait for a thread that needs only a CPU.
+	positionTimeout = 10 * time.Second
+	// contentionTimeout is how long another holder of f_pos_lock may keep it. That
+	// holder may be a write, which waits for the inode lock of the request in progress.
+	contentionTimeout = 200 * time.Millisecond
+)
+
+var (
+	errNoDescriptor  = errors.New("no descriptor of the queue entry refers to the request's open file")
+	errPositionInUse = errors.New("another thread is using the file position")
+)
+
+// positionLock is a thread of the mount with a duplicate of a caller's descriptor.
+// It is not safe for concurrent use. Its methods do not wait for the inode lock, and
+// only the thread's closes, which nobody waits for under that lock, may need it.
+type positionLock struct {
+	original, duplicate int32
+	thread              *caller.Thread
+	systemCall          uintptr         // readv or writev, as the open mode permits
+	commands            chan func()     // which the thread runs in order
+	gate                *faultgate.Gate // non-nil while f_pos_lock is held
+	closed              chan struct{}   // closed after the duplicates
+}
+
+// newPositionLock finds the one of descriptors that refers to the transfer's handle.
+func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
+	// A command has at most three successors before the next wait: see advance and close.
+	l := &positionLock{duplicate: -1, systemCall: unix.SYS_READV, commands: make(chan func(), 8), closed: make(chan struct{})}
+	if t.operation == caller.Write {
+		l.systemCall = unix.SYS_WRITEV
+	}
+	fs, target, threadID := t.fs, t.handle, t.header.Pid
+	result := make(chan error, 1)
+	go func() {
+		defer close(l.closed)
+		err := runWithoutDescriptors(func() {
+			ownID, call := uint32(unix.Gettid()), new(ownCall)
+			fs.nodes.refreshes.ownThreads.Store(ownID, call)
+			defer fs.nodes.refreshes.ownThreads.Delete(ownID)
+			l.thread = caller.NewThread(ownID)
+			err := errNoDescriptor
+			for _, descriptor := range descriptors {
+				duplicate, duplicateErr := duplicateDescriptor(threadID, int(descriptor))
+				if duplicateErr != nil {
+					err = duplicateErr
+					continue
+				}
+				defer unix.Close(duplicate)
+				if fs.isDescriptorOf(duplicate, target.node) && call.identifyHandle(duplicate) == target.id {
+					l.original, l.duplicate, err = descriptor, int32(duplicate), nil
+					break
+				}
+			}
+			result <- err
+			for command := range l.commands {
+				command()
+			}
+		})
+		if err != nil {
+			result <- err
+		}
+	}()
+	var err error
+	select {
+	case err = <-result:
+	case <-time.After(positionTimeout):
+		err = unix.ETIMEDOUT
+	}
+	if err != nil {
+		close(l.commands)
+		return nil, err
+	}
+	return l, nil
+}
+
+// identifyHandle returns the ID of a descriptor's handle, which GetLk records for an own call.
+func (c *ownCall) identifyHandle(descriptor int) uint64 {
+	c.handleID.Store(0)
+	_ = unix.FcntlFlock(uintptr(descriptor), unix.F_GETLK, &unix.Flock_t{Type: unix.F_RDLCK}) // only its request matters
+	return c.handleID.Load()
+}
+
+func (l *positionLock) readPosition() (position uint64, ok bool) {
+	return l.thread.ReadPosition(l.duplicate)
+}
+
+// seek queues a relative seek, so that a late one undoes no other thread's transfer.
+func (l *positionLock) seek(delta int64) {
+	l.commands <- func() { _, _ = unix.Seek(int(l.duplicate), delta, io.SeekCurrent) } // the result is an offset of a transfer
+}
+
+// advance adds delta to the position, and then holds f_pos_lock. After an error it has done neither.
+func (l *positionLock) advance(delta int64) error {
+	l.unlock()
+	gate, err := faultgate.New()
+	if err != nil {
+		return err
+	}
+	l.seek(delta)
+	address := gate.GetAddress()
+	l.commands <- func() { _, _, _ = unix.Syscall(l.systemCall, uintptr(l.duplicate), address, 1) } // it transfers nothing
+	l.gate = gate
+	for start := time.Now(); !gate.WaitForFault(contentionTimeout); {
+		if elapsed := time.Since(start); elapsed > positionTimeout || elapsed > contentionTimeout && l.thread.SampleKernelStack().ContainsAny("fdget_pos") {
+			l.openGate()
+			l.seek(-delta)
+			return errPositionInUse
+		}
+	}
+	return nil
+}
+
+func (l *positionLock) openGate() {
+	l.gate.Open()
+	l.commands <- l.gate.Close
+	l.gate = nil
+}
+
+// unlock returns once the position has the value that advance gave it.
+func (l *positionLock) unlock() {
+	if l.gate != nil {
+		l.openGate()
+		done := make(chan struct{})
+		l.commands <- func() { close(done) }
+		<-done
+	}
+}
+
+// close does not wait for the thread.
+func (l *positionLock) close() {
+	l.unlock()
+	close(l.commands)
+}

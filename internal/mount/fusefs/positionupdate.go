@@ -1,0 +1,355 @@
+package fusefs
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// Where losesOffset is true, io_uring ends a request at the file position by storing the
+// request's first offset as that position. The mount corrects this with a positionLock.
+//
+// Invariant: from before the reply until the correction, the mount holds f_pos_lock, so no
+// lseek, read or write sees the stale position. The next io_uring request takes no lock and can start
+// with it. So a request at the file position is executed at the current position, whatever its offset.
+// positioncopy.go has the other calls that take no lock.
+
+// errUpdateInProgress fails a handoff, after which no process would correct the position.
+var errUpdateInProgress = errors.New("an io_uring request at the file position is in progress; repeat the upgrade")
+
+// errSharedBuffer refuses a read that storeInSharedBuffer could not protect.
+var errSharedBuffer = errors.New("the read's buffer is a shared mapping of a remote file")
+
+// errCachedPages refuses an update that checkCopyPosition could not protect.
+var errCachedPages = errors.New("the file is readable and has cached pages")
+
+// positionUpdateCount is the positionUpdates of this process.
+var positionUpdateCount atomic.Int32
+
+// positionState is the part of ringState for requests at the file position.
+type positionState struct {
+	// updateMu is held for the whole of a positionUpdate, and taken before ringState.mu.
+	updateMu sync.Mutex
+	// lastLock needs no mutex, whose holder may wait for an execve that is closing the file.
+	lastLock atomic.Pointer[positionLock]
+
+	// ringState.mu guards the rest.
+	waitingUpdate   *positionUpdate // whose reply has been sent
+	staleOffsets    []uint64        // the latest update's first offset, and the position at its start
+	updatedPosition uint64          // which that update has set
+	lostPosition    *uint64         // see tryFinish
+}
+
+// positionUpdate is one io_uring request at the file position, which may have several FUSE requests.
+type positionUpdate struct {
+	state       *ringState
+	lock        *positionLock
+	threadID    uint32
+	operation   caller.Operation
+	isAppend    bool
+	isWritable  bool
+	firstOffset uint64 // which the kernel will store
+	nextOffset  uint64 // of the next FUSE request
+	position    uint64 // at which that request is executed
+	pendingSize int64  // by which prepareTransfer has advanced the position
+	repliedAt   time.Time
+}
+
+// usesFilePosition reports whether each submission that the request may be is at the position of a descriptor.
+func (t *transfer) usesFilePosition() bool {
+	return len(t.matches) > 0 && !t.hasIncompleteRing &&
+		!slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return !isAtPosition(s) || s.Descriptor < 0 })
+}
+
+func (s *ringState) isStaleOffset(offset uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Contains(s.staleOffsets, offset)
+}
+
+// beginPositionUpdate sets update. The kernel has chosen the offset of an append, from which it would count the position.
+func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
+	if t.handle.remote.Access&unix.R_OK != 0 && t.fs.nodes.hasPages(t.handle.node) {
+		return t.refusePosition(errCachedPages)
+	}
+	var descriptors []int32
+	var mappings []caller.Mapping
+	if t.operation == caller.Read {
+		mappings = t.thread.ListRemoteMappings()
+	}
+	for _, submission := range t.matches {
+		if slices.ContainsFunc(mappings, func(m caller.Mapping) bool { return m.Overlaps(t.thread.ReadSubmissionBuffer(submission).Regions) }) {
+			return t.refusePosition(errSharedBuffer)
+		}
+		if !slices.Contains(descriptors, submission.Descriptor) {
+			descriptors = append(descriptors, submission.Descriptor)
+		}
+	}
+	state := &t.handle.ring
+	state.updateMu.Lock()
+	lock, err := t.newPositionLock(descriptors)
+	if err != nil {
+		state.updateMu.Unlock()
+		return t.refusePosition(err)
+	}
+	positionUpdateCount.Add(1)
+	state.lastLock.Store(lock)
+	position, ok := lock.readPosition()
+	update := &positionUpdate{
+		state: state, lock: lock, threadID: t.header.Pid, operation: t.operation,
+		isAppend: isAppend, isWritable: t.handle.remote.Access&unix.W_OK != 0, firstOffset: t.offset, nextOffset: t.offset, position: position,
+	}
+	if !isAppend && state.isLost(position) {
+		update.end()
+		return t.failLostPosition()
+	}
+	isShiftable := t.offset < position && state.isStaleOffset(t.offset)
+	if !ok || !isAppend && t.offset != position && !isShiftable {
+		update.end()
+		return t.refusePosition(errPositionInUse)
+	}
+	state.mu.Lock()
+	state.staleOffsets, state.updatedPosition, state.lostPosition = []uint64{t.offset, position}, t.offset, nil
+	state.continuation = writeContinuation{}
+	state.mu.Unlock()
+	t.update = update
+	return fuse.OK
+}
+
+func (u *upcall) refusePosition(cause error) fuse.Status {
+	return u.refuseRequest(fmt.Sprint("cannot advance the file position for io_uring: ", cause))
+}
+
+// resumePositionUpdate sets update if the request is the next part of one.
+func (t *transfer) resumePositionUpdate() bool {
+	state := &t.handle.ring
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	p := state.waitingUpdate
+	if p == nil || p.threadID != t.header.Pid || p.operation != t.operation || p.nextOffset != t.offset || p.isStored() {
+		return false
+	}
+	t.update, state.waitingUpdate = p, nil
+	return true
+}
+
+// getOffset returns the offset at which the request must be executed.
+func (p *positionUpdate) getOffset() uint64 {
+	if p.isAppend {
+		return p.nextOffset
+	}
+	return p.position
+}
+
+// prepareTransfer advances the position beyond size bytes. It precedes a write, which could not be refused afterwards.
+func (p *positionUpdate) prepareTransfer(size uint64) error {
+	delta := int64(p.getOffset() + size - p.position)
+	err := p.lock.advance(delta)
+	if err == nil {
+		p.pendingSize = delta
+	}
+	return err
+}
+
+// waitForStore precedes the reply to a request that has transferred the size bytes that were prepared.
+func (p *positionUpdate) waitForStore(size uint64) {
+	p.state.mu.Lock()
+	defer p.state.mu.Unlock()
+	p.position, p.nextOffset, p.pendingSize = p.getOffset()+size, p.nextOffset+size, 0
+	p.state.waitingUpdate, p.state.updatedPosition, p.repliedAt = p, p.position, time.Now()
+	go func() {
+		for delay := 10 * time.Microsecond; !p.tryFinish(); delay = min(2*delay, 10*time.Millisecond) {
+			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(delay))), nil) // time.Sleep takes a millisecond
+		}
+	}()
+}
+
+// isStored is also true if the store would change nothing, as for a read at the end of the file.
+func (p *positionUpdate) isStored() bool {
+	position, _ := p.lock.readPosition()
+	return position == p.firstOffset
+}
+
+// tryFinish corrects the position once the kernel has stored it. It returns false if it must be repeated.
+//
+// An empty io_uring request or splice has no FUSE request. If one starts with the stale position and stores
+// that after the correction, the result looks like a seek back, so a transfer there must fail.
+// Only the queue of a read-only file can rule that out, since no splice writes to it.
+func (p *positionUpdate) tryFinish() bool {
+	p.state.mu.Lock()
+	defer p.state.mu.Unlock()
+	if p.state.waitingUpdate != p {
+		return true
+	}
+	hasLeft := p.operation == caller.Write && time.Since(p.repliedAt) > time.Millisecond && p.hasLeftRequest()
+	isStored := p.isStored()
+	if !hasLeft && !isStored && time.Since(p.repliedAt) < positionTimeout {
+		return false
+	}
+	p.lock.unlock()
+	if p.position != p.firstOffset && (!hasLeft && !isStored || isStored && (p.isWritable || p.mayHaveEmptySubmission())) {
+		p.state.lostPosition = &p.firstOffset
+	}
+	p.state.waitingUpdate = nil
+	p.end()
+	return true
+}
+
+// hasLeftRequest shows the end of a write that the kernel has shortened by itself, and so stores no position for.
+func (p *positionUpdate) hasLeftRequest() bool {
+	thread := caller.NewThread(p.threadID)
+	stack := thread.SampleKernelStack()
+	return stack.IsComplete() && !stack.ContainsAny("io_issue_sqe", "io_wq_submit_work", "io_read", "io_write", "kiocb_done", "fuse_") &&
+		bytes.Equal(stack, thread.SampleKernelStack()) // a thread that starts to run tears the sample
+}
+
+// mayHaveEmptySubmission counts every vector, which the program may have reused.
+func (p *positionUpdate) mayHaveEmptySubmission() bool {
+	thread := caller.NewThread(p.threadID)
+	defer thread.Close()
+	return slices.ContainsFunc(p.state.rings, func(ring caller.Ring) bool {
+		submissions, _ := thread.ReadRing(ring)
+		return slices.ContainsFunc(submissions, func(s caller.Submission) bool {
+			return isAtPosition(s) && s.Descriptor == p.lock.original && s.Size == 0
+		})
+	})
+}
+
+// abort ends an update whose request has transferred count bytes, and for which the kernel stores
+// no position: it has failed at its start, or is a short write.
+func (p *positionUpdate) abort(count uint64) {
+	delta := -p.pendingSize
+	if count > 0 {
+		delta += int64(p.getOffset() + count - p.position)
+	}
+	if delta != 0 {
+		_ = p.lock.advance(delta) // fails only while another thread changes the position too
+	}
+	p.end()
+}
+
+func (p *positionUpdate) end() {
+	p.lock.close()
+	p.state.updateMu.Unlock()
+	positionUpdateCount.Add(-1)
+}
+
+// readAtPosition calls read, which returns a byte count, for a request that has an update.
+func (t *transfer) readAtPosition(read func(offset uint64) (int, fuse.Status)) fuse.Status {
+	p := t.update
+	count, status := read(p.position)
+	if status.Ok() && t.fs.nodes.hasPages(t.handle.node) { // it has been mapped meanwhile
+		status = t.refusePosition(errCachedPages)
+	}
+	if !status.Ok() {
+		count = 0
+	}
+	isContinuation := p.nextOffset != p.firstOffset // which the kernel ends with a short count after an error
+	if status.Ok() || isContinuation {
+		err := p.prepareTransfer(uint64(count))
+		if err == nil {
+			p.waitForStore(uint64(count))
+			return status
+		}
+		status = t.refusePosition(err)
+	}
+	if isContinuation {
+		p.state.mu.Lock()
+		p.state.lostPosition = &p.firstOffset
+		p.state.mu.Unlock()
+	}
+	p.abort(0)
+	return status
+}
+
+// writeAtPosition is writeFragment for a request that may have an update.
+func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Status) {
+	if t.update == nil {
+		return t.writeFragment(request)
+	}
+	p, offset := t.update, t.update.getOffset()
+	if offset != t.offset { // the kernel has applied RLIMIT_FSIZE to the request's offset
+		limit := t.thread.ReadFileSizeLimit()
+		if offset >= limit {
+			p.abort(0)
+			return 0, fuse.Status(unix.EFBIG)
+		}
+		request.Data = request.Data[:min(t.size, limit-offset)]
+	}
+	if err := p.prepareTransfer(t.size); err != nil {
+		p.abort(0)
+		return 0, t.refusePosition(err)
+	}
+	request.Offset = offset
+	count, status := t.writeFragment(request)
+	if count > 0 && offset != t.offset { // the kernel would add the count to the request's offset
+		t.fs.extendKernelSize(t.handle.node, offset+count)
+	}
+	if count == t.size {
+		p.waitForStore(count)
+	} else {
+		p.abort(count)
+	}
+	return count, status
+}
+
+// checkPosition precedes a direct read or write. beginPositionUpdate has the check for io_uring.
+func (t *transfer) checkPosition() fuse.Status {
+	state := &t.handle.ring
+	if _, usesPosition := t.call.GetCopyDescriptor(t.operation); usesPosition {
+		return state.checkCopyPosition(t.header.Pid, t.operation, t.offset, true)
+	}
+	if t.origin == caller.Synchronous && t.call.UsesPosition() && state.isLost(t.offset) {
+		if position, _ := t.thread.ReadPosition(int32(t.call.Arguments[0])); position == t.offset { // an append has another offset
+			return t.failLostPosition()
+		}
+	}
+	return fuse.OK
+}
+
+// isLost reports whether position may be the stale one, stored again after tryFinish has corrected it.
+func (s *ringState) isLost(position uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.isLostLocked(position)
+}
+
+func (s *ringState) isLostLocked(position uint64) bool {
+	return s.lostPosition != nil && *s.lostPosition == position
+}
+
+// failLostPosition does not give statusRefused, after which the caller would repeat the transfer there.
+func (t *transfer) failLostPosition() fuse.Status {
+	t.refuseRequest("the file position is back at the start of an io_uring request, which may be the kernel's mistake, so its use gives EIO")
+	return fuse.EIO
+}
+
+// waitForDuplicate keeps a positionLock from delaying the end of an open file beyond its last close.
+func (s *ringState) waitForDuplicate() {
+	if lock := s.lastLock.Load(); lock != nil {
+		select {
+		case <-lock.closed:
+		case <-time.After(refreshTimeout): // a request is in progress, which keeps the file open too
+		}
+	}
+}
+
+// waitForPositionUpdates follows the end of all handlers. An update that remains needs a further request.
+func waitForPositionUpdates() error {
+	for start := time.Now(); positionUpdateCount.Load() > 0; time.Sleep(time.Millisecond) {
+		if time.Since(start) > refreshTimeout {
+			return errUpdateInProgress
+		}
+	}
+	return nil
+}

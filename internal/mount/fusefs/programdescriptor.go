@@ -1,0 +1,50 @@
+package fusefs
+
+import (
+	"os"
+	"slices"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+)
+
+// programDescriptor is a descriptor of another process. It may have been closed or reused since it was found.
+type programDescriptor struct {
+	threadID uint32
+	number   int
+}
+
+// findUserDescriptor searches the threads that have last opened file or read its pages.
+func (fs *fileSystem) findUserDescriptor(file *node) (_ programDescriptor, isFound bool) {
+	var threadIDs []uint32
+	fs.nodes.mu.Lock()
+	for open := range file.handles {
+		threadIDs = append(threadIDs, open.userThreadID.Load())
+	}
+	fs.nodes.mu.Unlock()
+	slices.Sort(threadIDs)
+	return fs.findDescriptor(file, slices.Compact(threadIDs))
+}
+
+// findAnyDescriptor searches every process if findUserDescriptor fails. The next call starts with the one that it finds.
+func (fs *fileSystem) findAnyDescriptor(file *node) (found programDescriptor, isFound bool) {
+	_, open := fs.nodes.findOpenFile(file.reference.ID)
+	if found, isFound = fs.findUserDescriptor(file); isFound || open == nil {
+		return found, isFound
+	}
+	if found, isFound = fs.findDescriptor(file, caller.ListProcesses()); isFound {
+		open.userThreadID.Store(found.threadID)
+	}
+	return found, isFound
+}
+
+func (fs *fileSystem) findDescriptor(file *node, threadIDs []uint32) (_ programDescriptor, isFound bool) {
+	for _, threadID := range threadIDs {
+		if int(threadID) == os.Getpid() {
+			continue
+		}
+		if number, isFound := caller.NewThread(threadID).FindDescriptor(fs.deviceNumber.Load(), file.reference.ID.Inode); isFound {
+			return programDescriptor{threadID, number}, true
+		}
+	}
+	return programDescriptor{}, false
+}

@@ -1,0 +1,76 @@
+package fusefs
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// The kernel resolves "." and ".." without an upcall, so the mount checks the search permission
+// that they need at the lookup of the directory before them. newWalk does that for a plan.
+
+// sendSingleLookup sends the lookup of one component that no plan has answered.
+func (u *upcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status) {
+	request := newRequest(protocol.OpLookup, name)
+	if u.getOwnCall() != nil || !u.mayPrecedeDot(name) {
+		return u.sendToServer(request)
+	}
+	reply, status := u.sendToServer(&protocol.Request{Op: protocol.OpAccess, Target: request.Target, Mode: unix.X_OK})
+	if reply == nil || status != fuse.EACCES {
+		return reply, status
+	}
+	if len(reply.Entries) == 0 { // The check with the groups that the server drops does not report which step it denied.
+		reply, status = u.sendToServer(request)
+		if !status.Ok() {
+			return reply, status
+		}
+	}
+	entry := reply.GetLastEntry()
+	if entry.Attributes.IsDirectory() && u.thread.ReadKernelStack().IsInnerComponent() && !u.isCoveredForCaller(entry.Node.ID) {
+		return nil, fuse.EACCES
+	}
+	reply.Errno = 0
+	return reply, fuse.OK
+}
+
+// mayPrecedeDot returns false if name is in the caller's paths or in the targets of their
+// symlinks, and none of those has "." or ".." after a name.
+func (u *upcall) mayPrecedeDot(name string) bool {
+	paths := u.getPaths()
+	if paths[0] == "" { // It cannot be decoded, and followedLinks may be those of an earlier io_uring request.
+		return true
+	}
+	texts := u.getState().followedLinks.listTexts(paths)
+	isKnown := slices.ContainsFunc(texts, func(text string) bool { return slices.Contains(strings.Split(text, "/"), name) })
+	return !isKnown || slices.ContainsFunc(texts, hasDotAfterName)
+}
+
+func hasDotAfterName(path string) bool {
+	hasName := false
+	for component := range strings.SplitSeq(path, "/") {
+		isDot := component == "." || component == ".."
+		if isDot && hasName {
+			return true
+		}
+		hasName = hasName || !isDot && component != ""
+	}
+	return false
+}
+
+// expectTarget follows a READLINK. If p has not foreseen that, a name in target
+// could otherwise be taken for one in the path argument, which no dot follows.
+func (p *plan) expectTarget(target string) {
+	if len(p.steps) == 0 && len(p.rest.names) == 0 && hasDotAfterName(target) {
+		p.rest = parseRoute(target)
+	}
+}
+
+// isDeniedUnderMount reports whether a step denies the search of a directory that a mount covers for
+// the caller. The kernel then searches that mount's root instead.
+func (u *upcall) isDeniedUnderMount(step *protocol.Reply) bool {
+	return step.Errno == unix.EACCES && len(step.Entries) > 0 && u.isCoveredForCaller(step.GetLastEntry().Node.ID)
+}

@@ -1,0 +1,135 @@
+package fusefs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A store advances the mtime only at its writeback, so a stat has the owner of the file's pages write them back.
+// The notification for that would drop them too, with the data of a read that has them pinned. So the
+// owner opens the file under a hidden name, without a handle, and calls sync_file_range. That open would break
+// a lease and give a watch two events, so for such a file it closes a duplicate of a program's descriptor.
+
+// noHandleID is the handle of such an open. The kernel sends only a RELEASE for it.
+const noHandleID = 0
+
+// fetchAttributes gets the attributes of the upcall's node with send. If includesStores, they follow the owner's writeback.
+func fetchAttributes(send func(*protocol.Request) (*protocol.Reply, fuse.Status), includesStores bool) (*protocol.Reply, fuse.Status) {
+	reply, status := send(newRequest(protocol.OpLookup, ""))
+	if !status.Ok() || !includesStores || reply.Count != protocol.MayHaveStores {
+		return reply, status
+	}
+	request := newRequest(protocol.OpLookup, "")
+	request.Flags = protocol.FlagPageCache
+	return send(request)
+}
+
+// WriteBackStores implements client.PageClaimer.
+func (fs *fileSystem) WriteBackStores(files []protocol.FileID) {
+	for _, id := range files {
+		if file, open := fs.nodes.findOpenFile(id); open != nil && fs.mayHaveDirtyPages(file) {
+			fs.syncStores(file)
+		}
+	}
+}
+
+func (fs *fileSystem) syncStores(file *node) {
+	hasLease := fs.hasWriteLease(file)
+	if isSynced := (hasLease || file.mayHaveWatch.Load()) && fs.syncStoresWithoutOpen(file); isSynced || hasLease {
+		return
+	}
+	var syncErr error
+	fs.callOnSelf(func(root int, call *ownCall) { syncErr = syncHiddenName(root, call, file) })
+	if errno, hasFailed := errors.AsType[unix.Errno](syncErr); hasFailed { // the kernel no longer reports it to a close
+		fs.client.RecordPageLoss(file.reference.ID, errno)
+	}
+}
+
+// syncStoresWithoutOpen returns false if it finds no descriptor. The client runs one such call for a file at a time.
+func (fs *fileSystem) syncStoresWithoutOpen(file *node) (isSynced bool) {
+	descriptor, isFound := fs.findUserDescriptor(file)
+	if !isFound {
+		return false
+	}
+	done := make(chan struct{})
+	file.lastStoreSync.Store(&done) // first, so that a close either sees it or prevents the duplicate
+	defer file.lastStoreSync.Store(nil)
+	defer close(done)
+	return fs.syncThroughDescriptor(file, descriptor)
+}
+
+// waitForStoreSync keeps that duplicate from delaying the end of an open file, and so of its locks and lease, beyond its last close.
+func (n *node) waitForStoreSync() {
+	if done := n.lastStoreSync.Load(); done != nil {
+		waitWithTimeout(func() { <-*done }, confirmTimeout) // its writeback fails after that time too
+	}
+}
+
+// hasWriteLease reports whether an open of file would signal a program. Only a file's sole user can have such a lease.
+func (fs *fileSystem) hasWriteLease(file *node) bool {
+	fs.nodes.mu.Lock()
+	openCount := len(file.handles)
+	fs.nodes.mu.Unlock()
+	if openCount != 1 {
+		return false
+	}
+	device := fs.deviceNumber.Load()
+	name := fmt.Sprintf(" %02x:%02x:%d ", unix.Major(device), unix.Minor(device), file.reference.ID.Inode)
+	locks, err := os.ReadFile("/proc/locks")
+	for line := range strings.Lines(string(locks)) {
+		if strings.Contains(line, " LEASE ") && strings.Contains(line, name) {
+			return true
+		}
+	}
+	return err != nil
+}
+
+// syncHiddenName returns only the error of a writeback.
+func syncHiddenName(root int, call *ownCall, file *node) error {
+	name := getHiddenName()
+	call.syncedFile.Store(file)
+	descriptor, err := unix.Openat(root, name, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	call.syncedFile.Store(nil)
+	defer removeHiddenName(root, name)
+	if err != nil {
+		return nil //nolint:nilerr // The file has been closed meanwhile.
+	}
+	defer unix.Close(descriptor)
+	return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+}
+
+// lookUpSyncedFile answers the lookup of syncHiddenName. The kernel discards its attributes, unless it has just evicted the inode.
+func (fs *fileSystem) lookUpSyncedFile(file *node, out *fuse.EntryOut) fuse.Status {
+	defer fs.device.InvalidateAttributes(file.id)
+	return fs.nodes.fillSyncedEntry(file, out)
+}
+
+// fillSyncedEntry counts one lookup.
+func (t *nodeTable) fillSyncedEntry(file *node, out *fuse.EntryOut) fuse.Status {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byID[file.id] == nil {
+		return fuse.ENOENT
+	}
+	file.lookupCount++
+	known := file.size.permissions // zero after an upgrade, and the kernel sends no FORGET for a reply without a file type
+	attributes := protocol.Attributes{Mode: unix.S_IFREG | known.mode, UID: known.uid, GID: known.gid, LinkCount: known.linkCount, Size: file.size.minimum}
+	fillEntry(out, file, &protocol.Entry{Node: file.reference, Attributes: attributes})
+	return fuse.OK
+}
+
+// openSyncedFile returns false unless the upcall is the open of syncHiddenName.
+func (u *upcall) openSyncedFile(out *fuse.OpenOut) bool {
+	if call := u.getOwnCall(); call == nil || call.syncedFile.Load() == nil {
+		return false
+	}
+	*out = fuse.OpenOut{Fh: noHandleID, OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
+	return true
+}

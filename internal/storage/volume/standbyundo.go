@@ -1,0 +1,91 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"nelmark.example/nelfs/internal/storage/wal"
+)
+
+// Every reply waits for a standby's applier, and an undo image can take many seconds. So a large one is
+// saved beside the applier. The marker then passes the header before the record exists, which is safe:
+// the primary keeps the file locked, and ships no payload and no intent until the record is reported.
+
+// UndoReport says that the standby has done a part of the work for a large undo record, or all of it.
+type UndoReport struct {
+	Position wal.Position // of the record's header, in the primary's log
+	IsSaved  bool
+}
+
+// isLarge reports whether a standby saves u in the background. Both replicas must agree on that.
+func (u *undoRecord) isLarge() bool { return u.getReplacedEnd()-u.offset > maxUnsyncedSize }
+
+// undoTask is a large undo record whose header the applier has passed.
+type undoTask struct {
+	record   *undoRecord
+	mode     uint32
+	position wal.Position
+}
+
+func (f *follower) queueUndoTask(task undoTask) {
+	f.undoTasks = append(f.undoTasks, task)
+	select {
+	case f.undoTaskAdded <- struct{}{}:
+	default:
+	}
+}
+
+// SaveUndoRecords saves large undo records, in the order of the log, until ctx ends. It follows FinishCopy,
+// and must return before the standby is promoted or copied to. Any error but that of ctx has stopped the standby.
+func (s *Standby) SaveUndoRecords(ctx context.Context, reports chan<- UndoReport) error {
+	v := s.volume
+	for {
+		v.roleMu.Lock()
+		f := v.follower
+		tasks := f.undoTasks
+		f.undoTasks = nil
+		v.roleMu.Unlock()
+		for _, task := range tasks {
+			if err := v.runUndoTask(ctx, task, reports); ctx.Err() != nil {
+				return context.Cause(ctx)
+			} else if err != nil {
+				return v.fail(fmt.Errorf("save the data that a write replaces in %s: %w", v.describeFile(task.record.file), err))
+			}
+			v.roleMu.Lock()
+			f.inPlace[task.record.getStageKey()] = task.record
+			v.roleMu.Unlock()
+			select {
+			case reports <- UndoReport{Position: task.position, IsSaved: true}:
+			case <-ctx.Done():
+			}
+		}
+		select {
+		case <-f.undoTaskAdded:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// runUndoTask sends a report of progress whenever reports has room for one.
+func (v *Volume) runUndoTask(ctx context.Context, task undoTask, reports chan<- UndoReport) error {
+	task.record.onProgress = func() error {
+		err := v.step("undo-image-read")
+		select {
+		case reports <- UndoReport{Position: task.position}:
+		default:
+		}
+		return cmp.Or(err, ctx.Err(), v.Err())
+	}
+	err := v.prepareInPlaceWrite(task.record, task.mode, false)
+	// A later write may have taken the reserve. This wait reports no progress, so the primary's timeout ends it.
+	for errors.Is(err, errReserveInUse) && ctx.Err() == nil {
+		if time.Sleep(reservePollInterval); v.getIdleUndoReserveSize() > 0 {
+			err = v.prepareInPlaceWrite(task.record, task.mode, false)
+		}
+	}
+	return err
+}

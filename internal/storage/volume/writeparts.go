@@ -1,0 +1,116 @@
+package volume
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/membuffer"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// maxDuplicatePartCount is how many repeated parts show that a client is still sending. It repeats those that were in flight.
+const maxDuplicatePartCount = 16
+
+// partReceiver passes the OpStage calls of a large write to its mutation.
+type partReceiver struct {
+	file    protocol.FileID
+	length  uint64
+	parts   chan *protocol.Request
+	results chan error    // one for each part that was received
+	ended   chan struct{} // closed once no part will be received
+}
+
+// acceptPartFunc takes a new part, after which receivedSize bytes have crossed the network in networkTime.
+type acceptPartFunc func(part *protocol.Request, receivedSize uint64, networkTime time.Duration) error
+
+// receiveParts gives accept each part of call's write of length bytes once. It gives ESTALE if the client is silent for maxPartGap.
+func (v *Volume) receiveParts(call *Call, file protocol.FileID, length uint64, accept acceptPartFunc) (err error) {
+	r := &partReceiver{file: file, length: length, parts: make(chan *protocol.Request), results: make(chan error), ended: make(chan struct{})}
+	key := stageKey{call.Session.ID, call.Request.StageID}
+	v.inPlace.receivers.Store(key, r) // it may replace that of an earlier connection
+	defer close(r.ended)
+	defer v.inPlace.receivers.CompareAndDelete(key, r)
+	call.BeforeClientWait()
+	defer call.resumeWork()
+
+	timeout := time.NewTimer(maxPartGap)
+	defer timeout.Stop()
+	isReceived, duplicateCount := map[uint64]bool{}, 0
+	var networkTime time.Duration
+	for receivedSize := uint64(0); err == nil && receivedSize < length; {
+		waitStart := time.Now()
+		select {
+		case <-v.stopped:
+			return v.Err()
+		case <-timeout.C:
+			return unix.ESTALE
+		case part := <-r.parts:
+			networkTime += time.Since(waitStart)
+			if !isReceived[part.Offset] {
+				isReceived[part.Offset] = true
+				receivedSize += uint64(len(part.Data))
+				err = accept(part, receivedSize, networkTime)
+				timeout.Reset(maxPartGap)
+			} else if duplicateCount++; duplicateCount <= maxDuplicatePartCount {
+				timeout.Reset(maxPartGap)
+			}
+			if err != nil || receivedSize == length { // before the reply, after which the client asks again
+				v.inPlace.receivers.CompareAndDelete(key, r)
+			}
+			r.results <- err
+		}
+	}
+	return err
+}
+
+// deliverPart gives an OpStage to its write, or ESTALE if that is not
+// receiving parts. A request without data asks only that.
+func (v *Volume) deliverPart(call *Call) error {
+	part := call.Request
+	value, _ := v.inPlace.receivers.Load(stageKey{call.Session.ID, part.StageID})
+	r, ok := value.(*partReceiver)
+	switch {
+	case !ok || r.file != v.GetBaseID(&part.Target):
+		return unix.ESTALE
+	case len(part.Data) == 0:
+		return nil
+	case part.Offset%protocol.MaxDataSize != 0 || part.Offset >= r.length || uint64(len(part.Data)) != min(protocol.MaxDataSize, r.length-part.Offset):
+		return unix.EINVAL
+	}
+	select {
+	case r.parts <- part:
+		if err := <-r.results; !errors.Is(err, errMustRecall) {
+			return err
+		}
+	case <-r.ended:
+	}
+	return unix.ESTALE
+}
+
+// yieldWriteLock returns the error that ends p's in-place write, so that its data crosses the network without the
+// file's lock: into memory, or else into a stage. It returns nil if the server has room for neither.
+func (p *plan) yieldWriteLock() error {
+	v, call, file := p.volume, p.call, p.inPlace.file
+	buffer, err := membuffer.Allocate(p.inPlace.length)
+	if err != nil {
+		if usage, err := v.tree.GetUsage(); err == nil && usage.AvailableBlockCount*usage.BlockSize >= 2*p.inPlace.length {
+			return unix.EEXIST
+		}
+		return nil
+	}
+	call.clientWait.writeBuffer = buffer
+	return call.postpone(func() error {
+		v.unlockPages(call)
+		call.clientWait.deadline = time.Time{} // the transfer is no wait for another client
+		return v.receiveParts(call, file, uint64(len(buffer)), func(part *protocol.Request, _ uint64, _ time.Duration) error {
+			if v.admissions.isLate(call) {
+				return unix.ESTALE
+			}
+			copy(buffer[part.Offset:], part.Data)
+			v.noteProgress()
+			return nil
+		})
+	})
+}

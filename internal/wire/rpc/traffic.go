@@ -1,0 +1,36 @@
+package rpc
+
+import "golang.org/x/sys/unix"
+
+// minTransferSize bytes between two samples are more than the pings, reports and recalls of a connection.
+const minTransferSize = 4 << 10
+
+// TrafficSample is a reading of the TCP counters of a Conn. The zero value is that of a new connection.
+type TrafficSample struct {
+	receivedSize, acknowledgedSize uint64
+	hasBacklog                     bool // the send buffer was not empty
+}
+
+// SampleTraffic replaces previous, and reports whether the connection has transferred data
+// since then, even less than a frame. It never blocks, and returns false without TCP.
+func (c *Conn) SampleTraffic(previous *TrafficSample) (isTransferring bool) {
+	s := findLayer[*socket](c.stream)
+	if s == nil {
+		return false
+	}
+	raw, _ := s.SyscallConn() // fails only for a nil connection
+	if file := s.directFile.Load(); file != nil {
+		raw, _ = file.SyscallConn()
+	}
+	_ = raw.Control(func(descriptor uintptr) { // fails only after Close
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return
+		}
+		// Without a backlog, an acknowledgement shows only that the peer's kernel accepts new requests.
+		isTransferring = info.Bytes_received-previous.receivedSize >= minTransferSize ||
+			previous.hasBacklog && info.Bytes_acked-previous.acknowledgedSize >= minTransferSize
+		*previous = TrafficSample{info.Bytes_received, info.Bytes_acked, info.Unacked > 0 || info.Notsent_bytes > 0}
+	})
+	return isTransferring
+}

@@ -1,0 +1,25 @@
+# callers-8: ".." in a symlink's target skips the search permission if the path has the same name
+
+State: open
+
+## Found by
+
+The tester of callers, in the fix of [permissions-12](permissions-12.md).
+
+## Symptom
+
+`chmod` of `data/link` succeeded, although its target was `data/../file` and `data/data` was private.
+
+## Cause
+
+The mount took the target's `data` for the one in the path argument, which no dot follows.
+
+## Attempts
+
+Fixed for symlinks in the volume: a target with an inner dot becomes the rest of the plan.
+
+The mount never sees the target of a symlink outside the volume. To cover that, it would have to read the caller's kernel stack, or ask for the search permission, at every directory of every path. That was not built, since [journal-26](journal-26.md) leaves a way around this check anyway.
+
+## Test
+
+`checkDotAfterKnownName` in test/conformance asserts both parts; `repeated_name_skips_search_permission.py` passes. `outside_symlink_skips_search_permission.py` shows the symlink outside the volume, and is expected to fail.

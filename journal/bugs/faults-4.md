@@ -1,0 +1,33 @@
+# faults-4: page faults are repeated indefinitely on a slow link
+
+State: open
+
+## Found by
+
+The tester of the core.
+
+## Symptom
+
+If replies to page reads queued for over 2 s, faults neither ended nor failed, and their data filled the link.
+
+## Cause
+
+The page lease is renewed by replies to pings, which queued behind the data. A reply that had outlived the lease was discarded, and the whole MiB was requested again at the end of the same queue.
+
+## Attempts
+
+Congestion is fixed:
+
+- While the main connection transfers data with a ping unanswered, the client pings on a secondary connection that carries nothing else (`bypass.go`). That keeps the lease, so a running program also keeps its other pages.
+- A late reply keeps its data, and an empty read confirms the page version. After the second late reply, new calls wait for the queue to drain.
+- Twelve late replies fail the read with `ETIMEDOUT`, unless either host is overloaded.
+
+What stays open: with a round trip of over 2 s no lease is ever valid, so faults now fail after about 25 s. The first release served them, at the risk of stale pages. A longer lease for such clients would have to survive a failover, and would delay every writer after their death.
+
+Renewing the lease whenever bytes arrive lost: a proxy or a deposed primary can deliver old bytes for longer than the server waits.
+
+Cost: a server that hears the bypass waits for the recall behind the queue, and fails another client's write after 20 s.
+
+## Test
+
+`page_faults_never_end_on_slow_link.py`, `TestLatePageReadIsConfirmedWithoutItsData` and `TestLatePageReadOfChangedFileIsFetchedAgain` cover the fixed part. `TestPageReadFailsIfEveryReplyIsLate` asserts the remaining failure. `page_fault_fails_on_long_round_trip.py` shows it with a round trip of 2.5 s, and is expected to fail.
