@@ -84,6 +84,7 @@ func runFailoverSequences(t *testing.T, fileSystem string, profile workerProfile
 }
 
 func (p *sequencePair) newInjector(m *machine.Machine) *injector {
+	m.Options.KeepsIdleMarks = false
 	m.Options.FlushDelay, m.Options.SyncInterval = pick(p.random, time.Hour, time.Millisecond), pick(p.random, time.Hour, 20*time.Millisecond, 200*time.Millisecond)
 	m.Options.MaxAliasChanges, m.Options.PairingMargin = pick(p.random, 0, 8), time.Second
 	i := newInjector(p.t, m, pick(p.random, crashModes...), rand.New(rand.NewPCG(p.random.Uint64(), 0)))

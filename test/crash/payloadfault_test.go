@@ -41,7 +41,7 @@ func TestPrimaryWithHungDiskStops(t *testing.T) {
 			resumed := make(chan struct{})
 			defer close(resumed)
 			var isHung atomic.Bool
-			for index := uint64(0); !isHung.Load(); index++ { // an idle file loses its mark, and then needs a new run
+			for index := uint64(0); !isHung.Load(); index++ {
 				require.Less(t, index, uint64(maxWriteCount), "no write has reached the step")
 				write := file.NewRequest(protocol.OpWrite)
 				write.Offset, write.Data, write.Flags, write.IsNumbered = index*protocol.MaxDataSize, data, protocol.FlagDeferrable, true

@@ -70,6 +70,7 @@ func runSequences(t *testing.T, fileSystem string, profile workerProfile, hasFai
 		if hasFailed() {
 			break
 		}
+		m.Options.KeepsIdleMarks = false
 		m.Options.FlushDelay, m.Options.SyncInterval = pick(random, time.Hour, time.Millisecond), pick(random, time.Hour, time.Hour, 20*time.Millisecond)
 		injector := newInjector(t, m, pick(random, crashModes...), random)
 		injector.setTrigger(injector.makeRandomTrigger(random.IntN(pick(random, 60, 300, 2000))))

@@ -56,6 +56,7 @@ func newPair(t testing.TB, fileSystem string) *pair {
 	p.clock = &faultClock{hasFault: p.hasFault, lastRead: time.Now()}
 	for index := range p.disks {
 		disk := machine.New(t, fileSystem)
+		disk.Options.KeepsIdleMarks = false
 		disk.Options.FlushDelay, disk.Options.SyncInterval, disk.Options.LogSize = 0, 300*time.Millisecond, 16<<20
 		disk.Options.MaxAliasChanges, disk.Options.PairingMargin, disk.Options.Clock = 32, time.Millisecond, p.clock.read
 		p.disks[index] = disk

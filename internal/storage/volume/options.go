@@ -43,10 +43,12 @@ type Options struct {
 	PairingMargin      time.Duration
 	// FlushDelay and SyncInterval pace the background flush of the log and sync of the tree.
 	FlushDelay, SyncInterval time.Duration
-	ReplayTimeout            time.Duration
-	LogSize                  int64
-	ListingCapacity          int64
-	OpenLogFile              func(path string) (wal.File, error)
+	// KeepsIdleMarks makes the deferral of a write independent of the time since the previous one.
+	KeepsIdleMarks  bool
+	ReplayTimeout   time.Duration
+	LogSize         int64
+	ListingCapacity int64
+	OpenLogFile     func(path string) (wal.File, error)
 	// OnStep runs between the steps of mutations, checkpoints and recovery. An
 	// error stands for a failed flush, and stops the volume.
 	OnStep func(step string) error

@@ -296,7 +296,9 @@ func (v *Volume) runTicks() {
 			v.forfeitReplays()
 		}
 		position := v.log.GetDurablePosition()
-		v.expireMarks(previousPosition)
+		if !v.options.KeepsIdleMarks {
+			v.expireMarks(previousPosition)
+		}
 		previousPosition = position
 		if tick%sweepTicks == 0 {
 			v.holds.Sweep()

@@ -53,7 +53,7 @@ func New(t testing.TB, fileSystem string, mkfsArguments ...string) *Machine {
 		Lease:           time.Hour, // a Client sends no pings
 		ReplayTimeout:   8 * time.Second,
 		// Steps must not depend on timing, and nothing may become durable by luck.
-		FlushDelay: time.Hour, SyncInterval: time.Hour,
+		FlushDelay: time.Hour, SyncInterval: time.Hour, KeepsIdleMarks: true,
 	}
 	t.Cleanup(func() {
 		m.Stop()
