@@ -1,6 +1,6 @@
 # traces-5: a false EDEADLK for a wait that has returned
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,8 +18,10 @@ The mount returns `EINTR` without the reply to its cancellation, so the wait sta
 
 Before it reports a cycle, the server sends the other sessions in it a recall, whose acknowledgement follows their cancellations, and then looks again. A true deadlock between clients costs one more round trip.
 
-The server waits 3 s, as for a closed `flock`, so the error remains for a client that is unreachable for longer. Waiting without a limit would need the wait to be repeated until that session ends, and there was no time to test that.
+At first the server waited only 3 s, so the error remained for a client that was unreachable for longer. Now it reports only a cycle whose other sessions have all answered, and looks at the locks again every 200 ms. A silent client outside that cycle delays the report by 200 ms. The protocol is unchanged, and mounts of the first release got `EDEADLK` in 5 ms.
+
+Cost: a true deadlock with an unreachable client lasts until that client returns or its session ends. A wait in an unconfirmed cycle notices an unlock up to 200 ms late.
 
 ## Test
 
-`TestDelayedCancellationCausesNoDeadlock` in `internal/server`, and `interrupted_wait_gives_false_deadlock.py`. `TestSilentClientStaysInDeadlockCycle` asserts the rest. `unreachable_waiter_gives_false_deadlock.py` shows it with a delay of 6 s, and is expected to fail.
+`TestDelayedCancellationCausesNoDeadlock`, `TestUnconfirmedCycleEndsWithSession` and `TestSilentClientHidesNoOtherDeadlock` in `internal/server` fail without the fix. `interrupted_wait_gives_false_deadlock.py` and `unreachable_waiter_gives_false_deadlock.py` pass.

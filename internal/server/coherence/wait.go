@@ -1,6 +1,7 @@
 package coherence
 
 import (
+	"context"
 	"time"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -70,6 +71,25 @@ func (b Batch) Wait(deadline time.Time) (unanswered []uint64) {
 		}
 	}
 	return unanswered
+}
+
+// WaitForAnswers blocks until each recall is answered or its session has ended, and until
+// ctx ends at the latest. It returns those sessions. No recall becomes overdue, so it may be repeated.
+func (b Batch) WaitForAnswers(ctx context.Context) (answered []uint64) {
+	for _, pending := range b {
+		select {
+		case <-pending.done:
+		case <-ctx.Done():
+		}
+	}
+	for _, pending := range b {
+		select {
+		case <-pending.done:
+			answered = append(answered, pending.client.session)
+		default:
+		}
+	}
+	return answered
 }
 
 func (p Pending) wait(deadline time.Time) (isAnswered bool) {

@@ -44,7 +44,7 @@ func (t *Table) addWaiter(request Held) (*waiter, error) {
 	}
 	added := &waiter{request: request, unblocked: make(chan struct{})}
 	if owner := request.getOwnerKey(); request.Lock.Family == protocol.PosixLock {
-		if t.waitsForLocked(request, owner, map[ownerKey]bool{}) {
+		if t.findBlockersLocked(request, includeAllSessions)[owner] {
 			return nil, unix.EDEADLK
 		}
 		t.posixWaiters[owner] = append(t.posixWaiters[owner], added)
@@ -53,37 +53,48 @@ func (t *Table) addWaiter(request Held) (*waiter, error) {
 	return added, nil
 }
 
-// ListCycleSessions returns the other sessions whose waits may be part of the cycle that request would complete.
+// ListCycleSessions returns the other sessions whose waits may be part of a cycle that request would complete.
 func (t *Table) ListCycleSessions(request Held) (sessions []uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	visited := map[ownerKey]bool{}
-	t.waitsForLocked(request, request.getOwnerKey(), visited)
-	for owner := range visited {
-		if waiters := t.posixWaiters[owner]; len(waiters) > 0 && waiters[0].request.Session != request.Session {
-			sessions = append(sessions, waiters[0].request.Session)
+	for owner := range t.findBlockersLocked(request, includeAllSessions) {
+		if len(t.posixWaiters[owner]) > 0 && owner.session != request.Session {
+			sessions = append(sessions, owner.session)
 		}
 	}
 	slices.Sort(sessions)
 	return slices.Compact(sessions)
 }
 
-// waitsForLocked reports whether request is blocked by target, directly or
-// through other owners' POSIX waits.
-func (t *Table) waitsForLocked(request Held, target ownerKey, visited map[ownerKey]bool) bool {
-	for _, held := range t.lists[request.getListKey()] {
-		blocker := held.getOwnerKey()
-		if !held.conflictsWith(request) || visited[blocker] {
-			continue
-		}
-		visited[blocker] = true
-		if blocker == target || slices.ContainsFunc(t.posixWaiters[blocker], func(w *waiter) bool {
-			return t.waitsForLocked(w.request, target, visited)
-		}) {
-			return true
+// HasCycle reports whether request would complete a cycle of only the waits of its own session and of sessions.
+func (t *Table) HasCycle(request Held, sessions []uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isIncluded := func(session uint64) bool { return session == request.Session || slices.Contains(sessions, session) }
+	return t.findBlockersLocked(request, isIncluded)[request.getOwnerKey()]
+}
+
+func includeAllSessions(uint64) bool { return true }
+
+// findBlockersLocked returns the owners that block request, directly or through
+// the POSIX waits of the sessions for which isIncluded returns true.
+func (t *Table) findBlockersLocked(request Held, isIncluded func(session uint64) bool) map[ownerKey]bool {
+	blockers := map[ownerKey]bool{}
+	for queue := []Held{request}; len(queue) > 0; queue = queue[1:] {
+		for _, held := range t.lists[queue[0].getListKey()] {
+			blocker := held.getOwnerKey()
+			if !held.conflictsWith(queue[0]) || blockers[blocker] {
+				continue
+			}
+			blockers[blocker] = true
+			if isIncluded(blocker.session) {
+				for _, w := range t.posixWaiters[blocker] {
+					queue = append(queue, w.request)
+				}
+			}
 		}
 	}
-	return false
+	return blockers
 }
 
 // retryTimeout is how long a woken waiter has to take its lock before the next is woken.

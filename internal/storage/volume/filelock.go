@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,9 @@ import (
 
 // MaxLockCount is the number of locked ranges that one session may have.
 const MaxLockCount = 1 << 16
+
+// cycleCheckInterval is how often a lock wait in an unconfirmed cycle examines the locks again.
+const cycleCheckInterval = 200 * time.Millisecond
 
 // checkLockRequest returns the lock that the call names. An unlock needs no
 // permission, so that a revoked user's close still releases.
@@ -83,11 +87,7 @@ func (v *Volume) testLock(call *Call) error {
 func (v *Volume) WaitForLock(ctx context.Context, call *Call) {
 	request, err := v.checkLockRequest(call)
 	if err == nil {
-		err = v.fileLocks.Wait(ctx, request)
-	}
-	if errors.Is(err, unix.EDEADLK) {
-		v.drainCancellations(ctx, v.fileLocks.ListCycleSessions(request))
-		err = v.fileLocks.Wait(ctx, request)
+		err = v.waitForUnlock(ctx, request)
 	}
 	if ctx.Err() != nil {
 		err = unix.EINTR
@@ -95,18 +95,27 @@ func (v *Volume) WaitForLock(ctx context.Context, call *Call) {
 	call.setError(err)
 }
 
-// drainCancellations returns once the lock waits that signals have ended in sessions have left the
-// deadlock graph, or ctx ends. A client sends each OpCancel before it acknowledges a later recall.
-func (v *Volume) drainCancellations(ctx context.Context, sessions []uint64) {
-	batch, done := v.recalls.Start(coherence.Releases, protocol.FileID{}, sessions...), make(chan struct{})
-	go func() {
-		defer close(done)
-		batch.Wait(time.Now().Add(coherence.AnswerTimeout))
-	}()
-	select {
-	case <-done:
-	case <-ctx.Done():
+// waitForUnlock is filelock.Table.Wait, but returns EDEADLK only for a cycle that each other session in it has
+// confirmed, since a signal may have ended its wait. A client sends each OpCancel before it acknowledges a later
+// recall. Until then request is not in the deadlock graph, so this loop also finds the cycles that form later.
+func (v *Volume) waitForUnlock(ctx context.Context, request filelock.Held) error {
+	var recalledSessions []uint64
+	var batch coherence.Batch
+	for ctx.Err() == nil {
+		if err := v.fileLocks.Wait(ctx, request); !errors.Is(err, unix.EDEADLK) {
+			return err
+		}
+		if sessions := v.fileLocks.ListCycleSessions(request); !slices.Equal(sessions, recalledSessions) {
+			recalledSessions, batch = sessions, v.recalls.Start(coherence.Releases, protocol.FileID{}, sessions...)
+		}
+		intervalContext, cancel := context.WithTimeout(ctx, cycleCheckInterval)
+		confirmedSessions := batch.WaitForAnswers(intervalContext)
+		cancel()
+		if v.fileLocks.HasCycle(request, confirmedSessions) {
+			return unix.EDEADLK
+		}
 	}
+	return ctx.Err()
 }
 
 // changeLock executes an OpLock. One record is both its intent and its outcome.
