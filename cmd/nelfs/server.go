@@ -32,7 +32,10 @@ func init() {
 	})
 }
 
-func runServer(ctx context.Context, configPath string) error {
+func runServer(signalContext context.Context, configPath string) error {
+	// Volumes serve calls during manager.Close, so the control API, map changes and revocations last until it returns.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(signalContext))
+	defer cancel()
 	settings, err := config.LoadServer(configPath)
 	if err != nil {
 		return err
@@ -83,7 +86,6 @@ func runServer(ctx context.Context, configPath string) error {
 	configure(settings.ClusterMap)
 	close(ready)
 
-	ctx, cancel := context.WithCancel(ctx)
 	var following sync.WaitGroup
 	following.Go(func() { followServerMap(ctx, controlServer, settings.ClusterMap, credentials, configure) })
 	if len(manager.Failure()) == 0 {
@@ -92,13 +94,13 @@ func runServer(ctx context.Context, configPath string) error {
 	select {
 	case err = <-result:
 	case err = <-manager.Failure():
-	case <-ctx.Done():
+	case <-signalContext.Done():
 		logger.Info("stopping")
 	}
-	cancel()
-	following.Wait()
 	// Volumes are handed over through etcd, whose traffic passes through the listener.
 	err = errors.Join(err, manager.Close())
+	cancel()
+	following.Wait()
 	etcd.Close()
 	return errors.Join(err, service.Close())
 }

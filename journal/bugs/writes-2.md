@@ -1,6 +1,6 @@
 # writes-2: a stopping server misses revocations while it undoes a large write
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,12 +12,12 @@ After `SIGTERM` during a 112 MiB overwrite on a slow disk, a revoked host read f
 
 ## Cause
 
-`SIGTERM` ends the control server and the following of the map and revocations before `manager.Close`, which now serves calls until `EndLargeWrites` returns.
+`SIGTERM` ended the control server and the following of the map and revocations before `manager.Close`, which serves calls until `EndLargeWrites` returns.
 
-## Attempts
+## Fix
 
-None; there was no time. Those three should end after `manager.Close`.
+Those three end after `manager.Close`. A closing manager starts no volume, and refuses `switch` and `force-primary`, which would have waited for its exit. `Configure` still waits for a volume that the map removes. Skipping it lost, since the server would confirm the removal of a volume that it still serves.
 
 ## Test
 
-`stopping_server_serves_revoked_host.py`, an expected failure.
+`TestStoppingServerAppliesRevocations` in test/deploy, `TestClosingManagerStartsNoVolume` and `TestRemovalDuringCloseWaitsForTheVolume` in internal/mirror/failover, and `stopping_server_serves_revoked_host.py`.

@@ -1,6 +1,6 @@
 # writes-3: a planned restart during a large overwrite keeps the server's other volumes down
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -8,16 +8,18 @@ The write tester.
 
 ## Symptom
 
-A `stat` on another volume of that server gives `ETIMEDOUT`.
+A `stat` on another volume of that server gave `ETIMEDOUT`.
 
 ## Cause
 
-Each volume runs `EndLargeWrites` in its own `Detach`. One without a large write closes at once, and stays down until the process has exited and restarted.
+Each volume ran `EndLargeWrites` in its own `Detach`. One without a large write closed at once, and stayed down until the process had exited and restarted.
 
-## Attempts
+## Fix
 
-None; there was no time. All volumes should end their large writes before any detaches.
+In `manager.Close`, a volume that is not handed over serves until each volume has ended its large writes. A handover waits for no other volume.
+
+Cost: those volumes close after the undo and after the other volumes' flush for a handover, instead of beside them. Their own large writes wait for the restart, as before.
 
 ## Test
 
-`restart_in_large_overwrite_times_out_other_volume.py`, an expected failure.
+`TestCloseServesOtherVolumesDuringAnUndo` and `TestUndoDoesNotDelayAHandover` in internal/mirror/failover, and `restart_in_large_overwrite_times_out_other_volume.py`.

@@ -42,12 +42,17 @@ type Manager struct {
 	options Options
 	failure chan error
 
+	configureMu sync.Mutex // held by Configure, and taken before mu
+	isClosing   bool       // guarded by configureMu
+
 	// mu is never held during I/O, and is taken before a role's.
 	mu        sync.Mutex
 	roles     map[string]*role
 	closeErrs map[string]error // role.closeErr of each volume that has been stopped
 	hasDuties bool             // the server is needed even if none of its volumes works
 	changed   chan struct{}    // closed when a volume's role, term or peer changes
+	// servingAtClose has the roles that answered calls when Close began.
+	servingAtClose []*role
 }
 
 // NewManager returns a Manager without volumes.
@@ -56,8 +61,10 @@ func NewManager(options Options) *Manager {
 }
 
 // Configure starts and stops volumes, and returns once each new unmirrored one
-// serves or has failed. Calls must not overlap each other or Close.
+// serves or has failed. Once Close has begun, it starts none.
 func (m *Manager) Configure(volumes map[string]config.ServerVolume, clusterMap config.ClusterMap) {
+	m.configureMu.Lock()
+	defer m.configureMu.Unlock()
 	if err := m.stopRoles(func(r *role) bool {
 		settings, ok := volumes[r.name]
 		return !ok || settings != r.settings || m.findAssignment(r.name, clusterMap).key != r.getAssignment().key
@@ -68,11 +75,11 @@ func (m *Manager) Configure(volumes map[string]config.ServerVolume, clusterMap c
 	m.mu.Lock()
 	m.hasDuties = clusterMap.Authority != "" || len(clusterMap.Coordinators)+len(clusterMap.EtcdEndpoints) > 0
 	for name, settings := range volumes {
-		if m.roles[name] == nil {
+		if r := m.roles[name]; r != nil {
+			r.setAssignment(m.findAssignment(name, clusterMap))
+		} else if !m.isClosing {
 			m.roles[name] = startRole(m, name, settings, m.findAssignment(name, clusterMap))
 			started = append(started, m.roles[name])
-		} else {
-			m.roles[name].setAssignment(m.findAssignment(name, clusterMap))
 		}
 	}
 	m.mu.Unlock()
@@ -100,7 +107,32 @@ func (m *Manager) findAssignment(name string, clusterMap config.ClusterMap) (a a
 }
 
 // Close stops every volume. A primary first offers its volume to the standby.
-func (m *Manager) Close() error { return m.stopRoles(func(*role) bool { return true }) }
+func (m *Manager) Close() error {
+	m.configureMu.Lock()
+	m.isClosing = true
+	m.mu.Lock()
+	for _, r := range m.roles {
+		if r.getState().isServing() {
+			m.servingAtClose = append(m.servingAtClose, r)
+		}
+	}
+	m.mu.Unlock()
+	m.configureMu.Unlock()
+	return m.stopRoles(func(*role) bool { return true })
+}
+
+// waitForLargeWrites returns once no volume has a large write to undo for Close, and at once before Close.
+func (m *Manager) waitForLargeWrites() {
+	m.mu.Lock()
+	roles := m.servingAtClose
+	m.mu.Unlock()
+	for _, r := range roles {
+		select {
+		case <-r.largeWritesEnded:
+		case <-r.done:
+		}
+	}
+}
 
 func (m *Manager) stopRoles(isSelected func(*role) bool) (err error) {
 	selected := m.getRoles()
@@ -109,7 +141,8 @@ func (m *Manager) stopRoles(isSelected func(*role) bool) (err error) {
 		r.cancel()
 	}
 	for name, r := range selected {
-		err = errors.Join(err, <-r.result)
+		<-r.done
+		err = errors.Join(err, r.runErr)
 		m.mu.Lock()
 		delete(m.roles, name)
 		m.closeErrs[name] = r.closeErr

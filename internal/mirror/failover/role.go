@@ -36,11 +36,15 @@ type role struct {
 	logger   *slog.Logger
 
 	cancel      context.CancelFunc
-	started     chan struct{} // closed once it serves, has failed, or depends on etcd
+	canceled    <-chan struct{} // closed by cancel
+	started     chan struct{}   // closed once it serves, has failed, or depends on etcd
 	markStarted func()
-	result      chan error // receives the error of closing it
+	done        chan struct{} // closed once it has stopped
+	runErr      error         // the error of closing it; set before done is closed
 	wake        chan struct{}
 	commands    chan command
+	// largeWritesEnded is closed once its volume has no large write to undo after cancel.
+	largeWritesEnded chan struct{}
 	// pendingForce receives the result of a command that waits for the disk to be closed.
 	pendingForce chan error
 	// closeErr is nil if the replica last served, and then left its tree complete and durable.
@@ -61,6 +65,8 @@ type state struct {
 	follower Follower // set while it follows
 }
 
+func (s state) isServing() bool { return s.Role == RoleUnmirrored || s.term != nil }
+
 // command is an administrator's request, which the role's goroutine executes.
 type command struct {
 	isForce bool // otherwise it is a switch
@@ -70,13 +76,17 @@ type command struct {
 func startRole(m *Manager, name string, settings config.ServerVolume, a assignment) *role {
 	r := &role{
 		manager: m, name: name, settings: settings, storage: m.options.NewStorage(name, settings), logger: m.options.Logger.With("volume", name),
-		started: make(chan struct{}), result: make(chan error, 1), wake: make(chan struct{}, 1), commands: make(chan command),
-		closeErr: errNotServed, assignment: a, state: state{Status: Status{Role: RoleWaiting, IsOpening: true}},
+		started: make(chan struct{}), done: make(chan struct{}), wake: make(chan struct{}, 1), commands: make(chan command),
+		largeWritesEnded: make(chan struct{}), closeErr: errNotServed, assignment: a, state: state{Status: Status{Role: RoleWaiting, IsOpening: true}},
 	}
 	r.markStarted = sync.OnceFunc(func() { close(r.started) })
 	var ctx context.Context
 	ctx, r.cancel = context.WithCancel(context.Background())
-	go func() { r.result <- r.run(ctx) }()
+	r.canceled = ctx.Done()
+	go func() {
+		defer close(r.done)
+		r.runErr = r.run(ctx)
+	}()
 	return r
 }
 

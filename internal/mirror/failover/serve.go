@@ -195,6 +195,13 @@ func (s *service) stop(cause error) error {
 		}
 		s.term.primary.Close()
 	}
+	if cause == nil { // The role is canceled, so this is its last stop.
+		s.volume.EndLargeWrites()
+		close(s.largeWritesEnded)
+		if s.volume.Err() == nil { // It is not handed over, so it would be down until the process has restarted.
+			s.manager.waitForLargeWrites()
+		}
+	}
 	s.storage.Detach(cmp.Or(cause, errNotPrimary))
 	failure := s.volume.Err()
 	err := s.volume.Close()

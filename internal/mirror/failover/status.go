@@ -119,6 +119,8 @@ func (m *Manager) sendCommand(ctx context.Context, name string, request command)
 	select {
 	case r.commands <- request:
 		return <-request.result
+	case <-r.canceled:
+		return fmt.Errorf("this server is stopping volume %q; check `nelfs status`, and repeat the command", name)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

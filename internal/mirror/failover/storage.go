@@ -43,6 +43,7 @@ type Volume interface {
 	Attach()
 	GetWitness() protocol.Witness
 	EndDeferral() error
+	EndLargeWrites()
 	Fail(cause error) error
 	NewPrimary(replica.Membership) Primary
 }
