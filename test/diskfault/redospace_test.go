@@ -108,6 +108,8 @@ func TestRedoFitsAfterAStagedWrite(t *testing.T) {
 		require.Len(t, stagePaths, 1)
 		stage, err := os.OpenFile(stagePaths[0], os.O_WRONLY, 0) // it takes the space of a much larger stage
 		require.NoError(t, err)
+		// XFS keeps 2 MiB of speculative preallocation until the last close, which another test's child delays until its execve.
+		require.NoError(t, stage.Truncate(int64(write.Length)))
 		require.NoError(t, errors.Join(unix.Fallocate(int(stage.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, redoFreeSize-5<<20), stage.Sync(), stage.Close()))
 		f.client.MustCall(write)
 		content := f.appendOutput(t)
