@@ -22,18 +22,26 @@ var (
 	// commonDirectoryModules count whatever nsswitchPath lists, since getent can be a wrapper that sees another file.
 	commonDirectoryModules = []string{"ldap", "sss"}
 
-	passwdLinePattern = regexp.MustCompile(`(?m)^\s*passwd[ \t]*:([^#\n]*)`)
+	// probeUIDs are root and nobody, which /etc/passwd lists. A module may answer for a low uid without its directory.
+	probeUIDs = []string{"0", "65534"}
+
+	passwdLinePattern = regexp.MustCompile(`(?m)^\s*(passwd|passwd_compat)[ \t]*:([^#\n]*)`)
 	actionPattern     = regexp.MustCompile(`\[[^\]]*\]`)
 )
 
 // listDirectoryModules returns the modules of the passwd database that are not local.
-func listDirectoryModules() (modules []string, _ error) {
+func listDirectoryModules() ([]string, error) {
 	text, err := os.ReadFile(nsswitchPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	for _, match := range passwdLinePattern.FindAllSubmatch(text, -1) {
-		modules = strings.Fields(actionPattern.ReplaceAllString(string(match[1]), " "))
+	modulesByDatabase := map[string][]string{}
+	for _, match := range passwdLinePattern.FindAllStringSubmatch(string(text), -1) {
+		modulesByDatabase[match[1]] = strings.Fields(actionPattern.ReplaceAllString(match[2], " "))
+	}
+	modules := modulesByDatabase["passwd"]
+	if slices.Contains(modules, "compat") {
+		modules = append(modules, modulesByDatabase["passwd_compat"]...)
 	}
 	return slices.DeleteFunc(modules, func(module string) bool { return slices.Contains(localModules, module) }), nil
 }
@@ -48,18 +56,28 @@ func (n NameService) checkDirectoryAvailable(ctx context.Context) error {
 	if err != nil || len(listed) == 0 {
 		return err
 	}
+	for _, uid := range probeUIDs {
+		if err := n.probeModules(ctx, listed, uid); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// probeModules returns an error if /etc/passwd lists uid, and no directory module answers for it.
+func (n NameService) probeModules(ctx context.Context, listed []string, uid string) error {
 	modules := slices.Concat(listed, commonDirectoryModules)
-	findRoot := func(services string) error {
-		_, err := NameService(append(n.getCommand(), "--service="+services)).getEntry(ctx, "passwd", "0")
+	findUser := func(services string) error {
+		_, err := NameService(append(n.getCommand(), "--service="+services)).getEntry(ctx, "passwd", uid)
 		return err
 	}
 	// The lookup reaches the files only if every module is unavailable.
-	if err := findRoot(strings.Join(append(modules, "files"), " [NOTFOUND=return] ")); errors.Is(err, ErrNotFound) {
+	if err := findUser(strings.Join(append(modules, "files"), " [NOTFOUND=return] ")); errors.Is(err, ErrNotFound) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if err := findRoot(strings.Join(modules, " ")); !errors.Is(err, ErrNotFound) { // The directory may list uid 0 too.
+	if err := findUser(strings.Join(modules, " ")); !errors.Is(err, ErrNotFound) { // The directory may list uid too.
 		return err
 	}
 	return fmt.Errorf("the NSS modules %q are unavailable (if they are unused, remove them from passwd in %s)", listed, nsswitchPath)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -38,12 +39,18 @@ func TestRefreshOfUserNeedsADirectoryModule(t *testing.T) {
 	const (
 		unavailable = `case "$1" in *files) echo root:x:0:0;; *) exit 2;; esac`
 		listsRoot   = `[ "$4" = 0 ] || exit 2; echo root:x:0:0`
+		// With nss_min_uid, nslcd answers NOTFOUND for uid 0 during an outage too.
+		unavailableAboveMinimumUID = `case "$1 $4" in *"files 65534") echo nobody:x:65534:65534;; *) exit 2;; esac`
 	)
 	for _, test := range []struct {
 		nsswitch, getent string
 		isConfirmed      bool
 	}{
 		{"passwd: files [SUCCESS=return NOTFOUND=continue] ldap\n", unavailable, false},
+		{"passwd: files ldap\n", unavailableAboveMinimumUID, false},
+		{"passwd: compat\npasswd_compat: ldap\n", unavailable, false},
+		{"passwd: compat\n", unavailable, true},
+		{"passwd: files\npasswd_compat: ldap\n", unavailable, true},
 		{"passwd: files ldap\n", "exit 2", true},
 		{"passwd: files ldap\n", listsRoot, true},
 		{"#passwd: ldap\npasswd: files [SUCCESS=merge] systemd # ldap\ngroup: ldap\n", unavailable, true},
@@ -52,7 +59,7 @@ func TestRefreshOfUserNeedsADirectoryModule(t *testing.T) {
 		replaceGetent(t, test.getent)
 		isGranted, err := refreshUnlistedUser(t)
 		require.False(t, isGranted)
-		require.Equal(t, test.isConfirmed, err == nil, "%+v: %v", test, err)
+		assert.Equal(t, test.isConfirmed, err == nil, "%+v: %v", test, err)
 	}
 }
 
