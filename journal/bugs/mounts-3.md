@@ -1,6 +1,6 @@
 # mounts-3: A one-way partition of a page owner makes other clients wait over 30 s
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,12 +12,16 @@ A client owned a mapped file's pages, and could send to the server but received 
 
 ## Cause
 
-From reading: the first call waits for 24 s with the kernel's inode lock. The second then sends its request, whose wait time lacks the time behind that lock. It does not fail at once, because `Pending.getExpiry` in internal/server/coherence counts the owner's timeout from the last time that it was heard, which is up to 13 s into the partition.
+The first call waits for 24 s with the kernel's inode lock. The second then sends its request, whose wait time lacks the time behind that lock. It does not fail at once, because `Pending.getExpiry` in internal/server/coherence counts the owner's timeout from the last time that it was heard, which is up to 13 s into the partition.
 
-## Attempts
+## Fix
 
-None, for lack of time. The mount could report the call's real start, which it has since [journal-34](journal-34.md), in the request's wait time.
+The server notes when a call times out on a recall that is 20 s old, and whose owner is silent. Until that owner's next frame, each call that began at most 4 s before that, or later, fails at once. The script now takes 24.0 s.
+
+Reporting the call's real start from the mount lost: each queued call needs a minimum wait, and those add up. Counting the owner's timeout from the recall lost, since it would also fail calls that are already waiting and can still succeed.
+
+Cost: once one call on the file has timed out, new ones fail although the owner's outage may end within 22 s.
 
 ## Test
 
-`one_way_partition_of_owner_exceeds_timeout.py` shows the bug.
+`TestOwnerThatFallsSilentDuringRecallIsWaitedForOnce` in internal/server/coherence fails without the fix. `one_way_partition_of_owner_exceeds_timeout.py` passes.

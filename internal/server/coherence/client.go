@@ -23,6 +23,8 @@ type recall struct {
 	sentAt     time.Duration
 	done       chan struct{}
 	queuedDone chan struct{} // nil if none is queued
+	// timedOutAt is the first call's timeout in the owner's current silence, if it is later than Client.heardAt.
+	timedOutAt time.Duration
 	// A call has returned without waiting for this recall, or for the queued one.
 	isOverdue, isQueuedOverdue bool
 }

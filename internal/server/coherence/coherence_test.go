@@ -152,3 +152,22 @@ func TestPageOwnerOutlastsLongestOutage(t *testing.T) {
 		requireWait(t, table.Start(DirtyPages, testFile, 1), outageTime+5*time.Second)
 	})
 }
+
+func TestOwnerThatFallsSilentDuringRecallIsWaitedForOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lastFrameTime, outageTime, laterCallTime = 13 * time.Second, 20 * time.Second, 15 * time.Second
+		var table Table
+		connectClient(&table, 1)
+		client, start := table.GetClient(1), time.Now()
+		time.AfterFunc(lastFrameTime, client.MarkHeard)
+		time.AfterFunc(lastFrameTime+outageTime, func() {
+			client.MarkHeard()
+			client.Acknowledge(1)
+			client.Acknowledge(2)
+		})
+		require.NotEmpty(t, table.Start(DirtyPages, testFile, 1).Wait(start.Add(OwnerTimeout)))
+		requireWait(t, table.Start(DirtyPages, testFile, 1), 0, 1)
+		require.Empty(t, table.Start(DirtyPages, testFile, 1).Wait(start.Add(laterCallTime+OwnerTimeout)), "a call that began earlier keeps its timeout")
+		requireWait(t, table.Start(DirtyPages, testFile, 1), OwnerTimeout, 1)
+	})
+}

@@ -94,7 +94,7 @@ func (b Batch) WaitForAnswers(ctx context.Context) (answered []uint64) {
 
 func (p Pending) wait(deadline time.Time) (isAnswered bool) {
 	for {
-		expiry, isLeaseEnd := p.getExpiry()
+		expiry, isLeaseEnd := p.getExpiry(deadline)
 		select {
 		case <-p.done:
 			return true
@@ -104,8 +104,12 @@ func (p Pending) wait(deadline time.Time) (isAnswered bool) {
 		case p.client.table.IsInterrupted():
 			return false
 		case !now.Before(expiry), !now.Before(deadline):
-			if p.kind == Attributes || p.kind == CleanPages { // the call proceeds, or has taken effect
+			switch p.kind {
+			case Attributes, CleanPages: // the call proceeds, or has taken effect
 				p.client.markOverdue(p.recall, p.done)
+			case DirtyPages:
+				p.recordOwnerTimeout()
+			default:
 			}
 			return isLeaseEnd && !now.Before(expiry)
 		case deadline.Before(expiry):
@@ -115,9 +119,20 @@ func (p Pending) wait(deadline time.Time) (isAnswered bool) {
 	}
 }
 
+// recordOwnerTimeout notes that a call has failed on an old recall to a silent owner.
+func (p Pending) recordOwnerTimeout() {
+	c := p.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	heardAt, now := time.Duration(c.heardAt.Load()), time.Since(c.createdAt)
+	if p.recall.timedOutAt <= heardAt && now-p.recall.sentAt >= WritebackTimeout && now-heardAt >= AnswerTimeout {
+		p.recall.timedOutAt = now
+	}
+}
+
 // getExpiry returns when the recall is overdue unless the client is heard before,
 // and whether the client has by then lost the pages that it was asked to drop.
-func (p Pending) getExpiry() (expiry time.Time, isLeaseEnd bool) {
+func (p Pending) getExpiry(deadline time.Time) (expiry time.Time, isLeaseEnd bool) {
 	c := p.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -128,6 +143,10 @@ func (p Pending) getExpiry() (expiry time.Time, isLeaseEnd bool) {
 		leaseEnd, limit := heardAt+PageLeaseTimeout, start+WritebackTimeout
 		return c.createdAt.Add(min(leaseEnd, limit)), leaseEnd <= max(limit, time.Since(c.createdAt))
 	case DirtyPages:
+		// A call with so late a deadline may have waited in its kernel for the one that has timed out.
+		if timedOutAt := p.recall.timedOutAt; timedOutAt > heardAt && deadline.Sub(c.createdAt) > timedOutAt+WritebackTimeout {
+			return c.createdAt.Add(timedOutAt), false
+		}
 		limit := start + WritebackTimeout
 		if time.Since(c.createdAt) >= limit && limit-heardAt >= AnswerTimeout { // it is silent, so its next frame moves start
 			return c.createdAt.Add(heardAt + OwnerTimeout), false
