@@ -334,7 +334,7 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 	switch appends := flags == protocol.FlagAppend; {
 	case !status.Ok():
 		return 0, status
-	case appends && !t.findAppendBuffer(data):
+	case appends && !t.mayContinueUntrackedWrite() && !t.findAppendBuffer(data):
 		return 0, t.refuseRequest(splitAppendReason)
 	case !isFromRing || !losesOffset(openFlags) || appends && len(t.matches) == 0:
 		return flags, fuse.OK

@@ -55,6 +55,7 @@ type HandleState struct {
 	UpdatedPosition       uint64
 	ProgramDirectory      uint64
 	LostPositions         []uint64 // at most one; gob omits a pointer to zero
+	HasOnlyTrackedWrites  bool     // false from the first release
 }
 
 // LockState is a heldLock and its owner.
@@ -85,7 +86,7 @@ type DirectoryState struct {
 type SplitWriteState struct {
 	SystemCall                             caller.Registers
 	Handle, NextOffset, Remaining, Written uint64
-	IsSent                                 bool
+	IsSent, IsUntracked                    bool
 }
 
 // RenameState is a renameLookups.
@@ -140,15 +141,7 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 	state.LastHandleID, state.FailedUnlocks = fs.handles.lastID, fs.locks.failed
 	for _, h := range fs.handles.byID {
 		writers = append(writers, h.writer)
-		exported := HandleState{
-			ID: h.id, Node: h.node.id, LockSession: h.lockSession.Load(), Remote: h.remote, Holds: h.holds,
-			DeferralFlag: h.deferralFlag, UsesPageCache: h.usesPageCache.Load(), ShortOffsets: h.shortOffsets.export(),
-			StaleOffsets: h.ring.staleOffsets, UpdatedPosition: h.ring.updatedPosition, ProgramDirectory: h.programDirectory.getID(),
-		}
-		if h.ring.lostPosition != nil {
-			exported.LostPositions = []uint64{*h.ring.lostPosition}
-		}
-		state.Handles = append(state.Handles, exported)
+		state.Handles = append(state.Handles, h.export())
 	}
 	for _, owners := range fs.locks.byNode {
 		for owner, locks := range owners {
@@ -158,6 +151,19 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 		}
 	}
 	return state, writers
+}
+
+func (h *handle) export() HandleState {
+	exported := HandleState{
+		ID: h.id, Node: h.node.id, LockSession: h.lockSession.Load(), Remote: h.remote, Holds: h.holds,
+		DeferralFlag: h.deferralFlag, UsesPageCache: h.usesPageCache.Load(), ShortOffsets: h.shortOffsets.export(),
+		StaleOffsets: h.ring.staleOffsets, UpdatedPosition: h.ring.updatedPosition, ProgramDirectory: h.programDirectory.getID(),
+		HasOnlyTrackedWrites: !h.mayHaveUntrackedWrite.Load(),
+	}
+	if h.ring.lostPosition != nil {
+		exported.LostPositions = []uint64{*h.ring.lostPosition}
+	}
+	return exported
 }
 
 func (t *nodeTable) exportNodeLocked(n *node) NodeState {
@@ -189,7 +195,7 @@ func (s *systemCallState) export(id uint32) ThreadState {
 		state.Prediction.Number, state.Prediction.Ticket = s.registers.Number, s.registers.Arguments[5]
 	}
 	if split.remaining > 0 {
-		state.SplitWrite = SplitWriteState{registers, split.handle.id, split.nextOffset, split.remaining, split.written, split.isSent}
+		state.SplitWrite = SplitWriteState{registers, split.handle.id, split.nextOffset, split.remaining, split.written, split.isSent, split.isUntracked}
 	}
 	for _, name := range rename.names {
 		state.Rename.Names = append(state.Rename.Names, name.export())
@@ -236,6 +242,7 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 		h.programDirectory = fs.nodes.byID[open.ProgramDirectory]
 		h.lockSession.Store(open.LockSession)
 		h.usesPageCache.Store(open.UsesPageCache)
+		h.mayHaveUntrackedWrite.Store(!open.HasOnlyTrackedWrites)
 		h.shortOffsets.add(open.ShortOffsets)
 		h.ring.staleOffsets, h.ring.updatedPosition = open.StaleOffsets, open.UpdatedPosition
 		if len(open.LostPositions) > 0 {
@@ -298,7 +305,15 @@ func (fs *fileSystem) importThread(state *ThreadState, nodes nodeFinder) {
 		s.movedDirectory = nodes.find(state.LastMove.Node)
 	}
 	if written := fs.handles.byID[split.Handle]; written != nil {
-		s.splitWrite = splitWrite{handle: written, nextOffset: split.NextOffset, remaining: split.Remaining, written: split.Written, isSent: split.IsSent}
+		s.splitWrite = splitWrite{
+			handle: written, nextOffset: split.NextOffset, remaining: split.Remaining, written: split.Written,
+			isSent: split.IsSent, isUntracked: split.IsUntracked,
+		}
+		// Only an ID links the requests of a call without registers. The call is in progress, since exportTables
+		// drops the others. The predecessor's ID would be invalid if its BPF program has another version.
+		if registers == (caller.Registers{}) {
+			s.id = t.GetSystemCallID()
+		}
 	}
 	if rename.SystemCall == registers {
 		s.renameLookups.files = rename.Files

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"bytes"
 	"context"
+	"math"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -27,6 +28,8 @@ type splitWrite struct {
 	remaining  uint64 // bytes that the kernel has yet to send; zero if there is no such call
 	isSent     bool   // if not, the buffer was unreadable and each request is sent by itself
 	written    uint64 // bytes that the server wrote and the kernel has not been told of
+	// isUntracked: earlier requests may have gone to the first release, so remaining is unbounded and isSent is false.
+	isUntracked bool
 }
 
 func (s *splitWrite) isContinuedBy(target *handle, request *protocol.Request) bool {
@@ -54,6 +57,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	u.node.size.lastWriter.Store(in.Pid)
 	request.Flags = getDeferralFlag(in.Flags)
 	t := u.newTransfer(target, caller.Write, in.Offset, uint64(len(data)))
+	t.adoptUntrackedWrite()
 	if split := &u.getState().splitWrite; !t.resumePositionUpdate() && (!split.isSent || !split.isContinuedBy(target, request)) {
 		flags, status := t.admitWrite(in.Flags, data)
 		if !status.Ok() {
@@ -68,6 +72,25 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		t.recordFailedWrite(in.Flags, status != statusRefused || t.mayBeContinuation)
 	}
 	return uint32(count), status
+}
+
+// adoptUntrackedWrite handles the first WRITE on a handle from the first release. That sends each request by itself, and
+// exports no splitWrite, unless it has decoded a write system call. So this request can be at any index of its buffer,
+// which must not be sent again. The kernel's inode lock keeps other writes from coming between the requests of one.
+func (t *transfer) adoptUntrackedWrite() {
+	split := &t.getState().splitWrite
+	if !t.handle.mayHaveUntrackedWrite.Swap(false) || split.handle == t.handle {
+		return
+	}
+	if kind := t.getSystemCall().Kind; kind != caller.KindWrite && kind != caller.KindWriteVector {
+		*split = splitWrite{handle: t.handle, nextOffset: t.offset, remaining: math.MaxUint64, isUntracked: true}
+	}
+}
+
+// mayContinueUntrackedWrite reports whether the request must be sent by itself, even if it is part of an append.
+func (t *transfer) mayContinueUntrackedWrite() bool {
+	split := &t.getState().splitWrite
+	return split.isUntracked && split.remaining > 0 && split.handle == t.handle && split.nextOffset == t.offset
 }
 
 // isAppend reports whether the server must choose the offset of a write with those O_ and RWF_ flags.
@@ -99,7 +122,8 @@ func (t *transfer) writeFragment(request *protocol.Request) (count uint64, statu
 		count, status = t.fs.sendWrite(t.handle, request)
 	}
 	split.nextOffset, split.remaining = request.Offset+size, split.remaining-size
-	if count < size { // the kernel ends the system call
+	// The kernel ends the system call. An io_uring worker, or a thread without an ID, shows no other end of an untracked write.
+	if count < size || split.isUntracked && t.call.Kind != caller.KindWriteVector && !t.mayBeSplit() {
 		split.remaining = 0
 	}
 	return count, status
