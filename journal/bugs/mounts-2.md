@@ -16,7 +16,13 @@ The other mount's refresh for the lower size is in `truncate_pagecache`, behind 
 
 ## Attempts
 
-None was built: there was no time. Raising the size at once would bring back the loss of caches-1. The next thing to try is to fail the extension when a refresh gives up.
+Raising the size at once would bring back the loss of caches-1. Failing the extension when a refresh gives up would give errors in plain use, for a change that has been applied. Neither was built.
+
+A prototype failed each READ of several pages that kept the refresh in `truncate_pagecache`, and let its claim go on in the background. The kernel ignores a readahead's error, and reads the one page that it needs again. The script then had no failure in 899 rounds, against 3 in 413.
+
+It was discarded, since the cycle remains if that one page is the file's new last page: with a mapping of 4,096 bytes and a lower size of 4,000, 1 of 1,050 rounds failed. `truncate_inode_pages_range` must lock that page, and failing its READ would give `SIGBUS`. The prototype also had a race: a drop could skip the READ's pages between the end of the claim and the READ's removal from `pageCache.waiting`.
+
+[mounts-4](mounts-4.md) is a similar cycle.
 
 ## Test
 
