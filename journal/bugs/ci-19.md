@@ -1,6 +1,6 @@
 # ci-19: two fault tests lost their proxies for 25 s
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,11 +12,19 @@ A run of `.ci/run`.
 
 ## Cause
 
-Not known. The test process runs the proxies, so it probably stopped. `test/scale`, which overloads the machine on purpose, had just started, and the load average reached 517. A `ps` also blocked for about 10 s, which would fit a page fault that holds the test process's `mmap_lock` ([vfork-in-tests](../vfork-in-tests.md)).
+The test process, which runs the proxies, was slow but did not stop: it relayed a reset and a handshake within those 25 s, which began with the probes of `TestUnreachableServer`.
 
-## Attempts
+The probes block about 1,700 threads. Each keeps its P until the runtime has created a thread to take that over, one at a time, and all other goroutines wait in the same queues.
 
-`make test` runs `test/scale` after the other packages. The failure has not been reproduced.
+That is slow when the process gets little CPU time. The kernel shares the CPUs by session (`sched_autogroup_enabled`). Each node has its own, while the test process shares one with all workload processes. In a later run of `.ci/run`, 50 other sessions were busy, this one had up to 250 runnable threads, and the process mostly got less than half a CPU. Going from 488 to 1,650 threads took it 24 s.
+
+With the session's weight lowered beside busy loops, the two tests together delayed a timer of the test process by up to 10 s. `TestUnreachableServer` failed as above, and `TestConnectionCuts` timed out in its set-up. Alone under the same load, `TestConnectionCuts` passed with no delay of 1 s.
+
+## Fix
+
+`TestUnreachableServer` runs only its own subtests in parallel. Its checks are unchanged. It adds about a minute to the package's serial part.
+
+Two guesses were wrong. The slow creation of threads occurs without `test/scale`, which now runs by itself. And no parallel test maps a file behind a proxy: beside loops of `mmap` and `runtime.GC`, those that map one never delayed an `mmap` by 200 ms.
 
 ## Test
 

@@ -117,7 +117,6 @@ func TestCallsQueuedThroughManyShortOutages(t *testing.T) {
 	r.finishInPartition()
 }
 
-// The old call cannot end before the new one, which holds the directory's lock.
 // The lookups of one call repeat on one directory, as those of a loop of calls do.
 func TestSymlinkChainThroughManyShortOutages(t *testing.T) {
 	r := startRepeatedOutages(t)
@@ -134,6 +133,7 @@ func TestSymlinkChainThroughManyShortOutages(t *testing.T) {
 	r.finishInPartition()
 }
 
+// The old call cannot end before the new one, which holds the directory's lock.
 func TestOldCallQueuedBehindNewCall(t *testing.T) {
 	r := startRepeatedOutages(t)
 	require.NoError(t, os.MkdirAll(r.directory+"/a/b", 0o755))

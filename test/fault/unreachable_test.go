@@ -128,8 +128,9 @@ func takeSnapshot(t *testing.T, directory string) (snapshot []string) {
 	return append(snapshot, appends...)
 }
 
+// The probes block about 1,700 threads. The runtime creates them one at a time, and meanwhile
+// delays all goroutines, those of every Proxy included. So no other test runs in parallel.
 func TestUnreachableServer(t *testing.T) {
-	t.Parallel()
 	for name, outage := range outages {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
