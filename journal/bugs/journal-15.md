@@ -20,10 +20,10 @@ A recall now outlives its connection and its server, and a size is raised by a n
 
 A moved or covered mount finds another path to itself in the mount table. A lazily unmounted one has none, and a descriptor of its own would keep the volume from ending. It therefore stats the file through a program's descriptor in `/proc`, and answers that GETATTR like the lookup. It searches every process if the opener has none.
 
-One case remains: after the loss of a session, a size is old until its turn, one round trip for each open file. `FIONREAD` and `filemap_splice_read` use `i_size` without a request.
+Two cases remain. A mount that is silent for 3 s has old sizes until it has caught up, and after the loss of a session, a size is old until its turn, one round trip for each open file. `FIONREAD` and `filemap_splice_read` use `i_size` without a request.
 
 ## Test
 
 `TestChangesDuringPartitionAreRefreshed` and `TestUndeliveredRefreshOutlivesItsServer` in `test/fault` cover the recalls. `TestNewSessionRefreshesOpenFilesWithoutPause` fails with the pacing. `TestSizeIsLoweredOnMovedMount` and `TestSizeIsLoweredOnDetachedMount` failed without their searches.
 
-`unmounted_volume_keeps_old_size.py` passes, and `new_session_keeps_old_sizes.py` is expected to fail.
+`unmounted_volume_keeps_old_size.py` passes. `silent_mount_keeps_old_size.py` and `new_session_keeps_old_sizes.py` are expected to fail.

@@ -129,7 +129,7 @@ func (t *transition) exit() { t.worker.program = 0 }
 
 // RemoveRefusals prepares the records of a run with silent clients for Check. What
 // such a client may still be using is protected by an error, so EAGAIN, ETXTBSY and
-// a failed page fault are legal at any time. Every success must still be exact.
+// a failed page fault are legal at any time.
 func RemoveRefusals(records []*Record) []*Record {
 	for _, record := range records {
 		if record.Call == Exit && record.Errno == unix.EFAULT {

@@ -110,7 +110,7 @@ func checkFiles(paths []string, clockError time.Duration, hasSilentClients, hasO
 		records = history.ResolveKeptDentryErrors(records)
 	}
 	if hasSilentClients {
-		records = history.RemoveRefusals(records)
+		records = history.RemoveOldSizeResults(history.RemoveRefusals(records))
 	}
 	report := history.Check(records, clockError)
 	for _, violation := range report.Violations {
