@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -29,8 +30,12 @@ const statusRefused = fuse.Status(unix.EOPNOTSUPP)
 // maxRetryCount bounds ringState.retries, in which canceled requests remain.
 const maxRetryCount = 1 << 16
 
+// untrackedReadTimeout is how long after a handoff by the first release, which records no retries, a worker's
+// READ that matches no submission counts as the next part of a split read. EAGAIN would end such a read.
+const untrackedReadTimeout = 10 * time.Second
+
 // ringState is what a handle's asynchronous requests leave for later ones. A handoff
-// drops all but positionState, which at worst fails a request.
+// drops all but positionState and the next parts of split reads, which at worst fails a request.
 type ringState struct {
 	mu           sync.Mutex
 	rings        []caller.Ring      // of the process that made the last request
@@ -38,6 +43,8 @@ type ringState struct {
 	writeFailure fuse.Status        // see recordFailedWrite
 	failedWriter uint32             // the thread whose latest write failed, or zero
 	continuation writeContinuation
+	// untrackedReadEnd is set only by an import; see untrackedReadTimeout.
+	untrackedReadEnd time.Time
 	positionState
 }
 
@@ -263,6 +270,7 @@ func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) 
 		expected, isRetry = state.findRetry(retryKey{size: key.size, offset: key.offset}, true)
 	}
 	_, mayContinue := state.findRetry(retryKey{thread: t.header.Pid, offset: t.offset}, true)
+	mayContinue = mayContinue || isWorker && t.offset > 0 && time.Now().Before(state.untrackedReadEnd)
 	t.findSubmissions(0)
 	if expected.positionMatches != nil {
 		t.matches, t.hasIncompleteRing = append(t.matches, expected.positionMatches...), false

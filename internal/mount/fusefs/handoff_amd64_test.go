@@ -15,10 +15,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/client"
 )
 
-const (
-	handoffFragmentCount = 4
-	handoffFragmentSize  = 1 << 20
-)
+const handoffFragmentCount = 4
 
 // SimulatedWrite is the call of testdata/write-i386.c in the thread ThreadID, on the handle that was opened last.
 type SimulatedWrite struct {

@@ -20,6 +20,7 @@ type TableState struct {
 	Locks                           []LockState
 	FailedUnlocks                   []*protocol.Request
 	Threads                         []ThreadState
+	HasSplitReads                   bool // false from the first release
 }
 
 // NameState is an entryName.
@@ -56,6 +57,13 @@ type HandleState struct {
 	ProgramDirectory      uint64
 	LostPositions         []uint64 // at most one; gob omits a pointer to zero
 	HasOnlyTrackedWrites  bool     // false from the first release
+	SplitReads            []SplitReadState
+}
+
+// SplitReadState is the retryKey of the next part of an io_uring read.
+type SplitReadState struct {
+	Thread     uint32
+	NextOffset uint64
 }
 
 // LockState is a heldLock and its owner.
@@ -138,7 +146,7 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 	fs.nodes.mu.Unlock()
 
 	// Only handlers change the other tables, apart from retryUnlocks.
-	state.LastHandleID, state.FailedUnlocks = fs.handles.lastID, fs.locks.failed
+	state.LastHandleID, state.FailedUnlocks, state.HasSplitReads = fs.handles.lastID, fs.locks.failed, true
 	for _, h := range fs.handles.byID {
 		writers = append(writers, h.writer)
 		state.Handles = append(state.Handles, h.export())
@@ -162,6 +170,11 @@ func (h *handle) export() HandleState {
 	}
 	if h.ring.lostPosition != nil {
 		exported.LostPositions = []uint64{*h.ring.lostPosition}
+	}
+	for key := range h.ring.retries {
+		if key.size == 0 {
+			exported.SplitReads = append(exported.SplitReads, SplitReadState{key.thread, key.offset})
+		}
 	}
 	return exported
 }
@@ -247,6 +260,12 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 		h.ring.staleOffsets, h.ring.updatedPosition = open.StaleOffsets, open.UpdatedPosition
 		if len(open.LostPositions) > 0 {
 			h.ring.lostPosition = &open.LostPositions[0]
+		}
+		for _, split := range open.SplitReads {
+			h.ring.expectRetry(retryKey{thread: split.Thread, offset: split.NextOffset}, retry{})
+		}
+		if !state.HasSplitReads {
+			h.ring.untrackedReadEnd = time.Now().Add(untrackedReadTimeout)
 		}
 		if h.node.handles == nil {
 			h.node.handles = map[*handle]struct{}{}
