@@ -12,13 +12,13 @@ An 8 MiB `write` of a 32-bit program or a coroutine returned its full count, but
 
 ## Cause
 
-These callers have no decoded registers, so only the system call ID links their requests. The handoff has no IDs, so the successor discarded the imported state, took a later request for the first, and sent the whole buffer again.
+These callers have no decoded registers, so only the system call ID links their requests. The handoff had no IDs, so the successor discarded the imported state, took a later request for the first, and sent the whole buffer again.
 
 The first release sends such callers' requests one by one and exports nothing for them, with the same result.
 
 ## Fix
 
-The successor reads the ID of a thread whose split write has no registers during the import. Exporting the ID lost: it would be invalid after a change of the BPF program.
+The handoff carries the ID ([handoffs-3](handoffs-3.md)). After a change of the BPF program that is invalid, so the import then reads the ID of each thread whose split write has no registers.
 
 The first write on a handle from the first release is sent request by request, as that release did, unless it is a `write` that the release would have tracked. A comparison with the buffer cannot replace this, since a buffer of zeros starts with each of its parts.
 

@@ -16,7 +16,7 @@ The ended call's state stays, in case more of its buffer becomes readable. The h
 
 ## Fix
 
-The predecessor drops that state if the thread has entered another system call. A thread that makes no system call at all from its write until the handoff still has it.
+The predecessor drops that state if the thread has entered another system call. That missed a thread that makes no system call at all from its write until the handoff, which [handoffs-3](handoffs-3.md) covers.
 
 ## Test
 

@@ -46,6 +46,7 @@ type threadRecord struct {
 type tracker struct {
 	*trackerMemory
 	links []link.Link // keep the programs attached until the process exits
+	mapID ebpf.MapID
 }
 
 var getTracker = sync.OnceValues(func() (*tracker, error) {
@@ -104,7 +105,7 @@ func searchLinks() (*tracker, error) {
 				return nil, fmt.Errorf("map BPF map %d: %w", mapID, err)
 			}
 			delete(linksByMap, mapID)
-			return &tracker{memory, links}, nil
+			return &tracker{memory, links, mapID}, nil
 		}
 	}
 	if err := iterator.Err(); err != nil {
@@ -162,6 +163,15 @@ const TrackingRemedy = "run the mount as root in the host's PID namespace, with 
 func TrackSystemCalls() error {
 	_, err := getTracker()
 	return err
+}
+
+// GetTrackerID returns zero without TrackSystemCalls. Two running processes with the same result have the same SystemCallIDs.
+func GetTrackerID() uint32 {
+	tracker, err := getTracker()
+	if err != nil {
+		return 0
+	}
+	return uint32(tracker.mapID)
 }
 
 // SystemCallID tells one system call of a thread from its others. Zero means unknown.

@@ -76,6 +76,8 @@ type LockState struct {
 // is only a shortcut, and is discarded.
 type ThreadState struct {
 	ID                      uint32
+	SystemCallID            caller.SystemCallID
+	TrackerID               uint32 // for which SystemCallID is valid
 	IsWalkingAgain          bool
 	LastDirectory, LastMove DirectoryState
 	SplitWrite              SplitWriteState
@@ -129,10 +131,10 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 	fs.threads.byID.visitAll(func(id uint32, thread *thread) { // no upcall holds a thread, so this excludes everybody
 		fs.discardAnswers(&thread.state)
 		fs.discardAnnouncement(thread)
-		if callID := thread.state.id; callID != 0 && callID != thread.GetSystemCallID() {
-			thread.state.splitWrite = splitWrite{} // the successor has no ID to tell that its call has ended
+		// A successor with another TrackerID could not tell that the call has ended.
+		if callID := thread.state.id; callID == 0 || callID == thread.GetSystemCallID() {
+			state.Threads = append(state.Threads, thread.state.export(id))
 		}
-		state.Threads = append(state.Threads, thread.state.export(id))
 	})
 
 	fs.nodes.mu.Lock()
@@ -195,7 +197,7 @@ func (t *nodeTable) exportNodeLocked(n *node) NodeState {
 func (s *systemCallState) export(id uint32) ThreadState {
 	split, rename, p, registers := &s.splitWrite, &s.renameLookups, &s.prediction, s.registers.GetRegisters()
 	state := ThreadState{
-		ID: id, IsWalkingAgain: s.isWalkingAgain, DeferredFailures: s.deferredFailures,
+		ID: id, SystemCallID: s.id, TrackerID: caller.GetTrackerID(), IsWalkingAgain: s.isWalkingAgain, DeferredFailures: s.deferredFailures,
 		LastDirectory: DirectoryState{s.lastDirectory.getID(), registers},
 		LastMove:      DirectoryState{s.movedDirectory.getID(), registers},
 		Rename:        RenameState{SystemCall: registers, Files: rename.files},
@@ -328,11 +330,11 @@ func (fs *fileSystem) importThread(state *ThreadState, nodes nodeFinder) {
 			handle: written, nextOffset: split.NextOffset, remaining: split.Remaining, written: split.Written,
 			isSent: split.IsSent, isUntracked: split.IsUntracked,
 		}
-		// Only an ID links the requests of a call without registers. The call is in progress, since exportTables
-		// drops the others. The predecessor's ID would be invalid if its BPF program has another version.
-		if registers == (caller.Registers{}) {
-			s.id = t.GetSystemCallID()
-		}
+	}
+	if state.SystemCallID != 0 && state.TrackerID == caller.GetTrackerID() {
+		s.id = state.SystemCallID
+	} else if s.splitWrite.handle != nil && registers == (caller.Registers{}) {
+		s.id = t.GetSystemCallID() // nothing else links this call's requests; exportTables has dropped the ended calls
 	}
 	if rename.SystemCall == registers {
 		s.renameLookups.files = rename.Files

@@ -1,6 +1,9 @@
 package fusefs
 
 import (
+	"errors"
+	"log/slog"
+	"os/exec"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -13,6 +16,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 const (
@@ -52,4 +56,52 @@ func TestSplitRingReadAcrossHandoffs(t *testing.T) {
 		time.Sleep(untrackedReadTimeout)
 		require.Equal(t, fuse.EAGAIN, admitFragment(upgraded, 9), "after untrackedReadTimeout")
 	})
+}
+
+// SimulateFailureAcrossHandoff defers a failure in a shell's read, and exports that thread. It returns
+// the failure that a successor has for that call, and the one for the identical call that follows.
+func (o *Observer) SimulateFailureAcrossHandoff(failure fuse.Status, results *[2]fuse.Status) error {
+	command := exec.Command("sh", "-c", "while read -r line; do echo; done")
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr, command.Start()); err != nil {
+		return err
+	}
+	header := &fuse.InHeader{NodeId: fusedev.RootID, Caller: fuse.Caller{Pid: uint32(command.Process.Pid)}}
+	var echoErr error
+	startNextRead := func() {
+		_, writeErr := input.Write([]byte{'\n'})
+		_, readErr := output.Read(make([]byte, 1))
+		echoErr = errors.Join(echoErr, writeErr, readErr)
+		thread := caller.NewThread(header.Pid)
+		defer thread.Close()
+		for echoErr == nil {
+			if call := thread.ReadSystemCall(); call.Number == unix.SYS_READ && call.StackPointer != 0 {
+				return
+			}
+			time.Sleep(waitInterval)
+		}
+	}
+	startNextRead()
+	u := o.fs.beginUpcall(header)
+	u.getSystemCall()
+	u.getState().deferredFailures = []deferredFailure{{Status: failure}}
+	exported := u.getState().export(header.Pid)
+	u.end()
+	for index := range results {
+		successor, _ := newFileSystem(o, "/", Options{Logger: slog.Default()})
+		successor.importTables(&TableState{Threads: []ThreadState{exported}}, nil)
+		u = successor.beginUpcall(header)
+		results[index] = u.getDeferredFailure(protocol.Node{})
+		u.end()
+		startNextRead()
+	}
+	return errors.Join(echoErr, input.Close(), command.Wait())
+}
+
+func TestDeferredFailureEndsWithItsCallAcrossHandoff(t *testing.T) {
+	m := startObservedMount(t)
+	var results [2]fuse.Status
+	require.NoError(t, m.observer.Call("Observer.SimulateFailureAcrossHandoff", fuse.ENOENT, &results))
+	require.Equal(t, [2]fuse.Status{fuse.ENOENT, fuse.OK}, results)
 }
