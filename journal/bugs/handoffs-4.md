@@ -16,7 +16,7 @@ The handoff interrupts the wait and parks the request. The successor starts it a
 
 ## Attempts
 
-None. The handoff could carry the start of the outage for a parked request.
+None was built. The handoff could carry the start of the outage for a parked request, but a wrong start would fail a lock request during a short pause, which is worse than a late failure.
 
 ## Test
 
