@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
@@ -78,6 +79,62 @@ func TestRedoIsExemptFromQuotas(t *testing.T) {
 				requireContent(t, m, fmt.Sprint(index), data)
 			}
 			require.Equal(t, unix.EDQUOT, client.Call(newMakeNode("new", unix.S_IFDIR, "")).Errno)
+		})
+	}
+}
+
+// Each case adds more names to the alias notes or the orphan directory than fit in an XFS inode.
+func TestRedoIsExemptFromTheProjectQuotaOfTheStateDirectory(t *testing.T) {
+	t.Parallel()
+	const fileCount = 40
+	for _, op := range []protocol.Op{protocol.OpCreate, protocol.OpUnlink} {
+		t.Run(op.String(), func(t *testing.T) {
+			t.Parallel()
+			m := startMachineWithQuotas(t, "xfs")
+			runQuotaCommand := func(command string) {
+				output, err := exec.Command("xfs_quota", "-x", "-c", command, m.Image.Mountpoint).CombinedOutput()
+				require.NoError(t, err, "%s", output)
+			}
+			m.Stop()
+			require.NoError(t, errors.Join(m.Image.Unmount(), m.Image.Mount("prjquota")))
+			runQuotaCommand("project -s -p " + m.Image.Mountpoint + " 42")
+			require.NoError(t, m.Start())
+			client := m.NewClient("client")
+			if op == protocol.OpCreate { // recovery needs a note to set the mtime of an append-only directory
+				backing, err := os.Open(m.Options.ExportDirectory)
+				require.NoError(t, err)
+				require.NoError(t, errors.Join(tree.SetInodeFlag(int(backing.Fd()), tree.AppendOnlyFlag, true), backing.Close()))
+			} else {
+				for index := range fileCount {
+					client.Open(fmt.Sprint(index), 0)
+				}
+			}
+			restartServer(t, m, client) // which syncs the tree
+
+			var created []machine.File
+			for index := range fileCount {
+				if op == protocol.OpCreate {
+					created = append(created, client.Open(fmt.Sprint(index), 0))
+				} else {
+					client.MustCall(machine.NewRequest(op, fmt.Sprint(index)))
+				}
+			}
+			require.NoError(t, m.Image.ShutDown())
+			m.Stop()
+			require.NoError(t, errors.Join(m.Image.Unmount(), m.Image.Mount("prjquota")))
+			for index := range fileCount { // take the inode numbers, so that the redo of a creation needs an alias
+				require.NoError(t, os.WriteFile(m.GetPath(fmt.Sprint("local", index)), nil, 0o600))
+			}
+			runQuotaCommand("limit -p bhard=4k 42")
+
+			restartServer(t, m, client)
+			for _, file := range created {
+				require.Empty(t, client.ReadFile(file))
+			}
+			entries, err := os.ReadDir(m.Options.ExportDirectory)
+			require.NoError(t, err)
+			require.Len(t, entries, fileCount+len(created))
+			require.Equal(t, unix.ENOSPC, client.Call(newMakeNode("new", unix.S_IFDIR, "")).Errno, "the quota is no longer enforced")
 		})
 	}
 }

@@ -124,8 +124,11 @@ func (d *Directory) List() (files []protocol.FileID) {
 }
 
 // Link gives file a hidden link, unless it has one.
-func (d *Directory) Link(file *tree.File) error {
-	err := d.AddName(func() error { return file.LinkWithPrivilege(d.getFD(), FormatName(file.ID)) })
+func (d *Directory) Link(file *tree.File) error { return d.LinkWithRetry(file, d.AddName) }
+
+// LinkWithRetry is Link with retry in place of AddName.
+func (d *Directory) LinkWithRetry(file *tree.File, retry func(link func() error) error) error {
+	err := retry(func() error { return file.LinkWithPrivilege(d.getFD(), FormatName(file.ID)) })
 	if err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}

@@ -104,5 +104,5 @@ func (v *Volume) restoreTimes(file *tree.File, accessTime, modifyTime protocol.T
 	if err := file.Stat(); err != nil {
 		return err
 	}
-	return v.suspendAppendOnly(file, setTimes)
+	return v.retryWithoutQuotas(func() error { return v.suspendAppendOnly(file, setTimes) }) // its note may need a block
 }

@@ -47,6 +47,8 @@ type executionDriver interface {
 	stampDirectory(directory *tree.File) (protocol.Timestamp, error)
 	// runAsUser runs the system call with the intent's credentials.
 	runAsUser(action func() error) error
+	// linkOrphan gives file its hidden link.
+	linkOrphan(file *tree.File) error
 	// linkTemporary gives the file of an OpCreateTemporary its hidden link.
 	linkTemporary() error
 }
@@ -131,7 +133,7 @@ func (e *execution) runCall(execute func(*execution) error) error {
 		if err != nil {
 			return err
 		}
-		if err := v.orphans.Link(victim); err != nil {
+		if err := e.driver.linkOrphan(victim); err != nil {
 			return err
 		}
 		if err := v.step("orphan-linked"); err != nil {

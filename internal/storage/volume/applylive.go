@@ -101,6 +101,8 @@ func (e *liveExecution) runAsUser(action func() error) error {
 	return e.volume.runAllocating(e.Credentials, action)
 }
 
+func (e *liveExecution) linkOrphan(file *tree.File) error { return e.volume.orphans.Link(file) }
+
 // linkTemporary pins the file until its creator has a hold. It must not lock the inode
 // instead, since the holder of that lock may be waiting for room in the log.
 func (e *liveExecution) linkTemporary() error {

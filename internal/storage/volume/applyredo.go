@@ -80,8 +80,16 @@ func (e *redoExecution) runAsUser(action func() error) error {
 	return err
 }
 
+// linkOrphan is exempt from quotas if the call may have been acknowledged.
+func (e *redoExecution) linkOrphan(file *tree.File) error {
+	if !e.mayBeAcknowledged {
+		return e.volume.orphans.Link(file)
+	}
+	return e.volume.orphans.LinkWithRetry(file, e.volume.retryWithReserve)
+}
+
 // linkTemporary needs no pin, since the reaper is not running.
-func (e *redoExecution) linkTemporary() error { return e.volume.orphans.Link(e.target) }
+func (e *redoExecution) linkTemporary() error { return e.linkOrphan(e.target) }
 
 // reportOpenFailure accepts only a file that was freed after the reply, or that the live call could not open either.
 func (e *redoExecution) reportOpenFailure(callErr error) (*record.Record, error) {

@@ -224,7 +224,8 @@ func settleCreation(e *execution) (bool, error) {
 	if err := e.parent.Stat(); err != nil {
 		return false, err
 	}
-	return false, e.volume.suspendAppendOnly(e.parent, func() error { return unix.Unlinkat(e.parent.FD, e.Entry.Name, flags) })
+	unlink := func() error { return unix.Unlinkat(e.parent.FD, e.Entry.Name, flags) }
+	return false, e.volume.retryWithoutQuotas(func() error { return e.volume.suspendAppendOnly(e.parent, unlink) })
 }
 
 // listInitialXattrs returns the names of the xattrs that a new file in parent gets.

@@ -260,7 +260,7 @@ func (f *follower) repeatIntent(change loggedChange) error {
 		return err
 	}
 	f.noted[0] = append(f.noted[0], own)
-	return f.notes.add(own)
+	return v.retryWithoutQuotas(func() error { return f.notes.add(own) })
 }
 
 // settleSyncedFile copies what the primary's kernel chose for a change that is not

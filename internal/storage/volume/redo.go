@@ -210,7 +210,7 @@ func (r *redo) restoreAliases(change loggedChange) {
 func (r *redo) redoIntent(change loggedChange) error {
 	own, err := r.repeatSuccess(change)
 	if err == nil && own != change.end.Effects.NewFile {
-		return r.notes.add(own)
+		return r.volume.retryWithoutQuotas(func() error { return r.notes.add(own) })
 	}
 	return err
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
 )
 
 // No quota may refuse the redo of an acknowledged call: a grace period may have ended since, and redo may come
@@ -12,10 +14,12 @@ import (
 // so its limits are turned off for that one step, and a note lets the next start turn them on after a crash.
 // The allocating calls of every volume on that file system wait meanwhile. Lock order: orphans.UseSpace, then tree.Allocate.
 
-const suspendedQuotasNoteFormat = "quotas-suspended-%x"
+// suspendedQuotasXattr is that note: an xattr of the progress marker, with the suspended flags in hexadecimal. XFS applies
+// no limit to a trusted xattr, whereas a project's quota can refuse the block for a name in the state directory.
+const suspendedQuotasXattr = "trusted.nelfs.suspended-quotas"
 
 // retryWithoutQuotas runs action, and runs it again without limits if a quota may have refused it.
-// By the lock order, action must not use the orphans' space or reserve, as a hidden link does.
+// By the lock order, action must not use the orphans' space or reserve, as orphans.Link does.
 func (v *Volume) retryWithoutQuotas(action func() error) error {
 	err := action()
 	if !isDiskFull(err) { // a project's quota gives ENOSPC
@@ -38,9 +42,8 @@ func (v *Volume) repeatWithoutQuotas(action func() error, err error) error {
 	if flags == 0 || !isDiskFull(err) {
 		return err
 	}
-	note, noteErr := v.addNote(fmt.Sprintf(suspendedQuotasNoteFormat, flags))
-	if noteErr != nil {
-		return errors.Join(err, noteErr)
+	if noteErr := unix.Fsetxattr(v.marker.file.FD, suspendedQuotasXattr, fmt.Appendf(nil, "%x", flags), 0); noteErr != nil {
+		return errors.Join(err, fmt.Errorf("set xattr %s of %q: %w", suspendedQuotasXattr, v.marker.path, noteErr))
 	}
 	if v.tree.SetQuotaEnforcement(flags, false) == nil {
 		if err := v.step("quotas-suspended"); err != nil {
@@ -51,7 +54,14 @@ func (v *Volume) repeatWithoutQuotas(action func() error, err error) error {
 	if enforceErr := v.enforceQuotas(flags); enforceErr != nil {
 		return v.fail(enforceErr)
 	}
-	return cmp.Or(os.Remove(note), err)
+	return cmp.Or(v.removeSuspendedQuotasXattr(), err)
+}
+
+func (v *Volume) removeSuspendedQuotasXattr() error {
+	if err := unix.Fremovexattr(v.marker.file.FD, suspendedQuotasXattr); err != nil {
+		return fmt.Errorf("remove xattr %s of %q: %w", suspendedQuotasXattr, v.marker.path, err)
+	}
+	return nil
 }
 
 func (v *Volume) enforceQuotas(flags uint32) error {
@@ -63,14 +73,16 @@ func (v *Volume) enforceQuotas(flags uint32) error {
 
 // restoreQuotas completes a retryWithoutQuotas that a crash interrupted.
 func (v *Volume) restoreQuotas() error {
-	return v.settleNotes(func(name string) (bool, error) {
-		var flags uint32
-		if _, err := fmt.Sscanf(name, suspendedQuotasNoteFormat, &flags); err != nil {
-			return false, nil
-		}
-		if err := v.enforceQuotas(flags); err != nil { // it has been mounted without them since
-			v.options.Logger.Warn("cannot enforce the quotas that an interrupted recovery had suspended", "error", err, "remedy", "mount the file system with its quota options")
-		}
-		return true, nil
-	})
+	value, err := v.marker.file.ReadXattr(suspendedQuotasXattr)
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EOPNOTSUPP) {
+		return nil
+	}
+	flags, parseErr := strconv.ParseUint(string(value), 16, 32)
+	if err := cmp.Or(err, parseErr); err != nil {
+		return fmt.Errorf("read xattr %s of %q: %w", suspendedQuotasXattr, v.marker.path, err)
+	}
+	if err := v.enforceQuotas(uint32(flags)); err != nil { // it has been mounted without them since
+		v.options.Logger.Warn("cannot enforce the quotas that an interrupted recovery had suspended", "error", err, "remedy", "mount the file system with its quota options")
+	}
+	return v.removeSuspendedQuotasXattr()
 }
