@@ -16,7 +16,13 @@ The handoff parks a page READ, whose page stays locked. The drop in `Client.Susp
 
 ## Attempts
 
-None. `dropUnlockedPages` could also skip the ranges of parked READs, which `fusedev` would have to list.
+A trial build made `dropUnlockedPages` skip the parked READs too. The script passed in 4 of 5 runs: in 3 the pass skipped one parked READ, and 1 needed no second pass. In the run that failed, the pass found no parked READ. That fits a fault that begins after `stopReceiving`: its READ stays in the kernel's queue with its page locked, and the mount does not know its range. Any program can fault during the wait, so the change only narrows the bug, and it was left out.
+
+Not tried:
+
+- Dropping all pages before `stopReceiving`, while READs are still received and can be skipped. That lengthens every handoff.
+- Bisecting a blocked pass, which needs no ranges, but blocks several threads for each locked page.
+- Giving up on the successor before the page lease ends. That would fail slow upgrades, which have 10 s today.
 
 ## Test
 
