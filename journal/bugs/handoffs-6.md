@@ -1,6 +1,6 @@
 # handoffs-6: an upgrade or a reconnection of one mount gives another client a false ETXTBSY
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -8,16 +8,23 @@ The tester of clients and in-place upgrades.
 
 ## Symptom
 
-A file is opened for writing and closed on one mount, and then run on another. In 20 upgrades of the first mount, 5 of 2522 `execve` calls failed, and none of 12839 with the first release. In 20 connection resets, 14 of 1456 failed, and 20 of 1853 with the first release. An open for writing after the program has exited can fail too.
+A file is opened for writing and closed on one mount, and then run on another. In 20 upgrades of the first mount, 9 of 2528 `execve` calls failed. In 20 connection resets, 18 of 1990 failed, and 2 opens for writing after the program had exited. The first release has it too, at a reset.
 
 ## Cause
 
-From the code: until `connection.isReasserted`, the server counts the previous connection's holds, and `sendReleasesLocked` withholds some releases, but it acknowledges recalls. So `drainReleases` is answered while the server still counts the closed file.
+The release of a closed file is lost with its connection, and the server counts that connection's holds until the reassertion ends. The end waits for the client's page drops and retransmitted mutations, but the client answers a drain before. So `checkNoHolders` refused the call for a file that was closed.
 
-## Attempts
+## Fix
 
-None was built. Withholding the acknowledgment until the reassertion ends can deadlock: that waits for the retransmitted calls, which may be queued behind a recall to this client. The server could instead wait, with a timeout, for the end of a holder's reassertion before it refuses the call.
+If a holder remains after the drain and its reassertion has not ended, `checkNoHolders` waits for that end, for up to 3 s, and looks again. The protocol is unchanged. Afterwards no call failed in 20 upgrades (2582 `execve` calls) or in 20 resets (2592).
+
+Two options lost:
+
+- Withholding the answer to the drain until the reassertion ends. That delays the drains for locks too, and a retransmitted mutation may be queued behind the same recall.
+- Ignoring the previous connection's holds once the client has answered. Only those protect a create whose reply was lost.
+
+Cost: a correct `ETXTBSY` can take 3 s longer while its holder reconnects. A client whose reassertion takes longer than that, for example to write back a large mapping, keeps its holds like a silent one. The README lists that remainder, and the test's case "reassertion times out" shows it.
 
 ## Test
 
-`upgrade_gives_false_text_busy.py` is expected to fail.
+`TestTextBusyCheckWaitsForReassertion` in internal/server, and `upgrade_gives_false_text_busy.py`, also with `FAULT=reset`.

@@ -160,6 +160,17 @@ func (p Pending) getExpiry(deadline time.Time) (expiry time.Time, isLeaseEnd boo
 	}
 }
 
+// WaitForReassertions blocks until all of reassertions are closed, for AnswerTimeout at most.
+// It also returns at deadline, and at Interrupt.
+func (t *Table) WaitForReassertions(reassertions []<-chan struct{}, deadline time.Time) {
+	if expiry := time.Now().Add(AnswerTimeout); expiry.Before(deadline) {
+		deadline = expiry
+	}
+	for _, done := range reassertions {
+		t.waitUntil(done, deadline)
+	}
+}
+
 // waitUntil blocks until done is closed, until deadline, or until Interrupt.
 func (t *Table) waitUntil(done <-chan struct{}, deadline time.Time) {
 	timer := time.NewTimer(time.Until(deadline))

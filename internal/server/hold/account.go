@@ -32,6 +32,9 @@ func (t *Table) OpenAccount(session uint64, sendRecall func(*protocol.Recall)) *
 	if h == nil {
 		return nil
 	}
+	if h.current != nil && h.reasserted == nil {
+		h.reasserted = make(chan struct{})
+	}
 	t.lastNumber++
 	h.current = &Account{
 		table: t, holder: h, number: t.lastNumber, isFirst: h.current == nil, sendRecall: sendRecall,
@@ -108,6 +111,9 @@ func (a *Account) CompleteReassertion() {
 	mayHaveReleased := !a.isFirst || a.holder.isUnknown
 	a.holder.validFrom = max(a.holder.validFrom, a.number)
 	t.markKnownLocked(a.holder)
+	if a.holder.current == a {
+		a.holder.signalReassertedLocked()
+	}
 	t.hasVoid = t.hasVoid || !a.isFirst
 	t.mu.Unlock()
 	if mayHaveReleased {

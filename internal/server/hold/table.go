@@ -23,6 +23,15 @@ type holder struct {
 	current   *Account // nil until the session connects
 	validFrom uint32   // entries of accounts with a lower number are void
 	isUnknown bool     // it was recovered from the log and has not reasserted
+	// reasserted is nil unless accounts before current are valid. It is closed when they become void.
+	reasserted chan struct{}
+}
+
+func (h *holder) signalReassertedLocked() {
+	if h.reasserted != nil {
+		close(h.reasserted)
+		h.reasserted = nil
+	}
 }
 
 // Listener is told when files may have lost their last HoldReference.
@@ -74,6 +83,7 @@ func (t *Table) RemoveSession(session uint64) {
 		delete(t.bySession, session)
 		delete(t.byIndex, h.index)
 		t.markKnownLocked(h)
+		h.signalReassertedLocked()
 		t.hasVoid = true
 	}
 	t.mu.Unlock()
@@ -153,6 +163,19 @@ func (t *Table) GetAccount(session uint64) *Account {
 		return h.current
 	}
 	return nil
+}
+
+// ListReassertions returns a channel for each of sessions whose earlier connections'
+// holds still count. It is closed when those become void.
+func (t *Table) ListReassertions(sessions []uint64) (reassertions []<-chan struct{}) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, session := range sessions {
+		if h := t.bySession[session]; h != nil && h.reasserted != nil {
+			reassertions = append(reassertions, h.reasserted)
+		}
+	}
+	return reassertions
 }
 
 func (t *Table) isValidLocked(e entry) bool {

@@ -120,6 +120,20 @@ func (v *Volume) drainReleases(call *Call, sessions []uint64) {
 	state.silentSessions = append(state.silentSessions, call.waitForRecalls(batch)...)
 }
 
+// waitForReassertions follows drainReleases. A client that has reconnected answers a drain
+// while its previous connection's holds still count, and those include files that it has closed.
+// The wait needs its timeout: a reassertion ends after the client's retransmitted mutations, which may be waiting here.
+func (v *Volume) waitForReassertions(call *Call, sessions []uint64) {
+	isSilent := func(id uint64) bool { return slices.Contains(call.clientWait.silentSessions, id) }
+	reassertions := v.holds.ListReassertions(sessions)
+	if len(reassertions) == 0 || slices.ContainsFunc(sessions, isSilent) { // a silent session keeps its holds, which decides the call
+		return
+	}
+	call.prepareClientWait()
+	defer call.resumeWork()
+	v.recalls.WaitForReassertions(reassertions, call.clientWait.deadline)
+}
+
 // finishRecalls precedes the reply to a mutation, and to each of its
 // retransmissions. It runs without locks, which the other clients' calls need.
 func (v *Volume) finishRecalls(call *Call, changes *changeSet, isDuplicate bool) {

@@ -38,6 +38,7 @@ func (v *Volume) checkNoHolders(call *Call, findHolders func() []uint64) error {
 		return nil
 	}
 	v.drainReleases(call, holders)
+	v.waitForReassertions(call, findHolders())
 	if len(findHolders()) > 0 {
 		return unix.ETXTBSY
 	}
