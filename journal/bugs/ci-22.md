@@ -20,6 +20,8 @@ An idle file loses its mark within 2 s, and its next write is then flushed. With
 
 The tests' in-process server already has no background flush or sync. It now also keeps idle marks (`Options.KeepsIdleMarks`). The random sequences and the replicas' tests, which run the background work, still let marks expire.
 
+A developer who did not write the change found that no test then noticed marks that expire before their replay. `TestDeferredWritesOutlastTheTimeoutIfNoCallWaits` therefore lets them expire after its restart, and that bug is in the list of injected ones.
+
 ## Test
 
 That test, which passed with the pause.

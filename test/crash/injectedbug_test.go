@@ -77,6 +77,7 @@ var interleavingBugs = []injectedBug{
 	{"whiteout does not sync", "storage/volume/mutate.go", "if in.MakesWhiteout() || p.", "if p."},
 	{"creation of the last inodes does not sync", "storage/volume/mutate.go", "|| p.isShortOfInodes", ""},
 	{"failed replay removes the mark", "storage/volume/markchange.go", "e.SetsMark(), e.Op == protocol.OpWrite && e.count == 0:", "false:"},
+	{"marks expire before their replay", "storage/volume/marks.go", " && len(t.replays) == 0", ""},
 	{"truncation zeroes nothing", "storage/volume/content.go", "if start < end {", "if false {"},
 	{"zeros of a hole replace an unlogged payload", "storage/volume/content.go", "min(-start%maxBlockSize, end-start)", "-start%maxBlockSize"},
 	{"failed rename keeps its hidden link", "storage/volume/redo.go", "&& change.hasFailedRemoval()", "&& false"},

@@ -41,6 +41,7 @@ func TestDeferredWritesOutlastTheTimeoutIfNoCallWaits(t *testing.T) {
 	writer.MustCall(newDeferrableAppend(file, "durable"))
 	replay := sendDeferredAppend(t, writer, file, ", deferred")
 	m.CutPower()
+	m.Options.KeepsIdleMarks = false
 	require.NoError(t, m.Start())
 
 	time.Sleep(3 * m.Options.ReplayTimeout)

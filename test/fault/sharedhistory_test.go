@@ -58,15 +58,20 @@ func (h *sharedHistory) recordAndCheck(disturb func(index int)) history.Report {
 
 func (h *sharedHistory) pauseClient(duration time.Duration) {
 	node := fmt.Sprint("client", rand.N(mountCount))
-	h.cluster.PauseNode(node)
-	time.Sleep(duration)
+	h.recording.RecordSilence(node, func() {
+		h.cluster.PauseNode(node)
+		time.Sleep(duration)
+	})
 	h.cluster.ResumeNode(node)
 }
 
 func (h *sharedHistory) delayReplies(duration time.Duration) {
-	proxy := h.cluster.GetProxy(rand.N(mountCount), 0)
-	proxy.SetBlocked(false, true)
-	time.Sleep(duration)
+	client := rand.N(mountCount)
+	proxy := h.cluster.GetProxy(client, 0)
+	h.recording.RecordSilence(fmt.Sprint("client", client), func() {
+		proxy.SetBlocked(false, true)
+		time.Sleep(duration)
+	})
 	proxy.SetBlocked(false, false)
 }
 

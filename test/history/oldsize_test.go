@@ -2,30 +2,36 @@ package history
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 )
 
 func TestOnlyOldSizesOfSilentClientsAreRemoved(t *testing.T) {
-	const second = int64(time.Second)
+	seekEnd, endOfFile := Record{Call: SeekEnd, Position: 2 * blockSize}, Record{Call: Sendfile, Offset: 2}
+	zeroLoad := Record{Call: Load, Offset: 2, Data: string(holeBlock)}
 	for name, test := range map[string]struct {
-		seekEndTime int64
-		record      Record
-		isRemoved   bool
+		worker            string
+		firstEnd, lastEnd int64
+		first, last       Record
+		isRemoved         bool
 	}{
-		"end of file long after a reply":    {second, Record{Call: Sendfile, Offset: 2}, true},
-		"padding long after a reply":        {second, Record{Call: Load, Offset: 2, Data: string(holeBlock)}, true},
-		"end of file after a delayed reply": {8 * second, Record{Call: Sendfile, Offset: 2}, false},
-		"end of file below the seen size":   {second, Record{Call: CopyRange, Offset: 1}, false},
-		"data":                              {second, Record{Call: Sendfile, Offset: 2, Data: "a"}, false},
-		"a size from the mount":             {second, Record{Call: SeekEnd, Offset: 2}, false},
+		"end of file after the silence":   {"silent", 10, 90, seekEnd, endOfFile, true},
+		"padding after the silence":       {"silent", 10, 90, seekEnd, zeroLoad, true},
+		"a reply that is recorded late":   {"silent", 50, 51, seekEnd, endOfFile, true},
+		"end of file before the silence":  {"silent", 10, 15, seekEnd, endOfFile, false},
+		"a reply after the silence":       {"silent", 85, 90, seekEnd, endOfFile, false},
+		"another mount":                   {"healthy", 10, 90, seekEnd, endOfFile, false},
+		"end of file below the seen size": {"silent", 10, 90, seekEnd, Record{Call: CopyRange, Offset: 1}, false},
+		"end of file below an own write":  {"silent", 10, 90, Record{Call: Write, Offset: 2, Data: "a"}, endOfFile, false},
+		"zero in a file of fixed size":    {"silent", 10, 90, Record{Call: Truncate, Offset: 4}, zeroLoad, false},
+		"data":                            {"silent", 10, 90, seekEnd, Record{Call: Sendfile, Offset: 2, Data: "a"}, false},
+		"a size from the mount":           {"silent", 10, 90, seekEnd, seekEnd, false},
 	} {
 		remaining := RemoveOldSizeResults([]*Record{
-			makeRecord("A", 0, test.seekEndTime, Record{Call: SeekEnd, Position: 2 * blockSize}),
-			makeRecord("B", 0, 8*second, Record{Call: SeekEnd, Position: 3 * blockSize}),
-			makeRecord("A", 9*second, 10*second, test.record),
-		})
+			makeRecord(test.worker, 0, test.firstEnd, test.first),
+			makeRecord("other", 0, 88, Record{Call: SeekEnd, Position: 3 * blockSize}),
+			makeRecord(test.worker, test.lastEnd, test.lastEnd, test.last),
+		}, []Silence{{WorkerSuffix: "silent", Start: 20, End: 80}})
 		assert.Equal(t, test.isRemoved, len(remaining) == 2, name)
 	}
 }

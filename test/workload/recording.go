@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/test/dirpair"
 	"nelmark.example/nelfs/test/history"
@@ -34,6 +35,20 @@ type Recording struct {
 	Processes     []*Process
 	// HasSilentClients makes Verify accept the errors that protect what a paused or dead client may be using.
 	HasSilentClients bool
+	silences         []history.Silence
+}
+
+// RecordSilence runs silence, which pauses or cuts off the mount of node. With HasSilentClients,
+// Verify then accepts the old sizes that history.RemoveOldSizeResults describes.
+func (r *Recording) RecordSilence(node string, silence func()) {
+	readClock := func() int64 {
+		var now unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // fails only for an invalid clock
+		return now.Nano()
+	}
+	start := readClock()
+	silence()
+	r.silences = append(r.silences, history.Silence{WorkerSuffix: "-" + node, Start: start, End: readClock()})
 }
 
 // StartRecording spreads the workers of each group over mountPaths, which show
@@ -124,6 +139,7 @@ func (r *Recording) Verify(t *testing.T) history.Report {
 		require.NoError(t, err, "%s", output)
 	}
 	arguments := []string{"check", fmt.Sprint("--silent-clients=", r.HasSilentClients), fmt.Sprint("--old-kernel=", !dirpair.ProbeKernel(t).KeepsDentryAfterError)}
+	arguments = append(arguments, "--silences="+string(MustGet(json.Marshal(r.silences))))
 	check := StartProcess(t, exec.Command(historyProgram, append(arguments, r.recordFiles...)...))
 	<-check.Exited
 	t.Logf("history: %s", &check.stdout)

@@ -86,14 +86,19 @@ func newCheckCommand() *cobra.Command {
 	}
 	clockError := command.Flags().Duration("clock-error", 0, "largest difference between the clocks of two workers")
 	hasSilentClients := command.Flags().Bool("silent-clients", false, "accept the errors that protect what a paused or dead client may be using")
+	silencesJSON := command.Flags().String("silences", "[]", "for --silent-clients: a JSON list of {WorkerSuffix, Start, End}, the times in which a mount's sizes may be old")
 	hasOldKernel := command.Flags().Bool("old-kernel", false, "check ENOMEM as a denial or timeout, for a kernel that invalidates a dentry after those")
 	command.RunE = func(_ *cobra.Command, paths []string) error {
-		return checkFiles(paths, *clockError, *hasSilentClients, *hasOldKernel)
+		var silences []history.Silence
+		if err := json.Unmarshal([]byte(*silencesJSON), &silences); err != nil {
+			return fmt.Errorf("--silences: %w", err)
+		}
+		return checkFiles(paths, *clockError, silences, *hasSilentClients, *hasOldKernel)
 	}
 	return command
 }
 
-func checkFiles(paths []string, clockError time.Duration, hasSilentClients, hasOldKernel bool) error {
+func checkFiles(paths []string, clockError time.Duration, silences []history.Silence, hasSilentClients, hasOldKernel bool) error {
 	var records []*history.Record
 	for _, path := range paths {
 		file, err := os.Open(path)
@@ -110,7 +115,7 @@ func checkFiles(paths []string, clockError time.Duration, hasSilentClients, hasO
 		records = history.ResolveKeptDentryErrors(records)
 	}
 	if hasSilentClients {
-		records = history.RemoveOldSizeResults(history.RemoveRefusals(records))
+		records = history.RemoveOldSizeResults(history.RemoveRefusals(records), silences)
 	}
 	report := history.Check(records, clockError)
 	for _, violation := range report.Violations {
