@@ -18,7 +18,7 @@ The probe for an outage looked up uid 0, which nslcd answers without a search if
 
 The probe looks up uid 65534 too, and counts the modules of `passwd_compat`. The revoked uid cannot serve as the probe, which needs a user that the files list.
 
-Two cases remain under permissions-10: `compat` with its default of NIS, and `nss_min_uid` on a server whose `/etc/passwd` lacks uid 65534.
+Three cases remain under permissions-10: `compat` with its default of NIS, `nss_min_uid` on a server whose `/etc/passwd` lacks uid 65534, and a higher minimum ([stops-1](stops-1.md)).
 
 ## Test
 

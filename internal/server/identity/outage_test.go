@@ -92,3 +92,21 @@ func TestRefreshOfUserFailsIfAnotherUserCannotBeRenewed(t *testing.T) {
 	_, err := resolver.Refresh(protocol.Credentials{UID: unlistedUID})
 	require.ErrorIs(t, err, failure)
 }
+
+func TestRefreshOfMembershipNeedsADirectoryModule(t *testing.T) {
+	const unavailableModules = `case "$1" in *files) echo root:x:0:0; exit;; esac` + "\n"
+	replaceNSSwitch(t, "passwd: files ldap\n")
+	for name, localFiles := range map[string]string{
+		"local group": `[ "$1" = group ] || exit 2; echo render:x:6000:`,
+		"local user":  `case "$1" in passwd) echo "ann:x:$3:100::/:";; initgroups) echo ann;; *) exit 2;; esac`,
+	} {
+		for _, modules := range []string{"", unavailableModules} {
+			replaceGetent(t, modules+localFiles)
+			resolver, err := NewDirectoryResolver(nil)
+			require.NoError(t, err)
+			isGranted, err := resolver.Refresh(protocol.Credentials{UID: unlistedUID, Groups: []uint32{6000}})
+			require.False(t, isGranted)
+			assert.Equal(t, modules == "", err == nil, "%s: %v", name, err)
+		}
+	}
+}

@@ -99,8 +99,8 @@ func (r *Resolver) Refresh(claimed protocol.Credentials) (isGranted bool, _ erro
 		return true, nil
 	}
 	account, err := r.source.findAccount(claimed.UID)
-	if isUnlisted(err) && r.nameService != nil {
-		if err = r.checkNameService(claimed.Groups); err == nil { // an outage may have ended since the first answer
+	if (isUnlisted(err) || err == nil && !account.hasGroups(claimed.Groups)) && r.nameService != nil {
+		if err = r.checkNameService(claimed.Groups, err == nil); err == nil { // an outage may have ended since the first answer
 			r.source.discardAccount(claimed.UID)
 			account, err = r.source.findAccount(claimed.UID)
 		}
@@ -119,13 +119,16 @@ func isUnlisted(err error) bool {
 	return isFound
 }
 
-// checkNameService follows the answer that a user is not listed, which NSS also gives while it cannot reach its directory.
-func (r *Resolver) checkNameService(groups []uint32) error {
+// checkNameService follows the answer that a user or a membership is not listed, which NSS also gives while it cannot reach its directory.
+func (r *Resolver) checkNameService(groups []uint32, isUserListed bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
+	if err := r.nameService.checkDirectoryAvailable(ctx); err != nil || isUserListed {
+		return err
+	}
 	if len(groups) == 0 {
 		source, _ := r.source.(*directorySource) // which has the name service
-		return errors.Join(r.nameService.checkDirectoryAvailable(ctx), source.checkLatestUser(ctx))
+		return source.checkLatestUser(ctx)
 	}
 	if _, err := r.nameService.getEntry(ctx, "group", fmt.Sprint(groups[0])); err != nil {
 		return fmt.Errorf("its name service finds neither the user nor the group, as in an outage (if both are deleted, revoke the user alone): %w", err)
