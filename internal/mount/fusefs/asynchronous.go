@@ -336,8 +336,13 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 		return 0, t.refuseRequest("an append cannot be told from another write of the same size")
 	}
 	isFromRing := t.origin != caller.Synchronous && t.origin != caller.LinuxAIO
-	if isFromRing {
+	if t.origin != caller.Synchronous && t.followsUntrackedAppend() && (len(t.matches) == 0 || flags == protocol.FlagAppend) {
+		flags, t.mayBeContinuation = protocol.FlagAppend, true
+	} else if isFromRing {
 		flags, status = t.verifyAppendFlag(openFlags, flags, data)
+	}
+	if flags == protocol.FlagAppend {
+		t.trackAppendIfFirstPart(data)
 	}
 	switch appends := flags == protocol.FlagAppend; {
 	case !status.Ok():
@@ -390,6 +395,8 @@ func (t *transfer) verifyAppendFlag(openFlags uint32, flags protocol.Flags, data
 	}
 	state.mu.Unlock()
 	switch hasAppendMode := isAppend(openFlags, 0); {
+	case flags == protocol.FlagAppend && hasAppendMode && t.mayContinueUntrackedWrite(): // the first release appended the earlier parts
+		return flags, fuse.OK
 	case flags == protocol.FlagAppend && !mayAppend && (end != 0 || hasAppendMode):
 		return 0, t.refuseRequest("an io_uring write resembles an append but has another offset, so its queue entry has been reused")
 	case end != 0, hasAppendMode && flags == protocol.FlagAppend && !supportsNoAppend():

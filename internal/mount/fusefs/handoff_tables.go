@@ -96,7 +96,7 @@ type DirectoryState struct {
 type SplitWriteState struct {
 	SystemCall                             caller.Registers
 	Handle, NextOffset, Remaining, Written uint64
-	IsSent, IsUntracked                    bool
+	IsSent, IsUntracked, IsAppend          bool
 }
 
 // RenameState is a renameLookups.
@@ -210,7 +210,7 @@ func (s *systemCallState) export(id uint32) ThreadState {
 		state.Prediction.Number, state.Prediction.Ticket = s.registers.Number, s.registers.Arguments[5]
 	}
 	if split.remaining > 0 {
-		state.SplitWrite = SplitWriteState{registers, split.handle.id, split.nextOffset, split.remaining, split.written, split.isSent, split.isUntracked}
+		state.SplitWrite = SplitWriteState{registers, split.handle.id, split.nextOffset, split.remaining, split.written, split.isSent, split.isUntracked, split.isAppend}
 	}
 	for _, name := range rename.names {
 		state.Rename.Names = append(state.Rename.Names, name.export())
@@ -328,7 +328,7 @@ func (fs *fileSystem) importThread(state *ThreadState, nodes nodeFinder) {
 	if written := fs.handles.byID[split.Handle]; written != nil {
 		s.splitWrite = splitWrite{
 			handle: written, nextOffset: split.NextOffset, remaining: split.Remaining, written: split.Written,
-			isSent: split.IsSent, isUntracked: split.IsUntracked,
+			isSent: split.IsSent, isUntracked: split.IsUntracked, isAppend: split.IsAppend,
 		}
 	}
 	if state.SystemCallID != 0 && state.TrackerID == caller.GetTrackerID() {

@@ -1,8 +1,11 @@
 package fusefs
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
 	"os/exec"
 	"runtime"
 	"testing"
@@ -16,12 +19,14 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/sys/uring"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 const (
 	handoffFragmentSize = 1 << 20
 	handoffHandleID     = 1
+	ringWriteOpcode     = 23
 )
 
 // importIntoNewTables returns an unmounted file system with state, which has one handle.
@@ -104,4 +109,44 @@ func TestDeferredFailureEndsWithItsCallAcrossHandoff(t *testing.T) {
 	var results [2]fuse.Status
 	require.NoError(t, m.observer.Call("Observer.SimulateFailureAcrossHandoff", fuse.ENOENT, &results))
 	require.Equal(t, [2]fuse.Status{fuse.ENOENT, fuse.OK}, results)
+}
+
+// MarkHandlesUntracked gives every handle the state that it has after a handoff by the first release.
+func (o *Observer) MarkHandlesUntracked(_ struct{}, _ *struct{}) error {
+	o.fs.handles.mu.Lock()
+	defer o.fs.handles.mu.Unlock()
+	for _, h := range o.fs.handles.byID {
+		h.mayHaveUntrackedWrite.Store(true)
+	}
+	return nil
+}
+
+// makeSplitBuffer returns the data of three full requests and a partial one. Each byte is step times the index of its request.
+func makeSplitBuffer(t *testing.T, step int) []byte {
+	buffer := mapBuffer(t, make([]byte, 3*handoffFragmentSize+100))
+	for offset := 0; offset < len(buffer); offset += handoffFragmentSize {
+		copy(buffer[offset:], bytes.Repeat([]byte{byte(offset / handoffFragmentSize * step)}, handoffFragmentSize))
+	}
+	return buffer
+}
+
+func TestRingAppendAfterHandoffKeepsOtherData(t *testing.T) {
+	m, otherData := startObservedMount(t), []byte("not in the kernel's size")
+	for step := range 2 { // with 0, the first request cannot be told from a later one
+		for _, mode := range []struct{ openFlags, writeFlags uint32 }{{0, unix.RWF_APPEND}, {unix.O_APPEND, 0}} {
+			name := fmt.Sprintf("step=%d,openFlags=%#o", step, mode.openFlags)
+			t.Run(name, func(t *testing.T) {
+				descriptor, buffer := openFile(t, m.path+"/"+name, unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC|int(mode.openFlags)), makeSplitBuffer(t, step)
+				require.NoError(t, m.observer.Call("Observer.MarkHandlesUntracked", struct{}{}, &struct{}{}))
+				require.NoError(t, os.WriteFile(m.export+"/"+name, otherData, 0))
+				require.EqualValues(t, len(buffer), runRingEntry(t, uring.Entry{
+					Opcode: ringWriteOpcode, FD: int32(descriptor), Address: getBufferAddress(buffer), Length: uint32(len(buffer)), TransferFlags: mode.writeFlags,
+				}))
+				content, err := os.ReadFile(m.export + "/" + name)
+				require.NoError(t, err)
+				require.Equal(t, len(otherData)+len(buffer), len(content))
+				require.True(t, bytes.HasPrefix(content, otherData) && bytes.HasSuffix(content, buffer), "the file differs from otherData and buffer")
+			})
+		}
+	}
 }

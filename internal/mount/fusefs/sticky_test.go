@@ -1,13 +1,11 @@
 package fusefs
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"testing"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
@@ -141,28 +139,9 @@ func TestProtectedSymlinksBehindOutsideSymlink(t *testing.T) {
 
 // tryRingOpen is tryOpenAt through a new io_uring instance.
 func tryRingOpen(t *testing.T, path string, flags uint32) error {
-	const opcode, getEvents, submissionTail, completions, resultOffset = 18, 1, 11, 25, 8
-	var parameters [30]uint32 // struct io_uring_params
-	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&parameters)), 0)
-	require.Zero(t, errno, "io_uring_setup")
-	defer unix.Close(int(ring))
-	var mappings [2][]byte
-	for index, offset := range []int64{0, uring.SubmissionsOffset} {
-		mapping, err := unix.Mmap(int(ring), offset, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-		require.NoError(t, err)
-		defer func() { require.NoError(t, unix.Munmap(mapping)) }()
-		mappings[index] = mapping
-	}
-	header, text := mappings[0], mappings[1][64:] // The path follows the only entry.
-	copy(text, path)
-	uring.CastEntries(mappings[1])[0] = uring.Entry{Opcode: opcode, FD: unix.AT_FDCWD, Address: uint64(uintptr(unsafe.Pointer(&text[0]))), TransferFlags: flags | unix.O_CLOEXEC}
-	binary.NativeEndian.PutUint32(header[parameters[submissionTail]:], 1)
-	for submittedCount := uintptr(1); submittedCount > 0 || errno == unix.EINTR; submittedCount = 0 {
-		_, _, errno = unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, submittedCount, 0, 0, 0, 0)
-		require.Zero(t, errno, "io_uring_enter")
-		_, _, errno = unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 0, 1, getEvents, 0, 0)
-	}
-	result := int32(binary.NativeEndian.Uint32(header[parameters[completions]+resultOffset:]))
+	const opcode = 18
+	text := mapBuffer(t, []byte(path+"\x00"))
+	result := runRingEntry(t, uring.Entry{Opcode: opcode, FD: unix.AT_FDCWD, Address: getBufferAddress(text), TransferFlags: flags | unix.O_CLOEXEC})
 	if result < 0 {
 		return unix.Errno(-result)
 	}

@@ -30,6 +30,7 @@ type splitWrite struct {
 	written    uint64 // bytes that the server wrote and the kernel has not been told of
 	// isUntracked: earlier requests may have gone to the first release, so remaining is unbounded and isSent is false.
 	isUntracked bool
+	isAppend    bool // the latest request was sent by itself, with FlagAppend
 }
 
 func (s *splitWrite) isContinuedBy(target *handle, request *protocol.Request) bool {
@@ -66,6 +67,8 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 			return 0, status
 		}
 		request.Flags, request.IsAtEnd = request.Flags|flags, t.mustBeAtEnd
+	} else if t.followsUntrackedAppend() {
+		request.Flags |= protocol.FlagAppend
 	}
 	count, status := t.writeAtPosition(request)
 	if count < t.size {
@@ -91,6 +94,27 @@ func (t *transfer) adoptUntrackedWrite() {
 func (t *transfer) mayContinueUntrackedWrite() bool {
 	split := &t.getState().splitWrite
 	return split.isUntracked && split.remaining > 0 && split.handle == t.handle && split.nextOffset == t.offset
+}
+
+// followsUntrackedAppend reports whether the request may be the next part of an append that is sent in parts.
+// The server has chosen the offset of the previous part, so t.offset may be inside another client's data.
+func (t *transfer) followsUntrackedAppend() bool {
+	return t.mayContinueUntrackedWrite() && t.getState().splitWrite.isAppend
+}
+
+// trackAppendIfFirstPart lets an untracked append be sent whole, if data is at index 0 of its buffer and at no other.
+func (t *transfer) trackAppendIfFirstPart(data []byte) {
+	if !t.mayContinueUntrackedWrite() || t.followsUntrackedAppend() || !t.findAppendBuffer(data) || t.wholeBuffer.Size <= t.size {
+		return
+	}
+	size := min(t.wholeBuffer.Size, maxSystemCallSize)
+	_ = t.fs.writeMemory.Acquire(context.Background(), int64(size)) // fails only with its context
+	defer t.fs.writeMemory.Release(int64(size))
+	memory, recycle := allocateWriteBuffer(size)
+	defer recycle()
+	if whole := t.thread.Gather(memory, t.wholeBuffer.Regions...); bytes.HasPrefix(whole, data) && !bytes.Contains(whole[1:], data) {
+		t.getState().splitWrite = splitWrite{}
+	}
 }
 
 // isAppend reports whether the server must choose the offset of a write with those O_ and RWF_ flags.
@@ -119,6 +143,7 @@ func (t *transfer) writeFragment(request *protocol.Request) (count uint64, statu
 		count = min(size, split.written)
 		split.written -= count
 	} else {
+		split.isAppend = request.Flags&protocol.FlagAppend != 0
 		count, status = t.fs.sendWrite(t.handle, request)
 	}
 	split.nextOffset, split.remaining = request.Offset+size, split.remaining-size
