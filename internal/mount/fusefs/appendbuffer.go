@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"nelmark.example/nelfs/internal/mount/caller"
@@ -34,15 +35,28 @@ func (t *transfer) findAppendBuffer(data []byte) bool {
 	return len(candidates) > 0
 }
 
-// findWriteEnd returns the offset at which a match that starts with data ends, or zero if there is none.
+// findWriteEnd returns the highest offset at which a match that starts with data ends, or zero if there is none.
 func (t *transfer) findWriteEnd(data []byte) uint64 {
+	_, end := t.findWriteEndRange(data)
+	return end
+}
+
+// findWriteEndRange is findWriteEnd with the lowest such offset too, which is zero if a pending entry has been overwritten.
+func (t *transfer) findWriteEndRange(data []byte) (minimumEnd, maximumEnd uint64) {
 	var scratch []byte
 	for _, submission := range t.matches {
-		scratch = slices.Grow(scratch, len(data))
 		buffer := t.thread.ReadSubmissionBuffer(submission)
+		end := t.offset + buffer.Size
+		if minimumEnd <= end && end <= maximumEnd {
+			continue
+		}
+		scratch = slices.Grow(scratch, len(data))
 		if bytes.Equal(t.thread.Gather(scratch[:len(data)], buffer.Regions...), data) {
-			return t.offset + buffer.Size
+			minimumEnd, maximumEnd = min(cmp.Or(minimumEnd, end), end), max(maximumEnd, end)
 		}
 	}
-	return 0
+	if t.hasIncompleteRing {
+		minimumEnd = 0
+	}
+	return minimumEnd, maximumEnd
 }

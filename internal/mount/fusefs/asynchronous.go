@@ -328,6 +328,8 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 	if t.origin == caller.Undetermined && t.hasNoRings {
 		t.origin = caller.Synchronous
 	}
+	isFromRing := t.origin != caller.Synchronous && t.origin != caller.LinuxAIO
+	isLaterPart := isFromRing && t.matchContinuation(data)
 	flags, status := getAppendFlag(openFlags, 0), fuse.OK
 	if len(t.matches) > 0 {
 		flags = getAppendFlag(openFlags, t.matches[0].Flags)
@@ -335,7 +337,6 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 	if slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return getAppendFlag(openFlags, s.Flags) != flags }) {
 		return 0, t.refuseRequest("an append cannot be told from another write of the same size")
 	}
-	isFromRing := t.origin != caller.Synchronous && t.origin != caller.LinuxAIO
 	if t.origin != caller.Synchronous && t.followsUntrackedAppend() && (len(t.matches) == 0 || flags == protocol.FlagAppend) {
 		flags, t.mayBeContinuation = protocol.FlagAppend, true
 	} else if isFromRing {
@@ -358,6 +359,9 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 	if !failure.Ok() {
 		return 0, failure
 	}
+	if isLaterPart { // the first part has passed checkOffset
+		return flags, fuse.OK
+	}
 	if !t.usesFilePosition() {
 		return flags, t.checkOffset()
 	} else if t.findWriteEnd(data) == 0 { // the request's own entry has been overwritten
@@ -371,6 +375,23 @@ type writeContinuation struct {
 	thread uint32
 	offset uint64
 	end    uint64 // of the whole write; zero if its entry was not found
+	// minimumEnd is below end if the write may be one of several submissions, or zero if it is unknown.
+	minimumEnd uint64
+}
+
+// matchContinuation sets mayBeContinuation, and reports whether the request is a later part of a
+// write. If so it clears matches, which are other submissions: the queue keeps completed ones.
+func (t *transfer) matchContinuation(data []byte) bool {
+	t.handle.ring.mu.Lock()
+	previous := t.handle.ring.continuation
+	t.handle.ring.mu.Unlock()
+	t.mayBeContinuation = previous.thread == t.header.Pid && previous.offset == t.offset
+	next := t.offset + t.size
+	if !t.mayBeContinuation || next > previous.end || next > previous.minimumEnd && t.findWriteEnd(data) != 0 {
+		return false
+	}
+	t.matches = nil
+	return true
 }
 
 // verifyAppendFlag returns flags, which are those of matches, if one of them has data in its
@@ -378,20 +399,19 @@ type writeContinuation struct {
 // An append and a positioned write then have the same result only at the end of the file.
 func (t *transfer) verifyAppendFlag(openFlags uint32, flags protocol.Flags, data []byte) (protocol.Flags, fuse.Status) {
 	mayAppend := t.fs.nodes.mayBeAppendOffset(t.handle, t.offset)
-	var end uint64
+	var minimumEnd, end uint64
 	if mayAppend || flags != 0 || t.mayBeSplit() {
-		end = t.findWriteEnd(data)
+		minimumEnd, end = t.findWriteEndRange(data)
 	}
 	state := &t.handle.ring
 	state.mu.Lock()
 	previous := state.continuation
-	t.mayBeContinuation = previous.thread == t.header.Pid && previous.offset == t.offset
 	if t.mayBeContinuation && t.offset+t.size <= previous.end {
-		flags, end = 0, previous.end
+		flags, minimumEnd, end = 0, previous.minimumEnd, max(end, previous.end)
 	}
 	state.continuation = writeContinuation{}
 	if next := t.offset + t.size; flags == 0 && (next < end || end == 0 && t.mayBeSplit()) {
-		state.continuation = writeContinuation{t.header.Pid, next, end}
+		state.continuation = writeContinuation{t.header.Pid, next, end, minimumEnd}
 	}
 	state.mu.Unlock()
 	switch hasAppendMode := isAppend(openFlags, 0); {

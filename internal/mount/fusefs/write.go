@@ -63,7 +63,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		flags, status := t.admitWrite(in.Flags, data)
 		if !status.Ok() {
 			fs.nodes.recordExtension(u.node, 0, false)
-			t.recordFailedWrite(in.Flags, false)
+			t.recordFailedWrite(in.Flags, t.mayBeContinuation)
 			return 0, status
 		}
 		request.Flags, request.IsAtEnd = request.Flags|flags, t.mustBeAtEnd

@@ -1,0 +1,75 @@
+package conformance
+
+import (
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/test/dirpair"
+)
+
+// TestRingSplitWrites covers writes whose later FUSE requests resemble the start of another write.
+func TestRingSplitWrites(t *testing.T) {
+	dirpair.Run(t, checkRingWriteAcrossPosition, checkRingWriteBesideEntryAtPosition, checkRefusedLaterPartIsNotRepeated)
+}
+
+// makeAlignedBuffer returns random bytes that the kernel splits at each multiple of a mebibyte.
+func makeAlignedBuffer(t *testing.T, size int) []byte {
+	return makeBuffer(t, size+pageSize)[pageSize-100:][:size]
+}
+
+// runWithBothOpenModes calls check with an empty file, without and with O_DIRECT on a.
+func runWithBothOpenModes(t *testing.T, p pair, check func(t *testing.T, a, b int)) {
+	for name, flags := range map[string]int{"default": 0, "O_DIRECT": unix.O_DIRECT} {
+		t.Run(name, func(t *testing.T) {
+			a, b := openBoth(t, p, "")
+			if p.Cluster != nil {
+				require.NoError(t, getError(unix.FcntlInt(uintptr(a), unix.F_SETFL, flags)))
+			}
+			check(t, a, b)
+		})
+	}
+}
+
+func checkRingWriteAcrossPosition(t *testing.T, p pair) {
+	runWithBothOpenModes(t, p, func(t *testing.T, a, b int) {
+		r, data := newRing(t, 8, 0), makeAlignedBuffer(t, 4*mebibyte)
+		write(t, a, string(data[2*mebibyte:]))
+		for _, size := range []int{mebibyte, len(data), mebibyte, len(data)} { // the earlier entries stay in the queue
+			require.Equal(t, []int{size}, r.run(makeEntry(ringWrite, 0, a, data[:size], 0)))
+		}
+		requireContent(t, b, string(data))
+		require.EqualValues(t, 2*mebibyte, seek(t, a, 0, io.SeekCurrent))
+	})
+}
+
+// checkRingWriteBesideEntryAtPosition has a completed entry with offset -1 and the data of the later parts.
+func checkRingWriteBesideEntryAtPosition(t *testing.T, p pair) {
+	runWithBothOpenModes(t, p, func(t *testing.T, a, b int) {
+		r, data := newRing(t, 8, 0), makeAlignedBuffer(t, 4*mebibyte)
+		clear(data[mebibyte:])
+		r.entries[len(r.entries)-1] = makeEntry(ringWrite, 0, a, data[2*mebibyte:], filePosition)
+		write(t, a, string(data[2*mebibyte:]))
+		require.Equal(t, []int{len(data)}, r.run(makeEntry(ringWrite, 0, a, data, 0)))
+		requireContent(t, b, string(data))
+		require.EqualValues(t, 2*mebibyte, seek(t, a, 0, io.SeekCurrent))
+	})
+}
+
+// checkRefusedLaterPartIsNotRepeated overwrites the entry, so the part at the file position may be refused.
+func checkRefusedLaterPartIsNotRepeated(t *testing.T, p pair) {
+	runWithBothOpenModes(t, p, func(t *testing.T, a, b int) {
+		data, expected := makeAlignedBuffer(t, 4*mebibyte), make([]byte, 5*mebibyte)
+		write(t, a, string(expected))
+		seek(t, a, 3*mebibyte, io.SeekStart)
+		var count int
+		for _, result := range runWithReplacedEntry(t, makeEntry(ringWrite, 0, a, data, mebibyte), makeEntry(ringRead, 0, -1, data, 0)) {
+			count = max(count, result)
+		}
+		require.Contains(t, []int{2 * mebibyte, len(data)}, count)
+		copy(expected[mebibyte:], data[:count])
+		requireContent(t, b, string(expected))
+	})
+}
