@@ -134,7 +134,7 @@ class Cluster:
 def measure_calls(function, duration, interval=0.0):
     """Call function repeatedly for duration seconds. Return counts, errors and latencies in ms."""
     latencies, errors, end = [], {}, time.monotonic() + duration
-    while (start := time.monotonic()) < end:
+    while (start := time.monotonic()) < end or not latencies:
         try:
             function()
         except OSError as error:
