@@ -1,6 +1,8 @@
 package failover
 
 import (
+	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,23 +12,30 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/wire/locate"
 )
 
 // unmirroredDisk implements the methods of Storage and Volume that an unmirrored volume uses.
 type unmirroredDisk struct {
 	Storage
 	Volume
-	largeWrite sync.WaitGroup // counts a write whose undo has not ended
-	isAttached atomic.Bool
+	largeWrite            sync.WaitGroup // counts a write whose undo has not ended
+	isAttached            atomic.Bool
+	isRefusingLargeWrites atomic.Bool
 }
 
 func (d *unmirroredDisk) ReadMarker() (string, error) { return "", nil }
 func (d *unmirroredDisk) Open() (Volume, error)       { return d, nil }
 func (d *unmirroredDisk) Attach()                     { d.isAttached.Store(true) }
-func (d *unmirroredDisk) EndLargeWrites()             { d.largeWrite.Wait() }
+func (d *unmirroredDisk) ResumeLargeWrites()          { d.isRefusingLargeWrites.Store(false) }
 func (d *unmirroredDisk) Done() <-chan struct{}       { return nil }
 func (d *unmirroredDisk) Err() error                  { return nil }
 func (d *unmirroredDisk) Close() error                { return nil }
+
+func (d *unmirroredDisk) EndLargeWrites() {
+	d.isRefusingLargeWrites.Store(true)
+	d.largeWrite.Wait()
+}
 
 func (d *unmirroredDisk) Detach(error) {
 	d.EndLargeWrites()
@@ -85,6 +94,44 @@ func TestCloseServesOtherVolumesDuringAnUndo(t *testing.T) {
 		require.Greater(t, f.getWriteCount(), writeCount, "a primary without a standby serves too")
 		f.finishClose()
 		require.False(t, f.home.isAttached.Load())
+	})
+}
+
+func TestOtherVolumesAdmitLargeWritesDuringAnUndo(t *testing.T) {
+	runDuringClose(t, false, func(t *testing.T, f *closeFixture) {
+		time.Sleep(settleTime)
+		require.False(t, f.home.isRefusingLargeWrites.Load())
+		require.True(t, f.data.isRefusingLargeWrites.Load())
+		f.finishClose()
+		require.True(t, f.home.isRefusingLargeWrites.Load())
+	})
+}
+
+func TestLonePrimaryAdmitsClientsDuringAnUndo(t *testing.T) {
+	runDuringClose(t, false, func(t *testing.T, f *closeFixture) {
+		time.Sleep(settleTime)
+		require.Equal(t, RolePrimary, f.manager.GetStatus()["volume"].Role)
+		require.Equal(t, RoleUnmirrored, f.manager.GetStatus()["home"].Role)
+		search := locate.Search{Volume: "volume", Servers: []config.Endpoint{{Name: "a"}}, Dial: func(context.Context, config.Endpoint) (net.Conn, error) {
+			client, server := net.Pipe()
+			go func() { _ = f.manager.AdmitClient(server) }()
+			return client, nil
+		}}
+		ctx, cancel := context.WithTimeout(t.Context(), settleTime)
+		defer cancel()
+		socket, err := search.Connect(ctx, 0)
+		require.NoError(t, err)
+		require.NoError(t, socket.Close())
+	})
+}
+
+func TestDeposedPrimaryStopsServingDuringAnUndo(t *testing.T) {
+	runDuringClose(t, false, func(t *testing.T, f *closeFixture) {
+		f.change(func() { f.record.Epoch++ })
+		time.Sleep(settleTime)
+		process := f.servers["a"].process
+		defer f.lock()()
+		require.Nil(t, process.attached)
 	})
 }
 

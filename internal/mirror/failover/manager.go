@@ -22,6 +22,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/wire/locate"
@@ -122,14 +123,22 @@ func (m *Manager) Close() error {
 }
 
 // waitForLargeWrites returns once no volume has a large write to undo for Close, and at once before Close.
-func (m *Manager) waitForLargeWrites() {
+// It calls onDelay once if that takes longer than maxRefusalTime.
+func (m *Manager) waitForLargeWrites(onDelay func()) {
+	const maxRefusalTime = time.Second
+	timer := time.NewTimer(maxRefusalTime)
+	defer timer.Stop()
 	m.mu.Lock()
 	roles := m.servingAtClose
 	m.mu.Unlock()
-	for _, r := range roles {
+	for len(roles) > 0 {
 		select {
-		case <-r.largeWritesEnded:
-		case <-r.done:
+		case <-roles[0].largeWritesEnded:
+			roles = roles[1:]
+		case <-roles[0].done:
+			roles = roles[1:]
+		case <-timer.C:
+			onDelay()
 		}
 	}
 }
@@ -225,7 +234,7 @@ func (m *Manager) AdmitClient(socket net.Conn) error {
 func (m *Manager) ServeStandby(socket net.Conn, server string) {
 	var current state
 	if locate.Answer(socket, func(ctx context.Context, name string, minEpoch uint64) (_ uint64, err error) {
-		current, err = m.waitForState(ctx, name, func(s state) bool { return s.term != nil && s.Epoch >= minEpoch && s.Peer == server })
+		current, err = m.waitForState(ctx, name, func(s state) bool { return s.term != nil && !s.isStopping && s.Epoch >= minEpoch && s.Peer == server })
 		return current.Epoch, err
 	}) == nil {
 		current.term.serveStandby(socket, server)

@@ -231,6 +231,7 @@ func (r *modelReplica) Done() <-chan struct{} { return r.ctx.Done() }
 func (r *modelReplica) Err() error            { return context.Cause(r.ctx) }
 func (r *modelReplica) Close() error          { _ = r.Fail(errors.New("closed")); return nil }
 func (r *modelReplica) EndLargeWrites()       {}
+func (r *modelReplica) ResumeLargeWrites()    {}
 func (r *modelReplica) Attach()               { r.change(func() { r.attached = r }) }
 
 func (r *modelReplica) Promote() (Volume, error) {

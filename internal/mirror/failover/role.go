@@ -63,6 +63,8 @@ type state struct {
 	Status
 	term     *term    // set while it is the primary
 	follower Follower // set while it follows
+	// isStopping: it admits clients until the large writes are undone, but no standby.
+	isStopping bool
 }
 
 func (s state) isServing() bool { return s.Role == RoleUnmirrored || s.term != nil }

@@ -186,22 +186,25 @@ func (s *service) prepareCommand(ctx context.Context, isForce bool) error {
 
 // stop closes the volume, after offering it to the standby if there is one.
 func (s *service) stop(cause error) error {
-	s.setState(state{Status: Status{Role: RoleWaiting}})
+	isServing := (s.term == nil || s.term.closeIfAlone()) && cause == nil
+	next := state{Status: Status{Role: RoleWaiting}}
+	if isServing {
+		next = state{Status: s.getState().Status, term: s.term, isStopping: true}
+		next.TakeoverCount = 0 // setState adds it to the total
+	}
+	s.setState(next)
 	if s.term != nil {
 		// Calls may be waiting for the standby, and none may be answered without it.
-		if !s.term.closeIfAlone() || cause != nil {
+		if !isServing {
 			_ = s.volume.Fail(errNotPrimary) // It returns the first cause.
 			defer s.release(cause == nil)()
 		}
 		s.term.primary.Close()
 	}
 	if cause == nil { // The role is canceled, so this is its last stop.
-		s.volume.EndLargeWrites()
-		close(s.largeWritesEnded)
-		if s.volume.Err() == nil { // It is not handed over, so it would be down until the process has restarted.
-			s.manager.waitForLargeWrites()
-		}
+		s.serveDuringUndos()
 	}
+	s.setState(state{Status: Status{Role: RoleWaiting}})
 	s.storage.Detach(cmp.Or(cause, errNotPrimary))
 	failure := s.volume.Err()
 	err := s.volume.Close()
@@ -210,6 +213,37 @@ func (s *service) stop(cause error) error {
 		return err
 	}
 	return cause
+}
+
+// serveDuringUndos returns once the large writes that the stop has found are undone, or another replica
+// has taken over. Close waits for every volume, or else this one would be down until the process has restarted.
+func (s *service) serveDuringUndos() {
+	if s.volume.Err() != nil { // It is handed over, and recovery undoes its writes.
+		close(s.largeWritesEnded)
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		s.volume.EndLargeWrites()
+		close(s.largeWritesEnded)
+		// A refused write has no timeout while its volume answers, and another volume's disk may hang.
+		s.manager.waitForLargeWrites(s.volume.ResumeLargeWrites)
+	}()
+	for {
+		select {
+		case <-done:
+			return
+		case <-s.volume.Done():
+			return
+		case <-time.After(floorInterval):
+			if s.term != nil && errors.Is(s.recordFloor(context.Background()), replica.ErrDeposed) {
+				s.logger.Warn("another replica has taken over")
+				_ = s.volume.Fail(errNotPrimary) // It returns the first cause.
+				return
+			}
+		}
+	}
 }
 
 // release lets the standby take over without waiting for the lease. If isFinal,

@@ -44,6 +44,7 @@ type Volume interface {
 	GetWitness() protocol.Witness
 	EndDeferral() error
 	EndLargeWrites()
+	ResumeLargeWrites()
 	Fail(cause error) error
 	NewPrimary(replica.Membership) Primary
 }

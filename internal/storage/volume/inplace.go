@@ -45,7 +45,7 @@ type inPlaceTable struct {
 	// an undo, so the last round of a copy of the tree holds it exclusively.
 	running    sync.RWMutex
 	isExcluded atomic.Bool // the running writes must give up, and start again
-	isEnded    atomic.Bool // the same, for good: the volume is about to stop
+	isEnded    atomic.Bool // the same, until ResumeLargeWrites: the volume is about to stop
 	reserveMu  sync.Mutex  // held while the undo reserve gets or loses an image
 	// hasLentReserve: a replay has shrunk the undo reserve, which sweepStages restores.
 	hasLentReserve atomic.Bool
@@ -196,6 +196,9 @@ func (v *Volume) EndLargeWrites() {
 		v.inPlace.excludeWrites()()
 	}
 }
+
+// ResumeLargeWrites admits in-place writes again after EndLargeWrites has returned, if the stop is delayed.
+func (v *Volume) ResumeLargeWrites() { v.inPlace.isEnded.Store(false) }
 
 // isRefusedByStop reports whether err may come from EndLargeWrites. Such a write is answered as late, so that
 // its client repeats it without using up an attempt, after the last of which it would need space for a stage.
