@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
@@ -58,12 +60,21 @@ type HandleState struct {
 	LostPositions         []uint64 // at most one; gob omits a pointer to zero
 	HasOnlyTrackedWrites  bool     // false from the first release
 	SplitReads            []SplitReadState
+	ReadRetries           []ReadRetryState
 }
 
 // SplitReadState is the retryKey of the next part of an io_uring read.
 type SplitReadState struct {
 	Thread     uint32
 	NextOffset uint64
+}
+
+// ReadRetryState is the retryKey and retry of an io_uring read that has got EAGAIN.
+type ReadRetryState struct {
+	Thread, Size uint32
+	Offset       uint64
+	Verdict      fuse.Status
+	AttemptCount int
 }
 
 // LockState is a heldLock and its owner.
@@ -173,9 +184,11 @@ func (h *handle) export() HandleState {
 	if h.ring.lostPosition != nil {
 		exported.LostPositions = []uint64{*h.ring.lostPosition}
 	}
-	for key := range h.ring.retries {
+	for key, expected := range h.ring.retries {
 		if key.size == 0 {
 			exported.SplitReads = append(exported.SplitReads, SplitReadState{key.thread, key.offset})
+		} else {
+			exported.ReadRetries = append(exported.ReadRetries, ReadRetryState{key.thread, key.size, key.offset, expected.verdict, expected.attemptCount})
 		}
 	}
 	return exported
@@ -262,6 +275,12 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 		h.ring.staleOffsets, h.ring.updatedPosition = open.StaleOffsets, open.UpdatedPosition
 		if len(open.LostPositions) > 0 {
 			h.ring.lostPosition = &open.LostPositions[0]
+		}
+		if len(open.ReadRetries) > 0 {
+			h.ring.retries = map[retryKey]retry{}
+		}
+		for _, read := range open.ReadRetries {
+			h.ring.retries[retryKey{read.Thread, read.Size, read.Offset}] = retry{verdict: read.Verdict, attemptCount: read.AttemptCount}
 		}
 		for _, split := range open.SplitReads {
 			h.ring.expectRetry(retryKey{thread: split.Thread, offset: split.NextOffset}, retry{})

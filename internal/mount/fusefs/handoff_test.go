@@ -26,6 +26,7 @@ import (
 const (
 	handoffFragmentSize = 1 << 20
 	handoffHandleID     = 1
+	ringReadOpcode      = 22
 	ringWriteOpcode     = 23
 )
 
@@ -36,13 +37,21 @@ func importIntoNewTables(state TableState) *fileSystem {
 	return fs
 }
 
-// admitFragment decides on a READ that matches no submission, as if this thread were an io_uring worker.
+// makeFragmentTransfer returns the full request with that index, as if this thread were an io_uring worker. The caller closes its thread.
+func makeFragmentTransfer(fs *fileSystem, operation caller.Operation, index uint64) transfer {
+	id := uint32(unix.Gettid())
+	u := &upcall{fs: fs, header: &fuse.InHeader{Caller: fuse.Caller{Pid: id}}, thread: &thread{Thread: caller.NewThread(id)}, hasState: true}
+	return transfer{
+		upcall: u, handle: fs.handles.get(handoffHandleID), operation: operation,
+		offset: index * handoffFragmentSize, size: handoffFragmentSize, origin: caller.RingWorker,
+	}
+}
+
+// admitFragment decides on a worker's READ.
 func admitFragment(fs *fileSystem, index uint64) fuse.Status {
-	id, offset := uint32(unix.Gettid()), index*handoffFragmentSize
-	u := &upcall{fs: fs, header: &fuse.InHeader{Caller: fuse.Caller{Pid: id}}, thread: &thread{Thread: caller.NewThread(id)}}
-	defer u.thread.Close()
-	t := transfer{upcall: u, handle: fs.handles.get(handoffHandleID), operation: caller.Read, offset: offset, size: handoffFragmentSize, origin: caller.RingWorker}
-	_, status := t.admitRead(retryKey{thread: id, size: handoffFragmentSize, offset: offset})
+	t := makeFragmentTransfer(fs, caller.Read, index)
+	defer t.thread.Close()
+	_, status := t.admitRead(retryKey{thread: t.header.Pid, size: handoffFragmentSize, offset: t.offset})
 	return status
 }
 
@@ -149,4 +158,27 @@ func TestRingAppendAfterHandoffKeepsOtherData(t *testing.T) {
 			})
 		}
 	}
+}
+
+// queueSplitEntry puts a transfer of a registered file at offset zero in the queue of a new ring, and returns its buffer.
+func queueSplitEntry(t *testing.T, opcode, entryFlags uint8) []byte {
+	const fixedFileFlag = 1
+	runtime.LockOSThread() // makeFragmentTransfer uses the thread's ID
+	t.Cleanup(runtime.UnlockOSThread)
+	buffer := makeSplitBuffer(t, 1)
+	t.Cleanup(newTestRing(t, uring.Entry{Opcode: opcode, Flags: entryFlags | fixedFileFlag, Address: getBufferAddress(buffer), Length: uint32(len(buffer))}).close)
+	return buffer
+}
+
+func simulateHandoff(fs *fileSystem) *fileSystem {
+	state, _ := fs.exportTables()
+	return importIntoNewTables(state)
+}
+
+func TestRingReadRetryAcrossHandoff(t *testing.T) {
+	const asyncFlag = 16
+	queueSplitEntry(t, ringReadOpcode, asyncFlag)
+	fs := importIntoNewTables(TableState{Handles: []HandleState{{ID: handoffHandleID, Node: fusedev.RootID}}, HasSplitReads: true})
+	require.Equal(t, fuse.EAGAIN, admitFragment(fs, 0), "the nonblocking attempt")
+	require.Equal(t, fuse.OK, admitFragment(simulateHandoff(fs), 0), "the blocking attempt")
 }
