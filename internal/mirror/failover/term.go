@@ -49,7 +49,7 @@ func (t *term) SetStandby(ctx context.Context, server string, replicaID uint64) 
 	t.mayHaveStandby = t.mayHaveStandby || server != "" && !isRefused
 	t.mu.Unlock()
 	if isRefused {
-		return fmt.Errorf("server %s is no longer a standby", server)
+		return fmt.Errorf("server %s: %w", server, replica.ErrStandbyRefused)
 	}
 	err := t.updateRecord(ctx, func(record *coordinator.Record) {
 		record.Standby, record.MayHaveLease = coordinator.Replica{Server: server, ID: replicaID}, false

@@ -27,11 +27,14 @@ const (
 // ErrDeposed is the result of SetStandby once another epoch has begun.
 var ErrDeposed = errors.New("another replica has become the primary")
 
+// ErrStandbyRefused is a result of SetStandby: the record has no standby, and no earlier call can still add one.
+var ErrStandbyRefused = errors.New("it is no longer a standby")
+
 // Membership is the record of which replicas are in sync.
 type Membership interface {
 	// SetStandby records the in-sync standby, or none for ("", 0), if this primary's
 	// epoch is current. After nil, no earlier call can still take effect. After any
-	// error but ErrDeposed, the outcome is unknown.
+	// error but ErrDeposed and ErrStandbyRefused, the outcome is unknown.
 	SetStandby(ctx context.Context, server string, replicaID uint64) error
 }
 
@@ -214,10 +217,14 @@ func (p *Primary) changeRecordLocked(server string, replicaID uint64, state reco
 	p.updateLeaseLocked()
 	p.mu.Unlock()
 	err := p.setStandby(server, replicaID)
-	if p.mu.Lock(); err == nil {
+	p.mu.Lock()
+	switch {
+	case err == nil:
 		p.record = state
-		p.updateLeaseLocked()
+	case errors.Is(err, ErrStandbyRefused):
+		p.record = recordsNone
 	}
+	p.updateLeaseLocked()
 	return err == nil
 }
 
