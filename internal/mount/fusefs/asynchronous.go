@@ -34,8 +34,7 @@ const maxRetryCount = 1 << 16
 // READ that matches no submission counts as the next part of a split read. EAGAIN would end such a read.
 const untrackedReadTimeout = 10 * time.Second
 
-// ringState is what a handle's asynchronous requests leave for later ones. A handoff
-// drops all but positionState and the next parts of split reads, which at worst fails a request.
+// ringState is what a handle's asynchronous requests leave for later ones. HandleState has what a handoff carries.
 type ringState struct {
 	mu           sync.Mutex
 	rings        []caller.Ring      // of the process that made the last request
@@ -329,6 +328,9 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 		t.origin = caller.Synchronous
 	}
 	isFromRing := t.origin != caller.Synchronous && t.origin != caller.LinuxAIO
+	if isFromRing {
+		t.restoreContinuation(openFlags, data)
+	}
 	isLaterPart := isFromRing && t.matchContinuation(data)
 	flags, status := getAppendFlag(openFlags, 0), fuse.OK
 	if len(t.matches) > 0 {

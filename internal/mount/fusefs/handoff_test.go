@@ -182,3 +182,33 @@ func TestRingReadRetryAcrossHandoff(t *testing.T) {
 	require.Equal(t, fuse.EAGAIN, admitFragment(fs, 0), "the nonblocking attempt")
 	require.Equal(t, fuse.OK, admitFragment(simulateHandoff(fs), 0), "the blocking attempt")
 }
+
+// admitWriteFragment decides on a worker's WRITE of the request with that index in buffer.
+func admitWriteFragment(fs *fileSystem, buffer []byte, index uint64) (transfer, fuse.Status) {
+	t := makeFragmentTransfer(fs, caller.Write, index)
+	defer t.thread.Close()
+	t.adoptUntrackedWrite()
+	_, status := t.admitWrite(unix.O_WRONLY|unix.O_DIRECT, buffer[t.offset:][:t.size])
+	return t, status
+}
+
+// importOpenFile returns tables with one handle, on a file for which any offset may be that of an append.
+func importOpenFile(fromFirstRelease bool) *fileSystem {
+	return importIntoNewTables(TableState{
+		Nodes:         []NodeState{{ID: fusedev.RootID}},
+		Handles:       []HandleState{{ID: handoffHandleID, Node: fusedev.RootID, HasOnlyTrackedWrites: !fromFirstRelease}},
+		HasSplitReads: !fromFirstRelease,
+	})
+}
+
+func TestSplitRingWriteAfterHandoffByFirstRelease(t *testing.T) {
+	buffer := queueSplitEntry(t, ringWriteOpcode, 0)
+	admitted, status := admitWriteFragment(importOpenFile(true), buffer, 1)
+	require.Equal(t, fuse.OK, status)
+	require.False(t, admitted.mustBeAtEnd, "a later part of the submission")
+
+	admitted, status = admitWriteFragment(importOpenFile(true), make([]byte, len(buffer)), 1)
+	require.Equal(t, fuse.OK, status)
+	require.True(t, admitted.mustBeAtEnd, "data that no submission has")
+	require.True(t, admitted.mayBeContinuation, "data that no submission has")
+}
