@@ -1,6 +1,8 @@
 package conformance
 
 import (
+	"bytes"
+	"fmt"
 	"io"
 	"testing"
 
@@ -71,5 +73,36 @@ func checkRefusedLaterPartIsNotRepeated(t *testing.T, p pair) {
 		require.Contains(t, []int{2 * mebibyte, len(data)}, count)
 		copy(expected[mebibyte:], data[:count])
 		requireContent(t, b, string(expected))
+	})
+}
+
+// TestRingSplitReads covers reads whose later FUSE requests have the offset of a completed entry.
+func TestRingSplitReads(t *testing.T) {
+	dirpair.Run(t, checkOverlappingRingReads)
+}
+
+func checkOverlappingRingReads(t *testing.T, p pair) {
+	type blockRange struct{ index, count int }
+	cases := []struct {
+		flags  uint8
+		ranges []blockRange
+	}{
+		{0, []blockRange{{2, 1}, {1, 4}, {1, 1}, {1, 4}, {5, 1}, {3, 4}}},
+		{entryAsync, []blockRange{{4, 4}, {3, 4}, {4, 4}, {3, 4}, {4, 4}, {5, 1}, {1, 4}, {5, 1}}},
+	}
+	runWithBothOpenModes(t, p, func(t *testing.T, a, _ int) {
+		data, buffer := makeAlignedBuffer(t, 5*mebibyte+12345), makeAlignedBuffer(t, 4*mebibyte)
+		write(t, a, string(data))
+		for _, c := range cases {
+			t.Run(fmt.Sprint("flags=", c.flags), func(t *testing.T) {
+				r := newRing(t, 8, 0)
+				for _, blocks := range c.ranges {
+					offset, size := blocks.index*mebibyte, blocks.count*mebibyte
+					expected := data[offset:min(offset+size, len(data))]
+					require.Equal(t, []int{len(expected)}, r.run(makeEntry(ringRead, c.flags, a, buffer[:size], uint64(offset))), "blocks %v", blocks)
+					require.True(t, bytes.HasPrefix(buffer, expected), "blocks %v", blocks)
+				}
+			})
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -59,6 +60,8 @@ type retry struct {
 	// positionMatches are the first attempt's matches, if it usesFilePosition. The queue may lose them during the retries.
 	positionMatches []caller.Submission
 	attemptCount    int
+	// minimumEnd is the offset that a split read is known to reach, or zero. It is set only for a next part.
+	minimumEnd uint64
 }
 
 // maxNonblockingAttemptCount is APOLL_MAX_RETRY, after which io_uring gives a request to a worker.
@@ -245,6 +248,9 @@ func (fs *fileSystem) guardRead(source *handle, in *fuse.ReadIn, read func(offse
 		return status
 	}
 	count, status := read(in.Offset)
+	if count < int(in.Size) && losesOffset(in.Flags) { // the kernel sends no next part
+		source.ring.findRetry(retryKey{thread: in.Pid, offset: in.Offset + uint64(in.Size)}, true)
+	}
 	if mustBeComplete && count > 0 && count < int(in.Size) {
 		source.ring.expectRetry(key, retry{})
 		return fuse.EAGAIN
@@ -261,6 +267,12 @@ func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) 
 		return false, t.refuseRequest(uninspectableReason)
 	}
 	state, isWorker := &t.handle.ring, t.origin == caller.RingWorker
+	nextKey := retryKey{thread: t.header.Pid, offset: t.offset + t.size}
+	previous, mayContinue := state.findRetry(retryKey{thread: t.header.Pid, offset: t.offset}, true)
+	if nextKey.offset <= previous.minimumEnd { // a later part, whose matches would be other submissions
+		state.expectRetry(nextKey, previous)
+		return false, fuse.OK
+	}
 	expected, isRetry := state.findRetry(key, isWorker)
 	if isRetry && !isWorker {
 		state.expectRetry(key, expected)
@@ -268,7 +280,6 @@ func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) 
 	} else if !isRetry && isWorker {
 		expected, isRetry = state.findRetry(retryKey{size: key.size, offset: key.offset}, true)
 	}
-	_, mayContinue := state.findRetry(retryKey{thread: t.header.Pid, offset: t.offset}, true)
 	mayContinue = mayContinue || isWorker && t.offset > 0 && time.Now().Before(state.untrackedReadEnd)
 	t.findSubmissions(0)
 	if expected.positionMatches != nil {
@@ -290,8 +301,12 @@ func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) 
 		return false, t.beginPositionUpdate(false)
 	case t.usesFilePosition(): // only a blocking attempt is certain to end with the store
 		expected.positionMatches = t.matches
-	case isBlocking && verdict.Ok() && !isWhole:
-		state.expectRetry(retryKey{thread: t.header.Pid, offset: t.offset + t.size}, retry{})
+	case isBlocking && verdict.Ok() && (!isWhole || mayContinue):
+		var next retry
+		if !mayContinue || isRetry { // otherwise the matches may be completed reads that a later part overlaps
+			next.minimumEnd = t.findMinimumReadEnd()
+		}
+		state.expectRetry(nextKey, next)
 		return false, fuse.OK
 	case isBlocking, isWorker && !verdict.Ok():
 		return false, verdict
@@ -301,6 +316,14 @@ func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) 
 	expected.verdict = verdict
 	state.expectRetry(key, expected)
 	return false, fuse.EAGAIN
+}
+
+// findMinimumReadEnd returns the lowest offset at which a match ends, or zero if the request may be none of them.
+func (t *transfer) findMinimumReadEnd() uint64 {
+	if len(t.matches) == 0 || t.hasIncompleteRing {
+		return 0
+	}
+	return t.offset + slices.MinFunc(t.matches, func(a, b caller.Submission) int { return cmp.Compare(a.Size, b.Size) }).Size
 }
 
 // admitWrite returns FlagAppend or zero, and sets mustBeAtEnd. A WRITE request does not show RWF_ flags.
