@@ -201,7 +201,8 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	split.isSent = true
 	// The kernel stops at an unreadable page too, unless that has become readable. A nonzero remaining keeps
 	// the state for that case, but without an ID an identical later call would be taken for the rest of this one.
-	if t.systemCallID == 0 {
+	// Asynchronous writes share the ID of their worker or of the call that submits them.
+	if t.systemCallID == 0 || t.origin != caller.Synchronous {
 		split.remaining = uint64(len(whole.Data))
 	}
 	if split.written > firstSize { // a thread that is killed sends no further request
