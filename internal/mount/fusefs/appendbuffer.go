@@ -35,6 +35,26 @@ func (t *transfer) findAppendBuffer(data []byte) bool {
 	return len(candidates) > 0
 }
 
+// hasMixedAppendFlags reports whether matches has both an append and a positioned write.
+func (t *transfer) hasMixedAppendFlags(openFlags uint32) bool {
+	return slices.ContainsFunc(t.matches, func(s caller.Submission) bool {
+		return isAppend(openFlags, s.Flags) != isAppend(openFlags, t.matches[0].Flags)
+	})
+}
+
+// dropDisprovedMatches removes the appends if the offset cannot be the file's size, and the matches whose
+// buffer does not start with data, unless none would remain. A vector may have been reused, so it disproves nothing.
+func (t *transfer) dropDisprovedMatches(openFlags uint32, data []byte) {
+	mayAppend, scratch := t.fs.nodes.mayBeAppendOffset(t.handle, t.offset), make([]byte, len(data))
+	remaining := slices.DeleteFunc(slices.Clone(t.matches), func(s caller.Submission) bool {
+		return !mayAppend && isAppend(openFlags, s.Flags) ||
+			s.Size != 0 && !bytes.Equal(t.thread.Gather(scratch, t.thread.ReadSubmissionBuffer(s).Regions...), data)
+	})
+	if len(remaining) > 0 {
+		t.matches = remaining
+	}
+}
+
 // findWriteEnd returns the highest offset at which a match that starts with data ends, or zero if there is none.
 func (t *transfer) findWriteEnd(data []byte) uint64 {
 	_, end := t.findWriteEndRange(data)

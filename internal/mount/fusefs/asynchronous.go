@@ -355,11 +355,14 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 		t.restoreContinuation(openFlags, data)
 	}
 	isLaterPart := isFromRing && t.matchContinuation(data)
+	if isFromRing && t.hasMixedAppendFlags(openFlags) {
+		t.dropDisprovedMatches(openFlags, data)
+	}
 	flags, status := getAppendFlag(openFlags, 0), fuse.OK
 	if len(t.matches) > 0 {
 		flags = getAppendFlag(openFlags, t.matches[0].Flags)
 	}
-	if slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return getAppendFlag(openFlags, s.Flags) != flags }) {
+	if t.hasMixedAppendFlags(openFlags) {
 		return 0, t.refuseRequest("an append cannot be told from another write of the same size")
 	}
 	if t.origin != caller.Synchronous && t.followsUntrackedAppend() && (len(t.matches) == 0 || flags == protocol.FlagAppend) {

@@ -1,0 +1,25 @@
+# transfers-8: a completed `RWF_APPEND` entry fails a later io_uring write
+
+State: open
+
+## Found by
+
+The tester of large transfers.
+
+## Symptom
+
+After an append of 100 bytes, a write of 100 other bytes at offset 0 gave `EOPNOTSUPP`. The first release is correct.
+
+## Cause
+
+An append's entry matches every offset, completed or not. `admitWrite` refused matches with different flags without trying to tell them apart.
+
+## Attempts
+
+`dropDisprovedMatches` now removes the appends if the offset cannot be the file's size, and each entry whose buffer has other data. That fixes the reported case.
+
+A write at the end of the file is still refused if both kinds of entry remain: they have its data, or vectors, which the program may have reused. Nothing is written then.
+
+## Test
+
+`checkRingWriteBesideCompletedAppend` in `test/conformance`, and `completed_append_fails_io_uring_write.py`. `completed_append_fails_equal_write.py` shows the remaining case, and is expected to fail.
