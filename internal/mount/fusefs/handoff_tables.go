@@ -61,6 +61,14 @@ type HandleState struct {
 	HasOnlyTrackedWrites  bool     // false from the first release
 	SplitReads            []SplitReadState
 	ReadRetries           []ReadRetryState
+	RingWrite             RingWriteState
+}
+
+// RingWriteState is the writeContinuation, writeFailure and failedWriter of a ringState.
+type RingWriteState struct {
+	Thread, FailedWriter    uint32
+	Offset, End, MinimumEnd uint64
+	Failure                 fuse.Status
 }
 
 // SplitReadState is the retryKey of the next part of an io_uring read.
@@ -181,6 +189,8 @@ func (h *handle) export() HandleState {
 		StaleOffsets: h.ring.staleOffsets, UpdatedPosition: h.ring.updatedPosition, ProgramDirectory: h.programDirectory.getID(),
 		HasOnlyTrackedWrites: !h.mayHaveUntrackedWrite.Load(),
 	}
+	next := h.ring.continuation
+	exported.RingWrite = RingWriteState{next.thread, h.ring.failedWriter, next.offset, next.end, next.minimumEnd, h.ring.writeFailure}
 	if h.ring.lostPosition != nil {
 		exported.LostPositions = []uint64{*h.ring.lostPosition}
 	}
@@ -273,6 +283,9 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 		h.mayHaveUntrackedWrite.Store(!open.HasOnlyTrackedWrites)
 		h.shortOffsets.add(open.ShortOffsets)
 		h.ring.staleOffsets, h.ring.updatedPosition = open.StaleOffsets, open.UpdatedPosition
+		write := open.RingWrite
+		h.ring.continuation = writeContinuation{write.Thread, write.Offset, write.End, write.MinimumEnd}
+		h.ring.failedWriter, h.ring.writeFailure = write.FailedWriter, write.Failure
 		if len(open.LostPositions) > 0 {
 			h.ring.lostPosition = &open.LostPositions[0]
 		}

@@ -212,3 +212,20 @@ func TestSplitRingWriteAfterHandoffByFirstRelease(t *testing.T) {
 	require.True(t, admitted.mustBeAtEnd, "data that no submission has")
 	require.True(t, admitted.mayBeContinuation, "data that no submission has")
 }
+
+func TestSplitRingWriteAcrossHandoff(t *testing.T) {
+	buffer, fs := queueSplitEntry(t, ringWriteOpcode, 0), importOpenFile(false)
+	for index := range uint64(3) {
+		admitted, status := admitWriteFragment(fs, buffer, index)
+		require.Equal(t, fuse.OK, status, "index %d", index)
+		require.False(t, admitted.mustBeAtEnd, "index %d", index)
+		if index == 2 {
+			admitted.recordFailedWrite(unix.O_DIRECT, true)
+		}
+		fs = simulateHandoff(fs)
+	}
+	if losesOffset(unix.O_DIRECT) {
+		_, status := admitWriteFragment(fs, buffer, 0)
+		require.Equal(t, fuse.EIO, status, "the repetition at the first offset")
+	}
+}
