@@ -282,6 +282,9 @@ func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) 
 	}
 	mayContinue = mayContinue || isWorker && t.offset > 0 && time.Now().Before(state.untrackedReadEnd)
 	t.findSubmissions(0)
+	if !isWorker && t.continuesUntrackedAttempt() {
+		return false, fuse.OK
+	}
 	if expected.positionMatches != nil {
 		t.matches, t.hasIncompleteRing = append(t.matches, expected.positionMatches...), false
 	}

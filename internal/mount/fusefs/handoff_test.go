@@ -229,3 +229,20 @@ func TestSplitRingWriteAcrossHandoff(t *testing.T) {
 		require.Equal(t, fuse.EIO, status, "the repetition at the first offset")
 	}
 }
+
+func TestNonblockingRingReadAfterHandoffByFirstRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // untrackedReadTimeout does not expire
+		queueSplitEntry(t, ringReadOpcode, 0)
+		admitAttempt := func(fromFirstRelease bool, index uint64) fuse.Status {
+			attempt := makeFragmentTransfer(importOpenFile(fromFirstRelease), caller.Read, index)
+			defer attempt.thread.Close()
+			attempt.origin = caller.RingSubmitter
+			_, status := attempt.admitRead(retryKey{size: handoffFragmentSize, offset: attempt.offset})
+			return status
+		}
+		require.Equal(t, fuse.OK, admitAttempt(true, 1), "a later part")
+		require.Equal(t, fuse.EAGAIN, admitAttempt(true, 0), "the first part")
+		require.Equal(t, fuse.EAGAIN, admitAttempt(true, 9), "outside the submission")
+		require.Equal(t, fuse.EAGAIN, admitAttempt(false, 1), "after this version")
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"nelmark.example/nelfs/internal/mount/caller"
 )
@@ -54,4 +55,10 @@ func (t *transfer) restoreContinuation(openFlags uint32, data []byte) {
 	state.mu.Lock()
 	state.continuation = restored
 	state.mu.Unlock()
+}
+
+// continuesUntrackedAttempt reports whether a submitter's READ is a later part of a nonblocking attempt, which the first
+// release serves. After EAGAIN, io_uring would fill the rest of the buffer from the submission's first offset.
+func (t *transfer) continuesUntrackedAttempt() bool {
+	return len(t.matches) == 0 && time.Now().Before(t.handle.ring.untrackedReadEnd) && len(t.listEnclosingTransfers()) > 0
 }

@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""transfers-1, U2, B6: `nelfs upgrade` from the release makes an io_uring read above 1 MiB return the full count with wrong data.
+
+Each byte of the file is the index of its MiB. Each round upgrades a new mount of the release.
+CONTROL=1 makes no upgrade. With FROM_RELEASE=0 the mounts start with NELFS_BINARY.
+"""
+import mmap
+import os
+import upgrade_from_release
+from deployment import IS_CONTROL, wait_until, write_file
+from io_uring_ring import OP_READ, Ring, get_address
+
+BLOCK_SIZE, READER_COUNT, ROUND_COUNT = 1 << 20, 4, 3
+DATA = b"".join(bytes([index]) * BLOCK_SIZE for index in range(8))
+
+
+def read_and_compare(worker, volume_path):
+    ring, buffer, descriptor = Ring(), mmap.mmap(-1, len(DATA)), os.open(volume_path + "/file", os.O_RDONLY)
+    worker.state["failures"] = []
+    for _ in worker.iterate(0):
+        count = ring.run_request(OP_READ, descriptor, get_address(buffer), len(DATA), 0)
+        if count != len(DATA) or buffer[:] != DATA:
+            worker.state["failures"].append(f"count={count} blocks={''.join(map(str, buffer[::BLOCK_SIZE]))}")
+
+
+def main(cluster):
+    cluster.binary = cluster.new_binary
+    cluster.create_volumes({"plain": [0]}, server_count=1)
+    for _ in range(ROUND_COUNT):
+        cluster.binary = cluster.old_binary if os.environ.get("FROM_RELEASE") != "0" else cluster.new_binary
+        workstation = cluster.add_workstation()
+        cluster.binary = cluster.new_binary
+        write_file(workstation.mountpoint + "/plain/file", DATA)
+        readers = [cluster.start_worker(read_and_compare, workstation, "plain") for _ in range(READER_COUNT)]
+        wait_until(lambda: all(reader.get_count() for reader in readers), "each reader has made a read")
+        if not IS_CONTROL:
+            cluster.upgrade_mount(workstation)
+        cluster.run_load("after the upgrade")
+        cluster.stop_workers()
+        del cluster.workers[:]
+        if failures := [failure for reader in readers for failure in reader.result["failures"]]:
+            break
+    return bool(failures), f"wrong results of reads of the blocks 01234567: {failures}"
+
+
+upgrade_from_release.run_reproduction(main)
