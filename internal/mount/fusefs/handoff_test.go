@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -245,4 +246,19 @@ func TestNonblockingRingReadAfterHandoffByFirstRelease(t *testing.T) {
 		require.Equal(t, fuse.EAGAIN, admitAttempt(true, 9), "outside the submission")
 		require.Equal(t, fuse.EAGAIN, admitAttempt(false, 1), "after this version")
 	})
+}
+
+func TestNextRingAppendAfterUntrackedAppendIsTracked(t *testing.T) {
+	buffer := queueSplitEntry(t, ringWriteOpcode, 0)
+	isTracked := func() bool {
+		next := makeFragmentTransfer(importOpenFile(false), caller.Write, 4)
+		defer next.thread.Close()
+		next.getState().splitWrite = splitWrite{handle: next.handle, nextOffset: next.offset, remaining: math.MaxUint64, isUntracked: true, isAppend: true}
+		_, status := next.admitWrite(unix.O_WRONLY|unix.O_APPEND, buffer[:next.size])
+		require.Equal(t, fuse.OK, status)
+		return !next.mayContinueUntrackedWrite()
+	}
+	require.True(t, isTracked(), "the data is only at index 0")
+	copy(buffer[2*handoffFragmentSize+100:], buffer[:handoffFragmentSize])
+	require.False(t, isTracked(), "the data is also at the end of the buffer")
 }

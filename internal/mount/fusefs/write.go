@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -102,19 +103,32 @@ func (t *transfer) followsUntrackedAppend() bool {
 	return t.mayContinueUntrackedWrite() && t.getState().splitWrite.isAppend
 }
 
-// trackAppendIfFirstPart lets an untracked append be sent whole, if data is at index 0 of its buffer and at no other.
+// trackAppendIfFirstPart lets an untracked append be sent whole, if data is at index 0 of its buffer and at no other index of any match.
 func (t *transfer) trackAppendIfFirstPart(data []byte) {
-	if !t.mayContinueUntrackedWrite() || t.followsUntrackedAppend() || !t.findAppendBuffer(data) || t.wholeBuffer.Size <= t.size {
+	if !t.mayContinueUntrackedWrite() || !t.findAppendBuffer(data) || t.wholeBuffer.Size <= t.size {
 		return
 	}
-	size := min(t.wholeBuffer.Size, maxSystemCallSize)
-	_ = t.fs.writeMemory.Acquire(context.Background(), int64(size)) // fails only with its context
-	defer t.fs.writeMemory.Release(int64(size))
-	memory, recycle := allocateWriteBuffer(size)
-	defer recycle()
-	if whole := t.thread.Gather(memory, t.wholeBuffer.Regions...); bytes.HasPrefix(whole, data) && !bytes.Contains(whole[1:], data) {
-		t.getState().splitWrite = splitWrite{}
+	var searched []caller.Submission
+	for _, submission := range t.matches {
+		if slices.ContainsFunc(searched, submission.HasSameTransfer) {
+			continue
+		} else if t.containsAfterStart(t.thread.ReadSubmissionBuffer(submission), data) {
+			return
+		}
+		searched = append(searched, submission)
 	}
+	t.getState().splitWrite = splitWrite{}
+}
+
+// containsAfterStart reports whether data is in buffer at an index above 0. It reads no further than the first occurrence.
+func (t *transfer) containsAfterStart(buffer caller.Buffer, data []byte) bool {
+	window := make([]byte, 2*t.size)
+	for index := uint64(1); index+t.size <= min(buffer.Size, maxSystemCallSize); index += t.size {
+		if bytes.Contains(t.thread.Gather(window, buffer.SliceRegions(index, 2*t.size)...), data) {
+			return true
+		}
+	}
+	return false
 }
 
 // isAppend reports whether the server must choose the offset of a write with those O_ and RWF_ flags.
