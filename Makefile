@@ -38,7 +38,7 @@ prepare-test:
 # Each package runs whole clusters, whose timeouts fail if too many share the CPUs.
 # test/scale overloads the machine on purpose, so it runs by itself.
 test: prepare-test
-	go test -count=1 -timeout=45m -p $$((($$(nproc) + 7) / 8)) -exec $(abspath scripts/with-cpu-share) $(TEST_FLAGS) $$(go list ./... | grep -v '/test/scale$$')
+	go test -count=1 -timeout=45m -p $$((($$(nproc) + 7) / 8)) -exec $(abspath scripts/isolate-test) $(TEST_FLAGS) $$(go list ./... | grep -v '/test/scale$$')
 	go test -count=1 -timeout=30m $(TEST_FLAGS) ./test/scale
 	go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/mount/fusedev -io-uring
 
