@@ -106,3 +106,49 @@ func checkOverlappingRingReads(t *testing.T, p pair) {
 		}
 	})
 }
+
+// TestRingSplitAmbiguity covers requests that follow a transfer whose size is uncertain: the queue has two entries with its offset.
+func TestRingSplitAmbiguity(t *testing.T) {
+	dirpair.Run(t, checkRingAppendAfterUncertainWrite, checkUncertainLaterPartIsNotShifted)
+}
+
+// checkRingAppendAfterUncertainWrite appends where a later part of the write would start.
+// At offset -1, a request that loses its append flag is refused, which needs no race with another client.
+func checkRingAppendAfterUncertainWrite(t *testing.T, p pair) {
+	a, b := openBoth(t, p, "")
+	r, data, record := newRing(t, 8, 0), makeAlignedBuffer(t, 2*mebibyte), makeBuffer(t, 100)
+	clear(record)
+	r.entries[len(r.entries)-1] = makeEntry(ringWrite, 0, a, data, 0)
+	require.Equal(t, []int{mebibyte}, r.run(makeEntry(ringWrite, 0, a, data[:mebibyte], 0)))
+	entry := makeEntry(ringWrite, 0, a, record, filePosition)
+	entry.TransferFlags = unix.RWF_APPEND
+	require.Equal(t, []int{len(record)}, r.run(entry))
+	requireContent(t, b, string(data[:mebibyte])+string(record))
+	requirePosition(t, a, mebibyte+len(record))
+}
+
+// checkUncertainLaterPartIsNotShifted has a later part at the first offset of a completed request at offset -1. The count may be short.
+func checkUncertainLaterPartIsNotShifted(t *testing.T, p pair) {
+	cases := []struct {
+		opcode   uint8
+		position int
+	}{{ringRead, 2 * mebibyte}, {ringWrite, 2 * mebibyte}, {ringRead, mebibyte}, {ringWrite, mebibyte}}
+	for _, c := range cases {
+		a, b := openBoth(t, p, "")
+		opcode := c.opcode
+		r, content, buffer := newRing(t, 8, 0), makeAlignedBuffer(t, 5*mebibyte), makeAlignedBuffer(t, 3*mebibyte)
+		write(t, a, string(content))
+		seek(t, a, mebibyte, io.SeekStart)
+		require.Equal(t, []int{mebibyte}, r.run(makeEntry(opcode, 0, a, buffer[mebibyte:2*mebibyte], filePosition)))
+		require.Equal(t, []int{mebibyte}, r.run(makeEntry(opcode, 0, a, buffer[:mebibyte], 0)))
+		seek(t, a, int64(c.position), io.SeekStart)
+		count := r.run(makeEntry(opcode, 0, a, buffer, 0))[0]
+		require.Contains(t, []int{mebibyte, len(buffer)}, count)
+		if opcode == ringWrite {
+			copy(content, buffer[:max(count, 2*mebibyte)])
+		}
+		require.True(t, bytes.HasPrefix(content, buffer[:count]), "opcode %d", opcode)
+		requireContent(t, b, string(content))
+		requirePosition(t, a, c.position)
+	}
+}

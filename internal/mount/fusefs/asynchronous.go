@@ -102,9 +102,9 @@ type transfer struct {
 	origin       caller.Interface
 	call         caller.TransferCall
 	wholeBuffer  caller.Buffer // of an asynchronous append that may be split
-	// mayBeContinuation: an earlier part of this io_uring write may have been executed.
+	// mayBeContinuation: an earlier part of this io_uring transfer may have been executed.
 	mayBeContinuation bool
-	mustBeAtEnd       bool            // see verifyAppendFlag
+	mustBeAtEnd       bool            // see verifyAppendFlag and matchContinuation
 	update            *positionUpdate // of a request at the file position, which the handler must end or pass on
 
 	// findSubmissions sets these.
@@ -280,6 +280,7 @@ func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) 
 	} else if !isRetry && isWorker {
 		expected, isRetry = state.findRetry(retryKey{size: key.size, offset: key.offset}, true)
 	}
+	t.mayBeContinuation = mayContinue && !isRetry
 	mayContinue = mayContinue || isWorker && t.offset > 0 && time.Now().Before(state.untrackedReadEnd)
 	t.findSubmissions(0)
 	if !isWorker && t.continuesUntrackedAttempt() {
@@ -357,7 +358,7 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 	if isFromRing {
 		t.restoreContinuation(openFlags, data)
 	}
-	isLaterPart := isFromRing && t.matchContinuation(data)
+	isLaterPart := isFromRing && t.matchContinuation(openFlags, data)
 	if isFromRing && t.hasMixedAppendFlags(openFlags) {
 		t.dropDisprovedMatches(openFlags, data)
 	}
@@ -412,17 +413,34 @@ type writeContinuation struct {
 
 // matchContinuation sets mayBeContinuation, and reports whether the request is a later part of a
 // write. If so it clears matches, which are other submissions: the queue keeps completed ones.
-func (t *transfer) matchContinuation(data []byte) bool {
-	t.handle.ring.mu.Lock()
-	previous := t.handle.ring.continuation
-	t.handle.ring.mu.Unlock()
+//
+// Beyond minimumEnd the write may have ended, so the request may be an append. It is one if only a match
+// has its data. Otherwise it gets mustBeAtEnd, with which an append and a later part have the same result.
+func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
+	state := &t.handle.ring
+	state.mu.Lock()
+	previous := state.continuation
+	state.mu.Unlock()
 	t.mayBeContinuation = previous.thread == t.header.Pid && previous.offset == t.offset
 	next := t.offset + t.size
-	if !t.mayBeContinuation || next > previous.end || next > previous.minimumEnd && t.findWriteEnd(data) != 0 {
+	if !t.mayBeContinuation || next > previous.end {
 		return false
 	}
-	t.matches = nil
-	return true
+	isUncertain := next > previous.minimumEnd
+	mayAppend := isUncertain && t.fs.nodes.mayBeAppendOffset(t.handle, t.offset) &&
+		slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return isAppend(openFlags, s.Flags) })
+	startsMatch := isUncertain && t.findWriteEnd(data) != 0
+	if mayAppend && startsMatch && t.findContinuation(openFlags, data).end == 0 {
+		state.mu.Lock()
+		state.continuation = writeContinuation{}
+		state.mu.Unlock()
+		return false
+	}
+	t.mustBeAtEnd = mayAppend
+	if !startsMatch {
+		t.matches = nil
+	}
+	return !startsMatch
 }
 
 // verifyAppendFlag returns flags, which are those of matches, if one of them has data in its

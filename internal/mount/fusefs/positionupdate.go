@@ -33,6 +33,9 @@ var errSharedBuffer = errors.New("the read's buffer is a shared mapping of a rem
 // errCachedPages refuses an update that checkCopyPosition could not protect.
 var errCachedPages = errors.New("the file is readable and has cached pages")
 
+// errPossibleLaterPart refuses a request whose matches at the file position may all have completed.
+var errPossibleLaterPart = errors.New("the request may be a later part of one with an explicit offset")
+
 // positionUpdateCount is the positionUpdates of this process.
 var positionUpdateCount atomic.Int32
 
@@ -82,6 +85,9 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 	if t.handle.remote.Access&unix.R_OK != 0 && t.fs.nodes.hasPages(t.handle.node) {
 		return t.refusePosition(errCachedPages)
 	}
+	if !isAppend && t.mayBeContinuation && len(t.listEnclosingTransfers()) > 0 {
+		return t.refusePosition(errPossibleLaterPart)
+	}
 	var descriptors []int32
 	var mappings []caller.Mapping
 	if t.operation == caller.Read {
@@ -113,7 +119,7 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 		update.end()
 		return t.failLostPosition()
 	}
-	isShiftable := t.offset < position && state.isStaleOffset(t.offset)
+	isShiftable := t.offset < position && state.isStaleOffset(t.offset) && !t.mayBeContinuation
 	if !ok || !isAppend && t.offset != position && !isShiftable {
 		update.end()
 		return t.refusePosition(errPositionInUse)

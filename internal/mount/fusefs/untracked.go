@@ -45,16 +45,22 @@ func (t *transfer) restoreContinuation(openFlags uint32, data []byte) {
 	if !t.mayContinueUntrackedWrite() || t.followsUntrackedAppend() || isKnown || t.offset == 0 || t.findWriteEnd(data) != 0 {
 		return
 	}
-	restored, scratch := writeContinuation{thread: t.header.Pid, offset: t.offset}, make([]byte, len(data))
-	for _, write := range slices.DeleteFunc(t.listEnclosingTransfers(), func(e enclosingTransfer) bool { return isAppend(openFlags, e.Flags) }) {
-		if bytes.Equal(t.thread.Gather(scratch, write.buffer.SliceRegions(t.offset-write.Offset, t.size)...), data) {
-			end := write.Offset + write.buffer.Size
-			restored.minimumEnd, restored.end = min(cmp.Or(restored.minimumEnd, end), end), max(restored.end, end)
-		}
-	}
+	restored := t.findContinuation(openFlags, data)
 	state.mu.Lock()
 	state.continuation = restored
 	state.mu.Unlock()
+}
+
+// findContinuation returns the writeContinuation of the positioned writes that have data at t.offset, after their start.
+func (t *transfer) findContinuation(openFlags uint32, data []byte) writeContinuation {
+	found, scratch := writeContinuation{thread: t.header.Pid, offset: t.offset}, make([]byte, len(data))
+	for _, write := range slices.DeleteFunc(t.listEnclosingTransfers(), func(e enclosingTransfer) bool { return isAppend(openFlags, e.Flags) }) {
+		if bytes.Equal(t.thread.Gather(scratch, write.buffer.SliceRegions(t.offset-write.Offset, t.size)...), data) {
+			end := write.Offset + write.buffer.Size
+			found.minimumEnd, found.end = min(cmp.Or(found.minimumEnd, end), end), max(found.end, end)
+		}
+	}
+	return found
 }
 
 // continuesUntrackedAttempt reports whether a submitter's READ is a later part of a nonblocking attempt, which the first
