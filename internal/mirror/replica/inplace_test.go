@@ -2,10 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mirror/treecopy"
 	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -21,6 +24,20 @@ import (
 func TestCatchUpDropsThePartsOfAnUndoneWrite(t *testing.T) {
 	t.Parallel()
 	p := newPair(t, "ext4")
+	p.stopPrimary()
+	var isPartWritten atomic.Bool
+	partCopied, resumeWrite := context.WithCancel(t.Context())
+	defer resumeWrite()
+	p.disks[0].Options.OnStep = func(step string) error {
+		if step == "part-written" { // the wait for the next part starts afterwards
+			isPartWritten.Store(true)
+			<-partCopied.Done()
+		}
+		return nil
+	}
+	opened, err := volume.Open(p.disks[0].Options)
+	require.NoError(t, err)
+	p.serve(opened)
 	c := newCaller(t, p.volume, "writer")
 	file, ok := c.create("file")
 	require.True(t, ok)
@@ -33,13 +50,19 @@ func TestCatchUpDropsThePartsOfAnUndoneWrite(t *testing.T) {
 	part, result := *write, make(chan unix.Errno, 1)
 	go func() { result <- c.call(write).Errno }()
 	part.Op, part.Data = protocol.OpStage, makeData(protocol.MaxDataSize)
-	require.Eventually(t, func() bool { return c.call(&part).Errno == 0 }, hangTimeout, time.Millisecond)
+	go func() {
+		for partCopied.Err() == nil && c.call(&part).Errno != 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	require.Eventually(t, isPartWritten.Load, hangTimeout, time.Millisecond)
 
 	p.resetConnections(false)
 	p.waitUntil("the copy has the part", func() bool {
 		copied, _ := os.ReadFile(p.disks[1].GetPath("file")) // it may be absent
 		return bytes.Equal(copied, part.Data)
 	})
+	resumeWrite()
 	require.Equal(t, unix.ESTALE, <-result)
 	p.waitUntilInSync()
 	p.requireIdentical()
