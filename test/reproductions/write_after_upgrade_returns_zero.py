@@ -48,7 +48,7 @@ def run_scenario():
             while state[0] == 0 and time.monotonic() < deadline + 20:
                 time.sleep(0.01)
             if not get_option("CONTROL", 0):
-                subprocess.run([cluster.binary, "upgrade", mountpoint], capture_output=True, timeout=60, check=True)
+                subprocess.run([cluster.binary, "upgrade", mountpoint], timeout=60, check=True)
             state[0] = 2
             actual = cluster.wait_for_result(writer)
         finally:
