@@ -16,7 +16,7 @@ That is the open bug [journal-15](journal-15.md): the kernel uses its cached siz
 
 ## Fix
 
-The test gives the checker each mount's silences. From the start of one until a worker's first reply about the file after its end, the checker accepts the end of the file, at or beyond the size that this worker has seen. The product's bug stays open, with `silent_mount_keeps_old_size.py` as its expected failure.
+The test gives the checker each mount's silences. From 2 s into one until a worker's first reply about the file after its end, the checker accepts the end of the file, at or beyond the size that this worker has seen. The product's bug stays open, with `silent_mount_keeps_old_size.py` as its expected failure.
 
 A first version accepted it after any 3 s without a reply. A developer who did not write it showed that it hid lost stores in the file of fixed size, exempted healthy mounts, and still failed if a worker stalled before it read the clock. A worker that stalls there through the end of the silence can still fail the test.
 

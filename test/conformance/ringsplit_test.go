@@ -99,6 +99,7 @@ func checkOverlappingRingReads(t *testing.T, p pair) {
 				for _, blocks := range c.ranges {
 					offset, size := blocks.index*mebibyte, blocks.count*mebibyte
 					expected := data[offset:min(offset+size, len(data))]
+					clear(buffer)
 					require.Equal(t, []int{len(expected)}, r.run(makeEntry(ringRead, c.flags, a, buffer[:size], uint64(offset))), "blocks %v", blocks)
 					require.True(t, bytes.HasPrefix(buffer, expected), "blocks %v", blocks)
 				}

@@ -3,7 +3,11 @@ package history
 import (
 	"slices"
 	"strings"
+	"time"
 )
+
+// minSilenceAge is the server's wait of 3 s for a client, less a second in which it may not have heard that client.
+const minSilenceAge = 2 * time.Second
 
 // Silence is a time, on the records' clock, in which one mount was paused or cut off.
 type Silence struct {
@@ -13,8 +17,8 @@ type Silence struct {
 
 // RemoveOldSizeResults removes the records that the known issue "a mount is silent for 3 s" explains:
 // the end of the file, at or beyond the size that the worker has seen, from a call that the kernel
-// answers by itself, between the start of a silence and the worker's first reply about that file
-// after its end. Each worker's records must be in the order of its calls.
+// answers by itself, from minSilenceAge into a silence until the worker's first reply about that
+// file after its end. Each worker's records must be in the order of its calls.
 func RemoveOldSizeResults(records []*Record, silences []Silence) []*Record {
 	type key struct{ worker, partition string }
 	lastReplyTimes, seenSizes := map[key]int64{}, map[key]int64{}
@@ -30,8 +34,10 @@ func RemoveOldSizeResults(records []*Record, silences []Silence) []*Record {
 			lastReplyTimes[k], seenSizes[k] = r.End, max(seenSizes[k], r.Position, r.Attributes.Size)
 		case (r.Call == Sendfile || r.Call == CopyRange) && r.Data == "", r.Call == Load && r.Data == string(holeBlock):
 			return offset >= seenSizes[k] && slices.ContainsFunc(silences, func(s Silence) bool {
-				return strings.HasSuffix(r.Worker, s.WorkerSuffix) && s.Start <= r.End && lastReplyTimes[k] <= s.End
+				return strings.HasSuffix(r.Worker, s.WorkerSuffix) && s.Start+minSilenceAge.Nanoseconds() <= r.End && lastReplyTimes[k] <= s.End
 			})
+		case r.Call == Sendfile || r.Call == CopyRange || r.Call == Load:
+			seenSizes[k] = max(seenSizes[k], offset+blockSize)
 		}
 		return false
 	})

@@ -50,10 +50,13 @@ func TestCatchUpDropsThePartsOfAnUndoneWrite(t *testing.T) {
 	part, result := *write, make(chan unix.Errno, 1)
 	go func() { result <- c.call(write).Errno }()
 	part.Op, part.Data = protocol.OpStage, makeData(protocol.MaxDataSize)
+	partResult := make(chan unix.Errno, 1)
 	go func() {
-		for partCopied.Err() == nil && c.call(&part).Errno != 0 {
+		errno := c.call(&part).Errno
+		for ; errno != 0 && partCopied.Err() == nil; errno = c.call(&part).Errno {
 			time.Sleep(time.Millisecond)
 		}
+		partResult <- errno
 	}()
 	require.Eventually(t, isPartWritten.Load, hangTimeout, time.Millisecond)
 
@@ -63,6 +66,7 @@ func TestCatchUpDropsThePartsOfAnUndoneWrite(t *testing.T) {
 		return bytes.Equal(copied, part.Data)
 	})
 	resumeWrite()
+	require.Zero(t, <-partResult)
 	require.Equal(t, unix.ESTALE, <-result)
 	p.waitUntilInSync()
 	p.requireIdentical()
