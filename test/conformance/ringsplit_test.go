@@ -110,7 +110,7 @@ func checkOverlappingRingReads(t *testing.T, p pair) {
 
 // TestRingSplitAmbiguity covers requests that follow a transfer whose size is uncertain: the queue has two entries with its offset.
 func TestRingSplitAmbiguity(t *testing.T) {
-	dirpair.Run(t, checkRingAppendAfterUncertainWrite, checkUncertainLaterPartIsNotShifted)
+	dirpair.Run(t, checkRingAppendAfterUncertainWrite, checkRepetitiveRingAppendIsSentOnce, checkUncertainLaterPartIsNotShifted)
 }
 
 // checkRingAppendAfterUncertainWrite appends where a later part of the write would start.
@@ -126,6 +126,21 @@ func checkRingAppendAfterUncertainWrite(t *testing.T, p pair) {
 	require.Equal(t, []int{len(record)}, r.run(entry))
 	requireContent(t, b, string(data[:mebibyte])+string(record))
 	requirePosition(t, a, mebibyte+len(record))
+}
+
+// checkRepetitiveRingAppendIsSentOnce appends two equal parts, of which the first may be a later part of the write.
+func checkRepetitiveRingAppendIsSentOnce(t *testing.T, p pair) {
+	a, b := openBoth(t, p, "")
+	r, zeros := newRing(t, 8, 0), makeAlignedBuffer(t, 2*mebibyte)
+	clear(zeros)
+	r.entries[len(r.entries)-1] = makeEntry(ringWrite, 0, a, zeros, 0)
+	require.Equal(t, []int{mebibyte}, r.run(makeEntry(ringWrite, 0, a, zeros[:mebibyte], 0)))
+	entry := makeEntry(ringWrite, 0, a, zeros, 0)
+	entry.TransferFlags = unix.RWF_APPEND
+	require.Equal(t, []int{len(zeros)}, r.run(entry))
+	var status unix.Stat_t
+	require.NoError(t, unix.Fstat(b, &status))
+	require.EqualValues(t, 3*mebibyte, status.Size)
 }
 
 // checkUncertainLaterPartIsNotShifted has a later part at the first offset of a completed request at offset -1. The count may be short.

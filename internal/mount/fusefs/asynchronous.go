@@ -414,8 +414,9 @@ type writeContinuation struct {
 // matchContinuation sets mayBeContinuation, and reports whether the request is a later part of a
 // write. If so it clears matches, which are other submissions: the queue keeps completed ones.
 //
-// Beyond minimumEnd the write may have ended, so the request may be an append. It is one if only a match
-// has its data. Otherwise it gets mustBeAtEnd, with which an append and a later part have the same result.
+// Beyond minimumEnd the write may have ended, so the request may be an append. It is one if a match starts with
+// its data, and no submission has that data later on: an earlier part of an append may have been sent with mustBeAtEnd.
+// Otherwise it gets mustBeAtEnd, with which an append and a later part have the same result.
 func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 	state := &t.handle.ring
 	state.mu.Lock()
@@ -430,7 +431,8 @@ func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 	mayAppend := isUncertain && t.fs.nodes.mayBeAppendOffset(t.handle, t.offset) &&
 		slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return isAppend(openFlags, s.Flags) })
 	startsMatch := isUncertain && t.findWriteEnd(data) != 0
-	if mayAppend && startsMatch && t.findContinuation(openFlags, data).end == 0 {
+	repeatsData := func(s caller.Submission) bool { return t.containsAfterStart(t.thread.ReadSubmissionBuffer(s), data) }
+	if mayAppend && startsMatch && t.findContinuation(openFlags, data).end == 0 && !slices.ContainsFunc(t.matches, repeatsData) {
 		state.mu.Lock()
 		state.continuation = writeContinuation{}
 		state.mu.Unlock()
