@@ -16,7 +16,7 @@ The append's first part could be a later part of the completed write, so it was 
 
 ## Fix
 
-A request starts a new append only if no match has its data at a later index too. Otherwise it is sent by itself, and only at the end of the file, so another client's append in between makes it fail ([queues-3](queues-3.md)).
+Once a part that may start an append has been sent by itself, so are all later parts, and only at the end of the file. Another client's append in between makes the write fail or end short ([queues-3](queues-3.md)). A first fix looked for the request's data later in the append's buffer, and widened [queues-4](queues-4.md).
 
 ## Test
 

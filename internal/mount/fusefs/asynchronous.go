@@ -409,14 +409,15 @@ type writeContinuation struct {
 	end    uint64 // of the whole write; zero if its entry was not found
 	// minimumEnd is below end if the write may be one of several submissions, or zero if it is unknown.
 	minimumEnd uint64
+	// mustBeAtEnd: an earlier part may have been the start of an append.
+	mustBeAtEnd bool
 }
 
 // matchContinuation sets mayBeContinuation, and reports whether the request is a later part of a
 // write. If so it clears matches, which are other submissions: the queue keeps completed ones.
 //
-// Beyond minimumEnd the write may have ended, so the request may be an append. It is one if a match starts with
-// its data, and no submission has that data later on: an earlier part of an append may have been sent with mustBeAtEnd.
-// Otherwise it gets mustBeAtEnd, with which an append and a later part have the same result.
+// Beyond minimumEnd the write may have ended, so the request may be an append. It is one if only a match
+// has its data. Otherwise it and all later parts get mustBeAtEnd, with which an append and a later part have the same result.
 func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 	state := &t.handle.ring
 	state.mu.Lock()
@@ -431,14 +432,13 @@ func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 	mayAppend := isUncertain && t.fs.nodes.mayBeAppendOffset(t.handle, t.offset) &&
 		slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return isAppend(openFlags, s.Flags) })
 	startsMatch := isUncertain && t.findWriteEnd(data) != 0
-	repeatsData := func(s caller.Submission) bool { return t.containsAfterStart(t.thread.ReadSubmissionBuffer(s), data) }
-	if mayAppend && startsMatch && t.findContinuation(openFlags, data).end == 0 && !slices.ContainsFunc(t.matches, repeatsData) {
+	if mayAppend && startsMatch && !previous.mustBeAtEnd && t.findContinuation(openFlags, data).end == 0 {
 		state.mu.Lock()
 		state.continuation = writeContinuation{}
 		state.mu.Unlock()
 		return false
 	}
-	t.mustBeAtEnd = mayAppend
+	t.mustBeAtEnd = mayAppend || previous.mustBeAtEnd
 	if !startsMatch {
 		t.matches = nil
 	}
@@ -462,7 +462,7 @@ func (t *transfer) verifyAppendFlag(openFlags uint32, flags protocol.Flags, data
 	}
 	state.continuation = writeContinuation{}
 	if next := t.offset + t.size; flags == 0 && (next < end || end == 0 && t.mayBeSplit()) {
-		state.continuation = writeContinuation{t.header.Pid, next, end, minimumEnd}
+		state.continuation = writeContinuation{t.header.Pid, next, end, minimumEnd, t.mustBeAtEnd}
 	}
 	state.mu.Unlock()
 	switch hasAppendMode := isAppend(openFlags, 0); {

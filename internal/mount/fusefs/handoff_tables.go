@@ -68,6 +68,7 @@ type HandleState struct {
 type RingWriteState struct {
 	Thread, FailedWriter    uint32
 	Offset, End, MinimumEnd uint64
+	MustBeAtEnd             bool
 	Failure                 fuse.Status
 }
 
@@ -190,7 +191,7 @@ func (h *handle) export() HandleState {
 		HasOnlyTrackedWrites: !h.mayHaveUntrackedWrite.Load(),
 	}
 	next := h.ring.continuation
-	exported.RingWrite = RingWriteState{next.thread, h.ring.failedWriter, next.offset, next.end, next.minimumEnd, h.ring.writeFailure}
+	exported.RingWrite = RingWriteState{next.thread, h.ring.failedWriter, next.offset, next.end, next.minimumEnd, next.mustBeAtEnd, h.ring.writeFailure}
 	if h.ring.lostPosition != nil {
 		exported.LostPositions = []uint64{*h.ring.lostPosition}
 	}
@@ -284,7 +285,7 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 		h.shortOffsets.add(open.ShortOffsets)
 		h.ring.staleOffsets, h.ring.updatedPosition = open.StaleOffsets, open.UpdatedPosition
 		write := open.RingWrite
-		h.ring.continuation = writeContinuation{write.Thread, write.Offset, write.End, write.MinimumEnd}
+		h.ring.continuation = writeContinuation{write.Thread, write.Offset, write.End, write.MinimumEnd, write.MustBeAtEnd}
 		h.ring.failedWriter, h.ring.writeFailure = write.FailedWriter, write.Failure
 		if len(open.LostPositions) > 0 {
 			h.ring.lostPosition = &open.LostPositions[0]
