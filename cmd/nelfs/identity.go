@@ -12,7 +12,7 @@ import (
 
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/revocation"
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

@@ -14,7 +14,7 @@ import (
 	"nelmark.example/nelfs/internal/ops/exporter"
 	"nelmark.example/nelfs/internal/ops/trace"
 	"nelmark.example/nelfs/internal/server"
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 )
 
 // startMountMonitoring serves metrics and `nelfs trace` until ctx ends. The

@@ -18,7 +18,7 @@ import (
 	"nelmark.example/nelfs/internal/mirror/coordinator"
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/server"
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"nelmark.example/nelfs/internal/dev/bench/histogram"
 	"nelmark.example/nelfs/internal/ops/admin"
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 )
 
 func init() {

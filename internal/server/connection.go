@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/ops/metrics"
 	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/sys/metrics"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"

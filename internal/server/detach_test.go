@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/client"
-	"nelmark.example/nelfs/internal/server/coherence"
+	"nelmark.example/nelfs/internal/state/coherence"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

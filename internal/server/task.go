@@ -3,9 +3,9 @@ package server
 import (
 	"sync"
 
-	"nelmark.example/nelfs/internal/ops/metrics"
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/sys/metrics"
 )
 
 // The goroutine that receives a call also executes it, because waking another

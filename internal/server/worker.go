@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/codec"
 )
 

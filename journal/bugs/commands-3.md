@@ -20,4 +20,4 @@ The second lookup queues behind other users' lookups. If it times out and the us
 
 ## Test
 
-`TestSlowDirectoryRefusesNoUserWithOnlyAPrimaryGroup` in `internal/server/identity`, and `slow_directory_refuses_users.py`.
+`TestSlowDirectoryRefusesNoUserWithOnlyAPrimaryGroup` in `internal/state/identity`, and `slow_directory_refuses_users.py`.

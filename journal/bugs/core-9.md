@@ -22,4 +22,4 @@ The cost: calls on a dead owner's files fail after 24 s instead of 12 s.
 
 ## Test
 
-`TestPageOwnerOutlastsLongestOutage` in `internal/server/coherence`.
+`TestPageOwnerOutlastsLongestOutage` in `internal/state/coherence`.

@@ -24,4 +24,4 @@ During a rewrite in place the file really lacks the user, as it does for the ser
 
 ## Test
 
-`TestStoreToMappedGroupFileAppliesToNextCall` in internal/server/identity covers the fixed part. `TestStoreToGroupFileOnTmpfsIsMissed` asserts the rest. `store_to_group_file_is_missed.py` shows it on a running server, and is expected to fail.
+`TestStoreToMappedGroupFileAppliesToNextCall` in internal/state/identity covers the fixed part. `TestStoreToGroupFileOnTmpfsIsMissed` asserts the rest. `store_to_group_file_is_missed.py` shows it on a running server, and is expected to fail.

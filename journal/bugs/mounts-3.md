@@ -12,7 +12,7 @@ A client owned a mapped file's pages, and could send to the server but received 
 
 ## Cause
 
-The first call waits for 24 s with the kernel's inode lock. The second then sends its request, whose wait time lacks the time behind that lock. It does not fail at once, because `Pending.getExpiry` in internal/server/coherence counts the owner's timeout from the last time that it was heard, which is up to 13 s into the partition.
+The first call waits for 24 s with the kernel's inode lock. The second then sends its request, whose wait time lacks the time behind that lock. It does not fail at once, because `Pending.getExpiry` in internal/state/coherence counts the owner's timeout from the last time that it was heard, which is up to 13 s into the partition.
 
 ## Fix
 
@@ -24,4 +24,4 @@ Cost: once one call on the file has timed out, new ones fail although the owner'
 
 ## Test
 
-`TestOwnerThatFallsSilentDuringRecallIsWaitedForOnce` in internal/server/coherence fails without the fix. `one_way_partition_of_owner_exceeds_timeout.py` passes.
+`TestOwnerThatFallsSilentDuringRecallIsWaitedForOnce` in internal/state/coherence fails without the fix. `one_way_partition_of_owner_exceeds_timeout.py` passes.

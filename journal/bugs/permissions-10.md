@@ -28,4 +28,4 @@ The command still confirms during an outage if:
 
 ## Test
 
-`TestRefreshFailsWithUnreadableFiles`, `TestRefreshFailsDuringADirectoryOutage` and `outage_test.go` in internal/server/identity. `TestRefreshOfUserConfirmsDuringADirectoryOutage` asserts the rest. `user_revocation_confirms_in_outage.py` shows it with a `getent_command`, and is expected to fail.
+`TestRefreshFailsWithUnreadableFiles`, `TestRefreshFailsDuringADirectoryOutage` and `outage_test.go` in internal/state/identity. `TestRefreshOfUserConfirmsDuringADirectoryOutage` asserts the rest. `user_revocation_confirms_in_outage.py` shows it with a `getent_command`, and is expected to fail.

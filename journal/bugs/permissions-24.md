@@ -25,4 +25,4 @@ A timeout that starts with the process lost: with a hung directory, the last of 
 
 ## Test
 
-`TestBusyDirectoryRefusesNoUser` and `TestHungDirectoryRefusesQueuedUsersWithinTimeout` in internal/server/identity. `many_directory_users_get_eacces.py` had 0 failures in 36,435 calls.
+`TestBusyDirectoryRefusesNoUser` and `TestHungDirectoryRefusesQueuedUsersWithinTimeout` in internal/state/identity. `many_directory_users_get_eacces.py` had 0 failures in 36,435 calls.

@@ -20,4 +20,4 @@ An answer that has lost a group, or a first answer with only the primary group, 
 
 ## Test
 
-`TestOneAnswerWithoutGroupsTakesNoGroupAway` in `internal/server/identity`, and `short_directory_outage_drops_groups.py`.
+`TestOneAnswerWithoutGroupsTakesNoGroupAway` in `internal/state/identity`, and `short_directory_outage_drops_groups.py`.

@@ -46,7 +46,7 @@ var callBugs = []injectedBug{
 	{"undo image is not synced", "storage/volume/undoimage.go", "w.volume.syncData(w.file); err != nil", "error(nil); err != nil"},
 	{"undo restores no privileges", "storage/volume/undo.go", "image.restorePrivileges(file), ", ""},
 	{"stage is not synced", "storage/volume/stage.go", "unix.O_DSYNC|", ""},
-	{"checkpoint omits replies", "server/session/session.go", "slot := &s.slots[index]\n\t\tif codec", "slot := new(s.slots[index])\n\t\tif codec"},
+	{"checkpoint omits replies", "state/session/session.go", "slot := &s.slots[index]\n\t\tif codec", "slot := new(s.slots[index])\n\t\tif codec"},
 	{"checkpoint omits locks", "storage/volume/snapshot.go", "= v.fileLocks.ListLocks(),", "= nil,"},
 	{"unlink makes no orphan", "storage/volume/remove.go", "p.intent.Orphan = b.child.ID", ""},
 	{"orphans are never freed", "storage/orphan/reaper.go", "return r.free(file)", "return nil"},

@@ -11,7 +11,7 @@ import (
 
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/dev/loopimage"
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

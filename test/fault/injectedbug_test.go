@@ -26,7 +26,7 @@ var injectedBugs = map[string]struct {
 	symptoms                    map[string]string // by test name
 }{
 	"no duplicate detection": {
-		"server/session/session.go", "case sequence == slot.sequence:", "case false:",
+		"state/session/session.go", "case sequence == slot.sequence:", "case false:",
 		map[string]string{"TestServerKills": wrongJobResult, "TestConnectionCuts": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
 	},
 	"replies are not recovered": {

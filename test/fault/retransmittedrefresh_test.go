@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/server/coherence"
+	"nelmark.example/nelfs/internal/state/coherence"
 	"nelmark.example/nelfs/test/testcluster"
 )
 

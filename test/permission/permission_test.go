@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/dirpair"
 	"nelmark.example/nelfs/test/testcluster"

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/client"
-	"nelmark.example/nelfs/internal/server/hold"
+	"nelmark.example/nelfs/internal/state/hold"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )

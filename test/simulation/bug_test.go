@@ -29,10 +29,10 @@ const (
 )
 
 var injectedBugs = []injectedBug{
-	{"a duplicate is executed again", wrongEffect, patch{"server/session/session.go", "case sequence == slot.sequence:", "case false:"}},
-	{"an old sequence number is executed", wrongEffect, patch{"server/session/session.go", "case sequence < slot.sequence, s.isEnded:", "case s.isEnded:"}},
-	{"a duplicate does not wait for the original", wrongEffect, patch{"server/session/session.go", "\ts.waitUntilSettledLocked(slot)\n\tswitch", "\tswitch"}},
-	{"checkpoints omit replies", wrongEffect, patch{"server/session/session.go", "slot := &s.slots[index]\n", "slot := &new(Session).slots[index]\n"}},
+	{"a duplicate is executed again", wrongEffect, patch{"state/session/session.go", "case sequence == slot.sequence:", "case false:"}},
+	{"an old sequence number is executed", wrongEffect, patch{"state/session/session.go", "case sequence < slot.sequence, s.isEnded:", "case s.isEnded:"}},
+	{"a duplicate does not wait for the original", wrongEffect, patch{"state/session/session.go", "\ts.waitUntilSettledLocked(slot)\n\tswitch", "\tswitch"}},
+	{"checkpoints omit replies", wrongEffect, patch{"state/session/session.go", "slot := &s.slots[index]\n", "slot := &new(Session).slots[index]\n"}},
 	{"the lease is not renewed", "lost its session", patch{"server/connection.go", "c.link.Session.RenewLease()", ""}},
 	{"deadlines are ignored", "late effect|not linearizable", patch{"storage/volume/admission.go", "g.clock() > call.getDeadline() || ", ""}},
 	{"an abandoned call gets a new deadline", "late effect|not linearizable", patch{"mount/client/connection.go", "pending.request.Deadline = 0", "pending.request.Deadline = c.serverClock + CallTimeout"}},
@@ -44,7 +44,7 @@ var injectedBugs = []injectedBug{
 	{"checkpoints omit locks", "two lock holders", patch{"storage/volume/snapshot.go", "v.fileLocks.ListLocks()", "nil"}},
 	{"an ended session keeps its locks", "leaked lock", patch{"storage/volume/recovery.go", "v.fileLocks.RemoveSession(r.ID.Session)", ""}},
 	{"a lost lock goes unnoticed", "lock fencing", patch{"server/authenticate.go", "request.LockSession != 0 &&", "false &&"}},
-	{"orphans are reaped before reassertion", "early reap", patch{"server/hold/table.go", "return t.unknownCount == 0", "return true"}},
+	{"orphans are reaped before reassertion", "early reap", patch{"state/hold/table.go", "return t.unknownCount == 0", "return true"}},
 	{"a write does not wait for page recalls", "stale pages", patch{"storage/volume/pages.go", "c.waitForRecalls(batch)", "c.waitForRecalls(nil)"}},
 	{"other clients see deferred writes", "lost write", patch{"storage/volume/deferred.go", "err := v.flushForReader(file)", "var err error"}},
 	{"readers do not wait for a replay", "stale read|not linearizable", patch{"storage/volume/deferred.go", "if !v.hasReplays.Load() ||", "if true ||"}},
@@ -54,7 +54,7 @@ var injectedBugs = []injectedBug{
 	{"a large write is not retained", "lost write|damaged file|stale read", patch{"storage/volume/mutate.go", "isDeferred || in.IsUnlogged():", "isDeferred && !in.IsUnlogged():"}},
 	{"a renamed directory stays cached", "mixed path", patch{"storage/volume/plan.go", "v.directories.remove(b.getEntryName())", ""}},
 	{"cached attributes never expire", "late effect", patch{"storage/volume/plan.go", "p.volume.directories.expireAttributes(p.locks)", ""}},
-	{"holds of an old connection stay", "leaked orphan", patch{"server/hold/account.go", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""}},
+	{"holds of an old connection stay", "leaked orphan", patch{"state/hold/account.go", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""}},
 	{"an abandoned call keeps its holds", "leaked orphan", patch{"mount/client/call.go", "c.releaseLocked(reply.GrantedFile, reply.Granted)", ""}},
 
 	{"mirror: a reply does not wait for the lease", staleAnswer, patch{"storage/volume/mirror.go", "return end == NoLease || v.options.Clock() < end", "return end != 1"}},

@@ -12,7 +12,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/server"
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/storage/wal/memdisk"

@@ -15,7 +15,7 @@ import (
 
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/control"
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

@@ -19,11 +19,11 @@ import (
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/ops/doctor"
-	"nelmark.example/nelfs/internal/ops/metrics"
-	"nelmark.example/nelfs/internal/server/identity"
-	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/sys/metrics"
 )
 
 // The routes on a server's control port.

@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/ops/metrics"
-	"nelmark.example/nelfs/internal/server/filelock"
+	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/sys/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

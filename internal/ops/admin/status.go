@@ -12,8 +12,8 @@ import (
 
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/ops/doctor"
-	"nelmark.example/nelfs/internal/ops/metrics"
 	"nelmark.example/nelfs/internal/storage/treewatch"
+	"nelmark.example/nelfs/internal/sys/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

@@ -3,7 +3,7 @@ package orphan
 import (
 	"time"
 
-	"nelmark.example/nelfs/internal/server/hold"
+	"nelmark.example/nelfs/internal/state/hold"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"

@@ -3,7 +3,7 @@ package record
 import (
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )

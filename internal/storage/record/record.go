@@ -5,8 +5,8 @@ package record
 import (
 	"fmt"
 
-	"nelmark.example/nelfs/internal/server/filelock"
-	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/state/filelock"
+	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/codec"

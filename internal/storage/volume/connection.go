@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"nelmark.example/nelfs/internal/server/coherence"
-	"nelmark.example/nelfs/internal/server/hold"
-	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/hold"
+	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"

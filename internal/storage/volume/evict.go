@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"nelmark.example/nelfs/internal/server/coherence"
-	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/server/identity"
-	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/ops/metrics"
-	"nelmark.example/nelfs/internal/server/filelock"
-	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/state/filelock"
+	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/sys/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

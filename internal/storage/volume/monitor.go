@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/ops/metrics"
-	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/sys/metrics"
 )
 
 // monitor is what a volume counts as it happens. Everything else is computed when it is asked for.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/state/session"
 )
 
 // A volume makes progress while its oldest running calls keep ending, or a long

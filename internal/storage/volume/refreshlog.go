@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/server/coherence"
-	"nelmark.example/nelfs/internal/server/filelock"
+	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"

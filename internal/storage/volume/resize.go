@@ -3,7 +3,7 @@ package volume
 import (
 	"slices"
 
-	"nelmark.example/nelfs/internal/server/coherence"
+	"nelmark.example/nelfs/internal/state/coherence"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"nelmark.example/nelfs/internal/server/filelock"
-	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/state/filelock"
+	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"

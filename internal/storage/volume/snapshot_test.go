@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/server/filelock"
+	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/server/session"
+	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

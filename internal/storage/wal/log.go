@@ -9,7 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"nelmark.example/nelfs/internal/ops/metrics"
+	"nelmark.example/nelfs/internal/sys/metrics"
 	"nelmark.example/nelfs/internal/sys/spin"
 )
 

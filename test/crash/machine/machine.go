@@ -15,7 +15,7 @@ import (
 
 	"nelmark.example/nelfs/internal/dev/loopimage"
 	"nelmark.example/nelfs/internal/server"
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/volume"
 )
 

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/server"
-	"nelmark.example/nelfs/internal/server/identity"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
