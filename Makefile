@@ -42,7 +42,7 @@ test: prepare-test
 	go test -count=1 -timeout=30m $(TEST_FLAGS) ./test/scale
 	go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/mount/fusedev -io-uring
 
-# Runs a script for each known bug. SET is quick, long, a bug's ID or a script; see test/reproductions/bugs.txt.
+# Runs a script for each known bug. SET is quick, long, a bug's ID or a script; see test/reproductions/README.md.
 test-reproductions: prepare-test build
 	test/reproductions/run bin/nelfs $(SET)
 

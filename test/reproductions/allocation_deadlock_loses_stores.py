@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-14 set=long expected=pass
 """mapping-14: mapping-8 with one more process on client 1, which calls posix_fallocate within the log. No fault.
 
 Calls deadlock for seconds, mapped stores are lost, and the mapping gives SIGBUS. LINKS=0 leaves the links out, and fails

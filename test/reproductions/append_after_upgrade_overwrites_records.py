@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=transfers-3 set=release expected=pass
 """transfers-3, B9, D2, E11: after `nelfs upgrade` from the release, an io_uring append above 1 MiB overwrites another client's appends.
 
 The descriptors are open, and idle, during the upgrade. Each then makes one append of 4 MiB, while another client appends single bytes.

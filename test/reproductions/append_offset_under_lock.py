@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=14-3 set=long expected=pass
 """Two clients append under flock and record the file offset, while OBSERVERS other clients only stat the file."""
 import fcntl
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-31 set=long expected=pass
 """One append-only file makes every catch-up fail. CONTROL=1 leaves the flag out."""
 import os
 import signal

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-7 set=quick expected=pass
 """On a full disk, an append to an append-only (chattr +a) file lands in part.
 
 FILE_SYSTEM selects ext4 or xfs. CONTROL=1 omits chattr +a.

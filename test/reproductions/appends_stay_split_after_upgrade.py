@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=transfers-10 set=release expected=pass
 """transfers-10, E10, U2: if an io_uring append spans `nelfs upgrade` from the release, all later appends are sent in parts too.
 
 Each writer appends 4 MiB in a loop. From its third append after the upgrade on, another client samples the file's size.

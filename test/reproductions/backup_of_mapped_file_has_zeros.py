@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-4 set=long expected=pass
 """stat(2) and sendfile(2) ignore stores to a shared mapping that still exists. tar --sparse archives
 zeros, rsync -a and make skip the changed file, and shutil.copyfile on another mount copies zeros.
 Each exits with 0, and read(2) returns the new data.

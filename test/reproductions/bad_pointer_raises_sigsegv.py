@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-47 set=long expected=exit_status_with_library=-11
 """Under `nelfs run`, stat with an invalid path pointer raises SIGSEGV, where the kernel gives EFAULT."""
 import subprocess
 import sys

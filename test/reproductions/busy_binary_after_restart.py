@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=14-4 set=long expected=pass
 """An open for writing of a binary that runs on another mount, repeated across restarts of the server."""
 import contextlib
 import errno

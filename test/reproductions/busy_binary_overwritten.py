@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=14-4 set=quick expected=pass
 """cp onto a binary that runs on a mount which pauses for 4 s. A local disk gives ETXTBSY."""
 import shutil
 import signal

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mirror-3 set=long expected=pass
 """symlink (or mkdir, mknod) during a catch-up from a promoted primary changes the file ID of an unrelated, idle file on the standby.
 
 The standby is then "in sync". After the next switch, open descriptors of that file give ESTALE and its st_ino differs,

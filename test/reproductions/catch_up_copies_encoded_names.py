@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=restores-4 set=long expected=pass
 """A catch-up from a primary whose fscrypt directory is still locked renames the standby's files to their encoded names.
 
 Both servers restart, and the primary gets its key a few seconds later. The standby counts as in sync, and a

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-32 set=quick expected=pass
 """After a catch-up and a switch, a write inside fallocated space gives ENOSPC.
 
 CONTROL=1 keeps the standby running during the fallocate, so no catch-up copies the file.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-17 set=long expected=pass
 """M31, M19: after a forced promotion, the catch-up erases the lost files from the tree that was moved away to rescue them.
 
 docs/mirroring.md: the returning server "catches up once its tree and state directory have been moved away".

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mirror-5 set=long expected=pass
 """A catch-up fills the holes inside each 64 KiB block, so a sparse file does not fit on a standby disk of equal size.
 
 The file has 4 KiB of data in every 64 KiB. CONTROL=1 writes the same data contiguously.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-6 set=long expected=pass
 """One ordinary user's legal file makes every catch-up of a standby fail, so the volume stays on one copy.
 
 CASE=links     (ext4) one of a file's 65,000 hard links (ext4's limit) is renamed while the standby is down

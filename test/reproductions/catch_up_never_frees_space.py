@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mirror-2 set=long expected=pass
 """A standby with a disk of the primary's size never catches up after files were replaced during its outage.
 
 The catch-up copies new data before it frees the files that the primary has deleted, fails with ENOSPC, and

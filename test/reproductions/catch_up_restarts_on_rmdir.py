@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mirror-8 set=long expected=pass
 """Removing a directory while a catch-up lists it aborts the whole catch-up with "invalid argument" (ext4).
 
 Jobs make and remove scratch directories while the standby copies 20 s of data. Each abort restarts the scan

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mirror-6 set=long expected=pass
 """The throttle of a catch-up makes calls on a healthy primary fail with ETIMEDOUT.
 
 4,000 threads each write 4 KiB about every 3 s. The standby is slow: it is stopped for 90% of the time while it catches up.

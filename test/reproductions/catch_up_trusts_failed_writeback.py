@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mirror-4 set=long expected=pass
 """After a write error on the standby's disk during a catch-up, the retry declares data in sync that is not on that disk.
 
 The retry compares the clean pages that the failed writeback left in the page cache. After a failover and a power loss,

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=traces-2 set=long expected=pass
 """A write above 1 MiB from a buffer that another process updates is refused (append) or torn (overwrite).
 
 The buffer is shared memory whose first 8 bytes are a timestamp. CONTROL=1 leaves it unchanged. LOCAL=1 uses the local disk.

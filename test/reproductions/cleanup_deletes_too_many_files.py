@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-12 set=quick expected=pass
 """statfs(2) does not show the space of an unlink that has returned. A cache cleaner that deletes the
 oldest file until enough space is free therefore deletes more files than on a local disk.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=links-1 set=long expected=pass
 """links-1: a POSIX lock whose close was made in an outage still conflicts after its mount has answered another call."""
 import fcntl
 import os

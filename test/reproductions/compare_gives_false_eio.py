@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=volumes-3 set=long expected=pass
 """`volume compare` of a healthy XFS volume that is being written fails with "input/output error".
 
 CONTROL=1 uses ext4. It takes up to 40 s.

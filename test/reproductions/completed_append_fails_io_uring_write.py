@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=transfers-8 set=quick expected=pass
 """transfers-8, B6: an io_uring write gives EOPNOTSUPP while the queue has a completed RWF_APPEND entry of the same size.
 
 The program appends a record of 100 bytes, waits for the result, and then overwrites that record. CONTROL=1 uses a local directory.

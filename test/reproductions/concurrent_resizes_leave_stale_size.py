@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=client-6 set=long expected=pass
 """After two clients have resized a file at the same time, and both calls have returned, one kernel has an old size.
 
 Client 0 appends. Client 1 calls fallocate (default), or ftruncate with VARIANT=ftruncate. The script then

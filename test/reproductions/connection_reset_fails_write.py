@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=history-13 set=long expected=pass
 """One connection reset makes a write to a file that other clients map fail with ETIMEDOUT within a second.
 
 client1 and client2 store to a shared mapping, and client0 calls pwrite on the same file. client0's connection is reset four times

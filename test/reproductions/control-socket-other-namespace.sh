@@ -1,4 +1,5 @@
 #!/bin/bash
+# reproduction: bug=13-10 set=quick expected=pass
 # An abstract socket is scoped by the network namespace alone, and the mount checks only the peer's uid. So uid 0
 # without capabilities in another mount namespace (a container with the host's network) passes the guard.
 # This sends `remount` to this script's own mount; `upgrade` has the same guard.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-9 set=long expected=pass
 """M35, M9, M2, B1: `coordinator set` leaves a former etcd running, later mixes it with the current one, and a stale replica serves.
 
 Before any volume is mirrored, the coordinators change from store1-3 to store4-6. Later one coordinator is

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-2 set=quick expected=pass
 """copy_file_range into a file discards stores to a MAP_SHARED mapping of bytes outside the copied range.
 
 On one mount, one process increments a counter in the file's 64-byte header through a shared mapping, and another

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=client-1 set=long expected=pass
 """A core dump on a mount has wrong contents if the thread was in a large write to any other descriptor.
 
 The process is blocked in write(pipe, 8 MiB of zeros) when it gets SIGABRT. The mount takes the kernel's

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=checksum-1 set=quick expected=pass
 """checksum-1: a mount of an ext4 directory whose inode has a wrong checksum lists as empty, with success.
 
 A local disk gives EBADMSG. CONTROL=1 damages nothing.

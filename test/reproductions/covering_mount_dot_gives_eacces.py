@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-27 set=quick expected=pass
 """MOUNTPOINT/. and MOUNTPOINT/.. give EACCES if the directory under a covering mount is unsearchable.
 
 The mount checks the search permission of the covered directory, and fails its LOOKUP. CONTROL=1 gives

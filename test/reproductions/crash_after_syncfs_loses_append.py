@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-8 set=long expected=lost_count=[1-9]
 """An append is lost if the server and the mount are killed just after syncfs. CONTROL=1 calls fsync instead."""
 import ctypes
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mirror-9 set=long expected=pass
 """A standby that is killed during a catch-up's checkpoint later counts as in sync, with files that cannot be opened.
 
 The kill comes between the commit of the alias index and the write of the checkpoint. Files were replaced since the

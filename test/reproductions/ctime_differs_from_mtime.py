@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-14 set=quick expected=st_ctime differs from st_mtime
 """After a write, st_ctime is later than st_mtime. On a local disk they are equal, which Python's
 test_posixpath (test_filetime) asserts.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-5 set=quick expected=pass
 """Damage to the last log batch drops an fsynced write without any error.
 
 The only client loses power with the server. CONTROL=1 leaves the log undamaged.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=pages-1 set=long expected=loaded=old
 """pages-1: after a mount has died with stores that no lock covers, another client's mapping shows the older bytes."""
 import mmap
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=14-6 set=long expected=pass
 """A mount with an idle SQLite WAL connection gets SIGNAL. WORKERS processes on a healthy mount use the database."""
 import os
 import signal

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=pages-3 set=long expected=row_count=SIGBUS
 """After a mount has died in an SQLite write transaction, a new connection gets SIGBUS while another one is idle.
 
 CONTROL=1 omits the idle connection.

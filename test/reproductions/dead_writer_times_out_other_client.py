@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=core-3 set=long expected=pass
 """core-3: after a 5 s outage of the server and the death of a writing mount, a healthy mount's calls give ETIMEDOUT.
 
 CONTROL=1 leaves the writer's mount alive. OUTAGE_SECONDS sets the time for which the server is down.

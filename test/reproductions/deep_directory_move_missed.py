@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-13 set=quick expected=pass
 """Another client's move of a working directory is never refreshed if its path on the server exceeds PATH_MAX, so "../name" opens the wrong file.
 
 The path on the mount is below 4,096 bytes. CONTROL=1 makes it 400 bytes shorter.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# reproduction: bug=13-16 set=6.12 expected=pass
 # Before Linux 6.18 the mount evicts a deleted file by invalidating its last name only. A dentry from before another
 # client's rename keeps the inode, its hold and its space on the server. Run it through scripts/with-kernel.
 # shellcheck source=common.sh

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=volumes-5 set=long expected=pass
 """A deleted token enrolls a host right after the documented restore of the authority, although another host has the current map.
 
 By default the cluster has one server and one workstation. SERVER_COUNT=2 adds a server, which is down until after the join.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# reproduction: bug=13-15 set=6.12 expected=pass
 # A LOOKUP that fails with EACCES for one user makes the kernel invalidate the dentry for all users
 # (fuse_dentry_revalidate, d_invalidate). That breaks getcwd there, and detaches the mounts below it.
 # shellcheck source=common.sh

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=13-15 set=6.12 expected=nelfs=ENOMEM
 """Before Linux 7.3, a denied path to a mount inside a volume gives ENOMEM for EACCES."""
 import os
 

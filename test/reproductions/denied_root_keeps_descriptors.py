@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=traces-4 set=long expected=pass
 """`host deny-root` never reaches the descriptors of root's opens with O_TRUNC that were in progress. There is no fault.
 
 The command ends that host's connections, so those opens are retransmitted. CONTROL=1 opens without O_TRUNC.

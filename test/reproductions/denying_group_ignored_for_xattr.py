@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-29 set=quick expected=pass
 """A dropped group that denies access does not deny setxattr on a regular file with the sticky bit.
 
 CONTROL=1 omits the sticky bit.

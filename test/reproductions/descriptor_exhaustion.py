@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=13-8 set=long expected=pass
 """THREADS threads of an ordinary user wait in stat during a 5 s pause of the server."""
 import os
 import signal

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-1 set=long expected=lost_page_count=[1-9]
 """mount-1: an O_DIRECT read from a local disk into a shared mapping loses pages while another process maps that file."""
 import mmap
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-2 set=long expected=second_lock=granted
 """Two clients both get an exclusive flock on one directory."""
 import fcntl
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=history-9 set=long expected=pass
 """Under `nelfs run`, mkdir and open(O_CREAT) give ESTALE while another client renames their parent directory. No fault.
 
 client0 moves a directory between two parents. Four processes on client1 create and remove entries in it by either path;

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-23 set=long expected=is_readable_after_removal=True
 """With identity = "directory", a membership that is removed without `nelfs identity` still grants access to the next call.
 
 The directory is NSS with a group file of the script's mount namespace. CONTROL=1 also runs `nelfs identity revoke`.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=builds-3 set=long expected=pass
 """builds-3: dirty mappings of other files keep a partitioned mount from dropping its clean pages, so loads return old data.
 
 Mount 1 reaches the server through a TCP proxy, which is then stopped with SIGSTOP. It has 20 files mapped read-only, and

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=restores-9 set=long expected=pass
 """After `volume force-primary`, that server's disk from before the mirroring is served as current, to a client that saw more.
 
 CONTROL=1 leaves out the fault and the forced promotion.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=records-4 set=long expected=pass
 """A disk from before `volume move` away and back is served as current, although the server's witness disproves it.
 
 The workstation that wrote the new data is stopped, and a new one reads. CONTROL=1 leaves the moves out.

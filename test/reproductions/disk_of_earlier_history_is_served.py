@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=volumes-2 set=long expected=pass
 """After one `volume accept-rollback`, a disk from before that command is served as current.
 
 A snapshot is restored onto a new disk as in the manual, and a client then commits new data. The server restarts with

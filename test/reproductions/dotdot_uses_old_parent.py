@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-16 set=quick expected=parent of the created file: .*'old'
 """Row 16 of part 3: after another mount moves a directory, "../output" from its descriptor is created in the old parent.
 
 The descriptor is O_PATH, or was opened less than 1 s before the move. CONTROL=1 opens it O_RDONLY 2.5 s before.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-13 set=long expected=pass
 """On a single mount, getcwd and ".." keep a directory's old location, so a relative path creates a file in the wrong directory.
 
 A process works in a/job/work and moves job between a and b, while two processes stat a/job. If getcwd is then

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-3 set=long expected=pass
 """On a full disk, the call that follows the last close of an unlinked file gets ENOSPC.
 
 FILE_SYSTEM selects ext4 or xfs. CONTROL=1 sleeps 1 s between the close and the write.

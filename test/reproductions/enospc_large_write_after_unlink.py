@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-4 set=long expected=pass
 """On a full disk, a write above 1 MiB that follows the unlink of a large file gets ENOSPC.
 
 FILE_SYSTEM selects ext4 or xfs. CONTROL=1 writes 512 KiB instead of 2 MiB.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-49 set=long expected=nelfs=\['EISDIR', 'ENOTDIR'\]
 """unlink of a directory and rmdir of a file, both without write permission, give the errno of the type for EACCES."""
 import os
 

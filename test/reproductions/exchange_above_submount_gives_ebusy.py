@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=refused-5 set=6.12 expected=nelfs=EBUSY
 """Up to Linux 6.18, RENAME_EXCHANGE of a directory that has a mount below it gives EBUSY."""
 import ctypes
 import errno

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=realwork-17 set=long expected=nelfs=sleep
 """/proc/PID/exe keeps the old name after another client has renamed the running program's file."""
 import os
 import shutil

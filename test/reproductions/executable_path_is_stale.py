@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-17 set=long expected=pass
 """After another mount renames a running program's directory and installs a new one under the old name,
 /proc/PID/exe still gives the old name, which now leads to another release.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-7 set=quick expected=outcome=read \d+ bytes
 """A user reads the content of a 0711 binary from the memory of the process that runs it.
 
 On a local disk, execve of an unreadable file makes the process non-dumpable. On the mount, the

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=replicas-2 set=long expected=pass
 """On ext4 with ea_inode, recovery takes a removed directory for a corrupt one if its inode number now holds an attribute's value.
 
 It sleeps for 0.8 s for each, so calls time out after a kill and an immediate restart. With ERROR_COUNT=1, a superblock that

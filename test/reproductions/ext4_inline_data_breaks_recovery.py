@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-8 set=quick expected=pass
 """On ext4 with the inline_data feature, recovery cannot open small directories by ID.
 
 CASE=start: after a power loss the volume never starts again.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mounts-2 set=long expected=failures=\[\{
 """mounts-2: an ftruncate that extends a file returns after 2 s, while another mount still has the old size. No fault.
 
 A process on each of two mounts stores to the first pages of a shared mapping. Client 1 shrinks and extends the file, always beyond

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=redo-3 set=long expected=pass
 """redo-3: on ext4, a posix_fallocate that gives ENOSPC keeps all free space in an empty file that had any preallocation.
 
 A user asks for EXCESS_MIB more than is available.

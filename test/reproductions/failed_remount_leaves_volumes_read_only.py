@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-20 set=quick expected=pass
 """A `remount,ro` that fails with EBUSY leaves the volumes before the busy one read-only.
 
 CONTROL=1 keeps the file open on the first volume, so that the remount fails before it changes any.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=disks-6 set=long expected=pass
 """disks-6: after one read error on the primary, ftruncate gives EIO and cuts the file there, but not on the in-sync standby.
 
 The program then appends a record and calls fsync. After a switch, the file has its old size and tail again. CONTROL=1 fails no read.

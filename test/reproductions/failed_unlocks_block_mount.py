@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=records-2 set=long expected=pass
 """After an outage, every call of a mount waits while its failed unlocks are repeated one at a time.
 
 A process with LOCK_COUNT locked files exits during the outage. The link then has a round trip of 40 ms.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=disks-5 set=quick expected=pass
 """disks-5: on a full XFS disk, FALLOC_FL_ZERO_RANGE gives ENOSPC and zeroes the range, on the primary only.
 
 The standby stays in sync, so a switch brings the old bytes back. CONTROL=1 leaves the disk with free space.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-19 set=long expected=pass
 """M1, M15, D4: after a standby is moved to another directory of its server, the next switch stalls a mount and drops its appends.
 
 "Move a standby" of docs/mirroring.md (remove-replica, add-replica) restarts the epochs at 1. A mount that sees only the

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-10 set=long expected=pass
 """A program that grows a large file with posix_fallocate(fd, 0, size) once a second keeps a catch-up from ending,
 and the whole volume stays throttled to 100 mutations a second.
 

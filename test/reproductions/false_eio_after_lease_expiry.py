@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-18 set=long expected=pass
 """After a lease expiry, a descriptor that held no lock at that time gives EIO permanently.
 
 The process had locked bytes 0 and 1 and unlocked them one at a time, before its mount is paused for longer than

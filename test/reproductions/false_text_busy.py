@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-10 set=quick expected=pass
 """execve gives ETXTBSY because of another mount's open for writing that itself fails.
 
 A binary runs on mount 0 throughout, so no open for writing ever succeeds. Mount 1 retries such an open, as a

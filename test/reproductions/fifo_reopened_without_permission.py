@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-4 set=quick expected=nelfs=\['written', 'private', 'connected'\]
 """A FIFO or socket that is reached without a LOOKUP gets no permission check.
 
 ann writes to a 0644 FIFO and reads from a 0622 FIFO through /dev/fd/N, and connects to a 0600 socket

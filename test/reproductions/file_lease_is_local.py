@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=differences-3 set=long expected=open_for_writing=ok
 """An open for writing on another client does not break a read lease (F_SETLEASE)."""
 import fcntl
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-11 set=long expected=pass
 """flock(LOCK_NB) gives EWOULDBLOCK on a file whose only holder has closed it, with healthy mounts.
 
 One process locks and closes a private file, alternately through mounts 0 and 1, so no call may fail. Meanwhile

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-14 set=quick expected=pass
 """flock(LOCK_NB) gives EWOULDBLOCK after the holder's close has returned, if the server restarts meanwhile.
 
 Mount 0 takes the lock. The server is killed, mount 0 closes the file, and only then mount 1 tries the lock, while

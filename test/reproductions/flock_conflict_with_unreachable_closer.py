@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-14 set=long expected=lock_after_close=EWOULDBLOCK
 """flock(LOCK_NB) gives EWOULDBLOCK after the holder's close has returned, if the holder's mount is then paused."""
 import fcntl
 import os

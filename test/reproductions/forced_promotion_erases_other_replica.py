@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mirror-7 set=long expected=pass
 """After etcd has lost the record, force-primary on the stale replica erases the newer files of the other replica.
 
 The documents promise that the other server leaves its tree as it is after a forced promotion.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=restores-1 set=long expected=pass
 """After `coordinator recover` and `force-primary --accept-data-loss`, a returning client stops the volume on both replicas.
 
 The primary and another coordinator lose their disks while the standby is stale. The manual's commands restore the

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=links-2 set=long expected=pass
 """links-2: a primary with a frozen disk does not fail over if its calls block before their log write.
 
 OPERATION is the only call during the freeze: create, rename, mkdir, unlink, append or chmod.

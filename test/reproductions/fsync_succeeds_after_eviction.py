@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-21 set=quick expected=pass
 """O10, L3: after an eviction, fsync succeeds on a descriptor whose lock is lost, also after a write on it gave EIO.
 
 CONTROL=1 leaves the eviction out.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-4 set=long expected=pass
 """A process that grows its mapped file with ftruncate deadlocks with another mount's access to that file.
 
 Mount 0 stores to a MAP_SHARED mapping and extends the file by one page, in a loop. Mount 1 stores to its own

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-9 set=long expected=pass
 """On a full disk, appends to a shared log give ETIMEDOUT instead of ENOSPC while any file is being unlinked.
 
 Each of CLIENT_COUNT mounts appends once, and one more mount creates and unlinks an empty file ten times a second.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=restores-2 set=long expected=pass
 """On a full disk, `volume force-primary` and `volume accept-rollback` give ENOSPC, however often they are repeated.
 
 COMMAND=force-primary (default) loses the primary while the standby is stale, and a client fills another volume on the

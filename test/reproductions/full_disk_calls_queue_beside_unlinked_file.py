@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=redo-1 set=long expected=pass
 """redo-1: on a full disk, calls that queue in one mount's kernel take 300 ms each while any unlinked file is open.
 
 PROCESS_COUNT processes of one mount each make one CALL: "mkdir" in one directory, or "append" to one file.

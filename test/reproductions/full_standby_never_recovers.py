@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mirror-2 set=long expected=pass
 """A standby that stopped on a full disk never catches up, although users then delete most of the volume.
 
 Another volume takes 240 MiB of the standby's disk, so that fills first. CONTROL=1 deletes the files before it is full.

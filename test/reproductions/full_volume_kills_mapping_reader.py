@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-3 set=long expected=pass
 """mapping-3: on a full volume, calls that need no space fail on a sparse file that is open O_RDWR.
 
 Loads through a PROT_READ mapping and stores to a MAP_PRIVATE one give SIGBUS, as do stores to allocated

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-7 set=long expected=pass
 """getcwd gives ENOENT, permanently, after the working directory is renamed while another process stats its old name.
 
 RENAMER=0 renames on the mount of the working directory, RENAMER=1 on another mount. CONTROL=1 omits the stat.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=history-6 set=long expected=pass
 """A graceful restart (SIGTERM) of an unmirrored server blocks the whole volume for 20 s while clients share a mapped file.
 
 Three clients use one SQLite database in WAL mode, and a fourth calls stat on an unrelated file. The server is started again as

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=stops-1 set=long expected='local_group': 1, 'local_user': 1, 'high_minimum_uid': 0
 """`nelfs identity revoke USER GROUP` prints "enforced" while LDAP is down, and the membership returns with LDAP.
 
 LDAP lists the user as a member of the group render throughout, so the command must never succeed. Cases:

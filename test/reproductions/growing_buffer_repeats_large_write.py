@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=traces-6 set=long expected=pass
 """A 4 MiB write from a mapping of a file that grows during the call writes more bytes than it returns.
 
 CONTROL=1 extends that file before the call.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=programs-2 set=long expected=pass
 """programs-2: mounts that extend a mapped file with ftruncate under flock, and store to it, deadlock for seconds. No fault.
 
 Meanwhile client 0 appends to an unrelated log. After each append has returned, client 1 checks the log's size with

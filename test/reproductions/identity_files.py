@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=13-13 set=quick expected=pass
 """Lines that glibc tolerates in passwd and group files, and their effect on an unrelated user."""
 import os
 import sys

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=redo-6 set=long expected=pass
 """redo-6: chattr +i on both replicas of a directory that has just got a file stops the standby, which then does not open again.
 
 CONTROL=1 leaves the chattr out. DELAY_SECONDS is the time between the create and the chattr.

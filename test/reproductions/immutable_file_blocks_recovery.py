@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=disks-11 set=long expected=pass
 """disks-11: on XFS, a power loss within 5 s of a write and a chattr +i of that file keeps the volume from starting.
 
 CONTROL=1 sets +a instead.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-5 set=quick expected=pass
 """A descriptor that a listed user opened fails in a process whose uid the server does not list.
 
 read and write succeed, but fstat, lseek(SEEK_END) and fstatfs give EACCES, so `cat < FILE` and

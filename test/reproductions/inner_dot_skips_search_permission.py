@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-12 set=quick expected=pass
 """An inner "." or ".." after an unsearchable directory passes, in a symlink's target or a socket address.
 
 The check exists only where the mount has predicted the component. CONTROL=1 passes the same

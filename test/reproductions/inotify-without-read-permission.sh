@@ -1,4 +1,5 @@
 #!/bin/bash
+# reproduction: bug=13-11 set=quick expected=pass
 # inotify_add_watch needs read permission (inotify_find_inode), for which fuse_permission sends no request.
 # shellcheck source=common.sh
 . "$(dirname "$0")/common.sh"

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-44 set=long expected='no event', 'fifo': 'ENXIO', 'socket': 'ECONNREFUSED'
 """An inotify watch, a FIFO and a Unix socket on one client get nothing from another client."""
 import ctypes
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-16 set=quick expected=pass
 """On one mount, the last unlink of a file sends no IN_DELETE_SELF if link(2) made its name within the
 last 25 s, as git and Maildir writers do.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=traces-5 set=long expected=pass
 """F_SETLKW gives EDEADLK for a wait on another client that has already returned EINTR.
 
 That client's requests are held for 2 s, which delays its cancellation. CONTROL=1 holds none.

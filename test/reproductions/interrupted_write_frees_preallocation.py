@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=volumes-1 set=long expected=pass
 """A write above 1 MiB into preallocated space gives ENOSPC after a passing interruption.
 
 A file has its blocks from posix_fallocate, and another mount keeps the disk full. The writer's mount is paused for 6 s

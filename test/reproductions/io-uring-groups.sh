@@ -1,4 +1,5 @@
 #!/bin/bash
+# reproduction: bug=13-11 set=quick expected=pass
 # /proc/TID/status shows a worker's real_cred, while io_uring runs each request with the submitter's (override_creds).
 # shellcheck source=common.sh
 . "$(dirname "$0")/common.sh"

@@ -1,4 +1,5 @@
 #!/bin/bash
+# reproduction: bug=13-1 set=quick expected=pass
 # io_uring requests at the file position overwrite each other, and a read beyond the end repeats the data.
 # shellcheck source=common.sh
 . "$(dirname "$0")/common.sh"

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=queues-1 set=long expected=pass
 """queues-1, B2, B9, E10, D2: an io_uring append of 2 MiB adds 3 MiB to the file, and the next write is acknowledged but dropped.
 
 One queue writes zeros to files of 2 MiB and 1 MiB. It then appends 2 MiB of zeros to the second with RWF_APPEND, and writes a

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=queues-4 set=long expected=pass
 """queues-4, B9, E11, D2: the last part of a repetitive io_uring append overwrites another client's acknowledged append.
 
 One queue writes random data to files of 2 MiB and 1 MiB. It then appends SIZE bytes of zeros to the second with RWF_APPEND, while

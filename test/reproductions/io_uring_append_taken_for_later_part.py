@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=rings-1 set=long expected=pass
 """rings-1, B9, E11, D2: an io_uring write with RWF_APPEND overwrites another client's append, if it follows a write of 1 MiB.
 
 A program writes files of SIZES MiB from one buffer, with one queue and one request at a time. It then appends a record to the last

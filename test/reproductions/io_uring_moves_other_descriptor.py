@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=callers-2 set=long expected=write=-95 new_descriptor_position=0
 """An io_uring write at offset -1 advances, and locks for 10 s, another open file that has reused its descriptor's number.
 
 CONTROL=1 waits for the completion before the close.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=callers-4 set=long expected=pass
 """An io_uring read into private memory also overwrites the shared mapping of an earlier, completed read.
 
 The program chooses its entries through the index array, as fio does. CONTROL=1 uses them in turn.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=callers-5 set=long expected=pass
 """Two clients rename one file to the same new name through io_uring, and both succeed.
 
 On a local disk exactly one does, and the other gets ENOENT. CONTROL=1 uses rename(2).

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=callers-7 set=quick expected=pass
 """After an io_uring request has followed a symlink to `private`, later ones resolve private/../file without search permission.
 
 CONTROL=1 follows no symlink.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=transfers-7 set=quick expected=pass
 """transfers-7, B6, D2: an io_uring write above 1 MiB with an explicit offset is misplaced or short, if it crosses the file position.
 
 The program writes 2 MiB with write, and then 4 MiB at offset 0 with io_uring. Each byte is 1 plus the index of its MiB.

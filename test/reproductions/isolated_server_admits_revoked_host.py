@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=journal-21 set=long expected=the revoked host read b'secret'
 """A server that has missed a revocation, and reaches no other server, admits the revoked host.
 
 CONTROL=1 keeps the authority running, from which the server gets the revocation.

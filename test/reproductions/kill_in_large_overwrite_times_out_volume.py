@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=volumes-6 set=long expected=stat_of_other_file=ETIMEDOUT
 """After a kill during one large overwrite, recovery keeps the whole volume down until that write is undone, and other calls time out."""
 import os
 import runpy

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=13-3 set=long expected=is_short=True
 """A large write returns a short count although it was applied whole, if the mount dies while it answers the parts."""
 import os
 import signal

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=13-7 set=long expected=pass
 """SIGKILL for a mount and its watchdog together, as for their cgroup, while another mount appends to a file that it has open."""
 import os
 import subprocess

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=programs-1 set=long expected=pass
 """programs-1, U4, T1: if the new process of `nelfs upgrade` dies during its kernel probe, the mount stays suspended for ever.
 
 Each attempt sends SIGKILL to the new process as soon as one of its threads waits for a FUSE reply.

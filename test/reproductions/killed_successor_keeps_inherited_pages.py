@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=builds-2 set=long expected=pass
 """builds-2: the watchdog of an upgraded mount does not know the inherited pages, so the mount's death leaves them cached for ever.
 
 ws1 maps FILES files read-only, and has stores in the mappings of DIRTY others.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=upgrade-5 set=long expected=stat_is_blocked=True
 """A stopped mount is killed together with its watchdog, which is dropping a dirty page. A stat then blocks until the next mount.
 
 CONTROL=1 leaves the watchdog alive.

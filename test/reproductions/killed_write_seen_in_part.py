@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-17 set=quick expected=pass
 """After a process is killed in a write above 1 MiB, sendfile on its mount shows a part of the write, and pread all of it.
 
 One client. The writer appends 8 MiB records and gets SIGKILL. A descriptor that was already open is then read

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=13-5 set=quick expected=pass
 """After `mv shot shot.old; mkdir shot` in the export, clients keep using shot.old, and status reports nothing.
 
 CONTROL=1 makes the same change through a mount.

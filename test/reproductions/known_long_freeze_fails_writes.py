@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=journal-40 set=long expected='write': 'ETIMEDOUT'
 """Known row 40: the documented backup freeze fails writes, and then the mount's reads, if the snapshot takes over 25 s.
 
 CONTROL=1 freezes for 5 s in place of 28 s.

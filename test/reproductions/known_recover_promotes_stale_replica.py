@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=13-6b set=long expected=pass
 """After `coordinator recover` from a lagging member, a stale replica serves.
 
 CONTROL=1 keeps that member running until the others fail, so that it does not lag.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=13-6c set=quick expected=pass
 """Recovery of a staged append whose stage file is missing clears `chattr +a` for good.
 
 The server is killed while it executes a 200 MiB append to an append-only file, and the stage file in the state

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=13-6a set=quick expected=pass
 """`volume remove` succeeds although closing the volume failed, and the tree lacks acknowledged calls.
 
 Follows "Move back to NFS" of docs/deployment.md. The disk fails just before `volume remove`. CONTROL=1 fails it just after.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-13 set=quick expected='getxattr': 'E2BIG'
 """On an XFS volume, an ACL with more than 511 entries can be neither read nor set through the mount.
 
 The ACL is on a file of the existing tree, made while the server is stopped. CONTROL=1 uses 500 entries.

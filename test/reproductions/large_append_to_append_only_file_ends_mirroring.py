@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=redo-2 set=long expected=pass
 """redo-2: one append above 1 MiB to a chattr +a file stops the standby, and no catch-up starts afterwards.
 
 CONTROL=1 appends 512 KiB instead of 3 MiB. The flag is set on both replicas while their servers are stopped.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-8 set=long expected=pass
 """A read returns old data, with no error, if another client has many dirty pages in a shared mapping of the file.
 
 No fault is injected. CONTROL=1 stores to 256 pages. DELAY sets the cluster's --delay, as a network's latency.

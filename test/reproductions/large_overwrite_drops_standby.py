@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=volumes-4 set=long expected=pass
 """One write that replaces 512 MiB drops a healthy standby whose disk, like the primary's, writes 100 MB/s.
 
 The volume then has one copy. Another mount's small writes wait for 3 s meanwhile.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-13 set=long expected=pass
 """On an XFS volume, one read(2) of 4 MiB returns parts of two different write(2) calls. Local XFS
 makes them atomic with respect to each other.
 

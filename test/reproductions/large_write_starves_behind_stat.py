@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=core-4 set=long expected=pass
 """core-4: threads that stat a file take the read tokens that the parts of a large write to it need. No fault is injected.
 
 The write takes 15 s, and every read call on that mount waits 5 s at a time. CONTROL=1 stats another file.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=disks-4 set=long expected=pass
 """disks-4: on a full XFS disk, one write above 1 MiB to a file with shared extents stops the volume, and it does not start again.
 
 The tree is served in place, and has a copy that cp made; since coreutils 9.0 that is a reflink by default.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=disks-10 set=6.12 expected=pass
 """disks-10: on XFS, a write above 1 MiB into a sparse file that runs out of space stops the volume.
 
 Each writer sets its file's size with ftruncate, and fills the file with large writes until one fails.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mirror-12 set=long expected=pass
 """A catch-up never ends while a few programs keep making large writes, since its throttle counts calls and not bytes.
 
 CONTROL=1 writes the same files in calls of 1 MiB.

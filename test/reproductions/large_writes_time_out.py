@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=13-3 set=long expected=pass
 """WRITERS mounts each write SIZE_MIB MiB to their own file in one write(), with no fault. CHUNK_MIB=1 is the control."""
 import os
 import subprocess

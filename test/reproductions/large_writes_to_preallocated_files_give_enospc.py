@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=restores-5 set=long expected=pass
 """On a full XFS disk, concurrent writes above 1 MiB to preallocated files give ENOSPC; the same disk accepts them locally.
 
 CONTROL=1 makes the same writes one at a time. WRITER_COUNT is 8. FILE_SYSTEM is xfs.

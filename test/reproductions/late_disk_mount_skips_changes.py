@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-8 set=long expected=pass
 """M8, M17, M2, B4: after a standby's disk is mounted late, it is "in sync" without ACL changes, and a failover restores revoked access.
 
 The standby's server starts before its disk is mounted, creates the missing directories below the mountpoint and

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=stops-4 set=long expected=seconds=3\d\.\d result=ETIMEDOUT
 """A pwrite still waits for over 30 s for a page owner that receives nothing, if a third client's write starts meanwhile.
 
 A process on client 1 stores to a shared mapping. A proxy then holds back the server's data for client 1, where new calls go on starting.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-26 set=long expected=nelfs=.*'ok'
 """fstatat of "." and ".." succeeds from a descriptor of another user's directory with mode 0700."""
 import os
 

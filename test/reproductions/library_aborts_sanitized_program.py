@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=differences-2 set=long expected=ASan runtime does not come first
 """Under `nelfs run`, a program with AddressSanitizer aborts if its caller replaces ASAN_OPTIONS. CONTROL=1 keeps that variable."""
 import os
 import sys

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=client-8 set=quick expected=pass
 """Under `nelfs run`, the kernel applies a mutation to the file or directory that had the name earlier.
 
 Each case runs on client 0 after client 1 has renamed a file or directory and made a new one with its name.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=programs-3 set=long expected=pass
 """Under `nelfs run`, a race-free program built with `gcc -fsanitize=thread` reports data races and exits with 66.
 
 Three threads each write and read their own file on a mount. CONTROL=1 leaves `nelfs run` out.

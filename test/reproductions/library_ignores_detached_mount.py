@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-21 set=quick expected=pass
 """Under `nelfs run`, access(W_OK) succeeds in a read-only bind mount after `umount --lazy`.
 
 The mount process looks for restricting options only in its own mount table, which no longer lists

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=client-2 set=quick expected=pass
 """Under `nelfs run`, create, mkdir, unlink and rename give ELOOP after another client has replaced a directory by a symlink.
 
 Client 1 runs `mv build build.real; ln -s build.real build`. Client 0 then changes names in build/objects.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-23 set=long expected=pass
 """Under `nelfs run`, open(O_CREAT) of an existing file gives ESTALE after another client moved its directory.
 
 The library's prediction spends the kernel's only retry after ESTALE. The moved directory needs that retry

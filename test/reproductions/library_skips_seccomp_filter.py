@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-29 set=long expected=filtered_readlink=target
 """Under `nelfs run`, readlink succeeds although an inherited seccomp filter denies that system call. CONTROL=1 omits the library."""
 import ctypes
 import errno

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=client-9 set=quick expected=pass
 """Three calls whose results under `nelfs run` differ from the local disk's. CONTROL=1 uses the mount without the library."""
 import os
 import subprocess

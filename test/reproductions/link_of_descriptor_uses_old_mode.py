@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-25 set=long expected=nelfs=EPERM
 """linkat of a descriptor gives EPERM by a mode that another client has changed. It needs fs.protected_hardlinks = 1."""
 import os
 import sys

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=client-4 set=long expected=pass
 """A link(2) on client 1 that overlaps an append on client 0 leaves client 1's kernel with the old size.
 
 After both calls have returned, and 0.5 s later too, sendfile on client 1's open descriptor ends before the appended record.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-3 set=quick expected=pass
 """On a full volume, a linker that writes through a shared mapping exits with 0 and leaves an output
 of the right size that contains zeros. On a local disk the store raises SIGBUS and the link fails.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-8 set=long expected=pass
 """A user with a workstation-local group (docker, wheel) gets EACCES on paths that she may use.
 
 For such a user, a denial anywhere in the mount's predicted path comes back without entries, and the

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-9 set=long expected=fsync=EIO lost_size=[1-9]
 """A program on the server keeps its disk full after a restart, so the replay of an acknowledged append fails with EIO.
 
 That program also takes the blocks that the reserves release. CONTROL=1 omits it.

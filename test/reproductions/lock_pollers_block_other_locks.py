@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-10 set=long expected=pass
 """mapping-10: lock attempts that wait at the server block every other lock call of their mount.
 
 64 threads on client 0 poll a lock that client 1 holds, and client 1 is paused.

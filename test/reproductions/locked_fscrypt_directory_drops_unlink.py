@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=disks-9 set=quick expected=pass
 """disks-9: if the server starts after a power loss before an fscrypt directory is unlocked, recovery silently drops its unlinks.
 
 CONTROL=1 adds the key before the server starts.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-24 set=long expected=pass
 """With a healthy directory and the documented 80 ms for each query, 2,000 active users get EACCES.
 
 Renewals queue for 16 processes, and their 10 s timeout includes that wait, so a full queue kills

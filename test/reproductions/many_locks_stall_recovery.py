@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-11 set=long expected=pass
 """Restoring the byte-range locks of one file takes quadratic time, so a restart and a standby's catch-up stall.
 
 One process holds LOCK_COUNT ranges of one file (65,536 are permitted). CONTROL=1 spreads them over 200 files.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-3 set=long expected=pass
 """Two clients that each write with many threads to files that the other has mapped and changed deadlock each other.
 
 No fault is injected. CONTROL=1 uses 48 threads on each client, which is below the 64 mutation slots of a session.

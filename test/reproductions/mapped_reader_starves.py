@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-12 set=long expected=pass
 """mapping-12: when several mounts only load from a file that they opened O_RDWR, one load blocks for 10 s or more. No fault is injected.
 
 CONTROL=1 opens the file with O_RDONLY.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-1 set=long expected=pass
 """mapping-1: two mounts that only load from a mapping take its pages from each other, if one descriptor is O_RDWR.
 
 Both mappings are PROT_READ, and nothing writes. CONTROL=1 opens both descriptors with O_RDONLY.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-3 set=long expected=pass
 """Row 3 of part 3: a mount that is paused for longer than its lease discards dirty mapped pages without an error.
 
 A process maps a file, closes the descriptor, stores, and calls munmap after the pause. No other client uses the file.

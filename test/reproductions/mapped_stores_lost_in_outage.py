@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-3 set=long expected=pass
 """A server outage of 32 s, which ends no session, discards a mapping's stores, and all that are made after it.
 
 A process stores to page 0 of a MAP_SHARED mapping and idles. The server is paused (FAULT=pause) or killed

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-6 set=long expected=pass
 """A process that maps st_size bytes of a file that only grows gets SIGBUS inside that size, while
 another process on the same mount appends to the file.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-4 set=long expected=pass
 """A11, A12, C11: a mount of a removed volume silently attaches to a new volume that has the same name and another path.
 
 The volume "scratch" at /shows/alpha/scratch is removed. A new volume "scratch" with another tree, on another

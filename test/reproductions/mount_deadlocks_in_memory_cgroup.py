@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=builds-7 set=long expected=is_stalled=True
 """builds-7: a mount deadlocks in reclaim if it shares a cgroup v1 memory limit with a program's mapped stores.
 
 CONTROL=1 leaves the mount outside the cgroup. While the mount is blocked, so is `ps`.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=13-8 set=long expected=pass
 """The mount's live heap after ROUNDS stat walks of 96,000 files, each followed by 22 s without calls."""
 import os
 import signal

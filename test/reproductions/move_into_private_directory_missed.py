@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=caches-4 set=long expected=nelfs=work$
 """getcwd keeps the old path after another client has moved the working directory below two separate unsearchable directories."""
 import os
 import time

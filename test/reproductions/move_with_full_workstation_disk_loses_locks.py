@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-16 set=long expected=pass
 """M27, C12, A14, L1: a workstation whose local disk is full loses a moved volume, with its locks and unlinked files.
 
 The mount cannot store the new cluster map, and so never applies it. CONTROL=1 leaves free space.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-1 set=long expected=pass
 """M27, C12, T3, L1: `volume move` succeeds while an unrelated server hangs, and mounts lose the volume and their locks.
 
 A mount learns of map changes by one long poll at one random server. The script pauses (SIGSTOP) the server

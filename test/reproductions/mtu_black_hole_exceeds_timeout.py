@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=traces-3 set=long expected=pass
 """If the network drops only large packets, as after an MTU mismatch, reads and writes fail only after 31 to 34 s.
 
 The cluster runs in a network namespace of its own, and needs `nft`. CONTROL=1 drops every packet.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-6 set=quick expected='EPERM'
 """After a chown on another client, the new owner gets EPERM for ACL changes and O_NOATIME.
 
 For a descriptor, the working directory and a mount's root, the kernel compares the caller with its

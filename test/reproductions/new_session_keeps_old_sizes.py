@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-15 set=long expected=old_size_count=[1-9]
 """journal-15: a mount that has lost its session answers calls before it has refreshed the sizes of all its open files."""
 import fcntl
 import multiprocessing

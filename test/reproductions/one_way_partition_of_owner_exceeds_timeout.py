@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mounts-3 set=long expected=pass
 """mounts-3: a pwrite waits for over 30 s if the owner of the file's pages can send to the server, but receives nothing.
 
 A process on client 1 stores to a shared mapping. A proxy then holds back the server's data for client 1, where new calls go on starting.

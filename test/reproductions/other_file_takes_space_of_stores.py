@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=realwork-3 set=long expected=lost_size=[1-9]
 """realwork-3: stores to holes are lost without an error if another file fills the volume before their writeback."""
 import ctypes
 import mmap

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=restores-8 set=long expected=pass
 """After a power loss, writers of another volume on the same XFS disk take the space of a live client's replay.
 
 The disk is slow, and stalls for 0.2 s before the power fails. The appenders' workstation is paused for a few seconds,

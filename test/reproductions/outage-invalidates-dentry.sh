@@ -1,4 +1,5 @@
 #!/bin/bash
+# reproduction: bug=13-15 set=6.12 expected=pass
 # A LOOKUP that fails with ETIMEDOUT makes fuse_dentry_revalidate invalidate the dentry, which detaches the mounts below it.
 # shellcheck source=common.sh
 . "$(dirname "$0")/common.sh"

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=core-9 set=long expected=pass
 """core-9: an 8 s network outage, or a 15 s pause of a page owner, fails another mount's writes to a mapped file with ETIMEDOUT.
 
 FAULT is "network" (all TCP packets are dropped, in a network namespace of the script's own) or "pause".

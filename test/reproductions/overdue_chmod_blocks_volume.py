@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-33 set=long expected=stat_after_2_s=ok stat_after_30_s=ETIMEDOUT
 """While one chmod is overdue on a frozen disk, another client cannot stat another file. CONTROL=1 omits the chmod."""
 import os
 import threading

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=transfers-5 set=quick expected=pass
 """transfers-5, B6: an io_uring read above 1 MiB that overlaps an earlier, completed read is short, or has wrong data.
 
 One ring makes one read at a time from a file that does not change. Each byte is the index of its MiB.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-12 set=quick expected=pass
 """U16, A10, B9, L7: `volume add` accepts a subdirectory of a served tree if a bind mount leads to it, and appends are then lost.
 
 The server has /export/projects as a bind mount of the served tree, as an NFSv4 server has. The administrator adds

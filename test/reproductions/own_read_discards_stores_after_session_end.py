@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-6 set=long expected=pass
 """mapping-6: after a session's end, the mount's own pread of other bytes discards its unwritten stores.
 
 The mount is paused and evicted, which stands for a lease expiry. No other client uses the file. CONTROL=1 makes no pread.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=upgrade-1 set=release expected=pass
 """The new package is installed on a server that also has a mount. Its postinstall runs `nelfs upgrade`, which moves the
 mount to the new binary while the servers still run the release, and they refuse it.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=faults-4 set=long expected=loaded=SIGBUS
 """With a round trip of 2.5 s, a page fault gives SIGBUS although read works. CONTROL=1 uses 0.5 s."""
 import signal
 import subprocess

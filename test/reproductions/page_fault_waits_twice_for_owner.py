@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=records-3 set=long expected=pass
 """A page fault fails only after 37 s if the page's owner, on another mount, loses the server's replies.
 
 The owner's mount goes on sending new requests until its silence timeout. CONTROL=1 makes no new requests there.

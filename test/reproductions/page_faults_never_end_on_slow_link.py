@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=faults-4 set=long expected=pass
 """faults-4: page faults whose replies queue for over 2 s on the link are repeated indefinitely.
 
 It runs in a network namespace of its own, whose loopback device is limited to MEGABITS per second. PROCESS_COUNT

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=13-4 set=long expected=pass
 """A 12 s partition of the primary and an appending client loses acknowledged writes.
 
 The script runs in a network namespace of its own. server0 and client0 run with a distinct gid, by which nftables

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=14-1 set=long expected=pass
 """A mount that has a log open is paused for PAUSE seconds while another client appends to it."""
 import os
 import signal

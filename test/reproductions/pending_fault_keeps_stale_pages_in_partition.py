@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=builds-4 set=long expected=pass
 """builds-4: one pending page fault keeps a partitioned mount from dropping that file's later pages, so loads return old data.
 
 Mount 1 reaches the server through a TCP proxy, which is then stopped with SIGSTOP. It has one file mapped read-only, and

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-18 set=long expected=pass
 """D4, D13, M2, U7: a clean stop of a mirrored primary drops acknowledged appends if their client then pauses for 10 s.
 
 A program appends to a log. The primary gets SIGTERM, as for an upgrade, and the mount process is paused for 10 s

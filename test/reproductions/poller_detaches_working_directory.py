@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-7 set=long expected=pass
 """mapping-7: after a rename on the same mount, ".." still leads to the old parent, if others poll the path with certain calls.
 
 POLL is dot (stat of job/.), child (stat of job/work), statvfs, chown or stat. CONTROL=1 polls with stat of job, which is fixed.

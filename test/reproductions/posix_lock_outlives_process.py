@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-5 set=long expected=pass
 """A POSIX lock survives the close of its descriptor and the exit of its process, until the mount ends.
 
 In each trial one thread calls F_UNLCK while another thread of the process calls F_SETLK on the same file. Both

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=13-3 set=long expected=pass
 """Writes above 1 MiB on a volume with little free space, compared with the same ext4 image used directly."""
 import contextlib
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=realwork-5 set=long expected=has_zeros=True
 """sendfile that follows a growing log delivers NUL bytes if its caller is preempted.
 
 The readers have idle priority, beside one busy process for each CPU. CONTROL=1 follows the log with pread.

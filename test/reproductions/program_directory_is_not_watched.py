@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=builds-6 set=long expected=pass
 """builds-6: /proc/PID/exe never follows a move of the program's directory, although that comes 4 s after its start.
 
 TRIGGER=upgrade: `nelfs upgrade` runs in the program's first 2 s. TRIGGER=link: another hard link of the binary, in another

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=backups-2 set=6.12 expected=pass
 """If an XFS project's grace period ends while the server is down after a power loss, the volume does not start.
 
 The project has the directory that contains the tree and its state directory. CASE selects the call that needs a redo:

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=stops-5 set=6.12 expected='nelfs': {'ok': \d+, 'ENOSPC'
 """In an XFS project whose grace period has ended, unlink gives ENOSPC, which a local unlink does not.
 
 The project has the directory that contains the tree and its state directory. The script removes files that are open, and then the

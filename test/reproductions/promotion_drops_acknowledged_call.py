@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mirror-1 set=long expected=pass
 """A standby whose disk is full is promoted, and silently drops an append for which close had returned.
 
 Another volume fills the standby's disk. The primary is killed right after write and close return.

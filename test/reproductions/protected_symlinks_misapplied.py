@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-26 set=quick expected=pass
 """With fs.protected_symlinks = 1, the mount refuses an inner symlink and follows a protected final one.
 
 The mount guesses from the path argument whether a symlink is final, and a symlink outside the volume

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=disks-7 set=6.12 expected=pass
 """With the same XFS quota on both servers, one user above the limit keeps the standby from ever catching up.
 
 It needs CONFIG_XFS_QUOTA: use `scripts/with-kernel 6.1` if this kernel lacks it. CONTROL=1 sets a limit above the user's usage.

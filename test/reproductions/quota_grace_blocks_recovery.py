@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-15 set=6.1 expected=pass
 """If a user's soft-quota grace period ends while the server is down after a power loss, the volume never starts again.
 
 It needs CONFIG_QFMT_V2: use `scripts/with-kernel 6.1` if this kernel lacks it. CONTROL=1 sets a grace period of 7 days.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-15 set=6.1 expected=pass
 """A power loss while a user at a hard inode quota runs mkdir and rmdir in parallel leaves a log that redo cannot apply.
 
 It needs CONFIG_QFMT_V2: use `scripts/with-kernel 6.1` if this kernel lacks it. CONTROL=1 sets a limit that is never reached.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=restores-6 set=6.1 expected=pass
 """While a standby catches up, users of another volume on its XFS disk can write beyond their hard quota.
 
 The catch-up copies the files of a user who is above the limit, for which it turns off the file system's quotas.

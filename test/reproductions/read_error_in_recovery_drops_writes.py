@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=disks-1 set=quick expected=pass
 """disks-1: if the disk fails to read a file's inode during recovery, the server takes the file for deleted, and drops its fsynced writes.
 
 The reads fail only while the server starts. FILE_SYSTEM selects ext4 or xfs. CONTROL=1 fails no read.

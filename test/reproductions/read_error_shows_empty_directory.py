@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=disks-2 set=quick expected=pass
 """disks-2: while the disk cannot read a directory's inode, a mount of that directory lists as empty, with success.
 
 A local disk gives EIO. A working directory behaves like the mount. FILE_SYSTEM selects ext4 or xfs. CONTROL=1 fails no read.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=disks-3 set=quick expected=pass
 """disks-3: if the standby's disk fails to read a file's xattr block once, the standby skips a removexattr, and stays in sync.
 
 After a switch, the attribute is back. CONTROL=1 fails no read.

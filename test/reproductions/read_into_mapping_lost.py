@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-1 set=long expected=pass
 """read(2) into a MAP_SHARED mapping returns its full count, msync succeeds, and the bytes are not in the file.
 
 One process copies a source file into a mapped target file with pread, and calls msync after each block. The trigger is a second process that

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=mount-12 set=quick expected=pass
 """A process stores to a shared mapping under flock and unlocks. After a fault, a process on another
 mount takes the lock, and read(2) returns the bytes from before the store, with no error.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-18 set=quick expected=pass
 """Row 18 of part 3: a mapping of a read-only descriptor misses another mount's stores, and so does sendfile.
 
 Mount 0 stores through a shared mapping. Mount 1 reads 5 s later. CONTROL=1 calls msync after the store.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=core-2 set=quick expected=pass
 """core-2: a read through another descriptor on the writer's mount returns bytes that a crash of server and mount then removes.
 
 CONTROL=1 reads through the other mount.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=redo-4 set=long expected=pass
 """redo-4: a slow client's large read still locks its file for the whole transfer if a non-root user makes lookups meanwhile.
 
 The server's snapshot fails with EACCES in about half of the rounds. CONTROL=1 makes those lookups as root.

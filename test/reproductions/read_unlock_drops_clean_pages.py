@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-4 set=long expected=pass
 """mapping-4: each release of a read lock drops all clean pages of a file that is open O_RDWR. One mount, no store.
 
 The program loads 200 random bytes under flock(LOCK_SH), through a PROT_READ mapping, as SQLite does with mmap_size.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-9 set=long expected=longest_pread_seconds=[0-4]\.\d+ longest_read_seconds=
 """mapping-9: a preadv on a healthy volume blocks while another thread's mmap waits for another, paused server.
 
 A third thread calls pread, which must not block. CONTROL=1 leaves the mmap out.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=realwork-13 set=long expected=torn_count=[1-9]
 """One preadv into 1,000 buffers mixes two writes of another client, on an XFS volume. CONTROL=1 uses 50 buffers."""
 import itertools
 import os

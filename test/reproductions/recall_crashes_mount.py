@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-12 set=long expected=pass
 """A mount dies of Go's limit of 10,000 threads when another client reads a file that it has both mapped and is writing.
 
 No fault is injected. The mount briefly has 10,000 threads. CONTROL=1 leaves out the pwrite calls.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-11 set=long expected=pass
 """Recovery drops an acknowledged O_SYNC write without an error, if repeating it gives ENOSPC.
 
 The disk has 81.5 MiB free. One 40 MiB write succeeds; the power loss restores its stage file. Then O_SYNC writes

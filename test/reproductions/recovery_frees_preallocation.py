@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-2 set=quick expected=pass
 """Recovery frees blocks that fallocate(FALLOC_FL_KEEP_SIZE) had reserved, so a later append gets ENOSPC.
 
 FILE_SYSTEM selects ext4 or xfs. CONTROL=1 restarts the server with SIGTERM instead of a power loss.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-8 set=long expected=pass
 """mapping-8: two mounts append to one log, and one of them stores into acknowledged records through a mapping. No fault.
 
 Calls deadlock for seconds. If a process on that mount also links and unlinks the log, stores are lost and the mapping gives SIGBUS.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=core-6 set=long expected=pass
 """core-6: a user is removed while the server is down. The replay of that user's fchmod fails, and another user's writes are lost.
 
 The mount stays alive, and reconnects at once. CONTROL=1 does not remove the user.

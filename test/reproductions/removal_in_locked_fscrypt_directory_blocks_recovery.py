@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=restores-3 set=long expected=pass
 """A removal needs no fscrypt key, but its redo demands one, so a power loss during `rm -r` keeps the whole volume down.
 
 If the key is then added, the redo looks the encoded name up in the unlocked directory, and drops the unlink.

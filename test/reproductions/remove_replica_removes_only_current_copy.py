@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-10 set=long expected=pass
 """M26, B1: `volume remove-replica` removes the only in-sync replica if the roles change between its check and its map change.
 
 By default the authority is slow (paused for a few seconds) while the command runs, and the primary crashes meanwhile.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-43 set=long expected=nelfs=\['0o755', 'ENOENT'\]
 """The descriptor of a removed directory shows an old mode, and fchmod gives ENOENT."""
 import os
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-28 set=quick expected=pass
 """Descriptors of the real user nobody (65534) keep working after its removal from the passwd file.
 
 The server takes a handle of 65534:65534 without groups for a squashed root's. CONTROL=1 uses uid 65533.

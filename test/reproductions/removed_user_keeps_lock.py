@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-22 set=long expected=lock_after_removal=EWOULDBLOCK
 """A user's flock still blocks others after that user has been removed from the passwd file."""
 import fcntl
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-42 set=long expected=nelfs=\['EISDIR'\]
 """rename of a file onto an open directory gives EISDIR, although another client never lets both have those names together."""
 import multiprocessing
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=callers-8 set=quick expected=pass
 """chmod and truncate follow `data/link -> data/../file` without search permission for data/data.
 
 The caller's own path has the name `data` too. CONTROL=1 gives the outer directory another name.

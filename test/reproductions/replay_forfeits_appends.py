@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-9 set=long expected=pass
 """A live client's acknowledged appends are forfeited after a server kill.
 
 TRIGGER=full_disk: the replay of one file fails with ENOSPC, and a second file, whose append needs no block, loses it too.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=redo-5 set=long expected=pass
 """redo-5: with little free space, a 10 s outage in which another mount dies blocks overwrites of unrelated files for 33 s.
 
 FREE_MIB is the free space, and OUTAGE_SECONDS the server's downtime. CONTROL=1 leaves the other mount alive.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=commands-1 set=long expected=ETIMEDOUT
 """commands-1 (T1, T2, B5): a call that waits for a dead writer's replay fails 44 s after its start if the server then stops.
 
 A server and a mount that has just written a file are killed, and the server restarts. Another mount's calls on that

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-4 set=long expected=pass
 """After a restart, stats of a file whose writer is away each keep a thread, and the server dies of Go's limit of 10,000.
 
 `nelfs load run` stands for 200 workstations that stat one file 2,500 times a second in total. The server briefly has

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=writes-3 set=long expected=pass
 """A planned restart during one large overwrite keeps the server's other volume down until that write is undone, and its calls time out.
 
 The disk transfers BYTES_PER_SECOND. CONTROL=1 has the small file on the writer's volume, which is served during the undo.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=volumes-6 set=long expected=pass
 """A planned restart during one large overwrite keeps the whole volume down until that write is undone, and other calls time out.
 
 The disk transfers BYTES_PER_SECOND (100 MB/s; 0 sets no limit). CONTROL=1 appends the same data instead. It takes about two minutes.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=core-8 set=long expected=pass
 """core-8: an append that gives ENOSPC advances the mtime, and a restart of the server sets it back.
 
 CONTROL=1 leaves the failed append out.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-5 set=long expected=pass
 """M1, M25, M32, O4: status and wait-sync vouch for a standby whose disk has failed, and a planned restart then ends the volume.
 
 The standby's file system shuts down while clients only read. The administrator checks `status` and `wait-sync`,

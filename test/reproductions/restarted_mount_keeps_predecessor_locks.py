@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=commands-2 set=long expected=pass
 """commands-2, L11: after a volume got another path while a program used it, a restarted mount does not end its predecessor's session.
 
 The volume is removed and added again at another path with --keep-state. The program leaves the old path. Later the

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-20 set=long expected=pass
 """R5: the documented restore of a mirrored volume, run as a script, leaves the volume unavailable at its last step.
 
 remove-replica, stop, restore, accept-rollback, start and add-replica, as in "Restore a snapshot" of docs/deployment.md.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=journal-20 set=quick expected=a second join as ws1 exited with 0
 """After a restore of the authority, a new shared token takes the name of a workstation that joined after the backup.
 
 CONTROL=1 leaves out the restore.

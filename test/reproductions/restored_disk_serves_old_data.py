@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-4 set=long expected=pass
 """A replica whose disk lost less than the last second becomes the primary and serves old data.
 
 The standby is out of sync. The primary's disk is restored to just before an fsynced write whose client is gone.

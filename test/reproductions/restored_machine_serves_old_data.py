@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-4 set=long expected=read=b'old'
 """A server whose volume disk and witness directory are restored together serves old data. CONTROL=1 restores only the disk."""
 import os
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=history-5 set=long expected=pass
 """A retransmitted mutation returns before other clients have refreshed, so they use an old size or directory location.
 
 client1's replies are delayed by 0.3 s, and its connection stays up. client0's connection is reset once during each of its calls.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=traces-4 set=quick expected=pass
 """A user keeps a descriptor for good if the group is revoked between an open with O_TRUNC and its retransmission.
 
 The proxy drops the reply to that open, and the connection. CONTROL=1 delays that reply until the revocation, and then delivers it.

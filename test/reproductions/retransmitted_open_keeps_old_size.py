@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=faults-1 set=long expected=pass
 """faults-1: after a server kill, a retransmitted open with O_CREAT or O_TRUNC gives the kernel the size of its first execution.
 
 The server dies before client0 has the reply to its open. client1 appends while client0 reconnects. Once both calls have returned,

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=core-1 set=quick expected=pass
 """core-1: fchmod, fchown, ftruncate, fsetxattr and futimens that have returned are undone by a crash of server and mount.
 
 futimens is undone in part: the atime stays. CONTROL=1 calls fsync before the crash.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-2 set=quick expected=pass
 """A removed user's idle descriptor gives another user wrong append offsets and short copies.
 
 The mount refreshes a file's cached size as the opener of an arbitrary handle, and the server

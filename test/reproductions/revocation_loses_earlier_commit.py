@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-25 set=quick expected=pass
 """Removing a user discards a SQLite commit of that user which had returned before the removal.
 
 The commit's page of the WAL index is still dirty in the mapping, and its later writeback is refused.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-1 set=quick expected=pass
 """Revoking ann's membership discards the mapped stores and SQLite commits of bob, who keeps his.
 
 ann and bob map one file on client0. The kernel writes dirty pages back through the handle of the

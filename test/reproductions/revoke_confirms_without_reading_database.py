@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-10 set=long expected=pass
 """`nelfs identity revoke` prints "enforced" for a server that still lists the membership.
 
 The server confirms whenever it cannot read its user database, and grants the access again as soon as it

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-19 set=long expected=pass
 """After a restore of the authority, `host revoke` reports success for a reinstalled host and revokes nothing.
 
 The host was revoked and rejoined after the backup. The restored authority knows only its revoked

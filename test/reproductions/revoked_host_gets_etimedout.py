@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=differences-2 set=long expected=read=ETIMEDOUT
 """A call on a revoked workstation gives ETIMEDOUT for EACCES. CONTROL=1 revokes another workstation."""
 from deployment import IS_CONTROL, read_file, run_script, try_call, write_file
 

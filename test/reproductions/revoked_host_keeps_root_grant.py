@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-16 set=quick expected=pass
 """`host grant-root` that overlaps `host revoke` leaves the revoked name with root.
 
 Both commands succeed, which no order of the two allows together with that result, and the host has

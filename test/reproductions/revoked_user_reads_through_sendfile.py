@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-3 set=quick expected=sendfile=SECRET
 """A removed user reads, with sendfile on an open descriptor, data that was written after the removal.
 
 sendfile takes the pages that bob has brought into the mount's page cache, with no request.

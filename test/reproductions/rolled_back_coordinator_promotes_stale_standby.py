@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-11 set=long expected=read=b'old'
 """A stale standby takes over, and serves old data, after a coordinator has lost the record that it was dropped.
 
 The standby is down while the primary and a third coordinator record that. Then both of those die, and the third returns

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=volumes-7 set=long expected=pass
 """A server that refuses a rolled-back disk serves it after 4,096 attempts, without `volume accept-rollback`.
 
 A running server makes an attempt every 8 s, so that takes 9 hours. This script restarts it instead, and takes some minutes.

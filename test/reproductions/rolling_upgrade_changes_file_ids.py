@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=upgrade-6 set=release expected=pass
 """The documented rolling upgrade of a volume whose disk was once replaced, while programs create and remove lock symlinks.
 The first upgraded server catches up from a primary of the release, and the second restart promotes that copy. Idle files
 then have other IDs, and the second server's catch-up never ends.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=programs-5 set=long expected=pass
 """programs-5: while programs-4 blocks client 1's root, unrelated files there keep old sizes. No fault.
 
 For each check, client 0 truncates a file and writes it again with another size. After that has returned,

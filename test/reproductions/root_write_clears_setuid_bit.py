@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-45 set=long expected=nelfs=0o700
 """A write by root clears the setuid bit if another user has opened the descriptor."""
 import os
 

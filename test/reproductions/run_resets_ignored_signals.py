@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-18 set=quick expected=pass
 """`nelfs run` resets ignored signals to their default, so a write that should give EFBIG kills the command.
 
 The Go runtime installs its handlers before the exec. SIGPIPE, which systemd ignores for every service,

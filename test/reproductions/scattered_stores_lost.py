@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-9 set=long expected=pass
 """msync of many scattered dirty pages, on one client and with no fault, gives EIO and loses the stores.
 
 CONTROL=1 stores to the same number of adjacent pages. REPLICAS=2 mirrors the volume.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=replicas-4 set=long expected=pass
 """A volume that was forced twice without a record serves a disk from between the forces to a client that saw more.
 
 Neither force loses a call. The server's witnesses go back with its disk, as in the restore of a whole machine.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-34 set=long expected=pass
 """A call fails in an outage of 21 s that follows another by a second. A single outage of 22 s fails nothing.
 
 The mount takes the new call for one that the first outage has delayed. CONTROL=1 omits the first outage.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=programs-4 set=long expected=pass
 """programs-4: on one mount, open(log, "a") deadlocks for 2 s with link or unlink of that log in the mount's root. No fault.
 
 APPENDERS processes append; Python's append mode calls lseek(SEEK_END). Another process creates an unrelated file in the root.

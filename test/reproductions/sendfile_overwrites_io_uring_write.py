@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=callers-1 set=quick expected=pass
 """sendfile, splice and copy_file_range use the stale position that a completed io_uring write has left.
 
 They overwrite that write, and every call succeeds. CONTROL=1 writes the header with write(2).

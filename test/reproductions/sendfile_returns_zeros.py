@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-5 set=long expected=pass
 """sendfile(2) that follows a log delivers NUL bytes in place of a record that another process is
 appending, on the same mount or on another.
 

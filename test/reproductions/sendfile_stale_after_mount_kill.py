@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=history-4 set=long expected=pass
 """sendfile succeeds with old data on a descriptor whose mount process was killed (FAULT=kill) or is paused (FAULT=pause).
 
 client0 sends a file once. After the fault, client1 overwrites the file and closes it, and client0 sends it again.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=history-4 set=long expected=sendfile=old
 """history-4: sendfile returns old data after a mount was killed together with its watchdog."""
 import contextlib
 import glob

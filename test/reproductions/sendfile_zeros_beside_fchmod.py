@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=client-5 set=long expected=pass
 """sendfile on client 1 delivers NUL bytes that the file never had. There is no mapping and no fault.
 
 Client 0 appends to a log. On client 1, processes follow it with sendfile, and others call fchmod on it.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=mount-1 set=long expected=pass
 """A single process copies a file with read(2) into a shared mapping of its output. A server pause of
 5 s, or a restart, loses the bytes of the read in progress. read, msync, fsync and close all succeed.
 

@@ -1,4 +1,5 @@
 #!/bin/bash
+# reproduction: bug=13-16 set=6.1 expected=failed cases: 3 of 4
 # Before Linux 6.6, fuse_file_mmap refuses MAP_SHARED on a FOPEN_DIRECT_IO file. Run it through scripts/with-kernel.
 # shellcheck source=common.sh
 . "$(dirname "$0")/common.sh"

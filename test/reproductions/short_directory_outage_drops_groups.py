@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-9 set=long expected=pass
 """A restart of nslcd that takes under a second removes users' groups for 15 s.
 
 `getent initgroups` exits with 0 and prints no group when the directory is unreachable, and the server

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=transfers-9 set=quick expected=pass
 """transfers-9, B6, B9: after a large io_uring append with a short count, the next append fails and writes nothing.
 
 The first buffer is a 4 MiB mapping of a 2 MiB file. The second is ordinary memory.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=callers-3 set=long expected=pass
 """After an io_uring write at offset -1 that RLIMIT_FSIZE shortens, the descriptor blocks for 10 s, and the file can exceed the limit.
 
 CONTROL=1 uses write(2).

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-35 set=long expected=call_seconds=\d+ errors={}
 """A path through 35 symlinks takes over 30 s of repeated outages, each of 1.5 s, without an error."""
 import os
 import signal

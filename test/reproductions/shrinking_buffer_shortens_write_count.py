@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=traces-8 set=long expected=count=2097152 size=4194304
 """traces-8: a large write whose buffer's end becomes unreadable during the call is applied whole, but returns a short count."""
 import ctypes
 import mmap

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-38 set=long expected=has_ended_5_s_after_sigkill=False
 """A process whose synchronous write waits for a paused server does not end at SIGKILL."""
 import os
 import signal

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-38 set=long expected=pass
 """A process whose stat waits for a paused server does not end at SIGTERM."""
 import signal
 import subprocess

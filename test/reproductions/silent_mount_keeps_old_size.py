@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-15 set=long expected=size_while_paused=3$
 """journal-15: the kernel of a paused mount keeps an open file's size after another client's append has returned."""
 import array
 import fcntl

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=handoffs-5 set=release expected=the mapping had 'a'
 """handoffs-5, V5, V7, U4: while `nelfs upgrade` waits for a silent new process, a mapping returns data that another client has replaced.
 
 One process faults on the first half of a file, and another has its last page mapped. The new process gets SIGSTOP once the

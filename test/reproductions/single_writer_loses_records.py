@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-9 set=long expected=pass
 """A file's only writer overwrites its own records, on a single mount, while other processes only stat the file.
 
 The writer repeats lseek(SEEK_END) and write. With WRITER=mapping it instead extends the file with pwrite and then

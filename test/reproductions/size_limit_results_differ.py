@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-14 set=quick expected=difference_count=1$
 """Calls at ext4's limits give other results than on the server's disk. CONTROL=1 stays below the limits."""
 import os
 import signal

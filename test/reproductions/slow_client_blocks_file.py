@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=core-5 set=long expected=pass
 """core-5: one large read or write over a 50 Mbit/s link keeps its file locked, and another mount's calls time out.
 
 CALL is the slow mount's call, "read" or "write". CONTROL=1 makes that call on another file.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=commands-3 set=long expected=pass
 """commands-3, I4, I15, B11: with identity = "directory", users without a supplementary group are refused if getent is slow.
 
 getent_command answers correctly after LATENCY_SECONDS. USER_COUNT users make their first call together.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=faults-5 set=long expected=pass
 """faults-5: reads and writes give ETIMEDOUT or a short count on a slow link, while their data keeps arriving.
 
 It runs in a network namespace of its own, whose loopback device is limited to MEGABITS per second. PROCESS_COUNT processes

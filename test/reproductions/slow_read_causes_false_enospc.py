@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=commands-4 set=long expected=pass
 """commands-4 (B6, F1): while a slow mount reads a large file, other mounts get ENOSPC for data that fits on the volume.
 
 One mount reads 200 MiB in one call over a 100 Mbit/s link. Another appends a record to that file, and then writes

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=core-5 set=long expected=append: max_ms=\d{5}
 """A slow read that exceeds half of the server's available memory keeps its file locked, so another client's calls wait.
 
 This runs slow_client_blocks_file.py in a mount namespace whose /proc/meminfo shows 64 MiB. CONTROL=1 reads another file.

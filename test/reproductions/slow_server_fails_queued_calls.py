@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=history-10 set=long expected=pass
 """With a round trip of 1.2 s and no outage, calls give ETIMEDOUT once one of them has queued in the kernel for 25 s.
 
 16 processes on one mount each call mkdir once in one directory. CONTROL=1 uses a round trip of 0.6 s and 32 processes, which queue as long.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-15 set=quick expected=difference_count=[1-5]$
 """Single calls whose results differ from the server's own disk, and which docs/local-disk-differences.md does not list.
 
 Each case runs in a directory of the server's file system outside the export, and through the mounts.

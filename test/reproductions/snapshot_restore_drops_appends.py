@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-2 set=quick expected=pass
 """R1, R3: a restored snapshot lacks appends that had returned before the file system was frozen.
 
 Follows "Back up a volume" and "Restore a snapshot" of docs/deployment.md while a program appends to a log.

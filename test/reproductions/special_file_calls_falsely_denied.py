@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-11 set=quick expected=pass
 """Calls on another user's FIFO or socket that a local disk allows give EACCES.
 
 The mount demands read and write access at LOOKUP for openat2 and for every call that it cannot

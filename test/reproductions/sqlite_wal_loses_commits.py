@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-10 set=quick expected=pass
 """SQLite in WAL mode with synchronous=FULL loses committed transactions, or the whole database, after
 an ordinary fault that happens while every connection is idle.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-11 set=long expected=pass
 """A user who may only read a SQLite database in WAL mode gets old results, or errors, on another
 mount than the writer's.
 

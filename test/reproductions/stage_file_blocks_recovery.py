@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-10 set=long expected=pass
 """A power loss restores a removed stage file, so redo has no space and the volume never starts again.
 
 The disk has 200 MiB free. One 99 MiB write succeeds, then 24 MiB of small writes are fsynced, and then the power fails.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-6 set=long expected=pass
 """A partitioned mount serves old bytes from a read-only mapping long after another mount's write has returned.
 
 Mount 1 reaches the server through a TCP proxy, which is then stopped with SIGSTOP. Mount 0 overwrites the mapped

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-12 set=quick expected=pass
 """read(2) misses another mount's mapped store after a server restart or a short pause, so an update under flock is lost.
 
 Mount 0 increments a counter through a MAP_SHARED mapping, under flock, and unlocks. Mount 1 then increments it

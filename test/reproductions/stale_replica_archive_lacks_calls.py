@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=journal-40 set=long expected=has 0 of 1 files
 """R2: the first release's backup procedure, run on a replica that is not in sync, archives an old tree without an error.
 
 CONTROL=1 keeps the standby running.

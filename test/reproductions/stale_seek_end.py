@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=14-2 set=long expected=pass
 """lseek(SEEK_END) on a mount whose replies are delayed by 2 ms, while it also runs stat and another mount appends."""
 import asyncio
 import multiprocessing

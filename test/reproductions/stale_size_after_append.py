@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mount-8 set=quick expected=pass
 """sendfile on mount 1 returns 0 (end of file) for bytes whose append on mount 0 has returned. Two clients, no fault.
 
 TRIGGER=overwrite: another process on mount 1 keeps overwriting byte 0 of the file.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=history-12 set=long expected=pass
 """A client that overwrites a file's header misses another client's append, keeps the old size, and silently loses a store.
 
 No fault, two clients. A thread on client1 rewrites byte 0 while client0 appends once. When both have returned and 0.3 s have

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-23 set=long expected=pass
 """R2: the documented archive of a mirrored volume lacks calls that had returned, once that server is the standby.
 
 The backup job runs on store1, the volume's first server. After a restart of store1 (as in an upgrade) it is the

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-5 set=long expected=pass
 """A catch-up opens the primary's inode numbers on the standby's disk, which makes a newly formatted ext4 report corruption.
 
 The standby's disk is formatted again in place, without discard and with mkfs's default lazy_itable_init, as on a hard disk.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=disks-8 set=quick expected=pass
 """disks-8: a standby whose XFS lacks bigtime is accepted as in sync, so a switch changes mtimes after 2038.
 
 CONTROL=1 formats both disks alike.

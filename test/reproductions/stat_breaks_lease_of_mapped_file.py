@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=caches-2 set=long expected=pass
 """caches-2: a stat of a mapped file opens it on the page owner's mount. No fault.
 
 A process on client 0 has the file mapped, with a write lease and an inotify watch. Client 1 calls stat.

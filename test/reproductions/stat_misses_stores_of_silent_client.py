@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=realwork-4 set=long expected=mtime_while_paused=1$
 """realwork-4: stat shows the mtime from before a store while the client that has made it is paused."""
 import mmap
 import os

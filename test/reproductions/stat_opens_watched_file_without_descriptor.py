@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=caches-2 set=long expected=event_count=[1-9]
 """caches-2: a stat gives a watch false events if the file is mapped by a program that has closed its descriptor."""
 import ctypes
 import mmap

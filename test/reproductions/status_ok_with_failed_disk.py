@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-6 set=long expected=pass
 """O3, O4: `status` says ok and exits with 0 while the calls on an unmirrored volume give EIO.
 
 The volume's file system shuts down, as after a fatal I/O error. CONTROL=1 leaves that out.

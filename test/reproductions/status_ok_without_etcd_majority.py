@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=status-1 set=quick expected=pass
 """`status` calls a mirrored volume ok, which means that its standby can take over, while etcd has no majority.
 
 CONTROL=1 stops one coordinator in place of two.

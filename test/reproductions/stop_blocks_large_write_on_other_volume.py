@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=stops-2 set=long expected=pass
 """After SIGTERM to a server whose disk hangs in a large write, a write of 2 MiB to a volume on another disk neither ends nor fails.
 
 A freeze stands for the hung disk. CONTROL=1 leaves the SIGTERM out. It takes about a minute.

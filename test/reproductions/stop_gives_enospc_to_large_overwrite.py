@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=replicas-1 set=long expected=pass
 """A graceful restart (SIGTERM) gives ENOSPC to large overwrites, which need no space, on a nearly full volume.
 
 Each writer replaces its own file's 24 MiB in a loop. The server restarts only after every writer has completed a new write.

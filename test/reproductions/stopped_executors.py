@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=14-5 set=long expected=pass
 """STOPPED mounts that run one binary stop answering. A healthy client then overwrites the binary with cp."""
 import os
 import shutil

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=14-7 set=long expected=pass
 """A stopped mount holds a flock. POLLERS processes on a healthy mount poll it with LOCK_NB."""
 import fcntl
 import os

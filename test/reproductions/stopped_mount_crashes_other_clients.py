@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-5 set=long expected=pass
 """mapping-5: after a mount is stopped with SIGTERM during a SQLite transaction, every new connection on other mounts dies of SIGBUS.
 
 No store is lost. It lasts as long as any idle connection exists. FAULT=kill kills and evicts the mount.

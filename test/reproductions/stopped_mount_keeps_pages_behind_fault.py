@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=builds-4 set=long expected=stale_file_count=[1-9]
 """builds-4: the watchdog of a stopped mount drops no page behind that of a pending fault, so loads return old data."""
 import os
 import runpy

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=stops-3 set=long expected=pass
 """While a planned restart undoes one large overwrite, a primary without a standby admits no connection, and a stat times out.
 
 The disk transfers BYTES_PER_SECOND. The second volume is mirrored, and its standby has been stopped. A workstation

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=writes-2 set=long expected=pass
 """A server that undoes a large overwrite after SIGTERM goes on serving, but no longer learns of revocations.
 
 The disk transfers BYTES_PER_SECOND. CONTROL=1 leaves the SIGTERM out. It takes about two minutes.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-28 set=long expected=read_after_removal=ok
 """A user keeps a group after a store to a mapping of the server's group file on tmpfs has removed the membership.
 
 CONTROL=1 changes the file with pwrite.

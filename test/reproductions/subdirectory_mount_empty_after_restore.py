@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-3 set=quick expected=pass
 """R3, R6, B5, C1: after a restore, a subdirectory mount silently shows an empty directory, until it is unmounted.
 
 A workstation mounts nelfs:/projects/assets, as in the fstab and autofs examples of docs/workstations.md. The

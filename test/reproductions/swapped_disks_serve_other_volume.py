@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-14 set=long expected=pass
 """D21, D20, B5, B3: a server whose two disks are mounted at each other's paths serves each volume's files as the other's.
 
 Each disk has its tree in a subdirectory named "export". After a restart the two disks are mounted the other way

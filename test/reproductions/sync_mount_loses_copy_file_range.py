@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-15 set=long expected=pass
 """On a mount with the option `sync`, data that copy_file_range has acknowledged is lost in a crash.
 
 The server and the mount are killed when the call returns.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=pages-2 set=long expected=returned_during_pause=True
 """pages-2: syncfs succeeds while the server is paused and lacks the stores to a shared mapping."""
 import ctypes
 import mmap

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=realwork-15 set=quick expected=file changed as we read it
 """tar exits with 1 ("file changed as we read it") if a volume fails over while it reads an unchanged file.
 
 Usage: tar_fails_across_failover.py NELFS_BINARY. CONTROL=1 leaves out the failover.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=replicas-3 set=long expected=pass
 """If all three coordinators return with old data, they found no new etcd, and the manual's `force-primary` fails.
 
 CONTROL=1 gives them empty directories, the other case of that row in docs/mirroring.md.

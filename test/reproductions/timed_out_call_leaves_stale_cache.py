@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=faults-2 set=long expected=pass
 """faults-2: a truncation that times out on a hung disk is applied, and its own mount keeps the earlier pages and size.
 
 The server's file system is frozen for 27 s during an open with O_TRUNC and an ftruncate on client0. After the thaw,

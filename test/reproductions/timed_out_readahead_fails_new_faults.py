@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mounts-1 set=long expected=pass
 """mounts-1: after an outage has ended, a new program gets SIGBUS on a file whose readahead had timed out.
 
 During a pause of the server, a program calls posix_fadvise(POSIX_FADV_WILLNEED) and computes. The server resumes when that

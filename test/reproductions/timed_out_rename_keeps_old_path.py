@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=faults-2 set=long expected=pass
 """faults-2: an append and a rename that time out on a hung device are applied, and their own mount must show that."""
 import array
 import concurrent.futures

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=limits-1 set=long expected=pass
 """O_TMPFILE files beside many concurrent 1 MiB overwrites deadlock the volume until its server is restarted.
 
 No fault is injected. CONTROL=1 uses named files that are unlinked in place of O_TMPFILE. REPLICAS=2 mirrors the volume.

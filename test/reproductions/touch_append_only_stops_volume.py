@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-1 set=long expected=pass
 """touch on an append-only (chattr +a) file stops the volume, and no restart recovers it.
 
 FILE_SYSTEM selects ext4 or xfs. CONTROL=1 omits chattr +a.

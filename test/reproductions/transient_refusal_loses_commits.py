@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-17 set=quick expected=pass
 """A moment in which the server refuses its users discards SQLite commits that had returned before it.
 
 Nobody is revoked. The passwd file is rewritten in place, and is empty while root on client1 reads the

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=client-7 set=long expected=pass
 """write or msync gives ENOSPC on an empty volume, after an open with O_TRUNC of a file that has a dirty mapped page.
 
 Client 0 stores through a shared mapping, and rewrites the file with O_TRUNC, while client 1 reads it.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-13 set=long expected=wrong_sendfile_count=[1-9]
 """journal-13: after an append has raced with an open with O_TRUNC that stays open, sendfile briefly sees an empty file."""
 import concurrent.futures
 import os

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=client-6 set=long expected=wrong_size_count=[1-9]
 """client-6: after a truncation has overlapped the appends of two other clients, one of them briefly keeps a higher size."""
 import concurrent.futures
 import fcntl

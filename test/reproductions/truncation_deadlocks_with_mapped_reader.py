@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-13 set=long expected=pass
 """mapping-13: a program that truncates and rewrites its mapped file deadlocks with a read-only user of its pages on another mount.
 
 Client 0 repeats: ftruncate to zero and to one page, and store to it. Client 1 opens the file O_RDONLY, and reads the latest stored page.

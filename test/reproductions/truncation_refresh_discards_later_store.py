@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=caches-1 set=long expected=pass
 """caches-1: client 1 loses a store that it makes after client 0's truncation has returned. No fault.
 
 In each round client 0 truncates a mapped file. Then client 1 extends it with pwrite, stores to its own

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=caches-3 set=long expected=pass
 """caches-3: client 0's truncation of a file with a dirty mapped page takes 2 s while client 1 reads it with sendfile. No fault.
 
 CONTROL=1 leaves the readers out.

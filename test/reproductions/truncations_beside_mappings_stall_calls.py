@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mounts-4 set=long expected=errors=\{\} slow_workers=[1-9]
 """mounts-4: single calls take several seconds while clients truncate a file that they store to through mappings. No fault.
 
 On each of three mounts one process stores to a shared mapping. Two mounts also resize the file, always beyond the mapped range,

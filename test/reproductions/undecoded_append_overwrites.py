@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-1 set=quick expected=pass
 """Rows 1 and 12 of part 3: appends from a caller whose system call the mount does not decode overwrite or interleave.
 
 Two mounts append fixed-size records to one file. CALL=rwf_append (row 1): pwritev2(RWF_APPEND) without O_APPEND.

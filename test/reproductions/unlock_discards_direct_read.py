@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-2 set=long expected=pass
 """mapping-2: an unlock on the same mount silently discards what an O_DIRECT read stores in a shared mapping.
 
 One process reads a local file into the mapping. Another locks and unlocks the last byte of the mapped file,

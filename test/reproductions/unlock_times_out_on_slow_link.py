@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=mapping-11 set=long expected=pass
 """mapping-11: futimens or an unlock with many dirty mapped pages gives ETIMEDOUT over a slow link, with a healthy server.
 
 Client 0 sends at BYTES_PER_SECOND (8 Mbit/s). It stores to MEBIBYTES of a mapping under flock, and calls futimens, while another

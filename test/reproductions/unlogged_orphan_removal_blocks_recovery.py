@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-12 set=long expected=pass
 """Writes take the blocks of an orphan whose removal is not yet logged, and redo then has no space.
 
 A fragmented file fills an ext4 disk, so that its removal is slow. CONTROL=1 waits for the end of the removal before the writes.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-15 set=long expected=pass
 """journal-15: a file that is open on a lazily unmounted volume keeps its size after another client's truncation."""
 import fcntl
 import os

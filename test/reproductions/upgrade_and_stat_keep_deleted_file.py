@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=builds-5 set=long expected=pass
 """builds-5: another client's stat just after `nelfs upgrade` makes the mount keep a mapped file for ever, so its removal frees no space.
 
 A program on client0 stores to the shared mappings of FILES files. After the upgrade client1 calls fstat on each.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=upgrade-2 set=release expected=pass
 """A local file is bind-mounted over a file of a volume, as containers do. After `nelfs upgrade` from the new binary to
 itself, another client renames the covered file. A write to the new name then reaches the volume, and the mount is gone.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=upgrade-3 set=release expected=pass
 """A job runs in active/shot/work. After `nelfs upgrade`, a process on that mount calls mkdir on active/shot (EEXIST),
 and another client moves the shot to done/. The job's getcwd and ".." then keep the old location.
 

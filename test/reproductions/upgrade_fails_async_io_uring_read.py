@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=transfers-6 set=release expected=pass
 """transfers-6, U2, B6: `nelfs upgrade` fails an io_uring read that has IOSQE_ASYNC with EAGAIN, on a blocking descriptor.
 
 Each reader reads a small file to its end, in a loop. The mount runs NELFS_BINARY throughout. CONTROL=1 makes no upgrade.

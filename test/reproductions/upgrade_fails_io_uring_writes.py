@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=callers-6 set=long expected=pass
 """`nelfs upgrade` makes a program's io_uring writes at the file position fail with EOPNOTSUPP.
 
 CONTROL=1 makes no upgrade.

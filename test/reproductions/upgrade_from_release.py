@@ -15,7 +15,7 @@ Exit status: 0 if every check holds, 1 if one fails, 2 if a set-up failed. The l
 Environment: CONTROL=1 uses NEW_BINARY throughout; SEED; STEP_SECONDS (load after each step, 1.5); JOB_COUNT (2);
 LOG_DIRECTORY keeps the hosts' logs. Run as root, with deployment.py beside this script or in PYTHONPATH.
 
-With four CPUs it takes about two minutes. The scripts of the set "release" in bugs.txt import this one.
+With four CPUs it takes about two minutes. The scripts of the set "release" import this one.
 The scenarios have private mount and network namespaces, but the host's PID namespace, which whole-path forwarding needs.
 """
 import concurrent.futures

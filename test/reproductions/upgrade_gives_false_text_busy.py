@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=handoffs-6 set=release expected=pass
 """handoffs-6, L10, B3, U2: while a mount is upgraded, another client's execve gives ETXTBSY for a file that has been closed.
 
 Each worker opens a program for writing on one mount, closes it, and then runs it on the other. The first mount also has

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=builds-1 set=long expected=pass
 """builds-1: just after `nelfs upgrade`, the mount takes its inherited dirty pages for clean.
 
 Each round stores to the shared mappings of FILES files, runs `nelfs upgrade` to its end, and then makes one call on each file:

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=traces-1 set=long expected=pass
 """After `nelfs upgrade`, a mapped file that was the target of a `stat` keeps its space when it is unlinked and closed.
 
 CONTROL=1 makes no upgrade. CONTROL=2 makes no `stat`.

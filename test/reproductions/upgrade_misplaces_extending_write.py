@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=transfers-4 set=release expected=pass
 """transfers-4, U2, B6, D2: `nelfs upgrade` breaks an io_uring write above 1 MiB, if another client extends the file meanwhile.
 
 Both mounts run NELFS_BINARY. Each writer empties its file and writes 8 MiB with O_DIRECT, in a loop. Each byte is 1 plus the index

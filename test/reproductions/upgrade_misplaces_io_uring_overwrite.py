@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=transfers-2 set=release expected=pass
 """transfers-2, U2, B6, D2: `nelfs upgrade` from the release breaks an io_uring write above 1 MiB that is not at the end of its file.
 
 With O_DIRECT it returns the full count, and its last part is at its first offset. Without, it has a short count.

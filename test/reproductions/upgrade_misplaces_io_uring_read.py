@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=transfers-1 set=release expected=pass
 """transfers-1, U2, B6: `nelfs upgrade` from the release makes an io_uring read above 1 MiB return the full count with wrong data.
 
 Each byte of the file is the index of its MiB. Each round upgrades a new mount of the release.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=handoffs-3 set=release expected=pass
 """handoffs-3, B3, U2: after `nelfs upgrade`, a call gets the ENOENT of its thread's previous call, for a file that exists.
 
 Each poller calls access on a directory until another client has renamed it. After the upgrade it makes the same call, with

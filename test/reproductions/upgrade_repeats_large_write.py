@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=handoffs-1 set=release expected=pass
 """handoffs-1, B2, E10, U2: `nelfs upgrade` during a write above 1 MiB of a 32-bit program, a coroutine or io_uring repeats that write.
 
 Each writer empties its file, makes one write of 8 MiB, and compares the file with its buffer, in a loop.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=handoffs-4 set=release expected=flock gave ETIMEDOUT after
 """handoffs-4, T1, U3: `nelfs upgrade` in the first seconds of an outage restarts the timeout of a blocked lock request.
 
 The request starts 0.5 s before the server is paused, and the upgrade 5 s after that. CONTROL=1 makes no upgrade.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=handoffs-2 set=release expected=pass
 """handoffs-2, U2, B6: `nelfs upgrade` ends an io_uring read above 1 MiB with a short count, in the middle of the file.
 
 CONTROL=1 makes no upgrade. The first upgrade is from the release's mount, unless FROM_RELEASE=0.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=differences-1 set=long expected=touch_exit_status=1
 """Root in a user namespace cannot create a file in its own directory with mode 0555, as it can on a local disk."""
 import os
 import subprocess

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-10 set=long expected=revoke_exit_status=0 read=readable
 """With a getent_command, `nelfs identity revoke USER` confirms while nslcd is stopped, and the user's access returns with it.
 
 CONTROL=1 leaves nslcd running, so that the command fails for a user whom the directory still lists.

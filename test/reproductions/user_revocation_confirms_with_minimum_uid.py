@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=backups-1 set=long expected=pass
 """`nelfs identity revoke USER` prints "enforced" while LDAP is down, and the user's access returns with LDAP.
 
 A probe for uid 0 in the modules of the passwd line misses these cases:

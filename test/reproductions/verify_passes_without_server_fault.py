@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-22 set=long expected=pass
 """O15: `verify` reports P1, P2 and P5 as ok, not untested, after one slow call and no server fault.
 
 One mount process is paused for 0.7 s, as on a loaded workstation. CONTROL=1 leaves that out.

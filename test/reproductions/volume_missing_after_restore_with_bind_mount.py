@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=operator-11 set=long expected=pass
 """R6, C2, C11: after "Restore an archive", a workstation that had a bind mount of the volume never mounts it again.
 
 The workstation has a bind mount of the volume, as a container has. The administrator runs `volume remove` and

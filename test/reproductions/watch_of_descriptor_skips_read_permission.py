@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=13-11 set=long expected=local=EACCES nelfs=ok
 """A user can add an inotify watch to a directory without read permission, through its O_PATH descriptor."""
 import ctypes
 import errno

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=upgrade-5 set=release expected=pass
 """A mount with one dirty mapped page is killed, and its watchdog 50 ms later. The packaged unit has KillMode=mixed,
 with which systemd sends SIGKILL to the rest of the cgroup once the main process has died. Then the mount is started again.
 

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=history-8 set=long expected=pass
 """After another client's rename of a working directory has returned, getcwd gives ENOENT and `..` stays the old parent.
 
 No fault. A process on client1 stays in a directory, which client0 moves between two parents. Two other processes on client1 call

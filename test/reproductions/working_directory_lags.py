@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=history-8 set=long expected=late_count=[1-9]
 """getcwd is wrong for some milliseconds after another client's rename of the working directory has returned.
 
 Two other processes on the same mount call unlink on both paths, which locks the parent. CONTROL=1 leaves them out.

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=writes-1 set=long expected=pass
 """After a large write with a short count and `nelfs upgrade`, the next identical write returns 0 and writes nothing.
 
 The buffer is a 4 MiB mapping of a 2 MiB file, so the first write returns 2 MiB. That file is then extended. CONTROL=1 makes no upgrade.

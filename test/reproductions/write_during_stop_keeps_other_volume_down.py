@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=writes-3 set=long expected=mkdir_on_other_volume=ETIMEDOUT
 """A large write that begins while a stop waits for an undo is undone after the server's other volume has closed, so calls there time out.
 
 Freezes stand for slow undos. CONTROL=1 leaves the SIGTERM out. It takes about 40 s.

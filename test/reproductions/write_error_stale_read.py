@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-6 set=long expected=pass
 """After a failed writeback on the server, a read returns data older than an fsynced overwrite, with no error.
 
 The server's loop device fails writes while its own image file is immutable. POSIX_FADV_DONTNEED

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=permissions-22 set=quick expected=pass
 """Setuid and setgid bits that chmod set after the last store to a mapping vanish at close.
 
 The page is written back later as an ordinary write of the user, which clears the bits on the server.

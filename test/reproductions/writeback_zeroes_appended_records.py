@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=client-3 set=long expected=pass
 """Acknowledged appends of client 0 become zeros on the server. There is no fault.
 
 Client 0 appends records. On client 1, one process sets the last byte of the latest acknowledged record through

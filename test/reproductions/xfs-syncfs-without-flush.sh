@@ -1,4 +1,5 @@
 #!/bin/bash
+# reproduction: bug=13-2 set=long expected=pass
 # On XFS, syncfs flushes the device only through a log force, which does nothing if the XFS log is clean.
 # The server then writes its "synced" record while the overwritten data is in the device's volatile cache.
 # FILE_SYSTEM=ext4 is the control.

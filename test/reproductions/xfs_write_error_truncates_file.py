@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=storage-5 set=quick expected=pass
 """XFS: after a failed writeback, a restart and a power loss, fsynced appends of zero bytes are missing.
 
 The server's loop device fails writes while its own image file is immutable.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# reproduction: bug=transfers-10 set=release expected=later appends in part
 """transfers-10, E10, U2: appends_stay_split_after_upgrade.py with buffers of zeros, whose first request equals every later one."""
 import os
 import runpy

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# reproduction: bug=journal-13 set=quick expected=pass
 """Row 13 of part 3: after an append races with an open with O_TRUNC on one mount, sendfile sees an empty file.
 
 After both calls have returned, sendfile's count is compared with pread's. CONTROL=1 makes the calls in sequence.
