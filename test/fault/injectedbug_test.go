@@ -22,71 +22,71 @@ const (
 )
 
 var injectedBugs = map[string]struct {
-	file, original, replacement string
-	symptoms                    map[string]string // by test name
+	original, replacement string
+	symptoms              map[string]string // by test name
 }{
 	"no duplicate detection": {
-		"state/session/session.go", "case sequence == slot.sequence:", "case false:",
+		"case sequence == slot.sequence:", "case false:",
 		map[string]string{"TestServerKills": wrongJobResult, "TestConnectionCuts": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
 	},
 	"replies are not recovered": {
-		"storage/volume/recovery.go", "case r.Outcome != nil:", "case false:",
+		"case r.Outcome != nil:", "case false:",
 		map[string]string{"TestServerKills": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
 	},
 	"data is not restored": {
-		"storage/volume/redo.go", "contents.add(change)", "",
+		"if isUnsynced {\n\t\t\tcontents.add(change)", "if isUnsynced {\n\t\t\t",
 		map[string]string{"TestPowerLoss": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
 	},
 	"the intent is not flushed": {
-		"storage/volume/mutate.go", "if !isDeferred && early == nil {", "if false {",
+		"if !isDeferred && early == nil {", "if false {",
 		map[string]string{"TestPowerLoss": wrongJobResult},
 	},
 	"deferred writes are not retained": {
-		"mount/client/writer.go", "if deferral == nil ||", "if true ||",
+		"if deferral == nil ||", "if true ||",
 		map[string]string{"TestPowerLoss": wrongJobResult},
 	},
 	"close does not flush": {
-		"mount/fusefs/open.go", "closed.writer.Flush(closed.node.reference, in.Uid)", "error(nil)",
+		"closed.writer.Flush(closed.node.reference, in.Uid)", "error(nil)",
 		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"fsync does not flush": {
-		"mount/fusefs/open.go", "synced.writer.Sync(synced.node.reference, in.Uid)", "func(any) error { return nil }(synced)",
+		"synced.writer.Sync(synced.node.reference, in.Uid)", "func(any) error { return nil }(synced)",
 		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"O_DSYNC does not flush": {
-		"mount/fusefs/write.go", "unix.O_SYNC|unix.O_DSYNC|unix.O_DIRECT", "unix.O_DIRECT",
+		"unix.O_SYNC|unix.O_DSYNC|unix.O_DIRECT", "unix.O_DIRECT",
 		map[string]string{"TestSynchronousWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"names are cached for 20 ms": {
-		"mount/fusefs/attributes.go", "fuse.EntryOut{NodeId:", "fuse.EntryOut{EntryValidNsec: 20e6, NodeId:",
+		"fuse.EntryOut{NodeId: found.id, Attr: convertCachedAttributes(", "fuse.EntryOut{EntryValidNsec: 20e6, NodeId: found.id, Attr: convertCachedAttributes(",
 		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
 	},
 	"attributes are cached for 20 ms": {
-		"mount/fusefs/attributes.go", "fuse.EntryOut{NodeId:", "fuse.EntryOut{AttrValidNsec: 20e6, NodeId:",
+		"fuse.EntryOut{NodeId: found.id, Attr: convertCachedAttributes(", "fuse.EntryOut{AttrValidNsec: 20e6, NodeId: found.id, Attr: convertCachedAttributes(",
 		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
 	},
 	"a larger size does not reach the kernel": {
-		"mount/fusefs/size.go", "fs.extendKernelSize(file, source.observed.attributes.Size)", "true",
+		"fs.extendKernelSize(file, source.observed.attributes.Size)", "true",
 		map[string]string{"TestHistoryOfSharedFilesWithSlowClients": `no order explains: .* (lseek|sendfile|copy_file_range|load).*`},
 	},
 	"open checks only read permission": {
-		"storage/volume/open.go", "file.CheckAccess(access)", "file.CheckAccess(unix.R_OK)",
+		"file.CheckAccess(access)", "file.CheckAccess(unix.R_OK)",
 		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
 	},
 	"the deadline is ignored": {
-		"storage/volume/admission.go", "g.clock() > call.getDeadline() || ", "",
+		"g.clock() > call.getDeadline() || ", "",
 		map[string]string{"TestUnreachableServer/requests-lost": "took effect after it had failed"},
 	},
 	"queued calls wait in turn": {
-		"mount/client/call.go", "if !c.waitUntilAvailable(timeout) {", "if false {",
+		"if !c.waitUntilAvailable(timeout) {", "if false {",
 		map[string]string{"TestUnreachableServer/kill": "have not returned"},
 	},
 	"orphans are freed before clients reassert": {
-		"storage/volume/volume.go", "AddSession(recovered.ID, true", "AddSession(recovered.ID, false",
+		"AddSession(recovered.ID, true", "AddSession(recovered.ID, false",
 		map[string]string{"TestOrphanWaitsForAbsentHolder": "freed while it had a holder"},
 	},
 	"an ended session keeps its holds": {
-		"storage/volume/connection.go", "v.holds.RemoveSession(ended.ID)", "",
+		"v.holds.RemoveSession(ended.ID)", "",
 		map[string]string{"TestKilledClientLeaksNothing": "the orphan directory is empty"},
 	},
 }
@@ -96,7 +96,7 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 		t.Skip("takes minutes; run it with -inject-bugs")
 	}
 	for name, entry := range injectedBugs {
-		bug := injectedbug.Bug{File: entry.file, Original: entry.original, Replacement: entry.replacement}
+		bug := injectedbug.Bug{Original: entry.original, Replacement: entry.replacement}
 		for test, symptom := range entry.symptoms {
 			t.Run(name+"/"+test, func(t *testing.T) {
 				t.Parallel()
@@ -110,6 +110,6 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 
 func TestInjectedBugsApply(t *testing.T) {
 	for name, entry := range injectedBugs {
-		t.Run(name, injectedbug.Bug{File: entry.file, Original: entry.original, Replacement: entry.replacement}.RequireApplicable)
+		t.Run(name, injectedbug.Bug{Original: entry.original, Replacement: entry.replacement}.RequireApplicable)
 	}
 }

@@ -26,7 +26,7 @@ var typeChecker = struct {
 	declarations map[string]*ast.File // by path, without function bodies
 }{fileSet: token.NewFileSet(), declarations: map[string]*ast.File{}}
 
-// RequireApplicable fails unless Original occurs once in File, and the patched
+// RequireApplicable fails unless Original occurs once, and the patched
 // file passes the type check. It takes milliseconds, where RequireFailure takes minutes.
 func (b Bug) RequireApplicable(t *testing.T) {
 	typeChecker.mutex.Lock()
@@ -34,7 +34,7 @@ func (b Bug) RequireApplicable(t *testing.T) {
 	if typeChecker.importer == nil {
 		typeChecker.importer = newImporter(t)
 	}
-	sourcePath := b.getSourcePath(t)
+	sourcePath := b.FindSourcePath(t)
 	patched, err := parser.ParseFile(typeChecker.fileSet, sourcePath, b.readPatchedSource(t), parser.SkipObjectResolution)
 	require.NoError(t, err)
 	sourcePackage, err := build.ImportDir(filepath.Dir(sourcePath), 0)

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Bug replaces the only occurrence of Original in File, a path below internal/.
+// Bug replaces the only occurrence of Original in the product's source, so code can move between files.
 type Bug struct {
-	File, Original, Replacement string
+	Original, Replacement string
 }
 
 // RequireFailure runs `go test` with arguments and the bug, which also reaches
@@ -31,25 +31,11 @@ func (b Bug) RequireFailure(t *testing.T, arguments ...string) string {
 	return failure
 }
 
-// readPatchedSource returns File with the bug. It fails if the bug is out of date.
-func (b Bug) readPatchedSource(t *testing.T) string {
-	source, err := os.ReadFile(b.getSourcePath(t))
-	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), b.Original), "occurrences of %q in %s", b.Original, b.File)
-	return strings.Replace(string(source), b.Original, b.Replacement, 1)
-}
-
-func (b Bug) getSourcePath(t *testing.T) string {
-	path, err := filepath.Abs(filepath.Join("../../internal", b.File))
-	require.NoError(t, err)
-	return path
-}
-
 func (b Bug) writeOverlay(t *testing.T) string {
 	directory := t.TempDir()
 	patchedPath, overlayPath := filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json")
 	require.NoError(t, os.WriteFile(patchedPath, []byte(b.readPatchedSource(t)), 0o600))
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{b.getSourcePath(t): patchedPath}})
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{b.FindSourcePath(t): patchedPath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	return overlayPath

@@ -19,35 +19,35 @@ var injectedBugs = map[string]struct {
 	arguments, symptom string
 }{
 	"a reply does not wait for the lease": {
-		injectedbug.Bug{File: "storage/volume/mirror.go", Original: "return end == NoLease || v.options.Clock() < end", Replacement: "return end != 1"},
+		injectedbug.Bug{Original: "return end == NoLease || v.options.Clock() < end", Replacement: "return end != 1"},
 		"-run=UnderLoad -rounds=1 -faults=split", "stale read",
 	},
 	"a stale replica is promoted": {
 		injectedbug.Bug{
-			File: "mirror/failover/follow.go", Original: "if !isClaimed || !c.standby.CanServe(record.Floor) {",
+			Original: "if !isClaimed || !c.standby.CanServe(record.Floor) {",
 			Replacement: "if isClaimed = isClaimed || c.follower != nil && c.follower.GetSilence() >= replica.LeaseDuration; isClaimed { record.Floor.Epoch = 0 }\n" +
 				"if !isClaimed || !c.standby.CanServe(record.Floor) {",
 		},
 		"-run=StaleReplica/(down|old)", `stale replica: (it became the primary|a read gave "old")`,
 	},
 	"a writer is given up after 8 s": {
-		injectedbug.Bug{File: "storage/volume/deferred.go", Original: "= 23 * time.Second", Replacement: "= 8 * time.Second"},
+		injectedbug.Bug{Original: "= 23 * time.Second", Replacement: "= 8 * time.Second"},
 		"-run=PartitionKeeps", "input/output error",
 	},
 	"a recovered coordinator keeps its records": {
-		injectedbug.Bug{File: "mirror/coordinator/member.go", Original: "m.markRecordsStale(), ", Replacement: ""},
+		injectedbug.Bug{Original: "m.markRecordsStale(), ", Replacement: ""},
 		"-run=LaggingCoordinator", "stale replica: it became the primary",
 	},
 	"the standby ignores locks": {
-		injectedbug.Bug{File: "storage/volume/follower.go", Original: "f.volume.applyRecord(primaryPosition, next)", Replacement: "next.Lock = nil\nf.volume.applyRecord(primaryPosition, next)"},
+		injectedbug.Bug{Original: "f.volume.applyRecord(primaryPosition, next)", Replacement: "next.Lock = nil\nf.volume.applyRecord(primaryPosition, next)"},
 		"-run=UnderLoad -rounds=1 -faults=switch", "lock . was lost",
 	},
 	"the standby ignores replies": {
-		injectedbug.Bug{File: "storage/volume/follower.go", Original: "f.volume.applyRecord(primaryPosition, next)", Replacement: "if next.Effects == nil { f.volume.applyRecord(primaryPosition, next) }"},
+		injectedbug.Bug{Original: "f.volume.applyRecord(primaryPosition, next)", Replacement: "if next.Effects == nil { f.volume.applyRecord(primaryPosition, next) }"},
 		"-run=UnderLoad -rounds=4 -faults=r", "panic: (file exists|directory not empty|no such file or directory|the unlinked file has)|violate the model",
 	},
 	"each replica has its own directory offsets": {
-		injectedbug.Bug{File: "storage/volume/listing.go", Original: `deriveKey("directory offsets")`, Replacement: "deriveKey(v.options.StateDirectory)"},
+		injectedbug.Bug{Original: `deriveKey("directory offsets")`, Replacement: "deriveKey(v.options.StateDirectory)"},
 		"-run=UnderLoad -rounds=1 -faults=switch", "offset changed its meaning|stream repeated",
 	},
 }

@@ -15,10 +15,10 @@ var injectAllBugs = flag.Bool("inject-bugs", false, "inject every bug, and not o
 // maxDetectionSeeds bounds the search for a seed that exposes a bug.
 const maxDetectionSeeds = 2000
 
-// injectedBug is a patch to the product, and a pattern of the failure that it must cause.
+// injectedBug replaces text in the product, and has a pattern of the failure that it must cause.
 type injectedBug struct {
 	name, expectedFailure string
-	patch
+	original, replacement string
 }
 
 const (
@@ -29,43 +29,43 @@ const (
 )
 
 var injectedBugs = []injectedBug{
-	{"a duplicate is executed again", wrongEffect, patch{"state/session/session.go", "case sequence == slot.sequence:", "case false:"}},
-	{"an old sequence number is executed", wrongEffect, patch{"state/session/session.go", "case sequence < slot.sequence, s.isEnded:", "case s.isEnded:"}},
-	{"a duplicate does not wait for the original", wrongEffect, patch{"state/session/session.go", "\ts.waitUntilSettledLocked(slot)\n\tswitch", "\tswitch"}},
-	{"checkpoints omit replies", wrongEffect, patch{"state/session/session.go", "slot := &s.slots[index]\n", "slot := &new(Session).slots[index]\n"}},
-	{"the lease is not renewed", "lost its session", patch{"server/connection.go", "c.link.Session.RenewLease()", ""}},
-	{"deadlines are ignored", "late effect|not linearizable", patch{"storage/volume/admission.go", "g.clock() > call.getDeadline() || ", ""}},
-	{"an abandoned call gets a new deadline", "late effect|not linearizable", patch{"mount/client/connection.go", "pending.request.Deadline = 0", "pending.request.Deadline = c.serverClock + CallTimeout"}},
-	{"calls overtake an overdue mutation", "late effect|not linearizable", patch{"storage/volume/admission.go", "if !isOverdue() {\n\t\treturn\n\t}\n\tg.mu.Lock()", "if true {\n\t\treturn\n\t}\n\tg.mu.Lock()"}},
-	{"the wait for a slot restarts the timeout", "timeout: ", patch{"mount/client/call.go", "\tisDone := func() bool", "\ttimeout.stop()\n\ttimeout = c.startTimeout(c.newCallStart())\n\tpending.timeout = timeout\n\tisDone := func() bool"}},
-	{"calls are not retransmitted", "availability: |did not end", patch{"mount/client/connect.go", "\t\tconnection.enqueueLocked(pending)\n", ""}},
-	{"an abandoned call leaks its slot", "leaked slot", patch{"mount/client/call.go", "c.freeSlots <- pending.request.Slot", "if !pending.isAbandoned || pending.request.Slot != 7 { c.freeSlots <- pending.request.Slot }"}},
-	{"the log is not synced", wrongEffect + "|lost its session|recovery failed", patch{"storage/wal/file.go", "}\n\treturn f.ring.Sync()", "}\n\treturn nil"}},
-	{"checkpoints omit locks", "two lock holders", patch{"storage/volume/snapshot.go", "v.fileLocks.ListLocks()", "nil"}},
-	{"an ended session keeps its locks", "leaked lock", patch{"storage/volume/recovery.go", "v.fileLocks.RemoveSession(r.ID.Session)", ""}},
-	{"a lost lock goes unnoticed", "lock fencing", patch{"server/authenticate.go", "request.LockSession != 0 &&", "false &&"}},
-	{"orphans are reaped before reassertion", "early reap", patch{"state/hold/table.go", "return t.unknownCount == 0", "return true"}},
-	{"a write does not wait for page recalls", "stale pages", patch{"storage/volume/pages.go", "c.waitForRecalls(batch)", "c.waitForRecalls(nil)"}},
-	{"other clients see deferred writes", "lost write", patch{"storage/volume/deferred.go", "err := v.flushForReader(file)", "var err error"}},
-	{"readers do not wait for a replay", "stale read|not linearizable", patch{"storage/volume/deferred.go", "if !v.hasReplays.Load() ||", "if true ||"}},
-	{"a forfeit is not reported", "lost write", patch{"mount/client/writer.go", "write.writer.hasFailed, write.writer.hasLostWrites = true, true", ""}},
-	{"close does not flush", "lost write", patch{"mount/client/writer.go", "if retainedCount == 0 {", "if retainedCount >= 0 {"}},
-	{"unlogged writes stay in the tree", wrongEffect + "|damaged file", patch{"storage/volume/redo.go", "range v.marks.list() {", "range v.marks.list()[:0] {"}},
-	{"a large write is not retained", "lost write|damaged file|stale read", patch{"storage/volume/mutate.go", "isDeferred || in.IsUnlogged():", "isDeferred && !in.IsUnlogged():"}},
-	{"a renamed directory stays cached", "mixed path", patch{"storage/volume/plan.go", "v.directories.remove(b.getEntryName())", ""}},
-	{"cached attributes never expire", "late effect", patch{"storage/volume/plan.go", "p.volume.directories.expireAttributes(p.locks)", ""}},
-	{"holds of an old connection stay", "leaked orphan", patch{"state/hold/account.go", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""}},
-	{"an abandoned call keeps its holds", "leaked orphan", patch{"mount/client/call.go", "c.releaseLocked(reply.GrantedFile, reply.Granted)", ""}},
+	{"a duplicate is executed again", wrongEffect, "case sequence == slot.sequence:", "case false:"},
+	{"an old sequence number is executed", wrongEffect, "case sequence < slot.sequence, s.isEnded:", "case s.isEnded:"},
+	{"a duplicate does not wait for the original", wrongEffect, "\ts.waitUntilSettledLocked(slot)\n\tswitch", "\tswitch"},
+	{"checkpoints omit replies", wrongEffect, "slot := &s.slots[index]\n", "slot := &new(Session).slots[index]\n"},
+	{"the lease is not renewed", "lost its session", "c.link.Session.RenewLease()\n\t\tc.link.Recalls.MarkHeard()\n\t\tc.pollPolicy", "\n\t\tc.link.Recalls.MarkHeard()\n\t\tc.pollPolicy"},
+	{"deadlines are ignored", "late effect|not linearizable", "g.clock() > call.getDeadline() || ", ""},
+	{"an abandoned call gets a new deadline", "late effect|not linearizable", "pending.request.Deadline = 0", "pending.request.Deadline = c.serverClock + CallTimeout"},
+	{"calls overtake an overdue mutation", "late effect|not linearizable", "if !isOverdue() {\n\t\treturn\n\t}\n\tg.mu.Lock()", "if true {\n\t\treturn\n\t}\n\tg.mu.Lock()"},
+	{"the wait for a slot restarts the timeout", "timeout: ", "\tisDone := func() bool", "\ttimeout.stop()\n\ttimeout = c.startTimeout(c.newCallStart())\n\tpending.timeout = timeout\n\tisDone := func() bool"},
+	{"calls are not retransmitted", "availability: |did not end", "\t\tconnection.enqueueLocked(pending)\n\t}\n\tc.beginReassertionLocked(", "\t}\n\tc.beginReassertionLocked("},
+	{"an abandoned call leaks its slot", "leaked slot", "c.freeSlots <- pending.request.Slot", "if !pending.isAbandoned || pending.request.Slot != 7 { c.freeSlots <- pending.request.Slot }"},
+	{"the log is not synced", wrongEffect + "|lost its session|recovery failed", "}\n\treturn f.ring.Sync()", "}\n\treturn nil"},
+	{"checkpoints omit locks", "two lock holders", "state.pageOwners = v.fileLocks.ListLocks()", "state.pageOwners = nil"},
+	{"an ended session keeps its locks", "leaked lock", "v.fileLocks.RemoveSession(r.ID.Session)", ""},
+	{"a lost lock goes unnoticed", "lock fencing", "request.LockSession != 0 &&", "false &&"},
+	{"orphans are reaped before reassertion", "early reap", "return t.unknownCount == 0", "return true"},
+	{"a write does not wait for page recalls", "stale pages", "c.waitForRecalls(batch)", "c.waitForRecalls(nil)"},
+	{"other clients see deferred writes", "lost write", "err := v.flushForReader(file)", "var err error"},
+	{"readers do not wait for a replay", "stale read|not linearizable", "if !v.hasReplays.Load() ||", "if true ||"},
+	{"a forfeit is not reported", "lost write", "write.writer.hasFailed, write.writer.hasLostWrites = true, true", ""},
+	{"close does not flush", "lost write", "if retainedCount == 0 {", "if retainedCount >= 0 {"},
+	{"unlogged writes stay in the tree", wrongEffect + "|damaged file", "range v.marks.list() {\n\t\tif isSelected(", "range v.marks.list()[:0] {\n\t\tif isSelected("},
+	{"a large write is not retained", "lost write|damaged file|stale read", "isDeferred || in.IsUnlogged():", "isDeferred && !in.IsUnlogged():"},
+	{"a renamed directory stays cached", "mixed path", "v.directories.remove(b.getEntryName())", ""},
+	{"cached attributes never expire", "late effect", "p.volume.directories.expireAttributes(p.locks)", ""},
+	{"holds of an old connection stay", "leaked orphan", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""},
+	{"an abandoned call keeps its holds", "leaked orphan", "c.releaseLocked(reply.GrantedFile, reply.Granted)", ""},
 
-	{"mirror: a reply does not wait for the lease", staleAnswer, patch{"storage/volume/mirror.go", "return end == NoLease || v.options.Clock() < end", "return end != 1"}},
-	{"mirror: the standby does not wait for the lease", staleAnswer, patch{"mirror/replica/follower.go", "return f.standby.ReadClock() - time.Duration(f.heardAt.Load())", "return 4 * (f.standby.ReadClock() - time.Duration(f.heardAt.Load()))"}},
-	{"mirror: the lease has no margin", staleAnswer, patch{"mirror/replica/messages.go", "LeaseDuration * 85 / 100", "LeaseDuration * 150 / 100"}},
-	{"mirror: a flush does not wait for the standby", lostEffect, patch{"mirror/replica/attachment.go", "!a.isFlushed && p.standby == a &&", "false &&"}},
-	{"mirror: the standby acknowledges before its flush", lostEffect, patch{"storage/volume/standby.go", "if flushes {", "if false {"}},
-	{"mirror: the primary goes on alone without the record", lostEffect, patch{"mirror/replica/primary.go", `p.changeRecordLocked("", 0, recordsNone)):`, `p.changeRecordLocked("", 0, recordsNone) || true):`}},
-	{"mirror: a stale replica is promoted", lostEffect, patch{"mirror/failover/follow.go", "case record.Standby == c.self && c.follower != nil:", "case c.follower != nil:"}},
-	{"mirror: a catch-up misses changes", lostEffect + "|replicas differ|no catch-up", patch{"storage/volume/mutate.go", "v.trackChange(in, end.Effects.NewFile.ID)", ""}},
-	{"mirror: a catch-up omits the locks", "two lock holders|lock fencing", patch{"storage/volume/standby.go", "return s.setState(&state, followerState{", "state.locks = nil\nreturn s.setState(&state, followerState{"}},
+	{"mirror: a reply does not wait for the lease", staleAnswer, "return end == NoLease || v.options.Clock() < end", "return end != 1"},
+	{"mirror: the standby does not wait for the lease", staleAnswer, "return f.standby.ReadClock() - time.Duration(f.heardAt.Load())", "return 4 * (f.standby.ReadClock() - time.Duration(f.heardAt.Load()))"},
+	{"mirror: the lease has no margin", staleAnswer, "LeaseDuration * 85 / 100", "LeaseDuration * 150 / 100"},
+	{"mirror: a flush does not wait for the standby", lostEffect, "!a.isFlushed && p.standby == a &&", "false &&"},
+	{"mirror: the standby acknowledges before its flush", lostEffect, "if flushes {", "if false {"},
+	{"mirror: the primary goes on alone without the record", lostEffect, `p.changeRecordLocked("", 0, recordsNone)):`, `p.changeRecordLocked("", 0, recordsNone) || true):`},
+	{"mirror: a stale replica is promoted", lostEffect, "case record.Standby == c.self && c.follower != nil:", "case c.follower != nil:"},
+	{"mirror: a catch-up misses changes", lostEffect + "|replicas differ|no catch-up", "v.trackChange(in, end.Effects.NewFile.ID)", ""},
+	{"mirror: a catch-up omits the locks", "two lock holders|lock fencing", "return s.setState(&state, followerState{", "state.locks = nil\nreturn s.setState(&state, followerState{"},
 }
 
 // TestInjectedBugsAreDetected shows that each check can fail.
@@ -77,7 +77,7 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			pattern, isDetected := regexp.MustCompile("("+bug.expectedFailure+").*"), false
-			runSeeds(t, buildSimulator(t, bug.patch), maxDetectionSeeds, func(seed uint64, r result) bool {
+			runSeeds(t, buildSimulator(t, injectedbug.Bug{Original: bug.original, Replacement: bug.replacement}), maxDetectionSeeds, func(seed uint64, r result) bool {
 				if isDetected = pattern.MatchString(r.Failure); isDetected {
 					t.Logf("seed %d: %.120s", seed, pattern.FindString(r.Failure))
 				}
@@ -90,6 +90,6 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 
 func TestInjectedBugsApply(t *testing.T) {
 	for _, bug := range injectedBugs {
-		t.Run(bug.name, injectedbug.Bug{File: bug.file, Original: bug.original, Replacement: bug.replacement}.RequireApplicable)
+		t.Run(bug.name, injectedbug.Bug{Original: bug.original, Replacement: bug.replacement}.RequireApplicable)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/test/injectedbug"
 )
 
 // patch replaces the only occurrence of original in a source file.
@@ -61,21 +63,22 @@ func unusedRand() uint64 {`},
 }
 
 // A goroutine outside the simulation would reorder those inside. Without garbage collection, nothing stops the world.
-var stopTimerPatch = patch{"sys/stoptimer/stoptimer.go", "go keepTimerPending()", ""}
+var stopTimerPatch = injectedbug.Bug{Original: "go keepTimerPending()"}
 
 // A run that reaches GOMEMLIMIT starts the collector, which reorders its goroutines. Some allocate 2 GiB.
 var deterministicEnvironment = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB"}
 
-// buildSimulator compiles this package with runtimePatches and productPatches,
-// which are relative to internal/, and returns the path of the test binary.
-func buildSimulator(t *testing.T, productPatches ...patch) string {
+// buildSimulator compiles this package with runtimePatches and bugs, and returns the path of the test binary.
+func buildSimulator(t *testing.T, bugs ...injectedbug.Bug) string {
 	goRoot, err := exec.CommandContext(t.Context(), "go", "env", "GOROOT").Output()
 	require.NoError(t, err)
-	productRoot, err := filepath.Abs("../../internal")
-	require.NoError(t, err)
+	var productPatches []patch
+	for _, bug := range append(bugs, stopTimerPatch) {
+		productPatches = append(productPatches, patch{bug.FindSourcePath(t), bug.Original, bug.Replacement})
+	}
 
 	directory, replacements := t.TempDir(), map[string]string{}
-	for root, patches := range map[string][]patch{filepath.Join(strings.TrimSpace(string(goRoot)), "src"): runtimePatches, productRoot: append(productPatches, stopTimerPatch)} {
+	for root, patches := range map[string][]patch{filepath.Join(strings.TrimSpace(string(goRoot)), "src"): runtimePatches, "/": productPatches} {
 		for _, p := range patches {
 			path := filepath.Join(root, p.file)
 			current, isPatched := replacements[path]
