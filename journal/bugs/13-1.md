@@ -28,3 +28,10 @@ What remains:
 ## Test
 
 `TestRingFilePosition`, `TestAsynchronousIO` and `TestAsynchronousDirectIO` in `test/conformance`. `checkRegisteredFileAtPositionIsRefused` asserts the refusal. `io_uring_reused_append_keeps_position.py` shows the overwritten append, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| io_uring | error or delay | On some kernels, io_uring reads or writes at offset −1 on a registered, closed or mapped file, or from a queue that wraps around pending requests or has a like or enclosing entry with an offset | `EOPNOTSUPP` | Explicit offsets, or `UV_USE_IO_URING=0` |
+| io_uring | error or delay | On some kernels, an io_uring request at offset −1 is followed by a seek back to its start, an empty request, `sendfile`, `splice` or `copy_file_range` | `EIO` or `EINVAL`; rarely, `lseek` or the source of a `sendfile` uses the old position | Explicit offsets, or `UV_USE_IO_URING=0` |

@@ -21,3 +21,9 @@ All are checked now; see [caller-privileges.md](../caller-privileges.md). A watc
 ## Test
 
 `TestWatchNeedsReadPermission`, `TestIOURingUsesSubmitterGroups` and `TestRootHasOnlyItsCapabilities` cover the fixed part. `checkWatchOfDescriptorNeedsOnlySearchPermission` in `test/conformance/differences_test.go` asserts the difference. `watch_of_descriptor_skips_read_permission.py` shows the watch, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | An inotify or fanotify watch on `.`, a descriptor or a volume's root | No read permission is needed | No search permission for others |

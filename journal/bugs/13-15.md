@@ -23,3 +23,9 @@ The rest is the kernel's. A LOOKUP from `fuse_dentry_revalidate` does not name t
 ## Test
 
 `TestSubmounts`, `denied-lookup-invalidates-dentry.sh` and `outage-invalidates-dentry.sh` cover the fixed part. `getRefusal` in `test/conformance/submounts_test.go` asserts ENOMEM on the affected kernels. No test stalls a lookup for a minute. `denied_path_to_submount_gives_enomem.py` shows the ENOMEM, and is expected to fail. No script can: the thread must stall inside the kernel, between finding the dentry and sending its request, where no signal stops it.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Kernels | lost data | Before Linux 7.3, a lookup stalls for a minute while another file takes the name of a directory with mounts | Those mounts are detached, so writes go to the volume | Linux 7.3 |

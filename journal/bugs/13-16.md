@@ -21,3 +21,9 @@ The first two are fixed; see [old-kernels.md](../old-kernels.md). `fuse_file_mma
 ## Test
 
 `deleted-file-keeps-space.sh`; `shared-mapping.sh`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Kernels | error or delay | An older kernel | [Explicit errors](../../docs/kernels.md), such as `ENODEV` for `MAP_SHARED` before Linux 6.6 | Linux 7.3 |

@@ -23,3 +23,10 @@ Two cases remain. A write that replaces 64 MiB or more gives ENOSPC unless that 
 ## Test
 
 `TestLargeWriteNeedsNoSecondCopy`, `TestLargeWritesOnAFullDisk`, `TestMountDiesAfterLargeWrite` and `TestMountNeedsPtraceCapability` in `test/fault`. The second asserts the remaining ENOSPC, and `killed_mount_gives_short_count.py` shows the short count.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Large reads and writes | lost data | The mount dies in a write above 1 MiB | A short count, although all or none was written | Check the file before resuming |
+| Large reads and writes | error or delay | One write replaces 64 MiB or more on a nearly full volume | `ENOSPC` | Smaller writes |

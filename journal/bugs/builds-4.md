@@ -25,3 +25,9 @@ The watchdog of a stopped mount cannot do that: the READ is still in the kernel'
 ## Test
 
 `TestPageLeaseEndsBesideUnansweredReads` failed without the second pass. `pending_fault_keeps_stale_pages_in_partition.py` passes, and `stopped_mount_keeps_pages_behind_fault.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Shared mappings | wrong answer | A mount's process is stopped, and a fault on a mapped file waits for it | That file's later pages return old data until it resumes | |

@@ -21,3 +21,9 @@ Mapped stores fill the cgroup with pages under writeback. When the mount then ne
 ## Test
 
 `test/reproductions/mount_deadlocks_in_memory_cgroup.py`, an expected failure. It stalled in 2 of 2 runs, and its control did not.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Shared mappings | error or delay | A mount shares a cgroup v1 memory limit with programs that store to large mappings, as in a container | It deadlocks, and `ps` with it, until its FUSE connection is aborted | Mount outside that cgroup |

@@ -31,3 +31,9 @@ Without a descriptor, a watched file is still opened, and a leased one shows the
 ## Test
 
 `TestMappings/StatGivesWatchNoEvent` and `StatKeepsLeaseOfMappedFile` failed without the duplicate. `stat_breaks_lease_of_mapped_file.py` passes, and `stat_opens_watched_file_without_descriptor.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Shared mappings | wrong answer | `stat` of a file that is mapped through `O_RDWR` by a program that has closed its descriptor, or that is watched through `/proc/self/fd` | Watches of that file on the mapping's client get a false `IN_OPEN` and `IN_CLOSE_NOWRITE` | Watch its directory |

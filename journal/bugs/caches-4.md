@@ -23,3 +23,9 @@ The bug remains if a directory of the new path can be reached from neither end, 
 ## Test
 
 `checkMoveIntoPrivateDirectory` in `test/conformance`, and `TestWatchCoversAncestorsAtAnyDepth` in `internal/mount/fusefs`. A move above 2,049 real levels also failed before and passed after, but takes 20 s and was not kept. `checkMoveBelowSeparatePrivateDirectoriesIsMissed` asserts the rest. `move_into_private_directory_missed.py` shows it, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Directories and names | wrong answer | Another client moves a working directory below two directories that its last visitor cannot search, with a third between them | `getcwd` and `..` keep the old parent | `cd` again |

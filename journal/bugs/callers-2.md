@@ -21,3 +21,9 @@ It now always asks the kernel which open file the descriptor is, at the cost of 
 ## Test
 
 `checkRingWriteLeavesReusedDescriptor` in `test/conformance`. `io_uring_moves_other_descriptor.py` is expected to fail with that error.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| io_uring | error or delay | On some kernels, a program closes the descriptor of a pending io_uring write at offset −1 | `EOPNOTSUPP` | Explicit offsets |

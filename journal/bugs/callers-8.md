@@ -23,3 +23,9 @@ The mount never sees the target of a symlink outside the volume. To cover that, 
 ## Test
 
 `checkDotAfterKnownName` in test/conformance asserts both parts; `repeated_name_skips_search_permission.py` passes. `outside_symlink_skips_search_permission.py` shows the symlink outside the volume, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | A symlink outside the volume has `..` after a name that the path repeats | No search permission is needed there | Protect the files themselves |

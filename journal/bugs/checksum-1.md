@@ -1,6 +1,8 @@
 # checksum-1: a corrupt ext4 inode counts as removed
 
-State: fixed
+State: open
+
+The reported case is fixed. The known issue below remains.
 
 ## Found by
 
@@ -25,3 +27,9 @@ A removed file costs three more reads of cached blocks, and each ext4 volume one
 ## Test
 
 `TestCorruptInodeDoesNotCountAsRemoved` and `TestRecoveryKeepsTheLoggedWritesOfACorruptInode` in test/diskfault, on Linux 6.12 and 7.3, and `corrupt_inode_counts_as_removed.py`.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Full or damaged disks | wrong answer | An ext4 inode is damaged, and ext4 records no error, as without `metadata_csum` | An open file or working directory counts as removed, so it lists as empty | Keep `metadata_csum` |

@@ -21,3 +21,9 @@ The script now shows that output.
 ## Test
 
 That script. None can show a failure whose cause is unknown.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Tests | test gap | `nelfs upgrade` in a script's set-up | It has failed once, for an unknown reason | |

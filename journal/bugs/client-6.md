@@ -27,3 +27,9 @@ A second refresh was built and left out. The truncation waited up to 500 ms for 
 ## Test
 
 `TestRefreshRaisesSizeDuringOwnAllocation` covers the first part, and `TestTruncationWaitsForOverlappingExtension` failed without the second. `truncation_beside_two_appenders.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Sizes and times | wrong answer | A truncation races with slow writes, or with those of several clients | `sendfile`, `FIONREAD`, page faults and append offsets use a wrong size for 200 ms | `fstat` first, or a lock |

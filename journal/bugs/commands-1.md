@@ -23,3 +23,9 @@ A detached call is never executed, so its expiry could safely move earlier. That
 ## Test
 
 `replay_wait_exceeds_timeout.py` shows the bug.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | An outage begins while a call waits for a dead writer or a large transfer | The call fails only after up to 45 s | |

@@ -23,3 +23,9 @@ All such buffers together get half of the available memory, and at most a quarte
 ## Test
 
 `TestSlowReadIsAtomicAndYieldsItsLock` and `TestSlowWriteIsAtomicAndYieldsItsLock` in `internal/server` now run on a nearly full volume. `TestSlowReadKeepsItsLockWithoutMemory` asserts what remains. `slow_read_without_memory_blocks_file.py` shows an append that waits for over 40 s, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Large reads and writes | error or delay | A slow client makes one read or write that exceeds half of the server's available memory | Others wait for that file until it ends | Smaller calls |

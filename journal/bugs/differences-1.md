@@ -21,3 +21,9 @@ Not built. `capable_wrt_inode_uidgid` grants such a capability only on files who
 ## Test
 
 `user_namespace_root_is_denied.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | error or delay | Root in a user namespace | It lacks its privileges over its own files | |

@@ -23,3 +23,10 @@ The other two remain. AddressSanitizer refuses every preloaded library unless `A
 ## Test
 
 `TestListingBy32BitProcess` in `test/conformance` covers the fixed part. `library_aborts_sanitized_program.py` shows the abort, and is expected to fail. `revoked_host_gets_etimedout.py` shows the errno, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Small differences | error or delay | A host is revoked | Its calls give `ETIMEDOUT`, not `EACCES` | |
+| Small differences | error or delay | A program replaces `ASAN_OPTIONS` under `nelfs run` | It aborts | The plain mount |

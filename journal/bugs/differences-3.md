@@ -21,3 +21,9 @@ The kernel rules a fix out. `fuse_file_operations` has `generic_setlease` as its
 ## Test
 
 `file_lease_is_local.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Locks and other coordination | wrong answer | File leases and process-shared mutexes | They work within one client only, so LMDB hangs across machines | `flock` or POSIX locks |

@@ -21,3 +21,9 @@ None built. A short count needs each part flushed by itself, and would still be 
 ## Test
 
 `failed_copy_is_half_applied.py`, as an expected failure.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | wrong answer | An outage fails a `copy_file_range` of over 1 MiB | It gives `ETIMEDOUT`, and the target has a part of the range | Repeat the whole copy |

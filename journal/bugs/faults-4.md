@@ -31,3 +31,9 @@ Cost: a server that hears the bypass waits for the recall behind the queue, and 
 ## Test
 
 `page_faults_never_end_on_slow_link.py`, `TestLatePageReadIsConfirmedWithoutItsData` and `TestLatePageReadOfChangedFileIsFetchedAgain` cover the fixed part. `TestPageReadFailsIfEveryReplyIsLate` asserts the remaining failure. `page_fault_fails_on_long_round_trip.py` shows it with a round trip of 2.5 s, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | A round trip takes over 2 s; a link is congested while the server refuses secondary connections | Page faults give `SIGBUS`, and `execve` and `sendfile` fail; large transfers time out too | `read`, in calls of 64 KiB |

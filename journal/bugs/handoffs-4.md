@@ -21,3 +21,9 @@ None was built. The handoff could carry the start of the outage for a parked req
 ## Test
 
 `upgrade_restarts_lock_wait_timeout.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | `nelfs upgrade` runs in the first 12 s of an outage | A blocked lock request fails only after up to 37 s | |

@@ -27,3 +27,9 @@ Not tried:
 ## Test
 
 `silent_successor_leaves_stale_pages.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Upgrades and crashes of a mount | wrong answer | `nelfs upgrade` waits over 4 s for the new process, and a fault on a mapped file waits for it | That file's later pages return old data until the mount resumes | |

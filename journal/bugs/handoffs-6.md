@@ -1,6 +1,8 @@
 # handoffs-6: an upgrade or a reconnection of one mount gives another client a false ETXTBSY
 
-State: fixed
+State: open
+
+The reported case is fixed. The known issue below remains.
 
 ## Found by
 
@@ -28,3 +30,9 @@ Cost: a correct `ETXTBSY` can take 3 s longer while its holder reconnects. A cli
 ## Test
 
 `TestTextBusyCheckWaitsForReassertion` in internal/server, and `upgrade_gives_false_text_busy.py`, also with `FAULT=reset`.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Upgrades and crashes of a mount | error or delay | A mount is upgraded or reconnects just after it has closed or run a program's file, and needs over 3 s to write back its mappings or repeat its calls | Another client's `execve` or open for writing can give a false `ETXTBSY` | Repeat the call |

@@ -23,3 +23,9 @@ The watchdog now drops the pages; see [killed-mount.md](../killed-mount.md). If 
 `TestEndedMountServesNoOldPage`, `TestStoppedMountServesNoOldPage` and `sendfile_stale_after_mount_kill.py` cover the fixed part.
 
 `sendfile_stale_after_watchdog_kill.py` is expected to fail: `filemap_splice_read` uses cached pages without a request, also after the connection is aborted.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Upgrades and crashes of a mount | wrong answer | A mount is killed together with its watchdog | Mappings and `sendfile` return old data, and callers can block until the next mount starts | End its programs, and mount again |

@@ -23,3 +23,9 @@ A delay remains, usually of milliseconds. `__d_unalias` only tries the old paren
 ## Test
 
 `TestWorkingDirectoryBesidePollers` in `test/conformance`. `working_directory_detached.py` passes. `working_directory_lags.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Directories and names | wrong answer | A working directory or its ancestor is renamed while another process changes its old parent, or uses that name in `mkdir`, `rename` or a longer path | For some milliseconds `getcwd` and `..` keep the old parent, or `getcwd` gives `ENOENT` | Absolute paths |

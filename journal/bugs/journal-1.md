@@ -25,3 +25,9 @@ The kernel rules a fix out: `fuse_write_flags` omits `IOCB_APPEND`, and `io_subm
 ## Test
 
 `TestAppendsOf32BitProcesses` and `TestAsynchronousIO` in `test/conformance`. `checkReusedEntryLendsAppendFlag` asserts the remaining difference. `io_uring_write_takes_other_flags.py` shows the misplaced write, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| io_uring | lost data | An io_uring entry is reused while its write is pending, and another client has resized the file | The write takes the append flag of an entry with the same data, or gives `EOPNOTSUPP` | Open with `O_APPEND` |

@@ -23,3 +23,9 @@ It remains if the witness goes back too, as with a whole machine, or the system 
 ## Test
 
 `TestRollbackIsUndetectedWithoutAMemberThatSawMore` in internal/mirror/coordinator shows the lost write. `TestWitnessRevealsARollbackThatNoMemberHasSeen` and `TestMemberWithAnOldOrEmptyDiskDoesNotVote` have the cases that are detected. `rolled_back_coordinator_promotes_stale_standby.py` shows the stale standby that takes over, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Backups, restores and failover | lost data | A coordinator's data and its system disk go back in time while a second is down, and then the third and the primary fail | A stale standby can take over | Erase a restored `coordinator_directory` |

@@ -25,3 +25,9 @@ The size is still wrong from the end of the open until that refresh. The write c
 `TestAppendDuringTruncatingOpenReachesCachedSize` failed before that change.
 
 `truncating_open_hides_racing_write.py` keeps the descriptor open, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Sizes and times | wrong answer | A write races with `O_TRUNC` on the same mount | `sendfile`, `FIONREAD`, page faults and append offsets use a wrong size for 200 ms | `fstat` first, or a lock |

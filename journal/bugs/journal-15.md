@@ -27,3 +27,9 @@ Two cases remain. A mount that is silent for 3 s has old sizes until it has caug
 `TestChangesDuringPartitionAreRefreshed` and `TestUndeliveredRefreshOutlivesItsServer` in `test/fault` cover the recalls. `TestNewSessionRefreshesOpenFilesWithoutPause` fails with the pacing. `TestSizeIsLoweredOnMovedMount` and `TestSizeIsLoweredOnDetachedMount` failed without their searches.
 
 `unmounted_volume_keeps_old_size.py` passes. `silent_mount_keeps_old_size.py` and `new_session_keeps_old_sizes.py` are expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Sizes and times | wrong answer | A mount is silent for 3 s, or has just lost its session | `sendfile`, `FIONREAD`, page faults and append offsets use a wrong size until it has caught up | `fstat` first |

@@ -27,3 +27,9 @@ None was built.
 ## Test
 
 `dotdot_uses_old_parent.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Directories and names | wrong answer | Another client moves a directory that is open with `O_PATH` or for under 1 s | `..` reaches the old parent | Absolute paths |

@@ -21,3 +21,9 @@ No code was tried. A guest whose clocks all stop cannot tell that it was paused,
 ## Test
 
 `TestStoppedClockOutlastsTheLease` in internal/mirror/replica shows the lease. No script can show it on the programs: a stopped process's clocks keep running, a time namespace's offsets are fixed once it has a process, and the guest of `scripts/with-kernel` has no network to a standby.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Backups, restores and failover | wrong answer | A hypervisor stops a paused guest's clock | A former primary can answer for 1.7 s, and a failed call can take effect late | A clock that counts pauses |

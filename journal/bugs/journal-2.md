@@ -21,3 +21,9 @@ The kernel rules a fix out. `flock` calls `locks_lock_file_wait` if the file has
 ## Test
 
 `TestDifferences` in `test/conformance` asserts the difference. `directory_flock_is_local.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Locks and other coordination | wrong answer | `flock` on a directory | Two clients both get it | Lock a regular file |

@@ -25,3 +25,9 @@ Names are still unprotected from a shared token that is made after the restore, 
 ## Test
 
 `TestRestoredAuthorityRefusesDeletedTokens` in test/deploy. `restored_authority_reissues_name.py` shows what remains.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Backups, restores and failover | wrong access | The authority is restored from a backup | A shared token can take the name of a workstation that joined since. From a disk's snapshot, deleted tokens work until another host brings the map | Restore the archive, and make only named tokens |

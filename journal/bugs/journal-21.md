@@ -21,3 +21,9 @@ No code was tried. For the server, a missed revocation looks like an outage of t
 ## Test
 
 `isolated_server_admits_revoked_host.py`. `TestCertificatesRenewWithoutRestart` in test/deploy asserts that an expiry ends no connection.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | A server is cut off from all others | It goes on admitting a revoked host | Stop that server |

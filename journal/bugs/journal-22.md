@@ -23,3 +23,9 @@ Locks: possible, and not built. A lock record has no uid, and the server learns 
 ## Test
 
 `removed_user_keeps_lock.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | A user is removed | The user keeps locks and mapped pages | End that user's processes |

@@ -21,3 +21,9 @@ None is left within NSS. It has no change notification, so only a query on every
 ## Test
 
 `TestLeaseRunsFromStartOfLookup` asserts the lease. `directory_revocation_is_late.py` shows the late revocation, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | With `identity = "directory"`, a user or membership is removed without `nelfs identity` | The revocation takes 30 s | `nelfs identity revoke` |

@@ -23,3 +23,9 @@ An entry or path that the program has reused, or a final symlink, leaves the fla
 ## Test
 
 `TestProtectedFilesOf32BitProgram` and `TestProtectedFilesOfIOURing` in internal/mount/fusefs cover the fixed part. The latter also asserts the miss behind a symlink. `io_uring_open_skips_protected_regular.py` shows that miss, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | An io_uring open meets a final symlink, or its entry is reused while it is pending | `fs.protected_regular` and `protected_fifos` do not apply; another user's FIFO can give a false `EACCES` | Private directories |

@@ -21,3 +21,9 @@ Not built; it needs the recall of [permissions-6](permissions-6.md), also after 
 ## Test
 
 `checkLinkOfDescriptorUsesCachedMode` in `test/conformance/differences_test.go` asserts the difference. `link_of_descriptor_uses_old_mode.py` shows it, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | error or delay | Another client changes a file's owner or mode | `linkat` through a descriptor gives `EPERM` | `fstat` first |

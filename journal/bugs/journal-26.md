@@ -23,3 +23,9 @@ The kernel rules a fix out. `may_lookup` calls `fuse_permission`, which sends a 
 ## Test
 
 `checkLeadingDotNeedsNoSearchPermission` in `test/conformance/differences_test.go` asserts the difference. `leading_dot_skips_search_permission.py` shows it, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | A path starts with `.` or `..` | No search permission is needed there | Protect the files themselves |

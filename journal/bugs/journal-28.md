@@ -25,3 +25,9 @@ During a rewrite in place the file really lacks the user, as it does for the ser
 ## Test
 
 `TestStoreToMappedGroupFileAppliesToNextCall` in internal/state/identity covers the fixed part. `TestStoreToGroupFileOnTmpfsIsMissed` asserts the rest. `store_to_group_file_is_missed.py` shows it on a running server, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | A passwd or group file on tmpfs or overlayfs is changed through a mapping | The change can be missed | Replace the file |

@@ -21,3 +21,9 @@ No fix within this design. The client's kernel sees a `getxattr` on the base, an
 ## Test
 
 The `confined` driver of `TestRoundTripCounts` in test/preload asserts it: its seccomp filter forbids path calls, and it still gets attributes. `library_skips_seccomp_filter.py` shows it for an inherited filter, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | Any program uses the library's upcall | It reads attributes past the client's seccomp, audit and security modules | Permissions on the server |

@@ -21,3 +21,9 @@ No code was tried. Export rules by host are a new feature. etcd's own permission
 ## Test
 
 In `TestConcurrentUpdatesSurviveTheLossOfEachMember`, in internal/mirror/coordinator, servers change the record of a volume that the map does not give them. There is no script. No command makes a server change another volume's record, so that takes a modified server; and no setting excludes a workstation from a volume, so a mount has no refusal to expect.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | A server or workstation is compromised | It can change any etcd record, or mount any volume | Separate clusters |

@@ -25,3 +25,9 @@ That remedy had a bug of its own, which is fixed. A catch-up failed for good wit
 ## Test
 
 In `internal/mirror/replica`: `TestCatchUpCopiesAppendOnlyAndImmutableFiles` and `TestCatchUpMovesFilesIntoAndOutOfProjects`. `TestCatchUpDoesNotCopyProjectIDs` shows what remains. `failover_drops_project_id.py` shows it after a switch, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Backups, restores and failover | error or delay | A failover | Quotas and project IDs end, since they are not mirrored | Set them on both servers |

@@ -23,3 +23,9 @@ Other mutations still do. Their effect shows without a lock, in a parent's attri
 ## Test
 
 `TestOverdueMutationBlocksCallsThatCouldMissIt` in `internal/server`. Its `chmod` case asserts what remains. `overdue_chmod_blocks_volume.py` shows it on a frozen disk, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | A freeze, or one change of a name or attribute, lasts over 25 s | That volume's calls time out | Snapshots that take seconds |

@@ -1,6 +1,8 @@
 # journal-34: calls can fail in an outage of less than 22 s
 
-State: fixed
+State: open
+
+The reported case is fixed. The known issue below remains.
 
 ## Found by
 
@@ -25,3 +27,9 @@ A mount without BPF still has only the estimate. And a new call still fails earl
 ## Test
 
 `TestNewCallIsNotDatedBackToAnEarlierStall` in internal/mount/fusefs, and `second_outage_fails_calls_early.py`.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | One call has waited through several outages; outages follow each other within seconds on a mount without BPF | Newer calls can fail after 2 s; after 12 s | |

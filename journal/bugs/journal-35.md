@@ -23,3 +23,9 @@ Without BPF that case remains, as does that of callers outside the PID namespace
 ## Test
 
 `TestSymlinkChainThroughManyShortOutages` in `test/fault`. `short_outages_exceed_timeout.py` shows the last case.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | Outages of under 2 s follow each other; a caller is outside the mount's PID namespace | A call can take over 30 s | |

@@ -21,3 +21,9 @@ No code was tried. A failover at a workstation's request would let one faulty li
 ## Test
 
 `partial_partition_has_no_failover.py`.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | Some workstations cannot reach the primary; a replica restarts while etcd has no majority | No failover, and calls time out | `nelfs volume switch` |

@@ -23,3 +23,9 @@ A mutation still waits. The server may execute it until its deadline, and whoeve
 ## Test
 
 `TestFatalSignalEndsReadsDuringAnOutage` in `test/fault`, and `signal_waits_for_paused_server.py`. `signal_waits_for_mutation.py` shows what remains.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | An outage | A blocked mutation, `close`, `fsync` or page fault ignores signals for up to 25 s | |

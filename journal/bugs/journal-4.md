@@ -23,3 +23,9 @@ What remains is a rollback that takes this file along, as that of a whole virtua
 ## Test
 
 `TestStoredWitnessRevealsARollback` and `TestStoredWitnessBecomesDurable` in test/diskfault, and `restored_disk_serves_old_data.py`. `TestRolledBackDiskIsRefused`, which has no such file, shows what remains: new clients are served until an earlier one connects. `restored_machine_serves_old_data.py` shows it with a witness file that is restored too, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Backups, restores and failover | lost data | A server's system disk is restored with a volume's, or a restore loses only the last second before a power loss; no standby is in sync, or it lost under 1 s | Old data is served until a client that saw more connects | `nelfs volume accept-rollback` after each restore |

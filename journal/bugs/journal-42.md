@@ -25,3 +25,10 @@ The `ESTALE` remains too. `do_file_open` repeats a walk once, and a create canno
 ## Test
 
 `TestRenameComparesOnlyTypesThatExistedTogether` in `internal/mount/fusefs` covers the fixed part. `TestRetriedCreateDoesNotFollowRemovedSymlink` asserts the `ESTALE`. `rename_compares_types_of_two_moments.py` shows the `EISDIR`, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Directories and names | wrong answer | Name races between clients | `rename` onto a directory in use can give `EISDIR` for files that never had those names together, and `O_CREAT` `ESTALE` | Repeat the call |
+| Directories and names | wrong answer | Another client has just moved a directory in use, and a `rename` would put it below itself | Rarely `ENOTDIR` or `EISDIR`, for `EINVAL` or `ENOTEMPTY` | |

@@ -21,3 +21,9 @@ None: it was the least harmful of the open bugs. A fix needs the server to keep 
 ## Test
 
 `checkRemovedDirectoryIsReadOnly` in `test/conformance/differences_test.go` asserts the difference. `removed_directory_keeps_old_attributes.py` shows it, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Directories and names | wrong answer | A removed directory's descriptor | Old attributes, and `ENOENT` from `fchmod` | |

@@ -21,3 +21,9 @@ The kernel rules a fix out. `fs/fuse` has no notification that calls `fsnotify`,
 ## Test
 
 `checkInotifyIsLocal`, `checkFIFOsAndSocketsAreLocal` and `checkLockOwnerOnOtherMount` in `test/conformance/differences_test.go` assert the differences. `inotify_fifo_and_socket_are_local.py` shows the first three, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Locks and other coordination | wrong answer | FIFOs, sockets and inotify | They work within one client only | Poll |

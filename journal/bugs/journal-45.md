@@ -23,3 +23,9 @@ Callers outside the mount's PID namespace get EACCES. Setuid programs gain nothi
 ## Test
 
 `checkOpenerDecidesSetuidRemoval` in `test/conformance/differences_test.go` asserts the difference. `root_write_clears_setuid_bit.py` shows the cleared bit, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | error or delay | A caller outside the mount's PID namespace; a setuid program | It lacks its privileges, or gets `EACCES` | |

@@ -29,3 +29,9 @@ EFAULT needs a system call that tests the pointer before every path call of ever
 ## Test
 
 `bad_pointer_raises_sigsegv.py`, which is expected to fail. `TestUnusualProcessStatesGiveLocalResults` in test/preload covers EMFILE.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Small differences | error or delay | `nelfs run` | A bad pointer raises `SIGSEGV` | The plain mount |

@@ -21,3 +21,9 @@ The kernel makes these checks before it sends a request (`may_delete`, `may_open
 ## Test
 
 `TestAgainstLocalDisk` lists the pairs in `permutedErrnos`, and requires that both sides fail and change nothing. `errno_of_second_reason.py` shows two of the substitutions, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Tests | test gap | A call has two reasons to fail | The comparison with a local disk accepts either errno | |

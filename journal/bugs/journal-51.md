@@ -21,3 +21,9 @@ None yet: there was no time.
 ## Test
 
 None: this is a gap in the tests, with no known wrong behavior for a script to show.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Tests | test gap | systemd, autofs, or over 5 million files | No test covers them | |

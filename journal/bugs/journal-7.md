@@ -21,3 +21,9 @@ Unknown.
 ## Test
 
 `make test-crash`. No script can show a failure whose output and cause are unknown.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Tests | test gap | `TestCrashesDuringRandomSequences` | It has failed once, for an unknown reason | |

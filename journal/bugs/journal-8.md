@@ -21,3 +21,9 @@ No mount can learn of the call on Linux 7.3. A patch that lets a privileged serv
 ## Test
 
 `TestSyncfsFlushesNothing` in `test/flushcount` asserts the difference. `crash_after_syncfs_loses_append.py` shows the lost append, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Upgrades and crashes of a mount | lost data | The server and the client both crash within 10 ms of `syncfs` | The last appends are lost | `fsync`, `close`, or the option `sync` |

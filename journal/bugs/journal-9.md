@@ -29,3 +29,9 @@ A replay still gives EIO on a full disk that lacks the reserve: under 144 MiB we
 `TestReplayUsesTheUndoReserve`, `TestDeferredWritesOfAllClientsFitTheUndoReserve` and `TestOtherClientLeavesSpaceForAReplay` in test/crash. `TestReplayIsExemptFromQuotas` in test/diskfault needs a kernel with quotas; on Linux 6.12 it failed before the fix and passed with it. `TestFailedReplayLosesOnlyItsFile` and `TestDeferredWritesAreReplayedOrReportedOnAFullDisk` assert the EIO that remains; they now remove the reserves first. `local_writer_takes_space_of_replay.py` shows the loss beside a program that keeps the disk full, and is expected to fail.
 
 Reviewed by a developer who did not write it: the assertions are unchanged, and only the set-up removes more space.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Full or damaged disks | lost data | A restart or failover finds the disk full, and its 64 MiB reserve is in use, never had room, or is taken by a program on the server or a volume that recovered earlier | That file's unsynced appends are lost, with `EIO` | `fsync`; no other writers on that disk |

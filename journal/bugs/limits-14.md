@@ -21,3 +21,9 @@ The first two are fixed. A file with preallocated blocks gets the missing ones f
 ## Test
 
 `TestFailedCallsKeepPreallocation` and `TestWriteAcrossTheSizeLimitIsShort` in test/diskfault. `size_limit_results_differ.py` shows the `lseek`.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Small differences | error or delay | `lseek` beyond the largest file size | It succeeds, where ext4 gives `EINVAL` | |

@@ -1,6 +1,8 @@
 # mapping-11: on a slow link, a call behind many dirty pages times out, and so do unrelated calls
 
-State: fixed
+State: open
+
+The reported case is fixed. The known issue below remains.
 
 ## Found by
 
@@ -25,3 +27,9 @@ Counting each completed write as progress lost: the other calls would still have
 ## Test
 
 `TestWritebackOnSlowLinkHasOneUnansweredWrite` fails with a fixed window of 8 MiB. `unlock_times_out_on_slow_link.py` passes.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | A mount has over 20 s of data queued on a slow link | Other clients' writes to the files that it has mapped can time out | Fewer concurrent transfers |

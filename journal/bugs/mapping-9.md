@@ -25,3 +25,9 @@ A vector must first be read from the caller's memory. `process_vm_readv` and `/p
 ## Test
 
 `read_waits_for_other_volume.py` is expected to fail for `preadv`, and its symptom requires that `pread` does not wait.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | One thread's `mmap` waits for a paused server | That process's `readv` calls on other volumes wait too; on older kernels, all its reads | Separate processes |

@@ -42,3 +42,9 @@ An `O_DIRECT` read from another file system into a mapping of a nelfs file sends
 `TestReadIntoMappingSurvivesDropOfItsPages` failed in all six cases without the fix. `TestSplitReadIntoMappingEndsWithTheSource` checks the offsets of a split read. `TestAsynchronousReadIntoMappingSurvivesDropOfItsPages` failed in all five cases without the fix, and `TestRingReadLeavesBufferOfCompletedEntryUnchanged` checks an ambiguous ring.
 
 `direct_read_into_mapping_lost.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Shared mappings | lost data | `O_DIRECT` from another file system, or [some io_uring and AIO reads](../../docs/mount.md#pages), fill a shared mapping of a nelfs file, while that file is opened, mapped or used elsewhere, or its server is away | Pages of the file are silently lost | Read into private memory, and copy |

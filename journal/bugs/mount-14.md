@@ -23,3 +23,9 @@ A holder that stays unreachable for longer still causes EWOULDBLOCK, until it re
 ## Test
 
 `TestLockClosedDuringOutageCausesNoConflict` in `test/fault` covers the wait. `flock_conflict_with_unreachable_closer.py` shows what remains.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Locks and other coordination | wrong answer | A client closes a file with `flock`, and is then unreachable for 3 s; or closes any locked file during an outage | Others get `EWOULDBLOCK` until it returns or its lease ends | A blocking lock |

@@ -29,3 +29,9 @@ Each has its own; the script names them.
 ## Test
 
 `small_call_differences.py`, which is expected to fail. `checkQueryOfOwnDescriptionLock` in `test/conformance` covers the fixed query.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Small differences | error or delay | A write by root to another user's descriptor, `F_GETLK`, unaligned `O_DIRECT`, `epoll`, `pathconf` | [Small differences](../../docs/local-disk-differences.md) | |

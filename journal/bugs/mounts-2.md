@@ -27,3 +27,9 @@ It was discarded, since the cycle remains if that one page is the file's new las
 ## Test
 
 `extension_after_truncation_keeps_old_size.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Sizes and times | wrong answer | A client shrinks a file and extends it at once, while it and another store to mappings of it | The extension takes 2 s, and the other client then has the lower size for 200 ms | `fstat` first |

@@ -31,3 +31,9 @@ Neither was kept:
 ## Test
 
 `truncations_beside_mappings_stall_calls.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Shared mappings | error or delay | Clients resize a file repeatedly, while they and others store to mappings of it | Calls on that file can take over 10 s | Set the size before mapping it |

@@ -26,3 +26,9 @@ None was built. These were examined:
 ## Test
 
 `dead_mount_loses_unlocked_stores.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Shared mappings | lost data | A workstation dies with mapped stores that no write lock on that file covers | Other clients see the older bytes, without an error | `msync`, or a lock |

@@ -21,3 +21,9 @@ No mount can delay the call on Linux 7.3. Its INIT offers protocol 7.46, and `FU
 ## Test
 
 `syncfs_leaves_mapped_stores.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Shared mappings | lost data | A workstation dies after `syncfs` or `sync`, with mapped stores | They can be lost, since neither call waits for them | `msync` or `fsync` |

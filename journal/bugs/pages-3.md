@@ -27,3 +27,9 @@ None was built. These were examined:
 ## Test
 
 `TestStoresLostUnderWriteLockFailFaultsUntilFileIsUnlocked` asserts this behavior. `dead_sqlite_writer_crashes_new_readers.py` shows it with SQLite, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Shared mappings | error or delay | A mount dies while it has a write lock on a mapped file, as in an SQLite transaction | Page faults on that file give `SIGBUS` on every client, until it has no lock | Close all its users, idle ones too |

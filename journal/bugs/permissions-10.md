@@ -29,3 +29,9 @@ The command still confirms during an outage if:
 ## Test
 
 `TestRefreshFailsWithUnreadableFiles`, `TestRefreshFailsDuringADirectoryOutage` and `outage_test.go` in internal/state/identity. `TestRefreshOfUserConfirmsDuringADirectoryOutage` asserts the rest. `user_revocation_confirms_in_outage.py` shows it with a `getent_command`, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | `nelfs identity revoke` runs during a directory outage that [no server can detect](../../docs/security.md#directory-users) | It reports success, and access returns with the directory | Revoke again after the outage |

@@ -21,3 +21,9 @@ The kernel rules a fix out. `do_getxattr` and `do_setxattr` give the two ACL nam
 ## Test
 
 `large_acl_gives_e2big.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Small differences | error or delay | An ACL has over 511 entries | `E2BIG` | |

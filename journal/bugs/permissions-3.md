@@ -23,3 +23,9 @@ Linux has since changed `fuse_splice_read` to use `copy_splice_read` for such fi
 ## Test
 
 `revoked_user_reads_through_sendfile.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | A user is removed | `sendfile` on an old descriptor reads what others have cached | End that user's processes |

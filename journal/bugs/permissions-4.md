@@ -23,3 +23,9 @@ Demanding read and write permission for every open of a FIFO would refuse the or
 ## Test
 
 `fifo_reopened_without_permission.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | A FIFO or socket is reached through `/dev/fd` or a bind mount | No permission check | Keep them in private directories |

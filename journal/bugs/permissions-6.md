@@ -27,3 +27,9 @@ Each such lookup also sets `i_size`, where mistakes have lost mapped stores. Thi
 ## Test
 
 `new_owner_cannot_set_acl.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | error or delay | Another client changes a file's owner | Setting an ACL through a descriptor gives `EPERM` | `fstat` first |

@@ -21,3 +21,9 @@ The kernel rules a fix out: `would_dump` calls `inode_permission(MAY_READ)`, for
 ## Test
 
 `execute_only_binary_is_readable.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | A binary is executable but not readable | Its user can read it from `/proc/PID/mem` | |

@@ -21,3 +21,9 @@ None; there was no time.
 ## Test
 
 `completed_append_shortens_io_uring_write.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| io_uring | lost data | A later MiB of an io_uring write has the data of an append in its queue, and the offset of another write, even completed ones | A short count in the middle of the file | Writes of at most 1 MiB, or separate rings |

@@ -21,3 +21,9 @@ None; there was no time.
 ## Test
 
 `io_uring_append_fails_after_longer_write.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| io_uring | error or delay | An io_uring append follows a longer write of the same data, while another client appends | `EOPNOTSUPP`, or `EIO` with `O_DIRECT` | Separate rings |

@@ -26,3 +26,9 @@ A write can still land between two fragments where the mount cannot tell that th
 ## Test
 
 `TestLargeReadSeesEachWriteWholeOrNotAtAll`, `TestLargeReadIsAtomicAcrossAPauseOfItsCaller`, `TestLargeReadIsAtomicAfterLosingItsLock` and `large_read_is_torn.py`. The third replaces two tests of the removed streaming. `TestReadOfManyBuffersIsSeveralCalls` asserts what remains. `readv_of_many_buffers_is_torn.py` shows the torn `readv`, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Large reads and writes | wrong answer | A read above 1 MiB comes from io_uring or a 32-bit program, spans `nelfs upgrade`, or runs without BPF; a `readv` has over 64 buffers | It can mix two writes, also on XFS | A lock |

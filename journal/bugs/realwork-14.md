@@ -21,3 +21,9 @@ No code was tried. The kernel's own stamp cannot be kept: the reply precedes the
 ## Test
 
 `ctime_differs_from_mtime.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Sizes and times | wrong answer | Any write | The ctime is later than the mtime | |

@@ -25,3 +25,9 @@ No code was tried. These designs lost:
 ## Test
 
 `tar_fails_across_failover.py`, which is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Backups, restores and failover | wrong answer | A failover | Each ctime changes, so `tar` exits with 1 | Repeat the `tar` |

@@ -23,3 +23,9 @@ Watching from the `execve` would cost every short program in a new directory a r
 ## Test
 
 `checkProgramPathFollowsRename` in `test/conformance`, and `executable_path_is_stale.py`. `small_call_differences.py` shows the old name of a renamed file, and is expected to fail. `executable_keeps_old_file_name.py` shows it for a running program, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Directories and names | wrong answer | Another client renames a running program, its directory in its first 2 s, or an open file or its directory | `/proc/PID/exe` and `/proc/PID/fd` keep the old path | |

@@ -31,3 +31,9 @@ Repeating a refused writeback until there is space would block every call on tha
 `TestStoreToHoleFaultsOnAFullDisk` failed without the fix.
 
 `other_file_takes_space_of_stores.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Shared mappings | lost data | A quota, or another file, takes the space between a store to a hole and its writeback | The store is lost; only `msync`, `fsync` and `close` report it | `fallocate` first |

@@ -29,3 +29,9 @@ Failing the `stat` for a silent owner lost: `ls -l` would fail for every idle ma
 ## Test
 
 `TestMappings/FileWithStoresHasBlocks` failed without its change, and `TestMappings/StatShowsTimeOfStore` covers the mtime. `backup_of_mapped_file_has_zeros.py` failed before, and passes. `stat_misses_stores_of_silent_client.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Shared mappings | wrong answer | `stat` of a file whose mapped stores are on a client that is silent for 3 s, or has a write lease whose descriptor the mount does not find | The old mtime, so `make` and `rsync` skip it | `msync`, or an unlock |

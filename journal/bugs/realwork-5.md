@@ -31,3 +31,9 @@ The inference is unconfirmed, but the symptom repeats. With readers at idle prio
 `TestCopiesOfGrowingFileHaveItsDataAndSize` in `test/fault` logs up to two copies as an expected failure, if their zeros run from inside one page to the end of that page or of the copy. Any other zero fails it. `TestStatExtendsPagedFileBeforeSlowWriteIsApplied` covers the slow write. `preempted_sendfile_returns_zeros.py` shows the zeros under preemption, and is expected to fail.
 
 Reviewed by a developer who did not write it: the tolerance is looser than the promise, since it hides up to two copies, from any cause, whose zeros run from inside a page to the end of that page or of the copy, even if data follows. Other zeros and short copies fail, as does a third such copy.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Sizes and times | wrong answer | `sendfile`, `splice` or `copy_file_range` reads a file that is being appended to, on an overloaded host | Rarely, the copy has NUL bytes in place of the latest data | `read` |

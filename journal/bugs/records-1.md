@@ -21,3 +21,9 @@ The loss is now an explicit error: that filter skips appends. Two such entries n
 ## Test
 
 `checkRingAppendBesideCompletedAppend` in `test/conformance`. `io_uring_append_keeps_position.py` is expected to fail with that error.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| io_uring | lost data | On some kernels, the entry of a pending io_uring append at offset −1 is reused | The file position stays at its start, where the next `write` lands | Open with `O_APPEND` |

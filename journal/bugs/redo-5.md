@@ -1,6 +1,8 @@
 # redo-5: On a nearly full disk, a dead writer delays all changes of a healthy mount
 
-State: fixed
+State: open
+
+The reported case is fixed. The known issue below remains.
 
 ## Found by
 
@@ -23,3 +25,9 @@ What remains is the price of journal-9: with more absent writers, a call that wo
 ## Test
 
 `TestWaitForReplaySpaceDelaysOnlyAllocations` in test/crash, and `replay_space_wait_blocks_mount.py`.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Full or damaged disks | error or delay | Several writers die with the server, and the free space plus 64 MiB is under 32 MiB for each | For 23 s after the restart, calls that need new blocks on that disk wait | Keep that space free |

@@ -21,3 +21,9 @@ The explicit error replaced a silent detachment; see [second-walk.md](../second-
 ## Test
 
 `checkExchangeKeepsMount` in `test/conformance` asserts the error on those kernels. `exchange_above_submount_gives_ebusy.py` shows it on Linux 6.12, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Kernels | error or delay | Up to Linux 6.18, `RENAME_EXCHANGE` of a directory above a mount | `EBUSY` | Linux 7.3 |

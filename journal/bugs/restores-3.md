@@ -1,6 +1,8 @@
 # restores-3: a removal in a locked fscrypt directory blocks recovery, or is undone
 
-State: fixed
+State: open
+
+The reported case is fixed. The known issue below remains.
 
 ## Found by
 
@@ -25,3 +27,9 @@ Finding the plain name by its inode lost: it is ambiguous for hard links in one 
 ## Test
 
 `TestRemovalWithoutTheEncryptionKeySurvivesAPowerLoss` in test/diskfault, and `removal_in_locked_fscrypt_directory_blocks_recovery.py`.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Full or damaged disks | wrong answer | A server crashes in the removal of a hard-linked file from a locked fscrypt directory, and gets the key before its recovery | `ENOENT`, although the name may have been removed | |

@@ -1,6 +1,8 @@
 # restores-6: users of another volume exceed their hard quota during a catch-up
 
-State: fixed
+State: open
+
+The reported case is fixed. The known issue below remains.
 
 ## Found by
 
@@ -25,3 +27,9 @@ The lock does not cover other processes on the server. After a kill during a sus
 ## Test
 
 `TestRedoLeavesTheQuotasOfAnotherVolumeEnforced` in test/diskfault needs a kernel with XFS quotas. On Linux 6.12 it failed before the fix and passed with it. `quota_suspension_reaches_other_volume.py` runs on 6.1.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Full or damaged disks | wrong access | A server is killed while its recovery or catch-up has XFS quotas suspended, or a program on the server writes meanwhile | Users of that disk can exceed their quota until that volume's next recovery | Restart the server |

@@ -23,3 +23,9 @@ Serving the part needs a way to tell pending entries from completed ones, as in 
 ## Test
 
 `checkUncertainLaterPartIsNotShifted` in `test/conformance` fails without the change. `io_uring_later_part_shifts_to_position.py` shows the short counts, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| io_uring | lost data | On some kernels, an io_uring read or write above 1 MiB has a vector or shares its offset with a smaller one, and its queue has one at offset −1, even a completed one | A short count in the middle of the file; after such a write with `O_DIRECT`, later io_uring writes on that descriptor give `EIO` | Requests of at most 1 MiB, or explicit offsets throughout |

@@ -21,3 +21,9 @@ None beyond those of transfers-5.
 ## Test
 
 `overlapping_async_io_uring_read_is_short.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| io_uring | lost data | On some kernels, an io_uring read above 1 MiB has a vector and overlaps an earlier one | A short count in the middle of the file | Reads of at most 1 MiB |

@@ -21,3 +21,9 @@ None.
 ## Test
 
 `upgrade_refuses_io_uring_append.py` is expected to fail. It is a race, so most runs pass.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| io_uring | error or delay | An io_uring append spans `nelfs upgrade`, while another client appends to the file | Rarely, `EOPNOTSUPP` | Repeat the append |

@@ -1,6 +1,8 @@
 # rings-5: an upgrade from the first release misplaces an io_uring read that overlaps completed reads
 
-State: open
+State: fixed
+
+A mount of 1c02a8f can no longer be upgraded in place to this version, which ends the remaining cases.
 
 ## Found by
 

@@ -25,3 +25,9 @@ The probe tells `NOTFOUND` from `UNAVAIL` through a uid that the files list, and
 ## Test
 
 `TestRefreshOfMembershipNeedsADirectoryModule`. `group_revocation_confirms_in_outage.py` is expected to fail in only its last case.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Permissions and identity | wrong access | `nelfs identity revoke` runs during a directory outage, and nslcd's `nss_min_uid` is above 65534 | It reports success, and access returns with the directory | Revoke again after the outage |

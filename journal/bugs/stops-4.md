@@ -21,3 +21,9 @@ None in code. Failing every waiting call with the first one would also fail call
 ## Test
 
 `late_writer_prolongs_wait_for_owner.py`, an expected failure.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Outages and slow links | error or delay | A client with dirty mapped pages can send, but receives nothing, and two others call on that file | A call that queues behind a write gives `ETIMEDOUT` only after up to 38 s | |

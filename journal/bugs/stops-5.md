@@ -21,3 +21,9 @@ None in code. `liveExecution.linkOrphan` could use `retryWithReserve`, as redo d
 ## Test
 
 `project_quota_fails_unlink.py`, an expected failure on Linux 6.12.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Full or damaged disks | error or delay | An XFS project that includes the state directory is over its limit, and several unlinked files are open | `unlink` gives `ENOSPC` | Keep the state directory out of the project |

@@ -1,6 +1,8 @@
 # traces-6: a large write whose buffer becomes readable during the call writes data twice
 
-State: fixed
+State: open
+
+The reported case is fixed. The known issue below remains.
 
 ## Found by
 
@@ -23,3 +25,9 @@ The first fix also missed that case with BPF if a page fault delayed the next re
 ## Test
 
 `TestSplitWriteFromGrowingBuffer` failed in three of three runs without the fix, and `TestSplitWriteFromGrowingBufferAcrossSlowFault` failed with the first fix. `growing_buffer_repeats_large_write.py` passes.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Large reads and writes | wrong answer | Without BPF, the buffer of a write above 1 MiB changes or grows during the call | The write can be split or repeat data; an append gives `EOPNOTSUPP` | Write a private copy |

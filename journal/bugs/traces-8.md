@@ -21,3 +21,9 @@ None was built. Applying the write at its last request does not work, since the 
 ## Test
 
 `shrinking_buffer_shortens_write_count.py` is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Large reads and writes | lost data | The end of the buffer of a write above 1 MiB becomes unreadable during the call | A short count, although all was written | Keep it mapped until the call returns |

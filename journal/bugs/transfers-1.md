@@ -1,6 +1,8 @@
 # transfers-1: an upgrade from the first release gives an io_uring read the full count with wrong data
 
-State: open
+State: fixed
+
+A mount of 1c02a8f can no longer be upgraded in place to this version, which ends the remaining cases.
 
 ## Found by
 

@@ -1,6 +1,8 @@
 # transfers-10: after an io_uring append spans an upgrade from the first release, later appends stay split
 
-State: open
+State: fixed
+
+A mount of 1c02a8f can no longer be upgraded in place to this version, which ends the remaining cases.
 
 ## Found by
 

@@ -25,3 +25,9 @@ Not built: an unchanged queue with one pending request would prove a later part,
 ## Test
 
 `TestRingSplitReads` in `test/conformance`, and `overlapping_io_uring_reads_misplace_data.py`. `overlapping_async_reads_are_short.py` shows the remaining case, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| io_uring | lost data | On some kernels, an io_uring read above 1 MiB overlaps earlier ones with `IOSQE_ASYNC`, and has a vector or shares its offset with a smaller one | A short count; a later read at the end of the file can repeat data | Reads of at most 1 MiB, or no `IOSQE_ASYNC` |

@@ -29,3 +29,9 @@ Judged by reasoning and not built: answering the WRITE from the watchdog leaves 
 ## Test
 
 `TestNextMountAbortsConnectionOfKilledWatchdog` in `test/fault`, and `TestDropOfInheritedPagesDoesNotWaitForBlockedWrites` in `internal/mount/fusedev`. `killed_watchdog_blocks_callers.py` shows a caller that blocks until the next mount, and is expected to fail.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Upgrades and crashes of a mount | error or delay | A mount's watchdog is killed just after the mount | Programs, and the next mount, can block | End its programs, and mount again |

@@ -23,3 +23,9 @@ After a crash the volume is still down for the undo. Recovery would have to undo
 ## Test
 
 `TestStopServesOtherCallsWhileItUndoesALargeWrite` in internal/server, and `restart_in_large_overwrite_times_out_volume.py`. `kill_in_large_overwrite_times_out_volume.py` shows what remains.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Large reads and writes | error or delay | A server crashes during one write that replaces hundreds of MiB | The volume is down until that write is undone, so calls can time out | Smaller writes |

@@ -25,3 +25,9 @@ What remains: refusing their own large writes for that long caused [stops-2](sto
 ## Test
 
 `TestCloseServesOtherVolumesDuringAnUndo` and `TestUndoDoesNotDelayAHandover` in internal/mirror/failover, and `restart_in_large_overwrite_times_out_other_volume.py`. `write_during_stop_keeps_other_volume_down.py` shows the remainder, as an expected failure.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Large reads and writes | error or delay | A write that replaces hundreds of MiB begins while a planned stop waits for another volume's undo | The server's other volumes are down until it is undone too | Smaller writes |

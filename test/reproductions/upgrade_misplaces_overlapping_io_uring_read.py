@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=rings-5 set=release expected=wrong reads by
+# reproduction: bug=rings-5 set=release expected=pass
 """rings-5, U2, B6: `nelfs upgrade` from the release gives an io_uring read the full count with wrong data, if it overlaps completed reads.
 
 Each reader reads 4 MiB at the offsets 0 to 3 MiB in turn, one request at a time, and never reaches the end of the file. Each byte is

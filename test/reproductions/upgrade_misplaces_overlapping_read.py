@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=transfers-1 set=release expected=wrong results of reads
+# reproduction: bug=transfers-1 set=release expected=pass
 """transfers-1, U2, B6: `nelfs upgrade` from the release misplaces an io_uring read that overlaps completed reads in its queue.
 
 Each reader reads from each of the first 6 MiB of the file to its end, in a loop. Each byte is the index of its MiB.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=transfers-10 set=release expected=later appends in part
+# reproduction: bug=transfers-10 set=release expected=pass
 """transfers-10, E10, U2: appends_stay_split_after_upgrade.py with buffers of zeros, whose first request equals every later one."""
 import os
 import runpy

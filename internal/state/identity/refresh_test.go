@@ -42,7 +42,7 @@ func TestRefreshFailsDuringADirectoryOutage(t *testing.T) {
 	}
 }
 
-// This asserts a known issue. When it fails, remove that from the README.
+// This asserts a known issue. When it fails, update the bug in journal/bugs.
 func TestRefreshOfUserConfirmsDuringADirectoryOutage(t *testing.T) {
 	resolver, err := NewDirectoryResolver(NameService{"sh", "-c", "exit 2", "getent"}) // as a wrapper of getent does without nslcd
 	require.NoError(t, err)

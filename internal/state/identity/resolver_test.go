@@ -276,7 +276,7 @@ func TestStoreToMappedGroupFileAppliesToNextCall(t *testing.T) {
 	}
 }
 
-// This asserts a known issue. When it fails, remove that from the README.
+// This asserts a known issue. When it fails, update the bug in journal/bugs.
 func TestStoreToGroupFileOnTmpfsIsMissed(t *testing.T) {
 	descriptor, err := unix.MemfdCreate("group", unix.MFD_CLOEXEC)
 	require.NoError(t, err)
