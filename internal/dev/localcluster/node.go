@@ -91,13 +91,18 @@ func (n Node) GetMetricsAddress() string {
 	return netip.AddrPortFrom(address.Addr(), address.Port()+portOffset).String()
 }
 
-// startProcess runs the node in its own session, and returns when it reports
-// readiness through the sd_notify protocol.
+// startProcess runs the node with this process's own executable.
 func (n Node) startProcess(ctx context.Context) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
+	return n.Start(ctx, executable)
+}
+
+// Start runs the dead, configured node in its own session with the given nelfs
+// executable, and returns when it reports readiness through the sd_notify protocol.
+func (n Node) Start(ctx context.Context, executable string) error {
 	log, err := os.OpenFile(n.GetLogPath(), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
