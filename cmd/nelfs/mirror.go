@@ -270,7 +270,7 @@ func (a administrator) waitForMounts(volume, source string) error {
 	const timeout, reportInterval = 90 * time.Second, 10 * time.Second // a map arrives within 70 s
 	for start, nextReport := time.Now(), time.Duration(0); a.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		var hosts []string
-		// A source that does not answer serves no mount, or is of the first release.
+		// A source that does not answer serves no mount.
 		if err := a.callServer(a.ctx, source, directHostsRoute, volume, &hosts); err != nil || len(hosts) == 0 {
 			break
 		}

@@ -82,7 +82,7 @@ func (s *signer) signReply(reply *protocol.Reply) {
 func (c *connection) authenticate(request *protocol.Request) (protocol.Status, unix.Errno) {
 	for _, location := range [...]*protocol.Location{&request.Target, request.Destination} {
 		if location != nil && location.Base != (protocol.Node{}) && !c.signer.isAuthenticNode(location.Base) {
-			return c.refuseUnauthentic()
+			return refuseUnauthentic()
 		}
 	}
 	if handle := request.Handle; handle != nil {
@@ -90,7 +90,7 @@ func (c *connection) authenticate(request *protocol.Request) (protocol.Status, u
 			return protocol.StatusExecuted, unix.EINVAL
 		}
 		if !c.signer.isAuthenticHandle(c.volume.GetBaseID(&request.Target), handle) {
-			return c.refuseUnauthentic()
+			return refuseUnauthentic()
 		}
 	}
 	if request.LockSession != 0 && request.LockSession != c.link.Session.ID {
@@ -100,10 +100,7 @@ func (c *connection) authenticate(request *protocol.Request) (protocol.Status, u
 }
 
 // refuseUnauthentic never gives a plain ESTALE, for which a mount shows a directory as removed and empty.
-func (c *connection) refuseUnauthentic() (protocol.Status, unix.Errno) {
-	if c.link.Version < 2 {
-		return protocol.StatusExecuted, unix.EIO
-	}
+func refuseUnauthentic() (protocol.Status, unix.Errno) {
 	return protocol.StatusUnauthentic, unix.ESTALE
 }
 

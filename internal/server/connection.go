@@ -165,6 +165,9 @@ func (c *connection) greet(acceptNumber uint64) error {
 func (c *connection) connect(hello *protocol.Hello) (err error) {
 	c.volume = c.acquireVolume(hello.Volume)
 	switch {
+	case hello.Version < protocol.MinVersion:
+		return fmt.Errorf("the client has protocol version %d, which this server no longer serves; "+
+			"upgrade all servers and then all workstations to release 06d6d31 first", hello.Version)
 	case !protocol.IsSupportedVersion(hello.Version):
 		return fmt.Errorf("the client has protocol version %d and the server %d; upgrade the older one", hello.Version, protocol.Version)
 	case c.volume == nil:

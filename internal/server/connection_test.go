@@ -96,6 +96,7 @@ func TestRefusalNamesItsCause(t *testing.T) {
 	runWithServer(t, func(t *testing.T, s *Server) {
 		// A FileID stands for another version's Hello: a version, and then unknown fields.
 		require.Contains(t, dialServer(t, s).sendHello(&protocol.FileID{Inode: 99}), "protocol version 99")
+		require.Regexp(t, "protocol version 1,.* to release 06d6d31 first", dialServer(t, s).sendHello(&protocol.FileID{Inode: 1}))
 		require.Contains(t, dialServer(t, s).sendHello(&protocol.Hello{Version: protocol.Version, Volume: "other"}), `no volume "other"`)
 	})
 }

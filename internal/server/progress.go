@@ -23,7 +23,7 @@ const (
 // enqueueProgressReport does nothing if a report is more recent than
 // minReportInterval. now is a result of metrics.ReadClock.
 func (c *connection) enqueueProgressReport(now time.Duration) {
-	if now-time.Duration(c.lastReport.Load()) < minReportInterval || c.link.Version < 2 || c.isSecondary() {
+	if now-time.Duration(c.lastReport.Load()) < minReportInterval || c.isSecondary() {
 		return
 	}
 	c.lastReport.Store(int64(now))

@@ -52,7 +52,7 @@ func (s *Server) keepsSecondaries() bool {
 
 // allowsSecondary returns the value for Reply.AllowsSecondary.
 func (c *connection) allowsSecondary() bool {
-	if c.link.Version < 2 || !c.server.keepsSecondaries() {
+	if !c.server.keepsSecondaries() {
 		return false
 	}
 	if c.isSecondary() {

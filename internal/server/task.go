@@ -64,10 +64,7 @@ func (t *task) run(thread *identity.Thread) {
 	}
 	beforeClientWait := t.prepareToWait
 	for call := t.takeCall(); call != nil; call = t.takeCall() {
-		call.BeforeClientWait = beforeClientWait
-		if c.link.Version >= 2 {
-			call.Detacher = t
-		}
+		call.BeforeClientWait, call.Detacher = beforeClientWait, t
 		call.UseThread(thread)
 		if c.execute(call); call.Request.Op.IsMutation() {
 			t.releaseToken()

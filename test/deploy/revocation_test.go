@@ -5,7 +5,6 @@ import (
 	"os"
 	"testing"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -41,9 +40,6 @@ func TestRevocationReachesServerThatJoinsLater(t *testing.T) {
 	status := store1.run("status")
 	require.Contains(t, status, "lists uid 61001, which is revoked")
 	require.Contains(t, status, "`nelfs identity restore 61002 200`")
-	var keys map[string]any
-	require.NoError(t, toml.Unmarshal([]byte(store3.readFile("server/map.toml")), &keys))
-	require.NotContains(t, keys, "revoked_users", "the first release rejects unknown keys")
 
 	workstation := store1.enroll(pki.RoleClient, "ws1")
 	mount := workstation.newCommand("mount")

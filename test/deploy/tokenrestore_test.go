@@ -4,9 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pelletier/go-toml/v2"
-	"github.com/stretchr/testify/require"
-
 	"nelmark.example/nelfs/internal/cluster/control"
 	"nelmark.example/nelfs/internal/cluster/pki"
 )
@@ -39,9 +36,6 @@ func TestRestoredAuthorityRefusesDeletedTokens(t *testing.T) {
 		})
 	}
 	waitForEqualMaps()
-	var keys map[string]any
-	require.NoError(t, toml.Unmarshal([]byte(store2.readFile("server/map.toml")), &keys))
-	require.NotContains(t, keys, "deleted_tokens", "the first release rejects unknown keys")
 
 	store1.killServer()
 	runCommand(t, "bash", "-c", `rm -r "$2"/* && cp -al "$1"/. "$2"`, "bash", backup, store1.directory)

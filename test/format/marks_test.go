@@ -63,8 +63,9 @@ func TestMarkedFilesRollBackAndReplay(t *testing.T) {
 		var replay protocol.Request
 		require.NoError(t, codec.Decode(encoded, &replay))
 		client := m.NewClient("client")
-		for index, data := range []string{"D", "E"} { // as protocol 1 replays; the file has the first
-			replay.Offset, replay.Data, replay.Change = uint64(3+index), []byte(data), new(protocol.AttributeChange)
+		for index, data := range []string{"D", "E"} { // the file has the first
+			replay.Offset, replay.Data = uint64(3+index), []byte(data)
+			replay.IsNumbered, replay.Replayed = true, &protocol.ReplayedChange{Op: protocol.OpWrite, Number: uint64(1 + index)}
 			client.MustCall(&replay)
 		}
 		client.MustCall(new(replayEnd))

@@ -106,6 +106,9 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 	if clusterMap.Version != current.Version {
 		return nil, control.ErrConflict
 	}
+	if clusterMap.RevokedUsers == nil { // Signing it would restore every revoked user.
+		return nil, errors.New("the command omits the revoked users, as release 1c02a8f does; upgrade nelfs on that host to release 06d6d31 or later")
+	}
 	// A name that is not enrolled could go to any host with a token. Only here is that check atomic with revoke.
 	for _, name := range clusterMap.RootHosts {
 		if host := (pki.Host{Role: pki.RoleClient, Name: name}); !slices.Contains(current.RootHosts, name) && (host.Check() != nil || s.findCertificate(host) == nil) {
@@ -113,9 +116,6 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 		}
 	}
 	clusterMap.Authority, clusterMap.RevocationList, clusterMap.DeletedTokens = current.Authority, current.RevocationList, current.DeletedTokens
-	if clusterMap.RevokedUsers == nil { // The first release's commands omit the field.
-		clusterMap.RevokedUsers = current.RevokedUsers
-	}
 	text, err := s.commit(clusterMap)
 	if err == nil {
 		s.logger.Info("signed a cluster map", "version", current.Version+1, "by", control.GetPeer(request).Name)

@@ -137,7 +137,7 @@ func LoadClusterMap(file string) (ClusterMap, error) {
 // start with origin. It does not verify the signature.
 func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 	m := ClusterMap{Servers: map[string]MapServer{}, Volumes: map[string]Route{}}
-	source, err := decodeTOML(origin, unprefixNewKeys(text), &m)
+	source, err := decodeTOML(origin, uncommentKeys(text), &m)
 	if m.Format > MapFormat { // It explains any unknown key.
 		return m, source.WrapError("format", fmt.Errorf("this program reads format %d, not %d; upgrade nelfs", MapFormat, m.Format))
 	} else if err != nil {

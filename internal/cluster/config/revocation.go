@@ -38,21 +38,10 @@ func (r *Revocation) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// The first release rejects a map with an unknown key, and its mounts must keep
-// following the map. So a signed map has each of newKeys on a line that is a
-// comment to that release. The signature covers it like any other.
-var newKeys = []string{"revoked_users", "deleted_tokens"}
-
-const newKeyPrefix = "#+ "
-
-// PrefixNewKeys converts an encoded cluster map to the form that every release reads.
-func PrefixNewKeys(text []byte) []byte { return replaceKeyPrefix(text, "", newKeyPrefix) }
-
-func unprefixNewKeys(text []byte) []byte { return replaceKeyPrefix(text, newKeyPrefix, "") }
-
-func replaceKeyPrefix(text []byte, oldPrefix, newPrefix string) []byte {
-	for _, key := range newKeys {
-		text = bytes.Replace(text, []byte("\n"+oldPrefix+key+" = "), []byte("\n"+newPrefix+key+" = "), 1)
+// uncommentKeys returns text without the prefix "#+ ", which release 06d6d31 wrote before two keys of a signed map.
+func uncommentKeys(text []byte) []byte {
+	for _, key := range [...]string{"revoked_users", "deleted_tokens"} {
+		text = bytes.Replace(text, []byte("\n#+ "+key+" = "), []byte("\n"+key+" = "), 1)
 	}
 	return text
 }

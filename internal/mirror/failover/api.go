@@ -25,7 +25,7 @@ const (
 type ServerStatus struct {
 	Volumes     map[string]Status         `json:"volumes"`
 	Coordinator *coordinator.MemberStatus `json:"coordinator,omitempty"` // nil unless the server is one
-	// FormatVersion is that of the log which the server writes. The first release omits it.
+	// FormatVersion is that of the log which the server writes.
 	FormatVersion int `json:"format_version,omitempty"`
 }
 

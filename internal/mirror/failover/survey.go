@@ -127,8 +127,7 @@ func (s Survey) CheckTakeover(volume string) error {
 // CheckLease returns an error while server is the primary of the named volume, but may have been replaced without knowing it.
 func (s Survey) CheckLease(volume, server string) error {
 	primary, status, _ := s.FindPrimary(volume) // Without one, there is no lease to check.
-	// The first release reports neither its format nor its lease.
-	if primary == server && status.Role == RolePrimary && !status.HasLease && s.Servers[server].FormatVersion != 0 {
+	if primary == server && status.Role == RolePrimary && !status.HasLease {
 		return fmt.Errorf("%s may no longer be the primary of %s, since it reaches neither its standby nor etcd: %s", server, volume, s.describeReplicas(volume))
 	}
 	return nil

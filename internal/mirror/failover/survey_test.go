@@ -54,14 +54,13 @@ func TestWaitGetsTheAnswerOfASlowServer(t *testing.T) {
 }
 
 func TestPrimaryWithoutALeaseIsNotConfirmed(t *testing.T) {
-	makeSurvey := func(formatVersion int, hasLease bool) Survey {
+	makeSurvey := func(hasLease bool) Survey {
 		s := NewSurvey(config.ClusterMap{Volumes: map[string]config.Route{"volume": {Servers: []string{"a", "b"}}}})
-		s.Servers["a"] = ServerStatus{FormatVersion: formatVersion, Volumes: map[string]Status{"volume": {Role: RolePrimary, Epoch: 1, Peer: "b", HasLease: hasLease}}}
+		s.Servers["a"] = ServerStatus{Volumes: map[string]Status{"volume": {Role: RolePrimary, Epoch: 1, Peer: "b", HasLease: hasLease}}}
 		s.Errors["b"] = errors.New("b is unreachable")
 		return s
 	}
-	require.ErrorContains(t, makeSurvey(4, false).CheckLease("volume", "a"), "a may no longer be the primary")
-	require.NoError(t, makeSurvey(4, false).CheckLease("volume", "b"))
-	require.NoError(t, makeSurvey(4, true).CheckLease("volume", "a"))
-	require.NoError(t, makeSurvey(0, false).CheckLease("volume", "a"))
+	require.ErrorContains(t, makeSurvey(false).CheckLease("volume", "a"), "a may no longer be the primary")
+	require.NoError(t, makeSurvey(false).CheckLease("volume", "b"))
+	require.NoError(t, makeSurvey(true).CheckLease("volume", "a"))
 }

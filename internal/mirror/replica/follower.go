@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -29,6 +30,8 @@ const (
 
 	directoryCheckInterval = time.Second
 )
+
+var errOutdatedPrimary = errors.New("the primary runs release 1c02a8f, which this standby cannot follow; upgrade both replicas to release 06d6d31 first")
 
 // FollowerOptions configure a Follower.
 type FollowerOptions struct {
@@ -153,6 +156,9 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 	if cancel(); err != nil {
 		return false, err
 	}
+	if !joined.AwaitsApplication {
+		return true, errOutdatedPrimary
+	}
 	progress := new(treecopy.Progress)
 	f.mu.Lock()
 	f.progress, f.status.TotalFileCount, f.status.TotalByteCount = progress, joined.TotalFileCount, joined.TotalByteCount
@@ -169,12 +175,10 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 			return err
 		}
 		group.Go(func() error { return f.follow(primary, position) })
-		if joined.AwaitsApplication {
-			group.Go(func() error { return forwardReports(primary, "ReportApplied", f.standby.GetAppliedPositions()) })
-			undoReports := make(chan volume.UndoReport, 1)
-			group.Go(func() error { return f.standby.SaveUndoRecords(ctx, undoReports) })
-			group.Go(func() error { return forwardReports(primary, "ReportUndo", undoReports) })
-		}
+		group.Go(func() error { return forwardReports(primary, "ReportApplied", f.standby.GetAppliedPositions()) })
+		undoReports := make(chan volume.UndoReport, 1)
+		group.Go(func() error { return f.standby.SaveUndoRecords(ctx, undoReports) })
+		group.Go(func() error { return forwardReports(primary, "ReportUndo", undoReports) })
 		for queue := range joined.PayloadQueueCount {
 			group.Go(func() error { return f.receivePayloads(primary, queue) })
 		}
@@ -196,7 +200,7 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 func (f *Follower) grantLeases(primary *remote, leases *channel, primaryID uint64, isReady *atomic.Bool) error {
 	for renewal := (Renewal{}); ; {
 		timeout := copySilenceTimeout / 3
-		if renewal.StandbyTime, renewal.StandbyFloor, renewal.IsReady = time.Now(), f.standby.GetClockFloor(), isReady.Load(); renewal.IsReady {
+		if renewal.StandbyFloor, renewal.IsReady = f.standby.GetClockFloor(), isReady.Load(); renewal.IsReady {
 			timeout = renewTimeout
 		}
 		// A connection that has gone silent may never fail by itself.

@@ -34,7 +34,7 @@ type JoinRequest struct {
 	Version   int
 	ReplicaID uint64
 	Witness   protocol.Witness
-	// FormatVersion is the latest whose records the standby can read. The first release omits it.
+	// FormatVersion is the latest whose records the standby can read.
 	FormatVersion int
 	Has32BitTimes bool // in the standby's file system
 }
@@ -44,8 +44,8 @@ type JoinReply struct {
 	Token                          uint64 // names the attachment
 	Primary                        volume.Identity
 	TotalFileCount, TotalByteCount uint64 // used on the primary's file system
-	PayloadQueueCount              uint64 // zero from the first release, which has no FetchPayload
-	AwaitsApplication              bool   // false from the first release, which has no ReportApplied
+	PayloadQueueCount              uint64
+	AwaitsApplication              bool // always true; a standby refuses a primary that does not set it
 }
 
 // Request is an argument in an attachment.
@@ -58,11 +58,10 @@ type Request[T any] struct {
 type Renewal struct {
 	PrimaryClock time.Duration // the lease counts from here
 	PrimaryTime  time.Time
-	PrimaryFloor volume.ClockFloor // the first release omits both floors
-	IsPaired     bool              // the standby is in sync, and no batch is overdue
+	PrimaryFloor volume.ClockFloor
+	IsPaired     bool // the standby is in sync, and no batch is overdue
 
 	// The standby adds these.
-	StandbyTime  time.Time // for a primary of the first release
 	StandbyFloor volume.ClockFloor
 	IsReady      bool // its copy is complete and durable
 }

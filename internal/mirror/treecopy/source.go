@@ -78,7 +78,7 @@ type Content struct {
 	Attributes protocol.Attributes
 	Protection Protection
 	Xattrs     map[string][]byte
-	XattrNames []string // in the file system's order; the first release omits them
+	XattrNames []string // in the file system's order
 	Extents    []Extent
 	// Allocated has the ranges with disk space. After the last block it includes those beyond the file's end.
 	Allocated  []Range

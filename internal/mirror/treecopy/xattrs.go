@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -41,9 +39,6 @@ func (t *Tree) readXattrs(file *tree.File) (names []string, values map[string][]
 // here if they are set in that order, on a file that has none.
 func (t *Tree) updateXattrs(file *tree.File, content *Content) error {
 	names := content.XattrNames
-	if len(names) == 0 {
-		names = slices.Sorted(maps.Keys(content.Xattrs))
-	}
 	err := t.replaceXattrs(file, names, content.Xattrs)
 	if !errors.Is(err, unix.ENOSPC) {
 		return err

@@ -19,8 +19,6 @@ type Account struct {
 	sendRecall func(*protocol.Recall)
 	count      atomic.Int64
 	isClosed   atomic.Bool
-
-	lacksReadHolds atomic.Bool
 }
 
 // OpenAccount starts the account of a new connection, or returns nil if session

@@ -11,7 +11,6 @@ package hold
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -43,9 +42,6 @@ type Listener interface {
 
 // Table is the holds of one volume.
 type Table struct {
-	// mayLackReadHolds is set once any account lacksReadHolds.
-	mayLackReadHolds atomic.Bool
-
 	listener Listener
 	shards   [1 << shardBits]shard
 

@@ -44,10 +44,7 @@ func (m *Mark) Code(c *codec.Codec) {
 
 // IncludesChange reports whether the marked file has the change in an OpReplay.
 func (m *Mark) IncludesChange(replay *protocol.Request) bool {
-	if replay.Replayed != nil {
-		return replay.Replayed.Number <= m.ChangeNumber
-	}
-	return replay.Offset < m.Size
+	return replay.Replayed != nil && replay.Replayed.Number <= m.ChangeNumber
 }
 
 // ByteRange excludes End.

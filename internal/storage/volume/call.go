@@ -32,7 +32,7 @@ type Call struct {
 	// BeforeClientWait runs before the call waits for another client, whose
 	// answer may need the resources that this call holds. It may run repeatedly.
 	BeforeClientWait func()
-	Detacher         Detacher // nil if the client's protocol has no StatusWaiting
+	Detacher         Detacher // nil if the call has no connection
 	clientWait       clientWaitState
 	detach           detachState
 

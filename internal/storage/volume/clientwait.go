@@ -17,13 +17,8 @@ import (
 // A mutation finds its conflicts with other clients under its locks, after its
 // permission check. It then gives up its locks and its slot, recalls, and starts again.
 
-const (
-	// clientWaitTimeout bounds all of one call's waits for other clients. The call fails before its own client gives up.
-	clientWaitTimeout = coherence.OwnerTimeout
-	// undetachedWaitTimeout replaces it for a call without a Detacher. It has a larger
-	// margin, since that client's own timeout would fail calls on other files too.
-	undetachedWaitTimeout = coherence.WritebackTimeout + 2*time.Second
-)
+// clientWaitTimeout bounds all of one call's waits for other clients. The call fails before its own client gives up.
+const clientWaitTimeout = coherence.OwnerTimeout
 
 // errMustRecall ends an attempt that has changed nothing. It is never a call's result.
 var errMustRecall = errors.New("the call must first recall from other clients")
@@ -82,11 +77,7 @@ func (c *Call) prepareClientWait() {
 	c.BeforeClientWait()
 	c.startDetachTimer(0)
 	if c.clientWait.deadline.IsZero() {
-		timeout := clientWaitTimeout
-		if c.Detacher == nil {
-			timeout = undetachedWaitTimeout
-		}
-		c.clientWait.deadline = time.Now().Add(max(timeout-max(0, c.Request.WaitTime), coherence.PageLeaseTimeout))
+		c.clientWait.deadline = time.Now().Add(max(clientWaitTimeout-max(0, c.Request.WaitTime), coherence.PageLeaseTimeout))
 	}
 }
 

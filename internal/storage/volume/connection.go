@@ -19,7 +19,6 @@ type Connection struct {
 	Session *session.Session
 	Account *hold.Account
 	Recalls *coherence.Client
-	Version uint32 // the client's protocol version
 	// LostPosition and Replay are for the Welcome.
 	LostPosition uint64
 	Replay       protocol.ReplayState
@@ -81,21 +80,18 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 		return nil, errors.New("a later connection has replaced this one")
 	}
 	account := v.holds.OpenAccount(current.ID, peer.SendRecall)
-	if hello.Version < 2 {
-		account.MarkWithoutReadHolds()
-	}
 	recalls := v.recalls.GetClient(current.ID)
 	replay := v.getReplayState(current, hello.Witness)
 	if replay == protocol.ReplayRequired {
 		recalls.Connect(nil) // until StartRecalls
 	} else {
-		recalls.Connect(v.newRecallSender(peer, hello.Version))
+		recalls.Connect(v.newRecallSender(peer))
 	}
 	if !hello.HasPages {
 		recalls.MarkPagesDropped()
 	}
 	return &Connection{
-		Session: current, Account: account, Recalls: recalls, Version: hello.Version, attempt: hello.Attempt,
+		Session: current, Account: account, Recalls: recalls, attempt: hello.Attempt,
 		LostPosition: lostPosition, Replay: replay,
 	}, nil
 }
@@ -134,7 +130,7 @@ func (v *Volume) StartRecalls(connection *Connection, peer Peer) {
 	holder := connection.Session
 	defer v.keys.Unlock(v.lockMount(holder.Host, holder.MountName))
 	if holder.IsCurrent(connection.attempt) {
-		connection.Recalls.Connect(v.newRecallSender(peer, connection.Version))
+		connection.Recalls.Connect(v.newRecallSender(peer))
 	}
 }
 

@@ -152,9 +152,6 @@ func (v *Volume) Replay(call *Call) {
 // replayChange executes one lost change to the file of m, and reports whether it had its full effect.
 func (v *Volume) replayChange(call *Call, m *record.Mark) bool {
 	request := call.Request
-	if request.Replayed == nil && request.Change != nil {
-		request.Replayed = &protocol.ReplayedChange{Op: protocol.OpWrite, Number: m.ChangeNumber + 1, Time: request.Change.ModifyTime}
-	}
 	if request.Replayed == nil || request.Replayed.Op != protocol.OpWrite || request.Replayed.Number != m.ChangeNumber+1 ||
 		request.Handle == nil || request.Target.Path != "" {
 		return false

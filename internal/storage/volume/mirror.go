@@ -59,8 +59,8 @@ type Identity struct {
 	ReplicaID      uint64
 	FileSystemType int64
 	History        []byte
-	ClockEra       uint64 // of its ClockFloor; the first release omits it
-	HasNanoseconds bool   // in its files' times; the first release omits it
+	ClockEra       uint64 // of its ClockFloor
+	HasNanoseconds bool   // in its files' times
 }
 
 // GetIdentity returns the volume's Identity, which includes its secret.

@@ -54,7 +54,7 @@ func checkOpen(request *protocol.Request, file *tree.File) error {
 func (v *Volume) issueHandle(call *Call, file protocol.FileID, isDirectory bool, opener protocol.Credentials) {
 	access := getOpenAccess(call.Request)
 	call.Reply.Handle = &protocol.Handle{Access: access, Opener: opener}
-	if access&unix.R_OK != 0 && call.Version >= 2 && !isDirectory {
+	if access&unix.R_OK != 0 && !isDirectory {
 		call.grant(file, protocol.HoldRead)
 	}
 	// An open that is about to give ETXTBSY must not cause it for others. A mutation has checked already.

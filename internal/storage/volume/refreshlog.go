@@ -87,7 +87,7 @@ func (c *Call) findRefreshTargets(file protocol.FileID, family protocol.LockFami
 	if family == moveFamily {
 		return c.Account.FindOthers(file, protocol.HoldReference)
 	}
-	sessions := append(c.Account.FindOtherReaders(file), c.Account.FindOthers(file, protocol.HoldWrite)...)
+	sessions := append(c.Account.FindOthers(file, protocol.HoldRead), c.Account.FindOthers(file, protocol.HoldWrite)...)
 	slices.Sort(sessions)
 	return slices.Compact(sessions)
 }
@@ -155,8 +155,7 @@ func (v *Volume) refreshReassertedFiles(connection *Connection, holds []protocol
 	var stale []*refreshRecord
 	for _, held := range holds {
 		logged := v.refreshLog.findRecord(held.File)
-		// Version 1 has no HoldRead.
-		if logged != nil && (held.Kind&(protocol.HoldRead|protocol.HoldWrite) != 0 || logged.isDirectory() || connection.Version < 2) {
+		if logged != nil && (held.Kind&(protocol.HoldRead|protocol.HoldWrite) != 0 || logged.isDirectory()) {
 			stale = append(stale, logged)
 		}
 	}

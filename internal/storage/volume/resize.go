@@ -170,7 +170,7 @@ func (r *resize) leave() (mustRefreshWriters bool) {
 func (v *Volume) startSizeRefreshes(call *Call, r *resize) coherence.Batch {
 	isWrite, reply := call.Request.Op == protocol.OpWrite, &call.Reply
 	hadStaleWriters := r.finishRunning(isWrite)
-	sessions := call.Account.FindOtherReaders(r.file)
+	sessions := call.Account.FindOthers(r.file, protocol.HoldRead)
 	if r.refreshesWriters {
 		sessions = append(sessions, limitWriters(call.Account.FindOthers(r.file, protocol.HoldWrite), isWrite)...)
 		if hadStaleWriters {
@@ -213,10 +213,10 @@ func (v *Volume) endResize(changes *changeSet) coherence.Batch {
 	return v.recalls.Start(coherence.Attributes, r.file, limitWriters(v.holds.FindSessions(r.file, protocol.HoldWrite), true)...)
 }
 
-// newRecallSender returns peer.SendRecall, with sizes for a client whose version has them.
-func (v *Volume) newRecallSender(peer Peer, version uint32) func(*protocol.Recall) {
+// newRecallSender returns peer.SendRecall, with the file's size added to each refresh.
+func (v *Volume) newRecallSender(peer Peer) func(*protocol.Recall) {
 	return func(recall *protocol.Recall) {
-		if version >= 2 && recall.Kind == protocol.RecallRefresh && len(recall.Files) == 1 {
+		if recall.Kind == protocol.RecallRefresh && len(recall.Files) == 1 {
 			recall.Size = v.resizes.findSize(recall.Files[0])
 		}
 		peer.SendRecall(recall)

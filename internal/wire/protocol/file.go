@@ -69,8 +69,7 @@ const FileCapabilities uint32 = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1
 const capabilityMarker = 1<<32 - 1
 
 // GetEncodedGroups returns Groups, followed by a marker and MissingCapabilities
-// if there are any. The first release ignores the groups of uid 0, so it can
-// read requests, handles and log records with this encoding.
+// if there are any. Requests, handles and log records share this encoding.
 func (r *Credentials) GetEncodedGroups() []uint32 {
 	if r.MissingCapabilities == 0 {
 		return r.Groups

@@ -39,9 +39,9 @@ type Hello struct {
 	// HasPages: pages from an earlier connection are still being dropped, or a HoldRead is
 	// yet to be reasserted. An OpReassert with FlagPageCache ends that.
 	HasPages bool
-	// IsSecondary: the connection joins the open one with the same Instance and Attempt; since version 2.
+	// IsSecondary: the connection joins the open one with the same Instance and Attempt.
 	IsSecondary bool
-	// NamespacePath, if not empty, is the path that the volume had when it was mounted; since version 2.
+	// NamespacePath, if not empty, is the path that the volume had when it was mounted.
 	NamespacePath string
 
 	// AcceptNumber is not sent: the server numbers connections as it accepts
@@ -58,10 +58,8 @@ func (h *Hello) Code(c *codec.Codec) {
 	codec.Unsigned(c, &h.Attempt)
 	h.Witness.Code(c)
 	c.Bool(&h.HasPages)
-	if h.Version >= 2 {
-		c.Bool(&h.IsSecondary)
-		c.String(&h.NamespacePath, MaxPathSize)
-	}
+	c.Bool(&h.IsSecondary)
+	c.String(&h.NamespacePath, MaxPathSize)
 }
 
 // ReplayState says what a client must do with the writes that a restart lost.

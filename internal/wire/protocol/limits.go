@@ -8,7 +8,7 @@ import "time"
 // Version, so servers are upgraded before workstations.
 const (
 	Version    = 2
-	MinVersion = 1
+	MinVersion = 2
 )
 
 // IsSupportedVersion reports whether a server serves clients of that version.

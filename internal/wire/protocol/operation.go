@@ -31,7 +31,7 @@ const (
 	OpWaitLock                     // Handle, Lock: returns when OpLock may succeed, or EDEADLK
 	OpStage                        // Handle, StageID, Offset, Data: part of a large write
 	OpSync                         // returns once the file's deferred changes are durable
-	OpReplay                       // a lost change with Replayed, or a lost extension with Change.ModifyTime; or FlagComplete
+	OpReplay                       // a lost change with Replayed, or FlagComplete
 	OpLocate                       // Destination: Data is the directory's path below Destination.Base; grants a HoldReference. With Name: Entries has that path's first component instead
 	OpAwaitRecalls                 // returns once the recalls of the mutation whose sequence number is Offset have ended
 )
