@@ -100,7 +100,6 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 	if options.ConfigFile, err = filepath.Abs(*arguments.configPath); err != nil {
 		return nil, err
 	}
-	options.IsOutdatedServer = credentials.IsFirstRelease
 	var dials control.DialWatch
 	options.NewDialer = func(clusterMap config.ClusterMap, volume string) daemon.Dialer {
 		dial := credentials.NewDialer(clusterMap.Volumes[volume], settings.SimulatedDelay.Duration)

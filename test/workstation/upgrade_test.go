@@ -2,7 +2,6 @@ package workstation_test
 
 import (
 	"bufio"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -19,11 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/cluster/config"
-	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mount/daemon"
 	"nelmark.example/nelfs/internal/mount/fusefs"
-	"nelmark.example/nelfs/internal/wire/rpc"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -344,61 +340,4 @@ func TestFileMountSurvivesRemoteRenameAfterUpgrade(t *testing.T) {
 	require.Contains(t, f.listMounts(), "mnt/old")
 	require.Equal(t, "shared", f.readFile(f.other+"/new"))
 	require.NoError(t, unix.Unmount(f.mountpoint+"/old", 0))
-}
-
-// replaceWithFirstRelease stops a server, and answers TLS handshakes at its address as the first release does.
-func (f *fixture) replaceWithFirstRelease(server int) net.Listener {
-	name := fmt.Sprint("server", server)
-	f.cluster.StopNode(name)
-	settings, err := config.LoadServer(f.cluster.GetConfigPath(name))
-	require.NoError(f.t, err)
-	credentials, err := pki.LoadCredentials(settings.Source, settings.TLS, pki.RoleServer)
-	require.NoError(f.t, err)
-	listener, err := tls.Listen("tcp", f.cluster.GetAddress(server), &tls.Config{
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if len(hello.SupportedProtos) > 0 && hello.SupportedProtos[0] == rpc.NoticeProtocol {
-				return nil, errors.New("unknown application protocol")
-			}
-			return credentials.NewListenerConfig().GetConfigForClient(hello)
-		},
-	})
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { listener.Close() })
-	go func() {
-		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			go func() {
-				defer connection.Close()
-				_, _ = connection.Read(make([]byte, 1)) // makes the handshake, whose result the peer sees
-			}()
-		}
-	}()
-	return listener
-}
-
-func TestUpgradeIsRefusedWhileAServerRunsTheFirstRelease(t *testing.T) {
-	f := newFixture(t)
-	listener := f.replaceWithFirstRelease(1)
-	f.mount("nelfs:/vol0")
-	f.upgrade() // vol1 is not mounted
-	f.run("umount", f.mountpoint)
-	f.waitForExit()
-
-	f.mount("nelfs:/")
-	pid := f.getProcess()
-	f.lockFile(f.mountpoint+"/vol0", "locked")
-	f.requireFailure(1, "of volume vol1 runs the first release", f.binary, "upgrade", f.mountpoint)
-	require.Equal(t, pid, f.getProcess())
-	f.writeFile(f.mountpoint+"/vol0/file", "")
-	require.True(t, f.isLocked("locked"))
-	f.waitUntil("the log names the cause", func() bool { return strings.Contains(f.readLog(), "upgrade and restart that server") })
-	require.NoError(t, listener.Close())
-	f.upgrade() // an unreachable server does not prevent it
-}
-
-func TestUpgradeIsRefusedWhileAStandbyRunsTheFirstRelease(t *testing.T) {
-	f := newFixtureWith(t, testcluster.Options{Servers: 3, Replicas: 2})
-	f.cluster.WaitForSync()
-	f.mount("nelfs:/vol0")
-	f.replaceWithFirstRelease(f.cluster.GetStandby(0))
-	f.requireFailure(1, "of volume vol0 runs the first release", f.binary, "upgrade", f.mountpoint)
 }

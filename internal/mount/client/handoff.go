@@ -154,7 +154,7 @@ func (c *Client) importCallLocked(state *CallState, writers []*Writer) {
 			c.freeSlots <- slot
 		}
 	} else {
-		select { // either pool, since the previous process may have had only one
+		select { // either pool, since CallState names none
 		case c.readTokens <- struct{}{}:
 			pending.tokens = c.readTokens
 		case c.partTokens <- struct{}{}:

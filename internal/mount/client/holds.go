@@ -93,13 +93,6 @@ func (t *holdTable) restartCounts() []protocol.Hold {
 	return holds
 }
 
-// AdoptHold adds a hold that the predecessor of a suspended Client lacked. The next connection asserts it.
-func (c *Client) AdoptHold(file protocol.FileID, kind protocol.HoldSet) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.holds.add(file, kind)
-}
-
 // Release gives up one hold of each of kinds on file. It does no I/O.
 func (c *Client) Release(file protocol.FileID, kinds protocol.HoldSet) {
 	c.mu.Lock()

@@ -102,13 +102,11 @@ func (w *Writer) prepareChange(change *protocol.Request) (hasFailed bool) {
 	if hasFailed || c.retainedSize+len(change.Data) > maxRetainedSize || len(change.Data) > protocol.MaxDataSize {
 		change.Flags &^= protocol.FlagDeferrable
 	}
-	// The server recognizes the unnumbered writes of an earlier release by the file's size, which must then only grow.
-	hasOnlyNumbered := len(c.retained) == 0 || c.retained[0].request.IsNumbered
 	c.mu.Unlock()
 	if change.Flags&protocol.FlagDeferrable == 0 {
 		return hasFailed
 	}
-	change.IsNumbered, change.Caller.Groups = hasOnlyNumbered, slices.Clone(change.Caller.Groups)
+	change.IsNumbered, change.Caller.Groups = true, slices.Clone(change.Caller.Groups)
 	return false
 }
 
@@ -189,11 +187,8 @@ func (c *Client) retainLocked(pending *call, reply *protocol.Reply) {
 	pending.copyDeferrableDataLocked()
 	retained := retainedWrite{pending.writer, protocol.Request{
 		Op: protocol.OpReplay, Sequence: write.Sequence, Caller: write.Caller, Target: write.Target, Handle: write.Handle, Offset: reply.Offset,
-		Data: write.Data, IsNumbered: write.IsNumbered, Replayed: &protocol.ReplayedChange{Op: write.Op, Number: deferral.Number, Time: deferral.Time},
+		Data: write.Data, IsNumbered: true, Replayed: &protocol.ReplayedChange{Op: write.Op, Number: deferral.Number, Time: deferral.Time},
 	}, deferral.Position}
-	if !write.IsNumbered {
-		retained.request.Change = &protocol.AttributeChange{ModifyTime: deferral.Time}
-	}
 	index, _ := slices.BinarySearchFunc(c.retained, retained, func(a, b retainedWrite) int { return cmp.Compare(a.position, b.position) })
 	c.retained = slices.Insert(c.retained, index, retained)
 	c.retainedSize += len(write.Data)

@@ -12,13 +12,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/mount/fusefs"
 )
 
 // A mount process starts its successor with its descriptors, and they exchange:
 //
 //	predecessor                 successor
-//	an empty fusefs.State  ──►  loads its configuration, probes the servers
+//	an empty fusefs.State  ──►  loads its configuration
 //	                       ◄──  report
 //	suspends; the State    ──►  adopts it
 //	                       ◄──  report
@@ -138,11 +139,10 @@ func TakeOver(options Options, parent *Parent, version int) (_ *Process, err err
 	if err := parent.Decode(&state); err != nil {
 		return nil, fmt.Errorf("read the format of the running process: %w; unmount and mount again instead", err)
 	}
-	isOutdated := findOutdatedServers(options) // before the report, after which calls wait
 	if err := errors.Join(parent.Report(nil), parent.Decode(&state)); err != nil {
 		return nil, fmt.Errorf("read the state of the running process: %w", err)
 	}
-	if err := checkVolumes(state.Volumes, options.Settings.ClusterMap, isOutdated); err != nil {
+	if err := checkVolumes(state.Volumes, options.Settings.ClusterMap); err != nil {
 		return nil, err
 	}
 	p.mountpoint, p.subdirectory = state.Mountpoint, state.Subdirectory
@@ -166,4 +166,14 @@ func TakeOver(options Options, parent *Parent, version int) (_ *Process, err err
 	_ = parent.Report(nil) // the mount is this process's, whatever has become of the parent
 	parent.file.Close()
 	return p, nil
+}
+
+// checkVolumes fails if one of the predecessor's volumes is not in clusterMap.
+func checkVolumes(volumes []fusefs.VolumeState, clusterMap config.ClusterMap) error {
+	for _, volume := range volumes {
+		if _, exists := clusterMap.Volumes[volume.Client.Volume]; !exists {
+			return fmt.Errorf("volume %s is mounted, but no longer in the cluster map; unmount it first", volume.Client.Volume)
+		}
+	}
+	return nil
 }

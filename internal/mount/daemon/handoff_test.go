@@ -16,8 +16,8 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusefs"
 )
 
-// visitFields calls visit for each field of each struct type that root leads to,
-// with a name such as "fusefs.node.id". It follows the fields for which visit returns true.
+// visitFields calls visit for each field of each struct type below internal/mount that root
+// leads to, with a name such as "fusefs.node.id". It follows the fields for which visit returns true.
 func visitFields(root reflect.Type, seen map[reflect.Type]bool, visit func(name string, field reflect.StructField) bool) {
 	if seen[root] {
 		return
@@ -30,8 +30,9 @@ func visitFields(root reflect.Type, seen map[reflect.Type]bool, visit func(name 
 	case reflect.Pointer, reflect.Slice, reflect.Array:
 		visitFields(root.Elem(), seen, visit)
 	case reflect.Struct:
+		isInMount := strings.Contains(root.PkgPath(), "/internal/mount/") || root.Name() == ""
 		for field := range root.Fields() {
-			if visit(fmt.Sprintf("%s.%s.%s", path.Base(root.PkgPath()), root.Name(), field.Name), field) {
+			if isInMount && visit(fmt.Sprintf("%s.%s.%s", path.Base(root.PkgPath()), root.Name(), field.Name), field) {
 				visitFields(field.Type, seen, visit)
 			}
 		}
@@ -61,9 +62,6 @@ func TestHandoffConsidersEveryField(t *testing.T) {
 		if field.Name == "_" { // padding
 			return false
 		}
-		if owner, _, _ := strings.Cut(name, "."); !slices.Contains([]string{"fusefs", "fusedev", "client"}, owner) {
-			return false
-		}
 		treatment, exists := considered[name]
 		if !exists {
 			t.Errorf("an upgrade loses %s; carry it in its package's handoff*.go if a system call or the session needs it, and list it in %s", name, file)
@@ -74,15 +72,29 @@ func TestHandoffConsidersEveryField(t *testing.T) {
 	assert.Empty(t, slices.Sorted(maps.Keys(considered)), "%s lists fields that do not exist", file)
 }
 
-// gob matches fields by name, and silently drops one that the receiver lacks.
+// addFieldKinds adds the kind of each exported field that root leads to, under a path such as "State.Volumes.Path".
+func addFieldKinds(kinds map[string]string, prefix string, root reflect.Type) {
+	switch root.Kind() {
+	case reflect.Map:
+		addFieldKinds(kinds, prefix+".key", root.Key())
+		fallthrough
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		addFieldKinds(kinds, prefix, root.Elem())
+	case reflect.Struct:
+		for field := range root.Fields() {
+			if field.IsExported() {
+				kinds[prefix+"."+field.Name] = field.Type.Kind().String()
+				addFieldKinds(kinds, prefix+"."+field.Name, field.Type)
+			}
+		}
+	}
+}
+
+// gob matches fields by name, ignores the names of types, and silently drops a field that the receiver lacks.
 func TestStateHasEveryFieldOfItsVersion(t *testing.T) {
 	file := fmt.Sprintf("testdata/handoff-format-%d.txt", HandoffVersion)
-	expected := readFieldList(t, file)
-	visitFields(reflect.TypeFor[fusefs.State](), map[reflect.Type]bool{}, func(name string, field reflect.StructField) bool {
-		if expected[name] == field.Type.Kind().String() {
-			delete(expected, name)
-		}
-		return field.IsExported()
-	})
-	assert.Empty(t, expected, "running mounts send these fields of %s; keep their names and kinds, or change HandoffVersion", file)
+	missing, kinds := readFieldList(t, file), map[string]string{}
+	addFieldKinds(kinds, "State", reflect.TypeFor[fusefs.State]())
+	maps.DeleteFunc(missing, func(name, kind string) bool { return kinds[name] == kind })
+	assert.Empty(t, missing, "running mounts send these fields of %s; keep their paths and kinds, or change HandoffVersion", file)
 }

@@ -28,8 +28,6 @@ type Options struct {
 	Logger     *slog.Logger
 	Monitor    *client.Monitor
 	NewDialer  func(clusterMap config.ClusterMap, volume string) Dialer
-	// IsOutdatedServer reports whether server answers, and would refuse this version.
-	IsOutdatedServer func(ctx context.Context, server config.Endpoint) bool
 }
 
 // Process serves one mountpoint. Only SetClusterMap is safe for concurrent use.

@@ -80,3 +80,33 @@ func (t *transfer) findWriteEndRange(data []byte) (minimumEnd, maximumEnd uint64
 	}
 	return minimumEnd, maximumEnd
 }
+
+// enclosingTransfer is a submission with an explicit offset whose range contains a request, and starts before it.
+type enclosingTransfer struct {
+	caller.Submission
+	buffer caller.Buffer
+}
+
+func (t *transfer) listEnclosingTransfers() (transfers []enclosingTransfer) {
+	for _, ring := range t.thread.ListRings() {
+		submissions, _ := t.thread.ReadRing(ring)
+		for _, s := range submissions {
+			if s.Operation != t.operation || s.Offset >= t.offset || !caller.MayBeSplit(t.offset-s.Offset, s.BufferCount) {
+				continue
+			}
+			buffer := t.thread.ReadSubmissionBuffer(s)
+			if s.Offset+buffer.Size >= t.offset+t.size && !t.thread.IsOtherFile(s.Descriptor, t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode) {
+				transfers = append(transfers, enclosingTransfer{s, buffer})
+			}
+		}
+	}
+	return transfers
+}
+
+// isInsidePositionedWrite reports whether an enclosingTransfer that is no append has data at t.offset.
+func (t *transfer) isInsidePositionedWrite(openFlags uint32, data []byte) bool {
+	scratch := make([]byte, len(data))
+	return slices.ContainsFunc(t.listEnclosingTransfers(), func(write enclosingTransfer) bool {
+		return !isAppend(openFlags, write.Flags) && bytes.Equal(t.thread.Gather(scratch, write.buffer.SliceRegions(t.offset-write.Offset, t.size)...), data)
+	})
+}

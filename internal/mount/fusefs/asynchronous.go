@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -31,10 +30,6 @@ const statusRefused = fuse.Status(unix.EOPNOTSUPP)
 // maxRetryCount bounds ringState.retries, in which canceled requests remain.
 const maxRetryCount = 1 << 16
 
-// untrackedReadTimeout is how long after a handoff by the first release, which records no retries, a worker's
-// READ that matches no submission counts as the next part of a split read. EAGAIN would end such a read.
-const untrackedReadTimeout = 10 * time.Second
-
 // ringState is what a handle's asynchronous requests leave for later ones. HandleState has what a handoff carries.
 type ringState struct {
 	mu           sync.Mutex
@@ -43,8 +38,6 @@ type ringState struct {
 	writeFailure fuse.Status        // see recordFailedWrite
 	failedWriter uint32             // the thread whose latest write failed, or zero
 	continuation writeContinuation
-	// untrackedReadEnd is set only by an import; see untrackedReadTimeout.
-	untrackedReadEnd time.Time
 	positionState
 }
 
@@ -281,11 +274,7 @@ func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) 
 		expected, isRetry = state.findRetry(retryKey{size: key.size, offset: key.offset}, true)
 	}
 	t.mayBeContinuation = mayContinue && !isRetry
-	mayContinue = mayContinue || isWorker && t.offset > 0 && time.Now().Before(state.untrackedReadEnd)
 	t.findSubmissions(0)
-	if !isWorker && t.continuesUntrackedAttempt() {
-		return false, fuse.OK
-	}
 	if expected.positionMatches != nil {
 		t.matches, t.hasIncompleteRing = append(t.matches, expected.positionMatches...), false
 	}
@@ -355,9 +344,6 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 		t.origin = caller.Synchronous
 	}
 	isFromRing := t.origin != caller.Synchronous && t.origin != caller.LinuxAIO
-	if isFromRing {
-		t.restoreContinuation(openFlags, data)
-	}
 	isLaterPart := isFromRing && t.matchContinuation(openFlags, data)
 	if isFromRing && t.hasMixedAppendFlags(openFlags) {
 		t.dropDisprovedMatches(openFlags, data)
@@ -369,18 +355,13 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 	if t.hasMixedAppendFlags(openFlags) {
 		return 0, t.refuseRequest("an append cannot be told from another write of the same size")
 	}
-	if t.origin != caller.Synchronous && t.followsUntrackedAppend() && (len(t.matches) == 0 || flags == protocol.FlagAppend) {
-		flags, t.mayBeContinuation = protocol.FlagAppend, true
-	} else if isFromRing {
+	if isFromRing {
 		flags, status = t.verifyAppendFlag(openFlags, flags, data)
-	}
-	if flags == protocol.FlagAppend {
-		t.trackAppendIfFirstPart(data)
 	}
 	switch appends := flags == protocol.FlagAppend; {
 	case !status.Ok():
 		return 0, status
-	case appends && !t.mayContinueUntrackedWrite() && !t.findAppendBuffer(data):
+	case appends && !t.findAppendBuffer(data):
 		return 0, t.refuseRequest(splitAppendReason)
 	case !isFromRing || !losesOffset(openFlags) || appends && len(t.matches) == 0:
 		return flags, fuse.OK
@@ -432,7 +413,7 @@ func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 	mayAppend := isUncertain && t.fs.nodes.mayBeAppendOffset(t.handle, t.offset) &&
 		slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return isAppend(openFlags, s.Flags) })
 	startsMatch := isUncertain && t.findWriteEnd(data) != 0
-	if mayAppend && startsMatch && !previous.mustBeAtEnd && t.findContinuation(openFlags, data).end == 0 {
+	if mayAppend && startsMatch && !previous.mustBeAtEnd && !t.isInsidePositionedWrite(openFlags, data) {
 		state.mu.Lock()
 		state.continuation = writeContinuation{}
 		state.mu.Unlock()
@@ -466,8 +447,6 @@ func (t *transfer) verifyAppendFlag(openFlags uint32, flags protocol.Flags, data
 	}
 	state.mu.Unlock()
 	switch hasAppendMode := isAppend(openFlags, 0); {
-	case flags == protocol.FlagAppend && hasAppendMode && t.mayContinueUntrackedWrite(): // the first release appended the earlier parts
-		return flags, fuse.OK
 	case flags == protocol.FlagAppend && !mayAppend && (end != 0 || hasAppendMode):
 		return 0, t.refuseRequest("an io_uring write resembles an append but has another offset, so its queue entry has been reused")
 	case end != 0, hasAppendMode && flags == protocol.FlagAppend && !supportsNoAppend():

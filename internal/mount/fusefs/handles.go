@@ -28,8 +28,6 @@ type handle struct {
 	userThreadID  atomic.Uint32 // see findUserDescriptor
 	ring          ringState
 	shortOffsets  shortOffsets
-
-	mayHaveUntrackedWrite atomic.Bool // from a handoff by the first release until the next WRITE; see adoptUntrackedWrite
 }
 
 // newRequest returns a request on the handle, for the caller in header.

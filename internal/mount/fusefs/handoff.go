@@ -2,10 +2,11 @@ package fusefs
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
@@ -96,10 +97,30 @@ func (v *mountedVolume) suspend() VolumeState {
 	}
 }
 
+// checkVersion refuses a state from commit 1c02a8f, and one with writes that such a process began before an earlier handoff.
+func (s *State) checkVersion() error {
+	isUnnumbered := func(call client.CallState) bool {
+		return !call.Request.IsNumbered && (call.Request.Op == protocol.OpReplay || call.WriterIndex >= 0 && call.Request.Flags&protocol.FlagDeferrable != 0)
+	}
+	for _, volume := range s.Volumes {
+		if !volume.Tables.HasSplitReads {
+			return errors.New("the running process is version 1c02a8f, which this version cannot take over; upgrade to 06d6d31 first, or unmount and mount again")
+		}
+		if slices.ContainsFunc(slices.Concat(volume.Client.RetainedWrites, volume.Client.AbandonedCalls), isUnnumbered) ||
+			slices.ContainsFunc(volume.Tables.Threads, func(thread ThreadState) bool { return thread.SplitWrite.Remaining > maxSystemCallSize }) {
+			return fmt.Errorf("volume %s has unfinished writes from version 1c02a8f; upgrade again when the programs that write have closed their files", volume.Client.Volume)
+		}
+	}
+	return nil
+}
+
 // Adopt returns the namespace of a suspended process, whose ListFiles are open
 // from firstDescriptor on. It changes nothing outside this process, and start
 // cannot fail. state replaces the options that describe the mount.
 func Adopt(options Options, state *State, firstDescriptor int, getClientOptions func(volume, path string) client.Options) (n *Namespace, start func(), err error) {
+	if err := state.checkVersion(); err != nil {
+		return nil, nil, err
+	}
 	options.Description, options.Mountpoint = state.Description, state.Mountpoint
 	n = newNamespace(options)
 	if state.HasRoot {
@@ -127,7 +148,6 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	fs.deviceNumber.Store(state.DeviceNumber)
 	fs.root.reference.Store(state.Root)
 	cachedFiles := fs.importTables(&state.Tables, writers)
-	fs.adoptReadHolds(session)
 	fs.adoptDentries()
 	var startDevice func()
 	if fs.device, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {
@@ -157,15 +177,5 @@ func (fs *fileSystem) adoptDentries() {
 	if len(fs.nodes.byID) > 1 { // the root cannot be renamed
 		fs.scanAttachments()
 		fs.nodes.attachments.dueScanCount.Store(scansAfterHint) // for a mount in progress, and for the watches
-	}
-}
-
-// adoptReadHolds completes the handles of a predecessor with protocol version 1.
-func (fs *fileSystem) adoptReadHolds(session *client.Client) {
-	for _, open := range fs.handles.byID {
-		if !open.node.isDirectory && open.remote.Access&unix.R_OK != 0 && open.holds&protocol.HoldRead == 0 {
-			open.holds |= protocol.HoldRead
-			session.AdoptHold(open.node.reference.ID, protocol.HoldRead)
-		}
 	}
 }

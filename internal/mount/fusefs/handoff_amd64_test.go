@@ -21,7 +21,6 @@ const handoffFragmentCount = 4
 type SimulatedWrite struct {
 	ThreadID, OpenFlags uint32
 	Step                int
-	FromFirstRelease    bool
 }
 
 func makeFragment(index, step int) []byte {
@@ -40,18 +39,12 @@ func (o *Observer) SimulateWriteAcrossHandoffs(write SimulatedWrite, totalCount 
 			InHeader: fuse.InHeader{NodeId: target.node.id, Caller: fuse.Caller{Pid: write.ThreadID}},
 			Fh:       handleID, Offset: uint64(index * handoffFragmentSize), Flags: write.OpenFlags,
 		}
-		count, status, isFirstRelease := uint32(handoffFragmentSize), fuse.OK, write.FromFirstRelease && index == 0
-		if !isFirstRelease { // otherwise the test has written this fragment
-			count, status = fs.Write(nil, in, data)
-		}
+		count, status := fs.Write(nil, in, data)
 		if !status.Ok() {
 			return fmt.Errorf("write fragment %d: %w", index, unix.Errno(status))
 		}
 		*totalCount += count
 		state := exportWriteState(fs, target, write.ThreadID)
-		if isFirstRelease {
-			state.Handles[0].HasOnlyTrackedWrites = false
-		}
 		fs, _ = newFileSystem(o, "/", Options{Logger: slog.Default()})
 		fs.device = o.fs.device
 		fs.importTables(state, []*client.Writer{target.writer})
@@ -97,24 +90,18 @@ func TestSplitWriteOf32BitProgramAcrossHandoffs(t *testing.T) {
 			expected = append(expected, makeFragment(index, step)...)
 		}
 		for _, flags := range []int{unix.O_WRONLY | unix.O_SYNC, unix.O_WRONLY | unix.O_SYNC | unix.O_APPEND} {
-			for _, fromFirstRelease := range []bool{false, true} {
-				name := fmt.Sprintf("step=%d,flags=%#o,fromFirstRelease=%t", step, flags, fromFirstRelease)
-				t.Run(name, func(t *testing.T) {
-					write := SimulatedWrite{startBlockedWriter(t, program), uint32(flags), step, fromFirstRelease}
-					descriptor := openFile(t, m.path+"/"+name, flags|unix.O_CREAT)
-					if fromFirstRelease {
-						_, err := unix.Write(descriptor, makeFragment(0, step))
-						require.NoError(t, err)
-					}
-					var count uint32
-					require.NoError(t, m.observer.Call("Observer.SimulateWriteAcrossHandoffs", write, &count))
-					require.EqualValues(t, len(expected), count)
-					content, err := os.ReadFile(m.export + "/" + name)
-					require.NoError(t, err)
-					require.Equal(t, len(expected), len(content))
-					require.True(t, bytes.Equal(expected, content), "the file differs from the buffer")
-				})
-			}
+			name := fmt.Sprintf("step=%d,flags=%#o", step, flags)
+			t.Run(name, func(t *testing.T) {
+				write := SimulatedWrite{startBlockedWriter(t, program), uint32(flags), step}
+				openFile(t, m.path+"/"+name, flags|unix.O_CREAT)
+				var count uint32
+				require.NoError(t, m.observer.Call("Observer.SimulateWriteAcrossHandoffs", write, &count))
+				require.EqualValues(t, len(expected), count)
+				content, err := os.ReadFile(m.export + "/" + name)
+				require.NoError(t, err)
+				require.Equal(t, len(expected), len(content))
+				require.True(t, bytes.Equal(expected, content), "the file differs from the buffer")
+			})
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -22,7 +21,7 @@ type TableState struct {
 	Locks                           []LockState
 	FailedUnlocks                   []*protocol.Request
 	Threads                         []ThreadState
-	HasSplitReads                   bool // false from the first release
+	HasSplitReads                   bool // always true; see checkVersion
 }
 
 // NameState is an entryName.
@@ -58,7 +57,6 @@ type HandleState struct {
 	UpdatedPosition       uint64
 	ProgramDirectory      uint64
 	LostPositions         []uint64 // at most one; gob omits a pointer to zero
-	HasOnlyTrackedWrites  bool     // false from the first release
 	SplitReads            []SplitReadState
 	ReadRetries           []ReadRetryState
 	RingWrite             RingWriteState
@@ -109,32 +107,26 @@ type ThreadState struct {
 // DirectoryState is a directory that a system call has looked up.
 type DirectoryState struct {
 	Node       uint64
-	SystemCall caller.Registers
+	SystemCall caller.Registers // of the whole ThreadState; set only in LastDirectory
 }
 
 // SplitWriteState is a splitWrite.
 type SplitWriteState struct {
-	SystemCall                             caller.Registers
 	Handle, NextOffset, Remaining, Written uint64
-	IsSent, IsUntracked, IsAppend          bool
+	IsSent                                 bool
 }
 
 // RenameState is a renameLookups.
 type RenameState struct {
-	UID, GID   uint32    // only the first release uses these
-	Paths      [2]string // likewise
-	SystemCall caller.Registers
-	Names      []NameState
-	Files      []protocol.FileID
+	Names []NameState
+	Files []protocol.FileID
 }
 
 // PredictionState is a prediction.
 type PredictionState struct {
-	Number, Ticket uint64 // the first release ignores a prediction without them
-	Base           uint64
-	SystemCall     caller.Registers
-	Answers        map[NameState]uint64
-	Unverified     map[uint64]protocol.Location
+	Base       uint64
+	Answers    map[NameState]uint64
+	Unverified map[uint64]protocol.Location
 }
 
 func (n *node) getID() uint64 {
@@ -188,7 +180,6 @@ func (h *handle) export() HandleState {
 		ID: h.id, Node: h.node.id, LockSession: h.lockSession.Load(), Remote: h.remote, Holds: h.holds,
 		DeferralFlag: h.deferralFlag, UsesPageCache: h.usesPageCache.Load(), ShortOffsets: h.shortOffsets.export(),
 		StaleOffsets: h.ring.staleOffsets, UpdatedPosition: h.ring.updatedPosition, ProgramDirectory: h.programDirectory.getID(),
-		HasOnlyTrackedWrites: !h.mayHaveUntrackedWrite.Load(),
 	}
 	next := h.ring.continuation
 	exported.RingWrite = RingWriteState{next.thread, h.ring.failedWriter, next.offset, next.end, next.minimumEnd, next.mustBeAtEnd, h.ring.writeFailure}
@@ -223,18 +214,15 @@ func (s *systemCallState) export(id uint32) ThreadState {
 	state := ThreadState{
 		ID: id, SystemCallID: s.id, TrackerID: caller.GetTrackerID(), IsWalkingAgain: s.isWalkingAgain, DeferredFailures: s.deferredFailures,
 		LastDirectory: DirectoryState{s.lastDirectory.getID(), registers},
-		LastMove:      DirectoryState{s.movedDirectory.getID(), registers},
-		Rename:        RenameState{SystemCall: registers, Files: rename.files},
+		LastMove:      DirectoryState{Node: s.movedDirectory.getID()},
+		Rename:        RenameState{Files: rename.files},
 		Prediction: PredictionState{
-			Base: p.base.getID(), SystemCall: registers,
+			Base:    p.base.getID(),
 			Answers: map[NameState]uint64{}, Unverified: map[uint64]protocol.Location{},
 		},
 	}
-	if p.base != nil {
-		state.Prediction.Number, state.Prediction.Ticket = s.registers.Number, s.registers.Arguments[5]
-	}
 	if split.remaining > 0 {
-		state.SplitWrite = SplitWriteState{registers, split.handle.id, split.nextOffset, split.remaining, split.written, split.isSent, split.isUntracked, split.isAppend}
+		state.SplitWrite = SplitWriteState{split.handle.id, split.nextOffset, split.remaining, split.written, split.isSent}
 	}
 	for _, name := range rename.names {
 		state.Rename.Names = append(state.Rename.Names, name.export())
@@ -281,7 +269,6 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 		h.programDirectory = fs.nodes.byID[open.ProgramDirectory]
 		h.lockSession.Store(open.LockSession)
 		h.usesPageCache.Store(open.UsesPageCache)
-		h.mayHaveUntrackedWrite.Store(!open.HasOnlyTrackedWrites)
 		h.shortOffsets.add(open.ShortOffsets)
 		h.ring.staleOffsets, h.ring.updatedPosition = open.StaleOffsets, open.UpdatedPosition
 		write := open.RingWrite
@@ -298,9 +285,6 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 		}
 		for _, split := range open.SplitReads {
 			h.ring.expectRetry(retryKey{thread: split.Thread, offset: split.NextOffset}, retry{})
-		}
-		if !state.HasSplitReads {
-			h.ring.untrackedReadEnd = time.Now().Add(untrackedReadTimeout)
 		}
 		if h.node.handles == nil {
 			h.node.handles = map[*handle]struct{}{}
@@ -348,20 +332,14 @@ func (fs *fileSystem) importThread(state *ThreadState, nodes nodeFinder) {
 	t := fs.threads.acquire(state.ID)
 	defer fs.threads.release(t)
 	split, rename, p := &state.SplitWrite, &state.Rename, &state.Prediction
-	// The first release also exports parts of calls that have ended. The order here is from the latest call.
-	registers := cmp.Or(split.SystemCall, p.SystemCall, rename.SystemCall, state.LastDirectory.SystemCall)
+	registers := state.LastDirectory.SystemCall
 	s := &t.state
 	*s = systemCallState{registers: registers.GetSystemCall(), isWalkingAgain: state.IsWalkingAgain, deferredFailures: state.DeferredFailures}
-	if state.LastDirectory.SystemCall == registers {
-		s.lastDirectory = nodes.find(state.LastDirectory.Node)
-	}
-	if state.LastMove.SystemCall == registers {
-		s.movedDirectory = nodes.find(state.LastMove.Node)
-	}
+	s.lastDirectory, s.movedDirectory = nodes.find(state.LastDirectory.Node), nodes.find(state.LastMove.Node)
 	if written := fs.handles.byID[split.Handle]; written != nil {
 		s.splitWrite = splitWrite{
 			handle: written, nextOffset: split.NextOffset, remaining: split.Remaining, written: split.Written,
-			isSent: split.IsSent, isUntracked: split.IsUntracked, isAppend: split.IsAppend,
+			isSent: split.IsSent,
 		}
 	}
 	if state.SystemCallID != 0 && state.TrackerID == caller.GetTrackerID() {
@@ -369,13 +347,11 @@ func (fs *fileSystem) importThread(state *ThreadState, nodes nodeFinder) {
 	} else if s.splitWrite.handle != nil && registers == (caller.Registers{}) {
 		s.id = t.GetSystemCallID() // nothing else links this call's requests; exportTables has dropped the ended calls
 	}
-	if rename.SystemCall == registers {
-		s.renameLookups.files = rename.Files
-		for _, name := range rename.Names {
-			s.renameLookups.names = append(s.renameLookups.names, nodes.findName(name))
-		}
+	s.renameLookups.files = rename.Files
+	for _, name := range rename.Names {
+		s.renameLookups.names = append(s.renameLookups.names, nodes.findName(name))
 	}
-	if p.SystemCall == registers && registers != (caller.Registers{}) {
+	if registers != (caller.Registers{}) {
 		s.prediction = importPrediction(p, nodes)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"runtime"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -54,23 +53,6 @@ func admitFragment(fs *fileSystem, index uint64) fuse.Status {
 	defer t.thread.Close()
 	_, status := t.admitRead(retryKey{thread: t.header.Pid, size: handoffFragmentSize, offset: t.offset})
 	return status
-}
-
-func TestSplitRingReadAcrossHandoffs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		upgraded := importIntoNewTables(TableState{Handles: []HandleState{{ID: handoffHandleID, Node: fusedev.RootID}}})
-		require.Equal(t, fuse.OK, admitFragment(upgraded, 1), "after the first release")
-
-		state, _ := upgraded.exportTables()
-		successor := importIntoNewTables(state)
-		require.Equal(t, fuse.OK, admitFragment(successor, 2), "after this version")
-		require.Equal(t, fuse.EAGAIN, admitFragment(successor, 9), "no read continues at this offset")
-
-		time.Sleep(untrackedReadTimeout)
-		require.Equal(t, fuse.EAGAIN, admitFragment(upgraded, 9), "after untrackedReadTimeout")
-	})
 }
 
 // SimulateFailureAcrossHandoff defers a failure in a shell's read, and exports that thread. It returns
@@ -121,16 +103,6 @@ func TestDeferredFailureEndsWithItsCallAcrossHandoff(t *testing.T) {
 	require.Equal(t, [2]fuse.Status{fuse.ENOENT, fuse.OK}, results)
 }
 
-// MarkHandlesUntracked gives every handle the state that it has after a handoff by the first release.
-func (o *Observer) MarkHandlesUntracked(_ struct{}, _ *struct{}) error {
-	o.fs.handles.mu.Lock()
-	defer o.fs.handles.mu.Unlock()
-	for _, h := range o.fs.handles.byID {
-		h.mayHaveUntrackedWrite.Store(true)
-	}
-	return nil
-}
-
 // makeSplitBuffer returns the data of three full requests and a partial one. Each byte is step times the index of its request.
 func makeSplitBuffer(t *testing.T, step int) []byte {
 	buffer := mapBuffer(t, make([]byte, 3*handoffFragmentSize+100))
@@ -140,14 +112,13 @@ func makeSplitBuffer(t *testing.T, step int) []byte {
 	return buffer
 }
 
-func TestRingAppendAfterHandoffKeepsOtherData(t *testing.T) {
+func TestSplitRingAppendKeepsOtherData(t *testing.T) {
 	m, otherData := startObservedMount(t), []byte("not in the kernel's size")
 	for step := range 2 { // with 0, the first request cannot be told from a later one
 		for _, mode := range []struct{ openFlags, writeFlags uint32 }{{0, unix.RWF_APPEND}, {unix.O_APPEND, 0}} {
 			name := fmt.Sprintf("step=%d,openFlags=%#o", step, mode.openFlags)
 			t.Run(name, func(t *testing.T) {
 				descriptor, buffer := openFile(t, m.path+"/"+name, unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC|int(mode.openFlags)), makeSplitBuffer(t, step)
-				require.NoError(t, m.observer.Call("Observer.MarkHandlesUntracked", struct{}{}, &struct{}{}))
 				require.NoError(t, os.WriteFile(m.export+"/"+name, otherData, 0))
 				require.EqualValues(t, len(buffer), runRingEntry(t, uring.Entry{
 					Opcode: ringWriteOpcode, FD: int32(descriptor), Address: getBufferAddress(buffer), Length: uint32(len(buffer)), TransferFlags: mode.writeFlags,
@@ -179,43 +150,53 @@ func simulateHandoff(fs *fileSystem) *fileSystem {
 func TestRingReadRetryAcrossHandoff(t *testing.T) {
 	const asyncFlag = 16
 	queueSplitEntry(t, ringReadOpcode, asyncFlag)
-	fs := importIntoNewTables(TableState{Handles: []HandleState{{ID: handoffHandleID, Node: fusedev.RootID}}, HasSplitReads: true})
+	fs := importIntoNewTables(TableState{Handles: []HandleState{{ID: handoffHandleID, Node: fusedev.RootID}}})
 	require.Equal(t, fuse.EAGAIN, admitFragment(fs, 0), "the nonblocking attempt")
 	require.Equal(t, fuse.OK, admitFragment(simulateHandoff(fs), 0), "the blocking attempt")
+}
+
+func TestSplitRingReadAcrossHandoff(t *testing.T) {
+	queueSplitEntry(t, ringReadOpcode, 0)
+	fs := importOpenFile()
+	require.Equal(t, fuse.OK, admitFragment(fs, 0), "the first part")
+	successor := simulateHandoff(fs)
+	require.Equal(t, fuse.OK, admitFragment(successor, 1), "the second part")
+	require.Equal(t, fuse.EAGAIN, admitFragment(successor, 9), "no read continues at this offset")
+}
+
+func TestAdoptRefusesStateOfUnsupportedVersion(t *testing.T) {
+	for expected, volume := range map[string]VolumeState{
+		"upgrade to 06d6d31 first": {},
+		"volume unnumbered has unfinished writes": {
+			Tables: TableState{HasSplitReads: true}, Client: client.SessionState{Volume: "unnumbered", RetainedWrites: []client.CallState{{Request: protocol.Request{Op: protocol.OpReplay}}}},
+		},
+		"volume unbounded has unfinished writes": {
+			Tables: TableState{HasSplitReads: true, Threads: []ThreadState{{SplitWrite: SplitWriteState{Remaining: math.MaxUint64}}}}, Client: client.SessionState{Volume: "unbounded"},
+		},
+	} {
+		_, _, err := Adopt(Options{}, &State{Volumes: []VolumeState{volume}}, -1, nil)
+		require.ErrorContains(t, err, expected)
+	}
 }
 
 // admitWriteFragment decides on a worker's WRITE of the request with that index in buffer.
 func admitWriteFragment(fs *fileSystem, buffer []byte, index uint64) (transfer, fuse.Status) {
 	t := makeFragmentTransfer(fs, caller.Write, index)
 	defer t.thread.Close()
-	t.adoptUntrackedWrite()
 	_, status := t.admitWrite(unix.O_WRONLY|unix.O_DIRECT, buffer[t.offset:][:t.size])
 	return t, status
 }
 
 // importOpenFile returns tables with one handle, on a file for which any offset may be that of an append.
-func importOpenFile(fromFirstRelease bool) *fileSystem {
+func importOpenFile() *fileSystem {
 	return importIntoNewTables(TableState{
-		Nodes:         []NodeState{{ID: fusedev.RootID}},
-		Handles:       []HandleState{{ID: handoffHandleID, Node: fusedev.RootID, HasOnlyTrackedWrites: !fromFirstRelease}},
-		HasSplitReads: !fromFirstRelease,
+		Nodes:   []NodeState{{ID: fusedev.RootID}},
+		Handles: []HandleState{{ID: handoffHandleID, Node: fusedev.RootID}},
 	})
 }
 
-func TestSplitRingWriteAfterHandoffByFirstRelease(t *testing.T) {
-	buffer := queueSplitEntry(t, ringWriteOpcode, 0)
-	admitted, status := admitWriteFragment(importOpenFile(true), buffer, 1)
-	require.Equal(t, fuse.OK, status)
-	require.False(t, admitted.mustBeAtEnd, "a later part of the submission")
-
-	admitted, status = admitWriteFragment(importOpenFile(true), make([]byte, len(buffer)), 1)
-	require.Equal(t, fuse.OK, status)
-	require.True(t, admitted.mustBeAtEnd, "data that no submission has")
-	require.True(t, admitted.mayBeContinuation, "data that no submission has")
-}
-
 func TestSplitRingWriteAcrossHandoff(t *testing.T) {
-	buffer, fs := queueSplitEntry(t, ringWriteOpcode, 0), importOpenFile(false)
+	buffer, fs := queueSplitEntry(t, ringWriteOpcode, 0), importOpenFile()
 	for index := range uint64(3) {
 		admitted, status := admitWriteFragment(fs, buffer, index)
 		require.Equal(t, fuse.OK, status, "index %d", index)
@@ -229,36 +210,4 @@ func TestSplitRingWriteAcrossHandoff(t *testing.T) {
 		_, status := admitWriteFragment(fs, buffer, 0)
 		require.Equal(t, fuse.EIO, status, "the repetition at the first offset")
 	}
-}
-
-func TestNonblockingRingReadAfterHandoffByFirstRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // untrackedReadTimeout does not expire
-		queueSplitEntry(t, ringReadOpcode, 0)
-		admitAttempt := func(fromFirstRelease bool, index uint64) fuse.Status {
-			attempt := makeFragmentTransfer(importOpenFile(fromFirstRelease), caller.Read, index)
-			defer attempt.thread.Close()
-			attempt.origin = caller.RingSubmitter
-			_, status := attempt.admitRead(retryKey{size: handoffFragmentSize, offset: attempt.offset})
-			return status
-		}
-		require.Equal(t, fuse.OK, admitAttempt(true, 1), "a later part")
-		require.Equal(t, fuse.EAGAIN, admitAttempt(true, 0), "the first part")
-		require.Equal(t, fuse.EAGAIN, admitAttempt(true, 9), "outside the submission")
-		require.Equal(t, fuse.EAGAIN, admitAttempt(false, 1), "after this version")
-	})
-}
-
-func TestNextRingAppendAfterUntrackedAppendIsTracked(t *testing.T) {
-	buffer := queueSplitEntry(t, ringWriteOpcode, 0)
-	isTracked := func() bool {
-		next := makeFragmentTransfer(importOpenFile(false), caller.Write, 4)
-		defer next.thread.Close()
-		next.getState().splitWrite = splitWrite{handle: next.handle, nextOffset: next.offset, remaining: math.MaxUint64, isUntracked: true, isAppend: true}
-		_, status := next.admitWrite(unix.O_WRONLY|unix.O_APPEND, buffer[:next.size])
-		require.Equal(t, fuse.OK, status)
-		return !next.mayContinueUntrackedWrite()
-	}
-	require.True(t, isTracked(), "the data is only at index 0")
-	copy(buffer[2*handoffFragmentSize+100:], buffer[:handoffFragmentSize])
-	require.False(t, isTracked(), "the data is also at the end of the buffer")
 }

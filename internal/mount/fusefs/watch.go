@@ -203,7 +203,7 @@ func (u *upcall) findWatchedAncestor(name string) (*protocol.Reply, fuse.Status)
 	if reply != nil {
 		u.replies = append(u.replies, reply)
 	}
-	if !status.Ok() || len(reply.Entries) == 0 { // an older server ignores Name
+	if !status.Ok() || len(reply.Entries) == 0 {
 		return nil, fuse.EACCES
 	}
 	return reply, fuse.OK

@@ -3,8 +3,6 @@ package fusefs
 import (
 	"bytes"
 	"context"
-	"math"
-	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -29,9 +27,6 @@ type splitWrite struct {
 	remaining  uint64 // bytes that the kernel has yet to send; zero if there is no such call
 	isSent     bool   // if not, the buffer was unreadable and each request is sent by itself
 	written    uint64 // bytes that the server wrote and the kernel has not been told of
-	// isUntracked: earlier requests may have gone to the first release, so remaining is unbounded and isSent is false.
-	isUntracked bool
-	isAppend    bool // the latest request was sent by itself, with FlagAppend
 }
 
 func (s *splitWrite) isContinuedBy(target *handle, request *protocol.Request) bool {
@@ -59,7 +54,6 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	u.node.size.lastWriter.Store(in.Pid)
 	request.Flags = getDeferralFlag(in.Flags)
 	t := u.newTransfer(target, caller.Write, in.Offset, uint64(len(data)))
-	t.adoptUntrackedWrite()
 	if split := &u.getState().splitWrite; !t.resumePositionUpdate() && (!split.isSent || !split.isContinuedBy(target, request)) {
 		flags, status := t.admitWrite(in.Flags, data)
 		if !status.Ok() {
@@ -68,67 +62,12 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 			return 0, status
 		}
 		request.Flags, request.IsAtEnd = request.Flags|flags, t.mustBeAtEnd
-	} else if t.followsUntrackedAppend() {
-		request.Flags |= protocol.FlagAppend
 	}
 	count, status := t.writeAtPosition(request)
 	if count < t.size {
 		t.recordFailedWrite(in.Flags, status != statusRefused || t.mayBeContinuation)
 	}
 	return uint32(count), status
-}
-
-// adoptUntrackedWrite handles the first WRITE on a handle from the first release. That sends each request by itself, and
-// exports no splitWrite, unless it has decoded a write system call. So this request can be at any index of its buffer,
-// which must not be sent again. The kernel's inode lock keeps other writes from coming between the requests of one.
-func (t *transfer) adoptUntrackedWrite() {
-	split := &t.getState().splitWrite
-	if !t.handle.mayHaveUntrackedWrite.Swap(false) || split.handle == t.handle {
-		return
-	}
-	if kind := t.getSystemCall().Kind; kind != caller.KindWrite && kind != caller.KindWriteVector {
-		*split = splitWrite{handle: t.handle, nextOffset: t.offset, remaining: math.MaxUint64, isUntracked: true}
-	}
-}
-
-// mayContinueUntrackedWrite reports whether the request must be sent by itself, even if it is part of an append.
-func (t *transfer) mayContinueUntrackedWrite() bool {
-	split := &t.getState().splitWrite
-	return split.isUntracked && split.remaining > 0 && split.handle == t.handle && split.nextOffset == t.offset
-}
-
-// followsUntrackedAppend reports whether the request may be the next part of an append that is sent in parts.
-// The server has chosen the offset of the previous part, so t.offset may be inside another client's data.
-func (t *transfer) followsUntrackedAppend() bool {
-	return t.mayContinueUntrackedWrite() && t.getState().splitWrite.isAppend
-}
-
-// trackAppendIfFirstPart lets an untracked append be sent whole, if data is at index 0 of its buffer and at no other index of any match.
-func (t *transfer) trackAppendIfFirstPart(data []byte) {
-	if !t.mayContinueUntrackedWrite() || !t.findAppendBuffer(data) || t.wholeBuffer.Size <= t.size {
-		return
-	}
-	var searched []caller.Submission
-	for _, submission := range t.matches {
-		if slices.ContainsFunc(searched, submission.HasSameTransfer) {
-			continue
-		} else if t.containsAfterStart(t.thread.ReadSubmissionBuffer(submission), data) {
-			return
-		}
-		searched = append(searched, submission)
-	}
-	t.getState().splitWrite = splitWrite{}
-}
-
-// containsAfterStart reports whether data is in buffer at an index above 0. It reads no further than the first occurrence.
-func (t *transfer) containsAfterStart(buffer caller.Buffer, data []byte) bool {
-	window := make([]byte, 2*t.size)
-	for index := uint64(1); index+t.size <= min(buffer.Size, maxSystemCallSize); index += t.size {
-		if bytes.Contains(t.thread.Gather(window, buffer.SliceRegions(index, 2*t.size)...), data) {
-			return true
-		}
-	}
-	return false
 }
 
 // isAppend reports whether the server must choose the offset of a write with those O_ and RWF_ flags.
@@ -157,12 +96,10 @@ func (t *transfer) writeFragment(request *protocol.Request) (count uint64, statu
 		count = min(size, split.written)
 		split.written -= count
 	} else {
-		split.isAppend = request.Flags&protocol.FlagAppend != 0
 		count, status = t.fs.sendWrite(t.handle, request)
 	}
 	split.nextOffset, split.remaining = request.Offset+size, split.remaining-size
-	// The kernel ends the system call. An io_uring worker, or a thread without an ID, shows no other end of an untracked write.
-	if count < size || split.isUntracked && t.call.Kind != caller.KindWriteVector && !t.mayBeSplit() {
+	if count < size { // the kernel ends the system call
 		split.remaining = 0
 	}
 	return count, status
