@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/client"
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -142,7 +142,7 @@ func runConflict(t *testing.T, s *Server, c conflict, event string) {
 	for range files {
 		require.Equal(t, expectedErrno, <-results)
 	}
-	require.Less(t, time.Since(start), coherence.WritebackTimeout+time.Second)
+	require.Less(t, time.Since(start), recall.WritebackTimeout+time.Second)
 	resume()
 	for _, file := range files {
 		reply, err := waiter.Call(&protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Base: file.GetLastEntry().Node}})

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -45,7 +45,7 @@ func startLockCycle(t *testing.T, s *Server) (first, second scriptedClient, firs
 
 func TestDelayedCancellationCausesNoDeadlock(t *testing.T) {
 	for isCanceled, expected := range map[bool]unix.Errno{false: unix.EDEADLK, true: unix.EINTR} {
-		for _, delay := range []time.Duration{0, 3 * coherence.AnswerTimeout} {
+		for _, delay := range []time.Duration{0, 3 * recall.AnswerTimeout} {
 			runWithServer(t, func(t *testing.T, s *Server) {
 				first, second, firstWait, secondWait := startLockCycle(t, s)
 				recall := first.readReply().Recall
@@ -84,7 +84,7 @@ func TestUnconfirmedCycleEndsWithSession(t *testing.T) {
 	runWithServer(t, func(t *testing.T, s *Server) {
 		first, second, _, secondWait := startLockCycle(t, s)
 		go first.discardReplies()
-		time.Sleep(3 * coherence.AnswerTimeout)
+		time.Sleep(3 * recall.AnswerTimeout)
 		first.Send(&protocol.Request{Op: protocol.OpGoodbye, Tag: 3})
 		require.Zero(t, second.readResult(secondWait))
 	})
@@ -94,7 +94,7 @@ func TestSilentClientHidesNoOtherDeadlock(t *testing.T) {
 	runWithServer(t, func(t *testing.T, s *Server) {
 		first, second, _, secondWait := startLockCycle(t, s)
 		go first.discardReplies()
-		time.Sleep(3 * coherence.AnswerTimeout)
+		time.Sleep(3 * recall.AnswerTimeout)
 		third := connectMount(t, s, 3)
 		third.Send(third.lockByte(0, 1))
 		recall := third.readReply().Recall

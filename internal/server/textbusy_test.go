@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -57,7 +57,7 @@ func TestTextBusyCheckWaitsForReassertion(t *testing.T) {
 				synctest.Wait()
 				start := time.Now()
 				require.Equal(t, c.expected, other.call(c.conflicting))
-				require.LessOrEqual(t, time.Since(start), min(c.dropDuration, coherence.AnswerTimeout))
+				require.LessOrEqual(t, time.Since(start), min(c.dropDuration, recall.AnswerTimeout))
 			})
 		})
 	}

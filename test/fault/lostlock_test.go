@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/test/testcluster"
 	"nelmark.example/nelfs/test/workload"
 )
@@ -61,6 +61,6 @@ func TestLockClosedDuringOutageCausesNoConflict(t *testing.T) {
 	time.AfterFunc(500*time.Millisecond, func() { cluster.GetProxy(0, 0).SetBlocked(false, false) })
 	if err := unix.Flock(contender, unix.LOCK_EX|unix.LOCK_NB); err != nil { // on a slow host the holder may be too late
 		require.ErrorIs(t, err, unix.EWOULDBLOCK)
-		require.GreaterOrEqual(t, time.Since(start), coherence.AnswerTimeout)
+		require.GreaterOrEqual(t, time.Since(start), recall.AnswerTimeout)
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/test/testcluster"
 	"nelmark.example/nelfs/test/workload"
 )
@@ -191,7 +191,7 @@ func TestWriteAfterRestartWaitsForReaderThatHadPages(t *testing.T) {
 		cluster.ResumeNode("client1")
 	})
 	workload.MustGet(unix.Write(writer, []byte("x")))
-	if time.Since(start) < coherence.AnswerTimeout { // a later client counts as silent
+	if time.Since(start) < recall.AnswerTimeout { // a later client counts as silent
 		require.Equal(t, 3, workload.MustGet(unix.IoctlGetInt(reader, unix.TIOCINQ))) // FIONREAD
 	}
 }

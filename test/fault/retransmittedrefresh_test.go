@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -35,5 +35,5 @@ func TestRetransmittedAppendWaitsForRefresh(t *testing.T) {
 	writerProxy.ResetConnections()
 	writerProxy.SetBlocked(false, false)
 	require.NoError(t, <-result)
-	require.GreaterOrEqual(t, time.Since(start), coherence.AnswerTimeout)
+	require.GreaterOrEqual(t, time.Since(start), recall.AnswerTimeout)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/test/testcluster"
 	"nelmark.example/nelfs/test/workload"
 )
@@ -245,7 +245,7 @@ func TestRecallDuringReplayIsAnswered(t *testing.T) {
 	require.FileExists(t, m.cluster.GetMountPath(1, 0)+"/file")
 	result := make(chan error)
 	go func() { result <- m.writeFromOtherClient() }()
-	time.Sleep(coherence.PageLeaseTimeout + time.Second)
+	time.Sleep(recall.PageLeaseTimeout + time.Second)
 	m.cluster.ResumeNode("client0")
 	require.NoError(t, <-result)
 	m.requireContent("A......B")

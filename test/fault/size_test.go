@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/test/testcluster"
 	"nelmark.example/nelfs/test/workload"
 )
@@ -85,7 +85,7 @@ func TestClientWithoutOpenFileDelaysNoWriter(t *testing.T) {
 	duration := time.Since(start)
 	cluster.ResumeNode("client1")
 	require.NoError(t, err)
-	require.Less(t, duration, coherence.AnswerTimeout, "the write waited for a recall")
+	require.Less(t, duration, recall.AnswerTimeout, "the write waited for a recall")
 }
 
 // The writer has had no recall when it locks.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/mirror/treecopy"
+	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

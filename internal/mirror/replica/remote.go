@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"nelmark.example/nelfs/internal/mirror/treecopy"
+	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"nelmark.example/nelfs/internal/mirror/treecopy"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/protocol"

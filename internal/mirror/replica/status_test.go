@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/mirror/treecopy"
+	"nelmark.example/nelfs/internal/storage/treecopy"
 )
 
 func TestProgressNeverExceedsItsTotal(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"nelmark.example/nelfs/internal/mirror/treecopy"
+	"nelmark.example/nelfs/internal/storage/treecopy"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/sys/membuffer"
@@ -18,7 +18,7 @@ import (
 // permission check. It then gives up its locks and its slot, recalls, and starts again.
 
 // clientWaitTimeout bounds all of one call's waits for other clients. The call fails before its own client gives up.
-const clientWaitTimeout = coherence.OwnerTimeout
+const clientWaitTimeout = recall.OwnerTimeout
 
 // errMustRecall ends an attempt that has changed nothing. It is never a call's result.
 var errMustRecall = errors.New("the call must first recall from other clients")
@@ -77,12 +77,12 @@ func (c *Call) prepareClientWait() {
 	c.BeforeClientWait()
 	c.startDetachTimer(0)
 	if c.clientWait.deadline.IsZero() {
-		c.clientWait.deadline = time.Now().Add(max(clientWaitTimeout-max(0, c.Request.WaitTime), coherence.PageLeaseTimeout))
+		c.clientWait.deadline = time.Now().Add(max(clientWaitTimeout-max(0, c.Request.WaitTime), recall.PageLeaseTimeout))
 	}
 }
 
 // waitForRecalls returns the sessions that did not answer.
-func (c *Call) waitForRecalls(batch coherence.Batch) (unanswered []uint64) {
+func (c *Call) waitForRecalls(batch recall.Batch) (unanswered []uint64) {
 	if len(batch) == 0 {
 		return nil
 	}
@@ -107,7 +107,7 @@ func (v *Volume) drainReleases(call *Call, sessions []uint64) {
 	for _, id := range sessions {
 		state.drainedSessions[id] = true
 	}
-	batch := v.recalls.Start(coherence.Releases, protocol.FileID{}, sessions...)
+	batch := v.recalls.Start(recall.Releases, protocol.FileID{}, sessions...)
 	state.silentSessions = append(state.silentSessions, call.waitForRecalls(batch)...)
 }
 

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"nelmark.example/nelfs/internal/state/coherence"
 	"nelmark.example/nelfs/internal/state/hold"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -18,7 +18,7 @@ import (
 type Connection struct {
 	Session *session.Session
 	Account *hold.Account
-	Recalls *coherence.Client
+	Recalls *recall.Client
 	// LostPosition and Replay are for the Welcome.
 	LostPosition uint64
 	Replay       protocol.ReplayState

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -40,11 +40,11 @@ func (v *Volume) Evict(evicted *session.Session, isForced bool, administrator st
 // isAlive gives a client that already counts as silent the time to reconnect too.
 func (v *Volume) isAlive(probed *session.Session) bool {
 	reconnected := time.After(reconnectTimeout)
-	probe := v.recalls.Start(coherence.Releases, protocol.FileID{}, probed.ID)
-	unanswered := probe.Wait(time.Now().Add(coherence.AnswerTimeout))
+	probe := v.recalls.Start(recall.Releases, protocol.FileID{}, probed.ID)
+	unanswered := probe.Wait(time.Now().Add(recall.AnswerTimeout))
 	if len(unanswered) > 0 {
 		<-reconnected
-		unanswered = probe.Wait(time.Now().Add(coherence.AnswerTimeout))
+		unanswered = probe.Wait(time.Now().Add(recall.AnswerTimeout))
 	}
 	return len(unanswered) == 0 && v.recalls.GetClient(probed.ID) != nil
 }

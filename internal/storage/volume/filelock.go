@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
 	"nelmark.example/nelfs/internal/state/filelock"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -100,13 +100,13 @@ func (v *Volume) WaitForLock(ctx context.Context, call *Call) {
 // recall. Until then request is not in the deadlock graph, so this loop also finds the cycles that form later.
 func (v *Volume) waitForUnlock(ctx context.Context, request filelock.Held) error {
 	var recalledSessions []uint64
-	var batch coherence.Batch
+	var batch recall.Batch
 	for ctx.Err() == nil {
 		if err := v.fileLocks.Wait(ctx, request); !errors.Is(err, unix.EDEADLK) {
 			return err
 		}
 		if sessions := v.fileLocks.ListCycleSessions(request); !slices.Equal(sessions, recalledSessions) {
-			recalledSessions, batch = sessions, v.recalls.Start(coherence.Releases, protocol.FileID{}, sessions...)
+			recalledSessions, batch = sessions, v.recalls.Start(recall.Releases, protocol.FileID{}, sessions...)
 		}
 		intervalContext, cancel := context.WithTimeout(ctx, cycleCheckInterval)
 		confirmedSessions := batch.WaitForAnswers(intervalContext)

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -133,7 +133,7 @@ func (v *Volume) checkWriter(call *Call, file *tree.File) error {
 	if call.user == nil { // the database does not know the opener
 		call.user = &User{User: identity.User{Granted: request.Handle.Opener}}
 	}
-	v.recalls.Start(coherence.DirtyPages, file.ID, call.Session.ID)
+	v.recalls.Start(recall.DirtyPages, file.ID, call.Session.ID)
 	return nil
 }
 
@@ -168,7 +168,7 @@ func (v *Volume) recallStores(call *Call) {
 	}
 	id := file.ID
 	file.Close()
-	call.waitForRecalls(v.recalls.Start(coherence.Stores, id, v.pageOwners.get(id)))
+	call.waitForRecalls(v.recalls.Start(recall.Stores, id, v.pageOwners.get(id)))
 }
 
 // endPageOwnership needs no flush: whatever depends on it comes later in the log.

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -81,15 +81,15 @@ func (v *Volume) unlockPages(call *Call) {
 // recallPages waits until holders and the owner of file have written back and
 // dropped their pages. It gives ETIMEDOUT if one may still be using them.
 func (v *Volume) recallPages(call *Call, file protocol.FileID, holders []uint64) error {
-	var batch coherence.Batch
+	var batch recall.Batch
 	if owner := v.getOtherPageOwner(call, file); owner != 0 && v.mayHaveDirtyPages(record.PageOwner{File: file, Session: owner}) {
-		batch = v.recalls.Start(coherence.DirtyPages, file, owner)
+		batch = v.recalls.Start(recall.DirtyPages, file, owner)
 		holders = slices.DeleteFunc(holders, func(holder uint64) bool { return holder == owner })
 	}
-	return call.waitForPages(append(batch, v.recalls.Start(coherence.CleanPages, file, holders...)...))
+	return call.waitForPages(append(batch, v.recalls.Start(recall.CleanPages, file, holders...)...))
 }
 
-func (c *Call) waitForPages(batch coherence.Batch) error {
+func (c *Call) waitForPages(batch recall.Batch) error {
 	unanswered := c.waitForRecalls(batch)
 	if len(unanswered) > 0 {
 		return unix.ETIMEDOUT
@@ -282,5 +282,5 @@ func (v *Volume) invalidatePages(call *Call) error {
 	if request.Flags&protocol.FlagPageCache == 0 {
 		v.waitForUnknownPages(call, file)
 	}
-	return call.waitForPages(v.recalls.Start(coherence.CleanPages, file, call.Account.FindOthers(file, protocol.HoldPages)...))
+	return call.waitForPages(v.recalls.Start(recall.CleanPages, file, call.Account.FindOthers(file, protocol.HoldPages)...))
 }

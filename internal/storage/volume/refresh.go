@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/coherence"
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -55,7 +55,7 @@ func (p *plan) noteChanges() {
 }
 
 // startRefreshes recalls what a finished mutation has made stale, and does not wait.
-func (v *Volume) startRefreshes(call *Call, changes changeSet) (batch coherence.Batch) {
+func (v *Volume) startRefreshes(call *Call, changes changeSet) (batch recall.Batch) {
 	if call.Reply.Errno != 0 || call.Reply.Status != protocol.StatusExecuted {
 		return nil
 	}
@@ -63,7 +63,7 @@ func (v *Volume) startRefreshes(call *Call, changes changeSet) (batch coherence.
 		batch = v.startSizeRefreshes(call, changes.resize)
 	}
 	for _, directory := range changes.directories {
-		batch = append(batch, v.recalls.Start(coherence.Attributes, directory, call.findRefreshTargets(directory, moveFamily)...)...)
+		batch = append(batch, v.recalls.Start(recall.Attributes, directory, call.findRefreshTargets(directory, moveFamily)...)...)
 	}
 	return batch
 }

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/state/coherence"
 	"nelmark.example/nelfs/internal/state/filelock"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -135,7 +135,7 @@ func (v *Volume) sweepRefreshLog() {
 	if len(idle) == 0 {
 		return
 	}
-	isUnanswered := v.recalls.FindUnanswered(coherence.Attributes)
+	isUnanswered := v.recalls.FindUnanswered(recall.Attributes)
 	for _, logged := range idle {
 		ended := logged.held
 		ended.Lock.Type = protocol.Unlock
@@ -160,7 +160,7 @@ func (v *Volume) refreshReassertedFiles(connection *Connection, holds []protocol
 		}
 	}
 	for _, logged := range sortRefreshRecords(stale) {
-		v.recalls.Start(coherence.Attributes, logged.held.File, connection.Session.ID).Wait(time.Now()) // which marks it overdue
+		v.recalls.Start(recall.Attributes, logged.held.File, connection.Session.ID).Wait(time.Now()) // which marks it overdue
 	}
 }
 
@@ -177,10 +177,10 @@ func (v *Volume) repeatInheritedRefreshes(call *Call, isDuplicate bool) {
 			return !logged.isDirectory() || !logged.isInherited.Load()
 		})
 	}
-	var batch coherence.Batch
+	var batch recall.Batch
 	for _, logged := range inherited {
 		file := logged.held.File
-		batch = append(batch, v.recalls.Start(coherence.Attributes, file, call.findRefreshTargets(file, logged.held.Lock.Family)...)...)
+		batch = append(batch, v.recalls.Start(recall.Attributes, file, call.findRefreshTargets(file, logged.held.Lock.Family)...)...)
 	}
 	call.waitForRecalls(batch)
 	for _, logged := range inherited {

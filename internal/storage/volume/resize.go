@@ -3,7 +3,7 @@ package volume
 import (
 	"slices"
 
-	"nelmark.example/nelfs/internal/state/coherence"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -14,7 +14,7 @@ import (
 // which cannot be exact while another is in progress. So of writes that overlap,
 // only the last refreshes those clients. See journal/shared-log.md.
 //
-// Lock order: coherence.Client.mu, then resizeShard.mu.
+// Lock order: recall.Client.mu, then resizeShard.mu.
 
 // maxWriterRefreshCount is the most write-only clients that are told of a write.
 const maxWriterRefreshCount = 256
@@ -167,7 +167,7 @@ func (r *resize) leave() (mustRefreshWriters bool) {
 }
 
 // startSizeRefreshes follows the unlock of a successful resize.
-func (v *Volume) startSizeRefreshes(call *Call, r *resize) coherence.Batch {
+func (v *Volume) startSizeRefreshes(call *Call, r *resize) recall.Batch {
 	isWrite, reply := call.Request.Op == protocol.OpWrite, &call.Reply
 	hadStaleWriters := r.finishRunning(isWrite)
 	sessions := call.Account.FindOthers(r.file, protocol.HoldRead)
@@ -189,7 +189,7 @@ func (v *Volume) startSizeRefreshes(call *Call, r *resize) coherence.Batch {
 		}
 	}
 	r.publishSize(durableSize)
-	return v.recalls.Start(coherence.Attributes, r.file, sessions...)
+	return v.recalls.Start(recall.Attributes, r.file, sessions...)
 }
 
 func limitWriters(writers []uint64, isWrite bool) []uint64 {
@@ -201,7 +201,7 @@ func limitWriters(writers []uint64, isWrite bool) []uint64 {
 
 // endResize follows the wait for the call's own refreshes. It returns those for the
 // writes that have relied on this call meanwhile, or nil if it has run before.
-func (v *Volume) endResize(changes *changeSet) coherence.Batch {
+func (v *Volume) endResize(changes *changeSet) recall.Batch {
 	r := changes.resize
 	changes.resize = nil
 	if r == nil {
@@ -210,7 +210,7 @@ func (v *Volume) endResize(changes *changeSet) coherence.Batch {
 	if mustRefreshWriters := r.leave(); !mustRefreshWriters {
 		return nil
 	}
-	return v.recalls.Start(coherence.Attributes, r.file, limitWriters(v.holds.FindSessions(r.file, protocol.HoldWrite), true)...)
+	return v.recalls.Start(recall.Attributes, r.file, limitWriters(v.holds.FindSessions(r.file, protocol.HoldWrite), true)...)
 }
 
 // newRecallSender returns peer.SendRecall, with the file's size added to each refresh.

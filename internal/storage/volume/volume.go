@@ -16,9 +16,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/state/coherence"
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/hold"
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/orphan"
@@ -61,7 +61,7 @@ type Volume struct {
 	orphans       *orphan.Directory
 	reaper        *orphan.Reaper
 	holds         *hold.Table
-	recalls       coherence.Table
+	recalls       recall.Table
 	programUses   programUseTable
 	clock         fileClock
 	stampOrder    stampOrder

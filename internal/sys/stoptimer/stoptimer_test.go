@@ -45,7 +45,7 @@ func TestEveryProgramThatCanBlockHasTheTimer(t *testing.T) {
 	// These make no system call that waits for another thread or process.
 	nonblocking := []string{
 		"internal/cluster/config.test", "internal/dev/bench/histogram.test", "internal/dev/netdelay.test", "internal/sys/metrics.test",
-		"internal/state/coherence.test", "internal/state/filelock.test", "internal/sys/bootclock.test", "internal/wire/codec.test",
+		"internal/state/recall.test", "internal/state/filelock.test", "internal/sys/bootclock.test", "internal/wire/codec.test",
 		"internal/wire/protocol.test", "internal/sys/membuffer.test", "internal/dev/knownissues", "internal/dev/knownissues.test",
 		"internal/dev/bench/cproject.test", // It waits only for a compiler, which ends by itself.
 	}

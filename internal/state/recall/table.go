@@ -1,4 +1,4 @@
-// Package coherence recalls what clients' kernels keep of files, and decides how
+// Package recall recalls what clients' kernels keep of files, and decides how
 // long a call waits for another client. See journal/coherence.md.
 //
 // Invariants:
@@ -13,7 +13,7 @@
 //     session slot or a volume token, since the answer may need any of them.
 //
 // Lock order: Table.mu, then Client.mu.
-package coherence
+package recall
 
 import (
 	"sync"
