@@ -157,7 +157,7 @@ func (c *Credentials) Dial(ctx context.Context, server config.Endpoint, delay ti
 	c.useTickets(tlsConfig)
 	connection, err := rpc.StartTLS(ctx, netdelay.Wrap(socket, delay), tlsConfig)
 	if isInternalErrorAlert(err) && len(protocols) == 0 && rpc.GetNoticeHandler(ctx) != nil {
-		err = fmt.Errorf("%w, with which the first release refuses newer mounts; upgrade and restart that server", err)
+		err = fmt.Errorf("%w, with which release 1c02a8f refuses newer mounts; upgrade that server to release 06d6d31 first", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", server.Address, err)
