@@ -30,6 +30,8 @@ type Options struct {
 	AllowUnsafeFileSystem bool
 	Lease                 time.Duration // 0 selects DefaultLease
 	Logger                *slog.Logger  // nil selects slog.Default
+	// GetLease, unless it is nil or returns zero, replaces Lease. It is called at each tick.
+	GetLease func() time.Duration
 	// OnForeignChange is told of each change that another process makes in the
 	// export directory. If it is nil, there must be none while the volume is open.
 	OnForeignChange func(treewatch.Report)
@@ -65,6 +67,14 @@ func (o *Options) setDefaults() {
 	if o.Clock == nil {
 		o.Clock = readBootClock
 	}
+}
+
+// getSessionLease returns how long a silent session lasts.
+func (o *Options) getSessionLease() time.Duration {
+	if o.GetLease == nil {
+		return o.Lease
+	}
+	return cmp.Or(o.GetLease(), o.Lease)
 }
 
 // readBootClock, unlike Go's monotonic clock, advances while the machine is suspended.

@@ -95,7 +95,7 @@ func (v *Volume) ageLeases(tick int) []*session.Session {
 	if tick%leaseSlowdown != 0 && v.ReadClock() < time.Duration(v.progress.slowLeaseEnd.Load()) {
 		return nil
 	}
-	return v.sessions.Tick(int64(v.options.Lease / tickInterval))
+	return v.sessions.Tick(int64(v.options.getSessionLease() / tickInterval))
 }
 
 // noteProgress follows each completed I/O step of a call that may take many seconds.

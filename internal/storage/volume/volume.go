@@ -265,8 +265,9 @@ func (v *Volume) stop(cause error) {
 // ReadClock returns the clock that deadlines refer to.
 func (v *Volume) ReadClock() time.Duration { return v.options.Clock() }
 
-// GetLease returns how long a silent session lasts.
-func (v *Volume) GetLease() time.Duration { return v.options.Lease }
+// GetLease returns the lease for a Welcome, from which the client derives its ping interval.
+// It is at most DefaultLease, since Options.GetLease may shorten the lease of a connected client.
+func (v *Volume) GetLease() time.Duration { return min(v.options.getSessionLease(), DefaultLease) }
 
 func (v *Volume) runTicks() {
 	ticker := time.NewTicker(tickInterval)
