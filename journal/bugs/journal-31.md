@@ -18,16 +18,22 @@ The copy refused such files, since the flags stop even root from changing them. 
 
 The flags are fixed. A round clears them on each file that it changes, and sets the primary's at its end; `volume compare` checks them. Setting all at the end of the copy would have run while the primary waits for the standby.
 
-Project IDs and quota limits are still not copied. Both belong to a file system, which other volumes share. Project 7 on the standby's disk may be another volume's, and the first release's manual lets each server have its own, so a copy would replace working quotas and charge files to the wrong project. So set them on both servers.
+Project IDs were left out at first, because project 7 on the standby's disk may be another volume's. `volume move` then reset 42 to 0 without a word. A catch-up now copies the ID and the flags `S`, `A`, `d` and `P`, and `volume compare` checks them.
 
-That remedy had a bug of its own, which is fixed. A catch-up failed for good with EXDEV if it had to move a file into a project, or out of one while the state directory had another. The file now takes its directory's project. A symlink or special file, whose project no ioctl can set, still fails it on ext4, with the remedy.
+- **Another volume's ID** is refused. Before it sets an ID that the replica does not have, the copy reads the projects of all directories on that mount, once. `quotactl` would answer at once, but only with accounting on, and it cannot say whose inodes it counts. `XFS_IOC_BULKSTAT` is faster than the walk, but ext4 lacks it. Two copies that start together see each other through a table in the server.
+- **Symlinks and special files** get their project only at their creation. With project 0 in a project's directory, the standby refused a rename that the primary allowed. The copy now removes them when it gives a directory a project, and creates them again.
+- **Standbys of 06d6d31** have unchanged files without projects, which the ctime rule would skip. Listings therefore carry the settings, at the cost of an open and an ioctl for each file on both sides. No data is read again.
+- Sending the directory's settings with its listing, so that they precede its entries, was built and removed: no test could tell the difference, since each new entry is updated anyway.
+
+What remains: `FS_IOC_FSSETXATTR` raises no fanotify event, so a change on the primary's tree reaches a standby that is in sync only at its next catch-up. Quota limits are not copied. A quota command that goes through the log would end both.
 
 ## Test
 
-In `internal/mirror/replica`: `TestCatchUpCopiesAppendOnlyAndImmutableFiles` and `TestCatchUpMovesFilesIntoAndOutOfProjects`. `TestCatchUpDoesNotCopyProjectIDs` shows what remains. `failover_drops_project_id.py` shows it after a switch, and is expected to fail.
+In `internal/mirror/replica`: `TestCatchUpCopiesAppendOnlyAndImmutableFiles`, and those of `project_test.go`. Removing the refusal, the renewal of symlinks or the update of unchanged files fails one each. `failover_drops_project_id.py` passes. `TestVerifyReportsProjectsAndFlags` asserts what remains. No test sets a project on ext4, which needs a kernel with quota formats.
 
 ## Known issue
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Backups, restores and failover | error or delay | A failover | Quotas and project IDs end, since they are not mirrored | Set them on both servers |
+| Backups, restores and failover | error or delay | A failover or `volume move` | Quota limits end, since they belong to the disk | Set them on both servers |
+| Backups, restores and failover | wrong answer | A project ID or inode flag is changed on the primary's tree, and the volume fails over before the standby's next catch-up | Both replicas have the old value | [Restart the standby's server](../../docs/mirroring.md#projects) after the change |

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=journal-31 set=long expected=project_id=0
+# reproduction: bug=journal-31 set=long expected=pass
 """A directory's project ID is absent from the replica that serves after a switch. CONTROL=1 omits the switch."""
 from deployment import IS_CONTROL, run_command, run_script
 

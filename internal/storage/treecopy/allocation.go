@@ -13,13 +13,11 @@ import (
 // A copy has disk space wherever the source has, so that a write into preallocated
 // space still succeeds after a failover. Only the data decides where holes are punched.
 
-// From include/uapi/linux/fiemap.h and fs.h.
+// From include/uapi/linux/fiemap.h.
 const (
-	mapExtentsRequest    = 0xc020660b // FS_IOC_FIEMAP
-	getAttributesRequest = 0x801c581f // FS_IOC_FSGETXATTR
-	lastExtentFlag       = 0x1        // FIEMAP_EXTENT_LAST
-	inlineExtentFlag     = 0x200      // FIEMAP_EXTENT_DATA_INLINE
-	preallocatedFlag     = 0x2        // FS_XFLAG_PREALLOC
+	mapExtentsRequest = 0xc020660b // FS_IOC_FIEMAP
+	lastExtentFlag    = 0x1        // FIEMAP_EXTENT_LAST
+	inlineExtentFlag  = 0x200      // FIEMAP_EXTENT_DATA_INLINE
 )
 
 // extentMap is struct fiemap.
@@ -38,11 +36,11 @@ type extentMap struct {
 func (t *Tree) listAllocated(file *tree.File, within Range) (allocated []Range, _ error) {
 	// XFS speculatively allocates beyond the end of a growing file, and frees that later.
 	if size := file.Attributes.Size; within.End > size && t.GetFileSystemType() == unix.XFS_SUPER_MAGIC {
-		var attributes fileAttributes
-		if err := controlFile(file, getAttributesRequest, unsafe.Pointer(&attributes)); err != nil {
-			return nil, fmt.Errorf("FS_IOC_FSGETXATTR: %w", err)
+		attributes, err := readFileAttributes(file)
+		if err != nil {
+			return nil, err
 		}
-		if attributes[0]&preallocatedFlag == 0 {
+		if attributes.flags&preallocatedFlag == 0 {
 			within.End = size
 		}
 	}

@@ -33,6 +33,7 @@ const (
 type Summary struct {
 	Attributes      protocol.Attributes
 	Protection      Protection
+	Settings        Settings
 	Xattrs, Content Digest // the content is its data, its entries with their IDs, or its target
 	ChangeTime      protocol.Timestamp
 }
@@ -61,6 +62,11 @@ func (t *Tree) summarizeFile(id protocol.FileID) (Summary, error) {
 	}}
 	if !own.IsDirectory() {
 		s.Attributes.Size, s.Attributes.LinkCount = own.Size, own.LinkCount
+	}
+	if hasSettings(own) {
+		if s.Settings, err = readSettings(file); err != nil {
+			return s, err
+		}
 	}
 	_, xattrs, err := t.readXattrs(file)
 	if err != nil {
@@ -168,6 +174,9 @@ func (s *Summary) describeDifference(own *Summary) string {
 	}
 	if s.Protection != own.Protection {
 		parts = append(parts, fmt.Sprintf("%v on the primary and %v on the standby", s.Protection, own.Protection))
+	}
+	if s.Settings.differsFrom(own.Settings) {
+		parts = append(parts, fmt.Sprintf("%v on the primary and %v on the standby", s.Settings, own.Settings))
 	}
 	if s.Xattrs != own.Xattrs {
 		parts = append(parts, "extended attributes differ")

@@ -63,7 +63,8 @@ type Copier struct {
 	backlog       Changes       // changes that wait, merged, until the earlier ones have left their queue
 	fileLocks     keylock.Table // held from the read of a file to the end of its update
 	protections   sync.Map      // by file ID: the Protection to set at the round's end
-	dropped       sync.Map      // the IDs of large files; see dropCachedData
+	projects      projectSurvey
+	dropped       sync.Map // the IDs of large files; see dropCachedData
 
 	mu             sync.Mutex                             // guards the names in the tree, and these fields
 	directoryTimes map[protocol.FileID]protocol.Timestamp // the source's mtimes of the visited directories
@@ -135,7 +136,7 @@ func (q *queue) run(ctx context.Context) error {
 // NewCopier starts a copy into t, whose root has the source's root ID. t must be synced.
 func NewCopier(t *Tree, options Options) (*Copier, error) {
 	c := &Copier{
-		Options: options, tree: t, directoryTimes: map[protocol.FileID]protocol.Timestamp{},
+		Options: options, tree: t, projects: projectSurvey{tree: t}, directoryTimes: map[protocol.FileID]protocol.Timestamp{},
 		touched: map[protocol.FileID]bool{}, compared: map[protocol.FileID]bool{},
 	}
 	c.scan.limiter, c.changes.limiter = rate.NewLimiter(rate.Limit(options.BytesPerSecond), maxReadSize), rate.NewLimiter(rate.Inf, 0)

@@ -121,7 +121,7 @@ func (c *Copier) copyEntry(q *queue, directoryID protocol.FileID, directory *tre
 		if err := c.detach(directory, &present); err != nil || entry.ID == (protocol.FileID{}) {
 			return err
 		}
-		if present.Attributes, err = c.attach(directory, entry); err != nil {
+		if present.Attributes, present.Settings, err = c.attach(directory, entry); err != nil {
 			return err
 		}
 		if err := c.OnStep("entry-copied"); err != nil {
@@ -134,13 +134,13 @@ func (c *Copier) copyEntry(q *queue, directoryID protocol.FileID, directory *tre
 		present.Attributes = protocol.Attributes{} // no copy could open it
 	}
 	if entry.ID != (protocol.FileID{}) {
-		c.visit(q, entry, &present.Attributes)
+		c.visit(q, entry, &present.Attributes, present.Settings)
 	}
 	return nil
 }
 
 // visit schedules the work on a file that has its name here. own is zero for a new file.
-func (c *Copier) visit(q *queue, entry *Entry, own *protocol.Attributes) {
+func (c *Copier) visit(q *queue, entry *Entry, own *protocol.Attributes, ownSettings Settings) {
 	source, isNew := &entry.Attributes, own.Mode == 0
 	if _, isVisited := c.directoryTimes[entry.ID]; !isNew && (isVisited || c.compared[entry.ID]) {
 		return
@@ -158,6 +158,9 @@ func (c *Copier) visit(q *queue, entry *Entry, own *protocol.Attributes) {
 		own.Mode == source.Mode && own.UID == source.UID && own.GID == source.GID &&
 		(source.IsDirectory() || own.Size == source.Size && own.ModifyTime == source.ModifyTime) {
 		c.Progress.ByteCount.Add(source.Size)
+		if entry.Settings.differsFrom(ownSettings) { // 06d6d31 did not copy them
+			c.pushUpdate(q, entry.ID, Range{})
+		}
 		return
 	}
 	if source.Size > maxReadSize && !source.IsDirectory() {
@@ -170,30 +173,33 @@ func (c *Copier) visit(q *queue, entry *Entry, own *protocol.Attributes) {
 var errCycle = errors.New("the move would make a cycle")
 
 // attach gives the entry's file its name, which is absent. It returns the file's
-// earlier attributes, which are zero if it had to be created.
-func (c *Copier) attach(directory *tree.File, entry *Entry) (own protocol.Attributes, _ error) {
+// earlier attributes and settings, which are zero if it had to be created.
+func (c *Copier) attach(directory *tree.File, entry *Entry) (own protocol.Attributes, settings Settings, _ error) {
 	if err := c.unprotectFile(directory); err != nil {
-		return own, err
+		return own, settings, err
 	}
 	file, err := c.tree.OpenFile(entry.ID, unix.O_PATH)
 	if errors.Is(err, unix.ESTALE) {
-		return own, c.create(directory, entry)
+		return own, settings, c.create(directory, entry)
 	} else if err != nil {
-		return own, err
+		return own, settings, err
 	}
 	defer file.Close()
 	switch err := c.unprotectFile(file); {
 	case err != nil:
-		return own, err
+		return own, settings, err
 	case file.Attributes.LinkCount == 0: // removed by this copy or an earlier one
-		return own, c.create(directory, entry)
+		return own, settings, c.create(directory, entry)
 	}
 	if alias := (tree.Alias{ID: file.ID, KernelID: file.KernelID}); !c.tree.Aliases.IsBound(alias) {
 		if err := c.bindAlias(alias); err != nil {
-			return own, err
+			return own, settings, err
 		}
 	}
-	return file.Attributes, c.tree.moveIntoProject(file, directory, func() error {
+	if settings, err = reopenAndReadSettings(file); err != nil {
+		return own, settings, err
+	}
+	return file.Attributes, settings, c.moveIntoProject(directory, func() error {
 		if file.Attributes.IsDirectory() {
 			return c.moveDirectory(file, directory, entry.Name)
 		}

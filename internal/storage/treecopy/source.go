@@ -58,6 +58,7 @@ type Entry struct {
 	Attributes protocol.Attributes
 	LinkTarget []byte
 	Protection Protection
+	Settings   Settings
 	kernelID   protocol.FileID // it is not sent
 }
 
@@ -77,6 +78,7 @@ type Content struct {
 	IsGone     bool
 	Attributes protocol.Attributes
 	Protection Protection
+	Settings   Settings
 	Xattrs     map[string][]byte
 	XattrNames []string // in the file system's order
 	Extents    []Extent
@@ -237,6 +239,8 @@ func (t *Tree) describeEntry(directory *tree.File, name string) (Entry, error) {
 	entry.Protection, entry.kernelID = getProtection(file), file.KernelID
 	if entry.ID, entry.Attributes = file.ID, file.Attributes; err == nil && file.Attributes.GetType() == unix.S_IFLNK {
 		entry.LinkTarget, err = file.ReadLink()
+	} else if err == nil {
+		entry.Settings, err = reopenAndReadSettings(file)
 	}
 	return entry, err
 }
@@ -249,6 +253,11 @@ func (t *Tree) Read(request *ReadRequest, content *Content) error {
 	}
 	defer file.Close()
 	content.Attributes, content.Protection, content.NextOffset = file.Attributes, getProtection(file), request.End
+	if hasSettings(&file.Attributes) {
+		if content.Settings, err = readSettings(file); err != nil {
+			return err
+		}
+	}
 	if content.XattrNames, content.Xattrs, err = t.readXattrs(file); err != nil || file.Attributes.GetType() != unix.S_IFREG {
 		return err
 	}

@@ -23,7 +23,7 @@ func (c *Copier) pushUpdate(q *queue, id protocol.FileID, data Range) {
 				return err
 			}
 		}
-		content, err := c.updateFile(ReadRequest{File: id, Offset: data.Offset, End: data.End})
+		content, err := c.updateFile(ctx, ReadRequest{File: id, Offset: data.Offset, End: data.End})
 		if err != nil {
 			return c.postponeUpdate(id, err, func() { c.postponed.AddFile(id, data) })
 		}
@@ -40,8 +40,8 @@ func (c *Copier) pushUpdate(q *queue, id protocol.FileID, data Range) {
 
 // pushAllocation is pushUpdate for a range whose data has not changed.
 func (c *Copier) pushAllocation(q *queue, id protocol.FileID, allocated Range) {
-	q.push(func(context.Context, *queue) error {
-		if _, err := c.updateFile(ReadRequest{File: id, Offset: allocated.Offset, End: allocated.End, OmitsData: true}); err != nil {
+	q.push(func(ctx context.Context, _ *queue) error {
+		if _, err := c.updateFile(ctx, ReadRequest{File: id, Offset: allocated.Offset, End: allocated.End, OmitsData: true}); err != nil {
 			return c.postponeUpdate(id, err, func() { c.postponed.AddAllocation(id, allocated) })
 		}
 		return nil
@@ -64,7 +64,7 @@ func (c *Copier) openForUpdate(id protocol.FileID) (*tree.File, error) {
 }
 
 // updateFile returns an empty Content if either tree lacks the file.
-func (c *Copier) updateFile(request ReadRequest) (content Content, _ error) {
+func (c *Copier) updateFile(ctx context.Context, request ReadRequest) (content Content, _ error) {
 	id := request.File
 	lock := keylock.Request{Key: keylock.Key{Inode: id.Inode}, Mode: keylock.Exclusive}
 	c.fileLocks.Lock(lock)
@@ -91,6 +91,9 @@ func (c *Copier) updateFile(request ReadRequest) (content Content, _ error) {
 		return Content{}, err
 	}
 	c.expectProtection(id, content.Protection)
+	if err := c.updateSettings(ctx, file, content.Settings); err != nil {
+		return content, err
+	}
 	if content.Attributes.IsDirectory() {
 		c.mu.Lock()
 		if _, isVisited := c.directoryTimes[id]; isVisited {
