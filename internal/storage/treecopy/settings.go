@@ -44,10 +44,10 @@ type Settings struct {
 }
 
 func (s Settings) String() string {
-	letters := ""
+	var letters []byte
 	for index, flag := range []uint32{synchronousFlag, noAccessTimeFlag, noDumpFlag, projectInheritFlag} {
 		if s.Flags&flag != 0 {
-			letters += "SAdP"[index : index+1]
+			letters = append(letters, "SAdP"[index])
 		}
 	}
 	return fmt.Sprintf("project %d with flags %q", s.ProjectID, letters)
