@@ -36,6 +36,9 @@ func TestUnsafeFileSystemIsRefused(t *testing.T) {
 		"nobarrier": func(t *testing.T, m *machine.Machine) {
 			require.NoError(t, errors.Join(m.Image.Unmount(), m.Image.Mount("nobarrier")))
 		},
+		"data=writeback": func(t *testing.T, m *machine.Machine) {
+			require.NoError(t, errors.Join(m.Image.Unmount(), m.Image.Mount("data=writeback")))
+		},
 		"tmpfs": func(_ *testing.T, m *machine.Machine) {
 			m.Options.ExportDirectory, m.Options.StateDirectory = m.Image.Path+".export", m.Image.Path+".state"
 			m.Options.AllowUnsafeFileSystem = true

@@ -147,6 +147,10 @@ func checkExt4(directory string) error {
 	if slices.Contains(strings.Fields(string(options)), "nobarrier") {
 		return errors.New("ext4 is mounted with nobarrier; remount it with barrier")
 	}
+	// Its journal can commit a new block before that block's data, which recovery takes for the file's own.
+	if slices.Contains(strings.Fields(string(options)), "data=writeback") {
+		return errors.New("ext4 is mounted with data=writeback, so a file can have another's old data after a power loss; unmount it, and mount it with data=ordered")
+	}
 	device, err := os.Open(filepath.Join("/dev", name))
 	if err != nil {
 		return err
