@@ -65,6 +65,7 @@ func (c *Coordinator) Configure(clusterMap config.ClusterMap) {
 			}
 			return newClient(endpoint, nil, func(ctx context.Context) (net.Conn, error) { return c.dial(ctx, endpoint, pki.ProtocolEtcdClient) })
 		})
+		c.pool.isExternal = len(clusterMap.Coordinators) == 0
 	}
 	// A member that is no longer listed keeps voting until etcd has removed it.
 	if len(clusterMap.Coordinators) == 0 && c.member != nil {

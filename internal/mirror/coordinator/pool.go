@@ -29,10 +29,11 @@ var errNoEtcd = errors.New("the cluster map has neither coordinators nor etcd_en
 
 // pool has one client for each member of etcd.
 type pool struct {
-	endpoints []string
-	clients   []*clientv3.Client
-	preferred atomic.Int64 // the index of the client that answered last
-	err       error        // why there are no clients
+	endpoints  []string
+	isExternal bool // nelfs does not run the members
+	clients    []*clientv3.Client
+	preferred  atomic.Int64 // the index of the client that answered last
+	err        error        // why there are no clients
 }
 
 // newClient connects in the background. With a nil dial, endpoint is a URL.

@@ -61,13 +61,11 @@ type storedRecord struct {
 // write. After any other error, its write may still land until the next one does.
 func (c *Coordinator) UpdateRecord(ctx context.Context, key string, change func(*Record) error) (Record, error) {
 	key = recordPrefix + key
-	read, err := callAny(ctx, c.getPool(), func(ctx context.Context, client *clientv3.Client) (*clientv3.GetResponse, error) {
-		return client.Get(ctx, key)
-	})
+	pairs, err := readKey(ctx, c.getPool(), key)
 	if err != nil {
 		return Record{}, err
 	}
-	for pairs := read.Kvs; ; {
+	for {
 		current, revision, err := decodeRecord(pairs)
 		if err != nil {
 			return Record{}, fmt.Errorf("etcd key %s: %w", key, err)
@@ -91,6 +89,28 @@ func (c *Coordinator) UpdateRecord(ctx context.Context, key string, change func(
 		}
 		pairs = swap.Responses[0].GetResponseRange().Kvs
 	}
+}
+
+// readKey returns the value that key had at some instant during the call.
+//
+// Before 3.4.42, 3.5.28 and 3.6.9, etcd can answer a Get with a stale value after a member has paused.
+// So an external etcd, whose version is not ours to choose, gets a transaction instead. Its Put never
+// runs, but makes etcd order it in the Raft log.
+func readKey(ctx context.Context, p *pool, key string) ([]*mvccpb.KeyValue, error) {
+	return callAny(ctx, p, func(ctx context.Context, client *clientv3.Client) ([]*mvccpb.KeyValue, error) {
+		if !p.isExternal {
+			read, err := client.Get(ctx, key)
+			if err != nil {
+				return nil, err
+			}
+			return read.Kvs, nil
+		}
+		reply, err := client.Txn(ctx).If(clientv3.Compare(clientv3.Version(key), "<", 0)).Then(clientv3.OpPut(key, "")).Else(clientv3.OpGet(key)).Commit()
+		if err != nil {
+			return nil, err
+		}
+		return reply.Responses[0].GetResponseRange().Kvs, nil
+	})
 }
 
 func decodeRecord(pairs []*mvccpb.KeyValue) (_ Record, revision int64, err error) {
