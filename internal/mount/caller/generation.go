@@ -65,17 +65,18 @@ func classifyCalls() (classes [classCount]callClass) {
 }
 
 // CredentialGeneration is zero if it is unknown. It can repeat after a billion system calls of one thread.
-type CredentialGeneration uint32
+type CredentialGeneration uint64
 
 // GetCredentialGeneration returns the same nonzero value twice only if the thread has neither
 // exited nor entered one of credentialCalls in between. Any goroutine may call it, at any time.
+// It also changes when the kernel skips a program, for any thread.
 func (t *Thread) GetCredentialGeneration() CredentialGeneration {
 	tracker, err := getTracker()
 	if err != nil {
 		return 0
 	}
 	if state := tracker.threads[t.id].state.Load(); state&stateStable != 0 {
-		return CredentialGeneration(state)
+		return CredentialGeneration(tracker.entrySkips.readCount()+tracker.endSkips.readCount())<<32 | CredentialGeneration(state)
 	}
 	return 0
 }
@@ -91,7 +92,7 @@ func GetRootGeneration() RootGeneration {
 		return 0
 	}
 	if changes := tracker.rootChanges.Load(); uint32(changes) == 0 {
-		return RootGeneration(changes | 1)
+		return RootGeneration(changes|1) + RootGeneration(tracker.entrySkips.readCount())<<32
 	}
 	return 0
 }

@@ -9,12 +9,13 @@ import (
 	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/sharedbpf"
 )
 
 const entryTracepoint = "sys_enter"
 
-// rawTracepoints has entryTracepoint last, so that no thread becomes stable before its exit can be seen.
-var rawTracepoints = []string{"sched_process_exit", "sched_process_exec", entryTracepoint}
+var endTracepoints = []string{"sched_process_exit", "sched_process_exec"}
 
 // Offsets in trackerMemory and threadRecord.
 const (
@@ -36,9 +37,9 @@ const (
 )
 
 // attachPrograms creates the map, and loads and attaches the programs.
-func attachPrograms() (links []link.Link, _ error) {
+func attachPrograms(name string) (links []link.Link, _ error) {
 	trackerMap, err := ebpf.NewMap(&ebpf.MapSpec{
-		Name: programName, Type: ebpf.Array, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(trackerMemory{})), MaxEntries: 1, Flags: unix.BPF_F_MMAPABLE,
+		Name: name, Type: ebpf.Array, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(trackerMemory{})), MaxEntries: 1, Flags: unix.BPF_F_MMAPABLE,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("create a BPF map: %w", err)
@@ -50,30 +51,36 @@ func attachPrograms() (links []link.Link, _ error) {
 	}
 	memory.classes = classifyCalls()
 	_ = unix.MunmapPtr(unsafe.Pointer(memory), unsafe.Sizeof(*memory)) // fails only for an invalid range
-	for _, tracepoint := range rawTracepoints {
-		attached, err := attachRawProgram(tracepoint, trackerMap.FD())
+	links, err = attachRawProgram(name, trackerMap.FD(), assembleEndClassification(), endTracepoints...)
+	if err != nil {
+		return nil, err
+	}
+	// This one is last, so that no thread becomes stable before its exit can be seen.
+	entryLinks, err := attachRawProgram(name, trackerMap.FD(), assembleCallClassification(trackerMap.FD()), entryTracepoint)
+	if err != nil {
+		sharedbpf.CloseLinks(links)
+		return nil, err
+	}
+	return append(links, entryLinks...), nil
+}
+
+func attachRawProgram(name string, mapDescriptor int, classification asm.Instructions, tracepoints ...string) (links []link.Link, _ error) {
+	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.RawTracepoint, Instructions: slices.Concat(
+		assemblePrologue(mapDescriptor), assembleCallEnd(mapDescriptor), classification, assembleStateUpdate(mapDescriptor),
+	)})
+	if err != nil {
+		return nil, fmt.Errorf("load a BPF program: %w", err)
+	}
+	defer program.Close()
+	for _, tracepoint := range tracepoints {
+		attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: program})
 		if err != nil {
-			closeLinks(links)
+			sharedbpf.CloseLinks(links)
 			return nil, fmt.Errorf("attach a BPF program to tracepoint %s: %w", tracepoint, err)
 		}
 		links = append(links, attached)
 	}
 	return links, nil
-}
-
-func attachRawProgram(tracepoint string, mapDescriptor int) (link.Link, error) {
-	classification := assembleEndClassification()
-	if tracepoint == entryTracepoint {
-		classification = assembleCallClassification(mapDescriptor)
-	}
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: programName, Type: ebpf.RawTracepoint, Instructions: slices.Concat(
-		assemblePrologue(mapDescriptor), assembleCallEnd(mapDescriptor), classification, assembleStateUpdate(mapDescriptor),
-	)})
-	if err != nil {
-		return nil, err
-	}
-	defer program.Close()
-	return link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: program})
 }
 
 func assemblePrologue(mapDescriptor int) asm.Instructions {

@@ -1,16 +1,16 @@
 package caller
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/sharedbpf"
 )
 
 // BPF programs on the system call tracepoint keep a few words for each thread in a map, which
@@ -18,8 +18,7 @@ import (
 // they run for every system call. See journal/system-call-boundary.md and journal/upcall-checks.md.
 
 const (
-	maxThreadCount      = 1 << 22    // PID_MAX_LIMIT
-	initialPIDNamespace = 0xeffffffc // PROC_PID_INIT_INO
+	maxThreadCount = 1 << 22 // PID_MAX_LIMIT
 	// programName must change with the meaning of trackerMemory, since mounts of two versions can share a host.
 	programName = "nelfs_threads_5"
 )
@@ -45,94 +44,28 @@ type threadRecord struct {
 
 type tracker struct {
 	*trackerMemory
-	links []link.Link // keep the programs attached until the process exits
-	mapID ebpf.MapID
+	programs *sharedbpf.Set // stay attached until the process exits
+	// entrySkips counts for the program on entryTracepoint, and endSkips for the others.
+	entrySkips, endSkips skipCounter
 }
 
-var getTracker = sync.OnceValues(func() (*tracker, error) {
-	var namespace unix.Stat_t
-	if err := unix.Stat("/proc/self/ns/pid", &namespace); err != nil {
-		return nil, fmt.Errorf("stat /proc/self/ns/pid: %w", err)
-	}
-	if namespace.Ino != initialPIDNamespace { // the program sees only that namespace's thread IDs
-		return nil, errors.New("this process is not in the host's PID namespace")
-	}
-	if found, err := joinPrograms(); !errors.Is(err, errNoProgram) {
-		return found, err
-	}
-	links, err := attachPrograms()
+var getTracker = sync.OnceValues(func() (*tracker, error) { return joinTracker(programName) })
+
+func joinTracker(name string) (*tracker, error) {
+	set, err := sharedbpf.JoinPrograms(sharedbpf.Specification{
+		Name: name, LinkCount: len(endTracepoints) + 1, Attach: func() ([]link.Link, error) { return attachPrograms(name) },
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer closeLinks(links)
-	return joinPrograms() // another process may have attached one first
-})
-
-var errNoProgram = errors.New("the BPF program " + programName + " is not attached")
-
-// joinPrograms returns a tracker for the programs that were first to be
-// attached to all of rawTracepoints.
-func joinPrograms() (*tracker, error) {
-	for {
-		if found, err := searchLinks(); !errors.Is(err, unix.EAGAIN) {
-			return found, err
-		}
-		time.Sleep(time.Millisecond) // another process is creating a link
-	}
-}
-
-func searchLinks() (*tracker, error) {
-	linksByMap := map[ebpf.MapID][]link.Link{}
-	var iterator link.Iterator
-	defer func() {
-		iterator.Close()
-		for _, links := range linksByMap {
-			closeLinks(links)
-		}
-	}()
-	for iterator.Next() {
-		mapID, err := getMapID(iterator.Link)
-		if err != nil {
-			return nil, fmt.Errorf("inspect BPF link %d: %w", iterator.ID, err)
-		}
-		if mapID == 0 {
-			continue
-		}
-		linksByMap[mapID] = append(linksByMap[mapID], iterator.Take())
-		if links := linksByMap[mapID]; len(links) == len(rawTracepoints) {
-			memory, err := openMemory(mapID)
-			if err != nil {
-				return nil, fmt.Errorf("map BPF map %d: %w", mapID, err)
-			}
-			delete(linksByMap, mapID)
-			return &tracker{memory, links, mapID}, nil
-		}
-	}
-	if err := iterator.Err(); err != nil {
-		return nil, fmt.Errorf("list BPF links: %w", err)
-	}
-	return nil, errNoProgram
-}
-
-// getMapID returns 0 if candidate attaches another program.
-func getMapID(candidate link.Link) (ebpf.MapID, error) {
-	linkInfo, err := candidate.Info()
-	if err != nil || linkInfo.Type != link.RawTracepointType {
-		return 0, nil //nolint:nilerr // only links of other types can be unknown to the library
-	}
-	program, err := ebpf.NewProgramFromID(linkInfo.Program)
+	memory, err := openMemory(set.MapIDs[0])
 	if err != nil {
-		return 0, err
+		set.Close()
+		return nil, fmt.Errorf("map BPF map %d: %w", set.MapIDs[0], err)
 	}
-	defer program.Close()
-	info, err := program.Info()
-	if err != nil {
-		return 0, err
-	}
-	if mapIDs, _ := info.MapIDs(); info.Name == programName && len(mapIDs) == 1 {
-		return mapIDs[0], nil
-	}
-	return 0, nil
+	joined, entryIndex := &tracker{trackerMemory: memory, programs: set}, len(set.Programs)-1
+	joined.entrySkips.programs, joined.endSkips.programs = set.Programs[entryIndex:], set.Programs[:entryIndex]
+	return joined, nil
 }
 
 func openMemory(id ebpf.MapID) (*trackerMemory, error) {
@@ -147,12 +80,6 @@ func openMemory(id ebpf.MapID) (*trackerMemory, error) {
 func mapMemory(trackerMap *ebpf.Map) (*trackerMemory, error) {
 	address, err := unix.MmapPtr(trackerMap.FD(), 0, nil, unsafe.Sizeof(trackerMemory{}), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return (*trackerMemory)(address), err
-}
-
-func closeLinks(links []link.Link) {
-	for _, attached := range links {
-		_ = attached.Close() // closing a descriptor of a link cannot fail
-	}
 }
 
 // TrackingRemedy is the remedy for an error of TrackSystemCalls.
@@ -171,7 +98,7 @@ func GetTrackerID() uint32 {
 	if err != nil {
 		return 0
 	}
-	return uint32(tracker.mapID)
+	return uint32(tracker.programs.MapIDs[0])
 }
 
 // SystemCallID tells one system call of a thread from its others. Zero means unknown.
@@ -179,6 +106,7 @@ type SystemCallID uint32
 
 // GetSystemCallID identifies the system call that the thread entered last. It
 // makes no system call itself. An io_uring worker keeps one ID for all its work.
+// Different IDs prove that a call has ended. Equal ones prove the opposite only with a SkipCount.
 func (t *Thread) GetSystemCallID() SystemCallID {
 	tracker, err := getTracker()
 	if err != nil || t.id == 0 {
