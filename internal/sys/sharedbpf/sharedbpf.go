@@ -148,3 +148,22 @@ func CloseLinks(links []link.Link) {
 		_ = attached.Close() // closing a descriptor of a link cannot fail
 	}
 }
+
+// OpenMap returns the set's map that has name.
+func (s *Set) OpenMap(name string) (*ebpf.Map, error) {
+	for _, id := range s.MapIDs {
+		candidate, err := ebpf.NewMapFromID(id)
+		if err != nil {
+			return nil, fmt.Errorf("open BPF map %d: %w", id, err)
+		}
+		info, err := candidate.Info()
+		if err == nil && info.Name == name {
+			return candidate, nil
+		}
+		candidate.Close()
+		if err != nil {
+			return nil, fmt.Errorf("inspect BPF map %d: %w", id, err)
+		}
+	}
+	return nil, fmt.Errorf("the BPF programs have no map named %s", name)
+}

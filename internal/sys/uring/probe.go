@@ -40,32 +40,37 @@ func ReadLayout() (Layout, error) {
 
 // ReadAtPosition reads one byte of file at offset -1, and returns after its completion, whatever its result.
 func ReadAtPosition(file int) error {
+	var pinner runtime.Pinner
+	defer pinner.Unpin()
+	buffer := new(byte)
+	pinner.Pin(buffer)
+	_, err := ExecuteEntry(Entry{Opcode: OpRead, FD: int32(file), Offset: math.MaxUint64, Address: uint64(uintptr(unsafe.Pointer(buffer))), Length: 1})
+	return err
+}
+
+// ExecuteEntry submits entry on a ring of its own, and returns the result of its completion.
+func ExecuteEntry(entry Entry) (result int32, _ error) {
 	descriptor, p, err := setUpMinimalRing()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	r := &Ring{descriptor: descriptor}
 	defer r.Close()
 	for index, offset := range [...]int64{0, submissionsOffset} {
 		r.mappings[index], err = unix.Mmap(descriptor, offset, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 		if err != nil {
-			return os.NewSyscallError("mmap", err)
+			return 0, os.NewSyscallError("mmap", err)
 		}
 	}
-	var pinner runtime.Pinner
-	defer pinner.Unpin()
-	buffer := new(byte)
-	pinner.Pin(buffer)
-	entry := Entry{Opcode: OpRead, FD: int32(file), Offset: math.MaxUint64, Address: uint64(uintptr(unsafe.Pointer(buffer))), Length: 1}
 	CastEntries(r.mappings[1])[0] = entry
 	binary.NativeEndian.PutUint32(r.mappings[0][p.submissionTail:], 1)
 	for binary.NativeEndian.Uint32(r.mappings[0][p.completionTail:]) == 0 {
 		_, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, uintptr(descriptor), 1, 1, enterGetEvents, 0, 0)
 		if errno != 0 && !errors.Is(errno, unix.EINTR) {
-			return os.NewSyscallError("io_uring_enter", errno)
+			return 0, os.NewSyscallError("io_uring_enter", errno)
 		}
 	}
-	return nil
+	return (*Completion)(unsafe.Pointer(&r.mappings[0][p.completions])).Result, nil
 }
 
 // Entry is a 64-byte struct io_uring_sqe, with the fields of a read or write.

@@ -1,0 +1,100 @@
+package annotation
+
+import (
+	"fmt"
+	"hash/crc32"
+	"sync/atomic"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"nelmark.example/nelfs/internal/sys/sharedbpf"
+)
+
+// Remedy is the remedy for an error of Enable.
+const Remedy = "use Linux 6.12 or later with CONFIG_DEBUG_INFO_BTF, and run the mount as root in the host's PID namespace, with bpf(2) permitted"
+
+// programName differs for each build of the programs. During a live upgrade both builds are attached.
+var programName = fmt.Sprintf("nelfs_%08x", crc32.ChecksumIEEE(_BpfBytes))
+
+// source is the attached programs.
+type source struct {
+	programs        *sharedbpf.Set
+	records, chunks *ebpf.Map
+
+	// BTF lacks these macros, and their values have changed, so checkFields measures them.
+	innerComponentFlag uint32 // LOOKUP_PARENT
+	ringPositionFlag   uint64 // REQ_F_CUR_POS; zero if this process may not use io_uring
+}
+
+var enabledSource atomic.Pointer[source]
+
+// ProbeRunner serves fileSystem on a private mount, and runs probe on a thread that ends afterwards.
+// root is that thread's descriptor of the mount's root.
+type ProbeRunner func(fileSystem fuse.RawFileSystem, probe func(root int) error) error
+
+// Enable attaches the programs unless another process has, and compares every field with calls of its own.
+// After a success, Read works for the rest of this process's life. It reports whether io_uring could be checked.
+func Enable(runProbe ProbeRunner) (identifiesRings bool, _ error) {
+	joined, err := joinSource(programName)
+	if err != nil {
+		return false, err
+	}
+	if err := checkFields(joined, runProbe); err != nil {
+		joined.close()
+		return false, fmt.Errorf("check the annotation of FUSE requests: %w", err)
+	}
+	enabledSource.Store(joined)
+	return joined.ringPositionFlag != 0, nil
+}
+
+func joinSource(name string) (*source, error) {
+	programs, err := sharedbpf.JoinPrograms(sharedbpf.Specification{
+		Name: name, LinkCount: 2, Attach: func() ([]link.Link, error) { return attachPrograms(name) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	joined := &source{programs: programs}
+	if joined.records, err = programs.OpenMap(bpfMapRecords); err == nil {
+		joined.chunks, err = programs.OpenMap(bpfMapChunks)
+	}
+	if err != nil {
+		joined.close()
+		return nil, err
+	}
+	return joined, nil
+}
+
+func (s *source) close() {
+	s.programs.Close()
+	s.records.Close() // each accepts nil
+	s.chunks.Close()
+}
+
+func attachPrograms(name string) ([]link.Link, error) {
+	specification, err := loadBpf()
+	if err != nil {
+		return nil, err
+	}
+	for _, program := range specification.Programs {
+		program.Name = name
+	}
+	var programs bpfPrograms
+	if err := specification.LoadAndAssign(&programs, nil); err != nil {
+		return nil, fmt.Errorf("load the BPF program for tracepoint fuse_request_send: %w", err)
+	}
+	defer programs.Close()
+	// This one is first, so that no record outlives its thread.
+	exitLink, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: "sched_process_exit", Program: programs.DeleteRecord})
+	if err != nil {
+		return nil, fmt.Errorf("attach a BPF program to tracepoint sched_process_exit: %w", err)
+	}
+	requestLink, err := link.AttachTracing(link.TracingOptions{Program: programs.AnnotateRequest})
+	if err != nil {
+		exitLink.Close()
+		return nil, fmt.Errorf("attach a BPF program to tracepoint fuse_request_send: %w", err)
+	}
+	return []link.Link{exitLink, requestLink}, nil
+}
