@@ -13,7 +13,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/control"
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mount/daemon"
-	"nelmark.example/nelfs/internal/mount/fusefs"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/ops/admin"
 	"nelmark.example/nelfs/internal/ops/doctor"
 	"nelmark.example/nelfs/internal/ops/trace"
@@ -178,5 +178,5 @@ func diagnoseMountProcess(ctx context.Context, mountpoint string) (findings []do
 }
 
 func checkKernelForMount(isIOUringDisabled bool) []doctor.Finding {
-	return append(doctor.Kernel{}.CheckForMount(isIOUringDisabled), doctor.CheckFUSEFeatures(fusefs.ProbeKernel())...)
+	return append(doctor.Kernel{}.CheckForMount(isIOUringDisabled), doctor.CheckFUSEFeatures(kernel.Probe())...)
 }

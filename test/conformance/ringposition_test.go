@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/mount/fusefs"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/sys/uring"
 	"nelmark.example/nelfs/test/dirpair"
 )
@@ -38,7 +38,7 @@ func checkRegisteredFileAtPositionIsRefused(t *testing.T, p pair) {
 	r, descriptor, data := newRing(t, 8, 0), int32(a), makeBuffer(t, 3)
 	_, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, r.fd, registerFiles, uintptr(unsafe.Pointer(&descriptor)), 1, 0, 0)
 	require.Zero(t, errno, "io_uring_register")
-	features, err := fusefs.ProbeKernel()
+	features, err := kernel.Probe()
 	require.NoError(t, err)
 	result, content := 3, string(data)
 	if p.Cluster != nil && !features.AdvancesRingPosition {

@@ -3,20 +3,20 @@ package dirpair
 import (
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/mount/fusefs"
+	"nelmark.example/nelfs/internal/mount/kernel"
 )
 
 // ProbeKernel returns what this kernel offers on a mount.
-func ProbeKernel(t require.TestingT) fusefs.KernelFeatures {
-	features, err := fusefs.ProbeKernel()
+func ProbeKernel(t require.TestingT) kernel.Features {
+	features, err := kernel.Probe()
 	require.NoError(t, err)
 	return features
 }
 
 // GetKernelFeatures returns what this kernel offers on p's file system. A local disk lacks nothing.
-func (p Pair) GetKernelFeatures(t require.TestingT) fusefs.KernelFeatures {
+func (p Pair) GetKernelFeatures(t require.TestingT) kernel.Features {
 	if p.Cluster == nil {
-		return fusefs.KernelFeatures{KeepsDentryAfterError: true, HasSharedMappings: true, HasBirthTime: true}
+		return kernel.Features{KeepsDentryAfterError: true, HasSharedMappings: true, HasBirthTime: true}
 	}
 	return ProbeKernel(t)
 }

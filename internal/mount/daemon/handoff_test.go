@@ -31,8 +31,9 @@ func visitFields(root reflect.Type, seen map[reflect.Type]bool, visit func(name 
 		visitFields(root.Elem(), seen, visit)
 	case reflect.Struct:
 		isInMount := strings.Contains(root.PkgPath(), "/internal/mount/") || root.Name() == ""
+		typeName, _, _ := strings.Cut(root.Name(), "[") // without type arguments
 		for field := range root.Fields() {
-			if isInMount && visit(fmt.Sprintf("%s.%s.%s", path.Base(root.PkgPath()), root.Name(), field.Name), field) {
+			if isInMount && visit(fmt.Sprintf("%s.%s.%s", path.Base(root.PkgPath()), typeName, field.Name), field) {
 				visitFields(field.Type, seen, visit)
 			}
 		}

@@ -95,7 +95,7 @@ func (t *transfer) listEnclosingTransfers() (transfers []enclosingTransfer) {
 				continue
 			}
 			buffer := t.thread.ReadSubmissionBuffer(s)
-			if s.Offset+buffer.Size >= t.offset+t.size && !t.thread.IsOtherFile(s.Descriptor, t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode) {
+			if s.Offset+buffer.Size >= t.offset+t.size && !t.thread.IsOtherFile(s.Descriptor, t.fs.device.GetNumber(), t.handle.node.reference.ID.Inode) {
 				transfers = append(transfers, enclosingTransfer{s, buffer})
 			}
 		}

@@ -10,11 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // The kernel may pass requests of io_uring and Linux AIO to fuse_direct_IO, which truncates the file
-// after a failed write and, where losesOffset is true, does not advance the request's offset. So:
+// after a failed write and, where kernel.LosesOffset is true, does not advance the request's offset. So:
 //
 //   - A request at the file position leaves the position unchanged. See positionupdate.go.
 //   - io_uring continues a short nonblocking attempt at its first offset. A read that may be
@@ -162,7 +163,7 @@ func (t *transfer) selectMatches(submissions []caller.Submission, openFlags uint
 			return true
 		}
 		if _, ok := isOtherFile[s.Descriptor]; !ok {
-			isOtherFile[s.Descriptor] = t.thread.IsOtherFile(s.Descriptor, t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode)
+			isOtherFile[s.Descriptor] = t.thread.IsOtherFile(s.Descriptor, t.fs.device.GetNumber(), t.handle.node.reference.ID.Inode)
 		}
 		return isOtherFile[s.Descriptor]
 	})
@@ -195,7 +196,7 @@ func (t *transfer) checkOffset() fuse.Status {
 }
 
 func (t *transfer) listPositions() []uint64 {
-	return t.thread.ListPositions(t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode)
+	return t.thread.ListPositions(t.fs.device.GetNumber(), t.handle.node.reference.ID.Inode)
 }
 
 const ambiguousPositionReason = "an io_uring request may be at the file position, which this kernel does not advance, and its queue names no descriptor for certain"
@@ -223,7 +224,7 @@ func (fs *fileSystem) logRefusal(reason string, pid, uid uint32) fuse.Status {
 func (fs *fileSystem) guardRead(source *handle, in *fuse.ReadIn, read func(offset uint64) (int, fuse.Status)) fuse.Status {
 	mustBeComplete, status := false, fuse.OK
 	key := retryKey{size: in.Size, offset: in.Offset}
-	if losesOffset(in.Flags) {
+	if kernel.LosesOffset(in.Flags) {
 		u := fs.beginUpcall(&in.InHeader)
 		t := u.newTransfer(source, caller.Read, in.Offset, uint64(in.Size))
 		if t.origin == caller.RingWorker {
@@ -241,7 +242,7 @@ func (fs *fileSystem) guardRead(source *handle, in *fuse.ReadIn, read func(offse
 		return status
 	}
 	count, status := read(in.Offset)
-	if count < int(in.Size) && losesOffset(in.Flags) { // the kernel sends no next part
+	if count < int(in.Size) && kernel.LosesOffset(in.Flags) { // the kernel sends no next part
 		source.ring.findRetry(retryKey{thread: in.Pid, offset: in.Offset + uint64(in.Size)}, true)
 	}
 	if mustBeComplete && count > 0 && count < int(in.Size) {
@@ -363,7 +364,7 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 		return 0, status
 	case appends && !t.findAppendBuffer(data):
 		return 0, t.refuseRequest(splitAppendReason)
-	case !isFromRing || !losesOffset(openFlags) || appends && len(t.matches) == 0:
+	case !isFromRing || !kernel.LosesOffset(openFlags) || appends && len(t.matches) == 0:
 		return flags, fuse.OK
 	}
 	t.handle.ring.mu.Lock()

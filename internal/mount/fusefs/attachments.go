@@ -15,6 +15,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -96,7 +97,7 @@ func (fs *fileSystem) scanAttachments() map[*node]bool {
 		return t.attachments.isMountpoint
 	}
 	t.attachments.startedScanCount.Add(1)
-	attachments, err := mounttable.ListAllAttachments(fs.deviceNumber.Load())
+	attachments, err := mounttable.ListAllAttachments(fs.device.GetNumber())
 	if err != nil {
 		fs.logger.Warn("cannot list the mounts below the volume", "error", err)
 	}
@@ -160,7 +161,7 @@ func (t *nodeTable) findDentryLocked(name entryName) (known *node, isFormer bool
 // isCallersMountpoint reports whether a mount covers a node in the caller's namespace.
 func (u *upcall) isCallersMountpoint(covered *node) (bool, error) {
 	mounts, err := mounttable.ReadThread(int(u.header.Pid))
-	attachments, t := mounts.ListAttachments(u.fs.deviceNumber.Load()), u.fs.nodes
+	attachments, t := mounts.ListAttachments(u.fs.device.GetNumber()), u.fs.nodes
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, attachment := range attachments {
@@ -259,7 +260,7 @@ func (fs *fileSystem) vacateName(directory *node, name entryName, user *protocol
 	}
 	// The caller may hold a lock that the move needs.
 	start := time.Now()
-	waitWithTimeout(func() {
+	monotime.WaitWithTimeout(func() {
 		if !isOwnCall { // concurrent walks through the old name would undo each other's moves
 			t.attachments.vacateMu.Lock()
 			defer t.attachments.vacateMu.Unlock()
@@ -307,7 +308,7 @@ func (fs *fileSystem) moveToTemporaryName(directory *node, parentLocation string
 	fs.nodes.attachments.temporaryNames.Store(name, directory)
 	defer fs.nodes.attachments.temporaryNames.Delete(name)
 	var hasSucceeded atomic.Bool
-	waitWithTimeout(func() {
+	monotime.WaitWithTimeout(func() {
 		// ESTALE: the table has the new name, but the kernel did not get the locks for the move.
 		for attempt := range maxMoveAttemptCount {
 			if err := fs.lookUpAs(user, path.Join(parentLocation, name)); !errors.Is(err, unix.ESTALE) {

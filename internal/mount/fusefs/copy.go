@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -44,7 +45,7 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 	target.node.size.lastWriter.Store(in.Pid)
 	var copied uint64
 	status := fuse.OK
-	for length := min(in.Len, maxSystemCallSize); copied < length; {
+	for length := min(in.Len, kernel.MaxSystemCallSize); copied < length; {
 		read := source.newRequest(protocol.OpRead, &in.InHeader)
 		read.Offset, read.Length = in.OffIn+copied, min(length-copied, protocol.MaxDataSize)
 		var reply *protocol.Reply

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/privatethread"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -21,7 +22,7 @@ func (fs *fileSystem) statDetachedFile(source *refreshSource) fuse.Status {
 	fs.ownCallTokens <- struct{}{}
 	defer func() { <-fs.ownCallTokens }()
 	status := statusNoOwnCall
-	_ = runWithoutDescriptors(func() { status = fs.statProgramDescriptor(found, source) }) // status shows a failure
+	_ = privatethread.Run(func() { status = fs.statProgramDescriptor(found, source) }) // status shows a failure
 	return status
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -40,7 +41,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	request.Offset, request.Length, request.OpenFlags = offset, uint64(in.Size), in.Flags&unix.O_NOATIME
 	request.SetWaitingThread(in.Pid)
 	reply, status := fs.send(request)
-	if status == statusStale { // it was removed
+	if status == kernel.StatusStale { // it was removed
 		return fuse.ENOENT
 	} else if !status.Ok() {
 		return status

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -67,7 +69,7 @@ func (u *upcall) waitForEarlierWalks(name entryName, file protocol.FileID) {
 	var group sync.WaitGroup
 	group.Go(func() { u.fs.observeWalks(walks, walkerIDs, name.parent) })
 	group.Go(func() { u.fs.observeWalks(walks, otherIDs, name.parent) })
-	waitWithTimeout(group.Wait, refreshTimeout)
+	monotime.WaitWithTimeout(group.Wait, refreshTimeout)
 	if u.systemCallID == 0 { // there may be callers outside the PID namespace, which /proc does not list
 		time.Sleep(time.Until(walks.listedAt.Add(unrelatedWalkTimeout)))
 	}
@@ -94,9 +96,9 @@ func (fs *fileSystem) observeWalks(walks *earlierWalks, threadIDs []uint32, pare
 
 // getWalkProgress returns a thread's lookupEpoch, and whether it is in an upcall or its latest one has found parent.
 func (t *threadTable) getWalkProgress(id uint32, parent *node) (lookupEpoch uint64, mayBeInParent bool) {
-	shard := t.byID.lockShard(id)
-	defer shard.mu.Unlock()
-	found := shard.values[id]
+	shard := t.byID.LockShard(id)
+	defer shard.Unlock()
+	found := shard.Values[id]
 	if found == nil {
 		return 0, false
 	}
@@ -137,7 +139,7 @@ func (t *nodeTable) expireEarlierWalksLocked() {
 // mayExchangeDetachMounts reports whether an exchange of name must be refused. The kernel gives the
 // name to its successor without a lookup, so no request tells the earlier walks from the later ones.
 func (fs *fileSystem) mayExchangeDetachMounts(name entryName) bool {
-	if getKernelFeatures().KeepsDentryAfterError { // Linux 7.3 also keeps the mounts in this race
+	if kernel.GetFeatures().KeepsDentryAfterError { // Linux 7.3 also keeps the mounts in this race
 		return false
 	}
 	t := fs.nodes

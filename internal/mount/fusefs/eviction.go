@@ -4,6 +4,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -36,7 +37,7 @@ func (fs *fileSystem) evictUnusedNodes() {
 	go fs.watchAttachments()
 	ids, names := fs.nodes.collectUnused()
 	fs.device.Prune(ids)
-	if len(ids) > 0 && !getKernelFeatures().HasPrune {
+	if len(ids) > 0 && !kernel.GetFeatures().HasPrune {
 		fs.pruneAllNodes()
 	}
 	for _, name := range names {

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -16,11 +14,11 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/deadline"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
-
-const statusStale = fuse.Status(unix.ESTALE)
 
 // volumeClient is the part of client.Client that a fileSystem uses.
 type volumeClient interface {
@@ -36,9 +34,7 @@ type volumeClient interface {
 	FlushPages(file protocol.FileID) error
 	HasOverdueRecalls() bool
 	WaitForOverdueRecalls(file protocol.FileID) error
-	TakeStall() bool
-	GetProgress() *client.Progress
-	SetOldestStart(start *time.Time)
+	deadline.Client
 }
 
 // fileSystem serves one volume. It implements fuse.RawFileSystem and
@@ -50,10 +46,9 @@ type volumeClient interface {
 type fileSystem struct {
 	fuse.RawFileSystem // ENOSYS for the rest
 	client             volumeClient
-	device             *fusedev.Connection
+	device             *kernel.Device
 	logger             *slog.Logger
 	isForwarding       bool
-	deviceNumber       atomic.Uint64 // st_dev
 	root               subdirectory
 
 	nodes         *nodeTable
@@ -61,26 +56,10 @@ type fileSystem struct {
 	locks         lockTable
 	threads       threadTable
 	links         linkTable
-	calls         *callTable
+	calls         *deadline.Tracker
 	ownCallTokens chan struct{}       // see maxOwnCallCount
 	writeMemory   *semaphore.Weighted // bytes copied from callers for whole writes
 	readMemory    *semaphore.Weighted // bytes of splitReads above 2 MiB
-}
-
-var protocolOptions = fuse.MountOptions{
-	EnableLocks: true,
-	// READDIRPLUS would fetch attributes that a zero timeout makes useless.
-	DisableReadDirPlus: true,
-	// Asynchronous readahead, or a full background queue, would let close return
-	// before its RELEASE is queued, which DrainReleases relies on.
-	SyncRead:      true,
-	MaxBackground: math.MaxUint16,
-	// The server's system calls truncate, apply the umask and clear setuid bits.
-	// CAP_POSIX_ACL is absent since it implies default_permissions; ACLs pass
-	// through as extended attributes.
-	ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV |
-		fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_NO_EXPORT_SUPPORT,
-	DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 }
 
 // newFileSystem returns the file system for the volume at path within
@@ -95,18 +74,19 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		client:        client,
 		logger:        logger,
+		device:        new(kernel.Device),
 		isForwarding:  !options.DisableForwarding,
 		root:          subdirectory{path: options.Subdirectory},
 		nodes:         newNodeTable(filepath.Base(mountpoint)),
 		handles:       handleTable{byID: map[uint64]*handle{}},
 		locks:         newLockTable(),
-		calls:         newCallTable(),
 		ownCallTokens: make(chan struct{}, maxOwnCallCount),
 		writeMemory:   semaphore.NewWeighted(protocol.MaxWriteSize),
 		readMemory:    semaphore.NewWeighted(protocol.MaxWriteSize),
 	}
+	fs.calls = deadline.NewTracker(client, fs.device)
 	return fs, fusedev.Options{
-		Source: options.getSource(path), Mountpoint: mountpoint, Flags: options.Flags | mountFlags, Protocol: protocolOptions, Logger: logger,
+		Source: options.getSource(path), Mountpoint: mountpoint, Flags: options.Flags | mountFlags, Protocol: kernel.ProtocolOptions, Logger: logger,
 		DisableIOUring: options.DisableIOUring,
 	}
 }
@@ -118,7 +98,7 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 	if err != nil {
 		return nil, err
 	}
-	if fs.device, err = fusedev.New(recallBarrier{fs}, deviceOptions); err != nil {
+	if fs.device.Connection, err = fusedev.New(recallBarrier{fs}, deviceOptions); err != nil {
 		return nil, err
 	}
 	if err := fs.device.Mount(); err != nil {
@@ -128,7 +108,7 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 	if err := unix.Statx(unix.AT_FDCWD, deviceOptions.Mountpoint, unix.AT_STATX_DONT_SYNC, 0, &root); err != nil { // makes no upcall
 		return nil, errors.Join(&os.PathError{Op: "statx", Path: deviceOptions.Mountpoint, Err: err}, fs.device.Unmount())
 	}
-	fs.deviceNumber.Store(unix.Mkdev(root.Dev_major, root.Dev_minor))
+	fs.device.SetNumber(unix.Mkdev(root.Dev_major, root.Dev_minor))
 	fs.setFaultWindow()
 	fs.cacheHiddenDirectory()
 	fs.startPeriodicTasks()
@@ -140,7 +120,7 @@ func (fs *fileSystem) startPeriodicTasks() {
 	go fs.runPeriodically(fs.evictUnusedNodes)
 	go fs.runPeriodically(fs.restoreHiddenDirectory)
 	go fs.runPeriodically(fs.closeIdleThreads)
-	go fs.runPeriodically(fs.limitCallAge)
+	go fs.runPeriodically(fs.calls.UpdateOldestStart)
 	go fs.runPeriodically(fs.device.RenewPageTimer)
 	go fs.runPeriodically(func() { fs.links.extendLinks(isBlockedInLink) })
 	go fs.runPeriodically(func() { fs.retryUnlocks() })
@@ -198,3 +178,9 @@ func takeHolds(reply *protocol.Reply, kinds protocol.HoldSet) protocol.HoldSet {
 func (fs *fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
 	return fuse.Status(unix.ENOTTY)
 }
+
+// BeginRequest implements fusedev.RequestObserver.
+func (fs *fileSystem) BeginRequest(header fuse.InHeader) { fs.calls.BeginRequest(header) }
+
+// EndRequest implements fusedev.RequestObserver.
+func (fs *fileSystem) EndRequest(header fuse.InHeader) { fs.calls.EndRequest(header) }

@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -53,7 +54,7 @@ func (n *Namespace) ListFiles() []*os.File {
 func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), err error) {
 	var devices []*fusedev.Connection
 	for _, volume := range n.volumes {
-		devices = append(devices, volume.fs.device)
+		devices = append(devices, volume.fs.device.Connection)
 	}
 	// A channel's request may wait for upcalls, so the channels end first.
 	if err = n.suspendChannels(ctx); err == nil {
@@ -92,7 +93,7 @@ func (v *mountedVolume) suspend() VolumeState {
 	v.Client.Suspend()
 	tables, writers := fs.exportTables()
 	return VolumeState{
-		Path: v.Path, IsRemoved: v.IsRemoved, DeviceNumber: fs.deviceNumber.Load(), Root: fs.root.reference.Load(),
+		Path: v.Path, IsRemoved: v.IsRemoved, DeviceNumber: fs.device.GetNumber(), Root: fs.root.reference.Load(),
 		Device: fs.device.Export(), Client: v.Client.Export(writers), Tables: tables,
 	}
 }
@@ -107,7 +108,7 @@ func (s *State) checkVersion() error {
 			return errors.New("the running process is version 1c02a8f, which this version cannot take over; upgrade to 06d6d31 first, or unmount and mount again")
 		}
 		if slices.ContainsFunc(slices.Concat(volume.Client.RetainedWrites, volume.Client.AbandonedCalls), isUnnumbered) ||
-			slices.ContainsFunc(volume.Tables.Threads, func(thread ThreadState) bool { return thread.SplitWrite.Remaining > maxSystemCallSize }) {
+			slices.ContainsFunc(volume.Tables.Threads, func(thread ThreadState) bool { return thread.SplitWrite.Remaining > kernel.MaxSystemCallSize }) {
 			return fmt.Errorf("volume %s has unfinished writes from version 1c02a8f; upgrade again when the programs that write have closed their files", volume.Client.Volume)
 		}
 	}
@@ -145,12 +146,12 @@ func Adopt(options Options, state *State, firstDescriptor int, getClientOptions 
 func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientOptions client.Options) (start func(), err error) {
 	session, writers := client.Import(clientOptions, &state.Client)
 	fs, deviceOptions := newFileSystem(session, state.Path, n.options)
-	fs.deviceNumber.Store(state.DeviceNumber)
+	fs.device.SetNumber(state.DeviceNumber)
 	fs.root.reference.Store(state.Root)
 	cachedFiles := fs.importTables(&state.Tables, writers)
 	fs.adoptDentries()
 	var startDevice func()
-	if fs.device, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {
+	if fs.device.Connection, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {
 		return nil, err
 	}
 	for _, paged := range fs.nodes.listNodes(func(imported *node) bool { return imported.pages != nil }) { // for this process's watchdog

@@ -46,7 +46,7 @@ func (o *Observer) SimulateWriteAcrossHandoffs(write SimulatedWrite, totalCount 
 		*totalCount += count
 		state := exportWriteState(fs, target, write.ThreadID)
 		fs, _ = newFileSystem(o, "/", Options{Logger: slog.Default()})
-		fs.device = o.fs.device
+		fs.device.Connection = o.fs.device.Connection
 		fs.importTables(state, []*client.Writer{target.writer})
 	}
 	return nil

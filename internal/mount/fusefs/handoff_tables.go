@@ -9,6 +9,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -140,7 +141,7 @@ func (e entryName) export() NameState { return NameState{e.parent.getID(), e.nam
 
 // exportTables also returns the handles' writers.
 func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer) {
-	fs.threads.byID.visitAll(func(id uint32, thread *thread) { // no upcall holds a thread, so this excludes everybody
+	fs.threads.byID.VisitAll(func(id uint32, thread *thread) { // no upcall holds a thread, so this excludes everybody
 		fs.discardAnswers(&thread.state)
 		fs.discardAnnouncement(thread)
 		// A successor with another TrackerID could not tell that the call has ended.
@@ -197,7 +198,7 @@ func (h *handle) export() HandleState {
 }
 
 func (t *nodeTable) exportNodeLocked(n *node) NodeState {
-	now := time.Since(processStart)
+	now := monotime.Now()
 	minOffset, maxOffset := n.size.appendOffsets.getRange(0)
 	return NodeState{
 		ID: n.id, LookupCount: n.lookupCount, ChangedAt: n.changedAt, Reference: n.reference, Attributes: n.attributes, Holds: n.holds, Name: n.name.export(),
@@ -302,7 +303,7 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 }
 
 func (t *nodeTable) importNode(state *NodeState, nodes nodeFinder) *node {
-	n, now := nodes.find(state.ID), time.Since(processStart)
+	n, now := nodes.find(state.ID), monotime.Now()
 	n.reference, n.attributes, n.holds, n.name = state.Reference, state.Attributes, state.Holds, nodes.findName(state.Name)
 	n.lookupCount, n.changedAt, n.watcher = state.LookupCount, state.ChangedAt, state.Watcher
 	n.isDirectory, n.isUnlinked, n.hasHardLinks = state.IsDirectory, state.IsUnlinked, state.HasHardLinks

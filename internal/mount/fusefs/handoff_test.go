@@ -19,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/sys/uring"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -32,7 +33,7 @@ const (
 
 // importIntoNewTables returns an unmounted file system with state, which has one handle.
 func importIntoNewTables(state TableState) *fileSystem {
-	fs := &fileSystem{nodes: newNodeTable("root"), handles: handleTable{byID: map[uint64]*handle{}}, locks: newLockTable()}
+	fs := &fileSystem{device: new(kernel.Device), nodes: newNodeTable("root"), handles: handleTable{byID: map[uint64]*handle{}}, locks: newLockTable()}
 	fs.importTables(&state, []*client.Writer{nil})
 	return fs
 }
@@ -206,7 +207,7 @@ func TestSplitRingWriteAcrossHandoff(t *testing.T) {
 		}
 		fs = simulateHandoff(fs)
 	}
-	if losesOffset(unix.O_DIRECT) {
+	if kernel.LosesOffset(unix.O_DIRECT) {
 		_, status := admitWriteFragment(fs, buffer, 0)
 		require.Equal(t, fuse.EIO, status, "the repetition at the first offset")
 	}

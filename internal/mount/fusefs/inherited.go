@@ -14,7 +14,7 @@ func (u *upcall) retryAsOpener(send func() fuse.Status) fuse.Status {
 			return fuse.EACCES
 		}
 	}
-	if len(openers) == 0 || !u.thread.HasOpenFile(u.fs.deviceNumber.Load(), u.node.reference.ID.Inode) {
+	if len(openers) == 0 || !u.thread.HasOpenFile(u.fs.device.GetNumber(), u.node.reference.ID.Inode) {
 		return fuse.EACCES
 	}
 	for opener := range openers {

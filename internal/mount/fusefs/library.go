@@ -108,7 +108,7 @@ func (u *upcall) answerLibrary(text string, output []byte) (uint32, fuse.Status)
 	request, ok := parseLibraryRequest(text)
 	// overlayfs passes a getxattr on its own directory down, with its mounter's IDs.
 	hasOwnIDs, hasRealIDs := u.thread.CompareIDs(u.header.Uid, u.header.Gid)
-	if !ok || !u.node.isDirectory || !hasOwnIDs || request.deviceMinor != unix.Minor(u.fs.deviceNumber.Load()) {
+	if !ok || !u.node.isDirectory || !hasOwnIDs || request.deviceMinor != unix.Minor(u.fs.device.GetNumber()) {
 		return 0, fuse.ENOTSUP
 	}
 	u.fs.resetState(&u.thread.state)
@@ -117,7 +117,7 @@ func (u *upcall) answerLibrary(text string, output []byte) (uint32, fuse.Status)
 	switch {
 	case request.op == libraryOpenChannel:
 		reply.status = u.openChannel(&request)
-	case u.thread.SharesNamespaces() && mounttable.IsPlain(u.fs.deviceNumber.Load()) && mounttable.HasMount(int(request.mountID)):
+	case u.thread.SharesNamespaces() && mounttable.IsPlain(u.fs.device.GetNumber()) && mounttable.HasMount(int(request.mountID)):
 		reply = u.executeLibraryRequest(&request)
 	case u.systemCallID == 0: // A channel, which knows the base's mount, cannot serve this caller either.
 		return 0, fuse.ENOTSUP
@@ -241,7 +241,7 @@ func (u *upcall) resolvePath(r *resolution) fuse.Status {
 	r.reply = &protocol.Reply{}
 	credentials, status := u.readCredentials()
 	for symlinkCount := 0; status.Ok(); {
-		if len(r.route.names) > 0 && r.route.names[0] == ".." && u.thread.MayHaveRootOn(u.fs.deviceNumber.Load()) {
+		if len(r.route.names) > 0 && r.route.names[0] == ".." && u.thread.MayHaveRootOn(u.fs.device.GetNumber()) {
 			return statusDeclined // ".." stays at the caller's root
 		}
 		for len(r.route.names) > 0 && r.route.names[0] == ".." && len(r.names) > 0 {

@@ -234,7 +234,7 @@ func (c *libraryChannel) openDirectory(number uint32) (*node, channel.File) {
 	if err != nil {
 		return nil, file
 	}
-	if file.Device == c.fs.deviceNumber.Load() {
+	if file.Device == c.fs.device.GetNumber() {
 		if directory := c.fs.nodes.get(file.ReadNodeID()); directory != nil && directory.isDirectory {
 			return directory, file
 		}

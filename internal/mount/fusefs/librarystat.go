@@ -13,7 +13,7 @@ import (
 // encodeStatx returns the struct statx that the caller must see for entry.
 func (u *upcall) encodeStatx(entry *protocol.Entry) []byte {
 	// The first fields of FUSE's structure have the layout of the system call's.
-	result, attributes, device := new(unix.Statx_t), convertStatx(entry), u.fs.deviceNumber.Load()
+	result, attributes, device := new(unix.Statx_t), convertStatx(entry), u.fs.device.GetNumber()
 	copy(getBytes(result), getBytes(&attributes))
 	result.Dev_major, result.Dev_minor = unix.Major(device), unix.Minor(device)
 	if u.channel != nil {

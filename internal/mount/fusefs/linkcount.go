@@ -7,6 +7,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -19,8 +20,6 @@ import (
 
 // linkDropTime is how long the kernel may take to act on the reply to a removal.
 const linkDropTime = 200 * time.Millisecond
-
-var processStart = time.Now()
 
 // maxRemovalTime stands for no limit, and leaves room to add linkTime.
 const maxRemovalTime = time.Duration(math.MaxInt64 / 2)
@@ -47,11 +46,11 @@ func hasCallEnded(threadID uint32, callID caller.SystemCallID) bool {
 
 // endFinishedCalls ends the extra link for the calls that have returned. It would hide the file's deletion from inotify.
 func (fs *fileSystem) endFinishedCalls(file *node) {
-	if isBefore(file.linkEnd.Load()) {
+	if monotime.IsBefore(file.linkEnd.Load()) {
 		fs.links.endFinishedLinks(file)
 	}
-	if last := file.lastRemoval.Load(); last != nil && isBefore(last.end) && hasCallEnded(last.threadID, last.callID) {
-		file.removalEnd.CompareAndSwap(last.end, int64(time.Since(processStart))) // unless another removal has begun
+	if last := file.lastRemoval.Load(); last != nil && monotime.IsBefore(last.end) && hasCallEnded(last.threadID, last.callID) {
+		file.removalEnd.CompareAndSwap(last.end, int64(monotime.Now())) // unless another removal has begun
 	}
 }
 
@@ -62,7 +61,7 @@ func (u *upcall) recordFoundFile(name entryName, file *node) {
 	*found = foundFile{name: name, node: file, isLinkSource: u.getSystemCall().IsLink()}
 	if found.isLinkSource {
 		u.fs.links.beginLink(u.header.Pid, u.systemCallID, file)
-		found.meetsRemoval = file.removalEnd.Load() != 0 && isBefore(file.removalEnd.Load()+int64(linkTime))
+		found.meetsRemoval = file.removalEnd.Load() != 0 && monotime.IsBefore(file.removalEnd.Load()+int64(linkTime))
 	}
 }
 
@@ -86,12 +85,12 @@ func (u *upcall) beginRemoval(name entryName) (end func()) {
 	if removed == nil || removed.isDirectory {
 		return func() {}
 	}
-	removed.removalEnd.Store(int64(time.Since(processStart) + maxRemovalTime))
-	if isBefore(removed.linkEnd.Load()) && u.fs.links.hasLink(removed) {
+	removed.removalEnd.Store(monotime.NewDeadline(maxRemovalTime))
+	if monotime.IsBefore(removed.linkEnd.Load()) && u.fs.links.hasLink(removed) {
 		u.raiseLinkCount(removed, u.node, name.parent)
 	}
 	return func() {
-		last := &removal{u.header.Pid, u.systemCallID, int64(time.Since(processStart) + linkDropTime)}
+		last := &removal{u.header.Pid, u.systemCallID, monotime.NewDeadline(linkDropTime)}
 		removed.removalEnd.Store(last.end)
 		removed.lastRemoval.Store(last)
 	}
@@ -121,13 +120,11 @@ func (u *upcall) raiseLinkCount(file *node, lockedDirectories ...*node) {
 // isLosingLink reports whether the kernel may yet subtract one from the link count
 // in entry, as the server already has. At zero it would refuse link(2) by itself.
 func (n *node) isLosingLink(entry *protocol.Entry) bool {
-	return entry.Attributes.LinkCount > 0 && isBefore(n.removalEnd.Load())
+	return entry.Attributes.LinkCount > 0 && monotime.IsBefore(n.removalEnd.Load())
 }
 
 // mayGainLink reports whether link(2) may yet check the kernel's link count. A
 // removal must not take that to zero, since another client may have added a name.
 func (n *node) mayGainLink(entry *protocol.Entry) bool {
-	return entry.Attributes.LinkCount > 0 && isBefore(n.linkEnd.Load())
+	return entry.Attributes.LinkCount > 0 && monotime.IsBefore(n.linkEnd.Load())
 }
-
-func isBefore(end int64) bool { return end != 0 && int64(time.Since(processStart)) < end }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
 // After its lookups, link(2) may wait for kernel locks behind any number of slow
@@ -125,7 +126,7 @@ func (t *linkTable) extendLinks(isInLink func(threadID uint32) bool) {
 	}
 }
 
-func (n *node) extendLinkEnd() { n.linkEnd.Store(int64(time.Since(processStart) + linkTime)) }
+func (n *node) extendLinkEnd() { n.linkEnd.Store(monotime.NewDeadline(linkTime)) }
 
 func isBlockedInLink(threadID uint32) bool {
 	thread := caller.NewThread(threadID)

@@ -11,9 +11,7 @@ import (
 )
 
 func TestNodeMayGainLinkForAsLongAsTheCallIsBlocked(t *testing.T) {
-	defer func(original time.Time) { processStart = original }(processStart)
 	synctest.Test(t, func(t *testing.T) {
-		processStart = time.Now()
 		var table linkTable
 		earlier, source, entry := new(node), new(node), &protocol.Entry{Attributes: protocol.Attributes{LinkCount: 1}}
 		runChecks := func(duration time.Duration, isInLink bool) {

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
@@ -64,7 +66,7 @@ func TestLockThatOverlapsAnUnlockEndsAtClose(t *testing.T) {
 	lock, relocked := lockCalls["posix"], make(chan error, 1)
 	require.NoError(t, lock(descriptor))
 	m.runDuringCall("", func() { // the second lock may wait for the unlock
-		waitWithTimeout(func() { relocked <- lock(descriptor) }, 500*time.Millisecond)
+		monotime.WaitWithTimeout(func() { relocked <- lock(descriptor) }, 500*time.Millisecond)
 	})
 	require.NoError(t, unix.FcntlFlock(uintptr(descriptor), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
 	require.NoError(t, <-relocked)
@@ -89,7 +91,7 @@ func TestLockAttemptsLeaveSlotsForUnlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := &blockingClient{isReleased: make(chan struct{})}
 		defer close(server.isReleased)
-		fs := &fileSystem{client: server, device: new(fusedev.Connection), locks: newLockTable()}
+		fs := &fileSystem{client: server, device: &kernel.Device{Connection: new(fusedev.Connection)}, locks: newLockTable()}
 		startChange := func(lockType protocol.LockType, owner uint64) {
 			go fs.changeLock(&handle{node: new(node)}, &protocol.Request{Lock: &protocol.Lock{Type: lockType, Owner: owner}})
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/sys/privatethread"
 )
 
 // The kernel pins the buffer of a direct read, and copies the reply into those pages. If they
@@ -38,7 +39,7 @@ func (fs *fileSystem) storeInSharedBuffer(source *handle, in *fuse.ReadIn, data 
 	storeTokens <- struct{}{}
 	defer func() { <-storeTokens }()
 	var storeErr error
-	threadErr := runWithoutDescriptors(func() { storeErr = u.thread.Scatter(data, regions) }) // a fault is a call on the mount itself
+	threadErr := privatethread.Run(func() { storeErr = u.thread.Scatter(data, regions) }) // a fault is a call on the mount itself
 	switch err := cmp.Or(threadErr, storeErr); {
 	case err == nil, errors.Is(err, unix.ESRCH): // the caller has been killed
 		return fuse.OK
@@ -65,7 +66,7 @@ func (t *transfer) findSharedRegions(count uint64) []unix.RemoteIovec {
 	regions := buffer.SliceRegions(t.offset-start, count)
 	// The kernel also runs io_uring requests in a thread whose read has just ended.
 	if t.thread.IsPrivateMemory(regions) || t.thread.ReadKernelStack().ContainsAny("task_work_run") ||
-		t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode) {
+		t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.fs.device.GetNumber(), t.handle.node.reference.ID.Inode) {
 		return nil
 	}
 	return regions
@@ -123,5 +124,5 @@ func (t *transfer) mayBePartOf(s caller.Submission) bool {
 			return false
 		}
 	}
-	return s.Descriptor < 0 || !t.thread.IsOtherFile(s.Descriptor, t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode)
+	return s.Descriptor < 0 || !t.thread.IsOtherFile(s.Descriptor, t.fs.device.GetNumber(), t.handle.node.reference.ID.Inode)
 }

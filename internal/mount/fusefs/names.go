@@ -4,6 +4,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -59,7 +60,7 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 		}
 		*reply.GetLastEntry() = *entry
 		fs.registerNewName(entryName{parent, name}, reply, out)
-	case statusStale: // the file or the directory is gone
+	case kernel.StatusStale: // the file or the directory is gone
 		return fuse.ENOENT
 	}
 	return status

@@ -19,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 )
 
@@ -91,8 +92,8 @@ type mountedVolume struct {
 }
 
 func newNamespace(options Options) *Namespace {
-	probeFilePositions() // before any request waits for it
-	getKernelFeatures()
+	kernel.ProbeFilePositions() // before any request waits for it
+	kernel.GetFeatures()
 	options.Logger, options.Volumes = cmp.Or(options.Logger, slog.Default()), nil
 	return &Namespace{options: options, ended: make(chan struct{}, 1)}
 }
@@ -222,7 +223,7 @@ func (v *mountedVolume) isAttached() bool {
 	case <-v.fs.device.Done(): // its device number may be another's by now
 		return false
 	default:
-		return findTop(v.fs.device.GetMountpoint()).Device == v.fs.deviceNumber.Load()
+		return findTop(v.fs.device.GetMountpoint()).Device == v.fs.device.GetNumber()
 	}
 }
 
@@ -299,7 +300,7 @@ func (n *Namespace) ListVolumes() (volumes []Volume) {
 func (n *Namespace) ListPageFiles() map[uint64]fusedev.PageFiles {
 	files := map[uint64]fusedev.PageFiles{}
 	for _, volume := range n.volumes {
-		files[volume.fs.deviceNumber.Load()] = volume.fs.device.GetPageFiles()
+		files[volume.fs.device.GetNumber()] = volume.fs.device.GetPageFiles()
 	}
 	return files
 }

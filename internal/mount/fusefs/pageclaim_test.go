@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -29,7 +30,7 @@ func TestOnlyRecallBeforeGrantLeavesClaimValid(t *testing.T) {
 		client := &claimClient{cache: new(pageCache), recallNumber: recallNumber}
 		client.cache.mu.Lock()
 		request := protocol.Request{Op: protocol.OpRead, Target: protocol.Location{Base: protocol.Node{ID: protocol.FileID{Inode: 1}}}}
-		_, status := (&fileSystem{client: client, device: new(fusedev.Connection)}).sendExclusiveReadLocked(client.cache, request)
+		_, status := (&fileSystem{client: client, device: &kernel.Device{Connection: new(fusedev.Connection)}}).sendExclusiveReadLocked(client.cache, request)
 		require.True(t, status.Ok())
 		require.Equal(t, expectedCount, client.claimCount, "recall %d", recallNumber)
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -107,12 +108,12 @@ func (fs *fileSystem) querySpace(source *handle) (freeSize uint64, isLimited boo
 // mayStore is false if the thread reads pages for a copy, or has no mapping through which it could change file.
 func (fs *fileSystem) mayStore(file *node, threadID uint32) bool {
 	var isReader atomic.Bool
-	waitWithTimeout(func() {
+	monotime.WaitWithTimeout(func() {
 		thread := caller.NewThread(threadID)
 		defer thread.Close()
 		invocation, _ := thread.ReadInvocation()
 		isCopying := !invocation.IsFault && slices.Contains([]uint64{unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE}, invocation.Number)
-		isReader.Store(isCopying || !thread.MayStoreToFile(fs.deviceNumber.Load(), file.reference.ID.Inode))
+		isReader.Store(isCopying || !thread.MayStoreToFile(fs.device.GetNumber(), file.reference.ID.Inode))
 	}, mappingInspectionTimeout)
 	return !isReader.Load()
 }

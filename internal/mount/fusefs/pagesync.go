@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/sys/privatethread"
 )
 
 // The only notification that writes pages back also drops them, with the data of a direct read that
@@ -30,7 +31,7 @@ func (fs *fileSystem) syncPagesForUnlock(locked *node, threadID uint32) {
 func (fs *fileSystem) syncThroughDescriptor(file *node, descriptor programDescriptor) (isClosed bool) {
 	var closeErr error
 	fs.ownCallTokens <- struct{}{}
-	_ = runWithoutDescriptors(func() { isClosed, closeErr = fs.closeDuplicate(file, descriptor.threadID, descriptor.number) }) // isClosed shows a failure
+	_ = privatethread.Run(func() { isClosed, closeErr = fs.closeDuplicate(file, descriptor.threadID, descriptor.number) }) // isClosed shows a failure
 	<-fs.ownCallTokens
 	if errno, hasFailed := errors.AsType[unix.Errno](closeErr); isClosed && hasFailed { // the kernel reports it to one close only
 		fs.client.RecordPageLoss(file.reference.ID, errno)
@@ -67,5 +68,5 @@ func duplicateDescriptor(threadID uint32, descriptor int) (int, error) {
 func (fs *fileSystem) isDescriptorOf(descriptor int, file *node) bool {
 	var status unix.Statx_t
 	return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status) == nil &&
-		unix.Mkdev(status.Dev_major, status.Dev_minor) == fs.deviceNumber.Load() && status.Ino == file.reference.ID.Inode
+		unix.Mkdev(status.Dev_major, status.Dev_minor) == fs.device.GetNumber() && status.Ino == file.reference.ID.Inode
 }

@@ -98,7 +98,7 @@ func (fs *fileSystem) validatePages(opened *handle) bool {
 // setFaultWindow makes a page fault read as much as one READ can carry. The kernel's
 // default is 128 KiB, which the reply to INIT can only lower.
 func (fs *fileSystem) setFaultWindow() {
-	device := fs.deviceNumber.Load()
+	device := fs.device.GetNumber()
 	path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(device), unix.Minor(device))
 	if err := os.WriteFile(path, []byte(strconv.Itoa(fusedev.MaxDataSize>>10)), 0); err != nil {
 		fs.logger.Info("mappings fault in the kernel's default window, which is slower", "error", err)

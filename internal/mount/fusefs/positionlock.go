@@ -9,6 +9,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/sys/faultgate"
+	"nelmark.example/nelfs/internal/sys/privatethread"
 )
 
 // readv and writev take the file's f_pos_lock, copy its position, read their vector, and finally
@@ -51,7 +52,7 @@ func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
 	result := make(chan error, 1)
 	go func() {
 		defer close(l.closed)
-		err := runWithoutDescriptors(func() {
+		err := privatethread.Run(func() {
 			ownID, call := uint32(unix.Gettid()), new(ownCall)
 			fs.nodes.refreshes.ownThreads.Store(ownID, call)
 			defer fs.nodes.refreshes.ownThreads.Delete(ownID)

@@ -16,7 +16,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// Where losesOffset is true, io_uring ends a request at the file position by storing the
+// Where kernel.LosesOffset is true, io_uring ends a request at the file position by storing the
 // request's first offset as that position. The mount corrects this with a positionLock.
 //
 // Invariant: from before the reply until the correction, the mount holds f_pos_lock, so no

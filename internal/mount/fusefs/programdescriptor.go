@@ -42,7 +42,7 @@ func (fs *fileSystem) findDescriptor(file *node, threadIDs []uint32) (_ programD
 		if int(threadID) == os.Getpid() {
 			continue
 		}
-		if number, isFound := caller.NewThread(threadID).FindDescriptor(fs.deviceNumber.Load(), file.reference.ID.Inode); isFound {
+		if number, isFound := caller.NewThread(threadID).FindDescriptor(fs.device.GetNumber(), file.reference.ID.Inode); isFound {
 			return programDescriptor{threadID, number}, true
 		}
 	}

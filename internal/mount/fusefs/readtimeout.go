@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -26,19 +27,19 @@ const (
 // readTimeout is a READ into the page cache that has waited for another client, and failed.
 type readTimeout struct {
 	failedCalls sync.Map // caller.SystemCallID by thread ID
-	end         int64    // for isBefore
+	end         int64    // for monotime.IsBefore
 	waiterEnd   int64    // the same, for a thread that is not in failedCalls
 }
 
 func newReadTimeout(threadID uint32, isFromServer bool) *readTimeout {
 	t, delay := new(readTimeout), maxReadRepeatDelay
 	if isFromServer { // in an outage, the client fails a waiter's call
-		t.waiterEnd = int64(time.Since(processStart) + replyApplyTime)
+		t.waiterEnd = monotime.NewDeadline(replyApplyTime)
 	}
 	if t.addFailedCall(threadID) == 0 { // nothing shows the end of that call
 		delay = replyApplyTime
 	}
-	t.end = int64(time.Since(processStart) + delay)
+	t.end = monotime.NewDeadline(delay)
 	return t
 }
 
@@ -50,11 +51,11 @@ func (t *readTimeout) addFailedCall(threadID uint32) caller.SystemCallID {
 
 // failsRead reports whether a READ of reader may belong to a fault or system call that the timeout has delayed.
 func (t *readTimeout) failsRead(reader uint32) bool {
-	if !isBefore(t.end) {
+	if !monotime.IsBefore(t.end) {
 		return false
 	}
 	for key, callID := range t.failedCalls.Range {
-		if threadID, _ := key.(uint32); (threadID == reader || isBefore(t.waiterEnd)) && caller.NewThread(threadID).GetSystemCallID() == callID {
+		if threadID, _ := key.(uint32); (threadID == reader || monotime.IsBefore(t.waiterEnd)) && caller.NewThread(threadID).GetSystemCallID() == callID {
 			return true
 		}
 	}

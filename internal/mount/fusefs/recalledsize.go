@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -28,7 +29,7 @@ func (fs *fileSystem) NoteRecalledSize(file protocol.FileID, size uint64) {
 			size = 0
 			recalled.size.isTruncationRecalled.Store(true)
 		}
-		recalled.size.recalled = recalledSize{size, t.clock.Load(), time.Since(processStart)}
+		recalled.size.recalled = recalledSize{size, t.clock.Load(), monotime.Now()}
 	}
 }
 
@@ -39,7 +40,7 @@ func (t *nodeTable) takeRecalledSize(file *node) (attributes *protocol.Attribute
 	s := &file.size
 	recalled := s.recalled
 	s.recalled = recalledSize{}
-	if recalled.size == 0 || s.maximum > recalled.size || s.confirmedAt > recalled.clock || time.Since(processStart)-recalled.receivedAt > maxRecalledSizeAge {
+	if recalled.size == 0 || s.maximum > recalled.size || s.confirmedAt > recalled.clock || monotime.Now()-recalled.receivedAt > maxRecalledSizeAge {
 		return nil, 0
 	}
 	s.tail.announceSize(recalled.size)
@@ -72,7 +73,7 @@ func (fs *fileSystem) refreshRecalledFile(file *node) {
 	fs.nodes.mu.Lock()
 	recalled := file.size.recalled
 	fs.nodes.mu.Unlock()
-	mayRaise := recalled.size != 0 && time.Since(processStart)-recalled.receivedAt <= missedResizeTime
+	mayRaise := recalled.size != 0 && monotime.Now()-recalled.receivedAt <= missedResizeTime
 	if !mayRaise && !fs.nodes.hasPages(file) {
 		fs.refreshOpenFile(file)
 		return
@@ -102,7 +103,7 @@ func (fs *fileSystem) waitForOwnWrite(file *node) {
 	mayRaise := file.activeWriteCount.Load() > 0 || file.size.mayHaveUnappliedWrite(false)
 	fs.nodes.mu.Unlock()
 	if mayRaise && !file.size.isTruncating.Load() {
-		waitWithTimeout(func() { fs.device.WaitForInodeLock(file.id) }, replyApplyTime)
+		monotime.WaitWithTimeout(func() { fs.device.WaitForInodeLock(file.id) }, replyApplyTime)
 	}
 }
 

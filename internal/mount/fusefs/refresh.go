@@ -12,6 +12,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/sys/mounttable"
+	"nelmark.example/nelfs/internal/sys/privatethread"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -89,13 +90,13 @@ type ownCall struct {
 }
 
 // callOnSelf runs action with a descriptor of the mount's root, unless no path
-// shows this volume any more. See runWithoutDescriptors for what action may use.
+// shows this volume any more. See privatethread.Run for what action may use.
 func (fs *fileSystem) callOnSelf(action func(root int, call *ownCall)) {
 	fs.ownCallTokens <- struct{}{}
 	defer func() { <-fs.ownCallTokens }()
 	isDone := false
 	callAt := func(path string) {
-		if err := runWithoutDescriptors(func() { isDone = fs.callOnRoot(path, action) }); err != nil {
+		if err := privatethread.Run(func() { isDone = fs.callOnRoot(path, action) }); err != nil {
 			fs.logger.Error("cannot start a thread for a call on the mount itself", "error", err)
 		}
 	}
@@ -104,7 +105,7 @@ func (fs *fileSystem) callOnSelf(action func(root int, call *ownCall)) {
 	}
 	mounts, _ := mounttable.Read() // without it, the volume counts as detached
 	for _, moved := range mounts {
-		if !isDone && moved.Device == fs.deviceNumber.Load() && moved.Root == "/" {
+		if !isDone && moved.Device == fs.device.GetNumber() && moved.Root == "/" {
 			callAt(moved.Path)
 		}
 	}
@@ -118,7 +119,7 @@ func (fs *fileSystem) callOnRoot(path string, action func(root int, call *ownCal
 	}
 	defer unix.Close(root)
 	var status unix.Statx_t
-	if unix.Statx(root, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status) != nil || unix.Mkdev(status.Dev_major, status.Dev_minor) != fs.deviceNumber.Load() {
+	if unix.Statx(root, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status) != nil || unix.Mkdev(status.Dev_major, status.Dev_minor) != fs.device.GetNumber() {
 		return false
 	}
 	call, unregister := fs.registerOwnCall()

@@ -9,6 +9,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -101,7 +102,7 @@ func (u *upcall) hasSourceChanged(sourceName entryName, source *node) bool {
 	user, _ := u.readCredentials() // the lookup has read them already
 	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.parent.reference, Path: sourceName.name}})
 	if !status.Ok() {
-		return status == fuse.ENOENT || status == statusStale
+		return status == fuse.ENOENT || status == kernel.StatusStale
 	}
 	u.fs.releaseHolds(reply)
 	// A source that has left its name and returned has a new ctime.
@@ -255,7 +256,7 @@ func (u *upcall) confirmMove() {
 // requestSecondWalk returns the status for which the kernel walks the caller's path again, once.
 func (u *upcall) requestSecondWalk() fuse.Status {
 	u.getState().mayBeLastWalk = true
-	return statusStale
+	return kernel.StatusStale
 }
 
 // isAncestorLocked reports whether moving n below descendant would make a loop.

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -16,7 +17,7 @@ import (
 // and ESTALE makes the kernel walk again, once. Otherwise it is a descriptor's or
 // a working directory, and the answer is ENOENT as on a local disk.
 func (u *upcall) translateStatus(request *protocol.Request, status fuse.Status) fuse.Status {
-	if status != statusStale || !u.node.isDirectory {
+	if status != kernel.StatusStale || !u.node.isDirectory {
 		if request.Target.Path == "" { // the walk is over
 			u.thread.state.lastDirectory, u.thread.state.isWalkingAgain = nil, false
 		}

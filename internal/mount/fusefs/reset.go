@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -20,11 +21,11 @@ const replyApplyTime = 200 * time.Millisecond
 type sizeReset struct {
 	thread       *caller.Thread
 	systemCallID caller.SystemCallID
-	end          int64 // for isBefore
+	end          int64 // for monotime.IsBefore
 }
 
 func (u *upcall) newSizeReset() *sizeReset {
-	return &sizeReset{u.thread.Thread, u.systemCallID, int64(time.Since(processStart) + replyApplyTime)}
+	return &sizeReset{u.thread.Thread, u.systemCallID, monotime.NewDeadline(replyApplyTime)}
 }
 
 // hasCallEnded reports whether the reply's thread is known to have entered another system call.
@@ -38,13 +39,13 @@ func (u *upcall) expectReset(file *node) {
 // hasRecentReset reports whether any such reply is younger than replyApplyTime.
 func (s *sizeState) hasRecentReset() bool {
 	reset := s.reset.Load()
-	return reset != nil && isBefore(reset.end)
+	return reset != nil && monotime.IsBefore(reset.end)
 }
 
 // isResetPending reports whether the kernel may not have applied the latest such reply.
 func (s *sizeState) isResetPending() bool {
 	reset := s.reset.Load()
-	return reset != nil && isBefore(reset.end) && !reset.hasCallEnded()
+	return reset != nil && monotime.IsBefore(reset.end) && !reset.hasCallEnded()
 }
 
 // waitForReset waits for at most replyApplyTime.

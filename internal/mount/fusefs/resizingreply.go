@@ -3,6 +3,8 @@ package fusefs
 import (
 	"math"
 	"time"
+
+	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
 // When a reply changes i_size, even upwards, the kernel zeroes the rest of the page at that size in
@@ -50,13 +52,13 @@ func (fs *fileSystem) mayChangeSize(file *node) bool {
 func (r *sizeReset) mayBeUnapplied() bool {
 	if r.end == math.MaxInt64 {
 		return true
-	} else if r.hasCallEnded() || !isBefore(r.end+int64(maxReplyApplyTime)) {
+	} else if r.hasCallEnded() || !monotime.IsBefore(r.end+int64(maxReplyApplyTime)) {
 		return false
 	}
 	if stack := r.thread.SampleKernelStack(); stack.IsComplete() {
 		return stack.ContainsAny("fuse_do_setattr", "fuse_link")
 	}
-	return isBefore(r.end)
+	return monotime.IsBefore(r.end)
 }
 
 // extendForTruncation is extendBeforeReply for the reply to a truncation, which can drop no page.
@@ -66,7 +68,7 @@ func (fs *fileSystem) extendForTruncation(file *node, size uint64) {
 	size, file.size.tail.surplusEnd = min(size, file.size.tail.surplusEnd), 0
 	fs.nodes.mu.Unlock()
 	if size > 0 {
-		waitWithTimeout(func() { fs.notifySize(file, size) }, extensionTimeout)
+		monotime.WaitWithTimeout(func() { fs.notifySize(file, size) }, extensionTimeout)
 	}
 }
 

@@ -9,12 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // If a LOOKUP contradicts a dentry, the kernel invalidates that for all users,
 // which breaks getcwd there and detaches every mount below it. ENOENT, ESTALE and
-// another file always contradict it; without KernelFeatures.KeepsDentryAfterError so does
+// another file always contradict it; without kernel.Features.KeepsDentryAfterError so does
 // any error but ENOMEM and EINTR.
 //
 // For a dentry that is in use, the mount therefore confirms the entry and fails the
@@ -125,10 +126,10 @@ func (u *upcall) isLaterName(directory *node, name entryName) bool {
 func (u *upcall) protectDentry(start lookupStart, file protocol.Node, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
 	if status.Ok() && len(u.thread.state.deferredFailures) > 0 {
 		state := u.getState()
-		state.deferredFailures = slices.DeleteFunc(state.deferredFailures, func(failure deferredFailure) bool { return failure == deferredFailure{file, statusStale} })
+		state.deferredFailures = slices.DeleteFunc(state.deferredFailures, func(failure deferredFailure) bool { return failure == deferredFailure{file, kernel.StatusStale} })
 	}
 	isNameChanged := status.Ok() || status == fuse.ENOENT && u.getDeferredFailure(u.node.reference).Ok()
-	if !status.Ok() && status != fuse.ENOENT && status != statusStale && getKernelFeatures().KeepsDentryAfterError {
+	if !status.Ok() && status != fuse.ENOENT && status != kernel.StatusStale && kernel.GetFeatures().KeepsDentryAfterError {
 		return status, false
 	}
 	t, name := u.fs.nodes, start.name
@@ -196,7 +197,7 @@ func (u *upcall) followAttached(attached *node, name entryName, isReplaced bool)
 	}
 	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: attached.reference}})
 	if !status.Ok() {
-		return status != statusStale
+		return status != kernel.StatusStale
 	}
 	u.fs.releaseHolds(reply)
 	return reply.GetLastEntry().Attributes.LinkCount > 0

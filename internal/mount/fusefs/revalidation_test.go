@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/kernel"
 )
 
 // If a dentry moves during a walk, Linux 6.1 and 6.12 revalidate it with another name than the caller's.
@@ -30,7 +32,7 @@ func TestRevalidationWithOtherName(t *testing.T) {
 			blocking.runDuringCall("job", func() {
 				var status fuse.Status
 				assert.NoError(t, m.observer.Call("Observer.SimulateStat", lookup, &status))
-				assert.Contains(t, []fuse.Status{statusStale, statusKeepsDentry}, status) // the latter without BPF
+				assert.Contains(t, []fuse.Status{kernel.StatusStale, statusKeepsDentry}, status) // the latter without BPF
 			})
 			statFile(t, blocking.path+"/job")
 		})

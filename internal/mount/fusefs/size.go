@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -120,7 +121,7 @@ func (s *sizeState) mayHaveUnappliedWrite(hasPages bool) bool {
 	if hasPages {
 		maxAge = maxReplyApplyTime
 	}
-	return s.lastWriter.Load() != 0 && time.Since(processStart)-s.lastWriteTime < maxAge
+	return s.lastWriter.Load() != 0 && monotime.Now()-s.lastWriteTime < maxAge
 }
 
 func (s *sizeState) markUnknown() {
@@ -146,7 +147,7 @@ func (t *nodeTable) recordResize(resized *node, writeEnd uint64) {
 	if s.lastWriteAt <= s.observedAt {
 		s.maxWriteEnd = 0
 	}
-	s.maxWriteEnd, s.lastWriteAt, s.lastWriteTime = max(s.maxWriteEnd, writeEnd), t.clock.Load(), time.Since(processStart)
+	s.maxWriteEnd, s.lastWriteAt, s.lastWriteTime = max(s.maxWriteEnd, writeEnd), t.clock.Load(), monotime.Now()
 	s.maximum = max(s.maximum, writeEnd)
 	if s.emptyingCount == 0 {
 		s.minimum = max(s.minimum, writeEnd)
@@ -258,7 +259,7 @@ func (t *nodeTable) recordConfirmation(file *node, attributes *protocol.Attribut
 	if s.emptyingCount == 0 && !s.isResetPending() {
 		s.minimum = max(s.minimum, size)
 	}
-	mayApplyWrite := s.maxWriteEnd > size && time.Since(processStart)-s.lastWriteTime < replyApplyTime
+	mayApplyWrite := s.maxWriteEnd > size && monotime.Now()-s.lastWriteTime < replyApplyTime
 	if isExact && !mayApplyWrite && file.attributes == *attributes {
 		s.maximum = size
 	}

@@ -11,6 +11,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -84,9 +85,9 @@ func (u *upcall) findSplitReadSize(first *protocol.Request) uint64 {
 		return 0
 	}
 	call := u.getSystemCall()
-	size := min(u.thread.ReadDestination(&caller.TransferCall{SystemCall: *call}).Size, maxSystemCallSize)
+	size := min(u.thread.ReadDestination(&caller.TransferCall{SystemCall: *call}).Size, kernel.MaxSystemCallSize)
 	// The kernel also runs io_uring requests in a thread that is reading another file.
-	if size <= first.Length || u.thread.IsOtherFile(int32(call.Arguments[0]), u.fs.deviceNumber.Load(), u.node.reference.ID.Inode) {
+	if size <= first.Length || u.thread.IsOtherFile(int32(call.Arguments[0]), u.fs.device.GetNumber(), u.node.reference.ID.Inode) {
 		return 0
 	}
 	return size

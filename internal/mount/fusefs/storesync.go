@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -68,7 +69,7 @@ func (fs *fileSystem) syncStoresWithoutOpen(file *node) (isSynced bool) {
 // waitForStoreSync keeps that duplicate from delaying the end of an open file, and so of its locks and lease, beyond its last close.
 func (n *node) waitForStoreSync() {
 	if done := n.lastStoreSync.Load(); done != nil {
-		waitWithTimeout(func() { <-*done }, confirmTimeout) // its writeback fails after that time too
+		monotime.WaitWithTimeout(func() { <-*done }, confirmTimeout) // its writeback fails after that time too
 	}
 }
 
@@ -80,7 +81,7 @@ func (fs *fileSystem) hasWriteLease(file *node) bool {
 	if openCount != 1 {
 		return false
 	}
-	device := fs.deviceNumber.Load()
+	device := fs.device.GetNumber()
 	name := fmt.Sprintf(" %02x:%02x:%d ", unix.Major(device), unix.Minor(device), file.reference.ID.Inode)
 	locks, err := os.ReadFile("/proc/locks")
 	for line := range strings.Lines(string(locks)) {

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/threadmap"
 )
 
 // maxOpenThreadCount bounds the threads whose /proc files stay open.
@@ -34,7 +35,7 @@ type thread struct {
 }
 
 type threadTable struct {
-	byID  threadMap[*thread]
+	byID  threadmap.Map[*thread]
 	count atomic.Int32
 
 	channels channelTable // needs no lock
@@ -51,17 +52,17 @@ var growDescriptorTable = sync.OnceFunc(func() {
 // acquire returns the thread with its lock held.
 func (t *threadTable) acquire(id uint32) *thread {
 	growDescriptorTable()
-	shard := t.byID.lockShard(id)
-	found := shard.values[id]
+	shard := t.byID.LockShard(id)
+	found := shard.Values[id]
 	if found == nil {
 		found = &thread{Thread: caller.NewThread(id)}
 		if id != 0 {
 			found.keepsFiles = t.count.Add(1) <= maxOpenThreadCount
-			shard.values[id] = found
+			shard.Values[id] = found
 		}
 	}
 	found.idleSeconds = 0
-	shard.mu.Unlock()
+	shard.Unlock()
 	found.mu.Lock()
 	return found
 }
@@ -86,7 +87,7 @@ func (fs *fileSystem) closeIdleThreads() {
 		thread.Close()
 		if thread.idleSeconds > maxCallGapSeconds || len(thread.state.deferredFailures) == 0 &&
 			thread.state.splitWrite.remaining == 0 && len(thread.state.prediction.unverified) == 0 {
-			delete(fs.threads.byID.getShard(id).values, id)
+			delete(fs.threads.byID.GetShard(id).Values, id)
 			fs.threads.count.Add(-1)
 		}
 	})
@@ -94,7 +95,7 @@ func (fs *fileSystem) closeIdleThreads() {
 
 // visitWaiting calls visit, with its own and its shard's lock held, for each thread that is not in an upcall.
 func (t *threadTable) visitWaiting(visit func(id uint32, thread *thread)) {
-	t.byID.visitAll(func(id uint32, thread *thread) {
+	t.byID.VisitAll(func(id uint32, thread *thread) {
 		if thread.mu.TryLock() {
 			visit(id, thread)
 			thread.mu.Unlock()

@@ -12,7 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -86,7 +88,7 @@ func (fs *fileSystem) locateDirectory(directory *node, watcher *protocol.Credent
 	fs.nodes.mu.Unlock()
 	fs.releaseHolds(reply)
 	if !status.Ok() {
-		return "", status == statusStale
+		return "", status == kernel.StatusStale
 	}
 	return string(reply.Data), directory.isMovePending.Load() || fs.getKnownLocation(directory) != string(reply.Data)
 }
@@ -116,7 +118,7 @@ func (fs *fileSystem) followMove(directory *node) {
 		}))
 	}()
 	if fs.nodes.refreshes.moveCount.Load() == 0 {
-		waitWithTimeout(func() { <-proceed }, refreshTimeout)
+		monotime.WaitWithTimeout(func() { <-proceed }, refreshTimeout)
 	}
 }
 

@@ -8,11 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
-
-// maxSystemCallSize is MAX_RW_COUNT, to which the kernel shortens a write.
-const maxSystemCallSize = 0x7ffff000
 
 // splitAppendReason is why an append is refused whose parts could interleave with another client's.
 const splitAppendReason = "the kernel splits this append, and its whole buffer cannot be read"
@@ -123,7 +121,7 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	size := buffer.Size
 	if size > firstSize {
 		limit := u.thread.ReadFileSizeLimit()
-		size = min(size, maxSystemCallSize, limit-min(limit, first.Offset))
+		size = min(size, kernel.MaxSystemCallSize, limit-min(limit, first.Offset))
 	}
 	split := &u.getState().splitWrite
 	isFirstFragment := t.systemCallID != 0 && split.handle == nil
@@ -172,7 +170,7 @@ func (t *transfer) isOutsideCall() bool {
 }
 
 func (t *transfer) isCallOnOtherFile() bool {
-	return t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.fs.deviceNumber.Load(), t.handle.node.reference.ID.Inode)
+	return t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.fs.device.GetNumber(), t.handle.node.reference.ID.Inode)
 }
 
 // isOwnDescriptorWrite reports whether the WRITE has the buffer of the thread's system call. One that

@@ -1,9 +1,9 @@
 package doctor
 
-import "nelmark.example/nelfs/internal/mount/fusefs"
+import "nelmark.example/nelfs/internal/mount/kernel"
 
-// CheckFUSEFeatures returns the findings about the results of fusefs.ProbeKernel.
-func CheckFUSEFeatures(features fusefs.KernelFeatures, probeErr error) []Finding {
+// CheckFUSEFeatures returns the findings about the results of kernel.Probe.
+func CheckFUSEFeatures(features kernel.Features, probeErr error) []Finding {
 	if probeErr != nil {
 		return []Finding{{Warning, "kernel", "cannot try the kernel's FUSE features: " + probeErr.Error(), "run the doctor as root, with /dev/fuse and CAP_SYS_ADMIN"}}
 	}

@@ -1,4 +1,4 @@
-package fusefs
+package kernel
 
 import (
 	"fmt"
@@ -16,7 +16,7 @@ func TestProbeFindsTheFeaturesOfMainlineKernels(t *testing.T) {
 	release := make([]int, 2)
 	_, err := fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &release[0], &release[1])
 	require.NoError(t, err)
-	features, err := ProbeKernel()
+	features, err := Probe()
 	require.NoError(t, err)
 	requireSince := func(hasFeature bool, firstRelease ...int) {
 		t.Helper()

@@ -1,4 +1,9 @@
-package fusefs
+// Package privatethread runs a function on a thread that has its own descriptor table.
+//
+// The kernel aborts a FUSE connection when its last descriptor closes, and a thread that waits
+// for a reply cannot be killed. If a mount's thread made a call on that mount with the shared
+// descriptor table, a SIGKILL would leave it and every caller blocked for ever.
+package privatethread
 
 import (
 	"math"
@@ -12,15 +17,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The kernel aborts a FUSE connection when its last descriptor closes, and a thread
-// that waits for a reply cannot be killed. If that thread shared the descriptor
-// table, a SIGKILL would leave it and every caller blocked for ever.
-
-// runWithoutDescriptors runs action on a thread whose descriptor table has only
+// Run runs action on a thread whose descriptor table has only
 // what the Go runtime needs. action may use no descriptor but those it opens
 // through package unix. The thread ends afterwards.
-func runWithoutDescriptors(action func()) error {
-	kept, err := listRuntimeDescriptors()
+func Run(action func()) error {
+	kept, err := ListRuntimeDescriptors()
 	if err != nil {
 		return err
 	}
@@ -29,7 +30,7 @@ func runWithoutDescriptors(action func()) error {
 		runtime.LockOSThread()
 		if unix.Gettid() == os.Getpid() { // the main thread never ends, and /proc/self/fd shows its table
 			defer runtime.UnlockOSThread()
-			result <- runWithoutDescriptors(action)
+			result <- Run(action)
 			return
 		}
 		err := closeDescriptorsExcept(kept)
@@ -41,15 +42,15 @@ func runWithoutDescriptors(action func()) error {
 	return <-result
 }
 
-// runtimeDescriptors caches the first success of listRuntimeDescriptors.
+// runtimeDescriptors caches the first success of ListRuntimeDescriptors.
 var runtimeDescriptors struct {
 	mu     sync.Mutex
 	sorted []uint
 }
 
-// listRuntimeDescriptors returns standard error and each epoll and eventfd descriptor,
+// ListRuntimeDescriptors returns standard error and each epoll and eventfd descriptor,
 // in ascending order. The runtime's poller may use its own on any thread.
-func listRuntimeDescriptors() ([]uint, error) {
+func ListRuntimeDescriptors() ([]uint, error) {
 	runtimeDescriptors.mu.Lock()
 	defer runtimeDescriptors.mu.Unlock()
 	if runtimeDescriptors.sorted != nil {

@@ -1,4 +1,4 @@
-package fusefs
+package kernel
 
 import (
 	"errors"
@@ -12,21 +12,22 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/sys/privatethread"
 )
 
-// KernelFeatures is how this kernel's FUSE behaves. Its version does not tell, since distributions backport.
-type KernelFeatures struct {
+// Features is how this kernel's FUSE behaves. Its version does not tell, since distributions backport.
+type Features struct {
 	KeepsDentryAfterError bool // a LOOKUP that fails, other than with ENOENT or ESTALE, leaves its dentry valid
 	HasSharedMappings     bool // MAP_SHARED works with direct I/O, and does not give ENODEV
 	HasBirthTime          bool // statx reaches the file system
 	HasPrune              bool // single unused inodes can be evicted
 	RefusesFileHandles    bool // name_to_handle_at gives EOPNOTSUPP, not a handle that soon is stale
 	ShowsStacks           bool // see caller.KernelStack
-	AdvancesRingPosition  bool // see losesOffset; without O_DIRECT
+	AdvancesRingPosition  bool // see LosesOffset; without O_DIRECT
 }
 
-// ProbeKernel tries each feature, once, on a mount of its own. After an error all are false.
-var ProbeKernel = sync.OnceValues(func() (features KernelFeatures, err error) {
+// Probe tries each feature, once, on a mount of its own. After an error all are false.
+var Probe = sync.OnceValues(func() (features Features, err error) {
 	probed := &featureProbe{probeFileSystem: probeFileSystem{fuse.NewDefaultRawFileSystem()}}
 	canPrune, err := runProbe(probed, func(root int) error {
 		file, err := unix.Openat(root, "file", unix.O_CLOEXEC, 0)
@@ -36,28 +37,28 @@ var ProbeKernel = sync.OnceValues(func() (features KernelFeatures, err error) {
 		defer unix.Close(file)
 		_, _, handleErr := unix.NameToHandleAt(file, "", unix.AT_EMPTY_PATH)
 		_ = unix.Statx(file, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BTIME, new(unix.Statx_t)) // only its request matters
-		features = KernelFeatures{
+		features = Features{
 			KeepsDentryAfterError: probed.keepsDentry(root), HasSharedMappings: canMapShared(file), HasBirthTime: probed.hasStatx.Load(),
 			RefusesFileHandles: errors.Is(handleErr, unix.EOPNOTSUPP),
 		}
 		return nil
 	})
 	if err == nil {
-		features.HasPrune, features.ShowsStacks, features.AdvancesRingPosition = canPrune, caller.CanReadKernelStacks(), !losesOffset(0)
+		features.HasPrune, features.ShowsStacks, features.AdvancesRingPosition = canPrune, caller.CanReadKernelStacks(), !LosesOffset(0)
 	}
 	return features, err
 })
 
 // runProbe serves fileSystem on a detached mount, and runs probe with the limits of
-// runWithoutDescriptors, so that a process that is killed meanwhile can exit.
+// privatethread.Run, so that a process that is killed meanwhile can exit.
 func runProbe(fileSystem fuse.RawFileSystem, probe func(root int) error) (canPrune bool, _ error) {
-	if _, err := listRuntimeDescriptors(); err != nil { // now, or it would cache those of this connection too
+	if _, err := privatethread.ListRuntimeDescriptors(); err != nil { // now, or it would cache those of this connection too
 		return false, err
 	}
-	options := fusedev.Options{Protocol: protocolOptions, Logger: slog.New(slog.DiscardHandler)}
+	options := fusedev.Options{Protocol: ProtocolOptions, Logger: slog.New(slog.DiscardHandler)}
 	err := fusedev.ServeDetached(fileSystem, options, func(connection *fusedev.Connection, sharedRoot int) error {
 		var probeErr error
-		err := runWithoutDescriptors(func() {
+		err := privatethread.Run(func() {
 			var root int
 			if root, probeErr = unix.Open("/proc/self/fd/"+strconv.Itoa(sharedRoot), unix.O_PATH|unix.O_CLOEXEC, 0); probeErr == nil {
 				defer unix.Close(root)
@@ -70,9 +71,9 @@ func runProbe(fileSystem fuse.RawFileSystem, probe func(root int) error) (canPru
 	return canPrune, err
 }
 
-// getKernelFeatures ignores a failure of the probe: the mount is correct without any feature.
-func getKernelFeatures() KernelFeatures {
-	features, _ := ProbeKernel()
+// GetFeatures ignores a failure of the probe: the mount is correct without any feature.
+func GetFeatures() Features {
+	features, _ := Probe()
 	return features
 }
 

@@ -1,4 +1,4 @@
-package fusefs
+package deadline
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ func TestAssumedAgeWhileScanIsPending(t *testing.T) {
 		time.Second:   firstStallAge + maxStallDetectionDelay, // It may have been queued all along.
 		firstStallAge: maxStallDetectionDelay,
 	} {
-		calls, now := newCallTable(), time.Now()
+		calls, now := NewTracker(nil, nil), time.Now()
 		require.True(t, calls.noteStallLocked(now.Add(-firstStallAge)))
 		for age := firstStallAge; age >= lastStallAge; age -= time.Second {
 			require.False(t, calls.noteStallLocked(now.Add(-age)))

@@ -1,4 +1,4 @@
-package fusefs
+package deadline
 
 import (
 	"runtime"
@@ -50,7 +50,7 @@ func TestNewCallIsNotDatedBackToAnEarlierStall(t *testing.T) {
 	threadID, latestStart := startBlockedThread(t)
 	advanceTick()
 
-	calls := newCallTable()
+	calls := NewTracker(nil, nil)
 	calls.unscannedSince = earliestStart.Add(-maxAssumedAge)
 	calls.addActiveCount(threadID, 1)
 	calls.addSlowCallsLocked(nil)

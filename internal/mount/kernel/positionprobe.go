@@ -1,4 +1,4 @@
-package fusefs
+package kernel
 
 import (
 	"io"
@@ -11,13 +11,13 @@ import (
 	"nelmark.example/nelfs/internal/sys/uring"
 )
 
-// probeFilePositions has the results of probeFilePosition, by the O_DIRECT flag.
-var probeFilePositions = sync.OnceValue(func() map[uint32]bool {
+// ProbeFilePositions has the results of probeFilePosition, by the O_DIRECT flag.
+var ProbeFilePositions = sync.OnceValue(func() map[uint32]bool {
 	return map[uint32]bool{0: probeFilePosition(0), unix.O_DIRECT: probeFilePosition(unix.O_DIRECT)}
 })
 
-// losesOffset reports whether the kernel fails to advance the offset of an asynchronous request on a file with openFlags.
-func losesOffset(openFlags uint32) bool { return !probeFilePositions()[openFlags&unix.O_DIRECT] }
+// LosesOffset reports whether the kernel fails to advance the offset of an asynchronous request on a file with openFlags.
+func LosesOffset(openFlags uint32) bool { return !ProbeFilePositions()[openFlags&unix.O_DIRECT] }
 
 // probeFilePosition reports whether a read of io_uring advances the position of a file with FOPEN_DIRECT_IO.
 // It is false if that cannot be tried: callers may have io_uring although this process has not.

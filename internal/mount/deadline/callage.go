@@ -1,4 +1,13 @@
-package fusefs
+// Package deadline finds the start of the oldest system call that waits for a volume.
+//
+// A system call must end within 30 s of outage from its start, which no request shows: the
+// call may have made earlier ones, or waited in the kernel behind others. So
+// while the server stalls, the mount looks for the threads that are
+// blocked on the volume, and gives the client the start of the oldest call.
+// See journal/system-call-deadline.md.
+//
+// Lock order: Tracker.mu, then a shard of Tracker.activeCounts.
+package deadline
 
 import (
 	"slices"
@@ -11,13 +20,10 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/threadmap"
+	"nelmark.example/nelfs/internal/sys/monotime"
 )
-
-// A system call must end within 30 s of outage from its start, which no request shows: the
-// call may have made earlier ones, or waited in the kernel behind others. So
-// while the server stalls, the mount looks for the threads that are
-// blocked on the volume, and gives the client the start of the oldest call.
-// See journal/system-call-deadline.md.
 
 const (
 	maxStallDetectionDelay = client.StallTime + time.Second
@@ -64,9 +70,12 @@ type slowCall struct {
 
 func (c *slowCall) restart(start time.Time) { c.start, c.requestCounts = start, map[requestKind]int{} }
 
-// callTable has the threads that wait for the volume, by their IDs.
-type callTable struct {
-	activeCounts threadMap[int] // unanswered requests; locked after mu
+// Tracker has the threads that wait for the volume, by their IDs.
+type Tracker struct {
+	client Client
+	device *kernel.Device
+
+	activeCounts threadmap.Map[int] // unanswered requests; locked after mu
 	// mayHaveSlowCalls is set before slowCalls gains a call. Until then requests do not take mu.
 	mayHaveSlowCalls atomic.Bool
 
@@ -79,8 +88,16 @@ type callTable struct {
 	unscannedSince time.Time
 }
 
-func newCallTable() *callTable {
-	return &callTable{slowCalls: map[uint32]*slowCall{}}
+// Client is the part of client.Client that reports stalls and enforces the deadline.
+type Client interface {
+	TakeStall() bool
+	GetProgress() *client.Progress
+	SetOldestStart(start *time.Time)
+}
+
+// NewTracker returns an empty table for the volume of client and device.
+func NewTracker(client Client, device *kernel.Device) *Tracker {
+	return &Tracker{client: client, device: device, slowCalls: map[uint32]*slowCall{}}
 }
 
 // hasTimeLimit reports whether a system call with a time limit waits for the request.
@@ -94,11 +111,10 @@ func hasTimeLimit(header *fuse.InHeader) bool {
 }
 
 // BeginRequest implements fusedev.RequestObserver.
-func (fs *fileSystem) BeginRequest(header fuse.InHeader) {
+func (t *Tracker) BeginRequest(header fuse.InHeader) {
 	if !hasTimeLimit(&header) {
 		return
 	}
-	t := fs.calls
 	t.addActiveCount(header.Pid, 1)
 	if !t.mayHaveSlowCalls.Load() {
 		return
@@ -125,35 +141,35 @@ func (fs *fileSystem) BeginRequest(header fuse.InHeader) {
 }
 
 // EndRequest implements fusedev.RequestObserver.
-func (fs *fileSystem) EndRequest(header fuse.InHeader) {
+func (t *Tracker) EndRequest(header fuse.InHeader) {
 	if hasTimeLimit(&header) {
-		fs.calls.addActiveCount(header.Pid, -1)
+		t.addActiveCount(header.Pid, -1)
 	}
 }
 
-func (t *callTable) addActiveCount(id uint32, delta int) {
-	shard := t.activeCounts.lockShard(id)
-	defer shard.mu.Unlock()
-	if count := shard.values[id] + delta; count == 0 {
-		delete(shard.values, id)
+func (t *Tracker) addActiveCount(id uint32, delta int) {
+	shard := t.activeCounts.LockShard(id)
+	defer shard.Unlock()
+	if count := shard.Values[id] + delta; count == 0 {
+		delete(shard.Values, id)
 	} else {
-		shard.values[id] = count
+		shard.Values[id] = count
 	}
 }
 
-func (t *callTable) isActive(id uint32) bool {
-	shard := t.activeCounts.lockShard(id)
-	defer shard.mu.Unlock()
-	return shard.values[id] > 0
+func (t *Tracker) isActive(id uint32) bool {
+	shard := t.activeCounts.LockShard(id)
+	defer shard.Unlock()
+	return shard.Values[id] > 0
 }
 
-// limitCallAge runs once a second.
-func (fs *fileSystem) limitCallAge() {
+// UpdateOldestStart updates the slow calls, and gives the client the start of the oldest. It must be called once a second.
+func (t *Tracker) UpdateOldestStart() {
 	caller.AdvanceTick()
-	t, now, hasStalled := fs.calls, time.Now(), fs.client.TakeStall()
+	now, hasStalled := time.Now(), t.client.TakeStall()
 	uninspected := map[uint32]*slowCall{}
 	t.mu.Lock()
-	t.postponeStartsLocked(fs.client.GetProgress())
+	t.postponeStartsLocked(t.client.GetProgress())
 	if hasStalled && t.noteStallLocked(now) {
 		time.AfterFunc(scanDelay, t.addQueuedCalls)
 	}
@@ -166,14 +182,14 @@ func (fs *fileSystem) limitCallAge() {
 	}
 	t.mu.Unlock()
 	if len(uninspected) > 0 {
-		waitWithTimeout(func() { fs.inspectCalls(uninspected, now) }, inspectionTimeout)
+		monotime.WaitWithTimeout(func() { t.inspectCalls(uninspected, now) }, inspectionTimeout)
 	}
 	t.correctStarts()
-	fs.client.SetOldestStart(t.findOldestStart())
+	t.client.SetOldestStart(t.findOldestStart())
 }
 
 // correctStarts replaces each assumed start that the BPF program shows to be too early.
-func (t *callTable) correctStarts() {
+func (t *Tracker) correctStarts() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for id, call := range t.slowCalls {
@@ -184,7 +200,7 @@ func (t *callTable) correctStarts() {
 }
 
 // postponeStartsLocked takes the time in which the server made progress out of the calls' ages.
-func (t *callTable) postponeStartsLocked(progress *client.Progress) {
+func (t *Tracker) postponeStartsLocked(progress *client.Progress) {
 	for _, call := range t.slowCalls {
 		if time.Since(call.start) <= maxCallAge { // or else findOldestStart ignores it for good
 			call.start = progress.PostponeStart(call.start, &t.progress)
@@ -197,7 +213,7 @@ func (t *callTable) postponeStartsLocked(progress *client.Progress) {
 }
 
 // noteStallLocked adds the calls that have a request in progress, and reports whether no scan is pending.
-func (t *callTable) noteStallLocked(now time.Time) (needsScan bool) {
+func (t *Tracker) noteStallLocked(now time.Time) (needsScan bool) {
 	// A scan that is still running must not date new calls back to a stall that is long over.
 	if needsScan = t.unscannedSince.IsZero(); needsScan || now.Sub(t.lastStall) > queueDrainTime {
 		t.unscannedSince = now.Add(-maxStallDetectionDelay)
@@ -208,7 +224,7 @@ func (t *callTable) noteStallLocked(now time.Time) (needsScan bool) {
 }
 
 // addQueuedCalls finds the calls that wait in the kernel, and repeats while the server stalls.
-func (t *callTable) addQueuedCalls() {
+func (t *Tracker) addQueuedCalls() {
 	queued, scanStart := caller.ListUninterruptible()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -224,11 +240,11 @@ func (t *callTable) addQueuedCalls() {
 }
 
 // addSlowCallsLocked assumes the earliest start for each call that it has not seen.
-func (t *callTable) addSlowCallsLocked(queued []uint32) {
+func (t *Tracker) addSlowCallsLocked(queued []uint32) {
 	start := time.Now().Add(-min(time.Since(t.unscannedSince), maxAssumedAge))
 	t.mayHaveSlowCalls.Store(true)
 	ids := slices.Clone(queued)
-	t.activeCounts.visitAll(func(id uint32, _ int) { ids = append(ids, id) })
+	t.activeCounts.VisitAll(func(id uint32, _ int) { ids = append(ids, id) })
 	for _, id := range ids {
 		if t.slowCalls[id] == nil {
 			t.slowCalls[id] = &slowCall{isOnVolume: t.isActive(id)}
@@ -238,12 +254,12 @@ func (t *callTable) addSlowCallsLocked(queued []uint32) {
 }
 
 // inspectCalls uses several goroutines, since an inspection can block.
-func (fs *fileSystem) inspectCalls(calls map[uint32]*slowCall, now time.Time) {
+func (t *Tracker) inspectCalls(calls map[uint32]*slowCall, now time.Time) {
 	var group errgroup.Group
 	group.SetLimit(maxInspectionCount)
 	for id, call := range calls {
 		group.Go(func() error {
-			fs.inspectCall(id, call, now)
+			t.inspectCall(id, call, now)
 			return nil
 		})
 	}
@@ -251,14 +267,13 @@ func (fs *fileSystem) inspectCalls(calls map[uint32]*slowCall, now time.Time) {
 }
 
 // inspectCall removes a call that has ended, or replaces it by its thread's next.
-func (fs *fileSystem) inspectCall(id uint32, call *slowCall, now time.Time) {
+func (t *Tracker) inspectCall(id uint32, call *slowCall, now time.Time) {
 	thread := caller.NewThread(id)
 	defer thread.Close()
 	invocation, isAsleep := thread.ReadInvocation()
 	isQueued := caller.IsUninterruptible(id)
-	startsOnVolume := isAsleep && isQueued && thread.StartsOn(&invocation.SystemCall, fs.deviceNumber.Load(), fs.device.GetMountpoint())
+	startsOnVolume := isAsleep && isQueued && thread.StartsOn(&invocation.SystemCall, t.device.GetNumber(), t.device.GetMountpoint())
 
-	t := fs.calls
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	isActive := t.isActive(id)
@@ -278,7 +293,7 @@ func (fs *fileSystem) inspectCall(id uint32, call *slowCall, now time.Time) {
 	call.isInspecting, call.hasNewRequest = false, false
 }
 
-func (t *callTable) findOldestStart() (oldest *time.Time) {
+func (t *Tracker) findOldestStart() (oldest *time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, call := range t.slowCalls {
