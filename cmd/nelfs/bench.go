@@ -62,5 +62,6 @@ Cases: ` + strings.Join(bench.GetCaseNames(), ", "),
 	flags.DurationVar(&options.Costs.RoundTrip, "round-trip", 0, "a bare TLS round trip to the server, for rooflines (default: measured over loopback)")
 	flags.DurationVar(&options.Costs.Flush, "flush", 0, "a flush of the server's disk, for rooflines (default: measured in the last directory)")
 	flags.BoolVar(&printJSON, "json", false, "print every run as JSON instead of the table")
+	command.AddCommand(newBenchFarmCommand())
 	rootCommand.AddCommand(command)
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"math"
 	"slices"
-	"strconv"
 	"text/tabwriter"
 
 	"nelmark.example/nelfs/internal/dev/bench/histogram"
@@ -33,16 +31,11 @@ func WriteTable(output io.Writer, results []Result) error {
 		median, runs := result.Median, result.sortRunsByRate()
 		rooflineRatio := "-"
 		if result.Roofline > 0 {
-			rooflineRatio = formatNumber(1 / median.Rate / result.Roofline.Seconds())
+			rooflineRatio = histogram.FormatNumber(1 / median.Rate / result.Roofline.Seconds())
 		}
 		fmt.Fprintf(table, "%s\t%q\t%v\t%v\t%v\t%s\t%s-%s\t%s\t%s\n", result.Name, result.Directory,
 			histogram.Round(median.Mean), histogram.Round(median.P50), histogram.Round(median.P99),
-			formatNumber(median.Rate), formatNumber(runs[0].Rate), formatNumber(runs[len(runs)-1].Rate), formatNumber(result.TimeRatio), rooflineRatio)
+			histogram.FormatNumber(median.Rate), histogram.FormatNumber(runs[0].Rate), histogram.FormatNumber(runs[len(runs)-1].Rate), histogram.FormatNumber(result.TimeRatio), rooflineRatio)
 	}
 	return table.Flush()
-}
-
-// formatNumber prints a positive value with at least three significant digits and no exponent.
-func formatNumber(value float64) string {
-	return strconv.FormatFloat(value, 'f', max(2-int(math.Floor(math.Log10(value))), 0), 64)
 }

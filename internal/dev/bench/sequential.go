@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/dev/bench/bare"
 )
 
 // The cases in this file generate and compare their data outside the timed phases, because
@@ -25,7 +27,7 @@ func (t transfer) getRoofline(localRate float64) (time.Duration, error) {
 		return time.Duration(float64(time.Second) / localRate), nil
 	}
 	replySize := min(t.callSize, mebibyte)
-	exchangeTime, err := measureExchange(replySize, 200)
+	exchangeTime, err := bare.MeasureLoopback(replySize, 200)
 	return exchangeTime * time.Duration(mebibyte/replySize), err
 }
 

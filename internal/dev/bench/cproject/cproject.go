@@ -50,20 +50,32 @@ func Generate(directory string, sourceCount int, seed uint64) (Project, error) {
 	return Project{Directory: directory, ExpectedOutput: fmt.Sprintln(checksum)}, nil
 }
 
+// ListIncludeDirectories returns the relative paths of the include path, in search order.
+func ListIncludeDirectories() (directories []string) {
+	for index := range includeDirectoryCount {
+		directories = append(directories, fmt.Sprintf("libraries/library%d/stable/linux/public/include", index))
+	}
+	return directories
+}
+
+// GenerateHeaders returns the headers by relative path. The header headerN.h
+// defines CONSTANT_N as constants[N].
+func GenerateHeaders(random *rand.Rand) (files map[string]string, constants []uint64) {
+	files = map[string]string{}
+	for _, directory := range ListIncludeDirectories() {
+		for range headersPerDirectory {
+			index, constant := len(constants), random.Uint64()
+			files[fmt.Sprintf("%s/header%d.h", directory, index)] = fmt.Sprintf("#pragma once\n#define CONSTANT_%d %dULL\n", index, constant)
+			constants = append(constants, constant)
+		}
+	}
+	return files, constants
+}
+
 // generateFiles returns the contents by relative path, and the checksum that
 // the program prints.
 func generateFiles(sourceCount int, random *rand.Rand) (files map[string]string, checksum uint64) {
-	files = map[string]string{}
-	var includeFlags strings.Builder
-	constants := make([]uint64, includeDirectoryCount*headersPerDirectory)
-	for index := range constants {
-		directory := fmt.Sprintf("libraries/library%d/stable/linux/public/include", index/headersPerDirectory)
-		if index%headersPerDirectory == 0 {
-			includeFlags.WriteString(" -I" + directory)
-		}
-		constants[index] = random.Uint64()
-		files[fmt.Sprintf("%s/header%d.h", directory, index)] = fmt.Sprintf("#pragma once\n#define CONSTANT_%d %dULL\n", index, constants[index])
-	}
+	files, constants := GenerateHeaders(random)
 
 	// The shuffle makes a header's popularity independent of its position in the include path.
 	headerByRank := random.Perm(len(constants))
@@ -85,12 +97,13 @@ func generateFiles(sourceCount int, random *rand.Rand) (files map[string]string,
 		fmt.Fprintf(&objects, " objects/unit%d.o", source)
 		checksum = checksum*checksumMultiplier + value
 	}
-	files["source/main.c"] = fmt.Sprintf(mainFormat, &declarations, &calls)
-	files["Makefile"] = fmt.Sprintf(makefileFormat, &includeFlags, &objects)
+	files["source/main.c"] = fmt.Sprintf(MainFormat, &declarations, &calls)
+	files["Makefile"] = fmt.Sprintf(makefileFormat, " -I"+strings.Join(ListIncludeDirectories(), " -I"), &objects)
 	return files, checksum
 }
 
-const mainFormat = `#include <stdio.h>
+// MainFormat is a program that prints a checksum. Its arguments are declarations, and statements that change checksum.
+const MainFormat = `#include <stdio.h>
 %s
 int main(void) {
 	unsigned long long checksum = 0;

@@ -2,9 +2,11 @@
 package histogram
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"math/bits"
+	"strconv"
 	"sync/atomic"
 	"time"
 )
@@ -43,6 +45,36 @@ func (h *Histogram) Merge(other *Histogram) {
 	h.total.Add(other.total.Load())
 }
 
+// encodedHistogram has the buckets that are not empty, by index.
+type encodedHistogram struct {
+	Buckets map[int]int64
+	Total   int64
+}
+
+// MarshalJSON implements json.Marshaler, so that hosts can merge their histograms.
+func (h *Histogram) MarshalJSON() ([]byte, error) {
+	encoded := encodedHistogram{map[int]int64{}, h.total.Load()}
+	for index := range h.buckets {
+		if count := h.buckets[index].Load(); count > 0 {
+			encoded.Buckets[index] = count
+		}
+	}
+	return json.Marshal(encoded)
+}
+
+// UnmarshalJSON implements json.Unmarshaler for an empty histogram.
+func (h *Histogram) UnmarshalJSON(text []byte) error {
+	var encoded encodedHistogram
+	if err := json.Unmarshal(text, &encoded); err != nil {
+		return err
+	}
+	for index := range h.buckets {
+		h.buckets[index].Store(encoded.Buckets[index])
+	}
+	h.total.Store(encoded.Total)
+	return nil
+}
+
 // Summarize returns the zero Summary for an empty histogram.
 func (h *Histogram) Summarize() Summary {
 	var count int64
@@ -76,4 +108,12 @@ func Round(latency time.Duration) time.Duration {
 		unit *= 10
 	}
 	return latency.Round(unit)
+}
+
+// FormatNumber prints a value with at least three significant digits and no exponent.
+func FormatNumber(value float64) string {
+	if value <= 0 {
+		return "0"
+	}
+	return strconv.FormatFloat(value, 'f', max(2-int(math.Floor(math.Log10(value))), 0), 64)
 }

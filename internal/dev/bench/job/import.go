@@ -3,7 +3,7 @@ package job
 import (
 	"context"
 	"fmt"
-	"path/filepath"
+	"math/rand/v2"
 	"strings"
 )
 
@@ -12,34 +12,39 @@ const (
 	interpretersPerWorker = 3
 )
 
-// prepareImport makes Python modules along a long search path, as a package
-// manager for studios arranges them. Each interpreter prints their sum.
-func prepareImport(ctx context.Context, e Environment) (Job, error) {
-	files := map[string][]byte{}
+// GenerateModules returns Python modules along a long search path, as a package manager
+// for studios arranges them, and what main.py prints: the sum of their constants.
+func GenerateModules(random *rand.Rand, moduleCount int) (files map[string][]byte, expectedOutput string) {
+	files = map[string][]byte{}
 	var program strings.Builder
-	program.WriteString("import sys\n")
+	program.WriteString("import sys\nroot = __file__.removesuffix('main.py')\n")
 	getDirectory := func(index int) string { return fmt.Sprintf("packages/package%d/1.0/linux/python", index) }
 	for index := range searchDirectoryCount {
 		files[getDirectory(index)+"/README"] = nil
-		fmt.Fprintf(&program, "sys.path.append(%q)\n", filepath.Join(e.Directory, getDirectory(index)))
+		fmt.Fprintf(&program, "sys.path.append(root + %q)\n", getDirectory(index))
 	}
 	program.WriteString("total = 0\n")
 	var total uint64
-	for module := range e.scaleCount(120) {
-		value := uint64(e.Random.Uint32())
+	for module := range moduleCount {
+		value := uint64(random.Uint32())
 		total += value
 		source := fmt.Appendf(nil, "VALUE = %d\n", value)
 		for function := range 30 {
-			source = fmt.Appendf(source, "def add%d(value):\n    return value + %d\n", function, e.Random.Uint32())
+			source = fmt.Appendf(source, "def add%d(value):\n    return value + %d\n", function, random.Uint32())
 		}
-		files[fmt.Sprintf("%s/module%d.py", getDirectory(e.Random.IntN(searchDirectoryCount)), module)] = source
+		files[fmt.Sprintf("%s/module%d.py", getDirectory(random.IntN(searchDirectoryCount)), module)] = source
 		fmt.Fprintf(&program, "import module%d\ntotal += module%[1]d.VALUE\n", module)
 	}
 	files["main.py"] = []byte(program.String() + "print(total)\n")
+	return files, fmt.Sprintln(total)
+}
+
+func prepareImport(ctx context.Context, e Environment) (Job, error) {
+	files, expectedOutput := GenerateModules(e.Random, e.scaleCount(120))
 	runInterpreter := func(ctx context.Context) error {
-		return expectOutput(ctx, e.Directory, fmt.Sprintln(total), "python3", "-I", "-S", "main.py")
+		return expectOutput(ctx, e.Directory, expectedOutput, "python3", "-I", "-S", "main.py")
 	}
-	if err := writeFiles(ctx, e.PeerDirectory, files); err != nil {
+	if err := WriteFiles(ctx, e.PeerDirectory, files); err != nil {
 		return Job{}, err
 	}
 	run := func(ctx context.Context) error {

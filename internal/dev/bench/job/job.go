@@ -70,8 +70,8 @@ func (e Environment) runWorkers(ctx context.Context, work func(ctx context.Conte
 	return group.Wait()
 }
 
-// writeFiles creates the files, whose keys are paths relative to directory.
-func writeFiles(ctx context.Context, directory string, files map[string][]byte) error {
+// WriteFiles creates the files, whose keys are paths relative to directory.
+func WriteFiles(ctx context.Context, directory string, files map[string][]byte) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(16)
 	for name, data := range files {
@@ -86,8 +86,8 @@ func writeFiles(ctx context.Context, directory string, files map[string][]byte) 
 	return group.Wait()
 }
 
-// checkFiles compares each of files with what directory holds.
-func checkFiles(directory string, files map[string][]byte) error {
+// CheckFiles compares each of files with what directory holds.
+func CheckFiles(directory string, files map[string][]byte) error {
 	for name, expected := range files {
 		if actual, err := os.ReadFile(filepath.Join(directory, name)); err != nil || !bytes.Equal(actual, expected) {
 			return errors.Join(fmt.Errorf("%w: %s in %s differs from the %d bytes expected", ErrWrongResult, name, directory, len(expected)), err)

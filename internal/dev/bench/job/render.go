@@ -73,7 +73,7 @@ func prepareRender(ctx context.Context, e Environment) (Job, error) {
 			if actual := strings.Fields(string(log)); !slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(logLines))) {
 				return fmt.Errorf("%w: the %d lines of render.log do not name each of %d frames once", ErrWrongResult, len(actual), len(logLines))
 			}
-			return checkFiles(e.PeerDirectory, frames)
+			return CheckFiles(e.PeerDirectory, frames)
 		},
-	}, writeFiles(ctx, e.PeerDirectory, files)
+	}, WriteFiles(ctx, e.PeerDirectory, files)
 }

@@ -22,7 +22,7 @@ func (e Environment) generateTree() map[string][]byte {
 // workerScript, which must print nothing and create a copy in the directory "$1".
 func prepareTreeJob(ctx context.Context, e Environment, setUpScript, workerScript string) (Job, error) {
 	files := e.generateTree()
-	if err := writeFiles(ctx, filepath.Join(e.PeerDirectory, "source"), files); err != nil {
+	if err := WriteFiles(ctx, filepath.Join(e.PeerDirectory, "source"), files); err != nil {
 		return Job{}, err
 	}
 	getCopyName := func(worker int) string { return fmt.Sprint("copy", worker) }
@@ -34,7 +34,7 @@ func prepareTreeJob(ctx context.Context, e Environment, setUpScript, workerScrip
 		},
 		Check: func(ctx context.Context) error {
 			return e.runWorkers(ctx, func(_ context.Context, worker int) error {
-				return checkFiles(filepath.Join(e.PeerDirectory, getCopyName(worker)), files)
+				return CheckFiles(filepath.Join(e.PeerDirectory, getCopyName(worker)), files)
 			})
 		},
 	}, expectOutput(ctx, e.PeerDirectory, "", "sh", "-ec", setUpScript)
