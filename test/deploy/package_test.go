@@ -9,28 +9,30 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/test/artifact"
 )
 
 // packageDirectory holds the output of `make package`.
-var packageDirectory string
+// getPackageDirectory builds the packages.
+var getPackageDirectory = sync.OnceValues(func() (string, error) {
+	return artifact.Get("packages", func(outputPath string) error {
+		if output, err := exec.Command("make", "-C", checkout, "package", "DIST="+outputPath, "VERSION=1.2.3").CombinedOutput(); err != nil {
+			return fmt.Errorf("make package: %w\n%s", err, output)
+		}
+		return nil
+	})
+})
 
 func TestMain(m *testing.M) {
-	var err error
-	if packageDirectory, err = os.MkdirTemp("", "nelfs-packages-"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(packageDirectory)
+	_, _ = getPackageDirectory() // each test that needs the packages reports the error
 	m.Run()
 }
 
-var buildPackages = sync.OnceValues(func() ([]byte, error) {
-	return exec.Command("make", "-C", checkout, "package", "DIST="+packageDirectory, "VERSION=1.2.3").CombinedOutput()
-})
-
 // createSharedDirectory returns a directory with the packages.
 func createSharedDirectory(t *testing.T) string {
-	output, err := buildPackages()
-	require.NoError(t, err, "%s", output)
+	packageDirectory, err := getPackageDirectory()
+	require.NoError(t, err)
 	shared := t.TempDir()
 	require.NoError(t, os.CopyFS(shared, os.DirFS(packageDirectory)))
 	return shared

@@ -14,13 +14,14 @@ import (
 
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/test/dirpair"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
 // compareWithLocalDisk returns what observe gives in a directory of client 0, which must equal its result on a local disk.
 func compareWithLocalDisk[Result any](t *testing.T, f fixture, observe func(directory string) Result) Result {
 	var results []Result
-	for _, parent := range []string{f.GetDirectory(), f.getPath(0, "")} {
+	for _, parent := range []string{dirpair.MakeDirectory(t, os.TempDir()), f.getPath(0, "")} {
 		directory, err := os.MkdirTemp(parent, "") //nolint:usetesting // Its file system matters.
 		require.NoError(t, err)
 		require.NoError(t, os.Chmod(directory, 0o755))

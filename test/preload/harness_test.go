@@ -21,6 +21,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusefs"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/test/artifact"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -40,8 +41,11 @@ func startFixture(t *testing.T) *fixture {
 	cluster := testcluster.Start(t, testcluster.Options{Clients: 1, Identity: "client"})
 	directory := cluster.GetDirectory()
 	f := &fixture{t: t, cluster: cluster, local: directory + "/counted/vol0", remote: cluster.GetMountPath(0, 0), library: directory + "/libnelfs.so"}
-	built := testcluster.GetBinaryPath(t) + ".so" // make builds it once
-	runCommand(t, "make", "-C", "../../preload", "OUTPUT="+built)
+	built, err := artifact.Get("libnelfs.so", func(outputPath string) error {
+		runCommand(t, "make", "-C", "../../preload", "OUTPUT="+outputPath)
+		return nil
+	})
+	require.NoError(t, err)
 	runCommand(t, "install", "-m", "755", built, f.library)
 	dial := cluster.NewDialer("counted", 0)
 	volume := client.New(client.Options{Volume: "vol0", MountName: "counted", Dial: func(ctx context.Context) (net.Conn, error) {

@@ -28,6 +28,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/dev/localcluster"
+	"nelmark.example/nelfs/test/artifact"
 	"nelmark.example/nelfs/internal/dev/loopimage"
 )
 
@@ -68,12 +69,16 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	serializeGCWithForks()
 	binary := GetBinaryPath(t)
+	settings, parentDirectory := options.buildSettings(), ""
+	if settings.Disk == localcluster.DiskImage { // Images in memory keep one test's writes from delaying another's flushes.
+		parentDirectory = os.Getenv(artifact.MemoryDirectoryVariable)
+	}
 	// Other users cannot search t.TempDir.
-	directory, err := os.MkdirTemp("", "nelfs-test-") //nolint:usetesting // See above.
+	directory, err := os.MkdirTemp(parentDirectory, "nelfs-test-") //nolint:usetesting // See above.
 	require.NoError(t, err)
 	directory, err = filepath.EvalSymlinks(directory)
 	require.NoError(t, err)
-	c := &Cluster{t: t, local: &localcluster.Cluster{Directory: directory, Settings: options.buildSettings()}}
+	c := &Cluster{t: t, local: &localcluster.Cluster{Directory: directory, Settings: settings}}
 	c.proxies, c.local.Settings.Proxies = map[proxyKey]*Proxy{}, map[string]map[string]string{}
 	if options.Proxy {
 		c.startProxies(c.local.ListClients())

@@ -15,34 +15,24 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/test/artifact"
 )
 
-// buildBinary builds nelfs beside the test executable, in the directory that
-// `go test` removes. NELFS_TEST_BINARY names a binary to use instead.
+// buildBinary builds nelfs, unless NELFS_TEST_BINARY names a binary to use instead.
 var buildBinary = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv("NELFS_TEST_BINARY"); path != "" {
 		return path, nil
 	}
-	executable, err := os.Executable()
-	if err != nil {
-		return "", err
-	}
 	info, _ := debug.ReadBuildInfo()
-	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	path := executable + ".nelfs"
-	command := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", path, "nelmark.example/nelfs/cmd/nelfs")
-	command.Dir = packageDirectory
-	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build nelfs: %w\n%s", err, output)
-	}
-	return path, nil
+	usesRaceDetector := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	return artifact.Get(artifact.NelfsName, artifact.BuildNelfs(packageDirectory, usesRaceDetector))
 })
 
 // packageDirectory is the working directory before any test changes it.
 var packageDirectory, _ = os.Getwd()
 
-// GetBinaryPath returns the nelfs binary. It is built once per test process,
-// with the race detector if the test has it.
+// GetBinaryPath returns the nelfs binary. It has the race detector if the test has it.
 func GetBinaryPath(t testing.TB) string {
 	t.Helper()
 	path, err := buildBinary()

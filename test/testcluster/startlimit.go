@@ -2,7 +2,6 @@ package testcluster
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,7 +16,8 @@ const startSlotCount = 24
 
 // startSlotsPath names a file whose first startSlotCount bytes are locked as slots. The next byte
 // is held while slots are collected, so two callers never hold a part of each other's need.
-var startSlotsPath = filepath.Join(os.TempDir(), "nelfs-start-slots")
+// It is not in $TMPDIR, because the runner gives each test its own.
+var startSlotsPath = "/tmp/nelfs-start-slots"
 
 // RunWithStartSlots calls start, which creates replicaCount replicas, once the machine has the slots for it.
 func RunWithStartSlots(t testing.TB, replicaCount int, start func()) {

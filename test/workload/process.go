@@ -4,7 +4,6 @@ package workload
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/test/artifact"
 	"nelmark.example/nelfs/test/history"
 	"nelmark.example/nelfs/test/testcluster"
 )
@@ -37,15 +37,7 @@ func RunMain(m *testing.M) {
 		runMapper(path)
 		return
 	}
-	directory, err := os.MkdirTemp("", "nelfs-history")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(directory)
-	historyProgram = filepath.Join(directory, "nelfs-history")
-	if output, err := exec.Command("go", "build", "-o", historyProgram, "../history/nelfs-history").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build nelfs-history: %v\n%s", err, output))
-	}
+	historyProgram = MustGet(artifact.Get("nelfs-history", artifact.BuildProgram(".", "../history/nelfs-history")))
 	m.Run()
 }
 

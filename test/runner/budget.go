@@ -1,0 +1,83 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// cpuShare leaves CPUs for bursts above the jobs' means, and for the kernel's threads.
+	cpuShare = 0.75
+	// A job that mostly waits still has bursts, so it counts as minJobCPUs. Most have their
+	// largest at the start, so it counts as startupCPUs for startupDuration.
+	minJobCPUs      = 0.2
+	startupCPUs     = 1
+	startupDuration = 2 * time.Second
+	// memoryShare and threadShare are fractions of MemTotal and of kernel.pid_max.
+	memoryShare, threadShare = 0.5, 0.5
+)
+
+// claim is a job's share of the machine, or a request for it.
+type claim struct {
+	resources
+	Affinity    []int // of the runner; sorted
+	IsExclusive bool
+	StartTime   time.Time // zero while the job waits
+}
+
+func (c claim) getCPUs(now time.Time) float64 {
+	if c.StartTime.IsZero() || now.Sub(c.StartTime) < startupDuration {
+		return max(c.CPUs, startupCPUs)
+	}
+	return max(c.CPUs, minJobCPUs)
+}
+
+// canAdmit reports whether request fits beside others. capacity.CPUs applies to the request's affinity.
+// A request that exceeds a limit by itself is admitted when no other claim counts against that limit.
+func canAdmit(request claim, others []claim, capacity resources, now time.Time) bool {
+	if len(others) == 0 {
+		return true
+	}
+	total := request.resources
+	for _, other := range others {
+		if request.IsExclusive || other.IsExclusive {
+			return false
+		}
+		total.MemoryMiB += other.MemoryMiB
+		total.Threads += other.Threads
+	}
+	if total.MemoryMiB > capacity.MemoryMiB || total.Threads > capacity.Threads {
+		return false
+	}
+	// The kernel moves a job within its affinity. So a set of CPUs is overloaded only by the jobs that
+	// are confined to it, and the sets to check are the request's, and its unions with the others'.
+	requestCPUs := min(request.getCPUs(now), capacity.CPUs)
+	fitsInto := func(cpus []int, limit float64) bool {
+		var load float64
+		for _, other := range others {
+			if isSubset(other.Affinity, cpus) {
+				load += other.getCPUs(now)
+			}
+		}
+		return load == 0 || load+requestCPUs <= limit
+	}
+	checked := [][]int{request.Affinity}
+	for _, other := range others {
+		union := slices.Compact(slices.Sorted(slices.Values(slices.Concat(request.Affinity, other.Affinity))))
+		isDisjoint := len(union) == len(request.Affinity)+len(other.Affinity)
+		if isDisjoint || slices.ContainsFunc(checked, func(cpus []int) bool { return slices.Equal(cpus, union) }) {
+			continue
+		}
+		if checked = append(checked, union); !fitsInto(union, cpuShare*float64(len(union))) {
+			return false
+		}
+	}
+	return fitsInto(request.Affinity, capacity.CPUs)
+}
+
+func isSubset(subset, sortedSet []int) bool {
+	return !slices.ContainsFunc(subset, func(cpu int) bool {
+		_, exists := slices.BinarySearch(sortedSet, cpu)
+		return !exists
+	})
+}
