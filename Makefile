@@ -1,4 +1,4 @@
-# TEST_FLAGS goes to `go test`, for example: make test TEST_FLAGS=-race
+# TEST_FLAGS goes to the test runner, for example: make test TEST_FLAGS=-race
 TEST_FLAGS ?=
 FUZZ_TIME ?= 60s
 KERNELS ?= 6.1 6.12
@@ -16,7 +16,7 @@ DIST ?= dist
 export PATH := $(PATH):/usr/sbin:/sbin
 
 .PHONY: build package demo prepare-test test test-crash test-deploy-scale test-differential test-failover test-history test-hot-files test-injected-bugs test-io-uring test-kernels test-power-loss \
-	test-release-upgrade test-reproductions test-revocation test-scale test-soak test-upgrade simulate fuzz lint
+	test-release-upgrade test-reproductions test-revocation test-scale test-soak test-upgrade simulate fuzz lint update-test-costs
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/... ./test/history/nelfs-history
@@ -35,21 +35,26 @@ demo:
 prepare-test:
 	@scripts/prepare-machine test
 
-# Each package runs whole clusters, whose timeouts fail if too many share the CPUs.
-# test/scale overloads the machine on purpose, so it runs by itself.
+RUNNER := go run ./test/runner $(TEST_FLAGS)
+
+# The second command sets a parameter of the fuse module, which would disturb any other test's mount.
 test: prepare-test
-	go test -count=1 -timeout=45m -p $$((($$(nproc) + 7) / 8)) -exec $(abspath scripts/isolate-test) $(TEST_FLAGS) $$(go list ./... | grep -v '/test/scale$$')
-	go test -count=1 -timeout=30m $(TEST_FLAGS) ./test/scale
-	go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/mount/fusedev -io-uring
+	$(RUNNER) -scripts quick ./...
+	$(RUNNER) -exclusive ./internal/mount/fusedev -- -io-uring
+
+# Rewrites the table by which the runner schedules, from the output of a `make test TEST_FLAGS=-race` that passed.
+update-test-costs:
+	test -s "$(LOG)"
+	sed -En 's/^(ok|xfail|xpass) +//p' "$(LOG)" | LC_ALL=C sort --stable --unique --key=1,2 >test/runner/costs.txt
 
 # Runs a script for each known bug. SET is quick, long, a bug's ID or a script; see test/reproductions/README.md.
-test-reproductions: prepare-test build
-	test/reproductions/run bin/nelfs $(SET)
+test-reproductions: prepare-test
+	$(RUNNER) -scripts "$(SET)"
 
 # Upgrades clusters and mounts of the latest release under load, and opens what they left in a power loss.
 test-release-upgrade: prepare-test build $(RELEASE_BINARY)
 	/usr/bin/python3 -B test/reproductions/upgrade_from_release.py $(RELEASE_BINARY) bin/nelfs
-	RELEASE_BINARY=$(abspath $(RELEASE_BINARY)) test/reproductions/run bin/nelfs release
+	RELEASE_BINARY=$(abspath $(RELEASE_BINARY)) $(RUNNER) -binary bin/nelfs -scripts release
 
 # The other test-* targets are the long versions of tests that `make test` runs briefly.
 LONG_TEST := go test -count=1 -timeout=3h -v
@@ -78,7 +83,7 @@ test-history: prepare-test
 
 # Switches FUSE over io_uring on for the whole machine while it runs.
 test-io-uring: prepare-test
-	scripts/with-io-uring go test -count=1 -timeout=30m $(TEST_FLAGS) ./internal/mount/fusefs \
+	scripts/with-io-uring $(RUNNER) ./internal/mount/fusefs \
 		./test/conformance ./test/differential ./test/fault ./test/permission ./test/preload ./test/programs ./test/workstation
 
 # Boots Debian's kernels in an emulator. TEST_FLAGS goes to the test binaries: -test.v, not -v.
@@ -122,7 +127,7 @@ lint: $(LINTER)
 	$(LINTER) run --allow-parallel-runners
 	$(MAKE) -C preload lint
 	shellcheck .ci/run scripts/* packaging/build packaging/postinstall packaging/preremove test/reproductions/*.sh
-	cd test/reproductions && /usr/bin/flake8 . run
+	cd test/reproductions && /usr/bin/flake8 .
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)

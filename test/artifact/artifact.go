@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,6 +15,9 @@ import (
 // DirectoryVariable names the directory in which the test runner keeps the test binaries and their
 // artifacts. A binary in another directory ignores it: a test may have built that one from patched source.
 const DirectoryVariable = "NELFS_TEST_BUILD_DIRECTORY"
+
+// MemoryDirectoryVariable names a tmpfs that the test runner mounts for each test.
+const MemoryDirectoryVariable = "NELFS_TEST_MEMORY_DIRECTORY"
 
 // NelfsName is the name of the artifact that BuildNelfs creates.
 const NelfsName = "nelfs"
@@ -72,5 +77,8 @@ func BuildNelfs(workingDirectory string, usesRaceDetector bool) BuildFunc {
 	return BuildProgram(workingDirectory, fmt.Sprint("-race=", usesRaceDetector), "nelmark.example/nelfs/cmd/nelfs")
 }
 
-// MemoryDirectoryVariable names a tmpfs that the test runner mounts for each test.
-const MemoryDirectoryVariable = "NELFS_TEST_MEMORY_DIRECTORY"
+// HasRaceDetector reports whether this program was built with the race detector.
+func HasRaceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}

@@ -41,7 +41,7 @@ func startFixture(t *testing.T) *fixture {
 	cluster := testcluster.Start(t, testcluster.Options{Clients: 1, Identity: "client"})
 	directory := cluster.GetDirectory()
 	f := &fixture{t: t, cluster: cluster, local: directory + "/counted/vol0", remote: cluster.GetMountPath(0, 0), library: directory + "/libnelfs.so"}
-	built, err := artifact.Get("libnelfs.so", func(outputPath string) error {
+	built, err := artifact.Get("preload.so", func(outputPath string) error {
 		runCommand(t, "make", "-C", "../../preload", "OUTPUT="+outputPath)
 		return nil
 	})

@@ -136,11 +136,14 @@ func (b *builder) addTestJobs(ctx context.Context, p *testPackage) error {
 		return err
 	}
 	var jobs []*job
+	timeout := cmp.Or(b.timeout, testTimeout)
 	for _, name := range testNamePattern.FindAllString(output, -1) {
-		runPattern := strings.TrimSuffix("^"+name+"$/"+subtestPattern, "/")
-		arguments := []string{p.binaryPath, "-test.paniconexit0", "-test.run=" + runPattern, fmt.Sprint("-test.v=", b.isVerbose)}
-		c := command{Arguments: append(arguments, b.testArguments...), Directory: p.directory, Environment: environment, Timeout: cmp.Or(b.timeout, testTimeout)}
-		c.SessionNice = sessionNice
+		// The supervisor's timeout comes first, because it also gets the nodes' goroutine dumps.
+		arguments := []string{
+			p.binaryPath, "-test.paniconexit0", fmt.Sprint("-test.timeout=", timeout+time.Minute), fmt.Sprint("-test.v=", b.isVerbose),
+			"-test.run=" + strings.TrimSuffix("^"+name+"$/"+subtestPattern, "/"),
+		}
+		c := command{Arguments: append(arguments, b.testArguments...), Directory: p.directory, Environment: environment, Timeout: timeout, SessionNice: sessionNice}
 		jobs = append(jobs, &job{name: name, packagePath: p.relativePath, command: c, classify: classifyTest})
 	}
 	b.addJobs(jobs)

@@ -7,8 +7,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -24,9 +22,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv("NELFS_TEST_BINARY"); path != "" {
 		return path, nil
 	}
-	info, _ := debug.ReadBuildInfo()
-	usesRaceDetector := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	return artifact.Get(artifact.NelfsName, artifact.BuildNelfs(packageDirectory, usesRaceDetector))
+	return artifact.Get(artifact.NelfsName, artifact.BuildNelfs(packageDirectory, artifact.HasRaceDetector()))
 })
 
 // packageDirectory is the working directory before any test changes it.
