@@ -16,7 +16,7 @@ import (
 // artifacts. A binary in another directory ignores it: a test may have built that one from patched source.
 const DirectoryVariable = "NELFS_TEST_BUILD_DIRECTORY"
 
-// MemoryDirectoryVariable names a tmpfs that the test runner mounts for each test.
+// MemoryDirectoryVariable names a tmpfs that the test runner mounts for each test, or is empty.
 const MemoryDirectoryVariable = "NELFS_TEST_MEMORY_DIRECTORY"
 
 // NelfsName is the name of the artifact that BuildNelfs creates.

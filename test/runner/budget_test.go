@@ -75,7 +75,7 @@ func TestQueueIsLongestFirstWithCostsOfMovedAndNewTests(t *testing.T) {
 	costs, err := parseCosts("a TestSame 900.0 s 1.00 CPUs 5 MiB 6 threads\nb TestSame 0.1 s 1.00 CPUs 5 MiB 6 threads\nold TestMoved 800.0 s 2.50 CPUs 7 MiB 8 threads\n")
 	require.NoError(t, err)
 	short, added, moved, long := &job{packagePath: "b", name: "TestSame"}, &job{packagePath: "a", name: "TestNew"}, &job{packagePath: "new", name: "TestMoved"}, &job{packagePath: "a", name: "TestSame"}
-	s := &scheduler{costs: costs, runCount: 1}
+	s := &scheduler{ledger: &ledger{}, costs: costs, runCount: 1}
 	s.addJobs([]*job{short, added})
 	s.addJobs([]*job{moved, long})
 	require.Equal(t, []*job{long, moved, added, short}, s.queue)

@@ -123,10 +123,6 @@ var testNamePattern = regexp.MustCompile(`(?m)^(Test|Fuzz|Example)\S*$`)
 func (b *builder) addTestJobs(ctx context.Context, p *testPackage) error {
 	// By default a binary with the race detector sleeps for a second before it exits.
 	environment := []string{artifact.DirectoryVariable + "=" + b.directory, "GORACE=atexit_sleep_ms=0 " + os.Getenv("GORACE")}
-	sessionNice := testSessionNice
-	if p.relativePath == scalePackage {
-		sessionNice, environment = 0, append(environment, artifact.MemoryDirectoryVariable+"=")
-	}
 	topLevelPattern, subtestPattern, _ := strings.Cut(b.runPattern, "/")
 	list := exec.CommandContext(ctx, p.binaryPath, append([]string{"-test.list=" + cmp.Or(topLevelPattern, ".")}, b.testArguments...)...)
 	list.Dir = p.directory
@@ -143,7 +139,10 @@ func (b *builder) addTestJobs(ctx context.Context, p *testPackage) error {
 			p.binaryPath, "-test.paniconexit0", fmt.Sprint("-test.timeout=", timeout+time.Minute), fmt.Sprint("-test.v=", b.isVerbose),
 			"-test.run=" + strings.TrimSuffix("^"+name+"$/"+subtestPattern, "/"),
 		}
-		c := command{Arguments: append(arguments, b.testArguments...), Directory: p.directory, Environment: environment, Timeout: timeout, SessionNice: sessionNice}
+		c := command{Arguments: append(arguments, b.testArguments...), Directory: p.directory, Environment: environment, Timeout: timeout}
+		if p.relativePath != scalePackage {
+			c.SessionNice, c.UsesTmpfs = testSessionNice, true
+		}
 		jobs = append(jobs, &job{name: name, packagePath: p.relativePath, command: c, classify: classifyTest})
 	}
 	b.addJobs(jobs)

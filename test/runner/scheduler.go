@@ -41,7 +41,9 @@ func (s *scheduler) addJobs(jobs []*job) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, j := range jobs {
-		j.cost = s.costs.getCost(j)
+		if j.cost = s.costs.getCost(j); j.cost.MemoryMiB > s.ledger.capacity.MemoryMiB {
+			j.command.UsesTmpfs = false
+		}
 	}
 	s.queue = append(s.queue, slices.Repeat(jobs, s.runCount)...)
 	slices.SortStableFunc(s.queue, func(a, b *job) int { return cmp.Compare(b.cost.duration, a.cost.duration) })

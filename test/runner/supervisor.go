@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -41,7 +42,8 @@ type command struct {
 	Directory   string
 	Environment []string // in addition to the runner's
 	Timeout     time.Duration
-	SessionNice int // for the kernel's autogroups
+	SessionNice int  // for the kernel's autogroups
+	UsesTmpfs   bool // for the disk images of its clusters
 }
 
 type supervisorRequest struct {
@@ -121,8 +123,10 @@ func startCommand(request supervisorRequest, box *sandbox) (pid int, _ error) {
 	c := request.Command
 	process := exec.Command(c.Arguments[0], c.Arguments[1:]...)
 	process.Dir, process.Stdout, process.Stderr = c.Directory, output, output
-	process.Env = append(process.Environ(), "TMPDIR="+box.diskDirectory, artifact.MemoryDirectoryVariable+"="+box.memoryDirectory)
-	process.Env = append(process.Env, c.Environment...)
+	process.Env = slices.Concat(process.Environ(), c.Environment, []string{"TMPDIR=" + box.diskDirectory, artifact.MemoryDirectoryVariable + "="})
+	if c.UsesTmpfs {
+		process.Env = append(process.Env, artifact.MemoryDirectoryVariable+"="+box.memoryDirectory)
+	}
 	process.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if err := process.Start(); err != nil {
 		return 0, err

@@ -28,8 +28,8 @@ import (
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/dev/localcluster"
-	"nelmark.example/nelfs/test/artifact"
 	"nelmark.example/nelfs/internal/dev/loopimage"
+	"nelmark.example/nelfs/test/artifact"
 )
 
 // Options select a cluster. A zero field means the default of `nelfs cluster
