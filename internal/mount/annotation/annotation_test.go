@@ -1,6 +1,7 @@
 package annotation_test
 
 import (
+	"fmt"
 	"log/slog"
 	"runtime"
 	"strings"
@@ -129,13 +130,25 @@ func TestWalkThroughSymlinks(t *testing.T) {
 	})
 }
 
+func getKernelMajorVersion(t *testing.T) (major int) {
+	var name unix.Utsname
+	require.NoError(t, unix.Uname(&name))
+	_, err := fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.", &major)
+	require.NoError(t, err)
+	return major
+}
+
 func TestSkippedRunLeavesNoAnnotation(t *testing.T) {
-	source := enablePrivateSource(t)
+	source, hasRequestID := enablePrivateSource(t), false
 	runWalks(t, func(walkPath func(string) []lookupResult) {
 		assert.True(t, walkPath("first")[0].isAnnotated)
+		hasRequestID = source.HasRequestID(uint32(unix.Gettid()))
 		assert.NoError(t, source.SkipRuns())
-		assert.False(t, walkPath("second")[0].isAnnotated)
+		assert.False(t, hasRequestID && walkPath("second")[0].isAnnotated)
 	})
+	if !hasRequestID {
+		require.Less(t, getKernelMajorVersion(t), 7, "a kernel that can skip a run must record the request's ID")
+	}
 	require.ErrorContains(t, source.CheckFields(runProbe), "a request has no annotation")
 }
 

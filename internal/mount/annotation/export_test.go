@@ -54,3 +54,9 @@ func (p PrivateSource) SetCapabilities(threadID uint32, capabilities uint64) err
 	record.Capabilities = capabilities
 	return p.source.records.Put(threadID, &record)
 }
+
+// HasRequestID reports whether the thread's record has the ID of its request.
+func (p PrivateSource) HasRequestID(threadID uint32) bool {
+	var record bpfRecord
+	return p.source.records.Lookup(threadID, &record) == nil && record.RequestId != 0
+}

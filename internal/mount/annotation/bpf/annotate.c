@@ -159,12 +159,13 @@ static __always_inline void copy_worker_request(struct record *record, const str
 // is_ring_request tells an io_kiocb from the other structures that start with an asynchronous kiocb. Only
 // in that does a pointer lead to a thread that uses io_uring, and that is in the process of the executing one.
 static __always_inline int is_ring_request(const struct io_kiocb *request, const struct task_struct *task) {
-    const struct task_struct *submitter;
-    if (bpf_core_field_exists(request->tctx))
-        submitter = BPF_CORE_READ(request, tctx, task);
-    else
-        submitter = BPF_CORE_READ((const struct io_kiocb___6_12 *)request, task);
-    return BPF_CORE_READ(submitter, tgid) == task->tgid && BPF_CORE_READ(submitter, io_uring, task) == submitter;
+    if (bpf_core_field_exists(request->tctx)) {
+        const struct io_uring_task *context = BPF_CORE_READ(request, tctx);
+        const struct task_struct *submitter = BPF_CORE_READ(context, task);
+        return BPF_CORE_READ(submitter, tgid) == task->tgid && BPF_CORE_READ(submitter, io_uring) == context;
+    }
+    const struct task_struct *submitter = BPF_CORE_READ((const struct io_kiocb___6_12 *)request, task);
+    return BPF_CORE_READ(submitter, tgid) == task->tgid && BPF_CORE_READ(submitter, io_uring) != 0;
 }
 
 static __always_inline void copy_ring_request(struct record *record, const struct io_kiocb *request) {
