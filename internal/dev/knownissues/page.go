@@ -9,7 +9,7 @@ const introduction = `# Known issues
 
 <!-- Generated from journal/bugs by "go generate ./internal/dev/knownissues". Edit the bug's file instead. -->
 
-Each of these breaks a [promise](guarantees.md), or differs from a local disk. They are grouped by the feature that triggers them, and the worst of each group come first. An ID links to the bug's cause and test.
+Each of these breaks a [promise](guarantees.md), or differs from a local disk. They are grouped by the feature that triggers them, and the worst of each group come first. In the source tree, journal/bugs/ID.md has each bug's cause and test.
 `
 
 // relativeLinks converts links from journal/bugs to docs.
@@ -24,7 +24,7 @@ func formatPage(issues []issue) string {
 		for _, severity := range severities {
 			for _, i := range issues {
 				if i.group == group && i.severity == severity {
-					fmt.Fprintf(&rows, "| [%s](../../journal/bugs/%[1]s.md) | %s | %s | %s | %s |\n", i.bugID, severity, i.trigger, i.result, i.workaround)
+					fmt.Fprintf(&rows, "| %s | %s | %s | %s | %s |\n", i.bugID, severity, i.trigger, i.result, i.workaround)
 				}
 			}
 		}

@@ -35,8 +35,8 @@ func TestPageListsOpenBugsBySeverity(t *testing.T) {
 
 | ID | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| [a-2](../journal/bugs/a-2.md) | lost data | p | q | r |
-| [a-1](../journal/bugs/a-1.md) | error or delay | [x](mount.md) | y |  |
+| a-2 | lost data | p | q | r |
+| a-1 | error or delay | [x](mount.md) | y |  |
 `, formatPage(issues))
 }
 
