@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"hash/maphash"
 	"slices"
+	"sync/atomic"
 
 	"nelmark.example/nelfs/internal/sys/spin"
 )
@@ -68,18 +69,30 @@ type shard struct {
 
 // Table is a set of locks. The zero Table is ready to use.
 type Table struct {
-	shards [256]shard
+	shards   [256]shard
+	versions [versionCount]atomic.Uint64
 }
 
 var seed = maphash.MakeSeed()
 
-func (t *Table) getShard(key Key) *shard {
-	return &t.shards[maphash.Comparable(seed, key)%uint64(len(t.shards))]
+func (t *Table) locateKey(key Key) (_ *shard, version *atomic.Uint64) {
+	hash := key.Inode * 0x9e3779b97f4a7c15 >> 32
+	if key.Name != "" {
+		hash ^= maphash.String(seed, key.Name)
+	}
+	return &t.shards[hash%uint64(len(t.shards))], &t.versions[hash%versionCount]
+}
+
+// addHolder grants mode, and so precedes every change that the lock protects.
+func (s *state) addHolder(mode Mode, version *atomic.Uint64) {
+	if s.held[mode]++; mode == Exclusive {
+		version.Add(grantIncrement)
+	}
 }
 
 // Lock blocks until request is granted.
 func (t *Table) Lock(request Request) {
-	shard := t.getShard(request.Key)
+	shard, version := t.locateKey(request.Key)
 	shard.mu.Lock()
 	if shard.states == nil {
 		shard.states = map[Key]state{}
@@ -91,7 +104,7 @@ func (t *Table) Lock(request Request) {
 		state.waiting[request.Mode]++
 		state.waiters = append(state.waiters, waiter{request.Mode, granted})
 	} else {
-		state.held[request.Mode]++
+		state.addHolder(request.Mode, version)
 	}
 	shard.states[request.Key] = state
 	shard.mu.Unlock()
@@ -102,7 +115,7 @@ func (t *Table) Lock(request Request) {
 
 // HasWaiters reports whether a Lock of key is blocked.
 func (t *Table) HasWaiters(key Key) bool {
-	shard := t.getShard(key)
+	shard, _ := t.locateKey(key)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	return len(shard.states[key].waiters) > 0
@@ -111,15 +124,17 @@ func (t *Table) HasWaiters(key Key) bool {
 // Unlock releases requests.
 func (t *Table) Unlock(requests ...Request) {
 	for _, request := range requests {
-		shard := t.getShard(request.Key)
+		shard, version := t.locateKey(request.Key)
 		shard.mu.Lock()
 		state := shard.states[request.Key]
-		state.held[request.Mode]--
+		if state.held[request.Mode]--; request.Mode == Exclusive {
+			version.Add(^uint64(0))
+		}
 		for len(state.waiters) > 0 && !state.held.conflictsWith(state.waiters[0].mode) {
 			next := state.waiters[0]
 			state.waiters = state.waiters[1:]
 			state.waiting[next.mode]--
-			state.held[next.mode]++
+			state.addHolder(next.mode, version)
 			close(next.granted)
 		}
 		if state.held == (modeCounts{}) {
