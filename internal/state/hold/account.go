@@ -61,32 +61,56 @@ func (a *Account) IsFull() bool { return a.count.Load() >= MaxCount }
 // Grant adds one hold of each of kinds on file.
 func (a *Account) Grant(file protocol.FileID, kinds protocol.HoldSet) {
 	for kind := protocol.HoldReference; kind <= protocol.HoldRead; kind <<= 1 {
-		if kinds&kind == 0 {
-			continue
+		if kinds&kind != 0 {
+			a.addHold(makeKey(file, kind), true)
 		}
-		k := makeKey(file, kind)
-		shard := a.table.getShard(k)
-		shard.mu.Lock()
-		index, exists := shard.find(k, a.holder.index)
-		if !exists {
-			shard.insert(index, entry{key: k, holder: a.holder.index})
-		}
-		e := &shard.entries[index]
-		if e.account < a.number {
-			e.account, e.count = a.number, 0
-			a.count.Add(1)
-		}
-		if e.account == a.number { // otherwise the connection has been replaced
-			e.count++
-		}
-		shard.mu.Unlock()
 	}
+}
+
+// TryGrant is a Grant that UndoGrant reverses exactly. It has no effect, and returns false, if
+// another connection of the session has such a hold: Grant would replace that one's count.
+func (a *Account) TryGrant(file protocol.FileID, kinds protocol.HoldSet) bool {
+	for kind := protocol.HoldReference; kind <= protocol.HoldRead; kind <<= 1 {
+		if kinds&kind != 0 && !a.addHold(makeKey(file, kind), false) {
+			a.UndoGrant(file, kinds&(kind-1))
+			return false
+		}
+	}
+	return true
+}
+
+// UndoGrant follows a successful TryGrant that the client has not been told of.
+func (a *Account) UndoGrant(file protocol.FileID, kinds protocol.HoldSet) {
+	for kind := protocol.HoldReference; kind <= protocol.HoldRead; kind <<= 1 {
+		if kinds&kind != 0 {
+			a.Release(protocol.Hold{File: file, Kind: kind, Count: 1})
+		}
+	}
+}
+
+func (a *Account) addHold(k key, replacesEarlier bool) (isAdded bool) {
+	shard := a.holder.partition.getShard(k)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	index, exists := shard.find(k, a.holder.index)
+	if !exists {
+		shard.insert(index, entry{key: k, holder: a.holder.index})
+	}
+	e := &shard.entries[index]
+	if e.account < a.number && (replacesEarlier || !exists) {
+		e.account, e.count = a.number, 0
+		a.count.Add(1)
+	}
+	if e.account == a.number { // a later account has replaced this one otherwise, or an earlier one remains
+		e.count++
+	}
+	return e.account == a.number
 }
 
 // Release removes holds that this account was granted, and ignores others.
 func (a *Account) Release(hold protocol.Hold) {
 	k := makeKey(hold.File, hold.Kind)
-	shard := a.table.getShard(k)
+	shard := a.holder.partition.getShard(k)
 	shard.mu.Lock()
 	isLast := false
 	if index, exists := shard.find(k, a.holder.index); exists && shard.entries[index].account == a.number {

@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,9 +64,64 @@ func TestSweepFreesOnlyVoidEntries(t *testing.T) {
 	table.OpenAccount(1, ignoreRecall).CompleteReassertion()
 	table.Sweep()
 	entryCount := 0
-	for index := range table.shards {
-		entryCount += len(table.shards[index].entries)
+	for p := range table.listPartitions {
+		for index := range p {
+			entryCount += len(p[index].entries)
+		}
 	}
 	require.Equal(t, 2, entryCount)
 	require.Equal(t, []*Account{table.GetAccount(2)}, table.FindAccounts(testFile, protocol.HoldReference))
+}
+
+func TestSearchCoversAllPartitions(t *testing.T) {
+	table := NewTable(new(releaseCounter))
+	var expected []uint64
+	for session := range uint64(3 * partitionCount) {
+		addClient(table, session, ignoreRecall).Grant(testFile, protocol.HoldRead)
+		if session%3 == 0 {
+			table.GetAccount(session).Release(protocol.Hold{File: testFile, Kind: protocol.HoldRead, Count: 1})
+		} else {
+			expected = append(expected, session)
+		}
+		require.Equal(t, session%3 != 0, table.Holds(session, testFile, protocol.HoldRead))
+	}
+	require.ElementsMatch(t, expected, table.FindSessions(testFile, protocol.HoldRead))
+}
+
+func TestTryGrantKeepsHoldOfEarlierConnection(t *testing.T) {
+	const kinds = protocol.HoldReference | protocol.HoldRead
+	table := NewTable(new(releaseCounter))
+	addClient(table, 1, ignoreRecall).Grant(testFile, protocol.HoldRead)
+	current := table.OpenAccount(1, ignoreRecall)
+	require.False(t, current.TryGrant(testFile, kinds))
+	require.True(t, table.Holds(1, testFile, protocol.HoldRead))
+	require.False(t, table.Holds(1, testFile, protocol.HoldReference))
+
+	current.Grant(testFile, protocol.HoldRead)
+	require.True(t, current.TryGrant(testFile, kinds))
+	require.True(t, table.Holds(1, testFile, protocol.HoldReference))
+	current.UndoGrant(testFile, kinds)
+	require.True(t, table.Holds(1, testFile, protocol.HoldRead))
+	require.EqualValues(t, 1, current.GetCount())
+}
+
+// BenchmarkHotFile grants and releases one file that 2,500 other sessions hold.
+func BenchmarkHotFile(b *testing.B) {
+	table := NewTable(new(releaseCounter))
+	var lastSession atomic.Uint64
+	for range 2500 {
+		addClient(table, lastSession.Add(1), ignoreRecall).Grant(testFile, protocol.HoldRead)
+	}
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		var accounts [97]*Account
+		for index := range accounts {
+			accounts[index] = addClient(table, lastSession.Add(1), ignoreRecall)
+		}
+		for index := 0; pb.Next(); index++ {
+			account := accounts[index%len(accounts)]
+			account.Grant(testFile, protocol.HoldRead)
+			account.Release(protocol.Hold{File: testFile, Kind: protocol.HoldRead, Count: 1})
+		}
+	})
 }

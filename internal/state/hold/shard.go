@@ -4,13 +4,19 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// shardBits gives a shard 122 entries when a volume has 8 million holds.
-const shardBits = 16
+// A session's holds are all in one partition, so the grants and releases of one hot file
+// take many locks, and move short slices. A shard has 61 entries when a volume has 8 million holds.
+const partitionCount, shardBits = 32, 12
+
+type partition [1 << shardBits]shard
+
+func (p *partition) getShard(k key) *shard { return &p[k.inodeLow*0x9e3779b1>>(32-shardBits)] }
 
 // key and entry have no pointers and 4-byte alignment: an entry takes 24 bytes.
 type key struct {
@@ -35,13 +41,20 @@ type entry struct {
 type shard struct {
 	mu      spin.Mutex
 	entries []entry // sorted by key, then by holder
+	// hasEntries lets a search of all partitions skip mu. Like every atomic it is sequentially consistent: of a
+	// grant that then reads some flag, and a search that follows a store to that flag, at least one sees the other.
+	hasEntries atomic.Bool
 }
+
+func joinWords(high, low uint32) uint64 { return uint64(high)<<32 | uint64(low) }
 
 // find returns the index that the entry has or would have.
 func (s *shard) find(k key, holder uint32) (index int, exists bool) {
 	return slices.BinarySearchFunc(s.entries, entry{key: k, holder: holder}, func(a, b entry) int {
-		return cmp.Or(cmp.Compare(a.inodeLow, b.inodeLow), cmp.Compare(a.inodeHighAndKind, b.inodeHighAndKind),
-			cmp.Compare(a.generation, b.generation), cmp.Compare(a.holder, b.holder))
+		if first := cmp.Compare(joinWords(a.inodeLow, a.inodeHighAndKind), joinWords(b.inodeLow, b.inodeHighAndKind)); first != 0 {
+			return first
+		}
+		return cmp.Compare(joinWords(a.generation, a.holder), joinWords(b.generation, b.holder))
 	})
 }
 
@@ -50,12 +63,20 @@ func (s *shard) insert(index int, e entry) {
 	if count := len(s.entries); count == cap(s.entries) {
 		s.entries = append(slices.Grow([]entry(nil), count+count/8+2), s.entries...)
 	}
-	s.entries = slices.Insert(s.entries, index, e)
+	if s.entries = slices.Insert(s.entries, index, e); len(s.entries) == 1 {
+		s.hasEntries.Store(true)
+	}
 }
+
+// maxKeptCapacity entries are not worth a new allocation at the next grant.
+const maxKeptCapacity = 8
 
 // setEntries returns the memory of a shard that has become mostly empty.
 func (s *shard) setEntries(entries []entry) {
-	if s.entries = entries; len(entries) < cap(entries)/4 {
+	if s.entries = entries; cap(entries) > maxKeptCapacity && len(entries) < cap(entries)/4 {
 		s.entries = append([]entry(nil), entries...)
+	}
+	if len(entries) == 0 {
+		s.hasEntries.Store(false)
 	}
 }

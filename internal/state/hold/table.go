@@ -11,17 +11,19 @@ package hold
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // holder is a session. Table.mu guards its fields.
 type holder struct {
-	session   uint64 // constant
-	index     uint32
-	current   *Account // nil until the session connects
-	validFrom uint32   // entries of accounts with a lower number are void
-	isUnknown bool     // it was recovered from the log and has not reasserted
+	session   uint64     // constant
+	index     uint32     // constant
+	partition *partition // constant
+	current   *Account   // nil until the session connects
+	validFrom uint32     // entries of accounts with a lower number are void
+	isUnknown bool       // it was recovered from the log and has not reasserted
 	// reasserted is nil unless accounts before current are valid. It is closed when they become void.
 	reasserted chan struct{}
 }
@@ -43,12 +45,14 @@ type Listener interface {
 // Table is the holds of one volume.
 type Table struct {
 	listener Listener
-	shards   [1 << shardBits]shard
+	// partitions are each allocated for their first session, under mu.
+	partitions [partitionCount]atomic.Pointer[partition]
 
 	mu           sync.RWMutex
 	byIndex      map[uint32]*holder
 	bySession    map[uint64]*holder
 	lastNumber   uint32 // holders and accounts are numbered from one sequence
+	addedCount   int    // sessions take the partitions in turn
 	unknownCount int
 	hasVoid      bool // some entries await Sweep
 }
@@ -58,14 +62,29 @@ func NewTable(listener Listener) *Table {
 	return &Table{listener: listener, byIndex: map[uint32]*holder{}, bySession: map[uint64]*holder{}}
 }
 
-func (t *Table) getShard(k key) *shard { return &t.shards[k.inodeLow*0x9e3779b1>>(32-shardBits)] }
+func (t *Table) assignPartitionLocked() *partition {
+	assigned := &t.partitions[t.addedCount%partitionCount]
+	if t.addedCount++; assigned.Load() == nil {
+		assigned.Store(new(partition))
+	}
+	return assigned.Load()
+}
+
+// listPartitions is an iterator over those that are allocated.
+func (t *Table) listPartitions(yield func(*partition) bool) {
+	for index := range t.partitions {
+		if p := t.partitions[index].Load(); p == nil || !yield(p) {
+			return
+		}
+	}
+}
 
 // AddSession registers a session. One that isUnknown may hold any file until it reasserts.
 func (t *Table) AddSession(session uint64, isUnknown bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.lastNumber++
-	h := &holder{session: session, index: t.lastNumber, isUnknown: isUnknown}
+	h := &holder{session: session, index: t.lastNumber, partition: t.assignPartitionLocked(), isUnknown: isUnknown}
 	t.byIndex[h.index], t.bySession[session] = h, h
 	if isUnknown {
 		t.unknownCount++
@@ -113,7 +132,15 @@ func (t *Table) HasUnknownOther(session uint64) bool {
 // FindAccounts returns the latest account of each session that holds file as kind.
 func (t *Table) FindAccounts(file protocol.FileID, kind protocol.HoldSet) (accounts []*Account) {
 	k := makeKey(file, kind)
-	shard := t.getShard(k)
+	for p := range t.listPartitions {
+		if shard := p.getShard(k); shard.hasEntries.Load() {
+			accounts = t.appendAccounts(accounts, shard, k)
+		}
+	}
+	return accounts
+}
+
+func (t *Table) appendAccounts(accounts []*Account, shard *shard, k key) []*Account {
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	for index, _ := shard.find(k, 0); index < len(shard.entries) && shard.entries[index].key == k; index++ {
@@ -137,16 +164,18 @@ func (t *Table) MayHold(session uint64, file protocol.FileID, kind protocol.Hold
 
 // Holds reports whether session is known to hold file as kind.
 func (t *Table) Holds(session uint64, file protocol.FileID, kind protocol.HoldSet) bool {
+	t.mu.RLock()
+	h := t.bySession[session]
+	t.mu.RUnlock()
+	if h == nil {
+		return false
+	}
 	k := makeKey(file, kind)
-	shard := t.getShard(k)
+	shard := h.partition.getShard(k)
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	h := t.bySession[session]
-	if h == nil {
-		return false
-	}
 	index, exists := shard.find(k, h.index)
 	return exists && t.isValidLocked(shard.entries[index])
 }
@@ -186,12 +215,22 @@ func (t *Table) Sweep() {
 	hasVoid := t.hasVoid
 	t.hasVoid = false
 	t.mu.Unlock()
-	for index := 0; hasVoid && index < len(t.shards); index++ {
-		shard := &t.shards[index]
-		shard.mu.Lock()
-		t.mu.RLock()
-		shard.setEntries(slices.DeleteFunc(shard.entries, func(e entry) bool { return !t.isValidLocked(e) }))
-		t.mu.RUnlock()
-		shard.mu.Unlock()
+	if !hasVoid {
+		return
 	}
+	for p := range t.listPartitions {
+		for index := range p {
+			if shard := &p[index]; shard.hasEntries.Load() {
+				t.sweepShard(shard)
+			}
+		}
+	}
+}
+
+func (t *Table) sweepShard(shard *shard) {
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	shard.setEntries(slices.DeleteFunc(shard.entries, func(e entry) bool { return !t.isValidLocked(e) }))
 }
