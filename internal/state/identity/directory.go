@@ -70,7 +70,7 @@ func newDirectorySource(fetchAccount func(context.Context, uint32) (*account, er
 
 func (s *directorySource) findAccount(uid uint32) (*account, error) {
 	entry := s.copyEntry(uid)
-	if now := bootclock.Now(); entry.running == nil && !now.Before(entry.renewal) || !now.Before(entry.expiry) {
+	if entry.needsRenewal(bootclock.Now()) {
 		entry = s.renewEntry(uid)
 	}
 	switch {
@@ -83,6 +83,22 @@ func (s *directorySource) findAccount(uid uint32) (*account, error) {
 	default:
 		return nil, convertToRefusal(entry.err)
 	}
+}
+
+// findLeasedAccount is findAccount at now. It returns nil instead of waiting or starting a lookup.
+func (s *directorySource) findLeasedAccount(uid uint32, now time.Time) *account {
+	if !s.mutex.TryRLock() {
+		return nil
+	}
+	defer s.mutex.RUnlock()
+	if entry := s.entries[uid]; entry != nil && !entry.needsRenewal(now) {
+		return entry.account
+	}
+	return nil
+}
+
+func (e *directoryEntry) needsRenewal(now time.Time) bool {
+	return e.running == nil && !now.Before(e.renewal) || !now.Before(e.expiry)
 }
 
 func (s *directorySource) copyEntry(uid uint32) directoryEntry {

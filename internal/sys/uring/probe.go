@@ -28,6 +28,17 @@ func setUpMinimalRing() (int, *parameters, error) {
 	return int(descriptor), p, nil
 }
 
+// mapMinimalRing returns the mappings of the two queues and of the submission entries, after an error too.
+func mapMinimalRing(descriptor int) (mappings [2][]byte, err error) {
+	for index, offset := range [...]int64{0, submissionsOffset} {
+		mappings[index], err = unix.Mmap(descriptor, offset, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		if err != nil {
+			break
+		}
+	}
+	return mappings, os.NewSyscallError("mmap", err)
+}
+
 // ReadLayout returns this kernel's Layout.
 func ReadLayout() (Layout, error) {
 	descriptor, p, err := setUpMinimalRing()
@@ -56,11 +67,8 @@ func ExecuteEntry(entry Entry) (result int32, _ error) {
 	}
 	r := &Ring{descriptor: descriptor}
 	defer r.Close()
-	for index, offset := range [...]int64{0, submissionsOffset} {
-		r.mappings[index], err = unix.Mmap(descriptor, offset, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-		if err != nil {
-			return 0, os.NewSyscallError("mmap", err)
-		}
+	if r.mappings, err = mapMinimalRing(descriptor); err != nil {
+		return 0, err
 	}
 	CastEntries(r.mappings[1])[0] = entry
 	binary.NativeEndian.PutUint32(r.mappings[0][p.submissionTail:], 1)

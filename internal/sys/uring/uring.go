@@ -1,4 +1,4 @@
-// Package uring is the part of io_uring(7) that FUSE needs.
+// Package uring is the part of io_uring(7) that FUSE and the server's path lookups need.
 package uring
 
 import (
@@ -112,11 +112,13 @@ func New(completionCount uint32) (*Ring, error) {
 }
 
 // Close cancels the ring's requests.
-func (r *Ring) Close() {
-	for _, mapping := range r.mappings {
-		_ = unix.Munmap(mapping) // fails only for one that New did not make
+func (r *Ring) Close() { closeRing(r.descriptor, r.mappings) }
+
+func closeRing(descriptor int, mappings [2][]byte) {
+	for _, mapping := range mappings {
+		_ = unix.Munmap(mapping) // fails only for one that was not made
 	}
-	unix.Close(r.descriptor)
+	unix.Close(descriptor)
 }
 
 // GetDescriptor returns a descriptor that is readable once Wait would not block.

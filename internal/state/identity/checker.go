@@ -1,0 +1,165 @@
+package identity
+
+import (
+	"errors"
+	"hash/maphash"
+	"runtime"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/uring"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+const (
+	// maxPersonalityCount bounds the kernel memory of one Checker. A ring has room for 65,535.
+	maxPersonalityCount = 4096
+	// maxPersonalityGroupCount groups take 0.4 ms to register, once.
+	maxPersonalityGroupCount = 1024
+	// maxSwitchedGroupCount groups take about 5 µs to set for each check.
+	maxSwitchedGroupCount = 32
+)
+
+// personality is immutable. It is used only for exactly these credentials, so no change of the user database outdates it.
+type personality struct {
+	credentials protocol.Credentials
+	id          uring.Personality
+}
+
+// Checker has the kernel check paths and files as a user, and never waits for a directory's
+// blocks or lock. It gives EAGAIN instead, and for a user whom it cannot represent cheaply.
+// One goroutine at a time may use it, on a thread with the server's credentials.
+type Checker struct {
+	ring          *uring.OpenRing        // nil if each check switches the thread's credentials
+	personalities map[uint64]personality // by hashCredentials
+	how           unix.OpenHow
+	path          []byte
+}
+
+// NewChecker returns a Checker that uses io_uring personalities, unless io_uring is disabled.
+// The zero Checker needs no descriptor, and takes about 5 µs longer for each path.
+func NewChecker() *Checker {
+	ring, _ := uring.NewOpenRing() // nil after an error
+	return &Checker{ring: ring, personalities: map[uint64]personality{}}
+}
+
+// Close releases the ring.
+func (c *Checker) Close() {
+	if c.ring != nil {
+		c.ring.Close()
+	}
+}
+
+// OpenPath returns an O_PATH descriptor for path, which stays below directoryFD, on its mount, and follows no symlink.
+func (c *Checker) OpenPath(user *protocol.Credentials, directoryFD int, path string) (fd int, errno unix.Errno) {
+	c.how = unix.OpenHow{
+		Flags:   unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC,
+		Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV | uring.ResolveCached,
+	}
+	if c.ring != nil {
+		if id := c.findPersonality(user); id != 0 {
+			return c.ring.OpenCached(id, directoryFD, path, c.how)
+		}
+		return -1, unix.EAGAIN
+	}
+	c.path = append(append(c.path[:0], path...), 0)
+	errno = runWithFileIDs(user, func() unix.Errno {
+		result, _, errno := unix.RawSyscall6(unix.SYS_OPENAT2, uintptr(directoryFD), uintptr(unsafe.Pointer(&c.path[0])), uintptr(unsafe.Pointer(&c.how)), unix.SizeofOpenHow, 0, 0)
+		fd = int(result)
+		return errno
+	})
+	return fd, errno
+}
+
+// CheckAccess is faccessat2 on fd, which io_uring lacks.
+func (c *Checker) CheckAccess(user *protocol.Credentials, fd int, mask uint32) unix.Errno {
+	return runWithFileIDs(user, func() unix.Errno {
+		var emptyPath byte
+		_, _, errno := unix.RawSyscall6(unix.SYS_FACCESSAT2, uintptr(fd), uintptr(unsafe.Pointer(&emptyPath)), uintptr(mask),
+			unix.AT_EACCESS|unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW, 0, 0)
+		return errno
+	})
+}
+
+var personalitySeed = maphash.MakeSeed()
+
+func hashCredentials(user *protocol.Credentials) uint64 {
+	groups := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(user.Groups))), 4*len(user.Groups))
+	return maphash.Bytes(personalitySeed, groups) ^ maphash.Comparable(personalitySeed, [...]uint32{user.UID, user.GID, user.MissingCapabilities})
+}
+
+func (p *personality) hasCredentials(user *protocol.Credentials) bool {
+	own := &p.credentials
+	return own.UID == user.UID && own.GID == user.GID && own.MissingCapabilities == user.MissingCapabilities && slices.Equal(own.Groups, user.Groups)
+}
+
+// findPersonality registers user if necessary. It returns zero after a failure.
+func (c *Checker) findPersonality(user *protocol.Credentials) uring.Personality {
+	hash := hashCredentials(user)
+	if found, exists := c.personalities[hash]; exists && found.hasCredentials(user) {
+		return found.id
+	}
+	if len(user.Groups) > maxPersonalityGroupCount {
+		return 0
+	}
+	c.removePersonality(hash)
+	for random := range c.personalities {
+		if len(c.personalities) < maxPersonalityCount {
+			break
+		}
+		c.removePersonality(random)
+	}
+	added := personality{credentials: *user}
+	added.credentials.Groups = slices.Clone(user.Groups)
+	err := RunAs(added.credentials, func() (err error) {
+		added.id, err = c.ring.RegisterPersonality()
+		return err
+	})
+	if err == nil {
+		c.personalities[hash] = added
+	}
+	return added.id
+}
+
+func (c *Checker) removePersonality(hash uint64) {
+	if removed, exists := c.personalities[hash]; exists {
+		c.ring.UnregisterPersonality(removed.id)
+		delete(c.personalities, hash)
+	}
+}
+
+// runWithFileIDs is RunAs for a check of file permissions, with fewer system calls. A file system
+// uid other than 0 drops the capabilities that override those (cap_task_fix_setuid in Linux).
+func runWithFileIDs(user *protocol.Credentials, check func() unix.Errno) (errno unix.Errno) {
+	if errSetup != nil || len(user.Groups) > maxSwitchedGroupCount {
+		return unix.EAGAIN
+	}
+	if user.UID == 0 {
+		errno = unix.EAGAIN
+		_ = RunAs(*user, func() error {
+			errno = check()
+			return nil
+		})
+		return errno
+	}
+	runtime.LockOSThread()
+	errno = unix.EAGAIN
+	_, _, groupsErrno := unix.RawSyscall(unix.SYS_SETGROUPS, uintptr(len(user.Groups)), uintptr(unsafe.Pointer(unsafe.SliceData(user.Groups))), 0)
+	if groupsErrno == 0 && setFileID(unix.SYS_SETFSGID, user.GID) && setFileID(unix.SYS_SETFSUID, user.UID) {
+		errno = check()
+	}
+	if !setFileID(unix.SYS_SETFSUID, 0) || !setFileID(unix.SYS_SETFSGID, processGID) {
+		requireRestored(errors.New("setfsuid or setfsgid has failed"))
+	}
+	runtime.UnlockOSThread()
+	return errno
+}
+
+// setFileID makes a second system call, since these two report no error.
+func setFileID(number uintptr, id uint32) (isSet bool) {
+	_, _ = unix.RawSyscallNoError(number, uintptr(id), 0, 0)
+	current, _ := unix.RawSyscallNoError(number, invalidID, 0, 0)
+	return uint32(current) == id
+}
