@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"unsafe"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -20,24 +21,40 @@ type Message interface {
 	Code(c *Codec)
 }
 
-// Codec is the state of one encoding or decoding pass.
+// Codec is the state of one encoding or decoding pass. Reusing one spares each pass an allocation.
 type Codec struct {
-	buffer     []byte // the output so far, or the remaining input
-	isDecoding bool
-	err        error // the first decoding error; later fields stay zero
+	buffer      []byte // the output so far, or the remaining input
+	isDecoding  bool
+	isBorrowing bool  // see DecodeBorrowed
+	err         error // the first decoding error; later fields stay zero
 }
 
 // Append appends the encoding of message to buffer.
-func Append(buffer []byte, message Message) []byte {
-	c := Codec{buffer: buffer}
-	message.Code(&c)
-	return c.buffer
+func Append(buffer []byte, message Message) []byte { return new(Codec).Append(buffer, message) }
+
+// Append is the package's Append.
+func (c *Codec) Append(buffer []byte, message Message) []byte {
+	*c = Codec{buffer: buffer}
+	message.Code(c)
+	buffer, c.buffer = c.buffer, nil
+	return buffer
 }
 
 // Decode fills message from all of data. Byte slices in message alias data.
 func Decode(data []byte, message Message) error {
-	c := Codec{buffer: data, isDecoding: true}
-	message.Code(&c)
+	return (&Codec{buffer: data, isDecoding: true}).decode(message)
+}
+
+// DecodeBorrowed is Decode without allocation. Strings alias data too, so nothing may keep one
+// once data changes. Each list of message must be empty, and its capacity is used if that suffices. An optional
+// part that is not nil must be zero except for such lists; it is filled, or replaced by nil.
+func (c *Codec) DecodeBorrowed(data []byte, message Message) error {
+	*c = Codec{buffer: data, isDecoding: true, isBorrowing: true}
+	return c.decode(message)
+}
+
+func (c *Codec) decode(message Message) error {
+	message.Code(c)
 	if len(c.buffer) > 0 {
 		c.fail("%d trailing bytes", len(c.buffer))
 	}
@@ -106,9 +123,13 @@ func (c *Codec) Bytes(value *[]byte, limit int) {
 
 // String codes a string of at most limit bytes.
 func (c *Codec) String(value *string, limit int) {
-	if length := c.codeLength(len(*value), limit); c.isDecoding {
+	switch length := c.codeLength(len(*value), limit); {
+	case c.isBorrowing:
+		taken := c.take(length)
+		*value = unsafe.String(unsafe.SliceData(taken), len(taken))
+	case c.isDecoding:
 		*value = string(c.take(length))
-	} else {
+	default:
 		c.buffer = append(c.buffer, *value...)
 	}
 }
@@ -116,7 +137,11 @@ func (c *Codec) String(value *string, limit int) {
 // List codes the length, at most limit, of a list, and returns the elements
 // for the caller to code in order.
 func List[T any](c *Codec, list *[]T, limit int) []T {
-	if length := c.codeLength(len(*list), limit); c.isDecoding && length > 0 {
+	switch length := c.codeLength(len(*list), limit); {
+	case c.isBorrowing && length <= cap(*list):
+		*list = (*list)[:length]
+		clear(*list)
+	case c.isDecoding && length > 0:
 		*list = make([]T, length)
 	}
 	return *list
@@ -136,7 +161,10 @@ func (c *Codec) IsDecoding() bool { return c.isDecoding }
 func Optional[T any](c *Codec, value **T) bool {
 	isPresent := *value != nil
 	c.Bool(&isPresent)
-	if c.isDecoding && isPresent {
+	switch {
+	case c.isBorrowing && !isPresent:
+		*value = nil
+	case c.isDecoding && isPresent && (!c.isBorrowing || *value == nil):
 		*value = new(T)
 	}
 	return isPresent

@@ -64,3 +64,19 @@ func TestMalformedInputIsRefused(t *testing.T) {
 		require.ErrorIs(t, Decode(data, new(sample)), ErrMalformed, name)
 	}
 }
+
+func TestBorrowedPassesEqualOwningOnesAndDoNotAllocate(t *testing.T) {
+	var c Codec
+	var decoded sample
+	list, optional, buffer := []uint32{9, 9, 9, 9}, new(uint64), make([]byte, 0, 64)
+	for _, original := range []*sample{{Text: "abc", List: []uint32{1, 2}, Optional: new(uint64(7)), Data: []byte("d")}, {List: []uint32{3}}} {
+		require.Zero(t, testing.AllocsPerRun(10, func() {
+			decoded, *optional = sample{List: list[:0], Optional: optional}, 0
+			if err := c.DecodeBorrowed(c.Append(buffer, original), &decoded); err != nil {
+				t.Fatal(err)
+			}
+		}))
+		require.Equal(t, *original, decoded)
+	}
+	require.ErrorIs(t, c.DecodeBorrowed(buffer[:3], &sample{}), ErrMalformed)
+}

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	headerSize    = 4
-	maxRecordSize = 16 << 10 // of TLS
-	maxWriteCount = 4        // of one Flush
+	headerSize       = 4
+	defaultInputSize = 4 << 10
+	maxRecordSize    = 16 << 10 // of TLS
+	maxWriteCount    = 4        // of one Flush
 	// maxBacklogSize is the amount of unwritten output at which WaitForSpace blocks.
 	maxBacklogSize = 4 << 20
 )
@@ -58,6 +59,7 @@ type Conn struct {
 
 	mu            sync.Mutex // never held during I/O
 	hasSpace      sync.Cond
+	encoder       codec.Codec
 	output        *[]byte   // frames not yet handed to stream; nil if there are none
 	payloads      []payload // belong into output
 	payloadSize   int
@@ -67,8 +69,11 @@ type Conn struct {
 }
 
 // NewConn takes ownership of stream.
-func NewConn(stream net.Conn) *Conn {
-	c := &Conn{stream: stream, socket: findSocket(stream), input: bufio.NewReader(stream)}
+func NewConn(stream net.Conn) *Conn { return NewConnSize(stream, defaultInputSize) }
+
+// NewConnSize is NewConn with an input buffer of inputSize bytes, which limits ReadSmallFrame.
+func NewConnSize(stream net.Conn, inputSize int) *Conn {
+	c := &Conn{stream: stream, socket: findSocket(stream), input: bufio.NewReaderSize(stream, inputSize)}
 	c.hasSpace.L = &c.mu
 	return c
 }
@@ -153,7 +158,7 @@ func (c *Conn) appendFrameLocked(message codec.Message, payloadSize int) {
 		c.output, _ = selectPool(c.lastWriteSize).Get().(*[]byte)
 	}
 	start := len(*c.output)
-	frames := codec.Append(append(*c.output, 0, 0, 0, 0), message)
+	frames := c.encoder.Append(append(*c.output, 0, 0, 0, 0), message)
 	if payloadSize > 0 {
 		frames = binary.AppendUvarint(frames[:len(frames)-1], uint64(payloadSize))
 	}
@@ -173,19 +178,27 @@ func (c *Conn) Flush() {
 			go c.Flush()
 			return
 		}
-		c.writeOutputLocked()
+		if c.isAttached() {
+			c.writeOutputLocked(pacedWriter{c})
+		} else {
+			c.writeOutputLocked(c.stream)
+		}
 	}
 }
 
 // writeOutputLocked releases mu during the write.
-func (c *Conn) writeOutputLocked() {
+func (c *Conn) writeOutputLocked(writer io.Writer) {
 	output, payloads := c.output, c.payloads
 	c.output, c.isWriting, c.lastWriteSize = nil, true, len(*output)
 	c.payloads, c.payloadSize = nil, 0
 	c.hasSpace.Broadcast()
 	c.mu.Unlock()
 
-	if err := c.write(*output, payloads); err != nil {
+	err := c.write(writer, *output, payloads)
+	if _, isPaced := writer.(pacedWriter); isPaced && err == nil { // for the end of a batch
+		err = c.socket.waitUntilSent()
+	}
+	if err != nil {
 		c.Close()
 	}
 	*output = (*output)[:0]
@@ -195,7 +208,7 @@ func (c *Conn) writeOutputLocked() {
 	c.isWriting = false
 }
 
-func (c *Conn) write(frames []byte, payloads []payload) (err error) {
+func (c *Conn) write(writer io.Writer, frames []byte, payloads []payload) (err error) {
 	if c.socket != nil && (len(frames) > maxRecordSize || len(payloads) > 0) {
 		c.socket.startBatching()
 		defer func() { err = errors.Join(err, c.socket.endBatching()) }()
@@ -203,14 +216,14 @@ func (c *Conn) write(frames []byte, payloads []payload) (err error) {
 	offset := 0
 	for _, p := range payloads {
 		parts := net.Buffers{frames[offset:p.offset], p.reply.Data}
-		if _, err := parts.WriteTo(c.stream); err != nil {
+		if _, err := parts.WriteTo(writer); err != nil {
 			return err
 		}
 		p.reply.Recycle()
 		offset = p.offset
 	}
 	if offset < len(frames) {
-		_, err = c.stream.Write(frames[offset:])
+		_, err = writer.Write(frames[offset:])
 	}
 	return err
 }
@@ -225,9 +238,13 @@ func (c *Conn) Send(message codec.Message) {
 func (c *Conn) WaitForSpace() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.output != nil && len(*c.output)+c.payloadSize >= maxBacklogSize {
+	for !c.hasSpaceLocked() {
 		c.hasSpace.Wait()
 	}
+}
+
+func (c *Conn) hasSpaceLocked() bool {
+	return c.output == nil || len(*c.output)+c.payloadSize < maxBacklogSize
 }
 
 // Close discards unwritten frames and interrupts Read and Flush. It never blocks.

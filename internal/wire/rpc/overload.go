@@ -17,9 +17,18 @@ const (
 type overloadMeter struct {
 	lastSample, total atomic.Int64
 	isOverloaded      atomic.Bool // at the last sample
+	hasBacklog        atomic.Bool // since the last sample
 }
 
 var overload overloadMeter
+
+// ReportBacklog notes that an event loop has more connections with input than one batch takes.
+// Those wait for a CPU as runnable goroutines do.
+func ReportBacklog() {
+	if !overload.hasBacklog.Load() {
+		overload.hasBacklog.Store(true)
+	}
+}
 
 // addSample ignores a sample that a later one has overtaken.
 func (m *overloadMeter) addSample(now time.Duration, runnableCount uint64) {

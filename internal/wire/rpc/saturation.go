@@ -23,8 +23,12 @@ func IsSaturated() bool {
 	if int64(now) >= due && nextSaturationSample.CompareAndSwap(due, int64(now+saturationSampleInterval)) {
 		samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
 		metrics.Read(samples)
-		overload.addSample(now, samples[0].Value.Uint64())
-		if wasSaturated.Store(samples[0].Value.Uint64()+samples[1].Value.Uint64() > samples[2].Value.Uint64()); wasSaturated.Load() {
+		runnableCount := samples[0].Value.Uint64()
+		if overload.hasBacklog.Swap(false) {
+			runnableCount += minOverloadCount
+		}
+		overload.addSample(now, runnableCount)
+		if wasSaturated.Store(runnableCount+samples[1].Value.Uint64() > samples[2].Value.Uint64()); wasSaturated.Load() {
 			nextSaturationSample.Store(int64(now + saturationPause))
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/spin"
+	"nelmark.example/nelfs/internal/wire/eventloop"
 )
 
 // batchSize is how much of a large transfer one system call moves. It is a
@@ -37,6 +38,9 @@ type socket struct {
 	// MakeDirect sets these, replaces raw, and closes Conn.
 	directFile     atomic.Pointer[os.File]
 	simulatedDelay time.Duration
+
+	attached  atomic.Pointer[eventloop.Socket] // Attach sets it, and closes Conn
+	hasUnsent atomic.Bool                      // only if it is attached; written under writeMu
 
 	// The reader owns these.
 	isPolled   bool
@@ -101,6 +105,10 @@ func (s *socket) Close() error {
 	if file := s.directFile.Load(); file != nil {
 		return closeDirectFile(file)
 	}
+	if attached := s.attached.Load(); attached != nil {
+		attached.Close()
+		return nil
+	}
 	return err
 }
 
@@ -128,6 +136,15 @@ func (s *socket) readNow(buffer []byte) (size int, err error) {
 	if s.isDrained {
 		return 0, errWouldBlock
 	}
+	if attached := s.attached.Load(); attached != nil {
+		size, s.isDrained, err = attached.Receive(buffer)
+		s.isBehind = size == len(buffer)
+		return size, err
+	}
+	return s.readPolled(buffer)
+}
+
+func (s *socket) readPolled(buffer []byte) (size int, err error) {
 	var errno unix.Errno
 	if err := s.control(func(descriptor uintptr) { size, errno = transfer(unix.SYS_RECVFROM, descriptor, buffer, 0) }); err != nil {
 		return 0, err
@@ -159,7 +176,14 @@ func transfer(number, descriptor uintptr, buffer []byte, flags uintptr) (int, un
 }
 
 // writeNow writes all of data. It blocks only if the socket's buffer is full.
-func (s *socket) writeNow(data []byte) (size int, err error) {
+func (s *socket) writeNow(data []byte) (int, error) {
+	if attached := s.attached.Load(); attached != nil {
+		return s.sendOrKeepLocked(attached, data)
+	}
+	return s.writeOrWait(data)
+}
+
+func (s *socket) writeOrWait(data []byte) (size int, err error) {
 	if s.raw == nil {
 		return s.Conn.Write(data)
 	} else if s.isInline {

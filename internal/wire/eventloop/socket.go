@@ -1,0 +1,117 @@
+package eventloop
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Socket is a non-blocking stream socket of a Poller. Its input belongs to the
+// poller's goroutine or, from Suspend to Resume, to another. Any one goroutine may send.
+type Socket struct {
+	Owner any // constant
+
+	poller     *Poller
+	descriptor int
+	index      int32 // in poller.sockets
+	isQueued   bool  // in the poller's current or next batch; the poller's goroutine owns it
+
+	// referenceCount counts the running system calls, plus one until Close. The descriptor is closed at zero.
+	referenceCount                   atomic.Int32
+	isClosed, isSuspended, hasHangUp atomic.Bool
+	isSenderWaiting                  atomic.Bool
+	mayBeWritable                    chan struct{} // has room for one
+}
+
+func (s *Socket) acquireDescriptor() bool {
+	for {
+		count := s.referenceCount.Load()
+		if count == 0 || s.referenceCount.CompareAndSwap(count, count+1) {
+			return count != 0
+		}
+	}
+}
+
+func (s *Socket) releaseDescriptor() {
+	if s.referenceCount.Add(-1) == 0 {
+		unix.Close(s.descriptor)
+	}
+}
+
+// transfer does not tell the scheduler, which would hand the P to another thread during a 20 µs send.
+func (s *Socket) transfer(number uintptr, name string, buffer []byte) (int, error) {
+	if !s.acquireDescriptor() {
+		return 0, net.ErrClosed
+	}
+	defer s.releaseDescriptor()
+	size, _, errno := unix.RawSyscall6(number, uintptr(s.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)),
+		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	switch errno { //nolint:exhaustive // Any other is a failure.
+	case 0:
+		return int(size), nil
+	case unix.EAGAIN:
+		return 0, unix.EAGAIN
+	}
+	return 0, os.NewSyscallError(name, errno)
+}
+
+// Receive returns unix.EAGAIN if nothing has arrived. If isDrained, the poller reports any further input, and the end of the stream.
+func (s *Socket) Receive(buffer []byte) (size int, isDrained bool, err error) {
+	size, err = s.transfer(unix.SYS_RECVFROM, "recv", buffer)
+	if size == 0 && err == nil {
+		err = io.EOF
+	}
+	return size, size < len(buffer) && !s.hasHangUp.Load(), err
+}
+
+// Send returns the number of bytes for which the socket's buffer had room.
+func (s *Socket) Send(data []byte) (int, error) {
+	size, err := s.transfer(unix.SYS_SENDTO, "send", data)
+	if err == unix.EAGAIN { //nolint:errorlint // transfer does not wrap it.
+		return 0, nil
+	}
+	return size, err
+}
+
+// SendUntil calls trySend whenever the socket may have room or has failed, until it returns true.
+func (s *Socket) SendUntil(trySend func() (isDone bool)) error {
+	s.isSenderWaiting.Store(true)
+	defer s.isSenderWaiting.Store(false)
+	for !trySend() {
+		if s.isClosed.Load() {
+			return net.ErrClosed
+		}
+		<-s.mayBeWritable
+	}
+	return nil
+}
+
+func (s *Socket) wakeSender() {
+	select {
+	case s.mayBeWritable <- struct{}{}:
+	default:
+	}
+}
+
+// Suspend makes the poller ignore the socket's input. Only the poller's goroutine may call it.
+func (s *Socket) Suspend() { s.isSuspended.Store(true) }
+
+// Resume gives the input to the poller, which reports what the kernel has buffered. The caller has consumed its own buffers.
+func (s *Socket) Resume() error {
+	s.isSuspended.Store(false)
+	return s.poller.controlSocket(unix.EPOLL_CTL_MOD, s)
+}
+
+// Close interrupts SendUntil. It may be called repeatedly.
+func (s *Socket) Close() {
+	if s.isClosed.Swap(true) {
+		return
+	}
+	s.poller.removeSocket(s)
+	s.releaseDescriptor()
+	s.wakeSender()
+}
