@@ -3,6 +3,7 @@ package scale_test
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -43,4 +44,32 @@ func TestLoadCommand(t *testing.T) {
 		}
 		require.ElementsMatch(t, []string{"vol0", "vol1"}, volumes)
 	}
+}
+
+func TestServerBenchmarkCommand(t *testing.T) {
+	directory, phases := t.TempDir(), []string{"render", "buildx4", "render@2000", "miss", "mutation/1"}
+	runBenchmark := func(phases ...string) ([]byte, error) {
+		command := exec.Command(testcluster.GetBinaryPath(t), "bench", "server", "--dir", directory, "--json", "--clients", "20", "--files", "200",
+			"--warm-up", "0s", "--duration", "500ms", "--phases", strings.Join(phases, ","))
+		command.Stderr = t.Output()
+		return command.Output()
+	}
+	_, err := runBenchmark("render@0")
+	require.Error(t, err)
+	output, err := runBenchmark(phases...)
+	require.NoError(t, err)
+	var reported []string
+	for line := range bytes.Lines(output) {
+		var result struct {
+			Phase            string
+			Reads, Mutations struct{ Count int }
+		}
+		require.NoError(t, json.Unmarshal(line, &result), "%s", line)
+		require.Positive(t, result.Reads.Count+result.Mutations.Count, result.Phase)
+		reported = append(reported, result.Phase)
+	}
+	require.Equal(t, phases, reported)
+	remaining, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, remaining)
 }

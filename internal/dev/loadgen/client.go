@@ -98,14 +98,22 @@ func (c *Client) Unlink(path string) error { return c.callPath(protocol.OpUnlink
 // checkFileSize makes a call that must end at a regular file of expectedSize bytes.
 func (c *Client) checkFileSize(request *protocol.Request, expectedSize uint64) (*protocol.Reply, error) {
 	reply, err := c.call(request, 0)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = checkEntry(reply, request.Target.Path, expectedSize)
 	}
-	if attributes := reply.GetLastEntry().Attributes; attributes.GetType() != unix.S_IFREG || attributes.Size != expectedSize {
-		return nil, fmt.Errorf("%w: %s of %q gave mode %#o and size %d, expected a regular file of size %d",
-			ErrWrongAnswer, request.Op, request.Target.Path, attributes.Mode, attributes.Size, expectedSize)
+	return reply, err
+}
+
+// checkEntry requires that reply ends at a regular file of expectedSize bytes.
+func checkEntry(reply *protocol.Reply, path string, expectedSize uint64) error {
+	var attributes protocol.Attributes
+	if len(reply.Entries) > 0 {
+		attributes = reply.GetLastEntry().Attributes
 	}
-	return reply, nil
+	if attributes.GetType() != unix.S_IFREG || attributes.Size != expectedSize {
+		return fmt.Errorf("%w: %q has mode %#o and size %d, expected a regular file of size %d", ErrWrongAnswer, path, attributes.Mode, attributes.Size, expectedSize)
+	}
+	return nil
 }
 
 // ListDirectory returns the names in path, in the server's order.
@@ -132,14 +140,6 @@ type descriptor struct {
 	node   protocol.Node
 	handle *protocol.Handle
 	holds  protocol.HoldSet
-}
-
-func (c *Client) openFile(op protocol.Op, target protocol.Location, flags uint32, expectedSize uint64) (descriptor, error) {
-	reply, err := c.checkFileSize(&protocol.Request{Op: op, Target: target, OpenFlags: flags, Mode: 0o644}, expectedSize)
-	if err != nil {
-		return descriptor{}, err
-	}
-	return descriptor{c, reply.GetLastEntry().Node, reply.Handle, reply.Granted}, nil
 }
 
 // Close releases the file's holds.
@@ -196,11 +196,11 @@ func (c *Client) OpenRange(tree *Tree, first, count int) ([]*File, error) {
 }
 
 func (c *Client) openAt(target protocol.Location, tree *Tree, index int) (*File, error) {
-	opened, err := c.openFile(protocol.OpOpen, target, unix.O_RDONLY, tree.getSize(index))
+	reply, err := c.checkFileSize(&protocol.Request{Op: protocol.OpOpen, Target: target}, tree.getSize(index))
 	if err != nil {
 		return nil, err
 	}
-	return &File{opened, tree, index}, nil
+	return &File{descriptor{c, reply.GetLastEntry().Node, reply.Handle, reply.Granted}, tree, index}, nil
 }
 
 // Verify reads and checks the file's data.

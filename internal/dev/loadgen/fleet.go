@@ -1,6 +1,6 @@
 // Package loadgen drives one volume with thousands of simulated workstations
-// from one process, and checks every answer. Each workstation is a real client
-// session with its own connection; only the kernel and FUSE are left out.
+// from one process, and checks every answer. In a Fleet, each workstation is a real
+// client session, which survives faults. A PolledFleet only speaks the protocol, and measures speed.
 package loadgen
 
 import (
@@ -29,14 +29,14 @@ const maxSchedulerRate = 10_000
 type Fleet struct {
 	Clients    []*Client
 	tree       *Tree
-	popularity *rand.Zipf // its source has no state, so it is safe for concurrent use
+	popularity *rand.Zipf
 
 	startedCount, completedCount atomic.Int64
 }
 
 // NewFleet creates one directory in the volume's root for each session's mutations.
 func NewFleet(tree *Tree, sessions []Session) (*Fleet, error) {
-	fleet, fleetID := &Fleet{tree: tree, popularity: rand.NewZipf(rand.New(globalSource{}), 1.01, 1, uint64(tree.FileCount-1))}, rand.Uint32()
+	fleet, fleetID := &Fleet{tree: tree, popularity: tree.newPopularity()}, rand.Uint32()
 	for index, session := range sessions {
 		fleet.Clients = append(fleet.Clients, &Client{session: session, directory: fmt.Sprintf("loadgen-%08x-%d", fleetID, index)})
 	}
@@ -71,6 +71,11 @@ func (f *Fleet) runOperation(client *Client, mix Mix, scheduled time.Time, timel
 	err := client.runOperation(mix, f.tree, int(f.popularity.Uint64()))
 	timeline.getInterval(scheduled).Record(time.Since(scheduled))
 	return err
+}
+
+// newPopularity returns a source of file indexes that is safe for concurrent use.
+func (t *Tree) newPopularity() *rand.Zipf {
+	return rand.NewZipf(rand.New(globalSource{}), 1.01, 1, uint64(t.FileCount-1))
 }
 
 // globalSource is a random source that is safe for concurrent use.

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"math/rand/v2"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -12,42 +13,68 @@ import (
 type Mix struct {
 	FailedOpen, Open, Stat, Access, Read int
 	Ping                                 int // a call that does no work, which measures the transport
+	Miss                                 int // a failed open of a name that no earlier call had
 }
 
 // The traffic of traced C builds (10% mutations) and of render farms (1%).
 var (
 	BuildMix  = Mix{FailedOpen: 63, Open: 7, Stat: 10, Read: 10}
 	RenderMix = Mix{Stat: 65, Access: 20, Read: 14}
-	// Mixes has both by name, and stats and pings alone.
-	Mixes = map[string]Mix{"build": BuildMix, "render": RenderMix, "stat": {Stat: 100}, "ping": {Ping: 100}}
+	// Mixes has both by name, and single operations.
+	Mixes = map[string]Mix{"build": BuildMix, "render": RenderMix, "stat": {Stat: 100}, "ping": {Ping: 100}, "miss": {Miss: 100}, "mutation": {}}
 )
 
 // readsPerFile is the mean number of reads after which a client opens another
 // file, so that reads follow the popularity in a mix that has no opens too.
 const readsPerFile = 16
 
+type operation uint8
+
+const (
+	operationFailedOpen operation = iota
+	operationOpen
+	operationStat
+	operationAccess
+	operationRead
+	operationPing
+	operationMiss
+	operationMutation
+)
+
+func (m *Mix) drawOperation() operation {
+	draw := rand.N(100)
+	for index, percentage := range [...]int{m.FailedOpen, m.Open, m.Stat, m.Access, m.Read, m.Ping, m.Miss} {
+		if draw -= percentage; draw < 0 {
+			return operation(index)
+		}
+	}
+	return operationMutation
+}
+
+const missingSuffix = ".h"
+
+// makeUnseenPath returns an absent name, which no kernel has cached, beside path.
+func makeUnseenPath(path string) string { return path + "." + strconv.FormatUint(rand.Uint64(), 36) }
+
 // runOperation makes one call. A read may open its file first, and a rename reads its file back.
 func (c *Client) runOperation(mix Mix, tree *Tree, index int) error {
-	draw := rand.N(100)
-	isChosen := func(percentage int) bool {
-		draw -= percentage
-		return draw < 0
-	}
-	switch {
-	case isChosen(mix.FailedOpen):
-		return c.callPath(protocol.OpOpen, tree.GetPath(index)+".h", 0, unix.ENOENT)
-	case isChosen(mix.Open):
+	switch mix.drawOperation() {
+	case operationFailedOpen:
+		return c.callPath(protocol.OpOpen, tree.GetPath(index)+missingSuffix, 0, unix.ENOENT)
+	case operationOpen:
 		_, err := c.replaceCurrentFile(tree, index)
 		return err
-	case isChosen(mix.Stat):
+	case operationStat:
 		_, err := c.checkFileSize(&protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Path: tree.GetPath(index)}}, tree.getSize(index))
 		return err
-	case isChosen(mix.Access):
+	case operationAccess:
 		return c.callPath(protocol.OpAccess, tree.GetPath(index), unix.R_OK, 0)
-	case isChosen(mix.Read):
+	case operationRead:
 		return c.readCurrentFile(tree, index)
-	case isChosen(mix.Ping):
+	case operationPing:
 		return c.callPath(protocol.OpPing, "", 0, 0)
+	case operationMiss:
+		return c.callPath(protocol.OpOpen, makeUnseenPath(tree.GetPath(index)), 0, unix.ENOENT)
 	default:
 		return c.runMutation()
 	}

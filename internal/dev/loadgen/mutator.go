@@ -28,7 +28,7 @@ const appendSize = 256
 
 // mutator is used by one goroutine at a time.
 type mutator struct {
-	client                *Client
+	client                *Client // nil in a PolledFleet
 	firstPath, secondPath string
 	completedCount        int
 	file                  descriptor // open from stepCreate to stepRename
@@ -40,8 +40,7 @@ func (c *Client) runMutation() error {
 	c.mutex.Lock()
 	if len(c.idleMutators) == 0 {
 		c.mutatorCount++
-		path := fmt.Sprintf("%s/%d", c.directory, c.mutatorCount)
-		c.idleMutators = append(c.idleMutators, &mutator{client: c, firstPath: path + ".tmp", secondPath: path})
+		c.idleMutators = append(c.idleMutators, newMutator(c, fmt.Sprintf("%s/%d", c.directory, c.mutatorCount)))
 	}
 	chosen := c.idleMutators[0]
 	c.idleMutators = c.idleMutators[1:]
@@ -50,53 +49,79 @@ func (c *Client) runMutation() error {
 	if err := chosen.runStep(); err != nil {
 		return err
 	}
-	chosen.completedCount++
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.idleMutators = append(c.idleMutators, chosen)
 	return nil
 }
 
-func (m *mutator) runStep() (err error) {
-	switch m.completedCount % stepCount {
-	case stepCreate:
-		m.data = nil
-		m.file, err = m.client.openFile(protocol.OpCreate, protocol.Location{Path: m.firstPath}, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL, 0)
+func newMutator(client *Client, path string) *mutator {
+	return &mutator{client: client, firstPath: path + ".tmp", secondPath: path}
+}
+
+func (m *mutator) getNextStep() int { return m.completedCount % stepCount }
+
+func (m *mutator) runStep() error {
+	step, request := m.getNextStep(), m.makeRequest()
+	reply, err := m.client.call(&request, 0)
+	if err == nil {
+		err = m.completeStep(reply)
+	}
+	if step != stepRename {
 		return err
+	}
+	defer m.file.Close()
+	return errors.Join(err, m.file.checkData(len(m.data)+1, func(data []byte) bool { return bytes.Equal(data, m.data) }))
+}
+
+func (m *mutator) makeRecord() []byte {
+	line := fmt.Appendf(nil, "%s %d\n", m.firstPath, m.completedCount)
+	return bytes.Repeat(line, appendSize/len(line)+1)[:appendSize]
+}
+
+// makeRequest returns the next step's.
+func (m *mutator) makeRequest() protocol.Request {
+	first := protocol.Location{Path: m.firstPath}
+	switch m.getNextStep() {
+	case stepCreate:
+		return protocol.Request{Op: protocol.OpCreate, Target: first, OpenFlags: unix.O_RDWR | unix.O_CREAT | unix.O_EXCL, Mode: 0o644}
 	case stepFirstAppend, stepSecondAppend:
-		return m.appendRecord()
+		return protocol.Request{
+			Op: protocol.OpWrite, Flags: protocol.FlagAppend, Target: protocol.Location{Base: m.file.node}, Handle: m.file.handle, Data: m.makeRecord(),
+		}
 	case stepRename:
-		defer m.file.Close()
-		_, err = m.client.call(&protocol.Request{
-			Op: protocol.OpRename, Mode: unix.RENAME_NOREPLACE,
-			Target: protocol.Location{Path: m.firstPath}, Destination: &protocol.Location{Path: m.secondPath},
-		}, 0)
-		return errors.Join(err, m.file.checkData(len(m.data)+1, func(data []byte) bool { return bytes.Equal(data, m.data) }))
+		return protocol.Request{Op: protocol.OpRename, Mode: unix.RENAME_NOREPLACE, Target: first, Destination: &protocol.Location{Path: m.secondPath}}
 	case stepMakeDirectory:
-		return m.client.callPath(protocol.OpMakeNode, m.firstPath, unix.S_IFDIR|0o755, 0)
+		return protocol.Request{Op: protocol.OpMakeNode, Target: first, Mode: unix.S_IFDIR | 0o755}
 	case stepUnlink:
-		return m.client.Unlink(m.secondPath)
+		return protocol.Request{Op: protocol.OpUnlink, Target: protocol.Location{Path: m.secondPath}}
 	default:
-		return m.client.callPath(protocol.OpRemoveDirectory, m.firstPath, 0, 0)
+		return protocol.Request{Op: protocol.OpRemoveDirectory, Target: first}
 	}
 }
 
-func (m *mutator) appendRecord() error {
-	record := bytes.Repeat(fmt.Appendf(nil, "%s %d\n", m.firstPath, m.completedCount), appendSize)[:appendSize]
-	reply, err := m.client.call(&protocol.Request{
-		Op: protocol.OpWrite, Flags: protocol.FlagAppend, Target: protocol.Location{Base: m.file.node}, Handle: m.file.handle, Data: record,
-	}, 0)
-	if err == nil && (reply.Offset != uint64(len(m.data)) || reply.Count != appendSize) {
-		return fmt.Errorf("%w: append to %q wrote %d bytes at offset %d, expected %d at %d",
-			ErrWrongAnswer, m.firstPath, reply.Count, reply.Offset, appendSize, len(m.data))
+// completeStep checks the successful reply to makeRequest, and keeps its Handle.
+func (m *mutator) completeStep(reply *protocol.Reply) error {
+	switch m.getNextStep() {
+	case stepCreate:
+		if err := checkEntry(reply, m.firstPath, 0); err != nil {
+			return err
+		}
+		m.data, m.file = nil, descriptor{m.client, reply.GetLastEntry().Node, reply.Handle, reply.Granted}
+	case stepFirstAppend, stepSecondAppend:
+		if reply.Offset != uint64(len(m.data)) || reply.Count != appendSize {
+			return fmt.Errorf("%w: append to %q wrote %d bytes at offset %d, expected %d at %d",
+				ErrWrongAnswer, m.firstPath, reply.Count, reply.Offset, appendSize, len(m.data))
+		}
+		m.data = append(m.data, m.makeRecord()...)
 	}
-	m.data = append(m.data, record...)
-	return err
+	m.completedCount++
+	return nil
 }
 
 // verifyState checks that both names are as the completed steps left them.
 func (m *mutator) verifyState() error {
-	nextStep := m.completedCount % stepCount
+	nextStep := m.getNextStep()
 	checkName := func(path string, isFile, isDirectory bool) error {
 		switch {
 		case isFile:

@@ -34,6 +34,25 @@ func (t *Tree) GetPath(index int) string {
 	return t.Name + "/show/sequence/shot/assets/published/" + strconv.Itoa(index/filesPerDirectory) + "/" + strconv.Itoa(index)
 }
 
+// outputDirectoryCount directories are for the mutations of a PolledFleet.
+const outputDirectoryCount = 256
+
+func (t *Tree) getOutputPath(clientIndex int) string {
+	return t.Name + "-output/" + strconv.Itoa(clientIndex%outputDirectoryCount)
+}
+
+// CreateOutputDirectories adds to Create what a PolledFleet needs.
+func (t *Tree) CreateOutputDirectories(exportDirectory string) (err error) {
+	for index := 0; err == nil && index < outputDirectoryCount; index++ {
+		err = createWritableDirectory(filepath.Join(exportDirectory, t.getOutputPath(index)))
+	}
+	return err
+}
+
+func createWritableDirectory(path string) error {
+	return errors.Join(os.MkdirAll(path, 0o755), os.Chmod(path, 0o777))
+}
+
 // getSize differs for every file, so that attributes identify the file.
 func (t *Tree) getSize(index int) uint64 { return uint64(t.DataSize + index) }
 
@@ -71,7 +90,7 @@ func (t *Tree) Create(exportDirectory string) error {
 	for first := 0; first < t.FileCount; first += filesPerDirectory {
 		group.Go(func() error {
 			directory := filepath.Join(exportDirectory, path.Dir(t.GetPath(first)))
-			err := errors.Join(os.MkdirAll(directory, 0o755), os.Chmod(directory, 0o777)) // any user may unlink
+			err := createWritableDirectory(directory) // any user may unlink
 			for index := first; err == nil && index < min(first+filesPerDirectory, t.FileCount); index++ {
 				err = t.createFile(exportDirectory, index)
 			}
