@@ -30,9 +30,9 @@ func NewRequest(header *fuse.InHeader, device uint64) Request {
 
 // Annotation is the record of one request. Its methods are valid from a successful Read until the reply.
 type Annotation struct {
-	source   *source
-	threadID uint32
-	record   bpfRecord
+	source *source
+	thread bpfThreadKey
+	record bpfRecord
 }
 
 // Read fills a with one system call. It returns false before Enable has succeeded, for a background
@@ -44,9 +44,9 @@ func (a *Annotation) Read(request Request) bool {
 
 func (a *Annotation) readFrom(from *source, request Request) bool {
 	const minorBitCount = 20 // of the kernel's dev_t
-	a.source, a.threadID = from, request.ThreadID
+	a.source, a.thread = from, bpfThreadKey{PidNamespace: from.pidNamespace, ThreadId: request.ThreadID}
 	r := &a.record
-	if request.ThreadID == 0 || from.records.Lookup(unsafe.Pointer(&a.threadID), unsafe.Pointer(r)) != nil {
+	if request.ThreadID == 0 || from.records.Lookup(unsafe.Pointer(&a.thread), unsafe.Pointer(r)) != nil {
 		return false
 	}
 	// The kernels that record no ID cannot preempt the program, and so skip no run.
@@ -58,7 +58,7 @@ func (a *Annotation) readFrom(from *source, request Request) bool {
 func readList[Element any](a *Annotation, list bpfList, count uint32) ([]Element, bool) {
 	elements := make([]Element, count)
 	rest := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), uintptr(count)*unsafe.Sizeof(*new(Element)))
-	key, chunk := bpfChunkKey{ThreadId: a.threadID, Index: uint32(list) * uint32(bpfLimitCHUNK_COUNT)}, new(bpfChunk)
+	key, chunk := bpfChunkKey{Thread: a.thread, Index: uint32(list) * uint32(bpfLimitCHUNK_COUNT)}, new(bpfChunk)
 	for ; len(rest) > 0; key.Index++ {
 		if a.source.chunks.Lookup(unsafe.Pointer(&key), unsafe.Pointer(chunk)) != nil {
 			return nil, false

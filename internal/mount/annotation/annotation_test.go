@@ -3,6 +3,8 @@ package annotation_test
 import (
 	"fmt"
 	"log/slog"
+	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"testing"
@@ -57,6 +59,13 @@ func TestEnable(t *testing.T) {
 	}
 	require.NoError(t, err)
 	require.True(t, identifiesRings)
+}
+
+func TestInPIDNamespace(t *testing.T) {
+	enablePrivateSource(t)
+	output, err := exec.CommandContext(t.Context(), "unshare", "--pid", "--fork", "--mount-proc", os.Args[0], "-test.v", "-test.run=TestEnable|TestExit").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Equal(t, 2, strings.Count(string(output), "--- PASS"))
 }
 
 type lookupResult struct {

@@ -27,9 +27,9 @@ type bpfChunk struct {
 }
 
 type bpfChunkKey struct {
-	_        structs.HostLayout
-	ThreadId uint32
-	Index    uint32
+	_      structs.HostLayout
+	Thread bpfThreadKey
+	Index  uint32
 }
 
 type bpfLimit uint32
@@ -59,6 +59,7 @@ const (
 
 type bpfRecord struct {
 	_               structs.HostLayout
+	Thread          bpfThreadKey
 	RequestId       uint64
 	Device          uint32
 	Opcode          uint32
@@ -100,6 +101,12 @@ type bpfRecord struct {
 	Path         [1024]uint8
 }
 
+type bpfThreadKey struct {
+	_            structs.HostLayout
+	PidNamespace uint32
+	ThreadId     uint32
+}
+
 type bpfTransferKind uint32
 
 const (
@@ -116,7 +123,7 @@ const (
 	bpfMapChunks              = "chunks"
 	bpfMapRecords             = "records"
 	bpfProgAnnotateRequest    = "annotate_request"
-	bpfProgDeleteRecord       = "delete_record"
+	bpfProgDeleteRecords      = "delete_records"
 	bpfVarEmptyElement        = "empty_element"
 	bpfVarUnusedBufferKind    = "unused_buffer_kind"
 	bpfVarUnusedLimit         = "unused_limit"
@@ -168,7 +175,7 @@ type bpfSpecs struct {
 // It can be passed ebpf.CollectionSpec.Assign.
 type bpfProgramSpecs struct {
 	AnnotateRequest *ebpf.ProgramSpec `ebpf:"annotate_request"`
-	DeleteRecord    *ebpf.ProgramSpec `ebpf:"delete_record"`
+	DeleteRecords   *ebpf.ProgramSpec `ebpf:"delete_records"`
 }
 
 // bpfMapSpecs contains maps before they are loaded into the kernel.
@@ -239,13 +246,13 @@ type bpfVariables struct {
 // It can be passed to loadBpfObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bpfPrograms struct {
 	AnnotateRequest *ebpf.Program `ebpf:"annotate_request"`
-	DeleteRecord    *ebpf.Program `ebpf:"delete_record"`
+	DeleteRecords   *ebpf.Program `ebpf:"delete_records"`
 }
 
 func (p *bpfPrograms) Close() error {
 	return _BpfClose(
 		p.AnnotateRequest,
-		p.DeleteRecord,
+		p.DeleteRecords,
 	)
 }
 

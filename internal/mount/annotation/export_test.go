@@ -2,7 +2,7 @@ package annotation
 
 import (
 	"fmt"
-	"os"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cilium/ebpf"
@@ -14,13 +14,17 @@ type PrivateSource struct{ source *source }
 
 // EnablePrivateSource is Enable for the duration of a test.
 func EnablePrivateSource(t *testing.T, runProbe ProbeRunner) PrivateSource {
-	private, err := joinSource(fmt.Sprint("nelfs_", os.Getpid()))
+	private, err := joinSource(fmt.Sprintf("nelfs_%08x", rand.Uint32()))
 	require.NoError(t, err)
 	t.Cleanup(private.close)
 	require.NoError(t, checkFields(private, runProbe))
 	previous := enabledSource.Swap(private)
 	t.Cleanup(func() { enabledSource.Store(previous) })
 	return PrivateSource{private}
+}
+
+func (p PrivateSource) getKey(threadID uint32) bpfThreadKey {
+	return bpfThreadKey{PidNamespace: p.source.pidNamespace, ThreadId: threadID}
 }
 
 // SkipRuns detaches the program that annotates requests.
@@ -38,9 +42,9 @@ func (p PrivateSource) CountElements(threadID uint32) (count int) {
 			count++
 		}
 	}
-	countElement(p.source.records, threadID)
+	countElement(p.source.records, p.getKey(threadID))
 	for index := range uint32(bpfListLIST_COUNT) * uint32(bpfLimitCHUNK_COUNT) {
-		countElement(p.source.chunks, bpfChunkKey{ThreadId: threadID, Index: index})
+		countElement(p.source.chunks, bpfChunkKey{Thread: p.getKey(threadID), Index: index})
 	}
 	return count
 }
@@ -48,15 +52,15 @@ func (p PrivateSource) CountElements(threadID uint32) (count int) {
 // SetCapabilities changes the thread's record, as a kernel with another layout would.
 func (p PrivateSource) SetCapabilities(threadID uint32, capabilities uint64) error {
 	var record bpfRecord
-	if err := p.source.records.Lookup(threadID, &record); err != nil {
+	if err := p.source.records.Lookup(p.getKey(threadID), &record); err != nil {
 		return err
 	}
 	record.Capabilities = capabilities
-	return p.source.records.Put(threadID, &record)
+	return p.source.records.Put(p.getKey(threadID), &record)
 }
 
 // HasRequestID reports whether the thread's record has the ID of its request.
 func (p PrivateSource) HasRequestID(threadID uint32) bool {
 	var record bpfRecord
-	return p.source.records.Lookup(threadID, &record) == nil && record.RequestId != 0
+	return p.source.records.Lookup(p.getKey(threadID), &record) == nil && record.RequestId != 0
 }

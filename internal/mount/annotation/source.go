@@ -8,12 +8,13 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/link"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/sharedbpf"
 )
 
 // Remedy is the remedy for an error of Enable.
-const Remedy = "use Linux 6.12 or later with CONFIG_DEBUG_INFO_BTF, and run the mount as root in the host's PID namespace, with bpf(2) permitted"
+const Remedy = "use Linux 6.12 or later with CONFIG_DEBUG_INFO_BTF, and run the mount as root, with bpf(2) permitted"
 
 // programName differs for each build of the programs. During a live upgrade both builds are attached.
 var programName = fmt.Sprintf("nelfs_%08x", crc32.ChecksumIEEE(_BpfBytes))
@@ -22,6 +23,7 @@ var programName = fmt.Sprintf("nelfs_%08x", crc32.ChecksumIEEE(_BpfBytes))
 type source struct {
 	programs        *sharedbpf.Set
 	records, chunks *ebpf.Map
+	pidNamespace    uint32 // of this process, and so of its mounts
 
 	// BTF lacks these macros, and their values have changed, so checkFields measures them.
 	innerComponentFlag uint32 // LOOKUP_PARENT
@@ -50,13 +52,17 @@ func Enable(runProbe ProbeRunner) (identifiesRings bool, _ error) {
 }
 
 func joinSource(name string) (*source, error) {
+	var namespace unix.Stat_t
+	if err := unix.Stat("/proc/self/ns/pid", &namespace); err != nil {
+		return nil, fmt.Errorf("stat /proc/self/ns/pid: %w", err)
+	}
 	programs, err := sharedbpf.JoinPrograms(sharedbpf.Specification{
 		Name: name, LinkCount: 2, Attach: func() ([]link.Link, error) { return attachPrograms(name) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	joined := &source{programs: programs}
+	joined := &source{programs: programs, pidNamespace: uint32(namespace.Ino)}
 	if joined.records, err = programs.OpenMap(bpfMapRecords); err == nil {
 		joined.chunks, err = programs.OpenMap(bpfMapChunks)
 	}
@@ -87,7 +93,7 @@ func attachPrograms(name string) ([]link.Link, error) {
 	}
 	defer programs.Close()
 	// This one is first, so that no record outlives its thread.
-	exitLink, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: "sched_process_exit", Program: programs.DeleteRecord})
+	exitLink, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: "sched_process_exit", Program: programs.DeleteRecords})
 	if err != nil {
 		return nil, fmt.Errorf("attach a BPF program to tracepoint sched_process_exit: %w", err)
 	}

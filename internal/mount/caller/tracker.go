@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,8 @@ import (
 // they run for every system call. See journal/system-call-boundary.md and journal/upcall-checks.md.
 
 const (
-	maxThreadCount = 1 << 22 // PID_MAX_LIMIT
+	maxThreadCount      = 1 << 22    // PID_MAX_LIMIT
+	initialPIDNamespace = 0xeffffffc // PROC_PID_INIT_INO
 	// programName must change with the meaning of trackerMemory, since mounts of two versions can share a host.
 	programName = "nelfs_threads_5"
 )
@@ -52,6 +54,13 @@ type tracker struct {
 var getTracker = sync.OnceValues(func() (*tracker, error) { return joinTracker(programName) })
 
 func joinTracker(name string) (*tracker, error) {
+	var namespace unix.Stat_t
+	if err := unix.Stat("/proc/self/ns/pid", &namespace); err != nil {
+		return nil, fmt.Errorf("stat /proc/self/ns/pid: %w", err)
+	}
+	if namespace.Ino != initialPIDNamespace { // the program sees only that namespace's thread IDs
+		return nil, errors.New("this process is not in the host's PID namespace")
+	}
 	set, err := sharedbpf.JoinPrograms(sharedbpf.Specification{
 		Name: name, LinkCount: len(endTracepoints) + 1, Attach: func() ([]link.Link, error) { return attachPrograms(name) },
 	})

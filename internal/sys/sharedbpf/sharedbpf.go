@@ -31,20 +31,10 @@ type Set struct {
 	programIDs []ebpf.ProgramID
 }
 
-const initialPIDNamespace = 0xeffffffc // PROC_PID_INIT_INO
-
 var errNotAttached = errors.New("the BPF programs are not attached")
 
 // JoinPrograms returns the set that was first to be attached completely, and attaches one if there is none.
-// It fails outside the host's PID namespace, since programs see only that namespace's thread IDs.
 func JoinPrograms(specification Specification) (*Set, error) {
-	var namespace unix.Stat_t
-	if err := unix.Stat("/proc/self/ns/pid", &namespace); err != nil {
-		return nil, fmt.Errorf("stat /proc/self/ns/pid: %w", err)
-	}
-	if namespace.Ino != initialPIDNamespace {
-		return nil, errors.New("this process is not in the host's PID namespace")
-	}
 	if found, err := findSet(specification); !errors.Is(err, errNotAttached) {
 		return found, err
 	}

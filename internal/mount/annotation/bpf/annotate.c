@@ -16,7 +16,7 @@ struct {
     __uint(type, BPF_MAP_TYPE_HASH);
     __uint(map_flags, BPF_F_NO_PREALLOC);
     __uint(max_entries, MAX_THREAD_COUNT);
-    __type(key, __u32);
+    __type(key, struct thread_key);
     __type(value, struct record);
 } records SEC(".maps");
 
@@ -41,8 +41,6 @@ enum namespace_kind unused_namespace_kind;
 enum transfer_kind unused_transfer_kind;
 enum buffer_kind unused_buffer_kind;
 
-static __always_inline __u32 get_thread_id(void) { return (__u32)bpf_get_current_pid_tgid(); }
-
 static __always_inline void *get_element(void *map, const void *key) {
     void *element = bpf_map_lookup_elem(map, key);
     if (element || bpf_map_update_elem(map, key, &empty_element, BPF_ANY) != 0)
@@ -54,7 +52,7 @@ static __always_inline void *get_element(void *map, const void *key) {
 static __always_inline int copy_list(struct record *record, enum list list, const char *source, __u64 size) {
     record->has_chunks = 1;
     for (__u32 index = 0; index < CHUNK_COUNT && size > 0; index++) {
-        struct chunk_key key = {get_thread_id(), list * CHUNK_COUNT + index};
+        struct chunk_key key = {record->thread, list * CHUNK_COUNT + index};
         struct chunk *chunk = get_element(&chunks, &key);
         __u64 part_size = size;
         barrier_var(part_size); // the verifier must see the bound on this register
@@ -222,26 +220,29 @@ static __always_inline void copy_transfer(struct record *record, const struct ta
     }
 }
 
-static __always_inline __u32 get_device(const struct fuse_req *request) {
+static __always_inline const struct fuse_conn *get_connection(const struct fuse_req *request) {
     if (bpf_core_field_exists(request->chan))
-        return request->chan->conn->dev;
-    return ((const struct fuse_req___6_12 *)request)->fm->fc->dev;
+        return request->chan->conn;
+    return ((const struct fuse_req___6_12 *)request)->fm->fc;
 }
 
 SEC("tp_btf/fuse_request_send")
 int annotate_request(const struct fuse_req *const *arguments) {
     const struct fuse_req *request = arguments[0];
     struct task_struct *task = bpf_get_current_task_btf();
-    // Any thread may send a background request. An exiting thread has had its delete_record.
+    // Any thread may send a background request. An exiting thread has had its delete_records.
     if (request->flags >> bpf_core_enum_value(enum fuse_req_flag, FR_BACKGROUND) & 1 || task->flags & PF_EXITING)
         return 0;
-    __u32 thread_id = get_thread_id();
-    struct record *record = get_element(&records, &thread_id);
+    const struct fuse_conn *connection = get_connection(request);
+    struct thread_key thread = {connection->pid_ns->ns.inum, request->in.h.pid};
+    // The ID is zero outside the mount's PID namespace.
+    struct record *record = thread.thread_id != 0 ? get_element(&records, &thread) : 0;
     if (!record)
         return 0;
+    record->thread = thread;
     record->request_id = request->in.h.unique;
     record->opcode = request->in.h.opcode;
-    record->device = get_device(request);
+    record->device = connection->dev;
     copy_registers(record, task);
     copy_credentials(record, task);
     copy_walk(record, task);
@@ -250,17 +251,26 @@ int annotate_request(const struct fuse_req *const *arguments) {
     return 0;
 }
 
-// A record that a skipped run leaves matches no later request, and serves the next thread with that ID.
-SEC("raw_tp/sched_process_exit")
-int delete_record(void) {
-    __u32 thread_id = get_thread_id();
-    const struct record *record = bpf_map_lookup_elem(&records, &thread_id);
+static __always_inline void delete_record(struct thread_key thread) {
+    const struct record *record = bpf_map_lookup_elem(&records, &thread);
     if (!record)
-        return 0;
+        return;
     for (__u32 index = 0; record->has_chunks && index < LIST_COUNT * CHUNK_COUNT; index++) {
-        struct chunk_key key = {thread_id, index};
+        struct chunk_key key = {thread, index};
         bpf_map_delete_elem(&chunks, &key);
     }
-    bpf_map_delete_elem(&records, &thread_id);
+    bpf_map_delete_elem(&records, &thread);
+}
+
+// A record that a skipped run leaves matches no later request, and serves the next thread with that ID.
+SEC("raw_tp/sched_process_exit")
+int delete_records(void) {
+    const struct task_struct *task = bpf_get_current_task_btf();
+    const struct pid *ids = task->thread_pid;
+    const char *numbers = (const char *)ids + bpf_core_field_offset(ids->numbers);
+    for (__u64 level = 0; level <= MAX_PID_NS_LEVEL && level <= ids->level; level++) {
+        const struct upid *id = (const void *)(numbers + level * bpf_core_type_size(struct upid));
+        delete_record((struct thread_key){BPF_CORE_READ(id, ns, ns.inum), (__u32)BPF_CORE_READ(id, nr)});
+    }
     return 0;
 }

@@ -26,6 +26,7 @@ enum {
 
 // Macros, which BTF lacks.
 enum {
+    MAX_PID_NS_LEVEL = 32,
     PF_EXITING = 0x4,
     PF_IO_WORKER = 0x10,
     TS_COMPAT = 0x2,       // amd64
@@ -48,6 +49,24 @@ struct pt_regs___arm64 {
 
 struct thread_info {
     __u32 status;
+};
+
+struct ns_common {
+    unsigned int inum;
+};
+
+struct pid_namespace {
+    struct ns_common ns;
+};
+
+struct upid {
+    int nr;
+    struct pid_namespace *ns;
+};
+
+struct pid {
+    unsigned int level;
+    struct upid numbers[];
 };
 
 struct user_namespace {
@@ -84,6 +103,7 @@ struct task_struct {
     struct thread_info thread_info;
     unsigned int flags;
     int tgid;
+    struct pid *thread_pid;
     const struct cred *cred, *real_cred;
     struct nameidata *nameidata;
     struct io_uring_task *io_uring;
@@ -164,6 +184,7 @@ struct io_worker {
 
 struct fuse_conn {
     __u32 dev;
+    struct pid_namespace *pid_ns;
 };
 
 struct fuse_chan {
@@ -175,7 +196,7 @@ struct fuse_mount {
 };
 
 struct fuse_in_header {
-    __u32 opcode;
+    __u32 opcode, pid;
     __u64 unique;
 };
 

@@ -52,8 +52,15 @@ struct transfer {
     __s32 descriptor;
 };
 
+// thread_key identifies a thread as a mount sees it.
+struct thread_key {
+    __u32 pid_namespace; // the inode number of the mount's
+    __u32 thread_id;
+};
+
 // record describes the latest request for which a thread has waited.
 struct record {
+    struct thread_key thread;
     __u64 request_id; // zero before Linux 6.18, which assigns it after the tracepoint
     __u32 device;
     __u32 opcode;
@@ -83,7 +90,7 @@ struct record {
 };
 
 struct chunk_key {
-    __u32 thread_id;
+    struct thread_key thread;
     __u32 index; // list * CHUNK_COUNT, plus the chunk's index in that list
 };
 
