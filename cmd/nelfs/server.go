@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -70,11 +71,13 @@ func runServer(signalContext context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
-	manager := newManager(settings, credentials, service, etcd, logger)
+	volumeOptions := newVolumeOptionTable(settings.ClusterMap, controlServer)
+	manager := newManager(settings, credentials, service, etcd, volumeOptions, logger)
 	configure := func(clusterMap config.ClusterMap) {
 		resolver.SetRevocations(clusterMap.RevokedUsers)
 		service.SetRootHosts(settings.ListRootHosts(clusterMap))
 		etcd.Configure(clusterMap)
+		volumeOptions.configure(clusterMap)
 		manager.Configure(settings.ListVolumes(credentials.GetName(), clusterMap), clusterMap)
 	}
 	// Before configure, so that a long recovery does not look like a dead process.
@@ -132,7 +135,9 @@ func newCoordinator(settings *config.Server, credentials *pki.Credentials, logge
 	return coordinator.New(options), settings.Source.WrapError("etcd_tls", err)
 }
 
-func newManager(settings *config.Server, credentials *pki.Credentials, service *server.Server, store failover.Store, logger *slog.Logger) *failover.Manager {
+func newManager(
+	settings *config.Server, credentials *pki.Credentials, service *server.Server, store failover.Store, volumeOptions *volumeOptionTable, logger *slog.Logger,
+) *failover.Manager {
 	return failover.NewManager(failover.Options{
 		Name: credentials.GetName(), Store: store, Logger: logger,
 		Dial: func(ctx context.Context, server config.Endpoint) (net.Conn, error) {
@@ -141,6 +146,7 @@ func newManager(settings *config.Server, credentials *pki.Credentials, service *
 		NewStorage: func(name string, serverVolume config.ServerVolume) failover.Storage {
 			options := buildVolumeOptions(serverVolume)
 			options.Lease, options.Logger = settings.Lease.Duration, logger.With("volume", name)
+			options.GetLease = func() time.Duration { return volumeOptions.getOptions(name).GetLease() }
 			options.WitnessPath = settings.GetWitnessPath(credentials.GetName(), name)
 			options.OnForeignChange = func(report treewatch.Report) { foreignChanges.Store(name, report) }
 			return failover.Disk{Name: name, ID: serverVolume.ID, Options: options, Server: service, CatchUpRate: settings.CatchUpRate}

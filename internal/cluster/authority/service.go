@@ -115,6 +115,10 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 			return nil, fmt.Errorf("no client named %q is enrolled; run `nelfs join` on it first, and see `nelfs host list`", name)
 		}
 	}
+	for name, route := range clusterMap.Volumes {
+		route.VolumeOptions = route.ApplyTo(current.Volumes[name].VolumeOptions)
+		clusterMap.Volumes[name] = route
+	}
 	clusterMap.Authority, clusterMap.RevocationList, clusterMap.DeletedTokens = current.Authority, current.RevocationList, current.DeletedTokens
 	text, err := s.commit(clusterMap)
 	if err == nil {

@@ -59,6 +59,7 @@ type Route struct {
 	ID uint64 `toml:"id,omitempty"`
 	// Servers hold a replica each. The first is the volume's first primary.
 	Servers []string `toml:"servers,omitempty"`
+	VolumeOptions
 
 	// ParseClusterMap derives these from the route's key and from Servers.
 	Name      string     `toml:"-" json:"-"`
@@ -154,6 +155,7 @@ func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 			source.WrapError(key, CheckVolumeName(name)),
 			source.WrapError(key+".path", checkNamespacePath(route.Path)),
 			source.WrapError(key+".servers", m.checkServerNames(route.Servers, MaxReplicaCount)),
+			route.validate(source, key),
 		)
 		if len(route.Servers) > 1 && len(m.Coordinators)+len(m.EtcdEndpoints) == 0 {
 			errs = append(errs, source.WrapError(key+".servers", errors.New("a mirrored volume needs coordinators or etcd_endpoints")))

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -36,12 +35,4 @@ func (r *Revocation) UnmarshalText(text []byte) error {
 	}
 	*r = Revocation{UID: uint32(uid), GID: uint32(gid), IsMembership: isMembership}
 	return nil
-}
-
-// uncommentKeys returns text without the prefix "#+ ", which release 06d6d31 wrote before two keys of a signed map.
-func uncommentKeys(text []byte) []byte {
-	for _, key := range [...]string{"revoked_users", "deleted_tokens"} {
-		text = bytes.Replace(text, []byte("\n#+ "+key+" = "), []byte("\n"+key+" = "), 1)
-	}
-	return text
 }

@@ -122,7 +122,7 @@ func isAffected(server string, previous, current config.ClusterMap) bool {
 		return true
 	}
 	for name := range current.Servers[server].Volumes {
-		if !slices.Equal(previous.Volumes[name].Servers, current.Volumes[name].Servers) {
+		if !slices.Equal(previous.Volumes[name].Servers, current.Volumes[name].Servers) || previous.Volumes[name].GetLease() != current.Volumes[name].GetLease() {
 			return true
 		}
 	}

@@ -59,7 +59,7 @@ const mapOrigin = "cluster map"
 func encodeMap(clusterMap config.ClusterMap) ([]byte, error) {
 	clusterMap.Signature, clusterMap.Format = "", config.MapFormat
 	body, err := toml.Marshal(clusterMap)
-	return append([]byte("# The authority signs this file. An edited copy is replaced from the servers.\n"), body...), err
+	return append([]byte("# The authority signs this file. An edited copy is replaced from the servers.\n"), config.CommentNewKeys(body)...), err
 }
 
 // VerifyMap parses text if issuer signed it.

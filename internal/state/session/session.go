@@ -86,6 +86,7 @@ type Session struct {
 	DetachedRecalls sync.Map
 
 	idleTicks atomic.Int64 // lease ticks since the client was last heard
+	isExpired bool         // at the latest tick; Table.mu guards it
 	extension atomic.Pointer[deadlineExtension]
 
 	mu         spin.Mutex // never held while blocking

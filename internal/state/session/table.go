@@ -100,7 +100,9 @@ func (t *Table) Tick(leaseTicks int64) (expired []*Session) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, session := range t.byID {
-		if session.idleTicks.Add(1) == leaseTicks+1 {
+		wasExpired := session.isExpired
+		// leaseTicks may have fallen since the last tick.
+		if session.isExpired = session.idleTicks.Add(1) > leaseTicks; session.isExpired && !wasExpired {
 			expired = append(expired, session)
 		}
 	}

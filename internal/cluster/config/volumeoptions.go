@@ -1,0 +1,69 @@
+package config
+
+import (
+	"fmt"
+	"regexp"
+	"time"
+)
+
+// The bounds of VolumeOptions.Lease. A connected mount may ping only every 10 s, and replaces a dead connection after 12 s more.
+const (
+	MinLease = 30 * time.Second
+	MaxLease = 24 * time.Hour
+)
+
+// VolumeOptions are what `nelfs volume set` changes. In a request to the authority, a nil field keeps
+// its value, since an older command omits the options that it does not know. A zero value restores the default.
+type VolumeOptions struct {
+	// Lease replaces Server.Lease on each of the volume's servers.
+	Lease *Duration `toml:"lease,omitempty" json:",omitempty"`
+}
+
+// GetLease returns zero if each server's own lease applies.
+func (o VolumeOptions) GetLease() time.Duration {
+	if o.Lease == nil {
+		return 0
+	}
+	return o.Lease.Duration
+}
+
+// ApplyTo returns the options that the request o makes of current.
+func (o VolumeOptions) ApplyTo(current VolumeOptions) VolumeOptions {
+	if o.Lease != nil {
+		current.Lease = o.Lease
+	}
+	if current.GetLease() == 0 {
+		current.Lease = nil
+	}
+	return current
+}
+
+// CheckLease reports whether lease is within MinLease and MaxLease.
+func CheckLease(lease time.Duration) error {
+	if lease < MinLease || lease > MaxLease {
+		return fmt.Errorf("expected a lease from %s to %.0fh, got %s", MinLease, MaxLease.Hours(), lease)
+	}
+	return nil
+}
+
+func (o VolumeOptions) validate(source Source, key string) error {
+	if o.Lease == nil {
+		return nil
+	} else if o.Lease.err != nil || o.Lease.Duration == 0 {
+		return source.CheckDuration(key+".lease", *o.Lease)
+	}
+	return source.WrapError(key+".lease", CheckLease(o.Lease.Duration))
+}
+
+// A program refuses a map with an unknown key, and the mounts of earlier releases must keep following the map.
+// So a signed map has each newer key after "#+ ", which is a comment to them. The signature covers it like any other line.
+// Release 06d6d31 wrote revoked_users and deleted_tokens in that way.
+var (
+	newKeyPattern       = regexp.MustCompile(`(?m)^lease = `)
+	commentedKeyPattern = regexp.MustCompile(`(?m)^#\+ ((lease|revoked_users|deleted_tokens) = )`)
+)
+
+// CommentNewKeys converts an encoded cluster map to the form that every release reads.
+func CommentNewKeys(text []byte) []byte { return newKeyPattern.ReplaceAll(text, []byte("#+ $0")) }
+
+func uncommentKeys(text []byte) []byte { return commentedKeyPattern.ReplaceAll(text, []byte("$1")) }
