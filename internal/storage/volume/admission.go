@@ -37,7 +37,7 @@ func (g *admissionGate) admit(call *Call) bool {
 	call.resumeWork()
 	g.mu.Lock()
 	g.admitted[call] = struct{}{}
-	g.earliest.Store(min(g.earliest.Load(), call.getOverdueTime()))
+	g.earliest.Store(min(g.earliest.Load(), getOverdueTime(call)))
 	g.mu.Unlock()
 	// After registering: a call that passed the gate did so before this check.
 	return !g.isLate(call)
@@ -46,14 +46,6 @@ func (g *admissionGate) admit(call *Call) bool {
 // getDeadline returns the time after which the call's client may report it as failed.
 func (c *Call) getDeadline() time.Duration {
 	return c.Session.GetDeadline(c.Request.Sequence, c.Request.Deadline)
-}
-
-// getOverdueTime returns the time from which the running call blocks all new ones.
-func (c *Call) getOverdueTime() int64 {
-	if changesData(c.Request) && c.Request.Op != protocol.OpCreate {
-		return math.MaxInt64
-	}
-	return int64(c.getDeadline())
 }
 
 // ExtendDeadlines applies the deadline of a ping to the mutations that its client sent before it.
@@ -68,7 +60,7 @@ func (v *Volume) ExtendDeadlines(ping *Call) {
 }
 
 func (g *admissionGate) isLate(call *Call) bool {
-	return g.clock() > call.getDeadline() || !call.Session.IsCurrent(call.attempt)
+	return g.clock() > call.getDeadline() || !call.isCurrent()
 }
 
 func (g *admissionGate) leave(call *Call) {
@@ -95,11 +87,19 @@ func (g *admissionGate) waitForOverdue() {
 	for {
 		earliest := int64(math.MaxInt64)
 		for call := range g.admitted {
-			earliest = min(earliest, call.getOverdueTime())
+			earliest = min(earliest, getOverdueTime(call))
 		}
 		if g.earliest.Store(earliest); !isOverdue() {
 			return
 		}
 		g.hasLeft.Wait()
 	}
+}
+
+// getOverdueTime returns the time from which the running call blocks all new ones.
+func getOverdueTime(call *Call) int64 {
+	if changesData(call.Request) && call.Request.Op != protocol.OpCreate {
+		return math.MaxInt64
+	}
+	return int64(call.getDeadline())
 }

@@ -51,7 +51,7 @@ func (v *Volume) suspendFlag(id protocol.FileID, flag protectionFlag, action fun
 	}
 	err = v.setProtectionFlag(id, flag, false)
 	if err == nil {
-		if err := v.step("flag-cleared"); err != nil {
+		if err := v.lifecycle.RunFailpoint("flag-cleared"); err != nil {
 			return err
 		}
 		err = action()

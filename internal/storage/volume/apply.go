@@ -78,10 +78,10 @@ func (e *execution) closeInputs() {
 // completeCall takes the result of runCall, and returns the outcome record.
 func (e *execution) completeCall(callErr error) (*record.Record, error) {
 	v := e.volume
-	if err := cmp.Or(v.Err(), v.step("executed")); err != nil {
+	if err := cmp.Or(v.lifecycle.Err(), v.lifecycle.RunFailpoint("executed")); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(e.settleFiles(callErr), v.step("settled")); err != nil {
+	if err := cmp.Or(e.settleFiles(callErr), v.lifecycle.RunFailpoint("settled")); err != nil {
 		return nil, err
 	}
 	return e.finish(callErr)
@@ -136,8 +136,8 @@ func (e *execution) runCall(execute func(*execution) error) error {
 		if err := e.driver.linkOrphan(victim); err != nil {
 			return err
 		}
-		if err := v.step("orphan-linked"); err != nil {
-			return v.fail(err)
+		if err := v.lifecycle.RunFailpoint("orphan-linked"); err != nil {
+			return v.lifecycle.Fail(err)
 		}
 	}
 	err := e.driver.runAsUser(func() error { return execute(e) })
@@ -248,7 +248,7 @@ func (e *execution) finish(callErr error) (*record.Record, error) {
 	err := e.target.Stat()
 	e.completeMark(end)
 	end.Effects.Mode, end.Effects.ModifyTime = e.target.Attributes.Mode, e.target.Attributes.ModifyTime
-	return end, cmp.Or(err, e.syncTarget(), v.step("synced"))
+	return end, cmp.Or(err, e.syncTarget(), v.lifecycle.RunFailpoint("synced"))
 }
 
 func (e *execution) stampDirectories(stamps *[4]record.DirectoryStamp) (err error) {

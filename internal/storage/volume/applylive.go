@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -78,7 +79,7 @@ func (e *liveExecution) checkWriteback(callErr error) error {
 	case callErr != nil || !changesData || e.Op == protocol.OpCreate || e.IsSynced() || v.tree.WatchWriteback(e.File):
 		return nil
 	}
-	trigger(v.backlog.isLarge) // that sync frees descriptors
+	lifecycle.SendSignal(v.backlog.isLarge) // that sync frees descriptors
 	return e.syncTarget()
 }
 

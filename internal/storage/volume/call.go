@@ -36,7 +36,7 @@ type Call struct {
 	clientWait       clientWaitState
 	detach           detachState
 
-	progress     *progressTracker
+	tracker      *progressTracker
 	generation   *callGeneration // counts the call while it runs
 	resumeTokens chan struct{}   // the call has one of these, unless this is nil
 

@@ -38,14 +38,14 @@ type clientWaitState struct {
 }
 
 // postpone ends the current attempt. recall runs before the next, and its error fails the call.
-func (c *Call) postpone(recall func() error) error {
-	c.clientWait.nextRecall = recall
+func (c *Call) postpone(wait func() error) error {
+	c.clientWait.nextRecall = wait
 	return errMustRecall
 }
 
 // executeInSlot runs attempt at most once to completion, and between attempts the recalls that they postponed.
 func (v *Volume) executeInSlot(call *Call, attempt func() (session.Result, error)) (session.Result, error) {
-	defer v.unlockPages(call)
+	defer call.unlockPages(v.keys)
 	defer func() { membuffer.Free(call.clientWait.writeBuffer) }()
 	var recallErr error
 	for {
@@ -59,11 +59,11 @@ func (v *Volume) executeInSlot(call *Call, attempt func() (session.Result, error
 		}
 		call.enterPhase(phasePostponed)
 		call.relevantGroups, call.lockedFiles = nil, nil // the next attempt walks its path again
-		recallErr = call.clientWait.nextRecall()
+		recallErr = call.runPostponedWait()
 		if v.recalls.IsInterrupted() { // the next process or primary gets the call again
 			attempt = func() (session.Result, error) { return session.Result{IsLate: true}, nil }
 		} else if recallErr != nil { // through the slot, since a retransmission may have succeeded meanwhile
-			attempt = func() (session.Result, error) { return session.Result{Errno: toErrno(recallErr)}, v.Err() }
+			attempt = func() (session.Result, error) { return session.Result{Errno: toErrno(recallErr)}, v.lifecycle.Err() }
 		}
 	}
 }
@@ -147,3 +147,14 @@ func (v *Volume) finishRecalls(call *Call, changes *changeSet, isDuplicate bool)
 		reply.Errno, reply.Handle = unix.ETIMEDOUT, nil
 	}
 }
+
+func (c *Call) unlockPages(keys *keylock.Table) {
+	keys.Unlock(c.clientWait.pagesLocks...)
+	c.clientWait.pagesLocks = nil
+}
+
+func (c *Call) runPostponedWait() error { return c.clientWait.nextRecall() }
+
+func (c *Call) releaseThread() { c.goroutineThread.Release() }
+
+func (c *Connection) isCurrent() bool { return c.Session.IsCurrent(c.attempt) }

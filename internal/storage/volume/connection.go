@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -44,7 +45,7 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 	if !isDiscarded {
 		lostPosition, err = v.checkWitness(host, hello.Witness)
 	}
-	if err := cmp.Or(err, v.Err()); err != nil {
+	if err := cmp.Or(err, v.lifecycle.Err()); err != nil {
 		return nil, err
 	}
 	defer v.keys.Unlock(v.lockMount(host, hello.MountName))
@@ -129,14 +130,14 @@ func (v *Volume) checkNamespacePath(hello *protocol.Hello) error {
 func (v *Volume) StartRecalls(connection *Connection, peer Peer) {
 	holder := connection.Session
 	defer v.keys.Unlock(v.lockMount(holder.Host, holder.MountName))
-	if holder.IsCurrent(connection.attempt) {
+	if connection.isCurrent() {
 		connection.Recalls.Connect(v.newRecallSender(peer))
 	}
 }
 
-// lockMount serializes the starts and ends of one mount's sessions. No file has inode 0.
+// lockMount serializes the starts and ends of one mount's sessions.
 func (v *Volume) lockMount(host, mountName string) keylock.Request {
-	lock := keylock.Request{Key: keylock.Key{Name: host + "\x00" + mountName}, Mode: keylock.Exclusive}
+	lock := lockorder.MakeMountLock(host, mountName)
 	v.keys.Lock(lock)
 	return lock
 }

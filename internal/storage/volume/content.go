@@ -149,7 +149,7 @@ func (v *Volume) repairContent(id protocol.FileID, expected *content, damaged []
 			return err
 		}
 	}
-	if err := v.step("content-restored"); err != nil {
+	if err := v.lifecycle.RunFailpoint("content-restored"); err != nil {
 		return err
 	}
 	return writable.SetTimes(record.TimeOmitted, expected.modifyTime)

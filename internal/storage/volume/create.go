@@ -8,6 +8,7 @@ import (
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -125,7 +126,7 @@ func prepareCreateTemporary(p *plan) error {
 	if err != nil {
 		return err
 	}
-	p.locks = p.volume.keys.LockAll(makeInodeLock(directory.ID, keylock.Parent))
+	p.locks = p.volume.keys.LockAll(lockorder.MakeInodeLock(directory.ID, keylock.Parent))
 	if err := directory.Stat(); err != nil {
 		return err
 	}

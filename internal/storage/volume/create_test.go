@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -23,7 +24,7 @@ func TestTemporaryFileNeedsNoInodeLock(t *testing.T) {
 	locking.execute = func(e *execution) error {
 		err := original.execute(e)
 		if err == nil {
-			lock := makeInodeLock(e.target.ID, keylock.Exclusive)
+			lock := lockorder.MakeInodeLock(e.target.ID, keylock.Exclusive)
 			v.keys.Lock(lock)
 			unlockTimer = time.AfterFunc(time.Minute, func() {
 				hasWaited.Store(true)

@@ -27,7 +27,7 @@ func TestWaitForAReplayIsCredited(t *testing.T) {
 	v.hasReplays.Store(true)
 	call := &Call{Request: &protocol.Request{Op: protocol.OpLookup}, BeforeClientWait: func() {}, Detacher: notices}
 	call.UseThread(new(identity.Thread))
-	call.beginWork(&v.progress)
+	call.beginWork(v.progress)
 	defer call.EndWork()
 	go func() { result <- v.waitForReplay(call, file) }()
 	notice := <-notices

@@ -9,6 +9,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -27,7 +28,7 @@ const maxReplayWait = defaultReplayTimeout + 2*time.Second
 // lockInode locks a file for a call that reads it. Without an error, the caller
 // must unlock the result.
 func (v *Volume) lockInode(call *Call, file protocol.FileID, mode keylock.Mode) (keylock.Request, error) {
-	lock := makeInodeLock(file, mode)
+	lock := lockorder.MakeInodeLock(file, mode)
 	v.inPlace.prepareToLock(call, file)
 	if err := v.waitForReplay(call, file); err != nil {
 		return lock, err
@@ -70,13 +71,13 @@ func (v *Volume) waitForReplay(call *Call, file protocol.FileID) error {
 		defer call.resumeWork()
 		select {
 		case <-replayed:
-			v.acquireResumeToken(call)
-		case <-v.stopped:
+			call.acquireResumeToken(v.resumeTokens)
+		case <-v.lifecycle.Done():
 		case <-time.After(maxReplayWait):
 			return unix.ETIMEDOUT
 		}
 	}
-	return v.Err()
+	return v.lifecycle.Err()
 }
 
 // prepareReplayWait gives up the call's thread, tokens and slot.
@@ -119,13 +120,13 @@ func (v *Volume) getReplayState(writer *session.Session, seen protocol.Witness) 
 // Replay executes an OpReplay, and fills call.Reply. The calls of one
 // connection must not overlap. Repeating any of them changes nothing.
 func (v *Volume) Replay(call *Call) {
-	call.beginWork(&v.progress)
+	call.beginWork(v.progress)
 	defer call.EndWork()
 	writer, request := call.Session, call.Request
 	defer v.keys.Unlock(v.lockMount(writer.Host, writer.MountName))
 	m, replayed := v.marks.find(v.GetBaseID(&request.Target))
 	switch {
-	case v.Err() != nil || !writer.IsCurrent(call.attempt) || writer.ForfeitedEpoch.Load() == v.GetWitness().Epoch:
+	case v.lifecycle.Err() != nil || !call.isCurrent() || writer.ForfeitedEpoch.Load() == v.GetWitness().Epoch:
 		call.setError(unix.EIO)
 	case request.Flags&protocol.FlagComplete != 0 && len(call.failedReplays) > 0:
 		v.forfeitReplayLocked(writer) // it flushes the other files' writes, and reports the failure even if this reply is lost
@@ -141,8 +142,8 @@ func (v *Volume) Replay(call *Call) {
 		v.marks.noteReplayProgress(writer.ID)
 	default:
 		// The file keeps its mark, so after a crash here the replay starts again.
-		if err := v.step("replay-failed"); err != nil {
-			_ = v.fail(err)
+		if err := v.lifecycle.RunFailpoint("replay-failed"); err != nil {
+			_ = v.lifecycle.Fail(err)
 		}
 		call.failedReplays = append(call.failedReplays, m.File)
 		call.setError(unix.EIO)
@@ -173,7 +174,7 @@ func (v *Volume) forfeitReplays() {
 	for _, id := range v.marks.listAwaited() {
 		if writer := v.sessions.Get(id); writer != nil && v.marks.isBlocking(id) {
 			var forfeit Call // stands for the calls that wait for it
-			forfeit.beginWork(&v.progress)
+			forfeit.beginWork(v.progress)
 			lock := v.lockMount(writer.Host, writer.MountName)
 			if !v.marks.isReplaying(id) { // the lock has waited for any change that was running
 				v.forfeitReplayLocked(writer)

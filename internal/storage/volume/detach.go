@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -125,12 +126,12 @@ func (c *Call) publishRecalls() {
 }
 
 // awaitRecalls executes an OpAwaitRecalls.
-func (v *Volume) awaitRecalls(call *Call) error {
-	call.prepareClientWait()
-	value, _ := call.Session.DetachedRecalls.Load(call.Request.Offset)
+func (c *Call) awaitRecalls(table *recall.Table) error {
+	c.prepareClientWait()
+	value, _ := c.Session.DetachedRecalls.Load(c.Request.Offset)
 	recalls, exists := value.(*detachedRecalls)
 	if !exists { // they have succeeded, or were started by the previous process or primary
-		v.recalls.WaitForUnknownPages()
+		table.WaitForUnknownPages()
 		return nil
 	}
 	<-recalls.done

@@ -22,7 +22,7 @@ func (v *Volume) CheckDisk(errno unix.Errno) {
 	if v.mirror.Load() == nil {
 		v.monitor.isDiskSuspect.Store(true)
 	} else if err := v.stateLock.Sync(); err != nil {
-		_ = v.fail(fmt.Errorf("a call got %w, and its file system has failed: %w", errno, err))
+		_ = v.lifecycle.Fail(fmt.Errorf("a call got %w, and its file system has failed: %w", errno, err))
 	}
 }
 
@@ -59,7 +59,7 @@ func (s *Standby) CheckDirectories() error {
 		} else if !errors.Is(err, fs.ErrNotExist) && !isDiskFailure(err) {
 			continue
 		}
-		return v.fail(fmt.Errorf("directory %q is no longer the one that this replica opened: %w", path, err))
+		return v.lifecycle.Fail(fmt.Errorf("directory %q is no longer the one that this replica opened: %w", path, err))
 	}
 	return nil
 }

@@ -93,3 +93,5 @@ func (c *Call) checkLinkSource(file *tree.File) error {
 	}
 	return unix.EPERM
 }
+
+func (c *Call) isCheckingDroppedIDs() bool { return c.pass.isRunning }

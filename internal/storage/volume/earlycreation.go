@@ -138,7 +138,7 @@ func (v *Volume) undoCreation(note *creationNote) error {
 	if err := removeEmptyNode(parent, note.entry.Name); err != nil {
 		return err
 	}
-	if err := v.step("creation-undone"); err != nil {
+	if err := v.lifecycle.RunFailpoint("creation-undone"); err != nil {
 		return err
 	}
 	return setDirectoryTime(parent, note.parentModifyTime) // a logged stamp replaces it later

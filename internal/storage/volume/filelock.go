@@ -11,7 +11,7 @@ import (
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
-	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -130,7 +130,7 @@ func (v *Volume) changeLock(call *Call) (session.Result, error) {
 			return nil
 		})
 	}
-	key := makeNameLock(request.File, "/locks", keylock.Exclusive) // no entry has a slash in its name
+	key := lockorder.MakeRangesLock(request.File)
 	v.keys.Lock(key)
 	defer v.keys.Unlock(key)
 

@@ -218,10 +218,10 @@ func (f *follower) applyChange(change loggedChange, position, primaryPosition wa
 	if err == nil && end.Effects != nil && end.Effects.IsSynced && !change.isUnloggedSuccess() {
 		err = f.settleSyncedFile(change)
 	}
-	if err := cmp.Or(err, v.step("followed")); err != nil {
+	if err := cmp.Or(err, v.lifecycle.RunFailpoint("followed")); err != nil {
 		return err
 	}
-	if err := cmp.Or(v.marker.advance(position), v.step("marker-advanced")); err != nil {
+	if err := cmp.Or(v.marker.advance(position), v.lifecycle.RunFailpoint("marker-advanced")); err != nil {
 		return err
 	}
 	if in != nil {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -194,7 +195,7 @@ func (v *Volume) GetWitness() protocol.Witness {
 	}
 	witness := v.history.makeWitness(position)
 	v.witness.Store(&witness)
-	trigger(v.hasNewWitness)
+	lifecycle.SendSignal(v.hasNewWitness)
 	return witness
 }
 
@@ -212,8 +213,8 @@ func (v *Volume) checkWitness(host string, seen protocol.Witness) (lostPosition 
 		return end, nil
 	}
 	rollback := rollbackError{fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)}
-	v.stop(rollback)
-	return 0, errors.Join(v.Err(), v.markRolledBack(rollback))
+	v.lifecycle.Stop(rollback)
+	return 0, errors.Join(v.lifecycle.Err(), v.markRolledBack(rollback))
 }
 
 // rollbackError reports a disk that has gone back in time.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -69,7 +70,7 @@ func (p *plan) writeInPlace(locked *tree.File) error {
 		undoRecord: undoRecord{
 			id: p.call.getRequestID(), stageID: in.StageID, file: in.File, offset: in.Offset, length: in.Length,
 			priorSize: in.PriorSize, priorBlockCount: locked.Attributes.BlockCount, priorModifyTime: in.PriorModifyTime,
-			onProgress: func() error { v.noteProgress(); return nil },
+			onProgress: func() error { v.progress.recordStep(); return nil },
 		},
 	}
 	v.inPlace.files.Store(w.file, nil)
@@ -110,7 +111,7 @@ func (p *plan) startInPlaceWrite(w *inPlaceWrite) (err error) {
 	defer appending.Close()
 	w.target, err = v.openUnprotected(w.file, true)
 	if flagErr := tree.SetInodeFlag(appending.FD, tree.AppendOnlyFlag, true); flagErr != nil {
-		return v.fail(flagErr)
+		return v.lifecycle.Fail(flagErr)
 	} else if err != nil { // the server lacks CAP_LINUX_IMMUTABLE
 		return cmp.Or(v.removeUndoRecord(&w.undoRecord), error(unix.EEXIST))
 	}
@@ -126,7 +127,7 @@ func (p *plan) waitToSaveUndoRecord(w *inPlaceWrite) error {
 		err = save()
 	}
 	for errors.Is(err, errReserveInUse) {
-		if v.Err() != nil || v.admissions.isLate(p.call) {
+		if v.lifecycle.Err() != nil || v.admissions.isLate(p.call) {
 			return unix.ESTALE
 		}
 		p.call.BeforeClientWait()
@@ -148,7 +149,7 @@ func (p *plan) endInPlaceWrite(hasSucceeded bool) error {
 	w.target.Close()
 	defer v.inPlace.files.Delete(w.file)
 	defer v.inPlace.running.RUnlock()
-	if err := v.Err(); err != nil {
+	if err := v.lifecycle.Err(); err != nil {
 		return err
 	}
 	if !hasSucceeded { // a copy may have read the parts
@@ -171,7 +172,7 @@ func (t *inPlaceTable) prepareToLock(call *Call, file protocol.FileID) {
 func (v *Volume) mustYieldLock(file protocol.FileID, networkTime time.Duration, doneSize, totalSize uint64) bool {
 	return networkTime > maxContendedTransferTime && doneSize < totalSize &&
 		networkTime.Seconds()*float64(totalSize-doneSize) > maxContendedTransferTime.Seconds()*float64(doneSize) &&
-		v.keys.HasWaiters(makeInodeLock(file, keylock.Read).Key)
+		v.keys.HasWaiters(lockorder.MakeInodeLock(file, keylock.Read).Key)
 }
 
 // isLockedAcrossCalls reports whether an in-place write or a readLock has the lock of file.
@@ -191,7 +192,7 @@ func (t *inPlaceTable) excludeWrites() (readmit func()) {
 // EndLargeWrites precedes a planned stop. It waits until the running in-place writes are undone, which can
 // outlast the other calls' timeout, so those must still be served. Later writes wait for it.
 func (v *Volume) EndLargeWrites() {
-	if v.Err() == nil { // or else recovery undoes them
+	if v.lifecycle.Err() == nil { // or else recovery undoes them
 		v.inPlace.isEnded.Store(true)
 		v.inPlace.excludeWrites()()
 	}
@@ -258,9 +259,9 @@ func (p *plan) writePart(offset uint64, data []byte, partCount int, backgroundSy
 	if err != nil {
 		return err
 	}
-	v.noteProgress()
-	if err := v.step("part-written"); err != nil {
-		return v.fail(err)
+	v.progress.recordStep()
+	if err := v.lifecycle.RunFailpoint("part-written"); err != nil {
+		return v.lifecycle.Fail(err)
 	}
 	if size := uint64(partCount) * protocol.MaxDataSize; size%(maxUnsyncedSize/2) == 0 && size < w.length {
 		backgroundSync.Go(func() error { return v.syncData(w.target) })
@@ -272,9 +273,9 @@ func (p *plan) writePart(offset uint64, data []byte, partCount int, backgroundSy
 // it may concern earlier writes, and is reported only once.
 func (v *Volume) syncData(file *tree.File) error {
 	if err := unix.Fsync(file.FD); err != nil {
-		return v.fail(err)
+		return v.lifecycle.Fail(err)
 	}
-	v.noteProgress()
+	v.progress.recordStep()
 	return nil
 }
 
@@ -291,13 +292,13 @@ func (v *Volume) shipInPlaceWrite(w *inPlaceWrite, mirror Mirror) error {
 		return v.log.Flush(position)
 	})
 	if err == nil && w.isLarge() {
-		mirror.WaitForUndoRecord(headerPosition, v.noteProgress)
+		mirror.WaitForUndoRecord(headerPosition, v.progress.recordStep)
 	}
 	for offset := uint64(0); err == nil && offset < w.length; offset += protocol.MaxDataSize {
 		data := make([]byte, min(protocol.MaxDataSize, w.length-offset))
 		if _, err = w.target.ReadAt(data, w.offset+offset); err == nil {
 			mirror.ShipPayload(Payload{w.file, w.offset + offset, data, headerPosition})
-			v.noteProgress()
+			v.progress.recordStep()
 		}
 	}
 	return err

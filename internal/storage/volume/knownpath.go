@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treewatch"
@@ -174,7 +175,7 @@ func (v *Volume) readKnownPath(call *Call, base *tree.File) error {
 }
 
 func (v *Volume) readLastComponent(call *Call, p *knownPath) error {
-	nameLock := makeNameLock(p.last.Parent, p.last.Name, keylock.Read)
+	nameLock := lockorder.MakeNameLock(p.last.Parent, p.last.Name, keylock.Read)
 	v.keys.Lock(nameLock)
 	defer v.keys.Unlock(nameLock)
 	var file tree.File

@@ -77,7 +77,7 @@ func (v *Volume) GetTree() *treecopy.Tree {
 }
 
 // Fail stops the volume at once, and returns why it has stopped.
-func (v *Volume) Fail(cause error) error { return v.fail(cause) }
+func (v *Volume) Fail(cause error) error { return v.lifecycle.Fail(cause) }
 
 // CheckStandby stops the volume if server has seen a point in its history that the disk lacks.
 // After a force it only refuses server, whose copy has the discarded calls.
@@ -147,7 +147,7 @@ func (v *Volume) waitForStandbyTree() error {
 	if position := v.backlog.lastPosition.Load(); v.flushLog(position) == nil {
 		(*mirror).WaitUntilApplied(position)
 	}
-	return v.Err()
+	return v.lifecycle.Err()
 }
 
 // minProbedStallTime exceeds the age that the progress time of a busy volume has at a tick.
@@ -160,7 +160,7 @@ func (v *Volume) probeStalledLog() {
 		return
 	}
 	if now := v.ReadClock(); now-v.progress.readProgressTime(now) >= minProbedStallTime && v.isProbing.CompareAndSwap(false, true) {
-		v.background.Go(func() {
+		v.lifecycle.Go(func() {
 			defer v.isProbing.Store(false)
 			_ = v.logRecord(new(record.Record), v.log.Flush) // an error has stopped the volume
 		})
@@ -180,17 +180,17 @@ func (v *Volume) SetLeaseEnd(end time.Duration) {
 // WaitForLease returns nil once a reply that was computed before the call may be
 // sent: the volume has not stopped, and no other replica has taken over.
 func (v *Volume) WaitForLease() error {
-	for !v.hasLease() && v.Err() == nil {
+	for !v.hasLease() && v.lifecycle.Err() == nil {
 		v.leaseMu.Lock()
 		if v.leaseChanged == nil {
 			v.leaseChanged = make(chan struct{})
 		}
 		changed := v.leaseChanged
 		if v.leaseMu.Unlock(); !v.hasLease() {
-			v.waitFor(changed, nil)
+			v.lifecycle.WaitForSignal(changed, nil)
 		}
 	}
-	return v.Err()
+	return v.lifecycle.Err()
 }
 
 func (v *Volume) hasLease() bool {
@@ -242,6 +242,6 @@ func (v *Volume) logStage(id record.RequestID, in *record.Intent, inPlace *inPla
 
 func (v *Volume) logStagePart(session uint64, part *record.StagePart) error {
 	err := v.logRecord(&record.Record{ID: record.RequestID{Session: session}, StagePart: part}, v.log.Flush)
-	v.noteProgress()
+	v.progress.recordStep()
 	return err
 }

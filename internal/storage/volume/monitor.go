@@ -22,7 +22,7 @@ type monitor struct {
 func (v *Volume) runInspection(action func() error) error {
 	v.monitor.inspections.RLock()
 	defer v.monitor.inspections.RUnlock()
-	if err := v.Err(); err != nil {
+	if err := v.lifecycle.Err(); err != nil {
 		return err
 	}
 	return action()

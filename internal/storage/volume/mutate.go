@@ -47,7 +47,7 @@ func (v *Volume) Mutate(call *Call) error {
 		call.setError(unix.EINVAL)
 		return nil
 	}
-	call.beginWork(&v.progress)
+	call.beginWork(v.progress)
 	defer call.EndWork()
 	var changes changeSet
 	defer changes.releaseRefreshRecords()
@@ -124,8 +124,8 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 	defer p.created.Close()
 	defer func() { _ = p.endInPlaceWrite(false) }() // an error has stopped the volume, which suppresses the reply
 	switch {
-	case v.Err() != nil:
-		return session.Result{}, v.Err()
+	case v.lifecycle.Err() != nil:
+		return session.Result{}, v.lifecycle.Err()
 	case errors.Is(err, errMustRecall):
 		return session.Result{}, err
 	case v.inPlace.isRefusedByStop(request, err):
@@ -145,7 +145,7 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 	v.unsettledSize.Add(-unsettledSize)
 	v.expireListedNames(&p.intent)
 	if err != nil {
-		return result, v.fail(err)
+		return result, v.lifecycle.Fail(err)
 	}
 	return result, nil
 }
@@ -189,7 +189,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 			return none, err
 		}
 	}
-	if err := v.step("intent-logged"); err != nil {
+	if err := v.lifecycle.RunFailpoint("intent-logged"); err != nil {
 		return none, err
 	}
 	e := newLiveExecution(p, early != nil)
@@ -210,11 +210,11 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	}
 	v.extendRun(in, end)
 	position = v.appendRecord(reservation, codec.Append(data[:0], end), end)
-	if err := v.step("outcome-appended"); err != nil {
+	if err := v.lifecycle.RunFailpoint("outcome-appended"); err != nil {
 		return none, err
 	}
 	if in.Op != protocol.OpWrite { // recovery checks data by itself
-		if err := cmp.Or(v.marker.advance(position), v.step("marker-advanced")); err != nil {
+		if err := cmp.Or(v.marker.advance(position), v.lifecycle.RunFailpoint("marker-advanced")); err != nil {
 			return none, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -186,7 +187,7 @@ func (v *Volume) applyUnflushed(r *record.Record) error {
 
 // runOwnerSweeper forgets the owners that have released their pages, the uses of programs that have ended, and acknowledged refreshes.
 func (v *Volume) runOwnerSweeper() {
-	for v.waitFor(nil, time.After(ownerSweepInterval)) {
+	for v.lifecycle.WaitForSignal(nil, time.After(ownerSweepInterval)) {
 		v.pageOwners.forgetEndedSessions()
 		v.sweepRefreshLog()
 		for _, key := range v.programUses.listKeys() {
@@ -204,7 +205,7 @@ func (v *Volume) runOwnerSweeper() {
 			if v.sessions.Get(owner.Session) == nil && time.Since(v.pageOwners.getEndTime(owner.Session)) < endedOwnerRetention {
 				continue
 			}
-			lock := makePagesLock(owner.File)
+			lock := lockorder.MakePagesLock(owner.File)
 			v.keys.Lock(lock)
 			if v.pageOwners.get(owner.File) == owner.Session && !hasPages() {
 				_ = v.endPageOwnership(owner.File) // an error has stopped the volume

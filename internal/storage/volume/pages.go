@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -23,22 +24,16 @@ func changesData(request *protocol.Request) bool {
 		request.Op == protocol.OpSetAttributes && request.Change != nil && request.Change.Mask == protocol.ChangeSize
 }
 
-// makePagesLock returns the lock that precedes all others, and the slot. Writeback and plain
-// page reads, which a client must finish to drop its pages, never take it.
-func makePagesLock(file protocol.FileID) keylock.Request {
-	return makeNameLock(file, "/pages", keylock.Exclusive) // no entry has a slash in its name
-}
-
 // takePages makes other clients write back and drop their pages of file, and keeps
 // them from owning any until unlockPages, which the caller runs after an error too.
 func (v *Volume) takePages(call *Call, file protocol.FileID) error {
-	v.unlockPages(call)
+	call.unlockPages(v.keys)
 	call.prepareClientWait() // the holder of the lock may be waiting for a client
 	v.waitForUnknownPages(call, file)
 	if call.Request.Op == protocol.OpSetAttributes && changesData(call.Request) {
 		v.lockPagesUnlessOwner(call, file)
 	} else {
-		call.clientWait.pagesLocks = v.keys.LockAll(makePagesLock(file))
+		call.clientWait.pagesLocks = v.keys.LockAll(lockorder.MakePagesLock(file))
 	}
 	err := v.recallPages(call, file, call.Account.FindOthers(file, protocol.HoldPages))
 	if err != nil || call.clientWait.pagesLocks == nil || v.getOtherPageOwner(call, file) == 0 {
@@ -52,7 +47,7 @@ func (v *Volume) takePages(call *Call, file protocol.FileID) error {
 // pages proceeds without the lock: no other client can have dirty pages.
 func (v *Volume) lockPagesUnlessOwner(call *Call, file protocol.FileID) {
 	const checkInterval = 10 * time.Millisecond
-	lock, locked, abandoned := makePagesLock(file), make(chan struct{}), make(chan struct{})
+	lock, locked, abandoned := lockorder.MakePagesLock(file), make(chan struct{}), make(chan struct{})
 	go func() {
 		v.keys.Lock(lock)
 		select {
@@ -73,11 +68,6 @@ func (v *Volume) lockPagesUnlessOwner(call *Call, file protocol.FileID) {
 	call.clientWait.ownedFile = file
 }
 
-func (v *Volume) unlockPages(call *Call) {
-	v.keys.Unlock(call.clientWait.pagesLocks...)
-	call.clientWait.pagesLocks = nil
-}
-
 // recallPages waits until holders and the owner of file have written back and
 // dropped their pages. It gives ETIMEDOUT if one may still be using them.
 func (v *Volume) recallPages(call *Call, file protocol.FileID, holders []uint64) error {
@@ -86,15 +76,7 @@ func (v *Volume) recallPages(call *Call, file protocol.FileID, holders []uint64)
 		batch = v.recalls.Start(recall.DirtyPages, file, owner)
 		holders = slices.DeleteFunc(holders, func(holder uint64) bool { return holder == owner })
 	}
-	return call.waitForPages(append(batch, v.recalls.Start(recall.CleanPages, file, holders...)...))
-}
-
-func (c *Call) waitForPages(batch recall.Batch) error {
-	unanswered := c.waitForRecalls(batch)
-	if len(unanswered) > 0 {
-		return unix.ETIMEDOUT
-	}
-	return nil
+	return waitForPages(call, append(batch, v.recalls.Start(recall.CleanPages, file, holders...)...))
 }
 
 // checkOtherClients postpones a prepared mutation while other clients may be
@@ -112,7 +94,7 @@ func (p *plan) checkOtherClients() error {
 			return err
 		}
 	}
-	if slices.Contains(call.clientWait.pagesLocks, makePagesLock(file)) || call.clientWait.ownedFile == file && v.pageOwners.get(file) == call.Session.ID {
+	if slices.Contains(call.clientWait.pagesLocks, lockorder.MakePagesLock(file)) || call.clientWait.ownedFile == file && v.pageOwners.get(file) == call.Session.ID {
 		return nil
 	}
 	if v.getOtherPageOwner(call, file) != 0 ||
@@ -208,7 +190,7 @@ func (v *Volume) checkPagesComplete(call *Call) error {
 // evictPageOwner is takePages for a reader, which leaves the pages of other readers.
 func (v *Volume) evictPageOwner(call *Call, file protocol.FileID) error {
 	call.prepareClientWait()
-	call.clientWait.pagesLocks = v.keys.LockAll(makePagesLock(file))
+	call.clientWait.pagesLocks = v.keys.LockAll(lockorder.MakePagesLock(file))
 	owner := v.getOtherPageOwner(call, file)
 	if owner == 0 {
 		return nil
@@ -258,16 +240,8 @@ func (v *Volume) writeBackPages(call *Call, file protocol.FileID) error {
 		return nil
 	}
 	// Stores that this read misses must never arrive.
-	defer v.unlockPages(call)
+	defer call.unlockPages(v.keys)
 	return v.evictPageOwner(call, file)
-}
-
-// getChangedFile returns the file of a successful call that changesData.
-func (c *Call) getChangedFile() protocol.FileID {
-	if len(c.Reply.Entries) > 0 {
-		return c.Reply.GetLastEntry().Node.ID
-	}
-	return c.Request.Target.Base.ID
 }
 
 // invalidatePages makes other clients drop the pages that they read while the
@@ -277,10 +251,26 @@ func (v *Volume) invalidatePages(call *Call) error {
 	if !changesData(request) {
 		return nil
 	}
-	file := call.getChangedFile()
+	file := getChangedFile(call)
 	// For a retransmission. A writeback is itself part of what this waits for.
 	if request.Flags&protocol.FlagPageCache == 0 {
 		v.waitForUnknownPages(call, file)
 	}
-	return call.waitForPages(v.recalls.Start(recall.CleanPages, file, call.Account.FindOthers(file, protocol.HoldPages)...))
+	return waitForPages(call, v.recalls.Start(recall.CleanPages, file, call.Account.FindOthers(file, protocol.HoldPages)...))
+}
+
+func waitForPages(call *Call, batch recall.Batch) error {
+	unanswered := call.waitForRecalls(batch)
+	if len(unanswered) > 0 {
+		return unix.ETIMEDOUT
+	}
+	return nil
+}
+
+// getChangedFile returns the file of a successful call that changesData.
+func getChangedFile(call *Call) protocol.FileID {
+	if len(call.Reply.Entries) > 0 {
+		return call.Reply.GetLastEntry().Node.ID
+	}
+	return call.Request.Target.Base.ID
 }

@@ -153,7 +153,7 @@ func (f *pairingFile) saveLocked(ownID uint64, outlasted Pairing) error {
 // checkClock comes before and after each change to the tree. An error stops the volume.
 func (v *Volume) checkClock() {
 	if err := v.pairing.checkClock(); err != nil {
-		_ = v.fail(err)
+		_ = v.lifecycle.Fail(err)
 	}
 }
 
@@ -174,10 +174,10 @@ func (v *Volume) NotePairing(next Pairing) {
 		return
 	}
 	f.pending, f.writeTime = next, time.Now()
-	v.background.Go(func() {
+	v.lifecycle.Go(func() {
 		err := f.saveLocked(v.replicaID, outlasted)
 		if f.mu.Unlock(); isDiskFailure(err) {
-			_ = v.fail(fmt.Errorf("write to state directory %q: %w", v.options.StateDirectory, err))
+			_ = v.lifecycle.Fail(fmt.Errorf("write to state directory %q: %w", v.options.StateDirectory, err))
 		}
 	})
 }

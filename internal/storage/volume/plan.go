@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -177,13 +178,13 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 	v := p.volume
 	var names, inodes []keylock.Request
 	for _, b := range bindings {
-		names = append(names, makeNameLock(b.parent.ID, b.name, keylock.Exclusive))
+		names = append(names, lockorder.MakeNameLock(b.parent.ID, b.name, keylock.Exclusive))
 	}
 	p.locks = v.keys.LockAll(names...)
 	var files []*tree.File
 	addInode := func(file *tree.File, mode keylock.Mode) {
 		if file != nil {
-			files, inodes = append(files, file), append(inodes, makeInodeLock(file.ID, mode))
+			files, inodes = append(files, file), append(inodes, lockorder.MakeInodeLock(file.ID, mode))
 		}
 	}
 	addInode(file, keylock.Exclusive)
@@ -200,7 +201,7 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 	}
 	if movesDirectory(bindings) {
 		// Whether such renames form a cycle depends on their order, which redo must repeat.
-		p.locks = append(p.locks, v.keys.LockAll(makeNameLock(v.tree.Root, "/renames", keylock.Exclusive))...)
+		p.locks = append(p.locks, v.keys.LockAll(lockorder.MakeRenameLock(v.tree.Root))...)
 	}
 	for _, file := range files {
 		v.inPlace.prepareToLock(p.call, file.ID)

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strconv"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +11,7 @@ import (
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -140,7 +140,7 @@ func (v *Volume) applyLock(held filelock.Held) {
 
 // lockUse orders the records of one session's uses of file.
 func (v *Volume) lockUse(file protocol.FileID, session uint64) keylock.Request {
-	lock := makeNameLock(file, "/use/"+strconv.FormatUint(session, 16), keylock.Exclusive)
+	lock := lockorder.MakeUseLock(file, session)
 	v.keys.Lock(lock)
 	return lock
 }
@@ -215,7 +215,7 @@ func (v *Volume) endFinishedUses(use programUse, file protocol.FileID) {
 	if !slices.ContainsFunc(sessions, isFinished) {
 		return
 	}
-	inodeLock := makeInodeLock(file, keylock.Read) // a mutation grants its hold after applyOutcome
+	inodeLock := lockorder.MakeInodeLock(file, keylock.Read) // a mutation grants its hold after applyOutcome
 	v.keys.Lock(inodeLock)
 	defer v.keys.Unlock(inodeLock)
 	for _, id := range sessions {

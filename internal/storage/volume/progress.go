@@ -25,8 +25,6 @@ type callGeneration struct {
 type progressTracker struct {
 	current atomic.Pointer[callGeneration]
 	hasStep atomic.Bool // since the last sample
-	// slowLeaseEnd is the time, by ReadClock, until which SlowLeases applies.
-	slowLeaseEnd atomic.Int64
 
 	mu           sync.Mutex        // never held while blocking
 	older        []*callGeneration // oldest first; each had running calls at the last sample
@@ -87,44 +85,33 @@ const leaseSlowdown, leaseSlowdownTime = 6, 5 * time.Second
 
 // SlowLeases notes that a client is waiting for the server to accept its connection.
 func (v *Volume) SlowLeases() {
-	v.progress.slowLeaseEnd.Store(int64(v.ReadClock() + leaseSlowdownTime))
+	v.slowLeaseEnd.Store(int64(v.ReadClock() + leaseSlowdownTime))
 }
 
 // ageLeases runs at each tick, and returns the sessions that have just expired.
 func (v *Volume) ageLeases(tick int) []*session.Session {
-	if tick%leaseSlowdown != 0 && v.ReadClock() < time.Duration(v.progress.slowLeaseEnd.Load()) {
+	if tick%leaseSlowdown != 0 && v.ReadClock() < time.Duration(v.slowLeaseEnd.Load()) {
 		return nil
 	}
 	return v.sessions.Tick(int64(v.options.getSessionLease() / tickInterval))
 }
 
-// noteProgress follows each completed I/O step of a call that may take many seconds.
-func (v *Volume) noteProgress() { v.progress.hasStep.Store(true) }
-
 // beginWork counts the call as running until EndWork.
 func (c *Call) beginWork(tracker *progressTracker) {
-	c.progress = tracker
+	c.tracker = tracker
 	c.resumeWork()
 }
 
 // resumeWork counts the call as running again after a wait for another client.
 func (c *Call) resumeWork() {
-	if c.generation == nil && c.progress != nil {
-		c.generation = c.progress.addCall()
+	if c.generation == nil && c.tracker != nil {
+		c.generation = c.tracker.addCall()
 	}
 }
 
 // maxResumedCallCount bounds the calls that run again at once after a wait that any number
 // may share. They have given up the tokens which otherwise bound the server's threads.
 const maxResumedCallCount = 64
-
-// acquireResumeToken follows such a wait. The caller holds no name or inode lock. EndWork releases the token.
-func (v *Volume) acquireResumeToken(call *Call) {
-	if call.resumeTokens == nil {
-		v.resumeTokens <- struct{}{}
-		call.resumeTokens = v.resumeTokens
-	}
-}
 
 // EndWork stops counting the call as running. BeforeClientWait must call it,
 // since a volume whose oldest call waits for a client is not hung.
@@ -134,7 +121,18 @@ func (c *Call) EndWork() {
 		c.resumeTokens = nil
 	}
 	if c.generation != nil {
-		c.generation.runningCount.Add(-1)
+		c.generation.removeCall()
 		c.generation = nil
 	}
 }
+
+func (c *Call) acquireResumeToken(tokens chan struct{}) {
+	if c.resumeTokens == nil {
+		tokens <- struct{}{}
+		c.resumeTokens = tokens
+	}
+}
+
+func (t *progressTracker) recordStep() { t.hasStep.Store(true) }
+
+func (g *callGeneration) removeCall() { g.runningCount.Add(-1) }

@@ -23,7 +23,7 @@ func TestOnlyOldestCallsAndStepsAreProgress(t *testing.T) {
 	var blocked Call
 	blocked.beginWork(&tracker)
 	require.GreaterOrEqual(t, runOtherCallsFor(time.Minute), time.Minute-time.Second, "other calls hid a hung one")
-	tracker.hasStep.Store(true)
+	tracker.recordStep()
 	require.Equal(t, time.Second, runOtherCallsFor(time.Second), "a step is progress")
 	blocked.EndWork()
 	require.Equal(t, time.Second, runOtherCallsFor(time.Minute), "a wait for a client is no hang")

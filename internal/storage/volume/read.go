@@ -12,7 +12,7 @@ import (
 
 // Read executes a call that is neither a mutation nor a lock wait, and fills call.Reply.
 func (v *Volume) Read(call *Call) {
-	call.beginWork(&v.progress)
+	call.beginWork(v.progress)
 	defer call.EndWork()
 	defer call.enterPhase(phaseReading)
 	v.admissions.waitForOverdue()
@@ -31,7 +31,7 @@ func (v *Volume) Read(call *Call) {
 	case protocol.OpLocate:
 		err = v.locateDirectory(call)
 	case protocol.OpAwaitRecalls:
-		err = v.awaitRecalls(call)
+		err = call.awaitRecalls(v.recalls)
 	case protocol.OpTestLock:
 		err = v.testLock(call)
 	case protocol.OpGetUsage:
@@ -42,7 +42,7 @@ func (v *Volume) Read(call *Call) {
 		err = v.readTarget(call)
 		for errors.Is(err, errMustRecall) { // see lockWalkedInode
 			call.Reply.Entries = nil
-			if err = call.clientWait.nextRecall(); err == nil {
+			if err = call.runPostponedWait(); err == nil {
 				err = v.readTarget(call)
 			}
 		}
@@ -205,7 +205,7 @@ func (v *Volume) readOpenFile(call *Call, access uint32, mode keylock.Mode, read
 // checkRead takes the result of a read of file. It stops the volume if that may have missed a write, whose writeback has failed.
 func (v *Volume) checkRead(file *tree.File, readErr error) error {
 	if err := v.tree.CheckWriteback(file.ID); err != nil {
-		return v.fail(err)
+		return v.lifecycle.Fail(err)
 	}
 	return readErr
 }
@@ -214,7 +214,7 @@ func (v *Volume) readFile(call *Call) error {
 	const access = unix.R_OK | unix.X_OK
 	if call.Request.Flags&protocol.FlagPageCache != 0 && call.requireHandle(access) == nil {
 		err := v.preparePageRead(call)
-		defer v.unlockPages(call)
+		defer call.unlockPages(v.keys)
 		if err != nil {
 			return err
 		}

@@ -37,7 +37,7 @@ func (v *Volume) replaceLockWithSnapshot(call *Call, file *tree.File, lock *read
 	size := lock.getDataSize(file)
 	snapshot, err := v.copyRange(file, lock.offset, size)
 	release := func() { membuffer.Free(snapshot) }
-	if stopErr := v.checkRead(file, v.Err()); stopErr != nil || err != nil {
+	if stopErr := v.checkRead(file, v.lifecycle.Err()); stopErr != nil || err != nil {
 		release()
 		v.options.Logger.Warn("a slow client's large read delays writers of its file, since its range could not be copied",
 			"host", call.Session.Host, "size", size, "error", err, "remedy", "give the server more memory, or read in smaller calls")
@@ -59,7 +59,7 @@ func (v *Volume) copyRange(source *tree.File, offset, size uint64) ([]byte, erro
 		if count, err = source.ReadAt(data, offset+start); err == nil && count < len(data) {
 			err = unix.ESTALE // another process has truncated it
 		}
-		v.noteProgress()
+		v.progress.recordStep()
 	}
 	return buffer, err
 }

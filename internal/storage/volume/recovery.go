@@ -70,7 +70,7 @@ func (r *redo) endRecovery() error {
 		return err
 	}
 	v.options.Logger.Info("volume recovered", "sessions", len(v.sessions.List()), "redone_changes", r.redoneCount, "unfinished_intents", len(r.unfinished))
-	return v.step("recovered")
+	return v.lifecycle.RunFailpoint("recovered")
 }
 
 // replayLog gives a primary's records to r, and returns a standby's.
@@ -79,7 +79,7 @@ func (v *Volume) replayLog(r *redo) (batches []receivedBatch, err error) {
 	options.Snapshot = v.takeSnapshot
 	options.BeforeWrite = v.syncUnloggedFiles
 	options.Mirror = v.shipBatch
-	options.OnFailure = func(err error) { _ = v.fail(err) }
+	options.OnFailure = func(err error) { _ = v.lifecycle.Fail(err) }
 	v.log, err = wal.Open(options, v.restoreSnapshot, func(position wal.Position, data []byte) error {
 		// A record of the other role predates the checkpoint, which reflects it.
 		switch next, err := record.Decode(position, bytes.Clone(data)); {

@@ -179,10 +179,10 @@ func (r *redo) redoMetadata() error {
 		} else {
 			err = r.redoIntent(change)
 		}
-		if err := cmp.Or(err, v.step("redone")); err != nil {
+		if err := cmp.Or(err, v.lifecycle.RunFailpoint("redone")); err != nil {
 			return fmt.Errorf("redo the change at log position %d: %w", change.position, v.describeFailure(change.intent, err))
 		}
-		if err := cmp.Or(v.marker.advance(change.position), v.step("marker-advanced")); err != nil {
+		if err := cmp.Or(v.marker.advance(change.position), v.lifecycle.RunFailpoint("marker-advanced")); err != nil {
 			return err
 		}
 		r.redoneCount++

@@ -46,13 +46,13 @@ func (v *Volume) repeatWithoutQuotas(action func() error, err error) error {
 		return errors.Join(err, fmt.Errorf("set xattr %s of %q: %w", suspendedQuotasXattr, v.marker.path, noteErr))
 	}
 	if v.tree.SetQuotaEnforcement(flags, false) == nil {
-		if err := v.step("quotas-suspended"); err != nil {
+		if err := v.lifecycle.RunFailpoint("quotas-suspended"); err != nil {
 			return err
 		}
 		err = action()
 	}
 	if enforceErr := v.enforceQuotas(flags); enforceErr != nil {
-		return v.fail(enforceErr)
+		return v.lifecycle.Fail(enforceErr)
 	}
 	return cmp.Or(v.removeSuspendedQuotasXattr(), err)
 }

@@ -12,6 +12,7 @@ import (
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -32,7 +33,7 @@ func (p *plan) noteChanges() {
 	switch in := &p.intent; in.Op {
 	case protocol.OpRename, protocol.OpRemoveDirectory:
 		for _, file := range p.fileSet {
-			if file.Attributes.IsDirectory() && slices.Contains(p.locks, makeInodeLock(file.ID, keylock.Exclusive)) {
+			if file.Attributes.IsDirectory() && slices.Contains(p.locks, lockorder.MakeInodeLock(file.ID, keylock.Exclusive)) {
 				p.changes.directories = append(p.changes.directories, file.ID)
 				p.logRefresh(file.ID, moveFamily)
 			}
@@ -63,7 +64,7 @@ func (v *Volume) startRefreshes(call *Call, changes changeSet) (batch recall.Bat
 		batch = v.startSizeRefreshes(call, changes.resize)
 	}
 	for _, directory := range changes.directories {
-		batch = append(batch, v.recalls.Start(recall.Attributes, directory, call.findRefreshTargets(directory, moveFamily)...)...)
+		batch = append(batch, v.recalls.Start(recall.Attributes, directory, findRefreshTargets(call, directory, moveFamily)...)...)
 	}
 	return batch
 }

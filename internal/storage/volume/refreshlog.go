@@ -11,6 +11,7 @@ import (
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -77,19 +78,9 @@ func sortRefreshRecords(records []*refreshRecord) []*refreshRecord {
 
 // lockRefreshRecord orders the starts and ends of file's record.
 func (v *Volume) lockRefreshRecord(file protocol.FileID) keylock.Request {
-	lock := makeNameLock(file, "/refresh", keylock.Exclusive) // no entry has a slash in its name
+	lock := lockorder.MakeRefreshLock(file)
 	v.keys.Lock(lock)
 	return lock
-}
-
-// findRefreshTargets returns the other sessions whose kernels keep the size or, for moveFamily, the location of file.
-func (c *Call) findRefreshTargets(file protocol.FileID, family protocol.LockFamily) []uint64 {
-	if family == moveFamily {
-		return c.Account.FindOthers(file, protocol.HoldReference)
-	}
-	sessions := append(c.Account.FindOthers(file, protocol.HoldRead), c.Account.FindOthers(file, protocol.HoldWrite)...)
-	slices.Sort(sessions)
-	return slices.Compact(sessions)
 }
 
 // logRefresh precedes the execution of a change to id. It logs nothing if no other session can hold id.
@@ -99,7 +90,7 @@ func (p *plan) logRefresh(id protocol.FileID, family protocol.LockFamily) {
 	if v.refreshLog.findRecord(id) == nil {
 		file := p.findFile(id)
 		mayHaveUnknownHolder := v.holds.HasUnknownOther(p.call.Session.ID) && (file == nil || v.predatesStart(&file.Attributes))
-		if !mayHaveUnknownHolder && len(p.call.findRefreshTargets(id, family)) == 0 {
+		if !mayHaveUnknownHolder && len(findRefreshTargets(p.call, id, family)) == 0 {
 			return
 		}
 	}
@@ -169,7 +160,7 @@ func (v *Volume) repeatInheritedRefreshes(call *Call, isDuplicate bool) {
 	var inherited []*refreshRecord
 	switch request := call.Request; {
 	case changesData(request) && request.Flags&protocol.FlagPageCache == 0: // a refresh can wait for a writeback
-		if logged := v.refreshLog.findRecord(call.getChangedFile()); logged != nil && logged.isInherited.Load() {
+		if logged := v.refreshLog.findRecord(getChangedFile(call)); logged != nil && logged.isInherited.Load() {
 			inherited = append(inherited, logged)
 		}
 	case isDuplicate && (request.Op == protocol.OpRename || request.Op == protocol.OpRemoveDirectory): // its result may not name the directories
@@ -180,10 +171,20 @@ func (v *Volume) repeatInheritedRefreshes(call *Call, isDuplicate bool) {
 	var batch recall.Batch
 	for _, logged := range inherited {
 		file := logged.held.File
-		batch = append(batch, v.recalls.Start(recall.Attributes, file, call.findRefreshTargets(file, logged.held.Lock.Family)...)...)
+		batch = append(batch, v.recalls.Start(recall.Attributes, file, findRefreshTargets(call, file, logged.held.Lock.Family)...)...)
 	}
 	call.waitForRecalls(batch)
 	for _, logged := range inherited {
 		logged.isInherited.Store(false)
 	}
+}
+
+// findRefreshTargets returns the other sessions whose kernels keep the size or, for moveFamily, the location of file.
+func findRefreshTargets(call *Call, file protocol.FileID, family protocol.LockFamily) []uint64 {
+	if family == moveFamily {
+		return call.Account.FindOthers(file, protocol.HoldReference)
+	}
+	sessions := append(call.Account.FindOthers(file, protocol.HoldRead), call.Account.FindOthers(file, protocol.HoldWrite)...)
+	slices.Sort(sessions)
+	return slices.Compact(sessions)
 }

@@ -49,7 +49,7 @@ func (p *plan) planRemoval(b *binding) {
 // freeOrphan removes a hidden link for the reaper. That is logged so that redo
 // has the room which later changes took; a descriptor keeps that room until then.
 func (v *Volume) freeOrphan(file protocol.FileID) error {
-	if v.Err() != nil { // a failed call may have left the file without its hold
+	if v.lifecycle.Err() != nil { // a failed call may have left the file without its hold
 		return nil
 	}
 	kept, err := v.tree.OpenFile(file, unix.O_PATH)

@@ -43,11 +43,11 @@ func (p *plan) checkReplaySpace() error {
 	return call.postpone(func() error {
 		call.prepareReplayWait()
 		defer call.resumeWork()
-		for v.isShortOfReplaySpace(size, countsReserve) && v.waitFor(nil, time.After(replaySpacePollInterval)) {
+		for v.isShortOfReplaySpace(size, countsReserve) && v.lifecycle.WaitForSignal(nil, time.After(replaySpacePollInterval)) {
 			continue
 		}
-		v.acquireResumeToken(call)
-		return v.Err()
+		call.acquireResumeToken(v.resumeTokens)
+		return v.lifecycle.Err()
 	})
 }
 

@@ -52,7 +52,7 @@ func (w *PayloadWriter) Write(payload *Payload) error {
 	}
 	file, err := w.openTarget(payload.File)
 	if err != nil {
-		return v.fail(fmt.Errorf("open %s for a payload: %w", v.describeFile(payload.File), err))
+		return v.lifecycle.Fail(fmt.Errorf("open %s for a payload: %w", v.describeFile(payload.File), err))
 	}
 	defer file.Close()
 	err = v.retryWithoutQuotas(func() error {
@@ -60,10 +60,10 @@ func (w *PayloadWriter) Write(payload *Payload) error {
 		return err
 	})
 	if err == nil {
-		err = cmp.Or(w.written.add(file), v.step("payload-written"))
+		err = cmp.Or(w.written.add(file), v.lifecycle.RunFailpoint("payload-written"))
 	}
 	if err != nil {
-		return v.fail(err)
+		return v.lifecycle.Fail(err)
 	}
 	return nil
 }
@@ -100,28 +100,28 @@ func (w *PayloadWriter) openTarget(id protocol.FileID) (*tree.File, error) {
 func (w *PayloadWriter) waitForRecord(position wal.Position) error {
 	v := w.standby.volume
 	if position < w.appliedPosition {
-		return v.Err()
+		return v.lifecycle.Err()
 	}
 	w.standby.waitForApplier()
 	v.roleMu.Lock()
 	w.appliedPosition = v.follower.receivedPosition
 	v.roleMu.Unlock()
 	if position >= w.appliedPosition {
-		return v.fail(errors.New("a payload has arrived before the record that precedes it"))
+		return v.lifecycle.Fail(errors.New("a payload has arrived before the record that precedes it"))
 	}
 	if err := unix.Fsync(v.marker.file.FD); err != nil {
-		return v.fail(err)
+		return v.lifecycle.Fail(err)
 	}
-	return v.Err()
+	return v.lifecycle.Err()
 }
 
 // Sync makes this writer's payloads durable.
 func (w *PayloadWriter) Sync() error {
 	v := w.standby.volume
 	if err := v.syncPayloads(&w.written); err != nil {
-		return v.fail(err)
+		return v.lifecycle.Fail(err)
 	}
-	return v.Err()
+	return v.lifecycle.Err()
 }
 
 // Close releases the files that have not been synced.

@@ -132,7 +132,7 @@ func (v *Volume) takeSnapshot() ([]byte, error) {
 			return nil, err
 		}
 		indexErr = v.tree.Aliases.MoveToIndex(aliases)
-		if err := v.step("aliases-indexed"); err != nil {
+		if err := v.lifecycle.RunFailpoint("aliases-indexed"); err != nil {
 			return nil, err
 		}
 	}
@@ -146,7 +146,7 @@ func (v *Volume) encodeSnapshot() (data []byte, aliases tree.AliasState, err err
 	v.roleMu.Lock()
 	defer v.roleMu.Unlock()
 	state := snapshot{version: record.FormatVersion, sharedState: v.getSharedState(), replicaID: v.replicaID, aliases: v.tree.Aliases.GetState()}
-	if err := v.Err(); err != nil && v.follower != nil { // a change may be half applied
+	if err := v.lifecycle.Err(); err != nil && v.follower != nil { // a change may be half applied
 		return nil, aliases, err
 	} else if v.follower != nil {
 		if state.follower, err = v.follower.prepareSnapshot(); err != nil {
@@ -154,7 +154,7 @@ func (v *Volume) encodeSnapshot() (data []byte, aliases tree.AliasState, err err
 		}
 	}
 	data = codec.Append(nil, &state)
-	if err := v.step("snapshot-taken"); err != nil {
+	if err := v.lifecycle.RunFailpoint("snapshot-taken"); err != nil {
 		return nil, aliases, err
 	}
 	// This keeps the marker near the log's end. After a recovery it may also move

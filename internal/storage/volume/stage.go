@@ -143,7 +143,7 @@ func (v *Volume) removeUnusedStage(path string) error {
 			return unix.EBUSY
 		}
 	}
-	if err := v.Err(); err != nil {
+	if err := v.lifecycle.Err(); err != nil {
 		return err
 	}
 	return os.Remove(path)

@@ -71,7 +71,7 @@ func OpenStandby(options Options) (*Standby, error) {
 		v.options.Logger.Warn("this replica is stale", "error", rollbackErr, "remedy", "none, if the other replica serves; otherwise see `nelfs status`")
 	}
 	if _, err := os.Stat(marker); err == nil || rollbackErr != nil { // only a catch-up can make it current
-		if err := cmp.Or(s.markIncomplete(&v.history), v.Err()); err != nil {
+		if err := cmp.Or(s.markIncomplete(&v.history), v.lifecycle.Err()); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
 		if err := os.RemoveAll(marker); err != nil {
@@ -97,7 +97,7 @@ func (s *Standby) GetReplicaID() uint64 { return s.volume.replicaID }
 func (s *Standby) Done() <-chan struct{} { return s.volume.Done() }
 
 // Err returns why the replica stopped, or nil.
-func (s *Standby) Err() error { return s.volume.Err() }
+func (s *Standby) Err() error { return s.volume.lifecycle.Err() }
 
 // ReadClock is as for a Volume.
 func (s *Standby) ReadClock() time.Duration { return s.volume.ReadClock() }
@@ -114,7 +114,7 @@ func (s *Standby) GetClockFloor() ClockFloor { return s.volume.GetClockFloor() }
 // CanServe reports whether the copy is complete and its history contains floor, which may be zero.
 func (s *Standby) CanServe(floor protocol.Witness) bool {
 	v := s.volume
-	if s.waitForApplier(); v.Err() != nil {
+	if s.waitForApplier(); v.lifecycle.Err() != nil {
 		return false
 	}
 	v.roleMu.Lock()
@@ -151,7 +151,7 @@ func (s *Standby) Receive(ctx context.Context, batch *record.ShippedBatch, flush
 	reservation, err := v.log.Reserve(len(data), 1)
 	if err != nil {
 		s.backlog.Release(cost)
-		return v.fail(err)
+		return v.lifecycle.Fail(err)
 	}
 	position := reservation.Append(data)
 	if flushes {
@@ -169,12 +169,12 @@ func (s *Standby) runApplier() {
 	for next := range s.queue {
 		err := v.flushLog(next.position)
 		v.checkClock()
-		if v.roleMu.Lock(); err == nil && v.Err() == nil {
+		if v.roleMu.Lock(); err == nil && v.lifecycle.Err() == nil {
 			err = v.follower.applyBatch(next.receivedBatch)
 			v.checkClock()
 		}
 		if err != nil {
-			_ = v.fail(err)
+			_ = v.lifecycle.Fail(err)
 		}
 		v.roleMu.Unlock()
 		next.reservation.Release()
@@ -218,7 +218,7 @@ func (s *Standby) Settle() error {
 	if v.follower == nil {
 		return nil
 	}
-	return cmp.Or(v.Err(), v.follower.directoryTimes.restore(v))
+	return cmp.Or(v.lifecycle.Err(), v.follower.directoryTimes.restore(v))
 }
 
 // Promote consumes s, and returns the volume as Open would. The caller must know
@@ -242,14 +242,14 @@ func (s *Standby) finishFollowing() error {
 	v := s.volume
 	v.checkClock()
 	v.roleMu.Lock()
-	f, err := v.follower, v.Err()
+	f, err := v.follower, v.lifecycle.Err()
 	switch {
 	case err != nil || f == nil:
 	case !f.isComplete:
 		err = errors.New("its copy is incomplete")
 	default:
 		if err = f.finish(); err != nil {
-			err = v.fail(err)
+			err = v.lifecycle.Fail(err)
 			break
 		}
 		v.follower = nil
@@ -301,8 +301,8 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 		return nil, fmt.Errorf("export directory %q is on a file system with 128-byte inodes, which would drop the nanoseconds of the primary's times; format it with mkfs.ext4 -I 256",
 			v.options.ExportDirectory)
 	}
-	if v.checkClock(); s.CheckDirectories() != nil || v.Err() != nil {
-		return nil, v.Err()
+	if v.checkClock(); s.CheckDirectories() != nil || v.lifecycle.Err() != nil {
+		return nil, v.lifecycle.Err()
 	}
 	if err := s.checkDisposable(&adopted); err != nil {
 		return nil, err
@@ -314,7 +314,7 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 		return nil, err
 	}
 	options.DetachedPath = filepath.Join(v.options.StateDirectory, detachedDirectoryName)
-	options.OnStep = func(step string) error { return cmp.Or(v.pairing.checkClock(), v.step(step)) }
+	options.OnStep = func(step string) error { return cmp.Or(v.pairing.checkClock(), v.lifecycle.RunFailpoint(step)) }
 	options.RetryWithoutQuotas = v.retryWithoutQuotas
 	options.SourceTime, options.OwnTime = v.getPairedTimes(primary)
 	return treecopy.NewCopier(v.GetTree(), options)
@@ -392,7 +392,7 @@ func (s *Standby) setState(shared *sharedState, state followerState, checkpointC
 		v.follower.noted[0], err = v.follower.notes.list(), v.marker.advance(v.log.GetDurablePosition())
 	}
 	if err != nil {
-		err = v.fail(err)
+		err = v.lifecycle.Fail(err)
 	}
 	v.roleMu.Unlock()
 	for ; err == nil && checkpointCount > 0; checkpointCount-- {

@@ -52,7 +52,7 @@ func (s *Standby) SaveUndoRecords(ctx context.Context, reports chan<- UndoReport
 			if err := v.runUndoTask(ctx, task, reports); ctx.Err() != nil {
 				return context.Cause(ctx)
 			} else if err != nil {
-				return v.fail(fmt.Errorf("save the data that a write replaces in %s: %w", v.describeFile(task.record.file), err))
+				return v.lifecycle.Fail(fmt.Errorf("save the data that a write replaces in %s: %w", v.describeFile(task.record.file), err))
 			}
 			v.roleMu.Lock()
 			f.inPlace[task.record.getStageKey()] = task.record
@@ -73,12 +73,12 @@ func (s *Standby) SaveUndoRecords(ctx context.Context, reports chan<- UndoReport
 // runUndoTask sends a report of progress whenever reports has room for one.
 func (v *Volume) runUndoTask(ctx context.Context, task undoTask, reports chan<- UndoReport) error {
 	task.record.onProgress = func() error {
-		err := v.step("undo-image-read")
+		err := v.lifecycle.RunFailpoint("undo-image-read")
 		select {
 		case reports <- UndoReport{Position: task.position}:
 		default:
 		}
-		return cmp.Or(err, ctx.Err(), v.Err())
+		return cmp.Or(err, ctx.Err(), v.lifecycle.Err())
 	}
 	err := v.prepareInPlaceWrite(task.record, task.mode, false)
 	// A later write may have taken the reserve. This wait reports no progress, so the primary's timeout ends it.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -33,7 +34,7 @@ func (v *Volume) startWitnessWriter() {
 		v.options.Logger.Warn("cannot store the history that the accepted rollback has ended, so its disk would be served", "error", err,
 			"remedy", "erase or detach that disk")
 	}
-	v.background.Go(v.runWitnessWriter)
+	v.lifecycle.Go(v.runWitnessWriter)
 }
 
 func (v *Volume) runWitnessWriter() {
@@ -53,11 +54,11 @@ func (v *Volume) writeWitnesses() error {
 	}
 	isDirty := make(chan struct{}, 1)
 	defer close(isDirty)
-	go v.runWitnessSyncer(file, isDirty) // not in v.background, so that a slow system disk delays no handover
-	for isRunning := true; ; isRunning = v.waitFor(v.hasNewWitness, nil) {
+	go v.runWitnessSyncer(file, isDirty) // not a task of the lifecycle, so that a slow system disk delays no handover
+	for isRunning := true; ; isRunning = v.lifecycle.WaitForSignal(v.hasNewWitness, nil) {
 		seen := v.GetWitness()
 		_, err := file.WriteAt(fmt.Appendf(nil, storedWitnessFormat, v.replicaID, seen.Epoch, seen.Nonce, seen.Position, seen.Seal), 0)
-		if trigger(isDirty); err != nil || !isRunning {
+		if lifecycle.SendSignal(isDirty); err != nil || !isRunning {
 			return err
 		}
 	}
@@ -68,7 +69,7 @@ func (v *Volume) runWitnessSyncer(file *os.File, isDirty <-chan struct{}) {
 	defer file.Close()
 	for range isDirty {
 		_ = file.Sync() // a failure leaves an older witness
-		v.waitFor(nil, time.After(witnessSyncInterval))
+		v.lifecycle.WaitForSignal(nil, time.After(witnessSyncInterval))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/codec"
@@ -34,13 +35,6 @@ func (b *backlog) initialize() {
 	b.hasRecords, b.hasChanges, b.isLarge = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 }
 
-func trigger(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 // appendRecord appends a record that is not an intent. It becomes durable soon,
 // and is applied to the marks at once.
 func (v *Volume) appendRecord(reservation *wal.Reservation, data []byte, r *record.Record) wal.Position {
@@ -49,13 +43,13 @@ func (v *Volume) appendRecord(reservation *wal.Reservation, data []byte, r *reco
 	for last := b.lastPosition.Load(); last < position && !b.lastPosition.CompareAndSwap(last, position); {
 		last = b.lastPosition.Load()
 	}
-	trigger(b.hasRecords)
+	lifecycle.SendSignal(b.hasRecords)
 	if r.Effects != nil || r.FreedOrphan != (protocol.FileID{}) {
 		switch b.changeCount.Add(1) {
 		case 1:
-			trigger(b.hasChanges)
+			lifecycle.SendSignal(b.hasChanges)
 		case syncChangeCount:
-			trigger(b.isLarge)
+			lifecycle.SendSignal(b.isLarge)
 		}
 	}
 	return position
@@ -67,11 +61,11 @@ func (v *Volume) logRecord(r *record.Record, finish func(wal.Position) error) er
 	data := codec.Append(nil, r)
 	reservation, err := v.log.Reserve(len(data), 1)
 	if err != nil {
-		return v.fail(err)
+		return v.lifecycle.Fail(err)
 	}
 	if position := v.appendRecord(reservation, data, r); finish != nil {
 		if err := finish(position); err != nil {
-			return v.fail(err)
+			return v.lifecycle.Fail(err)
 		}
 	}
 	reservation.Release()
@@ -94,24 +88,14 @@ func (v *Volume) flushLog(position wal.Position) error {
 		return nil
 	}
 	if err := v.log.Flush(position); err != nil {
-		return v.fail(err)
+		return v.lifecycle.Fail(err)
 	}
 	return nil
 }
 
-// waitFor returns false if the volume stops before a trigger or a timeout. Either may be nil.
-func (v *Volume) waitFor(triggered <-chan struct{}, timeout <-chan time.Time) bool {
-	select {
-	case <-triggered:
-	case <-timeout:
-	case <-v.stopped:
-	}
-	return v.Err() == nil
-}
-
 func (v *Volume) runFlusher() {
-	for v.waitFor(v.backlog.hasRecords, nil) {
-		if position := v.backlog.lastPosition.Load(); v.waitFor(v.backlog.hasPayloads, time.After(v.options.FlushDelay)) {
+	for v.lifecycle.WaitForSignal(v.backlog.hasRecords, nil) {
+		if position := v.backlog.lastPosition.Load(); v.lifecycle.WaitForSignal(v.backlog.hasPayloads, time.After(v.options.FlushDelay)) {
 			_ = v.flushLog(position) // an error has stopped the volume
 		}
 	}
@@ -119,11 +103,11 @@ func (v *Volume) runFlusher() {
 
 func (v *Volume) runSyncer() {
 	b := &v.backlog
-	for v.waitFor(b.hasChanges, nil) && v.waitFor(b.isLarge, time.After(v.options.SyncInterval)) {
+	for v.lifecycle.WaitForSignal(b.hasChanges, nil) && v.lifecycle.WaitForSignal(b.isLarge, time.After(v.options.SyncInterval)) {
 		b.changeCount.Store(0)
 		position := b.lastPosition.Load()
 		if err := v.syncTree(); err != nil {
-			_ = v.fail(err)
+			_ = v.lifecycle.Fail(err)
 			return
 		}
 		_ = v.logRecord(&record.Record{SyncedPosition: position}, nil) // an error has stopped the volume
@@ -131,8 +115,8 @@ func (v *Volume) runSyncer() {
 }
 
 func (v *Volume) syncTree() error {
-	if err := v.step("tree-syncing"); err != nil {
+	if err := v.lifecycle.RunFailpoint("tree-syncing"); err != nil {
 		return err
 	}
-	return cmp.Or(v.tree.Sync(v.marker.file), v.step("tree-synced"))
+	return cmp.Or(v.tree.Sync(v.marker.file), v.lifecycle.RunFailpoint("tree-synced"))
 }

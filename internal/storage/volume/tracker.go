@@ -105,7 +105,7 @@ func (v *Volume) waitForCopy(call *Call) {
 		select {
 		case <-time.After(delay):
 		case <-t.stopped:
-		case <-v.stopped:
+		case <-v.lifecycle.Done():
 		}
 	}
 }

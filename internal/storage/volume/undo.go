@@ -132,7 +132,7 @@ func (v *Volume) removeUndoRecord(u *undoRecord) error {
 		defer image.Close()
 	}
 	if err := os.Remove(v.getUndoPath(u)); err != nil {
-		return v.fail(err)
+		return v.lifecycle.Fail(err)
 	}
 	return v.syncStageDirectory("undo-removed")
 }
@@ -143,10 +143,10 @@ func (v *Volume) syncStageDirectory(step string) error {
 		err = errors.Join(directory.Sync(), directory.Close())
 	}
 	if err == nil {
-		err = v.step(step)
+		err = v.lifecycle.RunFailpoint(step)
 	}
 	if err != nil {
-		return v.fail(err)
+		return v.lifecycle.Fail(err)
 	}
 	return nil
 }
@@ -155,7 +155,7 @@ func (v *Volume) syncStageDirectory(step string) error {
 func (v *Volume) settleUndoRecord(u *undoRecord, hasSucceeded bool) error {
 	if !hasSucceeded {
 		if err := v.undoWrite(u); err != nil && !errors.Is(err, unix.ESTALE) { // or else it was freed
-			return v.fail(fmt.Errorf("undo a write to inode %d: %w", u.file.Inode, addRedoRemedy(err)))
+			return v.lifecycle.Fail(fmt.Errorf("undo a write to inode %d: %w", u.file.Inode, addRedoRemedy(err)))
 		}
 	}
 	return v.removeUndoRecord(u)
@@ -264,7 +264,7 @@ func (v *Volume) restoreReplacedData(u *undoRecord, file *tree.File) (gaps []tre
 		if err != nil {
 			return nil, err
 		}
-		v.noteProgress()
+		v.progress.recordStep()
 		offset = saved.Offset + uint64(len(saved.Data))
 	}
 	return gaps, nil

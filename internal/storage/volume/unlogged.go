@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -57,7 +58,7 @@ func (v *Volume) extendRun(in *record.Intent, end *record.Record) {
 		return
 	}
 	if v.unlogged.size.Add(in.Length) > earlyFlushSize {
-		trigger(v.backlog.hasPayloads)
+		lifecycle.SendSignal(v.backlog.hasPayloads)
 	}
 	if mirror := v.mirror.Load(); mirror != nil {
 		(*mirror).ShipPayload(Payload{in.File, in.Offset, in.Data, in.Run.LoggedPosition})
@@ -127,5 +128,5 @@ func (v *Volume) syncPayloads(written *unloggedFiles) error {
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("sync a written file: %w", err)
 	}
-	return v.step("payloads-synced")
+	return v.lifecycle.RunFailpoint("payloads-synced")
 }

@@ -21,6 +21,7 @@ import (
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -39,6 +40,7 @@ var errClosed = errors.New("the volume is closed")
 // Volume is an exported tree with its log, sessions, locks and orphans.
 type Volume struct {
 	options   Options
+	lifecycle *lifecycle.State
 	startTime protocol.Timestamp
 	stateLock *os.File
 	tree      *tree.Tree
@@ -51,17 +53,18 @@ type Volume struct {
 
 	sessions      *session.Table
 	fileLocks     *filelock.Table
-	keys          keylock.Table
+	keys          *keylock.Table
 	directories   directoryCache
 	listings      *readdir.Lister // nil until start
 	admissions    admissionGate
 	inPlace       inPlaceTable
-	progress      progressTracker
+	progress      *progressTracker
+	slowLeaseEnd  atomic.Int64  // until when, by ReadClock, SlowLeases applies
 	resumeTokens  chan struct{} // see maxResumedCallCount
 	orphans       *orphan.Directory
 	reaper        *orphan.Reaper
 	holds         *hold.Table
-	recalls       recall.Table
+	recalls       *recall.Table
 	programUses   programUseTable
 	clock         fileClock
 	stampOrder    stampOrder
@@ -84,11 +87,6 @@ type Volume struct {
 	// roleMu orders snapshots with changes of role, and guards follower, which is nil on a primary.
 	roleMu   sync.Mutex
 	follower *follower
-
-	background sync.WaitGroup
-	stopOnce   sync.Once
-	stopped    chan struct{}
-	stopCause  error // written before stopped is closed
 }
 
 // Open recovers the volume. It can serve calls as soon as Open returns.
@@ -119,7 +117,9 @@ func Open(options Options) (*Volume, error) {
 // load recovers a replica in either role. isNewStandby gives the role of one that has no checkpoint yet.
 func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	options.setDefaults()
-	v := &Volume{options: options, sessions: session.NewTable(), fileLocks: filelock.NewTable(), stopped: make(chan struct{})}
+	v := &Volume{options: options, progress: new(progressTracker), keys: new(keylock.Table), recalls: new(recall.Table), sessions: session.NewTable(), fileLocks: filelock.NewTable()}
+	// Calls may be waiting for the room in the log that a failed one has reserved.
+	v.lifecycle = lifecycle.NewState(func(cause error) { v.log.Fail(cause) }, options.OnStep)
 	v.admissions.initialize(options.Clock)
 	v.marks.initialize()
 	v.resumeTokens = make(chan struct{}, maxResumedCallCount)
@@ -160,7 +160,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 
 func (v *Volume) openOrphans() (err error) {
 	if v.orphans, err = orphan.OpenDirectory(filepath.Join(v.options.StateDirectory, orphanDirectoryName)); err == nil {
-		v.reaper = orphan.NewReaper(v.orphans, &v.keys, v.freeOrphan)
+		v.reaper = orphan.NewReaper(v.orphans, v.keys, v.freeOrphan)
 		v.holds = v.reaper.Holds
 	}
 	return err
@@ -184,16 +184,16 @@ func (v *Volume) start() (err error) {
 	replayingVolumes.Store(v, nil)
 	v.listings = v.newLister()
 	v.isServing = true
-	v.background.Go(v.runTicks)
-	v.background.Go(v.runFlusher)
-	v.background.Go(v.runSyncer)
-	v.background.Go(v.runOwnerSweeper)
+	v.lifecycle.Go(v.runTicks)
+	v.lifecycle.Go(v.runFlusher)
+	v.lifecycle.Go(v.runSyncer)
+	v.lifecycle.Go(v.runOwnerSweeper)
 	if v.options.WitnessPath != "" {
 		v.startWitnessWriter()
 	}
-	v.background.Go(func() {
-		if err := v.reaper.Run(v.stopped); err != nil {
-			_ = v.fail(err)
+	v.lifecycle.Go(func() {
+		if err := v.reaper.Run(v.lifecycle.Done()); err != nil {
+			_ = v.lifecycle.Fail(err)
 		}
 	})
 	return nil
@@ -202,12 +202,12 @@ func (v *Volume) start() (err error) {
 // Close leaves the tree complete by itself. No call may be running. Sessions stay
 // in the log, so that their clients resume after a restart.
 func (v *Volume) Close() (err error) {
-	v.stop(errClosed)
-	v.background.Wait()
+	v.lifecycle.Stop(errClosed)
+	v.lifecycle.WaitForTasks()
 	replayingVolumes.Delete(v)
 	v.monitor.inspections.Lock()
 	defer v.monitor.inspections.Unlock()
-	if v.isServing && errors.Is(v.stopCause, errClosed) {
+	if v.isServing && errors.Is(v.lifecycle.Err(), errClosed) {
 		v.isServing = false
 		v.expireMarks(math.MaxUint64)
 		err = v.log.Checkpoint()
@@ -234,33 +234,11 @@ func (v *Volume) Close() (err error) {
 }
 
 // Done is closed once the volume has failed or is closed.
-func (v *Volume) Done() <-chan struct{} { return v.stopped }
+func (v *Volume) Done() <-chan struct{} { return v.lifecycle.Done() }
 
 // Err returns why the volume stopped, or nil. A reply may be sent only if Err
 // is nil after it was computed: a failed mutation unlocks a half-done step.
-func (v *Volume) Err() error {
-	select {
-	case <-v.stopped:
-		return v.stopCause
-	default:
-		return nil
-	}
-}
-
-// fail stops the volume, whose memory may no longer match its disk, and returns
-// the cause. A failed flush is never retried; only recovery can continue.
-func (v *Volume) fail(cause error) error {
-	v.stop(fmt.Errorf("the volume has stopped: %w; repair the cause and restart the server", cause))
-	v.log.Fail(v.stopCause) // calls may be waiting for the room that a failed one has reserved
-	return v.stopCause
-}
-
-func (v *Volume) stop(cause error) {
-	v.stopOnce.Do(func() {
-		v.stopCause = cause
-		close(v.stopped)
-	})
-}
+func (v *Volume) Err() error { return v.lifecycle.Err() }
 
 // ReadClock returns the clock that deadlines refer to.
 func (v *Volume) ReadClock() time.Duration { return v.options.Clock() }
@@ -275,7 +253,7 @@ func (v *Volume) runTicks() {
 	previousPosition := v.log.GetDurablePosition()
 	for tick := 1; ; tick++ {
 		select {
-		case <-v.stopped:
+		case <-v.lifecycle.Done():
 			return
 		case <-ticker.C:
 		}
@@ -287,7 +265,7 @@ func (v *Volume) runTicks() {
 			v.monitor.expiryCount.Add(1)
 			v.options.Logger.Warn("session lease expired", "host", expired.Host, "mount", expired.MountName,
 				"remedy", "none, if that host is off; otherwise restart its programs that had locks")
-			v.background.Go(func() {
+			v.lifecycle.Go(func() {
 				_ = v.EndSession(expired) // an error has stopped the volume
 				expired.Disconnect()
 			})
@@ -307,12 +285,4 @@ func (v *Volume) runTicks() {
 			v.sweepStages()
 		}
 	}
-}
-
-// step reports a crash point to tests.
-func (v *Volume) step(name string) error {
-	if v.options.OnStep == nil {
-		return nil
-	}
-	return v.options.OnStep(name)
 }

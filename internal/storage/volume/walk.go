@@ -8,18 +8,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
-
-func makeInodeLock(file protocol.FileID, mode keylock.Mode) keylock.Request {
-	return keylock.Request{Key: keylock.Key{Inode: file.Inode}, Mode: mode}
-}
-
-func makeNameLock(parent protocol.FileID, name string, mode keylock.Mode) keylock.Request {
-	return keylock.Request{Key: keylock.Key{Inode: parent.Inode, Name: name}, Mode: mode}
-}
 
 // checkName refuses a component that could leave its directory.
 func checkName(name string) error {
@@ -63,7 +56,7 @@ func (v *Volume) isRemoved(file *tree.File) bool {
 func (v *Volume) walk(call *Call, base *tree.File, path string, visit func(file *tree.File, isLast bool) error) error {
 	var current *tree.File // nil while it is base, which the caller closes
 	defer func() { current.Close() }()
-	if call.Request.Op.IsMutation() && !call.pass.isRunning { // checkWalkedFile needs every component
+	if call.Request.Op.IsMutation() && !call.isCheckingDroppedIDs() { // checkWalkedFile needs every component
 		current, path = v.openKnownPrefix(base, path)
 		if path == "" {
 			return visit(current, true)
@@ -103,11 +96,11 @@ func (v *Volume) lockWalkedInode(call *Call, file protocol.FileID) (keylock.Requ
 		return v.lockInode(call, file, keylock.Read)
 	}
 	return keylock.Request{}, call.postpone(func() error {
-		call.goroutineThread.Release()
+		call.releaseThread()
 		lock, err := v.lockInode(call, file, keylock.Read)
 		if err == nil {
 			v.keys.Unlock(lock)
-			v.acquireResumeToken(call)
+			call.acquireResumeToken(v.resumeTokens)
 		}
 		return err
 	})
@@ -117,7 +110,7 @@ func (v *Volume) visitChild(call *Call, directory *tree.File, name string, isLas
 	if err := checkName(name); err != nil {
 		return nil, err
 	}
-	nameLock := makeNameLock(directory.ID, name, keylock.Read)
+	nameLock := lockorder.MakeNameLock(directory.ID, name, keylock.Read)
 	v.keys.Lock(nameLock)
 	defer v.keys.Unlock(nameLock)
 	generation := v.watch.GetGeneration()

@@ -14,6 +14,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -85,7 +86,7 @@ func TestWaitsForAReplayTakeNoThreads(t *testing.T) {
 func TestWaitsForALargeWriteTakeFewThreads(t *testing.T) {
 	v := openTestVolume(t)
 	file := createEmptyFile(t, v)
-	lock := makeInodeLock(file, keylock.Exclusive)
+	lock := lockorder.MakeInodeLock(file, keylock.Exclusive)
 	v.keys.Lock(lock)
 	v.inPlace.files.Store(file, nil)
 	requireBoundedThreads(t, v, func() {

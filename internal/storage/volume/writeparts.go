@@ -42,8 +42,8 @@ func (v *Volume) receiveParts(call *Call, file protocol.FileID, length uint64, a
 	for receivedSize := uint64(0); err == nil && receivedSize < length; {
 		waitStart := time.Now()
 		select {
-		case <-v.stopped:
-			return v.Err()
+		case <-v.lifecycle.Done():
+			return v.lifecycle.Err()
 		case <-timeout.C:
 			return unix.ESTALE
 		case part := <-r.parts:
@@ -102,14 +102,14 @@ func (p *plan) yieldWriteLock() error {
 	}
 	call.clientWait.writeBuffer = buffer
 	return call.postpone(func() error {
-		v.unlockPages(call)
+		call.unlockPages(v.keys)
 		call.clientWait.deadline = time.Time{} // the transfer is no wait for another client
 		return v.receiveParts(call, file, uint64(len(buffer)), func(part *protocol.Request, _ uint64, _ time.Duration) error {
 			if v.admissions.isLate(call) {
 				return unix.ESTALE
 			}
 			copy(buffer[part.Offset:], part.Data)
-			v.noteProgress()
+			v.progress.recordStep()
 			return nil
 		})
 	})
