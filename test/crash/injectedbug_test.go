@@ -96,7 +96,7 @@ var diskFaultBugs = []injectedBug{
 	{"partial append is kept", "e.Offset >= e.PriorSize && e.undoExtension() == nil", "false"},
 	{"orphans have no reserve", "&& d.shrinkReserve()", "&& false"},
 	{"recovery writes one checkpoint", "for range 2 {\n\t\tif err := v.log.Checkpoint()", "for range 1 {\n\t\tif err := v.log.Checkpoint()"},
-	{"failed volume leaves its log running", "v.log.Fail(v.stopCause)", ""},
+	{"failed volume leaves its log running", "v.log.Fail(cause)", ""},
 	{"witness is ignored", "v.checkWitness(host, hello.Witness)", "v.checkWitness(host, protocol.Witness{})"},
 }
 

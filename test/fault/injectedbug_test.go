@@ -74,7 +74,7 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
 	},
 	"the deadline is ignored": {
-		"g.clock() > call.getDeadline() || ", "",
+		"g.clock() > call.GetDeadline() || ", "",
 		map[string]string{"TestUnreachableServer/requests-lost": "took effect after it had failed"},
 	},
 	"queued calls wait in turn": {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -23,18 +24,18 @@ type admissionGate struct {
 
 	mu       spin.Mutex
 	hasLeft  sync.Cond
-	admitted map[*Call]struct{}
+	admitted map[*fscall.Call]struct{}
 }
 
 func (g *admissionGate) initialize(clock func() time.Duration) {
-	g.clock, g.hasLeft.L, g.admitted = clock, &g.mu, map[*Call]struct{}{}
+	g.clock, g.hasLeft.L, g.admitted = clock, &g.mu, map[*fscall.Call]struct{}{}
 	g.earliest.Store(math.MaxInt64)
 }
 
 // admit registers a mutation that has its locks, and returns false if it is
 // late. The caller must call leave in either case.
-func (g *admissionGate) admit(call *Call) bool {
-	call.resumeWork()
+func (g *admissionGate) admit(call *fscall.Call) bool {
+	call.ResumeWork()
 	g.mu.Lock()
 	g.admitted[call] = struct{}{}
 	g.earliest.Store(min(g.earliest.Load(), getOverdueTime(call)))
@@ -43,13 +44,8 @@ func (g *admissionGate) admit(call *Call) bool {
 	return !g.isLate(call)
 }
 
-// getDeadline returns the time after which the call's client may report it as failed.
-func (c *Call) getDeadline() time.Duration {
-	return c.Session.GetDeadline(c.Request.Sequence, c.Request.Deadline)
-}
-
 // ExtendDeadlines applies the deadline of a ping to the mutations that its client sent before it.
-func (v *Volume) ExtendDeadlines(ping *Call) {
+func (v *Volume) ExtendDeadlines(ping *fscall.Call) {
 	if ping.Request.Deadline == 0 {
 		return
 	}
@@ -59,11 +55,11 @@ func (v *Volume) ExtendDeadlines(ping *Call) {
 	v.admissions.hasLeft.Broadcast() // a mutation may no longer be overdue
 }
 
-func (g *admissionGate) isLate(call *Call) bool {
-	return g.clock() > call.getDeadline() || !call.isCurrent()
+func (g *admissionGate) isLate(call *fscall.Call) bool {
+	return g.clock() > call.GetDeadline() || !call.IsCurrent()
 }
 
-func (g *admissionGate) leave(call *Call) {
+func (g *admissionGate) leave(call *fscall.Call) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.admitted, call)
@@ -97,9 +93,9 @@ func (g *admissionGate) waitForOverdue() {
 }
 
 // getOverdueTime returns the time from which the running call blocks all new ones.
-func getOverdueTime(call *Call) int64 {
-	if changesData(call.Request) && call.Request.Op != protocol.OpCreate {
+func getOverdueTime(call *fscall.Call) int64 {
+	if fscall.ChangesData(call.Request) && call.Request.Op != protocol.OpCreate {
 		return math.MaxInt64
 	}
-	return int64(call.getDeadline())
+	return int64(call.GetDeadline())
 }

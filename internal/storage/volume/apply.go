@@ -9,6 +9,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/sys/metrics"
@@ -45,7 +46,7 @@ type executionDriver interface {
 	openFile(id protocol.FileID, flags int) (*tree.File, error)
 	// stampDirectory returns the mtime of a directory that the intent has changed.
 	stampDirectory(directory *tree.File) (protocol.Timestamp, error)
-	// runAsUser runs the system call with the intent's credentials.
+	// RunAsUser runs the system call with the intent's credentials.
 	runAsUser(action func() error) error
 	// linkOrphan gives file its hidden link.
 	linkOrphan(file *tree.File) error
@@ -95,7 +96,7 @@ func (v *Volume) runAllocating(credentials protocol.Credentials, action func() e
 }
 
 // hasFreedSpace reports whether err is a full disk that may since have room.
-func (v *Volume) hasFreedSpace(call *Call, err error) bool {
+func (v *Volume) hasFreedSpace(call *fscall.Call, err error) bool {
 	return isDiskFull(err) && v.reaper.WaitForSpace(metrics.ReadClock()-call.Arrival)
 }
 
@@ -193,7 +194,7 @@ func (e *execution) restorePriorTime() error {
 
 // makeRecord returns the outcome without what must be read from the tree.
 func (e *execution) makeRecord(callErr error) *record.Record {
-	end := &record.Record{ID: e.id, Outcome: &session.Result{Errno: toErrno(callErr), Offset: e.Offset, Count: e.count}, Effects: &record.Effects{}}
+	end := &record.Record{ID: e.id, Outcome: &session.Result{Errno: fscall.GetErrno(callErr), Offset: e.Offset, Count: e.count}, Effects: &record.Effects{}}
 	end.Mark = e.makeMark(end)
 	return end
 }

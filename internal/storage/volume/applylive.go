@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -15,7 +16,7 @@ import (
 // liveExecution applies the intent of a running call, beside other calls.
 type liveExecution struct {
 	execution
-	call        *Call
+	call        *fscall.Call
 	isEarly     bool // an earlyCreation, which has begun the change to its directory
 	isReordered bool // a directory got another mtime than the intent's
 	// isExemptFromLimits is set by repeatReplayedWrite, which has the exclusive use of the free space.
@@ -26,7 +27,7 @@ type liveExecution struct {
 func newLiveExecution(p *plan, isEarly bool) *liveExecution {
 	e := &liveExecution{call: p.call, isEarly: isEarly}
 	e.execution = execution{
-		driver: e, volume: p.volume, id: p.call.getRequestID(), Intent: &p.intent,
+		driver: e, volume: p.volume, id: p.call.GetRequestID(), Intent: &p.intent,
 		target: p.created, hasAssignedID: p.created != nil, fileSet: p.takeFiles(),
 	}
 	return e

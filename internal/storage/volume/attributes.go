@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -44,7 +45,7 @@ func prepareSetAttributes(p *plan) error {
 		p.intent.Durability = record.DurableBySync
 	}
 	// The system call decides. These checks add the IDs that the database dropped.
-	err = p.call.checkAsUser(func() error {
+	err = p.call.CheckAsUser(func() error {
 		switch change.Mask {
 		case protocol.ChangeMode, protocol.ChangeOwner:
 			return nil
@@ -55,7 +56,7 @@ func prepareSetAttributes(p *plan) error {
 			return file.CheckAccess(unix.W_OK)
 		case protocol.ChangeTimes:
 			isTouch := change.AccessTime.Nanoseconds == unix.UTIME_NOW && change.ModifyTime.Nanoseconds == unix.UTIME_NOW
-			if !isTouch || file.Attributes.UID == p.call.user.Granted.UID {
+			if !isTouch || file.Attributes.UID == p.call.User.Granted.UID {
 				return nil
 			}
 			return file.CheckAccess(unix.W_OK)
@@ -124,7 +125,7 @@ func prepareChangeXattr(p *plan) error {
 			return err
 		}
 	}
-	return p.call.checkAsUser(func() error {
+	return p.call.CheckAsUser(func() error {
 		if fileType := file.Attributes.GetType(); strings.HasPrefix(in.XattrName, "user.") && (fileType == unix.S_IFREG || fileType == unix.S_IFDIR) {
 			// EPERM, for an immutable file or a sticky directory, is left to the system call.
 			if err := file.CheckAccess(unix.W_OK); errors.Is(err, unix.EACCES) && (fileType == unix.S_IFREG || file.Attributes.Mode&unix.S_ISVTX == 0) {
@@ -138,7 +139,7 @@ func prepareChangeXattr(p *plan) error {
 // hasXattr gives an error if the disk cannot tell. An invalid name is absent.
 func hasXattr(path, name string) (bool, error) {
 	_, err := unix.Getxattr(path, name, nil)
-	if err != nil && slices.Contains(deterministicErrnos, toErrno(err)) {
+	if err != nil && slices.Contains(deterministicErrnos, fscall.GetErrno(err)) {
 		return false, nil
 	}
 	return err == nil, err

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -48,14 +49,14 @@ func BenchmarkOneSession(b *testing.B) {
 	paths := createDeepFiles(b, v)
 	connection, err := v.Connect("host", &protocol.Hello{MountName: "mount", Attempt: 1}, silentPeer{})
 	require.NoError(b, err)
-	user := User{User: identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000}}}
-	resolveUser := func(*protocol.Request) (User, error) { return user, nil }
+	user := fscall.User{User: identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000}}}
+	resolveUser := func(*protocol.Request) (fscall.User, error) { return user, nil }
 	runParallel(b, func(iterations *testing.PB) {
 		var thread identity.Thread
 		defer thread.Release()
 		popularity := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 1, uint64(len(paths)-1))
 		for iterations.Next() {
-			call := NewCall()
+			call := fscall.NewCall()
 			call.Connection, call.ResolveUser = connection, resolveUser
 			call.Request.Op, call.Request.Target.Path = protocol.OpLookup, paths[popularity.Uint64()]
 			call.UseThread(&thread)
@@ -118,7 +119,7 @@ func BenchmarkCreateAndRename(b *testing.B) {
 // BenchmarkSerialCalls reports the median time of each call in the life of a file.
 // TMPDIR chooses the disk, and so the cost of a flush.
 func BenchmarkSerialCalls(b *testing.B) {
-	var user User
+	var user fscall.User
 	user.Granted = protocol.Credentials{UID: 1000, GID: 1000, Groups: []uint32{1001, 1002, 1003}}
 	b.Run("shared-thread", func(b *testing.B) { measureSerialCalls(b, user, false) })
 	b.Run("own-thread", func(b *testing.B) { measureSerialCalls(b, user, true) })
@@ -126,7 +127,7 @@ func BenchmarkSerialCalls(b *testing.B) {
 	b.Run("dropped-group", func(b *testing.B) { measureSerialCalls(b, user, true) })
 }
 
-func measureSerialCalls(b *testing.B, user User, hasOwnThread bool) {
+func measureSerialCalls(b *testing.B, user fscall.User, hasOwnThread bool) {
 	v := openTestVolume(b, enableWatch)
 	if hasOwnThread {
 		v.useThread()

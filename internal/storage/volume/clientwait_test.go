@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -14,10 +15,11 @@ import (
 type recallRecorder chan *protocol.Recall
 
 func (r recallRecorder) SendRecall(recall *protocol.Recall) { r <- recall }
-func (recallRecorder) Disconnect()                          {}
+
+func (recallRecorder) Disconnect() {}
 
 // createHeldFile returns a file of user 1000, and a client that holds it as kinds.
-func (v *testVolume) createHeldFile(kinds protocol.HoldSet) (protocol.Location, *Connection, recallRecorder) {
+func (v *testVolume) createHeldFile(kinds protocol.HoldSet) (protocol.Location, *fscall.Connection, recallRecorder) {
 	reply := v.connect()(protocol.Request{Op: protocol.OpCreate, Target: protocol.Location{Path: "file"}, OpenFlags: unix.O_CREAT, Mode: 0o644})
 	require.NoError(v.t, reply.GetError())
 	recalls := make(recallRecorder, 16)
@@ -49,7 +51,7 @@ func TestRetransmissionWaitsForRecalls(t *testing.T) {
 	transmit := func(whileWaiting func()) {
 		request, hasWaited := newTruncation(target), false
 		request.Sequence, request.Deadline = 1, math.MaxInt64
-		call := &Call{Connection: writer, Request: &request, ResolveUser: func(*protocol.Request) (User, error) { return User{}, nil }}
+		call := &fscall.Call{Connection: writer, Request: &request, ResolveUser: func(*protocol.Request) (fscall.User, error) { return fscall.User{}, nil }}
 		call.BeforeClientWait = func() {
 			hasWaited = true
 			whileWaiting()

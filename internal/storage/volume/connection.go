@@ -6,27 +6,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"nelmark.example/nelfs/internal/state/hold"
-	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
-
-// Connection is one client connection's place in the volume.
-type Connection struct {
-	Session *session.Session
-	Account *hold.Account
-	Recalls *recall.Client
-	// LostPosition and Replay are for the Welcome.
-	LostPosition uint64
-	Replay       protocol.ReplayState
-	attempt      uint64
-	// failedReplays are the files for which an OpReplay of this connection has failed. The mount's lock guards it.
-	failedReplays []protocol.FileID
-}
 
 // Peer is the other end of a Connection. Its methods must not block.
 type Peer interface {
@@ -36,7 +22,7 @@ type Peer interface {
 
 // Connect resumes the session of hello's instance, or starts one and ends that
 // of the mount's previous instance. The caller must close the Account.
-func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connection, error) {
+func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*fscall.Connection, error) {
 	if err := v.checkNamespacePath(hello); err != nil {
 		return nil, err
 	}
@@ -91,8 +77,8 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*Connec
 	if !hello.HasPages {
 		recalls.MarkPagesDropped()
 	}
-	return &Connection{
-		Session: current, Account: account, Recalls: recalls, attempt: hello.Attempt,
+	return &fscall.Connection{
+		Session: current, Account: account, Recalls: recalls, Attempt: hello.Attempt,
 		LostPosition: lostPosition, Replay: replay,
 	}, nil
 }
@@ -127,10 +113,10 @@ func (v *Volume) checkNamespacePath(hello *protocol.Hello) error {
 }
 
 // StartRecalls follows the replay that a connection's Welcome required. Until then its client reads nothing but the replay's replies.
-func (v *Volume) StartRecalls(connection *Connection, peer Peer) {
+func (v *Volume) StartRecalls(connection *fscall.Connection, peer Peer) {
 	holder := connection.Session
 	defer v.keys.Unlock(v.lockMount(holder.Host, holder.MountName))
-	if connection.isCurrent() {
+	if connection.IsCurrent() {
 		connection.Recalls.Connect(v.newRecallSender(peer))
 	}
 }
@@ -165,7 +151,7 @@ func (v *Volume) endSessionLocked(ended *session.Session) error {
 
 // Reassert adds holds that the client had on an earlier connection, and tells
 // it which of those files have been resized or lost their last name meanwhile.
-func (v *Volume) Reassert(connection *Connection, holds []protocol.Hold) {
+func (v *Volume) Reassert(connection *fscall.Connection, holds []protocol.Hold) {
 	var orphans []protocol.FileID
 	for index, held := range holds {
 		if connection.Account.IsFull() {

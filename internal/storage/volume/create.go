@@ -7,6 +7,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -38,7 +39,7 @@ func prepareCreate(p *plan) error {
 		p.setFile(b.child)
 		return p.prepareOpen(b.child, b.checkSearch)
 	case request.OpenFlags&unix.O_CREAT == 0:
-		return p.call.checkAsUser(b.checkPresent)
+		return p.call.CheckAsUser(b.checkPresent)
 	}
 	// The file is made now, without a name, so that the intent has its ID.
 	create := func() (err error) {
@@ -58,20 +59,20 @@ func prepareCreate(p *plan) error {
 // prepareOpen handles an OpCreate whose file exists: it is a truncation, or no change.
 func (p *plan) prepareOpen(file *tree.File, checkSearch func() error) error {
 	request := p.call.Request
-	err := p.call.checkAsUser(func() error {
+	err := p.call.CheckAsUser(func() error {
 		if err := checkSearch(); err != nil {
 			return err
 		}
 		if fileType := file.Attributes.GetType(); fileType != unix.S_IFREG && fileType != unix.S_IFDIR {
 			return unix.ESTALE // the client's kernel walks again, and handles the file itself
 		}
-		return checkOpen(request, file)
+		return fscall.CheckOpen(request, file)
 	})
 	if err != nil {
 		return err
 	}
 	isTruncating := request.OpenFlags&unix.O_TRUNC != 0
-	if isTruncating || getOpenAccess(request)&unix.W_OK != 0 {
+	if isTruncating || fscall.GetOpenAccess(request)&unix.W_OK != 0 {
 		err = p.checkNotExecuted(file.ID, p.volume.findUsers)
 	}
 	if err != nil {
@@ -96,7 +97,7 @@ func (p *plan) prepareNewFile(check, create func() error) error {
 	}
 	p.isShortOfInodes = usage.FileCount != 0 && usage.FreeFileCount < minRedoInodeCount
 	p.intent.Mode, p.intent.Umask = p.call.Request.Mode, p.call.Request.Umask&0o777
-	return p.call.runAsUser(func(isFinal bool) error {
+	return p.call.RunAsUser(func(isFinal bool) error {
 		if err := check(); err != nil || !isFinal || create == nil {
 			return err
 		}
@@ -176,10 +177,10 @@ func prepareLink(p *plan) error {
 	}
 	p.intent.Entry = b.getEntryName()
 	p.setFile(file)
-	if err := p.call.checkAsUser(b.checkCreation); err != nil {
+	if err := p.call.CheckAsUser(b.checkCreation); err != nil {
 		return err
 	}
-	if err := p.call.checkLinkSource(file); err != nil {
+	if err := p.call.CheckLinkSource(file); err != nil {
 		return err
 	}
 	if file.Attributes.LinkCount == 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -15,7 +16,8 @@ import (
 // noticeRecorder is a Detacher that always has room.
 type noticeRecorder chan *protocol.Reply
 
-func (noticeRecorder) ReserveWait(*Call) bool              { return true }
+func (noticeRecorder) ReserveWait(*fscall.Call) bool { return true }
+
 func (r noticeRecorder) SendNotice(notice *protocol.Reply) { r <- notice }
 
 func TestWaitForAReplayIsCredited(t *testing.T) {
@@ -25,9 +27,9 @@ func TestWaitForAReplayIsCredited(t *testing.T) {
 	v.marks.replayRecord(math.MaxInt64, &record.Record{Mark: &record.Mark{File: file, Session: writer}})
 	v.marks.awaitReplays()
 	v.hasReplays.Store(true)
-	call := &Call{Request: &protocol.Request{Op: protocol.OpLookup}, BeforeClientWait: func() {}, Detacher: notices}
+	call := &fscall.Call{Request: &protocol.Request{Op: protocol.OpLookup}, BeforeClientWait: func() {}, Detacher: notices}
 	call.UseThread(new(identity.Thread))
-	call.beginWork(v.progress)
+	call.BeginWork(v.progress)
 	defer call.EndWork()
 	go func() { result <- v.waitForReplay(call, file) }()
 	notice := <-notices

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -27,7 +28,7 @@ const maxReplayWait = defaultReplayTimeout + 2*time.Second
 
 // lockInode locks a file for a call that reads it. Without an error, the caller
 // must unlock the result.
-func (v *Volume) lockInode(call *Call, file protocol.FileID, mode keylock.Mode) (keylock.Request, error) {
+func (v *Volume) lockInode(call *fscall.Call, file protocol.FileID, mode keylock.Mode) (keylock.Request, error) {
 	lock := lockorder.MakeInodeLock(file, mode)
 	v.inPlace.prepareToLock(call, file)
 	if err := v.waitForReplay(call, file); err != nil {
@@ -51,7 +52,7 @@ func (v *Volume) flushForReader(file protocol.FileID) error {
 }
 
 // isAwaitingReplay reports whether call must wait, because file lacks writes that were acknowledged before this start.
-func (v *Volume) isAwaitingReplay(call *Call, file protocol.FileID) bool {
+func (v *Volume) isAwaitingReplay(call *fscall.Call, file protocol.FileID) bool {
 	if !v.hasReplays.Load() || call.Request.Op == protocol.OpReplay {
 		return false
 	}
@@ -61,30 +62,23 @@ func (v *Volume) isAwaitingReplay(call *Call, file protocol.FileID) bool {
 
 // waitForReplay blocks while isAwaitingReplay. It precedes the inode lock, which the replay needs.
 // Any number of calls may wait here, so none may have a thread to itself or run as a user.
-func (v *Volume) waitForReplay(call *Call, file protocol.FileID) error {
+func (v *Volume) waitForReplay(call *fscall.Call, file protocol.FileID) error {
 	if !v.isAwaitingReplay(call, file) {
 		return nil
 	}
 	if m, replayed := v.marks.find(file); replayed != nil {
 		v.marks.noteWaiter(m.Session)
-		call.prepareReplayWait()
-		defer call.resumeWork()
+		call.PrepareReplayWait()
+		defer call.ResumeWork()
 		select {
 		case <-replayed:
-			call.acquireResumeToken(v.resumeTokens)
+			call.AcquireResumeToken(v.resumeTokens)
 		case <-v.lifecycle.Done():
 		case <-time.After(maxReplayWait):
 			return unix.ETIMEDOUT
 		}
 	}
 	return v.lifecycle.Err()
-}
-
-// prepareReplayWait gives up the call's thread, tokens and slot.
-func (c *Call) prepareReplayWait() {
-	c.goroutineThread.Release()
-	c.BeforeClientWait()
-	c.startDetachTimer(protocol.CreditedWait) // the outage may have used most of the call's timeout
 }
 
 // flushWrites makes the deferred writes to file durable, unless they are of exceptSession.
@@ -96,7 +90,7 @@ func (v *Volume) flushWrites(file protocol.FileID, exceptSession uint64) error {
 }
 
 // syncFile executes an OpSync. Every other mutation was durable before its reply.
-func (v *Volume) syncFile(call *Call) error {
+func (v *Volume) syncFile(call *fscall.Call) error {
 	file := v.GetBaseID(&call.Request.Target)
 	v.tree.CloseSharedWriter(file)
 	if err := v.waitForReplay(call, file); err != nil {
@@ -119,25 +113,25 @@ func (v *Volume) getReplayState(writer *session.Session, seen protocol.Witness) 
 
 // Replay executes an OpReplay, and fills call.Reply. The calls of one
 // connection must not overlap. Repeating any of them changes nothing.
-func (v *Volume) Replay(call *Call) {
-	call.beginWork(v.progress)
+func (v *Volume) Replay(call *fscall.Call) {
+	call.BeginWork(v.progress)
 	defer call.EndWork()
 	writer, request := call.Session, call.Request
 	defer v.keys.Unlock(v.lockMount(writer.Host, writer.MountName))
 	m, replayed := v.marks.find(v.GetBaseID(&request.Target))
 	switch {
-	case v.lifecycle.Err() != nil || !call.isCurrent() || writer.ForfeitedEpoch.Load() == v.GetWitness().Epoch:
-		call.setError(unix.EIO)
-	case request.Flags&protocol.FlagComplete != 0 && len(call.failedReplays) > 0:
+	case v.lifecycle.Err() != nil || !call.IsCurrent() || writer.ForfeitedEpoch.Load() == v.GetWitness().Epoch:
+		call.SetError(unix.EIO)
+	case request.Flags&protocol.FlagComplete != 0 && len(call.FailedReplays) > 0:
 		v.forfeitReplayLocked(writer) // it flushes the other files' writes, and reports the failure even if this reply is lost
-		call.setError(protocol.ErrPartialReplay)
+		call.SetError(protocol.ErrPartialReplay)
 	case request.Flags&protocol.FlagComplete != 0:
 		if v.flushLog(math.MaxUint64) == nil {
 			v.marks.endReplay(writer.ID)
 		}
 	case replayed == nil || m.Session != writer.ID || m.IncludesChange(request):
-	case slices.Contains(call.failedReplays, m.File): // it would leave a hole
-		call.setError(unix.EIO)
+	case slices.Contains(call.FailedReplays, m.File): // it would leave a hole
+		call.SetError(unix.EIO)
 	case v.replayChange(call, &m):
 		v.marks.noteReplayProgress(writer.ID)
 	default:
@@ -145,19 +139,19 @@ func (v *Volume) Replay(call *Call) {
 		if err := v.lifecycle.RunFailpoint("replay-failed"); err != nil {
 			_ = v.lifecycle.Fail(err)
 		}
-		call.failedReplays = append(call.failedReplays, m.File)
-		call.setError(unix.EIO)
+		call.FailedReplays = append(call.FailedReplays, m.File)
+		call.SetError(unix.EIO)
 	}
 }
 
 // replayChange executes one lost change to the file of m, and reports whether it had its full effect.
-func (v *Volume) replayChange(call *Call, m *record.Mark) bool {
+func (v *Volume) replayChange(call *fscall.Call, m *record.Mark) bool {
 	request := call.Request
 	if request.Replayed == nil || request.Replayed.Op != protocol.OpWrite || request.Replayed.Number != m.ChangeNumber+1 ||
 		request.Handle == nil || request.Target.Path != "" {
 		return false
 	}
-	call.ResolveUser = func(*protocol.Request) (user User, _ error) { // the write was permitted when it was acknowledged
+	call.ResolveUser = func(*protocol.Request) (user fscall.User, _ error) { // the write was permitted when it was acknowledged
 		user.Granted = request.Handle.Opener
 		return user, nil
 	}
@@ -173,8 +167,8 @@ func (v *Volume) replayChange(call *Call, m *record.Mark) bool {
 func (v *Volume) forfeitReplays() {
 	for _, id := range v.marks.listAwaited() {
 		if writer := v.sessions.Get(id); writer != nil && v.marks.isBlocking(id) {
-			var forfeit Call // stands for the calls that wait for it
-			forfeit.beginWork(v.progress)
+			var forfeit fscall.Call // stands for the calls that wait for it
+			forfeit.BeginWork(v.progress)
 			lock := v.lockMount(writer.Host, writer.MountName)
 			if !v.marks.isReplaying(id) { // the lock has waited for any change that was running
 				v.forfeitReplayLocked(writer)

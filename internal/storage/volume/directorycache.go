@@ -29,7 +29,7 @@ type knownDirectory struct {
 type directoryDescription struct {
 	version    uint64
 	attributes protocol.Attributes
-	groups     []uint32 // from appendFileGroups; nil if no call has needed them
+	groups     []uint32 // from fscall.AppendFileGroups; nil if no call has needed them
 }
 
 type directoryShard struct {

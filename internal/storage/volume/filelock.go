@@ -11,6 +11,7 @@ import (
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -24,18 +25,18 @@ const cycleCheckInterval = 200 * time.Millisecond
 
 // checkLockRequest returns the lock that the call names. An unlock needs no
 // permission, so that a revoked user's close still releases.
-func (v *Volume) checkLockRequest(call *Call) (filelock.Held, error) {
+func (v *Volume) checkLockRequest(call *fscall.Call) (filelock.Held, error) {
 	request := call.Request
 	lock := request.Lock
 	if lock == nil || lock.Type > protocol.WriteLock || lock.Family > protocol.FlockLock || lock.Start > lock.End {
 		return filelock.Held{}, unix.EINVAL
 	}
 	held := filelock.Held{File: v.GetBaseID(&request.Target), Session: call.Session.ID, Lock: *lock}
-	access := uint32(anyAccess)
+	access := uint32(fscall.AnyAccess)
 	if lock.Family != protocol.FlockLock && request.Op != protocol.OpTestLock {
-		access = [...]uint32{protocol.Unlock: anyAccess, protocol.ReadLock: unix.R_OK, protocol.WriteLock: unix.W_OK}[lock.Type]
+		access = [...]uint32{protocol.Unlock: fscall.AnyAccess, protocol.ReadLock: unix.R_OK, protocol.WriteLock: unix.W_OK}[lock.Type]
 	}
-	if err := call.requireHandle(access); err != nil || lock.Type == protocol.Unlock {
+	if err := call.RequireHandle(access); err != nil || lock.Type == protocol.Unlock {
 		return held, err
 	}
 	file, err := v.openBase(&request.Target, unix.O_PATH)
@@ -43,28 +44,28 @@ func (v *Volume) checkLockRequest(call *Call) (filelock.Held, error) {
 		return held, err
 	}
 	defer file.Close()
-	return held, call.checkOpener(file)
+	return held, call.CheckOpener(file)
 }
 
 // findUndrainedHolder returns the session of a conflicting lock whose descriptor
 // may already be closed, if there is one. FUSE reports the last close
 // asynchronously; POSIX locks end earlier, in the close itself.
-func (v *Volume) findUndrainedHolder(call *Call, request filelock.Held) []uint64 {
+func (v *Volume) findUndrainedHolder(call *fscall.Call, request filelock.Held) []uint64 {
 	conflict, exists := v.fileLocks.FindConflict(request)
 	if !exists || conflict.Lock.Family == protocol.PosixLock {
 		return nil
 	}
-	return call.selectUndrained([]uint64{conflict.Session})
+	return call.SelectUndrained([]uint64{conflict.Session})
 }
 
 // drainConflicts stops at the first holder that keeps its lock, which decides the call.
-func (v *Volume) drainConflicts(call *Call, request filelock.Held) {
+func (v *Volume) drainConflicts(call *fscall.Call, request filelock.Held) {
 	for holder := v.findUndrainedHolder(call, request); len(holder) > 0; holder = v.findUndrainedHolder(call, request) {
 		v.drainReleases(call, holder)
 	}
 }
 
-func (v *Volume) testLock(call *Call) error {
+func (v *Volume) testLock(call *fscall.Call) error {
 	request, err := v.checkLockRequest(call)
 	if err != nil {
 		return err
@@ -84,7 +85,7 @@ func (v *Volume) testLock(call *Call) error {
 }
 
 // WaitForLock executes an OpWaitLock, until ctx ends at the latest, and fills call.Reply.
-func (v *Volume) WaitForLock(ctx context.Context, call *Call) {
+func (v *Volume) WaitForLock(ctx context.Context, call *fscall.Call) {
 	request, err := v.checkLockRequest(call)
 	if err == nil {
 		err = v.waitForUnlock(ctx, request)
@@ -92,7 +93,7 @@ func (v *Volume) WaitForLock(ctx context.Context, call *Call) {
 	if ctx.Err() != nil {
 		err = unix.EINTR
 	}
-	call.setError(err)
+	call.SetError(err)
 }
 
 // waitForUnlock is filelock.Table.Wait, but returns EDEADLK only for a cycle that each other session in it has
@@ -119,13 +120,13 @@ func (v *Volume) waitForUnlock(ctx context.Context, request filelock.Held) error
 }
 
 // changeLock executes an OpLock. One record is both its intent and its outcome.
-func (v *Volume) changeLock(call *Call) (session.Result, error) {
+func (v *Volume) changeLock(call *fscall.Call) (session.Result, error) {
 	request, err := v.checkLockRequest(call)
 	if err != nil {
-		return session.Result{Errno: toErrno(err)}, nil
+		return session.Result{Errno: fscall.GetErrno(err)}, nil
 	}
-	if call.clientWait.drainedSessions == nil && len(v.findUndrainedHolder(call, request)) > 0 {
-		return session.Result{}, call.postpone(func() error {
+	if call.ClientWait.DrainedSessions == nil && len(v.findUndrainedHolder(call, request)) > 0 {
+		return session.Result{}, call.Postpone(func() error {
 			v.drainConflicts(call, request)
 			return nil
 		})
@@ -154,5 +155,5 @@ func (v *Volume) changeLock(call *Call) (session.Result, error) {
 	if !v.admissions.admit(call) {
 		return session.Result{IsLate: true}, nil
 	}
-	return result, v.commitRecord(&record.Record{ID: call.getRequestID(), Lock: &request, Outcome: &result})
+	return result, v.commitRecord(&record.Record{ID: call.GetRequestID(), Lock: &request, Outcome: &result})
 }

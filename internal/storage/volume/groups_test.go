@@ -11,6 +11,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -64,7 +65,7 @@ func TestSelectedGroupsGiveTheKernelsVerdict(t *testing.T) {
 				// A dropped ID neither grants access nor lifts a denial. Any other changes nothing.
 				granted := protocol.Credentials{UID: 1000, GID: 1000}
 				openAs := func(claimed *protocol.Credentials) unix.Errno {
-					user := User{User: identity.User{Granted: granted, Claimed: claimed}}
+					user := fscall.User{User: identity.User{Granted: granted, Claimed: claimed}}
 					call := v.connectAsUser(user)
 					errno := call(protocol.Request{Op: protocol.OpOpen, Target: target}).Errno
 					require.Equal(t, errno, call(protocol.Request{Op: protocol.OpCreate, OpenFlags: unix.O_WRONLY | unix.O_TRUNC, Target: target}).Errno)
@@ -84,7 +85,7 @@ func TestDroppedGroupDeniesOnceTheBaseDirectoryHasIt(t *testing.T) {
 	require.NoError(t, os.Chmod(v.options.ExportDirectory, 0o705))
 	v.useThread()
 	root := v.connectAs(protocol.Credentials{})
-	user := v.connectAsUser(User{User: identity.User{
+	user := v.connectAsUser(fscall.User{User: identity.User{
 		Granted: protocol.Credentials{UID: 1001, GID: 1001}, Claimed: &protocol.Credentials{UID: 1001, GID: 1001, Groups: []uint32{droppedGroup}},
 	}})
 	lookUp := protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Path: "missing"}}
@@ -101,10 +102,10 @@ func TestPostponedMutationWalksWithAllGroups(t *testing.T) {
 	require.NoError(t, os.Chown(outer, 0, int(groups[7])))
 	connection, err := v.Connect("host", &protocol.Hello{MountName: "mount", Attempt: 1}, silentPeer{})
 	require.NoError(t, err)
-	user := User{User: identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000, Groups: groups}}}
-	call := &Call{
+	user := fscall.User{User: identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000, Groups: groups}}}
+	call := &fscall.Call{
 		Connection: connection, Request: &protocol.Request{Op: protocol.OpSetAttributes, Sequence: 1, Caller: user.Granted, Target: protocol.Location{Path: "outer/inner"}},
-		ResolveUser: func(*protocol.Request) (User, error) { return user, nil },
+		ResolveUser: func(*protocol.Request) (fscall.User, error) { return user, nil },
 	}
 	attemptCount := 0
 	_, err = v.executeInSlot(call, func() (session.Result, error) {
@@ -115,7 +116,7 @@ func TestPostponedMutationWalksWithAllGroups(t *testing.T) {
 		if _, err := p.lockTarget(); err != nil || attemptCount == 2 {
 			return session.Result{}, err
 		}
-		return session.Result{}, call.postpone(func() error { return nil })
+		return session.Result{}, call.Postpone(func() error { return nil })
 	})
 	require.NoError(t, err)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -21,7 +22,8 @@ import (
 type silentPeer struct{}
 
 func (silentPeer) SendRecall(*protocol.Recall) {}
-func (silentPeer) Disconnect()                 {}
+
+func (silentPeer) Disconnect() {}
 
 // testVolume makes calls without a server or a network.
 type testVolume struct {
@@ -59,7 +61,7 @@ func (v *testVolume) connect(groups ...uint32) func(protocol.Request) *protocol.
 
 // connectAs returns a function that makes one call at a time in a new session.
 func (v *testVolume) connectAs(credentials protocol.Credentials) func(protocol.Request) *protocol.Reply {
-	return v.connectAsUser(User{User: identity.User{Granted: credentials}})
+	return v.connectAsUser(fscall.User{User: identity.User{Granted: credentials}})
 }
 
 // useThread makes calls keep their credentials, as those of a secondary connection do.
@@ -68,15 +70,15 @@ func (v *testVolume) useThread() {
 	v.t.Cleanup(v.thread.Release)
 }
 
-func (v *testVolume) connectAsUser(user User) func(protocol.Request) *protocol.Reply {
+func (v *testVolume) connectAsUser(user fscall.User) func(protocol.Request) *protocol.Reply {
 	hello := &protocol.Hello{MountName: fmt.Sprint(v.clientCount.Add(1)), Attempt: 1}
 	connection, err := v.Connect("host", hello, silentPeer{})
 	require.NoError(v.t, err)
-	resolveUser := func(*protocol.Request) (User, error) { return user, nil }
+	resolveUser := func(*protocol.Request) (fscall.User, error) { return user, nil }
 	var sequence uint64
 	return func(request protocol.Request) *protocol.Reply {
 		request.Caller = user.Granted
-		call := &Call{Connection: connection, Request: &request, ResolveUser: resolveUser, BeforeClientWait: func() {}}
+		call := &fscall.Call{Connection: connection, Request: &request, ResolveUser: resolveUser, BeforeClientWait: func() {}}
 		call.UseThread(v.thread)
 		if !request.Op.IsMutation() {
 			v.Read(call)

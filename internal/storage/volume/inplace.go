@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -68,9 +69,9 @@ func (p *plan) writeInPlace(locked *tree.File) error {
 	}
 	w := &inPlaceWrite{
 		undoRecord: undoRecord{
-			id: p.call.getRequestID(), stageID: in.StageID, file: in.File, offset: in.Offset, length: in.Length,
+			id: p.call.GetRequestID(), stageID: in.StageID, file: in.File, offset: in.Offset, length: in.Length,
 			priorSize: in.PriorSize, priorBlockCount: locked.Attributes.BlockCount, priorModifyTime: in.PriorModifyTime,
-			onProgress: func() error { v.progress.recordStep(); return nil },
+			onProgress: func() error { v.progress.RecordStep(); return nil },
 		},
 	}
 	v.inPlace.files.Store(w.file, nil)
@@ -132,7 +133,7 @@ func (p *plan) waitToSaveUndoRecord(w *inPlaceWrite) error {
 		}
 		p.call.BeforeClientWait()
 		time.Sleep(reservePollInterval)
-		p.call.resumeWork()
+		p.call.ResumeWork()
 		err = v.saveImageInReserve(&w.undoRecord, w.target)
 	}
 	return err
@@ -160,10 +161,10 @@ func (p *plan) endInPlaceWrite(hasSucceeded bool) error {
 
 // prepareToLock precedes a call's lock on file. If an in-place write or a readLock has that lock,
 // the call gives up its share of the server, which their parts and other calls need, and is detached.
-func (t *inPlaceTable) prepareToLock(call *Call, file protocol.FileID) {
+func (t *inPlaceTable) prepareToLock(call *fscall.Call, file protocol.FileID) {
 	if t.isLockedAcrossCalls(file) && call.BeforeClientWait != nil {
 		call.BeforeClientWait()
-		call.startDetachTimer(protocol.CreditedWait)
+		call.StartDetachTimer(protocol.CreditedWait)
 	}
 }
 
@@ -213,7 +214,7 @@ func (p *plan) writeParts() (err error) {
 	var backgroundSync errgroup.Group // of the first half of maxUnsyncedSize, while the second arrives
 	backgroundSync.SetLimit(1)
 	defer func() {
-		p.call.resumeWork()
+		p.call.ResumeWork()
 		err = cmp.Or(backgroundSync.Wait(), err)
 	}()
 	partCount := 0
@@ -221,7 +222,7 @@ func (p *plan) writeParts() (err error) {
 		partCount++
 		return p.writePart(offset, data, partCount, &backgroundSync)
 	}
-	buffer := p.call.clientWait.writeBuffer
+	buffer := p.call.ClientWait.WriteBuffer
 	if buffer == nil {
 		return v.receiveParts(p.call, w.file, w.length, func(part *protocol.Request, receivedSize uint64, networkTime time.Duration) error {
 			if v.mustYieldLock(w.file, networkTime, receivedSize, w.length) {
@@ -243,7 +244,7 @@ func (p *plan) writeParts() (err error) {
 // writePart writes the partCount-th part to arrive.
 func (p *plan) writePart(offset uint64, data []byte, partCount int, backgroundSync *errgroup.Group) error {
 	v, w := p.volume, p.inPlace
-	p.call.resumeWork()
+	p.call.ResumeWork()
 	defer p.call.EndWork()
 	if v.inPlace.isExcluded.Load() || v.inPlace.isEnded.Load() || v.admissions.isLate(p.call) {
 		return unix.ESTALE
@@ -259,7 +260,7 @@ func (p *plan) writePart(offset uint64, data []byte, partCount int, backgroundSy
 	if err != nil {
 		return err
 	}
-	v.progress.recordStep()
+	v.progress.RecordStep()
 	if err := v.lifecycle.RunFailpoint("part-written"); err != nil {
 		return v.lifecycle.Fail(err)
 	}
@@ -275,7 +276,7 @@ func (v *Volume) syncData(file *tree.File) error {
 	if err := unix.Fsync(file.FD); err != nil {
 		return v.lifecycle.Fail(err)
 	}
-	v.progress.recordStep()
+	v.progress.RecordStep()
 	return nil
 }
 
@@ -292,13 +293,13 @@ func (v *Volume) shipInPlaceWrite(w *inPlaceWrite, mirror Mirror) error {
 		return v.log.Flush(position)
 	})
 	if err == nil && w.isLarge() {
-		mirror.WaitForUndoRecord(headerPosition, v.progress.recordStep)
+		mirror.WaitForUndoRecord(headerPosition, v.progress.RecordStep)
 	}
 	for offset := uint64(0); err == nil && offset < w.length; offset += protocol.MaxDataSize {
 		data := make([]byte, min(protocol.MaxDataSize, w.length-offset))
 		if _, err = w.target.ReadAt(data, w.offset+offset); err == nil {
 			mirror.ShipPayload(Payload{w.file, w.offset + offset, data, headerPosition})
-			v.progress.recordStep()
+			v.progress.RecordStep()
 		}
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -23,7 +24,7 @@ var errUnknownPath = errors.New("the path needs a walk")
 // The general walk opens every component, which costs four system calls each
 // and contends for the descriptor table. Here the kernel resolves the whole
 // path at once, as the user. That is confined only while each directory is
-// still at its name, so every result is discarded unless isCurrent afterwards.
+// still at its name, so every result is discarded unless IsCurrent afterwards.
 type knownPath struct {
 	cache       *directoryCache
 	stamps      *stampOrder
@@ -86,7 +87,7 @@ func (p *knownPath) describeDirectories() error {
 		if err != nil {
 			return err
 		}
-		if p.entries = append(p.entries, makeEntry(known.id, described.attributes)); p.selectsGroups {
+		if p.entries = append(p.entries, fscall.MakeEntry(known.id, described.attributes)); p.selectsGroups {
 			p.groups = append(p.groups, described.groups...)
 		}
 	}
@@ -103,7 +104,7 @@ func (p *knownPath) describeDirectory(known *knownDirectory, path string) (*dire
 	err := p.stamps.stat(&directory)
 	described = &directoryDescription{version: version, attributes: directory.Attributes}
 	if err == nil && p.selectsGroups {
-		described.groups, err = appendFileGroups(nil, &directory)
+		described.groups, err = fscall.AppendFileGroups(nil, &directory)
 	}
 	if err != nil || !p.isCurrent() {
 		return nil, errUnknownPath
@@ -114,13 +115,13 @@ func (p *knownPath) describeDirectory(known *knownDirectory, path string) (*dire
 
 // runAsUser runs a check on the files whose groups p has. It gives errUnknownPath
 // if an ID that the database dropped could change the verdict.
-func (p *knownPath) runAsUser(call *Call, check func() error) error {
-	user := call.user.Granted
+func (p *knownPath) runAsUser(call *fscall.Call, check func() error) error {
+	user := call.User.Granted
 	switch {
-	case !hasSameVerdicts(call.user, p.groups):
+	case !fscall.HasSameVerdicts(call.User, p.groups):
 		return errUnknownPath
-	case hasManyGroups(&user):
-		return call.thread.RunAs(selectGroups(user, p.groups), check)
+	case fscall.HasManyGroups(&user):
+		return call.Thread.RunAs(fscall.SelectGroups(user, p.groups), check)
 	}
 	return check() // readKnownPath has set the credentials
 }
@@ -153,28 +154,28 @@ func (v *Volume) openKnownPrefix(base *tree.File, path string) (directory *tree.
 
 // readKnownPath executes a lookup, access or open, if at most the last
 // component of its path is outside the cache.
-func (v *Volume) readKnownPath(call *Call, base *tree.File) error {
+func (v *Volume) readKnownPath(call *fscall.Call, base *tree.File) error {
 	if op := call.Request.Op; op != protocol.OpLookup && op != protocol.OpAccess && op != protocol.OpOpen {
 		return errUnknownPath
 	}
-	if err := call.resolveUser(); err != nil {
+	if err := call.LoadUser(); err != nil {
 		return err
 	}
-	user := call.user.Granted
+	user := call.User.Granted
 	var storage [16]*knownDirectory
-	p := &knownPath{cache: &v.directories, stamps: &v.stampOrder, base: base, path: call.Request.Target.Path, directories: storage[:0], entries: call.entryStorage}
-	p.selectsGroups = hasManyGroups(&user) || call.user.Claimed != nil
+	p := &knownPath{cache: &v.directories, stamps: &v.stampOrder, base: base, path: call.Request.Target.Path, directories: storage[:0], entries: call.EntryStorage}
+	p.selectsGroups = fscall.HasManyGroups(&user) || call.User.Claimed != nil
 	p.findDirectories(v.watch)
 	if checkName(p.last.Name) != nil || p.describeDirectories() != nil {
 		return errUnknownPath
 	}
-	if hasManyGroups(&user) { // the last file's groups are known only between the two checks
+	if fscall.HasManyGroups(&user) { // the last file's groups are known only between the two checks
 		return v.readLastComponent(call, p)
 	}
-	return call.thread.RunAs(user, func() error { return v.readLastComponent(call, p) })
+	return call.Thread.RunAs(user, func() error { return v.readLastComponent(call, p) })
 }
 
-func (v *Volume) readLastComponent(call *Call, p *knownPath) error {
+func (v *Volume) readLastComponent(call *fscall.Call, p *knownPath) error {
 	nameLock := lockorder.MakeNameLock(p.last.Parent, p.last.Name, keylock.Read)
 	v.keys.Lock(nameLock)
 	defer v.keys.Unlock(nameLock)
@@ -201,8 +202,8 @@ func (v *Volume) readLastComponent(call *Call, p *knownPath) error {
 	}
 	var checkErr error
 	if call.Request.Op != protocol.OpLookup {
-		if p.selectsGroups && file.Attributes.UID != call.user.Granted.UID { // no group matters to an owner
-			p.groups, err = appendFileGroups(p.groups, &file)
+		if p.selectsGroups && file.Attributes.UID != call.User.Granted.UID { // no group matters to an owner
+			p.groups, err = fscall.AppendFileGroups(p.groups, &file)
 		}
 		checkErr = p.runAsUser(call, func() error { return v.inspectTarget(call, &file, false) })
 	}
@@ -210,11 +211,11 @@ func (v *Volume) readLastComponent(call *Call, p *knownPath) error {
 		return errUnknownPath
 	}
 	call.Reply.Entries = p.entries
-	if err := call.addEntry(&file); err != nil {
+	if err := call.AddEntry(&file); err != nil {
 		return err
 	}
 	if checkErr == nil && call.Request.Op == protocol.OpOpen {
-		v.issueHandle(call, file.ID, file.Attributes.IsDirectory(), call.user.Granted)
+		v.issueHandle(call, file.ID, file.Attributes.IsDirectory(), call.User.Granted)
 	}
 	return checkErr
 }

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -12,7 +13,7 @@ func (v *Volume) newLister() *readdir.Lister {
 }
 
 // readDirectory executes an OpReadDirectory on a directory whose List lock is held.
-func (v *Volume) readDirectory(call *Call, directory *tree.File) (err error) {
+func (v *Volume) readDirectory(call *fscall.Call, directory *tree.File) (err error) {
 	call.Reply.Listing, err = v.listings.ReadEntries(directory, call.Request.Offset, call.Request.Length)
 	return err
 }

@@ -159,7 +159,7 @@ func (v *Volume) probeStalledLog() {
 	if v.mirror.Load() == nil {
 		return
 	}
-	if now := v.ReadClock(); now-v.progress.readProgressTime(now) >= minProbedStallTime && v.isProbing.CompareAndSwap(false, true) {
+	if now := v.ReadClock(); now-v.progress.ReadProgressTime(now) >= minProbedStallTime && v.isProbing.CompareAndSwap(false, true) {
 		v.lifecycle.Go(func() {
 			defer v.isProbing.Store(false)
 			_ = v.logRecord(new(record.Record), v.log.Flush) // an error has stopped the volume
@@ -242,6 +242,6 @@ func (v *Volume) logStage(id record.RequestID, in *record.Intent, inPlace *inPla
 
 func (v *Volume) logStagePart(session uint64, part *record.StagePart) error {
 	err := v.logRecord(&record.Record{ID: record.RequestID{Session: session}, StagePart: part}, v.log.Flush)
-	v.progress.recordStep()
+	v.progress.RecordStep()
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/sys/metrics"
 )
 
@@ -29,6 +30,6 @@ func (v *Volume) runInspection(action func() error) error {
 }
 
 // RecordCall counts an answered call whose request arrived when metrics.ReadClock returned start.
-func (v *Volume) RecordCall(call *Call, start time.Duration) {
+func (v *Volume) RecordCall(call *fscall.Call, start time.Duration) {
 	v.monitor.calls.Record(call.Session, call.Request, &call.Reply, start)
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -41,13 +42,13 @@ var operations = map[protocol.Op]operation{
 
 // Mutate executes a mutation at most once, and fills call.Reply. An error means
 // that the volume has stopped, and that no reply may be sent.
-func (v *Volume) Mutate(call *Call) error {
+func (v *Volume) Mutate(call *fscall.Call) error {
 	request := call.Request
 	if request.Slot >= protocol.SlotCount || request.Sequence == 0 {
-		call.setError(unix.EINVAL)
+		call.SetError(unix.EINVAL)
 		return nil
 	}
-	call.beginWork(v.progress)
+	call.BeginWork(v.progress)
 	defer call.EndWork()
 	var changes changeSet
 	defer changes.releaseRefreshRecords()
@@ -95,10 +96,6 @@ func (v *Volume) Mutate(call *Call) error {
 	return err
 }
 
-func (c *Call) getRequestID() record.RequestID {
-	return record.RequestID{Session: c.Session.ID, Slot: c.Request.Slot, Sequence: c.Request.Sequence}
-}
-
 // mutateTree leaves p's locks for the caller to release.
 func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 	operation, ok := operations[op]
@@ -111,7 +108,7 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 		if request.Flags&protocol.FlagExecute != 0 {
 			return session.Result{Errno: unix.EINVAL}, nil
 		}
-		p.intent.Open = session.Open{Access: getOpenAccess(request), UID: request.Caller.UID}
+		p.intent.Open = session.Open{Access: fscall.GetOpenAccess(request), UID: request.Caller.UID}
 	}
 	err := operation.prepare(p)
 	if err == nil && p.inPlace == nil {
@@ -126,12 +123,12 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 	switch {
 	case v.lifecycle.Err() != nil:
 		return session.Result{}, v.lifecycle.Err()
-	case errors.Is(err, errMustRecall):
+	case errors.Is(err, fscall.ErrPostponed):
 		return session.Result{}, err
 	case v.inPlace.isRefusedByStop(request, err):
 		return session.Result{IsLate: true}, nil
 	case err != nil: // a failure that changed nothing needs no record
-		return session.Result{Errno: toErrno(err)}, nil
+		return session.Result{Errno: fscall.GetErrno(err)}, nil
 	case p.unchanged != nil:
 		return *p.unchanged, nil
 	}
@@ -173,7 +170,7 @@ func (v *Volume) completeIntent(p *plan) (err error) {
 // commitIntent logs, applies and records a mutation whose locks are held. After
 // an error the reservation stays, so that no checkpoint drops the intent.
 func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
-	id, in, request := p.call.getRequestID(), &p.intent, p.call.Request
+	id, in, request := p.call.GetRequestID(), &p.intent, p.call.Request
 	if err := v.completeIntent(p); err != nil {
 		return none, err
 	}
@@ -248,7 +245,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 }
 
 // setResult fills the reply, for the first execution and for a duplicate alike.
-func (v *Volume) setResult(c *Call, result session.Result, isDuplicate bool) {
+func (v *Volume) setResult(c *fscall.Call, result session.Result, isDuplicate bool) {
 	request, reply := c.Request, &c.Reply
 	reply.Errno, reply.Offset, reply.Count, reply.Deferral = result.Errno, result.Offset, result.Count, result.Deferral
 	if result.IsLate {
@@ -257,17 +254,17 @@ func (v *Volume) setResult(c *Call, result session.Result, isDuplicate bool) {
 	if result.File == (protocol.FileID{}) {
 		return
 	}
-	reply.Entries = []protocol.Entry{makeEntry(result.File, result.Attributes)}
+	reply.Entries = []protocol.Entry{fscall.MakeEntry(result.File, result.Attributes)}
 	if !result.Attributes.IsDirectory() && (result.File != request.Target.Base.ID || request.Op == protocol.OpLink) {
-		c.grant(result.File, protocol.HoldReference)
+		c.GrantHolds(result.File, protocol.HoldReference)
 	}
 	// A request that only reuses the ID of an open gets no handle.
-	if result.Open == (session.Open{Access: getOpenAccess(request), UID: request.Caller.UID}) {
+	if result.Open == (session.Open{Access: fscall.GetOpenAccess(request), UID: request.Caller.UID}) {
 		var opener protocol.Credentials
-		if isDuplicate || c.user == nil {
+		if isDuplicate || c.User == nil {
 			opener = v.findRepeatedOpener(c, result.File)
 		} else {
-			opener = c.user.Granted
+			opener = c.User.Granted
 		}
 		v.issueHandle(c, result.File, result.Attributes.IsDirectory(), opener)
 	}

@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -100,7 +101,7 @@ func (t *pageOwners) list() (owners []record.PageOwner) {
 
 // getOtherPageOwner returns zero if file has no owner, or the call's client is the owner. That
 // orders its calls with its own writeback, also if it has the pages from a session that has ended.
-func (v *Volume) getOtherPageOwner(call *Call, file protocol.FileID) uint64 {
+func (v *Volume) getOtherPageOwner(call *fscall.Call, file protocol.FileID) uint64 {
 	owner := v.pageOwners.get(file)
 	if owner == 0 || owner == call.Session.ID {
 		return 0
@@ -112,12 +113,12 @@ func (v *Volume) getOtherPageOwner(call *Call, file protocol.FileID) uint64 {
 	return owner
 }
 
-// checkWriter is checkOpener for a change. An owner's writeback was permitted when it took the pages:
+// checkWriter is CheckOpener for a change. An owner's writeback was permitted when it took the pages:
 // the stores may precede a revocation, and the kernel sends those of all users through one handle.
 // If that handle has lost its permission, the pages are recalled, so that the next fault is checked.
-func (v *Volume) checkWriter(call *Call, file *tree.File) error {
+func (v *Volume) checkWriter(call *fscall.Call, file *tree.File) error {
 	request := call.Request
-	err := call.checkOpener(file)
+	err := call.CheckOpener(file)
 	if owner := request.PageSession; owner != 0 && owner != call.Session.ID {
 		// The inode lock orders this check with the read or write that ends the ownership.
 		if v.pageOwners.get(file.ID) != owner || v.sessions.Get(owner) != nil {
@@ -131,8 +132,8 @@ func (v *Volume) checkWriter(call *Call, file *tree.File) error {
 	if _, isReadOnly := v.pageOwners.readOnlyFiles.Load(file.ID); isReadOnly || v.pageOwners.get(file.ID) != call.Session.ID {
 		return err
 	}
-	if call.user == nil { // the database does not know the opener
-		call.user = &User{User: identity.User{Granted: request.Handle.Opener}}
+	if call.User == nil { // the database does not know the opener
+		call.User = &fscall.User{User: identity.User{Granted: request.Handle.Opener}}
 	}
 	v.recalls.Start(recall.DirtyPages, file.ID, call.Session.ID)
 	return nil
@@ -145,7 +146,7 @@ func (v *Volume) mayHaveDirtyPages(owner record.PageOwner) bool {
 
 // markStores sets MayHaveStores in the reply to a lookup. It also gives that entry a block if it has none, in case the
 // stores remain unwritten. Otherwise `tar --sparse` takes the file for one hole, and does not ask with SEEK_DATA.
-func (v *Volume) markStores(call *Call) {
+func (v *Volume) markStores(call *fscall.Call) {
 	reply := &call.Reply
 	if call.Request.Op != protocol.OpLookup || len(reply.Entries) == 0 {
 		return
@@ -158,7 +159,7 @@ func (v *Volume) markStores(call *Call) {
 }
 
 // recallStores precedes a lookup with FlagPageCache. An owner that does not answer fails no stat: the mtime is then the server's.
-func (v *Volume) recallStores(call *Call) {
+func (v *Volume) recallStores(call *fscall.Call) {
 	request := call.Request
 	if request.Op != protocol.OpLookup || request.Flags&protocol.FlagPageCache == 0 || request.Target.Path != "" {
 		return
@@ -169,7 +170,7 @@ func (v *Volume) recallStores(call *Call) {
 	}
 	id := file.ID
 	file.Close()
-	call.waitForRecalls(v.recalls.Start(recall.Stores, id, v.pageOwners.get(id)))
+	call.WaitForRecalls(v.recalls.Start(recall.Stores, id, v.pageOwners.get(id)))
 }
 
 // endPageOwnership needs no flush: whatever depends on it comes later in the log.

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/recall"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -17,26 +18,19 @@ import (
 // client's change to the same page. So whoever changes a file's data, or reads
 // pages that it may dirty, first takes the file's pages from all other clients.
 
-// changesData reports whether a successful request changes a file's bytes or size.
-func changesData(request *protocol.Request) bool {
-	return request.Op == protocol.OpWrite || request.Op == protocol.OpAllocate ||
-		request.Op == protocol.OpCreate && request.OpenFlags&unix.O_TRUNC != 0 ||
-		request.Op == protocol.OpSetAttributes && request.Change != nil && request.Change.Mask == protocol.ChangeSize
-}
-
 // takePages makes other clients write back and drop their pages of file, and keeps
-// them from owning any until unlockPages, which the caller runs after an error too.
-func (v *Volume) takePages(call *Call, file protocol.FileID) error {
-	call.unlockPages(v.keys)
-	call.prepareClientWait() // the holder of the lock may be waiting for a client
+// them from owning any until UnlockPages, which the caller runs after an error too.
+func (v *Volume) takePages(call *fscall.Call, file protocol.FileID) error {
+	call.UnlockPages(v.keys)
+	call.PrepareClientWait() // the holder of the lock may be waiting for a client
 	v.waitForUnknownPages(call, file)
-	if call.Request.Op == protocol.OpSetAttributes && changesData(call.Request) {
+	if call.Request.Op == protocol.OpSetAttributes && fscall.ChangesData(call.Request) {
 		v.lockPagesUnlessOwner(call, file)
 	} else {
-		call.clientWait.pagesLocks = v.keys.LockAll(lockorder.MakePagesLock(file))
+		call.ClientWait.PagesLocks = v.keys.LockAll(lockorder.MakePagesLock(file))
 	}
 	err := v.recallPages(call, file, call.Account.FindOthers(file, protocol.HoldPages))
-	if err != nil || call.clientWait.pagesLocks == nil || v.getOtherPageOwner(call, file) == 0 {
+	if err != nil || call.ClientWait.PagesLocks == nil || v.getOtherPageOwner(call, file) == 0 {
 		return err
 	}
 	return v.endPageOwnership(file)
@@ -45,7 +39,7 @@ func (v *Volume) takePages(call *Call, file protocol.FileID) error {
 // lockPagesUnlessOwner is for a truncation, during which its kernel writes no page
 // back. The lock's holder may be waiting for that writeback, so the owner of the
 // pages proceeds without the lock: no other client can have dirty pages.
-func (v *Volume) lockPagesUnlessOwner(call *Call, file protocol.FileID) {
+func (v *Volume) lockPagesUnlessOwner(call *fscall.Call, file protocol.FileID) {
 	const checkInterval = 10 * time.Millisecond
 	lock, locked, abandoned := lockorder.MakePagesLock(file), make(chan struct{}), make(chan struct{})
 	go func() {
@@ -59,18 +53,18 @@ func (v *Volume) lockPagesUnlessOwner(call *Call, file protocol.FileID) {
 	for v.pageOwners.get(file) != call.Session.ID { // a fault on its client may be ahead in the queue
 		select {
 		case <-locked:
-			call.clientWait.pagesLocks = []keylock.Request{lock}
+			call.ClientWait.PagesLocks = []keylock.Request{lock}
 			return
 		case <-time.After(checkInterval):
 		}
 	}
 	close(abandoned)
-	call.clientWait.ownedFile = file
+	call.ClientWait.OwnedFile = file
 }
 
 // recallPages waits until holders and the owner of file have written back and
 // dropped their pages. It gives ETIMEDOUT if one may still be using them.
-func (v *Volume) recallPages(call *Call, file protocol.FileID, holders []uint64) error {
+func (v *Volume) recallPages(call *fscall.Call, file protocol.FileID, holders []uint64) error {
 	var batch recall.Batch
 	if owner := v.getOtherPageOwner(call, file); owner != 0 && v.mayHaveDirtyPages(record.PageOwner{File: file, Session: owner}) {
 		batch = v.recalls.Start(recall.DirtyPages, file, owner)
@@ -83,7 +77,7 @@ func (v *Volume) recallPages(call *Call, file protocol.FileID, holders []uint64)
 // executing its file, or have pages that it would make stale or that would undo it.
 func (p *plan) checkOtherClients() error {
 	v, call, request, file := p.volume, p.call, p.call.Request, p.intent.File
-	changesBytes := changesData(request) && p.intent.Op != protocol.OpCreate
+	changesBytes := fscall.ChangesData(request) && p.intent.Op != protocol.OpCreate
 	followsWriteback := request.Op == protocol.OpSetAttributes && request.Change.IsUndoneByWrite()
 	if !changesBytes && !followsWriteback || request.Flags&protocol.FlagPageCache != 0 {
 		return nil
@@ -94,12 +88,12 @@ func (p *plan) checkOtherClients() error {
 			return err
 		}
 	}
-	if slices.Contains(call.clientWait.pagesLocks, lockorder.MakePagesLock(file)) || call.clientWait.ownedFile == file && v.pageOwners.get(file) == call.Session.ID {
+	if slices.Contains(call.ClientWait.PagesLocks, lockorder.MakePagesLock(file)) || call.ClientWait.OwnedFile == file && v.pageOwners.get(file) == call.Session.ID {
 		return nil
 	}
 	if v.getOtherPageOwner(call, file) != 0 ||
 		changesBytes && (len(call.Account.FindOthers(file, protocol.HoldPages)) > 0 || v.mayHaveUnknownPages(file)) {
-		return call.postpone(func() error { return v.takePages(call, file) })
+		return call.Postpone(func() error { return v.takePages(call, file) })
 	}
 	return nil
 }
@@ -130,16 +124,16 @@ func (v *Volume) readAttributes(id protocol.FileID) (attributes protocol.Attribu
 	return file.Attributes, err == nil
 }
 
-func (v *Volume) waitForUnknownPages(call *Call, file protocol.FileID) {
+func (v *Volume) waitForUnknownPages(call *fscall.Call, file protocol.FileID) {
 	if v.mayHaveUnknownPages(file) {
-		call.prepareClientWait()
+		call.PrepareClientWait()
 		v.recalls.WaitForUnknownPages()
 	}
 }
 
 // preparePageRead precedes a read into the page cache. The caller runs
-// unlockPages afterwards, after an error too.
-func (v *Volume) preparePageRead(call *Call) error {
+// UnlockPages afterwards, after an error too.
+func (v *Volume) preparePageRead(call *fscall.Call) error {
 	if !call.Session.HasHadPages.Load() {
 		if err := v.commitRecord(&record.Record{ID: record.RequestID{Session: call.Session.ID}, HasPages: true}); err != nil {
 			return err
@@ -153,7 +147,7 @@ func (v *Volume) preparePageRead(call *Call) error {
 }
 
 // waitForPageOwner does what the flags of a page read ask for.
-func (v *Volume) waitForPageOwner(call *Call, file protocol.FileID) error {
+func (v *Volume) waitForPageOwner(call *fscall.Call, file protocol.FileID) error {
 	flags := call.Request.Flags
 	if flags&protocol.FlagExclusive == 0 {
 		return v.checkPagesComplete(call)
@@ -168,18 +162,18 @@ func (v *Volume) waitForPageOwner(call *Call, file protocol.FileID) error {
 }
 
 // checkPageReader keeps a handle that has lost its permission from taking pages.
-func (v *Volume) checkPageReader(call *Call) error {
+func (v *Volume) checkPageReader(call *fscall.Call) error {
 	file, err := v.openBase(&call.Request.Target, unix.O_PATH)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return call.checkOpener(file)
+	return call.CheckOpener(file)
 }
 
 // checkPagesComplete gives EAGAIN to a read with FlagComplete, without FlagExclusive, if
 // another client may have stores. It must be repeated once the read has its hold.
-func (v *Volume) checkPagesComplete(call *Call) error {
+func (v *Volume) checkPagesComplete(call *fscall.Call) error {
 	request := call.Request
 	if request.Flags&(protocol.FlagComplete|protocol.FlagExclusive) == protocol.FlagComplete && v.getOtherPageOwner(call, v.GetBaseID(&request.Target)) != 0 {
 		return unix.EAGAIN
@@ -188,9 +182,9 @@ func (v *Volume) checkPagesComplete(call *Call) error {
 }
 
 // evictPageOwner is takePages for a reader, which leaves the pages of other readers.
-func (v *Volume) evictPageOwner(call *Call, file protocol.FileID) error {
-	call.prepareClientWait()
-	call.clientWait.pagesLocks = v.keys.LockAll(lockorder.MakePagesLock(file))
+func (v *Volume) evictPageOwner(call *fscall.Call, file protocol.FileID) error {
+	call.PrepareClientWait()
+	call.ClientWait.PagesLocks = v.keys.LockAll(lockorder.MakePagesLock(file))
 	owner := v.getOtherPageOwner(call, file)
 	if owner == 0 {
 		return nil
@@ -203,7 +197,7 @@ func (v *Volume) evictPageOwner(call *Call, file protocol.FileID) error {
 	return v.endPageOwnership(file)
 }
 
-func (v *Volume) grantPageOwnership(call *Call, file protocol.FileID) error {
+func (v *Volume) grantPageOwnership(call *fscall.Call, file protocol.FileID) error {
 	if err := v.takePages(call, file); err != nil {
 		return err
 	}
@@ -226,7 +220,7 @@ func (v *Volume) grantPageOwnership(call *Call, file protocol.FileID) error {
 }
 
 // writeBackPages returns once other clients' stores to their mappings of file have arrived.
-func (v *Volume) writeBackPages(call *Call, file protocol.FileID) error {
+func (v *Volume) writeBackPages(call *fscall.Call, file protocol.FileID) error {
 	owner := v.getOtherPageOwner(call, file)
 	if owner == 0 {
 		return nil
@@ -240,15 +234,15 @@ func (v *Volume) writeBackPages(call *Call, file protocol.FileID) error {
 		return nil
 	}
 	// Stores that this read misses must never arrive.
-	defer call.unlockPages(v.keys)
+	defer call.UnlockPages(v.keys)
 	return v.evictPageOwner(call, file)
 }
 
 // invalidatePages makes other clients drop the pages that they read while the
 // successful mutation was running.
-func (v *Volume) invalidatePages(call *Call) error {
+func (v *Volume) invalidatePages(call *fscall.Call) error {
 	request := call.Request
-	if !changesData(request) {
+	if !fscall.ChangesData(request) {
 		return nil
 	}
 	file := getChangedFile(call)
@@ -259,16 +253,16 @@ func (v *Volume) invalidatePages(call *Call) error {
 	return waitForPages(call, v.recalls.Start(recall.CleanPages, file, call.Account.FindOthers(file, protocol.HoldPages)...))
 }
 
-func waitForPages(call *Call, batch recall.Batch) error {
-	unanswered := call.waitForRecalls(batch)
+func waitForPages(call *fscall.Call, batch recall.Batch) error {
+	unanswered := call.WaitForRecalls(batch)
 	if len(unanswered) > 0 {
 		return unix.ETIMEDOUT
 	}
 	return nil
 }
 
-// getChangedFile returns the file of a successful call that changesData.
-func getChangedFile(call *Call) protocol.FileID {
+// getChangedFile returns the file of a successful call that fscall.ChangesData.
+func getChangedFile(call *fscall.Call) protocol.FileID {
 	if len(call.Reply.Entries) > 0 {
 		return call.Reply.GetLastEntry().Node.ID
 	}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -37,7 +38,7 @@ func (e *liveExecution) dropStandbyAfterPartialFailure(callErr error) {
 
 func (e *liveExecution) mayHaveDiscardedData(callErr error) bool {
 	switch {
-	case callErr == nil || slices.Contains(deterministicErrnos, toErrno(callErr)):
+	case callErr == nil || slices.Contains(deterministicErrnos, fscall.GetErrno(callErr)):
 		return false
 	case e.Op == protocol.OpSetAttributes && e.Change.Mask&protocol.ChangeSize != 0:
 		return isDiskFailure(callErr) || e.target.Stat() != nil || e.target.Attributes.Size != e.PriorSize

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -49,7 +50,7 @@ func (s *fileSet) closeFiles() {
 type plan struct {
 	fileSet
 	volume  *Volume
-	call    *Call
+	call    *fscall.Call
 	locks   []keylock.Request
 	intent  record.Intent
 	created *tree.File // the file of an OpCreate, which has no name yet
@@ -131,11 +132,11 @@ func (p *plan) unlock() {
 // getCredentials returns whom the intent runs as. A caller who inherited root's
 // descriptor writes without root's privilege, so that setuid bits are cleared.
 func (p *plan) getCredentials() protocol.Credentials {
-	granted, caller := p.call.user.Granted, p.call.Request.Caller
+	granted, caller := p.call.User.Granted, p.call.Request.Caller
 	if p.call.Request.Handle != nil && granted.UID == 0 && caller.UID != 0 {
 		return protocol.Credentials{UID: caller.UID, GID: caller.GID}
 	}
-	return selectGroups(granted, p.call.relevantGroups)
+	return fscall.SelectGroups(granted, p.call.RelevantGroups)
 }
 
 // resolve walks to a file as the user. It must precede every lock.
@@ -145,7 +146,7 @@ func (p *plan) resolve(location *protocol.Location) (*tree.File, error) {
 		return base, err
 	}
 	var target *tree.File
-	err = p.call.runAsUser(func(isFinal bool) error {
+	err = p.call.RunAsUser(func(isFinal bool) error {
 		return p.volume.walk(p.call, base, location.Path, func(file *tree.File, isLast bool) error {
 			if !isLast || !isFinal {
 				return nil
@@ -206,7 +207,7 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 	for _, file := range files {
 		v.inPlace.prepareToLock(p.call, file.ID)
 		if id := file.ID; v.isAwaitingReplay(p.call, id) {
-			return p.call.postpone(func() error { return v.waitForReplay(p.call, id) })
+			return p.call.Postpone(func() error { return v.waitForReplay(p.call, id) })
 		}
 	}
 	p.locks = append(p.locks, v.keys.LockAll(inodes...)...)
@@ -255,7 +256,7 @@ func (p *plan) lockTarget() (*tree.File, error) {
 
 // lockOpenTarget is lockTarget for a call on a handle that was opened for writing.
 func (p *plan) lockOpenTarget() (*tree.File, error) {
-	if err := p.call.requireHandle(unix.W_OK); err != nil {
+	if err := p.call.RequireHandle(unix.W_OK); err != nil {
 		return nil, err
 	}
 	file, err := p.lockTarget()
@@ -276,7 +277,7 @@ func (p *plan) setFile(file *tree.File) {
 		p.volume.directories.groupChanges.started.Add(1)
 	}
 	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
-	if m, _ := p.volume.marks.find(file.ID); m.Session == 0 && changesData(p.call.Request) { // a marked file has no capabilities
+	if m, _ := p.volume.marks.find(file.ID); m.Session == 0 && fscall.ChangesData(p.call.Request) { // a marked file has no capabilities
 		hasCapabilities, err := hasXattr(file.GetPath(), capabilitiesName)
 		p.hasSideEffects = p.hasSideEffects || hasCapabilities || err != nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -155,7 +156,7 @@ func (v *Volume) logUse(use programUse, file protocol.FileID, session uint64, wr
 }
 
 // logWriter makes the HoldWrite in the call's reply durable, if its file is a program.
-func (v *Volume) logWriter(call *Call) error {
+func (v *Volume) logWriter(call *fscall.Call) error {
 	reply := &call.Reply
 	if !isProgram(&reply.GetLastEntry().Attributes) {
 		return nil

@@ -5,16 +5,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // Read executes a call that is neither a mutation nor a lock wait, and fills call.Reply.
-func (v *Volume) Read(call *Call) {
-	call.beginWork(v.progress)
+func (v *Volume) Read(call *fscall.Call) {
+	call.BeginWork(v.progress)
 	defer call.EndWork()
-	defer call.enterPhase(phaseReading)
+	defer call.EnterPhase(fscall.PhaseReading)
 	v.admissions.waitForOverdue()
 	var err error
 	switch call.Request.Op {
@@ -23,7 +24,7 @@ func (v *Volume) Read(call *Call) {
 	case protocol.OpReadDirectory:
 		err = v.readOpenFile(call, unix.R_OK, keylock.List, v.readDirectory)
 	case protocol.OpSeek:
-		err = v.readOpenFile(call, anyAccess, keylock.Read, seekData)
+		err = v.readOpenFile(call, fscall.AnyAccess, keylock.Read, seekData)
 	case protocol.OpSync:
 		err = v.syncFile(call)
 	case protocol.OpStage:
@@ -31,7 +32,7 @@ func (v *Volume) Read(call *Call) {
 	case protocol.OpLocate:
 		err = v.locateDirectory(call)
 	case protocol.OpAwaitRecalls:
-		err = call.awaitRecalls(v.recalls)
+		err = call.AwaitRecalls(v.recalls)
 	case protocol.OpTestLock:
 		err = v.testLock(call)
 	case protocol.OpGetUsage:
@@ -40,9 +41,9 @@ func (v *Volume) Read(call *Call) {
 	default:
 		v.recallStores(call)
 		err = v.readTarget(call)
-		for errors.Is(err, errMustRecall) { // see lockWalkedInode
+		for errors.Is(err, fscall.ErrPostponed) { // see lockWalkedInode
 			call.Reply.Entries = nil
-			if err = call.runPostponedWait(); err == nil {
+			if err = call.RunPostponedWait(); err == nil {
 				err = v.readTarget(call)
 			}
 		}
@@ -51,11 +52,11 @@ func (v *Volume) Read(call *Call) {
 	if err == nil && call.Reply.Handle != nil {
 		err = v.checkTextBusy(call)
 	}
-	call.setError(err)
+	call.SetError(err)
 }
 
 // readTarget walks to the call's target as the user, and inspects it.
-func (v *Volume) readTarget(call *Call) error {
+func (v *Volume) readTarget(call *fscall.Call) error {
 	request, reply := call.Request, &call.Reply
 	base, err := v.openBase(&request.Target, unix.O_PATH)
 	if err != nil {
@@ -68,10 +69,10 @@ func (v *Volume) readTarget(call *Call) error {
 	if err := v.readKnownPath(call, base); !errors.Is(err, errUnknownPath) {
 		return err
 	}
-	return call.runAsUser(func(isFinal bool) error {
+	return call.RunAsUser(func(isFinal bool) error {
 		return v.walk(call, base, request.Target.Path, func(file *tree.File, isLast bool) (err error) {
 			if isFinal {
-				if err := call.addEntry(file); err != nil {
+				if err := call.AddEntry(file); err != nil {
 					return err
 				}
 			}
@@ -81,7 +82,7 @@ func (v *Volume) readTarget(call *Call) error {
 				if reply.Data, err = file.ReadLink(); err != nil {
 					return err
 				}
-				return errSymlink
+				return fscall.ErrSymlink
 			case isLast && !isFollowed:
 				return v.inspectTarget(call, file, isFinal)
 			}
@@ -90,19 +91,7 @@ func (v *Volume) readTarget(call *Call) error {
 	})
 }
 
-// addEntry reports a locked component. One that is not a directory ends the walk.
-func (c *Call) addEntry(file *tree.File) error {
-	if !file.Attributes.IsDirectory() {
-		if c.Account.IsFull() {
-			return unix.ENFILE
-		}
-		c.grant(file.ID, protocol.HoldReference)
-	}
-	c.Reply.Entries = append(c.Reply.Entries, makeEntry(file.ID, file.Attributes))
-	return nil
-}
-
-func (v *Volume) readBase(call *Call, base *tree.File) error {
+func (v *Volume) readBase(call *fscall.Call, base *tree.File) error {
 	lock, err := v.lockInode(call, base.ID, keylock.Read)
 	if err != nil {
 		return err
@@ -116,25 +105,25 @@ func (v *Volume) readBase(call *Call, base *tree.File) error {
 	}
 	switch call.Request.Op {
 	case protocol.OpLookup, protocol.OpReadLink, protocol.OpGetUsage: // these need no permission
-		if err = call.resolveUser(); err == nil {
+		if err = call.LoadUser(); err == nil {
 			err = v.inspectTarget(call, base, true)
 		}
 	default:
-		if hasManyGroups(&call.Request.Caller) {
-			if call.relevantGroups, err = appendFileGroups(nil, base); err != nil {
+		if fscall.HasManyGroups(&call.Request.Caller) {
+			if call.RelevantGroups, err = fscall.AppendFileGroups(nil, base); err != nil {
 				return err
 			}
 		}
-		err = call.runAsUser(func(isFinal bool) error { return v.inspectTarget(call, base, isFinal) })
+		err = call.RunAsUser(func(isFinal bool) error { return v.inspectTarget(call, base, isFinal) })
 	}
-	if call.user != nil {
-		call.Reply.Entries = []protocol.Entry{makeEntry(base.ID, base.Attributes)}
+	if call.User != nil {
+		call.Reply.Entries = []protocol.Entry{fscall.MakeEntry(base.ID, base.Attributes)}
 	}
 	return err
 }
 
 // inspectTarget executes the call on its locked target. Unless isFinal, only its error counts.
-func (v *Volume) inspectTarget(call *Call, file *tree.File, isFinal bool) (err error) {
+func (v *Volume) inspectTarget(call *fscall.Call, file *tree.File, isFinal bool) (err error) {
 	request := call.Request
 	var data []byte
 	switch request.Op {
@@ -145,8 +134,8 @@ func (v *Volume) inspectTarget(call *Call, file *tree.File, isFinal bool) (err e
 		if request.OpenFlags&(unix.O_CREAT|unix.O_TRUNC) != 0 {
 			return unix.EINVAL
 		}
-		if err = checkOpen(request, file); err == nil && isFinal {
-			v.issueHandle(call, file.ID, file.Attributes.IsDirectory(), call.user.Granted)
+		if err = fscall.CheckOpen(request, file); err == nil && isFinal {
+			v.issueHandle(call, file.ID, file.Attributes.IsDirectory(), call.User.Granted)
 		}
 	case protocol.OpReadLink:
 		if file.Attributes.GetType() != unix.S_IFLNK {
@@ -169,8 +158,8 @@ func (v *Volume) inspectTarget(call *Call, file *tree.File, isFinal bool) (err e
 }
 
 // readOpenFile runs read on the file of a handle that has any of the bits in access.
-func (v *Volume) readOpenFile(call *Call, access uint32, mode keylock.Mode, read func(*Call, *tree.File) error) error {
-	if err := call.requireHandle(access); err != nil {
+func (v *Volume) readOpenFile(call *fscall.Call, access uint32, mode keylock.Mode, read func(*fscall.Call, *tree.File) error) error {
+	if err := call.RequireHandle(access); err != nil {
 		return err
 	}
 	if call.Request.Length > protocol.MaxDataSize {
@@ -196,7 +185,7 @@ func (v *Volume) readOpenFile(call *Call, access uint32, mode keylock.Mode, read
 		return err
 	}
 	defer v.keys.Unlock(lock)
-	if err := call.checkOpener(file); err != nil {
+	if err := call.CheckOpener(file); err != nil {
 		return err
 	}
 	return v.checkRead(file, read(call, file))
@@ -210,11 +199,11 @@ func (v *Volume) checkRead(file *tree.File, readErr error) error {
 	return readErr
 }
 
-func (v *Volume) readFile(call *Call) error {
+func (v *Volume) readFile(call *fscall.Call) error {
 	const access = unix.R_OK | unix.X_OK
-	if call.Request.Flags&protocol.FlagPageCache != 0 && call.requireHandle(access) == nil {
+	if call.Request.Flags&protocol.FlagPageCache != 0 && call.RequireHandle(access) == nil {
 		err := v.preparePageRead(call)
-		defer call.unlockPages(v.keys)
+		defer call.UnlockPages(v.keys)
 		if err != nil {
 			return err
 		}
@@ -235,7 +224,7 @@ func (v *Volume) readFile(call *Call) error {
 	return err
 }
 
-func readData(call *Call, file *tree.File) error {
+func readData(call *fscall.Call, file *tree.File) error {
 	request := call.Request
 	if err := file.Stat(); err != nil {
 		return err
@@ -247,11 +236,11 @@ func readData(call *Call, file *tree.File) error {
 		return unix.ESTALE
 	}
 	if request.Flags&protocol.FlagPageCache != 0 {
-		call.grant(file.ID, protocol.HoldPages)
+		call.GrantHolds(file.ID, protocol.HoldPages)
 	}
 	size := file.Attributes.Size
 	// A read at the end of the file updates the atime too.
-	buffer := call.allocateData(int(min(request.Length, max(1, size-min(size, request.Offset)))))
+	buffer := call.AllocateData(int(min(request.Length, max(1, size-min(size, request.Offset)))))
 	count, err := file.ReadAt(buffer, request.Offset)
 	if err == nil {
 		call.Reply.Data = buffer[:count]
@@ -259,7 +248,7 @@ func readData(call *Call, file *tree.File) error {
 	return err
 }
 
-func seekData(call *Call, file *tree.File) error {
+func seekData(call *fscall.Call, file *tree.File) error {
 	if call.Request.Mode != unix.SEEK_DATA && call.Request.Mode != unix.SEEK_HOLE {
 		return unix.EINVAL
 	}

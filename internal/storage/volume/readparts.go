@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -48,8 +49,8 @@ func (v *Volume) getPageVersion(attributes *protocol.Attributes, generation uint
 }
 
 // readVersionedFile executes an OpRead that has a Mode.
-func (v *Volume) readVersionedFile(call *Call, access uint32) error {
-	if err := call.requireHandle(access); err != nil {
+func (v *Volume) readVersionedFile(call *fscall.Call, access uint32) error {
+	if err := call.RequireHandle(access); err != nil {
 		return err
 	}
 	request, locks := call.Request, &v.inPlace.readLocks
@@ -70,7 +71,7 @@ func (v *Volume) readVersionedFile(call *Call, access uint32) error {
 	return unix.EINVAL
 }
 
-func (v *Volume) readPart(call *Call, file *tree.File) error {
+func (v *Volume) readPart(call *fscall.Call, file *tree.File) error {
 	call.Reply.Count = v.getDataVersion(file.ID)
 	if call.Request.Flags&protocol.FlagPageCache == 0 {
 		return readData(call, file)
@@ -87,7 +88,7 @@ func (v *Volume) readPart(call *Call, file *tree.File) error {
 }
 
 // readLockedPart must not lock the inode, which would queue it behind the writers that wait for lock.
-func (v *Volume) readLockedPart(call *Call, lock *readLock) error {
+func (v *Volume) readLockedPart(call *fscall.Call, lock *readLock) error {
 	if call.Request.Length > protocol.MaxDataSize {
 		return unix.E2BIG
 	}
@@ -96,7 +97,7 @@ func (v *Volume) readLockedPart(call *Call, lock *readLock) error {
 		return err
 	}
 	defer file.Close()
-	if err := call.checkOpener(file); err != nil {
+	if err := call.CheckOpener(file); err != nil {
 		return err
 	}
 	call.Reply.Count = lock.dataVersion
@@ -117,11 +118,11 @@ func (v *Volume) readLockedPart(call *Call, lock *readLock) error {
 	return v.checkRead(file, err)
 }
 
-func (v *Volume) lockForRead(call *Call, key readLockKey) error {
+func (v *Volume) lockForRead(call *fscall.Call, key readLockKey) error {
 	if key.stageID == 0 {
 		return unix.EINVAL
 	}
-	if err := call.resolveUser(); err != nil {
+	if err := call.LoadUser(); err != nil {
 		return err
 	}
 	if err := v.writeBackPages(call, key.file); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -63,7 +64,7 @@ func TestReadSnapshotIsMadeOnAThreadWithUserCredentials(t *testing.T) {
 	require.NoError(t, err)
 
 	require.Zero(t, send(protocol.Request{Op: protocol.OpAccess, Target: target, Mode: unix.R_OK}).Errno)
-	call := &Call{Connection: connection, Request: &protocol.Request{Op: protocol.OpRead}, user: new(User)}
+	call := &fscall.Call{Connection: connection, Request: &protocol.Request{Op: protocol.OpRead}, User: new(fscall.User)}
 	call.UseThread(v.thread)
 	require.Equal(t, 1000, unix.Geteuid())
 	lock := &readLock{length: 4, expiry: time.NewTimer(time.Hour), unlock: func() {}}

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/sys/membuffer"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -14,7 +15,7 @@ import (
 // is copied to a snapshot, which serves the remaining parts while the inode is unlocked. It is in memory, so that no write lacks its space.
 
 // needsSnapshot is true for at most one part of lock. Pages never come from a snapshot, since they outlast the read.
-func (v *Volume) needsSnapshot(call *Call, file *tree.File, lock *readLock) bool {
+func (v *Volume) needsSnapshot(call *fscall.Call, file *tree.File, lock *readLock) bool {
 	networkTime := time.Since(lock.lockedAt) - time.Duration(lock.diskTime.Load())
 	if networkTime <= maxContendedTransferTime || call.Request.Flags&protocol.FlagPageCache != 0 || lock.hasSnapshotAttempt.Load() || file.Stat() != nil {
 		return false
@@ -28,7 +29,7 @@ func (l *readLock) getDataSize(file *tree.File) uint64 {
 }
 
 // replaceLockWithSnapshot keeps the inode locked if the copy fails. An error has stopped the volume.
-func (v *Volume) replaceLockWithSnapshot(call *Call, file *tree.File, lock *readLock) error {
+func (v *Volume) replaceLockWithSnapshot(call *fscall.Call, file *tree.File, lock *readLock) error {
 	lock.isCopying.Store(true)
 	defer func() {
 		lock.isCopying.Store(false)
@@ -59,19 +60,19 @@ func (v *Volume) copyRange(source *tree.File, offset, size uint64) ([]byte, erro
 		if count, err = source.ReadAt(data, offset+start); err == nil && count < len(data) {
 			err = unix.ESTALE // another process has truncated it
 		}
-		v.progress.recordStep()
+		v.progress.RecordStep()
 	}
 	return buffer, err
 }
 
 // readSnapshot is readData for a part of a read that has a snapshot.
-func (l *readLock) readSnapshot(call *Call) error {
+func (l *readLock) readSnapshot(call *fscall.Call) error {
 	request := call.Request
 	offset := request.Offset - l.offset
 	if request.Offset < l.offset || offset > l.length || request.Length > l.length-offset || request.Flags&protocol.FlagPageCache != 0 {
 		return unix.EINVAL
 	}
-	buffer := call.allocateData(int(max(1, request.Length)))
+	buffer := call.AllocateData(int(max(1, request.Length)))
 	call.Reply.Data = buffer[:copy(buffer[:request.Length], l.snapshot[min(offset, uint64(len(l.snapshot))):])]
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -25,7 +26,7 @@ var deterministicErrnos = []unix.Errno{
 
 // isFinalFailure reports whether redo may store callErr for an intent that may have been acknowledged.
 func (v *Volume) isFinalFailure(in *record.Intent, callErr error) bool {
-	switch errno := toErrno(callErr); errno {
+	switch errno := fscall.GetErrno(callErr); errno {
 	case unix.ESTALE: // the reaper has freed the file after the reply; any other removal follows the outcome in the log
 		return in.Entry.Parent == protocol.FileID{}
 	case unix.ENOSPC: // ext4 also gives it at the limits of one inode's xattrs and of one directory's index

@@ -11,6 +11,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/state/recall"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -56,7 +57,7 @@ func (p *plan) noteChanges() {
 }
 
 // startRefreshes recalls what a finished mutation has made stale, and does not wait.
-func (v *Volume) startRefreshes(call *Call, changes changeSet) (batch recall.Batch) {
+func (v *Volume) startRefreshes(call *fscall.Call, changes changeSet) (batch recall.Batch) {
 	if call.Reply.Errno != 0 || call.Reply.Status != protocol.StatusExecuted {
 		return nil
 	}
@@ -70,7 +71,7 @@ func (v *Volume) startRefreshes(call *Call, changes changeSet) (batch recall.Bat
 }
 
 // locateDirectory executes an OpLocate. Like getcwd, it needs no permission.
-func (v *Volume) locateDirectory(call *Call) error {
+func (v *Volume) locateDirectory(call *fscall.Call) error {
 	request := call.Request
 	if request.Target.Path != "" || request.Destination == nil {
 		return unix.EINVAL
@@ -89,7 +90,7 @@ func (v *Volume) locateDirectory(call *Call) error {
 		return err
 	}
 	defer v.keys.Unlock(lock)
-	switch err := errors.Join(call.resolveUser(), directory.Stat()); {
+	switch err := errors.Join(call.LoadUser(), directory.Stat()); {
 	case err != nil:
 		return err
 	case !directory.Attributes.IsDirectory():
@@ -99,7 +100,7 @@ func (v *Volume) locateDirectory(call *Call) error {
 	case call.Account.IsFull():
 		return unix.ENFILE
 	}
-	call.grant(directory.ID, protocol.HoldReference)
+	call.GrantHolds(directory.ID, protocol.HoldReference)
 	path, err := v.readRelativePath(request.Destination, directory)
 	if err == nil {
 		call.Reply.Data = []byte(path)
@@ -123,7 +124,7 @@ func (v *Volume) readRelativePath(base *protocol.Location, directory *tree.File)
 // findAncestor executes an OpLocate with a Name. It looks that name up in Destination.Base, which the caller
 // need not be able to search, if the caller can reach the same directory from the target through "..".
 // Any other name gives EACCES, whether it exists or not.
-func (v *Volume) findAncestor(call *Call, directory *tree.File) error {
+func (v *Volume) findAncestor(call *fscall.Call, directory *tree.File) error {
 	request := call.Request
 	path, err := v.readRelativePath(request.Destination, directory)
 	names := strings.Split(path, "/")
@@ -132,7 +133,7 @@ func (v *Volume) findAncestor(call *Call, directory *tree.File) error {
 	}
 	var ancestor *tree.File // nil while it is directory
 	defer func() { ancestor.Close() }()
-	err = call.checkAsUser(func() error {
+	err = call.CheckAsUser(func() error {
 		ancestor.Close()
 		ancestor = nil
 		for range names[1:] {
@@ -163,5 +164,5 @@ func (v *Volume) findAncestor(call *Call, directory *tree.File) error {
 	if !found.Attributes.IsDirectory() || found.Attributes.LinkCount == 0 {
 		return unix.EACCES
 	}
-	return call.addEntry(found)
+	return call.AddEntry(found)
 }

@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/recall"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -139,7 +140,7 @@ func (v *Volume) sweepRefreshLog() {
 }
 
 // refreshReassertedFiles follows the grant of reasserted holds, and precedes the reply.
-func (v *Volume) refreshReassertedFiles(connection *Connection, holds []protocol.Hold) {
+func (v *Volume) refreshReassertedFiles(connection *fscall.Connection, holds []protocol.Hold) {
 	if v.holds.IsComplete() {
 		return
 	}
@@ -156,10 +157,10 @@ func (v *Volume) refreshReassertedFiles(connection *Connection, holds []protocol
 }
 
 // repeatInheritedRefreshes precedes a successful reply that may depend on a change of the previous process or primary.
-func (v *Volume) repeatInheritedRefreshes(call *Call, isDuplicate bool) {
+func (v *Volume) repeatInheritedRefreshes(call *fscall.Call, isDuplicate bool) {
 	var inherited []*refreshRecord
 	switch request := call.Request; {
-	case changesData(request) && request.Flags&protocol.FlagPageCache == 0: // a refresh can wait for a writeback
+	case fscall.ChangesData(request) && request.Flags&protocol.FlagPageCache == 0: // a refresh can wait for a writeback
 		if logged := v.refreshLog.findRecord(getChangedFile(call)); logged != nil && logged.isInherited.Load() {
 			inherited = append(inherited, logged)
 		}
@@ -173,14 +174,14 @@ func (v *Volume) repeatInheritedRefreshes(call *Call, isDuplicate bool) {
 		file := logged.held.File
 		batch = append(batch, v.recalls.Start(recall.Attributes, file, findRefreshTargets(call, file, logged.held.Lock.Family)...)...)
 	}
-	call.waitForRecalls(batch)
+	call.WaitForRecalls(batch)
 	for _, logged := range inherited {
 		logged.isInherited.Store(false)
 	}
 }
 
 // findRefreshTargets returns the other sessions whose kernels keep the size or, for moveFamily, the location of file.
-func findRefreshTargets(call *Call, file protocol.FileID, family protocol.LockFamily) []uint64 {
+func findRefreshTargets(call *fscall.Call, file protocol.FileID, family protocol.LockFamily) []uint64 {
 	if family == moveFamily {
 		return call.Account.FindOthers(file, protocol.HoldReference)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -23,7 +24,7 @@ func (v *testVolume) expireRefreshRecords() {
 }
 
 // reconnectHost resumes or starts the session of host, and reasserts holds.
-func (v *testVolume) reconnectHost(host string, holds ...protocol.Hold) (*Connection, recallRecorder) {
+func (v *testVolume) reconnectHost(host string, holds ...protocol.Hold) (*fscall.Connection, recallRecorder) {
 	recalls := make(recallRecorder, 16)
 	connection, err := v.Connect(host, &protocol.Hello{Version: protocol.Version, Attempt: v.clientCount.Add(1)}, recalls)
 	require.NoError(v.t, err)
@@ -33,11 +34,11 @@ func (v *testVolume) reconnectHost(host string, holds ...protocol.Hold) (*Connec
 }
 
 // transmitMutation runs onClientWait whenever request is about to wait for another client.
-func (v *testVolume) transmitMutation(connection *Connection, request protocol.Request, sequence uint64, onClientWait func()) *protocol.Reply {
+func (v *testVolume) transmitMutation(connection *fscall.Connection, request protocol.Request, sequence uint64, onClientWait func()) *protocol.Reply {
 	request.Sequence, request.Deadline = sequence, math.MaxInt64
-	call := &Call{
+	call := &fscall.Call{
 		Connection: connection, Request: &request, BeforeClientWait: onClientWait,
-		ResolveUser: func(*protocol.Request) (User, error) { return User{}, nil },
+		ResolveUser: func(*protocol.Request) (fscall.User, error) { return fscall.User{}, nil },
 	}
 	require.NoError(v.t, v.Mutate(call))
 	require.NoError(v.t, call.Reply.GetError())
@@ -45,7 +46,7 @@ func (v *testVolume) transmitMutation(connection *Connection, request protocol.R
 }
 
 // acknowledgeAll returns the number of recalls that it has acknowledged.
-func (r recallRecorder) acknowledgeAll(holder *Connection) (count int) {
+func (r recallRecorder) acknowledgeAll(holder *fscall.Connection) (count int) {
 	for len(r) > 0 {
 		if number := (<-r).Number; number != 0 {
 			holder.Recalls.Acknowledge(number)

@@ -82,7 +82,7 @@ func prepareRemove(p *plan) error {
 	if b.child != nil && isEncryptionKeyAbsent(*b.parent) { // redo could not find the name once the key is added
 		p.intent.Durability = record.DurableBySync
 	}
-	return p.call.checkAsUser(func() error {
+	return p.call.CheckAsUser(func() error {
 		if err := b.checkPresent(); err != nil {
 			return err
 		}
@@ -131,7 +131,7 @@ func prepareRename(p *plan) error {
 	if err := p.lock(nil, source, destination); err != nil {
 		return err
 	}
-	if err := p.call.checkAsUser(func() error { return checkRename(source, destination, request.Mode) }); err != nil {
+	if err := p.call.CheckAsUser(func() error { return checkRename(source, destination, request.Mode) }); err != nil {
 		return err
 	}
 	if isSameFile(source, destination) {

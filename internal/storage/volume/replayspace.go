@@ -40,13 +40,13 @@ func (p *plan) checkReplaySpace() error {
 			return nil
 		}
 	}
-	return call.postpone(func() error {
-		call.prepareReplayWait()
-		defer call.resumeWork()
+	return call.Postpone(func() error {
+		call.PrepareReplayWait()
+		defer call.ResumeWork()
 		for v.isShortOfReplaySpace(size, countsReserve) && v.lifecycle.WaitForSignal(nil, time.After(replaySpacePollInterval)) {
 			continue
 		}
-		call.acquireResumeToken(v.resumeTokens)
+		call.AcquireResumeToken(v.resumeTokens)
 		return v.lifecycle.Err()
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"nelmark.example/nelfs/internal/state/recall"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -167,7 +168,7 @@ func (r *resize) leave() (mustRefreshWriters bool) {
 }
 
 // startSizeRefreshes follows the unlock of a successful resize.
-func (v *Volume) startSizeRefreshes(call *Call, r *resize) recall.Batch {
+func (v *Volume) startSizeRefreshes(call *fscall.Call, r *resize) recall.Batch {
 	isWrite, reply := call.Request.Op == protocol.OpWrite, &call.Reply
 	hadStaleWriters := r.finishRunning(isWrite)
 	sessions := call.Account.FindOthers(r.file, protocol.HoldRead)

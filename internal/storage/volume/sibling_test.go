@@ -5,18 +5,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 func TestNewInstanceEndsOnlyItsPredecessorsSiblings(t *testing.T) {
 	v := openTestVolume(t)
-	startSession := func(host, mountName string, instance, acceptNumber uint64) *Connection {
+	startSession := func(host, mountName string, instance, acceptNumber uint64) *fscall.Connection {
 		hello := &protocol.Hello{MountName: mountName, Instance: instance, Attempt: 1, AcceptNumber: acceptNumber}
 		connection, err := v.Connect(host, hello, silentPeer{})
 		require.NoError(t, err)
 		return connection
 	}
-	hasSession := func(connection *Connection) bool { return v.sessions.Get(connection.Session.ID) != nil }
+	hasSession := func(connection *fscall.Connection) bool { return v.sessions.Get(connection.Session.ID) != nil }
 	siblingName := protocol.NewSiblingName("mount#1", 1)
 	first, second := startSession("host", siblingName, 2, 10), startSession("host", protocol.NewSiblingName(siblingName, 2), 3, 11)
 	otherHost, otherMount := startSession("other", siblingName, 2, 12), startSession("host", protocol.NewSiblingName("mount#10", 1), 4, 13)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -35,9 +36,9 @@ func (v *Volume) getStagePath(session, stageID uint64) string {
 	return filepath.Join(v.getStageDirectory(), fmt.Sprintf("%x-%x", session, stageID))
 }
 
-func (v *Volume) stagePart(call *Call) error {
+func (v *Volume) stagePart(call *fscall.Call) error {
 	request := call.Request
-	if err := call.requireHandle(unix.W_OK); err != nil {
+	if err := call.RequireHandle(unix.W_OK); err != nil {
 		return err
 	}
 	if request.StageID == 0 || request.StageID == absentStageID || request.Offset > protocol.MaxWriteSize-uint64(len(request.Data)) {
@@ -46,13 +47,13 @@ func (v *Volume) stagePart(call *Call) error {
 	if request.Mode == protocol.WriteInPlace {
 		return v.deliverPart(call)
 	}
-	if err := call.resolveUser(); err != nil {
+	if err := call.LoadUser(); err != nil {
 		return err
 	}
 	// As the user, who may not use the file system's reserved blocks.
 	writePart := func() error {
 		return v.writeStagePart(call.Session.ID, &record.StagePart{StageID: request.StageID, Offset: request.Offset, Data: request.Data}, func(write func() error) error {
-			return v.runAllocating(call.user.Granted, write)
+			return v.runAllocating(call.User.Granted, write)
 		})
 	}
 	err := writePart()

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -15,9 +16,9 @@ import (
 
 // findLoggedUsers returns the other sessions that the log shows with use of file,
 // and that may not have ended it. One that has answered the call has reasserted its holds.
-func (v *Volume) findLoggedUsers(call *Call, use programUse, file protocol.FileID) []uint64 {
+func (v *Volume) findLoggedUsers(call *fscall.Call, use programUse, file protocol.FileID) []uint64 {
 	return slices.DeleteFunc(v.programUses.listSessions(use, file), func(id uint64) bool {
-		if call.clientWait.drainedSessions[id] && !slices.Contains(call.clientWait.silentSessions, id) {
+		if call.ClientWait.DrainedSessions[id] && !slices.Contains(call.ClientWait.SilentSessions, id) {
 			return !v.holds.Holds(id, file, use.getHoldKind())
 		}
 		return id == call.Session.ID || !v.holds.MayHold(id, file, use.getHoldKind())
@@ -25,14 +26,14 @@ func (v *Volume) findLoggedUsers(call *Call, use programUse, file protocol.FileI
 }
 
 // findUsers adds the sessions whose open is in progress to findLoggedUsers.
-func (v *Volume) findUsers(call *Call, use programUse, file protocol.FileID) []uint64 {
+func (v *Volume) findUsers(call *fscall.Call, use programUse, file protocol.FileID) []uint64 {
 	sessions := append(call.Account.FindOthers(file, use.getHoldKind()), v.findLoggedUsers(call, use, file)...)
 	slices.Sort(sessions)
 	return slices.Compact(sessions)
 }
 
 // checkNoHolders gives ETXTBSY if findHolders finds any even after their releases are drained.
-func (v *Volume) checkNoHolders(call *Call, findHolders func() []uint64) error {
+func (v *Volume) checkNoHolders(call *fscall.Call, findHolders func() []uint64) error {
 	holders := findHolders()
 	if len(holders) == 0 {
 		return nil
@@ -46,21 +47,21 @@ func (v *Volume) checkNoHolders(call *Call, findHolders func() []uint64) error {
 }
 
 // checkNotExecuted is checkNoHolders for a mutation, which holds the lock of file.
-func (p *plan) checkNotExecuted(file protocol.FileID, findUsers func(*Call, programUse, protocol.FileID) []uint64) error {
+func (p *plan) checkNotExecuted(file protocol.FileID, findUsers func(*fscall.Call, programUse, protocol.FileID) []uint64) error {
 	v, call := p.volume, p.call
 	switch executors := findUsers(call, useExecution, file); {
 	case len(executors) == 0:
 		return nil
-	case len(call.selectUndrained(executors)) == 0:
+	case len(call.SelectUndrained(executors)) == 0:
 		return unix.ETXTBSY
 	}
-	return call.postpone(func() error {
+	return call.Postpone(func() error {
 		return v.checkNoHolders(call, func() []uint64 { return findUsers(call, useExecution, file) })
 	})
 }
 
 // checkTextBusy completes an OpOpen, which has no lock. The reply keeps its holds after an error too.
-func (v *Volume) checkTextBusy(call *Call) error {
+func (v *Volume) checkTextBusy(call *fscall.Call) error {
 	use, isUse := getProgramUse(call.Reply.Handle.Access)
 	if !isUse {
 		return nil
@@ -73,7 +74,7 @@ func (v *Volume) checkTextBusy(call *Call) error {
 }
 
 // startUse checks for conflicts after the grant, so of two concurrent opens at least one sees the other.
-func (v *Volume) startUse(call *Call, use programUse, file protocol.FileID) error {
+func (v *Volume) startUse(call *fscall.Call, use programUse, file protocol.FileID) error {
 	findConflicts := func() []uint64 { return v.findUsers(call, use.getOpposite(), file) }
 	if call.Reply.Granted&use.getHoldKind() == 0 { // issueHandle found a conflict
 		if err := v.checkNoHolders(call, findConflicts); err != nil {
@@ -94,13 +95,13 @@ func (v *Volume) startUse(call *Call, use programUse, file protocol.FileID) erro
 }
 
 // grantAfterConflict also renews the reply's attributes, which the conflicting writer or a chmod may have changed.
-func (v *Volume) grantAfterConflict(call *Call, use programUse, file protocol.FileID) error {
+func (v *Volume) grantAfterConflict(call *fscall.Call, use programUse, file protocol.FileID) error {
 	lock, err := v.lockInode(call, file, keylock.Read)
 	if err != nil {
 		return err
 	}
 	defer v.keys.Unlock(lock)
-	call.grant(file, use.getHoldKind())
+	call.GrantHolds(file, use.getHoldKind())
 	opened, err := v.tree.OpenFile(file, unix.O_PATH)
 	if err != nil {
 		return err
@@ -113,7 +114,7 @@ func (v *Volume) grantAfterConflict(call *Call, use programUse, file protocol.Fi
 }
 
 // startWriting precedes a successful reply that grants HoldWrite. The call has no lock.
-func (v *Volume) startWriting(call *Call) error {
+func (v *Volume) startWriting(call *fscall.Call) error {
 	v.endFinishedUses(useExecution, call.Reply.GrantedFile)
 	return v.logWriter(call)
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
@@ -80,20 +81,20 @@ func (t *ChangeTracker) Take() (changes treecopy.Changes) {
 }
 
 // reserveDelay returns how long call must wait for the copy.
-func (t *ChangeTracker) reserveDelay(call *Call) time.Duration {
+func (t *ChangeTracker) reserveDelay(call *fscall.Call) time.Duration {
 	request, now := call.Request, t.volume.ReadClock()
 	size := uint64(len(request.Data))
 	if request.StageID != 0 {
 		size = request.Length
 	}
-	allowed := call.getDeadline() - now - minRemainingTime
+	allowed := call.GetDeadline() - now - minRemainingTime
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return min(max(t.calls.reserve(now, 1, t.limit), t.dataUnits.reserve(now, size/dataUnitSize, t.limit)), allowed)
 }
 
 // waitForCopy precedes a mutation's locks.
-func (v *Volume) waitForCopy(call *Call) {
+func (v *Volume) waitForCopy(call *fscall.Call) {
 	defer v.checkClock()
 	t := v.tracker.Load()
 	if t == nil {
@@ -101,7 +102,7 @@ func (v *Volume) waitForCopy(call *Call) {
 	}
 	if delay := t.reserveDelay(call); delay > 0 {
 		call.BeforeClientWait()
-		defer call.resumeWork()
+		defer call.ResumeWork()
 		select {
 		case <-time.After(delay):
 		case <-t.stopped:

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -19,9 +20,9 @@ func newLimitedTracker() *ChangeTracker {
 	return tracker
 }
 
-func newTimedCall(request protocol.Request, deadline time.Duration) *Call {
+func newTimedCall(request protocol.Request, deadline time.Duration) *fscall.Call {
 	request.Sequence, request.Deadline = 1, deadline
-	return &Call{Connection: &Connection{Session: new(session.Session)}, Request: &request}
+	return &fscall.Call{Connection: &fscall.Connection{Session: new(session.Session)}, Request: &request}
 }
 
 func TestMutationLimitSlowsLargeWritesAlone(t *testing.T) {

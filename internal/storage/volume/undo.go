@@ -264,7 +264,7 @@ func (v *Volume) restoreReplacedData(u *undoRecord, file *tree.File) (gaps []tre
 		if err != nil {
 			return nil, err
 		}
-		v.progress.recordStep()
+		v.progress.RecordStep()
 		offset = saved.Offset + uint64(len(saved.Data))
 	}
 	return gaps, nil

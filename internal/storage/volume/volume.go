@@ -23,6 +23,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/orphan"
+	"nelmark.example/nelfs/internal/storage/progress"
 	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treewatch"
@@ -58,7 +59,7 @@ type Volume struct {
 	listings      *readdir.Lister // nil until start
 	admissions    admissionGate
 	inPlace       inPlaceTable
-	progress      *progressTracker
+	progress      *progress.Tracker
 	slowLeaseEnd  atomic.Int64  // until when, by ReadClock, SlowLeases applies
 	resumeTokens  chan struct{} // see maxResumedCallCount
 	orphans       *orphan.Directory
@@ -117,7 +118,7 @@ func Open(options Options) (*Volume, error) {
 // load recovers a replica in either role. isNewStandby gives the role of one that has no checkpoint yet.
 func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	options.setDefaults()
-	v := &Volume{options: options, progress: new(progressTracker), keys: new(keylock.Table), recalls: new(recall.Table), sessions: session.NewTable(), fileLocks: filelock.NewTable()}
+	v := &Volume{options: options, progress: new(progress.Tracker), keys: new(keylock.Table), recalls: new(recall.Table), sessions: session.NewTable(), fileLocks: filelock.NewTable()}
 	// Calls may be waiting for the room in the log that a failed one has reserved.
 	v.lifecycle = lifecycle.NewState(func(cause error) { v.log.Fail(cause) }, options.OnStep)
 	v.admissions.initialize(options.Clock)

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -51,12 +52,12 @@ func (v *Volume) isRemoved(file *tree.File) bool {
 // walk looks up path, which is not empty, with the thread's credentials, and
 // calls visit for each component found. Its name and inode are locked during
 // visit, so the walk sees no half-done step; as in the kernel, the walk as a
-// whole is not atomic. It ends with ENOTDIR or errSymlink at an inner component
+// whole is not atomic. It ends with ENOTDIR or fscall.ErrSymlink at an inner component
 // that is not a directory. A mutation's walk may skip inner components.
-func (v *Volume) walk(call *Call, base *tree.File, path string, visit func(file *tree.File, isLast bool) error) error {
+func (v *Volume) walk(call *fscall.Call, base *tree.File, path string, visit func(file *tree.File, isLast bool) error) error {
 	var current *tree.File // nil while it is base, which the caller closes
 	defer func() { current.Close() }()
-	if call.Request.Op.IsMutation() && !call.isCheckingDroppedIDs() { // checkWalkedFile needs every component
+	if call.Request.Op.IsMutation() && !call.IsCheckingDroppedIDs() { // CheckWalkedFile needs every component
 		current, path = v.openKnownPrefix(base, path)
 		if path == "" {
 			return visit(current, true)
@@ -71,7 +72,7 @@ func (v *Volume) walk(call *Call, base *tree.File, path string, visit func(file 
 		case err != nil || !hasMore:
 			return err
 		case child.Attributes.GetType() == unix.S_IFLNK:
-			return errSymlink
+			return fscall.ErrSymlink
 		case !child.Attributes.IsDirectory():
 			return unix.ENOTDIR
 		}
@@ -86,7 +87,7 @@ var walkWaiterCount atomic.Int32
 
 // lockWalkedInode is lockInode for a walk, which has a thread to itself for the user's credentials.
 // So that waits for another client take a bounded number of threads, it may postpone the call.
-func (v *Volume) lockWalkedInode(call *Call, file protocol.FileID) (keylock.Request, error) {
+func (v *Volume) lockWalkedInode(call *fscall.Call, file protocol.FileID) (keylock.Request, error) {
 	mustPostpone := v.isAwaitingReplay(call, file)
 	if !mustPostpone && v.inPlace.isLockedAcrossCalls(file) {
 		mustPostpone = walkWaiterCount.Add(1) > maxWalkWaiterCount
@@ -95,18 +96,18 @@ func (v *Volume) lockWalkedInode(call *Call, file protocol.FileID) (keylock.Requ
 	if !mustPostpone {
 		return v.lockInode(call, file, keylock.Read)
 	}
-	return keylock.Request{}, call.postpone(func() error {
-		call.releaseThread()
+	return keylock.Request{}, call.Postpone(func() error {
+		call.ReleaseThread()
 		lock, err := v.lockInode(call, file, keylock.Read)
 		if err == nil {
 			v.keys.Unlock(lock)
-			call.acquireResumeToken(v.resumeTokens)
+			call.AcquireResumeToken(v.resumeTokens)
 		}
 		return err
 	})
 }
 
-func (v *Volume) visitChild(call *Call, directory *tree.File, name string, isLast bool, visit func(*tree.File, bool) error) (*tree.File, error) {
+func (v *Volume) visitChild(call *fscall.Call, directory *tree.File, name string, isLast bool, visit func(*tree.File, bool) error) (*tree.File, error) {
 	if err := checkName(name); err != nil {
 		return nil, err
 	}
@@ -126,7 +127,7 @@ func (v *Volume) visitChild(call *Call, directory *tree.File, name string, isLas
 	if err := v.stat(child); err != nil {
 		return child, err
 	}
-	if err := call.checkWalkedFile(child); err != nil {
+	if err := call.CheckWalkedFile(child); err != nil {
 		return child, err
 	}
 	if (!isLast || call.Request.Op.IsMutation()) && child.Attributes.IsDirectory() {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -30,12 +31,12 @@ func requireBoundedThreads(t *testing.T, v *testVolume, endWait func()) {
 	const callCount = 1000
 	connection, err := v.Connect("host", &protocol.Hello{MountName: "reader", Attempt: 1}, silentPeer{})
 	require.NoError(t, err)
-	user := User{User: identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000}}}
+	user := fscall.User{User: identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000}}}
 	initialCount := countThreads()
 	var group sync.WaitGroup
 	var endedCount, runningCount atomic.Int32
 	var hasWaitEnded, isUnbounded atomic.Bool
-	resolveUser := func(*protocol.Request) (User, error) {
+	resolveUser := func(*protocol.Request) (fscall.User, error) {
 		if hasWaitEnded.Load() {
 			isUnbounded.CompareAndSwap(false, runningCount.Add(1) > callCount/2)
 			time.Sleep(50 * time.Millisecond)
@@ -45,7 +46,7 @@ func requireBoundedThreads(t *testing.T, v *testVolume, endWait func()) {
 	}
 	for range callCount {
 		isWaiting := make(chan struct{})
-		call := &Call{
+		call := &fscall.Call{
 			Connection: connection, Request: &protocol.Request{Op: protocol.OpLookup, Caller: user.Granted, Target: protocol.Location{Path: "file"}, Deadline: math.MaxInt64},
 			ResolveUser: resolveUser, BeforeClientWait: sync.OnceFunc(func() { close(isWaiting) }),
 		}

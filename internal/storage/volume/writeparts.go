@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/sys/membuffer"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -26,14 +27,14 @@ type partReceiver struct {
 type acceptPartFunc func(part *protocol.Request, receivedSize uint64, networkTime time.Duration) error
 
 // receiveParts gives accept each part of call's write of length bytes once. It gives ESTALE if the client is silent for maxPartGap.
-func (v *Volume) receiveParts(call *Call, file protocol.FileID, length uint64, accept acceptPartFunc) (err error) {
+func (v *Volume) receiveParts(call *fscall.Call, file protocol.FileID, length uint64, accept acceptPartFunc) (err error) {
 	r := &partReceiver{file: file, length: length, parts: make(chan *protocol.Request), results: make(chan error), ended: make(chan struct{})}
 	key := stageKey{call.Session.ID, call.Request.StageID}
 	v.inPlace.receivers.Store(key, r) // it may replace that of an earlier connection
 	defer close(r.ended)
 	defer v.inPlace.receivers.CompareAndDelete(key, r)
 	call.BeforeClientWait()
-	defer call.resumeWork()
+	defer call.ResumeWork()
 
 	timeout := time.NewTimer(maxPartGap)
 	defer timeout.Stop()
@@ -67,7 +68,7 @@ func (v *Volume) receiveParts(call *Call, file protocol.FileID, length uint64, a
 
 // deliverPart gives an OpStage to its write, or ESTALE if that is not
 // receiving parts. A request without data asks only that.
-func (v *Volume) deliverPart(call *Call) error {
+func (v *Volume) deliverPart(call *fscall.Call) error {
 	part := call.Request
 	value, _ := v.inPlace.receivers.Load(stageKey{call.Session.ID, part.StageID})
 	r, ok := value.(*partReceiver)
@@ -81,7 +82,7 @@ func (v *Volume) deliverPart(call *Call) error {
 	}
 	select {
 	case r.parts <- part:
-		if err := <-r.results; !errors.Is(err, errMustRecall) {
+		if err := <-r.results; !errors.Is(err, fscall.ErrPostponed) {
 			return err
 		}
 	case <-r.ended:
@@ -100,16 +101,16 @@ func (p *plan) yieldWriteLock() error {
 		}
 		return nil
 	}
-	call.clientWait.writeBuffer = buffer
-	return call.postpone(func() error {
-		call.unlockPages(v.keys)
-		call.clientWait.deadline = time.Time{} // the transfer is no wait for another client
+	call.ClientWait.WriteBuffer = buffer
+	return call.Postpone(func() error {
+		call.UnlockPages(v.keys)
+		call.ClientWait.Deadline = time.Time{} // the transfer is no wait for another client
 		return v.receiveParts(call, file, uint64(len(buffer)), func(part *protocol.Request, _ uint64, _ time.Duration) error {
 			if v.admissions.isLate(call) {
 				return unix.ESTALE
 			}
 			copy(buffer[part.Offset:], part.Data)
-			v.progress.recordStep()
+			v.progress.RecordStep()
 			return nil
 		})
 	})

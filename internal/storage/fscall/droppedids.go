@@ -1,4 +1,4 @@
-package volume
+package fscall
 
 import (
 	"errors"
@@ -33,17 +33,17 @@ type checkedFile struct {
 	mode, gid uint32
 }
 
-// runBothPasses is runAsUser for a caller with dropped IDs.
+// runBothPasses is RunAsUser for a caller with dropped IDs.
 func (c *Call) runBothPasses(action func(isFinal bool) error) (err error) {
 	defer func() { c.pass = passState{} }()
 	for range maxPassRepeatCount {
 		c.pass = passState{isRunning: true}
-		err = c.thread.RunAs(selectGroups(*c.user.Claimed, c.relevantGroups), func() error { return action(false) })
+		err = c.Thread.RunAs(SelectGroups(*c.User.Claimed, c.RelevantGroups), func() error { return action(false) })
 		if errors.Is(err, unix.EACCES) {
 			break
 		}
 		c.pass.isFinal = true
-		err = c.thread.RunAs(selectGroups(c.user.Granted, c.relevantGroups), func() error { return action(true) })
+		err = c.Thread.RunAs(SelectGroups(c.User.Granted, c.RelevantGroups), func() error { return action(true) })
 		if !errors.Is(err, errUncheckedFile) {
 			break
 		}
@@ -52,8 +52,9 @@ func (c *Call) runBothPasses(action func(isFinal bool) error) (err error) {
 	return err
 }
 
-// checkWalkedFile precedes a walk's use of a locked file, whose attributes are current.
-func (c *Call) checkWalkedFile(file *tree.File) error {
+// CheckWalkedFile notes a locked file of a walk in the first pass. In the second it fails if the first has not checked
+// that file, and a dropped ID could deny it. The file's attributes must be current.
+func (c *Call) CheckWalkedFile(file *tree.File) error {
 	switch walked := (checkedFile{file.ID, file.Attributes.Mode, file.Attributes.GID}); {
 	case !c.pass.isRunning:
 	case !c.pass.isFinal:
@@ -66,11 +67,11 @@ func (c *Call) checkWalkedFile(file *tree.File) error {
 
 // mayBeDeniedByDroppedIDs returns false if the claimed IDs include no dropped group that can deny access to file.
 func (c *Call) mayBeDeniedByDroppedIDs(file *tree.File) bool {
-	if file.Attributes.UID == c.user.Granted.UID { // no group matters to an owner
+	if file.Attributes.UID == c.User.Granted.UID { // no group matters to an owner
 		return false
 	}
-	groups, err := appendFileGroups(nil, file)
-	if err != nil || hasSameVerdicts(c.user, groups) {
+	groups, err := AppendFileGroups(nil, file)
+	if err != nil || HasSameVerdicts(c.User, groups) {
 		return err != nil
 	}
 	// With a named user in its ACL, a file's group bits are the mask, and its group may have less.
@@ -79,12 +80,12 @@ func (c *Call) mayBeDeniedByDroppedIDs(file *tree.File) bool {
 	return err == nil || mode&^(mode>>3)&0o7 != 0
 }
 
-// checkLinkSource applies fs.protected_hardlinks with the claimed IDs. The link itself runs with the granted ones.
-func (c *Call) checkLinkSource(file *tree.File) error {
-	if c.user.Claimed == nil || !c.mayBeDeniedByDroppedIDs(file) {
+// CheckLinkSource applies fs.protected_hardlinks with the claimed IDs. The link itself runs with the granted ones.
+func (c *Call) CheckLinkSource(file *tree.File) error {
+	if c.User.Claimed == nil || !c.mayBeDeniedByDroppedIDs(file) {
 		return nil
 	}
-	err := c.thread.RunAs(selectGroups(*c.user.Claimed, c.relevantGroups), func() error { return file.CheckAccess(unix.R_OK | unix.W_OK) })
+	err := c.Thread.RunAs(SelectGroups(*c.User.Claimed, c.RelevantGroups), func() error { return file.CheckAccess(unix.R_OK | unix.W_OK) })
 	if !errors.Is(err, unix.EACCES) {
 		return nil
 	}
@@ -94,4 +95,5 @@ func (c *Call) checkLinkSource(file *tree.File) error {
 	return unix.EPERM
 }
 
-func (c *Call) isCheckingDroppedIDs() bool { return c.pass.isRunning }
+// IsCheckingDroppedIDs reports whether the call is in one of the two passes for a caller with dropped IDs.
+func (c *Call) IsCheckingDroppedIDs() bool { return c.pass.isRunning }

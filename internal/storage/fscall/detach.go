@@ -1,4 +1,4 @@
-package volume
+package fscall
 
 import (
 	"slices"
@@ -35,23 +35,24 @@ type Detacher interface {
 	SendNotice(notice *protocol.Reply)
 }
 
-// waitPhase is what a call has done before its current wait.
-type waitPhase uint8
+// WaitPhase is what a call has done before its current wait.
+type WaitPhase uint8
 
+// The phases of a call.
 const (
-	phaseReading   waitPhase = iota
-	phaseInSlot              // a mutation's attempt, which cannot be detached
-	phasePostponed           // between a mutation's attempts
-	phaseExecuted
+	PhaseReading   WaitPhase = iota
+	PhaseInSlot              // a mutation's attempt, which cannot be detached
+	PhasePostponed           // between a mutation's attempts
+	PhaseExecuted
 )
 
-// detachState belongs to the timer's function from startDetachTimer until enterPhase.
+// detachState belongs to the timer's function from StartDetachTimer until EnterPhase.
 type detachState struct {
-	phase      waitPhase
+	phase      WaitPhase
 	timer      *time.Timer
 	hasFired   chan struct{}
 	isDetached bool
-	recalls    *detachedRecalls // set if it was detached in phaseExecuted
+	recalls    *detachedRecalls // set if it was detached in PhaseExecuted
 }
 
 // detachedRecalls is the end of a mutation that was answered with StatusRecalling.
@@ -63,10 +64,11 @@ type detachedRecalls struct {
 // IsAnswered reports whether a notice has replaced the call's reply.
 func (c *Call) IsAnswered() bool { return c.detach.recalls != nil }
 
-// startDetachTimer precedes a wait for another client. waitKind is zero or protocol.CreditedWait.
-func (c *Call) startDetachTimer(waitKind uint64) {
+// StartDetachTimer detaches the call if its next wait for another client lasts detachDelay. waitKind is zero or
+// protocol.CreditedWait.
+func (c *Call) StartDetachTimer(waitKind uint64) {
 	state := &c.detach
-	isExempt := state.phase == phaseInSlot || state.phase == phasePostponed && c.Request.IsResumed
+	isExempt := state.phase == PhaseInSlot || state.phase == PhasePostponed && c.Request.IsResumed
 	if c.Detacher == nil || isExempt || state.timer != nil || state.isDetached {
 		return
 	}
@@ -80,8 +82,8 @@ func (c *Call) startDetachTimer(waitKind uint64) {
 	})
 }
 
-// enterPhase ends the waits of the current phase.
-func (c *Call) enterPhase(next waitPhase) {
+// EnterPhase ends the waits of the current phase.
+func (c *Call) EnterPhase(next WaitPhase) {
 	state := &c.detach
 	if state.timer != nil && !state.timer.Stop() {
 		<-state.hasFired
@@ -93,12 +95,12 @@ func (c *Call) sendDetachNotice(waitKind uint64) {
 	request := c.Request
 	notice := protocol.Reply{Tag: request.Tag, Status: protocol.StatusWaiting, Count: waitKind}
 	switch c.detach.phase {
-	case phasePostponed:
+	case PhasePostponed:
 		result, _ := c.Session.Execute(request.Slot, request.Sequence, func() (session.Result, error) { return session.Result{IsLate: true}, nil })
 		if !result.IsLate { // a retransmission has run
 			return
 		}
-	case phaseExecuted:
+	case PhaseExecuted:
 		c.detach.recalls = &detachedRecalls{done: make(chan struct{})}
 		c.Session.DetachedRecalls.Store(request.Sequence, c.detach.recalls)
 		notice = c.Reply
@@ -108,8 +110,8 @@ func (c *Call) sendDetachNotice(waitKind uint64) {
 	c.Detacher.SendNotice(&notice)
 }
 
-// publishRecalls gives the error of a finished mutation to its OpAwaitRecalls.
-func (c *Call) publishRecalls() {
+// PublishRecalls gives the error of a finished mutation to its OpAwaitRecalls.
+func (c *Call) PublishRecalls() {
 	recalls := c.detach.recalls
 	if recalls == nil {
 		return
@@ -125,9 +127,9 @@ func (c *Call) publishRecalls() {
 	}
 }
 
-// awaitRecalls executes an OpAwaitRecalls.
-func (c *Call) awaitRecalls(table *recall.Table) error {
-	c.prepareClientWait()
+// AwaitRecalls executes an OpAwaitRecalls: it waits for the recalls of the detached mutation that the request names.
+func (c *Call) AwaitRecalls(table *recall.Table) error {
+	c.PrepareClientWait()
 	value, _ := c.Session.DetachedRecalls.Load(c.Request.Offset)
 	recalls, exists := value.(*detachedRecalls)
 	if !exists { // they have succeeded, or were started by the previous process or primary

@@ -1,0 +1,156 @@
+// Package fscall has the state of one file call on the server: its request and reply, its
+// user's credentials, and its waits for other clients. Every part of a volume shares it.
+//
+// Invariants:
+//   - One goroutine executes a Call. Only the detach timer runs beside it, until EnterPhase.
+//   - The kernel decides each permission, on a thread with the user's credentials. The
+//     user database is consulted again before each use of the tree.
+//   - A call that has returned ErrPostponed has changed nothing.
+//
+// Lock order: a call waits for another client only without name locks, inode locks and its session slot.
+package fscall
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/storage/progress"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// User is whom a call runs as.
+type User struct {
+	identity.User
+	// HasShrunk: the user has lost IDs since the call's handle was opened.
+	HasShrunk bool
+}
+
+// Call is a request whose nodes and handle are authentic, and its reply, whose
+// authenticators the caller fills in.
+type Call struct {
+	*Connection
+	Request *protocol.Request
+	Reply   protocol.Reply
+	Arrival time.Duration // metrics.ReadClock when the request was read
+	// ResolveUser consults the user database anew each time.
+	ResolveUser func(request *protocol.Request) (User, error)
+
+	// BeforeClientWait runs before the call waits for another client, whose
+	// answer may need the resources that this call holds. It may run repeatedly.
+	BeforeClientWait func()
+	Detacher         Detacher // nil if the call has no connection
+	ClientWait       ClientWait
+	detach           detachState
+
+	tracker      *progress.Tracker
+	generation   *progress.Generation // counts the call while it runs
+	resumeTokens chan struct{}        // the call has one of these, unless this is nil
+
+	goroutineThread *identity.Thread // may be nil
+	Thread          *identity.Thread // nil unless the call may leave its user's credentials on the thread
+	User            *User            // from the latest ResolveUser that succeeded
+	RelevantGroups  []uint32         // for SelectGroups, once every file that the call checks is locked
+	LockedFiles     []*tree.File     // those files, for a mutation
+	pass            passState
+
+	// These spare most reads every allocation.
+	requestStorage protocol.Request
+	userStorage    User
+	EntryStorage   []protocol.Entry
+	dataStorage    *[maxPooledDataSize]byte
+}
+
+const maxPooledDataSize, pooledEntryCount = 32 << 10, 16
+
+var (
+	calls       = sync.Pool{New: func() any { return &Call{EntryStorage: make([]protocol.Entry, 0, pooledEntryCount)} }}
+	dataBuffers = sync.Pool{New: func() any { return new([maxPooledDataSize]byte) }}
+)
+
+// NewCall returns a Call with an empty Request.
+func NewCall() *Call {
+	c, _ := calls.Get().(*Call)
+	c.Request = &c.requestStorage
+	return c
+}
+
+// Recycle ends all use of a Call from NewCall, and of its request and reply. Calling it is optional.
+func (c *Call) Recycle() {
+	if c.Request.Op.IsMutation() { // the log's records may refer to parts of it
+		return
+	}
+	if c.dataStorage != nil {
+		dataBuffers.Put(c.dataStorage)
+	}
+	*c = Call{EntryStorage: c.EntryStorage}
+	calls.Put(c)
+}
+
+// UseThread binds the call to thread, which the executing goroutine owns, and restores as much of the server's
+// credentials as the operation needs. It must precede the execution.
+func (c *Call) UseThread(thread *identity.Thread) {
+	c.goroutineThread = thread
+	switch op := c.Request.Op; {
+	case op == protocol.OpLookup, op == protocol.OpAccess, op == protocol.OpOpen, op == protocol.OpReadLink, op == protocol.OpGetXattr, op == protocol.OpRead:
+		// Their checks set the caller's credentials, and their other steps succeed with any or use identity.RunAsRoot.
+		c.Thread = thread
+	case op == protocol.OpPing, op == protocol.OpRelease: // they make no system call on a file
+	case op == protocol.OpReadDirectory, op == protocol.OpSync, op.IsMutation() && c.Request.StageID == 0: // they create no file as root
+		thread.RestoreRootUID()
+	default:
+		thread.Release()
+	}
+}
+
+// ReleaseThread restores the server's credentials, and lets the call's goroutine leave its thread.
+func (c *Call) ReleaseThread() { c.goroutineThread.Release() }
+
+// AllocateData returns size bytes, not zeroed, for Reply.Data. It may be called once.
+func (c *Call) AllocateData(size int) []byte {
+	if size > maxPooledDataSize || c.Request != &c.requestStorage {
+		return c.Reply.Allocate(size)
+	}
+	c.dataStorage, _ = dataBuffers.Get().(*[maxPooledDataSize]byte)
+	return c.dataStorage[:size]
+}
+
+// GetRequestID returns the ID under which the log and the session have a mutation.
+func (c *Call) GetRequestID() record.RequestID {
+	return record.RequestID{Session: c.Session.ID, Slot: c.Request.Slot, Sequence: c.Request.Sequence}
+}
+
+// GetDeadline returns the time after which the call's client may report it as failed.
+func (c *Call) GetDeadline() time.Duration {
+	return c.Session.GetDeadline(c.Request.Sequence, c.Request.Deadline)
+}
+
+// GrantHolds gives the call's client holds of kinds on file, and reports them in the reply.
+func (c *Call) GrantHolds(file protocol.FileID, kinds protocol.HoldSet) {
+	if kinds != 0 {
+		c.Account.Grant(file, kinds)
+		c.Reply.Granted, c.Reply.GrantedFile = c.Reply.Granted|kinds, file
+	}
+}
+
+// AddEntry appends a locked path component to the reply. One that is not a directory gets a HoldReference, or gives
+// ENFILE.
+func (c *Call) AddEntry(file *tree.File) error {
+	if !file.Attributes.IsDirectory() {
+		if c.Account.IsFull() {
+			return unix.ENFILE
+		}
+		c.GrantHolds(file.ID, protocol.HoldReference)
+	}
+	c.Reply.Entries = append(c.Reply.Entries, MakeEntry(file.ID, file.Attributes))
+	return nil
+}
+
+// MakeEntry returns the entry of a reply for a file, without its authenticator.
+func MakeEntry(id protocol.FileID, attributes protocol.Attributes) protocol.Entry {
+	return protocol.Entry{Node: protocol.Node{ID: id}, Attributes: attributes}
+}

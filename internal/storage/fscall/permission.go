@@ -1,0 +1,53 @@
+package fscall
+
+import (
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/tree"
+)
+
+// LoadUser sets User from the user database. Each use of the tree starts with it, so it also calls ResumeWork.
+func (c *Call) LoadUser() error {
+	c.ResumeWork()
+	user, err := c.ResolveUser(c.Request)
+	if err == nil {
+		c.userStorage = user
+		c.User = &c.userStorage
+	}
+	return err
+}
+
+// RunAsUser runs action, which changes nothing, as the caller. If the database
+// dropped some of the caller's IDs, it first runs with all of them, and a
+// denial there counts too: a group can deny access (mode 0604).
+func (c *Call) RunAsUser(action func(isFinal bool) error) error {
+	if err := c.LoadUser(); err != nil {
+		return err
+	}
+	if c.User.Claimed != nil && c.mayDependOnDroppedIDs() {
+		return c.runBothPasses(action)
+	}
+	return c.Thread.RunAs(SelectGroups(c.User.Granted, c.RelevantGroups), func() error { return action(true) })
+}
+
+// CheckAsUser is RunAsUser for a check that has no results.
+func (c *Call) CheckAsUser(check func() error) error {
+	return c.RunAsUser(func(bool) error { return check() })
+}
+
+// RequireHandle checks that the call has a handle with any of the bits in access.
+func (c *Call) RequireHandle(access uint32) error {
+	if handle := c.Request.Handle; handle == nil || handle.Access&access == 0 || c.Request.Target.Path != "" {
+		return unix.EBADF
+	}
+	return nil
+}
+
+// CheckOpener repeats the open's permission check if its opener has lost IDs.
+// As on a local disk, a change to the file's own permissions does not matter.
+func (c *Call) CheckOpener(file *tree.File) error {
+	if err := c.LoadUser(); err != nil || !c.User.HasShrunk {
+		return err
+	}
+	return c.CheckAsUser(func() error { return file.CheckAccess(c.Request.Handle.Access) })
+}

@@ -1,0 +1,34 @@
+package volume
+
+import (
+	"time"
+
+	"nelmark.example/nelfs/internal/state/session"
+)
+
+// ReadProgressTime returns the latest time, by ReadClock, at which the volume is
+// known to have made progress. isServing is false while it may send no reply.
+func (v *Volume) ReadProgressTime() (progressTime time.Duration, isServing bool) {
+	return v.progress.ReadProgressTime(v.ReadClock()), v.hasLease()
+}
+
+// A client that waits for its handshake cannot be heard. Its session is unknown
+// and the wait unauthenticated, so all leases run slower, and none stops.
+const leaseSlowdown, leaseSlowdownTime = 6, 5 * time.Second
+
+// SlowLeases notes that a client is waiting for the server to accept its connection.
+func (v *Volume) SlowLeases() {
+	v.slowLeaseEnd.Store(int64(v.ReadClock() + leaseSlowdownTime))
+}
+
+// ageLeases runs at each tick, and returns the sessions that have just expired.
+func (v *Volume) ageLeases(tick int) []*session.Session {
+	if tick%leaseSlowdown != 0 && v.ReadClock() < time.Duration(v.slowLeaseEnd.Load()) {
+		return nil
+	}
+	return v.sessions.Tick(int64(v.options.getSessionLease() / tickInterval))
+}
+
+// maxResumedCallCount bounds the calls that run again at once after a wait that any number
+// may share. They have given up the tokens which otherwise bound the server's threads.
+const maxResumedCallCount = 64
