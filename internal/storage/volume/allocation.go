@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 )
@@ -49,7 +50,7 @@ func (e *execution) restorePriorAllocation() error {
 	if err := file.Stat(); err != nil || file.Attributes.BlockCount <= prior.blockCount || file.Attributes.Size != e.PriorSize {
 		return err
 	}
-	err := v.suspendAppendOnly(file, func() error {
+	err := v.store.SuspendAppendOnly(file, func() error {
 		return v.orphans.UseSpaceExclusively(func() error {
 			for _, hole := range prior.holes { // it may need a block to split an extent
 				_ = unix.Fallocate(file.FD, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start))
@@ -57,7 +58,7 @@ func (e *execution) restorePriorAllocation() error {
 			return cmp.Or(file.TruncateAndAllocate(e.PriorSize, prior.beyondEnd), file.SetTimes(record.TimeOmitted, e.PriorModifyTime))
 		})
 	})
-	if isDiskFull(err) || errors.Is(err, unix.EPERM) { // the flag could not be cleared, so the file keeps the blocks
+	if backing.IsDiskFull(err) || errors.Is(err, unix.EPERM) { // the flag could not be cleared, so the file keeps the blocks
 		return nil
 	}
 	return err

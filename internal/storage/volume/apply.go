@@ -7,12 +7,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
-	"nelmark.example/nelfs/internal/sys/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -86,18 +84,6 @@ func (e *execution) completeCall(callErr error) (*record.Record, error) {
 		return nil, err
 	}
 	return e.finish(callErr)
-}
-
-// runAllocating is RunAs for system calls that may allocate blocks.
-func (v *Volume) runAllocating(credentials protocol.Credentials, action func() error) error {
-	return v.orphans.UseSpace(func() error {
-		return v.tree.Allocate(func() error { return identity.RunAs(credentials, action) })
-	})
-}
-
-// hasFreedSpace reports whether err is a full disk that may since have room.
-func (v *Volume) hasFreedSpace(call *fscall.Call, err error) bool {
-	return isDiskFull(err) && v.reaper.WaitForSpace(metrics.ReadClock()-call.Arrival)
 }
 
 // openFiles opens what the system call needs, with privilege. The user's access
@@ -174,7 +160,7 @@ func (e *execution) settleFiles(callErr error) (err error) {
 		v.tree.Aliases.Assign(e.target, e.File)
 	}
 	if accessTime, modifyTime := e.GetTimes(); accessTime != record.TimeOmitted || modifyTime != record.TimeOmitted {
-		return v.restoreTimes(e.target, accessTime, modifyTime)
+		return v.store.RestoreTimes(e.target, accessTime, modifyTime)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -49,7 +50,7 @@ func (e *liveExecution) applyIntent() (*record.Record, error) {
 	}
 	execute := operations[e.Op].execute
 	callErr := e.runLiveCall(execute)
-	if v.hasFreedSpace(e.call, callErr) {
+	if v.store.HasFreedSpace(e.call.Arrival, callErr) {
 		callErr = e.runLiveCall(execute)
 	}
 	if callErr == nil && e.MakesOrphan() { // after a redo, the start reviews every orphan
@@ -64,7 +65,7 @@ func (e *liveExecution) applyIntent() (*record.Record, error) {
 
 func (e *liveExecution) runLiveCall(execute func(*execution) error) error {
 	err := e.runCall(execute)
-	if isDiskFull(err) && e.call.Request.Op == protocol.OpReplay {
+	if backing.IsDiskFull(err) && e.call.Request.Op == protocol.OpReplay {
 		return e.repeatReplayedWrite(execute)
 	}
 	return err
@@ -76,7 +77,7 @@ func (e *liveExecution) checkWriteback(callErr error) error {
 	_, changesData := e.GetFinalSize()
 	switch {
 	case errors.Is(callErr, unix.EIO): // XFS reports it from a truncation
-		return v.tree.Sync(v.marker.file)
+		return v.store.SyncFileSystem()
 	case callErr != nil || !changesData || e.Op == protocol.OpCreate || e.IsSynced() || v.tree.WatchWriteback(e.File):
 		return nil
 	}
@@ -100,7 +101,7 @@ func (e *liveExecution) runAsUser(action func() error) error {
 	if e.isExemptFromLimits {
 		return identity.RunWithoutResourceLimits(e.Credentials, action)
 	}
-	return e.volume.runAllocating(e.Credentials, action)
+	return e.volume.store.RunAllocating(e.Credentials, action)
 }
 
 func (e *liveExecution) linkOrphan(file *tree.File) error { return e.volume.orphans.Link(file) }

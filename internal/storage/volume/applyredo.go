@@ -67,9 +67,9 @@ func (e *redoExecution) checkFailure(callErr error) error {
 // runAsUser is exempt from quotas if the call may have been acknowledged.
 func (e *redoExecution) runAsUser(action func() error) error {
 	if !e.mayBeAcknowledged {
-		return e.volume.runAllocating(e.Credentials, action)
+		return e.volume.store.RunAllocating(e.Credentials, action)
 	}
-	err := e.volume.retryWithoutQuotas(func() error {
+	err := e.volume.store.RetryWithoutQuotas(func() error {
 		e.writeErr = nil
 		err := identity.RunWithoutResourceLimits(e.Credentials, action)
 		return cmp.Or(err, e.writeErr)
@@ -85,7 +85,7 @@ func (e *redoExecution) linkOrphan(file *tree.File) error {
 	if !e.mayBeAcknowledged {
 		return e.volume.orphans.Link(file)
 	}
-	return e.volume.orphans.LinkWithRetry(file, e.volume.retryWithReserve)
+	return e.volume.orphans.LinkWithRetry(file, e.volume.store.RetryWithReserve)
 }
 
 // linkTemporary needs no pin, since the reaper is not running.

@@ -9,15 +9,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-const (
-	defaultACLName   = "system.posix_acl_default"
-	capabilitiesName = "security.capability"
-)
+const defaultACLName = "system.posix_acl_default"
 
 func prepareSetAttributes(p *plan) error {
 	request := p.call.Request
@@ -109,7 +107,7 @@ func prepareChangeXattr(p *plan) error {
 	in := &p.intent
 	in.XattrName, in.Data, in.Mode = request.Name, request.Data, request.Mode
 	// A repair of the file's earlier writes would remove its capabilities.
-	if in.XattrName == capabilitiesName && file.Attributes.GetType() == unix.S_IFREG {
+	if in.XattrName == backing.CapabilitiesName && file.Attributes.GetType() == unix.S_IFREG {
 		in.Durability = record.DurableBySync
 	}
 	// A flag whose condition holds is dropped, so that the call can be repeated.

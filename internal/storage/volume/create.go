@@ -46,7 +46,7 @@ func prepareCreate(p *plan) error {
 		p.created, err = p.volume.createUnnamed(b.parent, &p.intent)
 		return err
 	}
-	if err = p.prepareNewFile(b.checkCreation, create); p.volume.hasFreedSpace(p.call, err) {
+	if err = p.prepareNewFile(b.checkCreation, create); p.volume.store.HasFreedSpace(p.call.Arrival, err) {
 		err = p.prepareNewFile(b.checkCreation, create)
 	}
 	if err == nil {
@@ -227,7 +227,7 @@ func settleCreation(e *execution) (bool, error) {
 		return false, err
 	}
 	unlink := func() error { return unix.Unlinkat(e.parent.FD, e.Entry.Name, flags) }
-	return false, e.volume.retryWithoutQuotas(func() error { return e.volume.suspendAppendOnly(e.parent, unlink) })
+	return false, e.volume.store.RetryWithoutQuotas(func() error { return e.volume.store.SuspendAppendOnly(e.parent, unlink) })
 }
 
 // listInitialXattrs returns the names of the xattrs that a new file in parent gets.

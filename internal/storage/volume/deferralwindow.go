@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/sys/spin"
 )
@@ -14,7 +15,7 @@ import (
 const deferralWindowFactor = 10
 
 // maxDeferredSize bounds the disk space of those writes, so that their replays fit the undo reserve, on a standby too.
-const maxDeferredSize = defaultUndoReserveSize * 3 / 4
+const maxDeferredSize = backing.DefaultUndoReserveSize * 3 / 4
 
 // deferralWindow bounds what exists only in the memory of this server and its
 // clients, however slow the disk is and however long a standby has been unreachable.
@@ -46,7 +47,7 @@ func (w *deferralWindow) add(position, durablePosition wal.Position, size uint64
 	}
 	latest := &w.groups[len(w.groups)-1]
 	latest.lastPosition = max(latest.lastPosition, position)
-	latest.size += size + pageSize // it may begin a block
+	latest.size += size + backing.PageSize // it may begin a block
 	totalSize := uint64(0)
 	for _, group := range slices.Backward(w.groups) {
 		if totalSize += group.size; totalSize > maxDeferredSize || now.Sub(group.startTime) > deferralWindowFactor*flushDelay {

@@ -153,7 +153,7 @@ func (v *Volume) stampDirectory(directory *tree.File, modifyTime protocol.Timest
 	order.mu.Lock()
 	defer order.mu.Unlock()
 	if order.latest.Compare(modifyTime) >= 0 {
-		now, err := v.clock.read()
+		now, err := v.clock.Read()
 		if err != nil {
 			return modifyTime, err
 		}
@@ -218,7 +218,7 @@ func (d directoryTimes) restore(v *Volume) error {
 		directory, err := v.tree.OpenFile(id, unix.O_PATH)
 		if err == nil {
 			if err = directory.Stat(); err == nil && directory.Attributes.ModifyTime != expected.modifyTime {
-				err = v.restoreTimes(directory, record.TimeOmitted, expected.modifyTime)
+				err = v.store.RestoreTimes(directory, record.TimeOmitted, expected.modifyTime)
 			}
 			if errors.Is(err, unix.EPERM) && directory.IsImmutable { // chattr +i followed the change, and fixes the times
 				err = nil

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/tree"
 )
 
@@ -16,7 +17,7 @@ import (
 // whole file system and there is a standby, it stops the volume, so that the
 // standby answers the call instead. Reads alone would never make a flush fail.
 func (v *Volume) CheckDisk(errno unix.Errno) {
-	if !isDiskFailure(errno) {
+	if !backing.IsDiskFailure(errno) {
 		return
 	}
 	if v.mirror.Load() == nil {
@@ -31,20 +32,16 @@ func (v *Volume) CheckDisk(errno unix.Errno) {
 func (v *Volume) ProbeDisk() (failure error) {
 	_ = v.runInspection(func() error { // a volume that has stopped reports its own cause
 		_, err := unix.Fgetxattr(int(v.stateLock.Fd()), "user.absent", nil) // EIO after a shutdown of ext4 or XFS
-		if !isDiskFailure(err) && v.monitor.isDiskSuspect.Swap(false) {
+		if !backing.IsDiskFailure(err) && v.monitor.isDiskSuspect.Swap(false) {
 			err = v.stateLock.Sync()
 		}
-		if isDiskFailure(err) {
+		if backing.IsDiskFailure(err) {
 			v.monitor.isDiskSuspect.Store(true)
 			failure = err
 		}
 		return nil
 	})
 	return failure
-}
-
-func isDiskFailure(err error) bool {
-	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EROFS) || errors.Is(err, unix.EUCLEAN)
 }
 
 // CheckDirectories stops the replica if its paths no longer lead to the directories
@@ -56,7 +53,7 @@ func (s *Standby) CheckDirectories() error {
 		opened, openedErr := os.Stat(openPath)
 		if err = cmp.Or(err, openedErr); err == nil && !os.SameFile(current, opened) {
 			err = errors.New("it was replaced, or another disk was mounted")
-		} else if !errors.Is(err, fs.ErrNotExist) && !isDiskFailure(err) {
+		} else if !errors.Is(err, fs.ErrNotExist) && !backing.IsDiskFailure(err) {
 			continue
 		}
 		return v.lifecycle.Fail(fmt.Errorf("directory %q is no longer the one that this replica opened: %w", path, err))

@@ -3,13 +3,12 @@ package volume
 import (
 	"errors"
 	"fmt"
-	"strconv"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/sys/metrics"
@@ -23,29 +22,8 @@ import (
 // its effect on the parent, so no call sees it. Recovery removes it if the log
 // lacks the intent. See journal/early-creation.md.
 
-// maxEarlyCreationCount notes fit in the one xattr block of an ext4 inode. Further
-// concurrent creations flush their intent first, and share those flushes.
-const maxEarlyCreationCount = 8
-
-// creationNote names an early creation. It is an xattr of the progress marker,
-// and is never synced: metadata commits in order, so it survives if the file does.
-// It stays until its slot is reused, and is void once the intent is durable or the epoch has ended.
-type creationNote struct {
-	epochNonce       uint64
-	position         wal.Position // of the intent
-	entry            record.EntryName
-	parentModifyTime protocol.Timestamp // before the creation
-}
-
-func (n *creationNote) Code(c *codec.Codec) {
-	codec.Unsigned(c, &n.epochNonce)
-	codec.Unsigned(c, &n.position)
-	n.entry.Code(c)
-	n.parentModifyTime.Code(c)
-}
-
 // creationSlots has, for each note, the start of its running creation by metrics.ReadClock, or zero.
-type creationSlots [maxEarlyCreationCount]atomic.Int64
+type creationSlots [backing.MaxEarlyCreationCount]atomic.Int64
 
 func (s *creationSlots) acquireSlot() (index int, isAcquired bool) {
 	for index := range s {
@@ -65,8 +43,6 @@ func (s *creationSlots) getOldestAge() (age time.Duration) {
 	}
 	return age
 }
-
-func getCreationNoteName(slotIndex int) string { return "user.creation." + strconv.Itoa(slotIndex) }
 
 // earlyCreation lasts from before its system call until its outcome is durable.
 type earlyCreation struct {
@@ -94,8 +70,8 @@ func (v *Volume) beginEarlyCreation(p *plan, position wal.Position) *earlyCreati
 		return nil
 	}
 	creation := &earlyCreation{parent, slotIndex}
-	note := creationNote{v.history.getEpochNonce(), position, in.Entry, parent.Attributes.ModifyTime}
-	if unix.Fsetxattr(v.marker.file.FD, getCreationNoteName(slotIndex), codec.Append(nil, &note), 0) != nil { // on a full disk
+	note := backing.CreationNote{v.history.getEpochNonce(), position, in.Entry, parent.Attributes.ModifyTime}
+	if unix.Fsetxattr(v.marker.File.FD, backing.GetCreationNoteName(slotIndex), codec.Append(nil, &note), 0) != nil { // on a full disk
 		v.endEarlyCreation(creation)
 		return nil
 	}
@@ -112,36 +88,36 @@ func (v *Volume) endEarlyCreation(creation *earlyCreation) {
 
 // undoEarlyCreations removes the files whose intents the log lacks. It needs the aliases.
 func (v *Volume) undoEarlyCreations() error {
-	for slotIndex := range maxEarlyCreationCount {
-		data, err := v.marker.file.ReadXattr(getCreationNoteName(slotIndex))
+	for slotIndex := range backing.MaxEarlyCreationCount {
+		data, err := v.marker.File.ReadXattr(backing.GetCreationNoteName(slotIndex))
 		if err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.EOPNOTSUPP) {
-			return fmt.Errorf("read an xattr of %q: %w", v.marker.path, err)
+			return fmt.Errorf("read an xattr of %q: %w", v.marker.Path, err)
 		}
-		var note creationNote
-		if codec.Decode(data, &note) != nil || note.epochNonce != v.history.getEpochNonce() || note.position < v.log.GetDurablePosition() {
+		var note backing.CreationNote
+		if codec.Decode(data, &note) != nil || note.EpochNonce != v.history.getEpochNonce() || note.Position < v.log.GetDurablePosition() {
 			continue
 		}
 		if err := v.undoCreation(&note); err != nil && !errors.Is(err, unix.ESTALE) {
-			return fmt.Errorf("remove %q, which was never logged, from inode %d: %w", note.entry.Name, note.entry.Parent.Inode, err)
+			return fmt.Errorf("remove %q, which was never logged, from inode %d: %w", note.Entry.Name, note.Entry.Parent.Inode, err)
 		}
 	}
 	return nil
 }
 
 // undoCreation relies on the name having been absent, and locked until the crash.
-func (v *Volume) undoCreation(note *creationNote) error {
-	parent, err := v.tree.OpenFile(note.entry.Parent, unix.O_PATH)
+func (v *Volume) undoCreation(note *backing.CreationNote) error {
+	parent, err := v.tree.OpenFile(note.Entry.Parent, unix.O_PATH)
 	if err != nil {
 		return err
 	}
 	defer parent.Close()
-	if err := removeEmptyNode(parent, note.entry.Name); err != nil {
+	if err := removeEmptyNode(parent, note.Entry.Name); err != nil {
 		return err
 	}
 	if err := v.lifecycle.RunFailpoint("creation-undone"); err != nil {
 		return err
 	}
-	return setDirectoryTime(parent, note.parentModifyTime) // a logged stamp replaces it later
+	return setDirectoryTime(parent, note.ParentModifyTime) // a logged stamp replaces it later
 }
 
 // removeEmptyNode keeps anything but a symlink or an empty directory: another process has made that.

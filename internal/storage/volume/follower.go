@@ -107,17 +107,17 @@ func (f *follower) prepareSnapshot() (*followerState, error) {
 // recover applies the batches in the standby's own log.
 func (f *follower) recover(batches []receivedBatch) (err error) {
 	v := f.volume
-	if f.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.path); err != nil {
+	if f.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.Path); err != nil {
 		return err
 	}
 	defer v.allocateUndoReserve()
 	if f.noted[0] = f.notes.list(); !f.isComplete {
 		return nil
 	}
-	if err := v.tree.Sync(v.marker.file); err != nil { // after a kill, what it shows may be in the page cache only
+	if err := v.store.SyncFileSystem(); err != nil { // after a kill, what it shows may be in the page cache only
 		return err
 	}
-	if f.survivedPosition, err = v.marker.read(v.log.GetDurablePosition()); err != nil {
+	if f.survivedPosition, err = v.marker.Read(v.log.GetDurablePosition()); err != nil {
 		return err
 	}
 	if err := f.loadUndoRecords(); err != nil {
@@ -209,7 +209,7 @@ func (f *follower) applyChange(change loggedChange, position, primaryPosition wa
 	case end.StagePart != nil:
 		err = f.applyPart(end, primaryPosition)
 	case in == nil:
-		err = v.removeOrphan(end.FreedOrphan)
+		err = v.store.RemoveOrphan(end.FreedOrphan)
 	case change.isUnloggedSuccess():
 		err = f.applyUnloggedWrite(in)
 	case end.Outcome.Errno == 0:
@@ -221,7 +221,7 @@ func (f *follower) applyChange(change loggedChange, position, primaryPosition wa
 	if err := cmp.Or(err, v.lifecycle.RunFailpoint("followed")); err != nil {
 		return err
 	}
-	if err := cmp.Or(v.marker.advance(position), v.lifecycle.RunFailpoint("marker-advanced")); err != nil {
+	if err := cmp.Or(v.marker.Advance(position), v.lifecycle.RunFailpoint("marker-advanced")); err != nil {
 		return err
 	}
 	if in != nil {
@@ -260,7 +260,7 @@ func (f *follower) repeatIntent(change loggedChange) error {
 		return err
 	}
 	f.noted[0] = append(f.noted[0], own)
-	return v.retryWithoutQuotas(func() error { return f.notes.add(own) })
+	return v.store.RetryWithoutQuotas(func() error { return f.notes.add(own) })
 }
 
 // settleSyncedFile copies what the primary's kernel chose for a change that is not
@@ -276,7 +276,7 @@ func (f *follower) settleSyncedFile(change loggedChange) error {
 		err = unix.Fchmod(file.FD, logged.Mode&^unix.S_IFMT)
 	}
 	if err == nil && file.Attributes.ModifyTime != logged.ModifyTime {
-		err = f.volume.restoreTimes(file, record.TimeOmitted, logged.ModifyTime)
+		err = f.volume.store.RestoreTimes(file, record.TimeOmitted, logged.ModifyTime)
 	}
 	return cmp.Or(err, unix.Fsync(file.FD))
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -227,9 +228,9 @@ func (e rollbackError) Error() string {
 // markRolledBack makes every later start fail before its recovery. Each recovery
 // adds an epoch, and maxEpochCount of them would make every witness unverifiable.
 func (v *Volume) markRolledBack(rollback rollbackError) error {
-	err := os.WriteFile(filepath.Join(v.options.StateDirectory, rollbackMarkerName), []byte(rollback.evidence), 0o600)
-	if isDiskFull(err) {
-		err = v.addNoteWithReserve(rollbackMarkerName)
+	err := os.WriteFile(filepath.Join(v.options.StateDirectory, backing.RollbackMarkerName), []byte(rollback.evidence), 0o600)
+	if backing.IsDiskFull(err) {
+		err = v.store.AddNoteWithReserve(backing.RollbackMarkerName)
 	}
-	return errors.Join(err, v.tree.Sync(v.marker.file))
+	return errors.Join(err, v.store.SyncFileSystem())
 }

@@ -86,7 +86,7 @@ func (p *plan) writeInPlace(locked *tree.File) error {
 	if err := p.writeParts(); err != nil {
 		return err
 	}
-	return v.syncData(w.target)
+	return v.store.SyncData(w.target)
 }
 
 // startInPlaceWrite opens w's target and saves its undo record. An error leaves no record, or has stopped the volume.
@@ -124,7 +124,7 @@ func (p *plan) waitToSaveUndoRecord(w *inPlaceWrite) error {
 	v := p.volume
 	save := func() error { return v.saveUndoRecord(&w.undoRecord, w.target, p.getCredentials()) }
 	err := save()
-	if v.hasFreedSpace(p.call, err) {
+	if v.store.HasFreedSpace(p.call.Arrival, err) {
 		err = save()
 	}
 	for errors.Is(err, errReserveInUse) {
@@ -253,9 +253,9 @@ func (p *plan) writePart(offset uint64, data []byte, partCount int, backgroundSy
 		_, err := w.target.WriteAt(data, w.offset+offset)
 		return err
 	}
-	err := v.runAllocating(p.getCredentials(), write)
-	if v.hasFreedSpace(p.call, err) {
-		err = v.runAllocating(p.getCredentials(), write)
+	err := v.store.RunAllocating(p.getCredentials(), write)
+	if v.store.HasFreedSpace(p.call.Arrival, err) {
+		err = v.store.RunAllocating(p.getCredentials(), write)
 	}
 	if err != nil {
 		return err
@@ -265,18 +265,8 @@ func (p *plan) writePart(offset uint64, data []byte, partCount int, backgroundSy
 		return v.lifecycle.Fail(err)
 	}
 	if size := uint64(partCount) * protocol.MaxDataSize; size%(maxUnsyncedSize/2) == 0 && size < w.length {
-		backgroundSync.Go(func() error { return v.syncData(w.target) })
+		backgroundSync.Go(func() error { return v.store.SyncData(w.target) })
 	}
-	return nil
-}
-
-// syncData makes a part of a large write durable, with the privileges that it removed. A failure stops the volume, since
-// it may concern earlier writes, and is reported only once.
-func (v *Volume) syncData(file *tree.File) error {
-	if err := unix.Fsync(file.FD); err != nil {
-		return v.lifecycle.Fail(err)
-	}
-	v.progress.RecordStep()
 	return nil
 }
 

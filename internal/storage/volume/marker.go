@@ -9,61 +9,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/tree"
-	"nelmark.example/nelfs/internal/storage/wal"
-	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-const (
-	// markerModulus fits every inode format, and is far larger than the log.
-	markerModulus = 1 << 31
-	noteFormat    = "%x-%x=%x-%x"
-)
-
-// progressMarker tells recovery how much of the log the tree's metadata reflects.
-//
-// It is a log position, kept as the mtime of a file on the tree's file system,
-// and is never synced for its own sake. ext4 and XFS commit metadata in order,
-// so whatever value survives a power loss is true of the tree that survives:
-// every outcome up to it is applied. A mutation advances the marker before it
-// unlocks, so one beyond it can have reached the disk only if all that it
-// conflicts with, and follows, are up to it.
-type progressMarker struct {
-	path string
-	file *tree.File
-
-	mu       spin.Mutex // orders the system calls
-	position wal.Position
-}
-
-func openProgressMarker(stateDirectory string) (*progressMarker, error) {
-	path := filepath.Join(stateDirectory, markerName)
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
-	if err != nil {
-		return nil, fmt.Errorf("open %q: %w", path, err)
-	}
-	return &progressMarker{path: path, file: &tree.File{FD: fd}}, nil
-}
-
-// read returns the stored position, which is near logEnd and may be beyond it.
-func (m *progressMarker) read(logEnd wal.Position) (wal.Position, error) {
-	err := m.file.Stat()
-	distance := (uint64(m.file.Attributes.ModifyTime.Seconds) - logEnd + markerModulus/2) % markerModulus
-	return uint64(max(int64(logEnd+distance)-markerModulus/2, 0)), err
-}
-
-// advance records that every outcome up to position has been executed.
-func (m *progressMarker) advance(position wal.Position) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if position < m.position {
-		return nil
-	}
-	m.position = position
-	return m.file.SetTimes(record.TimeOmitted, protocol.Timestamp{Seconds: int64(position % markerModulus)})
-}
+const noteFormat = "%x-%x=%x-%x"
 
 // aliasNotes keeps the aliases that a recovery or a standby makes, until its checkpoint has
 // them. Each is a name in a directory, so that it reaches the disk in order with
@@ -77,7 +28,7 @@ type aliasNotes struct {
 
 // readAliasNotes loads the notes of a recovery that was interrupted.
 func readAliasNotes(stateDirectory, anchor string) (*aliasNotes, error) {
-	n := &aliasNotes{directory: filepath.Join(stateDirectory, noteDirectoryName), anchor: anchor, firstAnchor: anchor, kernelIDs: map[protocol.FileID]protocol.FileID{}}
+	n := &aliasNotes{directory: filepath.Join(stateDirectory, backing.AliasNoteDirectoryName), anchor: anchor, firstAnchor: anchor, kernelIDs: map[protocol.FileID]protocol.FileID{}}
 	if err := os.MkdirAll(n.directory, 0o700); err != nil {
 		return nil, err
 	}

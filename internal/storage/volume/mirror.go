@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -73,7 +74,7 @@ func (v *Volume) GetReplicaID() uint64 { return v.replicaID }
 
 // GetTree returns the export and the orphans, for a copy or a comparison.
 func (v *Volume) GetTree() *treecopy.Tree {
-	return &treecopy.Tree{Tree: v.tree, OrphanPath: filepath.Join(v.options.StateDirectory, orphanDirectoryName)}
+	return &treecopy.Tree{Tree: v.tree, OrphanPath: filepath.Join(v.options.StateDirectory, backing.OrphanDirectoryName)}
 }
 
 // Fail stops the volume at once, and returns why it has stopped.

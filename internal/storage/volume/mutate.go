@@ -163,7 +163,7 @@ func (v *Volume) completeIntent(p *plan) (err error) {
 		in.Time.Nanoseconds %= 1e9
 		return nil
 	}
-	in.Time, err = v.clock.read()
+	in.Time, err = v.clock.Read()
 	return err
 }
 
@@ -197,7 +197,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	v.trackChange(in, end.Effects.NewFile.ID)
 	if in.MakesWhiteout() || p.isShortOfInodes || in.RemovesEncodedName() {
 		end.SyncedPosition = v.backlog.lastPosition.Load()
-		if err := v.syncTree(); err != nil {
+		if err := v.store.SyncTree(); err != nil {
 			return none, err
 		}
 	}
@@ -211,7 +211,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 		return none, err
 	}
 	if in.Op != protocol.OpWrite { // recovery checks data by itself
-		if err := cmp.Or(v.marker.advance(position), v.lifecycle.RunFailpoint("marker-advanced")); err != nil {
+		if err := cmp.Or(v.marker.Advance(position), v.lifecycle.RunFailpoint("marker-advanced")); err != nil {
 			return none, err
 		}
 	}

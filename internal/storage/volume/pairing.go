@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -76,7 +77,7 @@ type pairingFile struct {
 
 // getPath goes through the open directory: another disk may have been mounted at its path.
 func (f *pairingFile) getPath() string {
-	return getDescriptorPath(f.directory) + "/" + pairingName
+	return getDescriptorPath(f.directory) + "/" + backing.PairingName
 }
 
 // load precedes any change to the tree. Without the file, a catch-up only reads more.
@@ -121,7 +122,7 @@ func (f *pairingFile) endEraLocked() error {
 		err = f.directory.Sync()
 	}
 	if err != nil {
-		return fmt.Errorf("remove the file %q after the clock was set back: %w", pairingName, err)
+		return fmt.Errorf("remove the file %q after the clock was set back: %w", backing.PairingName, err)
 	}
 	f.guardSeconds.Store(0)
 	return nil
@@ -176,7 +177,7 @@ func (v *Volume) NotePairing(next Pairing) {
 	f.pending, f.writeTime = next, time.Now()
 	v.lifecycle.Go(func() {
 		err := f.saveLocked(v.replicaID, outlasted)
-		if f.mu.Unlock(); isDiskFailure(err) {
+		if f.mu.Unlock(); backing.IsDiskFailure(err) {
 			_ = v.lifecycle.Fail(fmt.Errorf("write to state directory %q: %w", v.options.StateDirectory, err))
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -53,7 +54,7 @@ func TestPairingBelongsToOneReplica(t *testing.T) {
 	require.NoError(t, os.Rename(path, path+".hidden"))
 	require.NoError(t, os.Mkdir(path, 0o700))
 	require.NoError(t, hidden.pairing.saveLocked(hidden.replicaID, Pairing{}))
-	require.NoFileExists(t, filepath.Join(path, pairingName))
+	require.NoFileExists(t, filepath.Join(path, backing.PairingName))
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, os.Rename(path+".hidden", path))
 	require.True(t, hidden.skipsOldFiles(identity))

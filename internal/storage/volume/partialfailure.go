@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -32,7 +33,7 @@ func (e *execution) checkRoomToZero() error {
 // dropStandbyAfterPartialFailure leaves the file to a catch-up. The caller holds the file's lock.
 func (e *liveExecution) dropStandbyAfterPartialFailure(callErr error) {
 	if mirror := e.volume.mirror.Load(); mirror != nil && e.mayHaveDiscardedData(callErr) {
-		(*mirror).Drop(fmt.Errorf("a %v of %s failed after a part of its effect: %w", e.Op, e.volume.describeFile(e.File), callErr))
+		(*mirror).Drop(fmt.Errorf("a %v of %s failed after a part of its effect: %w", e.Op, e.volume.store.DescribeFile(e.File), callErr))
 	}
 }
 
@@ -41,7 +42,7 @@ func (e *liveExecution) mayHaveDiscardedData(callErr error) bool {
 	case callErr == nil || slices.Contains(deterministicErrnos, fscall.GetErrno(callErr)):
 		return false
 	case e.Op == protocol.OpSetAttributes && e.Change.Mask&protocol.ChangeSize != 0:
-		return isDiskFailure(callErr) || e.target.Stat() != nil || e.target.Attributes.Size != e.PriorSize
+		return backing.IsDiskFailure(callErr) || e.target.Stat() != nil || e.target.Attributes.Size != e.PriorSize
 	}
 	return e.hasBegunToClear
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
@@ -278,7 +279,7 @@ func (p *plan) setFile(file *tree.File) {
 	}
 	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
 	if m, _ := p.volume.marks.find(file.ID); m.Session == 0 && fscall.ChangesData(p.call.Request) { // a marked file has no capabilities
-		hasCapabilities, err := hasXattr(file.GetPath(), capabilitiesName)
+		hasCapabilities, err := hasXattr(file.GetPath(), backing.CapabilitiesName)
 		p.hasSideEffects = p.hasSideEffects || hasCapabilities || err != nil
 	}
 }

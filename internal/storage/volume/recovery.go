@@ -37,7 +37,7 @@ func (v *Volume) recover() (err error) {
 		return fmt.Errorf("export directory %q is not the directory that state directory %q belongs to; %s",
 			v.options.ExportDirectory, v.options.StateDirectory, rollbackRemedy)
 	}
-	if err := errors.Join(v.restoreQuotas(), v.restoreAppendOnlyFlags()); err != nil {
+	if err := errors.Join(v.store.RestoreQuotas(), v.store.RestoreProtectionFlags()); err != nil {
 		return fmt.Errorf("recover export directory %q: %w", v.options.ExportDirectory, err)
 	}
 	if v.follower != nil {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -71,7 +72,7 @@ func (r *redo) addRecord(position wal.Position, next *record.Record) {
 // run redoes the finished changes, and then completes the unfinished ones.
 func (r *redo) run() (err error) {
 	v := r.volume
-	if r.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.path); err != nil {
+	if r.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.Path); err != nil {
 		return err
 	}
 	defer v.allocateUndoReserve() // after the redo has taken the space that it needs
@@ -81,7 +82,7 @@ func (r *redo) run() (err error) {
 			return err
 		}
 		// After a kill, what the tree shows may be in the page cache only.
-		if err := v.tree.Sync(v.marker.file); err != nil {
+		if err := v.store.SyncFileSystem(); err != nil {
 			return err
 		}
 	}
@@ -152,14 +153,14 @@ func (r *redo) rollBackMarkedFiles(isSelected func(protocol.FileID) bool) error 
 			selected[m.File] = &m
 		}
 	}
-	return restoreFiles(v, selected, func(file protocol.FileID, m *record.Mark) error {
-		return v.restoreContent(file, &content{size: m.Size, modifyTime: m.ModifyTime})
+	return backing.RestoreFiles(v.store, selected, func(file protocol.FileID, m *record.Mark) error {
+		return v.store.RestoreContent(file, &backing.Content{Size: m.Size, ModifyTime: m.ModifyTime})
 	})
 }
 
 func (r *redo) redoMetadata() error {
 	v := r.volume
-	applied, err := v.marker.read(v.log.GetDurablePosition())
+	applied, err := v.marker.Read(v.log.GetDurablePosition())
 	if err != nil {
 		return err
 	}
@@ -175,14 +176,14 @@ func (r *redo) redoMetadata() error {
 			continue
 		}
 		if change.intent == nil {
-			err = v.removeOrphan(change.end.FreedOrphan)
+			err = v.store.RemoveOrphan(change.end.FreedOrphan)
 		} else {
 			err = r.redoIntent(change)
 		}
 		if err := cmp.Or(err, v.lifecycle.RunFailpoint("redone")); err != nil {
 			return fmt.Errorf("redo the change at log position %d: %w", change.position, v.describeFailure(change.intent, err))
 		}
-		if err := cmp.Or(v.marker.advance(change.position), v.lifecycle.RunFailpoint("marker-advanced")); err != nil {
+		if err := cmp.Or(v.marker.Advance(change.position), v.lifecycle.RunFailpoint("marker-advanced")); err != nil {
 			return err
 		}
 		r.redoneCount++
@@ -210,7 +211,7 @@ func (r *redo) restoreAliases(change loggedChange) {
 func (r *redo) redoIntent(change loggedChange) error {
 	own, err := r.repeatSuccess(change)
 	if err == nil && own != change.end.Effects.NewFile {
-		return r.volume.retryWithoutQuotas(func() error { return r.notes.add(own) })
+		return r.volume.store.RetryWithoutQuotas(func() error { return r.notes.add(own) })
 	}
 	return err
 }
@@ -267,7 +268,7 @@ func (r *redo) completeUnfinished(mayBeAcknowledged bool) error {
 	for retryCount := len(pending); len(pending) > 0; pending = pending[1:] {
 		change := pending[0]
 		end, err := r.applyIntent(change, protocol.FileID{}, mayBeAcknowledged)
-		if isDiskFull(err) && retryCount > 0 { // another of them may free what the live call took
+		if backing.IsDiskFull(err) && retryCount > 0 { // another of them may free what the live call took
 			pending, retryCount = append(pending, change), retryCount-1
 			continue
 		} else if err != nil {

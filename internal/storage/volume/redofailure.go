@@ -1,14 +1,12 @@
 package volume
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -33,7 +31,7 @@ func (v *Volume) isFinalFailure(in *record.Intent, callErr error) bool {
 		usage, err := v.tree.GetUsage()
 		_, changesData := in.GetFinalSize()
 		return err == nil && v.tree.GetFileSystemType() == unix.EXT4_SUPER_MAGIC && (!changesData || in.Op == protocol.OpCreate) &&
-			usage.AvailableBlockCount*usage.BlockSize >= minRedoSpace/2 && (usage.FreeFileCount > 0 || !in.IsCreation())
+			usage.AvailableBlockCount*usage.BlockSize >= backing.MinRedoSpace/2 && (usage.FreeFileCount > 0 || !in.IsCreation())
 	default:
 		return slices.Contains(deterministicErrnos, errno)
 	}
@@ -41,7 +39,7 @@ func (v *Volume) isFinalFailure(in *record.Intent, callErr error) bool {
 
 // describeFailure adds the call and the remedy to the error of a redo.
 func (v *Volume) describeFailure(in *record.Intent, err error) error {
-	return addRedoRemedy(v.describeChange(in, err))
+	return backing.AddRedoRemedy(v.describeChange(in, err))
 }
 
 // describeChange adds the call and its file to err. in is nil if the change is not a call.
@@ -49,39 +47,9 @@ func (v *Volume) describeChange(in *record.Intent, err error) error {
 	if in == nil {
 		return err
 	}
-	name := v.describeFile(in.File)
+	name := v.store.DescribeFile(in.File)
 	if in.Entry.Parent != (protocol.FileID{}) {
-		name = fmt.Sprintf("%q in %s", in.Entry.Name, v.describeFile(in.Entry.Parent))
+		name = fmt.Sprintf("%q in %s", in.Entry.Name, v.store.DescribeFile(in.Entry.Parent))
 	}
 	return fmt.Errorf("%v of %s by uid %d and gid %d: %w", in.Op, name, in.Credentials.UID, in.Credentials.GID, err)
-}
-
-// describeFile returns the path of a file, if the kernel has it, or a way to find it.
-func (v *Volume) describeFile(id protocol.FileID) string {
-	file, err := v.tree.OpenFile(id, unix.O_PATH)
-	if err != nil {
-		return fmt.Sprintf("inode %d", id.Inode)
-	}
-	defer file.Close()
-	if path, err := os.Readlink(file.GetPath()); err == nil && filepath.Dir(path) != path {
-		return fmt.Sprintf("%q", path)
-	}
-	return fmt.Sprintf("inode %d (see `find %s -inum %[1]d`)", file.KernelID.Inode, v.options.ExportDirectory)
-}
-
-func addRedoRemedy(err error) error {
-	remedy := "repair the cause"
-	switch {
-	case errors.Is(err, unix.ENOSPC):
-		remedy = "enlarge the file system, or free space on it outside the export and state directories"
-	case errors.Is(err, unix.EDQUOT):
-		remedy = "raise the quota of the file's owner, group or project"
-	case errors.Is(err, unix.EIO):
-		remedy = "repair the disk or its file system, as the kernel's log says,"
-	case errors.Is(err, unix.ENOKEY):
-		remedy = "add the key of the encrypted directory"
-	case errors.Is(err, unix.ETXTBSY):
-		remedy = "end the process on this server that executes the file"
-	}
-	return fmt.Errorf("%w; the log keeps the call: %s and start again or, to accept its loss, run `nelfs volume accept-rollback`", err, remedy)
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -20,10 +21,6 @@ import (
 //
 // What the server cannot order, such as another volume's use of the disk, is covered by lendReserves.
 
-// minRedoSpace is the free space below which writes are synced, so that a redo
-// never needs the last blocks of the disk.
-const minRedoSpace = 16 << 20
-
 // hasRedoSpace reports whether a write of size bytes may rely on the log alone.
 func (v *Volume) hasRedoSpace(size uint64) (bool, error) {
 	usage, err := v.tree.GetUsage()
@@ -32,7 +29,7 @@ func (v *Volume) hasRedoSpace(size uint64) (bool, error) {
 	}
 	// After GetUsage, so that it includes each running mutation whose blocks that has counted.
 	unsettledSize := uint64(v.unsettledSize.Load())
-	return usage.AvailableBlockCount*usage.BlockSize >= minRedoSpace+size+unsettledSize, nil
+	return usage.AvailableBlockCount*usage.BlockSize >= backing.MinRedoSpace+size+unsettledSize, nil
 }
 
 // getUnsettledSize bounds the bytes that p's intent may take or free before its outcome is in the log.
@@ -45,7 +42,7 @@ func (p *plan) getUnsettledSize() int64 {
 		freed = in.File
 	}
 	if file := p.findFile(freed); file != nil {
-		size += min(file.Attributes.BlockCount*sectorSize, maxSize)
+		size += min(file.Attributes.BlockCount*backing.SectorSize, maxSize)
 	}
 	return int64(size)
 }
@@ -59,14 +56,14 @@ func (r *redo) lendReserves() error {
 	neededSize, neededStages := uint64(0), map[string]bool{}
 	for _, change := range append(r.listUnfinished(), r.finished...) {
 		if in := change.intent; in != nil {
-			neededSize += uint64(len(in.Data)) + 4*pageSize
+			neededSize += uint64(len(in.Data)) + 4*backing.PageSize
 			if change.end == nil {
 				neededStages[v.getStagePath(change.id.Session, in.StageID)] = true
 			}
 		}
 	}
 	usage, err := v.tree.GetUsage()
-	if err != nil || usage.AvailableBlockCount*usage.BlockSize >= neededSize+minRedoSpace/2 {
+	if err != nil || usage.AvailableBlockCount*usage.BlockSize >= neededSize+backing.MinRedoSpace/2 {
 		return err
 	}
 	stages, _ := os.ReadDir(v.getStageDirectory()) // redo reports a lack of space
@@ -76,7 +73,7 @@ func (r *redo) lendReserves() error {
 		}
 	}
 	r.lentUndoSize += v.releaseUndoReserve()
-	return v.tree.Sync(v.marker.file) // freed blocks are usable only after a commit
+	return v.store.SyncFileSystem() // freed blocks are usable only after a commit
 }
 
 // refillReserves takes back what lendReserves has lent, as far as the disk has room.

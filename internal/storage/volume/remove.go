@@ -58,19 +58,13 @@ func (v *Volume) freeOrphan(file protocol.FileID) error {
 		return nil
 	}
 	defer kept.Close() // it is nil after any other error, which must not keep the link
-	if err := v.removeOrphan(file); err != nil {
+	if err := v.store.RemoveOrphan(file); err != nil {
 		return err
 	}
 	return v.logRecord(&record.Record{FreedOrphan: file, Mark: &record.Mark{File: file}}, func(position uint64) error {
 		v.trackChange(&record.Intent{Orphan: file}, protocol.FileID{})
-		return v.marker.advance(position)
+		return v.marker.Advance(position)
 	})
-}
-
-func (v *Volume) removeOrphan(file protocol.FileID) error {
-	err := v.orphans.Unlink(file)
-	v.tree.ForgetFile(file)
-	return err
 }
 
 func prepareRemove(p *plan) error {
@@ -109,7 +103,7 @@ func isEntryAbsent(e *execution) (bool, error) {
 	if removed == (protocol.FileID{}) {
 		return false, nil
 	}
-	attributes, err := e.volume.statIfPresent(removed)
+	attributes, err := e.volume.store.StatIfPresent(removed)
 	return attributes.LinkCount == 0 || attributes.LinkCount == 1 && e.volume.orphans.Contains(removed), err
 }
 

@@ -101,7 +101,7 @@ func (e *liveExecution) repeatReplayedWrite(execute func(*execution) error) erro
 	run := func() error { return e.runCall(execute) }
 	runWithLoans := func() error {
 		for reserveSize, hasBorrowed := v.getIdleUndoReserveSize(), false; ; hasBorrowed = true {
-			err := v.repeatWithoutQuotas(run, run())
+			err := v.store.RepeatWithoutQuotas(run, run())
 			if errors.Is(err, unix.ENOSPC) && v.shrinkUndoReserve(e.Length+replayLoanMargin) {
 				continue
 			}

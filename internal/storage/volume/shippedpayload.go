@@ -52,10 +52,10 @@ func (w *PayloadWriter) Write(payload *Payload) error {
 	}
 	file, err := w.openTarget(payload.File)
 	if err != nil {
-		return v.lifecycle.Fail(fmt.Errorf("open %s for a payload: %w", v.describeFile(payload.File), err))
+		return v.lifecycle.Fail(fmt.Errorf("open %s for a payload: %w", v.store.DescribeFile(payload.File), err))
 	}
 	defer file.Close()
-	err = v.retryWithoutQuotas(func() error {
+	err = v.store.RetryWithoutQuotas(func() error {
 		_, err := file.WriteAt(payload.Data, payload.Offset)
 		return err
 	})
@@ -86,7 +86,7 @@ func (w *PayloadWriter) openTarget(id protocol.FileID) (*tree.File, error) {
 	if err := protected.Stat(); err != nil {
 		return nil, err
 	}
-	err = v.suspendAppendOnly(protected, func() (err error) {
+	err = v.store.SuspendAppendOnly(protected, func() (err error) {
 		target, err = v.tree.OpenFile(id, unix.O_WRONLY)
 		return err
 	})
@@ -109,7 +109,7 @@ func (w *PayloadWriter) waitForRecord(position wal.Position) error {
 	if position >= w.appliedPosition {
 		return v.lifecycle.Fail(errors.New("a payload has arrived before the record that precedes it"))
 	}
-	if err := unix.Fsync(v.marker.file.FD); err != nil {
+	if err := unix.Fsync(v.marker.File.FD); err != nil {
 		return v.lifecycle.Fail(err)
 	}
 	return v.lifecycle.Err()

@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -112,7 +113,7 @@ func (v *Volume) setSharedState(state *sharedState) error {
 }
 
 func (v *Volume) getAliasIndexPath() string {
-	return filepath.Join(v.options.StateDirectory, aliasIndexName)
+	return filepath.Join(v.options.StateDirectory, backing.AliasIndexName)
 }
 
 // takeSnapshot runs beside calls. It syncs the tree last, so that the tree has
@@ -124,7 +125,7 @@ func (v *Volume) takeSnapshot() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := v.syncTree(); err != nil {
+	if err := v.store.SyncTree(); err != nil {
 		return nil, err
 	}
 	if aliases.HasIndex && len(aliases.Changes) > v.options.MaxAliasChanges {
@@ -163,7 +164,7 @@ func (v *Volume) encodeSnapshot() (data []byte, aliases tree.AliasState, err err
 	if state.follower != nil && state.follower.isComplete {
 		position = state.follower.appliedPosition
 	}
-	return data, state.aliases, v.marker.advance(position)
+	return data, state.aliases, v.marker.Advance(position)
 }
 
 func (v *Volume) restoreSnapshot(data []byte) error {

@@ -2,10 +2,8 @@ package volume
 
 import (
 	"cmp"
-	"errors"
 
-	"golang.org/x/sys/unix"
-
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -23,21 +21,21 @@ func (r *redo) keepUnloggedExtensions(contents contentTable) error {
 		if unfinished[in.File] = true; !in.SetsMark() || in.IsInPlace() {
 			continue
 		}
-		attributes, err := v.statIfPresent(in.File)
+		attributes, err := v.store.StatIfPresent(in.File)
 		if err != nil {
 			return err
 		}
 		// If it has run, repeating it could cut off the writes that followed.
 		hasRun := attributes.Size != in.PriorSize || attributes.ModifyTime.Compare(in.Time) > 0
 		if size, _ := in.GetFinalSize(); hasRun && attributes.Size >= size && attributes.LinkCount > 0 {
-			contents[in.File] = cmp.Or(contents[in.File], &content{})
-			contents[in.File].addIntent(in)
+			contents[in.File] = cmp.Or(contents[in.File], &backing.Content{})
+			contents[in.File].AddIntent(in)
 			delete(r.unfinished, id)
 			v.keepSize(contents, in.File, &attributes)
 		}
 	}
 	for _, m := range v.marks.list() {
-		attributes, err := v.statIfPresent(m.File)
+		attributes, err := v.store.StatIfPresent(m.File)
 		if err != nil {
 			return err
 		}
@@ -48,23 +46,10 @@ func (r *redo) keepUnloggedExtensions(contents contentTable) error {
 	return nil
 }
 
-// statIfPresent returns zeros for a file that does not exist.
-func (v *Volume) statIfPresent(id protocol.FileID) (protocol.Attributes, error) {
-	file, err := v.tree.OpenFile(id, unix.O_PATH)
-	if errors.Is(err, unix.ESTALE) {
-		return protocol.Attributes{}, nil
-	} else if err != nil {
-		return protocol.Attributes{}, err
-	}
-	defer file.Close()
-	err = file.Stat()
-	return file.Attributes, err
-}
-
 // keepSize leaves only the logged bytes of a file to be repaired.
 func (v *Volume) keepSize(contents contentTable, file protocol.FileID, attributes *protocol.Attributes) {
 	v.marks.replayRecord(0, &record.Record{Mark: &record.Mark{File: file}})
 	if logged := contents[file]; logged != nil {
-		logged.size, logged.modifyTime = attributes.Size, attributes.ModifyTime
+		logged.Size, logged.ModifyTime = attributes.Size, attributes.ModifyTime
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -29,7 +30,7 @@ const absentStageID = math.MaxUint64
 const maxStageAge = 2 * time.Minute
 
 func (v *Volume) getStageDirectory() string {
-	return filepath.Join(v.options.StateDirectory, stageDirectoryName)
+	return filepath.Join(v.options.StateDirectory, backing.StageDirectoryName)
 }
 
 func (v *Volume) getStagePath(session, stageID uint64) string {
@@ -53,11 +54,11 @@ func (v *Volume) stagePart(call *fscall.Call) error {
 	// As the user, who may not use the file system's reserved blocks.
 	writePart := func() error {
 		return v.writeStagePart(call.Session.ID, &record.StagePart{StageID: request.StageID, Offset: request.Offset, Data: request.Data}, func(write func() error) error {
-			return v.runAllocating(call.User.Granted, write)
+			return v.store.RunAllocating(call.User.Granted, write)
 		})
 	}
 	err := writePart()
-	if v.hasFreedSpace(call, err) {
+	if v.store.HasFreedSpace(call.Arrival, err) {
 		err = writePart()
 	}
 	if err != nil {
@@ -159,8 +160,8 @@ func (v *Volume) clearStages() error {
 	for _, u := range records { // a power loss can keep a part without its ctime, by which the copy finds changes
 		if file, openErr := v.tree.OpenFile(u.file, unix.O_PATH); openErr == nil {
 			// An append-only file takes only these times. An immutable one got its ctime with that flag, after the parts.
-			if touchErr := file.SetTimes(timeNow, timeNow); touchErr != nil && (file.Stat() != nil || !file.IsImmutable) {
-				err = errors.Join(err, fmt.Errorf("set the times of %s: %w", v.describeFile(u.file), touchErr))
+			if touchErr := file.SetTimes(backing.TimeNow, backing.TimeNow); touchErr != nil && (file.Stat() != nil || !file.IsImmutable) {
+				err = errors.Join(err, fmt.Errorf("set the times of %s: %w", v.store.DescribeFile(u.file), touchErr))
 			}
 			file.Close()
 		}

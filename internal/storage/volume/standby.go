@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -65,7 +66,7 @@ func OpenStandby(options Options) (*Standby, error) {
 		return nil, err
 	}
 	s := newStandby(v)
-	marker := filepath.Join(options.StateDirectory, rollbackMarkerName)
+	marker := filepath.Join(options.StateDirectory, backing.RollbackMarkerName)
 	rollbackErr := v.checkStoredWitness()
 	if rollbackErr != nil {
 		v.options.Logger.Warn("this replica is stale", "error", rollbackErr, "remedy", "none, if the other replica serves; otherwise see `nelfs status`")
@@ -313,9 +314,9 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 	if err := cmp.Or(v.removeContradictingWitnesses(&adopted), v.clearStages()); err != nil {
 		return nil, err
 	}
-	options.DetachedPath = filepath.Join(v.options.StateDirectory, detachedDirectoryName)
+	options.DetachedPath = filepath.Join(v.options.StateDirectory, backing.DetachedDirectoryName)
 	options.OnStep = func(step string) error { return cmp.Or(v.pairing.checkClock(), v.lifecycle.RunFailpoint(step)) }
-	options.RetryWithoutQuotas = v.retryWithoutQuotas
+	options.RetryWithoutQuotas = v.store.RetryWithoutQuotas
 	options.SourceTime, options.OwnTime = v.getPairedTimes(primary)
 	return treecopy.NewCopier(v.GetTree(), options)
 }
@@ -386,10 +387,10 @@ func (s *Standby) setState(shared *sharedState, state followerState, checkpointC
 		v.follower = newFollower(v, &state)
 		v.follower.onApplied = s.replaceAppliedPosition
 		s.replaceAppliedPosition(0) // an earlier one may be of another primary's log
-		v.follower.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.path)
+		v.follower.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.Path)
 	}
 	if err == nil {
-		v.follower.noted[0], err = v.follower.notes.list(), v.marker.advance(v.log.GetDurablePosition())
+		v.follower.noted[0], err = v.follower.notes.list(), v.marker.Advance(v.log.GetDurablePosition())
 	}
 	if err != nil {
 		err = v.lifecycle.Fail(err)

@@ -52,7 +52,7 @@ func (s *Standby) SaveUndoRecords(ctx context.Context, reports chan<- UndoReport
 			if err := v.runUndoTask(ctx, task, reports); ctx.Err() != nil {
 				return context.Cause(ctx)
 			} else if err != nil {
-				return v.lifecycle.Fail(fmt.Errorf("save the data that a write replaces in %s: %w", v.describeFile(task.record.file), err))
+				return v.lifecycle.Fail(fmt.Errorf("save the data that a write replaces in %s: %w", v.store.DescribeFile(task.record.file), err))
 			}
 			v.roleMu.Lock()
 			f.inPlace[task.record.getStageKey()] = task.record

@@ -11,22 +11,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
-)
-
-// Names in the state directory, beside the log's.
-const (
-	orphanDirectoryName   = "orphans"
-	stageDirectoryName    = "stages" // made last, so it marks a complete state directory
-	markerName            = "progress"
-	noteDirectoryName     = "aliases"
-	aliasIndexName        = "alias-index"
-	detachedDirectoryName = "detached"
-	pairingName           = "pairing"
-	rollbackMarkerName    = "rolled-back"
-	acceptedRollbackName  = "rollback-accepted"
 )
 
 const (
@@ -46,7 +34,7 @@ func CheckFileSystem(directory string) error { return tree.CheckFileSystem(direc
 func Initialize(options Options) error { return initialize(options, false) }
 
 func initialize(options Options, isStandby bool) error {
-	if _, err := os.Stat(filepath.Join(options.StateDirectory, stageDirectoryName)); err == nil {
+	if _, err := os.Stat(filepath.Join(options.StateDirectory, backing.StageDirectoryName)); err == nil {
 		return fmt.Errorf("state directory %q is already initialized: %w", options.StateDirectory, fs.ErrExist)
 	}
 	if err := options.checkNesting(); err != nil {
@@ -77,10 +65,10 @@ func AcceptRollback(options Options) error {
 }
 
 func (v *Volume) noteAcceptedRollback() error {
-	if err := os.RemoveAll(filepath.Join(v.options.StateDirectory, rollbackMarkerName)); err != nil {
+	if err := os.RemoveAll(filepath.Join(v.options.StateDirectory, backing.RollbackMarkerName)); err != nil {
 		return err
 	}
-	return v.addNoteWithReserve(acceptedRollbackName)
+	return v.store.AddNoteWithReserve(backing.AcceptedRollbackName)
 }
 
 // completeLoggedCalls recovers the volume, and closes it.
@@ -117,7 +105,7 @@ func createState(options Options, isStandby bool, finish func(*Volume) error) er
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.MkdirAll(filepath.Join(options.StateDirectory, stageDirectoryName), 0o700), finish(v), v.stateLock.Sync(), v.Close())
+	return errors.Join(os.MkdirAll(filepath.Join(options.StateDirectory, backing.StageDirectoryName), 0o700), finish(v), v.stateLock.Sync(), v.Close())
 }
 
 // createLog borrows from the orphans' reserve on a full disk: a deleted log can need more blocks than it has freed.
@@ -127,7 +115,7 @@ func createLog(options Options) error {
 	if !errors.Is(err, unix.ENOSPC) {
 		return err
 	}
-	orphans, openErr := orphan.OpenDirectory(filepath.Join(options.StateDirectory, orphanDirectoryName))
+	orphans, openErr := orphan.OpenDirectory(filepath.Join(options.StateDirectory, backing.OrphanDirectoryName))
 	if openErr != nil {
 		return err
 	}
@@ -137,11 +125,11 @@ func createLog(options Options) error {
 
 // checkState refuses a state directory that a server must not answer from.
 func (o *Options) checkState() error {
-	if _, err := os.Stat(filepath.Join(o.StateDirectory, stageDirectoryName)); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(filepath.Join(o.StateDirectory, backing.StageDirectoryName)); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("state directory %q is empty or missing, so its disk is not mounted, was replaced, or is new; "+
 			"mount the right disk or, for a new volume, run `nelfs volume init`", o.StateDirectory)
 	}
-	if evidence, err := os.ReadFile(filepath.Join(o.StateDirectory, rollbackMarkerName)); err == nil {
+	if evidence, err := os.ReadFile(filepath.Join(o.StateDirectory, backing.RollbackMarkerName)); err == nil {
 		return rollbackError{string(evidence)}
 	}
 	return o.checkLayout()

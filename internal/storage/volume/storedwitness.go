@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -129,7 +130,7 @@ func writeSyncedFile(path string, flags int, data []byte) error {
 }
 
 // AcceptRollback starts a history whose witnesses say nothing to a disk of the former one. So it leaves
-// acceptedRollbackName, on which the next start keeps the former history's last witness in a second file.
+// backing.AcceptedRollbackName, on which the next start keeps the former history's last witness in a second file.
 const supersededSuffix = ",superseded" // url.PathEscape leaves no comma in a volume's own file name
 
 // checkSupersededHistories follows checkStoredWitness for an unmirrored volume. It returns
@@ -150,7 +151,7 @@ func (v *Volume) checkSupersededHistories() error {
 
 // keepSupersededWitness precedes the first writeWitnesses of a new history.
 func (v *Volume) keepSupersededWitness() error {
-	markerPath := filepath.Join(v.options.StateDirectory, acceptedRollbackName)
+	markerPath := filepath.Join(v.options.StateDirectory, backing.AcceptedRollbackName)
 	if _, err := os.Stat(markerPath); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

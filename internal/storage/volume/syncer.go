@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -106,17 +105,10 @@ func (v *Volume) runSyncer() {
 	for v.lifecycle.WaitForSignal(b.hasChanges, nil) && v.lifecycle.WaitForSignal(b.isLarge, time.After(v.options.SyncInterval)) {
 		b.changeCount.Store(0)
 		position := b.lastPosition.Load()
-		if err := v.syncTree(); err != nil {
+		if err := v.store.SyncTree(); err != nil {
 			_ = v.lifecycle.Fail(err)
 			return
 		}
 		_ = v.logRecord(&record.Record{SyncedPosition: position}, nil) // an error has stopped the volume
 	}
-}
-
-func (v *Volume) syncTree() error {
-	if err := v.lifecycle.RunFailpoint("tree-syncing"); err != nil {
-		return err
-	}
-	return cmp.Or(v.tree.Sync(v.marker.file), v.lifecycle.RunFailpoint("tree-synced"))
 }

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -22,7 +23,6 @@ const (
 	undoPrefix  = "undo-"
 	undoFormat  = undoPrefix + "%x-%x-%x-%x-%x-%x-%x-%x-%x-%x-%x-%x"
 	imageSuffix = "-image"
-	sectorSize  = 512 // the unit of Attributes.BlockCount
 	// maxIndexGrowth bounds the blocks that a write adds to an extent tree. They stay, and count in BlockCount.
 	maxIndexGrowth = 256 << 10
 )
@@ -98,7 +98,7 @@ func (v *Volume) saveUndoRecord(u *undoRecord, source *tree.File, writer protoco
 		return err
 	}
 	if u.hasImage = protection.isAffectedByWrite() || start < u.getReplacedEnd(); !u.hasImage {
-		return v.linkUndoRecord(u, v.marker.path)
+		return v.linkUndoRecord(u, v.marker.Path)
 	}
 	save := func() error { return v.saveImageInNewFile(u, source, writer) }
 	saveFallback := func() error { return v.saveImageInReserve(u, source) }
@@ -106,13 +106,11 @@ func (v *Volume) saveUndoRecord(u *undoRecord, source *tree.File, writer protoco
 	if usage, err := v.tree.GetUsage(); err == nil && usage.AvailableBlockCount*usage.BlockSize < u.getReplacedEnd()-start {
 		save, saveFallback = saveFallback, save
 	}
-	if err := save(); !isDiskFull(err) {
+	if err := save(); !backing.IsDiskFull(err) {
 		return err
 	}
 	return saveFallback()
 }
-
-func isDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 func (v *Volume) linkUndoRecord(u *undoRecord, sourcePath string) error {
 	link := func() error {
@@ -155,7 +153,7 @@ func (v *Volume) syncStageDirectory(step string) error {
 func (v *Volume) settleUndoRecord(u *undoRecord, hasSucceeded bool) error {
 	if !hasSucceeded {
 		if err := v.undoWrite(u); err != nil && !errors.Is(err, unix.ESTALE) { // or else it was freed
-			return v.lifecycle.Fail(fmt.Errorf("undo a write to inode %d: %w", u.file.Inode, addRedoRemedy(err)))
+			return v.lifecycle.Fail(fmt.Errorf("undo a write to inode %d: %w", u.file.Inode, backing.AddRedoRemedy(err)))
 		}
 	}
 	return v.removeUndoRecord(u)
@@ -206,7 +204,7 @@ func (v *Volume) undoWrite(u *undoRecord) error {
 	}
 	defer file.Close()
 	var gaps []tree.Extent
-	err = v.retryWithReserve(func() (err error) {
+	err = v.store.RetryWithReserve(func() (err error) {
 		gaps, err = v.restoreReplacedData(u, file)
 		return err
 	})
@@ -216,26 +214,13 @@ func (v *Volume) undoWrite(u *undoRecord) error {
 	if err := v.restoreGaps(u, file, gaps); err != nil {
 		return err
 	}
-	err = v.retryWithReserve(func() error {
+	err = v.store.RetryWithReserve(func() error {
 		return cmp.Or(image.restorePrivileges(file), file.SetTimes(record.TimeOmitted, u.priorModifyTime))
 	})
 	if err == nil && image.IsAppendOnly {
 		err = tree.SetInodeFlag(file.FD, tree.AppendOnlyFlag, true)
 	}
 	return cmp.Or(err, unix.Fsync(file.FD))
-}
-
-// runWithReserve runs action while no call allocates. If it finds no space, it gets the reserve's blocks and no quota.
-func (v *Volume) runWithReserve(action func() error) error {
-	return v.orphans.UseReserve(func() error { return v.retryWithoutQuotas(action) })
-}
-
-// retryWithReserve is runWithReserve for an action that rarely needs space, and may take long.
-func (v *Volume) retryWithReserve(action func() error) error {
-	if err := action(); !isDiskFull(err) {
-		return err
-	}
-	return v.runWithReserve(action)
 }
 
 // restoreReplacedData writes the pages that differ from the image. It returns the rest of the replaced range, which had zeros.
@@ -256,10 +241,10 @@ func (v *Volume) restoreReplacedData(u *undoRecord, file *tree.File) (gaps []tre
 		if offset < saved.Offset {
 			gaps = append(gaps, tree.Extent{Start: offset, End: saved.Offset})
 		}
-		expected := content{writes: []extent{{saved.Offset, saved.Data}}, size: u.priorSize}
-		damaged, err := expected.findDamagedPages(file)
+		expected := backing.Content{Writes: []backing.DataExtent{{saved.Offset, saved.Data}}, Size: u.priorSize}
+		damaged, err := expected.FindDamagedPages(file)
 		for index := 0; err == nil && index < len(damaged); index++ {
-			_, err = file.WriteAt(damaged[index].data, damaged[index].offset)
+			_, err = file.WriteAt(damaged[index].Data, damaged[index].Offset)
 		}
 		if err != nil {
 			return nil, err
@@ -275,7 +260,7 @@ func (v *Volume) restoreReplacedData(u *undoRecord, file *tree.File) (gaps []tre
 func (v *Volume) restoreGaps(u *undoRecord, file *tree.File, gaps []tree.Extent) error {
 	var missing []tree.Extent
 	hasFreed := false
-	err := v.runWithReserve(func() error {
+	err := v.store.RunWithReserve(func() error {
 		if !hasFreed {
 			if err := cmp.Or(freeWrittenBlocks(u, file, gaps), file.Stat()); err != nil {
 				return err
@@ -285,7 +270,7 @@ func (v *Volume) restoreGaps(u *undoRecord, file *tree.File, gaps []tree.Extent)
 		}
 		return allocateHoles(file, missing)
 	})
-	if hasFreed && isDiskFull(err) { // another process has taken the space
+	if hasFreed && backing.IsDiskFull(err) { // another process has taken the space
 		return nil
 	}
 	return err
@@ -298,7 +283,7 @@ func freeWrittenBlocks(u *undoRecord, file *tree.File, gaps []tree.Extent) error
 		if err := file.Stat(); err != nil || !isChanged && file.Attributes.BlockCount <= u.priorBlockCount {
 			return err
 		}
-		if err := free(); isChanged || !isDiskFull(err) {
+		if err := free(); isChanged || !backing.IsDiskFull(err) {
 			return err
 		}
 		return nil
@@ -319,7 +304,7 @@ func freeWrittenBlocks(u *undoRecord, file *tree.File, gaps []tree.Extent) error
 
 // listMissingBlocks returns the first holes of the freed ranges that give file, whose Stat is current, blockCount blocks again.
 func listMissingBlocks(file *tree.File, freed []tree.Extent, blockCount uint64) (missing []tree.Extent) {
-	missingSize := (blockCount - min(blockCount, file.Attributes.BlockCount)) * sectorSize
+	missingSize := (blockCount - min(blockCount, file.Attributes.BlockCount)) * backing.SectorSize
 	for index := 0; index < len(freed) && missingSize > 0; index++ {
 		holes, _ := file.ListHoles(freed[index]) // tmpfs has no such call
 		for _, hole := range holes {
@@ -340,7 +325,7 @@ func allocateHoles(file *tree.File, ranges []tree.Extent) error {
 	for _, limits := range ranges {
 		holes, _ := file.ListHoles(limits) // XFS needs free space even to allocate a range that has its blocks
 		for _, hole := range holes {
-			if err := unix.Fallocate(file.FD, unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start)); isDiskFull(err) {
+			if err := unix.Fallocate(file.FD, unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start)); backing.IsDiskFull(err) {
 				return err
 			}
 		}

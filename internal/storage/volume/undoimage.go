@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -21,8 +22,6 @@ import (
 
 // undoReserveName is a preallocated file in the state directory. It is in use while it has a second link.
 const undoReserveName = "undo-reserve"
-
-const defaultUndoReserveSize = 64 << 20
 
 var errReserveInUse = errors.New("another write uses the undo reserve")
 
@@ -39,7 +38,7 @@ type savedExtent struct {
 }
 
 func readProtection(file *tree.File) (fileProtection, error) {
-	capabilities, err := file.ReadXattr(capabilitiesName)
+	capabilities, err := file.ReadXattr(backing.CapabilitiesName)
 	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EOPNOTSUPP) {
 		err = nil
 	}
@@ -61,14 +60,14 @@ func (p *fileProtection) restorePrivileges(file *tree.File) error {
 	}
 	err := unix.Fchmod(file.FD, p.Mode)
 	if err == nil && len(p.Capabilities) > 0 {
-		err = unix.Fsetxattr(file.FD, capabilitiesName, p.Capabilities, 0)
+		err = unix.Fsetxattr(file.FD, backing.CapabilitiesName, p.Capabilities, 0)
 	}
 	return err
 }
 
 // findNonzeroBlock returns the start of the first block from offset to end that is not all zeros, or end.
 func findNonzeroBlock(file *tree.File, offset, end uint64) (uint64, error) {
-	var buffer [maxBlockSize]byte
+	var buffer [backing.MaxBlockSize]byte
 	for offset < end {
 		next, err := unix.Seek(file.FD, int64(offset), unix.SEEK_DATA)
 		if errors.Is(err, unix.ENXIO) || err == nil && uint64(next) >= end {
@@ -77,9 +76,9 @@ func findNonzeroBlock(file *tree.File, offset, end uint64) (uint64, error) {
 			return 0, err
 		}
 		offset = uint64(next)
-		block := buffer[:min(maxBlockSize-offset%maxBlockSize, end-offset)]
+		block := buffer[:min(backing.MaxBlockSize-offset%backing.MaxBlockSize, end-offset)]
 		count, err := file.ReadAt(block, offset)
-		if err != nil || !bytes.Equal(block[:count], zeroBlock[:count]) {
+		if err != nil || !bytes.Equal(block[:count], backing.ZeroBlock[:count]) {
 			return offset, err
 		}
 		offset += uint64(len(block))
@@ -95,7 +94,7 @@ func (u *undoRecord) findReplacedData(source *tree.File, offset uint64) (start u
 				return 0, err
 			}
 		}
-		stepEnd := min(offset-offset%maxBlockSize+maxUnsyncedSize, end)
+		stepEnd := min(offset-offset%backing.MaxBlockSize+maxUnsyncedSize, end)
 		if start, err = findNonzeroBlock(source, offset, stepEnd); err != nil || start < stepEnd || stepEnd == end {
 			return start, err
 		}
@@ -114,12 +113,12 @@ func (w *imageWriter) Write(data []byte) (count int, err error) {
 	if uint64(len(data)) > w.capacity-w.size {
 		return 0, unix.ENOSPC
 	}
-	err = w.volume.runAllocating(w.credentials, func() (err error) {
+	err = w.volume.store.RunAllocating(w.credentials, func() (err error) {
 		count, err = w.file.WriteAt(data, w.size)
 		return err
 	})
 	if err == nil && w.size/maxUnsyncedSize < (w.size+uint64(count))/maxUnsyncedSize {
-		err = w.volume.syncData(w.file)
+		err = w.volume.store.SyncData(w.file)
 	}
 	w.size += uint64(count)
 	return count, err
@@ -137,7 +136,7 @@ func (w *imageWriter) saveImage(u *undoRecord, source *tree.File) error {
 		if err != nil {
 			return err
 		}
-		data := buffer[:min(protocol.MaxDataSize-start%maxBlockSize, end-start)]
+		data := buffer[:min(protocol.MaxDataSize-start%backing.MaxBlockSize, end-start)]
 		if _, err := source.ReadAt(data, start); err != nil {
 			return err
 		}
@@ -150,7 +149,7 @@ func (w *imageWriter) saveImage(u *undoRecord, source *tree.File) error {
 		}
 		offset = start + uint64(len(data))
 	}
-	if err := w.volume.syncData(w.file); err != nil {
+	if err := w.volume.store.SyncData(w.file); err != nil {
 		return err
 	}
 	return w.volume.linkUndoRecord(u, w.file.GetPath())
@@ -200,8 +199,8 @@ func (v *Volume) openUndoReserve() (*tree.File, error) {
 
 // allocateUndoReserve gives the reserve the log's size, unless that would take half of the free space.
 func (v *Volume) allocateUndoReserve() {
-	size := cmp.Or(v.options.LogSize, defaultUndoReserveSize)
-	if usage, err := v.tree.GetUsage(); err != nil || usage.AvailableBlockCount*usage.BlockSize < minRedoSpace+2*uint64(size) {
+	size := cmp.Or(v.options.LogSize, backing.DefaultUndoReserveSize)
+	if usage, err := v.tree.GetUsage(); err != nil || usage.AvailableBlockCount*usage.BlockSize < backing.MinRedoSpace+2*uint64(size) {
 		return
 	}
 	if reserve, err := v.openUndoReserve(); err == nil {
@@ -245,7 +244,7 @@ func (v *Volume) shrinkUndoReserve(size uint64) bool {
 	}
 	defer reserve.Close()
 	v.inPlace.hasLentReserve.Store(true)
-	return idleSize > 0 && unix.Ftruncate(reserve.FD, int64(idleSize-min(idleSize, size))) == nil && v.syncData(reserve) == nil
+	return idleSize > 0 && unix.Ftruncate(reserve.FD, int64(idleSize-min(idleSize, size))) == nil && v.store.SyncData(reserve) == nil
 }
 
 // refillUndoReserve gives the reserve size bytes, or as many as are free.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -118,7 +119,7 @@ func (v *Volume) syncPayloads(written *unloggedFiles) error {
 		return nil
 	}
 	var group errgroup.Group
-	group.SetLimit(maxParallelFileCount)
+	group.SetLimit(backing.MaxParallelFileCount)
 	for _, file := range files {
 		group.Go(func() error {
 			defer file.Close()

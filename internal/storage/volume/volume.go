@@ -20,6 +20,7 @@ import (
 	"nelmark.example/nelfs/internal/state/hold"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/orphan"
@@ -45,6 +46,7 @@ type Volume struct {
 	startTime protocol.Timestamp
 	stateLock *os.File
 	tree      *tree.Tree
+	store     *backing.Store
 	log       *wal.Log
 	watch     *treewatch.Watch
 	history   history                          // constant once Open has returned
@@ -67,9 +69,9 @@ type Volume struct {
 	holds         *hold.Table
 	recalls       *recall.Table
 	programUses   programUseTable
-	clock         fileClock
+	clock         backing.FileClock
 	stampOrder    stampOrder
-	marker        *progressMarker
+	marker        *backing.Marker
 	creationSlots creationSlots
 	marks         markTable
 	hasReplays    atomic.Bool // false once no mark predates this start
@@ -149,20 +151,24 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 			return nil, err
 		}
 	}
-	if v.marker, err = openProgressMarker(options.StateDirectory); err != nil {
+	if v.marker, err = backing.OpenMarker(options.StateDirectory); err != nil {
 		return nil, err
 	}
-	if v.clock, err = openFileClock(); err != nil {
+	if v.clock, err = backing.OpenFileClock(); err != nil {
 		return nil, err
+	}
+	v.store = &backing.Store{
+		ExportDirectory: options.ExportDirectory, StateDirectory: options.StateDirectory,
+		Tree: v.tree, Marker: v.marker, Lifecycle: v.lifecycle, Progress: v.progress, Logger: options.Logger,
 	}
 	v.tree.SetSalt(getSalt(v.replicaID)) // a checkpoint replaces both
 	return v, v.recover()
 }
 
 func (v *Volume) openOrphans() (err error) {
-	if v.orphans, err = orphan.OpenDirectory(filepath.Join(v.options.StateDirectory, orphanDirectoryName)); err == nil {
+	if v.orphans, err = orphan.OpenDirectory(filepath.Join(v.options.StateDirectory, backing.OrphanDirectoryName)); err == nil {
 		v.reaper = orphan.NewReaper(v.orphans, v.keys, v.freeOrphan)
-		v.holds = v.reaper.Holds
+		v.holds, v.store.Orphans, v.store.Reaper = v.reaper.Holds, v.orphans, v.reaper
 	}
 	return err
 }
@@ -170,7 +176,7 @@ func (v *Volume) openOrphans() (err error) {
 // start makes a recovered primary serve.
 func (v *Volume) start() (err error) {
 	// After recovery: a file that it creates again is not new.
-	if v.startTime, err = v.clock.read(); err != nil {
+	if v.startTime, err = v.clock.Read(); err != nil {
 		return err
 	}
 	for _, recovered := range v.sessions.List() {
@@ -220,9 +226,9 @@ func (v *Volume) Close() (err error) {
 		file.Close()
 	}
 	if v.marker != nil {
-		v.marker.file.Close()
+		v.marker.Close()
 	}
-	v.clock.file.Close()
+	v.clock.Close()
 	if v.orphans != nil {
 		v.orphans.Close()
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -96,7 +97,7 @@ func (e *execution) writePayload() error {
 	e.count = 0
 	for chunk := range slices.Chunk(e.payload, maxUnsyncedSize) {
 		if e.count > 0 {
-			if err := e.volume.syncData(e.target); err != nil {
+			if err := e.volume.store.SyncData(e.target); err != nil {
 				return err
 			}
 		}
@@ -145,7 +146,7 @@ func (e *execution) allocateFirst() error {
 	}
 	e.notePriorAllocation()
 	for _, hole := range holes {
-		if err := unix.Fallocate(e.target.FD, unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start)); isDiskFull(err) {
+		if err := unix.Fallocate(e.target.FD, unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start)); backing.IsDiskFull(err) {
 			return err
 		}
 	}
