@@ -225,7 +225,7 @@ func (e *execution) finish(callErr error) (*record.Record, error) {
 	isPartial := e.IsOpen && (callErr != nil || e.Op == protocol.OpWrite && e.count != e.Length)
 	e.hasSynced = e.IsSynced() && (callErr == nil || e.IsOpen) || isPartial
 	end.Effects.IsSynced = e.hasSynced || e.IsUnlogged()
-	if !e.hasSynced && e.IsUnlogged() && v.unlogged.add(e.target) != nil { // no descriptor is free
+	if !e.hasSynced && e.IsUnlogged() && v.unlogged.Add(e.target) != nil { // no descriptor is free
 		e.hasSynced = true
 	}
 	if !e.hasSynced {

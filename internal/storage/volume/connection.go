@@ -143,7 +143,7 @@ func (v *Volume) endSessionLocked(ended *session.Session) error {
 	if err := v.commitRecord(&record.Record{ID: record.RequestID{Session: ended.ID}, IsSessionEnd: true}); err != nil {
 		return err
 	}
-	v.marks.endReplay(ended.ID)
+	v.marks.EndReplay(ended.ID)
 	v.holds.RemoveSession(ended.ID)
 	v.recalls.RemoveSession(ended.ID)
 	return nil

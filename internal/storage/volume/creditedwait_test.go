@@ -24,16 +24,15 @@ func TestWaitForAReplayIsCredited(t *testing.T) {
 	v := openTestVolume(t, func(options *Options) { options.ReplayTimeout = time.Hour })
 	const writer = 1
 	file, notices, result := createEmptyFile(t, v), make(noticeRecorder, 1), make(chan error)
-	v.marks.replayRecord(math.MaxInt64, &record.Record{Mark: &record.Mark{File: file, Session: writer}})
-	v.marks.awaitReplays()
-	v.hasReplays.Store(true)
+	v.marks.ReplayRecord(math.MaxInt64, &record.Record{Mark: &record.Mark{File: file, Session: writer}})
+	v.marks.AwaitReplays()
 	call := &fscall.Call{Request: &protocol.Request{Op: protocol.OpLookup}, BeforeClientWait: func() {}, Detacher: notices}
 	call.UseThread(new(identity.Thread))
 	call.BeginWork(v.progress)
 	defer call.EndWork()
 	go func() { result <- v.waitForReplay(call, file) }()
 	notice := <-notices
-	v.marks.endReplay(writer)
+	v.marks.EndReplay(writer)
 	require.NoError(t, <-result)
 	require.Equal(t, protocol.StatusWaiting, notice.Status)
 	require.EqualValues(t, protocol.CreditedWait, notice.Count)

@@ -20,9 +20,6 @@ import (
 // A file that no call needs waits for as long as its writer's session lasts.
 const defaultReplayTimeout = 23 * time.Second
 
-// maxReplayGap is the longest time between the changes of a replay whose writer counts as present.
-const maxReplayGap = 3 * time.Second
-
 // maxReplayWait ends a call's wait for a replay or a forfeit that a slow or hung disk keeps from finishing.
 const maxReplayWait = defaultReplayTimeout + 2*time.Second
 
@@ -44,7 +41,7 @@ func (v *Volume) lockInode(call *fscall.Call, file protocol.FileID, mode keylock
 
 // flushForReader makes the writes to file durable, so that no call sees bytes that a crash could remove.
 func (v *Volume) flushForReader(file protocol.FileID) error {
-	m, _ := v.marks.find(file)
+	m, _ := v.marks.Find(file)
 	if m.Session == 0 || m.IsDurable {
 		return nil
 	}
@@ -53,10 +50,10 @@ func (v *Volume) flushForReader(file protocol.FileID) error {
 
 // isAwaitingReplay reports whether call must wait, because file lacks writes that were acknowledged before this start.
 func (v *Volume) isAwaitingReplay(call *fscall.Call, file protocol.FileID) bool {
-	if !v.hasReplays.Load() || call.Request.Op == protocol.OpReplay {
+	if !v.marks.MayAwaitReplays() || call.Request.Op == protocol.OpReplay {
 		return false
 	}
-	_, replayed := v.marks.find(file)
+	_, replayed := v.marks.Find(file)
 	return replayed != nil
 }
 
@@ -66,8 +63,8 @@ func (v *Volume) waitForReplay(call *fscall.Call, file protocol.FileID) error {
 	if !v.isAwaitingReplay(call, file) {
 		return nil
 	}
-	if m, replayed := v.marks.find(file); replayed != nil {
-		v.marks.noteWaiter(m.Session)
+	if m, replayed := v.marks.Find(file); replayed != nil {
+		v.marks.AddWaiter(m.Session)
 		call.PrepareReplayWait()
 		defer call.ResumeWork()
 		select {
@@ -83,7 +80,7 @@ func (v *Volume) waitForReplay(call *fscall.Call, file protocol.FileID) error {
 
 // flushWrites makes the deferred writes to file durable, unless they are of exceptSession.
 func (v *Volume) flushWrites(file protocol.FileID, exceptSession uint64) error {
-	if m, _ := v.marks.find(file); m.Session != 0 && m.Session != exceptSession {
+	if m, _ := v.marks.Find(file); m.Session != 0 && m.Session != exceptSession {
 		return v.flushLog(m.Position)
 	}
 	return nil
@@ -103,7 +100,7 @@ func (v *Volume) syncFile(call *fscall.Call) error {
 // retains. The caller has locked the mount.
 func (v *Volume) getReplayState(writer *session.Session, seen protocol.Witness) protocol.ReplayState {
 	switch {
-	case v.marks.isAwaited(writer.ID):
+	case v.marks.IsAwaited(writer.ID):
 		return protocol.ReplayRequired
 	case writer.ForfeitedEpoch.Load() > seen.Epoch:
 		return protocol.ReplayForfeited
@@ -118,7 +115,7 @@ func (v *Volume) Replay(call *fscall.Call) {
 	defer call.EndWork()
 	writer, request := call.Session, call.Request
 	defer v.keys.Unlock(v.lockMount(writer.Host, writer.MountName))
-	m, replayed := v.marks.find(v.GetBaseID(&request.Target))
+	m, replayed := v.marks.Find(v.GetBaseID(&request.Target))
 	switch {
 	case v.lifecycle.Err() != nil || !call.IsCurrent() || writer.ForfeitedEpoch.Load() == v.GetWitness().Epoch:
 		call.SetError(unix.EIO)
@@ -127,13 +124,13 @@ func (v *Volume) Replay(call *fscall.Call) {
 		call.SetError(protocol.ErrPartialReplay)
 	case request.Flags&protocol.FlagComplete != 0:
 		if v.flushLog(math.MaxUint64) == nil {
-			v.marks.endReplay(writer.ID)
+			v.marks.EndReplay(writer.ID)
 		}
 	case replayed == nil || m.Session != writer.ID || m.IncludesChange(request):
 	case slices.Contains(call.FailedReplays, m.File): // it would leave a hole
 		call.SetError(unix.EIO)
 	case v.replayChange(call, &m):
-		v.marks.noteReplayProgress(writer.ID)
+		v.marks.RecordReplayProgress(writer.ID)
 	default:
 		// The file keeps its mark, so after a crash here the replay starts again.
 		if err := v.lifecycle.RunFailpoint("replay-failed"); err != nil {
@@ -165,34 +162,34 @@ func (v *Volume) replayChange(call *fscall.Call, m *record.Mark) bool {
 // forfeitReplays gives up on the absent writers that delay other calls. Their
 // files show a prefix of their changes, and their handles get EIO.
 func (v *Volume) forfeitReplays() {
-	for _, id := range v.marks.listAwaited() {
-		if writer := v.sessions.Get(id); writer != nil && v.marks.isBlocking(id) {
+	for _, id := range v.marks.ListAwaited() {
+		if writer := v.sessions.Get(id); writer != nil && v.marks.IsBlocking(id) {
 			var forfeit fscall.Call // stands for the calls that wait for it
 			forfeit.BeginWork(v.progress)
 			lock := v.lockMount(writer.Host, writer.MountName)
-			if !v.marks.isReplaying(id) { // the lock has waited for any change that was running
+			if !v.marks.IsReplaying(id) { // the lock has waited for any change that was running
 				v.forfeitReplayLocked(writer)
 			}
 			v.keys.Unlock(lock)
 			forfeit.EndWork()
 		}
 	}
-	v.hasReplays.Store(len(v.marks.listAwaited()) > 0)
+	v.marks.RecountReplays()
 }
 
 // forfeitReplayLocked ends a replay as failed. The caller has locked the mount.
 func (v *Volume) forfeitReplayLocked(writer *session.Session) {
-	if v.marks.isAwaited(writer.ID) && v.commitRecord(&record.Record{ID: record.RequestID{Session: writer.ID}, ForfeitedEpoch: v.GetWitness().Epoch}) == nil {
+	if v.marks.IsAwaited(writer.ID) && v.commitRecord(&record.Record{ID: record.RequestID{Session: writer.ID}, ForfeitedEpoch: v.GetWitness().Epoch}) == nil {
 		v.options.Logger.Warn("a writer did not complete its replay; writes that it had not synced may be lost", "host", writer.Host, "mount", writer.MountName,
 			"remedy", "write those files again; that host's log names them")
-		v.marks.endReplay(writer.ID)
+		v.marks.EndReplay(writer.ID)
 	}
 }
 
 // expireMarks removes the marks that have been idle since the durable position
 // before, so that a crash blocks only the files that were being written.
 func (v *Volume) expireMarks(before uint64) {
-	if v.marks.canExpire() {
+	if v.marks.CanExpire() {
 		_ = v.logRecord(&record.Record{MarksExpireBefore: before}, nil) // an error has stopped the volume
 	}
 }

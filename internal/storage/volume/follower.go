@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"os"
 	"slices"
@@ -299,10 +298,9 @@ func (f *follower) finish() error {
 	if err := f.rollBackAndComplete(); err != nil {
 		return err
 	}
-	marks := &f.volume.marks
-	for _, file := range slices.Collect(maps.Keys(marks.files)) { // their positions are the other log's
-		m := marks.files[file]
-		marks.replayRecord(0, &record.Record{Mark: &m})
+	marks := f.volume.marks
+	for _, m := range marks.List() { // their positions are the other log's
+		marks.ReplayRecord(0, &record.Record{Mark: &m})
 	}
 	return nil
 }

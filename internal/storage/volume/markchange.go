@@ -15,7 +15,7 @@ func (p *plan) prepareMark() error {
 		return nil
 	}
 	if _, changesData := in.GetFinalSize(); in.Op == protocol.OpCreate || changesData && in.IsOpen {
-		in.ChangeNumber = p.volume.marks.findForChange(in.File, in.PriorSize).ChangeNumber + 1
+		in.ChangeNumber = p.volume.marks.FindForChange(in.File, in.PriorSize).ChangeNumber + 1
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/codec"
@@ -178,8 +179,8 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	if err != nil {
 		return none, err
 	}
-	position, markOwner := v.marks.appendIntent(reservation, data, in)
-	isDeferred := markOwner == id.Session || markOwner != 0 && mayShareFlush(request)
+	position, markOwner := v.marks.AppendIntent(reservation, data, in)
+	isDeferred := markOwner == id.Session || markOwner != 0 && deferral.MayShareFlush(request)
 	early := v.beginEarlyCreation(p, position)
 	if !isDeferred && early == nil {
 		if err := v.log.Flush(position); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
@@ -214,7 +215,7 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 	p.locks = append(p.locks, v.keys.LockAll(inodes...)...)
 	for _, locked := range files {
 		var flushErr error
-		if !mayShareFlush(p.call.Request) {
+		if !deferral.MayShareFlush(p.call.Request) {
 			flushErr = v.flushWrites(locked.ID, p.call.Session.ID)
 		}
 		if err := cmp.Or(flushErr, v.stat(locked)); err != nil {
@@ -278,7 +279,7 @@ func (p *plan) setFile(file *tree.File) {
 		p.volume.directories.groupChanges.started.Add(1)
 	}
 	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
-	if m, _ := p.volume.marks.find(file.ID); m.Session == 0 && fscall.ChangesData(p.call.Request) { // a marked file has no capabilities
+	if m, _ := p.volume.marks.Find(file.ID); m.Session == 0 && fscall.ChangesData(p.call.Request) { // a marked file has no capabilities
 		hasCapabilities, err := hasXattr(file.GetPath(), backing.CapabilitiesName)
 		p.hasSideEffects = p.hasSideEffects || hasCapabilities || err != nil
 	}

@@ -100,7 +100,7 @@ func (v *Volume) replayLog(r *redo) (batches []receivedBatch, err error) {
 // a suffix of the log over a snapshot that already reflects part of it ends in
 // the same state.
 func (v *Volume) applyRecord(position wal.Position, r *record.Record) {
-	v.marks.replayRecord(position, r)
+	v.marks.ReplayRecord(position, r)
 	v.applyToSessions(r)
 }
 

@@ -148,7 +148,7 @@ func (r *redo) rollBackAndComplete() error {
 // rollBackMarkedFiles cuts off the deferred writes that were executed and never logged.
 func (r *redo) rollBackMarkedFiles(isSelected func(protocol.FileID) bool) error {
 	v, selected := r.volume, map[protocol.FileID]*record.Mark{}
-	for _, m := range v.marks.list() {
+	for _, m := range v.marks.List() {
 		if isSelected(m.File) {
 			selected[m.File] = &m
 		}

@@ -55,7 +55,7 @@ func (p *plan) checkReplaySpace() error {
 func (v *Volume) isShortOfReplaySpace(allocatedSize uint64, countsReserve bool) bool {
 	neededSize := uint64(0)
 	for key := range replayingVolumes.Range {
-		if other := key.(*Volume); !other.hasReplays.Load() {
+		if other := key.(*Volume); !other.marks.MayAwaitReplays() {
 			replayingVolumes.Delete(other)
 		} else if other.tree.SharesFileSystem(v.tree) {
 			neededSize += other.getReplaySpaceSize(countsReserve || other != v)
@@ -74,7 +74,7 @@ func (v *Volume) isShortOfReplaySpace(allocatedSize uint64, countsReserve bool) 
 
 // getReplaySpaceSize returns the free space that the awaited replays may need.
 func (v *Volume) getReplaySpaceSize(countsReserve bool) uint64 {
-	size := uint64(v.marks.countAwaitedWithin(v.options.ReplayTimeout)) * protocol.MaxRetainedSize
+	size := uint64(v.marks.CountAwaitedWithin(v.options.ReplayTimeout)) * protocol.MaxRetainedSize
 	if size > 0 && countsReserve {
 		size -= min(size, v.getIdleUndoReserveSize())
 	}

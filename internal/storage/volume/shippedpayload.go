@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -36,7 +37,7 @@ type Payload struct {
 // and they may run beside Receive. An error has stopped the standby.
 type PayloadWriter struct {
 	standby *Standby
-	written unloggedFiles
+	written deferral.UnloggedFiles
 	// appliedPosition is in the primary's log. The durable marker has passed every record before it.
 	appliedPosition wal.Position
 }
@@ -60,7 +61,7 @@ func (w *PayloadWriter) Write(payload *Payload) error {
 		return err
 	})
 	if err == nil {
-		err = cmp.Or(w.written.add(file), v.lifecycle.RunFailpoint("payload-written"))
+		err = cmp.Or(w.written.Add(file), v.lifecycle.RunFailpoint("payload-written"))
 	}
 	if err != nil {
 		return v.lifecycle.Fail(err)
@@ -118,7 +119,7 @@ func (w *PayloadWriter) waitForRecord(position wal.Position) error {
 // Sync makes this writer's payloads durable.
 func (w *PayloadWriter) Sync() error {
 	v := w.standby.volume
-	if err := v.syncPayloads(&w.written); err != nil {
+	if err := w.written.SyncAll(v.lifecycle); err != nil {
 		return v.lifecycle.Fail(err)
 	}
 	return v.lifecycle.Err()
@@ -126,9 +127,7 @@ func (w *PayloadWriter) Sync() error {
 
 // Close releases the files that have not been synced.
 func (w *PayloadWriter) Close() {
-	for _, file := range w.written.takeAll() {
-		file.Close()
-	}
+	w.written.CloseAll()
 }
 
 func (c *loggedChange) isUnloggedSuccess() bool {

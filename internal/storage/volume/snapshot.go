@@ -74,7 +74,7 @@ func (s *snapshot) Code(c *codec.Codec) {
 func (v *Volume) getSharedState() sharedState {
 	// Sessions first: a lock or mark whose session is missing then has records to replay.
 	state := sharedState{history: v.history, sessions: v.sessions.List()}
-	state.locks, state.marks, state.pageOwners = v.fileLocks.ListLocks(), v.marks.list(), v.pageOwners.list()
+	state.locks, state.marks, state.pageOwners = v.fileLocks.ListLocks(), v.marks.List(), v.pageOwners.list()
 	state.locks = append(state.locks, v.programUses.listLocks()...)
 	for _, logged := range v.refreshLog.listRecords() {
 		state.locks = append(state.locks, logged.held)
@@ -89,7 +89,7 @@ func (v *Volume) setSharedState(state *sharedState) error {
 	}
 	v.history, v.sessions, v.fileLocks = state.history, session.NewTable(), filelock.NewTable()
 	v.witness.Store(nil)
-	v.marks.initialize()
+	v.marks.Reset()
 	v.pageOwners.clear()
 	v.programUses.clear()
 	v.refreshLog.records.Clear()
@@ -104,7 +104,7 @@ func (v *Volume) setSharedState(state *sharedState) error {
 		}
 	}
 	for _, m := range state.marks {
-		v.marks.replayRecord(m.Position, &record.Record{Mark: &m})
+		v.marks.ReplayRecord(m.Position, &record.Record{Mark: &m})
 	}
 	for _, owner := range state.pageOwners {
 		v.pageOwners.apply(owner)

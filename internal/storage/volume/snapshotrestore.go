@@ -34,7 +34,7 @@ func (r *redo) keepUnloggedExtensions(contents contentTable) error {
 			v.keepSize(contents, in.File, &attributes)
 		}
 	}
-	for _, m := range v.marks.list() {
+	for _, m := range v.marks.List() {
 		attributes, err := v.store.StatIfPresent(m.File)
 		if err != nil {
 			return err
@@ -48,7 +48,7 @@ func (r *redo) keepUnloggedExtensions(contents contentTable) error {
 
 // keepSize leaves only the logged bytes of a file to be repaired.
 func (v *Volume) keepSize(contents contentTable, file protocol.FileID, attributes *protocol.Attributes) {
-	v.marks.replayRecord(0, &record.Record{Mark: &record.Mark{File: file}})
+	v.marks.ReplayRecord(0, &record.Record{Mark: &record.Mark{File: file}})
 	if logged := contents[file]; logged != nil {
 		logged.Size, logged.ModifyTime = attributes.Size, attributes.ModifyTime
 	}

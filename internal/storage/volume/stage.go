@@ -124,7 +124,7 @@ func (v *Volume) freeStage(path string, remove func(path string) error) {
 
 // sweepStages removes the stages older than maxStageAge, whose writes were never committed.
 func (v *Volume) sweepStages() {
-	if v.inPlace.hasLentReserve.Load() && !v.hasReplays.Load() {
+	if v.inPlace.hasLentReserve.Load() && !v.marks.MayAwaitReplays() {
 		v.allocateUndoReserve()
 	}
 	stages, _ := os.ReadDir(v.getStageDirectory())

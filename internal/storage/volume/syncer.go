@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -24,7 +25,7 @@ const (
 type backlog struct {
 	lastPosition atomic.Uint64 // of any record
 	changeCount  atomic.Int64  // since the last sync
-	deferrals    deferralWindow
+	deferrals    deferral.Window
 
 	hasRecords, hasChanges, isLarge, hasPayloads chan struct{}
 }
@@ -38,7 +39,7 @@ func (b *backlog) initialize() {
 // and is applied to the marks at once.
 func (v *Volume) appendRecord(reservation *wal.Reservation, data []byte, r *record.Record) wal.Position {
 	b := &v.backlog
-	position := v.marks.appendRecord(reservation, data, r)
+	position := v.marks.AppendRecord(reservation, data, r)
 	for last := b.lastPosition.Load(); last < position && !b.lastPosition.CompareAndSwap(last, position); {
 		last = b.lastPosition.Load()
 	}

@@ -1,24 +1,10 @@
 package volume
 
 import (
-	"fmt"
-	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
-
-	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/record"
-	"nelmark.example/nelfs/internal/storage/tree"
-	"nelmark.example/nelfs/internal/wire/protocol"
 )
-
-// minUnloggedSize is the size from which a deferred write's payload stays out of
-// the log. Below it, the second copy costs less than the journal commit that
-// syncing the file takes.
-const minUnloggedSize = 256 << 10
 
 const (
 	// minRunSize is the size of an record.ExtensionRun from which none of its payloads is logged, on a mirrored volume too.
@@ -35,8 +21,8 @@ func (v *Volume) chooseLogging(in *record.Intent, isMirrored bool) error {
 	if !in.IsExtension() || len(in.Data) < minRunWriteSize {
 		return nil
 	}
-	prior, _ := v.marks.find(in.File)
-	isLarge := len(in.Data) >= minUnloggedSize
+	prior, _ := v.marks.Find(in.File)
+	isLarge := len(in.Data) >= deferral.MinUnloggedSize
 	if !isLarge && prior.Position < v.log.GetDurablePosition() { // this writer would pay a sync of the file for each write
 		prior.Run = record.ExtensionRun{}
 	}
@@ -58,7 +44,7 @@ func (v *Volume) extendRun(in *record.Intent, end *record.Record) {
 	if !in.IsUnlogged() {
 		return
 	}
-	if v.unlogged.size.Add(in.Length) > earlyFlushSize {
+	if v.unlogged.PayloadSize.Add(in.Length) > earlyFlushSize {
 		lifecycle.SendSignal(v.backlog.hasPayloads)
 	}
 	if mirror := v.mirror.Load(); mirror != nil {
@@ -66,68 +52,16 @@ func (v *Volume) extendRun(in *record.Intent, end *record.Record) {
 	}
 }
 
-// unloggedFiles are the files with payloads that the log lacks. Each is synced
-// before the log writes the outcome of such a write, so that a durable outcome
-// still means durable data. Without the outcome, recovery cuts the write off.
-type unloggedFiles struct {
-	size atomic.Uint64 // of a primary's payloads
-
-	mu   sync.Mutex
-	byID map[protocol.FileID]*tree.File // own descriptors: a flush may run as a user
-}
-
-// add precedes the append of the outcome.
-func (u *unloggedFiles) add(file *tree.File) (err error) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.byID == nil {
-		u.byID = map[protocol.FileID]*tree.File{}
-	}
-	if u.byID[file.ID] == nil {
-		if file, err = file.Duplicate(); err == nil {
-			u.byID[file.ID] = file
-		}
-	}
-	return err
-}
-
-func (u *unloggedFiles) takeAll() map[protocol.FileID]*tree.File {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	files := u.byID
-	u.byID = nil
-	return files
-}
-
 // syncUnloggedFiles runs before each write of the log.
 func (v *Volume) syncUnloggedFiles() error {
-	v.unlogged.size.Store(0)
+	v.unlogged.PayloadSize.Store(0)
 	mirror := v.mirror.Load()
 	if mirror == nil {
-		return v.syncPayloads(&v.unlogged)
+		return v.unlogged.SyncAll(v.lifecycle)
 	}
 	waitForStandby := (*mirror).SyncPayloads()
-	if err := v.syncPayloads(&v.unlogged); err != nil {
+	if err := v.unlogged.SyncAll(v.lifecycle); err != nil {
 		return err
 	}
 	return waitForStandby()
-}
-
-func (v *Volume) syncPayloads(written *unloggedFiles) error {
-	files := written.takeAll()
-	if len(files) == 0 {
-		return nil
-	}
-	var group errgroup.Group
-	group.SetLimit(backing.MaxParallelFileCount)
-	for _, file := range files {
-		group.Go(func() error {
-			defer file.Close()
-			return unix.Fsync(file.FD)
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return fmt.Errorf("sync a written file: %w", err)
-	}
-	return v.lifecycle.RunFailpoint("payloads-synced")
 }

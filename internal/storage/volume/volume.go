@@ -21,6 +21,7 @@ import (
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/orphan"
@@ -73,11 +74,10 @@ type Volume struct {
 	stampOrder    stampOrder
 	marker        *backing.Marker
 	creationSlots creationSlots
-	marks         markTable
-	hasReplays    atomic.Bool // false once no mark predates this start
+	marks         *deferral.MarkTable
 	resizes       resizeTable
 	refreshLog    refreshLog
-	unlogged      unloggedFiles
+	unlogged      *deferral.UnloggedFiles
 	pageOwners    pageOwners
 	backlog       backlog
 	unsettledSize atomic.Int64 // the sum of getUnsettledSize over the running mutations
@@ -120,11 +120,14 @@ func Open(options Options) (*Volume, error) {
 // load recovers a replica in either role. isNewStandby gives the role of one that has no checkpoint yet.
 func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	options.setDefaults()
-	v := &Volume{options: options, progress: new(progress.Tracker), keys: new(keylock.Table), recalls: new(recall.Table), sessions: session.NewTable(), fileLocks: filelock.NewTable()}
+	v := &Volume{
+		options: options, progress: new(progress.Tracker), marks: new(deferral.MarkTable), unlogged: new(deferral.UnloggedFiles),
+		keys: new(keylock.Table), recalls: new(recall.Table), sessions: session.NewTable(), fileLocks: filelock.NewTable(),
+	}
 	// Calls may be waiting for the room in the log that a failed one has reserved.
 	v.lifecycle = lifecycle.NewState(func(cause error) { v.log.Fail(cause) }, options.OnStep)
 	v.admissions.initialize(options.Clock)
-	v.marks.initialize()
+	v.marks.Reset()
 	v.resumeTokens = make(chan struct{}, maxResumedCallCount)
 	v.hasNewWitness = make(chan struct{}, 1)
 	v.leaseEnd.Store(int64(NoLease))
@@ -186,8 +189,7 @@ func (v *Volume) start() (err error) {
 	for _, logged := range v.refreshLog.listRecords() {
 		logged.isInherited.Store(true)
 	}
-	v.marks.awaitReplays()
-	v.hasReplays.Store(len(v.marks.listAwaited()) > 0)
+	v.marks.AwaitReplays()
 	replayingVolumes.Store(v, nil)
 	v.listings = v.newLister()
 	v.isServing = true
@@ -222,9 +224,7 @@ func (v *Volume) Close() (err error) {
 	if v.log != nil {
 		err = cmp.Or(err, v.log.Close())
 	}
-	for _, file := range v.unlogged.takeAll() {
-		file.Close()
-	}
+	v.unlogged.CloseAll()
 	if v.marker != nil {
 		v.marker.Close()
 	}

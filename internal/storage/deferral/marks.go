@@ -1,8 +1,19 @@
-package volume
+// Package deferral has the state of the writes that are acknowledged before they are durable.
+// A file with such writes has a mark: its writer's session, and the size and mtime that the
+// log shows. After a crash, recovery cuts the file back to its mark, and the writer replays the rest.
+//
+// Invariants:
+//   - The marks change in the order of the log.
+//   - No other session sees a deferred write before it is durable, or its file before a replay has ended.
+//   - A durable outcome implies durable data, also for a payload that the log lacks.
+//
+// Lock order: the log's mutex, then MarkTable.mu. No lock of this package is held while blocking.
+package deferral
 
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/storage/record"
@@ -11,10 +22,13 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// markTable is the marks. It changes in the order of the log: a record that
+// maxReplayGap is the longest time between the changes of a replay whose writer counts as present.
+const maxReplayGap = 3 * time.Second
+
+// MarkTable is the marks. It changes in the order of the log: a record that
 // changes it is applied under the log's mutex, which is taken before mu. So a
 // write that finds its mark here also finds it after any crash.
-type markTable struct {
+type MarkTable struct {
 	mu    spin.Mutex // an RWMutex, or one held while waiting for the log, forms a convoy
 	files map[protocol.FileID]record.Mark
 	// replays has the sessions whose marks predate this start. Each channel is
@@ -25,16 +39,19 @@ type markTable struct {
 	// lastReplayTime is when each session in replays last had a change applied.
 	lastReplayTime map[uint64]time.Time
 	awaitedSince   time.Time
+
+	hasReplays atomic.Bool // false once no mark predates this start; it spares readers mu
 }
 
-func (t *markTable) initialize() {
+// Reset empties the table. It must precede the first use, and no call may be running.
+func (t *MarkTable) Reset() {
 	t.files, t.replays = map[protocol.FileID]record.Mark{}, map[uint64]chan struct{}{}
 	t.hasWaiter, t.isEnding = map[uint64]bool{}, map[uint64]bool{}
 	t.lastReplayTime = map[uint64]time.Time{}
 }
 
-// findForChange returns the mark of a locked file with the given size, or a zero mark.
-func (t *markTable) findForChange(file protocol.FileID, size uint64) record.Mark {
+// FindForChange returns the mark of a locked file with the given size, or a zero mark.
+func (t *MarkTable) FindForChange(file protocol.FileID, size uint64) record.Mark {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	m := t.files[file]
@@ -45,7 +62,7 @@ func (t *markTable) findForChange(file protocol.FileID, size uint64) record.Mark
 }
 
 // applyLocked makes the change that r describes.
-func (t *markTable) applyLocked(position wal.Position, r *record.Record) {
+func (t *MarkTable) applyLocked(position wal.Position, r *record.Record) {
 	switch {
 	case r.Mark != nil && r.Mark.Session == 0:
 		delete(t.files, r.Mark.File)
@@ -61,8 +78,8 @@ func (t *markTable) applyLocked(position wal.Position, r *record.Record) {
 	}
 }
 
-// replayRecord is appendRecord for a record that is in the log already.
-func (t *markTable) replayRecord(position wal.Position, r *record.Record) {
+// ReplayRecord applies r, which is in the log at position already, to the marks.
+func (t *MarkTable) ReplayRecord(position wal.Position, r *record.Record) {
 	if r.ChangesMarks() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -70,13 +87,13 @@ func (t *markTable) replayRecord(position wal.Position, r *record.Record) {
 	}
 }
 
-// appendRecord appends data, which is the encoding of r, and applies r to the marks.
+// AppendRecord appends data, which is the encoding of r, and applies r to the marks.
 // A session's marks must outlast the flush of its end or forfeit, since a crash
 // before then brings its writes back; commitRecord removes them.
-func (t *markTable) appendRecord(reservation *wal.Reservation, data []byte, r *record.Record) wal.Position {
+func (t *MarkTable) AppendRecord(reservation *wal.Reservation, data []byte, r *record.Record) wal.Position {
 	switch {
 	case r.Mark != nil || r.MarksExpireBefore != 0:
-		return reservation.AppendWith(data, func(position wal.Position) { t.replayRecord(position, r) })
+		return reservation.AppendWith(data, func(position wal.Position) { t.ReplayRecord(position, r) })
 	case r.ChangesMarks():
 		return reservation.AppendWith(data, func(wal.Position) {
 			t.mu.Lock()
@@ -88,9 +105,9 @@ func (t *markTable) appendRecord(reservation *wal.Reservation, data []byte, r *r
 	}
 }
 
-// appendIntent appends data, which is the encoding of in. If in is an extension, which recovery
+// AppendIntent appends data, which is the encoding of in. If in is an extension, which recovery
 // could cut off without its record, it returns the session that has the file's mark.
-func (t *markTable) appendIntent(reservation *wal.Reservation, data []byte, in *record.Intent) (position wal.Position, markOwner uint64) {
+func (t *MarkTable) AppendIntent(reservation *wal.Reservation, data []byte, in *record.Intent) (position wal.Position, markOwner uint64) {
 	if !in.SetsMark() {
 		return reservation.Append(data), 0
 	}
@@ -105,29 +122,30 @@ func (t *markTable) appendIntent(reservation *wal.Reservation, data []byte, in *
 	return position, markOwner
 }
 
-// find returns the file's mark, and the channel that its users wait on, or nil.
-func (t *markTable) find(file protocol.FileID) (record.Mark, <-chan struct{}) {
+// Find returns the file's mark, and the channel that its users wait on, or nil.
+func (t *MarkTable) Find(file protocol.FileID) (record.Mark, <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	m := t.files[file]
 	return m, t.replays[m.Session]
 }
 
-func (t *markTable) list() []record.Mark {
+// List returns a copy of every mark.
+func (t *MarkTable) List() []record.Mark {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.Collect(maps.Values(t.files))
 }
 
-// canExpire reports whether there are marks, and no replay that needs them.
-func (t *markTable) canExpire() bool {
+// CanExpire reports whether there are marks, and no replay that needs them.
+func (t *MarkTable) CanExpire() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return len(t.files) > 0 && len(t.replays) == 0
 }
 
-// awaitReplays blocks every marked file. Recovery calls it.
-func (t *markTable) awaitReplays() {
+// AwaitReplays makes the users of every marked file wait until its writer has replayed. It ends a recovery.
+func (t *MarkTable) AwaitReplays() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.awaitedSince = time.Now()
@@ -136,16 +154,24 @@ func (t *markTable) awaitReplays() {
 			t.replays[m.Session] = make(chan struct{})
 		}
 	}
+	t.hasReplays.Store(len(t.replays) > 0)
 }
 
-func (t *markTable) listAwaited() []uint64 {
+// MayAwaitReplays returns false if no file waits for a replay. It takes no lock, and may be true until RecountReplays.
+func (t *MarkTable) MayAwaitReplays() bool { return t.hasReplays.Load() }
+
+// RecountReplays updates the result of MayAwaitReplays.
+func (t *MarkTable) RecountReplays() { t.hasReplays.Store(len(t.ListAwaited()) > 0) }
+
+// ListAwaited returns the sessions whose replays have not ended, in ascending order.
+func (t *MarkTable) ListAwaited() []uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.Sorted(maps.Keys(t.replays))
 }
 
-// countAwaitedWithin returns the number of awaited sessions, or zero once they have been awaited for timeout.
-func (t *markTable) countAwaitedWithin(timeout time.Duration) int {
+// CountAwaitedWithin returns the number of awaited sessions, or zero once they have been awaited for timeout.
+func (t *MarkTable) CountAwaitedWithin(timeout time.Duration) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if time.Since(t.awaitedSince) >= timeout {
@@ -154,41 +180,44 @@ func (t *markTable) countAwaitedWithin(timeout time.Duration) int {
 	return len(t.replays)
 }
 
-func (t *markTable) isAwaited(session uint64) bool {
+// IsAwaited reports whether the replay of session has not ended.
+func (t *MarkTable) IsAwaited(session uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.replays[session] != nil
 }
 
-func (t *markTable) noteWaiter(session uint64) {
+// AddWaiter records that a call has waited for the replay of session.
+func (t *MarkTable) AddWaiter(session uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.hasWaiter[session] = true
 }
 
-// isBlocking reports whether the replay of session delays a call, or the expiry of too many marks.
-func (t *markTable) isBlocking(session uint64) bool {
+// IsBlocking reports whether the replay of session delays a call, or the expiry of too many marks.
+func (t *MarkTable) IsBlocking(session uint64) bool {
 	const maxUnexpiredCount = 1 << 18
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.hasWaiter[session] || len(t.files) > maxUnexpiredCount
 }
 
-func (t *markTable) noteReplayProgress(session uint64) {
+// RecordReplayProgress records that a change of session has just been replayed.
+func (t *MarkTable) RecordReplayProgress(session uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.lastReplayTime[session] = time.Now()
 }
 
-// isReplaying reports whether the replay of session is making progress.
-func (t *markTable) isReplaying(session uint64) bool {
+// IsReplaying reports whether the replay of session is making progress.
+func (t *MarkTable) IsReplaying(session uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return time.Since(t.lastReplayTime[session]) < maxReplayGap
 }
 
-// endReplay unblocks the files of session.
-func (t *markTable) endReplay(session uint64) {
+// EndReplay unblocks the files of session.
+func (t *MarkTable) EndReplay(session uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if done := t.replays[session]; done != nil {
