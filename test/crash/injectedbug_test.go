@@ -68,7 +68,7 @@ var sequenceBugs = []injectedBug{
 
 // interleavingBugs each have a test of their own.
 var interleavingBugs = []injectedBug{
-	{"shared append is not flushed", "v.flushLog(p.unflushedPosition)", "v.flushLog(0)"},
+	{"shared append is not flushed", "v.records.Flush(p.unflushedPosition)", "v.records.Flush(0)"},
 	{"mark of an ending session is used", "t.isEnding[r.ID.Session] = true", ""},
 	{"orphans are freed before the reassertion", "AddSession(recovered.ID, true", "AddSession(recovered.ID, false"},
 	{"mknod is completed before create", "change.intent.IsSynced() || change.intent.Op == protocol.OpMakeNode", "change.intent.IsSynced()"},

@@ -8,7 +8,6 @@ import (
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/fscall"
-	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -81,7 +80,7 @@ func (e *liveExecution) checkWriteback(callErr error) error {
 	case callErr != nil || !changesData || e.Op == protocol.OpCreate || e.IsSynced() || v.tree.WatchWriteback(e.File):
 		return nil
 	}
-	lifecycle.SendSignal(v.backlog.isLarge) // that sync frees descriptors
+	v.records.RequestTreeSync() // that sync frees descriptors
 	return e.syncTarget()
 }
 

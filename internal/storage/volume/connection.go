@@ -55,7 +55,7 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*fscall
 			return nil, fmt.Errorf("host %q has reached the limit of %d sessions; unmount some, or end dead ones with `nelfs evict`", host, v.options.MaxSessionsPerHost)
 		}
 		identity := session.Identity{ID: rand.Uint64() | 1, Host: host, MountName: hello.MountName, Instance: hello.Instance}
-		if err := v.commitRecord(&record.Record{SessionStart: &identity}); err != nil {
+		if err := v.records.Commit(&record.Record{SessionStart: &identity}); err != nil {
 			return nil, err
 		}
 		current = v.sessions.Get(identity.ID)
@@ -140,7 +140,7 @@ func (v *Volume) endSessionLocked(ended *session.Session) error {
 		return err
 	}
 	// First durable: a session that a restart revived would have lost its orphans.
-	if err := v.commitRecord(&record.Record{ID: record.RequestID{Session: ended.ID}, IsSessionEnd: true}); err != nil {
+	if err := v.records.Commit(&record.Record{ID: record.RequestID{Session: ended.ID}, IsSessionEnd: true}); err != nil {
 		return err
 	}
 	v.marks.EndReplay(ended.ID)

@@ -45,7 +45,7 @@ func (v *Volume) flushForReader(file protocol.FileID) error {
 	if m.Session == 0 || m.IsDurable {
 		return nil
 	}
-	return v.flushLog(m.Position)
+	return v.records.Flush(m.Position)
 }
 
 // isAwaitingReplay reports whether call must wait, because file lacks writes that were acknowledged before this start.
@@ -81,7 +81,7 @@ func (v *Volume) waitForReplay(call *fscall.Call, file protocol.FileID) error {
 // flushWrites makes the deferred writes to file durable, unless they are of exceptSession.
 func (v *Volume) flushWrites(file protocol.FileID, exceptSession uint64) error {
 	if m, _ := v.marks.Find(file); m.Session != 0 && m.Session != exceptSession {
-		return v.flushLog(m.Position)
+		return v.records.Flush(m.Position)
 	}
 	return nil
 }
@@ -123,7 +123,7 @@ func (v *Volume) Replay(call *fscall.Call) {
 		v.forfeitReplayLocked(writer) // it flushes the other files' writes, and reports the failure even if this reply is lost
 		call.SetError(protocol.ErrPartialReplay)
 	case request.Flags&protocol.FlagComplete != 0:
-		if v.flushLog(math.MaxUint64) == nil {
+		if v.records.Flush(math.MaxUint64) == nil {
 			v.marks.EndReplay(writer.ID)
 		}
 	case replayed == nil || m.Session != writer.ID || m.IncludesChange(request):
@@ -179,17 +179,12 @@ func (v *Volume) forfeitReplays() {
 
 // forfeitReplayLocked ends a replay as failed. The caller has locked the mount.
 func (v *Volume) forfeitReplayLocked(writer *session.Session) {
-	if v.marks.IsAwaited(writer.ID) && v.commitRecord(&record.Record{ID: record.RequestID{Session: writer.ID}, ForfeitedEpoch: v.GetWitness().Epoch}) == nil {
+	if v.marks.IsAwaited(writer.ID) && v.records.Commit(&record.Record{ID: record.RequestID{Session: writer.ID}, ForfeitedEpoch: v.GetWitness().Epoch}) == nil {
 		v.options.Logger.Warn("a writer did not complete its replay; writes that it had not synced may be lost", "host", writer.Host, "mount", writer.MountName,
 			"remedy", "write those files again; that host's log names them")
 		v.marks.EndReplay(writer.ID)
 	}
 }
 
-// expireMarks removes the marks that have been idle since the durable position
-// before, so that a crash blocks only the files that were being written.
-func (v *Volume) expireMarks(before uint64) {
-	if v.marks.CanExpire() {
-		_ = v.logRecord(&record.Record{MarksExpireBefore: before}, nil) // an error has stopped the volume
-	}
-}
+// EndDeferral makes every write that has been or will be acknowledged durable, on the standby too. It prepares a planned handover.
+func (v *Volume) EndDeferral() error { return v.records.EndDeferral() }

@@ -65,12 +65,12 @@ func (v *Volume) beginEarlyCreation(p *plan, position wal.Position) *earlyCreati
 	if !isAcquired {
 		return nil
 	}
-	if !v.stampOrder.beginHiddenChange(parent, func() error { return v.flushLog(position) }) {
+	if !v.stampOrder.beginHiddenChange(parent, func() error { return v.records.Flush(position) }) {
 		v.creationSlots[slotIndex].Store(0)
 		return nil
 	}
 	creation := &earlyCreation{parent, slotIndex}
-	note := backing.CreationNote{v.history.getEpochNonce(), position, in.Entry, parent.Attributes.ModifyTime}
+	note := backing.CreationNote{EpochNonce: v.history.getEpochNonce(), Position: position, Entry: in.Entry, ParentModifyTime: parent.Attributes.ModifyTime}
 	if unix.Fsetxattr(v.marker.File.FD, backing.GetCreationNoteName(slotIndex), codec.Append(nil, &note), 0) != nil { // on a full disk
 		v.endEarlyCreation(creation)
 		return nil

@@ -155,5 +155,5 @@ func (v *Volume) changeLock(call *fscall.Call) (session.Result, error) {
 	if !v.admissions.admit(call) {
 		return session.Result{IsLate: true}, nil
 	}
-	return result, v.commitRecord(&record.Record{ID: call.GetRequestID(), Lock: &request, Outcome: &result})
+	return result, v.records.Commit(&record.Record{ID: call.GetRequestID(), Lock: &request, Outcome: &result})
 }

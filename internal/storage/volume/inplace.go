@@ -278,7 +278,7 @@ func (v *Volume) shipInPlaceWrite(w *inPlaceWrite, mirror Mirror) error {
 	}
 	header := fmt.Appendf(nil, "%s %o", w.formatName(), w.target.Attributes.Mode&^unix.S_IFMT)
 	var headerPosition wal.Position
-	err := v.logRecord(&record.Record{ID: w.id, StagePart: &record.StagePart{StageID: w.stageID, Data: header}}, func(position wal.Position) error {
+	err := v.records.Append(&record.Record{ID: w.id, StagePart: &record.StagePart{StageID: w.stageID, Data: header}}, func(position wal.Position) error {
 		headerPosition = position
 		return v.log.Flush(position)
 	})

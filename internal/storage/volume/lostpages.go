@@ -35,7 +35,7 @@ func (v *Volume) markLostPages(ended *session.Session) error {
 		}
 		v.options.Logger.Error("a session has ended with stores that its write lock covered; faults on the file give SIGBUS until it has no lock",
 			"host", ended.Host, "inode", owner.File.Inode, "remedy", "restart the programs that `nelfs locks` lists for the file")
-		if err := v.applyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: owner.File, Session: record.PagesLost}}); err != nil {
+		if err := v.records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: owner.File, Session: record.PagesLost}}); err != nil {
 			return err
 		}
 	}
@@ -51,5 +51,5 @@ func (v *Volume) checkLostPages(file protocol.FileID) error {
 	if len(v.fileLocks.ListFileLocks(file)) > 0 {
 		return unix.EIO
 	}
-	return v.applyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file, Session: record.PageLossForgotten}})
+	return v.records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file, Session: record.PageLossForgotten}})
 }

@@ -145,7 +145,7 @@ func (v *Volume) waitForStandbyTree() error {
 	if mirror == nil {
 		return nil
 	}
-	if position := v.backlog.lastPosition.Load(); v.flushLog(position) == nil {
+	if position := v.records.GetLastPosition(); v.records.Flush(position) == nil {
 		(*mirror).WaitUntilApplied(position)
 	}
 	return v.lifecycle.Err()
@@ -163,7 +163,7 @@ func (v *Volume) probeStalledLog() {
 	if now := v.ReadClock(); now-v.progress.ReadProgressTime(now) >= minProbedStallTime && v.isProbing.CompareAndSwap(false, true) {
 		v.lifecycle.Go(func() {
 			defer v.isProbing.Store(false)
-			_ = v.logRecord(new(record.Record), v.log.Flush) // an error has stopped the volume
+			_ = v.records.Append(new(record.Record), v.log.Flush) // an error has stopped the volume
 		})
 	}
 }
@@ -242,7 +242,7 @@ func (v *Volume) logStage(id record.RequestID, in *record.Intent, inPlace *inPla
 }
 
 func (v *Volume) logStagePart(session uint64, part *record.StagePart) error {
-	err := v.logRecord(&record.Record{ID: record.RequestID{Session: session}, StagePart: part}, v.log.Flush)
+	err := v.records.Append(&record.Record{ID: record.RequestID{Session: session}, StagePart: part}, v.log.Flush)
 	v.progress.RecordStep()
 	return err
 }

@@ -197,7 +197,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	}
 	v.trackChange(in, end.Effects.NewFile.ID)
 	if in.MakesWhiteout() || p.isShortOfInodes || in.RemovesEncodedName() {
-		end.SyncedPosition = v.backlog.lastPosition.Load()
+		end.SyncedPosition = v.records.GetLastPosition()
 		if err := v.store.SyncTree(); err != nil {
 			return none, err
 		}
@@ -207,7 +207,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 		end.Mark.IsDurable = !isDeferred && !in.IsUnlogged()
 	}
 	v.extendRun(in, end)
-	position = v.appendRecord(reservation, codec.Append(data[:0], end), end)
+	position = v.records.AppendReserved(reservation, codec.Append(data[:0], end), end)
 	if err := v.lifecycle.RunFailpoint("outcome-appended"); err != nil {
 		return none, err
 	}
@@ -226,7 +226,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	case isDeferred && markOwner != id.Session:
 		p.unflushedPosition = position
 	case isDeferred || in.IsUnlogged():
-		if err := v.waitForDeferralWindow(position, in.Length); err != nil {
+		if err := v.records.WaitForDeferralWindow(position, in.Length); err != nil {
 			return none, err
 		}
 		end.Outcome.Deferral = &protocol.Deferral{Position: position, Time: in.Time}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/readdir"
+	"nelmark.example/nelfs/internal/storage/recordlog"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/storage/wal"
 )
@@ -60,7 +61,7 @@ func (o *Options) setDefaults() {
 	o.Lease = cmp.Or(o.Lease, DefaultLease)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.MaxSessionsPerHost = cmp.Or(o.MaxSessionsPerHost, 8192)
-	o.FlushDelay, o.SyncInterval = cmp.Or(o.FlushDelay, defaultFlushDelay), cmp.Or(o.SyncInterval, defaultSyncInterval)
+	o.FlushDelay, o.SyncInterval = cmp.Or(o.FlushDelay, recordlog.DefaultFlushDelay), cmp.Or(o.SyncInterval, recordlog.DefaultSyncInterval)
 	o.MaxAliasChanges, o.PairingMargin = cmp.Or(o.MaxAliasChanges, defaultMaxAliasChanges), cmp.Or(o.PairingMargin, defaultPairingMargin)
 	o.ListingCapacity = cmp.Or(o.ListingCapacity, readdir.DefaultCapacity)
 	o.ReplayTimeout = cmp.Or(o.ReplayTimeout, defaultReplayTimeout)

@@ -175,15 +175,7 @@ func (v *Volume) recallStores(call *fscall.Call) {
 
 // endPageOwnership needs no flush: whatever depends on it comes later in the log.
 func (v *Volume) endPageOwnership(file protocol.FileID) error {
-	return v.applyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file}})
-}
-
-// applyUnflushed logs and applies a record, and does not wait until it is durable.
-func (v *Volume) applyUnflushed(r *record.Record) error {
-	return v.logRecord(r, func(uint64) error {
-		v.applyToSessions(r)
-		return nil
-	})
+	return v.records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file}})
 }
 
 // runOwnerSweeper forgets the owners that have released their pages, the uses of programs that have ended, and acknowledged refreshes.

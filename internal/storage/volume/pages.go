@@ -135,7 +135,7 @@ func (v *Volume) waitForUnknownPages(call *fscall.Call, file protocol.FileID) {
 // UnlockPages afterwards, after an error too.
 func (v *Volume) preparePageRead(call *fscall.Call) error {
 	if !call.Session.HasHadPages.Load() {
-		if err := v.commitRecord(&record.Record{ID: record.RequestID{Session: call.Session.ID}, HasPages: true}); err != nil {
+		if err := v.records.Commit(&record.Record{ID: record.RequestID{Session: call.Session.ID}, HasPages: true}); err != nil {
 			return err
 		}
 	}
@@ -203,7 +203,7 @@ func (v *Volume) grantPageOwnership(call *fscall.Call, file protocol.FileID) err
 	}
 	isNewOwner := v.pageOwners.get(file) != call.Session.ID
 	if isNewOwner {
-		if err := v.commitRecord(&record.Record{PageOwner: &record.PageOwner{File: file, Session: call.Session.ID}}); err != nil {
+		if err := v.records.Commit(&record.Record{PageOwner: &record.PageOwner{File: file, Session: call.Session.ID}}); err != nil {
 			return err
 		}
 	}

@@ -162,11 +162,11 @@ func (v *Volume) logWriter(call *fscall.Call) error {
 		return nil
 	}
 	if reply.Deferral != nil { // the outcome that shows the use is not durable yet
-		if err := v.flushLog(reply.Deferral.Position); err != nil {
+		if err := v.records.Flush(reply.Deferral.Position); err != nil {
 			return err
 		}
 	}
-	return v.logUse(useWriting, reply.GrantedFile, call.Session.ID, v.commitRecord)
+	return v.logUse(useWriting, reply.GrantedFile, call.Session.ID, v.records.Commit)
 }
 
 // logReassertedUses logs the holds that may be from a session that has ended. It
@@ -182,7 +182,7 @@ func (v *Volume) logReassertedUses(holder *session.Session, holds []protocol.Hol
 	for use := range programUseCount {
 		for _, held := range holds {
 			if held.Kind == use.getHoldKind() && needsRecord(use, held.File) {
-				_ = v.logUse(use, held.File, holder.ID, v.commitRecord) // an error has stopped the volume
+				_ = v.logUse(use, held.File, holder.ID, v.records.Commit) // an error has stopped the volume
 			}
 		}
 	}
@@ -202,7 +202,7 @@ func (v *Volume) logPossibleWriters(file *tree.File) error {
 		}
 	}
 	for _, id := range writers {
-		if err := v.logUse(useWriting, file.ID, id, v.applyUnflushed); err != nil {
+		if err := v.logUse(useWriting, file.ID, id, v.records.ApplyUnflushed); err != nil {
 			return err
 		}
 	}
@@ -222,7 +222,7 @@ func (v *Volume) endFinishedUses(use programUse, file protocol.FileID) {
 	for _, id := range sessions {
 		lock := v.lockUse(file, id)
 		if isFinished(id) {
-			_ = v.applyUnflushed(&record.Record{Lock: use.makeLock(file, id, protocol.Unlock)}) // an error has stopped the volume
+			_ = v.records.ApplyUnflushed(&record.Record{Lock: use.makeLock(file, id, protocol.Unlock)}) // an error has stopped the volume
 		}
 		v.keys.Unlock(lock)
 	}

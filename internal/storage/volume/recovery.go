@@ -93,6 +93,7 @@ func (v *Volume) replayLog(r *redo) (batches []receivedBatch, err error) {
 		}
 		return nil
 	})
+	v.records.WAL = v.log
 	return batches, err
 }
 

@@ -100,7 +100,7 @@ func (p *plan) logRefresh(id protocol.FileID, family protocol.LockFamily) {
 		// A server that does not know the family keeps a lock beyond every file offset, until the session ends.
 		const offset = math.MaxUint64 - 1 - 2*uint64(programUseCount)
 		lock := protocol.Lock{Family: family, Type: protocol.ReadLock, Start: offset, End: offset}
-		if err := v.commitRecord(&record.Record{Lock: &filelock.Held{File: id, Session: p.call.Session.ID, Lock: lock}}); err != nil {
+		if err := v.records.Commit(&record.Record{Lock: &filelock.Held{File: id, Session: p.call.Session.ID, Lock: lock}}); err != nil {
 			return // the volume has stopped
 		}
 	}
@@ -133,7 +133,7 @@ func (v *Volume) sweepRefreshLog() {
 		ended.Lock.Type = protocol.Unlock
 		lock := v.lockRefreshRecord(ended.File)
 		if !isUnanswered[ended.File] && !logged.wasUsed.Load() {
-			_ = v.applyUnflushed(&record.Record{Lock: &ended}) // an error has stopped the volume
+			_ = v.records.ApplyUnflushed(&record.Record{Lock: &ended}) // an error has stopped the volume
 		}
 		v.keys.Unlock(lock)
 	}

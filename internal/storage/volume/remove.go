@@ -61,7 +61,7 @@ func (v *Volume) freeOrphan(file protocol.FileID) error {
 	if err := v.store.RemoveOrphan(file); err != nil {
 		return err
 	}
-	return v.logRecord(&record.Record{FreedOrphan: file, Mark: &record.Mark{File: file}}, func(position uint64) error {
+	return v.records.Append(&record.Record{FreedOrphan: file, Mark: &record.Mark{File: file}}, func(position uint64) error {
 		v.trackChange(&record.Intent{Orphan: file}, protocol.FileID{})
 		return v.marker.Advance(position)
 	})

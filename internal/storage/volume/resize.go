@@ -185,7 +185,7 @@ func (v *Volume) startSizeRefreshes(call *fscall.Call, r *resize) recall.Batch {
 		durableSize = max(r.priorSize, reply.Offset+reply.Count)
 	}
 	if durableSize != 0 && reply.Deferral != nil { // no other client may see a write that a crash could undo
-		if err := v.flushLog(reply.Deferral.Position); err != nil {
+		if err := v.records.Flush(reply.Deferral.Position); err != nil {
 			return nil // the volume has stopped, which suppresses the reply
 		}
 	}

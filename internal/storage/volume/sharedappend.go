@@ -10,5 +10,5 @@ func (v *Volume) finishSharedAppend(p *plan) error {
 	}
 	// The next holder of the inode lock is queued on this P. It now runs without waiting for a thread to wake.
 	runtime.Gosched()
-	return v.flushLog(p.unflushedPosition)
+	return v.records.Flush(p.unflushedPosition)
 }

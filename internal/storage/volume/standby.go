@@ -156,7 +156,7 @@ func (s *Standby) Receive(ctx context.Context, batch *record.ShippedBatch, flush
 	}
 	position := reservation.Append(data)
 	if flushes {
-		err = v.flushLog(position)
+		err = v.records.Flush(position)
 	}
 	s.queue <- queuedBatch{receivedBatch{batch, position}, reservation, cost}
 	return err
@@ -168,7 +168,7 @@ func (s *Standby) runApplier() {
 	var checkpoint *time.Timer
 	isDue := make(chan struct{}, 1)
 	for next := range s.queue {
-		err := v.flushLog(next.position)
+		err := v.records.Flush(next.position)
 		v.checkClock()
 		if v.roleMu.Lock(); err == nil && v.lifecycle.Err() == nil {
 			err = v.follower.applyBatch(next.receivedBatch)
@@ -378,7 +378,7 @@ func (s *Standby) FinishCopy(pause *PausedState) error {
 func (s *Standby) setState(shared *sharedState, state followerState, checkpointCount int) error {
 	v := s.volume
 	s.waitForApplier()
-	err := v.flushLog(math.MaxUint64)
+	err := v.records.Flush(math.MaxUint64)
 	if v.roleMu.Lock(); err == nil {
 		err = v.setSharedState(shared)
 	}

@@ -91,7 +91,7 @@ func (v *Volume) startUse(call *fscall.Call, use programUse, file protocol.FileI
 		return v.startWriting(call)
 	}
 	v.endFinishedUses(useWriting, file)
-	return v.logUse(useExecution, file, call.Session.ID, v.commitRecord)
+	return v.logUse(useExecution, file, call.Session.ID, v.records.Commit)
 }
 
 // grantAfterConflict also renews the reply's attributes, which the conflicting writer or a chmod may have changed.

@@ -241,7 +241,7 @@ func (v *Volume) restoreReplacedData(u *undoRecord, file *tree.File) (gaps []tre
 		if offset < saved.Offset {
 			gaps = append(gaps, tree.Extent{Start: offset, End: saved.Offset})
 		}
-		expected := backing.Content{Writes: []backing.DataExtent{{saved.Offset, saved.Data}}, Size: u.priorSize}
+		expected := backing.Content{Writes: []backing.DataExtent{{Offset: saved.Offset, Data: saved.Data}}, Size: u.priorSize}
 		damaged, err := expected.FindDamagedPages(file)
 		for index := 0; err == nil && index < len(damaged); index++ {
 			_, err = file.WriteAt(damaged[index].Data, damaged[index].Offset)

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"nelmark.example/nelfs/internal/storage/deferral"
-	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/record"
 )
 
@@ -32,7 +31,7 @@ func (v *Volume) chooseLogging(in *record.Intent, isMirrored bool) error {
 		return nil
 	}
 	in.Run.LoggedPosition = prior.Position
-	return v.flushLog(prior.Position)
+	return v.records.Flush(prior.Position)
 }
 
 // extendRun precedes the append of end, which is the outcome of in.
@@ -45,7 +44,7 @@ func (v *Volume) extendRun(in *record.Intent, end *record.Record) {
 		return
 	}
 	if v.unlogged.PayloadSize.Add(in.Length) > earlyFlushSize {
-		lifecycle.SendSignal(v.backlog.hasPayloads)
+		v.records.RequestFlush()
 	}
 	if mirror := v.mirror.Load(); mirror != nil {
 		(*mirror).ShipPayload(Payload{in.File, in.Offset, in.Data, in.Run.LoggedPosition})

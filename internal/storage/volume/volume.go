@@ -27,6 +27,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/progress"
 	"nelmark.example/nelfs/internal/storage/readdir"
+	"nelmark.example/nelfs/internal/storage/recordlog"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -79,7 +80,7 @@ type Volume struct {
 	refreshLog    refreshLog
 	unlogged      *deferral.UnloggedFiles
 	pageOwners    pageOwners
-	backlog       backlog
+	records       *recordlog.Log
 	unsettledSize atomic.Int64 // the sum of getUnsettledSize over the running mutations
 	monitor       monitor
 	isServing     bool
@@ -134,7 +135,6 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	if v.replicaID = makeReplicaID(); isNewStandby {
 		v.follower = newFollower(v, &followerState{})
 	}
-	v.backlog.initialize()
 	defer func() {
 		if err != nil {
 			_ = v.Close()
@@ -164,6 +164,11 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 		ExportDirectory: options.ExportDirectory, StateDirectory: options.StateDirectory,
 		Tree: v.tree, Marker: v.marker, Lifecycle: v.lifecycle, Progress: v.progress, Logger: options.Logger,
 	}
+	v.records = &recordlog.Log{
+		Marks: v.marks, Store: v.store, Lifecycle: v.lifecycle, Apply: v.applyToSessions,
+		FlushDelay: options.FlushDelay, SyncInterval: options.SyncInterval,
+	}
+	v.records.Initialize()
 	v.tree.SetSalt(getSalt(v.replicaID)) // a checkpoint replaces both
 	return v, v.recover()
 }
@@ -194,8 +199,8 @@ func (v *Volume) start() (err error) {
 	v.listings = v.newLister()
 	v.isServing = true
 	v.lifecycle.Go(v.runTicks)
-	v.lifecycle.Go(v.runFlusher)
-	v.lifecycle.Go(v.runSyncer)
+	v.lifecycle.Go(v.records.RunFlusher)
+	v.lifecycle.Go(v.records.RunSyncer)
 	v.lifecycle.Go(v.runOwnerSweeper)
 	if v.options.WitnessPath != "" {
 		v.startWitnessWriter()
@@ -218,7 +223,7 @@ func (v *Volume) Close() (err error) {
 	defer v.monitor.inspections.Unlock()
 	if v.isServing && errors.Is(v.lifecycle.Err(), errClosed) {
 		v.isServing = false
-		v.expireMarks(math.MaxUint64)
+		v.records.ExpireMarks(math.MaxUint64)
 		err = v.log.Checkpoint()
 	}
 	if v.log != nil {
@@ -283,7 +288,7 @@ func (v *Volume) runTicks() {
 		}
 		position := v.log.GetDurablePosition()
 		if !v.options.KeepsIdleMarks {
-			v.expireMarks(previousPosition)
+			v.records.ExpireMarks(previousPosition)
 		}
 		previousPosition = position
 		if tick%sweepTicks == 0 {

@@ -1,0 +1,31 @@
+package recordlog
+
+import (
+	"math"
+
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/wal"
+)
+
+// WaitForDeferralWindow blocks until the deferred write of size bytes at position may be acknowledged.
+func (l *Log) WaitForDeferralWindow(position wal.Position, size uint64) error {
+	if overduePosition := l.backlog.deferrals.Add(position, l.WAL.GetDurablePosition(), size, l.FlushDelay); overduePosition != 0 {
+		return l.WAL.Flush(overduePosition)
+	}
+	return nil
+}
+
+// EndDeferral makes every write that has been or will be acknowledged durable, on the standby too. It prepares a
+// planned handover.
+func (l *Log) EndDeferral() error {
+	l.backlog.deferrals.Close()
+	return l.Flush(math.MaxUint64)
+}
+
+// ExpireMarks removes the marks that have been idle since the durable position
+// before, so that a crash blocks only the files that were being written.
+func (l *Log) ExpireMarks(before uint64) {
+	if l.Marks.CanExpire() {
+		_ = l.Append(&record.Record{MarksExpireBefore: before}, nil) // an error has stopped the volume
+	}
+}
