@@ -196,3 +196,10 @@ func (d *Directory) ReleaseReserve() { _ = d.reserve.Truncate(0) }
 
 // RefillReserve takes back as much of the reserve as the disk has room for.
 func (d *Directory) RefillReserve() { tree.GrowFile(int(d.reserve.Fd()), reserveSize) }
+
+// HideLink subtracts the hidden link of file, if it has one, from its attributes, which the caller has just read.
+func (d *Directory) HideLink(file *tree.File) {
+	if !file.Attributes.IsDirectory() && d.Contains(file.ID) {
+		file.Attributes.LinkCount--
+	}
+}

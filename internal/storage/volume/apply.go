@@ -42,9 +42,11 @@ type execution struct {
 type executionDriver interface {
 	// openFile opens with privilege. The execution's fileSet owns the result.
 	openFile(id protocol.FileID, flags int) (*tree.File, error)
-	// stampDirectory returns the mtime of a directory that the intent has changed.
+	// StampDirectory returns the mtime of a directory that the intent has changed.
 	stampDirectory(directory *tree.File) (protocol.Timestamp, error)
-	// RunAsUser runs the system call with the intent's credentials.
+	// statFile reads the attributes that clients see.
+	statFile(file *tree.File) error
+	// runAsUser runs the system call with the intent's credentials.
 	runAsUser(action func() error) error
 	// linkOrphan gives file its hidden link.
 	linkOrphan(file *tree.File) error
@@ -213,7 +215,7 @@ func (e *execution) finish(callErr error) (*record.Record, error) {
 		return end, nil
 	}
 	if callErr == nil && e.Op != protocol.OpWrite && e.Op != protocol.OpAllocate {
-		if err := v.stat(e.target); err != nil {
+		if err := e.driver.statFile(e.target); err != nil {
 			return nil, err
 		}
 		end.Outcome.File, end.Outcome.Attributes, end.Outcome.Open = e.target.ID, e.target.Attributes, e.Open

@@ -43,8 +43,8 @@ func (e *liveExecution) applyIntent() (*record.Record, error) {
 	}
 	for _, directory := range [...]*tree.File{e.parent, e.sourceParent} {
 		if directory != nil && !e.isEarly {
-			v.stampOrder.beginChange(directory)
-			defer v.stampOrder.endChange(directory)
+			v.view.Stamps.BeginChange(directory)
+			defer v.view.Stamps.EndChange(directory)
 		}
 	}
 	execute := operations[e.Op].execute
@@ -118,7 +118,9 @@ func (e *liveExecution) linkTemporary() error {
 }
 
 func (e *liveExecution) stampDirectory(directory *tree.File) (protocol.Timestamp, error) {
-	modifyTime, err := e.volume.stampDirectory(directory, e.Time)
+	modifyTime, err := e.volume.view.Stamps.StampDirectory(directory, e.Time, e.volume.clock.Read)
 	e.isReordered = e.isReordered || modifyTime != e.Time
 	return modifyTime, err
 }
+
+func (e *liveExecution) statFile(file *tree.File) error { return e.volume.view.Stat(file) }

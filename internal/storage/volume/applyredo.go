@@ -131,3 +131,11 @@ func (e *redoExecution) restoreProtection() error {
 
 // stampDirectory leaves the tree alone: directoryTimes sets all mtimes at the end.
 func (e *redoExecution) stampDirectory(*tree.File) (protocol.Timestamp, error) { return e.Time, nil }
+
+func (e *redoExecution) statFile(file *tree.File) error {
+	err := file.Stat()
+	if err == nil {
+		e.volume.orphans.HideLink(file)
+	}
+	return err
+}

@@ -167,3 +167,6 @@ func (v *Volume) Reassert(connection *fscall.Connection, holds []protocol.Hold) 
 	v.logReassertedUses(connection.Session, holds)
 	connection.Account.SendRecall(protocol.HoldReference, orphans)
 }
+
+// ExtendDeadlines applies the deadline of a ping to the mutations that its client sent before it.
+func (v *Volume) ExtendDeadlines(ping *fscall.Call) { v.view.Gate.ExtendDeadlines(ping) }

@@ -30,7 +30,7 @@ func TestWaitForAReplayIsCredited(t *testing.T) {
 	call.UseThread(new(identity.Thread))
 	call.BeginWork(v.progress)
 	defer call.EndWork()
-	go func() { result <- v.waitForReplay(call, file) }()
+	go func() { result <- v.view.WaitForReplay(call, file) }()
 	notice := <-notices
 	v.marks.EndReplay(writer)
 	require.NoError(t, <-result)

@@ -3,98 +3,14 @@ package volume
 import (
 	"math"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/fscall"
-	"nelmark.example/nelfs/internal/storage/keylock"
-	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
-
-// defaultReplayTimeout is how long after a start calls wait for the writers of
-// marked files. It exceeds the longest outage that a writer's own calls survive.
-// A file that no call needs waits for as long as its writer's session lasts.
-const defaultReplayTimeout = 23 * time.Second
-
-// maxReplayWait ends a call's wait for a replay or a forfeit that a slow or hung disk keeps from finishing.
-const maxReplayWait = defaultReplayTimeout + 2*time.Second
-
-// lockInode locks a file for a call that reads it. Without an error, the caller
-// must unlock the result.
-func (v *Volume) lockInode(call *fscall.Call, file protocol.FileID, mode keylock.Mode) (keylock.Request, error) {
-	lock := lockorder.MakeInodeLock(file, mode)
-	v.inPlace.prepareToLock(call, file)
-	if err := v.waitForReplay(call, file); err != nil {
-		return lock, err
-	}
-	v.keys.Lock(lock)
-	err := v.flushForReader(file)
-	if err != nil {
-		v.keys.Unlock(lock)
-	}
-	return lock, err
-}
-
-// flushForReader makes the writes to file durable, so that no call sees bytes that a crash could remove.
-func (v *Volume) flushForReader(file protocol.FileID) error {
-	m, _ := v.marks.Find(file)
-	if m.Session == 0 || m.IsDurable {
-		return nil
-	}
-	return v.records.Flush(m.Position)
-}
-
-// isAwaitingReplay reports whether call must wait, because file lacks writes that were acknowledged before this start.
-func (v *Volume) isAwaitingReplay(call *fscall.Call, file protocol.FileID) bool {
-	if !v.marks.MayAwaitReplays() || call.Request.Op == protocol.OpReplay {
-		return false
-	}
-	_, replayed := v.marks.Find(file)
-	return replayed != nil
-}
-
-// waitForReplay blocks while isAwaitingReplay. It precedes the inode lock, which the replay needs.
-// Any number of calls may wait here, so none may have a thread to itself or run as a user.
-func (v *Volume) waitForReplay(call *fscall.Call, file protocol.FileID) error {
-	if !v.isAwaitingReplay(call, file) {
-		return nil
-	}
-	if m, replayed := v.marks.Find(file); replayed != nil {
-		v.marks.AddWaiter(m.Session)
-		call.PrepareReplayWait()
-		defer call.ResumeWork()
-		select {
-		case <-replayed:
-			call.AcquireResumeToken(v.resumeTokens)
-		case <-v.lifecycle.Done():
-		case <-time.After(maxReplayWait):
-			return unix.ETIMEDOUT
-		}
-	}
-	return v.lifecycle.Err()
-}
-
-// flushWrites makes the deferred writes to file durable, unless they are of exceptSession.
-func (v *Volume) flushWrites(file protocol.FileID, exceptSession uint64) error {
-	if m, _ := v.marks.Find(file); m.Session != 0 && m.Session != exceptSession {
-		return v.records.Flush(m.Position)
-	}
-	return nil
-}
-
-// syncFile executes an OpSync. Every other mutation was durable before its reply.
-func (v *Volume) syncFile(call *fscall.Call) error {
-	file := v.GetBaseID(&call.Request.Target)
-	v.tree.CloseSharedWriter(file)
-	if err := v.waitForReplay(call, file); err != nil {
-		return err
-	}
-	return v.flushWrites(file, 0)
-}
 
 // getReplayState tells a connecting client what became of the writes that it
 // retains. The caller has locked the mount.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/sys/metrics"
@@ -18,7 +19,7 @@ import (
 
 // The ID of a directory or symlink is known only once it has its name. An early
 // creation makes it before its intent is durable, so that one flush covers the
-// intent and the outcome. Its name stays locked until then, and stampOrder hides
+// intent and the outcome. Its name stays locked until then, and visibility.DirectoryStamps hides
 // its effect on the parent, so no call sees it. Recovery removes it if the log
 // lacks the intent. See journal/early-creation.md.
 
@@ -65,7 +66,7 @@ func (v *Volume) beginEarlyCreation(p *plan, position wal.Position) *earlyCreati
 	if !isAcquired {
 		return nil
 	}
-	if !v.stampOrder.beginHiddenChange(parent, func() error { return v.records.Flush(position) }) {
+	if !v.view.Stamps.BeginHiddenChange(parent, func() error { return v.records.Flush(position) }) {
 		v.creationSlots[slotIndex].Store(0)
 		return nil
 	}
@@ -81,7 +82,7 @@ func (v *Volume) beginEarlyCreation(p *plan, position wal.Position) *earlyCreati
 // endEarlyCreation takes nil too. It must not follow a failure of the volume, whose recovery needs the note.
 func (v *Volume) endEarlyCreation(creation *earlyCreation) {
 	if creation != nil {
-		v.stampOrder.endHiddenChange(creation.parent)
+		v.view.Stamps.EndHiddenChange(creation.parent)
 		v.creationSlots[creation.slotIndex].Store(0)
 	}
 }
@@ -117,7 +118,7 @@ func (v *Volume) undoCreation(note *backing.CreationNote) error {
 	if err := v.lifecycle.RunFailpoint("creation-undone"); err != nil {
 		return err
 	}
-	return setDirectoryTime(parent, note.ParentModifyTime) // a logged stamp replaces it later
+	return parent.SetTimes(record.TimeOmitted, note.ParentModifyTime) // a logged stamp replaces it later
 }
 
 // removeEmptyNode keeps anything but a symlink or an empty directory: another process has made that.

@@ -151,8 +151,8 @@ func (v *Volume) changeLock(call *fscall.Call) (session.Result, error) {
 	case lockCount >= MaxLockCount && (request.Lock.Type != protocol.Unlock || v.fileLocks.WouldSplit(request)):
 		return session.Result{Errno: unix.ENOLCK}, nil
 	}
-	defer v.admissions.leave(call)
-	if !v.admissions.admit(call) {
+	defer v.view.Gate.Leave(call)
+	if !v.view.Gate.Admit(call) {
 		return session.Result{IsLate: true}, nil
 	}
 	return result, v.records.Commit(&record.Record{ID: call.GetRequestID(), Lock: &request, Outcome: &result})

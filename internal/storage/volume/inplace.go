@@ -12,9 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/storage/fscall"
-	"nelmark.example/nelfs/internal/storage/keylock"
-	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -27,10 +24,6 @@ import (
 // journal/large-writes.md has the alternatives.
 
 const (
-	// maxPartGap is how long a silent client keeps the file locked.
-	maxPartGap = 5 * time.Second
-	// maxContendedTransferTime is how long a slow client keeps a file locked that another call waits for.
-	maxContendedTransferTime = 2 * time.Second
 	// maxUnsyncedSize bounds a large write's dirty pages, for which the flushes of other calls may have to wait.
 	maxUnsyncedSize = 16 << 20
 	// reservePollInterval paces a write that waits for the undo reserve.
@@ -39,10 +32,9 @@ const (
 
 type stageKey struct{ session, stageID uint64 }
 
-// inPlaceTable has a primary's in-place writes, and the reads that also keep a file locked between their parts.
+// inPlaceTable has a primary's in-place writes.
 type inPlaceTable struct {
 	receivers sync.Map // from stageKey to *partReceiver, while parts are missing
-	files     sync.Map // the IDs of the files that the writes have locked
 	// running is held shared by each write, after the file's lock. No log record describes
 	// an undo, so the last round of a copy of the tree holds it exclusively.
 	running    sync.RWMutex
@@ -51,7 +43,6 @@ type inPlaceTable struct {
 	reserveMu  sync.Mutex  // held while the undo reserve gets or loses an image
 	// hasLentReserve: a replay has shrunk the undo reserve, which sweepStages restores.
 	hasLentReserve atomic.Bool
-	readLocks      readLockTable
 }
 
 // inPlaceWrite is a write from its undoRecord until its outcome.
@@ -74,12 +65,12 @@ func (p *plan) writeInPlace(locked *tree.File) error {
 			onProgress: func() error { v.progress.RecordStep(); return nil },
 		},
 	}
-	v.inPlace.files.Store(w.file, nil)
+	v.view.Transfers.Add(w.file)
 	v.inPlace.running.RLock()
 	if err := p.startInPlaceWrite(w); err != nil {
 		w.target.Close()
 		v.inPlace.running.RUnlock()
-		v.inPlace.files.Delete(w.file)
+		v.view.Transfers.Remove(w.file)
 		return err
 	}
 	p.inPlace, in.Mode = w, protocol.WriteInPlace
@@ -101,7 +92,7 @@ func (p *plan) startInPlaceWrite(w *inPlaceWrite) (err error) {
 	if w.target, err = v.tree.OpenFile(w.file, flags); err != nil {
 		return err
 	}
-	if err := v.flushWrites(w.file, 0); err != nil { // so that priorSize holds after a crash
+	if err := v.view.FlushWrites(w.file, 0); err != nil { // so that priorSize holds after a crash
 		return err
 	}
 	if err := p.waitToSaveUndoRecord(w); err != nil || !p.intent.IsAppendOnly {
@@ -128,7 +119,7 @@ func (p *plan) waitToSaveUndoRecord(w *inPlaceWrite) error {
 		err = save()
 	}
 	for errors.Is(err, errReserveInUse) {
-		if v.lifecycle.Err() != nil || v.admissions.isLate(p.call) {
+		if v.lifecycle.Err() != nil || v.view.Gate.IsLate(p.call) {
 			return unix.ESTALE
 		}
 		p.call.BeforeClientWait()
@@ -148,7 +139,7 @@ func (p *plan) endInPlaceWrite(hasSucceeded bool) error {
 	}
 	p.inPlace = nil
 	w.target.Close()
-	defer v.inPlace.files.Delete(w.file)
+	defer v.view.Transfers.Remove(w.file)
 	defer v.inPlace.running.RUnlock()
 	if err := v.lifecycle.Err(); err != nil {
 		return err
@@ -157,29 +148,6 @@ func (p *plan) endInPlaceWrite(hasSucceeded bool) error {
 		defer v.trackChange(&p.intent, protocol.FileID{})
 	}
 	return v.settleUndoRecord(&w.undoRecord, hasSucceeded)
-}
-
-// prepareToLock precedes a call's lock on file. If an in-place write or a readLock has that lock,
-// the call gives up its share of the server, which their parts and other calls need, and is detached.
-func (t *inPlaceTable) prepareToLock(call *fscall.Call, file protocol.FileID) {
-	if t.isLockedAcrossCalls(file) && call.BeforeClientWait != nil {
-		call.BeforeClientWait()
-		call.StartDetachTimer(protocol.CreditedWait)
-	}
-}
-
-// mustYieldLock reports whether a transfer must continue without the lock of file: another call waits for that, and both
-// networkTime, in which doneSize of totalSize bytes have crossed, and the time for the rest exceed maxContendedTransferTime.
-func (v *Volume) mustYieldLock(file protocol.FileID, networkTime time.Duration, doneSize, totalSize uint64) bool {
-	return networkTime > maxContendedTransferTime && doneSize < totalSize &&
-		networkTime.Seconds()*float64(totalSize-doneSize) > maxContendedTransferTime.Seconds()*float64(doneSize) &&
-		v.keys.HasWaiters(lockorder.MakeInodeLock(file, keylock.Read).Key)
-}
-
-// isLockedAcrossCalls reports whether an in-place write or a readLock has the lock of file.
-func (t *inPlaceTable) isLockedAcrossCalls(file protocol.FileID) bool {
-	_, isWritten := t.files.Load(file)
-	return isWritten || t.readLocks.hasFile(file)
 }
 
 // excludeWrites ends the running writes, and holds later ones back until readmit is called.
@@ -225,7 +193,7 @@ func (p *plan) writeParts() (err error) {
 	buffer := p.call.ClientWait.WriteBuffer
 	if buffer == nil {
 		return v.receiveParts(p.call, w.file, w.length, func(part *protocol.Request, receivedSize uint64, networkTime time.Duration) error {
-			if v.mustYieldLock(w.file, networkTime, receivedSize, w.length) {
+			if v.view.MustYieldLock(w.file, networkTime, receivedSize, w.length) {
 				if err := p.yieldWriteLock(); err != nil {
 					return err
 				}
@@ -246,7 +214,7 @@ func (p *plan) writePart(offset uint64, data []byte, partCount int, backgroundSy
 	v, w := p.volume, p.inPlace
 	p.call.ResumeWork()
 	defer p.call.EndWork()
-	if v.inPlace.isExcluded.Load() || v.inPlace.isEnded.Load() || v.admissions.isLate(p.call) {
+	if v.inPlace.isExcluded.Load() || v.inPlace.isEnded.Load() || v.view.Gate.IsLate(p.call) {
 		return unix.ESTALE
 	}
 	write := func() error {

@@ -13,6 +13,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treewatch"
+	"nelmark.example/nelfs/internal/storage/visibility"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -27,7 +28,7 @@ var errUnknownPath = errors.New("the path needs a walk")
 // still at its name, so every result is discarded unless IsCurrent afterwards.
 type knownPath struct {
 	cache       *directoryCache
-	stamps      *stampOrder
+	stamps      *visibility.DirectoryStamps
 	base        *tree.File
 	path        string
 	generation  uint64 // of the volume's watch
@@ -101,7 +102,7 @@ func (p *knownPath) describeDirectory(known *knownDirectory, path string) (*dire
 		return described, nil
 	}
 	directory := tree.File{FD: p.base.FD, Path: path, ID: known.id}
-	err := p.stamps.stat(&directory)
+	err := p.stamps.Stat(&directory)
 	described = &directoryDescription{version: version, attributes: directory.Attributes}
 	if err == nil && p.selectsGroups {
 		described.groups, err = fscall.AppendFileGroups(nil, &directory)
@@ -163,7 +164,7 @@ func (v *Volume) readKnownPath(call *fscall.Call, base *tree.File) error {
 	}
 	user := call.User.Granted
 	var storage [16]*knownDirectory
-	p := &knownPath{cache: &v.directories, stamps: &v.stampOrder, base: base, path: call.Request.Target.Path, directories: storage[:0], entries: call.EntryStorage}
+	p := &knownPath{cache: &v.directories, stamps: &v.view.Stamps, base: base, path: call.Request.Target.Path, directories: storage[:0], entries: call.EntryStorage}
 	p.selectsGroups = fscall.HasManyGroups(&user) || call.User.Claimed != nil
 	p.findDirectories(v.watch)
 	if checkName(p.last.Name) != nil || p.describeDirectories() != nil {
@@ -192,12 +193,12 @@ func (v *Volume) readLastComponent(call *fscall.Call, p *knownPath) error {
 		return errUnknownPath
 	}
 
-	inodeLock, err := v.lockWalkedInode(call, file.ID)
+	inodeLock, err := v.view.LockForWalk(call, file.ID)
 	if err != nil {
 		return err
 	}
 	defer v.keys.Unlock(inodeLock)
-	if v.stat(&file) != nil || file.Attributes.GetType() == unix.S_IFLNK {
+	if v.view.Stat(&file) != nil || file.Attributes.GetType() == unix.S_IFLNK {
 		return errUnknownPath
 	}
 	var checkErr error

@@ -59,7 +59,7 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 		isDuplicate = false
 		// After the unlock, and before a retransmission can get the result.
 		defer func() { call.Recalls.SetSlotBatch(request.Slot, v.startRefreshes(call, changes)) }()
-		if v.admissions.waitForOverdue(); v.admissions.isLate(call) {
+		if v.view.Gate.WaitForOverdue(); v.view.Gate.IsLate(call) {
 			return session.Result{IsLate: true}, nil
 		}
 		if request.Op == protocol.OpLock {
@@ -133,8 +133,8 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 	case p.unchanged != nil:
 		return *p.unchanged, nil
 	}
-	defer v.admissions.leave(p.call)
-	if !v.admissions.admit(p.call) {
+	defer v.view.Gate.Leave(p.call)
+	if !v.view.Gate.Admit(p.call) {
 		return session.Result{IsLate: true}, nil
 	}
 	unsettledSize := p.getUnsettledSize()

@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/recordlog"
 	"nelmark.example/nelfs/internal/storage/treewatch"
+	"nelmark.example/nelfs/internal/storage/visibility"
 	"nelmark.example/nelfs/internal/storage/wal"
 )
 
@@ -64,7 +65,7 @@ func (o *Options) setDefaults() {
 	o.FlushDelay, o.SyncInterval = cmp.Or(o.FlushDelay, recordlog.DefaultFlushDelay), cmp.Or(o.SyncInterval, recordlog.DefaultSyncInterval)
 	o.MaxAliasChanges, o.PairingMargin = cmp.Or(o.MaxAliasChanges, defaultMaxAliasChanges), cmp.Or(o.PairingMargin, defaultPairingMargin)
 	o.ListingCapacity = cmp.Or(o.ListingCapacity, readdir.DefaultCapacity)
-	o.ReplayTimeout = cmp.Or(o.ReplayTimeout, defaultReplayTimeout)
+	o.ReplayTimeout = cmp.Or(o.ReplayTimeout, visibility.DefaultReplayTimeout)
 	if o.Clock == nil {
 		o.Clock = readBootClock
 	}

@@ -207,18 +207,18 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 		p.locks = append(p.locks, v.keys.LockAll(lockorder.MakeRenameLock(v.tree.Root))...)
 	}
 	for _, file := range files {
-		v.inPlace.prepareToLock(p.call, file.ID)
-		if id := file.ID; v.isAwaitingReplay(p.call, id) {
-			return p.call.Postpone(func() error { return v.waitForReplay(p.call, id) })
+		v.view.Transfers.PrepareToLock(p.call, file.ID)
+		if id := file.ID; v.view.IsAwaitingReplay(p.call, id) {
+			return p.call.Postpone(func() error { return v.view.WaitForReplay(p.call, id) })
 		}
 	}
 	p.locks = append(p.locks, v.keys.LockAll(inodes...)...)
 	for _, locked := range files {
 		var flushErr error
 		if !deferral.MayShareFlush(p.call.Request) {
-			flushErr = v.flushWrites(locked.ID, p.call.Session.ID)
+			flushErr = v.view.FlushWrites(locked.ID, p.call.Session.ID)
 		}
-		if err := cmp.Or(flushErr, v.stat(locked)); err != nil {
+		if err := cmp.Or(flushErr, v.view.Stat(locked)); err != nil {
 			return err
 		}
 	}
@@ -247,7 +247,7 @@ func (p *plan) lockTarget() (*tree.File, error) {
 	if err == nil {
 		err = p.lock(file)
 	}
-	if err == nil && p.volume.isRemoved(file) { // neither redo nor a standby could change it
+	if err == nil && p.volume.view.IsRemoved(file) { // neither redo nor a standby could change it
 		err = unix.ESTALE
 	}
 	if err == nil {

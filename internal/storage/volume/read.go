@@ -16,7 +16,7 @@ func (v *Volume) Read(call *fscall.Call) {
 	call.BeginWork(v.progress)
 	defer call.EndWork()
 	defer call.EnterPhase(fscall.PhaseReading)
-	v.admissions.waitForOverdue()
+	v.view.Gate.WaitForOverdue()
 	var err error
 	switch call.Request.Op {
 	case protocol.OpRead:
@@ -26,7 +26,7 @@ func (v *Volume) Read(call *fscall.Call) {
 	case protocol.OpSeek:
 		err = v.readOpenFile(call, fscall.AnyAccess, keylock.Read, seekData)
 	case protocol.OpSync:
-		err = v.syncFile(call)
+		err = v.view.SyncFile(call, v.GetBaseID(&call.Request.Target))
 	case protocol.OpStage:
 		err = v.stagePart(call)
 	case protocol.OpLocate:
@@ -41,7 +41,7 @@ func (v *Volume) Read(call *fscall.Call) {
 	default:
 		v.recallStores(call)
 		err = v.readTarget(call)
-		for errors.Is(err, fscall.ErrPostponed) { // see lockWalkedInode
+		for errors.Is(err, fscall.ErrPostponed) { // see LockForWalk
 			call.Reply.Entries = nil
 			if err = call.RunPostponedWait(); err == nil {
 				err = v.readTarget(call)
@@ -92,15 +92,15 @@ func (v *Volume) readTarget(call *fscall.Call) error {
 }
 
 func (v *Volume) readBase(call *fscall.Call, base *tree.File) error {
-	lock, err := v.lockInode(call, base.ID, keylock.Read)
+	lock, err := v.view.LockForRead(call, base.ID, keylock.Read)
 	if err != nil {
 		return err
 	}
 	defer v.keys.Unlock(lock)
-	if err := v.stat(base); err != nil {
+	if err := v.view.Stat(base); err != nil {
 		return err
 	}
-	if v.isRemoved(base) {
+	if v.view.IsRemoved(base) {
 		return unix.ESTALE
 	}
 	switch call.Request.Op {
@@ -180,7 +180,7 @@ func (v *Volume) readOpenFile(call *fscall.Call, access uint32, mode keylock.Mod
 	if err != nil {
 		return err
 	}
-	lock, err := v.lockInode(call, file.ID, mode)
+	lock, err := v.view.LockForRead(call, file.ID, mode)
 	if err != nil {
 		return err
 	}

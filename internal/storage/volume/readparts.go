@@ -11,6 +11,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/storage/visibility"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -53,7 +54,7 @@ func (v *Volume) readVersionedFile(call *fscall.Call, access uint32) error {
 	if err := call.RequireHandle(access); err != nil {
 		return err
 	}
-	request, locks := call.Request, &v.inPlace.readLocks
+	request, locks := call.Request, &v.readLocks
 	key := readLockKey{stageKey{call.Session.ID, request.StageID}, v.GetBaseID(&request.Target)}
 	switch request.Mode {
 	case protocol.BeginLockedRead:
@@ -128,7 +129,7 @@ func (v *Volume) lockForRead(call *fscall.Call, key readLockKey) error {
 	if err := v.writeBackPages(call, key.file); err != nil {
 		return err
 	}
-	inodeLock, err := v.lockInode(call, key.file, keylock.Read)
+	inodeLock, err := v.view.LockForRead(call, key.file, keylock.Read)
 	if err != nil {
 		return err
 	}
@@ -136,7 +137,7 @@ func (v *Volume) lockForRead(call *fscall.Call, key readLockKey) error {
 		dataVersion: v.getDataVersion(key.file), offset: call.Request.Offset, length: min(call.Request.Length, protocol.MaxWriteSize),
 		lockedAt: time.Now(), unlock: func() { v.keys.Unlock(inodeLock) },
 	}
-	if !v.inPlace.readLocks.add(key, lock) {
+	if !v.readLocks.add(key, lock) {
 		lock.unlock()
 	}
 	return nil
@@ -167,13 +168,12 @@ type readLock struct {
 	unlock   func() // releases the inode or the snapshot
 }
 
-// readLockTable has a volume's readLocks. Its zero value is empty.
+// readLockTable has a volume's readLocks.
 type readLockTable struct {
-	lockCount atomic.Int32 // spares other calls mu
+	transfers *visibility.TransferTable
 
-	mu          sync.Mutex
-	byKey       map[readLockKey]*readLock
-	countByFile map[protocol.FileID]int
+	mu    sync.Mutex
+	byKey map[readLockKey]*readLock
 }
 
 // add returns false for a retransmission, and if the table is full.
@@ -181,15 +181,14 @@ func (t *readLockTable) add(key readLockKey, lock *readLock) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.byKey == nil {
-		t.byKey, t.countByFile = map[readLockKey]*readLock{}, map[protocol.FileID]int{}
+		t.byKey = map[readLockKey]*readLock{}
 	}
 	if t.byKey[key] != nil || len(t.byKey) == maxReadLockCount {
 		return false
 	}
-	lock.expiry = time.AfterFunc(maxPartGap, func() { t.expireLock(key, lock) })
+	lock.expiry = time.AfterFunc(visibility.MaxPartGap, func() { t.expireLock(key, lock) })
 	t.byKey[key] = lock
-	t.countByFile[key.file]++
-	t.lockCount.Add(1)
+	t.transfers.Add(key.file)
 	return true
 }
 
@@ -204,7 +203,7 @@ func (t *readLockTable) use(key readLockKey) *readLock {
 	if lock == nil || lock.partCount == maxLockedPartCount {
 		return nil
 	}
-	lock.expiry.Reset(maxPartGap)
+	lock.expiry.Reset(visibility.MaxPartGap)
 	lock.partCount++
 	lock.parts.Add(1)
 	return lock
@@ -224,22 +223,9 @@ func (t *readLockTable) remove(key readLockKey) {
 		return
 	}
 	delete(t.byKey, key)
-	t.countByFile[key.file]--
-	if t.countByFile[key.file] == 0 {
-		delete(t.countByFile, key.file)
-	}
-	t.lockCount.Add(-1)
+	t.transfers.Remove(key.file)
 	t.mu.Unlock()
 	lock.expiry.Stop()
 	lock.parts.Wait()
 	lock.unlock()
-}
-
-func (t *readLockTable) hasFile(file protocol.FileID) bool {
-	if t.lockCount.Load() == 0 {
-		return false
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.countByFile[file] > 0
 }

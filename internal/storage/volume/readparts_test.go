@@ -23,9 +23,9 @@ func TestReadLockDelaysWritesUntilItEndsOrExpires(t *testing.T) {
 		return reply
 	}
 	expireLocks := func() {
-		v.inPlace.readLocks.mu.Lock()
-		defer v.inPlace.readLocks.mu.Unlock()
-		for _, lock := range v.inPlace.readLocks.byKey {
+		v.readLocks.mu.Lock()
+		defer v.readLocks.mu.Unlock()
+		for _, lock := range v.readLocks.byKey {
 			require.True(t, lock.expiry.Reset(0))
 		}
 	}

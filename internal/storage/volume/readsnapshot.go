@@ -7,6 +7,7 @@ import (
 
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/storage/visibility"
 	"nelmark.example/nelfs/internal/sys/membuffer"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -17,10 +18,10 @@ import (
 // needsSnapshot is true for at most one part of lock. Pages never come from a snapshot, since they outlast the read.
 func (v *Volume) needsSnapshot(call *fscall.Call, file *tree.File, lock *readLock) bool {
 	networkTime := time.Since(lock.lockedAt) - time.Duration(lock.diskTime.Load())
-	if networkTime <= maxContendedTransferTime || call.Request.Flags&protocol.FlagPageCache != 0 || lock.hasSnapshotAttempt.Load() || file.Stat() != nil {
+	if networkTime <= visibility.MaxContendedTransferTime || call.Request.Flags&protocol.FlagPageCache != 0 || lock.hasSnapshotAttempt.Load() || file.Stat() != nil {
 		return false
 	}
-	return v.mustYieldLock(file.ID, networkTime, lock.sentSize.Load(), lock.getDataSize(file)) && lock.hasSnapshotAttempt.CompareAndSwap(false, true)
+	return v.view.MustYieldLock(file.ID, networkTime, lock.sentSize.Load(), lock.getDataSize(file)) && lock.hasSnapshotAttempt.CompareAndSwap(false, true)
 }
 
 // getDataSize returns how many bytes of file, whose attributes are current, are in the read's range.
@@ -33,7 +34,7 @@ func (v *Volume) replaceLockWithSnapshot(call *fscall.Call, file *tree.File, loc
 	lock.isCopying.Store(true)
 	defer func() {
 		lock.isCopying.Store(false)
-		lock.expiry.Reset(maxPartGap)
+		lock.expiry.Reset(visibility.MaxPartGap)
 	}()
 	size := lock.getDataSize(file)
 	snapshot, err := v.copyRange(file, lock.offset, size)

@@ -85,7 +85,7 @@ func (v *Volume) locateDirectory(call *fscall.Call) error {
 		return v.findAncestor(call, directory)
 	}
 	// With the lock, a rename either is complete or will see the hold.
-	lock, err := v.lockInode(call, directory.ID, keylock.Read)
+	lock, err := v.view.LockForRead(call, directory.ID, keylock.Read)
 	if err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func (v *Volume) findAncestor(call *fscall.Call, directory *tree.File) error {
 		return err
 	}
 	found := cmp.Or(ancestor, directory)
-	lock, err := v.lockInode(call, found.ID, keylock.Read)
+	lock, err := v.view.LockForRead(call, found.ID, keylock.Read)
 	if err != nil {
 		return err
 	}
@@ -158,7 +158,7 @@ func (v *Volume) findAncestor(call *fscall.Call, directory *tree.File) error {
 	if err != nil || path != request.Name { // a rename has overtaken the walk
 		return unix.EACCES
 	}
-	if err := v.stat(found); err != nil {
+	if err := v.view.Stat(found); err != nil {
 		return err
 	}
 	if !found.Attributes.IsDirectory() || found.Attributes.LinkCount == 0 {

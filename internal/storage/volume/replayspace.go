@@ -46,7 +46,7 @@ func (p *plan) checkReplaySpace() error {
 		for v.isShortOfReplaySpace(size, countsReserve) && v.lifecycle.WaitForSignal(nil, time.After(replaySpacePollInterval)) {
 			continue
 		}
-		call.AcquireResumeToken(v.resumeTokens)
+		call.AcquireResumeToken(v.view.ResumeTokens)
 		return v.lifecycle.Err()
 	})
 }

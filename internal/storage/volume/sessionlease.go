@@ -28,7 +28,3 @@ func (v *Volume) ageLeases(tick int) []*session.Session {
 	}
 	return v.sessions.Tick(int64(v.options.getSessionLease() / tickInterval))
 }
-
-// maxResumedCallCount bounds the calls that run again at once after a wait that any number
-// may share. They have given up the tokens which otherwise bound the server's threads.
-const maxResumedCallCount = 64

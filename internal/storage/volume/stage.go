@@ -138,17 +138,13 @@ func (v *Volume) sweepStages() {
 
 // removeUnusedStage keeps the stage of a running write, which recovery may need.
 func (v *Volume) removeUnusedStage(path string) error {
-	v.admissions.mu.Lock()
-	defer v.admissions.mu.Unlock()
-	for call := range v.admissions.admitted {
-		if v.getStagePath(call.Session.ID, call.Request.StageID) == path {
-			return unix.EBUSY
+	usesStage := func(call *fscall.Call) bool { return v.getStagePath(call.Session.ID, call.Request.StageID) == path }
+	return v.view.Gate.RunUnlessAdmitted(usesStage, func() error {
+		if err := v.lifecycle.Err(); err != nil {
+			return err
 		}
-	}
-	if err := v.lifecycle.Err(); err != nil {
-		return err
-	}
-	return os.Remove(path)
+		return os.Remove(path)
+	})
 }
 
 // clearStages removes all stages and undo records of a replica whose tree a copy will replace.

@@ -96,7 +96,7 @@ func (v *Volume) startUse(call *fscall.Call, use programUse, file protocol.FileI
 
 // grantAfterConflict also renews the reply's attributes, which the conflicting writer or a chmod may have changed.
 func (v *Volume) grantAfterConflict(call *fscall.Call, use programUse, file protocol.FileID) error {
-	lock, err := v.lockInode(call, file, keylock.Read)
+	lock, err := v.view.LockForRead(call, file, keylock.Read)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (v *Volume) grantAfterConflict(call *fscall.Call, use programUse, file prot
 		return err
 	}
 	defer opened.Close()
-	if err = v.stat(opened); err == nil {
+	if err = v.view.Stat(opened); err == nil {
 		call.Reply.GetLastEntry().Attributes = opened.Attributes
 	}
 	return err

@@ -30,6 +30,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/recordlog"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treewatch"
+	"nelmark.example/nelfs/internal/storage/visibility"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -61,18 +62,17 @@ type Volume struct {
 	keys          *keylock.Table
 	directories   directoryCache
 	listings      *readdir.Lister // nil until start
-	admissions    admissionGate
+	readLocks     readLockTable
 	inPlace       inPlaceTable
 	progress      *progress.Tracker
-	slowLeaseEnd  atomic.Int64  // until when, by ReadClock, SlowLeases applies
-	resumeTokens  chan struct{} // see maxResumedCallCount
+	slowLeaseEnd  atomic.Int64 // until when, by ReadClock, SlowLeases applies
 	orphans       *orphan.Directory
 	reaper        *orphan.Reaper
 	holds         *hold.Table
 	recalls       *recall.Table
 	programUses   programUseTable
 	clock         backing.FileClock
-	stampOrder    stampOrder
+	view          *visibility.View // nil until start
 	marker        *backing.Marker
 	creationSlots creationSlots
 	marks         *deferral.MarkTable
@@ -127,9 +127,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	}
 	// Calls may be waiting for the room in the log that a failed one has reserved.
 	v.lifecycle = lifecycle.NewState(func(cause error) { v.log.Fail(cause) }, options.OnStep)
-	v.admissions.initialize(options.Clock)
 	v.marks.Reset()
-	v.resumeTokens = make(chan struct{}, maxResumedCallCount)
 	v.hasNewWitness = make(chan struct{}, 1)
 	v.leaseEnd.Store(int64(NoLease))
 	if v.replicaID = makeReplicaID(); isNewStandby {
@@ -196,7 +194,7 @@ func (v *Volume) start() (err error) {
 	}
 	v.marks.AwaitReplays()
 	replayingVolumes.Store(v, nil)
-	v.listings = v.newLister()
+	v.connectParts()
 	v.isServing = true
 	v.lifecycle.Go(v.runTicks)
 	v.lifecycle.Go(v.records.RunFlusher)

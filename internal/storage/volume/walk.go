@@ -3,7 +3,6 @@ package volume
 import (
 	"cmp"
 	"strings"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -31,22 +30,6 @@ func (v *Volume) GetBaseID(location *protocol.Location) protocol.FileID {
 // openBase opens the base node of a location, with privilege.
 func (v *Volume) openBase(location *protocol.Location, flags int) (*tree.File, error) {
 	return v.tree.OpenShared(v.GetBaseID(location), flags)
-}
-
-// stat reads the attributes that clients see. The caller has locked the inode.
-func (v *Volume) stat(file *tree.File) error {
-	if err := v.stampOrder.stat(file); err != nil {
-		return err
-	}
-	if !file.Attributes.IsDirectory() && v.orphans.Contains(file.ID) {
-		file.Attributes.LinkCount--
-	}
-	return nil
-}
-
-// isRemoved reports whether only some descriptor on this server keeps a locked file, whose attributes are current.
-func (v *Volume) isRemoved(file *tree.File) bool {
-	return file.Attributes.LinkCount == 0 && !v.orphans.Contains(file.ID)
 }
 
 // walk looks up path, which is not empty, with the thread's credentials, and
@@ -79,34 +62,6 @@ func (v *Volume) walk(call *fscall.Call, base *tree.File, path string, visit fun
 	}
 }
 
-// maxWalkWaiterCount bounds the threads that wait in walks for a large write or read.
-const maxWalkWaiterCount = 256
-
-// walkWaiterCount is for all volumes, because the thread limit is the process's.
-var walkWaiterCount atomic.Int32
-
-// lockWalkedInode is lockInode for a walk, which has a thread to itself for the user's credentials.
-// So that waits for another client take a bounded number of threads, it may postpone the call.
-func (v *Volume) lockWalkedInode(call *fscall.Call, file protocol.FileID) (keylock.Request, error) {
-	mustPostpone := v.isAwaitingReplay(call, file)
-	if !mustPostpone && v.inPlace.isLockedAcrossCalls(file) {
-		mustPostpone = walkWaiterCount.Add(1) > maxWalkWaiterCount
-		defer walkWaiterCount.Add(-1)
-	}
-	if !mustPostpone {
-		return v.lockInode(call, file, keylock.Read)
-	}
-	return keylock.Request{}, call.Postpone(func() error {
-		call.ReleaseThread()
-		lock, err := v.lockInode(call, file, keylock.Read)
-		if err == nil {
-			v.keys.Unlock(lock)
-			call.AcquireResumeToken(v.resumeTokens)
-		}
-		return err
-	})
-}
-
 func (v *Volume) visitChild(call *fscall.Call, directory *tree.File, name string, isLast bool, visit func(*tree.File, bool) error) (*tree.File, error) {
 	if err := checkName(name); err != nil {
 		return nil, err
@@ -119,12 +74,12 @@ func (v *Volume) visitChild(call *fscall.Call, directory *tree.File, name string
 	if err != nil {
 		return nil, err
 	}
-	inodeLock, err := v.lockWalkedInode(call, child.ID)
+	inodeLock, err := v.view.LockForWalk(call, child.ID)
 	if err != nil {
 		return child, err
 	}
 	defer v.keys.Unlock(inodeLock)
-	if err := v.stat(child); err != nil {
+	if err := v.view.Stat(child); err != nil {
 		return child, err
 	}
 	if err := call.CheckWalkedFile(child); err != nil {

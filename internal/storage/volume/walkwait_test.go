@@ -88,9 +88,9 @@ func TestWaitsForALargeWriteTakeFewThreads(t *testing.T) {
 	file := createEmptyFile(t, v)
 	lock := lockorder.MakeInodeLock(file, keylock.Exclusive)
 	v.keys.Lock(lock)
-	v.inPlace.files.Store(file, nil)
+	v.view.Transfers.Add(file)
 	requireBoundedThreads(t, v, func() {
-		v.inPlace.files.Delete(file)
+		v.view.Transfers.Remove(file)
 		v.keys.Unlock(lock)
 	})
 }

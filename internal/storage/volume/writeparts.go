@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/fscall"
+	"nelmark.example/nelfs/internal/storage/visibility"
 	"nelmark.example/nelfs/internal/sys/membuffer"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -26,7 +27,7 @@ type partReceiver struct {
 // acceptPartFunc takes a new part, after which receivedSize bytes have crossed the network in networkTime.
 type acceptPartFunc func(part *protocol.Request, receivedSize uint64, networkTime time.Duration) error
 
-// receiveParts gives accept each part of call's write of length bytes once. It gives ESTALE if the client is silent for maxPartGap.
+// receiveParts gives accept each part of call's write of length bytes once. It gives ESTALE if the client is silent for visibility.MaxPartGap.
 func (v *Volume) receiveParts(call *fscall.Call, file protocol.FileID, length uint64, accept acceptPartFunc) (err error) {
 	r := &partReceiver{file: file, length: length, parts: make(chan *protocol.Request), results: make(chan error), ended: make(chan struct{})}
 	key := stageKey{call.Session.ID, call.Request.StageID}
@@ -36,7 +37,7 @@ func (v *Volume) receiveParts(call *fscall.Call, file protocol.FileID, length ui
 	call.BeforeClientWait()
 	defer call.ResumeWork()
 
-	timeout := time.NewTimer(maxPartGap)
+	timeout := time.NewTimer(visibility.MaxPartGap)
 	defer timeout.Stop()
 	isReceived, duplicateCount := map[uint64]bool{}, 0
 	var networkTime time.Duration
@@ -53,9 +54,9 @@ func (v *Volume) receiveParts(call *fscall.Call, file protocol.FileID, length ui
 				isReceived[part.Offset] = true
 				receivedSize += uint64(len(part.Data))
 				err = accept(part, receivedSize, networkTime)
-				timeout.Reset(maxPartGap)
+				timeout.Reset(visibility.MaxPartGap)
 			} else if duplicateCount++; duplicateCount <= maxDuplicatePartCount {
-				timeout.Reset(maxPartGap)
+				timeout.Reset(visibility.MaxPartGap)
 			}
 			if err != nil || receivedSize == length { // before the reply, after which the client asks again
 				v.inPlace.receivers.CompareAndDelete(key, r)
@@ -106,7 +107,7 @@ func (p *plan) yieldWriteLock() error {
 		call.UnlockPages(v.keys)
 		call.ClientWait.Deadline = time.Time{} // the transfer is no wait for another client
 		return v.receiveParts(call, file, uint64(len(buffer)), func(part *protocol.Request, _ uint64, _ time.Duration) error {
-			if v.admissions.isLate(call) {
+			if v.view.Gate.IsLate(call) {
 				return unix.ESTALE
 			}
 			copy(buffer[part.Offset:], part.Data)
