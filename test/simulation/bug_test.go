@@ -52,8 +52,8 @@ var injectedBugs = []injectedBug{
 	{"close does not flush", "lost write", "if retainedCount == 0 {", "if retainedCount >= 0 {"},
 	{"unlogged writes stay in the tree", wrongEffect + "|damaged file", "range v.marks.List() {\n\t\tif isSelected(", "range v.marks.List()[:0] {\n\t\tif isSelected("},
 	{"a large write is not retained", "lost write|damaged file|stale read", "isDeferred || in.IsUnlogged():", "isDeferred && !in.IsUnlogged():"},
-	{"a renamed directory stays cached", "mixed path", "v.directories.remove(b.getEntryName())", ""},
-	{"cached attributes never expire", "late effect", "p.volume.directories.expireAttributes(p.locks)", ""},
+	{"a renamed directory stays cached", "mixed path", "v.resolver.Directories.RemoveName(b.getEntryName())", ""},
+	{"cached attributes never expire", "late effect", "p.volume.resolver.Directories.ExpireAttributes(p.locks)", ""},
 	{"holds of an old connection stay", "leaked orphan", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""},
 	{"an abandoned call keeps its holds", "leaked orphan", "c.releaseLocked(reply.GrantedFile, reply.Granted)", ""},
 

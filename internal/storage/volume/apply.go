@@ -46,7 +46,7 @@ type executionDriver interface {
 	stampDirectory(directory *tree.File) (protocol.Timestamp, error)
 	// statFile reads the attributes that clients see.
 	statFile(file *tree.File) error
-	// runAsUser runs the system call with the intent's credentials.
+	// RunAsUser runs the system call with the intent's credentials.
 	runAsUser(action func() error) error
 	// linkOrphan gives file its hidden link.
 	linkOrphan(file *tree.File) error

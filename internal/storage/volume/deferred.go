@@ -31,7 +31,7 @@ func (v *Volume) Replay(call *fscall.Call) {
 	defer call.EndWork()
 	writer, request := call.Session, call.Request
 	defer v.keys.Unlock(v.lockMount(writer.Host, writer.MountName))
-	m, replayed := v.marks.Find(v.GetBaseID(&request.Target))
+	m, replayed := v.marks.Find(v.resolver.GetBaseID(&request.Target))
 	switch {
 	case v.lifecycle.Err() != nil || !call.IsCurrent() || writer.ForfeitedEpoch.Load() == v.GetWitness().Epoch:
 		call.SetError(unix.EIO)

@@ -31,7 +31,7 @@ func (v *Volume) checkLockRequest(call *fscall.Call) (filelock.Held, error) {
 	if lock == nil || lock.Type > protocol.WriteLock || lock.Family > protocol.FlockLock || lock.Start > lock.End {
 		return filelock.Held{}, unix.EINVAL
 	}
-	held := filelock.Held{File: v.GetBaseID(&request.Target), Session: call.Session.ID, Lock: *lock}
+	held := filelock.Held{File: v.resolver.GetBaseID(&request.Target), Session: call.Session.ID, Lock: *lock}
 	access := uint32(fscall.AnyAccess)
 	if lock.Family != protocol.FlockLock && request.Op != protocol.OpTestLock {
 		access = [...]uint32{protocol.Unlock: fscall.AnyAccess, protocol.ReadLock: unix.R_OK, protocol.WriteLock: unix.W_OK}[lock.Type]
@@ -39,7 +39,7 @@ func (v *Volume) checkLockRequest(call *fscall.Call) (filelock.Held, error) {
 	if err := call.RequireHandle(access); err != nil || lock.Type == protocol.Unlock {
 		return held, err
 	}
-	file, err := v.openBase(&request.Target, unix.O_PATH)
+	file, err := v.resolver.OpenBase(&request.Target, unix.O_PATH)
 	if err != nil {
 		return held, err
 	}

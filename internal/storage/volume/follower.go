@@ -19,7 +19,7 @@ import (
 
 // followerState is what a standby's checkpoint has beyond a primary's.
 type followerState struct {
-	// isComplete is false from the start of a catch-up to its end. The other fields are then void.
+	// IsComplete is false from the start of a catch-up to its end. The other fields are then void.
 	isComplete bool
 	// appliedPosition is in the standby's own log. The tree has everything up to it.
 	appliedPosition wal.Position

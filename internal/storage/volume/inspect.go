@@ -11,6 +11,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/sys/metrics"
@@ -97,7 +98,7 @@ func (v *Volume) ListLocks() (held, waiting []filelock.Held) {
 	return v.fileLocks.ListLocks(), v.fileLocks.ListWaiting()
 }
 
-// FindHolders returns, by session ID, how clients use file. isComplete is false
+// FindHolders returns, by session ID, how clients use file. IsComplete is false
 // while a session that outlived a restart has not said what it holds.
 func (v *Volume) FindHolders(file protocol.FileID) (holders map[uint64]protocol.HoldSet, isComplete bool) {
 	holders = map[uint64]protocol.HoldSet{}
@@ -113,7 +114,7 @@ func (v *Volume) FindHolders(file protocol.FileID) (holders map[uint64]protocol.
 func (v *Volume) FindFile(path string) (protocol.FileID, error) {
 	id := v.tree.Root
 	for name := range strings.FieldsFuncSeq(path, func(character rune) bool { return character == '/' }) {
-		if err := checkName(name); err != nil {
+		if err := resolve.CheckName(name); err != nil {
 			return id, err
 		}
 		if err := v.inspectFile(id, func(directory *tree.File) error {
@@ -145,13 +146,13 @@ func (v *Volume) inspectFile(id protocol.FileID, action func(*tree.File) error) 
 // root, and remembers it. If the kernel's name cache has none, the result has the
 // inode number instead.
 func (v *Volume) NewPathFinder() func(protocol.FileID) string {
-	root, _ := v.readKernelPath(v.tree.Root)
+	root, _ := v.inspectPath(v.tree.Root)
 	paths := map[protocol.FileID]string{{}: "", v.tree.Root: ""}
 	return func(id protocol.FileID) string {
 		if path, isKnown := paths[id]; isKnown {
 			return path
 		}
-		path, err := v.readKernelPath(id)
+		path, err := v.inspectPath(id)
 		switch relative, relativeErr := filepath.Rel(root, path); {
 		case errors.Is(err, unix.ESTALE) || v.orphans.Contains(id) && !filepath.IsLocal(relative):
 			paths[id] = fmt.Sprintf("<deleted inode %d>", id.Inode)
@@ -164,9 +165,9 @@ func (v *Volume) NewPathFinder() func(protocol.FileID) string {
 	}
 }
 
-func (v *Volume) readKernelPath(id protocol.FileID) (path string, err error) {
-	err = v.inspectFile(id, func(file *tree.File) (err error) {
-		path, err = file.ReadLocation()
+func (v *Volume) inspectPath(id protocol.FileID) (path string, err error) {
+	err = v.runInspection(func() (err error) {
+		path, err = v.resolver.ReadKernelPath(id)
 		return err
 	})
 	return path, err

@@ -164,7 +164,7 @@ func (v *Volume) recallStores(call *fscall.Call) {
 	if request.Op != protocol.OpLookup || request.Flags&protocol.FlagPageCache == 0 || request.Target.Path != "" {
 		return
 	}
-	file, err := v.openBase(&request.Target, unix.O_PATH)
+	file, err := v.resolver.OpenBase(&request.Target, unix.O_PATH)
 	if err != nil { // the lookup reports it
 		return
 	}

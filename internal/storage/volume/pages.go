@@ -139,7 +139,7 @@ func (v *Volume) preparePageRead(call *fscall.Call) error {
 			return err
 		}
 	}
-	file := v.GetBaseID(&call.Request.Target)
+	file := v.resolver.GetBaseID(&call.Request.Target)
 	if err := v.waitForPageOwner(call, file); err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (v *Volume) waitForPageOwner(call *fscall.Call, file protocol.FileID) error
 
 // checkPageReader keeps a handle that has lost its permission from taking pages.
 func (v *Volume) checkPageReader(call *fscall.Call) error {
-	file, err := v.openBase(&call.Request.Target, unix.O_PATH)
+	file, err := v.resolver.OpenBase(&call.Request.Target, unix.O_PATH)
 	if err != nil {
 		return err
 	}
@@ -175,7 +175,7 @@ func (v *Volume) checkPageReader(call *fscall.Call) error {
 // another client may have stores. It must be repeated once the read has its hold.
 func (v *Volume) checkPagesComplete(call *fscall.Call) error {
 	request := call.Request
-	if request.Flags&(protocol.FlagComplete|protocol.FlagExclusive) == protocol.FlagComplete && v.getOtherPageOwner(call, v.GetBaseID(&request.Target)) != 0 {
+	if request.Flags&(protocol.FlagComplete|protocol.FlagExclusive) == protocol.FlagComplete && v.getOtherPageOwner(call, v.resolver.GetBaseID(&request.Target)) != 0 {
 		return unix.EAGAIN
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -62,7 +63,7 @@ type plan struct {
 	hasSideEffects    bool
 	isShortOfInodes   bool // see minRedoInodeCount
 	changes           changeSet
-	changesGroups     bool            // see directoryCache.groupChanges
+	changesGroups     bool            // see resolve.DirectoryCache.BeginGroupChange
 	unchanged         *session.Result // set if the call succeeds with no change
 	unflushedPosition uint64          // see finishSharedAppend
 }
@@ -124,9 +125,9 @@ func (p *plan) takeFiles() fileSet {
 }
 
 func (p *plan) unlock() {
-	p.volume.directories.expireAttributes(p.locks)
+	p.volume.resolver.Directories.ExpireAttributes(p.locks)
 	if p.changesGroups {
-		p.volume.directories.groupChanges.finished.Add(1)
+		p.volume.resolver.Directories.EndGroupChange()
 	}
 	p.volume.keys.Unlock(p.locks...)
 }
@@ -143,13 +144,13 @@ func (p *plan) getCredentials() protocol.Credentials {
 
 // resolve walks to a file as the user. It must precede every lock.
 func (p *plan) resolve(location *protocol.Location) (*tree.File, error) {
-	base, err := p.add(p.volume.openBase(location, unix.O_PATH))
+	base, err := p.add(p.volume.resolver.OpenBase(location, unix.O_PATH))
 	if err != nil || location.Path == "" {
 		return base, err
 	}
 	var target *tree.File
 	err = p.call.RunAsUser(func(isFinal bool) error {
-		return p.volume.walk(p.call, base, location.Path, func(file *tree.File, isLast bool) error {
+		return p.volume.resolver.Walk(p.call, base, location.Path, func(file *tree.File, isLast bool) error {
 			if !isLast || !isFinal {
 				return nil
 			}
@@ -168,7 +169,7 @@ func (p *plan) resolveName(location *protocol.Location) (*binding, error) {
 	}
 	separator := strings.LastIndexByte(location.Path, '/')
 	name := location.Path[separator+1:]
-	if separator == 0 || checkName(name) != nil {
+	if separator == 0 || resolve.CheckName(name) != nil {
 		return nil, unix.EINVAL
 	}
 	parent, err := p.resolve(&protocol.Location{Base: location.Base, Path: location.Path[:max(separator, 0)]})
@@ -192,7 +193,7 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 	}
 	addInode(file, keylock.Exclusive)
 	for index, b := range bindings {
-		v.directories.remove(b.getEntryName())
+		v.resolver.Directories.RemoveName(b.getEntryName())
 		if b.child, b.lookupErr = p.add(v.tree.OpenChild(b.parent, b.name)); errors.Is(b.lookupErr, unix.ENOENT) {
 			b.lookupErr = nil
 		}
@@ -276,7 +277,7 @@ func (p *plan) setFile(file *tree.File) {
 	change := p.call.Request.Change
 	if file.Attributes.IsDirectory() && (change == nil || change.Mask == protocol.ChangeOwner) {
 		p.changesGroups = true
-		p.volume.directories.groupChanges.started.Add(1)
+		p.volume.resolver.Directories.BeginGroupChange()
 	}
 	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
 	if m, _ := p.volume.marks.Find(file.ID); m.Session == 0 && fscall.ChangesData(p.call.Request) { // a marked file has no capabilities

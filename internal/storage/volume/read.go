@@ -7,6 +7,7 @@ import (
 
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -26,7 +27,7 @@ func (v *Volume) Read(call *fscall.Call) {
 	case protocol.OpSeek:
 		err = v.readOpenFile(call, fscall.AnyAccess, keylock.Read, seekData)
 	case protocol.OpSync:
-		err = v.view.SyncFile(call, v.GetBaseID(&call.Request.Target))
+		err = v.view.SyncFile(call, v.resolver.GetBaseID(&call.Request.Target))
 	case protocol.OpStage:
 		err = v.stagePart(call)
 	case protocol.OpLocate:
@@ -58,7 +59,7 @@ func (v *Volume) Read(call *fscall.Call) {
 // readTarget walks to the call's target as the user, and inspects it.
 func (v *Volume) readTarget(call *fscall.Call) error {
 	request, reply := call.Request, &call.Reply
-	base, err := v.openBase(&request.Target, unix.O_PATH)
+	base, err := v.resolver.OpenBase(&request.Target, unix.O_PATH)
 	if err != nil {
 		return err
 	}
@@ -66,11 +67,11 @@ func (v *Volume) readTarget(call *fscall.Call) error {
 	if request.Target.Path == "" {
 		return v.readBase(call, base)
 	}
-	if err := v.readKnownPath(call, base); !errors.Is(err, errUnknownPath) {
+	if err := v.readKnownPath(call, base); !errors.Is(err, resolve.ErrUnknownPath) {
 		return err
 	}
 	return call.RunAsUser(func(isFinal bool) error {
-		return v.walk(call, base, request.Target.Path, func(file *tree.File, isLast bool) (err error) {
+		return v.resolver.Walk(call, base, request.Target.Path, func(file *tree.File, isLast bool) (err error) {
 			if isFinal {
 				if err := call.AddEntry(file); err != nil {
 					return err
@@ -169,7 +170,7 @@ func (v *Volume) readOpenFile(call *fscall.Call, access uint32, mode keylock.Mod
 	if mode == keylock.List {
 		flags |= unix.O_DIRECTORY // getdents uses the file offset, so this descriptor is not shared
 	}
-	file, err := v.openBase(&call.Request.Target, flags)
+	file, err := v.resolver.OpenBase(&call.Request.Target, flags)
 	if err != nil {
 		return err
 	}

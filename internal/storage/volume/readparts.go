@@ -29,7 +29,7 @@ var versionSeed = maphash.MakeSeed()
 
 // getDataVersion returns a number that changes with each mutation of a file, which the caller has locked.
 func (v *Volume) getDataVersion(file protocol.FileID) uint64 {
-	return maphash.Comparable(versionSeed, v.startTime) + v.directories.getVersion(file.Inode).Load()
+	return maphash.Comparable(versionSeed, v.startTime) + v.resolver.Directories.ReadVersion(file.Inode)
 }
 
 // getPageVersion identifies the content of a file that had attributes after the watch was at
@@ -55,7 +55,7 @@ func (v *Volume) readVersionedFile(call *fscall.Call, access uint32) error {
 		return err
 	}
 	request, locks := call.Request, &v.readLocks
-	key := readLockKey{stageKey{call.Session.ID, request.StageID}, v.GetBaseID(&request.Target)}
+	key := readLockKey{stageKey{call.Session.ID, request.StageID}, v.resolver.GetBaseID(&request.Target)}
 	switch request.Mode {
 	case protocol.BeginLockedRead:
 		return v.lockForRead(call, key)
@@ -93,7 +93,7 @@ func (v *Volume) readLockedPart(call *fscall.Call, lock *readLock) error {
 	if call.Request.Length > protocol.MaxDataSize {
 		return unix.E2BIG
 	}
-	file, err := v.openBase(&call.Request.Target, unix.O_RDONLY|int(call.Request.OpenFlags&unix.O_NOATIME))
+	file, err := v.resolver.OpenBase(&call.Request.Target, unix.O_RDONLY|int(call.Request.OpenFlags&unix.O_NOATIME))
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
+	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -76,7 +77,7 @@ func (v *Volume) locateDirectory(call *fscall.Call) error {
 	if request.Target.Path != "" || request.Destination == nil {
 		return unix.EINVAL
 	}
-	directory, err := v.openBase(&request.Target, unix.O_PATH)
+	directory, err := v.resolver.OpenBase(&request.Target, unix.O_PATH)
 	if err != nil {
 		return err
 	}
@@ -110,7 +111,7 @@ func (v *Volume) locateDirectory(call *fscall.Call) error {
 
 // readRelativePath returns the path of directory below base, or EXDEV. It needs privilege.
 func (v *Volume) readRelativePath(base *protocol.Location, directory *tree.File) (string, error) {
-	root, rootErr := v.readKernelPath(v.GetBaseID(base))
+	root, rootErr := v.resolver.ReadKernelPath(v.resolver.GetBaseID(base))
 	path, err := directory.ReadLocation()
 	if err := errors.Join(err, rootErr); err != nil {
 		return "", err
@@ -128,7 +129,7 @@ func (v *Volume) findAncestor(call *fscall.Call, directory *tree.File) error {
 	request := call.Request
 	path, err := v.readRelativePath(request.Destination, directory)
 	names := strings.Split(path, "/")
-	if err != nil || names[0] != request.Name || checkName(request.Name) != nil {
+	if err != nil || names[0] != request.Name || resolve.CheckName(request.Name) != nil {
 		return unix.EACCES
 	}
 	var ancestor *tree.File // nil while it is directory

@@ -28,6 +28,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/progress"
 	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/recordlog"
+	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/storage/visibility"
@@ -60,8 +61,8 @@ type Volume struct {
 	sessions      *session.Table
 	fileLocks     *filelock.Table
 	keys          *keylock.Table
-	directories   directoryCache
-	listings      *readdir.Lister // nil until start
+	resolver      *resolve.Resolver // nil until start
+	listings      *readdir.Lister   // nil until start
 	readLocks     readLockTable
 	inPlace       inPlaceTable
 	progress      *progress.Tracker
@@ -249,6 +250,11 @@ func (v *Volume) Done() <-chan struct{} { return v.lifecycle.Done() }
 // Err returns why the volume stopped, or nil. A reply may be sent only if Err
 // is nil after it was computed: a failed mutation unlocks a half-done step.
 func (v *Volume) Err() error { return v.lifecycle.Err() }
+
+// GetBaseID returns the file that a location starts from.
+func (v *Volume) GetBaseID(location *protocol.Location) protocol.FileID {
+	return v.resolver.GetBaseID(location)
+}
 
 // ReadClock returns the clock that deadlines refer to.
 func (v *Volume) ReadClock() time.Duration { return v.options.Clock() }

@@ -74,7 +74,7 @@ func (v *Volume) deliverPart(call *fscall.Call) error {
 	value, _ := v.inPlace.receivers.Load(stageKey{call.Session.ID, part.StageID})
 	r, ok := value.(*partReceiver)
 	switch {
-	case !ok || r.file != v.GetBaseID(&part.Target):
+	case !ok || r.file != v.resolver.GetBaseID(&part.Target):
 		return unix.ESTALE
 	case len(part.Data) == 0:
 		return nil

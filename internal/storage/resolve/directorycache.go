@@ -1,4 +1,4 @@
-package volume
+package resolve
 
 import (
 	"hash/maphash"
@@ -38,11 +38,11 @@ type directoryShard struct {
 	_      [32]byte // one cache line for each shard
 }
 
-// directoryCache has the IDs and attributes of directories that walks have
+// DirectoryCache has the IDs and attributes of directories that walks have
 // passed. It is exact: a name is added under its Read lock and removed by whoever
 // locks it exclusively, and another process's change outdates every name. It
 // holds no permission; the kernel still searches the whole path as the user.
-type directoryCache struct {
+type DirectoryCache struct {
 	shards [directoryShardCount]directoryShard
 	// versions advance after each change to the inodes that hash to them.
 	versions [1 << 14]atomic.Uint64
@@ -53,16 +53,16 @@ type directoryCache struct {
 
 var directorySeed = maphash.MakeSeed()
 
-func (c *directoryCache) getShard(name record.EntryName) *directoryShard {
+func (c *DirectoryCache) getShard(name record.EntryName) *directoryShard {
 	return &c.shards[(maphash.String(directorySeed, name.Name)+name.Parent.Inode)%directoryShardCount]
 }
 
-func (c *directoryCache) getVersion(inode uint64) *atomic.Uint64 {
+func (c *DirectoryCache) getVersion(inode uint64) *atomic.Uint64 {
 	return &c.versions[inode*0x9e3779b97f4a7c15>>50]
 }
 
 // find returns nil for a name that was looked up before generation.
-func (c *directoryCache) find(name record.EntryName, generation uint64) *knownDirectory {
+func (c *DirectoryCache) find(name record.EntryName, generation uint64) *knownDirectory {
 	shard := c.getShard(name)
 	shard.mu.RLock()
 	defer shard.mu.RUnlock()
@@ -74,7 +74,7 @@ func (c *directoryCache) find(name record.EntryName, generation uint64) *knownDi
 
 // add remembers a directory whose name the caller has locked. Its attributes
 // are read at their first use, after their version.
-func (c *directoryCache) add(name record.EntryName, directory *tree.File, generation uint64) *knownDirectory {
+func (c *DirectoryCache) add(name record.EntryName, directory *tree.File, generation uint64) *knownDirectory {
 	if known := c.find(name, generation); known != nil {
 		return known
 	}
@@ -97,8 +97,8 @@ func (c *directoryCache) add(name record.EntryName, directory *tree.File, genera
 	return known
 }
 
-// remove forgets a name that the caller has locked exclusively.
-func (c *directoryCache) remove(name record.EntryName) {
+// RemoveName forgets a name that the caller has locked exclusively.
+func (c *DirectoryCache) RemoveName(name record.EntryName) {
 	if c.find(name, 0) == nil { // a writer would put the shard's readers to sleep
 		return
 	}
@@ -115,11 +115,21 @@ func (s *directoryShard) removeLocked(name record.EntryName) {
 	}
 }
 
-// expireAttributes follows a mutation that held locks, and precedes its reply.
-func (c *directoryCache) expireAttributes(locks []keylock.Request) {
+// ExpireAttributes advances the versions of the inodes in locks. A mutation calls it before it releases those.
+func (c *DirectoryCache) ExpireAttributes(locks []keylock.Request) {
 	for _, lock := range locks {
 		if lock.Key.Name == "" {
 			c.getVersion(lock.Key.Inode).Add(1)
 		}
 	}
 }
+
+// BeginGroupChange outdates the selected groups of every KnownPath until EndGroupChange. It must precede a mutation
+// that may change a directory's groups.
+func (c *DirectoryCache) BeginGroupChange() { c.groupChanges.started.Add(1) }
+
+// EndGroupChange ends a BeginGroupChange, after ExpireAttributes.
+func (c *DirectoryCache) EndGroupChange() { c.groupChanges.finished.Add(1) }
+
+// ReadVersion returns a number that advances with each mutation of inode, and of the inodes with the same hash.
+func (c *DirectoryCache) ReadVersion(inode uint64) uint64 { return c.getVersion(inode).Load() }
