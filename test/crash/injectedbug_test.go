@@ -34,7 +34,7 @@ var callBugs = []injectedBug{
 	{"outcome of a mkdir is not flushed", "|| in.Op == protocol.OpMakeNode ", ""},
 	{"unlogged mkdir is kept", "v.undoEarlyCreations()", "error(nil)"},
 	{"logged mkdir is removed", "|| note.Position < v.log.GetDurablePosition()", ""},
-	{"unlogged mkdir leaves its mtime", "parent.SetTimes(record.TimeOmitted, note.ParentModifyTime)", "nil"},
+	{"unlogged mkdir leaves its mtime", "parent.SetTimes(record.TimeOmitted, note.ParentModifyTime)", "parent.SetTimes(record.TimeOmitted, record.TimeOmitted)"},
 	{"recovery repeats applied calls", "if operation.isApplied != nil", "if false"},
 	{"recovery forgets its outcomes", "r.volume.applyRecord(change.position, end)", ""},
 	{"exchange is repeated", "return id == e.File, err", "return id == e.File && e.Mode != unix.RENAME_EXCHANGE, err"},

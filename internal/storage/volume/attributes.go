@@ -62,10 +62,10 @@ func prepareSetAttributes(p *plan) error {
 		return unix.EINVAL
 	})
 	if err == nil && change.Mask == protocol.ChangeSize {
-		return p.checkNotExecuted(file.ID, p.volume.findUsers)
+		return p.volume.coherence.CheckNotExecuted(p.call, file.ID)
 	}
 	if err == nil && change.Mask == protocol.ChangeMode && change.Mode&0o111 != 0 {
-		return p.volume.logPossibleWriters(file)
+		return p.volume.coherence.LogPossibleWriters(file)
 	}
 	return err
 }
@@ -119,7 +119,7 @@ func prepareChangeXattr(p *plan) error {
 		in.Mode &^= unix.XATTR_CREATE
 	}
 	if in.Op == protocol.OpSetXattr && in.XattrName == record.AccessACLName {
-		if err := p.volume.logPossibleWriters(file); err != nil {
+		if err := p.volume.coherence.LogPossibleWriters(file); err != nil {
 			return err
 		}
 	}

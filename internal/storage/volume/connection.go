@@ -72,7 +72,7 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*fscall
 	if replay == protocol.ReplayRequired {
 		recalls.Connect(nil) // until StartRecalls
 	} else {
-		recalls.Connect(v.newRecallSender(peer))
+		recalls.Connect(v.coherence.NewRecallSender(peer.SendRecall))
 	}
 	if !hello.HasPages {
 		recalls.MarkPagesDropped()
@@ -117,7 +117,7 @@ func (v *Volume) StartRecalls(connection *fscall.Connection, peer Peer) {
 	holder := connection.Session
 	defer v.keys.Unlock(v.lockMount(holder.Host, holder.MountName))
 	if connection.IsCurrent() {
-		connection.Recalls.Connect(v.newRecallSender(peer))
+		connection.Recalls.Connect(v.coherence.NewRecallSender(peer.SendRecall))
 	}
 }
 
@@ -136,7 +136,7 @@ func (v *Volume) EndSession(ended *session.Session) error {
 
 func (v *Volume) endSessionLocked(ended *session.Session) error {
 	ended.End()
-	if err := v.markLostPages(ended); err != nil {
+	if err := v.coherence.MarkLostPages(ended); err != nil {
 		return err
 	}
 	// First durable: a session that a restart revived would have lost its orphans.
@@ -163,8 +163,8 @@ func (v *Volume) Reassert(connection *fscall.Connection, holds []protocol.Hold) 
 			orphans = append(orphans, held.File)
 		}
 	}
-	v.refreshReassertedFiles(connection, holds)
-	v.logReassertedUses(connection.Session, holds)
+	v.coherence.RefreshReassertedFiles(connection, holds)
+	v.coherence.LogReassertedUses(connection.Session, holds)
 	connection.Account.SendRecall(protocol.HoldReference, orphans)
 }
 

@@ -73,7 +73,7 @@ func (p *plan) prepareOpen(file *tree.File, checkSearch func() error) error {
 	}
 	isTruncating := request.OpenFlags&unix.O_TRUNC != 0
 	if isTruncating || fscall.GetOpenAccess(request)&unix.W_OK != 0 {
-		err = p.checkNotExecuted(file.ID, p.volume.findUsers)
+		err = p.volume.coherence.CheckNotExecuted(p.call, file.ID)
 	}
 	if err != nil {
 		return err

@@ -73,7 +73,7 @@ func (v *Volume) readLastComponent(call *fscall.Call, p *resolve.KnownPath) erro
 		return err
 	}
 	if checkErr == nil && call.Request.Op == protocol.OpOpen {
-		v.issueHandle(call, file.ID, file.Attributes.IsDirectory(), call.User.Granted)
+		v.coherence.IssueHandle(call, file.ID, file.Attributes.IsDirectory(), call.User.Granted)
 	}
 	return checkErr
 }

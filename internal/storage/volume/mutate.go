@@ -51,22 +51,22 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 	}
 	call.BeginWork(v.progress)
 	defer call.EndWork()
-	var changes changeSet
-	defer changes.releaseRefreshRecords()
-	defer v.endResize(&changes) // after a failure
+	changes := v.coherence.MakeChangeSet(call)
+	defer changes.ReleaseRefreshRecords()
+	defer changes.EndResize() // after a failure
 	isAnswered, isDuplicate := false, true
 	result, err := v.executeInSlot(call, func() (session.Result, error) {
 		isDuplicate = false
 		// After the unlock, and before a retransmission can get the result.
-		defer func() { call.Recalls.SetSlotBatch(request.Slot, v.startRefreshes(call, changes)) }()
+		defer func() { call.Recalls.SetSlotBatch(request.Slot, changes.StartRefreshes()) }()
 		if v.view.Gate.WaitForOverdue(); v.view.Gate.IsLate(call) {
 			return session.Result{IsLate: true}, nil
 		}
 		if request.Op == protocol.OpLock {
-			return v.changeLock(call)
+			return v.coherence.ChangeLock(call)
 		}
 		v.waitForCopy(call)
-		p := &plan{volume: v, call: call}
+		p := &plan{volume: v, call: call, changes: v.coherence.MakeChangeSet(call)}
 		result, err := v.mutateTree(p, request.Op)
 		isAnswered = err == nil
 		if isAnswered {
@@ -92,7 +92,7 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 		v.setResult(call, result, true)
 	}
 	if err == nil {
-		v.finishRecalls(call, &changes, isDuplicate)
+		changes.FinishRecalls(isDuplicate)
 	}
 	return err
 }
@@ -113,10 +113,10 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 	}
 	err := operation.prepare(p)
 	if err == nil && p.inPlace == nil {
-		err = p.checkOtherClients()
+		err = p.volume.coherence.CheckOtherClients(p.call, &p.intent)
 	}
 	if err == nil && request.Op != protocol.OpReplay { // the first execution logged any refresh, and that waits for the replay
-		p.noteChanges()
+		p.changes.AddIntent(&p.intent, p.fileSet, p.locks)
 	}
 	defer p.closeFiles()
 	defer p.created.Close()
@@ -267,6 +267,6 @@ func (v *Volume) setResult(c *fscall.Call, result session.Result, isDuplicate bo
 		} else {
 			opener = c.User.Granted
 		}
-		v.issueHandle(c, result.File, result.Attributes.IsDirectory(), opener)
+		v.coherence.IssueHandle(c, result.File, result.Attributes.IsDirectory(), opener)
 	}
 }

@@ -7,20 +7,6 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// issueHandle completes an open of file by opener. The caller has locked the
-// inode, so that a conflicting open sees the hold.
-func (v *Volume) issueHandle(call *fscall.Call, file protocol.FileID, isDirectory bool, opener protocol.Credentials) {
-	access := fscall.GetOpenAccess(call.Request)
-	call.Reply.Handle = &protocol.Handle{Access: access, Opener: opener}
-	if access&unix.R_OK != 0 && !isDirectory {
-		call.GrantHolds(file, protocol.HoldRead)
-	}
-	// An open that is about to give ETXTBSY must not cause it for others. A mutation has checked already.
-	if use, isUse := getProgramUse(access); isUse && (call.Request.Op.IsMutation() || len(v.findUsers(call, use.getOpposite(), file)) == 0) {
-		call.GrantHolds(file, use.getHoldKind())
-	}
-}
-
 // findRepeatedOpener returns the opener for the handle that a duplicate gets. The first execution may have
 // relied on IDs that the caller has lost since. So the handle has the granted IDs only if those suffice
 // for the open; otherwise it has the claimed ones, with which CheckOpener checks each call.

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/visibility"
 )
@@ -10,6 +11,10 @@ func (v *Volume) connectParts() {
 	v.view = &visibility.View{Keys: v.keys, Tree: v.tree, Orphans: v.orphans, Marks: v.marks, Lifecycle: v.lifecycle, FlushLog: v.records.Flush}
 	v.view.Initialize(v.options.Clock)
 	v.resolver = &resolve.Resolver{Tree: v.tree, Keys: v.keys, Watch: v.watch, View: v.view}
+	v.coherence = &coherence.Manager{
+		Tables: v.coherenceTables, Sessions: v.sessions, Holds: v.holds, Recalls: v.recalls, FileLocks: v.fileLocks, Keys: v.keys, Tree: v.tree,
+		View: v.view, Resolver: v.resolver, Records: v.records, Lifecycle: v.lifecycle, Logger: v.options.Logger, StartTime: v.startTime,
+	}
 	v.readLocks.transfers = &v.view.Transfers
 	v.listings = v.newLister()
 }

@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
@@ -62,7 +63,7 @@ type plan struct {
 	// file, which is append-only or would lose a mode bit.
 	hasSideEffects    bool
 	isShortOfInodes   bool // see minRedoInodeCount
-	changes           changeSet
+	changes           coherence.ChangeSet
 	changesGroups     bool            // see resolve.DirectoryCache.BeginGroupChange
 	unchanged         *session.Result // set if the call succeeds with no change
 	unflushedPosition uint64          // see finishSharedAppend
@@ -267,7 +268,7 @@ func (p *plan) lockOpenTarget() (*tree.File, error) {
 		return nil, err
 	}
 	p.intent.IsOpen = true
-	return file, p.volume.checkWriter(p.call, file)
+	return file, p.volume.coherence.CheckWriter(p.call, file)
 }
 
 func (p *plan) setFile(file *tree.File) {

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"errors"
 
 	"golang.org/x/sys/unix"
@@ -35,12 +36,12 @@ func (v *Volume) Read(call *fscall.Call) {
 	case protocol.OpAwaitRecalls:
 		err = call.AwaitRecalls(v.recalls)
 	case protocol.OpTestLock:
-		err = v.testLock(call)
+		err = v.coherence.TestLock(call)
 	case protocol.OpGetUsage:
 		v.reaper.WaitForRecentOrphans(call.BeforeClientWait)
 		fallthrough
 	default:
-		v.recallStores(call)
+		v.coherence.RecallStores(call)
 		err = v.readTarget(call)
 		for errors.Is(err, fscall.ErrPostponed) { // see LockForWalk
 			call.Reply.Entries = nil
@@ -48,10 +49,10 @@ func (v *Volume) Read(call *fscall.Call) {
 				err = v.readTarget(call)
 			}
 		}
-		v.markStores(call)
+		v.coherence.ReportStores(call)
 	}
 	if err == nil && call.Reply.Handle != nil {
-		err = v.checkTextBusy(call)
+		err = v.coherence.CheckTextBusy(call)
 	}
 	call.SetError(err)
 }
@@ -136,7 +137,7 @@ func (v *Volume) inspectTarget(call *fscall.Call, file *tree.File, isFinal bool)
 			return unix.EINVAL
 		}
 		if err = fscall.CheckOpen(request, file); err == nil && isFinal {
-			v.issueHandle(call, file.ID, file.Attributes.IsDirectory(), call.User.Granted)
+			v.coherence.IssueHandle(call, file.ID, file.Attributes.IsDirectory(), call.User.Granted)
 		}
 	case protocol.OpReadLink:
 		if file.Attributes.GetType() != unix.S_IFLNK {
@@ -176,7 +177,7 @@ func (v *Volume) readOpenFile(call *fscall.Call, access uint32, mode keylock.Mod
 	}
 	defer file.Close()
 	if mode == keylock.Read && call.Request.Flags&protocol.FlagPageCache == 0 {
-		err = v.writeBackPages(call, file.ID)
+		err = v.coherence.WriteBackPages(call, file.ID)
 	}
 	if err != nil {
 		return err
@@ -203,7 +204,7 @@ func (v *Volume) checkRead(file *tree.File, readErr error) error {
 func (v *Volume) readFile(call *fscall.Call) error {
 	const access = unix.R_OK | unix.X_OK
 	if call.Request.Flags&protocol.FlagPageCache != 0 && call.RequireHandle(access) == nil {
-		err := v.preparePageRead(call)
+		err := v.coherence.PreparePageRead(call)
 		defer call.UnlockPages(v.keys)
 		if err != nil {
 			return err
@@ -220,7 +221,7 @@ func (v *Volume) readFile(call *fscall.Call) error {
 		err = v.readOpenFile(call, access, keylock.Read, readData)
 	}
 	if err == nil {
-		err = v.checkPagesComplete(call)
+		err = v.coherence.CheckPagesComplete(call)
 	}
 	return err
 }
@@ -256,4 +257,9 @@ func seekData(call *fscall.Call, file *tree.File) error {
 	offset, err := unix.Seek(file.FD, int64(call.Request.Offset), int(call.Request.Mode))
 	call.Reply.Offset = uint64(max(offset, 0))
 	return err
+}
+
+// WaitForLock executes an OpWaitLock, until ctx ends at the latest, and fills call.Reply.
+func (v *Volume) WaitForLock(ctx context.Context, call *fscall.Call) {
+	v.coherence.WaitForLock(ctx, call)
 }

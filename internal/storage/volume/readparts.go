@@ -126,7 +126,7 @@ func (v *Volume) lockForRead(call *fscall.Call, key readLockKey) error {
 	if err := call.LoadUser(); err != nil {
 		return err
 	}
-	if err := v.writeBackPages(call, key.file); err != nil {
+	if err := v.coherence.WriteBackPages(call, key.file); err != nil {
 		return err
 	}
 	inodeLock, err := v.view.LockForRead(call, key.file, keylock.Read)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -113,7 +114,7 @@ func (v *Volume) applyToSessions(r *record.Record) {
 	}
 	switch {
 	case r.PageOwner != nil:
-		v.pageOwners.apply(*r.PageOwner)
+		v.coherenceTables.ApplyPageOwner(*r.PageOwner)
 	case r.SessionStart != nil:
 		v.sessions.Add(&session.Session{Identity: *r.SessionStart})
 	case r.IsSessionEnd:
@@ -126,6 +127,13 @@ func (v *Volume) applyToSessions(r *record.Record) {
 		owner.ForfeitedEpoch.Store(r.ForfeitedEpoch)
 	case r.Outcome != nil:
 		owner.Record(r.ID.Slot, r.ID.Sequence, *r.Outcome)
-		v.programUses.applyOutcome(owner.ID, r.Outcome)
+		v.coherenceTables.ApplyOutcome(owner.ID, r.Outcome)
+	}
+}
+
+// applyLock applies the lock of a record or a snapshot.
+func (v *Volume) applyLock(held filelock.Held) {
+	if !v.coherenceTables.ApplyLock(held) {
+		v.fileLocks.Apply(held)
 	}
 }

@@ -4,72 +4,17 @@ import (
 	"cmp"
 	"errors"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/identity"
-	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
-	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
-
-// A client's kernel uses an open file's size and a directory's location without
-// asking its mount. So a mutation that changes either has the other clients that
-// use it refresh it, before its reply.
-
-// changeSet is what a mutation makes stale in other clients' kernels.
-type changeSet struct {
-	resize      *resize           // nil if no size changes
-	directories []protocol.FileID // moved or removed
-	records     []*refreshRecord
-}
-
-// noteChanges follows a successful prepare, while the plan's files are open.
-func (p *plan) noteChanges() {
-	switch in := &p.intent; in.Op {
-	case protocol.OpRename, protocol.OpRemoveDirectory:
-		for _, file := range p.fileSet {
-			if file.Attributes.IsDirectory() && slices.Contains(p.locks, lockorder.MakeInodeLock(file.ID, keylock.Exclusive)) {
-				p.changes.directories = append(p.changes.directories, file.ID)
-				p.logRefresh(file.ID, moveFamily)
-			}
-		}
-	case protocol.OpWrite, protocol.OpAllocate:
-		if in.Offset+in.Length > in.PriorSize {
-			p.changes.resize = p.volume.resizes.beginResize(in)
-		} else if p.call.Request.Flags&protocol.FlagPageCache == 0 { // a refresh can wait for a writeback
-			p.changes.resize = p.volume.resizes.joinResize(in)
-		}
-	case protocol.OpSetAttributes:
-		if in.Change.Mask == protocol.ChangeSize && in.Change.Size != in.PriorSize {
-			p.changes.resize = p.volume.resizes.beginResize(in)
-		}
-	default:
-	}
-	if p.changes.resize != nil {
-		p.logRefresh(p.intent.File, resizeFamily)
-	}
-}
-
-// startRefreshes recalls what a finished mutation has made stale, and does not wait.
-func (v *Volume) startRefreshes(call *fscall.Call, changes changeSet) (batch recall.Batch) {
-	if call.Reply.Errno != 0 || call.Reply.Status != protocol.StatusExecuted {
-		return nil
-	}
-	if changes.resize != nil {
-		batch = v.startSizeRefreshes(call, changes.resize)
-	}
-	for _, directory := range changes.directories {
-		batch = append(batch, v.recalls.Start(recall.Attributes, directory, findRefreshTargets(call, directory, moveFamily)...)...)
-	}
-	return batch
-}
 
 // locateDirectory executes an OpLocate. Like getcwd, it needs no permission.
 func (v *Volume) locateDirectory(call *fscall.Call) error {

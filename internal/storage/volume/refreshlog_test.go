@@ -19,8 +19,8 @@ func (v *testVolume) restartVolume() {
 }
 
 func (v *testVolume) expireRefreshRecords() {
-	v.sweepRefreshLog()
-	v.sweepRefreshLog()
+	v.coherence.SweepRefreshLog()
+	v.coherence.SweepRefreshLog()
 }
 
 // reconnectHost resumes or starts the session of host, and reasserts holds.

@@ -9,6 +9,7 @@ import (
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -74,11 +75,8 @@ func (s *snapshot) Code(c *codec.Codec) {
 func (v *Volume) getSharedState() sharedState {
 	// Sessions first: a lock or mark whose session is missing then has records to replay.
 	state := sharedState{history: v.history, sessions: v.sessions.List()}
-	state.locks, state.marks, state.pageOwners = v.fileLocks.ListLocks(), v.marks.List(), v.pageOwners.list()
-	state.locks = append(state.locks, v.programUses.listLocks()...)
-	for _, logged := range v.refreshLog.listRecords() {
-		state.locks = append(state.locks, logged.held)
-	}
+	state.locks, state.marks, state.pageOwners = v.fileLocks.ListLocks(), v.marks.List(), v.coherenceTables.ListPageOwners()
+	state.locks = append(state.locks, v.coherenceTables.ListLocks()...)
 	return state
 }
 
@@ -90,14 +88,12 @@ func (v *Volume) setSharedState(state *sharedState) error {
 	v.history, v.sessions, v.fileLocks = state.history, session.NewTable(), filelock.NewTable()
 	v.witness.Store(nil)
 	v.marks.Reset()
-	v.pageOwners.clear()
-	v.programUses.clear()
-	v.refreshLog.records.Clear()
+	v.coherenceTables.Clear()
 	for _, restored := range state.sessions {
 		v.sessions.Add(restored)
 	}
 	for _, held := range state.locks {
-		if held.Lock.Family < firstUseFamily {
+		if coherence.IsByteRangeLock(held) {
 			v.fileLocks.Restore(held)
 		} else {
 			v.applyLock(held)
@@ -107,7 +103,7 @@ func (v *Volume) setSharedState(state *sharedState) error {
 		v.marks.ReplayRecord(m.Position, &record.Record{Mark: &m})
 	}
 	for _, owner := range state.pageOwners {
-		v.pageOwners.apply(owner)
+		v.coherenceTables.ApplyPageOwner(owner)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/state/filelock"
+	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -23,7 +24,7 @@ func TestLocksOfOneFileAreRestoredAndReplayedWithoutScans(t *testing.T) {
 	for index := range uint64(lockCount) {
 		state.locks = append(state.locks, makeLock(1, index, index))
 	}
-	v, result := &Volume{marks: new(deferral.MarkTable)}, make(chan error, 1)
+	v, result := &Volume{coherenceTables: new(coherence.Tables), marks: new(deferral.MarkTable)}, make(chan error, 1)
 	go func() {
 		err := v.setSharedState(&state)
 		for index := range uint64(2 * lockCount) {

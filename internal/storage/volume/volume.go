@@ -21,6 +21,7 @@ import (
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
@@ -71,16 +72,13 @@ type Volume struct {
 	reaper        *orphan.Reaper
 	holds         *hold.Table
 	recalls       *recall.Table
-	programUses   programUseTable
 	clock         backing.FileClock
 	view          *visibility.View // nil until start
 	marker        *backing.Marker
 	creationSlots creationSlots
 	marks         *deferral.MarkTable
-	resizes       resizeTable
-	refreshLog    refreshLog
+	coherence     *coherence.Manager // nil until start
 	unlogged      *deferral.UnloggedFiles
-	pageOwners    pageOwners
 	records       *recordlog.Log
 	unsettledSize atomic.Int64 // the sum of getUnsettledSize over the running mutations
 	monitor       monitor
@@ -88,7 +86,8 @@ type Volume struct {
 
 	replicaID uint64
 	mirroring
-	pairing pairingFile
+	coherenceTables *coherence.Tables
+	pairing         pairingFile
 	// roleMu orders snapshots with changes of role, and guards follower, which is nil on a primary.
 	roleMu   sync.Mutex
 	follower *follower
@@ -123,7 +122,7 @@ func Open(options Options) (*Volume, error) {
 func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	options.setDefaults()
 	v := &Volume{
-		options: options, progress: new(progress.Tracker), marks: new(deferral.MarkTable), unlogged: new(deferral.UnloggedFiles),
+		options: options, progress: new(progress.Tracker), coherenceTables: new(coherence.Tables), marks: new(deferral.MarkTable), unlogged: new(deferral.UnloggedFiles),
 		keys: new(keylock.Table), recalls: new(recall.Table), sessions: session.NewTable(), fileLocks: filelock.NewTable(),
 	}
 	// Calls may be waiting for the room in the log that a failed one has reserved.
@@ -190,9 +189,7 @@ func (v *Volume) start() (err error) {
 		v.holds.AddSession(recovered.ID, true)
 		v.recalls.AddSession(recovered.ID, recovered.HasHadPages.Load())
 	}
-	for _, logged := range v.refreshLog.listRecords() {
-		logged.isInherited.Store(true)
-	}
+	v.coherenceTables.MarkInherited()
 	v.marks.AwaitReplays()
 	replayingVolumes.Store(v, nil)
 	v.connectParts()
@@ -200,7 +197,7 @@ func (v *Volume) start() (err error) {
 	v.lifecycle.Go(v.runTicks)
 	v.lifecycle.Go(v.records.RunFlusher)
 	v.lifecycle.Go(v.records.RunSyncer)
-	v.lifecycle.Go(v.runOwnerSweeper)
+	v.lifecycle.Go(v.coherence.RunSweeper)
 	if v.options.WitnessPath != "" {
 		v.startWitnessWriter()
 	}

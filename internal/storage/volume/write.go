@@ -41,7 +41,7 @@ func prepareWrite(p *plan) error {
 	} else if err := p.checkReplaySpace(); err != nil {
 		return err
 	} else if in.StageID != 0 && request.Mode == protocol.WriteInPlace {
-		err = p.checkOtherClients() // now, since the file changes before the intent
+		err = p.volume.coherence.CheckOtherClients(p.call, &p.intent) // now, since the file changes before the intent
 		if err != nil {
 			return err
 		}

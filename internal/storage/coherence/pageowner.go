@@ -1,4 +1,4 @@
-package volume
+package coherence
 
 import (
 	"slices"
@@ -11,7 +11,6 @@ import (
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/fscall"
-	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -28,7 +27,7 @@ type pageOwners struct {
 	sessions sync.Map // by protocol.FileID
 	// readOnlyFiles has the files whose owner took the pages through a handle that may not write. It is not logged.
 	readOnlyFiles sync.Map
-	lostFiles     sync.Map // see markLostPages, which needs no pages lock
+	lostFiles     sync.Map // see MarkLostPages, which needs no pages lock
 	// endedSessions has an endedOwner by session ID. It is not logged.
 	endedSessions sync.Map
 }
@@ -101,27 +100,27 @@ func (t *pageOwners) list() (owners []record.PageOwner) {
 
 // getOtherPageOwner returns zero if file has no owner, or the call's client is the owner. That
 // orders its calls with its own writeback, also if it has the pages from a session that has ended.
-func (v *Volume) getOtherPageOwner(call *fscall.Call, file protocol.FileID) uint64 {
-	owner := v.pageOwners.get(file)
+func (m *Manager) getOtherPageOwner(call *fscall.Call, file protocol.FileID) uint64 {
+	owner := m.pageOwners.get(file)
 	if owner == 0 || owner == call.Session.ID {
 		return 0
 	}
-	value, _ := v.pageOwners.endedSessions.Load(owner)
+	value, _ := m.pageOwners.endedSessions.Load(owner)
 	if ended, exists := value.(endedOwner); exists && ended.Host == call.Session.Host && ended.Instance == call.Session.Instance {
 		return 0
 	}
 	return owner
 }
 
-// checkWriter is CheckOpener for a change. An owner's writeback was permitted when it took the pages:
+// CheckWriter is CheckOpener for a change. An owner's writeback was permitted when it took the pages:
 // the stores may precede a revocation, and the kernel sends those of all users through one handle.
 // If that handle has lost its permission, the pages are recalled, so that the next fault is checked.
-func (v *Volume) checkWriter(call *fscall.Call, file *tree.File) error {
+func (m *Manager) CheckWriter(call *fscall.Call, file *tree.File) error {
 	request := call.Request
 	err := call.CheckOpener(file)
 	if owner := request.PageSession; owner != 0 && owner != call.Session.ID {
 		// The inode lock orders this check with the read or write that ends the ownership.
-		if v.pageOwners.get(file.ID) != owner || v.sessions.Get(owner) != nil {
+		if m.pageOwners.get(file.ID) != owner || m.Sessions.Get(owner) != nil {
 			return unix.EIO
 		}
 		return err
@@ -129,81 +128,52 @@ func (v *Volume) checkWriter(call *fscall.Call, file *tree.File) error {
 	if err == nil || request.Op != protocol.OpWrite || request.Flags&(protocol.FlagPageCache|protocol.FlagAppend) != protocol.FlagPageCache {
 		return err
 	}
-	if _, isReadOnly := v.pageOwners.readOnlyFiles.Load(file.ID); isReadOnly || v.pageOwners.get(file.ID) != call.Session.ID {
+	if _, isReadOnly := m.pageOwners.readOnlyFiles.Load(file.ID); isReadOnly || m.pageOwners.get(file.ID) != call.Session.ID {
 		return err
 	}
 	if call.User == nil { // the database does not know the opener
 		call.User = &fscall.User{User: identity.User{Granted: request.Handle.Opener}}
 	}
-	v.recalls.Start(recall.DirtyPages, file.ID, call.Session.ID)
+	m.Recalls.Start(recall.DirtyPages, file.ID, call.Session.ID)
 	return nil
 }
 
 // mayHaveDirtyPages relies on a writable mapping keeping its file open for writing.
-func (v *Volume) mayHaveDirtyPages(owner record.PageOwner) bool {
-	return v.holds.MayHold(owner.Session, owner.File, protocol.HoldWrite)
+func (m *Manager) mayHaveDirtyPages(owner record.PageOwner) bool {
+	return m.Holds.MayHold(owner.Session, owner.File, protocol.HoldWrite)
 }
 
-// markStores sets MayHaveStores in the reply to a lookup. It also gives that entry a block if it has none, in case the
+// ReportStores sets MayHaveStores in the reply to a lookup. It also gives that entry a block if it has none, in case the
 // stores remain unwritten. Otherwise `tar --sparse` takes the file for one hole, and does not ask with SEEK_DATA.
-func (v *Volume) markStores(call *fscall.Call) {
+func (m *Manager) ReportStores(call *fscall.Call) {
 	reply := &call.Reply
 	if call.Request.Op != protocol.OpLookup || len(reply.Entries) == 0 {
 		return
 	}
 	last := reply.GetLastEntry()
-	owner := record.PageOwner{File: last.Node.ID, Session: v.pageOwners.get(last.Node.ID)}
-	if owner.Session != 0 && last.Attributes.Size != 0 && v.mayHaveDirtyPages(owner) {
+	owner := record.PageOwner{File: last.Node.ID, Session: m.pageOwners.get(last.Node.ID)}
+	if owner.Session != 0 && last.Attributes.Size != 0 && m.mayHaveDirtyPages(owner) {
 		reply.Count, last.Attributes.BlockCount = protocol.MayHaveStores, max(last.Attributes.BlockCount, 1)
 	}
 }
 
-// recallStores precedes a lookup with FlagPageCache. An owner that does not answer fails no stat: the mtime is then the server's.
-func (v *Volume) recallStores(call *fscall.Call) {
+// RecallStores has the owner of a file's pages write them back, for a lookup with FlagPageCache. An owner that does
+// not answer fails no stat: the mtime is then the server's.
+func (m *Manager) RecallStores(call *fscall.Call) {
 	request := call.Request
 	if request.Op != protocol.OpLookup || request.Flags&protocol.FlagPageCache == 0 || request.Target.Path != "" {
 		return
 	}
-	file, err := v.resolver.OpenBase(&request.Target, unix.O_PATH)
+	file, err := m.Resolver.OpenBase(&request.Target, unix.O_PATH)
 	if err != nil { // the lookup reports it
 		return
 	}
 	id := file.ID
 	file.Close()
-	call.WaitForRecalls(v.recalls.Start(recall.Stores, id, v.pageOwners.get(id)))
+	call.WaitForRecalls(m.Recalls.Start(recall.Stores, id, m.pageOwners.get(id)))
 }
 
 // endPageOwnership needs no flush: whatever depends on it comes later in the log.
-func (v *Volume) endPageOwnership(file protocol.FileID) error {
-	return v.records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file}})
-}
-
-// runOwnerSweeper forgets the owners that have released their pages, the uses of programs that have ended, and acknowledged refreshes.
-func (v *Volume) runOwnerSweeper() {
-	for v.lifecycle.WaitForSignal(nil, time.After(ownerSweepInterval)) {
-		v.pageOwners.forgetEndedSessions()
-		v.sweepRefreshLog()
-		for _, key := range v.programUses.listKeys() {
-			v.endFinishedUses(key.use, key.file)
-		}
-		for _, owner := range v.pageOwners.list() {
-			if owner.Session == record.PagesLost {
-				_ = v.checkLostPages(owner.File) // which may forget the loss
-				continue
-			}
-			hasPages := func() bool { return v.holds.MayHold(owner.Session, owner.File, protocol.HoldPages) }
-			if hasPages() {
-				continue
-			}
-			if v.sessions.Get(owner.Session) == nil && time.Since(v.pageOwners.getEndTime(owner.Session)) < endedOwnerRetention {
-				continue
-			}
-			lock := lockorder.MakePagesLock(owner.File)
-			v.keys.Lock(lock)
-			if v.pageOwners.get(owner.File) == owner.Session && !hasPages() {
-				_ = v.endPageOwnership(owner.File) // an error has stopped the volume
-			}
-			v.keys.Unlock(lock)
-		}
-	}
+func (m *Manager) endPageOwnership(file protocol.FileID) error {
+	return m.Records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file}})
 }

@@ -1,4 +1,4 @@
-package volume
+package coherence
 
 import (
 	"slices"
@@ -19,23 +19,24 @@ import (
 //
 // Invariant: after such a loss, no page of the file is read until it has been without any lock.
 
-// markLostPages precedes the end of a session, which has stopped making calls.
-func (v *Volume) markLostPages(ended *session.Session) error {
+// MarkLostPages logs the files whose stores are lost with the session ended, which has stopped making calls. It must
+// precede the record of that end.
+func (m *Manager) MarkLostPages(ended *session.Session) error {
 	if ended.HasHadPages.Load() {
-		v.pageOwners.endedSessions.Store(ended.ID, endedOwner{ended.Identity, time.Now()})
+		m.pageOwners.endedSessions.Store(ended.ID, endedOwner{ended.Identity, time.Now()})
 	}
-	if v.fileLocks.CountLocks(ended.ID) == 0 {
+	if m.FileLocks.CountLocks(ended.ID) == 0 {
 		return nil
 	}
 	isOwnWriteLock := func(held filelock.Held) bool { return held.Session == ended.ID && held.Lock.Type == protocol.WriteLock }
-	for _, owner := range v.pageOwners.list() {
-		if owner.Session != ended.ID || !v.mayHaveDirtyPages(owner) || !v.holds.MayHold(ended.ID, owner.File, protocol.HoldPages) ||
-			!slices.ContainsFunc(v.fileLocks.ListFileLocks(owner.File), isOwnWriteLock) {
+	for _, owner := range m.pageOwners.list() {
+		if owner.Session != ended.ID || !m.mayHaveDirtyPages(owner) || !m.Holds.MayHold(ended.ID, owner.File, protocol.HoldPages) ||
+			!slices.ContainsFunc(m.FileLocks.ListFileLocks(owner.File), isOwnWriteLock) {
 			continue
 		}
-		v.options.Logger.Error("a session has ended with stores that its write lock covered; faults on the file give SIGBUS until it has no lock",
+		m.Logger.Error("a session has ended with stores that its write lock covered; faults on the file give SIGBUS until it has no lock",
 			"host", ended.Host, "inode", owner.File.Inode, "remedy", "restart the programs that `nelfs locks` lists for the file")
-		if err := v.records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: owner.File, Session: record.PagesLost}}); err != nil {
+		if err := m.Records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: owner.File, Session: record.PagesLost}}); err != nil {
 			return err
 		}
 	}
@@ -44,12 +45,12 @@ func (v *Volume) markLostPages(ended *session.Session) error {
 
 // checkLostPages gives EIO while file has lost pages and a lock, and forgets the loss once it has no lock.
 // It precedes each page read and each new lock.
-func (v *Volume) checkLostPages(file protocol.FileID) error {
-	if _, isLost := v.pageOwners.lostFiles.Load(file); !isLost {
+func (m *Manager) checkLostPages(file protocol.FileID) error {
+	if _, isLost := m.pageOwners.lostFiles.Load(file); !isLost {
 		return nil
 	}
-	if len(v.fileLocks.ListFileLocks(file)) > 0 {
+	if len(m.FileLocks.ListFileLocks(file)) > 0 {
 		return unix.EIO
 	}
-	return v.records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file, Session: record.PageLossForgotten}})
+	return m.Records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file, Session: record.PageLossForgotten}})
 }

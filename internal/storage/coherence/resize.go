@@ -1,4 +1,4 @@
-package volume
+package coherence
 
 import (
 	"slices"
@@ -58,7 +58,7 @@ func (t *resizeTable) lockShard(file protocol.FileID) *resizeShard {
 	return shard
 }
 
-// beginResize runs under the inode lock. endResize must follow.
+// beginResize runs under the inode lock. EndResize must follow.
 func (t *resizeTable) beginResize(in *record.Intent) *resize {
 	shard := t.lockShard(in.File)
 	defer shard.mu.Unlock()
@@ -167,8 +167,8 @@ func (r *resize) leave() (mustRefreshWriters bool) {
 	return mustRefreshWriters
 }
 
-// startSizeRefreshes follows the unlock of a successful resize.
-func (v *Volume) startSizeRefreshes(call *fscall.Call, r *resize) recall.Batch {
+// startSizeRefreshes starts the refreshes of a successful resize, after its unlock.
+func (m *Manager) startSizeRefreshes(call *fscall.Call, r *resize) recall.Batch {
 	isWrite, reply := call.Request.Op == protocol.OpWrite, &call.Reply
 	hadStaleWriters := r.finishRunning(isWrite)
 	sessions := call.Account.FindOthers(r.file, protocol.HoldRead)
@@ -185,12 +185,12 @@ func (v *Volume) startSizeRefreshes(call *fscall.Call, r *resize) recall.Batch {
 		durableSize = max(r.priorSize, reply.Offset+reply.Count)
 	}
 	if durableSize != 0 && reply.Deferral != nil { // no other client may see a write that a crash could undo
-		if err := v.records.Flush(reply.Deferral.Position); err != nil {
+		if err := m.Records.Flush(reply.Deferral.Position); err != nil {
 			return nil // the volume has stopped, which suppresses the reply
 		}
 	}
 	r.publishSize(durableSize)
-	return v.recalls.Start(recall.Attributes, r.file, sessions...)
+	return m.Recalls.Start(recall.Attributes, r.file, sessions...)
 }
 
 func limitWriters(writers []uint64, isWrite bool) []uint64 {
@@ -200,26 +200,26 @@ func limitWriters(writers []uint64, isWrite bool) []uint64 {
 	return writers
 }
 
-// endResize follows the wait for the call's own refreshes. It returns those for the
-// writes that have relied on this call meanwhile, or nil if it has run before.
-func (v *Volume) endResize(changes *changeSet) recall.Batch {
-	r := changes.resize
-	changes.resize = nil
+// EndResize ends the call's resize, after the wait for its own refreshes. It returns the refreshes for the writes that
+// have relied on this call meanwhile, or nil if it has run before.
+func (s *ChangeSet) EndResize() recall.Batch {
+	m, r := s.manager, s.resize
+	s.resize = nil
 	if r == nil {
 		return nil
 	}
 	if mustRefreshWriters := r.leave(); !mustRefreshWriters {
 		return nil
 	}
-	return v.recalls.Start(recall.Attributes, r.file, limitWriters(v.holds.FindSessions(r.file, protocol.HoldWrite), true)...)
+	return m.Recalls.Start(recall.Attributes, r.file, limitWriters(m.Holds.FindSessions(r.file, protocol.HoldWrite), true)...)
 }
 
-// newRecallSender returns peer.SendRecall, with the file's size added to each refresh.
-func (v *Volume) newRecallSender(peer Peer) func(*protocol.Recall) {
+// NewRecallSender returns sendRecall, with the file's size added to each refresh.
+func (m *Manager) NewRecallSender(sendRecall func(*protocol.Recall)) func(*protocol.Recall) {
 	return func(recall *protocol.Recall) {
 		if recall.Kind == protocol.RecallRefresh && len(recall.Files) == 1 {
-			recall.Size = v.resizes.findSize(recall.Files[0])
+			recall.Size = m.resizes.findSize(recall.Files[0])
 		}
-		peer.SendRecall(recall)
+		sendRecall(recall)
 	}
 }

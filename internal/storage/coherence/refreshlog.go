@@ -1,4 +1,4 @@
-package volume
+package coherence
 
 import (
 	"cmp"
@@ -14,6 +14,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -78,101 +79,104 @@ func sortRefreshRecords(records []*refreshRecord) []*refreshRecord {
 }
 
 // lockRefreshRecord orders the starts and ends of file's record.
-func (v *Volume) lockRefreshRecord(file protocol.FileID) keylock.Request {
+func (m *Manager) lockRefreshRecord(file protocol.FileID) keylock.Request {
 	lock := lockorder.MakeRefreshLock(file)
-	v.keys.Lock(lock)
+	m.Keys.Lock(lock)
 	return lock
 }
 
-// logRefresh precedes the execution of a change to id. It logs nothing if no other session can hold id.
-// releaseRefreshRecords must follow the start of the refreshes.
-func (p *plan) logRefresh(id protocol.FileID, family protocol.LockFamily) {
-	v := p.volume
-	if v.refreshLog.findRecord(id) == nil {
-		file := p.findFile(id)
-		mayHaveUnknownHolder := v.holds.HasUnknownOther(p.call.Session.ID) && (file == nil || v.predatesStart(&file.Attributes))
-		if !mayHaveUnknownHolder && len(findRefreshTargets(p.call, id, family)) == 0 {
+// logRefresh gives id a refreshRecord before a change to it executes, unless no other session can hold id.
+// ReleaseRefreshRecords must follow the start of the refreshes.
+func (s *ChangeSet) logRefresh(id protocol.FileID, family protocol.LockFamily, files []*tree.File) {
+	m := s.manager
+	if m.refreshLog.findRecord(id) == nil {
+		index := slices.IndexFunc(files, func(file *tree.File) bool { return file.ID == id })
+		mayHaveUnknownHolder := m.Holds.HasUnknownOther(s.call.Session.ID) && (index < 0 || m.predatesStart(&files[index].Attributes))
+		if !mayHaveUnknownHolder && len(findRefreshTargets(s.call, id, family)) == 0 {
 			return
 		}
 	}
-	defer v.keys.Unlock(v.lockRefreshRecord(id))
-	if v.refreshLog.findRecord(id) == nil {
+	defer m.Keys.Unlock(m.lockRefreshRecord(id))
+	if m.refreshLog.findRecord(id) == nil {
 		// A server that does not know the family keeps a lock beyond every file offset, until the session ends.
 		const offset = math.MaxUint64 - 1 - 2*uint64(programUseCount)
 		lock := protocol.Lock{Family: family, Type: protocol.ReadLock, Start: offset, End: offset}
-		if err := v.records.Commit(&record.Record{Lock: &filelock.Held{File: id, Session: p.call.Session.ID, Lock: lock}}); err != nil {
+		if err := m.Records.Commit(&record.Record{Lock: &filelock.Held{File: id, Session: s.call.Session.ID, Lock: lock}}); err != nil {
 			return // the volume has stopped
 		}
 	}
-	logged := v.refreshLog.findRecord(id)
+	logged := m.refreshLog.findRecord(id)
 	logged.callCount.Add(1)
 	logged.wasUsed.Store(true)
-	p.changes.records = append(p.changes.records, logged)
+	s.records = append(s.records, logged)
 }
 
-func (s *changeSet) releaseRefreshRecords() {
+// ReleaseRefreshRecords lets the sweeper end the records that AddIntent has logged, after StartRefreshes.
+func (s *ChangeSet) ReleaseRefreshRecords() {
 	for _, logged := range s.records {
 		logged.callCount.Add(-1)
 	}
 }
 
-// sweepRefreshLog ends the records that are no longer needed, and were not used since the previous sweep.
-func (v *Volume) sweepRefreshLog() {
-	if !v.holds.IsComplete() {
+// SweepRefreshLog ends the records that are no longer needed, and were not used since the previous sweep.
+func (m *Manager) SweepRefreshLog() {
+	if !m.Holds.IsComplete() {
 		return
 	}
-	idle := slices.DeleteFunc(v.refreshLog.listRecords(), func(logged *refreshRecord) bool {
+	idle := slices.DeleteFunc(m.refreshLog.listRecords(), func(logged *refreshRecord) bool {
 		return logged.wasUsed.Swap(false) || logged.callCount.Load() > 0
 	})
 	if len(idle) == 0 {
 		return
 	}
-	isUnanswered := v.recalls.FindUnanswered(recall.Attributes)
+	isUnanswered := m.Recalls.FindUnanswered(recall.Attributes)
 	for _, logged := range idle {
 		ended := logged.held
 		ended.Lock.Type = protocol.Unlock
-		lock := v.lockRefreshRecord(ended.File)
+		lock := m.lockRefreshRecord(ended.File)
 		if !isUnanswered[ended.File] && !logged.wasUsed.Load() {
-			_ = v.records.ApplyUnflushed(&record.Record{Lock: &ended}) // an error has stopped the volume
+			_ = m.Records.ApplyUnflushed(&record.Record{Lock: &ended}) // an error has stopped the volume
 		}
-		v.keys.Unlock(lock)
+		m.Keys.Unlock(lock)
 	}
 }
 
-// refreshReassertedFiles follows the grant of reasserted holds, and precedes the reply.
-func (v *Volume) refreshReassertedFiles(connection *fscall.Connection, holds []protocol.Hold) {
-	if v.holds.IsComplete() {
+// RefreshReassertedFiles sends an overdue refresh for each of holds that has a refresh record. It must run between
+// their grant and the reply.
+func (m *Manager) RefreshReassertedFiles(connection *fscall.Connection, holds []protocol.Hold) {
+	if m.Holds.IsComplete() {
 		return
 	}
 	var stale []*refreshRecord
 	for _, held := range holds {
-		logged := v.refreshLog.findRecord(held.File)
+		logged := m.refreshLog.findRecord(held.File)
 		if logged != nil && (held.Kind&(protocol.HoldRead|protocol.HoldWrite) != 0 || logged.isDirectory()) {
 			stale = append(stale, logged)
 		}
 	}
 	for _, logged := range sortRefreshRecords(stale) {
-		v.recalls.Start(recall.Attributes, logged.held.File, connection.Session.ID).Wait(time.Now()) // which marks it overdue
+		m.Recalls.Start(recall.Attributes, logged.held.File, connection.Session.ID).Wait(time.Now()) // which marks it overdue
 	}
 }
 
-// repeatInheritedRefreshes precedes a successful reply that may depend on a change of the previous process or primary.
-func (v *Volume) repeatInheritedRefreshes(call *fscall.Call, isDuplicate bool) {
+// repeatInheritedRefreshes repeats the refreshes that the previous process or primary may have left unfinished, if the
+// call's successful reply depends on them.
+func (m *Manager) repeatInheritedRefreshes(call *fscall.Call, isDuplicate bool) {
 	var inherited []*refreshRecord
 	switch request := call.Request; {
 	case fscall.ChangesData(request) && request.Flags&protocol.FlagPageCache == 0: // a refresh can wait for a writeback
-		if logged := v.refreshLog.findRecord(getChangedFile(call)); logged != nil && logged.isInherited.Load() {
+		if logged := m.refreshLog.findRecord(getChangedFile(call)); logged != nil && logged.isInherited.Load() {
 			inherited = append(inherited, logged)
 		}
 	case isDuplicate && (request.Op == protocol.OpRename || request.Op == protocol.OpRemoveDirectory): // its result may not name the directories
-		inherited = slices.DeleteFunc(v.refreshLog.listRecords(), func(logged *refreshRecord) bool {
+		inherited = slices.DeleteFunc(m.refreshLog.listRecords(), func(logged *refreshRecord) bool {
 			return !logged.isDirectory() || !logged.isInherited.Load()
 		})
 	}
 	var batch recall.Batch
 	for _, logged := range inherited {
 		file := logged.held.File
-		batch = append(batch, v.recalls.Start(recall.Attributes, file, findRefreshTargets(call, file, logged.held.Lock.Family)...)...)
+		batch = append(batch, m.Recalls.Start(recall.Attributes, file, findRefreshTargets(call, file, logged.held.Lock.Family)...)...)
 	}
 	call.WaitForRecalls(batch)
 	for _, logged := range inherited {

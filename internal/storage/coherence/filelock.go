@@ -1,4 +1,4 @@
-package volume
+package coherence
 
 import (
 	"context"
@@ -25,13 +25,13 @@ const cycleCheckInterval = 200 * time.Millisecond
 
 // checkLockRequest returns the lock that the call names. An unlock needs no
 // permission, so that a revoked user's close still releases.
-func (v *Volume) checkLockRequest(call *fscall.Call) (filelock.Held, error) {
+func (m *Manager) checkLockRequest(call *fscall.Call) (filelock.Held, error) {
 	request := call.Request
 	lock := request.Lock
 	if lock == nil || lock.Type > protocol.WriteLock || lock.Family > protocol.FlockLock || lock.Start > lock.End {
 		return filelock.Held{}, unix.EINVAL
 	}
-	held := filelock.Held{File: v.resolver.GetBaseID(&request.Target), Session: call.Session.ID, Lock: *lock}
+	held := filelock.Held{File: m.Resolver.GetBaseID(&request.Target), Session: call.Session.ID, Lock: *lock}
 	access := uint32(fscall.AnyAccess)
 	if lock.Family != protocol.FlockLock && request.Op != protocol.OpTestLock {
 		access = [...]uint32{protocol.Unlock: fscall.AnyAccess, protocol.ReadLock: unix.R_OK, protocol.WriteLock: unix.W_OK}[lock.Type]
@@ -39,7 +39,7 @@ func (v *Volume) checkLockRequest(call *fscall.Call) (filelock.Held, error) {
 	if err := call.RequireHandle(access); err != nil || lock.Type == protocol.Unlock {
 		return held, err
 	}
-	file, err := v.resolver.OpenBase(&request.Target, unix.O_PATH)
+	file, err := m.Resolver.OpenBase(&request.Target, unix.O_PATH)
 	if err != nil {
 		return held, err
 	}
@@ -50,8 +50,8 @@ func (v *Volume) checkLockRequest(call *fscall.Call) (filelock.Held, error) {
 // findUndrainedHolder returns the session of a conflicting lock whose descriptor
 // may already be closed, if there is one. FUSE reports the last close
 // asynchronously; POSIX locks end earlier, in the close itself.
-func (v *Volume) findUndrainedHolder(call *fscall.Call, request filelock.Held) []uint64 {
-	conflict, exists := v.fileLocks.FindConflict(request)
+func (m *Manager) findUndrainedHolder(call *fscall.Call, request filelock.Held) []uint64 {
+	conflict, exists := m.FileLocks.FindConflict(request)
 	if !exists || conflict.Lock.Family == protocol.PosixLock {
 		return nil
 	}
@@ -59,21 +59,22 @@ func (v *Volume) findUndrainedHolder(call *fscall.Call, request filelock.Held) [
 }
 
 // drainConflicts stops at the first holder that keeps its lock, which decides the call.
-func (v *Volume) drainConflicts(call *fscall.Call, request filelock.Held) {
-	for holder := v.findUndrainedHolder(call, request); len(holder) > 0; holder = v.findUndrainedHolder(call, request) {
-		v.drainReleases(call, holder)
+func (m *Manager) drainConflicts(call *fscall.Call, request filelock.Held) {
+	for holder := m.findUndrainedHolder(call, request); len(holder) > 0; holder = m.findUndrainedHolder(call, request) {
+		m.drainReleases(call, holder)
 	}
 }
 
-func (v *Volume) testLock(call *fscall.Call) error {
-	request, err := v.checkLockRequest(call)
+// TestLock executes an OpTestLock.
+func (m *Manager) TestLock(call *fscall.Call) error {
+	request, err := m.checkLockRequest(call)
 	if err != nil {
 		return err
 	}
-	v.drainConflicts(call, request)
-	find := v.fileLocks.FindConflict
+	m.drainConflicts(call, request)
+	find := m.FileLocks.FindConflict
 	if request.Lock.Type == protocol.Unlock {
-		find = v.fileLocks.FindOwnLock
+		find = m.FileLocks.FindOwnLock
 	}
 	if conflict, exists := find(request); exists {
 		if conflict.Session != request.Session {
@@ -85,10 +86,10 @@ func (v *Volume) testLock(call *fscall.Call) error {
 }
 
 // WaitForLock executes an OpWaitLock, until ctx ends at the latest, and fills call.Reply.
-func (v *Volume) WaitForLock(ctx context.Context, call *fscall.Call) {
-	request, err := v.checkLockRequest(call)
+func (m *Manager) WaitForLock(ctx context.Context, call *fscall.Call) {
+	request, err := m.checkLockRequest(call)
 	if err == nil {
-		err = v.waitForUnlock(ctx, request)
+		err = m.waitForUnlock(ctx, request)
 	}
 	if ctx.Err() != nil {
 		err = unix.EINTR
@@ -99,46 +100,46 @@ func (v *Volume) WaitForLock(ctx context.Context, call *fscall.Call) {
 // waitForUnlock is filelock.Table.Wait, but returns EDEADLK only for a cycle that each other session in it has
 // confirmed, since a signal may have ended its wait. A client sends each OpCancel before it acknowledges a later
 // recall. Until then request is not in the deadlock graph, so this loop also finds the cycles that form later.
-func (v *Volume) waitForUnlock(ctx context.Context, request filelock.Held) error {
+func (m *Manager) waitForUnlock(ctx context.Context, request filelock.Held) error {
 	var recalledSessions []uint64
 	var batch recall.Batch
 	for ctx.Err() == nil {
-		if err := v.fileLocks.Wait(ctx, request); !errors.Is(err, unix.EDEADLK) {
+		if err := m.FileLocks.Wait(ctx, request); !errors.Is(err, unix.EDEADLK) {
 			return err
 		}
-		if sessions := v.fileLocks.ListCycleSessions(request); !slices.Equal(sessions, recalledSessions) {
-			recalledSessions, batch = sessions, v.recalls.Start(recall.Releases, protocol.FileID{}, sessions...)
+		if sessions := m.FileLocks.ListCycleSessions(request); !slices.Equal(sessions, recalledSessions) {
+			recalledSessions, batch = sessions, m.Recalls.Start(recall.Releases, protocol.FileID{}, sessions...)
 		}
 		intervalContext, cancel := context.WithTimeout(ctx, cycleCheckInterval)
 		confirmedSessions := batch.WaitForAnswers(intervalContext)
 		cancel()
-		if v.fileLocks.HasCycle(request, confirmedSessions) {
+		if m.FileLocks.HasCycle(request, confirmedSessions) {
 			return unix.EDEADLK
 		}
 	}
 	return ctx.Err()
 }
 
-// changeLock executes an OpLock. One record is both its intent and its outcome.
-func (v *Volume) changeLock(call *fscall.Call) (session.Result, error) {
-	request, err := v.checkLockRequest(call)
+// ChangeLock executes an OpLock. One record is both its intent and its outcome.
+func (m *Manager) ChangeLock(call *fscall.Call) (session.Result, error) {
+	request, err := m.checkLockRequest(call)
 	if err != nil {
 		return session.Result{Errno: fscall.GetErrno(err)}, nil
 	}
-	if call.ClientWait.DrainedSessions == nil && len(v.findUndrainedHolder(call, request)) > 0 {
+	if call.ClientWait.DrainedSessions == nil && len(m.findUndrainedHolder(call, request)) > 0 {
 		return session.Result{}, call.Postpone(func() error {
-			v.drainConflicts(call, request)
+			m.drainConflicts(call, request)
 			return nil
 		})
 	}
 	key := lockorder.MakeRangesLock(request.File)
-	v.keys.Lock(key)
-	defer v.keys.Unlock(key)
+	m.Keys.Lock(key)
+	defer m.Keys.Unlock(key)
 
-	_ = v.checkLostPages(request.File) // which fails no lock; any other error has stopped the volume
+	_ = m.checkLostPages(request.File) // which fails no lock; any other error has stopped the volume
 	result := session.Result{Count: call.Session.ID}
-	lockCount := v.fileLocks.CountLocks(request.Session)
-	if _, exists := v.fileLocks.FindConflict(request); exists {
+	lockCount := m.FileLocks.CountLocks(request.Session)
+	if _, exists := m.FileLocks.FindConflict(request); exists {
 		// A failed flock conversion drops the old lock, as in the kernel.
 		result, request.Lock.Type = session.Result{Errno: unix.EAGAIN}, protocol.Unlock
 		if request.Lock.Family != protocol.FlockLock {
@@ -148,12 +149,12 @@ func (v *Volume) changeLock(call *fscall.Call) (session.Result, error) {
 	switch {
 	case request.Lock.Type == protocol.Unlock && lockCount == 0:
 		return result, nil
-	case lockCount >= MaxLockCount && (request.Lock.Type != protocol.Unlock || v.fileLocks.WouldSplit(request)):
+	case lockCount >= MaxLockCount && (request.Lock.Type != protocol.Unlock || m.FileLocks.WouldSplit(request)):
 		return session.Result{Errno: unix.ENOLCK}, nil
 	}
-	defer v.view.Gate.Leave(call)
-	if !v.view.Gate.Admit(call) {
+	defer m.View.Gate.Leave(call)
+	if !m.View.Gate.Admit(call) {
 		return session.Result{IsLate: true}, nil
 	}
-	return result, v.records.Commit(&record.Record{ID: call.GetRequestID(), Lock: &request, Outcome: &result})
+	return result, m.Records.Commit(&record.Record{ID: call.GetRequestID(), Lock: &request, Outcome: &result})
 }

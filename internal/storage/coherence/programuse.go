@@ -1,4 +1,4 @@
-package volume
+package coherence
 
 import (
 	"maps"
@@ -88,13 +88,6 @@ func (t *programUseTable) apply(held filelock.Held) {
 	}
 }
 
-// applyOutcome spares a mutation that opens a program for writing a second flush.
-func (t *programUseTable) applyOutcome(session uint64, outcome *session.Result) {
-	if outcome.Open.Access&unix.W_OK != 0 && isProgram(&outcome.Attributes) {
-		t.apply(*useWriting.makeLock(outcome.File, session, protocol.ReadLock))
-	}
-}
-
 func (t *programUseTable) clear() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -127,82 +120,71 @@ func isProgram(attributes *protocol.Attributes) bool {
 	return attributes.GetType() == unix.S_IFREG && attributes.Mode&0o111 != 0
 }
 
-// applyLock applies the lock of a record or a snapshot.
-func (v *Volume) applyLock(held filelock.Held) {
-	switch family := held.Lock.Family; {
-	case firstUseFamily <= family && family < firstUseFamily+protocol.LockFamily(programUseCount):
-		v.programUses.apply(held)
-	case family == resizeFamily || family == moveFamily:
-		v.refreshLog.apply(held)
-	default:
-		v.fileLocks.Apply(held)
-	}
-}
-
 // lockUse orders the records of one session's uses of file.
-func (v *Volume) lockUse(file protocol.FileID, session uint64) keylock.Request {
+func (m *Manager) lockUse(file protocol.FileID, session uint64) keylock.Request {
 	lock := lockorder.MakeUseLock(file, session)
-	v.keys.Lock(lock)
+	m.Keys.Lock(lock)
 	return lock
 }
 
 // logUse gives write the record of a use, unless the log already shows that use.
-func (v *Volume) logUse(use programUse, file protocol.FileID, session uint64, write func(*record.Record) error) error {
-	defer v.keys.Unlock(v.lockUse(file, session))
-	if slices.Contains(v.programUses.listSessions(use, file), session) {
+func (m *Manager) logUse(use programUse, file protocol.FileID, session uint64, write func(*record.Record) error) error {
+	defer m.Keys.Unlock(m.lockUse(file, session))
+	if slices.Contains(m.programUses.listSessions(use, file), session) {
 		return nil
 	}
 	return write(&record.Record{Lock: use.makeLock(file, session, protocol.ReadLock)})
 }
 
 // logWriter makes the HoldWrite in the call's reply durable, if its file is a program.
-func (v *Volume) logWriter(call *fscall.Call) error {
+func (m *Manager) logWriter(call *fscall.Call) error {
 	reply := &call.Reply
 	if !isProgram(&reply.GetLastEntry().Attributes) {
 		return nil
 	}
 	if reply.Deferral != nil { // the outcome that shows the use is not durable yet
-		if err := v.records.Flush(reply.Deferral.Position); err != nil {
+		if err := m.Records.Flush(reply.Deferral.Position); err != nil {
 			return err
 		}
 	}
-	return v.logUse(useWriting, reply.GrantedFile, call.Session.ID, v.records.Commit)
+	return m.logUse(useWriting, reply.GrantedFile, call.Session.ID, m.Records.Commit)
 }
 
-// logReassertedUses logs the holds that may be from a session that has ended. It
+// LogReassertedUses logs the holds that may be from a session that has ended. It
 // takes no inode lock, since the client answers no recall until it returns.
-func (v *Volume) logReassertedUses(holder *session.Session, holds []protocol.Hold) {
+func (m *Manager) LogReassertedUses(holder *session.Session, holds []protocol.Hold) {
 	needsRecord := func(use programUse, file protocol.FileID) bool {
 		if use == useExecution || holder.AcceptNumber == 0 { // the log shows a recovered session's writers
 			return use == useExecution
 		}
-		attributes, exists := v.readAttributes(file)
+		attributes, exists := m.readAttributes(file)
 		return exists && isProgram(&attributes)
 	}
 	for use := range programUseCount {
 		for _, held := range holds {
 			if held.Kind == use.getHoldKind() && needsRecord(use, held.File) {
-				_ = v.logUse(use, held.File, holder.ID, v.records.Commit) // an error has stopped the volume
+				_ = m.logUse(use, held.File, holder.ID, m.Records.Commit) // an error has stopped the volume
 			}
 		}
 	}
 }
 
-// logPossibleWriters precedes a mutation that may make the locked file a program. The mutation's flush covers its records.
-func (v *Volume) logPossibleWriters(file *tree.File) error {
+// LogPossibleWriters logs the sessions that may have file open for writing, before a mutation that may make it a
+// program. The caller holds its lock, and the mutation's flush covers the records.
+func (m *Manager) LogPossibleWriters(file *tree.File) error {
 	if file.Attributes.GetType() != unix.S_IFREG || isProgram(&file.Attributes) {
 		return nil
 	}
-	writers := v.holds.FindSessions(file.ID, protocol.HoldWrite)
-	if !v.holds.IsComplete() && v.predatesStart(&file.Attributes) {
-		for _, candidate := range v.sessions.List() {
-			if v.holds.MayHold(candidate.ID, file.ID, protocol.HoldWrite) {
+	writers := m.Holds.FindSessions(file.ID, protocol.HoldWrite)
+	if !m.Holds.IsComplete() && m.predatesStart(&file.Attributes) {
+		for _, candidate := range m.Sessions.List() {
+			if m.Holds.MayHold(candidate.ID, file.ID, protocol.HoldWrite) {
 				writers = append(writers, candidate.ID)
 			}
 		}
 	}
 	for _, id := range writers {
-		if err := v.logUse(useWriting, file.ID, id, v.records.ApplyUnflushed); err != nil {
+		if err := m.logUse(useWriting, file.ID, id, m.Records.ApplyUnflushed); err != nil {
 			return err
 		}
 	}
@@ -210,20 +192,20 @@ func (v *Volume) logPossibleWriters(file *tree.File) error {
 }
 
 // endFinishedUses needs no flush: whatever depends on it comes later in the log. The caller has no lock.
-func (v *Volume) endFinishedUses(use programUse, file protocol.FileID) {
-	isFinished := func(id uint64) bool { return !v.holds.MayHold(id, file, use.getHoldKind()) }
-	sessions := v.programUses.listSessions(use, file)
+func (m *Manager) endFinishedUses(use programUse, file protocol.FileID) {
+	isFinished := func(id uint64) bool { return !m.Holds.MayHold(id, file, use.getHoldKind()) }
+	sessions := m.programUses.listSessions(use, file)
 	if !slices.ContainsFunc(sessions, isFinished) {
 		return
 	}
-	inodeLock := lockorder.MakeInodeLock(file, keylock.Read) // a mutation grants its hold after applyOutcome
-	v.keys.Lock(inodeLock)
-	defer v.keys.Unlock(inodeLock)
+	inodeLock := lockorder.MakeInodeLock(file, keylock.Read) // a mutation grants its hold after ApplyOutcome
+	m.Keys.Lock(inodeLock)
+	defer m.Keys.Unlock(inodeLock)
 	for _, id := range sessions {
-		lock := v.lockUse(file, id)
+		lock := m.lockUse(file, id)
 		if isFinished(id) {
-			_ = v.records.ApplyUnflushed(&record.Record{Lock: use.makeLock(file, id, protocol.Unlock)}) // an error has stopped the volume
+			_ = m.Records.ApplyUnflushed(&record.Record{Lock: use.makeLock(file, id, protocol.Unlock)}) // an error has stopped the volume
 		}
-		v.keys.Unlock(lock)
+		m.Keys.Unlock(lock)
 	}
 }
