@@ -12,7 +12,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/state/hold"
-	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -84,7 +84,7 @@ func TestLockLimits(t *testing.T) {
 	buildRange := func(lockType protocol.LockType, index int) protocol.Lock {
 		return protocol.Lock{Type: lockType, Start: uint64(4 * index), End: uint64(4*index + 2)}
 	}
-	const rangeCount = volume.MaxLockCount / len(files)
+	const rangeCount = coherence.MaxLockCount / len(files)
 	for index := range rangeCount {
 		for _, file := range files {
 			p.sendRequest(buildLock(file, protocol.OpLock, buildRange(protocol.WriteLock, index)))

@@ -2,6 +2,8 @@ package volume
 
 import (
 	"nelmark.example/nelfs/internal/storage/coherence"
+	"nelmark.example/nelfs/internal/storage/readdir"
+	"nelmark.example/nelfs/internal/storage/readpath"
 	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/visibility"
 )
@@ -15,6 +17,9 @@ func (v *Volume) connectParts() {
 		Tables: v.coherenceTables, Sessions: v.sessions, Holds: v.holds, Recalls: v.recalls, FileLocks: v.fileLocks, Keys: v.keys, Tree: v.tree,
 		View: v.view, Resolver: v.resolver, Records: v.records, Lifecycle: v.lifecycle, Logger: v.options.Logger, StartTime: v.startTime,
 	}
-	v.readLocks.transfers = &v.view.Transfers
-	v.listings = v.newLister()
+	v.listings = readdir.NewLister(v.tree, v.watch, [16]byte(v.history.deriveKey("directory offsets")), v.options.ListingCapacity)
+	v.reader = &readpath.Reader{
+		Tree: v.tree, Keys: v.keys, Watch: v.watch, Listings: v.listings, View: v.view, Resolver: v.resolver, Coherence: v.coherence,
+		Lifecycle: v.lifecycle, Progress: v.progress, Logger: v.options.Logger, StartTime: v.startTime,
+	}
 }

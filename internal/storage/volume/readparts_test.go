@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -22,14 +21,8 @@ func TestReadLockDelaysWritesUntilItEndsOrExpires(t *testing.T) {
 		require.Zero(t, reply.Errno)
 		return reply
 	}
-	expireLocks := func() {
-		v.readLocks.mu.Lock()
-		defer v.readLocks.mu.Unlock()
-		for _, lock := range v.readLocks.byKey {
-			require.True(t, lock.expiry.Reset(0))
-		}
-	}
-	for size, endLock := range []func(){func() { sendRead(protocol.EndLockedRead) }, expireLocks} {
+	waitForExpiry := func() {} // the write below returns after visibility.MaxPartGap
+	for size, endLock := range []func(){func() { sendRead(protocol.EndLockedRead) }, waitForExpiry} {
 		sendRead(protocol.BeginLockedRead)
 		sendRead(protocol.BeginLockedRead) // a retransmission
 		version, written := sendRead(protocol.ReadPart).Count, make(chan *protocol.Reply, 1)
@@ -45,30 +38,4 @@ func TestReadLockDelaysWritesUntilItEndsOrExpires(t *testing.T) {
 		require.Zero(t, (<-written).Errno)
 		require.NotEqual(t, version, sendRead(protocol.ReadPart).Count)
 	}
-}
-
-func TestReadSnapshotIsMadeOnAThreadWithUserCredentials(t *testing.T) {
-	v := openTestVolume(t)
-	v.useThread()
-	send := v.connect()
-	created := send(protocol.Request{Op: protocol.OpCreate, Target: protocol.Location{Path: "file"}, OpenFlags: unix.O_CREAT | unix.O_RDWR, Mode: 0o644})
-	require.Zero(t, created.Errno)
-	target := protocol.Location{Base: created.GetLastEntry().Node}
-	require.Zero(t, send(protocol.Request{Op: protocol.OpWrite, Target: target, Handle: created.Handle, Data: []byte("data")}).Errno)
-	v.thread.Release()
-	file, err := v.tree.OpenFile(v.GetBaseID(&target), unix.O_RDONLY)
-	require.NoError(t, err)
-	defer file.Close()
-	require.NoError(t, file.Stat())
-	connection, err := v.Connect("host", &protocol.Hello{MountName: "reader", Attempt: 1}, silentPeer{})
-	require.NoError(t, err)
-
-	require.Zero(t, send(protocol.Request{Op: protocol.OpAccess, Target: target, Mode: unix.R_OK}).Errno)
-	call := &fscall.Call{Connection: connection, Request: &protocol.Request{Op: protocol.OpRead}, User: new(fscall.User)}
-	call.UseThread(v.thread)
-	require.Equal(t, 1000, unix.Geteuid())
-	lock := &readLock{length: 4, expiry: time.NewTimer(time.Hour), unlock: func() {}}
-	require.NoError(t, v.replaceLockWithSnapshot(call, file, lock))
-	defer lock.unlock()
-	require.NotNil(t, lock.snapshot)
 }

@@ -28,6 +28,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/progress"
 	"nelmark.example/nelfs/internal/storage/readdir"
+	"nelmark.example/nelfs/internal/storage/readpath"
 	"nelmark.example/nelfs/internal/storage/recordlog"
 	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -64,7 +65,7 @@ type Volume struct {
 	keys          *keylock.Table
 	resolver      *resolve.Resolver // nil until start
 	listings      *readdir.Lister   // nil until start
-	readLocks     readLockTable
+	reader        *readpath.Reader  // nil until start
 	inPlace       inPlaceTable
 	progress      *progress.Tracker
 	slowLeaseEnd  atomic.Int64 // until when, by ReadClock, SlowLeases applies

@@ -1,4 +1,4 @@
-package volume
+package readpath
 
 import (
 	"cmp"
@@ -16,26 +16,26 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// locateDirectory executes an OpLocate. Like getcwd, it needs no permission.
-func (v *Volume) locateDirectory(call *fscall.Call) error {
+// LocateDirectory executes an OpLocate. Like getcwd, it needs no permission.
+func (r *Reader) LocateDirectory(call *fscall.Call) error {
 	request := call.Request
 	if request.Target.Path != "" || request.Destination == nil {
 		return unix.EINVAL
 	}
-	directory, err := v.resolver.OpenBase(&request.Target, unix.O_PATH)
+	directory, err := r.Resolver.OpenBase(&request.Target, unix.O_PATH)
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
 	if request.Name != "" {
-		return v.findAncestor(call, directory)
+		return r.findAncestor(call, directory)
 	}
 	// With the lock, a rename either is complete or will see the hold.
-	lock, err := v.view.LockForRead(call, directory.ID, keylock.Read)
+	lock, err := r.View.LockForRead(call, directory.ID, keylock.Read)
 	if err != nil {
 		return err
 	}
-	defer v.keys.Unlock(lock)
+	defer r.Keys.Unlock(lock)
 	switch err := errors.Join(call.LoadUser(), directory.Stat()); {
 	case err != nil:
 		return err
@@ -47,7 +47,7 @@ func (v *Volume) locateDirectory(call *fscall.Call) error {
 		return unix.ENFILE
 	}
 	call.GrantHolds(directory.ID, protocol.HoldReference)
-	path, err := v.readRelativePath(request.Destination, directory)
+	path, err := r.readRelativePath(request.Destination, directory)
 	if err == nil {
 		call.Reply.Data = []byte(path)
 	}
@@ -55,8 +55,8 @@ func (v *Volume) locateDirectory(call *fscall.Call) error {
 }
 
 // readRelativePath returns the path of directory below base, or EXDEV. It needs privilege.
-func (v *Volume) readRelativePath(base *protocol.Location, directory *tree.File) (string, error) {
-	root, rootErr := v.resolver.ReadKernelPath(v.resolver.GetBaseID(base))
+func (r *Reader) readRelativePath(base *protocol.Location, directory *tree.File) (string, error) {
+	root, rootErr := r.Resolver.ReadKernelPath(r.Resolver.GetBaseID(base))
 	path, err := directory.ReadLocation()
 	if err := errors.Join(err, rootErr); err != nil {
 		return "", err
@@ -70,9 +70,9 @@ func (v *Volume) readRelativePath(base *protocol.Location, directory *tree.File)
 // findAncestor executes an OpLocate with a Name. It looks that name up in Destination.Base, which the caller
 // need not be able to search, if the caller can reach the same directory from the target through "..".
 // Any other name gives EACCES, whether it exists or not.
-func (v *Volume) findAncestor(call *fscall.Call, directory *tree.File) error {
+func (r *Reader) findAncestor(call *fscall.Call, directory *tree.File) error {
 	request := call.Request
-	path, err := v.readRelativePath(request.Destination, directory)
+	path, err := r.readRelativePath(request.Destination, directory)
 	names := strings.Split(path, "/")
 	if err != nil || names[0] != request.Name || resolve.CheckName(request.Name) != nil {
 		return unix.EACCES
@@ -83,7 +83,7 @@ func (v *Volume) findAncestor(call *fscall.Call, directory *tree.File) error {
 		ancestor.Close()
 		ancestor = nil
 		for range names[1:] {
-			parent, err := v.tree.OpenChild(cmp.Or(ancestor, directory), "..")
+			parent, err := r.Tree.OpenChild(cmp.Or(ancestor, directory), "..")
 			ancestor.Close()
 			if ancestor = parent; err != nil {
 				return err
@@ -95,16 +95,16 @@ func (v *Volume) findAncestor(call *fscall.Call, directory *tree.File) error {
 		return err
 	}
 	found := cmp.Or(ancestor, directory)
-	lock, err := v.view.LockForRead(call, found.ID, keylock.Read)
+	lock, err := r.View.LockForRead(call, found.ID, keylock.Read)
 	if err != nil {
 		return err
 	}
-	defer v.keys.Unlock(lock)
-	identity.RunAsRoot(func() { path, err = v.readRelativePath(request.Destination, found) })
+	defer r.Keys.Unlock(lock)
+	identity.RunAsRoot(func() { path, err = r.readRelativePath(request.Destination, found) })
 	if err != nil || path != request.Name { // a rename has overtaken the walk
 		return unix.EACCES
 	}
-	if err := v.view.Stat(found); err != nil {
+	if err := r.View.Stat(found); err != nil {
 		return err
 	}
 	if !found.Attributes.IsDirectory() || found.Attributes.LinkCount == 0 {

@@ -1,4 +1,4 @@
-package volume
+package readpath
 
 import (
 	"errors"
@@ -15,7 +15,7 @@ import (
 
 // readKnownPath executes a lookup, access or open, if at most the last
 // component of its path is outside the cache.
-func (v *Volume) readKnownPath(call *fscall.Call, base *tree.File) error {
+func (r *Reader) readKnownPath(call *fscall.Call, base *tree.File) error {
 	if op := call.Request.Op; op != protocol.OpLookup && op != protocol.OpAccess && op != protocol.OpOpen {
 		return resolve.ErrUnknownPath
 	}
@@ -24,24 +24,24 @@ func (v *Volume) readKnownPath(call *fscall.Call, base *tree.File) error {
 	}
 	user := call.User.Granted
 	var storage resolve.PathStorage
-	known, err := v.resolver.FindKnownPath(call, base, &storage)
+	known, err := r.Resolver.FindKnownPath(call, base, &storage)
 	if err != nil {
 		return err
 	}
 	p := &known
 	if fscall.HasManyGroups(&user) { // the last file's groups are known only between the two checks
-		return v.readLastComponent(call, p)
+		return r.readLastComponent(call, p)
 	}
-	return call.Thread.RunAs(user, func() error { return v.readLastComponent(call, p) })
+	return call.Thread.RunAs(user, func() error { return r.readLastComponent(call, p) })
 }
 
-func (v *Volume) readLastComponent(call *fscall.Call, p *resolve.KnownPath) error {
+func (r *Reader) readLastComponent(call *fscall.Call, p *resolve.KnownPath) error {
 	nameLock := lockorder.MakeNameLock(p.Last.Parent, p.Last.Name, keylock.Read)
-	v.keys.Lock(nameLock)
-	defer v.keys.Unlock(nameLock)
+	r.Keys.Lock(nameLock)
+	defer r.Keys.Unlock(nameLock)
 	var file tree.File
 	err := p.RunAsUser(call, func() (err error) {
-		file, err = v.tree.FindByPath(p.Base, p.GetPathToLast())
+		file, err = r.Tree.FindByPath(p.Base, p.GetPathToLast())
 		return err
 	})
 	if errors.Is(err, unix.ENOENT) && p.IsCurrent() {
@@ -52,18 +52,18 @@ func (v *Volume) readLastComponent(call *fscall.Call, p *resolve.KnownPath) erro
 		return resolve.ErrUnknownPath
 	}
 
-	inodeLock, err := v.view.LockForWalk(call, file.ID)
+	inodeLock, err := r.View.LockForWalk(call, file.ID)
 	if err != nil {
 		return err
 	}
-	defer v.keys.Unlock(inodeLock)
-	if v.view.Stat(&file) != nil || file.Attributes.GetType() == unix.S_IFLNK {
+	defer r.Keys.Unlock(inodeLock)
+	if r.View.Stat(&file) != nil || file.Attributes.GetType() == unix.S_IFLNK {
 		return resolve.ErrUnknownPath
 	}
 	var checkErr error
 	if call.Request.Op != protocol.OpLookup {
 		err = p.AddGroups(call, &file)
-		checkErr = p.RunAsUser(call, func() error { return v.inspectTarget(call, &file, false) })
+		checkErr = p.RunAsUser(call, func() error { return r.inspectTarget(call, &file, false) })
 	}
 	if err != nil || errors.Is(checkErr, resolve.ErrUnknownPath) || !p.IsCurrent() {
 		return resolve.ErrUnknownPath
@@ -73,7 +73,7 @@ func (v *Volume) readLastComponent(call *fscall.Call, p *resolve.KnownPath) erro
 		return err
 	}
 	if checkErr == nil && call.Request.Op == protocol.OpOpen {
-		v.coherence.IssueHandle(call, file.ID, file.Attributes.IsDirectory(), call.User.Granted)
+		r.Coherence.IssueHandle(call, file.ID, file.Attributes.IsDirectory(), call.User.Granted)
 	}
 	return checkErr
 }

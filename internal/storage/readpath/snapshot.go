@@ -1,4 +1,4 @@
-package volume
+package readpath
 
 import (
 	"time"
@@ -16,12 +16,12 @@ import (
 // is copied to a snapshot, which serves the remaining parts while the inode is unlocked. It is in memory, so that no write lacks its space.
 
 // needsSnapshot is true for at most one part of lock. Pages never come from a snapshot, since they outlast the read.
-func (v *Volume) needsSnapshot(call *fscall.Call, file *tree.File, lock *readLock) bool {
+func (r *Reader) needsSnapshot(call *fscall.Call, file *tree.File, lock *readLock) bool {
 	networkTime := time.Since(lock.lockedAt) - time.Duration(lock.diskTime.Load())
 	if networkTime <= visibility.MaxContendedTransferTime || call.Request.Flags&protocol.FlagPageCache != 0 || lock.hasSnapshotAttempt.Load() || file.Stat() != nil {
 		return false
 	}
-	return v.view.MustYieldLock(file.ID, networkTime, lock.sentSize.Load(), lock.getDataSize(file)) && lock.hasSnapshotAttempt.CompareAndSwap(false, true)
+	return r.View.MustYieldLock(file.ID, networkTime, lock.sentSize.Load(), lock.getDataSize(file)) && lock.hasSnapshotAttempt.CompareAndSwap(false, true)
 }
 
 // getDataSize returns how many bytes of file, whose attributes are current, are in the read's range.
@@ -30,18 +30,18 @@ func (l *readLock) getDataSize(file *tree.File) uint64 {
 }
 
 // replaceLockWithSnapshot keeps the inode locked if the copy fails. An error has stopped the volume.
-func (v *Volume) replaceLockWithSnapshot(call *fscall.Call, file *tree.File, lock *readLock) error {
+func (r *Reader) replaceLockWithSnapshot(call *fscall.Call, file *tree.File, lock *readLock) error {
 	lock.isCopying.Store(true)
 	defer func() {
 		lock.isCopying.Store(false)
 		lock.expiry.Reset(visibility.MaxPartGap)
 	}()
 	size := lock.getDataSize(file)
-	snapshot, err := v.copyRange(file, lock.offset, size)
+	snapshot, err := r.copyRange(file, lock.offset, size)
 	release := func() { membuffer.Free(snapshot) }
-	if stopErr := v.checkRead(file, v.lifecycle.Err()); stopErr != nil || err != nil {
+	if stopErr := r.checkRead(file, r.Lifecycle.Err()); stopErr != nil || err != nil {
 		release()
-		v.options.Logger.Warn("a slow client's large read delays writers of its file, since its range could not be copied",
+		r.Logger.Warn("a slow client's large read delays writers of its file, since its range could not be copied",
 			"host", call.Session.Host, "size", size, "error", err, "remedy", "give the server more memory, or read in smaller calls")
 		return stopErr
 	}
@@ -53,7 +53,7 @@ func (v *Volume) replaceLockWithSnapshot(call *fscall.Call, file *tree.File, loc
 }
 
 // copyRange returns a buffer that the caller must free, after an error too.
-func (v *Volume) copyRange(source *tree.File, offset, size uint64) ([]byte, error) {
+func (r *Reader) copyRange(source *tree.File, offset, size uint64) ([]byte, error) {
 	buffer, err := membuffer.Allocate(size)
 	for start := uint64(0); err == nil && start < size; start += protocol.MaxDataSize {
 		data := buffer[start:min(start+protocol.MaxDataSize, size)]
@@ -61,7 +61,7 @@ func (v *Volume) copyRange(source *tree.File, offset, size uint64) ([]byte, erro
 		if count, err = source.ReadAt(data, offset+start); err == nil && count < len(data) {
 			err = unix.ESTALE // another process has truncated it
 		}
-		v.progress.RecordStep()
+		r.Progress.RecordStep()
 	}
 	return buffer, err
 }

@@ -1,4 +1,4 @@
-package volume
+package readpath
 
 import (
 	"hash/maphash"
@@ -28,13 +28,13 @@ const (
 var versionSeed = maphash.MakeSeed()
 
 // getDataVersion returns a number that changes with each mutation of a file, which the caller has locked.
-func (v *Volume) getDataVersion(file protocol.FileID) uint64 {
-	return maphash.Comparable(versionSeed, v.startTime) + v.resolver.Directories.ReadVersion(file.Inode)
+func (r *Reader) getDataVersion(file protocol.FileID) uint64 {
+	return maphash.Comparable(versionSeed, r.StartTime) + r.Resolver.Directories.ReadVersion(file.Inode)
 }
 
 // getPageVersion identifies the content of a file that had attributes after the watch was at
 // generation. Unlike the data version, it does not change with mutations of other files.
-func (v *Volume) getPageVersion(attributes *protocol.Attributes, generation uint64, readTime unix.Timespec) uint64 {
+func (r *Reader) getPageVersion(attributes *protocol.Attributes, generation uint64, readTime unix.Timespec) uint64 {
 	// File systems take the ctime from the coarse clock, and some store only its seconds.
 	earliestChange := protocol.Timestamp{Seconds: readTime.Sec, Nanoseconds: uint32(readTime.Nsec)}
 	if attributes.ChangeTime.Nanoseconds == 0 {
@@ -46,34 +46,34 @@ func (v *Volume) getPageVersion(attributes *protocol.Attributes, generation uint
 	return 1 | maphash.Comparable(versionSeed, struct {
 		startTime, changeTime protocol.Timestamp
 		size, generation      uint64
-	}{v.startTime, attributes.ChangeTime, attributes.Size, generation})
+	}{r.StartTime, attributes.ChangeTime, attributes.Size, generation})
 }
 
 // readVersionedFile executes an OpRead that has a Mode.
-func (v *Volume) readVersionedFile(call *fscall.Call, access uint32) error {
+func (r *Reader) readVersionedFile(call *fscall.Call, access uint32) error {
 	if err := call.RequireHandle(access); err != nil {
 		return err
 	}
-	request, locks := call.Request, &v.readLocks
-	key := readLockKey{stageKey{call.Session.ID, request.StageID}, v.resolver.GetBaseID(&request.Target)}
+	request, locks := call.Request, &r.readLocks
+	key := readLockKey{call.Session.ID, request.StageID, r.Resolver.GetBaseID(&request.Target)}
 	switch request.Mode {
 	case protocol.BeginLockedRead:
-		return v.lockForRead(call, key)
+		return r.beginLockedRead(call, key)
 	case protocol.EndLockedRead:
 		locks.remove(key)
 		return nil
 	case protocol.ReadPart, protocol.ReadAhead:
 		if lock := locks.use(key); lock != nil {
 			defer lock.parts.Done()
-			return v.readLockedPart(call, lock)
+			return r.readLockedPart(call, lock)
 		}
-		return v.readOpenFile(call, access, keylock.Read, v.readPart)
+		return r.readOpenFile(call, access, keylock.Read, r.readPart)
 	}
 	return unix.EINVAL
 }
 
-func (v *Volume) readPart(call *fscall.Call, file *tree.File) error {
-	call.Reply.Count = v.getDataVersion(file.ID)
+func (r *Reader) readPart(call *fscall.Call, file *tree.File) error {
+	call.Reply.Count = r.getDataVersion(file.ID)
 	if call.Request.Flags&protocol.FlagPageCache == 0 {
 		return readData(call, file)
 	}
@@ -82,18 +82,18 @@ func (v *Volume) readPart(call *fscall.Call, file *tree.File) error {
 	}
 	var readTime unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &readTime) // the zero time gives no version
-	generation := v.watch.Refresh()
+	generation := r.Watch.Refresh()
 	err := readData(call, file)
-	call.Reply.Offset = v.getPageVersion(&file.Attributes, generation, readTime)
+	call.Reply.Offset = r.getPageVersion(&file.Attributes, generation, readTime)
 	return err
 }
 
 // readLockedPart must not lock the inode, which would queue it behind the writers that wait for lock.
-func (v *Volume) readLockedPart(call *fscall.Call, lock *readLock) error {
+func (r *Reader) readLockedPart(call *fscall.Call, lock *readLock) error {
 	if call.Request.Length > protocol.MaxDataSize {
 		return unix.E2BIG
 	}
-	file, err := v.resolver.OpenBase(&call.Request.Target, unix.O_RDONLY|int(call.Request.OpenFlags&unix.O_NOATIME))
+	file, err := r.Resolver.OpenBase(&call.Request.Target, unix.O_RDONLY|int(call.Request.OpenFlags&unix.O_NOATIME))
 	if err != nil {
 		return err
 	}
@@ -102,8 +102,8 @@ func (v *Volume) readLockedPart(call *fscall.Call, lock *readLock) error {
 		return err
 	}
 	call.Reply.Count = lock.dataVersion
-	if v.needsSnapshot(call, file, lock) {
-		if err := v.replaceLockWithSnapshot(call, file, lock); err != nil {
+	if r.needsSnapshot(call, file, lock) {
+		if err := r.replaceLockWithSnapshot(call, file, lock); err != nil {
 			return err
 		}
 	}
@@ -116,40 +116,41 @@ func (v *Volume) readLockedPart(call *fscall.Call, lock *readLock) error {
 	err = readData(call, file)
 	lock.diskTime.Add(int64(time.Since(start)))
 	lock.sentSize.Add(uint64(len(call.Reply.Data)))
-	return v.checkRead(file, err)
+	return r.checkRead(file, err)
 }
 
-func (v *Volume) lockForRead(call *fscall.Call, key readLockKey) error {
+func (r *Reader) beginLockedRead(call *fscall.Call, key readLockKey) error {
 	if key.stageID == 0 {
 		return unix.EINVAL
 	}
 	if err := call.LoadUser(); err != nil {
 		return err
 	}
-	if err := v.coherence.WriteBackPages(call, key.file); err != nil {
+	if err := r.Coherence.WriteBackPages(call, key.file); err != nil {
 		return err
 	}
-	inodeLock, err := v.view.LockForRead(call, key.file, keylock.Read)
+	inodeLock, err := r.View.LockForRead(call, key.file, keylock.Read)
 	if err != nil {
 		return err
 	}
 	lock := &readLock{
-		dataVersion: v.getDataVersion(key.file), offset: call.Request.Offset, length: min(call.Request.Length, protocol.MaxWriteSize),
-		lockedAt: time.Now(), unlock: func() { v.keys.Unlock(inodeLock) },
+		dataVersion: r.getDataVersion(key.file), offset: call.Request.Offset, length: min(call.Request.Length, protocol.MaxWriteSize),
+		transfers: &r.View.Transfers, lockedAt: time.Now(), unlock: func() { r.Keys.Unlock(inodeLock) },
 	}
-	if !v.readLocks.add(key, lock) {
+	if !r.readLocks.add(key, lock) {
 		lock.unlock()
 	}
 	return nil
 }
 
 type readLockKey struct {
-	stageKey
-	file protocol.FileID
+	session, stageID uint64
+	file             protocol.FileID
 }
 
 // readLock is a shared lock on an inode that outlasts the call which took it.
 type readLock struct {
+	transfers      *visibility.TransferTable // has the file while the lock is in its table
 	dataVersion    uint64
 	offset, length uint64 // of the whole read
 	lockedAt       time.Time
@@ -168,10 +169,8 @@ type readLock struct {
 	unlock   func() // releases the inode or the snapshot
 }
 
-// readLockTable has a volume's readLocks.
+// readLockTable has a volume's readLocks. Its zero value is empty.
 type readLockTable struct {
-	transfers *visibility.TransferTable
-
 	mu    sync.Mutex
 	byKey map[readLockKey]*readLock
 }
@@ -188,7 +187,7 @@ func (t *readLockTable) add(key readLockKey, lock *readLock) bool {
 	}
 	lock.expiry = time.AfterFunc(visibility.MaxPartGap, func() { t.expireLock(key, lock) })
 	t.byKey[key] = lock
-	t.transfers.Add(key.file)
+	lock.transfers.Add(key.file)
 	return true
 }
 
@@ -223,7 +222,7 @@ func (t *readLockTable) remove(key readLockKey) {
 		return
 	}
 	delete(t.byKey, key)
-	t.transfers.Remove(key.file)
+	lock.transfers.Remove(key.file)
 	t.mu.Unlock()
 	lock.expiry.Stop()
 	lock.parts.Wait()

@@ -1,0 +1,127 @@
+package readpath
+
+import (
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/fscall"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// ReadFile executes an OpRead.
+func (r *Reader) ReadFile(call *fscall.Call) error {
+	const access = unix.R_OK | unix.X_OK
+	if call.Request.Flags&protocol.FlagPageCache != 0 && call.RequireHandle(access) == nil {
+		err := r.Coherence.PreparePageRead(call)
+		defer call.UnlockPages(r.Keys)
+		if err != nil {
+			return err
+		}
+		if call.Request.Flags&protocol.FlagExclusive != 0 { // under the pages lock, and before the read
+			recallNumber := call.Recalls.GetLastNumber()
+			defer func() { call.Reply.Count = recallNumber }()
+		}
+	}
+	var err error
+	if call.Request.Mode != 0 {
+		err = r.readVersionedFile(call, access)
+	} else {
+		err = r.readOpenFile(call, access, keylock.Read, readData)
+	}
+	if err == nil {
+		err = r.Coherence.CheckPagesComplete(call)
+	}
+	return err
+}
+
+// ListDirectory executes an OpReadDirectory.
+func (r *Reader) ListDirectory(call *fscall.Call) error {
+	return r.readOpenFile(call, unix.R_OK, keylock.List, r.readDirectory)
+}
+
+// readDirectory reads a part of the entries of directory, whose List lock is held.
+func (r *Reader) readDirectory(call *fscall.Call, directory *tree.File) (err error) {
+	call.Reply.Listing, err = r.Listings.ReadEntries(directory, call.Request.Offset, call.Request.Length)
+	return err
+}
+
+// SeekFile executes an OpSeek.
+func (r *Reader) SeekFile(call *fscall.Call) error {
+	return r.readOpenFile(call, fscall.AnyAccess, keylock.Read, seekData)
+}
+
+// readOpenFile runs read on the file of a handle that has any of the bits in access.
+func (r *Reader) readOpenFile(call *fscall.Call, access uint32, mode keylock.Mode, read func(*fscall.Call, *tree.File) error) error {
+	if err := call.RequireHandle(access); err != nil {
+		return err
+	}
+	if call.Request.Length > protocol.MaxDataSize {
+		return unix.E2BIG
+	}
+	flags := unix.O_RDONLY | int(call.Request.OpenFlags&unix.O_NOATIME)
+	if mode == keylock.List {
+		flags |= unix.O_DIRECTORY // getdents uses the file offset, so this descriptor is not shared
+	}
+	file, err := r.Resolver.OpenBase(&call.Request.Target, flags)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if mode == keylock.Read && call.Request.Flags&protocol.FlagPageCache == 0 {
+		err = r.Coherence.WriteBackPages(call, file.ID)
+	}
+	if err != nil {
+		return err
+	}
+	lock, err := r.View.LockForRead(call, file.ID, mode)
+	if err != nil {
+		return err
+	}
+	defer r.Keys.Unlock(lock)
+	if err := call.CheckOpener(file); err != nil {
+		return err
+	}
+	return r.checkRead(file, read(call, file))
+}
+
+// checkRead takes the result of a read of file. It stops the volume if that may have missed a write, whose writeback has failed.
+func (r *Reader) checkRead(file *tree.File, readErr error) error {
+	if err := r.Tree.CheckWriteback(file.ID); err != nil {
+		return r.Lifecycle.Fail(err)
+	}
+	return readErr
+}
+
+func readData(call *fscall.Call, file *tree.File) error {
+	request := call.Request
+	if err := file.Stat(); err != nil {
+		return err
+	}
+	if file.Attributes.IsDirectory() {
+		return unix.EISDIR
+	}
+	if file.Attributes.LinkCount == 0 { // another process has removed it; an orphan has its hidden link
+		return unix.ESTALE
+	}
+	if request.Flags&protocol.FlagPageCache != 0 {
+		call.GrantHolds(file.ID, protocol.HoldPages)
+	}
+	size := file.Attributes.Size
+	// A read at the end of the file updates the atime too.
+	buffer := call.AllocateData(int(min(request.Length, max(1, size-min(size, request.Offset)))))
+	count, err := file.ReadAt(buffer, request.Offset)
+	if err == nil {
+		call.Reply.Data = buffer[:count]
+	}
+	return err
+}
+
+func seekData(call *fscall.Call, file *tree.File) error {
+	if call.Request.Mode != unix.SEEK_DATA && call.Request.Mode != unix.SEEK_HOLE {
+		return unix.EINVAL
+	}
+	offset, err := unix.Seek(file.FD, int64(call.Request.Offset), int(call.Request.Mode))
+	call.Reply.Offset = uint64(max(offset, 0))
+	return err
+}
