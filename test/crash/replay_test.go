@@ -24,9 +24,11 @@ func newDeferrableAppend(file machine.File, data string) *protocol.Request {
 // sendDeferredAppend requires that the server defers the append, and returns the request that replays it.
 func sendDeferredAppend(t *testing.T, writer *machine.Client, file machine.File, data string) *protocol.Request {
 	replay := newDeferrableAppend(file, data)
+	replay.IsNumbered = true
 	reply := writer.MustCall(replay)
 	require.NotNil(t, reply.Deferral)
-	replay.Op, replay.Flags, replay.Offset, replay.Change = protocol.OpReplay, 0, reply.Offset, &protocol.AttributeChange{ModifyTime: reply.Deferral.Time}
+	replay.Op, replay.Flags, replay.Offset = protocol.OpReplay, 0, reply.Offset
+	replay.Replayed = &protocol.ReplayedChange{Op: protocol.OpWrite, Number: reply.Deferral.Number, Time: reply.Deferral.Time}
 	return replay
 }
 
