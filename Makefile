@@ -126,6 +126,7 @@ lint: $(LINTER)
 	@scripts/prepare-machine lint
 	$(LINTER) run --allow-parallel-runners
 	$(MAKE) -C preload lint
+	$(MAKE) -C internal/mount/annotation lint
 	shellcheck .ci/run scripts/* packaging/build packaging/postinstall packaging/preremove test/reproductions/*.sh
 	cd test/reproductions && /usr/bin/flake8 .
 
