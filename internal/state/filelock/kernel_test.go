@@ -109,6 +109,8 @@ func TestTableMatchesKernel(t *testing.T) {
 	const sessionCount = 3
 	families := []protocol.LockFamily{protocol.PosixLock, protocol.OpenFileLock, protocol.FlockLock}
 	path := filepath.Join(t.TempDir(), "file")
+	// This also makes the runtime create its epoll descriptor, which must not be in an owner's private table.
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	var owners [sessionCount][]*kernelOwner // Each session uses the same Owner values.
 	for session := range owners {
 		for _, family := range families {
