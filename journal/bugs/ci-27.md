@@ -1,6 +1,6 @@
-# ci-27: nelfs upgrade exited with 1 once in a script's set-up
+# ci-27: nelfs upgrade fails just after a mount has appeared
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -8,22 +8,18 @@ A run of `write_after_upgrade_returns_zero.py` at a load average of 87.
 
 ## Symptom
 
-The set-up's `nelfs upgrade` exited with 1. Seven other runs passed.
+The set-up's `nelfs upgrade` exited with 1, and the script discarded its output. A loop that mounts, writes a file and upgrades at once failed in 4 of 40 rounds, with "no running process has the mountpoint". That the first failure had this message too is inferred.
 
 ## Cause
 
-Not known, since the script discarded the command's output.
+The mount process bound its control socket before it mounted the volumes, but called `listen` only after its watchdog had started. In between, the volumes worked and a connection was refused. A remount uses the same socket.
 
-## Attempts
+A wrong guess was that a read of `/proc/net/unix` skips a socket while others close. It missed none of 100 sockets in 31,255 reads.
 
-The script now shows that output.
+## Fix
+
+The process listens as soon as it has bound the socket, so a request waits until the start has ended. The loop then passed 40 of 40 rounds.
 
 ## Test
 
-That script. None can show a failure whose cause is unknown.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Tests | test gap | `nelfs upgrade` in a script's set-up | It has failed once, for an unknown reason | |
+`TestRequestWaitsForStartingProcess`.

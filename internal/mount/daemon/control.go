@@ -61,6 +61,7 @@ func getSocketPrefix(mountpoint string) string {
 	return localsocket.GetPrefix(socketPrefix, mountpoint)
 }
 
+// listenForControl returns a socket that queues its clients until serve, since the mounts appear earlier.
 func listenForControl(mountpoint string) (*controlSocket, error) {
 	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -69,6 +70,7 @@ func listenForControl(mountpoint string) (*controlSocket, error) {
 	for index := 0; ; index++ {
 		err := unix.Bind(descriptor, &unix.SockaddrUnix{Name: fmt.Sprint(getSocketPrefix(mountpoint), index)})
 		if err == nil {
+			_ = unix.Listen(descriptor, unix.SOMAXCONN) // it is a bound stream socket
 			return openControlSocket(descriptor)
 		} else if !errors.Is(err, unix.EADDRINUSE) {
 			return nil, os.NewSyscallError("bind", err)
