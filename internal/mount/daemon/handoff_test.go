@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusefs"
 )
 
@@ -56,10 +57,18 @@ func readFieldList(t *testing.T, file string) map[string]string {
 	return fields
 }
 
+// dynamicTypes has the type of the value in each carried field that is an interface.
+var dynamicTypes = map[string]reflect.Type{
+	"fusefs.fileSystem.client": reflect.TypeFor[client.Client](),
+	"fusefs.node.cache":        reflect.TypeFor[fusefs.FileState](),
+}
+
 func TestHandoffConsidersEveryField(t *testing.T) {
 	const file = "testdata/handoff-fields.txt"
 	considered := readFieldList(t, file)
-	visitFields(reflect.TypeFor[fusefs.Namespace](), map[reflect.Type]bool{}, func(name string, field reflect.StructField) bool {
+	seen := map[reflect.Type]bool{}
+	var visit func(name string, field reflect.StructField) bool
+	visit = func(name string, field reflect.StructField) bool {
 		if field.Name == "_" { // padding
 			return false
 		}
@@ -68,8 +77,13 @@ func TestHandoffConsidersEveryField(t *testing.T) {
 			t.Errorf("an upgrade loses %s; carry it in its package's handoff*.go if a system call or the session needs it, and list it in %s", name, file)
 		}
 		delete(considered, name)
+		if treatment == "carried" && field.Type.Kind() == reflect.Interface {
+			require.Contains(t, dynamicTypes, name, "reflection cannot follow an interface")
+			visitFields(dynamicTypes[name], seen, visit)
+		}
 		return treatment == "carried"
-	})
+	}
+	visitFields(reflect.TypeFor[fusefs.Namespace](), seen, visit)
 	assert.Empty(t, slices.Sorted(maps.Keys(considered)), "%s lists fields that do not exist", file)
 }
 

@@ -5,7 +5,7 @@ import "slices"
 // appendOffsets bounds the offset of the next WRITE request, if that is an append. The kernel
 // reads i_size for it under the inode lock, and a refresh can change i_size before the mount
 // handles the request. So the range has every i_size since the last resize under that lock.
-// It is a single offset unless another client resizes the file. nodeTable.mu guards it.
+// It is a single offset unless another client resizes the file. The node table's lock guards it.
 type appendOffsets struct {
 	minimum, maximum uint64
 	// extendedAt and truncatedAt are nodeTable.clock at this mount's latest such
@@ -28,7 +28,7 @@ type truncatingOpen struct {
 }
 
 func (o truncatingOpen) hasReturned() bool {
-	return !o.handle.isEmptying.Load() || o.reset.hasCallEnded()
+	return !o.handle.hasPendingTruncation.Load() || o.reset.hasCallEnded()
 }
 
 // addTruncatingOpen precedes the reply to open. clock is a new value of nodeTable.clock.
@@ -88,41 +88,41 @@ func (s *sizeState) narrowAppendOffsets() {
 }
 
 // mayBeAppendOffset reports whether the kernel may have chosen offset for an append through target.
-func (t *nodeTable) mayBeAppendOffset(target *handle, offset uint64) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	minimum, maximum := target.node.size.appendOffsets.getRange(target.id)
+func (m *pageManager) mayBeAppendOffset(target *handle, offset uint64) bool {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	minimum, maximum := getSize(target.node).appendOffsets.getRange(target.id)
 	return minimum <= offset && offset <= maximum
 }
 
 // recordOpenedSize precedes the reply to an open that has confirmed the size.
-func (t *nodeTable) recordOpenedSize(file *node) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (m *pageManager) recordOpenedSize(file *node) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
 	if len(file.handles) == 1 {
-		file.size.narrowAppendOffsets()
+		getSize(file).narrowAppendOffsets()
 	}
 }
 
 // recordTruncation precedes a reply on which the kernel sets i_size to size under the inode lock.
-func (t *nodeTable) recordTruncation(file *node, size uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.clock.Add(1)
-	file.size.appendOffsets.truncatedAt = t.clock.Load()
-	file.size.appendOffsets.setRange(size, size)
-	file.size.narrowAppendOffsets()
+func (m *pageManager) recordTruncation(file *node, size uint64) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	m.nodes.advanceClockLocked()
+	getSize(file).appendOffsets.truncatedAt = m.nodes.getClock()
+	getSize(file).appendOffsets.setRange(size, size)
+	getSize(file).narrowAppendOffsets()
 }
 
 // recordExtension precedes the reply to a write or fallocate, on which the kernel raises i_size
 // to at least end. If mayContinue is true, the next part of a split append may have the offset end.
-func (t *nodeTable) recordExtension(file *node, end uint64, mayContinue bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s, a := &file.size, &file.size.appendOffsets
+func (m *pageManager) recordExtension(file *node, end uint64, mayContinue bool) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	s, a := getSize(file), &getSize(file).appendOffsets
 	if end > a.minimum {
-		t.clock.Add(1)
-		a.extendedAt, a.extendedSize = t.clock.Load(), end
+		m.nodes.advanceClockLocked()
+		a.extendedAt, a.extendedSize = m.nodes.getClock(), end
 		a.setRange(end, max(a.maximum, end))
 	}
 	s.narrowAppendOffsets()
@@ -132,18 +132,18 @@ func (t *nodeTable) recordExtension(file *node, end uint64, mayContinue bool) {
 }
 
 // notifySize raises i_size to size.
-func (fs *fileSystem) notifySize(file *node, size uint64) {
-	fs.nodes.countNotification(file, size, 1)
-	defer fs.nodes.countNotification(file, size, -1)
+func (m *pageManager) notifySize(file *node, size uint64) {
+	m.countNotification(file, size, 1)
+	defer m.countNotification(file, size, -1)
 	// If i_size is size already, ExtendSize would let a reply in flight lower it.
-	fs.device.InvalidateAttributes(file.id)
-	fs.device.ExtendSize(file.id, size)
+	m.device.InvalidateAttributes(file.id)
+	m.device.ExtendSize(file.id, size)
 }
 
-func (t *nodeTable) countNotification(file *node, size uint64, delta int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	a := &file.size.appendOffsets
+func (m *pageManager) countNotification(file *node, size uint64, delta int) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	a := &getSize(file).appendOffsets
 	a.maximum = max(a.maximum, size)
 	a.notificationCount += delta
 }

@@ -25,13 +25,10 @@ import (
 // A FUSE request shows none of this, so the submission is looked up in the caller's
 // memory. journal/asynchronous-io.md has the alternatives.
 
-// statusRefused is the result on which libuv repeats a request with an ordinary system call.
-const statusRefused = fuse.Status(unix.EOPNOTSUPP)
-
 // maxRetryCount bounds ringState.retries, in which canceled requests remain.
 const maxRetryCount = 1 << 16
 
-// ringState is what a handle's asynchronous requests leave for later ones. HandleState has what a handoff carries.
+// ringState is what a handle's asynchronous requests leave for later ones. ringSnapshot has what a handoff carries.
 type ringState struct {
 	mu           sync.Mutex
 	rings        []caller.Ring      // of the process that made the last request
@@ -50,7 +47,7 @@ type retryKey struct {
 }
 
 type retry struct {
-	verdict fuse.Status
+	status fuse.Status
 	// positionMatches are the first attempt's matches, if it usesFilePosition. The queue may lose them during the retries.
 	positionMatches []caller.Submission
 	attemptCount    int
@@ -90,7 +87,9 @@ func (s *ringState) findRetry(key retryKey, isFinal bool) (found retry, ok bool)
 // transfer is one READ, WRITE or truncating SETATTR request.
 type transfer struct {
 	*upcall
-	handle       *handle
+	dispatcher   *transferDispatcher
+	file         *asyncFile
+	split        *splitWrite // of the caller's system call; only for a WRITE
 	operation    caller.Operation
 	offset, size uint64
 	origin       caller.Interface
@@ -107,9 +106,9 @@ type transfer struct {
 	hasIncompleteRing bool // a pending request's entry has been overwritten
 }
 
-func (u *upcall) newTransfer(h *handle, operation caller.Operation, offset, size uint64) transfer {
+func (d *transferDispatcher) newTransfer(u *upcall, file *asyncFile, operation caller.Operation, offset, size uint64) transfer {
 	origin, call := u.thread.ReadInterface(u.getSystemCall(), size)
-	return transfer{upcall: u, handle: h, operation: operation, offset: offset, size: size, origin: origin, call: call}
+	return transfer{upcall: u, dispatcher: d, file: file, operation: operation, offset: offset, size: size, origin: origin, call: call}
 }
 
 // findSubmissions sets matches. It finds none if the program has reused the queue entry.
@@ -118,7 +117,7 @@ func (t *transfer) findSubmissions(openFlags uint32) {
 		t.matches = t.selectMatches(t.thread.ReadControlBlocks(&t.call), openFlags)
 		return
 	}
-	state := &t.handle.ring
+	state := &t.file.ring
 	state.mu.Lock()
 	rings := state.rings
 	state.mu.Unlock()
@@ -151,7 +150,7 @@ func (t *transfer) isAtOtherPosition(s caller.Submission) bool {
 		return false
 	}
 	position, ok := t.thread.ReadPosition(s.Descriptor)
-	return ok && position != t.offset && !t.handle.ring.isStaleOffset(t.offset)
+	return ok && position != t.offset && !t.file.ring.isStaleOffset(t.offset)
 }
 
 func (t *transfer) selectMatches(submissions []caller.Submission, openFlags uint32) []caller.Submission {
@@ -163,7 +162,7 @@ func (t *transfer) selectMatches(submissions []caller.Submission, openFlags uint
 			return true
 		}
 		if _, ok := isOtherFile[s.Descriptor]; !ok {
-			isOtherFile[s.Descriptor] = t.thread.IsOtherFile(s.Descriptor, t.fs.device.GetNumber(), t.handle.node.reference.ID.Inode)
+			isOtherFile[s.Descriptor] = t.thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.node.reference.ID.Inode)
 		}
 		return isOtherFile[s.Descriptor]
 	})
@@ -187,7 +186,7 @@ func (t *transfer) checkOffset() fuse.Status {
 	}
 	mayBeAtPosition := slices.ContainsFunc(t.matches, isAtPosition)
 	if !mayBeAtPosition && (len(t.matches) == 0 || t.hasIncompleteRing) { // A registered file needs no descriptor, and starts at zero.
-		mayBeAtPosition = t.offset == 0 || slices.Contains(t.listPositions(), t.offset) || t.handle.ring.isStaleOffset(t.offset)
+		mayBeAtPosition = t.offset == 0 || slices.Contains(t.listPositions(), t.offset) || t.file.ring.isStaleOffset(t.offset)
 	}
 	if mayBeAtPosition {
 		return t.refuseRequest(ambiguousPositionReason)
@@ -196,42 +195,23 @@ func (t *transfer) checkOffset() fuse.Status {
 }
 
 func (t *transfer) listPositions() []uint64 {
-	return t.thread.ListPositions(t.fs.device.GetNumber(), t.handle.node.reference.ID.Inode)
+	return t.thread.ListPositions(t.dispatcher.device.GetNumber(), t.file.node.reference.ID.Inode)
 }
 
 const ambiguousPositionReason = "an io_uring request may be at the file position, which this kernel does not advance, and its queue names no descriptor for certain"
 
-const uninspectableReason = "the caller's system call cannot be read; it must be in the mount's PID namespace"
-
-// loggedRefusals has the reasons that refuseRequest has logged.
-var loggedRefusals sync.Map
-
-func (u *upcall) refuseRequest(reason string) fuse.Status {
-	return u.fs.logRefusal(reason, u.header.Pid, u.header.Uid)
-}
-
-// logRefusal returns statusRefused.
-func (fs *fileSystem) logRefusal(reason string, pid, uid uint32) fuse.Status {
-	_, isLogged := loggedRefusals.LoadOrStore(reason, true)
-	if !isLogged {
-		fs.logger.Warn("refused a request; later ones are not logged", "reason", reason, "pid", pid, "uid", uid,
-			"remedy", "run the program in the mount's PID namespace, and configure it to use read and write, such as with UV_USE_IO_URING=0")
-	}
-	return statusRefused
-}
-
 // guardRead calls read, which returns a byte count, unless its result would be misplaced.
-func (fs *fileSystem) guardRead(source *handle, in *fuse.ReadIn, read func(offset uint64) (int, fuse.Status)) fuse.Status {
+func (d *transferDispatcher) guardRead(source *asyncFile, in *fuse.ReadIn, read func(offset uint64) (int, fuse.Status)) fuse.Status {
 	mustBeComplete, status := false, fuse.OK
 	key := retryKey{size: in.Size, offset: in.Offset}
 	if kernel.LosesOffset(in.Flags) {
-		u := fs.beginUpcall(&in.InHeader)
-		t := u.newTransfer(source, caller.Read, in.Offset, uint64(in.Size))
+		u := d.beginUpcall(&in.InHeader)
+		t := d.newTransfer(u, source, caller.Read, in.Offset, uint64(in.Size))
 		if t.origin == caller.RingWorker {
 			key.thread = in.Pid
 		}
 		if !t.resumePositionUpdate() {
-			mustBeComplete, status = t.admitRead(key)
+			mustBeComplete, status = t.classifyRead(key)
 		}
 		u.end()
 		if t.update != nil {
@@ -252,15 +232,15 @@ func (fs *fileSystem) guardRead(source *handle, in *fuse.ReadIn, read func(offse
 	return status
 }
 
-// admitRead returns mustBeComplete for an attempt that may be nonblocking. key describes its retry.
-func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) {
+// classifyRead returns mustBeComplete for an attempt that may be nonblocking. key describes its retry.
+func (t *transfer) classifyRead(key retryKey) (mustBeComplete bool, _ fuse.Status) {
 	if status := t.checkPosition(); !status.Ok() || t.origin == caller.Synchronous || t.origin == caller.LinuxAIO {
 		return false, status
 	}
 	if t.origin == caller.Uninspectable {
 		return false, t.refuseRequest(uninspectableReason)
 	}
-	state, isWorker := &t.handle.ring, t.origin == caller.RingWorker
+	state, isWorker := &t.file.ring, t.origin == caller.RingWorker
 	nextKey := retryKey{thread: t.header.Pid, offset: t.offset + t.size}
 	previous, mayContinue := state.findRetry(retryKey{thread: t.header.Pid, offset: t.offset}, true)
 	if nextKey.offset <= previous.minimumEnd { // a later part, whose matches would be other submissions
@@ -279,7 +259,7 @@ func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) 
 	if expected.positionMatches != nil {
 		t.matches, t.hasIncompleteRing = append(t.matches, expected.positionMatches...), false
 	}
-	verdict, isBlocking := expected.verdict, isRetry || mayContinue && len(t.matches) == 0
+	verdict, isBlocking := expected.status, isRetry || mayContinue && len(t.matches) == 0
 	if isRetry && verdict.Ok() && slices.ContainsFunc(t.matches, isAtPosition) { // an identical read may have left the verdict
 		verdict = t.checkOffset()
 	} else if !isBlocking {
@@ -307,7 +287,7 @@ func (t *transfer) admitRead(key retryKey) (mustBeComplete bool, _ fuse.Status) 
 	case verdict.Ok() && (isWhole || isWorker && !t.mayBeSplit()):
 		return true, fuse.OK
 	}
-	expected.verdict = verdict
+	expected.status = verdict
 	state.expectRetry(key, expected)
 	return false, fuse.EAGAIN
 }
@@ -320,8 +300,8 @@ func (t *transfer) findMinimumReadEnd() uint64 {
 	return t.offset + slices.MinFunc(t.matches, func(a, b caller.Submission) int { return cmp.Compare(a.Size, b.Size) }).Size
 }
 
-// admitWrite returns FlagAppend or zero, and sets mustBeAtEnd. A WRITE request does not show RWF_ flags.
-func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fuse.Status) {
+// classifyWrite returns FlagAppend or zero, and sets mustBeAtEnd. A WRITE request does not show RWF_ flags.
+func (t *transfer) classifyWrite(openFlags uint32, data []byte) (protocol.Flags, fuse.Status) {
 	call := &t.call
 	if t.origin == caller.Uninspectable {
 		return 0, t.refuseRequest(uninspectableReason)
@@ -367,9 +347,9 @@ func (t *transfer) admitWrite(openFlags uint32, data []byte) (protocol.Flags, fu
 	case !isFromRing || !kernel.LosesOffset(openFlags) || appends && len(t.matches) == 0:
 		return flags, fuse.OK
 	}
-	t.handle.ring.mu.Lock()
-	failure := t.handle.ring.writeFailure
-	t.handle.ring.mu.Unlock()
+	t.file.ring.mu.Lock()
+	failure := t.file.ring.writeFailure
+	t.file.ring.mu.Unlock()
 	if !failure.Ok() {
 		return 0, failure
 	}
@@ -401,7 +381,7 @@ type writeContinuation struct {
 // Beyond minimumEnd the write may have ended, so the request may be an append. It is one if only a match
 // has its data. Otherwise it and all later parts get mustBeAtEnd, with which an append and a later part have the same result.
 func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
-	state := &t.handle.ring
+	state := &t.file.ring
 	state.mu.Lock()
 	previous := state.continuation
 	state.mu.Unlock()
@@ -411,7 +391,7 @@ func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 		return false
 	}
 	isUncertain := next > previous.minimumEnd
-	mayAppend := isUncertain && t.fs.nodes.mayBeAppendOffset(t.handle, t.offset) &&
+	mayAppend := isUncertain && t.dispatcher.pages.mayBeAppendOffset(t.file.handle, t.offset) &&
 		slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return isAppend(openFlags, s.Flags) })
 	startsMatch := isUncertain && t.findWriteEnd(data) != 0
 	if mayAppend && startsMatch && !previous.mustBeAtEnd && !t.isInsidePositionedWrite(openFlags, data) {
@@ -431,12 +411,12 @@ func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 // buffer. Otherwise the request's own entry may have been overwritten, with its RWF_ flags.
 // An append and a positioned write then have the same result only at the end of the file.
 func (t *transfer) verifyAppendFlag(openFlags uint32, flags protocol.Flags, data []byte) (protocol.Flags, fuse.Status) {
-	mayAppend := t.fs.nodes.mayBeAppendOffset(t.handle, t.offset)
+	mayAppend := t.dispatcher.pages.mayBeAppendOffset(t.file.handle, t.offset)
 	var minimumEnd, end uint64
 	if mayAppend || flags != 0 || t.mayBeSplit() {
 		minimumEnd, end = t.findWriteEndRange(data)
 	}
-	state := &t.handle.ring
+	state := &t.file.ring
 	state.mu.Lock()
 	previous := state.continuation
 	if t.mayBeContinuation && t.offset+t.size <= previous.end {
@@ -473,7 +453,7 @@ func (t *transfer) recordFailedWrite(openFlags uint32, wasExecuted bool) {
 	if t.origin == caller.Synchronous || t.origin == caller.Uninspectable {
 		return
 	}
-	state := &t.handle.ring
+	state := &t.file.ring
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	state.failedWriter, state.continuation = t.header.Pid, writeContinuation{}
@@ -483,8 +463,8 @@ func (t *transfer) recordFailedWrite(openFlags uint32, wasExecuted bool) {
 }
 
 // checkTruncation refuses the truncation with which the kernel follows a failed asynchronous write.
-func (u *upcall) checkTruncation(target *handle, size uint64) fuse.Status {
-	t := u.newTransfer(target, caller.Truncate, size, 0)
+func (d *transferDispatcher) checkTruncation(u *upcall, target *asyncFile, size uint64) fuse.Status {
+	t := d.newTransfer(u, target, caller.Truncate, size, 0)
 	if t.origin == caller.Synchronous {
 		return fuse.OK
 	}

@@ -8,43 +8,9 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-func fillEntry(out *fuse.EntryOut, found *node, entry *protocol.Entry) {
-	*out = fuse.EntryOut{NodeId: found.id, Attr: convertCachedAttributes(found, entry)}
-}
-
-// convertCachedAttributes is for a reply that the kernel keeps, and that stat does not show.
-func convertCachedAttributes(file *node, entry *protocol.Entry) fuse.Attr {
-	attributes := convertAttributes(entry)
-	if file.isLosingLink(entry) || file.mayGainLink(entry) {
-		attributes.Nlink++
-	}
-	return attributes
-}
-
-// getBlockSize returns st_blksize, by which stdio and many tools size their
-// buffers. The server's 4 KiB would cost them a round trip for each.
-func getBlockSize(attributes *protocol.Attributes) uint32 {
-	if attributes.GetType() == unix.S_IFREG {
-		return 128 << 10
-	}
-	return attributes.BlockSize
-}
-
-func convertAttributes(entry *protocol.Entry) fuse.Attr {
-	a := &entry.Attributes
-	return fuse.Attr{
-		Ino: entry.Node.ID.Inode, Size: a.Size, Blocks: a.BlockCount, Blksize: getBlockSize(a),
-		Mode: a.Mode, Nlink: a.LinkCount, Owner: fuse.Owner{Uid: a.UID, Gid: a.GID},
-		Rdev:  uint32(a.Device), // the kernel's encoding is the lower half of unix.Mkdev's
-		Atime: uint64(a.AccessTime.Seconds), Atimensec: a.AccessTime.Nanoseconds,
-		Mtime: uint64(a.ModifyTime.Seconds), Mtimensec: a.ModifyTime.Nanoseconds,
-		Ctime: uint64(a.ChangeTime.Seconds), Ctimensec: a.ChangeTime.Nanoseconds,
-	}
-}
-
 // getAttributes returns the current attributes of the upcall's node. A removed
 // directory keeps its last ones, with no links.
-func (u *upcall) getAttributes(isForSeek, includesStores bool) (*protocol.Entry, fuse.Status) {
+func (u *activeUpcall) getAttributes(isForSeek, includesStores bool) (*protocol.Entry, fuse.Status) {
 	startClock := u.fs.nodes.getClock()
 	reply, status := fetchAttributes(u.send, includesStores)
 	if status == fuse.EACCES {
@@ -57,7 +23,7 @@ func (u *upcall) getAttributes(isForSeek, includesStores bool) (*protocol.Entry,
 	case status.Ok():
 		entry := reply.GetLastEntry()
 		u.fs.nodes.setObservedAttributes(u.node, &entry.Attributes, startClock)
-		u.fs.dropOutdatedTail(u.node)
+		u.fs.pages.dropOutdatedTail(u.node)
 		switch {
 		case !u.node.isLosingLink(entry) && (!u.node.mayGainLink(entry) || !u.fs.links.hasLink(u.node)):
 		case isForSeek: // it uses the kernel's copy of the size, and shows no link count
@@ -75,11 +41,11 @@ func (u *upcall) getAttributes(isForSeek, includesStores bool) (*protocol.Entry,
 	}
 }
 
-func (u *upcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fuse.Status) {
+func (u *activeUpcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fuse.Status) {
 	clock := u.fs.nodes.getClock() // a forwarded reply is older, but hasNewerState has found no change since
 	entry, status := u.getAttributes(isForSeek, !isForSeek)
 	if status.Ok() && entry.Attributes.GetType() == unix.S_IFREG {
-		status = u.confirmReplySize(sizeObservation{&entry.Attributes, clock})
+		status = u.fs.pages.confirmReplySize(u.upcall, &entry.Attributes, clock)
 	}
 	return entry, status
 }
@@ -87,7 +53,7 @@ func (u *upcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fuse.Sta
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
-	if status, isAnswered := u.answerDetachedStat(out); isAnswered {
+	if status, isAnswered := fs.pages.answerDetachedStat(u.upcall, out); isAnswered {
 		return status
 	}
 	entry, status := u.getAttributesForStat(in.Flags()&fuse.FUSE_GETATTR_FH != 0)
@@ -107,39 +73,20 @@ func (fs *fileSystem) Statx(_ <-chan struct{}, in *fuse.StatxIn, out *fuse.Statx
 	return status
 }
 
-func convertStatx(entry *protocol.Entry) fuse.Statx {
-	convertTime := func(t protocol.Timestamp) fuse.SxTime {
-		return fuse.SxTime{Sec: uint64(t.Seconds), Nsec: t.Nanoseconds}
-	}
-	a := &entry.Attributes
-	out := fuse.Statx{
-		Mask: unix.STATX_BASIC_STATS,
-		Ino:  entry.Node.ID.Inode, Size: a.Size, Blocks: a.BlockCount, Blksize: getBlockSize(a),
-		Mode: uint16(a.Mode), Nlink: a.LinkCount, Uid: a.UID, Gid: a.GID,
-		RdevMajor: unix.Major(a.Device), RdevMinor: unix.Minor(a.Device),
-		Atime: convertTime(a.AccessTime), Mtime: convertTime(a.ModifyTime),
-		Ctime: convertTime(a.ChangeTime), Btime: convertTime(a.BirthTime),
-	}
-	if a.BirthTime != (protocol.Timestamp{}) {
-		out.Mask |= unix.STATX_BTIME
-	}
-	return out
-}
-
 func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
 	// An empty request is chown(-1, -1), or the kernel's wish to clear setuid bits
 	// before a change that will clear them on the server.
 	if in.Valid&^fuse.FATTR_FH == 0 && u.getSystemCall().Kind != caller.KindChangeOwner {
-		version := fs.nodes.getSizeVersion(u.node)
+		version := fs.pages.getSizeVersion(u.node)
 		entry, status := u.getAttributes(false, false)
 		if status.Ok() {
-			entry, status = u.prepareReset(entry, version)
+			entry, status = fs.pages.prepareReset(u.upcall, entry, version)
 		}
 		if status.Ok() {
 			fs.nodes.setAttributes(u.node, &entry.Attributes)
-			fs.dropOutdatedTail(u.node)
+			fs.pages.dropOutdatedTail(u.node)
 			out.Attr = convertCachedAttributes(u.node, entry)
 		}
 		return status
@@ -148,17 +95,17 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	var target *handle
 	if handleID, ok := in.GetFh(); ok && in.Valid&fuse.FATTR_SIZE != 0 {
 		target = fs.handles.get(handleID)
-		status := u.checkTruncation(target, in.Size)
+		status := fs.transfers.checkTruncation(u.upcall, &fs.handles.getOpen(handleID).async, in.Size)
 		if !status.Ok() {
 			return status
 		}
 		request = target.newRequest(protocol.OpSetAttributes, &in.InHeader)
 	}
 	if request.Change = convertChange(in); request.Change.IsUndoneByWrite() {
-		fs.writeBackPages(u.node)
+		fs.pages.writeBackPages(u.node)
 	}
 	if request.Change.Mask == protocol.ChangeSize {
-		return u.truncateFile(request, target, out)
+		return fs.pages.truncateFile(u.upcall, target, out, func() (*protocol.Entry, fuse.Status) { return u.changeAttributes(request) })
 	}
 	entry, status := u.changeAttributes(request)
 	if status == fuse.ENOENT && u.hasLostDirectory {
@@ -166,41 +113,20 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	}
 	if status.Ok() {
 		fs.nodes.setAttributes(u.node, &entry.Attributes)
-		fs.dropOutdatedTail(u.node)
+		fs.pages.dropOutdatedTail(u.node)
 		out.Attr = convertCachedAttributes(u.node, entry)
 	}
 	return status
 }
 
 // changeAttributes sends a SETATTR.
-func (u *upcall) changeAttributes(request *protocol.Request) (*protocol.Entry, fuse.Status) {
-	version := u.fs.nodes.getSizeVersion(u.node)
+func (u *activeUpcall) changeAttributes(request *protocol.Request) (*protocol.Entry, fuse.Status) {
+	version := u.fs.pages.getSizeVersion(u.node)
 	reply, status := u.send(request)
 	if !status.Ok() {
 		return nil, status
 	}
-	return u.prepareReset(reply.GetLastEntry(), version)
-}
-
-// truncateFile handles a SETATTR of the size. Until its reply the kernel takes no smaller size.
-func (u *upcall) truncateFile(request *protocol.Request, target *handle, out *fuse.AttrOut) fuse.Status {
-	u.node.size.isTruncating.Store(true)
-	defer u.node.size.isTruncating.Store(false)
-	if status := u.fs.waitForDiscardedPages(u.node); !status.Ok() {
-		return status
-	}
-	entry, status := u.changeAttributes(request)
-	if !status.Ok() {
-		return status
-	}
-	if target != nil {
-		u.fs.nodes.endEmptying(target)
-	}
-	u.fs.nodes.recordResize(u.node, 0)
-	u.fs.nodes.recordTruncation(u.node, entry.Attributes.Size)
-	u.fs.nodes.setAttributes(u.node, &entry.Attributes)
-	out.Attr = convertCachedAttributes(u.node, entry)
-	return fuse.OK
+	return u.fs.pages.prepareReset(u.upcall, reply.GetLastEntry(), version)
 }
 
 // convertChange returns the one system call that in stands for. Any further
@@ -243,7 +169,7 @@ func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 		return fuse.OK
 	}
 	if status.Ok() && u.node.isDirectory && in.Mask == unix.X_OK {
-		u.watchWorkingDirectory()
+		u.dentries.watchWorkingDirectory()
 	}
 	return status
 }
@@ -259,17 +185,17 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 }
 
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	fs.threads.channels.parents.closeAll()
+	fs.library.closeAllParents()
 	u := fs.beginUpcall(header)
 	defer u.end()
 	if status := u.getDeferredFailure(u.node.reference); !status.Ok() {
 		return status
 	}
 	// The base is the root, since the caller's directory may have been removed.
-	reply, status := fs.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(header)})
+	reply, status := fs.server.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(header)})
 	if status == fuse.EACCES {
 		status = u.retryAsOpener(func() (status fuse.Status) {
-			reply, status = fs.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(u.header)})
+			reply, status = fs.server.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(u.header)})
 			return status
 		})
 	}
@@ -283,4 +209,15 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 		Files: usage.FileCount, Ffree: usage.FreeFileCount,
 	}
 	return fuse.OK
+}
+
+// fetchAttributes gets the attributes of the upcall's node with send. If includesStores, they follow the owner's writeback.
+func fetchAttributes(send func(*protocol.Request) (*protocol.Reply, fuse.Status), includesStores bool) (*protocol.Reply, fuse.Status) {
+	reply, status := send(newRequest(protocol.OpLookup, ""))
+	if !status.Ok() || !includesStores || reply.Count != protocol.MayHaveStores {
+		return reply, status
+	}
+	request := newRequest(protocol.OpLookup, "")
+	request.Flags = protocol.FlagPageCache
+	return send(request)
 }

@@ -20,7 +20,7 @@ const blockedRefreshPollInterval = 5 * time.Millisecond
 
 // hiddenLookup is the system call of statHiddenName that gives the kernel a size.
 type hiddenLookup struct {
-	call   *ownCall
+	call   *hiddenCall
 	thread *caller.Thread
 }
 
@@ -34,35 +34,35 @@ func (s *refreshSource) findBlockedAnswer(functions ...string) *hiddenAnswer {
 }
 
 // confirmBlockedRefresh reports whether the lookup for source has reached the second step, and records its size.
-func (fs *fileSystem) confirmBlockedRefresh(source *refreshSource) bool {
+func (m *pageManager) confirmBlockedRefresh(source *refreshSource) bool {
 	answer := source.findBlockedAnswer("invalidate_inode_pages2")
 	if answer == nil || source.needsLinkCount {
 		return false
 	}
-	fs.nodes.mu.Lock()
-	source.node.size.tail.recordPadding(answer.attributes.Size) // the first step may have zeroed the rest of that page
-	fs.nodes.mu.Unlock()
-	return fs.nodes.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
+	m.nodes.Lock()
+	getSize(source.node).tail.recordPadding(answer.attributes.Size) // the first step may have zeroed the rest of that page
+	m.nodes.Unlock()
+	return m.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
 }
 
 // startRefresh runs refreshOpenFile in the background. Each later sizeObservation has at least clock.
-func (fs *fileSystem) startRefresh(file *node) (clock uint64, _ <-chan struct{}) {
-	fs.nodes.mu.Lock()
-	clock = fs.nodes.clock.Add(1)
-	fs.nodes.mu.Unlock()
+func (m *pageManager) startRefresh(file *node) (clock uint64, _ <-chan struct{}) {
+	m.nodes.Lock()
+	clock = m.nodes.advanceClockLocked()
+	m.nodes.Unlock()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		fs.refreshOpenFile(file)
+		m.refreshOpenFile(file)
 	}()
 	return clock, done
 }
 
 // acknowledgeBlockedRefresh reports whether the kernel is in the first step, with a size
 // that the file has had since clock. A write of this mount would raise that size by itself.
-func (fs *fileSystem) acknowledgeBlockedRefresh(file *node, clock uint64) bool {
-	source := file.size.replacement.Load()
-	if source == nil || file.activeWriteCount.Load() > 0 {
+func (m *pageManager) acknowledgeBlockedRefresh(file *node, clock uint64) bool {
+	source := getSize(file).replacement.Load()
+	if source == nil || getFile(file).activeWriteCount.Load() > 0 {
 		return false
 	}
 	answer := source.findBlockedAnswer("truncate_pagecache", "truncate_inode_pages")
@@ -70,7 +70,7 @@ func (fs *fileSystem) acknowledgeBlockedRefresh(file *node, clock uint64) bool {
 		return false
 	}
 	if source.observed.clock < clock { // an earlier confirmation may already have the size that the recall is for
-		if entry, status := fs.fetchEntry(file, source.user); !status.Ok() || entry.Attributes.Size != answer.attributes.Size {
+		if entry, status := m.fetchEntry(file, source.user); !status.Ok() || entry.Attributes.Size != answer.attributes.Size {
 			return false
 		}
 	}
@@ -91,14 +91,14 @@ func (s *sizeState) mayBeDiscardingPages() bool {
 // waitForDiscardedPages precedes a reply after which the kernel may raise i_size by itself. The caller
 // must not count as an active write, for which a READ would wait. After confirmTimeout it returns ETIMEDOUT,
 // which must replace that reply even if the server has made the change. A refresh then gives the kernel the size.
-func (fs *fileSystem) waitForDiscardedPages(file *node) fuse.Status {
+func (m *pageManager) waitForDiscardedPages(file *node) fuse.Status {
 	start := time.Now()
-	for backoff := firstSizeBackoff; file.size.mayBeDiscardingPages() && fs.nodes.hasPages(file); backoff = min(2*backoff, maxSizeBackoff) {
+	for backoff := firstSizeBackoff; getSize(file).mayBeDiscardingPages() && m.hasPages(file); backoff = min(2*backoff, maxSizeBackoff) {
 		if time.Since(start) > confirmTimeout {
-			fs.logger.Error("a change of a file timed out, since page reads still block the refresh of its size", "inode", file.reference.ID.Inode,
+			m.logger.Error("a change of a file timed out, since page reads still block the refresh of its size", "inode", file.reference.ID.Inode,
 				"remedy", "check the file, and repeat the call")
-			fs.nodes.recordWithheldSize(file)
-			fs.scheduleRefresh(file)
+			m.recordWithheldSize(file)
+			m.scheduleRefresh(file)
 			return fuse.Status(unix.ETIMEDOUT)
 		}
 		time.Sleep(backoff)
@@ -107,9 +107,15 @@ func (fs *fileSystem) waitForDiscardedPages(file *node) fuse.Status {
 }
 
 // recordWithheldSize notes that the kernel does not get a size which the table may already have recorded.
-func (t *nodeTable) recordWithheldSize(file *node) {
-	t.recordResize(file, 0)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	file.size.appendOffsets.includeSize(0)
+func (m *pageManager) recordWithheldSize(file *node) {
+	m.recordResize(file, 0)
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	getSize(file).appendOffsets.includeSize(0)
+}
+
+// HasAcknowledgedRefresh reports, for tests, whether a recall of file has been acknowledged whose refresh is still blocked.
+func HasAcknowledgedRefresh(file *node) bool {
+	source := getSize(file).replacement.Load()
+	return source != nil && source.isAcknowledged.Load()
 }

@@ -23,16 +23,15 @@ func (o *Observer) findOpenFile() *node {
 func (o *Observer) RecallSize(_ int, isEarly *bool) error {
 	file := o.findOpenFile()
 	o.fs.RefreshFiles([]protocol.FileID{file.reference.ID})
-	source := file.size.replacement.Load()
-	*isEarly = source != nil && source.isAcknowledged.Load()
+	*isEarly = HasAcknowledgedRefresh(file)
 	return nil
 }
 
 // ConfirmSize reports whether the size of the only open file is confirmed.
 func (o *Observer) ConfirmSize(_ int, isConfirmed *bool) error {
 	file := o.findOpenFile()
-	o.fs.nodes.recordResize(file, 0) // as after its truncation
-	*isConfirmed = o.fs.confirmSize(file, protocol.Credentials{}, sizeObservation{}).Ok()
+	o.fs.pages.recordResize(file, 0) // as after its truncation
+	*isConfirmed = o.fs.pages.ConfirmCurrentSize(file, protocol.Credentials{}).Ok()
 	return nil
 }
 

@@ -35,25 +35,25 @@ func (c *pageCache) cloneReads() readSet {
 }
 
 // DropCleanPages implements client.CleanPageDropper. It leaves an owner's pages, which are never stale.
-func (fs *fileSystem) DropCleanPages(files []protocol.FileID) {
+func (m *pageManager) DropCleanPages(files []protocol.FileID) {
 	for _, id := range files {
-		if file, _ := fs.nodes.findOpenFile(id); file != nil && !fs.mayHaveDirtyPages(file) {
-			fs.dropUnlockedPages(file)
+		if file, _ := m.nodes.findOpenFile(id); file != nil && !m.mayHaveDirtyPages(file) {
+			m.dropUnlockedPages(file)
 		}
 	}
 }
 
-func (fs *fileSystem) dropUnlockedPages(file *node) {
-	c, _, _ := fs.nodes.getPageCache(file)
+func (m *pageManager) dropUnlockedPages(file *node) {
+	c, _, _ := m.getPageCache(file)
 	skipped := c.cloneReads()
-	for done := fs.startPass(file, skipped, pageRange{}); ; {
+	for done := m.startPass(file, skipped, pageRange{}); ; {
 		select {
 		case <-done:
 			return
 		case <-time.After(cleanPassPollInterval):
 		}
 		if reads := c.cloneReads(); !reads.isSubsetOf(skipped) {
-			skipped, done = reads, fs.startPass(file, reads, pageRange{})
+			skipped, done = reads, m.startPass(file, reads, pageRange{})
 		}
 	}
 }

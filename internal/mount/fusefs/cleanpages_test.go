@@ -7,11 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -46,25 +44,4 @@ func TestPageLeaseEndsBesideUnansweredReads(t *testing.T) {
 		waitUntil(t, "the page is dropped", func() bool { return countResidentPages(t, page) == 0 })
 	}
 	require.Zero(t, endedCount.Load(), "the drops have waited for the timeout of the READs")
-}
-
-func importMappedFile() (*fileSystem, *node) {
-	fs := &fileSystem{nodes: newNodeTable("volume")}
-	state := NodeState{ID: 2, HasPages: true, LookupCount: 1}
-	file := fs.nodes.importNode(&state, nodeFinder{})
-	file.handles = map[*handle]struct{}{{node: file, remote: &protocol.Handle{Access: unix.R_OK | unix.W_OK}}: {}}
-	return fs, file
-}
-
-func TestInheritedPagesMayBeDirty(t *testing.T) {
-	fs, file := importMappedFile()
-	require.True(t, fs.mayHaveDirtyPages(file))
-}
-
-// The kernel refuses a reply without a file type, and never returns its lookup count.
-func TestSyncedLookupOfInheritedFileHasItsType(t *testing.T) {
-	fs, file := importMappedFile()
-	var out fuse.EntryOut
-	require.Equal(t, fuse.OK, fs.nodes.fillSyncedEntry(file, &out))
-	require.EqualValues(t, unix.S_IFREG, out.Mode&unix.S_IFMT)
 }

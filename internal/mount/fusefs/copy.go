@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"cmp"
-	"os"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -18,44 +17,29 @@ import (
 // statusCopyFallback makes the kernel copy through the source's page cache, in smaller writes.
 const statusCopyFallback = fuse.Status(unix.EOPNOTSUPP)
 
-// mayDiscardStores reports whether a shared mapping may have a store in the pages of a range of target. Without
-// pages, a first fault would have to overtake the reply, so only the bytes beside the range are considered.
-func (t *nodeTable) mayDiscardStores(target *node, offset, length uint64) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	pageSize, end := uint64(os.Getpagesize()), offset+length
-	sharesPage := offset%pageSize != 0 || end%pageSize != 0 && end < target.size.maximum
-	for open := range target.handles {
-		if open.remote.Access == unix.R_OK|unix.W_OK && (sharesPage || target.pages != nil) {
-			return true
-		}
-	}
-	return false
-}
-
 // CopyFileRange copies through this process.
 func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	source, target := fs.handles.get(in.FhIn), fs.handles.get(in.FhOut)
-	if status := cmp.Or(source.ring.checkCopyPosition(in.Pid, caller.Read, in.OffIn, true), target.ring.checkCopyPosition(in.Pid, caller.Write, in.OffOut, true)); !status.Ok() {
+	source, target := fs.handles.getOpen(in.FhIn), fs.handles.getOpen(in.FhOut)
+	if status := cmp.Or(source.async.checkCopyPosition(in.Pid, caller.Read, in.OffIn, true), target.async.checkCopyPosition(in.Pid, caller.Write, in.OffOut, true)); !status.Ok() {
 		return 0, status
 	}
-	if fs.nodes.mayDiscardStores(target.node, in.OffOut, in.Len) {
+	if fs.pages.mayDiscardStores(target.node, in.OffOut, in.Len) {
 		return 0, statusCopyFallback
 	}
-	target.node.size.lastWriter.Store(in.Pid)
+	fs.pages.recordWriter(target.node, in.Pid)
 	var copied uint64
 	status := fuse.OK
 	for length := min(in.Len, kernel.MaxSystemCallSize); copied < length; {
 		read := source.newRequest(protocol.OpRead, &in.InHeader)
 		read.Offset, read.Length = in.OffIn+copied, min(length-copied, protocol.MaxDataSize)
 		var reply *protocol.Reply
-		if reply, status = fs.send(read); !status.Ok() || len(reply.Data) == 0 {
+		if reply, status = fs.server.send(read); !status.Ok() || len(reply.Data) == 0 {
 			break
 		}
 		write := target.newRequest(protocol.OpWrite, &in.InHeader)
 		write.Offset, write.Data, write.Flags = in.OffOut+copied, reply.Data, target.deferralFlag
 		var count uint64
-		count, status = fs.sendWrite(target, write)
+		count, status = fs.pages.sendWrite(target.handle, write)
 		if copied += count; count < read.Length {
 			break
 		}
@@ -63,7 +47,7 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 	if copied > 0 { // Unlike a WRITE, the request does not show whether the mount has the option sync.
 		status = fuse.ToStatus(target.writer.Flush(target.node.reference, in.Uid))
 	}
-	if status.Ok() && copied > 0 && fs.nodes.mayDiscardStores(target.node, in.OffOut, copied) { // it was opened or mapped meanwhile
+	if status.Ok() && copied > 0 && fs.pages.mayDiscardStores(target.node, in.OffOut, copied) { // it was opened or mapped meanwhile
 		return 0, statusCopyFallback
 	}
 	return uint32(copied), status

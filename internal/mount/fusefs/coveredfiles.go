@@ -13,25 +13,25 @@ import (
 // show the covered file. Both names fail until the unmount or the file's deletion.
 
 // recordFileHint follows a lookup that may prepare a mount on a file, which no scan has seen yet.
-func (t *nodeTable) recordFileHint(file protocol.FileID) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.attachments.hintedFiles == nil {
-		t.attachments.hintedFiles = map[protocol.FileID]time.Time{}
+func (t *dentryTracker) recordFileHint(file protocol.FileID) {
+	t.nodes.Lock()
+	defer t.nodes.Unlock()
+	if t.hintedFiles == nil {
+		t.hintedFiles = map[protocol.FileID]time.Time{}
 	}
-	t.attachments.hintedFiles[file] = time.Now()
+	t.hintedFiles[file] = time.Now()
 }
 
 // checkCoveredFile gives EBUSY if name is the new name of a file that a mount covers
 // for the caller. It precedes register, after which byName has only one name of the file.
-func (u *upcall) checkCoveredFile(name entryName, entry *protocol.Entry) fuse.Status {
-	t := u.fs.nodes
-	t.mu.Lock()
-	file := t.byFile[entry.Node.ID]
-	_, isHinted := t.attachments.hintedFiles[entry.Node.ID]
-	mayBeCovered := file != nil && !file.isDirectory && (t.attachments.isMountpoint[file] || isHinted && file.name != name)
-	t.mu.Unlock()
-	if !mayBeCovered || t.isCoveredName(name, file) || !u.fs.scanAttachments()[file] || t.isCoveredName(name, file) || !u.isCoveredForCaller(entry.Node.ID) {
+func (u *dentryUpcall) checkCoveredFile(name entryName, entry *protocol.Entry) fuse.Status {
+	t := u.tracker
+	t.nodes.Lock()
+	file := t.nodes.findFileLocked(entry.Node.ID)
+	_, isHinted := t.hintedFiles[entry.Node.ID]
+	mayBeCovered := file != nil && !file.isDirectory && (t.isMountpoint[file] || isHinted && file.name != name)
+	t.nodes.Unlock()
+	if !mayBeCovered || t.isCoveredName(name, file) || !u.tracker.scanAttachments()[file] || t.isCoveredName(name, file) || !t.isCovered(u.header.Pid, entry.Node.ID) {
 		return fuse.OK
 	}
 	credentials, status := u.readCredentials()
@@ -39,11 +39,11 @@ func (u *upcall) checkCoveredFile(name entryName, entry *protocol.Entry) fuse.St
 		return status
 	}
 	for _, covered := range t.listCoveredNames(file) {
-		reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: protocol.Location{Base: covered.parent.reference, Path: covered.name}})
+		reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: protocol.Location{Base: covered.parent.reference, Path: covered.name}})
 		if reply == nil {
 			return status
 		}
-		u.fs.releaseHolds(reply)
+		u.tracker.server.releaseHolds(reply)
 		isHardLink := status.Ok() && reply.GetLastEntry().Node.ID == entry.Node.ID || status == fuse.EACCES && entry.Attributes.LinkCount > 1
 		if !isHardLink {
 			return fuse.EBUSY
@@ -52,16 +52,16 @@ func (u *upcall) checkCoveredFile(name entryName, entry *protocol.Entry) fuse.St
 	return fuse.OK
 }
 
-func (t *nodeTable) isCoveredName(name entryName, file *node) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.attachments.coveredFiles[name] == file
+func (t *dentryTracker) isCoveredName(name entryName, file *node) bool {
+	t.nodes.Lock()
+	defer t.nodes.Unlock()
+	return t.coveredFiles[name] == file
 }
 
-func (t *nodeTable) listCoveredNames(file *node) (names []entryName) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for name, covered := range t.attachments.coveredFiles {
+func (t *dentryTracker) listCoveredNames(file *node) (names []entryName) {
+	t.nodes.Lock()
+	defer t.nodes.Unlock()
+	for name, covered := range t.coveredFiles {
 		if covered == file {
 			names = append(names, name)
 		}

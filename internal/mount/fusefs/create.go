@@ -20,7 +20,7 @@ type racedEntry struct {
 	reply *protocol.Reply // owns its holds; nil if there is no such entry
 }
 
-func (u *upcall) sendCreate(request *protocol.Request, openFlags uint32) (*protocol.Reply, fuse.Status) {
+func (u *walkUpcall) sendCreate(request *protocol.Request, openFlags uint32) (*protocol.Reply, fuse.Status) {
 	// The server would open an existing file without the check of a sticky directory.
 	checksExisting := request.Op == protocol.OpCreate && openFlags&unix.O_EXCL == 0 && u.getPrediction() == nil && u.mayBeSticky()
 	for range maxCreateAttemptCount {
@@ -56,22 +56,22 @@ func (u *upcall) sendCreate(request *protocol.Request, openFlags uint32) (*proto
 }
 
 // keepRacedEntry keeps reply for the second walk.
-func (u *upcall) keepRacedEntry(name string, reply *protocol.Reply) {
+func (u *walkUpcall) keepRacedEntry(name string, reply *protocol.Reply) {
 	if !u.mayKeepAnswers() {
 		return
 	}
 	state := u.getState()
-	u.fs.discardAnswers(state)
+	u.walker.discardAnswers(state)
 	kept := &protocol.Reply{Entries: reply.Entries, GrantedFile: reply.GrantedFile, Granted: takeHolds(reply, protocol.HoldReference)}
 	state.raced = racedEntry{entryName{u.node, name}, kept}
 }
 
 // findEntry is sendLookup, with the special cases of an open with O_CREAT.
-func (u *upcall) findEntry(name entryName) (reply *protocol.Reply, status fuse.Status) {
+func (u *walkUpcall) findEntry(name entryName) (reply *protocol.Reply, status fuse.Status) {
 	if state := u.getState(); state.raced.name == name && state.raced.reply != nil {
-		u.fs.discardSteps(&state.plan)
+		u.walker.discardSteps(&state.plan)
 		reply, state.raced.reply = state.raced.reply, nil
-		u.replies = append(u.replies, reply)
+		u.keepReply(reply)
 		return reply, fuse.OK
 	}
 	if reply, status = u.sendLookup(name.name); !status.Ok() {
@@ -83,9 +83,9 @@ func (u *upcall) findEntry(name entryName) (reply *protocol.Reply, status fuse.S
 	return reply, status
 }
 
-func (fs *fileSystem) discardRacedEntry(state *systemCallState) {
+func (w *walker) discardRacedEntry(state *walkCallState) {
 	if raced := &state.raced; raced.reply != nil {
-		fs.releaseHolds(raced.reply)
+		w.server.releaseHolds(raced.reply)
 		raced.reply = nil
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/sys/privatethread"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -14,31 +13,29 @@ import (
 // its file, and the kernel applies the reply to a GETATTR in the same steps as that to a LOOKUP.
 
 // statDetachedFile is statHiddenName for a volume without a path.
-func (fs *fileSystem) statDetachedFile(source *refreshSource) fuse.Status {
-	found, isFound := fs.findAnyDescriptor(source.node)
+func (m *pageManager) statDetachedFile(source *refreshSource) fuse.Status {
+	found, isFound := m.findAnyDescriptor(source.node)
 	if !isFound {
 		return statusNoOwnCall
 	}
-	fs.ownCallTokens <- struct{}{}
-	defer func() { <-fs.ownCallTokens }()
 	status := statusNoOwnCall
-	_ = privatethread.Run(func() { status = fs.statProgramDescriptor(found, source) }) // status shows a failure
+	_ = m.ownCalls.runUnregistered(func() { status = m.statProgramDescriptor(found, source) }) // status shows a failure
 	return status
 }
 
 // statProgramDescriptor returns EAGAIN if found is no longer a descriptor of the file.
-func (fs *fileSystem) statProgramDescriptor(found programDescriptor, source *refreshSource) fuse.Status {
+func (m *pageManager) statProgramDescriptor(found programDescriptor, source *refreshSource) fuse.Status {
 	reference, err := unix.Open(fmt.Sprintf("/proc/%d/fd/%d", found.threadID, found.number), unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return fuse.EAGAIN
 	}
 	defer unix.Close(reference)
-	if !fs.isDescriptorOf(reference, source.node) {
+	if !m.ownCalls.isDescriptorOf(reference, source.node) {
 		return fuse.EAGAIN
 	}
-	call, unregister := fs.registerOwnCall()
-	defer unregister()
-	status, _ := fs.applySource(call, source, func(cached *unix.Statx_t) error {
+	call := new(hiddenCall)
+	defer m.ownCalls.registerOwnCall(call)()
+	status, _ := m.applySource(call, source, func(cached *unix.Statx_t) error {
 		if err := unix.Statx(reference, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, cached); err != nil {
 			return err
 		}
@@ -49,10 +46,10 @@ func (fs *fileSystem) statProgramDescriptor(found programDescriptor, source *ref
 }
 
 // answerDetachedStat answers the GETATTR of statProgramDescriptor, and no other.
-func (u *upcall) answerDetachedStat(out *fuse.AttrOut) (status fuse.Status, isAnswered bool) {
-	call := u.getOwnCall()
+func (m *pageManager) answerDetachedStat(u *upcall, out *fuse.AttrOut) (status fuse.Status, isAnswered bool) {
+	call := m.findHiddenCall(u)
 	if call == nil || call.source.Load() == nil || call.source.Load().node != u.node {
 		return fuse.OK, false
 	}
-	return u.fs.answerFromSource(call, func(file *node, entry *protocol.Entry) { out.Attr = convertCachedAttributes(file, entry) }), true
+	return m.answerFromSource(call, func(file *node, entry *protocol.Entry) { out.Attr = convertCachedAttributes(file, entry) }), true
 }

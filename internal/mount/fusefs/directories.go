@@ -18,7 +18,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 		reply, status = &protocol.Reply{}, fuse.OK
 	}
 	if status.Ok() {
-		out.Fh = fs.addHandle(u.node, in.Flags, reply)
+		out.Fh = fs.addHandle(u.node, in.Flags, reply).id
 	}
 	return status
 }
@@ -26,7 +26,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 // ReadDir passes the server's offsets through, so they survive changes to the
 // directory. Entries that do not fit are fetched again by the next request.
 func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	directory := fs.handles.get(in.Fh)
+	directory := fs.handles.getOpen(in.Fh)
 	if directory.remote == nil {
 		return fuse.ENOENT
 	}
@@ -40,7 +40,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	request := directory.newRequest(protocol.OpReadDirectory, &in.InHeader)
 	request.Offset, request.Length, request.OpenFlags = offset, uint64(in.Size), in.Flags&unix.O_NOATIME
 	request.SetWaitingThread(in.Pid)
-	reply, status := fs.send(request)
+	reply, status := fs.server.send(request)
 	if status == kernel.StatusStale { // it was removed
 		return fuse.ENOENT
 	} else if !status.Ok() {

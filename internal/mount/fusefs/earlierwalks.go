@@ -34,41 +34,53 @@ type earlierWalks struct {
 	callIDs   sync.Map // caller.SystemCallID by thread ID
 }
 
+// recordAbsence records that the kernel is told that name does not exist, after which the caller may create it.
+func (u *dentryUpcall) recordAbsence(name entryName) {
+	t := u.tracker
+	t.nodes.Lock()
+	t.nodes.displaceLocked(name)
+	wasAttached := t.isAttachedLocked(t.formerNames[name].directory)
+	t.nodes.Unlock()
+	if wasAttached && u.mayHoldParentLock(name.name) {
+		u.waitForEarlierWalks(name, protocol.FileID{})
+	}
+}
+
 // waitForEarlierWalks precedes a reply that lets file have name. file is zero if the caller may create it.
-func (u *upcall) waitForEarlierWalks(name entryName, file protocol.FileID) {
-	t := u.fs.nodes
-	t.mu.Lock()
-	former := t.attachments.formerNames[name]
-	isListed := slices.ContainsFunc(t.attachments.earlierWalks[name], func(walks *earlierWalks) bool { return walks.listedAt.After(former.lostAt) })
-	mustWait := t.isAttachedLocked(former.directory) && former.directory.reference.ID != file && t.byName[name] == nil && !isListed
-	t.mu.Unlock()
+func (u *dentryUpcall) waitForEarlierWalks(name entryName, file protocol.FileID) {
+	t := u.tracker
+	t.nodes.Lock()
+	former := t.formerNames[name]
+	isListed := slices.ContainsFunc(t.earlierWalks[name], func(walks *earlierWalks) bool { return walks.listedAt.After(former.lostAt) })
+	mustWait := t.isAttachedLocked(former.directory) && former.directory.reference.ID != file && t.nodes.findNameLocked(name) == nil && !isListed
+	t.nodes.Unlock()
 	if !mustWait {
 		return
 	}
-	walks := &earlierWalks{directory: former.directory, epoch: t.attachments.walkEpoch.Add(1), listedAt: time.Now()}
+	walks := &earlierWalks{directory: former.directory, epoch: t.walkEpoch.Add(1), listedAt: time.Now()}
 	threadIDs := caller.ListThreads()
 	for _, id := range threadIDs {
 		walks.callIDs.Store(id, caller.NewThread(id).GetSystemCallID())
 	}
-	t.mu.Lock()
-	if t.attachments.earlierWalks == nil {
-		t.attachments.earlierWalks = map[entryName][]*earlierWalks{}
+	t.nodes.Lock()
+	if t.earlierWalks == nil {
+		t.earlierWalks = map[entryName][]*earlierWalks{}
 	}
-	t.attachments.earlierWalks[name] = append(t.attachments.earlierWalks[name], walks)
-	t.mu.Unlock()
+	t.earlierWalks[name] = append(t.earlierWalks[name], walks)
+	t.nodes.Unlock()
 	// Reading a stack waits while its process executes a program. The host's other
 	// threads must not delay the observation of those that may be walking here.
 	var walkerIDs, otherIDs []uint32
 	for _, id := range threadIDs {
-		if _, mayBeInParent := u.fs.threads.getWalkProgress(id, name.parent); mayBeInParent {
+		if _, mayBeInParent := u.tracker.threads.GetWalkProgress(id, name.parent); mayBeInParent {
 			walkerIDs = append(walkerIDs, id)
 		} else {
 			otherIDs = append(otherIDs, id)
 		}
 	}
 	var group sync.WaitGroup
-	group.Go(func() { u.fs.observeWalks(walks, walkerIDs, name.parent) })
-	group.Go(func() { u.fs.observeWalks(walks, otherIDs, name.parent) })
+	group.Go(func() { u.tracker.observeWalks(walks, walkerIDs, name.parent) })
+	group.Go(func() { u.tracker.observeWalks(walks, otherIDs, name.parent) })
 	monotime.WaitWithTimeout(group.Wait, refreshTimeout)
 	if u.systemCallID == 0 { // there may be callers outside the PID namespace, which /proc does not list
 		time.Sleep(time.Until(walks.listedAt.Add(unrelatedWalkTimeout)))
@@ -76,14 +88,14 @@ func (u *upcall) waitForEarlierWalks(name entryName, file protocol.FileID) {
 }
 
 // observeWalks removes threads from walks until none is left that has not timed out.
-func (fs *fileSystem) observeWalks(walks *earlierWalks, threadIDs []uint32, parent *node) {
+func (t *dentryTracker) observeWalks(walks *earlierWalks, threadIDs []uint32, parent *node) {
 	for start := time.Now(); len(threadIDs) > 0 && time.Since(start) < refreshTimeout; {
-		fs.device.DrainReleases() // starts a handler for each queued request
+		t.device.DrainReleases() // starts a handler for each queued request
 		elapsed := time.Since(start)
 		threadIDs = slices.DeleteFunc(threadIDs, func(id uint32) bool {
 			observed := caller.NewThread(id)
 			callID, _ := walks.callIDs.Load(id)
-			lookupEpoch, mayBeInParent := fs.threads.getWalkProgress(id, parent)
+			lookupEpoch, mayBeInParent := t.threads.GetWalkProgress(id, parent)
 			if lookupEpoch >= walks.epoch || callID != observed.GetSystemCallID() || !observed.MayHoldUnvalidatedDentry() {
 				walks.callIDs.Delete(id)
 				return true
@@ -94,23 +106,8 @@ func (fs *fileSystem) observeWalks(walks *earlierWalks, threadIDs []uint32, pare
 	}
 }
 
-// getWalkProgress returns a thread's lookupEpoch, and whether it is in an upcall or its latest one has found parent.
-func (t *threadTable) getWalkProgress(id uint32, parent *node) (lookupEpoch uint64, mayBeInParent bool) {
-	shard := t.byID.LockShard(id)
-	defer shard.Unlock()
-	found := shard.Values[id]
-	if found == nil {
-		return 0, false
-	}
-	if !found.mu.TryLock() {
-		return found.lookupEpoch.Load(), true
-	}
-	defer found.mu.Unlock()
-	return found.lookupEpoch.Load(), found.lastNode == parent
-}
-
 // mayBeEarlierWalk reports whether the caller may have found another dentry than that of start.known.
-func (u *upcall) mayBeEarlierWalk(start lookupStart) bool {
+func (u *dentryUpcall) mayBeEarlierWalk(start lookupStart) bool {
 	lookupEpoch := u.thread.lookupEpoch.Swap(epochDuringLookup)
 	return slices.ContainsFunc(start.earlierWalks, func(walks *earlierWalks) bool {
 		callID, _ := walks.callIDs.Load(u.header.Pid)
@@ -118,41 +115,41 @@ func (u *upcall) mayBeEarlierWalk(start lookupStart) bool {
 	}) && u.isRevalidation(true)
 }
 
-func (u *upcall) endLookup() { u.thread.lookupEpoch.Store(u.fs.nodes.attachments.walkEpoch.Load()) }
+// endLookup undoes mayBeEarlierWalk, at the end of each LOOKUP.
+func (u *dentryUpcall) endLookup() { u.thread.lookupEpoch.Store(u.tracker.walkEpoch.Load()) }
 
 // listEarlierWalksLocked returns those of the attached directories that had name before known.
-func (t *nodeTable) listEarlierWalksLocked(name entryName, known *node) []*earlierWalks {
-	return slices.DeleteFunc(slices.Clone(t.attachments.earlierWalks[name]), func(walks *earlierWalks) bool {
+func (t *dentryTracker) listEarlierWalksLocked(name entryName, known *node) []*earlierWalks {
+	return slices.DeleteFunc(slices.Clone(t.earlierWalks[name]), func(walks *earlierWalks) bool {
 		return walks.directory == known || !t.isAttachedLocked(walks.directory)
 	})
 }
 
-func (t *nodeTable) expireEarlierWalksLocked() {
-	for name, list := range t.attachments.earlierWalks {
+func (t *dentryTracker) expireEarlierWalksLocked() {
+	for name, list := range t.earlierWalks {
 		list = slices.DeleteFunc(list, func(walks *earlierWalks) bool { return time.Since(walks.listedAt) > formerNameTime })
-		if t.attachments.earlierWalks[name] = list; len(list) == 0 {
-			delete(t.attachments.earlierWalks, name)
+		if t.earlierWalks[name] = list; len(list) == 0 {
+			delete(t.earlierWalks, name)
 		}
 	}
 }
 
 // mayExchangeDetachMounts reports whether an exchange of name must be refused. The kernel gives the
 // name to its successor without a lookup, so no request tells the earlier walks from the later ones.
-func (fs *fileSystem) mayExchangeDetachMounts(name entryName) bool {
+func (t *dentryTracker) mayExchangeDetachMounts(name entryName) bool {
 	if kernel.GetFeatures().KeepsDentryAfterError { // Linux 7.3 also keeps the mounts in this race
 		return false
 	}
-	t := fs.nodes
-	t.mu.Lock()
-	directory := t.byName[name]
-	mayBeAttached := directory != nil && directory.isDirectory && (t.isAttachedLocked(directory) || t.attachments.dueScanCount.Load() > 0)
-	t.mu.Unlock()
+	t.nodes.Lock()
+	directory := t.nodes.findNameLocked(name)
+	mayBeAttached := directory != nil && directory.isDirectory && (t.isAttachedLocked(directory) || t.dueScanCount.Load() > 0)
+	t.nodes.Unlock()
 	if !mayBeAttached {
 		return false
 	}
-	attachedNodes := fs.scanAttachments()
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	attachedNodes := t.scanAttachments()
+	t.nodes.Lock()
+	defer t.nodes.Unlock()
 	for attached, isMountpoint := range attachedNodes {
 		if isMountpoint && directory.isAncestorLocked(attached) {
 			return true

@@ -31,21 +31,21 @@ type extension struct {
 // extendKernelSize raises i_size, and returns false if that is not known to have taken effect. It does not wait
 // for a READ of the last page, which may be waiting for a write, and that write for a refresh. It does
 // wait for writeback, so neither a writeback nor a truncation may call it.
-func (fs *fileSystem) extendKernelSize(file *node, size uint64) bool {
-	if !fs.nodes.hasPages(file) {
-		fs.notifySize(file, size)
+func (m *pageManager) extendKernelSize(file *node, size uint64) bool {
+	if !m.hasPages(file) {
+		m.notifySize(file, size)
 		return true
 	}
 	started := &extension{done: make(chan struct{})}
-	for !fs.nodes.beginExtension(file, started, size) {
-		fs.dropOutdatedTail(file)
+	for !m.beginExtension(file, started, size) {
+		m.dropOutdatedTail(file)
 	}
 	go func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		defer fs.nodes.endExtension(file, started)
+		defer m.endExtension(file, started)
 		started.thread.Store(caller.NewThread(uint32(unix.Gettid())))
-		fs.notifySize(file, size)
+		m.notifySize(file, size)
 	}()
 	if started.earlierCount >= maxUndelayedExtensionCount {
 		started.waitUntilDone(extensionTimeout)
@@ -54,10 +54,10 @@ func (fs *fileSystem) extendKernelSize(file *node, size uint64) bool {
 }
 
 // beginExtension returns false if a page must be dropped first.
-func (t *nodeTable) beginExtension(file *node, started *extension, size uint64) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	tail := &file.size.tail
+func (m *pageManager) beginExtension(file *node, started *extension, size uint64) bool {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	tail := &getSize(file).tail
 	if tail.announceSize(size); tail.isOutdated.Load() {
 		return false
 	}
@@ -65,10 +65,10 @@ func (t *nodeTable) beginExtension(file *node, started *extension, size uint64) 
 	return true
 }
 
-func (t *nodeTable) endExtension(file *node, ended *extension) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	tail := &file.size.tail
+func (m *pageManager) endExtension(file *node, ended *extension) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	tail := &getSize(file).tail
 	tail.extensions = slices.DeleteFunc(tail.extensions, func(other *extension) bool { return other == ended })
 	close(ended.done)
 }

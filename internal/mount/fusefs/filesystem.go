@@ -22,44 +22,38 @@ import (
 
 // volumeClient is the part of client.Client that a fileSystem uses.
 type volumeClient interface {
-	Call(request *protocol.Request) (*protocol.Reply, error)
-	ReadParts(request *protocol.Request, expectedSize uint64, head []byte) (*protocol.Reply, client.ReadTail, error)
-	WaitForLock(ctx context.Context, request *protocol.Request) error
-	Release(file protocol.FileID, kinds protocol.HoldSet)
-	NewWriter() *client.Writer
-	GetSession() uint64
-	WriteBack(request *protocol.Request, mayWriteBehind bool) error
-	WaitForWriteback(file protocol.FileID) error
-	RecordPageLoss(file protocol.FileID, cause unix.Errno)
-	FlushPages(file protocol.FileID) error
-	HasOverdueRecalls() bool
-	WaitForOverdueRecalls(file protocol.FileID) error
+	remoteClient
+	pageClient
 	deadline.Client
+	WaitForLock(ctx context.Context, request *protocol.Request) error
+	NewWriter() *client.Writer
+	WaitForWriteback(file protocol.FileID) error
+	FlushPages(file protocol.FileID) error
 }
 
 // fileSystem serves one volume. It implements fuse.RawFileSystem and
 // client.Kernel. Only a lock wait heeds its cancel channel. Of the other
 // calls, a fatal signal ends those whose request has a waiting thread.
-//
-// Lock order: thread.mu, lockTable.retryMu, then any one of the tables' mutexes,
-// which are never held during I/O.
 type fileSystem struct {
 	fuse.RawFileSystem // ENOSYS for the rest
 	client             volumeClient
 	device             *kernel.Device
 	logger             *slog.Logger
-	isForwarding       bool
-	root               subdirectory
 
-	nodes         *nodeTable
-	handles       handleTable
-	locks         lockTable
-	threads       threadTable
-	links         linkTable
-	calls         *deadline.Tracker
-	ownCallTokens chan struct{}       // see maxOwnCallCount
-	writeMemory   *semaphore.Weighted // bytes copied from callers for whole writes
-	readMemory    *semaphore.Weighted // bytes of splitReads above 2 MiB
+	nodes      *nodeTable
+	handles    handleTable
+	threads    threadTable[threadState]
+	server     *remoteVolume
+	ownCalls   *ownCallRunner
+	walker     *walker
+	pages      *pageManager
+	dentries   *dentryTracker
+	links      *linkTable
+	locks      *lockTable
+	transfers  *transferDispatcher
+	library    *libraryServer
+	calls      *deadline.Tracker
+	readMemory *semaphore.Weighted // bytes of splitReads above 2 MiB
 }
 
 // newFileSystem returns the file system for the volume at path within
@@ -70,21 +64,26 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	if err := caller.TrackSystemCalls(); err != nil {
 		logger.Warn("each path component costs a round trip", "error", err, "remedy", caller.TrackingRemedy)
 	}
+	device, nodes := new(kernel.Device), newNodeTable(filepath.Base(mountpoint), allocateNode)
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		client:        client,
+		device:        device,
 		logger:        logger,
-		device:        new(kernel.Device),
-		isForwarding:  !options.DisableForwarding,
-		root:          subdirectory{path: options.Subdirectory},
-		nodes:         newNodeTable(filepath.Base(mountpoint)),
-		handles:       handleTable{byID: map[uint64]*handle{}},
-		locks:         newLockTable(),
-		ownCallTokens: make(chan struct{}, maxOwnCallCount),
-		writeMemory:   semaphore.NewWeighted(protocol.MaxWriteSize),
+		nodes:         nodes,
+		handles:       handleTable{byID: map[uint64]*openHandle{}},
+		ownCalls:      newOwnCallRunner(device, logger),
+		calls:         deadline.NewTracker(client, device),
 		readMemory:    semaphore.NewWeighted(protocol.MaxWriteSize),
 	}
-	fs.calls = deadline.NewTracker(client, fs.device)
+	fs.server = newRemoteVolume(client, device, nodes, logger, options.Subdirectory, func() { fs.locks.flushUnlocks() }) // a failure is a further outage
+	fs.locks = newLockTable(fs.server)
+	fs.pages = newPageManager(client, nodes, fs.server, device, fs.ownCalls, logger)
+	fs.dentries = newDentryTracker(nodes, fs.server, device, fs.ownCalls, &fs.threads, logger)
+	fs.links = newLinkTable(nodes, fs.pages)
+	fs.walker = newWalker(nodes, fs.server, device, fs.ownCalls, fs.dentries.isCovered, !options.DisableForwarding)
+	fs.transfers = newTransferDispatcher(fs.pages, device, fs.ownCalls, logger, func(header *fuse.InHeader) *upcall { return fs.beginUpcall(header).upcall })
+	fs.library = newLibraryServer(nodes, fs.server, device, fs.walker, recallBarrier{fs})
 	return fs, fusedev.Options{
 		Source: options.getSource(path), Mountpoint: mountpoint, Flags: options.Flags | mountFlags, Protocol: kernel.ProtocolOptions, Logger: logger,
 		DisableIOUring: options.DisableIOUring,
@@ -94,7 +93,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 // mountFileSystem mounts the volume at path within options.Mountpoint.
 func mountFileSystem(client volumeClient, path string, options Options) (*fileSystem, error) {
 	fs, deviceOptions := newFileSystem(client, path, options)
-	err := fs.checkRoot()
+	err := fs.server.checkRoot()
 	if err != nil {
 		return nil, err
 	}
@@ -109,21 +108,29 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 		return nil, errors.Join(&os.PathError{Op: "statx", Path: deviceOptions.Mountpoint, Err: err}, fs.device.Unmount())
 	}
 	fs.device.SetNumber(unix.Mkdev(root.Dev_major, root.Dev_minor))
-	fs.setFaultWindow()
-	fs.cacheHiddenDirectory()
+	fs.pages.setFaultWindow()
+	fs.pages.cacheHiddenDirectory()
 	fs.startPeriodicTasks()
 	return fs, nil
 }
 
 func (fs *fileSystem) startPeriodicTasks() {
-	fs.scheduleInheritedProgramWatches()
+	for _, inherited := range fs.handles.listAll() { // in place of the timers of a predecessor
+		if inherited.holds&protocol.HoldExecute != 0 {
+			fs.dentries.scheduleProgramWatch(inherited.handle)
+		}
+	}
 	go fs.runPeriodically(fs.evictUnusedNodes)
-	go fs.runPeriodically(fs.restoreHiddenDirectory)
+	go fs.runPeriodically(func() {
+		if !fs.handles.isEmpty() {
+			fs.pages.restoreHiddenDirectory()
+		}
+	})
 	go fs.runPeriodically(fs.closeIdleThreads)
 	go fs.runPeriodically(fs.calls.UpdateOldestStart)
 	go fs.runPeriodically(fs.device.RenewPageTimer)
-	go fs.runPeriodically(func() { fs.links.extendLinks(isBlockedInLink) })
-	go fs.runPeriodically(func() { fs.retryUnlocks() })
+	go fs.runPeriodically(fs.links.extendBlockedLinks)
+	go fs.runPeriodically(func() { fs.locks.retryUnlocks() })
 }
 
 // runPeriodically calls task once a second until the volume is unmounted, and
@@ -140,39 +147,6 @@ func (fs *fileSystem) runPeriodically(task func()) {
 			return
 		}
 	}
-}
-
-// send makes one call. The reply is nil if the outcome is unknown.
-func (fs *fileSystem) send(request *protocol.Request) (*protocol.Reply, fuse.Status) {
-	return convertResult(fs.call(request))
-}
-
-func convertResult(reply *protocol.Reply, err error) (*protocol.Reply, fuse.Status) {
-	if err != nil {
-		return nil, fuse.ToStatus(err)
-	}
-	return reply, getStatus(reply)
-}
-
-func getStatus(reply *protocol.Reply) fuse.Status {
-	if reply.Errno == unix.ENOSYS { // the kernel would stop asking, and permit every access(2)
-		return fuse.ENOTSUP
-	}
-	return fuse.Status(reply.Errno)
-}
-
-// releaseHolds releases the holds of reply that nothing has taken over.
-func (fs *fileSystem) releaseHolds(reply *protocol.Reply) {
-	if kinds := takeHolds(reply, ^protocol.HoldPages); kinds != 0 {
-		fs.client.Release(reply.GrantedFile, kinds)
-	}
-}
-
-// takeHolds removes those of kinds that reply has, and returns them.
-func takeHolds(reply *protocol.Reply, kinds protocol.HoldSet) protocol.HoldSet {
-	kinds &= reply.Granted
-	reply.Granted &^= kinds
-	return kinds
 }
 
 func (fs *fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {

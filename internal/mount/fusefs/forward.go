@@ -15,6 +15,9 @@ import (
 // Whole-path forwarding: a system call's first LOOKUP sends the rest of its path
 // and, unless that is a mutation, its operation. The reply becomes a plan.
 
+// libraryPrefix starts the names of the extended attributes that are requests of libnelfs.so. No walk forwards them.
+const libraryPrefix = "system.nelfs.1."
+
 // walk is one call that forwards the start of a route.
 type walk struct {
 	route   route
@@ -29,10 +32,10 @@ type walk struct {
 }
 
 // sendLookup is send for the lookup of name, from a plan if possible.
-func (u *upcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
+func (u *walkUpcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
 	request := newRequest(protocol.OpLookup, name) // stays on the stack
 	reply := u.takeStep(request)
-	if reply == nil && u.fs.isForwarding && u.mayKeepAnswers() {
+	if reply == nil && u.walker.isForwarding && u.mayKeepAnswers() {
 		var status fuse.Status
 		if reply, status = u.makePlan(name); !status.Ok() {
 			return nil, status
@@ -46,24 +49,24 @@ func (u *upcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
 
 // makePlan forwards the caller's path from name on, and returns the reply for
 // name, or nil if the path does not help. A failure is one to reach the server.
-func (u *upcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
+func (u *walkUpcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 	p := &u.getState().plan
 	walks := u.chooseWalks(name)
-	*p = plan{owner: u.header.Owner, clock: u.fs.nodes.getClock()}
+	*p = plan{owner: u.header.Owner, clock: u.walker.nodes.getClock()}
 	if len(walks) == 0 {
 		return nil, fuse.OK
 	}
 	if status := u.sendWalks(walks); !status.Ok() {
 		return nil, status
 	}
-	walks[0].stepBuffer = u.thread.stepBuffer
+	walks[0].stepBuffer = u.state.stepBuffer
 	p.steps, p.rest = walks[0].makeSteps(u.node.reference.ID)
-	u.thread.stepBuffer = p.steps
+	u.state.stepBuffer = p.steps
 	if len(walks) > 1 {
 		u.addSecondWalk(walks[0], walks[1])
 	}
 	if len(p.steps) == 0 || p.steps[0].key.path != name {
-		u.fs.discardSteps(p)
+		u.walker.discardSteps(p)
 		return nil, fuse.OK
 	}
 	first := &p.steps[0]
@@ -72,9 +75,9 @@ func (u *upcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 }
 
 // chooseWalks locates a lookup of name in the caller's paths.
-func (u *upcall) chooseWalks(name string) []*walk {
+func (u *walkUpcall) chooseWalks(name string) []*walk {
 	paths, state := u.getPaths(), u.getState()
-	parentName := u.fs.nodes.getName(u.node)
+	parentName := u.walker.nodes.getName(u.node)
 	if index := state.plan.rest.find(parentName, name); index >= 0 {
 		return []*walk{u.newWalk(state.plan.rest.skip(index))}
 	}
@@ -95,12 +98,12 @@ func (u *upcall) chooseWalks(name string) []*walk {
 	return nil
 }
 
-func (u *upcall) hasCommonStart() bool {
+func (u *walkUpcall) hasCommonStart() bool {
 	isAbsolute := strings.HasPrefix(u.getPaths()[0], "/")
 	return isAbsolute == strings.HasPrefix(u.getPaths()[1], "/") && (isAbsolute || u.getSystemCall().HasOneDirectory())
 }
 
-func (u *upcall) newWalk(r route) *walk {
+func (u *walkUpcall) newWalk(r route) *walk {
 	w := &walk{route: r, count: r.cut()}
 	w.request = newRequest(protocol.OpLookup, strings.Join(r.names[:w.count], "/"))
 	follows := w.count < len(r.names) || r.ending == endsWithDot
@@ -119,7 +122,7 @@ func (u *upcall) newWalk(r route) *walk {
 
 // addFinalOp makes w's request the caller's operation, if that changes nothing.
 // It returns whether the system call is known to follow a final symlink.
-func (u *upcall) addFinalOp(w *walk) (follows bool) {
+func (u *walkUpcall) addFinalOp(w *walk) (follows bool) {
 	call := u.getSystemCall()
 	flags := call.GetFlags()
 	switch call.Kind {
@@ -167,7 +170,7 @@ func isForwardableOpen(flags uint32) bool {
 }
 
 // sendWalks makes the calls at the same time. It fails only if one has no reply.
-func (u *upcall) sendWalks(walks []*walk) fuse.Status {
+func (u *walkUpcall) sendWalks(walks []*walk) fuse.Status {
 	credentials, status := u.readCredentials()
 	if !status.Ok() {
 		return status
@@ -175,7 +178,7 @@ func (u *upcall) sendWalks(walks []*walk) fuse.Status {
 	send := func(w *walk) {
 		w.request.Target.Base, w.request.Caller = u.node.reference, credentials
 		w.request.SetWaitingThread(u.header.Pid)
-		w.reply, w.status = u.fs.send(w.request)
+		w.reply, w.status = u.walker.server.send(w.request)
 	}
 	var group sync.WaitGroup
 	for _, other := range walks[1:] {
@@ -187,7 +190,7 @@ func (u *upcall) sendWalks(walks []*walk) fuse.Status {
 		if w.reply == nil {
 			status = w.status
 		} else {
-			u.replies = append(u.replies, w.reply)
+			u.keepReply(w.reply)
 		}
 	}
 	return status
@@ -245,7 +248,7 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 
 // addSecondWalk merges the steps for the second path of a rename or link into
 // the plan, in the kernel's order.
-func (u *upcall) addSecondWalk(first, second *walk) {
+func (u *walkUpcall) addSecondWalk(first, second *walk) {
 	if !first.reachesEnd() || !second.reachesEnd() || first.reply.Errno != 0 || u.isRefusedByKernel(first.reply, second.reply) {
 		return
 	}
@@ -261,7 +264,7 @@ func (u *upcall) addSecondWalk(first, second *walk) {
 
 // isRefusedByKernel reports whether the kernel would fail a link or rename after these two
 // lookups. It must then look the target up again, since the server may have done so first.
-func (u *upcall) isRefusedByKernel(source, target *protocol.Reply) bool {
+func (u *walkUpcall) isRefusedByKernel(source, target *protocol.Reply) bool {
 	call, hasTarget := u.getSystemCall(), target.Errno == 0
 	switch {
 	case call.Kind != caller.KindRename, call.GetFlags()&unix.RENAME_NOREPLACE != 0:

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
@@ -80,7 +81,7 @@ func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), e
 	return state, func() {
 		for _, volume := range n.volumes {
 			volume.Client.Resume()
-			volume.fs.locks.retryMu.Unlock()
+			volume.fs.locks.resume()
 			volume.fs.device.Resume()
 		}
 		n.allowChannels(true)
@@ -89,11 +90,11 @@ func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), e
 
 func (v *mountedVolume) suspend() VolumeState {
 	fs := v.fs
-	fs.locks.retryMu.Lock() // retryUnlocks makes the only mutations that belong to no handler
+	fs.locks.suspend()
 	v.Client.Suspend()
 	tables, writers := fs.exportTables()
 	return VolumeState{
-		Path: v.Path, IsRemoved: v.IsRemoved, DeviceNumber: fs.device.GetNumber(), Root: fs.root.reference.Load(),
+		Path: v.Path, IsRemoved: v.IsRemoved, DeviceNumber: fs.device.GetNumber(), Root: fs.server.getRoot(),
 		Device: fs.device.Export(), Client: v.Client.Export(writers), Tables: tables,
 	}
 }
@@ -147,14 +148,16 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	session, writers := client.Import(clientOptions, &state.Client)
 	fs, deviceOptions := newFileSystem(session, state.Path, n.options)
 	fs.device.SetNumber(state.DeviceNumber)
-	fs.root.reference.Store(state.Root)
+	fs.server.setRoot(state.Root)
 	cachedFiles := fs.importTables(&state.Tables, writers)
-	fs.adoptDentries()
+	if len(state.Tables.Nodes) > 1 { // the root cannot be renamed
+		fs.dentries.adoptDentries()
+	}
 	var startDevice func()
 	if fs.device.Connection, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {
 		return nil, err
 	}
-	for _, paged := range fs.nodes.listNodes(func(imported *node) bool { return imported.pages != nil }) { // for this process's watchdog
+	for _, paged := range fs.nodes.listNodes(hasPagesLocked) { // for this process's watchdog
 		if err := fs.device.AddPagedNode(paged.id); err != nil {
 			return nil, err
 		}
@@ -169,14 +172,23 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	}, nil
 }
 
-// adoptDentries rebuilds what the predecessor knew of the imported nodes' dentries. It precedes
-// the first upcall, since a lookup protects a mount on a file only if a scan has found it.
-func (fs *fileSystem) adoptDentries() {
-	for _, imported := range fs.nodes.byID {
-		imported.isUsed.Store(true)
+// allowChannels sets whether library channels may open, and make further requests.
+func (n *Namespace) allowChannels(isAllowed bool) {
+	for _, volume := range n.volumes {
+		volume.fs.library.allowChannels(isAllowed)
 	}
-	if len(fs.nodes.byID) > 1 { // the root cannot be renamed
-		fs.scanAttachments()
-		fs.nodes.attachments.dueScanCount.Store(scansAfterHint) // for a mount in progress, and for the watches
+}
+
+// suspendChannels waits for all channels to close. None opens until allowChannels.
+func (n *Namespace) suspendChannels(ctx context.Context) error {
+	n.allowChannels(false)
+	for _, volume := range n.volumes {
+		for volume.fs.library.hasChannels() {
+			if ctx.Err() != nil {
+				return fmt.Errorf("wait for the calls of libnelfs.so on %s: %w", volume.Path, context.Cause(ctx))
+			}
+			time.Sleep(time.Millisecond)
+		}
 	}
+	return nil
 }

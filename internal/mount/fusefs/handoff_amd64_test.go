@@ -24,7 +24,7 @@ type SimulatedWrite struct {
 }
 
 func makeFragment(index, step int) []byte {
-	return bytes.Repeat([]byte{byte(index * step)}, handoffFragmentSize)
+	return bytes.Repeat([]byte{byte(index * step)}, fragmentSize)
 }
 
 // SimulateWriteAcrossHandoffs runs the handler of each request of write, with a handoff between any two.
@@ -34,10 +34,10 @@ func (o *Observer) SimulateWriteAcrossHandoffs(write SimulatedWrite, totalCount 
 	handleID := fs.handles.lastID
 	fs.handles.mu.Unlock()
 	for index := range handoffFragmentCount {
-		target, data := fs.handles.get(handleID), makeFragment(index, write.Step)
+		target, data := fs.handles.getOpen(handleID), makeFragment(index, write.Step)
 		in := &fuse.WriteIn{
 			InHeader: fuse.InHeader{NodeId: target.node.id, Caller: fuse.Caller{Pid: write.ThreadID}},
-			Fh:       handleID, Offset: uint64(index * handoffFragmentSize), Flags: write.OpenFlags,
+			Fh:       handleID, Offset: uint64(index * fragmentSize), Flags: write.OpenFlags,
 		}
 		count, status := fs.Write(nil, in, data)
 		if !status.Ok() {
@@ -53,13 +53,11 @@ func (o *Observer) SimulateWriteAcrossHandoffs(write SimulatedWrite, totalCount 
 }
 
 // exportWriteState returns the part of the tables that a write needs. Unlike exportTables, it may run beside handlers.
-func exportWriteState(fs *fileSystem, target *handle, threadID uint32) *TableState {
-	thread := fs.threads.acquire(threadID)
-	defer fs.threads.release(thread)
-	state := &TableState{Handles: []HandleState{target.export()}, Threads: []ThreadState{thread.state.export(threadID)}}
-	fs.nodes.mu.Lock()
-	defer fs.nodes.mu.Unlock()
-	state.Nodes = []NodeState{fs.nodes.exportNodeLocked(target.node)}
+func exportWriteState(fs *fileSystem, target *openHandle, threadID uint32) *TableState {
+	thread, threadState := fs.threads.acquire(threadID)
+	defer thread.release()
+	state := &TableState{Handles: []HandleState{target.export()}, Threads: []ThreadState{exportThread(threadID, thread, threadState)}}
+	state.Nodes, state.Clock, state.LastNodeID = fs.nodes.export(exportFileLocked)
 	return state
 }
 

@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"os/exec"
-	"runtime"
 	"testing"
 	"time"
 
@@ -19,42 +18,9 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
-	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/sys/uring"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
-
-const (
-	handoffFragmentSize = 1 << 20
-	handoffHandleID     = 1
-	ringReadOpcode      = 22
-	ringWriteOpcode     = 23
-)
-
-// importIntoNewTables returns an unmounted file system with state, which has one handle.
-func importIntoNewTables(state TableState) *fileSystem {
-	fs := &fileSystem{device: new(kernel.Device), nodes: newNodeTable("root"), handles: handleTable{byID: map[uint64]*handle{}}, locks: newLockTable()}
-	fs.importTables(&state, []*client.Writer{nil})
-	return fs
-}
-
-// makeFragmentTransfer returns the full request with that index, as if this thread were an io_uring worker. The caller closes its thread.
-func makeFragmentTransfer(fs *fileSystem, operation caller.Operation, index uint64) transfer {
-	id := uint32(unix.Gettid())
-	u := &upcall{fs: fs, header: &fuse.InHeader{Caller: fuse.Caller{Pid: id}}, thread: &thread{Thread: caller.NewThread(id)}, hasState: true}
-	return transfer{
-		upcall: u, handle: fs.handles.get(handoffHandleID), operation: operation,
-		offset: index * handoffFragmentSize, size: handoffFragmentSize, origin: caller.RingWorker,
-	}
-}
-
-// admitFragment decides on a worker's READ.
-func admitFragment(fs *fileSystem, index uint64) fuse.Status {
-	t := makeFragmentTransfer(fs, caller.Read, index)
-	defer t.thread.Close()
-	_, status := t.admitRead(retryKey{thread: t.header.Pid, size: handoffFragmentSize, offset: t.offset})
-	return status
-}
 
 // SimulateFailureAcrossHandoff defers a failure in a shell's read, and exports that thread. It returns
 // the failure that a successor has for that call, and the one for the identical call that follows.
@@ -83,8 +49,9 @@ func (o *Observer) SimulateFailureAcrossHandoff(failure fuse.Status, results *[2
 	startNextRead()
 	u := o.fs.beginUpcall(header)
 	u.getSystemCall()
-	u.getState().deferredFailures = []deferredFailure{{Status: failure}}
-	exported := u.getState().export(header.Pid)
+	u.syncState()
+	u.threadState.walk.restore(walkSnapshot{DeferredFailures: []deferredFailure{{Status: failure}}}, nodeFinder{})
+	exported := exportThread(header.Pid, u.thread, u.threadState)
 	u.end()
 	for index := range results {
 		successor, _ := newFileSystem(o, "/", Options{Logger: slog.Default()})
@@ -102,15 +69,6 @@ func TestDeferredFailureEndsWithItsCallAcrossHandoff(t *testing.T) {
 	var results [2]fuse.Status
 	require.NoError(t, m.observer.Call("Observer.SimulateFailureAcrossHandoff", fuse.ENOENT, &results))
 	require.Equal(t, [2]fuse.Status{fuse.ENOENT, fuse.OK}, results)
-}
-
-// makeSplitBuffer returns the data of three full requests and a partial one. Each byte is step times the index of its request.
-func makeSplitBuffer(t *testing.T, step int) []byte {
-	buffer := mapBuffer(t, make([]byte, 3*handoffFragmentSize+100))
-	for offset := 0; offset < len(buffer); offset += handoffFragmentSize {
-		copy(buffer[offset:], bytes.Repeat([]byte{byte(offset / handoffFragmentSize * step)}, handoffFragmentSize))
-	}
-	return buffer
 }
 
 func TestSplitRingAppendKeepsOtherData(t *testing.T) {
@@ -133,38 +91,6 @@ func TestSplitRingAppendKeepsOtherData(t *testing.T) {
 	}
 }
 
-// queueSplitEntry puts a transfer of a registered file at offset zero in the queue of a new ring, and returns its buffer.
-func queueSplitEntry(t *testing.T, opcode, entryFlags uint8) []byte {
-	const fixedFileFlag = 1
-	runtime.LockOSThread() // makeFragmentTransfer uses the thread's ID
-	t.Cleanup(runtime.UnlockOSThread)
-	buffer := makeSplitBuffer(t, 1)
-	t.Cleanup(newTestRing(t, uring.Entry{Opcode: opcode, Flags: entryFlags | fixedFileFlag, Address: getBufferAddress(buffer), Length: uint32(len(buffer))}).close)
-	return buffer
-}
-
-func simulateHandoff(fs *fileSystem) *fileSystem {
-	state, _ := fs.exportTables()
-	return importIntoNewTables(state)
-}
-
-func TestRingReadRetryAcrossHandoff(t *testing.T) {
-	const asyncFlag = 16
-	queueSplitEntry(t, ringReadOpcode, asyncFlag)
-	fs := importIntoNewTables(TableState{Handles: []HandleState{{ID: handoffHandleID, Node: fusedev.RootID}}})
-	require.Equal(t, fuse.EAGAIN, admitFragment(fs, 0), "the nonblocking attempt")
-	require.Equal(t, fuse.OK, admitFragment(simulateHandoff(fs), 0), "the blocking attempt")
-}
-
-func TestSplitRingReadAcrossHandoff(t *testing.T) {
-	queueSplitEntry(t, ringReadOpcode, 0)
-	fs := importOpenFile()
-	require.Equal(t, fuse.OK, admitFragment(fs, 0), "the first part")
-	successor := simulateHandoff(fs)
-	require.Equal(t, fuse.OK, admitFragment(successor, 1), "the second part")
-	require.Equal(t, fuse.EAGAIN, admitFragment(successor, 9), "no read continues at this offset")
-}
-
 func TestAdoptRefusesStateOfUnsupportedVersion(t *testing.T) {
 	for expected, volume := range map[string]VolumeState{
 		"upgrade to 06d6d31 first": {},
@@ -177,38 +103,5 @@ func TestAdoptRefusesStateOfUnsupportedVersion(t *testing.T) {
 	} {
 		_, _, err := Adopt(Options{}, &State{Volumes: []VolumeState{volume}}, -1, nil)
 		require.ErrorContains(t, err, expected)
-	}
-}
-
-// admitWriteFragment decides on a worker's WRITE of the request with that index in buffer.
-func admitWriteFragment(fs *fileSystem, buffer []byte, index uint64) (transfer, fuse.Status) {
-	t := makeFragmentTransfer(fs, caller.Write, index)
-	defer t.thread.Close()
-	_, status := t.admitWrite(unix.O_WRONLY|unix.O_DIRECT, buffer[t.offset:][:t.size])
-	return t, status
-}
-
-// importOpenFile returns tables with one handle, on a file for which any offset may be that of an append.
-func importOpenFile() *fileSystem {
-	return importIntoNewTables(TableState{
-		Nodes:   []NodeState{{ID: fusedev.RootID}},
-		Handles: []HandleState{{ID: handoffHandleID, Node: fusedev.RootID}},
-	})
-}
-
-func TestSplitRingWriteAcrossHandoff(t *testing.T) {
-	buffer, fs := queueSplitEntry(t, ringWriteOpcode, 0), importOpenFile()
-	for index := range uint64(3) {
-		admitted, status := admitWriteFragment(fs, buffer, index)
-		require.Equal(t, fuse.OK, status, "index %d", index)
-		require.False(t, admitted.mustBeAtEnd, "index %d", index)
-		if index == 2 {
-			admitted.recordFailedWrite(unix.O_DIRECT, true)
-		}
-		fs = simulateHandoff(fs)
-	}
-	if kernel.LosesOffset(unix.O_DIRECT) {
-		_, status := admitWriteFragment(fs, buffer, 0)
-		require.Equal(t, fuse.EIO, status, "the repetition at the first offset")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -31,32 +32,15 @@ func TestSizeIsLoweredWhileRootIsLocked(t *testing.T) {
 	require.True(t, isLowered)
 }
 
-// GetHiddenDirectoryID returns the node of the kernel's latest lookup of that directory, or 0 if there was none.
-func (o *Observer) GetHiddenDirectoryID(_ int, id *uint64) error {
-	o.fs.nodes.mu.Lock()
-	defer o.fs.nodes.mu.Unlock()
-	if directory := o.fs.nodes.refreshes.hiddenDirectory; directory != nil {
-		*id = directory.id
-	}
-	return nil
-}
-
-// The repeated attempts of TestSizeIsLoweredWhileRootIsLocked would hide that this lookup is missing.
-func TestHiddenDirectoryIsLookedUpAtStart(t *testing.T) {
-	m, id := startObservedMount(t, "plain"), uint64(0)
-	require.NoError(t, m.observer.Call("Observer.GetHiddenDirectoryID", 0, &id))
-	require.NotZero(t, id)
-}
-
 // ConfirmForgottenSize counts the attempts to confirm the size of the only open file, through a node that the kernel lacks.
 func (o *Observer) ConfirmForgottenSize(_ int, attemptCount *int) error {
-	forgotten := &node{id: 1 << 40, reference: o.findOpenFile().reference}
-	forgotten.size.markUnknown()
+	forgotten := allocateNode()
+	forgotten.id, forgotten.reference = 1<<40, o.findOpenFile().reference
+	o.fs.pages.recordResize(forgotten, 0)
 	*attemptCount = 1
-	o.fs.confirmSizeUntil(forgotten, protocol.Credentials{}, sizeObservation{}, true, func() bool {
+	if o.fs.pages.ConfirmSizeOnce(forgotten, protocol.Credentials{}) == fuse.EAGAIN {
 		*attemptCount++
-		return true
-	})
+	}
 	return nil
 }
 
@@ -65,4 +49,17 @@ func TestRefreshOfForgottenFileIsNotRepeated(t *testing.T) {
 	openFile(t, m.path+"/file", unix.O_RDWR|unix.O_CREAT)
 	require.NoError(t, m.observer.Call("Observer.ConfirmForgottenSize", 0, &attemptCount))
 	require.Equal(t, 1, attemptCount)
+}
+
+// HasHiddenDirectory reports whether the kernel has ever looked that directory up.
+func (o *Observer) HasHiddenDirectory(_ int, isLookedUp *bool) error {
+	*isLookedUp = o.fs.nodes.HasRegisteredHiddenDirectory()
+	return nil
+}
+
+// The repeated attempts of TestSizeIsLoweredWhileRootIsLocked would hide that this lookup is missing.
+func TestHiddenDirectoryIsLookedUpAtStart(t *testing.T) {
+	m, isLookedUp := startObservedMount(t, "plain"), false
+	require.NoError(t, m.observer.Call("Observer.HasHiddenDirectory", 0, &isLookedUp))
+	require.True(t, isLookedUp)
 }

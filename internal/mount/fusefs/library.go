@@ -2,15 +2,15 @@ package fusefs
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
-	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -21,14 +21,9 @@ import (
 // defines the messages. librarychannel.go receives the same ones without an upcall.
 
 const (
-	libraryPrefix = "system.nelfs.1."
 	// libraryVersion follows libraryPrefix. A mount refuses any other version without asking the server.
 	libraryVersion = "v3."
 	libraryMagic   = 0x6e656c31
-	// statusDeclined tells the library to make the ordinary system call.
-	statusDeclined = fuse.Status(-2)
-	// maxSymlinkCount leaves long chains, and so ELOOP, to the kernel.
-	maxSymlinkCount = 8
 )
 
 type libraryOp uint32
@@ -51,6 +46,11 @@ const (
 	libraryEnterParent
 	libraryStatFile
 )
+
+var predictedMutations = map[libraryOp]mutation{
+	libraryCreate: mutationCreate, libraryMkdir: mutationMkdir, libraryUnlink: mutationUnlink,
+	libraryRenameSource: mutationRenameSource, libraryRenameTarget: mutationRenameTarget,
+}
 
 type libraryRequest struct {
 	op          libraryOp
@@ -102,22 +102,58 @@ func getBytes[T any](value *T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }
 
-// answerLibrary fills output. It refuses a caller for whom the kernel might
+// libraryHost is what a channel needs of the FUSE handlers, since its requests do not pass through them.
+type libraryHost interface {
+	// BeginChannelUpcall locks the thread of header, and returns an upcall without a node or a system call.
+	BeginChannelUpcall(header *fuse.InHeader) *walkUpcall
+	// WaitForRecalls returns status once the kernel has handled the overdue recalls, or else ETIMEDOUT.
+	WaitForRecalls(header *fuse.InHeader, status fuse.Status) fuse.Status
+	HasOverdueRecalls() bool
+}
+
+// libraryServer answers the library for one volume.
+type libraryServer struct {
+	nodes  *nodeTable
+	server *remoteVolume
+	device *kernel.Device
+	walker *walker
+	host   libraryHost
+
+	count       atomic.Int32 // of open channels
+	isSuspended atomic.Bool  // see allowChannels
+	parents     parentTable
+}
+
+// newLibraryServer returns a server without channels.
+func newLibraryServer(nodes *nodeTable, server *remoteVolume, device *kernel.Device, walker *walker, host libraryHost) *libraryServer {
+	return &libraryServer{nodes: nodes, server: server, device: device, walker: walker, host: host}
+}
+
+// libraryUpcall is one request of the library.
+type libraryUpcall struct {
+	*walkUpcall
+	library *libraryServer
+	channel *libraryChannel // nil if the request came from the kernel
+}
+
+// answerLibrary fills output with the reply to a GETXATTR of libraryPrefix and text. It refuses
+// a caller for whom the kernel might
 // resolve a path differently from the server, or deny what the server allows.
-func (u *upcall) answerLibrary(text string, output []byte) (uint32, fuse.Status) {
+func (s *libraryServer) answerLibrary(walk *walkUpcall, text string, output []byte) (uint32, fuse.Status) {
+	u := &libraryUpcall{walkUpcall: walk, library: s}
 	request, ok := parseLibraryRequest(text)
 	// overlayfs passes a getxattr on its own directory down, with its mounter's IDs.
 	hasOwnIDs, hasRealIDs := u.thread.CompareIDs(u.header.Uid, u.header.Gid)
-	if !ok || !u.node.isDirectory || !hasOwnIDs || request.deviceMinor != unix.Minor(u.fs.device.GetNumber()) {
+	if !ok || !u.node.isDirectory || !hasOwnIDs || request.deviceMinor != unix.Minor(u.library.device.GetNumber()) {
 		return 0, fuse.ENOTSUP
 	}
-	u.fs.resetState(&u.thread.state)
+	u.resetState()
 	request.hasRealIDs = hasRealIDs
 	reply := libraryReply{status: statusDeclined}
 	switch {
 	case request.op == libraryOpenChannel:
 		reply.status = u.openChannel(&request)
-	case u.thread.SharesNamespaces() && mounttable.IsPlain(u.fs.device.GetNumber()) && mounttable.HasMount(int(request.mountID)):
+	case u.thread.SharesNamespaces() && mounttable.IsPlain(u.library.device.GetNumber()) && mounttable.HasMount(int(request.mountID)):
 		reply = u.executeLibraryRequest(&request)
 	case u.systemCallID == 0: // A channel, which knows the base's mount, cannot serve this caller either.
 		return 0, fuse.ENOTSUP
@@ -128,9 +164,9 @@ func (u *upcall) answerLibrary(text string, output []byte) (uint32, fuse.Status)
 	return 0, fuse.ENOTSUP
 }
 
-func (u *upcall) executeLibraryRequest(request *libraryRequest) (reply libraryReply) {
+func (u *libraryUpcall) executeLibraryRequest(request *libraryRequest) (reply libraryReply) {
 	if request.op != libraryRenameTarget {
-		u.fs.discardAnnouncement(u.thread)
+		u.cancelAnnouncement()
 	}
 	switch request.op {
 	case libraryAccess, libraryReadLink, libraryRealPath, libraryStat:
@@ -138,13 +174,13 @@ func (u *upcall) executeLibraryRequest(request *libraryRequest) (reply libraryRe
 	case libraryOpen:
 		reply = u.prepareOpen(request)
 	default:
-		reply.ticket, reply.status = u.predictMutation(request)
+		reply.ticket, reply.status = u.predictMutation(predictedMutations[request.op], request.route)
 	}
 	return reply
 }
 
 // inspectPath executes a call that returns no descriptor.
-func (u *upcall) inspectPath(request *libraryRequest) ([]byte, fuse.Status) {
+func (u *libraryUpcall) inspectPath(request *libraryRequest) ([]byte, fuse.Status) {
 	final := newRequest(protocol.OpLookup, "")
 	switch request.op { //nolint:exhaustive // The others are plain lookups.
 	case libraryAccess:
@@ -178,7 +214,7 @@ func (u *upcall) inspectPath(request *libraryRequest) ([]byte, fuse.Status) {
 }
 
 // isConfinedRoot reports whether the caller has uid 0, and may lack an effective capability on files.
-func (u *upcall) isConfinedRoot() bool {
+func (u *libraryUpcall) isConfinedRoot() bool {
 	if u.header.Uid != 0 {
 		return false
 	}
@@ -187,7 +223,7 @@ func (u *upcall) isConfinedRoot() bool {
 }
 
 // prepareOpen reports a failed walk, or makes a plan for the openat that follows.
-func (u *upcall) prepareOpen(request *libraryRequest) (reply libraryReply) {
+func (u *libraryUpcall) prepareOpen(request *libraryRequest) (reply libraryReply) {
 	result := resolution{route: request.route, final: newRequest(protocol.OpLookup, ""), keepsSteps: true}
 	if isForwardableOpen(request.flags) {
 		result.final = newOpenRequest("", request.flags&^executeFlag)
@@ -195,116 +231,17 @@ func (u *upcall) prepareOpen(request *libraryRequest) (reply libraryReply) {
 	if request.flags&unix.O_NOFOLLOW == 0 {
 		result.final.Flags |= protocol.FlagFollow
 	}
-	p := plan{owner: u.header.Owner, clock: u.fs.nodes.getClock()}
 	status := u.resolvePath(&result)
-	p.steps = result.steps
 	if !status.Ok() && status != statusDeclined {
-		u.fs.discardSteps(&p)
+		u.library.walker.discardSteps(&result.plan)
 		return libraryReply{status: status}
 	}
 	if status.Ok() && u.channel != nil {
 		if result.reply.Handle != nil {
 			u.channel.opened.add(result.reply.GetLastEntry().Node.ID)
 		}
-		reply.data = u.channel.splitPlan(u.node, request.mountID, &result, &p)
+		reply.data = u.channel.splitPlan(u.node, request.mountID, &result)
 	}
-	reply.ticket = u.announceOpen(p)
+	reply.ticket = u.announceOpen(result.plan)
 	return reply
-}
-
-// announceOpen returns the ticket of the openat that takes over p.
-func (u *upcall) announceOpen(p plan) uint64 {
-	u.thread.announced = announcement{number: unix.SYS_OPENAT, ticket: makeTicket(), plan: p}
-	return u.thread.announced.ticket
-}
-
-func makeTicket() uint64 { return rand.Uint64() | 1 }
-
-// resolution is a walk of a whole path that does the kernel's part too.
-type resolution struct {
-	route      route
-	final      *protocol.Request // for the last component
-	keepsSteps bool
-
-	names []string        // the canonical path so far, including a name that was not found
-	nodes []protocol.Node // of names
-	steps []step
-	reply *protocol.Reply // the last one, or nil if it did not arrive
-
-	endsWithSymlink bool
-}
-
-// resolvePath makes one call, and another after each symlink and "..". It
-// returns the walk's status, not the final operation's, and declines whatever
-// leaves the upcall's node or is rare.
-func (u *upcall) resolvePath(r *resolution) fuse.Status {
-	r.reply = &protocol.Reply{}
-	credentials, status := u.readCredentials()
-	for symlinkCount := 0; status.Ok(); {
-		if len(r.route.names) > 0 && r.route.names[0] == ".." && u.thread.MayHaveRootOn(u.fs.device.GetNumber()) {
-			return statusDeclined // ".." stays at the caller's root
-		}
-		for len(r.route.names) > 0 && r.route.names[0] == ".." && len(r.names) > 0 {
-			r.route, r.names, r.nodes = r.route.skip(1), r.names[:len(r.names)-1], r.nodes[:len(r.nodes)-1]
-		}
-		if len(r.route.names) == 0 || r.route.names[0] == ".." || r.route.ending == endsWithDot {
-			return statusDeclined
-		}
-		w := r.newWalk()
-		w.request.Caller, w.request.Target.Base = credentials, u.node.reference
-		if len(r.nodes) > 0 {
-			w.request.Target.Base = r.nodes[len(r.nodes)-1]
-		}
-		if r.reply, status = u.fs.send(w.request); r.reply == nil {
-			break
-		}
-		u.replies, w.reply = append(u.replies, r.reply), r.reply
-		if r.keepsSteps {
-			steps, _ := w.makeSteps(w.request.Target.Base.ID)
-			r.steps = append(r.steps, steps...)
-		}
-		foundCount := len(r.reply.Entries)
-		isSymlink := r.reply.Status == protocol.StatusSymlink
-		if isSymlink {
-			foundCount--
-		}
-		r.names = append(r.names, r.route.names[:foundCount]...)
-		for index := range foundCount {
-			r.nodes = append(r.nodes, r.reply.Entries[index].Node)
-		}
-		switch r.route = r.route.skip(foundCount); {
-		case isSymlink:
-			if symlinkCount++; symlinkCount > maxSymlinkCount || strings.HasPrefix(string(r.reply.Data), "/") || !u.mayFollow(w.request.Target.Base, r.reply) {
-				return statusDeclined
-			}
-			r.endsWithSymlink = r.endsWithSymlink || len(r.route.names) == 1
-			r.route, status = r.route.follow(string(r.reply.Data)), fuse.OK
-		case foundCount < w.count:
-			r.names = append(r.names, r.route.names[0])
-			if status != fuse.ENOENT && status != fuse.EACCES && status != fuse.ENOTDIR {
-				return statusDeclined
-			}
-		case (len(r.route.names) > 0 || r.route.ending == endsWithSlash) && !r.reply.GetLastEntry().Attributes.IsDirectory():
-			return statusDeclined
-		case len(r.route.names) == 0:
-			return fuse.OK
-		}
-	}
-	return status
-}
-
-// newWalk returns the call for the components up to the next "..".
-func (r *resolution) newWalk() *walk {
-	request := *r.final
-	w := &walk{route: r.route, count: slices.Index(r.route.names, ".."), request: &request}
-	if w.count >= 0 {
-		request = protocol.Request{Op: protocol.OpAccess, Mode: unix.X_OK, Flags: protocol.FlagFollow}
-	} else if w.count = len(r.route.names); request.Op == protocol.OpOpen {
-		w.finalOp = protocol.OpOpen
-	}
-	if r.route.ending == endsWithSlash {
-		request.Flags |= protocol.FlagFollow
-	}
-	request.Target.Path = strings.Join(r.route.names[:w.count], "/")
-	return w
 }

@@ -1,11 +1,7 @@
 package fusefs
 
 import (
-	"context"
-	"fmt"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -22,7 +18,7 @@ import (
 // which it could have kept.
 //
 // Another thread of the program can write a request while this one is in a system call.
-// So a request may change thread.announced, but never thread.state.
+// So a request may change the thread's announcement, but never the state of its system call.
 
 const (
 	// Each channel has a thread.
@@ -39,27 +35,30 @@ var channelCounts = struct {
 	byUID map[uint32]int
 }{byUID: map[uint32]int{}}
 
-// channelTable has what the channels of one volume share.
-type channelTable struct {
-	count       atomic.Int32
-	isSuspended atomic.Bool
-	parents     parentTable
-}
-
-// addChannel counts a channel of uid, unless it would exceed a limit.
-func (t *channelTable) addChannel(uid uint32) bool {
+// allowChannels sets whether channels may open, and make further requests.
+func (s *libraryServer) allowChannels(isAllowed bool) {
 	channelCounts.mu.Lock()
 	defer channelCounts.mu.Unlock()
-	if t.isSuspended.Load() || channelCounts.total >= maxChannelCount || channelCounts.byUID[uid] >= maxUserChannelCount {
+	s.isSuspended.Store(!isAllowed)
+}
+
+// hasChannels reports whether a channel is open.
+func (s *libraryServer) hasChannels() bool { return s.count.Load() > 0 }
+
+// addChannel counts a channel of uid, unless it would exceed a limit.
+func (s *libraryServer) addChannel(uid uint32) bool {
+	channelCounts.mu.Lock()
+	defer channelCounts.mu.Unlock()
+	if s.isSuspended.Load() || channelCounts.total >= maxChannelCount || channelCounts.byUID[uid] >= maxUserChannelCount {
 		return false
 	}
-	t.count.Add(1)
+	s.count.Add(1)
 	channelCounts.total++
 	channelCounts.byUID[uid]++
 	return true
 }
 
-func (t *channelTable) removeChannel(uid uint32) {
+func (s *libraryServer) removeChannel(uid uint32) {
 	channelCounts.mu.Lock()
 	channelCounts.total--
 	channelCounts.byUID[uid]--
@@ -67,30 +66,7 @@ func (t *channelTable) removeChannel(uid uint32) {
 		delete(channelCounts.byUID, uid)
 	}
 	channelCounts.mu.Unlock()
-	t.count.Add(-1)
-}
-
-// allowChannels sets whether channels may open, and make further requests.
-func (n *Namespace) allowChannels(isAllowed bool) {
-	channelCounts.mu.Lock()
-	defer channelCounts.mu.Unlock()
-	for _, volume := range n.volumes {
-		volume.fs.threads.channels.isSuspended.Store(!isAllowed)
-	}
-}
-
-// suspendChannels waits for all channels to close. None opens until allowChannels.
-func (n *Namespace) suspendChannels(ctx context.Context) error {
-	n.allowChannels(false)
-	for _, volume := range n.volumes {
-		for volume.fs.threads.channels.count.Load() > 0 {
-			if ctx.Err() != nil {
-				return fmt.Errorf("wait for the calls of libnelfs.so on %s: %w", volume.Path, context.Cause(ctx))
-			}
-			time.Sleep(time.Millisecond)
-		}
-	}
-	return nil
+	s.count.Add(-1)
 }
 
 // mountedNode is a directory as one mount of the volume shows it.
@@ -102,8 +78,8 @@ type mountedNode struct {
 // libraryChannel implements channel.Handler.
 type libraryChannel struct {
 	*channel.Channel
-	fs     *fileSystem
-	header fuse.InHeader // of the upcall that opened it
+	library *libraryServer
+	header  fuse.InHeader // of the upcall that opened it
 
 	generation     caller.CredentialGeneration // for which the next four lines hold
 	credentials    protocol.Credentials
@@ -119,13 +95,13 @@ type libraryChannel struct {
 }
 
 // openChannel serves the memfd of the caller that request names.
-func (u *upcall) openChannel(request *libraryRequest) fuse.Status {
-	c := &libraryChannel{fs: u.fs, header: *u.header, generation: u.thread.GetCredentialGeneration(), hasRealIDs: request.hasRealIDs, bases: map[mountedNode]*node{}}
-	if request.flags != channel.Version || c.generation == 0 || !u.fs.threads.channels.addChannel(u.header.Uid) {
+func (u *libraryUpcall) openChannel(request *libraryRequest) fuse.Status {
+	c := &libraryChannel{library: u.library, header: *u.header, generation: u.thread.GetCredentialGeneration(), hasRealIDs: request.hasRealIDs, bases: map[mountedNode]*node{}}
+	if request.flags != channel.Version || c.generation == 0 || !u.library.addChannel(u.header.Uid) {
 		return statusDeclined
 	}
 	if !c.inspectCaller(u) {
-		u.fs.threads.channels.removeChannel(u.header.Uid)
+		u.library.removeChannel(u.header.Uid)
 		return statusDeclined
 	}
 	var err error
@@ -138,7 +114,7 @@ func (u *upcall) openChannel(request *libraryRequest) fuse.Status {
 }
 
 // inspectCaller reads what holds for c.generation, and reports whether it could.
-func (c *libraryChannel) inspectCaller(u *upcall) bool {
+func (c *libraryChannel) inspectCaller(u *libraryUpcall) bool {
 	var status fuse.Status
 	c.credentials, status = u.readCredentials()
 	if !status.Ok() {
@@ -160,37 +136,38 @@ func (c *libraryChannel) inspectCaller(u *upcall) bool {
 }
 
 func (c *libraryChannel) Close() {
-	c.fs.discardSteps(&c.split.plan)
+	c.library.walker.discardSteps(&c.split.plan)
 	for _, mountID := range c.splitMountIDs {
-		c.fs.threads.channels.parents.removeUser(mountID)
+		c.library.parents.removeUser(mountID)
 	}
 	c.mounts.Close()
-	c.fs.threads.channels.removeChannel(c.header.Uid)
+	c.library.removeChannel(c.header.Uid)
 }
 
 func (c *libraryChannel) HandleRequest(request channel.Request, path string, output []byte) int {
 	select {
-	case <-c.fs.device.Done():
+	case <-c.library.device.Done():
 		return 0
 	default:
 	}
-	if libraryOp(request.Op) == libraryCloseChannel || c.fs.threads.channels.isSuspended.Load() {
+	if libraryOp(request.Op) == libraryCloseChannel || c.library.isSuspended.Load() {
 		return 0
 	}
 	header := c.header
 	header.NodeId = fuse.FUSE_ROOT_ID // the kernel may forget any other node during the request
-	u := &upcall{fs: c.fs, header: &header, thread: c.fs.threads.acquire(header.Pid), channel: c}
+	u := &libraryUpcall{c.library.host.BeginChannelUpcall(&header), c.library, c}
+	u.credentials = &c.credentials
 	if u.thread.GetCredentialGeneration() != c.generation {
 		u.end()
 		return 0
 	}
 	reply := c.executeRequest(u, request, path)
 	u.end()
-	reply.status = recallBarrier{c.fs}.waitForRecalls(&header, reply.status)
+	reply.status = c.library.host.WaitForRecalls(&header, reply.status)
 	return reply.encode(output)
 }
 
-func (c *libraryChannel) executeRequest(u *upcall, message channel.Request, path string) libraryReply {
+func (c *libraryChannel) executeRequest(u *libraryUpcall, message channel.Request, path string) libraryReply {
 	op, base := libraryOp(message.Op), mountedNode{message.MountID, message.NodeID}
 	if generation := caller.GetRootGeneration(); generation == 0 || generation != c.rootGeneration {
 		clear(c.bases)
@@ -199,7 +176,7 @@ func (c *libraryChannel) executeRequest(u *upcall, message channel.Request, path
 	if op == libraryEnterParent {
 		return c.enterParent(u, message.Mode, message.Flags)
 	}
-	c.fs.discardSteps(&c.split.plan)
+	c.library.walker.discardSteps(&c.split.plan)
 	if op == libraryAttestBase {
 		return libraryReply{status: c.attestBase(message.Mode)}
 	}
@@ -234,8 +211,8 @@ func (c *libraryChannel) openDirectory(number uint32) (*node, channel.File) {
 	if err != nil {
 		return nil, file
 	}
-	if file.Device == c.fs.device.GetNumber() {
-		if directory := c.fs.nodes.get(file.ReadNodeID()); directory != nil && directory.isDirectory {
+	if file.Device == c.library.device.GetNumber() {
+		if directory := c.library.nodes.get(file.ReadNodeID()); directory != nil && directory.isDirectory {
 			return directory, file
 		}
 	}

@@ -11,9 +11,9 @@ import (
 )
 
 // encodeStatx returns the struct statx that the caller must see for entry.
-func (u *upcall) encodeStatx(entry *protocol.Entry) []byte {
+func (u *libraryUpcall) encodeStatx(entry *protocol.Entry) []byte {
 	// The first fields of FUSE's structure have the layout of the system call's.
-	result, attributes, device := new(unix.Statx_t), convertStatx(entry), u.fs.device.GetNumber()
+	result, attributes, device := new(unix.Statx_t), convertStatx(entry), u.library.device.GetNumber()
 	copy(getBytes(result), getBytes(&attributes))
 	result.Dev_major, result.Dev_minor = unix.Major(device), unix.Minor(device)
 	if u.channel != nil {
@@ -32,17 +32,17 @@ func (f *openedFiles) add(file protocol.FileID) {
 }
 
 // statOpenedFile executes an fstat. It leaves each failure to the kernel.
-func (c *libraryChannel) statOpenedFile(u *upcall, target mountedNode) libraryReply {
-	file := c.fs.nodes.get(target.nodeID)
+func (c *libraryChannel) statOpenedFile(u *libraryUpcall, target mountedNode) libraryReply {
+	file := c.library.nodes.get(target.nodeID)
 	if file == nil || file.isDirectory || !slices.Contains(c.opened[:], file.reference.ID) ||
 		c.mounts.GetRestrictions(int(target.mountID))&mounttable.Opaque != 0 {
 		return libraryReply{status: statusDeclined}
 	}
-	reply, status := c.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: getCaller(u.header), Target: protocol.Location{Base: file.reference}})
+	reply, status := c.library.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: getCaller(u.header), Target: protocol.Location{Base: file.reference}})
 	if reply != nil {
-		c.fs.releaseHolds(reply)
+		c.library.server.releaseHolds(reply)
 	}
-	if !status.Ok() || reply.Count == protocol.MayHaveStores || c.fs.client.HasOverdueRecalls() { // recallBarrier waits longer for the file's own
+	if !status.Ok() || reply.Count == protocol.MayHaveStores || c.library.host.HasOverdueRecalls() { // recallBarrier waits longer for the file's own
 		return libraryReply{status: statusDeclined}
 	}
 	return libraryReply{status: fuse.OK, data: u.encodeStatx(reply.GetLastEntry())}

@@ -30,17 +30,25 @@ type linkCall struct {
 	seenAt time.Time
 }
 
-// linkTable has the threads that may be in link(2), by their IDs. Its zero value is empty.
+// linkTable has the threads that may be in link(2), by their IDs.
 type linkTable struct {
+	nodes *nodeTable
+	pages *pageManager
+
 	mu       sync.Mutex
 	byThread map[uint32]*linkCall
+}
+
+// newLinkTable returns an empty table, which raises link counts through pages.
+func newLinkTable(nodes *nodeTable, pages *pageManager) *linkTable {
+	return &linkTable{nodes: nodes, pages: pages}
 }
 
 // beginLink notes that link(2) has looked found up. callID may be zero.
 func (t *linkTable) beginLink(threadID uint32, callID caller.SystemCallID, found *node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	found.extendLinkEnd()
+	extendLinkEnd(found)
 	if t.byThread == nil {
 		t.byThread = map[uint32]*linkCall{}
 	}
@@ -99,7 +107,10 @@ func (t *linkTable) hasLinkLocked(file *node) bool {
 	return false
 }
 
-// extendLinks runs once a second. isInLink may block.
+// extendBlockedLinks advances linkEnd for the threads that are blocked in link(2). It must be called once a second.
+func (t *linkTable) extendBlockedLinks() { t.extendLinks(isBlockedInLink) }
+
+// extendLinks is extendBlockedLinks with the inspection isInLink, which may block.
 func (t *linkTable) extendLinks(isInLink func(threadID uint32) bool) {
 	var due []uint32
 	t.mu.Lock()
@@ -119,14 +130,14 @@ func (t *linkTable) extendLinks(isInLink func(threadID uint32) bool) {
 		if call := t.byThread[id]; call != nil {
 			call.seenAt = time.Now()
 			for _, found := range call.nodes {
-				found.extendLinkEnd()
+				extendLinkEnd(found)
 			}
 		}
 		t.mu.Unlock()
 	}
 }
 
-func (n *node) extendLinkEnd() { n.linkEnd.Store(monotime.NewDeadline(linkTime)) }
+func extendLinkEnd(n *node) { n.linkEnd.Store(monotime.NewDeadline(linkTime)) }
 
 func isBlockedInLink(threadID uint32) bool {
 	thread := caller.NewThread(threadID)

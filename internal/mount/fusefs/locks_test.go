@@ -2,18 +2,13 @@ package fusefs
 
 import (
 	"os"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/mount/fusedev"
-	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/sys/monotime"
-	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -72,42 +67,6 @@ func TestLockThatOverlapsAnUnlockEndsAtClose(t *testing.T) {
 	require.NoError(t, <-relocked)
 	require.NoError(t, unix.Close(descriptor))
 	require.NoError(t, lock(openFile(t, m.remote+"/file", unix.O_RDWR)))
-}
-
-// blockingClient answers no call until isReleased is closed.
-type blockingClient struct {
-	volumeClient
-	callCount  atomic.Int32
-	isReleased chan struct{}
-}
-
-func (c *blockingClient) Call(*protocol.Request) (*protocol.Reply, error) {
-	c.callCount.Add(1)
-	<-c.isReleased
-	return new(protocol.Reply), nil
-}
-
-func TestLockAttemptsLeaveSlotsForUnlocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		server := &blockingClient{isReleased: make(chan struct{})}
-		defer close(server.isReleased)
-		fs := &fileSystem{client: server, device: &kernel.Device{Connection: new(fusedev.Connection)}, locks: newLockTable()}
-		startChange := func(lockType protocol.LockType, owner uint64) {
-			go fs.changeLock(&handle{node: new(node)}, &protocol.Request{Lock: &protocol.Lock{Type: lockType, Owner: owner}})
-		}
-		for owner := range uint64(2 * protocol.SlotCount) {
-			startChange(protocol.WriteLock, owner)
-		}
-		synctest.Wait()
-		attemptCount := server.callCount.Load()
-		require.Less(t, attemptCount, int32(protocol.SlotCount))
-		startChange(protocol.Unlock, 0)
-		synctest.Wait()
-		require.Equal(t, attemptCount+1, server.callCount.Load())
-		time.Sleep(maxAttemptSlotTime)
-		synctest.Wait()
-		require.Equal(t, 2*attemptCount+1, server.callCount.Load(), "attempts that are detached must not delay the others")
-	})
 }
 
 func TestFailedUnlockPrecedesNextReply(t *testing.T) {

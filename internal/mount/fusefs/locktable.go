@@ -37,6 +37,8 @@ func (h heldLock) overlaps(lock *protocol.Lock) bool {
 //
 // Lock order: beginChange, attemptTokens, retryMu, mu.
 type lockTable struct {
+	server *remoteVolume
+
 	mu      spin.Mutex
 	byNode  map[*node]map[lockOwner][]heldLock // the latest last; never empty
 	changes map[lockChange]chan struct{}       // each is closed at its end
@@ -44,13 +46,14 @@ type lockTable struct {
 
 	attemptTokens chan struct{} // see maxLockAttemptCount
 	retryMu       sync.Mutex    // held while failed unlocks are sent again
-	// isSettled is true only while failed is empty, and spares calls both mutexes. It is written under mu.
-	isSettled atomic.Bool
+	// isFlushed is true only while failed is empty, and spares calls both mutexes. It is written under mu.
+	isFlushed atomic.Bool
 }
 
-func newLockTable() lockTable {
-	return lockTable{
-		byNode: map[*node]map[lockOwner][]heldLock{}, changes: map[lockChange]chan struct{}{},
+// newLockTable returns an empty table for the locks on server.
+func newLockTable(server *remoteVolume) *lockTable {
+	return &lockTable{
+		server: server, byNode: map[*node]map[lockOwner][]heldLock{}, changes: map[lockChange]chan struct{}{},
 		attemptTokens: make(chan struct{}, maxLockAttemptCount),
 	}
 }

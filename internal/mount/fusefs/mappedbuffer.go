@@ -24,10 +24,10 @@ import (
 var storeTokens = make(chan struct{}, 256)
 
 // storeInSharedBuffer precedes a direct READ's reply, which has data.
-func (fs *fileSystem) storeInSharedBuffer(source *handle, in *fuse.ReadIn, data []byte) fuse.Status {
-	u := fs.beginUpcall(&in.InHeader)
+func (d *transferDispatcher) storeInSharedBuffer(source *asyncFile, in *fuse.ReadIn, data []byte) fuse.Status {
+	u := d.beginUpcall(&in.InHeader)
 	defer u.end()
-	t := u.newTransfer(source, caller.Read, in.Offset, uint64(in.Size))
+	t := d.newTransfer(u, source, caller.Read, in.Offset, uint64(in.Size))
 	findRegions := t.findSubmittedRegions
 	if t.origin == caller.Synchronous {
 		findRegions = t.findSharedRegions
@@ -46,7 +46,7 @@ func (fs *fileSystem) storeInSharedBuffer(source *handle, in *fuse.ReadIn, data 
 	case errors.Is(err, unix.EFAULT): // as on a local disk, if a page of the buffer cannot be faulted in
 		return fuse.Status(unix.EFAULT)
 	default:
-		fs.logger.Error("failed a read, since its data cannot be stored in the caller's shared mapping", "pid", in.Pid, "error", err,
+		d.logger.Error("failed a read, since its data cannot be stored in the caller's shared mapping", "pid", in.Pid, "error", err,
 			"remedy", "permit process_vm_writev for the mount, and let no other thread store to the buffer during the read")
 		return fuse.EIO
 	}
@@ -66,7 +66,7 @@ func (t *transfer) findSharedRegions(count uint64) []unix.RemoteIovec {
 	regions := buffer.SliceRegions(t.offset-start, count)
 	// The kernel also runs io_uring requests in a thread whose read has just ended.
 	if t.thread.IsPrivateMemory(regions) || t.thread.ReadKernelStack().ContainsAny("task_work_run") ||
-		t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.fs.device.GetNumber(), t.handle.node.reference.ID.Inode) {
+		t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.dispatcher.device.GetNumber(), t.file.node.reference.ID.Inode) {
 		return nil
 	}
 	return regions
@@ -124,5 +124,5 @@ func (t *transfer) mayBePartOf(s caller.Submission) bool {
 			return false
 		}
 	}
-	return s.Descriptor < 0 || !t.thread.IsOtherFile(s.Descriptor, t.fs.device.GetNumber(), t.handle.node.reference.ID.Inode)
+	return s.Descriptor < 0 || !t.thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.node.reference.ID.Inode)
 }

@@ -16,9 +16,9 @@ import (
 
 // protectMovedWatch precedes the reply to a revalidation that contradicts a watched directory.
 // If it keeps the dentry for a program, it leaves status for that caller's next request.
-func (u *upcall) protectMovedWatch(directory *node, name entryName, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
-	if call := u.getOwnCall(); call != nil { // a repair must be able to invalidate a removed or replaced directory
-		if status == fuse.ENOENT && call.keepsWatches.Load() {
+func (u *dentryUpcall) protectMovedWatch(directory *node, name entryName, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
+	if u.isOwnCall() { // a repair must be able to invalidate a removed or replaced directory
+		if call := u.findRepairCall(); status == fuse.ENOENT && call != nil && call.keepsWatches {
 			return statusKeepsDentry, true
 		}
 		return status, false
@@ -26,13 +26,13 @@ func (u *upcall) protectMovedWatch(directory *node, name entryName, status fuse.
 	if status == fuse.ENOENT && u.usesOnlyLastComponent(name.name) && u.confirmDentry(directory, status, out) {
 		return fuse.OK, true
 	}
-	go u.fs.reattachWatch(directory)
+	go u.tracker.reattachWatch(directory)
 	return status, false
 }
 
 // usesOnlyLastComponent reports whether name ends the caller's path, and its call then makes a request
 // on that file. A deferred failure further up would contradict the dentries below it.
-func (u *upcall) usesOnlyLastComponent(name string) bool {
+func (u *dentryUpcall) usesOnlyLastComponent(name string) bool {
 	paths := u.getPaths()
 	parents, last := path.Split(strings.TrimRight(paths[0], "/"))
 	call := u.getSystemCall()
@@ -42,26 +42,25 @@ func (u *upcall) usesOnlyLastComponent(name string) bool {
 
 // reattachWatch looks a directory's current path up. The kernel invalidates the dentry when
 // the caller next runs, which no request shows, so this is repeated.
-func (fs *fileSystem) reattachWatch(directory *node) {
-	t := fs.nodes
-	if _, isRunning := t.attachments.reattachments.Swap(directory, true); isRunning {
+func (t *dentryTracker) reattachWatch(directory *node) {
+	if _, isRunning := t.reattachments.Swap(directory, true); isRunning {
 		return
 	}
-	for t.attachments.reattachments.CompareAndSwap(directory, true, false) {
+	for t.reattachments.CompareAndSwap(directory, true, false) {
 		for delay := firstMoveBackoff; delay < 2*time.Second; delay *= 8 {
 			time.Sleep(delay)
 			if watcher := t.getWatcher(directory); watcher != nil {
-				if location, isStale := fs.locateDirectory(directory, watcher); isStale {
-					fs.repairDentry(directory, func() {})
-				} else if location != "" && isMoveRace(fs.lookUpWatched(directory, watcher, location)) && delay > time.Second {
-					t.attachments.reattachments.Store(directory, true) // the last attempt has itself raced with a rename
+				if location, isStale := t.locateDirectory(directory, watcher); isStale {
+					t.repairDentry(directory, func() {})
+				} else if location != "" && isMoveRace(t.lookUpWatched(directory, watcher, location)) && delay > time.Second {
+					t.reattachments.Store(directory, true) // the last attempt has itself raced with a rename
 				}
 			}
-			if mustRestart, _ := t.attachments.reattachments.Load(directory); mustRestart == true {
+			if mustRestart, _ := t.reattachments.Load(directory); mustRestart == true {
 				break
 			}
 		}
-		if t.attachments.reattachments.CompareAndDelete(directory, false) {
+		if t.reattachments.CompareAndDelete(directory, false) {
 			return
 		}
 	}

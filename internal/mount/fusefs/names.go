@@ -34,7 +34,7 @@ func (fs *fileSystem) makeNode(header *fuse.InHeader, name string, request *prot
 // registerNewName gives the kernel the file that a mutation has named.
 func (fs *fileSystem) registerNewName(name entryName, reply *protocol.Reply, out *fuse.EntryOut) *node {
 	named := fs.nodes.registerCreated(name, reply)
-	fs.dropOutdatedTail(named)
+	fs.pages.dropOutdatedTail(named)
 	fillEntry(out, named, reply.GetLastEntry())
 	return named
 }
@@ -49,12 +49,12 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 	if u.node.isLinkable.Load() {
 		request.Flags = protocol.FlagLinkable
 	}
-	version := fs.nodes.getSizeVersion(u.node)
+	version := fs.pages.getSizeVersion(u.node)
 	reply, status := u.send(request)
 	switch status {
 	case fuse.OK:
 		u.node.isLinkable.Store(false)
-		entry, status := u.prepareReset(reply.GetLastEntry(), version)
+		entry, status := fs.pages.prepareReset(u.upcall, reply.GetLastEntry(), version)
 		if !status.Ok() {
 			return status
 		}
@@ -77,15 +77,15 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name string) fuse.Status {
 	u := fs.beginUpcall(header)
 	defer u.end()
-	defer u.beginRemoval(entryName{u.node, name})()
+	defer u.links.beginRemoval(entryName{u.node, name})()
 	if op == protocol.OpRemoveDirectory {
-		defer fs.beginMove()()
-		fs.closeParent(entryName{u.node, name})
+		defer fs.dentries.beginMove()()
+		fs.library.closeParent(entryName{u.node, name})
 	}
 	_, status := u.send(newRequest(op, name))
 	if status.Ok() {
 		fs.nodes.recordRemoval(entryName{u.node, name})
-		u.reattachAliased()
+		u.dentries.reattachAliased()
 	}
 	return status
 }
@@ -93,23 +93,22 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
-	lookups := u.getState().renameLookups
-	u.getState().renameLookups = renameLookups{}
+	lookups := u.dentries.takeRenameLookups()
 	newParent, clock := fs.nodes.get(in.Newdir), fs.nodes.getClock()
-	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.mayExchangeDetachMounts(entryName{u.node, oldName}) || fs.mayExchangeDetachMounts(entryName{newParent, newName})) {
+	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.dentries.mayExchangeDetachMounts(entryName{u.node, oldName}) || fs.dentries.mayExchangeDetachMounts(entryName{newParent, newName})) {
 		return fuse.EBUSY
 	}
-	fs.closeParent(entryName{newParent, newName})
-	defer u.beginRemoval(entryName{newParent, newName})()
-	defer fs.beginMove()()
+	fs.library.closeParent(entryName{newParent, newName})
+	defer u.links.beginRemoval(entryName{newParent, newName})()
+	defer fs.dentries.beginMove()()
 	request := newRequest(protocol.OpRename, oldName)
 	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.reference, Path: newName}
 	_, status := u.send(request)
 	if status.Ok() {
 		fs.nodes.recordRename(entryName{u.node, oldName}, entryName{newParent, newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
-		fs.watchNewAncestors(entryName{newParent, newName})
-		fs.watchNewAncestors(entryName{u.node, oldName}) // after an exchange
-		u.reattachAliased()
+		fs.dentries.watchNewAncestors(entryName{newParent, newName})
+		fs.dentries.watchNewAncestors(entryName{u.node, oldName}) // after an exchange
+		u.dentries.reattachAliased()
 	}
-	return u.correctLoopError(status, lookups, entryName{u.node, oldName}, entryName{newParent, newName}, in.Flags)
+	return u.dentries.correctLoopError(status, lookups, entryName{u.node, oldName}, entryName{newParent, newName}, in.Flags)
 }

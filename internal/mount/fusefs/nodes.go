@@ -18,37 +18,29 @@ type node struct {
 	id          uint64 // never reused
 	reference   protocol.Node
 	isDirectory bool
+	cache       attributeCache
 
 	isLinkable    atomic.Bool // from O_TMPFILE without O_EXCL, and not linked yet
 	isUsed        atomic.Bool // it has had an upcall, so the kernel has made its dentry
 	isMovePending atomic.Bool // see markMovePendingLocked and confirmMove
 
-	activeWriteCount  atomic.Int32 // see excludePages
-	startedWriteCount atomic.Uint64
-	isAllocating      atomic.Bool   // the active write is a fallocate
-	pageRecallNumber  atomic.Uint64 // see NotePageRecall
-
-	mayHaveWatch  atomic.Bool                   // an inotify or fanotify watch has looked it up; never cleared
-	lastStoreSync atomic.Pointer[chan struct{}] // see waitForStoreSync
-
-	size sizeState
+	mayHaveWatch atomic.Bool // an inotify or fanotify watch has looked it up; never cleared
 
 	removalEnd  atomic.Int64            // see isLosingLink
 	lastRemoval atomic.Pointer[removal] // see endFinishedCalls
 	linkEnd     atomic.Int64            // see mayGainLink
 
-	// nodeTable.mu guards the rest.
+	// The node table's lock guards the rest.
 	lookupCount  uint64                // without those of its stableDirectory
 	holds        protocol.HoldSet      // HoldReference, unless it is a directory that is not watched
 	watcher      *protocol.Credentials // a watched directory's latest user
 	attributes   protocol.Attributes
 	name         entryName // the last one that the kernel was given
 	handles      map[*handle]struct{}
-	pages        *pageCache // nil until it is used
-	changedAt    uint64     // nodeTable.clock when name, or the attributes of a non-directory, last changed
-	hasHardLinks bool       // a directory in which the kernel may know a name that byName lacks
-	isReserved   bool       // a last walk has found it; until isUsed, no other parent may get its dentry first
-	hasMoved     bool       // a directory whose dentry may be under another parent than name's; never cleared
+	changedAt    uint64 // nodeTable.clock when name, or the attributes of a non-directory, last changed
+	hasHardLinks bool   // a directory in which the kernel may know a name that byName lacks
+	isReserved   bool   // a last walk has found it; until isUsed, no other parent may get its dentry first
+	hasMoved     bool   // a directory whose dentry may be under another parent than name's; never cleared
 	idleSeconds  int
 	isUnlinked   bool // it has no name on the server
 }
@@ -63,39 +55,88 @@ type entryName struct {
 // directory entries. No answer to a program comes from it, except the
 // attributes of a removed directory.
 //
-// The client calls FindPath under its own lock, so no holder of mu may use the client.
+// The client calls FindPath under its own lock, so no holder of the lock may use the client.
 type nodeTable struct {
-	refreshes   refreshTable // needs no lock
-	attachments attachmentTable
+	allocateNode func() *node
+	nameObserver nameObserver
 
 	stableDirectories sync.Map // see stableDirectory
 
-	_      cpu.CacheLinePad
-	clock  atomic.Uint64 // changes only under mu
-	_      cpu.CacheLinePad
-	mu     spin.Mutex
+	_     cpu.CacheLinePad
+	clock atomic.Uint64 // changes only under the lock
+	_     cpu.CacheLinePad
+	spin.Mutex
 	lastID uint64
 	byID   map[uint64]*node
 	// byFile has the node that a lookup returns. A node that is missing here is
 	// retired: it serves its current users, and the kernel gets a new inode.
 	byFile map[protocol.FileID]*node
 	byName map[entryName]*node
+
+	hiddenDirectory *node
 }
 
-func newNodeTable(rootName string) *nodeTable {
-	root := &node{id: fusedev.RootID, isDirectory: true, name: entryName{name: rootName}}
-	return &nodeTable{
-		lastID: fusedev.RootID,
-		// The kernel's ID for the root remains in the second directory of a rename.
-		byID:   map[uint64]*node{fusedev.RootID: root, fuse.FUSE_ROOT_ID: root},
-		byFile: map[protocol.FileID]*node{},
-		byName: map[entryName]*node{},
-	}
+// attributeCache models the attributes that the kernel has cached for one node. The table's lock is held during each method.
+type attributeCache interface {
+	// InitializeLocked records the attributes with which the kernel creates its inode.
+	InitializeLocked(attributes *protocol.Attributes)
+	// RecordReplyLocked records the attributes in the reply to an upcall that began at clock.
+	RecordReplyLocked(attributes *protocol.Attributes, clock uint64)
+	// GetSizeClockLocked returns the table's clock at the latest write or confirmation of the size.
+	GetSizeClockLocked() uint64
 }
 
+// nameObserver tracks the names that directories have lost. The table's lock is held during each method.
+type nameObserver interface {
+	// RecordFormerNameLocked records that a walk may have found moved under name.
+	RecordFormerNameLocked(moved *node, name entryName)
+	// IsContestedLocked reports whether a lookup of name may be for another dentry than the current one.
+	IsContestedLocked(name entryName) bool
+}
+
+// invalidReference is that of a node which stands for no file. The zero reference is the root's.
+var invalidReference = protocol.Node{ID: protocol.FileID{Inode: math.MaxUint64}}
+
+// newNodeTable returns a table with only the root. allocateNode returns a zero node with its cache.
+// The caller must call setNameObserver before the first lookup.
+func newNodeTable(rootName string, allocateNode func() *node) *nodeTable {
+	t := &nodeTable{allocateNode: allocateNode, lastID: fusedev.RootID, byFile: map[protocol.FileID]*node{}, byName: map[entryName]*node{}}
+	root := t.newNode(fusedev.RootID, protocol.Node{}, true)
+	root.name.name = rootName
+	// The kernel's ID for the root remains in the second directory of a rename.
+	t.byID = map[uint64]*node{fusedev.RootID: root, fuse.FUSE_ROOT_ID: root}
+	return t
+}
+
+// setNameObserver completes newNodeTable.
+func (t *nodeTable) setNameObserver(observer nameObserver) { t.nameObserver = observer }
+
+func (t *nodeTable) newNode(id uint64, reference protocol.Node, isDirectory bool) *node {
+	created := t.allocateNode()
+	created.id, created.reference, created.isDirectory = id, reference, isDirectory
+	return created
+}
+
+// getLocked is get for a holder of the table's lock.
+func (t *nodeTable) getLocked(id uint64) *node { return t.byID[id] }
+
+// findFileLocked returns the node that a lookup of file returns, or nil.
+func (t *nodeTable) findFileLocked(file protocol.FileID) *node { return t.byFile[file] }
+
+// findNameLocked returns the node that the kernel was last given for name, or nil.
+func (t *nodeTable) findNameLocked(name entryName) *node { return t.byName[name] }
+
+// findName is findNameLocked with the table's lock.
+func (t *nodeTable) findName(name entryName) *node {
+	t.Lock()
+	defer t.Unlock()
+	return t.byName[name]
+}
+
+// get returns the node with id, or nil if the kernel has forgotten it.
 func (t *nodeTable) get(id uint64) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	return t.byID[id]
 }
 
@@ -103,8 +144,8 @@ func (t *nodeTable) get(id uint64) *node {
 // began at clock. The node takes over the reply's reference if it has none.
 // isAlias asks for a node that starts retired.
 func (t *nodeTable) register(name entryName, reply *protocol.Reply, clock uint64, isAlias bool) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	return t.registerLocked(name, reply, clock, isAlias)
 }
 
@@ -116,8 +157,8 @@ func (t *nodeTable) registerLocked(name entryName, reply *protocol.Reply, clock 
 			t.endStabilityLocked(found.name)
 		}
 		t.lastID++
-		found = &node{id: t.lastID, reference: entry.Node, isDirectory: entry.Attributes.IsDirectory()}
-		found.size.initialize(&entry.Attributes)
+		found = t.newNode(t.lastID, entry.Node, entry.Attributes.IsDirectory())
+		found.cache.InitializeLocked(&entry.Attributes)
 		t.byID[found.id] = found
 		if !isAlias {
 			t.byFile[entry.Node.ID] = found
@@ -135,7 +176,7 @@ func (t *nodeTable) registerLocked(name entryName, reply *protocol.Reply, clock 
 	if found.isDirectory && found.changedAt > clock && found.name != name { // a rename has overtaken the reply
 		t.markMovePendingLocked(found)
 		t.endStabilityLocked(name)
-		t.recordFormerNameLocked(found, name) // the kernel moves the dentry there even so
+		t.nameObserver.RecordFormerNameLocked(found, name) // the kernel moves the dentry there even so
 	} else {
 		t.setNameLocked(found, name)
 		if found.isDirectory && !isAlias {
@@ -148,8 +189,8 @@ func (t *nodeTable) registerLocked(name entryName, reply *protocol.Reply, clock 
 // registerCreated is register for the reply to a mutation. If another client has moved a new directory and a
 // lookup has found it there already, the kernel could fail to move its dentry, and would then repeat the mkdir.
 func (t *nodeTable) registerCreated(name entryName, reply *protocol.Reply) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	known := t.byFile[reply.GetLastEntry().Node.ID]
 	return t.registerLocked(name, reply, math.MaxUint64, known != nil && known.isDirectory && known.mayMoveLocked(name.parent))
 }
@@ -157,7 +198,7 @@ func (t *nodeTable) registerCreated(name entryName, reply *protocol.Reply) *node
 func (t *nodeTable) setNameLocked(named *node, name entryName) {
 	if named.name != name {
 		t.removeNameLocked(named)
-		t.recordFormerNameLocked(named, named.name)
+		t.nameObserver.RecordFormerNameLocked(named, named.name)
 		named.name = name
 		t.markChangedLocked(named)
 	}
@@ -197,19 +238,10 @@ func (t *nodeTable) retireLocked(retired *node) {
 	}
 }
 
-// recordAbsence notes that the kernel is told that name does not exist.
-// It returns whether name is a former name of an attached directory.
-func (t *nodeTable) recordAbsence(name entryName) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.displaceLocked(name)
-	return t.isAttachedLocked(t.attachments.formerNames[name].directory)
-}
-
 // recordRemoval notes an unlink or rmdir.
 func (t *nodeTable) recordRemoval(name entryName) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	t.recordRemovalLocked(name)
 }
 
@@ -224,8 +256,8 @@ func (t *nodeTable) recordRemovalLocked(name entryName) {
 
 // recordRename notes a rename whose upcall began at clock.
 func (t *nodeTable) recordRename(from, to entryName, clock uint64, isExchange bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	source, target := t.byName[from], t.byName[to]
 	move := func(moved *node, name entryName) {
 		if moved == nil {
@@ -251,8 +283,8 @@ func (t *nodeTable) setAttributes(changed *node, attributes *protocol.Attributes
 
 // setObservedAttributes is for a reply that the kernel discards if it has changed the inode since clock.
 func (t *nodeTable) setObservedAttributes(changed *node, attributes *protocol.Attributes, clock uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	t.setAttributesLocked(changed, attributes, clock)
 }
 
@@ -261,33 +293,34 @@ func (t *nodeTable) setAttributesLocked(changed *node, attributes *protocol.Attr
 		t.markChangedLocked(changed)
 	}
 	changed.attributes = *attributes
-	changed.size.recordReply(attributes)
-	changed.size.appendOffsets.recordReply(attributes.Size, clock)
+	changed.cache.RecordReplyLocked(attributes, clock)
 }
 
-func (t *nodeTable) markChangedLocked(changed *node) {
-	t.clock.Add(1)
-	changed.changedAt = t.clock.Load()
-}
+// markChangedLocked outdates the replies about changed to the requests that have begun.
+func (t *nodeTable) markChangedLocked(changed *node) { changed.changedAt = t.advanceClockLocked() }
 
+// advanceClockLocked returns a clock value that is higher than any before.
+func (t *nodeTable) advanceClockLocked() uint64 { return t.clock.Add(1) }
+
+// getClock returns the logical time, which orders requests and changes of the table.
 func (t *nodeTable) getClock() uint64 { return t.clock.Load() }
 
 func (t *nodeTable) getName(named *node) string {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	return named.name.name
 }
 
 func (t *nodeTable) getAttributes(known *node) protocol.Attributes {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	return known.attributes
 }
 
 // forget removes count lookups, and returns the node if that has removed it.
 func (t *nodeTable) forget(id, count uint64) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	forgotten := t.byID[id]
 	t.endStabilityLocked(forgotten.name)
 	if forgotten.lookupCount -= count; forgotten.lookupCount > 0 || forgotten.id == fusedev.RootID {
@@ -299,37 +332,30 @@ func (t *nodeTable) forget(id, count uint64) *node {
 	return forgotten
 }
 
-func (fs *fileSystem) Forget(id, count uint64) {
-	forgotten := fs.nodes.forget(id, count)
-	if forgotten == nil {
-		return
-	}
-	fs.device.RemovePagedNode(id)
-	if forgotten.holds != 0 {
-		fs.client.Release(forgotten.reference.ID, forgotten.holds)
-	}
-}
-
-// findOpenFile returns a file's node and one of its handles, either of which may be nil.
-func (t *nodeTable) findOpenFile(file protocol.FileID) (*node, *handle) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	found := t.byFile[file]
-	if found != nil {
-		for open := range found.handles {
-			return found, open
-		}
-	}
-	return found, nil
-}
-
 func (t *nodeTable) listNodes(matches func(*node) bool) (nodes []*node) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.Lock()
+	defer t.Unlock()
 	for _, known := range t.byFile {
 		if matches(known) {
 			nodes = append(nodes, known)
 		}
 	}
 	return nodes
+}
+
+// mayMoveLocked reports whether the dentry of a directory may have another parent.
+func (n *node) mayMoveLocked(parent *node) bool { return n.hasMoved || n.name.parent != parent }
+
+// markMovePendingLocked records that the dentry of directory may not have its recorded name.
+func (t *nodeTable) markMovePendingLocked(directory *node) {
+	t.endStabilityLocked(directory.name)
+	directory.hasMoved = true
+	directory.isMovePending.Store(true)
+}
+
+// takeHolds removes those of kinds that reply has, and returns them.
+func takeHolds(reply *protocol.Reply, kinds protocol.HoldSet) protocol.HoldSet {
+	kinds &= reply.Granted
+	reply.Granted &^= kinds
+	return kinds
 }

@@ -157,14 +157,15 @@ func (o *Observer) Control(command [2]string, result *int) error {
 		if err != nil {
 			return err
 		}
-		locked, resumed := o.fs.threads.acquire(uint32(id)), make(chan struct{})
+		locked, _ := o.fs.threads.acquire(uint32(id))
+		resumed := make(chan struct{})
 		go func() {
 			o.held <- resumed
 			<-resumed
-			o.fs.threads.release(locked)
+			locked.release()
 		}()
 	case "scan attachments":
-		o.fs.scanAttachments()
+		o.fs.dentries.scanAttachments()
 	case "disconnect", "reconnect":
 		o.isUnreachable.Store(command[0] == "disconnect")
 	case "ignore refreshes", "apply refreshes":
@@ -178,9 +179,7 @@ func (o *Observer) Control(command [2]string, result *int) error {
 	case "drain":
 		o.fs.device.DrainReleases()
 	case "count nodes":
-		o.fs.nodes.mu.Lock()
-		defer o.fs.nodes.mu.Unlock()
-		*result = len(o.fs.nodes.byFile)
+		*result = len(o.fs.nodes.listNodes(func(*node) bool { return true }))
 	case "count calls": // reads aside
 		*result = int(o.callCount.Load())
 	default:

@@ -13,18 +13,18 @@ import (
 // program's next load from a mapping, sendfile or getcwd could miss that change.
 //
 // It omits the requests that a recall may itself wait for: writeback, a truncation, those with
-// the root's or a renamed directory's lock, and the mount's own. Page reads use yieldToOverdueRecalls.
+// the root's or a renamed directory's lock, and the mount's own. Page reads use waitForOverdueRecalls.
 type recallBarrier struct{ *fileSystem }
 
-// waitForRecalls returns the status of a request that has been handled, or ETIMEDOUT.
-func (b recallBarrier) waitForRecalls(header *fuse.InHeader, status fuse.Status) fuse.Status {
-	if status.Ok() { // writes and large reads do not use fs.call
-		b.settleUnlocks()
+// WaitForRecalls returns the status of a request that has been handled, or ETIMEDOUT.
+func (b recallBarrier) WaitForRecalls(header *fuse.InHeader, status fuse.Status) fuse.Status {
+	if status.Ok() { // writes and large reads bypass remoteVolume
+		b.locks.flushUnlocks()
 	}
 	if status == fuse.Status(unix.ETIMEDOUT) || !b.client.HasOverdueRecalls() {
 		return status
 	}
-	if _, isOwnCall := b.nodes.refreshes.ownThreads.Load(header.Pid); isOwnCall {
+	if b.ownCalls.isOwnThread(header.Pid) {
 		return status
 	}
 	var file protocol.FileID // a directory's calls use its ID, which no recall changes
@@ -37,27 +37,21 @@ func (b recallBarrier) waitForRecalls(header *fuse.InHeader, status fuse.Status)
 	return status
 }
 
-// waitAfterWrite is waitForRecalls for a request that has written count bytes through
+// HasOverdueRecalls implements libraryHost.
+func (b recallBarrier) HasOverdueRecalls() bool { return b.client.HasOverdueRecalls() }
+
+// BeginChannelUpcall implements libraryHost.
+func (b recallBarrier) BeginChannelUpcall(header *fuse.InHeader) *walkUpcall {
+	return &b.newUpcall(header).walkUpcall
+}
+
+// waitAfterWrite is WaitForRecalls for a request that has written count bytes through
 // the handle with handleID. An error then hides those bytes, so it fails the handle.
 func (b recallBarrier) waitAfterWrite(header *fuse.InHeader, handleID uint64, count uint32, status fuse.Status) fuse.Status {
-	if status = b.waitForRecalls(header, status); count > 0 && !status.Ok() {
+	if status = b.WaitForRecalls(header, status); count > 0 && !status.Ok() {
 		b.handles.get(handleID).writer.RecordUnknownOutcome()
 	}
 	return status
-}
-
-// yieldToOverdueRecalls is waitForRecalls for a READ into the page cache. The recalls
-// skip its locked pages meanwhile, so the caller must read the data again afterwards.
-func (fs *fileSystem) yieldToOverdueRecalls(c *pageCache, in *fuse.ReadIn) {
-	c.mu.Lock()
-	c.waiting[in] = struct{}{}
-	c.signalLocked()
-	c.mu.Unlock()
-	// As a call on another file, which cannot fail: a refresh of this one sets i_size, and may then wait for these pages.
-	_ = fs.client.WaitForOverdueRecalls(protocol.FileID{})
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.waiting, in)
 }
 
 // The methods below copy the header first, since the reply may overwrite it.
@@ -68,46 +62,46 @@ func (b recallBarrier) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name st
 	if header.NodeId == fusedev.RootID {
 		return status
 	}
-	return b.waitForRecalls(&header, status)
+	return b.WaitForRecalls(&header, status)
 }
 
 func (b recallBarrier) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	header := in.InHeader
-	return b.waitForRecalls(&header, b.fileSystem.GetAttr(cancel, in, out))
+	return b.WaitForRecalls(&header, b.fileSystem.GetAttr(cancel, in, out))
 }
 
 func (b recallBarrier) Statx(cancel <-chan struct{}, in *fuse.StatxIn, out *fuse.StatxOut) fuse.Status {
 	header := in.InHeader
-	return b.waitForRecalls(&header, b.fileSystem.Statx(cancel, in, out))
+	return b.WaitForRecalls(&header, b.fileSystem.Statx(cancel, in, out))
 }
 
 func (b recallBarrier) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 	header := in.InHeader
-	return b.waitForRecalls(&header, b.fileSystem.Access(cancel, in))
+	return b.WaitForRecalls(&header, b.fileSystem.Access(cancel, in))
 }
 
 // GetXAttr also answers the preload library.
 func (b recallBarrier) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, value []byte) (uint32, fuse.Status) {
 	header := *in
 	size, status := b.fileSystem.GetXAttr(cancel, in, name, value)
-	return size, b.waitForRecalls(&header, status)
+	return size, b.WaitForRecalls(&header, status)
 }
 
 func (b recallBarrier) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, names []byte) (uint32, fuse.Status) {
 	header := *in
 	size, status := b.fileSystem.ListXAttr(cancel, in, names)
-	return size, b.waitForRecalls(&header, status)
+	return size, b.WaitForRecalls(&header, status)
 }
 
 func (b recallBarrier) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
 	header := *in
 	target, status := b.fileSystem.Readlink(cancel, in)
-	return target, b.waitForRecalls(&header, status)
+	return target, b.WaitForRecalls(&header, status)
 }
 
 func (b recallBarrier) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	header := in.InHeader
-	return b.waitForRecalls(&header, b.fileSystem.ReadDir(cancel, in, out))
+	return b.WaitForRecalls(&header, b.fileSystem.ReadDir(cancel, in, out))
 }
 
 func (b recallBarrier) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -116,7 +110,7 @@ func (b recallBarrier) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.O
 	if isTruncating {
 		return openStatus
 	}
-	status := b.waitForRecalls(&header, openStatus)
+	status := b.WaitForRecalls(&header, openStatus)
 	if status != openStatus {
 		b.removeHandle(out.Fh)
 	}
@@ -127,7 +121,7 @@ func (b recallBarrier) Read(cancel <-chan struct{}, in *fuse.ReadIn, output []by
 	header, isDirect := in.InHeader, in.ReadFlags&fuse.READ_LOCKOWNER != 0
 	result, status := b.fileSystem.Read(cancel, in, output)
 	if isDirect {
-		status = b.waitForRecalls(&header, status)
+		status = b.WaitForRecalls(&header, status)
 	}
 	return result, status
 }
@@ -149,20 +143,20 @@ func (b recallBarrier) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRa
 
 func (b recallBarrier) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	header := in.InHeader
-	return b.waitForRecalls(&header, b.fileSystem.Lseek(cancel, in, out))
+	return b.WaitForRecalls(&header, b.fileSystem.Lseek(cancel, in, out))
 }
 
 func (b recallBarrier) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	header := in.InHeader
-	return b.waitForRecalls(&header, b.fileSystem.GetLk(cancel, in, out))
+	return b.WaitForRecalls(&header, b.fileSystem.GetLk(cancel, in, out))
 }
 
 func (b recallBarrier) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	header := in.InHeader
-	return b.waitForRecalls(&header, b.fileSystem.SetLk(cancel, in))
+	return b.WaitForRecalls(&header, b.fileSystem.SetLk(cancel, in))
 }
 
 func (b recallBarrier) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	header := in.InHeader
-	return b.waitForRecalls(&header, b.fileSystem.SetLkw(cancel, in))
+	return b.WaitForRecalls(&header, b.fileSystem.SetLkw(cancel, in))
 }

@@ -35,10 +35,10 @@ func (h *dropHistory) precedesGrant(earlier dropHistory, grantNumber uint64) boo
 }
 
 // NotePageRecall implements client.PageClaimer. It leaves the node the highest number that no drop has taken.
-func (fs *fileSystem) NotePageRecall(file protocol.FileID, number uint64) {
-	fs.nodes.mu.Lock()
-	defer fs.nodes.mu.Unlock()
-	if cached := fs.nodes.byFile[file]; cached != nil {
-		cached.pageRecallNumber.Store(max(cached.pageRecallNumber.Load(), cmp.Or(number, unnumberedRecall)))
+func (m *pageManager) NotePageRecall(file protocol.FileID, number uint64) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	if cached := m.nodes.findFileLocked(file); cached != nil {
+		getFile(cached).pageRecallNumber.Store(max(getFile(cached).pageRecallNumber.Load(), cmp.Or(number, unnumberedRecall)))
 	}
 }

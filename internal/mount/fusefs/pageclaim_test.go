@@ -12,7 +12,7 @@ import (
 
 // claimClient begins a drop for recallNumber during the first claim, whose grant follows recall 7.
 type claimClient struct {
-	volumeClient
+	remoteClient
 	cache        *pageCache
 	recallNumber uint64
 	claimCount   int
@@ -30,7 +30,7 @@ func TestOnlyRecallBeforeGrantLeavesClaimValid(t *testing.T) {
 		client := &claimClient{cache: new(pageCache), recallNumber: recallNumber}
 		client.cache.mu.Lock()
 		request := protocol.Request{Op: protocol.OpRead, Target: protocol.Location{Base: protocol.Node{ID: protocol.FileID{Inode: 1}}}}
-		_, status := (&fileSystem{client: client, device: &kernel.Device{Connection: new(fusedev.Connection)}}).sendExclusiveReadLocked(client.cache, request)
+		_, status := (&pageManager{server: newRemoteVolume(client, &kernel.Device{Connection: new(fusedev.Connection)}, nil, nil, "", func() {})}).sendExclusiveReadLocked(client.cache, request)
 		require.True(t, status.Ok())
 		require.Equal(t, expectedCount, client.claimCount, "recall %d", recallNumber)
 	}

@@ -27,14 +27,14 @@ const (
 // whole pages and announces no mmap. So while a file is open O_RDWR, a READ into
 // the page cache is answered only when no other client has pages of it.
 //
-// Lock order: mu, then nodeTable.mu or the client's lock.
+// Lock order: mu, then the node table's lock or the client's lock.
 type pageCache struct {
 	mu           sync.Mutex
 	isOwner      bool
 	isInherited  bool   // it may have a predecessor's stores, and no drop has begun
 	ownerSession uint64 // in which this client last became the owner; zero for inherited pages
-	space        spaceAccount
-	tenure       tenure
+	space        zeroPageBudget
+	ownership    ownershipInterval
 	isClaiming   bool // a READ is trying to make this client the owner
 	drops        dropHistory
 	activeCount  int // drops that have not ended
@@ -82,55 +82,58 @@ func (c *pageCache) signalLocked() {
 
 // getPageCache returns the state for a node's page cache, and the handles that
 // have read into it or could dirty it, if any.
-func (t *nodeTable) getPageCache(cached *node) (cache *pageCache, reader, writer *handle) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if cached.pages == nil {
-		cached.pages = &pageCache{waiting: readSet{}, reading: readSet{}, scan: scanState{windows: map[uint64]*aheadWindow{}}}
+func (m *pageManager) getPageCache(cached *node) (cache *pageCache, reader, writer *handle) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	if getFile(cached).pages == nil {
+		getFile(cached).pages = &pageCache{waiting: readSet{}, reading: readSet{}, scan: scanState{windows: map[uint64]*aheadWindow{}}}
 	}
 	for open := range cached.handles {
 		if open.usesPageCache.Load() {
 			reader = open
 		}
-		if open.canDirtyPages() {
+		if canDirtyPages(open) {
 			writer = open
 		}
 	}
-	return cached.pages, reader, writer
+	return getFile(cached).pages, reader, writer
 }
 
-func (h *handle) canDirtyPages() bool { return h.remote.Access == unix.R_OK|unix.W_OK }
+func canDirtyPages(h *handle) bool { return h.remote.Access == unix.R_OK|unix.W_OK }
 
-func (t *nodeTable) listPageWriters(cached *node) []*handle {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Keys(cached.handles)), func(open *handle) bool { return !open.canDirtyPages() })
+func (m *pageManager) listPageWriters(cached *node) []*handle {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(cached.handles)), func(open *handle) bool { return !canDirtyPages(open) })
 }
 
 // hasPages reports whether a node's page cache has ever been used.
-func (t *nodeTable) hasPages(cached *node) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return cached.pages != nil
+func (m *pageManager) hasPages(cached *node) bool {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	return hasPagesLocked(cached)
 }
 
+// hasPagesLocked is hasPages for a holder of the node table's lock.
+func hasPagesLocked(cached *node) bool { return getFile(cached).pages != nil }
+
 // readPages sends the request for a READ into the page cache.
-func (fs *fileSystem) readPages(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
-	if fs.device.AddPagedNode(source.node.id) != nil {
+func (m *pageManager) readPages(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	if m.device.AddPagedNode(source.node.id) != nil {
 		return nil, fuse.EIO
 	}
 	request.Flags, request.Mode = protocol.FlagPageCache, protocol.ReadPart
 	source.usesPageCache.Store(true)
 	source.userThreadID.Store(in.Pid)
-	c, _, writer := fs.nodes.getPageCache(source.node)
+	c, _, writer := m.getPageCache(source.node)
 	if writer == nil {
-		return fs.readSharedPages(source, c, in, *request, output)
+		return m.readSharedPages(source, c, in, *request, output)
 	}
 	for {
-		reply, status := fs.readOwnedPages(source, c, in, request, output)
+		reply, status := m.readOwnedPages(source, c, in, request, output)
 		mustReread := false
-		if status.Ok() && source.canDirtyPages() {
-			mustReread, status = fs.admitZeroPages(source, c, in, reply.Data)
+		if status.Ok() && canDirtyPages(source) {
+			mustReread, status = m.checkZeroPages(source, c, in, reply.Data)
 		}
 		if !mustReread {
 			return reply, status
@@ -139,35 +142,35 @@ func (fs *fileSystem) readPages(source *handle, in *fuse.ReadIn, request *protoc
 }
 
 // readOwnedPages is for a file that some handle can dirty.
-func (fs *fileSystem) readOwnedPages(source *handle, c *pageCache, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) readOwnedPages(source *handle, c *pageCache, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	c.mu.Lock()
-	for !c.isOwner || source.node.activeWriteCount.Load() > 0 {
-		reply, status := c.readAsWaiterLocked(source.node, in, func() (*protocol.Reply, fuse.Status) { return fs.takeOwnershipLocked(source, c, *request) })
+	for !c.isOwner || getFile(source.node).activeWriteCount.Load() > 0 {
+		reply, status := c.readAsWaiterLocked(source.node, in, func() (*protocol.Reply, fuse.Status) { return m.takeOwnershipLocked(source, c, *request) })
 		if !status.Ok() || reply != nil {
 			c.mu.Unlock()
 			return reply, status
 		}
 	}
 	c.mu.Unlock()
-	return fs.readUncontended(source, c, request, output)
+	return m.readUncontended(source, c, request, output)
 }
 
-func (fs *fileSystem) readUncontended(source *handle, c *pageCache, request *protocol.Request, output []byte) (reply *protocol.Reply, status fuse.Status) {
-	c.timeRead(func() { reply, status = fs.readWindow(source, c, request, output) })
+func (m *pageManager) readUncontended(source *handle, c *pageCache, request *protocol.Request, output []byte) (reply *protocol.Reply, status fuse.Status) {
+	c.timeRead(func() { reply, status = m.readWindow(source, c, request, output) })
 	return reply, status
 }
 
 // readSharedPages is for a file that no handle can dirty. If another client owns its pages, that one loses them first.
-func (fs *fileSystem) readSharedPages(source *handle, c *pageCache, in *fuse.ReadIn, request protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) readSharedPages(source *handle, c *pageCache, in *fuse.ReadIn, request protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagComplete
-	reply, status := fs.readUncontended(source, c, &request, output)
+	reply, status := m.readUncontended(source, c, &request, output)
 	if status != fuse.EAGAIN {
 		return reply, status
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for {
-		reply, status = c.readAsWaiterLocked(source.node, in, func() (*protocol.Reply, fuse.Status) { return fs.sendExclusiveReadLocked(c, request) })
+		reply, status = c.readAsWaiterLocked(source.node, in, func() (*protocol.Reply, fuse.Status) { return m.sendExclusiveReadLocked(c, request) })
 		if !status.Ok() || reply != nil {
 			return reply, status
 		}
@@ -181,7 +184,7 @@ func (c *pageCache) readAsWaiterLocked(cached *node, in *fuse.ReadIn, readLocked
 	c.signalLocked()
 	writeCount := c.waitForWritesLocked(cached)
 	reply, status := readLocked()
-	if cached.startedWriteCount.Load() != writeCount { // That write has skipped this READ, whose data may precede it.
+	if getFile(cached).startedWriteCount.Load() != writeCount { // That write has skipped this READ, whose data may precede it.
 		return nil, status
 	}
 	return reply, status
@@ -190,7 +193,7 @@ func (c *pageCache) readAsWaiterLocked(cached *node, in *fuse.ReadIn, readLocked
 // waitForWritesLocked returns the node's startedWriteCount at a time when no write was active.
 func (c *pageCache) waitForWritesLocked(cached *node) uint64 {
 	for ; ; c.waitLocked() {
-		if writeCount := cached.startedWriteCount.Load(); cached.activeWriteCount.Load() == 0 {
+		if writeCount := getFile(cached).startedWriteCount.Load(); getFile(cached).activeWriteCount.Load() == 0 {
 			return writeCount
 		}
 	}
@@ -201,32 +204,32 @@ func (c *pageCache) waitForWritesLocked(cached *node) uint64 {
 // but a fault can read it again before the write reaches the server. Once
 // dirtied and written back, that page would undo the write.
 // end takes the result of the change, and returns the result for the kernel.
-func (fs *fileSystem) excludePages(written *node, offset, length uint64) (end func(fuse.Status) fuse.Status) {
+func (m *pageManager) excludePages(written *node, offset, length uint64) (end func(fuse.Status) fuse.Status) {
 	// The counts come first: a READ either sees them, or is seen by hasPages.
-	written.activeWriteCount.Add(1)
-	written.startedWriteCount.Add(1)
+	getFile(written).activeWriteCount.Add(1)
+	getFile(written).startedWriteCount.Add(1)
 	withCache := func(action func(*pageCache)) {
-		if !fs.nodes.hasPages(written) {
+		if !m.hasPages(written) {
 			return
 		}
-		c, _, _ := fs.nodes.getPageCache(written)
+		c, _, _ := m.getPageCache(written)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		action(c)
 	}
-	withCache(func(c *pageCache) { fs.invalidateLocked(c, written, pageRange{offset, length}) })
+	withCache(func(c *pageCache) { m.invalidateLocked(c, written, pageRange{offset, length}) })
 	return func(status fuse.Status) fuse.Status {
-		written.activeWriteCount.Add(-1)
+		getFile(written).activeWriteCount.Add(-1)
 		withCache((*pageCache).signalLocked)
 		if !status.Ok() {
 			return status
 		}
-		return fs.waitForDiscardedPages(written)
+		return m.waitForDiscardedPages(written)
 	}
 }
 
 // takeOwnershipLocked makes this client the owner. It returns a reply only if request itself did so.
-func (fs *fileSystem) takeOwnershipLocked(source *handle, c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) takeOwnershipLocked(source *handle, c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	for c.isClaiming && !c.isOwner {
 		c.waitLocked()
 	}
@@ -237,27 +240,27 @@ func (fs *fileSystem) takeOwnershipLocked(source *handle, c *pageCache, request 
 	defer c.signalLocked()
 	defer func() { c.isClaiming = false }()
 	// The server permits the writeback by the handle that takes the pages.
-	if !source.canDirtyPages() {
-		for _, writer := range fs.nodes.listPageWriters(source.node) {
+	if !canDirtyPages(source) {
+		for _, writer := range m.listPageWriters(source.node) {
 			claim := writer.newOwnRequest(protocol.OpRead)
 			claim.Flags, claim.Mode, claim.OpenFlags, claim.LockSession = request.Flags, request.Mode, request.OpenFlags, 0
-			if _, status := fs.sendClaimLocked(c, *claim); status != fuse.EACCES {
+			if _, status := m.sendClaimLocked(c, *claim); status != fuse.EACCES {
 				return nil, status
 			}
 		}
 	}
-	return fs.sendClaimLocked(c, request)
+	return m.sendClaimLocked(c, request)
 }
 
 // sendClaimLocked sets isOwner and ownerSession if request succeeds.
-func (fs *fileSystem) sendClaimLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) sendClaimLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	for {
-		session := fs.client.GetSession()
-		reply, status := fs.sendExclusiveReadLocked(c, request)
+		session := m.client.GetSession()
+		reply, status := m.sendExclusiveReadLocked(c, request)
 		if !status.Ok() {
 			return reply, status
 		}
-		if fs.client.GetSession() == session {
+		if m.client.GetSession() == session {
 			c.isOwner, c.ownerSession = true, session
 			return reply, status
 		}
@@ -265,22 +268,22 @@ func (fs *fileSystem) sendClaimLocked(c *pageCache, request protocol.Request) (*
 }
 
 // sendExclusiveReadLocked sends request with FlagExclusive until no drop may have followed its grant.
-func (fs *fileSystem) sendExclusiveReadLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) sendExclusiveReadLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagExclusive
-	c.tenure.hasClaimed = true
+	c.ownership.hasClaimed = true
 	for backoff, claimStart := time.Duration(0), time.Now(); ; {
 		for c.activeCount > 0 {
 			c.waitLocked()
 		}
 		earlierDrops, start := c.drops, time.Now()
 		c.mu.Unlock()
-		reply, status := fs.send(&request)
+		reply, status := m.server.send(&request)
 		c.mu.Lock()
 		if !status.Ok() {
 			return reply, status
 		}
 		if c.activeCount == 0 && c.drops.precedesGrant(earlierDrops, reply.Count) {
-			c.tenure.restart(reply.Offset, time.Since(claimStart))
+			c.ownership.restart(reply.Offset, time.Since(claimStart))
 			return reply, status
 		}
 		// Two clients that repeated at once could void each other's claims for ever.
@@ -292,16 +295,13 @@ func (fs *fileSystem) sendExclusiveReadLocked(c *pageCache, request protocol.Req
 }
 
 // DropPages implements client.Kernel.
-func (fs *fileSystem) DropPages(files []protocol.FileID) {
+func (m *pageManager) DropPages(files []protocol.FileID) {
 	var group errgroup.Group
 	group.SetLimit(maxParallelDropCount)
 	for _, file := range files {
-		fs.nodes.mu.Lock()
-		cached := fs.nodes.byFile[file]
-		fs.nodes.mu.Unlock()
-		if cached != nil {
+		if cached, _ := m.nodes.findOpenFile(file); cached != nil {
 			group.Go(func() error {
-				fs.dropNodePages(cached)
+				m.dropNodePages(cached)
 				return nil
 			})
 		}
@@ -311,85 +311,85 @@ func (fs *fileSystem) DropPages(files []protocol.FileID) {
 
 // sendWriteback handles a WRITE of dirty pages. An invalidation sends them one at a
 // time, so it does not wait for the server, and the client joins them into large writes.
-func (fs *fileSystem) sendWriteback(target *handle, request *protocol.Request) fuse.Status {
+func (m *pageManager) sendWriteback(target *handle, request *protocol.Request) fuse.Status {
 	request.Flags, request.Caller = protocol.FlagPageCache, target.getOpener()
-	c, _, _ := fs.nodes.getPageCache(target.node)
+	c, _, _ := m.getPageCache(target.node)
 	c.mu.Lock()
 	isDropping := c.versions.dropCount > 0
 	request.PageSession = c.ownerSession
 	c.mu.Unlock()
 	var end uint64
-	err := fs.client.WriteBack(request, isDropping)
+	err := m.client.WriteBack(request, isDropping)
 	if err == nil {
 		end = request.Offset + uint64(len(request.Data))
 	}
-	fs.nodes.endEmptying(target)
-	fs.nodes.recordResize(target.node, end)
+	m.endPendingTruncation(target)
+	m.recordResize(target.node, end)
 	return fuse.ToStatus(err)
 }
 
 // writeBackPages makes the stores to this mount's shared mappings of a file precede its next call on that file.
-func (fs *fileSystem) writeBackPages(cached *node) {
-	if fs.mayHaveDirtyPages(cached) {
-		c, _, _ := fs.nodes.getPageCache(cached)
-		fs.giveUpPages(c, cached)
+func (m *pageManager) writeBackPages(cached *node) {
+	if m.mayHaveDirtyPages(cached) {
+		c, _, _ := m.getPageCache(cached)
+		m.releasePages(c, cached)
 	}
 }
 
 // mayHaveDirtyPages reports whether this client is the owner, or has not finished dropping the owner's pages.
-func (fs *fileSystem) mayHaveDirtyPages(cached *node) bool {
-	if !fs.nodes.hasPages(cached) {
+func (m *pageManager) mayHaveDirtyPages(cached *node) bool {
+	if !m.hasPages(cached) {
 		return false
 	}
-	c, _, writer := fs.nodes.getPageCache(cached)
+	c, _, writer := m.getPageCache(cached)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return writer != nil && (c.isOwner || c.isInherited || c.activeCount > 0)
 }
 
-func (fs *fileSystem) dropNodePages(cached *node) {
-	c, _, _ := fs.nodes.getPageCache(cached)
-	c.waitForTenure()
+func (m *pageManager) dropNodePages(cached *node) {
+	c, _, _ := m.getPageCache(cached)
+	c.waitForOwnershipEnd()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	fs.giveUpPagesLocked(c, cached, cached.pageRecallNumber.Swap(0))
+	m.releasePagesLocked(c, cached, getFile(cached).pageRecallNumber.Swap(0))
 }
 
-func (fs *fileSystem) giveUpPages(c *pageCache, cached *node) {
+func (m *pageManager) releasePages(c *pageCache, cached *node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	fs.giveUpPagesLocked(c, cached, unnumberedRecall)
+	m.releasePagesLocked(c, cached, unnumberedRecall)
 }
 
-// giveUpPagesLocked releases c.mu meanwhile. recallNumber is the highest of the recalls that it is for.
-func (fs *fileSystem) giveUpPagesLocked(c *pageCache, cached *node, recallNumber uint64) {
-	c.isOwner, c.isInherited, c.space = false, false, spaceAccount{credit: c.space.credit}
+// releasePagesLocked releases c.mu meanwhile. recallNumber is the highest of the recalls that it is for.
+func (m *pageManager) releasePagesLocked(c *pageCache, cached *node, recallNumber uint64) {
+	c.isOwner, c.isInherited, c.space = false, false, zeroPageBudget{credit: c.space.credit}
 	c.drops.add(recallNumber)
 	c.activeCount++
-	fs.dropAllLocked(c, cached)
+	m.dropAllLocked(c, cached)
 	c.activeCount--
 	c.signalLocked()
 }
 
 // invalidateLocked writes back and drops the pages in within, except those of
 // waiting READs. It releases c.mu meanwhile.
-func (fs *fileSystem) invalidateLocked(c *pageCache, cached *node, within pageRange) {
+func (m *pageManager) invalidateLocked(c *pageCache, cached *node, within pageRange) {
 	// A pass can block on the page of a READ that has not arrived yet. It is then
 	// left to finish by itself, and a new one skips that page too.
 	for isComplete := false; !isComplete; {
 		skipped := maps.Clone(c.waiting)
-		isComplete = c.waitForPassLocked(skipped, fs.startPass(cached, skipped, within))
+		isComplete = c.waitForPassLocked(skipped, m.startPass(cached, skipped, within))
 	}
 }
 
 // startPass invalidates the pages in within, except those of skipped, and then closes its result.
-func (fs *fileSystem) startPass(cached *node, skipped readSet, within pageRange) <-chan struct{} {
+func (m *pageManager) startPass(cached *node, skipped readSet, within pageRange) <-chan struct{} {
 	done, ranges := make(chan struct{}), moveFirstPageToEnd(getRangesBetween(slices.Collect(maps.Keys(skipped))))
 	go func() {
 		defer close(done)
 		for _, pages := range ranges {
 			if pages, ok := pages.intersect(within); ok {
-				fs.device.InvalidatePages(cached.id, pages.offset, pages.length)
+				m.device.InvalidatePages(cached.id, pages.offset, pages.length)
 			}
 		}
 	}()

@@ -31,8 +31,8 @@ const (
 	mappingInspectionTimeout = 2 * time.Second
 )
 
-// spaceAccount counts the bytes in a node's pages of zeros. pageCache.mu guards it.
-type spaceAccount struct {
+// zeroPageBudget counts the bytes in a node's pages of zeros. pageCache.mu guards it.
+type zeroPageBudget struct {
 	cachedSize uint64 // read since the pages were last dropped
 	credit     uint64 // what may be read before the next query
 }
@@ -48,17 +48,17 @@ func countZeroPageBytes(data []byte) (size uint64) {
 	return size
 }
 
-// admitZeroPages precedes the reply to a READ of data through a handle that can dirty it.
+// checkZeroPages precedes the reply to a READ of data through a handle that can dirty it.
 // If mustReread, it has dropped the other pages, and the caller must discard data.
-func (fs *fileSystem) admitZeroPages(source *handle, c *pageCache, in *fuse.ReadIn, data []byte) (mustReread bool, status fuse.Status) {
+func (m *pageManager) checkZeroPages(source *handle, c *pageCache, in *fuse.ReadIn, data []byte) (mustReread bool, status fuse.Status) {
 	size := countZeroPageBytes(data)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if size > c.space.credit {
 		c.mu.Unlock()
-		freeSize, isLimited := fs.querySpace(source)
+		freeSize, isLimited := m.querySpace(source)
 		isReadahead := int(in.Size) > len(zeroPage) // After its failure the kernel reads the one page that it needs.
-		isExempt := isLimited && (!fs.mayStore(source.node, in.Pid) || !isReadahead && fs.isAllocated(source, in.Offset))
+		isExempt := isLimited && (!m.mayStore(source.node, in.Pid) || !isReadahead && m.isAllocated(source, in.Offset))
 		c.mu.Lock()
 		neededSize := c.space.cachedSize + size + spaceMargin
 		if isReadahead {
@@ -75,7 +75,7 @@ func (fs *fileSystem) admitZeroPages(source *handle, c *pageCache, in *fuse.Read
 			c.waiting[in] = struct{}{}
 			defer delete(c.waiting, in)
 			c.signalLocked()
-			fs.giveUpPagesLocked(c, source.node, unnumberedRecall)
+			m.releasePagesLocked(c, source.node, unnumberedRecall)
 			return true, fuse.OK
 		default:
 			return false, fuse.Status(unix.ENOSPC)
@@ -86,9 +86,9 @@ func (fs *fileSystem) admitZeroPages(source *handle, c *pageCache, in *fuse.Read
 }
 
 // querySpace returns the space that any user may use, if that is known to be less than the holes in the file of source.
-func (fs *fileSystem) querySpace(source *handle) (freeSize uint64, isLimited bool) {
+func (m *pageManager) querySpace(source *handle) (freeSize uint64, isLimited bool) {
 	opener := source.getOpener()
-	found, status := fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: opener, Target: protocol.Location{Base: source.node.reference}})
+	found, status := m.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: opener, Target: protocol.Location{Base: source.node.reference}})
 	if !status.Ok() {
 		return 0, false
 	}
@@ -97,7 +97,7 @@ func (fs *fileSystem) querySpace(source *handle) (freeSize uint64, isLimited boo
 	if holeSize == 0 {
 		return 0, false
 	}
-	reply, status := fs.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: opener})
+	reply, status := m.server.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: opener})
 	if !status.Ok() {
 		return 0, false
 	}
@@ -106,22 +106,22 @@ func (fs *fileSystem) querySpace(source *handle) (freeSize uint64, isLimited boo
 }
 
 // mayStore is false if the thread reads pages for a copy, or has no mapping through which it could change file.
-func (fs *fileSystem) mayStore(file *node, threadID uint32) bool {
+func (m *pageManager) mayStore(file *node, threadID uint32) bool {
 	var isReader atomic.Bool
 	monotime.WaitWithTimeout(func() {
 		thread := caller.NewThread(threadID)
 		defer thread.Close()
 		invocation, _ := thread.ReadInvocation()
 		isCopying := !invocation.IsFault && slices.Contains([]uint64{unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE}, invocation.Number)
-		isReader.Store(isCopying || !thread.MayStoreToFile(fs.device.GetNumber(), file.reference.ID.Inode))
+		isReader.Store(isCopying || !thread.MayStoreToFile(m.device.GetNumber(), file.reference.ID.Inode))
 	}, mappingInspectionTimeout)
 	return !isReader.Load()
 }
 
 // isAllocated reports whether the server has data, and no hole, at offset.
-func (fs *fileSystem) isAllocated(source *handle, offset uint64) bool {
+func (m *pageManager) isAllocated(source *handle, offset uint64) bool {
 	request := source.newOwnRequest(protocol.OpSeek)
 	request.Offset, request.Mode, request.Flags = offset, unix.SEEK_DATA, protocol.FlagPageCache // which waits for no other client
-	reply, status := fs.send(request)
+	reply, status := m.server.send(request)
 	return status.Ok() && reply.Offset == offset
 }

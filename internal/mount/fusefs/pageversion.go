@@ -47,17 +47,17 @@ func (c *pageCache) endVersionedRead(openCount, version uint64) (isCurrent bool)
 }
 
 // dropAllLocked writes back and drops all pages. It releases c.mu meanwhile.
-func (fs *fileSystem) dropAllLocked(c *pageCache, cached *node) {
+func (m *pageManager) dropAllLocked(c *pageCache, cached *node) {
 	c.versions.common, c.versions.hasReads = 0, false
 	c.versions.dropCount++
-	fs.invalidateLocked(c, cached, pageRange{})
+	m.invalidateLocked(c, cached, pageRange{})
 	c.versions.dropCount--
 }
 
 // chooseOpenFlags returns the FOPEN_ flags for an open without O_TRUNC.
-func (fs *fileSystem) chooseOpenFlags(opened *handle) uint32 {
+func (m *pageManager) chooseOpenFlags(opened *handle) uint32 {
 	switch {
-	case !fs.nodes.hasPages(opened.node) || !fs.validatePages(opened):
+	case !m.hasPages(opened.node) || !m.validatePages(opened):
 		return fuse.FOPEN_DIRECT_IO
 	case opened.remote.Access == unix.X_OK: // With direct I/O, each mmap drops the pages.
 		return fuse.FOPEN_KEEP_CACHE
@@ -68,8 +68,8 @@ func (fs *fileSystem) chooseOpenFlags(opened *handle) uint32 {
 
 // validatePages reports whether the pages of an opened file are current, and of use to
 // a mapping or to an execution. If they are not, it drops them.
-func (fs *fileSystem) validatePages(opened *handle) bool {
-	c, reader, _ := fs.nodes.getPageCache(opened.node)
+func (m *pageManager) validatePages(opened *handle) bool {
+	c, reader, _ := m.getPageCache(opened.node)
 	var length uint64
 	if opened.remote.Access == unix.X_OK {
 		reader, length = opened, 1 // which sets the atime
@@ -82,7 +82,7 @@ func (fs *fileSystem) validatePages(opened *handle) bool {
 		c.mu.Unlock()
 		request := reader.newOwnRequest(protocol.OpRead)
 		request.Mode, request.Flags, request.Length = protocol.ReadPart, protocol.FlagPageCache, length
-		reply, status := fs.send(request)
+		reply, status := m.server.send(request)
 		c.mu.Lock()
 		if status.Ok() && reply.Offset == version && c.versions.common == version {
 			return c.versions.dropCount == 0
@@ -90,17 +90,17 @@ func (fs *fileSystem) validatePages(opened *handle) bool {
 	}
 	// The kernel drops them too, but only after the reply, and the next open may precede that.
 	if c.versions.hasReads {
-		fs.dropAllLocked(c, opened.node)
+		m.dropAllLocked(c, opened.node)
 	}
 	return false
 }
 
 // setFaultWindow makes a page fault read as much as one READ can carry. The kernel's
 // default is 128 KiB, which the reply to INIT can only lower.
-func (fs *fileSystem) setFaultWindow() {
-	device := fs.device.GetNumber()
+func (m *pageManager) setFaultWindow() {
+	device := m.device.GetNumber()
 	path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(device), unix.Minor(device))
 	if err := os.WriteFile(path, []byte(strconv.Itoa(fusedev.MaxDataSize>>10)), 0); err != nil {
-		fs.logger.Info("mappings fault in the kernel's default window, which is slower", "error", err)
+		m.logger.Info("mappings fault in the kernel's default window, which is slower", "error", err)
 	}
 }

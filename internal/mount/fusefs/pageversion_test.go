@@ -103,16 +103,6 @@ func TestExecutionReusesPagesOnlyIfTheyAreCurrent(t *testing.T) {
 	require.EqualError(t, exec.Command(mount+"/program").Run(), "exit status 1")
 }
 
-func TestReadThatAnOpenOvertookIsRepeatedOnce(t *testing.T) {
-	var cache pageCache
-	slowRead := cache.beginVersionedRead()
-	require.True(t, cache.endVersionedRead(cache.beginVersionedRead(), 5))
-	cache.versions.openCount++
-	require.True(t, cache.endVersionedRead(slowRead, 5))
-	require.False(t, cache.endVersionedRead(slowRead, 3))
-	require.Zero(t, cache.versions.common, "no further open may keep the pages")
-}
-
 func TestScanUsesNoWindowFromBeforeAChange(t *testing.T) {
 	first, second := startMounts(t)
 	const size = 32 << 20

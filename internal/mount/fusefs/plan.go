@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"slices"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/mount/caller"
@@ -37,9 +39,9 @@ func getStepKey(base protocol.FileID, request *protocol.Request) stepKey {
 }
 
 // takeStep returns the planned reply to request, or nil.
-func (u *upcall) takeStep(request *protocol.Request) *protocol.Reply {
+func (u *walkUpcall) takeStep(request *protocol.Request) *protocol.Reply {
 	// Without an ID, getState reads the registers, which execve can block.
-	if len(u.thread.state.plan.steps)+len(u.thread.announced.plan.steps) == 0 {
+	if len(u.state.call.plan.steps)+len(u.state.announced.plan.steps) == 0 {
 		return nil
 	}
 	p := &u.getState().plan
@@ -48,8 +50,8 @@ func (u *upcall) takeStep(request *protocol.Request) *protocol.Reply {
 	}
 	next := &p.steps[0]
 	if next.key != getStepKey(u.node.reference.ID, request) || p.owner != u.header.Owner || u.getSystemCall().Kind == caller.KindUnknown ||
-		u.fs.nodes.hasNewerState(entryName{u.node, request.Target.Path}, next.reply.Entries, p.clock) {
-		u.fs.discardSteps(p)
+		u.walker.nodes.hasNewerState(entryName{u.node, request.Target.Path}, next.reply.Entries, p.clock) {
+		u.walker.discardSteps(p)
 		return nil
 	}
 	p.steps = p.steps[1:]
@@ -57,38 +59,25 @@ func (u *upcall) takeStep(request *protocol.Request) *protocol.Reply {
 }
 
 // discardSteps makes the rest of the system call ask the server again.
-func (fs *fileSystem) discardSteps(p *plan) {
+func (w *walker) discardSteps(p *plan) {
 	for index := range p.steps {
-		fs.releaseHolds(&p.steps[index].reply)
+		w.server.releaseHolds(&p.steps[index].reply)
 	}
 	p.steps, p.rest, p.isParentWalk = nil, route{}, false
 }
 
-// hasNewerState reports whether the kernel was told something after clock that
-// a reply about name, with at most one entry, would undo. The kernel protects
-// itself only from replies to requests that it sent earlier. An old size would
-// truncate its page cache, dirty pages too, and an old name would move or
-// detach another process's working directory.
-func (t *nodeTable) hasNewerState(name entryName, entries []protocol.Entry, clock uint64) bool {
-	if len(entries) > 0 && entries[0].Attributes.IsDirectory() && t.findStable(name).isConfirmedBy(&entries[0]) {
-		return false
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	var found *node
-	if len(entries) > 0 {
-		found = t.byFile[entries[0].Node.ID]
-	}
-	if named := t.byName[name]; named != nil && named != found && named.changedAt > clock {
-		return true
-	}
-	switch {
-	case found == nil || found.changedAt <= clock:
-		return false
-	case found.isDirectory:
-		return name.name != "" && found.name != name
-	default:
-		// Another thread's outdated reply may have restored the attributes.
-		return found.attributes != entries[0].Attributes || max(found.size.lastWriteAt, found.size.confirmedAt) > clock
-	}
+// isEmpty reports whether p has no steps.
+func (p *plan) isEmpty() bool { return len(p.steps) == 0 }
+
+// endsWithOpen reports whether the last step of p is a successful OPEN.
+func (p *plan) endsWithOpen() bool {
+	return len(p.steps) > 0 && p.steps[len(p.steps)-1].key.op == protocol.OpOpen && p.steps[len(p.steps)-1].reply.Errno == 0
+}
+
+// splitOffOpen removes and returns the LOOKUP and the OPEN that end p. The rest becomes the walk to the parent.
+func (p *plan) splitOffOpen() (open plan) {
+	count := len(p.steps) - 2
+	open = *p
+	open.steps, p.steps, p.isParentWalk = p.steps[count:], slices.Clip(p.steps[:count]), true
+	return open
 }

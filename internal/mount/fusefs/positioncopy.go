@@ -16,7 +16,8 @@ const statusStaleCopy = fuse.EINVAL
 
 // checkCopyPosition precedes a request that reads or writes at offset for a thread that may be in one of those calls.
 // The offset of a read into the page cache says nothing about the call's, so isExact is false for it.
-func (s *ringState) checkCopyPosition(threadID uint32, operation caller.Operation, offset uint64, isExact bool) fuse.Status {
+func (f *asyncFile) checkCopyPosition(threadID uint32, operation caller.Operation, offset uint64, isExact bool) fuse.Status {
+	s := &f.ring
 	s.mu.Lock()
 	mayBeStale := len(s.staleOffsets) > 0 && s.staleOffsets[0] != s.updatedPosition && (!isExact || offset == s.staleOffsets[0])
 	s.mu.Unlock()

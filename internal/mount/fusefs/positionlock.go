@@ -3,8 +3,10 @@ package fusefs
 import (
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
@@ -48,14 +50,13 @@ func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
 	if t.operation == caller.Write {
 		l.systemCall = unix.SYS_WRITEV
 	}
-	fs, target, threadID := t.fs, t.handle, t.header.Pid
+	d, target, threadID := t.dispatcher, t.file, t.header.Pid
 	result := make(chan error, 1)
 	go func() {
 		defer close(l.closed)
 		err := privatethread.Run(func() {
-			ownID, call := uint32(unix.Gettid()), new(ownCall)
-			fs.nodes.refreshes.ownThreads.Store(ownID, call)
-			defer fs.nodes.refreshes.ownThreads.Delete(ownID)
+			ownID, call := uint32(unix.Gettid()), new(handleQuery)
+			defer d.ownCalls.registerOwnCall(call)()
 			l.thread = caller.NewThread(ownID)
 			err := errNoDescriptor
 			for _, descriptor := range descriptors {
@@ -65,7 +66,7 @@ func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
 					continue
 				}
 				defer unix.Close(duplicate)
-				if fs.isDescriptorOf(duplicate, target.node) && call.identifyHandle(duplicate) == target.id {
+				if d.ownCalls.isDescriptorOf(duplicate, target.node) && call.identifyHandle(duplicate) == target.id {
 					l.original, l.duplicate, err = descriptor, int32(duplicate), nil
 					break
 				}
@@ -92,8 +93,20 @@ func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
 	return l, nil
 }
 
-// identifyHandle returns the ID of a descriptor's handle, which GetLk records for an own call.
-func (c *ownCall) identifyHandle(descriptor int) uint64 {
+// handleQuery is the state of a positionLock's calls on the mount.
+type handleQuery struct{ handleID atomic.Uint64 }
+
+// answerHandleQuery reports whether a GETLK is that of identifyHandle, and gives that its result.
+func (d *transferDispatcher) answerHandleQuery(in *fuse.LkIn) (isAnswered bool) {
+	query := findCallState[handleQuery](d.ownCalls, in.Pid)
+	if query != nil {
+		query.handleID.Store(in.Fh)
+	}
+	return query != nil
+}
+
+// identifyHandle returns the ID of a descriptor's handle.
+func (c *handleQuery) identifyHandle(descriptor int) uint64 {
 	c.handleID.Store(0)
 	_ = unix.FcntlFlock(uintptr(descriptor), unix.F_GETLK, &unix.Flock_t{Type: unix.F_RDLCK}) // only its request matters
 	return c.handleID.Load()

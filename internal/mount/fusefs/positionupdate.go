@@ -82,7 +82,7 @@ func (s *ringState) isStaleOffset(offset uint64) bool {
 
 // beginPositionUpdate sets update. The kernel has chosen the offset of an append, from which it would count the position.
 func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
-	if t.handle.remote.Access&unix.R_OK != 0 && t.fs.nodes.hasPages(t.handle.node) {
+	if t.file.remote.Access&unix.R_OK != 0 && t.dispatcher.pages.hasPages(t.file.node) {
 		return t.refusePosition(errCachedPages)
 	}
 	if !isAppend && t.mayBeContinuation && len(t.listEnclosingTransfers()) > 0 {
@@ -101,7 +101,7 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 			descriptors = append(descriptors, submission.Descriptor)
 		}
 	}
-	state := &t.handle.ring
+	state := &t.file.ring
 	state.updateMu.Lock()
 	lock, err := t.newPositionLock(descriptors)
 	if err != nil {
@@ -113,7 +113,7 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 	position, ok := lock.readPosition()
 	update := &positionUpdate{
 		state: state, lock: lock, threadID: t.header.Pid, operation: t.operation,
-		isAppend: isAppend, isWritable: t.handle.remote.Access&unix.W_OK != 0, firstOffset: t.offset, nextOffset: t.offset, position: position,
+		isAppend: isAppend, isWritable: t.file.remote.Access&unix.W_OK != 0, firstOffset: t.offset, nextOffset: t.offset, position: position,
 	}
 	if !isAppend && state.isLost(position) {
 		update.end()
@@ -132,13 +132,13 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 	return fuse.OK
 }
 
-func (u *upcall) refusePosition(cause error) fuse.Status {
-	return u.refuseRequest(fmt.Sprint("cannot advance the file position for io_uring: ", cause))
+func (t *transfer) refusePosition(cause error) fuse.Status {
+	return t.refuseRequest(fmt.Sprint("cannot advance the file position for io_uring: ", cause))
 }
 
 // resumePositionUpdate sets update if the request is the next part of one.
 func (t *transfer) resumePositionUpdate() bool {
-	state := &t.handle.ring
+	state := &t.file.ring
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	p := state.waitingUpdate
@@ -254,7 +254,7 @@ func (p *positionUpdate) end() {
 func (t *transfer) readAtPosition(read func(offset uint64) (int, fuse.Status)) fuse.Status {
 	p := t.update
 	count, status := read(p.position)
-	if status.Ok() && t.fs.nodes.hasPages(t.handle.node) { // it has been mapped meanwhile
+	if status.Ok() && t.dispatcher.pages.hasPages(t.file.node) { // it has been mapped meanwhile
 		status = t.refusePosition(errCachedPages)
 	}
 	if !status.Ok() {
@@ -299,7 +299,7 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 	request.Offset = offset
 	count, status := t.writeFragment(request)
 	if count > 0 && offset != t.offset { // the kernel would add the count to the request's offset
-		t.fs.extendKernelSize(t.handle.node, offset+count)
+		t.dispatcher.pages.extendKernelSize(t.file.node, offset+count)
 	}
 	if count == t.size {
 		p.waitForStore(count)
@@ -311,9 +311,9 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 
 // checkPosition precedes a direct read or write. beginPositionUpdate has the check for io_uring.
 func (t *transfer) checkPosition() fuse.Status {
-	state := &t.handle.ring
+	state := &t.file.ring
 	if _, usesPosition := t.call.GetCopyDescriptor(t.operation); usesPosition {
-		return state.checkCopyPosition(t.header.Pid, t.operation, t.offset, true)
+		return t.file.checkCopyPosition(t.header.Pid, t.operation, t.offset, true)
 	}
 	if t.origin == caller.Synchronous && t.call.UsesPosition() && state.isLost(t.offset) {
 		if position, _ := t.thread.ReadPosition(int32(t.call.Arguments[0])); position == t.offset { // an append has another offset
@@ -341,8 +341,8 @@ func (t *transfer) failLostPosition() fuse.Status {
 }
 
 // waitForDuplicate keeps a positionLock from delaying the end of an open file beyond its last close.
-func (s *ringState) waitForDuplicate() {
-	if lock := s.lastLock.Load(); lock != nil {
+func (f *asyncFile) waitForDuplicate() {
+	if lock := f.ring.lastLock.Load(); lock != nil {
 		select {
 		case <-lock.closed:
 		case <-time.After(refreshTimeout): // a request is in progress, which keeps the file open too

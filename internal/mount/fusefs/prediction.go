@@ -27,36 +27,48 @@ type prediction struct {
 	unverified map[*node]protocol.Location
 }
 
-var predictedSystemCalls = map[libraryOp]uint64{
-	libraryCreate: unix.SYS_OPENAT, libraryMkdir: unix.SYS_MKDIRAT, libraryUnlink: unix.SYS_UNLINKAT,
-	libraryRenameSource: unix.SYS_RENAMEAT, libraryRenameTarget: unix.SYS_RENAMEAT,
+// mutation is the role of a path in an announced system call. Zero cannot be predicted.
+type mutation uint8
+
+// The mutations. A rename is announced with its source, and then with its target.
+const (
+	mutationCreate mutation = iota + 1
+	mutationMkdir
+	mutationUnlink
+	mutationRenameSource
+	mutationRenameTarget
+)
+
+var predictedSystemCalls = map[mutation]uint64{
+	mutationCreate: unix.SYS_OPENAT, mutationMkdir: unix.SYS_MKDIRAT, mutationUnlink: unix.SYS_UNLINKAT,
+	mutationRenameSource: unix.SYS_RENAMEAT, mutationRenameTarget: unix.SYS_RENAMEAT,
 }
 
 // predictMutation adds one path of a system call to the thread's announcement.
-func (u *upcall) predictMutation(request *libraryRequest) (ticket uint64, status fuse.Status) {
-	announced := &u.thread.announced
-	p, names := &announced.prediction, request.route.names
-	if request.op != libraryRenameTarget {
-		announced.number, announced.ticket = predictedSystemCalls[request.op], makeTicket()
+func (u *walkUpcall) predictMutation(op mutation, target route) (ticket uint64, status fuse.Status) {
+	announced := &u.state.announced
+	p, names := &announced.prediction, target.names
+	if op != mutationRenameTarget {
+		announced.number, announced.ticket = predictedSystemCalls[op], makeTicket()
 		*p = prediction{base: u.node, answers: map[entryName]*node{}, unverified: map[*node]protocol.Location{}}
 	}
 	// A directory could otherwise be both one path's base and the other's guess.
-	isPlain := len(names) > 0 && request.route.ending == endsWithName && !slices.Contains(names, "..") &&
+	isPlain := len(names) > 0 && target.ending == endsWithName && !slices.Contains(names, "..") &&
 		(p.base == u.node || len(p.unverified) == 0 && len(names) == 1)
-	if !isPlain || p.base == nil || announced.number == 0 || announced.number != predictedSystemCalls[request.op] || !u.predictPath(request.op, names) {
-		u.fs.discardAnnouncement(u.thread)
+	if !isPlain || p.base == nil || announced.number == 0 || announced.number != predictedSystemCalls[op] || !u.predictPath(op, names) {
+		u.cancelAnnouncement()
 		return 0, statusDeclined
 	}
 	return announced.ticket, fuse.OK
 }
 
-func (u *upcall) predictPath(op libraryOp, names []string) bool {
-	p, nodes := &u.thread.announced.prediction, u.fs.nodes
-	nodes.mu.Lock()
-	defer nodes.mu.Unlock()
+func (u *walkUpcall) predictPath(op mutation, names []string) bool {
+	p, nodes := &u.state.announced.prediction, u.walker.nodes
+	nodes.Lock()
+	defer nodes.Unlock()
 	directory, last := u.node, len(names)-1
 	for index, name := range names[:last] {
-		child := nodes.byName[entryName{directory, name}]
+		child := nodes.findNameLocked(entryName{directory, name})
 		if child == nil || !child.isDirectory || child.isMovePending.Load() || !u.appearsSearchableLocked(directory) {
 			return false
 		}
@@ -65,22 +77,22 @@ func (u *upcall) predictPath(op libraryOp, names []string) bool {
 		directory = child
 	}
 	name := entryName{directory, names[last]}
-	file := nodes.byName[name]
+	file := nodes.findNameLocked(name)
 	if _, isSource := p.answers[name]; isSource || !u.appearsSearchableLocked(directory) {
 		return false
 	}
 	p.answers[name] = file
 	if file == nil {
 		// The kernel may know a hard link by a name that byName lacks, and would drop it.
-		return op != libraryUnlink && op != libraryRenameSource && !directory.hasHardLinks
+		return op != mutationUnlink && op != mutationRenameSource && !directory.hasHardLinks
 	}
 	isRegular := file.attributes.GetType() == unix.S_IFREG || file.attributes.Mode == 0 // see recordResize
-	return op != libraryCreate && op != libraryMkdir && isRegular && !file.isDirectory
+	return op != mutationCreate && op != mutationMkdir && isRegular && !file.isDirectory
 }
 
 // appearsSearchableLocked keeps a ticket from telling the caller which names
 // others have looked up in a private directory. It grants nothing.
-func (u *upcall) appearsSearchableLocked(directory *node) bool {
+func (u *walkUpcall) appearsSearchableLocked(directory *node) bool {
 	attributes := &directory.attributes
 	switch {
 	case u.header.Uid == 0, attributes.Mode == 0: // the root, before its first stat
@@ -95,7 +107,7 @@ func (u *upcall) appearsSearchableLocked(directory *node) bool {
 }
 
 // getPrediction returns the prediction for the caller's system call, or nil.
-func (u *upcall) getPrediction() *prediction {
+func (u *walkUpcall) getPrediction() *prediction {
 	if p := &u.getState().prediction; p.base != nil {
 		return p
 	}
@@ -107,62 +119,47 @@ func isPredictable(call *caller.SystemCall) bool {
 	return call.Kind != caller.KindOpen || call.GetFlags()&(unix.O_CREAT|unix.O_PATH) == unix.O_CREAT
 }
 
-// lookUpPredicted returns false if the server must answer the LOOKUP.
-func (u *upcall) lookUpPredicted(name entryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
+// lookUpPredicted returns false if the server must answer the LOOKUP. found is the node in out, if status is OK.
+func (u *walkUpcall) lookUpPredicted(name entryName, out *fuse.EntryOut) (found *node, status fuse.Status, isAnswered bool) {
 	p := u.getPrediction()
 	if p == nil {
-		return fuse.OK, false
+		return nil, fuse.OK, false
 	}
 	if expected, isPredicted := p.answers[name]; isPredicted {
-		entry, isCurrent := u.fs.nodes.repeatLookup(name, expected)
+		entry, isCurrent := u.walker.nodes.repeatLookup(name, expected)
 		switch {
 		case isCurrent && expected == nil:
-			return fuse.ENOENT, true
+			return nil, fuse.ENOENT, true
 		case isCurrent:
 			if !expected.isDirectory { // an old size would truncate its page cache
-				u.fs.device.InvalidateAttributes(expected.id)
+				u.walker.device.InvalidateAttributes(expected.id)
 			}
-			u.recordRenameLookup(name, entry.Node.ID)
 			fillEntry(out, expected, &entry)
-			return fuse.OK, true
+			return expected, fuse.OK, true
 		}
 	}
 	p.answers = nil
 	location, isUnverified := p.unverified[name.parent]
 	if !isUnverified {
-		return fuse.OK, false
+		return nil, fuse.OK, false
 	}
 	if status = u.verifyDirectory(name.parent, location); status.Ok() {
 		delete(p.unverified, name.parent)
 	}
-	return status, !status.Ok()
-}
-
-// repeatLookup counts another lookup of name, if that still is expected's.
-func (t *nodeTable) repeatLookup(name entryName, expected *node) (entry protocol.Entry, isCurrent bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if isCurrent = t.byName[name] == expected; isCurrent && expected != nil {
-		expected.lookupCount++
-		entry = protocol.Entry{Node: expected.reference, Attributes: expected.attributes}
-		if entry.Attributes.Mode == 0 {
-			entry.Attributes = protocol.Attributes{Mode: unix.S_IFREG, LinkCount: 1}
-		}
-	}
-	return entry, isCurrent
+	return nil, status, !status.Ok()
 }
 
 // verifyDirectory gives ESTALE, for which the kernel walks again, unless location is directory.
-func (u *upcall) verifyDirectory(directory *node, location protocol.Location) fuse.Status {
+func (u *walkUpcall) verifyDirectory(directory *node, location protocol.Location) fuse.Status {
 	credentials, status := u.readCredentials()
 	if !status.Ok() {
 		return status
 	}
-	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: location})
+	reply, status := u.walker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: location})
 	if reply == nil || status == fuse.EACCES {
 		return status
 	}
-	u.fs.releaseHolds(reply)
+	u.walker.server.releaseHolds(reply)
 	if !status.Ok() || reply.GetLastEntry().Node.ID != directory.reference.ID {
 		return u.requestSecondWalk()
 	}
@@ -187,7 +184,7 @@ func (p *prediction) getExpectedEntry(location protocol.Location) (expected prot
 
 // sendPredicted sends a mutation with the paths that the kernel walked, and ends
 // the prediction. It gives ESTALE, without a reply, if the kernel must see more.
-func (u *upcall) sendPredicted(p *prediction, request protocol.Request) (*protocol.Reply, fuse.Status) {
+func (u *walkUpcall) sendPredicted(p *prediction, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	restorePath := func(location protocol.Location) *protocol.Location {
 		for directory, walked := range p.unverified {
 			if directory.reference == location.Base {
@@ -214,7 +211,7 @@ func (u *upcall) sendPredicted(p *prediction, request protocol.Request) (*protoc
 	}
 	hasPath, hasAnswers := len(p.unverified) > 0, p.answers != nil
 	*p = prediction{}
-	reply, status := u.fs.send(&request)
+	reply, status := u.walker.server.send(&request)
 	// A directory that has become a symlink gives ENOTDIR if it is the parent, and ELOOP further up.
 	if reply != nil && (hasAnswers && reply.Errno == unix.ESTALE || hasPath && (reply.Errno == unix.ENOTDIR || reply.Errno == unix.ELOOP) || assumesAbsence && reply.Errno == unix.EEXIST) {
 		return nil, u.requestSecondWalk()

@@ -14,35 +14,35 @@ type programDescriptor struct {
 }
 
 // findUserDescriptor searches the threads that have last opened file or read its pages.
-func (fs *fileSystem) findUserDescriptor(file *node) (_ programDescriptor, isFound bool) {
+func (m *pageManager) findUserDescriptor(file *node) (_ programDescriptor, isFound bool) {
 	var threadIDs []uint32
-	fs.nodes.mu.Lock()
+	m.nodes.Lock()
 	for open := range file.handles {
 		threadIDs = append(threadIDs, open.userThreadID.Load())
 	}
-	fs.nodes.mu.Unlock()
+	m.nodes.Unlock()
 	slices.Sort(threadIDs)
-	return fs.findDescriptor(file, slices.Compact(threadIDs))
+	return m.findDescriptor(file, slices.Compact(threadIDs))
 }
 
 // findAnyDescriptor searches every process if findUserDescriptor fails. The next call starts with the one that it finds.
-func (fs *fileSystem) findAnyDescriptor(file *node) (found programDescriptor, isFound bool) {
-	_, open := fs.nodes.findOpenFile(file.reference.ID)
-	if found, isFound = fs.findUserDescriptor(file); isFound || open == nil {
+func (m *pageManager) findAnyDescriptor(file *node) (found programDescriptor, isFound bool) {
+	_, open := m.nodes.findOpenFile(file.reference.ID)
+	if found, isFound = m.findUserDescriptor(file); isFound || open == nil {
 		return found, isFound
 	}
-	if found, isFound = fs.findDescriptor(file, caller.ListProcesses()); isFound {
+	if found, isFound = m.findDescriptor(file, caller.ListProcesses()); isFound {
 		open.userThreadID.Store(found.threadID)
 	}
 	return found, isFound
 }
 
-func (fs *fileSystem) findDescriptor(file *node, threadIDs []uint32) (_ programDescriptor, isFound bool) {
+func (m *pageManager) findDescriptor(file *node, threadIDs []uint32) (_ programDescriptor, isFound bool) {
 	for _, threadID := range threadIDs {
 		if int(threadID) == os.Getpid() {
 			continue
 		}
-		if number, isFound := caller.NewThread(threadID).FindDescriptor(fs.device.GetNumber(), file.reference.ID.Inode); isFound {
+		if number, isFound := caller.NewThread(threadID).FindDescriptor(m.device.GetNumber(), file.reference.ID.Inode); isFound {
 			return programDescriptor{threadID, number}, true
 		}
 	}

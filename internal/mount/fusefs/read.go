@@ -10,29 +10,30 @@ import (
 
 func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byte) (fuse.ReadResult, fuse.Status) {
 	in := new(*message) // output may overlap the message
-	source, output := fs.handles.get(in.Fh), output[:in.Size]
+	open, output := fs.handles.getOpen(in.Fh), output[:in.Size]
+	source := open.handle
 	request := source.newRequest(protocol.OpRead, &in.InHeader)
 	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only direct reads name an owner
 		count := 0
-		status := fs.guardRead(source, in, func(offset uint64) (_ int, status fuse.Status) {
+		status := fs.transfers.guardRead(&open.async, in, func(offset uint64) (_ int, status fuse.Status) {
 			request.Offset = offset
 			count, status = fs.readDirectly(source, &in.InHeader, request, output)
 			return count, status
 		})
 		if status.Ok() && count > 0 {
-			fs.confirmEmptiedSize(source)
-			status = fs.storeInSharedBuffer(source, in, output[:count])
+			fs.pages.confirmTruncatedSize(source)
+			status = fs.transfers.storeInSharedBuffer(&open.async, in, output[:count])
 		}
 		if !status.Ok() {
 			return nil, status
 		}
 		return fuse.ReadResultData(output[:count]), fuse.OK
 	}
-	if status := source.ring.checkCopyPosition(in.Pid, caller.Read, in.Offset, false); !status.Ok() {
+	if status := open.async.checkCopyPosition(in.Pid, caller.Read, in.Offset, false); !status.Ok() {
 		return nil, status
 	}
-	reply, status := fs.readCurrentPages(source, in, request, output)
+	reply, status := fs.pages.readCurrentPages(source, in, request, output)
 	if !status.Ok() {
 		return nil, status
 	}
@@ -42,10 +43,10 @@ func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byt
 
 func (fs *fileSystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	source := fs.handles.get(in.Fh)
-	fs.writeBackPages(source.node) // SEEK_DATA must not skip stores
+	fs.pages.writeBackPages(source.node) // SEEK_DATA must not skip stores
 	request := source.newRequest(protocol.OpSeek, &in.InHeader)
 	request.Offset, request.Mode = in.Offset, in.Whence
-	reply, status := fs.send(request)
+	reply, status := fs.server.send(request)
 	if status.Ok() {
 		out.Offset = reply.Offset
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
 
+	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -37,33 +38,33 @@ type aheadWindow struct {
 }
 
 // readWindow is sendRead for a READ into the pages of source, whose state is c.
-func (fs *fileSystem) readWindow(source *handle, c *pageCache, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
-	window := fs.advanceScan(source.node, c, request)
+func (m *pageManager) readWindow(source *handle, c *pageCache, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	window := m.advanceScan(source.node, c, request)
 	if window == nil {
-		return fs.sendRead(source.node, request, output)
+		return m.sendRead(source.node, request, output)
 	}
 	<-window.fetched
 	if window.reply != nil && window.reply.Offset != 0 {
 		query := *request
 		query.Length = 0
-		current, status := fs.send(&query)
+		current, status := m.server.send(&query)
 		if !status.Ok() {
 			return nil, status
 		} else if current.Offset == window.reply.Offset {
 			return window.reply, fuse.OK
 		}
 	}
-	return fs.sendRead(source.node, request, output)
+	return m.sendRead(source.node, request, output)
 }
 
 // advanceScan returns the window for request, or nil. It fetches the next ones if request continues a scan.
-func (fs *fileSystem) advanceScan(file *node, c *pageCache, request *protocol.Request) *aheadWindow {
+func (m *pageManager) advanceScan(file *node, c *pageCache, request *protocol.Request) *aheadWindow {
 	if request.Length != windowSize {
 		return nil
 	}
 	ahead := *request
 	ahead.Offset, ahead.Length = request.Offset+windowSize, aheadWindowCount*windowSize
-	windowCount := fs.nodes.estimateReadSize(file, &ahead) / windowSize
+	windowCount := m.estimateReadSize(file, &ahead) / windowSize
 	ahead.Mode, ahead.Length = protocol.ReadAhead, windowSize
 
 	c.mu.Lock()
@@ -80,16 +81,16 @@ func (fs *fileSystem) advanceScan(file *node, c *pageCache, request *protocol.Re
 		if c.scan.windows[ahead.Offset] == nil && aheadWindowTokens.TryAcquire(1) {
 			next := &aheadWindow{fetched: make(chan struct{}), taken: make(chan struct{})}
 			c.scan.windows[ahead.Offset] = next
-			go fs.fetchWindow(c, next, ahead)
+			go m.fetchWindow(c, next, ahead)
 		}
 		ahead.Offset += windowSize
 	}
 	return window
 }
 
-func (fs *fileSystem) fetchWindow(c *pageCache, window *aheadWindow, request protocol.Request) {
+func (m *pageManager) fetchWindow(c *pageCache, window *aheadWindow, request protocol.Request) {
 	defer aheadWindowTokens.Release(1)
-	reply, status := fs.send(&request)
+	reply, status := m.server.send(&request)
 	if status.Ok() {
 		window.reply = reply
 	}
@@ -103,4 +104,24 @@ func (fs *fileSystem) fetchWindow(c *pageCache, window *aheadWindow, request pro
 			delete(c.scan.windows, request.Offset)
 		}
 	}
+}
+
+// sendRead is send for a read that fits in output, where the reply's Data may be.
+func (m *pageManager) sendRead(file *node, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	if request.Length < client.MinSplitReadSize {
+		return m.server.send(request)
+	}
+	expectedSize := m.estimateReadSize(file, request)
+	if expectedSize < client.MinSplitReadSize {
+		return m.server.send(request)
+	}
+	reply, _, err := m.client.ReadParts(request, expectedSize, output)
+	return convertResult(reply, err)
+}
+
+// estimateReadSize returns how many bytes request gets, by the largest size that the kernel may have.
+func (m *pageManager) estimateReadSize(file *node, request *protocol.Request) uint64 {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	return min(request.Length, getSize(file).maximum-min(getSize(file).maximum, request.Offset))
 }

@@ -63,15 +63,15 @@ func (t *readTimeout) failsRead(reader uint32) bool {
 }
 
 // readPagesOnce is readPages, but fails the READs with which the kernel repeats one that has timed out.
-func (fs *fileSystem) readPagesOnce(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) readPagesOnce(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	const statusTimeout = fuse.Status(unix.ETIMEDOUT)
-	lastTimeout := &source.node.size.tail.lastTimeout
+	lastTimeout := &getSize(source.node).tail.lastTimeout
 	if latest := lastTimeout.Load(); latest != nil && latest.failsRead(in.Pid) {
 		latest.addFailedCall(in.Pid)
 		return nil, statusTimeout
 	}
 	start := time.Now()
-	reply, status := fs.readPages(source, in, request, output)
+	reply, status := m.readPages(source, in, request, output)
 	if status == statusTimeout && time.Since(start) >= minFinalReadTime {
 		lastTimeout.Store(newReadTimeout(in.Pid, reply != nil))
 	}

@@ -20,24 +20,24 @@ type recalledSize struct {
 const maxRecalledSizeAge = 100 * time.Millisecond
 
 // NoteRecalledSize implements client.Refresher.
-func (fs *fileSystem) NoteRecalledSize(file protocol.FileID, size uint64) {
-	t := fs.nodes
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if recalled := t.byFile[file]; recalled != nil {
+func (m *pageManager) NoteRecalledSize(file protocol.FileID, size uint64) {
+	t := m.nodes
+	t.Lock()
+	defer t.Unlock()
+	if recalled := t.findFileLocked(file); recalled != nil {
 		if size == protocol.TruncatedSize {
 			size = 0
-			recalled.size.isTruncationRecalled.Store(true)
+			getSize(recalled).isTruncationRecalled.Store(true)
 		}
-		recalled.size.recalled = recalledSize{size, t.clock.Load(), monotime.Now()}
+		getSize(recalled).recalled = recalledSize{size, t.getClock(), monotime.Now()}
 	}
 }
 
 // takeRecalledSize returns the file's attributes with its recalled size, or nil unless raising i_size to that is a refresh.
-func (t *nodeTable) takeRecalledSize(file *node) (attributes *protocol.Attributes, resetCount uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s := &file.size
+func (m *pageManager) takeRecalledSize(file *node) (attributes *protocol.Attributes, resetCount uint64) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	s := getSize(file)
 	recalled := s.recalled
 	s.recalled = recalledSize{}
 	if recalled.size == 0 || s.maximum > recalled.size || s.confirmedAt > recalled.clock || monotime.Now()-recalled.receivedAt > maxRecalledSizeAge {
@@ -51,45 +51,45 @@ func (t *nodeTable) takeRecalledSize(file *node) (attributes *protocol.Attribute
 }
 
 // applyRecalledSize returns false if the mount must ask the server for the size.
-func (fs *fileSystem) applyRecalledSize(file *node) (isApplied bool) {
-	file.size.confirmMu.Lock()
-	defer file.size.confirmMu.Unlock()
-	attributes, resetCount := fs.nodes.takeRecalledSize(file)
+func (m *pageManager) applyRecalledSize(file *node) (isApplied bool) {
+	getSize(file).confirmMu.Lock()
+	defer getSize(file).confirmMu.Unlock()
+	attributes, resetCount := m.takeRecalledSize(file)
 	if attributes == nil {
 		return false
 	}
-	fs.dropOutdatedTail(file)
-	return fs.mayChangeSize(file) && fs.extendKernelSize(file, attributes.Size) && fs.nodes.recordConfirmation(file, attributes, resetCount, false)
+	m.dropOutdatedTail(file)
+	return m.mayChangeSize(file) && m.extendKernelSize(file, attributes.Size) && m.recordConfirmation(file, attributes, resetCount, false)
 }
 
 // refreshRecalledFile is refreshOpenFile for a recall. Another confirmation may hold confirmMu while it waits for a
 // page, whose READ waits for a write, and that write for this recall. So after a delay the size is raised without confirmMu.
-func (fs *fileSystem) refreshRecalledFile(file *node) {
+func (m *pageManager) refreshRecalledFile(file *node) {
 	// The next recall is queued behind this one, and the server waits 3 s for both.
 	const bypassDelay, maxRaisedWait = 100 * time.Millisecond, time.Second
-	if file.size.isTruncationRecalled.Swap(false) {
-		fs.waitForOwnWrite(file)
+	if getSize(file).isTruncationRecalled.Swap(false) {
+		m.waitForOwnWrite(file)
 	}
-	fs.nodes.mu.Lock()
-	recalled := file.size.recalled
-	fs.nodes.mu.Unlock()
+	m.nodes.Lock()
+	recalled := getSize(file).recalled
+	m.nodes.Unlock()
 	mayRaise := recalled.size != 0 && monotime.Now()-recalled.receivedAt <= missedResizeTime
-	if !mayRaise && !fs.nodes.hasPages(file) {
-		fs.refreshOpenFile(file)
+	if !mayRaise && !m.hasPages(file) {
+		m.refreshOpenFile(file)
 		return
 	}
-	clock, done := fs.startRefresh(file)
+	clock, done := m.startRefresh(file)
 	for start, lastRaise, isRaised, isCurrent := time.Now(), time.Now(), false, false; !isRaised || !isCurrent && time.Since(start) < maxRaisedWait; {
 		select {
 		case <-done:
 			return
 		case <-time.After(blockedRefreshPollInterval):
 		}
-		if fs.acknowledgeBlockedRefresh(file, clock) {
+		if m.acknowledgeBlockedRefresh(file, clock) {
 			return
 		}
 		if mayRaise && !isRaised && time.Since(lastRaise) >= bypassDelay {
-			isRaised, isCurrent = fs.raiseAsWrite(file, recalled)
+			isRaised, isCurrent = m.raiseAsWrite(file, recalled)
 			lastRaise = time.Now()
 		}
 	}
@@ -98,32 +98,32 @@ func (fs *fileSystem) refreshRecalledFile(file *node) {
 // waitForOwnWrite precedes the refresh for another client's truncation. The kernel raises i_size to the end
 // of a write after its reply, although the truncation may have followed that write, and then releases the inode lock.
 // The wait is short, since the write may be waiting for a third client's write, and that for this recall.
-func (fs *fileSystem) waitForOwnWrite(file *node) {
-	fs.nodes.mu.Lock()
-	mayRaise := file.activeWriteCount.Load() > 0 || file.size.mayHaveUnappliedWrite(false)
-	fs.nodes.mu.Unlock()
-	if mayRaise && !file.size.isTruncating.Load() {
-		monotime.WaitWithTimeout(func() { fs.device.WaitForInodeLock(file.id) }, replyApplyTime)
+func (m *pageManager) waitForOwnWrite(file *node) {
+	m.nodes.Lock()
+	mayRaise := getFile(file).activeWriteCount.Load() > 0 || getSize(file).mayHaveUnappliedWrite(false)
+	m.nodes.Unlock()
+	if mayRaise && !getSize(file).isTruncating.Load() {
+		monotime.WaitWithTimeout(func() { m.device.WaitForInodeLock(file.id) }, replyApplyTime)
 	}
 }
 
 // raiseAsWrite raises i_size and records that like a write of this mount, which confirmations
 // in progress allow for. isCurrent is false if i_size may be above the file's size.
-func (fs *fileSystem) raiseAsWrite(file *node, recalled recalledSize) (isRaised, isCurrent bool) {
-	s := &file.size
-	if s.isTruncating.Load() || s.isResetPending() || !fs.mayChangeSize(file) {
+func (m *pageManager) raiseAsWrite(file *node, recalled recalledSize) (isRaised, isCurrent bool) {
+	s := getSize(file)
+	if s.isTruncating.Load() || s.isResetPending() || !m.mayChangeSize(file) {
 		return false, false
 	}
-	fs.nodes.mu.Lock()
+	m.nodes.Lock()
 	isSuperseded := s.appendOffsets.truncatedAt > recalled.clock || s.recalled.size != 0 && s.recalled.size < recalled.size
 	isCurrent = s.maximum <= recalled.size
-	fs.nodes.mu.Unlock()
+	m.nodes.Unlock()
 	if isSuperseded {
 		return false, false
 	}
 	s.lastWriter.Store(math.MaxUint32) // no thread's, so that no stat takes the raise as applied
-	fs.nodes.recordResize(file, recalled.size)
-	isRaised = fs.extendKernelSize(file, recalled.size)
-	fs.scheduleRefresh(file)
+	m.recordResize(file, recalled.size)
+	isRaised = m.extendKernelSize(file, recalled.size)
+	m.scheduleRefresh(file)
 	return isRaised, isCurrent
 }

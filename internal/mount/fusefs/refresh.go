@@ -3,7 +3,6 @@ package fusefs
 import (
 	"crypto/rand"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,8 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
-	"nelmark.example/nelfs/internal/sys/mounttable"
-	"nelmark.example/nelfs/internal/sys/privatethread"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -22,15 +19,10 @@ import (
 // See journal/kernel-state-refresh.md.
 
 const (
-	// refreshTimeout bounds how long the other client's call waits for a refresh.
-	refreshTimeout = 2 * time.Second
-	// Within a session, RefreshAll paces all but the first unpacedRefreshCount files by refreshInterval:
+	// Within a session, refreshAllFiles paces all but the first unpacedRefreshCount files by refreshInterval:
 	// 4,000 clients then add 40,000 calls/s to a restarted server.
 	unpacedRefreshCount = 16
 	refreshInterval     = 100 * time.Millisecond
-	// maxOwnCallCount bounds the threads of a volume's calls on itself. Those that
-	// block wait for a lock or for the server, as a further one would.
-	maxOwnCallCount = 128
 	// missedResizeTime outlasts the interval between a LOOKUP's call and its OPEN.
 	missedResizeTime = 3 * time.Second
 )
@@ -43,20 +35,6 @@ const (
 
 // hiddenPrefix starts the names under which the mount's own threads look open files up.
 var hiddenPrefix = rand.Text()
-
-// refreshTable is the state of refreshes. Its zero value is empty.
-type refreshTable struct {
-	ownThreads sync.Map // *ownCall by thread ID
-	// missedResizes has the time of each recent resize of a file that was not
-	// open, by FileID. An open that is in progress may have the earlier size.
-	missedResizes sync.Map
-	// moveCount is the renames and rmdirs that hold directory locks in this kernel.
-	moveCount atomic.Int32
-	passCount atomic.Uint64 // calls of RefreshAll
-	// refreshedSession is that of the last complete pass. Recalls outlive a connection, but not a session.
-	refreshedSession atomic.Uint64
-	hiddenDirectory  *node // nodeTable.mu guards it
-}
 
 // refreshSource is a file to refresh, a user who has access to it, and its attributes.
 type refreshSource struct {
@@ -77,140 +55,85 @@ type hiddenAnswer struct {
 	resetCount uint64 // of the node's sizeState
 }
 
-// ownCall is a system call of the mount on itself.
-type ownCall struct {
+// hiddenCall is the state of a system call of the mount on a hidden name, or on a program's descriptor.
+type hiddenCall struct {
 	// source is the file that the next lookup of the hidden name finds.
 	source atomic.Pointer[refreshSource]
 	answer atomic.Pointer[hiddenAnswer]
 
-	syncedFile   atomic.Pointer[node] // see syncHiddenName
-	handleID     atomic.Uint64        // see identifyHandle
-	watched      atomic.Pointer[node] // see lookUpWatched
-	keepsWatches atomic.Bool          // see lookUpAs
+	syncedFile atomic.Pointer[node] // see syncHiddenName
 }
 
-// callOnSelf runs action with a descriptor of the mount's root, unless no path
-// shows this volume any more. See privatethread.Run for what action may use.
-func (fs *fileSystem) callOnSelf(action func(root int, call *ownCall)) {
-	fs.ownCallTokens <- struct{}{}
-	defer func() { <-fs.ownCallTokens }()
-	isDone := false
-	callAt := func(path string) {
-		if err := privatethread.Run(func() { isDone = fs.callOnRoot(path, action) }); err != nil {
-			fs.logger.Error("cannot start a thread for a call on the mount itself", "error", err)
-		}
-	}
-	if callAt(fs.device.GetMountpoint()); isDone {
-		return
-	}
-	mounts, _ := mounttable.Read() // without it, the volume counts as detached
-	for _, moved := range mounts {
-		if !isDone && moved.Device == fs.device.GetNumber() && moved.Root == "/" {
-			callAt(moved.Path)
-		}
-	}
+// findHiddenCall returns nil unless the mount itself makes u, with a hiddenCall.
+func (m *pageManager) findHiddenCall(u *upcall) *hiddenCall {
+	return findCallState[hiddenCall](m.ownCalls, u.header.Pid)
 }
 
-// callOnRoot is callOnSelf on a locked thread. It returns false if path is not on this volume.
-func (fs *fileSystem) callOnRoot(path string, action func(root int, call *ownCall)) bool {
-	root, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return false
+// refreshFile gives the kernel the size of a file that another client has changed. For a directory, it returns the node instead.
+func (m *pageManager) refreshFile(file protocol.FileID) (directory *node) {
+	m.missedResizes.Store(file, time.Now()) // first, so that an open sees this or is seen
+	switch changed, open := m.nodes.findOpenFile(file); {
+	case changed == nil:
+	case changed.isDirectory:
+		return changed
+	case open != nil:
+		m.missedResizes.Delete(file)
+		getSize(changed).recallCount.Add(1)
+		m.refreshRecalledFile(changed)
 	}
-	defer unix.Close(root)
-	var status unix.Statx_t
-	if unix.Statx(root, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status) != nil || unix.Mkdev(status.Dev_major, status.Dev_minor) != fs.device.GetNumber() {
-		return false
-	}
-	call, unregister := fs.registerOwnCall()
-	defer unregister()
-	action(root, call)
-	return true
+	return nil
 }
 
-// registerOwnCall makes the requests of the calling thread, which is locked, count as the mount's own.
-func (fs *fileSystem) registerOwnCall() (call *ownCall, unregister func()) {
-	id, call := uint32(unix.Gettid()), new(ownCall)
-	fs.nodes.refreshes.ownThreads.Store(id, call)
-	return call, func() { fs.nodes.refreshes.ownThreads.Delete(id) }
-}
-
-// getOwnCall returns nil unless the caller is the mount itself.
-func (u *upcall) getOwnCall() *ownCall { return u.fs.findOwnCall(u.header.Pid) }
-
-func (fs *fileSystem) findOwnCall(threadID uint32) *ownCall {
-	value, _ := fs.nodes.refreshes.ownThreads.Load(threadID)
-	call, _ := value.(*ownCall)
-	return call
-}
-
-// RefreshFiles implements client.Refresher.
-func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
-	for _, file := range files {
-		fs.nodes.refreshes.missedResizes.Store(file, time.Now()) // first, so that an open sees this or is seen
-		switch changed, open := fs.nodes.findOpenFile(file); {
-		case changed == nil:
-		case changed.isDirectory:
-			fs.followMove(changed)
-		case open != nil:
-			fs.nodes.refreshes.missedResizes.Delete(file)
-			changed.size.recallCount.Add(1)
-			fs.refreshRecalledFile(changed)
-		}
-	}
-}
-
-// RefreshAll implements client.Refresher. A later call ends an earlier one.
-func (fs *fileSystem) RefreshAll() {
-	pass, session := fs.nodes.refreshes.passCount.Add(1), fs.client.GetSession()
-	isPaced := session == fs.nodes.refreshes.refreshedSession.Load()
-	for _, directory := range fs.nodes.listNodes(func(n *node) bool { return n.watcher != nil }) {
-		fs.repairDentry(directory, func() {})
-	}
-	for index, file := range fs.nodes.listNodes(func(n *node) bool { return !n.isDirectory && len(n.handles) > 0 }) {
+// refreshAllFiles calls refreshDirectories, and then refreshes every open file. A later call ends an earlier one.
+func (m *pageManager) refreshAllFiles(refreshDirectories func()) {
+	pass, session := m.passCount.Add(1), m.client.GetSession()
+	isPaced := session == m.refreshedSession.Load()
+	refreshDirectories()
+	for index, file := range m.nodes.listNodes(func(n *node) bool { return !n.isDirectory && len(n.handles) > 0 }) {
 		if isPaced && index >= unpacedRefreshCount {
 			time.Sleep(refreshInterval)
 		}
-		if fs.nodes.refreshes.passCount.Load() != pass {
+		if m.passCount.Load() != pass {
 			return
 		}
-		fs.refreshIfOpen(file)
+		m.refreshIfOpen(file)
 	}
-	fs.nodes.refreshes.refreshedSession.Store(session)
+	m.refreshedSession.Store(session)
 }
 
 // takeMissedResize follows addHandle, and reports whether a recall for file came before it.
-func (fs *fileSystem) takeMissedResize(file *node) bool {
-	_, isMissed := fs.nodes.refreshes.missedResizes.LoadAndDelete(file.reference.ID)
+func (m *pageManager) takeMissedResize(file *node) bool {
+	_, isMissed := m.missedResizes.LoadAndDelete(file.reference.ID)
 	return isMissed
 }
 
-func (fs *fileSystem) forgetMissedResizes() {
-	for file, value := range fs.nodes.refreshes.missedResizes.Range {
+// forgetMissedResizes expires missedResizes. It must be called once a second.
+func (m *pageManager) forgetMissedResizes() {
+	for file, value := range m.missedResizes.Range {
 		if missedAt, _ := value.(time.Time); time.Since(missedAt) > missedResizeTime {
-			fs.nodes.refreshes.missedResizes.CompareAndDelete(file, value)
+			m.missedResizes.CompareAndDelete(file, value)
 		}
 	}
 }
 
-func (fs *fileSystem) refreshIfOpen(file *node) {
-	if current, open := fs.nodes.findOpenFile(file.reference.ID); open != nil {
-		fs.refreshOpenFile(current)
+func (m *pageManager) refreshIfOpen(file *node) {
+	if current, open := m.nodes.findOpenFile(file.reference.ID); open != nil {
+		m.refreshOpenFile(current)
 	}
 }
 
 // refreshOpenFile gives the kernel an open file's current size. It does not wait for
 // this mount's own change of that file, which may itself be waiting for the other
 // client, but refreshes once more afterwards.
-func (fs *fileSystem) refreshOpenFile(file *node) {
-	file.size.waitForReset()
+func (m *pageManager) refreshOpenFile(file *node) {
+	getSize(file).waitForReset()
 	start := time.Now()
-	isResizing := func() bool { return file.size.isTruncating.Load() || file.isAllocating.Load() }
-	mayBeUndone := isResizing() || file.activeWriteCount.Load() > 0 || file.size.hasRecentReset()
+	isResizing := func() bool { return getSize(file).isTruncating.Load() || getFile(file).isAllocating.Load() }
+	mayBeUndone := isResizing() || getFile(file).activeWriteCount.Load() > 0 || getSize(file).hasRecentReset()
 	status := fuse.OK
-	if isApplied := fs.applyRecalledSize(file); !isApplied {
-		for opener := range fs.nodes.listOpeners(file) {
-			status = fs.confirmSizeUntil(file, protocol.Credentials{UID: opener.Uid, GID: opener.Gid}, sizeObservation{}, true, func() bool {
+	if isApplied := m.applyRecalledSize(file); !isApplied {
+		for opener := range m.nodes.listOpeners(file) {
+			status = m.confirmSizeUntil(file, protocol.Credentials{UID: opener.Uid, GID: opener.Gid}, sizeObservation{}, true, func() bool {
 				return isResizing() || time.Since(start) > refreshTimeout
 			})
 			if status != fuse.EACCES { // the server has removed that user, but perhaps not the others
@@ -219,48 +142,37 @@ func (fs *fileSystem) refreshOpenFile(file *node) {
 		}
 	}
 	if mayBeUndone || status == fuse.EAGAIN || status == statusOwnCallTimeout || status == fuse.Status(unix.ETIMEDOUT) {
-		fs.scheduleRefresh(file)
+		m.scheduleRefresh(file)
 	}
-}
-
-// listOpeners returns the users who have file open.
-func (t *nodeTable) listOpeners(file *node) map[fuse.Owner]struct{} {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	openers := map[fuse.Owner]struct{}{}
-	for open := range file.handles {
-		opener := open.getOpener()
-		openers[fuse.Owner{Uid: opener.UID, Gid: opener.GID}] = struct{}{}
-	}
-	return openers
 }
 
 // scheduleRefresh refreshes file after replyApplyTime.
-func (fs *fileSystem) scheduleRefresh(file *node) { fs.scheduleRefreshAfter(file, replyApplyTime) }
+func (m *pageManager) scheduleRefresh(file *node) { m.scheduleRefreshAfter(file, replyApplyTime) }
 
 // scheduleRefreshAfter refreshes file after delay. A file has at most one such timer.
-func (fs *fileSystem) scheduleRefreshAfter(file *node, delay time.Duration) {
-	wasScheduled := file.size.isRefreshScheduled.Swap(true)
+func (m *pageManager) scheduleRefreshAfter(file *node, delay time.Duration) {
+	wasScheduled := getSize(file).isRefreshScheduled.Swap(true)
 	if !wasScheduled {
 		time.AfterFunc(delay, func() {
-			file.size.isRefreshScheduled.Store(false)
-			fs.refreshIfOpen(file)
+			getSize(file).isRefreshScheduled.Store(false)
+			m.refreshIfOpen(file)
 		})
 	}
 }
 
 // replaceKernelSize sets i_size to any value, or returns EAGAIN if the kernel discards it.
 // The timeout ends the wait for a locked page, or for the root's lock if the kernel has evicted the hidden directory.
-func (fs *fileSystem) replaceKernelSize(source *refreshSource) fuse.Status {
-	source.node.size.replacement.Store(source)
-	defer source.node.size.replacement.CompareAndSwap(source, nil)
+func (m *pageManager) replaceKernelSize(source *refreshSource) fuse.Status {
+	getSize(source.node).replacement.Store(source)
+	defer getSize(source.node).replacement.CompareAndSwap(source, nil)
 	defer source.isAbandoned.Store(true)
 	result := make(chan fuse.Status, 1)
 	go func() {
 		status, hasPath := statusNoOwnCall, false
-		fs.callOnSelf(func(root int, call *ownCall) { status, hasPath = fs.statHiddenName(root, call, source), true })
+		call := new(hiddenCall)
+		m.ownCalls.callOnSelf(call, func(root int) { status, hasPath = m.statHiddenName(root, call, source), true })
 		if !hasPath && source.isSizeOnly { // any other confirmation has a reply that carries the size
-			status = fs.statDetachedFile(source)
+			status = m.statDetachedFile(source)
 		}
 		result <- status
 	}()
@@ -270,7 +182,7 @@ func (fs *fileSystem) replaceKernelSize(source *refreshSource) fuse.Status {
 			return status
 		case <-time.After(blockedRefreshPollInterval):
 		}
-		if fs.confirmBlockedRefresh(source) {
+		if m.confirmBlockedRefresh(source) {
 			return fuse.OK
 		}
 	}
@@ -278,9 +190,9 @@ func (fs *fileSystem) replaceKernelSize(source *refreshSource) fuse.Status {
 }
 
 // statHiddenName looks a file up under a hidden name, since it may have no other that the user can reach.
-func (fs *fileSystem) statHiddenName(root int, call *ownCall, source *refreshSource) fuse.Status {
+func (m *pageManager) statHiddenName(root int, call *hiddenCall, source *refreshSource) fuse.Status {
 	name := getHiddenName()
-	status, isAnswered := fs.applySource(call, source, func(cached *unix.Statx_t) error {
+	status, isAnswered := m.applySource(call, source, func(cached *unix.Statx_t) error {
 		return unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, cached)
 	})
 	if isAnswered {
@@ -290,21 +202,21 @@ func (fs *fileSystem) statHiddenName(root int, call *ownCall, source *refreshSou
 }
 
 // applySource runs stat, whose request answerFromSource answers, and which returns the kernel's attributes after that.
-func (fs *fileSystem) applySource(call *ownCall, source *refreshSource, stat func(cached *unix.Statx_t) error) (_ fuse.Status, isAnswered bool) {
+func (m *pageManager) applySource(call *hiddenCall, source *refreshSource, stat func(cached *unix.Statx_t) error) (_ fuse.Status, isAnswered bool) {
 	var cached unix.Statx_t
 	call.source.Store(source)
 	source.activeLookup.Store(&hiddenLookup{call, caller.NewThread(uint32(unix.Gettid()))})
 	err := stat(&cached)
 	source.activeLookup.Store(nil)
 	answer := call.answer.Load() // nil after a success if stat has reached another node of the file
-	if err != nil && fs.nodes.get(source.node.id) == nil || err == nil && answer == nil {
+	if err != nil && m.nodes.get(source.node.id) == nil || err == nil && answer == nil {
 		return statusNoOwnCall, false
 	} else if err != nil {
 		return fuse.EAGAIN, false
 	}
 	source.cachedLinkCount.Store(cached.Nlink)
 	isConfirmed := cached.Size == answer.attributes.Size && !source.isAbandoned.Load() &&
-		fs.nodes.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
+		m.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
 	call.source.Store(nil)
 	if !isConfirmed {
 		return fuse.EAGAIN, true
@@ -313,46 +225,63 @@ func (fs *fileSystem) applySource(call *ownCall, source *refreshSource, stat fun
 }
 
 // lookUpHidden answers the lookups of statHiddenName and syncHiddenName, and no other.
-func (u *upcall) lookUpHidden(name entryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
+func (m *pageManager) lookUpHidden(u *upcall, name entryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
 	if !strings.HasPrefix(name.name, hiddenPrefix) {
 		return fuse.OK, false
 	}
-	call := u.getOwnCall()
+	call := m.findHiddenCall(u)
 	if call != nil && name.name == hiddenPrefix {
-		u.fs.nodes.registerHiddenDirectory(out)
+		m.nodes.registerHiddenDirectory(out)
 		return fuse.OK, true
 	}
 	if call != nil && call.syncedFile.Load() != nil {
-		return u.fs.lookUpSyncedFile(call.syncedFile.Load(), out), true
+		return m.lookUpSyncedFile(call.syncedFile.Load(), out), true
 	}
 	if call == nil || call.source.Load() == nil {
 		return fuse.ENOENT, true
 	}
-	return u.fs.answerFromSource(call, func(file *node, entry *protocol.Entry) {
+	return m.answerFromSource(call, func(file *node, entry *protocol.Entry) {
 		file.lookupCount++
 		fillEntry(out, file, entry)
 	}), true
 }
 
-// answerFromSource calls fillLocked, with nodeTable.mu held, unless the attributes of call.source are outdated.
-func (fs *fileSystem) answerFromSource(call *ownCall, fillLocked func(*node, *protocol.Entry)) fuse.Status {
-	source, nodes := call.source.Load(), fs.nodes
+// answerFromSource calls fillLocked, with the node table's lock held, unless the attributes of call.source are outdated.
+func (m *pageManager) answerFromSource(call *hiddenCall, fillLocked func(*node, *protocol.Entry)) fuse.Status {
+	source, nodes := call.source.Load(), m.nodes
 	file, mayRaise := source.node, false
 	defer func() {
 		if mayRaise { // the write will raise i_size by itself, without zeroing a page
-			fs.device.InvalidateAttributes(file.id)
+			m.device.InvalidateAttributes(file.id)
 		}
 	}()
-	nodes.mu.Lock()
-	defer nodes.mu.Unlock()
-	if nodes.byID[file.id] == nil || source.isAbandoned.Load() || file.size.isOutdated(source.observed) {
+	nodes.Lock()
+	defer nodes.Unlock()
+	if nodes.getLocked(file.id) == nil || source.isAbandoned.Load() || getSize(file).isOutdated(source.observed) {
 		return fuse.ENOENT
 	}
 	entry := &protocol.Entry{Node: file.reference, Attributes: *source.observed.attributes}
-	entry.Attributes.Size = file.size.getLimit(source.observed)
-	mayRaise = file.pages != nil && entry.Attributes.Size > source.observed.attributes.Size
-	nodes.setAttributesLocked(file, &entry.Attributes, nodes.clock.Load())
-	call.answer.Store(&hiddenAnswer{entry.Attributes, file.size.resetCount})
+	entry.Attributes.Size = getSize(file).getLimit(source.observed)
+	mayRaise = getFile(file).pages != nil && entry.Attributes.Size > source.observed.attributes.Size
+	nodes.setAttributesLocked(file, &entry.Attributes, nodes.getClock())
+	call.answer.Store(&hiddenAnswer{entry.Attributes, getSize(file).resetCount})
 	fillLocked(file, entry)
 	return fuse.OK
+}
+
+// refreshLinkCount gives the kernel the attributes of file until its link count is above one, or the file has no name.
+func (m *pageManager) refreshLinkCount(file *node, user protocol.Credentials) {
+	getSize(file).confirmMu.Lock() // the lookup sets the size too
+	defer getSize(file).confirmMu.Unlock()
+	for start := time.Now(); time.Since(start) < refreshTimeout; {
+		source, clock := &refreshSource{needsLinkCount: true, node: file, user: user}, m.beginObservation(file)
+		entry, status := m.fetchEntry(file, source.user)
+		if !status.Ok() || entry.Attributes.LinkCount == 0 {
+			return
+		}
+		source.observed = sizeObservation{&entry.Attributes, clock}
+		if status = m.replaceKernelSize(source); status == statusNoOwnCall || source.cachedLinkCount.Load() > 1 || m.nodes.get(file.id) == nil {
+			return
+		}
+	}
 }

@@ -26,7 +26,7 @@ type renameLookups struct {
 // recordRenameLookup returns the earlier name under which the caller's rename has
 // found file too, if any. vfs_rename would then return success without an
 // upcall, although another client may have made the same rename in between.
-func (u *upcall) recordRenameLookup(name entryName, file protocol.FileID) (source entryName, isFound bool) {
+func (u *dentryUpcall) recordRenameLookup(name entryName, file protocol.FileID) (source entryName, isFound bool) {
 	kind := u.getSystemCall().Kind
 	if kind != caller.KindRename && (kind != caller.KindUnknown || !u.isAtRenamedName()) {
 		return entryName{}, false
@@ -50,15 +50,22 @@ func (u *upcall) recordRenameLookup(name entryName, file protocol.FileID) (sourc
 	return entryName{}, false
 }
 
+// takeRenameLookups removes and returns the lookups that have preceded the caller's RENAME.
+func (u *dentryUpcall) takeRenameLookups() (lookups renameLookups) {
+	state := u.getState()
+	lookups, state.renameLookups = state.renameLookups, renameLookups{}
+	return lookups
+}
+
 // isAtRenamedName reports whether a caller whose system call cannot be decoded looks up the source or target of a rename.
-func (u *upcall) isAtRenamedName() bool {
+func (u *dentryUpcall) isAtRenamedName() bool {
 	stack := u.thread.ReadKernelStack()
 	return stack.ContainsAny("renameat", "sys_rename") && !stack.IsInnerComponent()
 }
 
 // isExclusiveRename reports whether the caller renames source to target with
 // RENAME_NOREPLACE, which the kernel sends only if it finds no target.
-func (u *upcall) isExclusiveRename(source, target entryName) bool {
+func (u *dentryUpcall) isExclusiveRename(source, target entryName) bool {
 	paths := u.getPaths()
 	return u.getSystemCall().GetFlags()&unix.RENAME_NOREPLACE != 0 &&
 		path.Base(paths[0]) == source.name && path.Base(paths[1]) == target.name
@@ -67,11 +74,11 @@ func (u *upcall) isExclusiveRename(source, target entryName) bool {
 // mustHideRenameTarget reports whether the kernel would refuse the caller's rename for the types of target and
 // of a source that has changed since its lookup, or is its ancestor. If it finds no target it sends RENAME, so that the server decides.
 // It then also invalidates the target's dentry, so a directory that is in use is never hidden.
-func (u *upcall) mustHideRenameTarget(name entryName, target *protocol.Entry) bool {
+func (u *dentryUpcall) mustHideRenameTarget(name entryName, target *protocol.Entry) bool {
 	if !u.isReplacingRename() {
 		return false
 	}
-	paths, lookups, t := u.getPaths(), &u.getState().renameLookups, u.fs.nodes
+	paths, lookups, t := u.getPaths(), &u.getState().renameLookups, u.tracker
 	index := slices.Index(lookups.names, name) - 1
 	for earlier := index; earlier >= 0 && lookups.names[index].name != path.Base(paths[0]); earlier-- {
 		if u.isBelowAliased(u.node, lookups.files[earlier]) { // the source may have been a component of the target's path
@@ -82,32 +89,32 @@ func (u *upcall) mustHideRenameTarget(name entryName, target *protocol.Entry) bo
 		return false
 	}
 	sourceName := lookups.names[index]
-	t.mu.Lock()
-	source, known := t.byFile[lookups.files[index]], t.byFile[target.Node.ID]
+	t.nodes.Lock()
+	source, known := t.nodes.findFileLocked(lookups.files[index]), t.nodes.findFileLocked(target.Node.ID)
 	isRefused := source != nil && source.isDirectory != target.Attributes.IsDirectory()
 	isInUse := known != nil && (t.isAttachedLocked(known) || known.isDirectory && (known.watcher != nil || len(known.handles) > 0))
-	t.mu.Unlock()
+	t.nodes.Unlock()
 	if !isRefused || isInUse || !u.isAtLastComponent() {
 		return false
 	}
 	if !u.isBelowAliased(u.node, source.reference.ID) && !u.hasSourceChanged(sourceName, source) {
 		return false
 	}
-	_, isAttached := u.fs.scanAttachments()[known]
+	_, isAttached := u.tracker.scanAttachments()[known]
 	return !isAttached
 }
 
 // hasSourceChanged reports whether source may have lost sourceName since the caller's lookup.
-func (u *upcall) hasSourceChanged(sourceName entryName, source *node) bool {
+func (u *dentryUpcall) hasSourceChanged(sourceName entryName, source *node) bool {
 	user, _ := u.readCredentials() // the lookup has read them already
-	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.parent.reference, Path: sourceName.name}})
+	reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.parent.reference, Path: sourceName.name}})
 	if !status.Ok() {
 		return status == fuse.ENOENT || status == kernel.StatusStale
 	}
-	u.fs.releaseHolds(reply)
+	u.tracker.server.releaseHolds(reply)
 	// A source that has left its name and returned has a new ctime.
 	current := reply.GetLastEntry()
-	return current.Node.ID != source.reference.ID || current.Attributes.ChangeTime != u.fs.nodes.getAttributes(source).ChangeTime
+	return current.Node.ID != source.reference.ID || current.Attributes.ChangeTime != u.tracker.nodes.getAttributes(source).ChangeTime
 }
 
 // registerDirectory is register for a lookup that has found a directory. It returns nil to hide a rename's target: see renameloop.go.
@@ -120,45 +127,45 @@ func (u *upcall) hasSourceChanged(sourceName entryName, source *node) bool {
 //
 // The kernel applies concurrent replies in any order, so after a directory's first move the table
 // cannot tell where the dentry is. Only a revalidation, which moves nothing, is then certain to succeed.
-func (u *upcall) registerDirectory(name entryName, reply *protocol.Reply, clock uint64) *node {
-	state, t, file := u.getState(), u.fs.nodes, reply.GetLastEntry().Node.ID
+func (u *dentryUpcall) registerDirectory(name entryName, reply *protocol.Reply, clock uint64) *node {
+	state, t, file := u.getState(), u.tracker, reply.GetLastEntry().Node.ID
 	holdsParent := u.mayHoldParentLock(name.name)
-	isLastWalk := holdsParent || state.mayBeLastWalk && u.getOwnCall() == nil
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	known := t.byFile[file]
+	isLastWalk := holdsParent || u.mayBeLastWalk() && !u.isOwnCall()
+	t.nodes.Lock()
+	defer t.nodes.Unlock()
+	known := t.nodes.findFileLocked(file)
 	if known != nil && known.mayMoveLocked(u.node) && (isLastWalk || known.isReserved && !known.isUsed.Load() || known.isAncestorLocked(u.node)) {
 		appearsInPlace := known.name.parent == u.node && !known.isMovePending.Load()
 		isMovableWatch := known.watcher != nil && !known.isAncestorLocked(u.node)
-		t.mu.Unlock()
+		t.nodes.Unlock()
 		isKept := u.isRevalidation(appearsInPlace) || u.prepareAttachedMove(known, holdsParent) ||
 			isMovableWatch && u.prepareWatchedMove(known, holdsParent, appearsInPlace)
 		isHidden := !isKept && isMovableWatch && u.isTargetAboveSource(name, file)
-		t.mu.Lock()
-		switch current := t.byFile[file]; {
+		t.nodes.Lock()
+		switch current := t.nodes.findFileLocked(file); {
 		case current == nil, isKept && current == known:
 		case current.watcher != nil:
 			state.aliasedWatches = append(state.aliasedWatches, current)
-			go u.fs.reattachWatch(current)
+			go u.tracker.reattachWatch(current)
 			if isHidden {
 				return nil
 			}
-			return t.registerLocked(name, reply, clock, true)
+			return t.nodes.registerLocked(name, reply, clock, true)
 		default:
-			t.retireLocked(current)
+			t.nodes.retireLocked(current)
 		}
 	}
-	if known = t.byFile[file]; known != nil && known.name != name {
-		t.endStabilityLocked(known.name)
+	if known = t.nodes.findFileLocked(file); known != nil && known.name != name {
+		t.nodes.endStabilityLocked(known.name)
 		known.hasMoved = true // a rename in progress may move the dentry, and recordRename then misses it
 		if known.name.parent != u.node {
-			t.markMovePendingLocked(known)
+			t.nodes.markMovePendingLocked(known)
 		}
-		if known.watcher != nil && u.getOwnCall() == nil { // the reply may predate a rename, and so move the dentry back
-			go u.fs.reattachWatch(known)
+		if known.watcher != nil && !u.isOwnCall() { // the reply may predate a rename, and so move the dentry back
+			go u.tracker.reattachWatch(known)
 		}
 	}
-	found := t.registerLocked(name, reply, clock, false)
+	found := t.nodes.registerLocked(name, reply, clock, false)
 	found.isReserved = found.isReserved || isLastWalk
 	if found.hasMoved {
 		state.movedDirectory = found
@@ -166,18 +173,10 @@ func (u *upcall) registerDirectory(name entryName, reply *protocol.Reply, clock 
 	return found
 }
 
-func (n *node) mayMoveLocked(parent *node) bool { return n.hasMoved || n.name.parent != parent }
-
-func (t *nodeTable) markMovePendingLocked(directory *node) {
-	t.endStabilityLocked(directory.name)
-	directory.hasMoved = true
-	directory.isMovePending.Store(true)
-}
-
 // mayHoldParentLock reports whether name may be the last component of a call that changes its
 // parent. Then rename holds the locks of a move itself, mkdir, link and the like
 // do not walk again, and an open needs its second walk for sendCreate.
-func (u *upcall) mayHoldParentLock(name string) bool {
+func (u *dentryUpcall) mayHoldParentLock(name string) bool {
 	switch call := u.getSystemCall(); {
 	case call.Kind == caller.KindRename, call.Kind == caller.KindOtherPath && !call.UsesTargetAttributes(), call.Kind == caller.KindUnknown,
 		call.Kind == caller.KindOpen && call.GetFlags()&unix.O_CREAT != 0:
@@ -190,13 +189,13 @@ func (u *upcall) mayHoldParentLock(name string) bool {
 
 // prepareAttachedMove returns whether directory is attached. A new inode would hide its mounts, so the
 // mount moves the dentry below the upcall's node, with retries. The caller's move then needs no lock.
-func (u *upcall) prepareAttachedMove(directory *node, holdsParent bool) (isAttached bool) {
-	if _, isAttached = u.fs.scanAttachments()[directory]; !isAttached {
+func (u *dentryUpcall) prepareAttachedMove(directory *node, holdsParent bool) (isAttached bool) {
+	if _, isAttached = u.tracker.scanAttachments()[directory]; !isAttached {
 		return false
 	}
-	if holdsParent || u.getOwnCall() != nil {
+	if holdsParent || u.isOwnCall() {
 		user, _ := u.readCredentials() // the lookup has read them already
-		go u.fs.repairAttached(directory, &user)
+		go u.tracker.repairAttached(directory, &user)
 	} else {
 		u.moveBelowParent(directory)
 	}
@@ -205,11 +204,11 @@ func (u *upcall) prepareAttachedMove(directory *node, holdsParent bool) (isAttac
 
 // prepareWatchedMove returns whether the lookup may name a watched directory's own inode. An alias must not
 // become a working directory or stay open. If a rename moves one, the directory's users follow only afterwards.
-func (u *upcall) prepareWatchedMove(directory *node, holdsParent, appearsInPlace bool) bool {
+func (u *dentryUpcall) prepareWatchedMove(directory *node, holdsParent, appearsInPlace bool) bool {
 	switch call := u.getSystemCall(); {
 	case call.Kind == caller.KindRename: // if the table is wrong, the second walk gets the alias
-		return appearsInPlace && !u.getState().mayBeLastWalk
-	case holdsParent, u.getOwnCall() != nil:
+		return appearsInPlace && !u.mayBeLastWalk()
+	case holdsParent, u.isOwnCall():
 		return false
 	case call.Number == unix.SYS_CHDIR, call.Kind == caller.KindOpen, call.Kind == caller.KindOpenHow:
 		return u.moveBelowParent(directory)
@@ -219,52 +218,37 @@ func (u *upcall) prepareWatchedMove(directory *node, holdsParent, appearsInPlace
 }
 
 // moveBelowParent reports whether it has given a directory's dentry a temporary name in the upcall's node.
-func (u *upcall) moveBelowParent(directory *node) bool {
+func (u *dentryUpcall) moveBelowParent(directory *node) bool {
 	location := ""
 	if u.node.id != fusedev.RootID {
-		if location = u.fs.getKnownLocation(u.node); location == "" {
+		if location = u.tracker.getKnownLocation(u.node); location == "" {
 			return false
 		}
 	}
 	user, _ := u.readCredentials() // the lookup has read them already
-	return u.fs.moveToTemporaryName(directory, location, &user)
+	return u.tracker.moveToTemporaryName(directory, location, &user)
 }
 
 // reattachAliased follows a rename or removal, which the kernel may apply to aliases.
-func (u *upcall) reattachAliased() {
+func (u *dentryUpcall) reattachAliased() {
 	for _, directory := range u.getState().aliasedWatches {
-		go u.fs.reattachWatch(directory)
+		go u.tracker.reattachWatch(directory)
 	}
 }
 
 // confirmMove begins each upcall. A request on the directory shows that the thread's
 // latest lookup has moved the dentry. Any other may start the walk that follows a failure.
-func (u *upcall) confirmMove() {
+func (u *dentryUpcall) confirmMove() {
 	if u.node != nil && !u.node.isUsed.Load() {
 		u.node.isUsed.Store(true)
 	}
-	switch state := &u.thread.state; state.movedDirectory {
+	switch state := u.state; state.movedDirectory {
 	case nil:
 	case u.node:
 		u.node.isMovePending.Store(false)
 		state.movedDirectory = nil
 	default:
-		state.movedDirectory, state.mayBeLastWalk = nil, true
+		state.movedDirectory = nil
+		u.markLastWalk()
 	}
-}
-
-// requestSecondWalk returns the status for which the kernel walks the caller's path again, once.
-func (u *upcall) requestSecondWalk() fuse.Status {
-	u.getState().mayBeLastWalk = true
-	return kernel.StatusStale
-}
-
-// isAncestorLocked reports whether moving n below descendant would make a loop.
-func (n *node) isAncestorLocked(descendant *node) bool {
-	for ancestor := range descendant.walkToRootLocked {
-		if ancestor == n {
-			return true
-		}
-	}
-	return false
 }

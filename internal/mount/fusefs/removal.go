@@ -16,10 +16,10 @@ import (
 // this system call has just found it by name, the name may now belong to another,
 // and ESTALE makes the kernel walk again, once. Otherwise it is a descriptor's or
 // a working directory, and the answer is ENOENT as on a local disk.
-func (u *upcall) translateStatus(request *protocol.Request, status fuse.Status) fuse.Status {
+func (u *walkUpcall) translateStatus(request *protocol.Request, status fuse.Status) fuse.Status {
 	if status != kernel.StatusStale || !u.node.isDirectory {
 		if request.Target.Path == "" { // the walk is over
-			u.thread.state.lastDirectory, u.thread.state.isWalkingAgain = nil, false
+			u.state.call.lastDirectory, u.state.call.isWalkingAgain = nil, false
 		}
 		return status
 	}
@@ -36,17 +36,17 @@ func (u *upcall) translateStatus(request *protocol.Request, status fuse.Status) 
 }
 
 // isRemovedDirectory interprets the status of a call on the upcall's node itself.
-func (u *upcall) isRemovedDirectory(status fuse.Status) bool {
+func (u *walkUpcall) isRemovedDirectory(status fuse.Status) bool {
 	return status == fuse.ENOENT && u.node.isDirectory && u.getDeferredFailure(u.node.reference).Ok()
 }
 
 // changeLostDirectory answers a change to a directory that was removed after its
 // lookup in the second walk too. A local disk would change the removed directory,
 // so only the permission matters.
-func (u *upcall) changeLostDirectory(change *protocol.AttributeChange, out *fuse.AttrOut) fuse.Status {
+func (u *walkUpcall) changeLostDirectory(change *protocol.AttributeChange, out *fuse.AttrOut) fuse.Status {
 	const unchanged = math.MaxUint32
 	credentials, status := u.readCredentials()
-	entry := &protocol.Entry{Node: u.node.reference, Attributes: u.fs.nodes.getAttributes(u.node)}
+	entry := &protocol.Entry{Node: u.node.reference, Attributes: u.walker.nodes.getAttributes(u.node)}
 	owner, group := entry.Attributes.UID, entry.Attributes.GID
 	isPermitted := credentials.UID == owner
 	if change.Mask == protocol.ChangeOwner {
@@ -60,3 +60,15 @@ func (u *upcall) changeLostDirectory(change *protocol.AttributeChange, out *fuse
 	out.Attr = convertAttributes(entry)
 	return status
 }
+
+// requestSecondWalk returns the status for which the kernel walks the caller's path again, once.
+func (u *walkUpcall) requestSecondWalk() fuse.Status {
+	u.getState().mayBeLastWalk = true
+	return kernel.StatusStale
+}
+
+// mayBeLastWalk reports whether the kernel may have used its retry after ESTALE in the caller's system call.
+func (u *walkUpcall) mayBeLastWalk() bool { return u.getState().mayBeLastWalk }
+
+// markLastWalk sets mayBeLastWalk for the thread's latest system call, without inspecting the caller.
+func (u *walkUpcall) markLastWalk() { u.state.call.mayBeLastWalk = true }

@@ -16,37 +16,25 @@ import (
 // The mount then hides the target, so that the kernel sends RENAME, and corrects the error of the server's refusal.
 
 // isReplacingRename reports whether the caller is in a rename whose source and target must have matching types.
-func (u *upcall) isReplacingRename() bool {
+func (u *dentryUpcall) isReplacingRename() bool {
 	call := u.getSystemCall()
 	return call.Kind == caller.KindRename && call.GetFlags()&(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) == 0
 }
 
 // isAtLastComponent reports whether the kernel stack shows that the caller looks up the last component of a path.
-func (u *upcall) isAtLastComponent() bool {
+func (u *dentryUpcall) isAtLastComponent() bool {
 	stack := u.thread.ReadKernelStack()
 	return stack.IsComplete() && !stack.IsInnerComponent()
 }
 
-// isAtOrBelow reports whether n or one of its ancestors is a node of directory.
-func (t *nodeTable) isAtOrBelow(n *node, directory protocol.FileID) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for ancestor := range n.walkToRootLocked {
-		if ancestor.reference.ID == directory {
-			return true
-		}
-	}
-	return false
-}
-
 // isBelowAliased reports whether the caller's system call has got an alias of directory, and n is at or below directory.
-func (u *upcall) isBelowAliased(n *node, directory protocol.FileID) bool {
+func (u *dentryUpcall) isBelowAliased(n *node, directory protocol.FileID) bool {
 	isAliased := slices.ContainsFunc(u.getState().aliasedWatches, func(watched *node) bool { return watched.reference.ID == directory })
-	return isAliased && u.fs.nodes.isAtOrBelow(n, directory)
+	return isAliased && u.tracker.nodes.isAtOrBelow(n, directory)
 }
 
 // isTargetAboveSource reports whether name, which has directory, is the target of the caller's rename and an ancestor of its source.
-func (u *upcall) isTargetAboveSource(name entryName, directory protocol.FileID) bool {
+func (u *dentryUpcall) isTargetAboveSource(name entryName, directory protocol.FileID) bool {
 	names := u.getState().renameLookups.names
 	if !u.isReplacingRename() || len(names) == 0 {
 		return false
@@ -55,12 +43,12 @@ func (u *upcall) isTargetAboveSource(name entryName, directory protocol.FileID) 
 	if source.name != path.Base(paths[0]) || name.name != path.Base(paths[1]) || source.name == name.name {
 		return false
 	}
-	return u.fs.nodes.isAtOrBelow(source.parent, directory) && u.isAtLastComponent()
+	return u.tracker.nodes.isAtOrBelow(source.parent, directory) && u.isAtLastComponent()
 }
 
 // correctLoopError returns the error of a local file system for a rename to which the server has replied with status.
 // The server checks permissions and types before ancestry, and the kernel after it.
-func (u *upcall) correctLoopError(status fuse.Status, lookups renameLookups, source, target entryName, flags uint32) fuse.Status {
+func (u *dentryUpcall) correctLoopError(status fuse.Status, lookups renameLookups, source, target entryName, flags uint32) fuse.Status {
 	if !slices.Contains([]fuse.Status{fuse.EACCES, fuse.EPERM, fuse.ENOTDIR, fuse.EISDIR}, status) {
 		return status
 	}

@@ -24,7 +24,7 @@ type sizeReset struct {
 	end          int64 // for monotime.IsBefore
 }
 
-func (u *upcall) newSizeReset() *sizeReset {
+func newSizeReset(u *upcall) *sizeReset {
 	return &sizeReset{u.thread.Thread, u.systemCallID, monotime.NewDeadline(replyApplyTime)}
 }
 
@@ -32,8 +32,8 @@ func (u *upcall) newSizeReset() *sizeReset {
 func (r *sizeReset) hasCallEnded() bool { return r.thread.GetSystemCallID() != r.systemCallID }
 
 // expectReset precedes such a reply for file.
-func (u *upcall) expectReset(file *node) {
-	file.size.reset.Store(u.newSizeReset())
+func (m *pageManager) expectReset(u *upcall, file *node) {
+	getSize(file).reset.Store(newSizeReset(u))
 }
 
 // hasRecentReset reports whether any such reply is younger than replyApplyTime.
@@ -59,71 +59,64 @@ func (s *sizeState) waitForReset() {
 // sizeVersion changes when a node is recalled, or the kernel may get another size for it.
 type sizeVersion struct{ recallCount, changedAt uint64 }
 
-func (t *nodeTable) getSizeVersion(file *node) sizeVersion {
+func (m *pageManager) getSizeVersion(file *node) sizeVersion {
 	if file.isDirectory {
 		return sizeVersion{}
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return sizeVersion{file.size.recallCount.Load(), file.changedAt}
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	return sizeVersion{getSize(file).recallCount.Load(), file.changedAt}
 }
 
 // prepareReset precedes such a reply about the upcall's node, and returns the entry for it.
 // version is from before the request that gave entry.
-func (u *upcall) prepareReset(entry *protocol.Entry, version sizeVersion) (*protocol.Entry, fuse.Status) {
-	u.expectReset(u.node)
-	defer u.excludeSizeChanges()() // first, so that a confirmation sees it or changes the version
-	if status := u.fs.waitForDiscardedPages(u.node); !status.Ok() {
+func (m *pageManager) prepareReset(u *upcall, entry *protocol.Entry, version sizeVersion) (*protocol.Entry, fuse.Status) {
+	m.expectReset(u, u.node)
+	defer m.excludeSizeChanges(u)() // first, so that a confirmation sees it or changes the version
+	if status := m.waitForDiscardedPages(u.node); !status.Ok() {
 		return nil, status
 	}
-	if u.fs.nodes.getSizeVersion(u.node) != version {
-		entry = u.refetchEntry(u.node, entry)
-		u.fs.scheduleRefresh(u.node)
+	if m.getSizeVersion(u.node) != version {
+		entry = m.refetchEntry(u, u.node, entry)
+		m.scheduleRefresh(u.node)
 	}
-	if u.node.size.isTruncating.Load() { // by this upcall, which has the inode lock
-		u.fs.extendForTruncation(u.node, entry.Attributes.Size)
+	if getSize(u.node).isTruncating.Load() { // by this upcall, which has the inode lock
+		m.extendForTruncation(u.node, entry.Attributes.Size)
 	} else {
-		u.fs.extendBeforeReply(u.node, entry.Attributes.Size)
+		m.extendBeforeReply(u.node, entry.Attributes.Size)
 	}
 	return entry, fuse.OK
 }
 
 // expectResetByOpen follows addHandle for a CREATE or an open with O_TRUNC. It
 // reports whether another client may have resized file since the server's reply.
-func (u *upcall) expectResetByOpen(file *node, reply *protocol.Reply) (mayBeResized bool) {
-	u.expectReset(file)
-	if u.fs.takeMissedResize(file) || reply.IsRetransmitted() { // after a restart, no hold made the server recall the size
-		file.size.recallCount.Add(1)
+func (m *pageManager) expectResetByOpen(u *upcall, file *node, reply *protocol.Reply) (mayBeResized bool) {
+	m.expectReset(u, file)
+	if m.takeMissedResize(file) || reply.IsRetransmitted() { // after a restart, no hold made the server recall the size
+		getSize(file).recallCount.Add(1)
 	}
-	return file.size.recallCount.Load() > 0
+	return getSize(file).recallCount.Load() > 0
 }
 
 // hasOtherWriter reports whether a write of this mount may have overlapped the open with O_TRUNC that gave
 // truncating. The kernel zeroes its size at the end of that open, even if the write followed the truncation.
-func (t *nodeTable) hasOtherWriter(truncating *handle) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for open := range truncating.node.handles {
-		if open != truncating && open.holds&protocol.HoldWrite != 0 {
-			return true
-		}
-	}
-	return false
+func (m *pageManager) hasOtherWriter(truncating *handle) bool {
+	return m.nodes.hasHandle(truncating.node, func(open *handle) bool { return open != truncating && open.holds&protocol.HoldWrite != 0 })
 }
 
-// confirmEmptiedSize repairs such a size, or one that lacks another client's write, at a read or close that is the handle's first use.
-func (fs *fileSystem) confirmEmptiedSize(used *handle) {
-	if used.isEmptying.Load() && (used.node.size.recallCount.Load() > 0 || fs.nodes.hasOtherWriter(used)) {
-		fs.nodes.endEmptying(used)
+// confirmTruncatedSize repairs such a size, or one that lacks another client's write, at a read or close that is the handle's first use.
+func (m *pageManager) confirmTruncatedSize(used *handle) {
+	if used.hasPendingTruncation.Load() && (getSize(used.node).recallCount.Load() > 0 || m.hasOtherWriter(used)) {
+		m.endPendingTruncation(used)
 		// After a failure the open's scheduled refresh remains.
-		fs.confirmSizeUntil(used.node, used.getOpener(), sizeObservation{}, true, func() bool { return true })
+		m.ConfirmSizeOnce(used.node, used.getOpener())
 	}
 }
 
 // refetchEntry replaces entry, unless the server gives no answer. A scheduled refresh covers that.
-func (u *upcall) refetchEntry(file *node, entry *protocol.Entry) *protocol.Entry {
-	defer u.expectReset(file)
-	latest, status := u.fs.fetchEntry(file, getCaller(u.header))
+func (m *pageManager) refetchEntry(u *upcall, file *node, entry *protocol.Entry) *protocol.Entry {
+	defer m.expectReset(u, file)
+	latest, status := m.fetchEntry(file, getCaller(u.header))
 	if !status.Ok() {
 		return entry
 	}
@@ -131,12 +124,12 @@ func (u *upcall) refetchEntry(file *node, entry *protocol.Entry) *protocol.Entry
 }
 
 // updateCreatedEntry follows addHandle for a CREATE.
-func (u *upcall) updateCreatedEntry(created *node, reply *protocol.Reply, out *fuse.EntryOut) {
-	if mayBeResized := u.expectResetByOpen(created, reply); mayBeResized {
-		u.fs.scheduleRefresh(created)
-		entry := u.refetchEntry(created, reply.GetLastEntry())
-		u.fs.nodes.setAttributes(created, &entry.Attributes)
-		u.fs.dropOutdatedTail(created)
+func (m *pageManager) updateCreatedEntry(u *upcall, created *node, reply *protocol.Reply, out *fuse.EntryOut) {
+	if mayBeResized := m.expectResetByOpen(u, created, reply); mayBeResized {
+		m.scheduleRefresh(created)
+		entry := m.refetchEntry(u, created, reply.GetLastEntry())
+		m.nodes.setAttributes(created, &entry.Attributes)
+		m.dropOutdatedTail(created)
 		fillEntry(out, created, entry)
 	}
 }

@@ -20,30 +20,30 @@ import (
 const maxReplyApplyTime = 10 * time.Second
 
 // excludeSizeChanges makes mayChangeSize false until the kernel has applied the upcall's reply. end precedes that reply.
-func (u *upcall) excludeSizeChanges() (end func()) {
-	unanswered := u.newSizeReset()
+func (m *pageManager) excludeSizeChanges(u *upcall) (end func()) {
+	unanswered := newSizeReset(u)
 	unanswered.end = math.MaxInt64
-	u.node.size.exclusiveReset.Store(unanswered)
-	return func() { u.node.size.exclusiveReset.Store(u.newSizeReset()) }
+	getSize(u.node).exclusiveReset.Store(unanswered)
+	return func() { getSize(u.node).exclusiveReset.Store(newSizeReset(u)) }
 }
 
 // mayChangeSize precedes a confirmation's change of i_size. If it returns
 // true, a SETATTR or LINK in progress will fetch the size again.
-func (fs *fileSystem) mayChangeSize(file *node) bool {
-	if !fs.nodes.hasPages(file) {
+func (m *pageManager) mayChangeSize(file *node) bool {
+	if !m.hasPages(file) {
 		return true
 	}
-	fs.nodes.mu.Lock()
-	fs.nodes.markChangedLocked(file)
-	fs.nodes.mu.Unlock()
-	if file.size.mayBeDiscardingPages() {
+	m.nodes.Lock()
+	m.nodes.markChangedLocked(file)
+	m.nodes.Unlock()
+	if getSize(file).mayBeDiscardingPages() {
 		return false
 	}
-	reset := file.size.exclusiveReset.Load()
+	reset := getSize(file).exclusiveReset.Load()
 	if reset != nil && reset.mayBeUnapplied() {
 		return false
 	}
-	file.size.exclusiveReset.CompareAndSwap(reset, nil)
+	getSize(file).exclusiveReset.CompareAndSwap(reset, nil)
 	return true
 }
 
@@ -63,44 +63,44 @@ func (r *sizeReset) mayBeUnapplied() bool {
 
 // extendForTruncation is extendBeforeReply for the reply to a truncation, which can drop no page.
 // The kernel must still zero what lies beyond the data that it has read.
-func (fs *fileSystem) extendForTruncation(file *node, size uint64) {
-	fs.nodes.mu.Lock()
-	size, file.size.tail.surplusEnd = min(size, file.size.tail.surplusEnd), 0
-	fs.nodes.mu.Unlock()
+func (m *pageManager) extendForTruncation(file *node, size uint64) {
+	m.nodes.Lock()
+	size, getSize(file).tail.surplusEnd = min(size, getSize(file).tail.surplusEnd), 0
+	m.nodes.Unlock()
 	if size > 0 {
-		monotime.WaitWithTimeout(func() { fs.notifySize(file, size) }, extensionTimeout)
+		monotime.WaitWithTimeout(func() { m.notifySize(file, size) }, extensionTimeout)
 	}
 }
 
 // extendBeforeReply raises i_size to size, so that a reply which the kernel will apply can only lower it.
-func (fs *fileSystem) extendBeforeReply(file *node, size uint64) {
-	if file.isDirectory || size == 0 || file.size.isTruncating.Load() || !fs.nodes.hasPages(file) {
+func (m *pageManager) extendBeforeReply(file *node, size uint64) {
+	if file.isDirectory || size == 0 || getSize(file).isTruncating.Load() || !m.hasPages(file) {
 		return
 	}
-	fs.nodes.mu.Lock()
-	s := &file.size
+	m.nodes.Lock()
+	s := getSize(file)
 	mayRaise := size > s.minimum || s.mayHaveUnappliedWrite(true)
 	s.maximum = max(s.maximum, size)
-	fs.nodes.mu.Unlock()
+	m.nodes.Unlock()
 	if mayRaise {
-		fs.extendKernelSize(file, size)
+		m.extendKernelSize(file, size)
 	}
 }
 
 // discardResizingLookup precedes the reply to a lookup that the table has recorded. The
 // size of an open file does not depend on it, and the next open or stat confirms that size.
-func (fs *fileSystem) discardResizingLookup(file *node) {
+func (m *pageManager) discardResizingLookup(file *node) {
 	if file.isDirectory {
 		return
 	}
-	fs.nodes.mu.Lock()
-	s := &file.size
+	m.nodes.Lock()
+	s := getSize(file)
 	// Without an upper bound every lookup would be discarded, and link(2) would never see a new owner.
 	mayResize := (s.minimum != s.maximum || s.mayHaveUnappliedWrite(!s.hasPermissionChange)) && (s.maximum != math.MaxUint64 || !s.hasPermissionChange)
-	mustDiscard := mayResize && file.pages != nil && len(file.handles) > 0
-	mayDiscard := file.pages != nil && !s.hasPermissionChange
-	fs.nodes.mu.Unlock()
-	if mustDiscard || mayDiscard && fs.mayHaveDirtyPages(file) { // The mtime of its own writeback would make the kernel drop the pages.
-		fs.device.InvalidateAttributes(file.id)
+	mustDiscard := mayResize && getFile(file).pages != nil && len(file.handles) > 0
+	mayDiscard := getFile(file).pages != nil && !s.hasPermissionChange
+	m.nodes.Unlock()
+	if mustDiscard || mayDiscard && m.mayHaveDirtyPages(file) { // The mtime of its own writeback would make the kernel drop the pages.
+		m.device.InvalidateAttributes(file.id)
 	}
 }

@@ -25,35 +25,6 @@ import (
 // statusKeepsDentry fails a lookup and keeps the dentry. Programs would repeat the call for ever after EINTR.
 const statusKeepsDentry = fuse.Status(unix.ENOMEM)
 
-// deferredFailure is the result of every request that a system call makes on a
-// node, which it has reached through a lookup that should have failed.
-type deferredFailure struct {
-	Node   protocol.Node
-	Status fuse.Status
-}
-
-// getDeferredFailure returns OK unless the caller's system call must not use base.
-func (u *upcall) getDeferredFailure(base protocol.Node) fuse.Status {
-	if len(u.thread.state.deferredFailures) == 0 {
-		return fuse.OK
-	}
-	for _, failure := range u.getState().deferredFailures {
-		if failure.Node == base {
-			return failure.Status
-		}
-	}
-	return fuse.OK
-}
-
-// checkDeferredFailures is getDeferredFailure for both nodes of request.
-func (u *upcall) checkDeferredFailures(request *protocol.Request) fuse.Status {
-	status := u.getDeferredFailure(u.node.reference)
-	if status.Ok() && request.Destination != nil {
-		return u.getDeferredFailure(request.Destination.Base)
-	}
-	return status
-}
-
 // lookupStart is what the mount knew of a name when the handler of its LOOKUP began.
 type lookupStart struct {
 	name     entryName
@@ -63,20 +34,20 @@ type lookupStart struct {
 	earlierWalks []*earlierWalks
 }
 
-func (t *nodeTable) beginLookup(name entryName) lookupStart {
-	if stable := t.findStable(name); stable != nil {
+func (t *dentryTracker) beginLookup(name entryName) lookupStart {
+	if stable := t.nodes.findStable(name); stable != nil {
 		return lookupStart{name: name, known: stable.node}
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.nodes.Lock()
+	defer t.nodes.Unlock()
 	known, isFormer := t.findDentryLocked(name)
 	return lookupStart{name, known, isFormer, t.listEarlierWalksLocked(name, known)}
 }
 
 // findRevalidatedLocked returns the node whose dentry a LOOKUP is for, if it is for any. A directory
 // that has moved meanwhile takes precedence, since the walk had found it before its successor had a dentry.
-func (t *nodeTable) findRevalidatedLocked(start lookupStart) (known *node, isFormer bool) {
-	if start.known != nil && t.byID[start.known.id] == start.known && t.attachments.formerNames[start.name].directory == start.known {
+func (t *dentryTracker) findRevalidatedLocked(start lookupStart) (known *node, isFormer bool) {
+	if start.known != nil && t.nodes.getLocked(start.known.id) == start.known && t.formerNames[start.name].directory == start.known {
 		return start.known, start.isFormer
 	}
 	return t.findDentryLocked(start.name)
@@ -85,13 +56,13 @@ func (t *nodeTable) findRevalidatedLocked(start lookupStart) (known *node, isFor
 // findTornNameLocked returns an attached directory, and its former name, whose revalidation may
 // show as torn. Linux 6.1 and 6.12 read a LOOKUP's parent and name length first, and the name's bytes
 // when the mount receives it. After a move in between, those are the start of the new name.
-func (t *nodeTable) findTornNameLocked(torn entryName) (*node, entryName) {
+func (t *dentryTracker) findTornNameLocked(torn entryName) (*node, entryName) {
 	prefix, _, _ := strings.Cut(torn.name, "\x00")
-	for attached := range t.attachments.isMountpoint {
+	for attached := range t.isMountpoint {
 		if !strings.HasPrefix(attached.name.name, prefix) && !strings.HasPrefix(temporaryPrefix, prefix) {
 			continue
 		}
-		for name, former := range t.attachments.formerNames {
+		for name, former := range t.formerNames {
 			if former.directory == attached && name.parent == torn.parent && len(torn.name) <= len(name.name)+1 { // the length includes the NUL
 				return attached, name
 			}
@@ -102,18 +73,18 @@ func (t *nodeTable) findTornNameLocked(torn entryName) (*node, entryName) {
 
 // isLaterName reports whether the caller has found the dentry of directory before that moved
 // to name. Linux 6.1 and 6.12 revalidate a dentry's current name, and not the path's component.
-func (u *upcall) isLaterName(directory *node, name entryName) bool {
+func (u *dentryUpcall) isLaterName(directory *node, name entryName) bool {
 	if strings.HasPrefix(name.name, temporaryPrefix) {
 		return true
 	}
-	paths, t := u.getPaths(), u.fs.nodes
+	paths, t := u.getPaths(), u.tracker
 	components := strings.Split(paths[0]+"/"+paths[1], "/")
 	if slices.Contains(components, name.name) {
 		return false
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for earlier, former := range t.attachments.formerNames {
+	t.nodes.Lock()
+	defer t.nodes.Unlock()
+	for earlier, former := range t.formerNames {
 		if former.directory == directory && slices.Contains(components, earlier.name) {
 			return true
 		}
@@ -123,36 +94,35 @@ func (u *upcall) isLaterName(directory *node, name entryName) bool {
 
 // protectDentry precedes the reply to a lookup that has status and, if that is OK,
 // found file. If the reply would invalidate a dentry in use, it makes another.
-func (u *upcall) protectDentry(start lookupStart, file protocol.Node, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
-	if status.Ok() && len(u.thread.state.deferredFailures) > 0 {
-		state := u.getState()
-		state.deferredFailures = slices.DeleteFunc(state.deferredFailures, func(failure deferredFailure) bool { return failure == deferredFailure{file, kernel.StatusStale} })
+func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
+	if status.Ok() {
+		u.clearStaleFailure(file)
 	}
 	isNameChanged := status.Ok() || status == fuse.ENOENT && u.getDeferredFailure(u.node.reference).Ok()
 	if !status.Ok() && status != fuse.ENOENT && status != kernel.StatusStale && kernel.GetFeatures().KeepsDentryAfterError {
 		return status, false
 	}
-	t, name := u.fs.nodes, start.name
-	t.mu.Lock()
+	t, name := u.tracker, start.name
+	t.nodes.Lock()
 	known, isFormer := t.findRevalidatedLocked(start)
 	if known == nil {
 		known, name = t.findTornNameLocked(name)
 		isFormer = true
 	}
 	wasAttached := t.isAttachedLocked(known)
-	t.mu.Unlock()
+	t.nodes.Unlock()
 	if known == nil || status.Ok() && known.reference.ID == file.ID || !u.isRevalidation(!isFormer) {
 		return status, false
 	}
 	// A directory can become a mountpoint through any descriptor, and so without a hint.
-	if known.isDirectory || wasAttached || t.attachments.dueScanCount.Load() > 0 {
-		u.fs.scanAttachments()
+	if known.isDirectory || wasAttached || t.dueScanCount.Load() > 0 {
+		u.tracker.scanAttachments()
 	}
-	t.mu.Lock()
-	isMountpoint, isAttached := t.attachments.isMountpoint[known]
+	t.nodes.Lock()
+	isMountpoint, isAttached := t.isMountpoint[known]
 	isWatched := known.isDirectory && known.watcher != nil
 	isInUse := known.isDirectory && (known.watcher != nil || len(known.handles) > 0)
-	t.mu.Unlock()
+	t.nodes.Unlock()
 	isKept := isAttached || isInUse && !isNameChanged
 	if isKept && isNameChanged {
 		isKept = u.followAttached(known, name, status.Ok())
@@ -168,7 +138,7 @@ func (u *upcall) protectDentry(start lookupStart, file protocol.Node, status fus
 	if status.Ok() || name != start.name || u.isLaterName(known, name) {
 		status = u.requestSecondWalk()
 	}
-	isCovered, err := u.isCallersMountpoint(known)
+	isCovered, err := u.tracker.isThreadsMountpoint(u.header.Pid, known)
 	// The mount of a renamed file stays under the old name: see coveredfiles.go.
 	isUnmount := isNameChanged && isCovered && !known.isDirectory && u.getSystemCall().Number == unix.SYS_UMOUNT2
 	if !isUnmount && (isMountpoint || isCovered || err != nil || !u.hasNextRequest(name.name) || !known.isDirectory) {
@@ -179,33 +149,29 @@ func (u *upcall) protectDentry(start lookupStart, file protocol.Node, status fus
 
 // confirmDentry answers a revalidation with known, and makes the system call's requests on it fail
 // with status. It returns false if the kernel has forgotten known.
-func (u *upcall) confirmDentry(known *node, status fuse.Status, out *fuse.EntryOut) bool {
-	if u.mayKeepAnswers() {
-		state := u.getState()
-		u.fs.discardAnswers(state)
-		state.deferredFailures = append(state.deferredFailures, deferredFailure{known.reference, status})
-	}
-	u.fs.device.InvalidateAttributes(known.id) // those of the entry may be out of date
-	return u.fs.nodes.repeatEntry(known, out)
+func (u *dentryUpcall) confirmDentry(known *node, status fuse.Status, out *fuse.EntryOut) bool {
+	u.deferFailure(known.reference, status)
+	u.tracker.device.InvalidateAttributes(known.id) // those of the entry may be out of date
+	return u.tracker.nodes.repeatEntry(known, out)
 }
 
 // followAttached handles an attached node that has lost name, and returns whether it still exists.
-func (u *upcall) followAttached(attached *node, name entryName, isReplaced bool) (exists bool) {
+func (u *dentryUpcall) followAttached(attached *node, name entryName, isReplaced bool) (exists bool) {
 	user, _ := u.readCredentials() // the lookup has read them already
 	if attached.isDirectory {
-		return u.fs.vacateName(attached, name, &user, isReplaced, u.getOwnCall() != nil)
+		return u.tracker.vacateName(attached, name, &user, isReplaced, u.isOwnCall())
 	}
-	reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: attached.reference}})
+	reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: attached.reference}})
 	if !status.Ok() {
 		return status != kernel.StatusStale
 	}
-	u.fs.releaseHolds(reply)
+	u.tracker.server.releaseHolds(reply)
 	return reply.GetLastEntry().Attributes.LinkCount > 0
 }
 
 // isRevalidation reports whether the caller's LOOKUP is for an existing dentry. The
 // request does not say so. The result is assumed if the kernel shows no stacks.
-func (u *upcall) isRevalidation(assumed bool) bool {
+func (u *dentryUpcall) isRevalidation(assumed bool) bool {
 	stack := u.thread.ReadKernelStack()
 	return stack.ContainsAny("fuse_dentry_revalidate") || assumed && !stack.ContainsAny("fuse_lookup")
 }
@@ -213,7 +179,7 @@ func (u *upcall) isRevalidation(assumed bool) bool {
 // hasNextRequest reports whether the caller's system call, once it has found the directory
 // name, makes a request on it before it succeeds. The registers alone exclude the calls that
 // would gain access otherwise; one whose path is rewritten learns only that name exists.
-func (u *upcall) hasNextRequest(name string) bool {
+func (u *dentryUpcall) hasNextRequest(name string) bool {
 	call, isLast := u.getSystemCall(), false
 	for _, argument := range u.getPaths() {
 		if slices.Contains(strings.Split(strings.TrimLeft(argument, "./"), "/"), "..") {
@@ -236,18 +202,23 @@ func (u *upcall) hasNextRequest(name string) bool {
 	}
 }
 
-// repeatEntry counts a lookup of a node with its last attributes, unless the kernel has forgotten it.
-func (t *nodeTable) repeatEntry(known *node, out *fuse.EntryOut) (isKnown bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.byID[known.id] != known {
-		return false
+// confirmStableDirectory counts a lookup that got reply, and returns its node.
+// It returns nil if the lookup needs the checks of lookUp.
+func (u *dentryUpcall) confirmStableDirectory(name entryName, reply *protocol.Reply) *node {
+	entry, call := reply.GetLastEntry(), u.getSystemCall()
+	if !entry.Attributes.IsDirectory() || reply.Granted != 0 || u.mayHaveDeferredFailure() ||
+		!call.HasOrdinaryWalk() || call.Kind == caller.KindRename {
+		return nil
 	}
-	known.lookupCount++
-	entry := protocol.Entry{Node: known.reference, Attributes: known.attributes}
-	if entry.Attributes.Mode == 0 { // see recordResize
-		entry.Attributes.Mode, entry.Attributes.LinkCount = unix.S_IFREG, 1
+	stable := u.tracker.nodes.findStable(name)
+	if !stable.isConfirmedBy(entry) || (stable.hasMoved || !stable.node.isUsed.Load()) && (u.mayBeLastWalk() || u.mayHoldParentLock(name.name)) {
+		return nil
 	}
-	*out = fuse.EntryOut{NodeId: known.id, Attr: convertAttributes(&entry)}
-	return true
+	if !stable.countLookup() {
+		return nil
+	}
+	if stable.hasMoved { // see registerDirectory
+		u.getState().movedDirectory = stable.node
+	}
+	return stable.node
 }

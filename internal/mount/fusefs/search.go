@@ -14,9 +14,9 @@ import (
 // that they need at the lookup of the directory before them. newWalk does that for a plan.
 
 // sendSingleLookup sends the lookup of one component that no plan has answered.
-func (u *upcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status) {
+func (u *walkUpcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status) {
 	request := newRequest(protocol.OpLookup, name)
-	if u.getOwnCall() != nil || !u.mayPrecedeDot(name) {
+	if u.isOwnCall() || !u.mayPrecedeDot(name) {
 		return u.sendToServer(request)
 	}
 	reply, status := u.sendToServer(&protocol.Request{Op: protocol.OpAccess, Target: request.Target, Mode: unix.X_OK})
@@ -39,7 +39,7 @@ func (u *upcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status) {
 
 // mayPrecedeDot returns false if name is in the caller's paths or in the targets of their
 // symlinks, and none of those has "." or ".." after a name.
-func (u *upcall) mayPrecedeDot(name string) bool {
+func (u *walkUpcall) mayPrecedeDot(name string) bool {
 	paths := u.getPaths()
 	if paths[0] == "" { // It cannot be decoded, and followedLinks may be those of an earlier io_uring request.
 		return true
@@ -71,6 +71,6 @@ func (p *plan) expectTarget(target string) {
 
 // isDeniedUnderMount reports whether a step denies the search of a directory that a mount covers for
 // the caller. The kernel then searches that mount's root instead.
-func (u *upcall) isDeniedUnderMount(step *protocol.Reply) bool {
+func (u *walkUpcall) isDeniedUnderMount(step *protocol.Reply) bool {
 	return step.Errno == unix.EACCES && len(step.Entries) > 0 && u.isCoveredForCaller(step.GetLastEntry().Node.ID)
 }

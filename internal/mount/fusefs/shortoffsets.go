@@ -17,7 +17,7 @@ type shortOffsets struct {
 }
 
 // detectShortOffsets precedes a listing from the start.
-func (fs *fileSystem) detectShortOffsets(directory *handle, header *fuse.InHeader) {
+func (fs *fileSystem) detectShortOffsets(directory *openHandle, header *fuse.InHeader) {
 	u := fs.beginUpcall(header)
 	defer u.end()
 	if _, call := u.thread.ReadInterface(u.getSystemCall(), 0); call.IsCompat() {

@@ -30,7 +30,7 @@ const (
 
 // sizeState is what the mount knows of a node's i_size. Its zero value means a size of zero.
 //
-// Lock order: confirmMu, then nodeTable.mu.
+// Lock order: confirmMu, then the node table's lock.
 type sizeState struct {
 	confirmMu            sync.Mutex // held during one attempt to confirm
 	isRefreshScheduled   atomic.Bool
@@ -45,7 +45,7 @@ type sizeState struct {
 	replacement    atomic.Pointer[refreshSource] // during replaceKernelSize
 	lastChange     atomic.Pointer[refreshSource] // the latest confirmation that may have changed i_size, whose lookup can outlast it
 
-	// nodeTable.mu guards the rest.
+	// The node table's lock guards the rest.
 	minimum, maximum uint64
 	recalled         recalledSize
 	tail             tailState
@@ -66,7 +66,7 @@ type sizeState struct {
 	observedAt, maxWriteEnd uint64
 	lastWriteAt             uint64 // nodeTable.clock
 	lastWriteTime           time.Duration
-	emptyingCount           int // of handles with isEmptying
+	pendingTruncationCount  int // of handles with hasPendingTruncation
 }
 
 // permissions are the cached attributes by which the kernel permits execve and linkat.
@@ -132,64 +132,64 @@ func (s *sizeState) markUnknown() {
 
 // recordResize notes a reply from which the kernel may derive a new size. writeEnd
 // is where a write ended. Zero means that the size is unknown.
-func (t *nodeTable) recordResize(resized *node, writeEnd uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.markChangedLocked(resized)
+func (m *pageManager) recordResize(resized *node, writeEnd uint64) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	m.nodes.markChangedLocked(resized)
 	resized.attributes = protocol.Attributes{}
-	s := &resized.size
+	s := getSize(resized)
 	if writeEnd == 0 {
 		s.markUnknown()
-		s.confirmedAt, s.maxWriteEnd = t.clock.Load(), 0
+		s.confirmedAt, s.maxWriteEnd = m.nodes.getClock(), 0
 		return
 	}
 	s.tail.announceSize(writeEnd)
 	if s.lastWriteAt <= s.observedAt {
 		s.maxWriteEnd = 0
 	}
-	s.maxWriteEnd, s.lastWriteAt, s.lastWriteTime = max(s.maxWriteEnd, writeEnd), t.clock.Load(), monotime.Now()
+	s.maxWriteEnd, s.lastWriteAt, s.lastWriteTime = max(s.maxWriteEnd, writeEnd), m.nodes.getClock(), monotime.Now()
 	s.maximum = max(s.maximum, writeEnd)
-	if s.emptyingCount == 0 {
+	if s.pendingTruncationCount == 0 {
 		s.minimum = max(s.minimum, writeEnd)
 	}
 }
 
 // recordDataChange notes a change that leaves i_size as it is.
-func (t *nodeTable) recordDataChange(changed *node) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.markChangedLocked(changed)
+func (m *pageManager) recordDataChange(changed *node) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	m.nodes.markChangedLocked(changed)
 	changed.attributes = protocol.Attributes{}
 }
 
-// recordEmptying notes an open with O_TRUNC. The kernel zeroes its size once more at
+// recordPendingTruncation notes an open with O_TRUNC. The kernel zeroes its size once more at
 // the end of that system call (handle_truncate), even after another thread's write.
-func (t *nodeTable) recordEmptying(opened *handle, reset *sizeReset) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	opened.isEmptying.Store(true)
-	s := &opened.node.size
-	s.emptyingCount++
+func (m *pageManager) recordPendingTruncation(opened *handle, reset *sizeReset) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	opened.hasPendingTruncation.Store(true)
+	s := getSize(opened.node)
+	s.pendingTruncationCount++
 	s.resetCount++
 	s.minimum, s.maximum = 0, 0
-	s.appendOffsets.addTruncatingOpen(truncatingOpen{opened, reset}, t.clock.Add(1))
+	s.appendOffsets.addTruncatingOpen(truncatingOpen{opened, reset}, m.nodes.advanceClockLocked())
 }
 
-// endEmptying notes a use of a handle, which shows that its open has returned.
-func (t *nodeTable) endEmptying(used *handle) {
-	wasEmptying := used.isEmptying.Swap(false)
+// endPendingTruncation notes a use of a handle, which shows that its open has returned.
+func (m *pageManager) endPendingTruncation(used *handle) {
+	wasEmptying := used.hasPendingTruncation.Swap(false)
 	if wasEmptying {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		used.node.size.emptyingCount--
+		m.nodes.Lock()
+		defer m.nodes.Unlock()
+		getSize(used.node).pendingTruncationCount--
 	}
 }
 
 // isSizeKnown reports whether the kernel can have only one size.
-func (t *nodeTable) isSizeKnown(file *node) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return file.size.minimum == file.size.maximum
+func (m *pageManager) isSizeKnown(file *node) bool {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	return getSize(file).minimum == getSize(file).maximum
 }
 
 // sizeAction is what gives the kernel an observed size.
@@ -205,17 +205,17 @@ const (
 )
 
 // chooseSizeAction also returns the state's resetCount, for recordConfirmation.
-func (t *nodeTable) chooseSizeAction(file *node, observed sizeObservation) (sizeAction, uint64) {
+func (m *pageManager) chooseSizeAction(file *node, observed sizeObservation) (sizeAction, uint64) {
 	if observed.attributes == nil {
 		return observeAgain, 0
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s, size := &file.size, observed.attributes.Size
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	s, size := getSize(file), observed.attributes.Size
 	limit := s.getLimit(observed)
 	s.tail.announceSize(size)
 	switch isCurrent := size <= s.minimum && s.maximum <= limit; {
-	case isCurrent && !s.hasPermissionChange && size > 0 && s.mayHaveUnappliedWrite(file.pages != nil):
+	case isCurrent && !s.hasPermissionChange && size > 0 && s.mayHaveUnappliedWrite(getFile(file).pages != nil):
 		return extendSize, s.resetCount
 	case isCurrent && s.modifyTime == observed.attributes.ModifyTime:
 		return keepSize, s.resetCount
@@ -232,10 +232,10 @@ func (t *nodeTable) chooseSizeAction(file *node, observed sizeObservation) (size
 }
 
 // chooseExtension reports whether extendSize can take the place of replaceSize, if permissions do not matter.
-func (t *nodeTable) chooseExtension(file *node, observed sizeObservation) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s, size := &file.size, observed.attributes.Size
+func (m *pageManager) chooseExtension(file *node, observed sizeObservation) bool {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	s, size := getSize(file), observed.attributes.Size
 	if size == 0 || s.maximum > s.getLimit(observed) {
 		return false
 	}
@@ -245,18 +245,18 @@ func (t *nodeTable) chooseExtension(file *node, observed sizeObservation) bool {
 
 // recordConfirmation notes that i_size was at least attributes.Size, or equal to
 // it if isExact. It returns false if a reply since resetCount may have undone that.
-func (t *nodeTable) recordConfirmation(file *node, attributes *protocol.Attributes, resetCount uint64, isExact bool) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s, size := &file.size, attributes.Size
+func (m *pageManager) recordConfirmation(file *node, attributes *protocol.Attributes, resetCount uint64, isExact bool) bool {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	s, size := getSize(file), attributes.Size
 	s.maximum = max(s.maximum, size)
-	t.markChangedLocked(file) // for hasNewerState
-	s.confirmedAt = t.clock.Load()
+	m.nodes.markChangedLocked(file) // for hasNewerState
+	s.confirmedAt = m.nodes.getClock()
 	if s.resetCount != resetCount {
 		return false
 	}
 	s.modifyTime = attributes.ModifyTime
-	if s.emptyingCount == 0 && !s.isResetPending() {
+	if s.pendingTruncationCount == 0 && !s.isResetPending() {
 		s.minimum = max(s.minimum, size)
 	}
 	mayApplyWrite := s.maxWriteEnd > size && monotime.Now()-s.lastWriteTime < replyApplyTime
@@ -270,10 +270,10 @@ func (t *nodeTable) recordConfirmation(file *node, attributes *protocol.Attribut
 }
 
 // confirmSize returns once the kernel has the observed size or a later one. user has access to the file.
-func (fs *fileSystem) confirmSize(file *node, user protocol.Credentials, observed sizeObservation) fuse.Status {
+func (m *pageManager) confirmSize(file *node, user protocol.Credentials, observed sizeObservation) fuse.Status {
 	start, failedCount := time.Now(), 0
-	status := fs.confirmSizeUntil(file, user, observed, false, func() bool {
-		if !file.size.isTruncating.Load() { // the truncation has its own timeout
+	status := m.confirmSizeUntil(file, user, observed, false, func() bool {
+		if !getSize(file).isTruncating.Load() { // the truncation has its own timeout
 			failedCount++
 		}
 		return failedCount > minConfirmAttemptCount && time.Since(start) > confirmTimeout
@@ -286,9 +286,9 @@ func (fs *fileSystem) confirmSize(file *node, user protocol.Credentials, observe
 
 // confirmSizeUntil is confirmSize, but returns EAGAIN if shouldStop after a failed attempt.
 // isSizeOnly leaves a change of permissions to the next stat, since that needs a call on the mount itself.
-func (fs *fileSystem) confirmSizeUntil(file *node, user protocol.Credentials, observed sizeObservation, isSizeOnly bool, shouldStop func() bool) fuse.Status {
+func (m *pageManager) confirmSizeUntil(file *node, user protocol.Credentials, observed sizeObservation, isSizeOnly bool, shouldStop func() bool) fuse.Status {
 	for backoff := firstSizeBackoff; ; backoff = min(2*backoff, maxSizeBackoff) {
-		status := fs.tryConfirmSize(&refreshSource{node: file, user: user, observed: observed, isSizeOnly: isSizeOnly})
+		status := m.tryConfirmSize(&refreshSource{node: file, user: user, observed: observed, isSizeOnly: isSizeOnly})
 		if status != fuse.EAGAIN || shouldStop() {
 			return status
 		}
@@ -297,53 +297,63 @@ func (fs *fileSystem) confirmSizeUntil(file *node, user protocol.Credentials, ob
 	}
 }
 
+// ConfirmCurrentSize is confirmSize for a size that it fetches.
+func (m *pageManager) ConfirmCurrentSize(file *node, user protocol.Credentials) fuse.Status {
+	return m.confirmSize(file, user, sizeObservation{})
+}
+
+// ConfirmSizeOnce makes one attempt of ConfirmCurrentSize, for the size alone. EAGAIN means that a further one may succeed.
+func (m *pageManager) ConfirmSizeOnce(file *node, user protocol.Credentials) fuse.Status {
+	return m.tryConfirmSize(&refreshSource{node: file, user: user, isSizeOnly: true})
+}
+
 // tryConfirmSize returns EAGAIN if another request of the kernel has interfered.
-func (fs *fileSystem) tryConfirmSize(source *refreshSource) fuse.Status {
+func (m *pageManager) tryConfirmSize(source *refreshSource) fuse.Status {
 	file := source.node
-	file.size.confirmMu.Lock()
-	defer file.size.confirmMu.Unlock()
-	action, resetCount := fs.nodes.chooseSizeAction(file, source.observed)
+	getSize(file).confirmMu.Lock()
+	defer getSize(file).confirmMu.Unlock()
+	action, resetCount := m.chooseSizeAction(file, source.observed)
 	if action == observeAgain {
-		clock := fs.nodes.beginObservation(file)
-		entry, status := fs.fetchEntry(file, source.user)
+		clock := m.beginObservation(file)
+		entry, status := m.fetchEntry(file, source.user)
 		if !status.Ok() {
 			return status
 		}
 		source.observed = sizeObservation{&entry.Attributes, clock}
-		action, resetCount = fs.nodes.chooseSizeAction(file, source.observed)
+		action, resetCount = m.chooseSizeAction(file, source.observed)
 	}
-	if action == replaceSize && source.isSizeOnly && fs.nodes.chooseExtension(file, source.observed) {
+	if action == replaceSize && source.isSizeOnly && m.chooseExtension(file, source.observed) {
 		action = extendSize
 	}
-	fs.dropOutdatedTail(file)
-	if action != keepSize && action != discardReplies && !fs.mayChangeSize(file) {
+	m.dropOutdatedTail(file)
+	if action != keepSize && action != discardReplies && !m.mayChangeSize(file) {
 		return fuse.EAGAIN
 	}
 	if action == extendSize || action == replaceSize {
-		file.size.lastChange.Store(source)
+		getSize(file).lastChange.Store(source)
 	}
 	switch action {
 	case keepSize:
 		return fuse.OK
 	case observeAgain:
-		fs.ensureMinimumSize(file, source.observed)
+		m.ensureMinimumSize(file, source.observed)
 		return fuse.EAGAIN
 	case discardReplies:
-		fs.device.InvalidateAttributes(file.id)
+		m.device.InvalidateAttributes(file.id)
 	case extendSize:
-		isExtended := fs.extendKernelSize(file, source.observed.attributes.Size)
+		isExtended := m.extendKernelSize(file, source.observed.attributes.Size)
 		if !isExtended {
-			return fs.replaceKernelSize(source)
+			return m.replaceKernelSize(source)
 		}
 	case replaceSize:
-		fs.extendBeforeReply(file, source.observed.attributes.Size)
-		status := fs.replaceKernelSize(source)
+		m.extendBeforeReply(file, source.observed.attributes.Size)
+		status := m.replaceKernelSize(source)
 		if !status.Ok() {
-			fs.ensureMinimumSize(file, source.observed)
+			m.ensureMinimumSize(file, source.observed)
 		}
 		return status
 	}
-	isConfirmed := fs.nodes.recordConfirmation(file, source.observed.attributes, resetCount, false)
+	isConfirmed := m.recordConfirmation(file, source.observed.attributes, resetCount, false)
 	if !isConfirmed {
 		return fuse.EAGAIN
 	}
@@ -352,18 +362,18 @@ func (fs *fileSystem) tryConfirmSize(source *refreshSource) fuse.Status {
 
 // ensureMinimumSize follows a failed attempt to set i_size exactly, and raises it at least, which the
 // kernel never discards. Writeback ends at i_size, so a size that is too low loses stores. The caller holds confirmMu.
-func (fs *fileSystem) ensureMinimumSize(file *node, observed sizeObservation) {
-	resetCount, isNeeded := fs.nodes.beginMinimumSize(file, observed)
-	if isNeeded && fs.extendKernelSize(file, observed.attributes.Size) {
-		fs.nodes.recordConfirmation(file, observed.attributes, resetCount, false)
+func (m *pageManager) ensureMinimumSize(file *node, observed sizeObservation) {
+	resetCount, isNeeded := m.beginMinimumSize(file, observed)
+	if isNeeded && m.extendKernelSize(file, observed.attributes.Size) {
+		m.recordConfirmation(file, observed.attributes, resetCount, false)
 	}
 }
 
 // beginMinimumSize reports whether i_size may be below the observed size, and nothing has lowered it deliberately since.
-func (t *nodeTable) beginMinimumSize(file *node, observed sizeObservation) (resetCount uint64, isNeeded bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s, size := &file.size, observed.attributes.Size
+func (m *pageManager) beginMinimumSize(file *node, observed sizeObservation) (resetCount uint64, isNeeded bool) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	s, size := getSize(file), observed.attributes.Size
 	if size <= s.minimum || observed.clock != s.observedAt || s.isTruncating.Load() || s.appendOffsets.truncatedAt > observed.clock {
 		return 0, false
 	}
@@ -372,16 +382,16 @@ func (t *nodeTable) beginMinimumSize(file *node, observed sizeObservation) (rese
 }
 
 // beginObservation returns the clock for a sizeObservation. The caller holds confirmMu.
-func (t *nodeTable) beginObservation(file *node) uint64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	file.size.observedAt = t.clock.Load()
-	return t.clock.Load()
+func (m *pageManager) beginObservation(file *node) uint64 {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	getSize(file).observedAt = m.nodes.getClock()
+	return m.nodes.getClock()
 }
 
 // fetchEntry asks the server for the current attributes of file.
-func (fs *fileSystem) fetchEntry(file *node, user protocol.Credentials) (*protocol.Entry, fuse.Status) {
-	reply, status := fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: file.reference}})
+func (m *pageManager) fetchEntry(file *node, user protocol.Credentials) (*protocol.Entry, fuse.Status) {
+	reply, status := m.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: file.reference}})
 	if !status.Ok() {
 		return nil, status
 	}
@@ -389,10 +399,11 @@ func (fs *fileSystem) fetchEntry(file *node, user protocol.Credentials) (*protoc
 }
 
 // confirmReplySize is confirmSize for a system call whose own reply carries the size.
-// That reply is the only means if the mount cannot make a call on itself.
-func (u *upcall) confirmReplySize(observed sizeObservation) fuse.Status {
-	u.node.size.lastWriter.CompareAndSwap(u.header.Pid, 0)
-	status := u.fs.confirmSize(u.node, getCaller(u.header), observed)
+// That reply is the only means if the mount cannot make a call on itself. attributes are from
+// a request that began at clock, or nil if the server must be asked.
+func (m *pageManager) confirmReplySize(u *upcall, attributes *protocol.Attributes, clock uint64) fuse.Status {
+	getSize(u.node).lastWriter.CompareAndSwap(u.header.Pid, 0)
+	status := m.confirmSize(u.node, getCaller(u.header), sizeObservation{attributes, clock})
 	if status == statusNoOwnCall || status == statusOwnCallTimeout {
 		return fuse.OK
 	}
@@ -400,10 +411,10 @@ func (u *upcall) confirmReplySize(observed sizeObservation) fuse.Status {
 }
 
 // confirmLockedSize follows the grant of a lock, so its only error is that of an unknown outcome.
-func (fs *fileSystem) confirmLockedSize(locker *handle) fuse.Status {
+func (m *pageManager) confirmLockedSize(locker *handle) fuse.Status {
 	status := statusOwnCallTimeout
 	for start := time.Now(); status == statusOwnCallTimeout && time.Since(start) < confirmTimeout; {
-		status = fs.confirmSize(locker.node, locker.getOpener(), sizeObservation{})
+		status = m.ConfirmCurrentSize(locker.node, locker.getOpener())
 	}
 	if status.Ok() || status == statusNoOwnCall {
 		return fuse.OK
@@ -412,16 +423,17 @@ func (fs *fileSystem) confirmLockedSize(locker *handle) fuse.Status {
 }
 
 // confirmOpenedSize follows addHandle for an open without O_TRUNC, whose upcall began at clock.
-func (u *upcall) confirmOpenedSize(reply *protocol.Reply, clock uint64) fuse.Status {
-	isResizeMissed := u.fs.takeMissedResize(u.node)
+func (m *pageManager) confirmOpenedSize(u *upcall, reply *protocol.Reply, clock uint64) fuse.Status {
+	defer m.recordOpenedSize(u.node)
+	isResizeMissed := m.takeMissedResize(u.node)
 	switch {
 	case isResizeMissed:
-		return u.confirmReplySize(sizeObservation{})
+		return m.confirmReplySize(u, nil, 0)
 	case len(reply.Entries) > 0:
-		return u.confirmReplySize(sizeObservation{&reply.GetLastEntry().Attributes, clock})
-	case u.fs.nodes.isSizeKnown(u.node): // it was forwarded, and its LOOKUP had the same reply
+		return m.confirmReplySize(u, &reply.GetLastEntry().Attributes, clock)
+	case m.isSizeKnown(u.node): // it was forwarded, and its LOOKUP had the same reply
 		return fuse.OK
 	default:
-		return u.confirmReplySize(sizeObservation{})
+		return m.confirmReplySize(u, nil, 0)
 	}
 }

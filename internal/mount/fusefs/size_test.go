@@ -3,7 +3,6 @@ package fusefs
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -14,76 +13,57 @@ import (
 
 // A forwarded stat can answer a GETATTR that the kernel sent after the extension, so the kernel takes that size.
 func TestOldReplyDuringExtensionVoidsItsConfirmation(t *testing.T) {
-	table, file := new(nodeTable), new(node)
+	m, file := newTestManager(), allocateNode()
 	old, current := &protocol.Attributes{Size: 6000}, &protocol.Attributes{Size: 7500}
-	file.size.initialize(old)
-	action, resetCount := table.chooseSizeAction(file, sizeObservation{current, table.getClock()})
+	getSize(file).initialize(old)
+	action, resetCount := m.chooseSizeAction(file, sizeObservation{current, m.nodes.getClock()})
 	require.Equal(t, extendSize, action)
-	table.setAttributes(file, old)
-	require.False(t, table.recordConfirmation(file, current, resetCount, false))
-	action, _ = table.chooseSizeAction(file, sizeObservation{current, table.getClock()})
+	m.nodes.setAttributes(file, old)
+	require.False(t, m.recordConfirmation(file, current, resetCount, false))
+	action, _ = m.chooseSizeAction(file, sizeObservation{current, m.nodes.getClock()})
 	require.Equal(t, extendSize, action)
-}
-
-// The kernel discards no reply after an extension to the size that it already has.
-func TestOldReplyDoesNotUndoRedundantExtension(t *testing.T) {
-	m := startObservedMount(t)
-	writeFile(t, m.remote+"/file", "123456")
-	descriptor := openFile(t, m.path+"/file", unix.O_RDWR)
-	appender := openFile(t, m.remote+"/file", unix.O_WRONLY|unix.O_APPEND)
-	m.control("ignore refreshes")
-	require.NoError(t, unix.Ftruncate(appender, 3))
-	m.control("apply refreshes")
-	m.runDuringCall("", func() {
-		_, err := unix.Write(appender, []byte("456"))
-		assert.NoError(t, err)
-	})
-	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
-
-	require.NoError(t, unix.Flock(descriptor, unix.LOCK_EX))
-	kernelSize, err := unix.IoctlGetInt(descriptor, unix.TIOCINQ) // FIONREAD
-	require.NoError(t, err)
-	require.Equal(t, 6, kernelSize)
 }
 
 func TestAppendOffsetsCoverAnOpenWithTruncationUntilItReturns(t *testing.T) {
-	table, file := new(nodeTable), new(node)
+	m, file := newTestManager(), allocateNode()
 	appender, truncating := &handle{id: 1, node: file}, &handle{id: 2, node: file}
 	recordWrite := func(end uint64) {
-		table.recordResize(file, end)
-		table.recordExtension(file, end, false)
+		m.recordResize(file, end)
+		m.recordExtension(file, end, false)
 	}
-	file.size.initialize(&protocol.Attributes{Size: 500})
-	table.recordEmptying(truncating, &sizeReset{thread: caller.NewThread(0)})
-	require.True(t, table.mayBeAppendOffset(appender, 500), "the append chose its offset before fuse_open zeroed i_size")
-	require.False(t, table.mayBeAppendOffset(truncating, 500))
+	getSize(file).initialize(&protocol.Attributes{Size: 500})
+	m.recordPendingTruncation(truncating, &sizeReset{thread: caller.NewThread(0)})
+	require.True(t, m.mayBeAppendOffset(appender, 500), "the append chose its offset before fuse_open zeroed i_size")
+	require.False(t, m.mayBeAppendOffset(truncating, 500))
 	recordWrite(600)
-	require.True(t, table.mayBeAppendOffset(appender, 0), "handle_truncate follows the write")
-	table.endEmptying(truncating)
-	require.True(t, table.mayBeAppendOffset(appender, 0))
+	require.True(t, m.mayBeAppendOffset(appender, 0), "handle_truncate follows the write")
+	m.endPendingTruncation(truncating)
+	require.True(t, m.mayBeAppendOffset(appender, 0))
 	recordWrite(100)
-	require.True(t, table.mayBeAppendOffset(appender, 100))
-	require.False(t, table.mayBeAppendOffset(appender, 0))
+	require.True(t, m.mayBeAppendOffset(appender, 100))
+	require.False(t, m.mayBeAppendOffset(appender, 0))
 }
 
 func TestForwardedSizeStaysOutdatedAfterAnotherOldReply(t *testing.T) {
-	table := newNodeTable("")
+	m := newTestManager()
+	m.nodes.setNameObserver(ignoredNames{})
 	reply := &protocol.Reply{Entries: []protocol.Entry{{Attributes: protocol.Attributes{Mode: unix.S_IFREG, Size: 16}}}}
-	name := entryName{table.get(fusedev.RootID), "file"}
-	file := table.register(name, reply, 0, false)
-	forwardClock := table.getClock()
-	table.recordResize(file, 32)
-	table.setAttributes(file, &reply.Entries[0].Attributes)
-	require.True(t, table.hasNewerState(name, reply.Entries, forwardClock))
+	name := entryName{m.nodes.get(fusedev.RootID), "file"}
+	file := m.nodes.register(name, reply, 0, false)
+	forwardClock := m.nodes.getClock()
+	m.recordResize(file, 32)
+	m.nodes.setAttributes(file, &reply.Entries[0].Attributes)
+	require.True(t, m.nodes.hasNewerState(name, reply.Entries, forwardClock))
 }
 
 // The write's handler can wait long for a READ. If the stat's reply raised i_size meanwhile, the kernel would zero the last page beyond it.
 func TestStatExtendsPagedFileBeforeSlowWriteIsApplied(t *testing.T) {
-	table, file := new(nodeTable), &node{pages: new(pageCache)}
-	file.size.initialize(&protocol.Attributes{Size: 64})
-	file.size.lastWriter.Store(1)
-	table.recordResize(file, 128)
-	file.size.lastWriteTime -= 2 * replyApplyTime
-	action, _ := table.chooseSizeAction(file, sizeObservation{&protocol.Attributes{Size: 128}, table.getClock()})
+	m, file := newTestManager(), allocateNode()
+	getFile(file).pages = new(pageCache)
+	getSize(file).initialize(&protocol.Attributes{Size: 64})
+	getSize(file).lastWriter.Store(1)
+	m.recordResize(file, 128)
+	getSize(file).lastWriteTime -= 2 * replyApplyTime
+	action, _ := m.chooseSizeAction(file, sizeObservation{&protocol.Attributes{Size: 128}, m.nodes.getClock()})
 	require.Equal(t, extendSize, action)
 }

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/spin"
-	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // The kernel sends a LOOKUP for each component of an open's path. So libnelfs.so opens
@@ -34,7 +33,7 @@ var (
 )
 
 // parentTable has O_PATH descriptors of directories. They keep their mounts busy,
-// so they are closed when unused for a second, with the last channel that uses their mount, and by closeAll.
+// so they are closed when unused for a second, with the last channel that uses their mount, and by closeAllParents.
 type parentTable struct {
 	// closeMu precedes mu. It makes closeMatching wait for the descriptors that a concurrent call has removed.
 	closeMu    sync.Mutex
@@ -45,7 +44,7 @@ type parentTable struct {
 
 type parentDescriptor struct {
 	number int
-	isUsed bool // since the last closeUnused
+	isUsed bool // since the last closeUnusedParents
 }
 
 // add takes over descriptor.
@@ -116,42 +115,11 @@ func (t *parentTable) removeUser(mountID int32) {
 	}
 }
 
-// closeUnused runs once a second.
-func (t *parentTable) closeUnused() {
-	t.closeMatching(func(_ mountedNode, descriptor *parentDescriptor) bool {
-		wasUsed := descriptor.isUsed
-		descriptor.isUsed = false
-		return !wasUsed
-	})
-}
-
-// closeAll closes every descriptor. umount2 makes no upcall, but umount(8) calls statfs before it.
-func (t *parentTable) closeAll() {
-	t.closeMatching(func(mountedNode, *parentDescriptor) bool { return true })
-}
-
 // closeParent precedes the removal of name. A descriptor would delay its IN_DELETE_SELF event.
-func (fs *fileSystem) closeParent(name entryName) {
-	fs.nodes.mu.Lock()
-	removed := fs.nodes.byName[name]
-	fs.nodes.mu.Unlock()
-	if removed != nil && removed.isDirectory {
-		fs.threads.channels.parents.closeMatching(func(parent mountedNode, _ *parentDescriptor) bool { return parent.nodeID == removed.id })
+func (s *libraryServer) closeParent(name entryName) {
+	if removed := s.nodes.findName(name); removed != nil && removed.isDirectory {
+		s.parents.closeMatching(func(parent mountedNode, _ *parentDescriptor) bool { return parent.nodeID == removed.id })
 	}
-}
-
-// findDirectory returns the last of the directories that the server has found
-// under names, from base on, if the kernel's dentries form that same path.
-func (t *nodeTable) findDirectory(base *node, names []string, found []protocol.Node) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for index, name := range names {
-		base = t.byName[entryName{base, name}]
-		if base == nil || base.reference != found[index] || base.isMovePending.Load() || t.byFile[base.reference.ID] != base {
-			return nil
-		}
-	}
-	return base
 }
 
 // splitOpen is an open between its libraryOpen and its libraryEnterParent.
@@ -161,63 +129,74 @@ type splitOpen struct {
 	isReceived bool // the library receives the parent's descriptor, and does not open it
 }
 
-// splitPlan moves the steps for the last component of a resolved open from p to c.split, if
+// splitPlan moves the steps for the last component of a resolved open from its plan to c.split, if
 // that saves upcalls. It returns openParent, receiveParent or nil.
-func (c *libraryChannel) splitPlan(base *node, mountID int32, result *resolution, p *plan) []byte {
-	last, count := len(result.names)-1, len(p.steps)-2
+func (c *libraryChannel) splitPlan(base *node, mountID int32, result *resolution) []byte {
+	last := len(result.names) - 1
 	// The steps must end with the LOOKUP and a successful OPEN, so that the open cannot block.
-	if last+1 < minSplitDepth || result.endsWithSymlink || result.route.ending != endsWithName || !c.CanSendDescriptors() ||
-		p.steps[count+1].key.op != protocol.OpOpen || p.steps[count+1].reply.Errno != 0 {
+	if last+1 < minSplitDepth || !result.endsWithPlainName() || !c.CanSendDescriptors() || !result.plan.endsWithOpen() {
 		return nil
 	}
 	if !slices.Contains(c.splitMountIDs, mountID) {
 		c.splitMountIDs = append(c.splitMountIDs, mountID)
-		c.fs.threads.channels.parents.addUser(mountID)
+		c.library.parents.addUser(mountID)
 		c.CloseAtExit()
 	}
 	c.split = splitOpen{parent: mountedNode{mountID: mountID}}
-	if parent := c.fs.nodes.findDirectory(base, result.names[:last], result.nodes); parent != nil {
+	if parent := c.library.nodes.findDirectory(base, result.names[:last], result.nodes); parent != nil {
 		c.split.parent.nodeID = parent.id
 	}
-	exists, hasRoom := c.fs.threads.channels.parents.find(c.split.parent)
+	exists, hasRoom := c.library.parents.find(c.split.parent)
 	if !exists && !hasRoom {
 		return nil
 	}
-	c.split.plan, c.split.isReceived = *p, exists
-	c.split.plan.steps, p.steps = p.steps[count:], slices.Clip(p.steps[:count])
+	c.split.plan, c.split.isReceived = result.plan.splitOffOpen(), exists
 	if exists {
-		c.fs.discardSteps(p)
+		c.library.walker.discardSteps(&result.plan)
 		return receiveParent
 	}
-	p.isParentWalk = true
 	return openParent
 }
 
 // enterParent exchanges the parent's descriptor through the thread's descriptor
 // with that number, and announces the open of the last component.
-func (c *libraryChannel) enterParent(u *upcall, number, socketCookie uint32) libraryReply {
-	if len(c.split.plan.steps) == 0 || c.split.isReceived && c.sendParent(number, socketCookie) != nil {
-		c.fs.discardSteps(&c.split.plan)
+func (c *libraryChannel) enterParent(u *libraryUpcall, number, socketCookie uint32) libraryReply {
+	if c.split.plan.isEmpty() || c.split.isReceived && c.sendParent(number, socketCookie) != nil {
+		c.library.walker.discardSteps(&c.split.plan)
 		return libraryReply{status: statusDeclined}
 	}
 	if !c.split.isReceived {
 		if parent, file := c.openDirectory(number); parent != nil && file.MountID == c.split.parent.mountID {
-			c.fs.threads.channels.parents.add(mountedNode{file.MountID, parent.id}, file.Descriptor)
+			c.library.parents.add(mountedNode{file.MountID, parent.id}, file.Descriptor)
 		} else if parent != nil {
 			unix.Close(file.Descriptor)
 		}
 	}
-	c.fs.discardAnnouncement(u.thread)
+	u.cancelAnnouncement()
 	ticket := u.announceOpen(c.split.plan)
 	c.split = splitOpen{}
 	return libraryReply{status: fuse.OK, ticket: ticket}
 }
 
 func (c *libraryChannel) sendParent(socketNumber, socketCookie uint32) error {
-	descriptor, err := c.fs.threads.channels.parents.duplicate(c.split.parent)
+	descriptor, err := c.library.parents.duplicate(c.split.parent)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(descriptor)
 	return c.SendDescriptor(socketNumber, socketCookie, descriptor)
+}
+
+// closeUnusedParents closes the descriptors that no open has used since the last call. It must be called once a second.
+func (s *libraryServer) closeUnusedParents() {
+	s.parents.closeMatching(func(_ mountedNode, descriptor *parentDescriptor) bool {
+		wasUsed := descriptor.isUsed
+		descriptor.isUsed = false
+		return !wasUsed
+	})
+}
+
+// closeAllParents closes every descriptor. umount2 makes no upcall, but umount(8) calls statfs before it.
+func (s *libraryServer) closeAllParents() {
+	s.parents.closeMatching(func(mountedNode, *parentDescriptor) bool { return true })
 }

@@ -48,8 +48,8 @@ func (s *splitRead) advance(size uint64, count int) {
 
 // keepsSplitRead reports whether an idle thread has yet to take the rest of its read, as after a pause
 // of the mount. A thread that never does must not keep other reads waiting for the memory.
-func (fs *fileSystem) keepsSplitRead(id uint32, t *thread) bool {
-	return t.state.splitRead.handle != nil && t.GetSystemCallID() == t.state.id && t.idleSeconds <= maxCallGapSeconds &&
+func (fs *fileSystem) keepsSplitRead(id uint32, thread *thread, state *threadState) bool {
+	return state.splitRead.handle != nil && thread.isInSameCall() &&
 		!errors.Is(unix.Kill(int(id), 0), unix.ESRCH) && fs.readMemory.TryAcquire(0) // which fails if a read waits
 }
 
@@ -59,7 +59,8 @@ func (fs *fileSystem) readDirectly(source *handle, header *fuse.InHeader, reques
 	defer u.end()
 	request.SetWaitingThread(header.Pid)
 	if u.systemCallID != 0 { // which ends the state with its system call
-		split := &u.getState().splitRead
+		u.syncState()
+		split := &u.threadState.splitRead
 		if split.handle == source && split.nextOffset == request.Offset && split.remaining >= request.Length {
 			count := split.tail.MoveTo(output)
 			split.advance(request.Length, count)
@@ -71,7 +72,7 @@ func (fs *fileSystem) readDirectly(source *handle, header *fuse.InHeader, reques
 			return fs.startSplitRead(split, *request, output)
 		}
 	}
-	reply, status := fs.sendRead(source.node, request, output)
+	reply, status := fs.pages.sendRead(source.node, request, output)
 	if !status.Ok() {
 		return 0, status
 	}
@@ -80,7 +81,7 @@ func (fs *fileSystem) readDirectly(source *handle, header *fuse.InHeader, reques
 }
 
 // findSplitReadSize returns the size of the system call that starts with first, or zero if that is all of it.
-func (u *upcall) findSplitReadSize(first *protocol.Request) uint64 {
+func (u *activeUpcall) findSplitReadSize(first *protocol.Request) uint64 {
 	if !caller.MayBeSplit(first.Length, maxSplitReadBufferCount) {
 		return 0
 	}
@@ -95,7 +96,7 @@ func (u *upcall) findSplitReadSize(first *protocol.Request) uint64 {
 
 func (fs *fileSystem) startSplitRead(split *splitRead, whole protocol.Request, output []byte) (int, fuse.Status) {
 	whole.Length = split.remaining
-	expectedSize := fs.nodes.estimateReadSize(split.handle.node, &whole)
+	expectedSize := fs.pages.estimateReadSize(split.handle.node, &whole)
 	if expectedSize > 2*fusedev.MaxDataSize {
 		split.memory, split.reservedSize = fs.readMemory, int64(expectedSize)
 		_ = split.memory.Acquire(context.Background(), split.reservedSize) // fails only with its context
@@ -109,24 +110,4 @@ func (fs *fileSystem) startSplitRead(split *splitRead, whole protocol.Request, o
 	split.tail = tail
 	split.advance(uint64(len(output)), len(reply.Data))
 	return len(reply.Data), fuse.OK
-}
-
-// sendRead is send for a read that fits in output, where the reply's Data may be.
-func (fs *fileSystem) sendRead(file *node, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
-	if request.Length < client.MinSplitReadSize {
-		return fs.send(request)
-	}
-	expectedSize := fs.nodes.estimateReadSize(file, request)
-	if expectedSize < client.MinSplitReadSize {
-		return fs.send(request)
-	}
-	reply, _, err := fs.client.ReadParts(request, expectedSize, output)
-	return convertResult(reply, err)
-}
-
-// estimateReadSize returns how many bytes request gets, by the largest size that the kernel may have.
-func (t *nodeTable) estimateReadSize(file *node, request *protocol.Request) uint64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return min(request.Length, file.size.maximum-min(file.size.maximum, request.Offset))
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"sync/atomic"
 
-	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -12,7 +11,7 @@ import (
 // and byFile have the node, under its own name. Most upcalls of a job repeat such a lookup.
 // If the server's reply is the same, only the count changes, and that needs no lock.
 //
-// nodeTable.stableDirectories has them by name, and changes only under nodeTable.mu.
+// nodeTable.stableDirectories has them by name, and changes only under the node table's lock.
 type stableDirectory struct {
 	node        *node
 	attributes  protocol.Attributes
@@ -32,32 +31,13 @@ func (s *stableDirectory) isConfirmedBy(entry *protocol.Entry) bool {
 	return s != nil && s.node.reference == entry.Node && s.attributes == entry.Attributes && !s.node.isMovePending.Load()
 }
 
-// confirmStableDirectory counts a lookup that got reply, and returns its node.
-// It returns nil if the lookup needs the checks of lookUp.
-func (u *upcall) confirmStableDirectory(name entryName, reply *protocol.Reply) *node {
-	entry, call := reply.GetLastEntry(), u.getSystemCall()
-	if !entry.Attributes.IsDirectory() || reply.Granted != 0 || len(u.thread.state.deferredFailures) > 0 ||
-		!call.HasOrdinaryWalk() || call.Kind == caller.KindRename {
-		return nil
-	}
-	stable := u.fs.nodes.findStable(name)
-	if !stable.isConfirmedBy(entry) || (stable.hasMoved || !stable.node.isUsed.Load()) && (u.getState().mayBeLastWalk || u.mayHoldParentLock(name.name)) {
-		return nil
-	}
-	count := stable.lookupCount.Add(1)
-	if count < 0 {
-		return nil
-	}
-	if stable.hasMoved { // see registerDirectory
-		u.getState().movedDirectory = stable.node
-	}
-	return stable.node
-}
+// countLookup counts one lookup, and returns false if the stability has ended.
+func (s *stableDirectory) countLookup() bool { return s.lookupCount.Add(1) >= 0 }
 
 // beginStabilityLocked follows a lookup that has put directory into byName and byFile.
 func (t *nodeTable) beginStabilityLocked(directory *node) {
 	t.endStabilityLocked(directory.name)
-	if !t.isAttachedLocked(t.attachments.formerNames[directory.name].directory) && t.attachments.earlierWalks[directory.name] == nil {
+	if !t.nameObserver.IsContestedLocked(directory.name) {
 		t.stableDirectories.Store(directory.name, &stableDirectory{node: directory, attributes: directory.attributes, hasMoved: directory.hasMoved})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -19,9 +18,10 @@ func TestEveryChangeEndsStability(t *testing.T) {
 	var nodes *nodeTable
 	var name, otherName entryName
 	var directory *node
+	var u dentryUpcall
 	reply, otherReply := makeDirectoryReply(1), makeDirectoryReply(2)
 	for description, change := range map[string]func(){
-		"absence":            func() { nodes.recordAbsence(name) },
+		"absence":            func() { u.recordAbsence(name) },
 		"removal":            func() { nodes.recordRemoval(name) },
 		"rename":             func() { nodes.recordRename(name, otherName, nodes.getClock(), false) },
 		"replacement":        func() { nodes.recordRename(otherName, name, nodes.getClock(), false) },
@@ -32,12 +32,13 @@ func TestEveryChangeEndsStability(t *testing.T) {
 		"pending move":       func() { directory.isMovePending.Store(true) },
 		"idle count":         func() { nodes.collectUnused() },
 	} {
-		nodes = newNodeTable("root")
+		tracker := newTestTracker()
+		nodes = tracker.nodes
 		root := nodes.get(fusedev.RootID)
 		name, otherName = entryName{root, "name"}, entryName{root, "other"}
 		nodes.register(otherName, otherReply, nodes.getClock(), false)
 		directory = nodes.register(name, reply, nodes.getClock(), false)
-		u := &upcall{fs: &fileSystem{nodes: nodes}, thread: &thread{}, hasSystemCall: true, hasState: true, systemCall: caller.SystemCall{Kind: caller.KindStat}}
+		u = beginStat(tracker)
 		require.Same(t, directory, u.confirmStableDirectory(name, reply))
 		require.Nil(t, u.confirmStableDirectory(name, otherReply))
 

@@ -44,13 +44,13 @@ func getProtectedWriteBits(fileType uint32, isFollowed bool) uint32 {
 
 // checkStickyDirectory gives EACCES if the caller may not follow a symlink, or open a file with
 // O_CREAT, in parent. known has the parent's attributes, if this system call has fetched them.
-func (u *upcall) checkStickyDirectory(parent protocol.Node, known, file *protocol.Attributes, isFollowed bool) fuse.Status {
+func (u *walkUpcall) checkStickyDirectory(parent protocol.Node, known, file *protocol.Attributes, isFollowed bool) fuse.Status {
 	if u.isExemptFromProtection(known, file) {
 		return fuse.OK
 	}
 	writeBits := getProtectedWriteBits(file.GetType(), isFollowed)
 	if writeBits != 0 && known == nil {
-		reply, status := u.fs.send(&protocol.Request{Op: protocol.OpLookup, Caller: getCaller(u.header), Target: protocol.Location{Base: parent}})
+		reply, status := u.walker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: getCaller(u.header), Target: protocol.Location{Base: parent}})
 		if !status.Ok() {
 			return status
 		}
@@ -63,12 +63,12 @@ func (u *upcall) checkStickyDirectory(parent protocol.Node, known, file *protoco
 }
 
 // isExemptFromProtection reports whether no sysctl protects the caller from file. parent may be nil.
-func (u *upcall) isExemptFromProtection(parent, file *protocol.Attributes) bool {
+func (u *walkUpcall) isExemptFromProtection(parent, file *protocol.Attributes) bool {
 	return file.UID == u.header.Uid || parent != nil && (parent.Mode&unix.S_ISVTX == 0 || parent.UID == file.UID)
 }
 
 // getWalkedAttributes returns a directory's attributes if this system call has just looked it up.
-func (u *upcall) getWalkedAttributes(directory *node) *protocol.Attributes {
+func (u *walkUpcall) getWalkedAttributes(directory *node) *protocol.Attributes {
 	if state := u.getState(); state.lastDirectory == directory {
 		return state.lastAttributes
 	}
@@ -76,7 +76,7 @@ func (u *upcall) getWalkedAttributes(directory *node) *protocol.Attributes {
 }
 
 // getOpenFlags returns the O_ flags of the caller's open of name, or zero. Of several candidates, it prefers one with O_CREAT.
-func (u *upcall) getOpenFlags(name string) (flags uint32) {
+func (u *walkUpcall) getOpenFlags(name string) (flags uint32) {
 	switch call := u.getSystemCall(); call.Kind { //nolint:exhaustive // The others open nothing.
 	case caller.KindOpen:
 		flags = call.GetFlags()
@@ -95,7 +95,7 @@ func (u *upcall) getOpenFlags(name string) (flags uint32) {
 }
 
 // checkCreateOfExisting checks an open with openFlags that has found file in the upcall's node.
-func (u *upcall) checkCreateOfExisting(file *protocol.Attributes, openFlags uint32) fuse.Status {
+func (u *walkUpcall) checkCreateOfExisting(file *protocol.Attributes, openFlags uint32) fuse.Status {
 	if openFlags&(unix.O_CREAT|unix.O_EXCL|unix.O_PATH) != unix.O_CREAT || file.IsDirectory() ||
 		file.GetType() == unix.S_IFLNK && openFlags&unix.O_NOFOLLOW == 0 {
 		return fuse.OK
@@ -104,7 +104,7 @@ func (u *upcall) checkCreateOfExisting(file *protocol.Attributes, openFlags uint
 }
 
 // mayBeSticky reports whether the upcall's node may protect its regular files.
-func (u *upcall) mayBeSticky() bool {
+func (u *walkUpcall) mayBeSticky() bool {
 	known := u.getWalkedAttributes(u.node)
 	return (known == nil || known.Mode&unix.S_ISVTX != 0) && getProtectedWriteBits(unix.S_IFREG, false) != 0
 }
@@ -113,13 +113,13 @@ func (u *upcall) mayBeSticky() bool {
 type followedLinks map[string]string
 
 // checkFollow precedes the answer to a READLINK.
-func (u *upcall) checkFollow(target string) fuse.Status {
+func (u *walkUpcall) checkFollow(target string) fuse.Status {
 	if u.getSystemCall().Kind == caller.KindReadLink { // It follows no symlink that ends a path.
 		return fuse.OK
 	}
-	u.fs.nodes.mu.Lock()
+	u.walker.nodes.Lock()
 	name, attributes := u.node.name, u.node.attributes
-	u.fs.nodes.mu.Unlock()
+	u.walker.nodes.Unlock()
 	state := u.getState()
 	if state.followedLinks == nil || len(state.followedLinks) > maxFollowCount {
 		state.followedLinks = followedLinks{}
@@ -157,7 +157,7 @@ func (l followedLinks) isInner(name string, paths [2]string) bool {
 }
 
 // mayFollow reports whether the symlink that ends reply, to a walk from base, is certainly unprotected.
-func (u *upcall) mayFollow(base protocol.Node, reply *protocol.Reply) bool {
+func (u *walkUpcall) mayFollow(base protocol.Node, reply *protocol.Reply) bool {
 	var parent *protocol.Attributes
 	if count := len(reply.Entries); count > 1 {
 		parent = &reply.Entries[count-2].Attributes

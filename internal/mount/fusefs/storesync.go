@@ -21,67 +21,57 @@ import (
 // noHandleID is the handle of such an open. The kernel sends only a RELEASE for it.
 const noHandleID = 0
 
-// fetchAttributes gets the attributes of the upcall's node with send. If includesStores, they follow the owner's writeback.
-func fetchAttributes(send func(*protocol.Request) (*protocol.Reply, fuse.Status), includesStores bool) (*protocol.Reply, fuse.Status) {
-	reply, status := send(newRequest(protocol.OpLookup, ""))
-	if !status.Ok() || !includesStores || reply.Count != protocol.MayHaveStores {
-		return reply, status
-	}
-	request := newRequest(protocol.OpLookup, "")
-	request.Flags = protocol.FlagPageCache
-	return send(request)
-}
-
 // WriteBackStores implements client.PageClaimer.
-func (fs *fileSystem) WriteBackStores(files []protocol.FileID) {
+func (m *pageManager) WriteBackStores(files []protocol.FileID) {
 	for _, id := range files {
-		if file, open := fs.nodes.findOpenFile(id); open != nil && fs.mayHaveDirtyPages(file) {
-			fs.syncStores(file)
+		if file, open := m.nodes.findOpenFile(id); open != nil && m.mayHaveDirtyPages(file) {
+			m.syncStores(file)
 		}
 	}
 }
 
-func (fs *fileSystem) syncStores(file *node) {
-	hasLease := fs.hasWriteLease(file)
-	if isSynced := (hasLease || file.mayHaveWatch.Load()) && fs.syncStoresWithoutOpen(file); isSynced || hasLease {
+func (m *pageManager) syncStores(file *node) {
+	hasLease := m.hasWriteLease(file)
+	if isSynced := (hasLease || file.mayHaveWatch.Load()) && m.syncStoresWithoutOpen(file); isSynced || hasLease {
 		return
 	}
 	var syncErr error
-	fs.callOnSelf(func(root int, call *ownCall) { syncErr = syncHiddenName(root, call, file) })
+	call := new(hiddenCall)
+	m.ownCalls.callOnSelf(call, func(root int) { syncErr = syncHiddenName(root, call, file) })
 	if errno, hasFailed := errors.AsType[unix.Errno](syncErr); hasFailed { // the kernel no longer reports it to a close
-		fs.client.RecordPageLoss(file.reference.ID, errno)
+		m.client.RecordPageLoss(file.reference.ID, errno)
 	}
 }
 
 // syncStoresWithoutOpen returns false if it finds no descriptor. The client runs one such call for a file at a time.
-func (fs *fileSystem) syncStoresWithoutOpen(file *node) (isSynced bool) {
-	descriptor, isFound := fs.findUserDescriptor(file)
+func (m *pageManager) syncStoresWithoutOpen(file *node) (isSynced bool) {
+	descriptor, isFound := m.findUserDescriptor(file)
 	if !isFound {
 		return false
 	}
 	done := make(chan struct{})
-	file.lastStoreSync.Store(&done) // first, so that a close either sees it or prevents the duplicate
-	defer file.lastStoreSync.Store(nil)
+	getFile(file).lastStoreSync.Store(&done) // first, so that a close either sees it or prevents the duplicate
+	defer getFile(file).lastStoreSync.Store(nil)
 	defer close(done)
-	return fs.syncThroughDescriptor(file, descriptor)
+	return m.syncThroughDescriptor(file, descriptor)
 }
 
 // waitForStoreSync keeps that duplicate from delaying the end of an open file, and so of its locks and lease, beyond its last close.
-func (n *node) waitForStoreSync() {
-	if done := n.lastStoreSync.Load(); done != nil {
+func (m *pageManager) waitForStoreSync(file *node) {
+	if done := getFile(file).lastStoreSync.Load(); done != nil {
 		monotime.WaitWithTimeout(func() { <-*done }, confirmTimeout) // its writeback fails after that time too
 	}
 }
 
 // hasWriteLease reports whether an open of file would signal a program. Only a file's sole user can have such a lease.
-func (fs *fileSystem) hasWriteLease(file *node) bool {
-	fs.nodes.mu.Lock()
+func (m *pageManager) hasWriteLease(file *node) bool {
+	m.nodes.Lock()
 	openCount := len(file.handles)
-	fs.nodes.mu.Unlock()
+	m.nodes.Unlock()
 	if openCount != 1 {
 		return false
 	}
-	device := fs.device.GetNumber()
+	device := m.device.GetNumber()
 	name := fmt.Sprintf(" %02x:%02x:%d ", unix.Major(device), unix.Minor(device), file.reference.ID.Inode)
 	locks, err := os.ReadFile("/proc/locks")
 	for line := range strings.Lines(string(locks)) {
@@ -93,7 +83,7 @@ func (fs *fileSystem) hasWriteLease(file *node) bool {
 }
 
 // syncHiddenName returns only the error of a writeback.
-func syncHiddenName(root int, call *ownCall, file *node) error {
+func syncHiddenName(root int, call *hiddenCall, file *node) error {
 	name := getHiddenName()
 	call.syncedFile.Store(file)
 	descriptor, err := unix.Openat(root, name, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
@@ -107,28 +97,28 @@ func syncHiddenName(root int, call *ownCall, file *node) error {
 }
 
 // lookUpSyncedFile answers the lookup of syncHiddenName. The kernel discards its attributes, unless it has just evicted the inode.
-func (fs *fileSystem) lookUpSyncedFile(file *node, out *fuse.EntryOut) fuse.Status {
-	defer fs.device.InvalidateAttributes(file.id)
-	return fs.nodes.fillSyncedEntry(file, out)
+func (m *pageManager) lookUpSyncedFile(file *node, out *fuse.EntryOut) fuse.Status {
+	defer m.device.InvalidateAttributes(file.id)
+	return m.fillSyncedEntry(file, out)
 }
 
 // fillSyncedEntry counts one lookup.
-func (t *nodeTable) fillSyncedEntry(file *node, out *fuse.EntryOut) fuse.Status {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.byID[file.id] == nil {
+func (m *pageManager) fillSyncedEntry(file *node, out *fuse.EntryOut) fuse.Status {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	if m.nodes.getLocked(file.id) == nil {
 		return fuse.ENOENT
 	}
 	file.lookupCount++
-	known := file.size.permissions // zero after an upgrade, and the kernel sends no FORGET for a reply without a file type
-	attributes := protocol.Attributes{Mode: unix.S_IFREG | known.mode, UID: known.uid, GID: known.gid, LinkCount: known.linkCount, Size: file.size.minimum}
+	known := getSize(file).permissions // zero after an upgrade, and the kernel sends no FORGET for a reply without a file type
+	attributes := protocol.Attributes{Mode: unix.S_IFREG | known.mode, UID: known.uid, GID: known.gid, LinkCount: known.linkCount, Size: getSize(file).minimum}
 	fillEntry(out, file, &protocol.Entry{Node: file.reference, Attributes: attributes})
 	return fuse.OK
 }
 
 // openSyncedFile returns false unless the upcall is the open of syncHiddenName.
-func (u *upcall) openSyncedFile(out *fuse.OpenOut) bool {
-	if call := u.getOwnCall(); call == nil || call.syncedFile.Load() == nil {
+func (m *pageManager) openSyncedFile(u *upcall, out *fuse.OpenOut) bool {
+	if call := m.findHiddenCall(u); call == nil || call.syncedFile.Load() == nil {
 		return false
 	}
 	*out = fuse.OpenOut{Fh: noHandleID, OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}

@@ -25,19 +25,19 @@ type subdirectory struct {
 
 // call is Call for a request whose zero references stand for the mount's root. Its
 // ESTALE means that a file is gone, so a reference from before a restore gives EIO.
-func (fs *fileSystem) call(request *protocol.Request) (*protocol.Reply, error) {
-	fs.device.BeginWait()
-	defer fs.device.EndWait()
-	root := fs.root.reference.Load()
-	reply, err := fs.callAtRoot(request)
-	if isUnauthentic(reply) && root != nil && fs.forgetUnauthenticRoot(root) {
-		reply, err = fs.callAtRoot(request)
+func (v *remoteVolume) call(request *protocol.Request) (*protocol.Reply, error) {
+	v.device.BeginWait()
+	defer v.device.EndWait()
+	root := v.root.reference.Load()
+	reply, err := v.callAtRoot(request)
+	if isUnauthentic(reply) && root != nil && v.forgetUnauthenticRoot(root) {
+		reply, err = v.callAtRoot(request)
 	}
 	if isUnauthentic(reply) {
 		reply.Errno = unix.EIO
 	}
 	if err == nil && request.Op != protocol.OpLock && request.Flags&protocol.FlagPageCache == 0 {
-		fs.settleUnlocks()
+		v.afterReply()
 	}
 	return reply, err
 }
@@ -47,28 +47,28 @@ func isUnauthentic(reply *protocol.Reply) bool {
 }
 
 // forgetUnauthenticRoot makes findRoot look the subdirectory up again if root is from before a restore, and reports that.
-func (fs *fileSystem) forgetUnauthenticRoot(root *protocol.Node) bool {
-	reply, _ := fs.client.Call(&protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Base: *root}})
+func (v *remoteVolume) forgetUnauthenticRoot(root *protocol.Node) bool {
+	reply, _ := v.client.Call(&protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Base: *root}})
 	if !isUnauthentic(reply) {
 		return false
 	}
-	if fs.root.reference.CompareAndSwap(root, nil) {
-		fs.logger.Warn("the volume has been restored; looking the mounted subdirectory up again", "subdirectory", fs.root.path)
+	if v.root.reference.CompareAndSwap(root, nil) {
+		v.logger.Warn("the volume has been restored; looking the mounted subdirectory up again", "subdirectory", v.root.path)
 	}
 	return true
 }
 
-func (fs *fileSystem) callAtRoot(request *protocol.Request) (*protocol.Reply, error) {
+func (v *remoteVolume) callAtRoot(request *protocol.Request) (*protocol.Reply, error) {
 	isAtRoot := func(location *protocol.Location) bool { return location != nil && location.Base == protocol.Node{} }
-	if fs.root.path == "" || !isAtRoot(&request.Target) && !isAtRoot(request.Destination) {
-		return fs.client.Call(request)
+	if v.root.path == "" || !isAtRoot(&request.Target) && !isAtRoot(request.Destination) {
+		return v.client.Call(request)
 	}
-	root, errno, err := fs.findRoot()
+	root, errno, err := v.findRoot()
 	// Without a root, stat shows a removed directory: the automounter expires no mount
 	// on which it fails. A listing fails, though, and does not come out empty.
 	if errno != 0 && request.Op == protocol.OpLookup && request.Target.Path == "" {
 		errno = unix.ENOENT
-		fs.nodes.setAttributes(fs.nodes.get(fusedev.RootID), &protocol.Attributes{Mode: unix.S_IFDIR})
+		v.nodes.setAttributes(v.nodes.get(fusedev.RootID), &protocol.Attributes{Mode: unix.S_IFDIR})
 	} else if errno == unix.ENOENT && request.Target.Path == "" {
 		errno = unix.ENOTDIR
 	}
@@ -82,20 +82,20 @@ func (fs *fileSystem) callAtRoot(request *protocol.Request) (*protocol.Reply, er
 	if isAtRoot(moved.Destination) {
 		moved.Destination = &protocol.Location{Base: *root, Path: moved.Destination.Path}
 	}
-	return fs.client.Call(&moved)
+	return v.client.Call(&moved)
 }
 
 // findRoot looks the subdirectory up as root, until that has succeeded once in the volume's history.
 // Like a bind mount, the mount then follows that directory and not its name.
-func (fs *fileSystem) findRoot() (*protocol.Node, unix.Errno, error) {
-	if root := fs.root.reference.Load(); root != nil {
+func (v *remoteVolume) findRoot() (*protocol.Node, unix.Errno, error) {
+	if root := v.root.reference.Load(); root != nil {
 		return root, 0, nil
 	}
-	reply, err := fs.client.Call(newRequest(protocol.OpLookup, fs.root.path))
+	reply, err := v.client.Call(newRequest(protocol.OpLookup, v.root.path))
 	if err != nil {
 		return nil, 0, err
 	}
-	fs.releaseHolds(reply)
+	v.releaseHolds(reply)
 	switch {
 	case reply.Errno != 0:
 		return nil, reply.Errno, nil
@@ -103,29 +103,29 @@ func (fs *fileSystem) findRoot() (*protocol.Node, unix.Errno, error) {
 		return nil, unix.ENOTDIR, nil
 	}
 	entry := reply.GetLastEntry()
-	if fs.root.reference.CompareAndSwap(nil, &entry.Node) {
-		fs.nodes.setAttributes(fs.nodes.get(fusedev.RootID), &entry.Attributes) // they outlast its removal
+	if v.root.reference.CompareAndSwap(nil, &entry.Node) {
+		v.nodes.setAttributes(v.nodes.get(fusedev.RootID), &entry.Attributes) // they outlast its removal
 	}
-	return cmp.Or(fs.root.reference.Load(), &entry.Node), 0, nil
+	return cmp.Or(v.root.reference.Load(), &entry.Node), 0, nil
 }
 
 // checkRoot returns an error if the server promptly refuses the subdirectory. A later refusal is logged.
-func (fs *fileSystem) checkRoot() error {
-	if fs.root.path == "" {
+func (v *remoteVolume) checkRoot() error {
+	if v.root.path == "" {
 		return nil
 	}
 	result := make(chan error)
 	go func() {
 		var refusal error
-		if _, errno, _ := fs.findRoot(); errno != 0 {
+		if _, errno, _ := v.findRoot(); errno != 0 {
 			refusal = fmt.Errorf("subdirectory %q: %w; it must be a directory, with no symbolic link in its path, "+
-				"and this host's root user, who may be squashed to nobody, needs search permission on its parents", fs.root.path, errno)
+				"and this host's root user, who may be squashed to nobody, needs search permission on its parents", v.root.path, errno)
 		}
 		select {
 		case result <- refusal:
 		case <-time.After(checkTimeout):
 			if refusal != nil {
-				fs.logger.Error("calls on this mount fail", "error", refusal)
+				v.logger.Error("calls on this mount fail", "error", refusal)
 			}
 		}
 	}()

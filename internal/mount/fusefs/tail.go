@@ -18,7 +18,7 @@ import (
 // padding of a READ that ended below that size. So every size is announced first.
 // A padded page is then dropped, and a READ in progress is repeated.
 
-// tailState is what the mount knows of a node's page reads and their padding. nodeTable.mu guards it.
+// tailState is what the mount knows of a node's page reads and their padding. The node table's lock guards it.
 type tailState struct {
 	lastTimeout atomic.Pointer[readTimeout] // needs no lock
 	activeReads []*pageRead
@@ -54,22 +54,22 @@ func (s *tailState) announceSize(size uint64) {
 
 // dropOutdatedTail drops the padding that an announced size would expose. It waits
 // for writeback, so neither a writeback nor a truncation may call it.
-func (fs *fileSystem) dropOutdatedTail(file *node) {
-	tail := &file.size.tail
+func (m *pageManager) dropOutdatedTail(file *node) {
+	tail := &getSize(file).tail
 	if !tail.isOutdated.Load() {
 		return
 	}
-	fs.nodes.mu.Lock()
+	m.nodes.Lock()
 	offset, outdatedCount := tail.outdatedFrom, tail.outdatedCount
-	fs.nodes.mu.Unlock()
+	m.nodes.Unlock()
 
-	cache, _, _ := fs.nodes.getPageCache(file)
+	cache, _, _ := m.getPageCache(file)
 	cache.mu.Lock()
-	fs.invalidateLocked(cache, file, pageRange{offset: offset})
+	m.invalidateLocked(cache, file, pageRange{offset: offset})
 	cache.mu.Unlock()
 
-	fs.nodes.mu.Lock()
-	defer fs.nodes.mu.Unlock()
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
 	if tail.outdatedCount == outdatedCount {
 		tail.isOutdated.Store(false)
 	}
@@ -77,21 +77,21 @@ func (fs *fileSystem) dropOutdatedTail(file *node) {
 
 // readCurrentPages is readPagesOnce, repeated while its reply ends below a size that was announced
 // meanwhile, or may be older than the pages that an open has kept, and once after overdue recalls.
-func (fs *fileSystem) readCurrentPages(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
-	cache, _, _ := fs.nodes.getPageCache(source.node)
+func (m *pageManager) readCurrentPages(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	cache, _, _ := m.getPageCache(source.node)
 	defer cache.trackRead(in)()
 	for hasYielded := false; ; {
-		read, openCount := fs.nodes.beginPageRead(source.node), cache.beginVersionedRead()
-		reply, status := fs.readPagesOnce(source, in, request, output)
-		isCurrent, extensions := fs.nodes.endPageRead(source.node, read, in, reply, status)
+		read, openCount := m.beginPageRead(source.node), cache.beginVersionedRead()
+		reply, status := m.readPagesOnce(source, in, request, output)
+		isCurrent, extensions := m.endPageRead(source.node, read, in, reply, status)
 		for _, pending := range extensions {
 			pending.waitUntilApplied()
 		}
 		switch {
 		case !status.Ok():
 			return reply, status
-		case !hasYielded && fs.client.HasOverdueRecalls():
-			fs.yieldToOverdueRecalls(cache, in)
+		case !hasYielded && m.client.HasOverdueRecalls():
+			m.waitForOverdueRecalls(cache, in)
 			hasYielded = true
 		case isCurrent && cache.endVersionedRead(openCount, reply.Offset):
 			return reply, status
@@ -100,19 +100,19 @@ func (fs *fileSystem) readCurrentPages(source *handle, in *fuse.ReadIn, request 
 	}
 }
 
-func (t *nodeTable) beginPageRead(file *node) *pageRead {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (m *pageManager) beginPageRead(file *node) *pageRead {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
 	read := new(pageRead)
-	file.size.tail.activeReads = append(file.size.tail.activeReads, read)
+	getSize(file).tail.activeReads = append(getSize(file).tail.activeReads, read)
 	return read
 }
 
 // endPageRead returns false if the kernel must not get the reply, and the extensions that must precede it.
-func (t *nodeTable) endPageRead(file *node, read *pageRead, in *fuse.ReadIn, reply *protocol.Reply, status fuse.Status) (isCurrent bool, _ []*extension) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s, tail := &file.size, &file.size.tail
+func (m *pageManager) endPageRead(file *node, read *pageRead, in *fuse.ReadIn, reply *protocol.Reply, status fuse.Status) (isCurrent bool, _ []*extension) {
+	m.nodes.Lock()
+	defer m.nodes.Unlock()
+	s, tail := getSize(file), &getSize(file).tail
 	tail.activeReads = slices.DeleteFunc(tail.activeReads, func(other *pageRead) bool { return other == read })
 	if !status.Ok() {
 		return true, nil
@@ -135,4 +135,18 @@ func (s *tailState) recordPadding(offset uint64) {
 	if !s.isPadded || offset < s.paddedFrom {
 		s.isPadded, s.paddedFrom = true, offset
 	}
+}
+
+// waitForOverdueRecalls delays a READ into the page cache until the overdue recalls have ended. Those
+// skip its locked pages meanwhile, so the caller must read the data again afterwards.
+func (m *pageManager) waitForOverdueRecalls(c *pageCache, in *fuse.ReadIn) {
+	c.mu.Lock()
+	c.waiting[in] = struct{}{}
+	c.signalLocked()
+	c.mu.Unlock()
+	// As a call on another file, which cannot fail: a refresh of this one sets i_size, and may then wait for these pages.
+	_ = m.client.WaitForOverdueRecalls(protocol.FileID{})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.waiting, in)
 }

@@ -17,30 +17,6 @@ const maxOpenThreadCount = 1024
 // must find each other's state: a later part of a split write would be written twice.
 const maxCallGapSeconds = 600
 
-// thread is what one upcall of a thread leaves for its next.
-type thread struct {
-	lookupEpoch atomic.Uint64 // attachmentTable.walkEpoch at the end of its latest LOOKUP, or epochDuringLookup
-
-	// mu is held during each upcall, and guards the rest. Only callers outside
-	// the PID namespace, who share the ID zero, would contend for it.
-	mu sync.Mutex
-	*caller.Thread
-	keepsFiles  bool
-	idleSeconds int    // guarded by its shard of threadTable.byID
-	lastNode    *node  // the likely node of its next upcall
-	stepBuffer  []step // of its latest plan, for the next to reuse
-
-	state     systemCallState // see getState
-	announced announcement
-}
-
-type threadTable struct {
-	byID  threadmap.Map[*thread]
-	count atomic.Int32
-
-	channels channelTable // needs no lock
-}
-
 // growDescriptorTable makes room for the threads' files at once. Each doubling of
 // the kernel's table stalls every open in the process for an RCU grace period.
 var growDescriptorTable = sync.OnceFunc(func() {
@@ -49,56 +25,116 @@ var growDescriptorTable = sync.OnceFunc(func() {
 	}
 })
 
+// thread is what one upcall of a thread leaves for its next.
+type thread struct {
+	// lookupEpoch orders the thread's latest LOOKUP and the moves of dentries. It needs no lock.
+	lookupEpoch atomic.Uint64
+
+	// mu is held during each upcall, and guards the rest. Only callers outside
+	// the PID namespace, who share the ID zero, would contend for it.
+	mu sync.Mutex
+	*caller.Thread
+	keepsFiles  bool
+	idleSeconds int   // guarded by its shard of threadTable.byID
+	lastNode    *node // the likely node of its next upcall
+	call        callIdentity
+}
+
+// getCall returns the system call to which the thread's state belongs. Either result may be zero.
+func (t *thread) getCall() (caller.SystemCallID, caller.Registers) {
+	return t.call.id, t.call.registers.GetRegisters()
+}
+
+// setCall restores the results of getCall after a handoff.
+func (t *thread) setCall(id caller.SystemCallID, registers caller.Registers) {
+	t.call = callIdentity{id: id, registers: registers.GetSystemCall()}
+}
+
+// isInSameCall reports whether the thread still has the system call ID to which its state belongs.
+func (t *thread) isInSameCall() bool { return t.GetSystemCallID() == t.call.id }
+
+// release undoes threadTable.acquire.
+func (t *thread) release() {
+	if !t.keepsFiles {
+		t.Close()
+	}
+	t.mu.Unlock()
+}
+
+// threadTable has the threads that have made upcalls, each with a State that its lock guards. Its zero value is empty.
+type threadTable[State any] struct {
+	byID  threadmap.Map[*threadEntry[State]]
+	count atomic.Int32
+}
+
+type threadEntry[State any] struct {
+	thread thread
+	state  State
+}
+
 // acquire returns the thread with its lock held.
-func (t *threadTable) acquire(id uint32) *thread {
+func (t *threadTable[State]) acquire(id uint32) (*thread, *State) {
 	growDescriptorTable()
 	shard := t.byID.LockShard(id)
 	found := shard.Values[id]
 	if found == nil {
-		found = &thread{Thread: caller.NewThread(id)}
+		found = &threadEntry[State]{thread: thread{Thread: caller.NewThread(id)}}
 		if id != 0 {
-			found.keepsFiles = t.count.Add(1) <= maxOpenThreadCount
+			found.thread.keepsFiles = t.count.Add(1) <= maxOpenThreadCount
 			shard.Values[id] = found
 		}
 	}
-	found.idleSeconds = 0
+	found.thread.idleSeconds = 0
 	shard.Unlock()
-	found.mu.Lock()
-	return found
+	found.thread.mu.Lock()
+	return &found.thread, &found.state
 }
 
-func (t *threadTable) release(thread *thread) {
-	if !thread.keepsFiles {
-		thread.Close()
-	}
-	thread.mu.Unlock()
-}
-
-// closeIdleThreads runs once a second, and forgets the threads that made no upcall
-// since its last run. It does not inspect them, since that waits for one that is running.
-func (fs *fileSystem) closeIdleThreads() {
-	fs.threads.channels.parents.closeUnused()
-	fs.threads.visitWaiting(func(id uint32, thread *thread) {
-		if thread.idleSeconds++; thread.idleSeconds < 2 || fs.keepsSplitRead(id, thread) {
+// closeIdle must be called once a second. It calls discard for the threads that have made no upcall since its last
+// run and are not isBusy, and forgets them unless discard returns true. After maxCallGapSeconds it forgets any thread.
+// It does not inspect them, since that waits for one that is running.
+func (t *threadTable[State]) closeIdle(isBusy func(id uint32, thread *thread, state *State) bool, discard func(*State) (isNeeded bool)) {
+	t.visitWaiting(func(id uint32, thread *thread, state *State) {
+		thread.idleSeconds++
+		isExpired := thread.idleSeconds > maxCallGapSeconds
+		if thread.idleSeconds < 2 || !isExpired && isBusy(id, thread, state) {
 			return
 		}
-		fs.discardAnswers(&thread.state)
-		fs.discardAnnouncement(thread)
+		isNeeded := discard(state)
 		thread.Close()
-		if thread.idleSeconds > maxCallGapSeconds || len(thread.state.deferredFailures) == 0 &&
-			thread.state.splitWrite.remaining == 0 && len(thread.state.prediction.unverified) == 0 {
-			delete(fs.threads.byID.GetShard(id).Values, id)
-			fs.threads.count.Add(-1)
+		if isExpired || !isNeeded {
+			delete(t.byID.GetShard(id).Values, id)
+			t.count.Add(-1)
 		}
 	})
 }
 
 // visitWaiting calls visit, with its own and its shard's lock held, for each thread that is not in an upcall.
-func (t *threadTable) visitWaiting(visit func(id uint32, thread *thread)) {
-	t.byID.VisitAll(func(id uint32, thread *thread) {
+func (t *threadTable[State]) visitWaiting(visit func(id uint32, thread *thread, state *State)) {
+	t.visitAll(func(id uint32, thread *thread, state *State) {
 		if thread.mu.TryLock() {
-			visit(id, thread)
+			visit(id, thread, state)
 			thread.mu.Unlock()
 		}
 	})
+}
+
+// visitAll calls visit for each thread, with only its shard's lock held. That is exclusive while no upcall runs.
+func (t *threadTable[State]) visitAll(visit func(id uint32, thread *thread, state *State)) {
+	t.byID.VisitAll(func(id uint32, entry *threadEntry[State]) { visit(id, &entry.thread, &entry.state) })
+}
+
+// GetWalkProgress returns a thread's lookupEpoch, and whether it is in an upcall or its latest one has found parent.
+func (t *threadTable[State]) GetWalkProgress(id uint32, parent *node) (lookupEpoch uint64, mayBeInParent bool) {
+	shard := t.byID.LockShard(id)
+	defer shard.Unlock()
+	found := shard.Values[id]
+	if found == nil {
+		return 0, false
+	}
+	if !found.thread.mu.TryLock() {
+		return found.thread.lookupEpoch.Load(), true
+	}
+	defer found.thread.mu.Unlock()
+	return found.thread.lookupEpoch.Load(), found.thread.lastNode == parent
 }

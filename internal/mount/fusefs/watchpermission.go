@@ -18,8 +18,8 @@ import (
 // neither read nor search. See journal/caller-privileges.md.
 
 // authorizeWatch checks an entry that the caller's system call may watch, now or through its result.
-func (u *upcall) authorizeWatch(purpose caller.WalkPurpose, name string, entry *protocol.Entry) fuse.Status {
-	if entry.Attributes.GetType() == unix.S_IFLNK || u.getOwnCall() != nil {
+func (u *walkUpcall) authorizeWatch(purpose caller.WalkPurpose, name string, entry *protocol.Entry) fuse.Status {
+	if entry.Attributes.GetType() == unix.S_IFLNK || u.isOwnCall() {
 		return fuse.OK
 	}
 	status, isDirectory := fuse.OK, entry.Attributes.IsDirectory()
@@ -36,7 +36,7 @@ func (u *upcall) authorizeWatch(purpose caller.WalkPurpose, name string, entry *
 }
 
 // isWatchTarget reports whether the caller's watch ends at the directory name.
-func (u *upcall) isWatchTarget(name string) bool {
+func (u *walkUpcall) isWatchTarget(name string) bool {
 	watched := path.Clean(u.thread.ReadWatchedPath(u.getSystemCall())) // shows the target of "name/."
 	return u.getState().followedLinks.isOnlyLast(name, watched) || u.thread.IsAtLastComponent()
 }
@@ -52,7 +52,7 @@ func (l followedLinks) isOnlyLast(name, walked string) bool {
 
 // canGainAccess reports whether the caller could chmod a file, or become its owner.
 // A container runtime binds users' private directories even where root is squashed.
-func (u *upcall) canGainAccess(entry *protocol.Entry) bool {
+func (u *walkUpcall) canGainAccess(entry *protocol.Entry) bool {
 	if u.header.Uid != 0 {
 		return u.header.Uid == entry.Attributes.UID
 	}
@@ -60,7 +60,7 @@ func (u *upcall) canGainAccess(entry *protocol.Entry) bool {
 	return status.Ok() && (credentials.MissingCapabilities == 0 || entry.Attributes.UID == 0)
 }
 
-func (u *upcall) checkSearchOrRead(directory *protocol.Entry) fuse.Status {
+func (u *walkUpcall) checkSearchOrRead(directory *protocol.Entry) fuse.Status {
 	if u.getState().plan.isParentWalk {
 		return fuse.OK
 	}

@@ -13,7 +13,7 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 	u := fs.beginUpcall(header)
 	defer u.end()
 	if text, isLibraryCall := strings.CutPrefix(name, libraryPrefix); isLibraryCall {
-		return u.answerLibrary(text, value)
+		return fs.library.answerLibrary(&u.walkUpcall, text, value)
 	}
 	// Before a chown or truncation the kernel looks for capabilities, and would
 	// remove them as the caller, who may not. The server's own call removes them.
@@ -33,7 +33,7 @@ func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, names 
 
 // fetchXattrData copies the reply to buffer. go-fuse turns ERANGE for an empty
 // buffer into the answer to a size query.
-func (u *upcall) fetchXattrData(request *protocol.Request, buffer []byte) (uint32, fuse.Status) {
+func (u *activeUpcall) fetchXattrData(request *protocol.Request, buffer []byte) (uint32, fuse.Status) {
 	reply, status := u.send(request)
 	if !status.Ok() {
 		return 0, status

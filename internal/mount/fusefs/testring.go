@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -12,6 +13,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/uring"
+)
+
+const (
+	// fragmentSize is the data in a full FUSE request.
+	fragmentSize = 1 << 20
+	// ringReadOpcode is IORING_OP_READ.
+	ringReadOpcode = 22
+	// ringWriteOpcode is IORING_OP_WRITE.
+	ringWriteOpcode = 23
 )
 
 // testRing is an io_uring instance with one entry, for one request.
@@ -35,6 +45,7 @@ func newTestRing(t *testing.T, entry uring.Entry) *testRing {
 	return r
 }
 
+// close unmaps and closes the ring.
 func (r *testRing) close() {
 	require.NoError(r.t, errors.Join(unix.Munmap(r.header), unix.Munmap(r.entries), unix.Close(int(r.descriptor))))
 }
@@ -70,4 +81,14 @@ func mapBuffer(t *testing.T, data []byte) []byte {
 	return buffer
 }
 
+// getBufferAddress returns the address of buffer for an entry.
 func getBufferAddress(buffer []byte) uint64 { return uint64(uintptr(unsafe.Pointer(&buffer[0]))) }
+
+// makeSplitBuffer returns the data of three full requests and a partial one. Each byte is step times the index of its request.
+func makeSplitBuffer(t *testing.T, step int) []byte {
+	buffer := mapBuffer(t, make([]byte, 3*fragmentSize+100))
+	for offset := 0; offset < len(buffer); offset += fragmentSize {
+		copy(buffer[offset:], bytes.Repeat([]byte{byte(offset / fragmentSize * step)}, fragmentSize))
+	}
+	return buffer
+}

@@ -1,0 +1,85 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// threadState is what one upcall leaves for the later upcalls of its thread. The thread's lock guards it.
+type threadState struct {
+	walk walkState
+
+	// The rest ends with the system call: see upcall.syncState.
+	dentries   dentryState
+	links      foundFile
+	splitRead  splitRead
+	splitWrite splitWrite
+}
+
+// activeUpcall binds one upcall to each mechanism that keeps state for its system call. It implements stateOwner.
+type activeUpcall struct {
+	walkUpcall
+	dentries dentryUpcall
+	links    linkUpcall
+
+	fs          *fileSystem
+	threadState *threadState
+	request     upcall
+}
+
+// newUpcall locks the thread of header until the end of the result.
+func (fs *fileSystem) newUpcall(header *fuse.InHeader) *activeUpcall {
+	thread, state := fs.threads.acquire(header.Pid)
+	u := &activeUpcall{fs: fs, threadState: state}
+	u.request.begin(header, thread, fs.server, fs.logger, u)
+	u.walkUpcall = fs.walker.bindWalk(&u.request, &state.walk)
+	u.dentries = fs.dentries.bindDentry(&u.walkUpcall, &state.dentries)
+	u.links = fs.links.bindLink(&u.request, &state.links)
+	return u
+}
+
+// beginUpcall is newUpcall for a request from the kernel.
+func (fs *fileSystem) beginUpcall(header *fuse.InHeader) *activeUpcall {
+	u := fs.newUpcall(header)
+	u.identify(fs.nodes)
+	u.dentries.confirmMove()
+	return u
+}
+
+func (u *activeUpcall) BeginSystemCall() {
+	u.links.endEarlierLink()
+	u.ClearState()
+	u.adoptAnnouncement()
+}
+
+func (u *activeUpcall) ClearState() {
+	state := u.threadState
+	u.fs.walker.endCall(&state.walk)
+	state.splitRead.discard()
+	state.dentries, state.links, state.splitWrite = dentryState{}, foundFile{}, splitWrite{}
+}
+
+func (u *activeUpcall) MustSurvivePathChange() bool {
+	return u.threadState.walk.mustSurvivePathChange()
+}
+
+// releaseThreadState releases the holds and the memory of state, and reports whether a result may depend on the rest.
+func (fs *fileSystem) releaseThreadState(state *threadState) (isNeeded bool) {
+	state.splitRead.discard()
+	return fs.walker.releaseState(&state.walk) || state.splitWrite.isPending()
+}
+
+// closeIdleThreads releases the descriptors and the state of idle callers. It runs once a second.
+func (fs *fileSystem) closeIdleThreads() {
+	fs.library.closeUnusedParents()
+	fs.threads.closeIdle(fs.keepsSplitRead, fs.releaseThreadState)
+}
+
+// sendOnce handles an upcall that is one call and has no result but its status.
+func (fs *fileSystem) sendOnce(header *fuse.InHeader, request *protocol.Request) fuse.Status {
+	u := fs.beginUpcall(header)
+	defer u.end()
+	_, status := u.send(request)
+	return status
+}

@@ -1,0 +1,47 @@
+package fusefs
+
+import (
+	"math/rand/v2"
+
+	"golang.org/x/sys/unix"
+)
+
+// announcement is what an upcall of libnelfs.so has prepared for the system call
+// that follows it, which shows ticket in an unused argument.
+type announcement struct {
+	number, ticket uint64
+	plan           plan
+	prediction     prediction
+}
+
+// adoptAnnouncement gives a new system call what was announced for it, and discards what was not.
+func (u *walkUpcall) adoptAnnouncement() {
+	announced, state := &u.state.announced, &u.state.call
+	if announced.ticket == 0 {
+		return
+	}
+	if call := u.getSystemCall(); call.Number == announced.number && call.Arguments[5] == announced.ticket {
+		state.plan, announced.plan = announced.plan, plan{}
+		if isPredictable(call) {
+			state.prediction = announced.prediction
+		}
+	}
+	u.cancelAnnouncement()
+}
+
+// discardAnnouncement releases the holds of what the library has announced for a thread.
+func (w *walker) discardAnnouncement(state *walkState) {
+	w.discardSteps(&state.announced.plan)
+	state.announced = announcement{}
+}
+
+// cancelAnnouncement is discardAnnouncement for the caller.
+func (u *walkUpcall) cancelAnnouncement() { u.walker.discardAnnouncement(u.state) }
+
+// announceOpen returns the ticket of the openat that takes over p.
+func (u *walkUpcall) announceOpen(p plan) uint64 {
+	u.state.announced = announcement{number: unix.SYS_OPENAT, ticket: makeTicket(), plan: p}
+	return u.state.announced.ticket
+}
+
+func makeTicket() uint64 { return rand.Uint64() | 1 }

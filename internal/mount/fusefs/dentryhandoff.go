@@ -1,0 +1,33 @@
+package fusefs
+
+import "nelmark.example/nelfs/internal/wire/protocol"
+
+// RenameState is a renameLookups.
+type RenameState struct {
+	Names []NameState
+	Files []protocol.FileID
+}
+
+// export returns what a successor needs of s.
+func (s *dentryState) export() (rename RenameState, movedDirectoryID uint64) {
+	rename.Files = s.renameLookups.files
+	for _, name := range s.renameLookups.names {
+		rename.Names = append(rename.Names, name.export())
+	}
+	return rename, s.movedDirectory.getID()
+}
+
+// restore is the inverse of export.
+func (s *dentryState) restore(rename RenameState, movedDirectoryID uint64, nodes nodeFinder) {
+	*s = dentryState{renameLookups: renameLookups{files: rename.Files}, movedDirectory: nodes.find(movedDirectoryID)}
+	for _, name := range rename.Names {
+		s.renameLookups.names = append(s.renameLookups.names, nodes.findName(name))
+	}
+}
+
+// adoptDentries rebuilds what the predecessor knew of the imported nodes' dentries. It must precede
+// the first upcall, since a lookup protects a mount on a file only if a scan has found it.
+func (t *dentryTracker) adoptDentries() {
+	t.scanAttachments()
+	t.dueScanCount.Store(scansAfterHint) // for a mount in progress, and for the watches
+}

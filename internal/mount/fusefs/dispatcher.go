@@ -1,0 +1,56 @@
+package fusefs
+
+import (
+	"log/slog"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// transferDispatcher executes the direct reads and writes of one volume as their callers have submitted them.
+type transferDispatcher struct {
+	pages       *pageManager
+	device      *kernel.Device
+	ownCalls    *ownCallRunner
+	logger      *slog.Logger
+	beginUpcall func(*fuse.InHeader) *upcall
+	writeMemory *semaphore.Weighted // bytes copied from callers for whole writes
+}
+
+// newTransferDispatcher returns a dispatcher that sends writes through pages. A read calls beginUpcall, and
+// ends the result, for each inspection of its caller.
+func newTransferDispatcher(pages *pageManager, device *kernel.Device, ownCalls *ownCallRunner, logger *slog.Logger, beginUpcall func(*fuse.InHeader) *upcall) *transferDispatcher {
+	return &transferDispatcher{pages, device, ownCalls, logger, beginUpcall, semaphore.NewWeighted(protocol.MaxWriteSize)}
+}
+
+// asyncFile is a handle with the state of its asynchronous requests.
+type asyncFile struct {
+	*handle
+	ring ringState
+}
+
+// writeDirectly executes request, which is a WRITE with openFlags that bypasses the page cache, and returns
+// the byte count for the kernel. split belongs to the thread of u.
+func (d *transferDispatcher) writeDirectly(u *upcall, split *splitWrite, target *asyncFile, request *protocol.Request, openFlags uint32) (uint32, fuse.Status) {
+	t := d.newTransfer(u, target, caller.Write, request.Offset, uint64(len(request.Data)))
+	u.syncState()
+	t.split = split
+	if !t.resumePositionUpdate() && (!split.isSent || !split.isContinuedBy(target, request)) {
+		flags, status := t.classifyWrite(openFlags, request.Data)
+		if !status.Ok() {
+			d.pages.recordExtension(u.node, 0, false)
+			t.recordFailedWrite(openFlags, t.mayBeContinuation)
+			return 0, status
+		}
+		request.Flags, request.IsAtEnd = request.Flags|flags, t.mustBeAtEnd
+	}
+	count, status := t.writeAtPosition(request)
+	if count < t.size {
+		t.recordFailedWrite(openFlags, status != statusRefused || t.mayBeContinuation)
+	}
+	return uint32(count), status
+}

@@ -1,0 +1,63 @@
+package fusefs
+
+import (
+	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// The client detects these interfaces at run time, so a missing method would silently lose its recalls.
+var _ interface {
+	client.Kernel
+	client.Refresher
+	client.PageClaimer
+	client.CleanPageDropper
+	client.PathFinder
+} = (*fileSystem)(nil)
+
+// DrainReleases implements client.Kernel.
+func (fs *fileSystem) DrainReleases() {
+	fs.device.DrainReleases()
+	fs.locks.retryUnlocks()
+	fs.threads.visitWaiting(func(_ uint32, _ *thread, state *threadState) { fs.walker.releaseOpenHolds(&state.walk) })
+}
+
+// EvictFiles implements client.Kernel.
+func (fs *fileSystem) EvictFiles(files []protocol.FileID) {
+	fs.device.Prune(fs.nodes.markUnlinked(files))
+}
+
+// RefreshFiles implements client.Refresher.
+func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
+	for _, file := range files {
+		if directory := fs.pages.refreshFile(file); directory != nil {
+			fs.dentries.followMove(directory)
+		}
+	}
+}
+
+// RefreshAll implements client.Refresher.
+func (fs *fileSystem) RefreshAll() { fs.pages.refreshAllFiles(fs.dentries.repairAllDentries) }
+
+// NoteRecalledSize implements client.Refresher.
+func (fs *fileSystem) NoteRecalledSize(file protocol.FileID, size uint64) {
+	fs.pages.NoteRecalledSize(file, size)
+}
+
+// DropPages implements client.Kernel.
+func (fs *fileSystem) DropPages(files []protocol.FileID) { fs.pages.DropPages(files) }
+
+// DropCleanPages implements client.CleanPageDropper.
+func (fs *fileSystem) DropCleanPages(files []protocol.FileID) { fs.pages.DropCleanPages(files) }
+
+// NotePageRecall implements client.PageClaimer.
+func (fs *fileSystem) NotePageRecall(file protocol.FileID, number uint64) {
+	fs.pages.NotePageRecall(file, number)
+}
+
+// WriteBackStores implements client.PageClaimer.
+func (fs *fileSystem) WriteBackStores(files []protocol.FileID) { fs.pages.WriteBackStores(files) }
+
+// FindPath implements client.PathFinder.
+func (fs *fileSystem) FindPath(file protocol.FileID) (string, bool) {
+	return fs.server.findMountedPath(file)
+}

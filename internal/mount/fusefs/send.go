@@ -1,0 +1,59 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// needsGroups reports whether the server checks a permission for request.
+func needsGroups(request *protocol.Request) bool {
+	switch request.Op {
+	case protocol.OpLookup, protocol.OpReadLink, protocol.OpGetUsage:
+		return request.Target.Path != ""
+	default:
+		return request.Handle == nil
+	}
+}
+
+// send makes a call as the caller, on a path below the upcall's node, unless
+// this system call has made it already. The reply is nil if the server gave none.
+func (u *walkUpcall) send(request *protocol.Request) (*protocol.Reply, fuse.Status) {
+	reply := u.takeStep(request)
+	if reply != nil {
+		return u.acceptReply(request, reply)
+	}
+	return u.sendToServer(request)
+}
+
+func (u *walkUpcall) acceptReply(request *protocol.Request, reply *protocol.Reply) (*protocol.Reply, fuse.Status) {
+	u.keepReply(reply)
+	return reply, u.translateStatus(request, getStatus(reply))
+}
+
+func (u *walkUpcall) sendToServer(request *protocol.Request) (reply *protocol.Reply, status fuse.Status) {
+	if status = u.checkDeferredFailures(request); !status.Ok() {
+		return nil, status
+	}
+	if u.header.Pid == 0 && (request.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY || request.OpenFlags&unix.O_TRUNC != 0) {
+		u.refuseRequest(uninspectableReason) // before the truncation, since each write would be refused
+		return nil, fuse.EACCES
+	}
+	request.Target.Base, request.Caller = u.node.reference, getCaller(u.header)
+	request.SetWaitingThread(u.header.Pid)
+	if needsGroups(request) {
+		if request.Caller, status = u.readCredentials(); !status.Ok() {
+			return nil, status
+		}
+	}
+	if request.Op.IsMutation() && u.getPrediction() != nil {
+		reply, status = u.sendPredicted(u.getPrediction(), *request)
+	} else {
+		reply, status = u.walker.server.send(request)
+	}
+	if reply == nil {
+		return nil, status
+	}
+	return u.acceptReply(request, reply)
+}

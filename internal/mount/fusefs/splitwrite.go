@@ -1,0 +1,146 @@
+package fusefs
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// splitAppendReason is why an append is refused whose parts could interleave with another client's.
+const splitAppendReason = "the kernel splits this append, and its whole buffer cannot be read"
+
+// splitWrite is a write system call or an asynchronous append that the kernel sends in several requests,
+// as it does beyond 256 page fragments. The first request sends the whole buffer
+// from the caller's memory, so that it lands contiguously or not at all; the
+// others only collect their share of the result.
+type splitWrite struct {
+	file       *asyncFile
+	nextOffset uint64
+	remaining  uint64 // bytes that the kernel has yet to send; zero if there is no such call
+	isSent     bool   // if not, the buffer was unreadable and each request is sent by itself
+	written    uint64 // bytes that the server wrote and the kernel has not been told of
+}
+
+// isPending reports whether the kernel has yet to send a part of the write.
+func (s *splitWrite) isPending() bool { return s.remaining > 0 }
+
+func (s *splitWrite) isContinuedBy(target *asyncFile, request *protocol.Request) bool {
+	return s.remaining >= uint64(len(request.Data)) && s.file == target && s.nextOffset == request.Offset
+}
+
+// isAppend reports whether the server must choose the offset of a write with those O_ and RWF_ flags.
+func isAppend(openFlags, flags uint32) bool {
+	return flags&unix.RWF_APPEND != 0 || openFlags&unix.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0
+}
+
+func getAppendFlag(openFlags, flags uint32) protocol.Flags {
+	if isAppend(openFlags, flags) {
+		return protocol.FlagAppend
+	}
+	return 0
+}
+
+// writeFragment handles one WRITE request of a system call.
+func (t *transfer) writeFragment(request *protocol.Request) (count uint64, status fuse.Status) {
+	split, size := t.split, t.size
+	switch {
+	case split.isContinuedBy(t.file, request):
+	case split.isSent && t.isLaterFragment(request): // more of the buffer has become readable, so the count is short
+		split.remaining = size
+	default:
+		status = t.startSplitWrite(request)
+	}
+	if split.isSent {
+		count = min(size, split.written)
+		split.written -= count
+	} else {
+		count, status = t.dispatcher.pages.sendWrite(t.file.handle, request)
+	}
+	split.nextOffset, split.remaining = request.Offset+size, split.remaining-size
+	if count < size { // the kernel ends the system call
+		split.remaining = 0
+	}
+	return count, status
+}
+
+// isLaterFragment reports whether request is known to follow another of the same system call, however large it is.
+func (t *transfer) isLaterFragment(request *protocol.Request) bool {
+	split := t.split
+	return split.file == t.file && split.nextOffset == request.Offset && t.origin == caller.Synchronous &&
+		(split.remaining > 0 || t.systemCallID != 0) && !t.isOutsideCall()
+}
+
+// startSplitWrite sends the caller's whole buffer, if first is only a part of it.
+func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
+	u, target, buffer, firstSize := t.upcall, t.file, t.wholeBuffer, t.size
+	if buffer.Size == 0 {
+		if buffer = u.thread.ReadWriteBuffer(&t.call); buffer.Size > firstSize && t.isOutsideCall() {
+			buffer = caller.Buffer{}
+		}
+	}
+	size := buffer.Size
+	if size > firstSize {
+		limit := u.thread.ReadFileSizeLimit()
+		size = min(size, kernel.MaxSystemCallSize, limit-min(limit, first.Offset))
+	}
+	split := t.split
+	isFirstFragment := t.systemCallID != 0 && split.file == nil
+	*split = splitWrite{file: target, remaining: max(size, firstSize)}
+	if size <= firstSize {
+		return fuse.OK
+	}
+	_ = t.dispatcher.writeMemory.Acquire(context.Background(), int64(size)) // fails only with its context
+	defer t.dispatcher.writeMemory.Release(int64(size))
+	memory, recycle := allocateWriteBuffer(size)
+	defer recycle()
+	whole := *first
+	whole.Data = u.thread.Gather(memory, buffer.Regions...)
+	if isFirstFragment && len(whole.Data) >= len(first.Data) && !bytes.HasPrefix(whole.Data, first.Data) && t.isOwnDescriptorWrite() {
+		copy(whole.Data, first.Data) // another thread or process is changing the buffer
+	}
+	if !bytes.HasPrefix(whole.Data, first.Data) {
+		if first.Flags&protocol.FlagAppend != 0 {
+			split.isSent = true
+			return u.refuseRequest(splitAppendReason)
+		}
+		return fuse.OK
+	}
+	var status fuse.Status
+	split.written, status = t.dispatcher.pages.sendWrite(target.handle, &whole)
+	split.isSent = true
+	// The kernel stops at an unreadable page too, unless that has become readable. A nonzero remaining keeps
+	// the state for that case, but without an ID an identical later call would be taken for the rest of this one.
+	// Asynchronous writes share the ID of their worker or of the call that submits them.
+	if t.systemCallID == 0 || t.origin != caller.Synchronous {
+		split.remaining = uint64(len(whole.Data))
+	}
+	if split.written > firstSize { // a thread that is killed sends no further request
+		t.dispatcher.pages.extendKernelSize(target.node, first.Offset+split.written)
+	}
+	return status
+}
+
+// isOutsideCall reports whether the kernel makes a WRITE after the end of the write
+// system call that the thread's registers still show, as for a core dump.
+func (t *transfer) isOutsideCall() bool {
+	if stack := t.thread.ReadKernelStack(); stack.IsComplete() {
+		return stack.ContainsAny("coredump", "task_work_run")
+	}
+	return t.isCallOnOtherFile()
+}
+
+func (t *transfer) isCallOnOtherFile() bool {
+	return t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.dispatcher.device.GetNumber(), t.file.node.reference.ID.Inode)
+}
+
+// isOwnDescriptorWrite reports whether the WRITE has the buffer of the thread's system call. One that
+// a stacked file system makes has other data, and the buffer of an asynchronous one is only inferred.
+func (t *transfer) isOwnDescriptorWrite() bool {
+	return t.origin == caller.Synchronous && t.wholeBuffer.Size == 0 && !t.isCallOnOtherFile()
+}

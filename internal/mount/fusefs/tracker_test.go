@@ -1,0 +1,30 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+)
+
+// newTestTracker returns a tracker without a mount or a server.
+func newTestTracker() *dentryTracker {
+	return newDentryTracker(newNodeTable("root", allocateNode), nil, nil, nil, nil, nil)
+}
+
+type emptyState struct{}
+
+func (emptyState) BeginSystemCall() {}
+
+func (emptyState) ClearState() {}
+
+func (emptyState) MustSurvivePathChange() bool { return false }
+
+// beginStat returns an upcall whose caller is in stat.
+func beginStat(tracker *dentryTracker) dentryUpcall {
+	thread, state := new(threadTable[walkState]).acquire(0)
+	thread.setCall(1, caller.Registers{unix.SYS_STATX})
+	request := &upcall{systemCallID: 1}
+	request.begin(new(fuse.InHeader), thread, nil, nil, emptyState{})
+	return tracker.bindDentry(new(new(walker).bindWalk(request, state)), new(dentryState))
+}
