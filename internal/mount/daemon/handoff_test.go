@@ -60,7 +60,7 @@ func readFieldList(t *testing.T, file string) map[string]string {
 // dynamicTypes has the type of the value in each carried field that is an interface.
 var dynamicTypes = map[string]reflect.Type{
 	"fusefs.fileSystem.client": reflect.TypeFor[client.Client](),
-	"fusefs.node.cache":        reflect.TypeFor[fusefs.FileState](),
+	"inode.Node.Cache":         reflect.TypeFor[fusefs.FileState](),
 }
 
 func TestHandoffConsidersEveryField(t *testing.T) {

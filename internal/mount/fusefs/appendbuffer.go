@@ -45,7 +45,7 @@ func (t *transfer) hasMixedAppendFlags(openFlags uint32) bool {
 // dropDisprovedMatches removes the appends if the offset cannot be the file's size, and the matches whose
 // buffer does not start with data, unless none would remain. A vector may have been reused, so it disproves nothing.
 func (t *transfer) dropDisprovedMatches(openFlags uint32, data []byte) {
-	mayAppend, scratch := t.dispatcher.pages.mayBeAppendOffset(t.file.handle, t.offset), make([]byte, len(data))
+	mayAppend, scratch := t.dispatcher.pages.mayBeAppendOffset(t.file.Handle, t.offset), make([]byte, len(data))
 	remaining := slices.DeleteFunc(slices.Clone(t.matches), func(s caller.Submission) bool {
 		return !mayAppend && isAppend(openFlags, s.Flags) ||
 			s.Size != 0 && !bytes.Equal(t.thread.Gather(scratch, t.thread.ReadSubmissionBuffer(s).Regions...), data)
@@ -95,7 +95,7 @@ func (t *transfer) listEnclosingTransfers() (transfers []enclosingTransfer) {
 				continue
 			}
 			buffer := t.thread.ReadSubmissionBuffer(s)
-			if s.Offset+buffer.Size >= t.offset+t.size && !t.thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.node.reference.ID.Inode) {
+			if s.Offset+buffer.Size >= t.offset+t.size && !t.thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode) {
 				transfers = append(transfers, enclosingTransfer{s, buffer})
 			}
 		}

@@ -1,6 +1,10 @@
 package fusefs
 
-import "slices"
+import (
+	"slices"
+
+	"nelmark.example/nelfs/internal/mount/inode"
+)
 
 // appendOffsets bounds the offset of the next WRITE request, if that is an append. The kernel
 // reads i_size for it under the inode lock, and a refresh can change i_size before the mount
@@ -8,7 +12,7 @@ import "slices"
 // It is a single offset unless another client resizes the file. The node table's lock guards it.
 type appendOffsets struct {
 	minimum, maximum uint64
-	// extendedAt and truncatedAt are nodeTable.clock at this mount's latest such
+	// extendedAt and truncatedAt are inode.Table.clock at this mount's latest such
 	// changes, which override the size in the reply to an earlier request.
 	extendedAt, truncatedAt uint64
 	extendedSize            uint64
@@ -23,18 +27,18 @@ type appendOffsets struct {
 }
 
 type truncatingOpen struct {
-	handle *handle
+	handle *inode.Handle
 	reset  *sizeReset
 }
 
 func (o truncatingOpen) hasReturned() bool {
-	return !o.handle.hasPendingTruncation.Load() || o.reset.hasCallEnded()
+	return !o.handle.HasPendingTruncation.Load() || o.reset.hasCallEnded()
 }
 
-// addTruncatingOpen precedes the reply to open. clock is a new value of nodeTable.clock.
+// addTruncatingOpen precedes the reply to open. clock is a new value of inode.Table.clock.
 func (a *appendOffsets) addTruncatingOpen(open truncatingOpen, clock uint64) {
 	a.truncatingOpens = append(slices.DeleteFunc(a.truncatingOpens, truncatingOpen.hasReturned), open)
-	a.formerMaximum, a.truncatingHandleID, a.truncatedAt = max(a.formerMaximum, a.maximum), open.handle.id, clock
+	a.formerMaximum, a.truncatingHandleID, a.truncatedAt = max(a.formerMaximum, a.maximum), open.handle.ID, clock
 	a.setRange(0, 0)
 }
 
@@ -88,41 +92,41 @@ func (s *sizeState) narrowAppendOffsets() {
 }
 
 // mayBeAppendOffset reports whether the kernel may have chosen offset for an append through target.
-func (m *pageManager) mayBeAppendOffset(target *handle, offset uint64) bool {
+func (m *pageManager) mayBeAppendOffset(target *inode.Handle, offset uint64) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	minimum, maximum := getSize(target.node).appendOffsets.getRange(target.id)
+	minimum, maximum := getSize(target.Node).appendOffsets.getRange(target.ID)
 	return minimum <= offset && offset <= maximum
 }
 
 // recordOpenedSize precedes the reply to an open that has confirmed the size.
-func (m *pageManager) recordOpenedSize(file *node) {
+func (m *pageManager) recordOpenedSize(file *inode.Node) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	if len(file.handles) == 1 {
+	if len(file.Handles) == 1 {
 		getSize(file).narrowAppendOffsets()
 	}
 }
 
 // recordTruncation precedes a reply on which the kernel sets i_size to size under the inode lock.
-func (m *pageManager) recordTruncation(file *node, size uint64) {
+func (m *pageManager) recordTruncation(file *inode.Node, size uint64) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	m.nodes.advanceClockLocked()
-	getSize(file).appendOffsets.truncatedAt = m.nodes.getClock()
+	m.nodes.AdvanceClockLocked()
+	getSize(file).appendOffsets.truncatedAt = m.nodes.GetClock()
 	getSize(file).appendOffsets.setRange(size, size)
 	getSize(file).narrowAppendOffsets()
 }
 
 // recordExtension precedes the reply to a write or fallocate, on which the kernel raises i_size
 // to at least end. If mayContinue is true, the next part of a split append may have the offset end.
-func (m *pageManager) recordExtension(file *node, end uint64, mayContinue bool) {
+func (m *pageManager) recordExtension(file *inode.Node, end uint64, mayContinue bool) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s, a := getSize(file), &getSize(file).appendOffsets
 	if end > a.minimum {
-		m.nodes.advanceClockLocked()
-		a.extendedAt, a.extendedSize = m.nodes.getClock(), end
+		m.nodes.AdvanceClockLocked()
+		a.extendedAt, a.extendedSize = m.nodes.GetClock(), end
 		a.setRange(end, max(a.maximum, end))
 	}
 	s.narrowAppendOffsets()
@@ -132,15 +136,15 @@ func (m *pageManager) recordExtension(file *node, end uint64, mayContinue bool) 
 }
 
 // notifySize raises i_size to size.
-func (m *pageManager) notifySize(file *node, size uint64) {
+func (m *pageManager) notifySize(file *inode.Node, size uint64) {
 	m.countNotification(file, size, 1)
 	defer m.countNotification(file, size, -1)
 	// If i_size is size already, ExtendSize would let a reply in flight lower it.
-	m.device.InvalidateAttributes(file.id)
-	m.device.ExtendSize(file.id, size)
+	m.device.InvalidateAttributes(file.ID)
+	m.device.ExtendSize(file.ID, size)
 }
 
-func (m *pageManager) countNotification(file *node, size uint64, delta int) {
+func (m *pageManager) countNotification(file *inode.Node, size uint64, delta int) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	a := &getSize(file).appendOffsets

@@ -162,7 +162,7 @@ func (t *transfer) selectMatches(submissions []caller.Submission, openFlags uint
 			return true
 		}
 		if _, ok := isOtherFile[s.Descriptor]; !ok {
-			isOtherFile[s.Descriptor] = t.thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.node.reference.ID.Inode)
+			isOtherFile[s.Descriptor] = t.thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
 		}
 		return isOtherFile[s.Descriptor]
 	})
@@ -195,7 +195,7 @@ func (t *transfer) checkOffset() fuse.Status {
 }
 
 func (t *transfer) listPositions() []uint64 {
-	return t.thread.ListPositions(t.dispatcher.device.GetNumber(), t.file.node.reference.ID.Inode)
+	return t.thread.ListPositions(t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
 }
 
 const ambiguousPositionReason = "an io_uring request may be at the file position, which this kernel does not advance, and its queue names no descriptor for certain"
@@ -391,7 +391,7 @@ func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 		return false
 	}
 	isUncertain := next > previous.minimumEnd
-	mayAppend := isUncertain && t.dispatcher.pages.mayBeAppendOffset(t.file.handle, t.offset) &&
+	mayAppend := isUncertain && t.dispatcher.pages.mayBeAppendOffset(t.file.Handle, t.offset) &&
 		slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return isAppend(openFlags, s.Flags) })
 	startsMatch := isUncertain && t.findWriteEnd(data) != 0
 	if mayAppend && startsMatch && !previous.mustBeAtEnd && !t.isInsidePositionedWrite(openFlags, data) {
@@ -411,7 +411,7 @@ func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 // buffer. Otherwise the request's own entry may have been overwritten, with its RWF_ flags.
 // An append and a positioned write then have the same result only at the end of the file.
 func (t *transfer) verifyAppendFlag(openFlags uint32, flags protocol.Flags, data []byte) (protocol.Flags, fuse.Status) {
-	mayAppend := t.dispatcher.pages.mayBeAppendOffset(t.file.handle, t.offset)
+	mayAppend := t.dispatcher.pages.mayBeAppendOffset(t.file.Handle, t.offset)
 	var minimumEnd, end uint64
 	if mayAppend || flags != 0 || t.mayBeSplit() {
 		minimumEnd, end = t.findWriteEndRange(data)

@@ -14,6 +14,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -35,27 +36,27 @@ var temporaryPrefix = ".moved-" + rand.Text()
 
 // formerName is a name that a directory has lost. A walk may have found its dentry before that.
 type formerName struct {
-	directory *node
+	directory *inode.Node
 	lostAt    time.Time
 }
 
-// RecordFormerNameLocked implements nameObserver.
-func (t *dentryTracker) RecordFormerNameLocked(moved *node, name entryName) {
-	if !moved.isDirectory || name.parent == nil {
+// RecordFormerNameLocked implements inode.NameObserver.
+func (t *dentryTracker) RecordFormerNameLocked(moved *inode.Node, name inode.EntryName) {
+	if !moved.IsDirectory || name.Parent == nil {
 		return
 	}
 	if t.formerNames == nil {
-		t.formerNames = map[entryName]formerName{}
+		t.formerNames = map[inode.EntryName]formerName{}
 	}
 	t.formerNames[name] = formerName{moved, time.Now()}
 }
 
-// IsContestedLocked implements nameObserver.
-func (t *dentryTracker) IsContestedLocked(name entryName) bool {
+// IsContestedLocked implements inode.NameObserver.
+func (t *dentryTracker) IsContestedLocked(name inode.EntryName) bool {
 	return t.isAttachedLocked(t.formerNames[name].directory) || t.earlierWalks[name] != nil
 }
 
-func (t *dentryTracker) isAttachedLocked(n *node) bool {
+func (t *dentryTracker) isAttachedLocked(n *inode.Node) bool {
 	_, isAttached := t.isMountpoint[n]
 	return isAttached
 }
@@ -70,7 +71,7 @@ func (u *dentryUpcall) recordMountHint() {
 }
 
 // scanAttachments brings the table up to date, and returns the attached nodes.
-func (t *dentryTracker) scanAttachments() map[*node]bool {
+func (t *dentryTracker) scanAttachments() map[*inode.Node]bool {
 	earlierScanCount := t.startedScanCount.Load()
 	t.scanMu.Lock()
 	defer t.scanMu.Unlock()
@@ -86,23 +87,23 @@ func (t *dentryTracker) scanAttachments() map[*node]bool {
 	}
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
-	isMountpoint, coveredFiles, isComplete := map[*node]bool{}, map[entryName]*node{}, err == nil
+	isMountpoint, coveredFiles, isComplete := map[*inode.Node]bool{}, map[inode.EntryName]*inode.Node{}, err == nil
 	for _, attachment := range attachments {
 		chain, isFound := t.resolveLocked(attachment.Path)
 		isComplete = isComplete && (isFound || !attachment.IsMountpoint)
 		for index, attached := range chain {
 			isMountpoint[attached] = isMountpoint[attached] || isFound && attachment.IsMountpoint && index == len(chain)-1
 		}
-		if last := len(chain) - 1; isFound && attachment.IsMountpoint && last >= 0 && !chain[last].isDirectory {
-			parent := t.nodes.getLocked(fusedev.RootID)
+		if last := len(chain) - 1; isFound && attachment.IsMountpoint && last >= 0 && !chain[last].IsDirectory {
+			parent := t.nodes.GetLocked(fusedev.RootID)
 			if last > 0 {
 				parent = chain[last-1]
 			}
-			coveredFiles[entryName{parent, path.Base(attachment.Path)}] = chain[last]
+			coveredFiles[inode.EntryName{Parent: parent, Name: path.Base(attachment.Path)}] = chain[last]
 		}
 	}
 	for attached, wasMountpoint := range t.isMountpoint {
-		if !isComplete && t.nodes.getLocked(attached.id) == attached { // a dentry has moved during the scan
+		if !isComplete && t.nodes.GetLocked(attached.ID) == attached { // a dentry has moved during the scan
 			isMountpoint[attached] = isMountpoint[attached] || wasMountpoint
 		}
 	}
@@ -116,10 +117,10 @@ func (t *dentryTracker) scanAttachments() map[*node]bool {
 }
 
 // resolveLocked returns the nodes of a path's components, as far as they are known.
-func (t *dentryTracker) resolveLocked(location string) (chain []*node, isFound bool) {
-	current := t.nodes.getLocked(fusedev.RootID)
+func (t *dentryTracker) resolveLocked(location string) (chain []*inode.Node, isFound bool) {
+	current := t.nodes.GetLocked(fusedev.RootID)
 	for component := range strings.FieldsFuncSeq(location, func(r rune) bool { return r == '/' }) {
-		if current, _ = t.findDentryLocked(entryName{current, component}); current == nil {
+		if current, _ = t.findDentryLocked(inode.EntryName{Parent: current, Name: component}); current == nil {
 			return chain, false
 		}
 		chain = append(chain, current)
@@ -128,21 +129,21 @@ func (t *dentryTracker) resolveLocked(location string) (chain []*node, isFound b
 }
 
 // findDentryLocked returns the node that the kernel has under name, or had there a moment ago.
-func (t *dentryTracker) findDentryLocked(name entryName) (known *node, isFormer bool) {
-	if known = t.nodes.findNameLocked(name); known != nil {
+func (t *dentryTracker) findDentryLocked(name inode.EntryName) (known *inode.Node, isFormer bool) {
+	if known = t.nodes.FindNameLocked(name); known != nil {
 		return known, false
 	}
-	if known = t.coveredFiles[name]; known != nil && t.nodes.getLocked(known.id) == known {
+	if known = t.coveredFiles[name]; known != nil && t.nodes.GetLocked(known.ID) == known {
 		return known, false
 	}
-	if known = t.formerNames[name].directory; known != nil && t.nodes.getLocked(known.id) == known {
+	if known = t.formerNames[name].directory; known != nil && t.nodes.GetLocked(known.ID) == known {
 		return known, true
 	}
 	return nil, false
 }
 
-// isThreadsMountpoint reports whether a mount covers a node in the mount namespace of threadID.
-func (t *dentryTracker) isThreadsMountpoint(threadID uint32, covered *node) (bool, error) {
+// isThreadsMountpoint reports whether a mount covers a node in the mount namespace of ThreadID.
+func (t *dentryTracker) isThreadsMountpoint(threadID uint32, covered *inode.Node) (bool, error) {
 	mounts, err := mounttable.ReadThread(int(threadID))
 	attachments := mounts.ListAttachments(t.device.GetNumber())
 	t.nodes.Lock()
@@ -157,7 +158,7 @@ func (t *dentryTracker) isThreadsMountpoint(threadID uint32, covered *node) (boo
 
 // isCovered is isThreadsMountpoint for a file that may have no node. It is false after an error.
 func (t *dentryTracker) isCovered(threadID uint32, file protocol.FileID) bool {
-	known, _ := t.nodes.findOpenFile(file)
+	known, _ := t.nodes.FindOpenFile(file)
 	if known == nil {
 		return false
 	}
@@ -170,8 +171,8 @@ func (t *dentryTracker) isCovered(threadID uint32, file protocol.FileID) bool {
 // another client's rename returns, so that no lookup finds it under the old name.
 func (t *dentryTracker) watchAttachments() {
 	t.nodes.Lock()
-	maps.DeleteFunc(t.formerNames, func(_ entryName, former formerName) bool {
-		return t.nodes.getLocked(former.directory.id) == nil || time.Since(former.lostAt) > formerNameTime
+	maps.DeleteFunc(t.formerNames, func(_ inode.EntryName, former formerName) bool {
+		return t.nodes.GetLocked(former.directory.ID) == nil || time.Since(former.lostAt) > formerNameTime
 	})
 	t.expireEarlierWalksLocked()
 	maps.DeleteFunc(t.hintedFiles, func(_ protocol.FileID, hintedAt time.Time) bool {
@@ -186,9 +187,9 @@ func (t *dentryTracker) watchAttachments() {
 	t.dueScanCount.CompareAndSwap(dueScanCount, dueScanCount-1)
 	for attached := range attachedNodes {
 		t.nodes.Lock()
-		isAdded := attached.isDirectory && attached.watcher == nil
+		isAdded := attached.IsDirectory && attached.Watcher == nil
 		if isAdded {
-			attached.watcher = root
+			attached.Watcher = root
 		}
 		t.nodes.Unlock()
 		if isAdded {
@@ -197,10 +198,10 @@ func (t *dentryTracker) watchAttachments() {
 	}
 }
 
-func (t *dentryTracker) getWatcher(directory *node) *protocol.Credentials {
+func (t *dentryTracker) getWatcher(directory *inode.Node) *protocol.Credentials {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
-	return directory.watcher
+	return directory.Watcher
 }
 
 // vacateName moves the mounts at and below a directory that the server no longer has
@@ -208,7 +209,7 @@ func (t *dentryTracker) getWatcher(directory *node) *protocol.Credentials {
 //
 // mustMove means that the caller's result depends on the move. Otherwise a lost race leaves the
 // dentry to the next lookup, since the move back from a temporary name can fail: see registerDirectory.
-func (t *dentryTracker) vacateName(directory *node, name entryName, user *protocol.Credentials, mustMove, isOwnCall bool) (exists bool) {
+func (t *dentryTracker) vacateName(directory *inode.Node, name inode.EntryName, user *protocol.Credentials, mustMove, isOwnCall bool) (exists bool) {
 	if location, isStale := t.locateDirectory(directory, user); isStale && location == "" {
 		for child, childName := range t.listAttachedSubdirectories(directory) {
 			t.vacateName(child, childName, user, true, isOwnCall)
@@ -218,7 +219,7 @@ func (t *dentryTracker) vacateName(directory *node, name entryName, user *protoc
 	isVacant := func() bool {
 		t.nodes.Lock()
 		defer t.nodes.Unlock()
-		return t.nodes.findNameLocked(name) != directory
+		return t.nodes.FindNameLocked(name) != directory
 	}
 	// The table shows a move at the reply to its LOOKUP, before the kernel makes it, or fails to.
 	// Only the return of the mount's own lookup proves the move.
@@ -251,7 +252,7 @@ func (t *dentryTracker) vacateName(directory *node, name entryName, user *protoc
 			return
 		}
 		t.repairAttached(directory, user)
-		if needsTemporaryName() && !strings.HasPrefix(name.name, temporaryPrefix) {
+		if needsTemporaryName() && !strings.HasPrefix(name.Name, temporaryPrefix) {
 			t.moveToTemporaryName(directory, "", &protocol.Credentials{})
 		}
 	}, refreshTimeout)
@@ -259,7 +260,7 @@ func (t *dentryTracker) vacateName(directory *node, name entryName, user *protoc
 }
 
 // repairAttached is repairDentry, unless that is running: its own lookups can lead here.
-func (t *dentryTracker) repairAttached(directory *node, user *protocol.Credentials) {
+func (t *dentryTracker) repairAttached(directory *inode.Node, user *protocol.Credentials) {
 	_, isRunning := t.repairs.LoadOrStore(directory, nil)
 	if isRunning {
 		return
@@ -271,13 +272,13 @@ func (t *dentryTracker) repairAttached(directory *node, user *protocol.Credentia
 	t.repairDentry(directory, func() {})
 }
 
-func (t *dentryTracker) listAttachedSubdirectories(parent *node) map[*node]entryName {
+func (t *dentryTracker) listAttachedSubdirectories(parent *inode.Node) map[*inode.Node]inode.EntryName {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
-	names := map[*node]entryName{}
+	names := map[*inode.Node]inode.EntryName{}
 	for attached := range t.isMountpoint {
-		if attached.isDirectory && attached.name.parent == parent && !attached.isAncestorLocked(parent) {
-			names[attached] = attached.name
+		if attached.IsDirectory && attached.Name.Parent == parent && !attached.IsAncestorLocked(parent) {
+			names[attached] = attached.Name
 		}
 	}
 	return names
@@ -285,7 +286,7 @@ func (t *dentryTracker) listAttachedSubdirectories(parent *node) map[*node]entry
 
 // moveToTemporaryName moves a dentry into the directory at parentLocation, which for the
 // root needs no permission. The next lookup of the real path moves the dentry there.
-func (t *dentryTracker) moveToTemporaryName(directory *node, parentLocation string, user *protocol.Credentials) (hasMoved bool) {
+func (t *dentryTracker) moveToTemporaryName(directory *inode.Node, parentLocation string, user *protocol.Credentials) (hasMoved bool) {
 	name := temporaryPrefix + rand.Text()
 	t.temporaryNames.Store(name, directory)
 	defer t.temporaryNames.Delete(name)
@@ -304,22 +305,22 @@ func (t *dentryTracker) moveToTemporaryName(directory *node, parentLocation stri
 }
 
 // lookUpTemporary answers the lookup of moveToTemporaryName, and no other.
-func (u *dentryUpcall) lookUpTemporary(name entryName, out *fuse.EntryOut) (isAnswered bool) {
-	if !strings.HasPrefix(name.name, temporaryPrefix) || !u.isOwnCall() {
+func (u *dentryUpcall) lookUpTemporary(name inode.EntryName, out *fuse.EntryOut) (isAnswered bool) {
+	if !strings.HasPrefix(name.Name, temporaryPrefix) || !u.isOwnCall() {
 		return false
 	}
 	t := u.tracker
-	value, _ := t.temporaryNames.Load(name.name)
-	directory, _ := value.(*node)
+	value, _ := t.temporaryNames.Load(name.Name)
+	directory, _ := value.(*inode.Node)
 	if directory == nil {
 		return false
 	}
-	isAnswered = t.nodes.repeatEntry(directory, out)
+	isAnswered = t.nodes.RepeatEntry(directory, out)
 	if isAnswered {
 		t.nodes.Lock()
 		defer t.nodes.Unlock()
-		t.nodes.markMovePendingLocked(directory)
-		t.nodes.setNameLocked(directory, name)
+		t.nodes.MarkMovePendingLocked(directory)
+		t.nodes.SetNameLocked(directory, name)
 	}
 	return isAnswered
 }

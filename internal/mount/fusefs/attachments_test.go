@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -14,11 +15,11 @@ import (
 func TestOvertakenLookupLeavesItsDentryKnown(t *testing.T) {
 	tracker := newTestTracker()
 	table := tracker.nodes
-	root := table.get(fusedev.RootID)
+	root := table.Get(fusedev.RootID)
 	reply := &protocol.Reply{Entries: []protocol.Entry{{Node: protocol.Node{ID: protocol.FileID{Inode: 5}}, Attributes: protocol.Attributes{Mode: unix.S_IFDIR}}}}
-	directory := table.register(entryName{root, "first"}, reply, table.getClock(), false)
-	clock := table.getClock()
-	table.register(entryName{root, "third"}, reply, clock, false)
-	table.register(entryName{root, "second"}, reply, clock, false)
-	require.Same(t, directory, tracker.beginLookup(entryName{root, "second"}).known)
+	directory := table.Register(inode.EntryName{Parent: root, Name: "first"}, reply, table.GetClock(), false)
+	clock := table.GetClock()
+	table.Register(inode.EntryName{Parent: root, Name: "third"}, reply, clock, false)
+	table.Register(inode.EntryName{Parent: root, Name: "second"}, reply, clock, false)
+	require.Same(t, directory, tracker.beginLookup(inode.EntryName{Parent: root, Name: "second"}).known)
 }

@@ -5,13 +5,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// getAttributes returns the current attributes of the upcall's node. A removed
+// GetAttributes returns the current attributes of the upcall's node. A removed
 // directory keeps its last ones, with no links.
 func (u *activeUpcall) getAttributes(isForSeek, includesStores bool) (*protocol.Entry, fuse.Status) {
-	startClock := u.fs.nodes.getClock()
+	startClock := u.fs.nodes.GetClock()
 	reply, status := fetchAttributes(u.send, includesStores)
 	if status == fuse.EACCES {
 		status = u.retryAsOpener(func() (status fuse.Status) {
@@ -22,18 +23,18 @@ func (u *activeUpcall) getAttributes(isForSeek, includesStores bool) (*protocol.
 	switch {
 	case status.Ok():
 		entry := reply.GetLastEntry()
-		u.fs.nodes.setObservedAttributes(u.node, &entry.Attributes, startClock)
+		u.fs.nodes.SetObservedAttributes(u.node, &entry.Attributes, startClock)
 		u.fs.pages.dropOutdatedTail(u.node)
 		switch {
-		case !u.node.isLosingLink(entry) && (!u.node.mayGainLink(entry) || !u.fs.links.hasLink(u.node)):
+		case !u.node.IsLosingLink(entry) && (!u.node.MayGainLink(entry) || !u.fs.links.hasLink(u.node)):
 		case isForSeek: // it uses the kernel's copy of the size, and shows no link count
 			entry.Attributes.LinkCount++
 		default: // the kernel shows this reply and keeps nothing of it
-			u.fs.device.InvalidateAttributes(u.node.id)
+			u.fs.device.InvalidateAttributes(u.node.ID)
 		}
 		return entry, fuse.OK
 	case u.isRemovedDirectory(status):
-		entry := &protocol.Entry{Node: u.node.reference, Attributes: u.fs.nodes.getAttributes(u.node)}
+		entry := &protocol.Entry{Node: u.node.Reference, Attributes: u.fs.nodes.GetAttributes(u.node)}
 		entry.Attributes.LinkCount = 0
 		return entry, fuse.OK
 	default:
@@ -42,7 +43,7 @@ func (u *activeUpcall) getAttributes(isForSeek, includesStores bool) (*protocol.
 }
 
 func (u *activeUpcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fuse.Status) {
-	clock := u.fs.nodes.getClock() // a forwarded reply is older, but hasNewerState has found no change since
+	clock := u.fs.nodes.GetClock() // a forwarded reply is older, but HasNewerState has found no change since
 	entry, status := u.getAttributes(isForSeek, !isForSeek)
 	if status.Ok() && entry.Attributes.GetType() == unix.S_IFREG {
 		status = u.fs.pages.confirmReplySize(u.upcall, &entry.Attributes, clock)
@@ -58,7 +59,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	}
 	entry, status := u.getAttributesForStat(in.Flags()&fuse.FUSE_GETATTR_FH != 0)
 	if status.Ok() {
-		out.Attr = convertAttributes(entry)
+		out.Attr = inode.ConvertAttributes(entry)
 	}
 	return status
 }
@@ -68,7 +69,7 @@ func (fs *fileSystem) Statx(_ <-chan struct{}, in *fuse.StatxIn, out *fuse.Statx
 	defer u.end()
 	entry, status := u.getAttributesForStat(false)
 	if status.Ok() {
-		out.Statx = convertStatx(entry)
+		out.Statx = inode.ConvertStatx(entry)
 	}
 	return status
 }
@@ -85,21 +86,21 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 			entry, status = fs.pages.prepareReset(u.upcall, entry, version)
 		}
 		if status.Ok() {
-			fs.nodes.setAttributes(u.node, &entry.Attributes)
+			fs.nodes.SetAttributes(u.node, &entry.Attributes)
 			fs.pages.dropOutdatedTail(u.node)
-			out.Attr = convertCachedAttributes(u.node, entry)
+			out.Attr = inode.ConvertCachedAttributes(u.node, entry)
 		}
 		return status
 	}
 	request := &protocol.Request{Op: protocol.OpSetAttributes}
-	var target *handle
+	var target *inode.Handle
 	if handleID, ok := in.GetFh(); ok && in.Valid&fuse.FATTR_SIZE != 0 {
 		target = fs.handles.get(handleID)
 		status := fs.transfers.checkTruncation(u.upcall, &fs.handles.getOpen(handleID).async, in.Size)
 		if !status.Ok() {
 			return status
 		}
-		request = target.newRequest(protocol.OpSetAttributes, &in.InHeader)
+		request = target.NewRequest(protocol.OpSetAttributes, &in.InHeader)
 	}
 	if request.Change = convertChange(in); request.Change.IsUndoneByWrite() {
 		fs.pages.writeBackPages(u.node)
@@ -112,9 +113,9 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		return u.changeLostDirectory(request.Change, out)
 	}
 	if status.Ok() {
-		fs.nodes.setAttributes(u.node, &entry.Attributes)
+		fs.nodes.SetAttributes(u.node, &entry.Attributes)
 		fs.pages.dropOutdatedTail(u.node)
-		out.Attr = convertCachedAttributes(u.node, entry)
+		out.Attr = inode.ConvertCachedAttributes(u.node, entry)
 	}
 	return status
 }
@@ -168,7 +169,7 @@ func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 	if u.isRemovedDirectory(status) { // it is empty for ever, so access to it grants nothing
 		return fuse.OK
 	}
-	if status.Ok() && u.node.isDirectory && in.Mask == unix.X_OK {
+	if status.Ok() && u.node.IsDirectory && in.Mask == unix.X_OK {
 		u.dentries.watchWorkingDirectory()
 	}
 	return status
@@ -188,14 +189,14 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 	fs.library.closeAllParents()
 	u := fs.beginUpcall(header)
 	defer u.end()
-	if status := u.getDeferredFailure(u.node.reference); !status.Ok() {
+	if status := u.getDeferredFailure(u.node.Reference); !status.Ok() {
 		return status
 	}
 	// The base is the root, since the caller's directory may have been removed.
-	reply, status := fs.server.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(header)})
+	reply, status := fs.server.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(header)})
 	if status == fuse.EACCES {
 		status = u.retryAsOpener(func() (status fuse.Status) {
-			reply, status = fs.server.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: getCaller(u.header)})
+			reply, status = fs.server.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(u.header)})
 			return status
 		})
 	}

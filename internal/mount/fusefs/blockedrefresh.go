@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 )
 
 // The kernel applies a lookup's size, discards the pages beyond it (truncate_pagecache), and then drops the
@@ -46,9 +47,9 @@ func (m *pageManager) confirmBlockedRefresh(source *refreshSource) bool {
 }
 
 // startRefresh runs refreshOpenFile in the background. Each later sizeObservation has at least clock.
-func (m *pageManager) startRefresh(file *node) (clock uint64, _ <-chan struct{}) {
+func (m *pageManager) startRefresh(file *inode.Node) (clock uint64, _ <-chan struct{}) {
 	m.nodes.Lock()
-	clock = m.nodes.advanceClockLocked()
+	clock = m.nodes.AdvanceClockLocked()
 	m.nodes.Unlock()
 	done := make(chan struct{})
 	go func() {
@@ -60,7 +61,7 @@ func (m *pageManager) startRefresh(file *node) (clock uint64, _ <-chan struct{})
 
 // acknowledgeBlockedRefresh reports whether the kernel is in the first step, with a size
 // that the file has had since clock. A write of this mount would raise that size by itself.
-func (m *pageManager) acknowledgeBlockedRefresh(file *node, clock uint64) bool {
+func (m *pageManager) acknowledgeBlockedRefresh(file *inode.Node, clock uint64) bool {
 	source := getSize(file).replacement.Load()
 	if source == nil || getFile(file).activeWriteCount.Load() > 0 {
 		return false
@@ -91,11 +92,11 @@ func (s *sizeState) mayBeDiscardingPages() bool {
 // waitForDiscardedPages precedes a reply after which the kernel may raise i_size by itself. The caller
 // must not count as an active write, for which a READ would wait. After confirmTimeout it returns ETIMEDOUT,
 // which must replace that reply even if the server has made the change. A refresh then gives the kernel the size.
-func (m *pageManager) waitForDiscardedPages(file *node) fuse.Status {
+func (m *pageManager) waitForDiscardedPages(file *inode.Node) fuse.Status {
 	start := time.Now()
 	for backoff := firstSizeBackoff; getSize(file).mayBeDiscardingPages() && m.hasPages(file); backoff = min(2*backoff, maxSizeBackoff) {
 		if time.Since(start) > confirmTimeout {
-			m.logger.Error("a change of a file timed out, since page reads still block the refresh of its size", "inode", file.reference.ID.Inode,
+			m.logger.Error("a change of a file timed out, since page reads still block the refresh of its size", "inode", file.Reference.ID.Inode,
 				"remedy", "check the file, and repeat the call")
 			m.recordWithheldSize(file)
 			m.scheduleRefresh(file)
@@ -107,7 +108,7 @@ func (m *pageManager) waitForDiscardedPages(file *node) fuse.Status {
 }
 
 // recordWithheldSize notes that the kernel does not get a size which the table may already have recorded.
-func (m *pageManager) recordWithheldSize(file *node) {
+func (m *pageManager) recordWithheldSize(file *inode.Node) {
 	m.recordResize(file, 0)
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
@@ -115,7 +116,7 @@ func (m *pageManager) recordWithheldSize(file *node) {
 }
 
 // HasAcknowledgedRefresh reports, for tests, whether a recall of file has been acknowledged whose refresh is still blocked.
-func HasAcknowledgedRefresh(file *node) bool {
+func HasAcknowledgedRefresh(file *inode.Node) bool {
 	source := getSize(file).replacement.Load()
 	return source != nil && source.isAcknowledged.Load()
 }

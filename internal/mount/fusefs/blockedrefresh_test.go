@@ -12,17 +12,18 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-func (o *Observer) findOpenFile() *node {
-	return o.fs.nodes.listNodes(func(n *node) bool { return !n.isDirectory && len(n.handles) > 0 })[0]
+func (o *Observer) findOpenFile() *inode.Node {
+	return o.fs.nodes.ListNodes(func(n *inode.Node) bool { return !n.IsDirectory && len(n.Handles) > 0 })[0]
 }
 
 // RecallSize handles a recall of the only open file, and reports whether that has ended before its lookup's timeout.
 func (o *Observer) RecallSize(_ int, isEarly *bool) error {
 	file := o.findOpenFile()
-	o.fs.RefreshFiles([]protocol.FileID{file.reference.ID})
+	o.fs.RefreshFiles([]protocol.FileID{file.Reference.ID})
 	*isEarly = HasAcknowledgedRefresh(file)
 	return nil
 }
@@ -80,9 +81,9 @@ func TestRefreshDoesNotWaitForLockedPage(t *testing.T) {
 }
 
 // RecallInode handles a recall of the open file with that st_ino.
-func (o *Observer) RecallInode(inode uint64, _ *bool) error {
-	file := o.fs.nodes.listNodes(func(n *node) bool { return n.reference.ID.Inode == inode && len(n.handles) > 0 })[0]
-	o.fs.RefreshFiles([]protocol.FileID{file.reference.ID})
+func (o *Observer) RecallInode(number uint64, _ *bool) error {
+	file := o.fs.nodes.ListNodes(func(n *inode.Node) bool { return n.Reference.ID.Inode == number && len(n.Handles) > 0 })[0]
+	o.fs.RefreshFiles([]protocol.FileID{file.Reference.ID})
 	return nil
 }
 

@@ -6,85 +6,86 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// recordWriter records that threadID writes to file, so that the kernel may raise i_size until that thread's next call.
-func (m *pageManager) recordWriter(file *node, threadID uint32) {
+// recordWriter records that ThreadID writes to file, so that the kernel may raise i_size until that thread's next call.
+func (m *pageManager) recordWriter(file *inode.Node, threadID uint32) {
 	getSize(file).lastWriter.Store(threadID)
 }
 
 // sendWrite sends a write that bypasses the page cache, and returns the number of bytes written.
-func (m *pageManager) sendWrite(target *handle, request *protocol.Request) (uint64, fuse.Status) {
+func (m *pageManager) sendWrite(target *inode.Handle, request *protocol.Request) (uint64, fuse.Status) {
 	length := uint64(len(request.Data))
 	if request.Flags&protocol.FlagAppend != 0 {
 		length = 0
 	}
-	endExclusion := m.excludePages(target.node, request.Offset, length)
+	endExclusion := m.excludePages(target.Node, request.Offset, length)
 	reply, writeStatus := m.sendWriteRequest(target, request)
 	if status := endExclusion(writeStatus); !status.Ok() {
 		if writeStatus.Ok() { // a repeated append would land twice
-			target.writer.RecordUnknownOutcome()
+			target.Writer.RecordUnknownOutcome()
 		}
 		return 0, status
 	}
 	// Another client's append came first. The kernel would add the count to its old size.
 	if reply.Offset > request.Offset && request.Flags&protocol.FlagAppend != 0 {
-		m.extendKernelSize(target.node, reply.Offset+reply.Count)
+		m.extendKernelSize(target.Node, reply.Offset+reply.Count)
 	}
 	return reply.Count, fuse.OK
 }
 
-func (m *pageManager) sendWriteRequest(target *handle, request *protocol.Request) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) sendWriteRequest(target *inode.Handle, request *protocol.Request) (*protocol.Reply, fuse.Status) {
 	// A deferrable write must overlap no other. The kernel's inode lock covers all but writeback.
-	if m.hasPages(target.node) {
+	if m.hasPages(target.Node) {
 		request.Flags &^= protocol.FlagDeferrable
 	}
-	reply, status := convertResult(target.writer.Write(request))
+	reply, status := convertResult(target.Writer.Write(request))
 	if request.IsAtEnd && status == statusRefused { // nothing has changed, and the kernel's size may be outdated
-		m.recordExtension(target.node, 0, false)
-		m.scheduleRefresh(target.node)
-		return reply, logRefusal(m.logger, "an io_uring write may be an append, and another client has resized the file", getSize(target.node).lastWriter.Load(), request.Caller.UID)
+		m.recordExtension(target.Node, 0, false)
+		m.scheduleRefresh(target.Node)
+		return reply, logRefusal(m.logger, "an io_uring write may be an append, and another client has resized the file", getSize(target.Node).lastWriter.Load(), request.Caller.UID)
 	}
 	var end uint64
 	if status.Ok() {
 		end = max(request.Offset, reply.Offset) + reply.Count
 	}
 	m.endPendingTruncation(target)
-	m.recordResize(target.node, end)
+	m.recordResize(target.Node, end)
 	if status.Ok() && reply.Count > 0 {
-		m.recordExtension(target.node, request.Offset+reply.Count, request.IsAtEnd)
+		m.recordExtension(target.Node, request.Offset+reply.Count, request.IsAtEnd)
 	}
-	m.dropOutdatedTail(target.node)
+	m.dropOutdatedTail(target.Node)
 	return reply, status
 }
 
 // allocate executes a FALLOCATE through target.
-func (m *pageManager) allocate(target *handle, in *fuse.FallocateIn) fuse.Status {
-	getFile(target.node).isAllocating.Store(true)
-	defer getFile(target.node).isAllocating.Store(false)
-	endExclusion := m.excludePages(target.node, in.Offset, in.Length)
-	request := target.newRequest(protocol.OpAllocate, &in.InHeader)
+func (m *pageManager) allocate(target *inode.Handle, in *fuse.FallocateIn) fuse.Status {
+	getFile(target.Node).isAllocating.Store(true)
+	defer getFile(target.Node).isAllocating.Store(false)
+	endExclusion := m.excludePages(target.Node, in.Offset, in.Length)
+	request := target.NewRequest(protocol.OpAllocate, &in.InHeader)
 	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
 	_, status := m.server.send(request)
 	m.endPendingTruncation(target)
 	switch { // An unknown size would make each refresh need the root's lock.
 	case !status.Ok():
-		m.recordResize(target.node, 0)
+		m.recordResize(target.Node, 0)
 	case in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0:
-		m.recordDataChange(target.node)
+		m.recordDataChange(target.Node)
 	default:
-		m.recordWriter(target.node, in.Pid)
-		m.recordResize(target.node, in.Offset+in.Length)
-		m.recordExtension(target.node, in.Offset+in.Length, false)
+		m.recordWriter(target.Node, in.Pid)
+		m.recordResize(target.Node, in.Offset+in.Length)
+		m.recordExtension(target.Node, in.Offset+in.Length, false)
 	}
-	m.dropOutdatedTail(target.node)
+	m.dropOutdatedTail(target.Node)
 	return endExclusion(status)
 }
 
 // truncateFile handles a SETATTR of the size, which send makes. target may be nil.
 // Until its reply the kernel takes no smaller size.
-func (m *pageManager) truncateFile(u *upcall, target *handle, out *fuse.AttrOut, send func() (*protocol.Entry, fuse.Status)) fuse.Status {
+func (m *pageManager) truncateFile(u *upcall, target *inode.Handle, out *fuse.AttrOut, send func() (*protocol.Entry, fuse.Status)) fuse.Status {
 	getSize(u.node).isTruncating.Store(true)
 	defer getSize(u.node).isTruncating.Store(false)
 	if status := m.waitForDiscardedPages(u.node); !status.Ok() {
@@ -99,13 +100,13 @@ func (m *pageManager) truncateFile(u *upcall, target *handle, out *fuse.AttrOut,
 	}
 	m.recordResize(u.node, 0)
 	m.recordTruncation(u.node, entry.Attributes.Size)
-	m.nodes.setAttributes(u.node, &entry.Attributes)
-	out.Attr = convertCachedAttributes(u.node, entry)
+	m.nodes.SetAttributes(u.node, &entry.Attributes)
+	out.Attr = inode.ConvertCachedAttributes(u.node, entry)
 	return fuse.OK
 }
 
 // recordTruncatingOpen records the successful open with O_TRUNC that has got reply and the handle opened.
-func (m *pageManager) recordTruncatingOpen(u *upcall, opened *handle, reply *protocol.Reply) {
+func (m *pageManager) recordTruncatingOpen(u *upcall, opened *inode.Handle, reply *protocol.Reply) {
 	m.recordPendingTruncation(opened, newSizeReset(u))
 	if mayBeResized := m.expectResetByOpen(u, u.node, reply); mayBeResized || m.hasOtherWriter(opened) {
 		m.scheduleRefreshAfter(u.node, 0)
@@ -114,13 +115,13 @@ func (m *pageManager) recordTruncatingOpen(u *upcall, opened *handle, reply *pro
 
 // mayDiscardStores reports whether a shared mapping may have a store in the pages of a range of target. Without
 // pages, a first fault would have to overtake the reply, so only the bytes beside the range are considered.
-func (m *pageManager) mayDiscardStores(target *node, offset, length uint64) bool {
+func (m *pageManager) mayDiscardStores(target *inode.Node, offset, length uint64) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	pageSize, end := uint64(os.Getpagesize()), offset+length
 	sharesPage := offset%pageSize != 0 || end%pageSize != 0 && end < getSize(target).maximum
-	for open := range target.handles {
-		if open.remote.Access == unix.R_OK|unix.W_OK && (sharesPage || getFile(target).pages != nil) {
+	for open := range target.Handles {
+		if open.Remote.Access == unix.R_OK|unix.W_OK && (sharesPage || getFile(target).pages != nil) {
 			return true
 		}
 	}

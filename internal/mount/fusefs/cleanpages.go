@@ -6,6 +6,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -37,13 +38,13 @@ func (c *pageCache) cloneReads() readSet {
 // DropCleanPages implements client.CleanPageDropper. It leaves an owner's pages, which are never stale.
 func (m *pageManager) DropCleanPages(files []protocol.FileID) {
 	for _, id := range files {
-		if file, _ := m.nodes.findOpenFile(id); file != nil && !m.mayHaveDirtyPages(file) {
+		if file, _ := m.nodes.FindOpenFile(id); file != nil && !m.mayHaveDirtyPages(file) {
 			m.dropUnlockedPages(file)
 		}
 	}
 }
 
-func (m *pageManager) dropUnlockedPages(file *node) {
+func (m *pageManager) dropUnlockedPages(file *inode.Node) {
 	c, _, _ := m.getPageCache(file)
 	skipped := c.cloneReads()
 	for done := m.startPass(file, skipped, pageRange{}); ; {

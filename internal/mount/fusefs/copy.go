@@ -23,31 +23,31 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 	if status := cmp.Or(source.async.checkCopyPosition(in.Pid, caller.Read, in.OffIn, true), target.async.checkCopyPosition(in.Pid, caller.Write, in.OffOut, true)); !status.Ok() {
 		return 0, status
 	}
-	if fs.pages.mayDiscardStores(target.node, in.OffOut, in.Len) {
+	if fs.pages.mayDiscardStores(target.Node, in.OffOut, in.Len) {
 		return 0, statusCopyFallback
 	}
-	fs.pages.recordWriter(target.node, in.Pid)
+	fs.pages.recordWriter(target.Node, in.Pid)
 	var copied uint64
 	status := fuse.OK
 	for length := min(in.Len, kernel.MaxSystemCallSize); copied < length; {
-		read := source.newRequest(protocol.OpRead, &in.InHeader)
+		read := source.NewRequest(protocol.OpRead, &in.InHeader)
 		read.Offset, read.Length = in.OffIn+copied, min(length-copied, protocol.MaxDataSize)
 		var reply *protocol.Reply
 		if reply, status = fs.server.send(read); !status.Ok() || len(reply.Data) == 0 {
 			break
 		}
-		write := target.newRequest(protocol.OpWrite, &in.InHeader)
-		write.Offset, write.Data, write.Flags = in.OffOut+copied, reply.Data, target.deferralFlag
+		write := target.NewRequest(protocol.OpWrite, &in.InHeader)
+		write.Offset, write.Data, write.Flags = in.OffOut+copied, reply.Data, target.DeferralFlag
 		var count uint64
-		count, status = fs.pages.sendWrite(target.handle, write)
+		count, status = fs.pages.sendWrite(target.Handle, write)
 		if copied += count; count < read.Length {
 			break
 		}
 	}
 	if copied > 0 { // Unlike a WRITE, the request does not show whether the mount has the option sync.
-		status = fuse.ToStatus(target.writer.Flush(target.node.reference, in.Uid))
+		status = fuse.ToStatus(target.Writer.Flush(target.Node.Reference, in.Uid))
 	}
-	if status.Ok() && copied > 0 && fs.pages.mayDiscardStores(target.node, in.OffOut, copied) { // it was opened or mapped meanwhile
+	if status.Ok() && copied > 0 && fs.pages.mayDiscardStores(target.Node, in.OffOut, copied) { // it was opened or mapped meanwhile
 		return 0, statusCopyFallback
 	}
 	return uint32(copied), status

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -24,12 +25,12 @@ func (t *dentryTracker) recordFileHint(file protocol.FileID) {
 
 // checkCoveredFile gives EBUSY if name is the new name of a file that a mount covers
 // for the caller. It precedes register, after which byName has only one name of the file.
-func (u *dentryUpcall) checkCoveredFile(name entryName, entry *protocol.Entry) fuse.Status {
+func (u *dentryUpcall) checkCoveredFile(name inode.EntryName, entry *protocol.Entry) fuse.Status {
 	t := u.tracker
 	t.nodes.Lock()
-	file := t.nodes.findFileLocked(entry.Node.ID)
+	file := t.nodes.FindFileLocked(entry.Node.ID)
 	_, isHinted := t.hintedFiles[entry.Node.ID]
-	mayBeCovered := file != nil && !file.isDirectory && (t.isMountpoint[file] || isHinted && file.name != name)
+	mayBeCovered := file != nil && !file.IsDirectory && (t.isMountpoint[file] || isHinted && file.Name != name)
 	t.nodes.Unlock()
 	if !mayBeCovered || t.isCoveredName(name, file) || !u.tracker.scanAttachments()[file] || t.isCoveredName(name, file) || !t.isCovered(u.header.Pid, entry.Node.ID) {
 		return fuse.OK
@@ -39,7 +40,7 @@ func (u *dentryUpcall) checkCoveredFile(name entryName, entry *protocol.Entry) f
 		return status
 	}
 	for _, covered := range t.listCoveredNames(file) {
-		reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: protocol.Location{Base: covered.parent.reference, Path: covered.name}})
+		reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: protocol.Location{Base: covered.Parent.Reference, Path: covered.Name}})
 		if reply == nil {
 			return status
 		}
@@ -52,13 +53,13 @@ func (u *dentryUpcall) checkCoveredFile(name entryName, entry *protocol.Entry) f
 	return fuse.OK
 }
 
-func (t *dentryTracker) isCoveredName(name entryName, file *node) bool {
+func (t *dentryTracker) isCoveredName(name inode.EntryName, file *inode.Node) bool {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	return t.coveredFiles[name] == file
 }
 
-func (t *dentryTracker) listCoveredNames(file *node) (names []entryName) {
+func (t *dentryTracker) listCoveredNames(file *inode.Node) (names []inode.EntryName) {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	for name, covered := range t.coveredFiles {

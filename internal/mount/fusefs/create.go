@@ -4,6 +4,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -16,7 +17,7 @@ const maxCreateAttemptCount = 16
 // open that, and ESTALE makes it walk again, but only once. So that walk finds
 // this entry, which did exist during the call, instead of losing a second race.
 type racedEntry struct {
-	name  entryName
+	name  inode.EntryName
 	reply *protocol.Reply // owns its holds; nil if there is no such entry
 }
 
@@ -62,23 +63,23 @@ func (u *walkUpcall) keepRacedEntry(name string, reply *protocol.Reply) {
 	}
 	state := u.getState()
 	u.walker.discardAnswers(state)
-	kept := &protocol.Reply{Entries: reply.Entries, GrantedFile: reply.GrantedFile, Granted: takeHolds(reply, protocol.HoldReference)}
-	state.raced = racedEntry{entryName{u.node, name}, kept}
+	kept := &protocol.Reply{Entries: reply.Entries, GrantedFile: reply.GrantedFile, Granted: inode.TakeHolds(reply, protocol.HoldReference)}
+	state.raced = racedEntry{inode.EntryName{Parent: u.node, Name: name}, kept}
 }
 
 // findEntry is sendLookup, with the special cases of an open with O_CREAT.
-func (u *walkUpcall) findEntry(name entryName) (reply *protocol.Reply, status fuse.Status) {
+func (u *walkUpcall) findEntry(name inode.EntryName) (reply *protocol.Reply, status fuse.Status) {
 	if state := u.getState(); state.raced.name == name && state.raced.reply != nil {
 		u.walker.discardSteps(&state.plan)
 		reply, state.raced.reply = state.raced.reply, nil
 		u.keepReply(reply)
 		return reply, fuse.OK
 	}
-	if reply, status = u.sendLookup(name.name); !status.Ok() {
+	if reply, status = u.sendLookup(name.Name); !status.Ok() {
 		return reply, status
 	}
 	if found := &reply.GetLastEntry().Attributes; !found.IsDirectory() && found.UID != u.header.Uid {
-		status = u.checkCreateOfExisting(found, u.getOpenFlags(name.name))
+		status = u.checkCreateOfExisting(found, u.getOpenFlags(name.Name))
 	}
 	return reply, status
 }

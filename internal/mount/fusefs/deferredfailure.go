@@ -31,7 +31,7 @@ func (u *walkUpcall) getDeferredFailure(base protocol.Node) fuse.Status {
 
 // checkDeferredFailures is getDeferredFailure for both nodes of request.
 func (u *walkUpcall) checkDeferredFailures(request *protocol.Request) fuse.Status {
-	status := u.getDeferredFailure(u.node.reference)
+	status := u.getDeferredFailure(u.node.Reference)
 	if status.Ok() && request.Destination != nil {
 		return u.getDeferredFailure(request.Destination.Base)
 	}

@@ -1,10 +1,13 @@
 package fusefs
 
-import "nelmark.example/nelfs/internal/wire/protocol"
+import (
+	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
 
 // RenameState is a renameLookups.
 type RenameState struct {
-	Names []NameState
+	Names []inode.NameState
 	Files []protocol.FileID
 }
 
@@ -12,16 +15,16 @@ type RenameState struct {
 func (s *dentryState) export() (rename RenameState, movedDirectoryID uint64) {
 	rename.Files = s.renameLookups.files
 	for _, name := range s.renameLookups.names {
-		rename.Names = append(rename.Names, name.export())
+		rename.Names = append(rename.Names, name.Export())
 	}
-	return rename, s.movedDirectory.getID()
+	return rename, s.movedDirectory.GetID()
 }
 
 // restore is the inverse of export.
-func (s *dentryState) restore(rename RenameState, movedDirectoryID uint64, nodes nodeFinder) {
-	*s = dentryState{renameLookups: renameLookups{files: rename.Files}, movedDirectory: nodes.find(movedDirectoryID)}
+func (s *dentryState) restore(rename RenameState, movedDirectoryID uint64, nodes inode.Finder) {
+	*s = dentryState{renameLookups: renameLookups{files: rename.Files}, movedDirectory: nodes.Find(movedDirectoryID)}
 	for _, name := range rename.Names {
-		s.renameLookups.names = append(s.renameLookups.names, nodes.findName(name))
+		s.renameLookups.names = append(s.renameLookups.names, nodes.FindName(name))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -51,5 +52,5 @@ func (m *pageManager) answerDetachedStat(u *upcall, out *fuse.AttrOut) (status f
 	if call == nil || call.source.Load() == nil || call.source.Load().node != u.node {
 		return fuse.OK, false
 	}
-	return m.answerFromSource(call, func(file *node, entry *protocol.Entry) { out.Attr = convertCachedAttributes(file, entry) }), true
+	return m.answerFromSource(call, func(file *inode.Node, entry *protocol.Entry) { out.Attr = inode.ConvertCachedAttributes(file, entry) }), true
 }

@@ -18,7 +18,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 		reply, status = &protocol.Reply{}, fuse.OK
 	}
 	if status.Ok() {
-		out.Fh = fs.addHandle(u.node, in.Flags, reply).id
+		out.Fh = fs.addHandle(u.node, in.Flags, reply).ID
 	}
 	return status
 }
@@ -27,7 +27,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 // directory. Entries that do not fit are fetched again by the next request.
 func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	directory := fs.handles.getOpen(in.Fh)
-	if directory.remote == nil {
+	if directory.Remote == nil {
 		return fuse.ENOENT
 	}
 	if in.Offset == 0 {
@@ -37,7 +37,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	if offset == math.MaxInt64 { // the end marker, after which the server lists nothing more
 		return fuse.OK
 	}
-	request := directory.newRequest(protocol.OpReadDirectory, &in.InHeader)
+	request := directory.NewRequest(protocol.OpReadDirectory, &in.InHeader)
 	request.Offset, request.Length, request.OpenFlags = offset, uint64(in.Size), in.Flags&unix.O_NOATIME
 	request.SetWaitingThread(in.Pid)
 	reply, status := fs.server.send(request)

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -29,7 +30,7 @@ func newTransferDispatcher(pages *pageManager, device *kernel.Device, ownCalls *
 
 // asyncFile is a handle with the state of its asynchronous requests.
 type asyncFile struct {
-	*handle
+	*inode.Handle
 	ring ringState
 }
 

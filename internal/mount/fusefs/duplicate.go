@@ -1,6 +1,10 @@
 package fusefs
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/inode"
+)
 
 // duplicateDescriptor copies a descriptor of another thread. Closing the copy can be a call on the mount itself.
 func duplicateDescriptor(threadID uint32, descriptor int) (int, error) {
@@ -16,8 +20,8 @@ func duplicateDescriptor(threadID uint32, descriptor int) (int, error) {
 }
 
 // isDescriptorOf reports whether descriptor refers to file. It makes no upcall.
-func (r *ownCallRunner) isDescriptorOf(descriptor int, file *node) bool {
+func (r *ownCallRunner) isDescriptorOf(descriptor int, file *inode.Node) bool {
 	var status unix.Statx_t
 	return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status) == nil &&
-		unix.Mkdev(status.Dev_major, status.Dev_minor) == r.device.GetNumber() && status.Ino == file.reference.ID.Inode
+		unix.Mkdev(status.Dev_major, status.Dev_minor) == r.device.GetNumber() && status.Ino == file.Reference.ID.Inode
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -28,31 +29,31 @@ const (
 
 // earlierWalks has the threads that may have found the dentry of directory under a former name.
 type earlierWalks struct {
-	directory *node
+	directory *inode.Node
 	epoch     uint64
 	listedAt  time.Time
 	callIDs   sync.Map // caller.SystemCallID by thread ID
 }
 
 // recordAbsence records that the kernel is told that name does not exist, after which the caller may create it.
-func (u *dentryUpcall) recordAbsence(name entryName) {
+func (u *dentryUpcall) recordAbsence(name inode.EntryName) {
 	t := u.tracker
 	t.nodes.Lock()
-	t.nodes.displaceLocked(name)
+	t.nodes.DisplaceLocked(name)
 	wasAttached := t.isAttachedLocked(t.formerNames[name].directory)
 	t.nodes.Unlock()
-	if wasAttached && u.mayHoldParentLock(name.name) {
+	if wasAttached && u.mayHoldParentLock(name.Name) {
 		u.waitForEarlierWalks(name, protocol.FileID{})
 	}
 }
 
 // waitForEarlierWalks precedes a reply that lets file have name. file is zero if the caller may create it.
-func (u *dentryUpcall) waitForEarlierWalks(name entryName, file protocol.FileID) {
+func (u *dentryUpcall) waitForEarlierWalks(name inode.EntryName, file protocol.FileID) {
 	t := u.tracker
 	t.nodes.Lock()
 	former := t.formerNames[name]
 	isListed := slices.ContainsFunc(t.earlierWalks[name], func(walks *earlierWalks) bool { return walks.listedAt.After(former.lostAt) })
-	mustWait := t.isAttachedLocked(former.directory) && former.directory.reference.ID != file && t.nodes.findNameLocked(name) == nil && !isListed
+	mustWait := t.isAttachedLocked(former.directory) && former.directory.Reference.ID != file && t.nodes.FindNameLocked(name) == nil && !isListed
 	t.nodes.Unlock()
 	if !mustWait {
 		return
@@ -64,7 +65,7 @@ func (u *dentryUpcall) waitForEarlierWalks(name entryName, file protocol.FileID)
 	}
 	t.nodes.Lock()
 	if t.earlierWalks == nil {
-		t.earlierWalks = map[entryName][]*earlierWalks{}
+		t.earlierWalks = map[inode.EntryName][]*earlierWalks{}
 	}
 	t.earlierWalks[name] = append(t.earlierWalks[name], walks)
 	t.nodes.Unlock()
@@ -72,15 +73,15 @@ func (u *dentryUpcall) waitForEarlierWalks(name entryName, file protocol.FileID)
 	// threads must not delay the observation of those that may be walking here.
 	var walkerIDs, otherIDs []uint32
 	for _, id := range threadIDs {
-		if _, mayBeInParent := u.tracker.threads.GetWalkProgress(id, name.parent); mayBeInParent {
+		if _, mayBeInParent := u.tracker.threads.GetWalkProgress(id, name.Parent); mayBeInParent {
 			walkerIDs = append(walkerIDs, id)
 		} else {
 			otherIDs = append(otherIDs, id)
 		}
 	}
 	var group sync.WaitGroup
-	group.Go(func() { u.tracker.observeWalks(walks, walkerIDs, name.parent) })
-	group.Go(func() { u.tracker.observeWalks(walks, otherIDs, name.parent) })
+	group.Go(func() { u.tracker.observeWalks(walks, walkerIDs, name.Parent) })
+	group.Go(func() { u.tracker.observeWalks(walks, otherIDs, name.Parent) })
 	monotime.WaitWithTimeout(group.Wait, refreshTimeout)
 	if u.systemCallID == 0 { // there may be callers outside the PID namespace, which /proc does not list
 		time.Sleep(time.Until(walks.listedAt.Add(unrelatedWalkTimeout)))
@@ -88,7 +89,7 @@ func (u *dentryUpcall) waitForEarlierWalks(name entryName, file protocol.FileID)
 }
 
 // observeWalks removes threads from walks until none is left that has not timed out.
-func (t *dentryTracker) observeWalks(walks *earlierWalks, threadIDs []uint32, parent *node) {
+func (t *dentryTracker) observeWalks(walks *earlierWalks, threadIDs []uint32, parent *inode.Node) {
 	for start := time.Now(); len(threadIDs) > 0 && time.Since(start) < refreshTimeout; {
 		t.device.DrainReleases() // starts a handler for each queued request
 		elapsed := time.Since(start)
@@ -119,7 +120,7 @@ func (u *dentryUpcall) mayBeEarlierWalk(start lookupStart) bool {
 func (u *dentryUpcall) endLookup() { u.thread.lookupEpoch.Store(u.tracker.walkEpoch.Load()) }
 
 // listEarlierWalksLocked returns those of the attached directories that had name before known.
-func (t *dentryTracker) listEarlierWalksLocked(name entryName, known *node) []*earlierWalks {
+func (t *dentryTracker) listEarlierWalksLocked(name inode.EntryName, known *inode.Node) []*earlierWalks {
 	return slices.DeleteFunc(slices.Clone(t.earlierWalks[name]), func(walks *earlierWalks) bool {
 		return walks.directory == known || !t.isAttachedLocked(walks.directory)
 	})
@@ -136,13 +137,13 @@ func (t *dentryTracker) expireEarlierWalksLocked() {
 
 // mayExchangeDetachMounts reports whether an exchange of name must be refused. The kernel gives the
 // name to its successor without a lookup, so no request tells the earlier walks from the later ones.
-func (t *dentryTracker) mayExchangeDetachMounts(name entryName) bool {
+func (t *dentryTracker) mayExchangeDetachMounts(name inode.EntryName) bool {
 	if kernel.GetFeatures().KeepsDentryAfterError { // Linux 7.3 also keeps the mounts in this race
 		return false
 	}
 	t.nodes.Lock()
-	directory := t.nodes.findNameLocked(name)
-	mayBeAttached := directory != nil && directory.isDirectory && (t.isAttachedLocked(directory) || t.dueScanCount.Load() > 0)
+	directory := t.nodes.FindNameLocked(name)
+	mayBeAttached := directory != nil && directory.IsDirectory && (t.isAttachedLocked(directory) || t.dueScanCount.Load() > 0)
 	t.nodes.Unlock()
 	if !mayBeAttached {
 		return false
@@ -151,7 +152,7 @@ func (t *dentryTracker) mayExchangeDetachMounts(name entryName) bool {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	for attached, isMountpoint := range attachedNodes {
-		if isMountpoint && directory.isAncestorLocked(attached) {
+		if isMountpoint && directory.IsAncestorLocked(attached) {
 			return true
 		}
 	}

@@ -12,13 +12,13 @@ func (fs *fileSystem) evictUnusedNodes() {
 	fs.pages.forgetMissedResizes()
 	go fs.dentries.watchOpenDirectories()
 	go fs.dentries.watchAttachments()
-	ids, names := fs.nodes.collectUnused()
+	ids, names := fs.nodes.CollectUnused()
 	fs.device.Prune(ids)
 	if len(ids) > 0 && !kernel.GetFeatures().HasPrune {
 		fs.pruneAllNodes()
 	}
 	for _, name := range names {
-		fs.device.InvalidateEntry(name.parent.id, name.name)
+		fs.device.InvalidateEntry(name.Parent.ID, name.Name)
 	}
 }
 
@@ -38,12 +38,12 @@ func (fs *fileSystem) pruneAllNodes() {
 }
 
 func (fs *fileSystem) Forget(id, count uint64) {
-	forgotten := fs.nodes.forget(id, count)
+	forgotten := fs.nodes.Forget(id, count)
 	if forgotten == nil {
 		return
 	}
 	fs.device.RemovePagedNode(id)
-	if forgotten.holds != 0 {
-		fs.client.Release(forgotten.reference.ID, forgotten.holds)
+	if forgotten.Holds != 0 {
+		fs.client.Release(forgotten.Reference.ID, forgotten.Holds)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 )
 
 const (
@@ -31,7 +32,7 @@ type extension struct {
 // extendKernelSize raises i_size, and returns false if that is not known to have taken effect. It does not wait
 // for a READ of the last page, which may be waiting for a write, and that write for a refresh. It does
 // wait for writeback, so neither a writeback nor a truncation may call it.
-func (m *pageManager) extendKernelSize(file *node, size uint64) bool {
+func (m *pageManager) extendKernelSize(file *inode.Node, size uint64) bool {
 	if !m.hasPages(file) {
 		m.notifySize(file, size)
 		return true
@@ -54,7 +55,7 @@ func (m *pageManager) extendKernelSize(file *node, size uint64) bool {
 }
 
 // beginExtension returns false if a page must be dropped first.
-func (m *pageManager) beginExtension(file *node, started *extension, size uint64) bool {
+func (m *pageManager) beginExtension(file *inode.Node, started *extension, size uint64) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	tail := &getSize(file).tail
@@ -65,7 +66,7 @@ func (m *pageManager) beginExtension(file *node, started *extension, size uint64
 	return true
 }
 
-func (m *pageManager) endExtension(file *node, ended *extension) {
+func (m *pageManager) endExtension(file *inode.Node, ended *extension) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	tail := &getSize(file).tail

@@ -16,6 +16,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/deadline"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -40,7 +41,7 @@ type fileSystem struct {
 	device             *kernel.Device
 	logger             *slog.Logger
 
-	nodes      *nodeTable
+	nodes      *inode.Table
 	handles    handleTable
 	threads    threadTable[threadState]
 	server     *remoteVolume
@@ -64,7 +65,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	if err := caller.TrackSystemCalls(); err != nil {
 		logger.Warn("each path component costs a round trip", "error", err, "remedy", caller.TrackingRemedy)
 	}
-	device, nodes := new(kernel.Device), newNodeTable(filepath.Base(mountpoint), allocateNode)
+	device, nodes := new(kernel.Device), inode.NewTable(filepath.Base(mountpoint), allocateNode)
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		client:        client,
@@ -116,8 +117,8 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 
 func (fs *fileSystem) startPeriodicTasks() {
 	for _, inherited := range fs.handles.listAll() { // in place of the timers of a predecessor
-		if inherited.holds&protocol.HoldExecute != 0 {
-			fs.dentries.scheduleProgramWatch(inherited.handle)
+		if inherited.Holds&protocol.HoldExecute != 0 {
+			fs.dentries.scheduleProgramWatch(inherited.Handle)
 		}
 	}
 	go fs.runPeriodically(fs.evictUnusedNodes)

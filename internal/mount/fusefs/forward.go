@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -52,7 +53,7 @@ func (u *walkUpcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
 func (u *walkUpcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 	p := &u.getState().plan
 	walks := u.chooseWalks(name)
-	*p = plan{owner: u.header.Owner, clock: u.walker.nodes.getClock()}
+	*p = plan{owner: u.header.Owner, clock: u.walker.nodes.GetClock()}
 	if len(walks) == 0 {
 		return nil, fuse.OK
 	}
@@ -60,7 +61,7 @@ func (u *walkUpcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 		return nil, status
 	}
 	walks[0].stepBuffer = u.state.stepBuffer
-	p.steps, p.rest = walks[0].makeSteps(u.node.reference.ID)
+	p.steps, p.rest = walks[0].makeSteps(u.node.Reference.ID)
 	u.state.stepBuffer = p.steps
 	if len(walks) > 1 {
 		u.addSecondWalk(walks[0], walks[1])
@@ -77,7 +78,7 @@ func (u *walkUpcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 // chooseWalks locates a lookup of name in the caller's paths.
 func (u *walkUpcall) chooseWalks(name string) []*walk {
 	paths, state := u.getPaths(), u.getState()
-	parentName := u.walker.nodes.getName(u.node)
+	parentName := u.walker.nodes.GetName(u.node)
 	if index := state.plan.rest.find(parentName, name); index >= 0 {
 		return []*walk{u.newWalk(state.plan.rest.skip(index))}
 	}
@@ -176,7 +177,7 @@ func (u *walkUpcall) sendWalks(walks []*walk) fuse.Status {
 		return status
 	}
 	send := func(w *walk) {
-		w.request.Target.Base, w.request.Caller = u.node.reference, credentials
+		w.request.Target.Base, w.request.Caller = u.node.Reference, credentials
 		w.request.SetWaitingThread(u.header.Pid)
 		w.reply, w.status = u.walker.server.send(w.request)
 	}
@@ -203,7 +204,7 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 	steps = slices.Grow(w.stepBuffer[:0], len(entries)+2)
 	add := func(request *protocol.Request, result protocol.Reply, kinds protocol.HoldSet) {
 		if len(result.Entries) > 0 && result.Entries[0].Node.ID == reply.GrantedFile {
-			result.GrantedFile, result.Granted = reply.GrantedFile, takeHolds(reply, kinds)
+			result.GrantedFile, result.Granted = reply.GrantedFile, inode.TakeHolds(reply, kinds)
 		}
 		steps = append(steps, step{getStepKey(base, request), result})
 	}
@@ -240,7 +241,7 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 		w.finalOp == protocol.OpReadLink && fileType == unix.S_IFLNK ||
 		w.finalOp == protocol.OpOpen && (fileType == unix.S_IFREG || fileType == unix.S_IFDIR) {
 		result := protocol.Reply{Errno: reply.Errno, Handle: reply.Handle, Data: reply.Data}
-		result.GrantedFile, result.Granted = reply.GrantedFile, takeHolds(reply, protocol.OpenHolds)
+		result.GrantedFile, result.Granted = reply.GrantedFile, inode.TakeHolds(reply, protocol.OpenHolds)
 		add(&final, result, 0)
 	}
 	return steps, w.route.skip(w.count)
@@ -257,7 +258,7 @@ func (u *walkUpcall) addSecondWalk(first, second *walk) {
 	if u.getSystemCall().Kind == caller.KindRename {
 		firstCount-- // It walks to both parents before it looks up either name.
 	}
-	steps, _ := second.makeSteps(u.node.reference.ID)
+	steps, _ := second.makeSteps(u.node.Reference.ID)
 	parentCount := len(steps) - 1
 	p.steps = slices.Concat(p.steps[:firstCount], steps[:parentCount], p.steps[firstCount:], steps[parentCount:])
 }

@@ -4,13 +4,14 @@ import (
 	"maps"
 	"slices"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // openHandle is a handle with the state that the handlers keep for it.
 type openHandle struct {
-	*handle
+	*inode.Handle
 	async        asyncFile
 	shortOffsets shortOffsets
 }
@@ -28,7 +29,7 @@ func (t *handleTable) getOpen(id uint64) *openHandle {
 	return t.byID[id]
 }
 
-func (t *handleTable) get(id uint64) *handle { return t.getOpen(id).handle }
+func (t *handleTable) get(id uint64) *inode.Handle { return t.getOpen(id).Handle }
 
 func (t *handleTable) listAll() []*openHandle {
 	t.mu.Lock()
@@ -42,26 +43,26 @@ func (t *handleTable) isEmpty() bool {
 	return len(t.byID) == 0
 }
 
-func newOpenHandle(base *handle) *openHandle {
-	return &openHandle{handle: base, async: asyncFile{handle: base}}
+func newOpenHandle(base *inode.Handle) *openHandle {
+	return &openHandle{Handle: base, async: asyncFile{Handle: base}}
 }
 
-// addHandle records an open of opened, which takes over the holds that reply has for it.
-func (fs *fileSystem) addHandle(opened *node, openFlags uint32, reply *protocol.Reply) *handle {
-	added := &handle{node: opened, remote: reply.Handle, writer: fs.client.NewWriter(), holds: takeHolds(reply, protocol.OpenHolds)}
-	added.deferralFlag = getDeferralFlag(openFlags)
-	isProgram := added.holds&protocol.HoldExecute != 0
+// AddHandle records an open of opened, which takes over the holds that reply has for it.
+func (fs *fileSystem) addHandle(opened *inode.Node, openFlags uint32, reply *protocol.Reply) *inode.Handle {
+	added := &inode.Handle{Node: opened, Remote: reply.Handle, Writer: fs.client.NewWriter(), Holds: inode.TakeHolds(reply, protocol.OpenHolds)}
+	added.DeferralFlag = getDeferralFlag(openFlags)
+	isProgram := added.Holds&protocol.HoldExecute != 0
 	if isProgram {
-		added.programDirectory = fs.nodes.findKnownParent(opened)
+		added.ProgramDirectory = fs.nodes.FindKnownParent(opened)
 	}
 	open := newOpenHandle(added)
 	fs.handles.mu.Lock()
 	fs.handles.lastID++
-	added.id = fs.handles.lastID
-	fs.handles.byID[added.id] = open
+	added.ID = fs.handles.lastID
+	fs.handles.byID[added.ID] = open
 	fs.handles.mu.Unlock()
 
-	fs.nodes.addHandle(added)
+	fs.nodes.AddHandle(added)
 	if isProgram {
 		fs.dentries.scheduleProgramWatch(added)
 	}
@@ -70,13 +71,13 @@ func (fs *fileSystem) addHandle(opened *node, openFlags uint32, reply *protocol.
 
 func (fs *fileSystem) removeHandle(id uint64) {
 	fs.handles.mu.Lock()
-	removed := fs.handles.byID[id].handle
+	removed := fs.handles.byID[id].Handle
 	delete(fs.handles.byID, id)
 	fs.handles.mu.Unlock()
 
 	fs.pages.endPendingTruncation(removed)
-	fs.nodes.removeHandle(removed)
-	if removed.holds != 0 {
-		fs.client.Release(removed.node.reference.ID, removed.holds)
+	fs.nodes.RemoveHandle(removed)
+	if removed.Holds != 0 {
+		fs.client.Release(removed.Node.Reference.ID, removed.Holds)
 	}
 }

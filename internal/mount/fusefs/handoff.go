@@ -157,8 +157,8 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	if fs.device.Connection, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {
 		return nil, err
 	}
-	for _, paged := range fs.nodes.listNodes(hasPagesLocked) { // for this process's watchdog
-		if err := fs.device.AddPagedNode(paged.id); err != nil {
+	for _, paged := range fs.nodes.ListNodes(hasPagesLocked) { // for this process's watchdog
+		if err := fs.device.AddPagedNode(paged.ID); err != nil {
 			return nil, err
 		}
 	}

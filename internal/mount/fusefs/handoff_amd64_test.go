@@ -36,7 +36,7 @@ func (o *Observer) SimulateWriteAcrossHandoffs(write SimulatedWrite, totalCount 
 	for index := range handoffFragmentCount {
 		target, data := fs.handles.getOpen(handleID), makeFragment(index, write.Step)
 		in := &fuse.WriteIn{
-			InHeader: fuse.InHeader{NodeId: target.node.id, Caller: fuse.Caller{Pid: write.ThreadID}},
+			InHeader: fuse.InHeader{NodeId: target.Node.ID, Caller: fuse.Caller{Pid: write.ThreadID}},
 			Fh:       handleID, Offset: uint64(index * fragmentSize), Flags: write.OpenFlags,
 		}
 		count, status := fs.Write(nil, in, data)
@@ -47,7 +47,7 @@ func (o *Observer) SimulateWriteAcrossHandoffs(write SimulatedWrite, totalCount 
 		state := exportWriteState(fs, target, write.ThreadID)
 		fs, _ = newFileSystem(o, "/", Options{Logger: slog.Default()})
 		fs.device.Connection = o.fs.device.Connection
-		fs.importTables(state, []*client.Writer{target.writer})
+		fs.importTables(state, []*client.Writer{target.Writer})
 	}
 	return nil
 }
@@ -57,7 +57,7 @@ func exportWriteState(fs *fileSystem, target *openHandle, threadID uint32) *Tabl
 	thread, threadState := fs.threads.acquire(threadID)
 	defer thread.release()
 	state := &TableState{Handles: []HandleState{target.export()}, Threads: []ThreadState{exportThread(threadID, thread, threadState)}}
-	state.Nodes, state.Clock, state.LastNodeID = fs.nodes.export(exportFileLocked)
+	state.Nodes, state.Clock, state.LastNodeID = fs.nodes.Export(exportFileLocked)
 	return state
 }
 

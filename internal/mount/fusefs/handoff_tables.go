@@ -3,6 +3,7 @@ package fusefs
 import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -10,7 +11,7 @@ import (
 // named by their IDs, and nil by zero.
 type TableState struct {
 	Clock, LastNodeID, LastHandleID uint64
-	Nodes                           []NodeState
+	Nodes                           []inode.NodeState
 	Handles                         []HandleState // in the order of client.SessionState.Writers
 	Locks                           []LockState
 	FailedUnlocks                   []*protocol.Request
@@ -64,11 +65,11 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 			state.Threads = append(state.Threads, exportThread(id, thread, threadState))
 		}
 	})
-	state.Nodes, state.Clock, state.LastNodeID = fs.nodes.export(exportFileLocked)
+	state.Nodes, state.Clock, state.LastNodeID = fs.nodes.Export(exportFileLocked)
 	state.Locks, state.FailedUnlocks = fs.locks.export()
 	state.LastHandleID, state.HasSplitReads = fs.handles.lastID, true
 	for _, h := range fs.handles.listAll() {
-		writers = append(writers, h.writer)
+		writers = append(writers, h.Writer)
 		state.Handles = append(state.Handles, h.export())
 	}
 	return state, writers
@@ -77,8 +78,8 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 func (h *openHandle) export() HandleState {
 	ring := h.async.export()
 	return HandleState{
-		ID: h.id, Node: h.node.id, LockSession: h.lockSession.Load(), Remote: h.remote, Holds: h.holds, DeferralFlag: h.deferralFlag,
-		UsesPageCache: h.usesPageCache.Load(), ShortOffsets: h.shortOffsets.export(), ProgramDirectory: h.programDirectory.getID(),
+		ID: h.ID, Node: h.Node.ID, LockSession: h.LockSession.Load(), Remote: h.Remote, Holds: h.Holds, DeferralFlag: h.DeferralFlag,
+		UsesPageCache: h.UsesPageCache.Load(), ShortOffsets: h.shortOffsets.export(), ProgramDirectory: h.ProgramDirectory.GetID(),
 		StaleOffsets: ring.StaleOffsets, UpdatedPosition: ring.UpdatedPosition, LostPositions: ring.LostPositions,
 		SplitReads: ring.SplitReads, ReadRetries: ring.ReadRetries, RingWrite: ring.RingWrite,
 	}
@@ -97,10 +98,10 @@ func exportThread(id uint32, thread *thread, state *threadState) ThreadState {
 
 // importTables fills the tables of a new file system, and returns the files that may have cached pages.
 func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) (cachedFiles []protocol.FileID) {
-	nodes := fs.nodes.importNodes(state.Nodes, state.Clock, state.LastNodeID)
+	nodes := fs.nodes.Import(state.Nodes, state.Clock, state.LastNodeID)
 	for index := range state.Nodes {
 		imported := &state.Nodes[index]
-		fs.pages.importFile(nodes.find(imported.ID), imported)
+		fs.pages.importFile(nodes.Find(imported.ID), imported)
 		if imported.HasPages {
 			cachedFiles = append(cachedFiles, imported.Reference.ID)
 		}
@@ -116,23 +117,23 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 	return cachedFiles
 }
 
-func (fs *fileSystem) importHandle(state *HandleState, writer *client.Writer, nodes nodeFinder) {
-	h := newOpenHandle(&handle{
-		id: state.ID, node: nodes.find(state.Node), remote: state.Remote, writer: writer, holds: state.Holds,
-		deferralFlag: state.DeferralFlag, programDirectory: fs.nodes.get(state.ProgramDirectory),
+func (fs *fileSystem) importHandle(state *HandleState, writer *client.Writer, nodes inode.Finder) {
+	h := newOpenHandle(&inode.Handle{
+		ID: state.ID, Node: nodes.Find(state.Node), Remote: state.Remote, Writer: writer, Holds: state.Holds,
+		DeferralFlag: state.DeferralFlag, ProgramDirectory: fs.nodes.Get(state.ProgramDirectory),
 	})
-	h.lockSession.Store(state.LockSession)
-	h.usesPageCache.Store(state.UsesPageCache)
+	h.LockSession.Store(state.LockSession)
+	h.UsesPageCache.Store(state.UsesPageCache)
 	h.shortOffsets.add(state.ShortOffsets)
 	h.async.restore(ringSnapshot{
 		StaleOffsets: state.StaleOffsets, UpdatedPosition: state.UpdatedPosition, LostPositions: state.LostPositions,
 		SplitReads: state.SplitReads, ReadRetries: state.ReadRetries, RingWrite: state.RingWrite,
 	})
-	fs.handles.byID[h.id] = h
-	fs.nodes.addHandle(h.handle)
+	fs.handles.byID[h.ID] = h
+	fs.nodes.AddHandle(h.Handle)
 }
 
-func (fs *fileSystem) importThread(exported *ThreadState, nodes nodeFinder) {
+func (fs *fileSystem) importThread(exported *ThreadState, nodes inode.Finder) {
 	thread, state := fs.threads.acquire(exported.ID)
 	defer thread.release()
 	registers := exported.LastDirectory.SystemCall

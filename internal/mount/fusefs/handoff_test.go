@@ -18,6 +18,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/uring"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -50,7 +51,7 @@ func (o *Observer) SimulateFailureAcrossHandoff(failure fuse.Status, results *[2
 	u := o.fs.beginUpcall(header)
 	u.getSystemCall()
 	u.syncState()
-	u.threadState.walk.restore(walkSnapshot{DeferredFailures: []deferredFailure{{Status: failure}}}, nodeFinder{})
+	u.threadState.walk.restore(walkSnapshot{DeferredFailures: []deferredFailure{{Status: failure}}}, inode.Finder{})
 	exported := exportThread(header.Pid, u.thread, u.threadState)
 	u.end()
 	for index := range results {

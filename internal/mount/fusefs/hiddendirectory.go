@@ -20,7 +20,7 @@ func (m *pageManager) cacheHiddenDirectory() {
 // restoreHiddenDirectory calls cacheHiddenDirectory if the kernel has evicted it. Without an open file, that could cause EBUSY at an unmount.
 func (m *pageManager) restoreHiddenDirectory() {
 	m.nodes.Lock()
-	isCached := m.nodes.hasHiddenDirectoryLocked()
+	isCached := m.nodes.HasHiddenDirectoryLocked()
 	m.nodes.Unlock()
 	if !isCached {
 		m.cacheHiddenDirectory()

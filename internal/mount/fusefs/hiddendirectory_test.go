@@ -35,7 +35,7 @@ func TestSizeIsLoweredWhileRootIsLocked(t *testing.T) {
 // ConfirmForgottenSize counts the attempts to confirm the size of the only open file, through a node that the kernel lacks.
 func (o *Observer) ConfirmForgottenSize(_ int, attemptCount *int) error {
 	forgotten := allocateNode()
-	forgotten.id, forgotten.reference = 1<<40, o.findOpenFile().reference
+	forgotten.ID, forgotten.Reference = 1<<40, o.findOpenFile().Reference
 	o.fs.pages.recordResize(forgotten, 0)
 	*attemptCount = 1
 	if o.fs.pages.ConfirmSizeOnce(forgotten, protocol.Credentials{}) == fuse.EAGAIN {

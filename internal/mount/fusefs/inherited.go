@@ -8,13 +8,13 @@ import "github.com/hanwen/go-fuse/v2/fuse"
 // retryAsOpener follows EACCES for such an upcall. If the caller has inherited a descriptor of the node, it
 // repeats send as the node's openers. After a success the rest of the upcall runs as that opener too.
 func (u *activeUpcall) retryAsOpener(send func() fuse.Status) fuse.Status {
-	openers, original := u.fs.nodes.listOpeners(u.node), u.header
+	openers, original := u.fs.nodes.ListOpeners(u.node), u.header
 	for opener := range openers {
 		if opener.Uid == original.Uid { // a removed user's own descriptor
 			return fuse.EACCES
 		}
 	}
-	if len(openers) == 0 || !u.thread.HasOpenFile(u.fs.device.GetNumber(), u.node.reference.ID.Inode) {
+	if len(openers) == 0 || !u.thread.HasOpenFile(u.fs.device.GetNumber(), u.node.Reference.ID.Inode) {
 		return fuse.EACCES
 	}
 	for opener := range openers {

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -113,7 +114,7 @@ type libraryHost interface {
 
 // libraryServer answers the library for one volume.
 type libraryServer struct {
-	nodes  *nodeTable
+	nodes  *inode.Table
 	server *remoteVolume
 	device *kernel.Device
 	walker *walker
@@ -125,7 +126,7 @@ type libraryServer struct {
 }
 
 // newLibraryServer returns a server without channels.
-func newLibraryServer(nodes *nodeTable, server *remoteVolume, device *kernel.Device, walker *walker, host libraryHost) *libraryServer {
+func newLibraryServer(nodes *inode.Table, server *remoteVolume, device *kernel.Device, walker *walker, host libraryHost) *libraryServer {
 	return &libraryServer{nodes: nodes, server: server, device: device, walker: walker, host: host}
 }
 
@@ -144,7 +145,7 @@ func (s *libraryServer) answerLibrary(walk *walkUpcall, text string, output []by
 	request, ok := parseLibraryRequest(text)
 	// overlayfs passes a getxattr on its own directory down, with its mounter's IDs.
 	hasOwnIDs, hasRealIDs := u.thread.CompareIDs(u.header.Uid, u.header.Gid)
-	if !ok || !u.node.isDirectory || !hasOwnIDs || request.deviceMinor != unix.Minor(u.library.device.GetNumber()) {
+	if !ok || !u.node.IsDirectory || !hasOwnIDs || request.deviceMinor != unix.Minor(u.library.device.GetNumber()) {
 		return 0, fuse.ENOTSUP
 	}
 	u.resetState()

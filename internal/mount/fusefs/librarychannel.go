@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/channel"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -87,7 +88,7 @@ type libraryChannel struct {
 	uidMap, gidMap *caller.IDMap // nil in the mount's namespaces
 	mounts         *mounttable.Watcher
 
-	bases          map[mountedNode]*node
+	bases          map[mountedNode]*inode.Node
 	rootGeneration caller.RootGeneration // of bases, which another thread's chroot can make unreachable
 	split          splitOpen
 	opened         openedFiles
@@ -96,7 +97,7 @@ type libraryChannel struct {
 
 // openChannel serves the memfd of the caller that request names.
 func (u *libraryUpcall) openChannel(request *libraryRequest) fuse.Status {
-	c := &libraryChannel{library: u.library, header: *u.header, generation: u.thread.GetCredentialGeneration(), hasRealIDs: request.hasRealIDs, bases: map[mountedNode]*node{}}
+	c := &libraryChannel{library: u.library, header: *u.header, generation: u.thread.GetCredentialGeneration(), hasRealIDs: request.hasRealIDs, bases: map[mountedNode]*inode.Node{}}
 	if request.flags != channel.Version || c.generation == 0 || !u.library.addChannel(u.header.Uid) {
 		return statusDeclined
 	}
@@ -206,13 +207,13 @@ func (r *libraryRequest) isAffectedBy(restrictions mounttable.Restrictions) bool
 }
 
 // openDirectory returns the directory of this volume that the thread has open with that number, or nil.
-func (c *libraryChannel) openDirectory(number uint32) (*node, channel.File) {
+func (c *libraryChannel) openDirectory(number uint32) (*inode.Node, channel.File) {
 	file, err := c.OpenFile(number)
 	if err != nil {
 		return nil, file
 	}
 	if file.Device == c.library.device.GetNumber() {
-		if directory := c.library.nodes.get(file.ReadNodeID()); directory != nil && directory.isDirectory {
+		if directory := c.library.nodes.Get(file.ReadNodeID()); directory != nil && directory.IsDirectory {
 			return directory, file
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -13,7 +14,7 @@ import (
 // encodeStatx returns the struct statx that the caller must see for entry.
 func (u *libraryUpcall) encodeStatx(entry *protocol.Entry) []byte {
 	// The first fields of FUSE's structure have the layout of the system call's.
-	result, attributes, device := new(unix.Statx_t), convertStatx(entry), u.library.device.GetNumber()
+	result, attributes, device := new(unix.Statx_t), inode.ConvertStatx(entry), u.library.device.GetNumber()
 	copy(getBytes(result), getBytes(&attributes))
 	result.Dev_major, result.Dev_minor = unix.Major(device), unix.Minor(device)
 	if u.channel != nil {
@@ -33,12 +34,12 @@ func (f *openedFiles) add(file protocol.FileID) {
 
 // statOpenedFile executes an fstat. It leaves each failure to the kernel.
 func (c *libraryChannel) statOpenedFile(u *libraryUpcall, target mountedNode) libraryReply {
-	file := c.library.nodes.get(target.nodeID)
-	if file == nil || file.isDirectory || !slices.Contains(c.opened[:], file.reference.ID) ||
+	file := c.library.nodes.Get(target.nodeID)
+	if file == nil || file.IsDirectory || !slices.Contains(c.opened[:], file.Reference.ID) ||
 		c.mounts.GetRestrictions(int(target.mountID))&mounttable.Opaque != 0 {
 		return libraryReply{status: statusDeclined}
 	}
-	reply, status := c.library.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: getCaller(u.header), Target: protocol.Location{Base: file.reference}})
+	reply, status := c.library.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.header), Target: protocol.Location{Base: file.Reference}})
 	if reply != nil {
 		c.library.server.releaseHolds(reply)
 	}

@@ -7,11 +7,12 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
 // vfs_link gives ENOENT, without an upcall, if the kernel's own link count is zero, and each removal
-// subtracts one from that. The extra link of fillEntry prevents this only if the kernel applies the
+// subtracts one from that. The extra link of inode.FillEntry prevents this only if the kernel applies the
 // reply, but it discards one that another change has overtaken, and GETATTR and SETATTR set the true count.
 //
 // So if a link(2) and a removal of one file overlap, the later of the two reads the kernel's count, and
@@ -25,8 +26,8 @@ const maxRemovalTime = time.Duration(math.MaxInt64 / 2)
 
 // foundFile is the result of a system call's latest lookup of a file that is not a directory.
 type foundFile struct {
-	name entryName
-	node *node
+	name inode.EntryName
+	node *inode.Node
 	// isLinkSource means that linkTable has the call, and overlapsRemoval that a removal had begun before that.
 	isLinkSource, overlapsRemoval bool
 }
@@ -62,23 +63,23 @@ func hasCallEnded(threadID uint32, callID caller.SystemCallID) bool {
 }
 
 // endFinishedCalls ends the extra link for the calls that have returned. It would hide the file's deletion from inotify.
-func (t *linkTable) endFinishedCalls(file *node) {
-	if monotime.IsBefore(file.linkEnd.Load()) {
+func (t *linkTable) endFinishedCalls(file *inode.Node) {
+	if monotime.IsBefore(file.LinkEnd.Load()) {
 		t.endFinishedLinks(file)
 	}
-	if last := file.lastRemoval.Load(); last != nil && monotime.IsBefore(last.end) && hasCallEnded(last.threadID, last.callID) {
-		file.removalEnd.CompareAndSwap(last.end, int64(monotime.Now())) // unless another removal has begun
+	if last := file.LastRemoval.Load(); last != nil && monotime.IsBefore(last.End) && hasCallEnded(last.ThreadID, last.CallID) {
+		file.RemovalEnd.CompareAndSwap(last.End, int64(monotime.Now())) // unless another removal has begun
 	}
 }
 
 // recordFoundFile precedes the reply to a lookup.
-func (u *linkUpcall) recordFoundFile(name entryName, file *node) {
+func (u *linkUpcall) recordFoundFile(name inode.EntryName, file *inode.Node) {
 	u.table.endFinishedCalls(file)
 	found := u.getState()
 	*found = foundFile{name: name, node: file, isLinkSource: u.getSystemCall().IsLink()}
 	if found.isLinkSource {
 		u.table.beginLink(u.header.Pid, u.systemCallID, file)
-		found.overlapsRemoval = file.removalEnd.Load() != 0 && monotime.IsBefore(file.removalEnd.Load()+int64(linkTime))
+		found.overlapsRemoval = file.RemovalEnd.Load() != 0 && monotime.IsBefore(file.RemovalEnd.Load()+int64(linkTime))
 	}
 }
 
@@ -91,31 +92,31 @@ func (u *linkUpcall) prepareLink() {
 
 // beginRemoval notes that an unlink or rename is removing name, and returns the
 // function to call when it replies. The kernel runs one at a time for each file.
-func (u *linkUpcall) beginRemoval(name entryName) (end func()) {
+func (u *linkUpcall) beginRemoval(name inode.EntryName) (end func()) {
 	found := *u.getState()
 	removed := found.node // byName has only one of a file's names
 	if found.name != name {
-		removed = u.table.nodes.findName(name)
+		removed = u.table.nodes.FindName(name)
 	}
-	if removed == nil || removed.isDirectory {
+	if removed == nil || removed.IsDirectory {
 		return func() {}
 	}
-	removed.removalEnd.Store(monotime.NewDeadline(maxRemovalTime))
-	if monotime.IsBefore(removed.linkEnd.Load()) && u.table.hasLink(removed) {
-		u.raiseLinkCount(removed, u.node, name.parent)
+	removed.RemovalEnd.Store(monotime.NewDeadline(maxRemovalTime))
+	if monotime.IsBefore(removed.LinkEnd.Load()) && u.table.hasLink(removed) {
+		u.raiseLinkCount(removed, u.node, name.Parent)
 	}
 	return func() {
-		last := &removal{u.header.Pid, u.systemCallID, monotime.NewDeadline(linkDropTime)}
-		removed.removalEnd.Store(last.end)
-		removed.lastRemoval.Store(last)
+		last := &inode.Removal{ThreadID: u.header.Pid, CallID: u.systemCallID, End: monotime.NewDeadline(linkDropTime)}
+		removed.RemovalEnd.Store(last.End)
+		removed.LastRemoval.Store(last)
 	}
 }
 
 // raiseLinkCount returns once the kernel's count outlasts a removal, or the file has no name. Its lookup
 // of the hidden name needs the root's lock, so it does nothing if the caller holds that.
-func (u *linkUpcall) raiseLinkCount(file *node, lockedDirectories ...*node) {
-	if slices.ContainsFunc(lockedDirectories, func(directory *node) bool { return directory.id == fusedev.RootID }) {
+func (u *linkUpcall) raiseLinkCount(file *inode.Node, lockedDirectories ...*inode.Node) {
+	if slices.ContainsFunc(lockedDirectories, func(directory *inode.Node) bool { return directory.ID == fusedev.RootID }) {
 		return
 	}
-	u.table.pages.refreshLinkCount(file, getCaller(u.header))
+	u.table.pages.refreshLinkCount(file, inode.GetCaller(u.header))
 }

@@ -6,15 +6,16 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
 // After its lookups, link(2) may wait for kernel locks behind any number of slow
-// calls, and can then fail without another upcall. So a node's linkEnd moves on
+// calls, and can then fail without another upcall. So a node's LinkEnd moves on
 // for as long as the thread is seen to be blocked in link(2).
 
 const (
-	// linkTime is how long mayGainLink outlasts the last sign of a link(2).
+	// linkTime is how long MayGainLink outlasts the last sign of a link(2).
 	linkTime = 25 * time.Second
 	// linkCheckDelay spares the threads whose link(2) has ended in the usual time a check each second.
 	linkCheckDelay = 5 * time.Second
@@ -26,13 +27,13 @@ const (
 // linkCall is the latest link(2) of a thread.
 type linkCall struct {
 	id     caller.SystemCallID
-	nodes  []*node
+	nodes  []*inode.Node
 	seenAt time.Time
 }
 
 // linkTable has the threads that may be in link(2), by their IDs.
 type linkTable struct {
-	nodes *nodeTable
+	nodes *inode.Table
 	pages *pageManager
 
 	mu       sync.Mutex
@@ -40,12 +41,12 @@ type linkTable struct {
 }
 
 // newLinkTable returns an empty table, which raises link counts through pages.
-func newLinkTable(nodes *nodeTable, pages *pageManager) *linkTable {
+func newLinkTable(nodes *inode.Table, pages *pageManager) *linkTable {
 	return &linkTable{nodes: nodes, pages: pages}
 }
 
-// beginLink notes that link(2) has looked found up. callID may be zero.
-func (t *linkTable) beginLink(threadID uint32, callID caller.SystemCallID, found *node) {
+// beginLink notes that link(2) has looked found up. CallID may be zero.
+func (t *linkTable) beginLink(threadID uint32, callID caller.SystemCallID, found *inode.Node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	extendLinkEnd(found)
@@ -68,7 +69,7 @@ func (t *linkTable) endLink(threadID uint32) {
 }
 
 // endFinishedLinks is endLink for the threads that have returned from a link(2) of file.
-func (t *linkTable) endFinishedLinks(file *node) {
+func (t *linkTable) endFinishedLinks(file *inode.Node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for threadID, call := range t.byThread {
@@ -86,19 +87,19 @@ func (t *linkTable) endLinkLocked(threadID uint32) {
 	delete(t.byThread, threadID)
 	for _, found := range call.nodes {
 		if !t.hasLinkLocked(found) {
-			found.linkEnd.Store(0)
+			found.LinkEnd.Store(0)
 		}
 	}
 }
 
 // hasLink reports whether a link(2) of file may be in progress.
-func (t *linkTable) hasLink(file *node) bool {
+func (t *linkTable) hasLink(file *inode.Node) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.hasLinkLocked(file)
 }
 
-func (t *linkTable) hasLinkLocked(file *node) bool {
+func (t *linkTable) hasLinkLocked(file *inode.Node) bool {
 	for _, call := range t.byThread {
 		if slices.Contains(call.nodes, file) {
 			return true
@@ -107,7 +108,7 @@ func (t *linkTable) hasLinkLocked(file *node) bool {
 	return false
 }
 
-// extendBlockedLinks advances linkEnd for the threads that are blocked in link(2). It must be called once a second.
+// extendBlockedLinks advances LinkEnd for the threads that are blocked in link(2). It must be called once a second.
 func (t *linkTable) extendBlockedLinks() { t.extendLinks(isBlockedInLink) }
 
 // extendLinks is extendBlockedLinks with the inspection isInLink, which may block.
@@ -137,7 +138,7 @@ func (t *linkTable) extendLinks(isInLink func(threadID uint32) bool) {
 	}
 }
 
-func extendLinkEnd(n *node) { n.linkEnd.Store(monotime.NewDeadline(linkTime)) }
+func extendLinkEnd(n *inode.Node) { n.LinkEnd.Store(monotime.NewDeadline(linkTime)) }
 
 func isBlockedInLink(threadID uint32) bool {
 	thread := caller.NewThread(threadID)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -21,14 +22,14 @@ const maxUnlockRetryCount = protocol.SlotCount
 const maxAttemptSlotTime = 250 * time.Millisecond
 
 // changeLock sends a lock or an unlock, and records its result.
-func (t *lockTable) changeLock(locker *handle, request *protocol.Request) fuse.Status {
+func (t *lockTable) changeLock(locker *inode.Handle, request *protocol.Request) fuse.Status {
 	lock := request.Lock
-	defer t.beginChange(locker.node, getLockOwner(lock))()
-	request.LockSession = locker.lockSession.Load()
+	defer t.beginChange(locker.Node, getLockOwner(lock))()
+	request.LockSession = locker.LockSession.Load()
 	if lock.Type == protocol.Unlock {
 		status := t.sendUnlock(request)
 		if status.Ok() {
-			t.recordUnlock(locker.node, lock)
+			t.recordUnlock(locker.Node, lock)
 		}
 		return status
 	}
@@ -47,14 +48,14 @@ func (t *lockTable) changeLock(locker *handle, request *protocol.Request) fuse.S
 	case reply == nil: // it may have been granted
 		t.recordLock(locker, lock, request.LockSession)
 	case status == fuse.EAGAIN && lock.Family == protocol.FlockLock: // a failed conversion drops the old lock
-		t.recordUnlock(locker.node, lock)
-		request.LockSession = locker.lockSession.Load()
+		t.recordUnlock(locker.Node, lock)
+		request.LockSession = locker.LockSession.Load()
 	}
 	return status
 }
 
 // unlockOnClose ends an owner's locks on a node.
-func (t *lockTable) unlockOnClose(locked *node, owner lockOwner) {
+func (t *lockTable) unlockOnClose(locked *inode.Node, owner lockOwner) {
 	defer t.beginChange(locked, owner)()
 	if unlock := t.newUnlockRequest(locked, owner); unlock != nil {
 		t.recordUnlock(locked, unlock.Lock)

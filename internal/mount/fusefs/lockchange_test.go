@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -32,7 +33,7 @@ func TestLockAttemptsLeaveSlotsForUnlocks(t *testing.T) {
 		defer close(server.isReleased)
 		table := newLockTable(newRemoteVolume(server, &kernel.Device{Connection: new(fusedev.Connection)}, nil, nil, "", func() {}))
 		startChange := func(lockType protocol.LockType, owner uint64) {
-			go table.changeLock(&handle{node: new(node)}, &protocol.Request{Lock: &protocol.Lock{Type: lockType, Owner: owner}})
+			go table.changeLock(&inode.Handle{Node: new(inode.Node)}, &protocol.Request{Lock: &protocol.Lock{Type: lockType, Owner: owner}})
 		}
 		for owner := range uint64(2 * protocol.SlotCount) {
 			startChange(protocol.WriteLock, owner)

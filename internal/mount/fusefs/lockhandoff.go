@@ -1,6 +1,9 @@
 package fusefs
 
-import "nelmark.example/nelfs/internal/wire/protocol"
+import (
+	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
 
 // LockState is a heldLock and its owner.
 type LockState struct {
@@ -19,7 +22,7 @@ func (t *lockTable) export() (states []LockState, failedUnlocks []*protocol.Requ
 	for _, owners := range t.byNode {
 		for owner, locks := range owners {
 			for _, held := range locks {
-				states = append(states, LockState{owner.family, owner.id, held.handle.id, held.start, held.end})
+				states = append(states, LockState{owner.family, owner.id, held.handle.ID, held.start, held.end})
 			}
 		}
 	}
@@ -27,10 +30,10 @@ func (t *lockTable) export() (states []LockState, failedUnlocks []*protocol.Requ
 }
 
 // restore is the inverse of export for a new table.
-func (t *lockTable) restore(states []LockState, failedUnlocks []*protocol.Request, getHandle func(id uint64) *handle) {
+func (t *lockTable) restore(states []LockState, failedUnlocks []*protocol.Request, getHandle func(id uint64) *inode.Handle) {
 	t.failed = failedUnlocks
 	for _, held := range states {
 		locker, owner := getHandle(held.Handle), lockOwner{held.Family, held.Owner}
-		t.storeLocked(locker.node, owner, append(t.byNode[locker.node][owner], heldLock{locker, held.Start, held.End}))
+		t.storeLocked(locker.Node, owner, append(t.byNode[locker.Node][owner], heldLock{locker, held.Start, held.End}))
 	}
 }

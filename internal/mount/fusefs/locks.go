@@ -4,6 +4,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -14,12 +15,12 @@ var (
 
 // newLockRequest converts in. Only the system call tells an open file
 // description lock from a POSIX lock; if it is unreadable, RELEASE still unlocks.
-func (fs *fileSystem) newLockRequest(op protocol.Op, in *fuse.LkIn) (*handle, *protocol.Request) {
+func (fs *fileSystem) newLockRequest(op protocol.Op, in *fuse.LkIn) (*inode.Handle, *protocol.Request) {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
 	locker := fs.handles.get(in.Fh)
-	request := locker.newRequest(op, &in.InHeader)
-	request.Lock = &protocol.Lock{Type: lockTypes[in.Lk.Typ], Owner: locker.id, Start: in.Lk.Start, End: in.Lk.End, PID: in.Lk.Pid}
+	request := locker.NewRequest(op, &in.InHeader)
+	request.Lock = &protocol.Lock{Type: lockTypes[in.Lk.Typ], Owner: locker.ID, Start: in.Lk.Start, End: in.Lk.End, PID: in.Lk.Pid}
 	switch {
 	case in.LkFlags&fuse.LK_FLOCK != 0:
 		request.Lock.Family = protocol.FlockLock
@@ -64,10 +65,10 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 	}
 }
 
-func (fs *fileSystem) tryLock(locker *handle, request *protocol.Request, threadID uint32) fuse.Status {
+func (fs *fileSystem) tryLock(locker *inode.Handle, request *protocol.Request, threadID uint32) fuse.Status {
 	// The stores that a lock protects must not outlast it only in this host's memory. A read lock may replace a write lock.
-	if request.Lock.Type == protocol.Unlock || request.Lock.Type == protocol.ReadLock && fs.locks.mayHoldLock(locker.node, request.Lock) {
-		fs.pages.syncPagesForUnlock(locker.node, threadID)
+	if request.Lock.Type == protocol.Unlock || request.Lock.Type == protocol.ReadLock && fs.locks.mayHoldLock(locker.Node, request.Lock) {
+		fs.pages.syncPagesForUnlock(locker.Node, threadID)
 	}
 	status := fs.locks.changeLock(locker, request)
 	if !status.Ok() || request.Lock.Type == protocol.Unlock {

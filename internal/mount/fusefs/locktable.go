@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -21,7 +22,7 @@ func getLockOwner(lock *protocol.Lock) lockOwner { return lockOwner{lock.Family,
 
 // heldLock says that an owner may have locked the bytes from start to end, inclusive, through handle.
 type heldLock struct {
-	handle     *handle
+	handle     *inode.Handle
 	start, end uint64
 }
 
@@ -40,9 +41,9 @@ type lockTable struct {
 	server *remoteVolume
 
 	mu      spin.Mutex
-	byNode  map[*node]map[lockOwner][]heldLock // the latest last; never empty
-	changes map[lockChange]chan struct{}       // each is closed at its end
-	failed  []*protocol.Request                // unlocks that the server has not acknowledged
+	byNode  map[*inode.Node]map[lockOwner][]heldLock // the latest last; never empty
+	changes map[lockChange]chan struct{}             // each is closed at its end
+	failed  []*protocol.Request                      // unlocks that the server has not acknowledged
 
 	attemptTokens chan struct{} // see maxLockAttemptCount
 	retryMu       sync.Mutex    // held while failed unlocks are sent again
@@ -53,18 +54,18 @@ type lockTable struct {
 // newLockTable returns an empty table for the locks on server.
 func newLockTable(server *remoteVolume) *lockTable {
 	return &lockTable{
-		server: server, byNode: map[*node]map[lockOwner][]heldLock{}, changes: map[lockChange]chan struct{}{},
+		server: server, byNode: map[*inode.Node]map[lockOwner][]heldLock{}, changes: map[lockChange]chan struct{}{},
 		attemptTokens: make(chan struct{}, maxLockAttemptCount),
 	}
 }
 
 type lockChange struct {
-	node  *node
+	node  *inode.Node
 	owner lockOwner
 }
 
 // beginChange waits for the owner's change in progress, if there is one.
-func (t *lockTable) beginChange(locked *node, owner lockOwner) (end func()) {
+func (t *lockTable) beginChange(locked *inode.Node, owner lockOwner) (end func()) {
 	key, done := lockChange{locked, owner}, make(chan struct{})
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -82,28 +83,28 @@ func (t *lockTable) beginChange(locked *node, owner lockOwner) (end func()) {
 	}
 }
 
-func (t *lockTable) recordLock(locker *handle, lock *protocol.Lock, session uint64) {
+func (t *lockTable) recordLock(locker *inode.Handle, lock *protocol.Lock, session uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	owner, added := getLockOwner(lock), heldLock{locker, lock.Start, lock.End}
-	others := slices.DeleteFunc(t.byNode[locker.node][owner], func(held heldLock) bool {
+	others := slices.DeleteFunc(t.byNode[locker.Node][owner], func(held heldLock) bool {
 		isMerged := held.handle == locker && held.start <= lock.End+1 && lock.Start <= held.end+1 // no offset exceeds math.MaxInt64
 		if isMerged {
 			added.start, added.end = min(added.start, held.start), max(added.end, held.end)
 		}
 		return isMerged
 	})
-	t.storeLocked(locker.node, owner, append(others, added))
-	locker.lockSession.Store(session)
+	t.storeLocked(locker.Node, owner, append(others, added))
+	locker.LockSession.Store(session)
 }
 
 // recordUnlock notes that the owner of lock has none in its range. A handle with no lock left has none to lose.
-func (t *lockTable) recordUnlock(locked *node, lock *protocol.Lock) {
+func (t *lockTable) recordUnlock(locked *inode.Node, lock *protocol.Lock) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	owner := getLockOwner(lock)
 	var remaining []heldLock
-	unlockers := map[*handle]struct{}{}
+	unlockers := map[*inode.Handle]struct{}{}
 	for _, held := range t.byNode[locked][owner] {
 		if !held.overlaps(lock) {
 			remaining = append(remaining, held)
@@ -120,12 +121,12 @@ func (t *lockTable) recordUnlock(locked *node, lock *protocol.Lock) {
 	t.storeLocked(locked, owner, remaining)
 	for unlocker := range unlockers {
 		if len(t.listOwnersLocked(unlocker)) == 0 {
-			unlocker.lockSession.Store(0)
+			unlocker.LockSession.Store(0)
 		}
 	}
 }
 
-func (t *lockTable) storeLocked(locked *node, owner lockOwner, locks []heldLock) {
+func (t *lockTable) storeLocked(locked *inode.Node, owner lockOwner, locks []heldLock) {
 	if len(locks) == 0 {
 		if delete(t.byNode[locked], owner); len(t.byNode[locked]) == 0 {
 			delete(t.byNode, locked)
@@ -139,21 +140,21 @@ func (t *lockTable) storeLocked(locked *node, owner lockOwner, locks []heldLock)
 }
 
 // mayHoldLock reports whether the owner of lock may have a lock in its range.
-func (t *lockTable) mayHoldLock(locked *node, lock *protocol.Lock) bool {
+func (t *lockTable) mayHoldLock(locked *inode.Node, lock *protocol.Lock) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.ContainsFunc(t.byNode[locked][getLockOwner(lock)], func(held heldLock) bool { return held.overlaps(lock) })
 }
 
 // listOwners returns the owners that have a lock through locker.
-func (t *lockTable) listOwners(locker *handle) []lockOwner {
+func (t *lockTable) listOwners(locker *inode.Handle) []lockOwner {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.listOwnersLocked(locker)
 }
 
-func (t *lockTable) listOwnersLocked(locker *handle) (owners []lockOwner) {
-	for owner, locks := range t.byNode[locker.node] {
+func (t *lockTable) listOwnersLocked(locker *inode.Handle) (owners []lockOwner) {
+	for owner, locks := range t.byNode[locker.Node] {
 		if slices.ContainsFunc(locks, func(held heldLock) bool { return held.handle == locker }) {
 			owners = append(owners, owner)
 		}
@@ -162,14 +163,14 @@ func (t *lockTable) listOwnersLocked(locker *handle) (owners []lockOwner) {
 }
 
 // newUnlockRequest returns the request that ends all of an owner's locks on a node, or nil if it has none.
-func (t *lockTable) newUnlockRequest(locked *node, owner lockOwner) *protocol.Request {
+func (t *lockTable) newUnlockRequest(locked *inode.Node, owner lockOwner) *protocol.Request {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	locks := t.byNode[locked][owner]
 	if len(locks) == 0 {
 		return nil
 	}
-	unlock := locks[len(locks)-1].handle.newOwnRequest(protocol.OpLock) // an earlier one may be of an expired session
+	unlock := locks[len(locks)-1].handle.NewOwnRequest(protocol.OpLock) // an earlier one may be of an expired session
 	unlock.Lock = &protocol.Lock{Family: owner.family, Type: protocol.Unlock, Owner: owner.id, End: math.MaxInt64}
 	return unlock
 }

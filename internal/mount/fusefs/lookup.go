@@ -5,6 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -12,15 +13,15 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	u := fs.beginUpcall(header)
 	defer u.end()
 	defer u.dentries.endLookup()
-	status := u.lookUp(entryName{u.node, name}, out)
+	status := u.lookUp(inode.EntryName{Parent: u.node, Name: name}, out)
 	if status == fuse.ENOENT {
-		u.dentries.recordAbsence(entryName{u.node, name})
+		u.dentries.recordAbsence(inode.EntryName{Parent: u.node, Name: name})
 		u.links.prepareLink()
 	}
 	return status
 }
 
-func (u *activeUpcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
+func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Status {
 	if status, isAnswered := u.fs.pages.lookUpHidden(u.upcall, name, out); isAnswered {
 		return status
 	}
@@ -31,21 +32,21 @@ func (u *activeUpcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 	if u.dentries.mayBeEarlierWalk(start) {
 		return statusKeepsDentry
 	}
-	if status := u.getDeferredFailure(u.node.reference); !status.Ok() {
+	if status := u.getDeferredFailure(u.node.Reference); !status.Ok() {
 		return u.failLookup(start, status, out)
 	}
 	if found, status, isAnswered := u.lookUpPredicted(name, out); found != nil {
-		u.dentries.recordRenameLookup(name, found.reference.ID)
+		u.dentries.recordRenameLookup(name, found.Reference.ID)
 		return fuse.OK
 	} else if status == fuse.ENOENT {
 		return status
 	} else if isAnswered {
 		return u.failLookup(start, status, out)
 	}
-	clock := u.fs.nodes.getClock()
+	clock := u.fs.nodes.GetClock()
 	reply, status := u.findEntry(name)
 	if status == fuse.EACCES {
-		reply, status = u.dentries.findWatchedAncestor(name.name)
+		reply, status = u.dentries.findWatchedAncestor(name.Name)
 	}
 	if !status.Ok() {
 		return u.failLookup(start, status, out)
@@ -60,7 +61,7 @@ func (u *activeUpcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 		return status
 	}
 	purpose := u.thread.ReadWalkPurpose(u.getSystemCall())
-	if status = u.authorizeWatch(purpose, name.name, entry); status.Ok() {
+	if status = u.authorizeWatch(purpose, name.Name, entry); status.Ok() {
 		status = u.dentries.checkCoveredFile(name, entry)
 	}
 	if !status.Ok() {
@@ -84,16 +85,16 @@ func (u *activeUpcall) lookUp(name entryName, out *fuse.EntryOut) fuse.Status {
 		u.finishLookup(directory, entry, out)
 		return fuse.OK
 	case fileType == unix.S_IFIFO, fileType == unix.S_IFSOCK:
-		if status := u.authorizeSpecialFile(name.name, entry); !status.Ok() {
+		if status := u.authorizeSpecialFile(name.Name, entry); !status.Ok() {
 			return u.failLookup(start, status, out)
 		}
 	}
-	found := u.fs.nodes.register(name, reply, clock, isAlias)
-	if !found.isDirectory {
+	found := u.fs.nodes.Register(name, reply, clock, isAlias)
+	if !found.IsDirectory {
 		u.links.recordFoundFile(name, found)
 	}
 	if purpose == caller.PurposeWatch {
-		found.mayHaveWatch.Store(true)
+		found.MayHaveWatch.Store(true)
 	}
 	u.fs.pages.dropOutdatedTail(found)
 	u.fs.pages.discardResizingLookup(found)

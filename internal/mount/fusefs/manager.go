@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -25,7 +26,7 @@ type pageClient interface {
 // pageManager keeps the kernel's cached pages and sizes of one volume's files coherent with the server.
 type pageManager struct {
 	client   pageClient
-	nodes    *nodeTable
+	nodes    *inode.Table
 	server   *remoteVolume
 	device   *kernel.Device
 	ownCalls *ownCallRunner
@@ -40,11 +41,11 @@ type pageManager struct {
 }
 
 // newPageManager returns the manager for nodes, whose allocator must be allocateNode.
-func newPageManager(client pageClient, nodes *nodeTable, server *remoteVolume, device *kernel.Device, ownCalls *ownCallRunner, logger *slog.Logger) *pageManager {
+func newPageManager(client pageClient, nodes *inode.Table, server *remoteVolume, device *kernel.Device, ownCalls *ownCallRunner, logger *slog.Logger) *pageManager {
 	return &pageManager{client: client, nodes: nodes, server: server, device: device, ownCalls: ownCalls, logger: logger}
 }
 
-// FileState is the state of this package for one node. It implements attributeCache.
+// FileState is the state of this package for one node. It implements inode.AttributeCache.
 type FileState struct {
 	activeWriteCount  atomic.Int32 // see excludePages
 	startedWriteCount atomic.Uint64
@@ -57,39 +58,39 @@ type FileState struct {
 }
 
 // allocateNode returns a zero node with its FileState, in one allocation.
-func allocateNode() *node {
+func allocateNode() *inode.Node {
 	allocated := new(struct {
-		node  node
+		node  inode.Node
 		state FileState
 	})
-	allocated.node.cache = &allocated.state
+	allocated.node.Cache = &allocated.state
 	return &allocated.node
 }
 
-func getFile(n *node) *FileState { return n.cache.(*FileState) }
+func getFile(n *inode.Node) *FileState { return n.Cache.(*FileState) }
 
-func getSize(n *node) *sizeState { return &getFile(n).size }
+func getSize(n *inode.Node) *sizeState { return &getFile(n).size }
 
-// InitializeLocked implements attributeCache.
+// InitializeLocked implements inode.AttributeCache.
 func (f *FileState) InitializeLocked(attributes *protocol.Attributes) { f.size.initialize(attributes) }
 
-// RecordReplyLocked implements attributeCache.
+// RecordReplyLocked implements inode.AttributeCache.
 func (f *FileState) RecordReplyLocked(attributes *protocol.Attributes, clock uint64) {
 	f.size.recordReply(attributes)
 	f.size.appendOffsets.recordReply(attributes.Size, clock)
 }
 
-// GetSizeClockLocked implements attributeCache.
+// GetSizeClockLocked implements inode.AttributeCache.
 func (f *FileState) GetSizeClockLocked() uint64 { return max(f.size.lastWriteAt, f.size.confirmedAt) }
 
 // exportFileLocked adds the FileState of file to state.
-func exportFileLocked(file *node, state *NodeState) {
+func exportFileLocked(file *inode.Node, state *inode.NodeState) {
 	minOffset, maxOffset := getSize(file).appendOffsets.getRange(0)
 	state.MinAppendOffset, state.AppendOffsetCount, state.HasPages = minOffset, maxOffset-minOffset+1, hasPagesLocked(file)
 }
 
 // importFile is the inverse of exportFileLocked. The size is unknown, and the caller must have the pages dropped.
-func (m *pageManager) importFile(file *node, state *NodeState) {
+func (m *pageManager) importFile(file *inode.Node, state *inode.NodeState) {
 	getSize(file).markUnknown()
 	getSize(file).appendOffsets.setRange(state.MinAppendOffset, state.MinAppendOffset+state.AppendOffsetCount-1)
 	if state.HasPages {

@@ -7,20 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // newTestManager returns a manager without a mount or a server.
 func newTestManager() *pageManager {
-	return &pageManager{nodes: newNodeTable("volume", allocateNode)}
+	return &pageManager{nodes: inode.NewTable("volume", allocateNode)}
 }
 
 // importMappedFile returns a file that has inherited pages and a writable handle.
-func importMappedFile() (*pageManager, *node) {
-	m, state := newTestManager(), NodeState{ID: 2, HasPages: true, LookupCount: 1}
-	file := m.nodes.importNodes([]NodeState{state}, 0, state.ID).find(state.ID)
+func importMappedFile() (*pageManager, *inode.Node) {
+	m, state := newTestManager(), inode.NodeState{ID: 2, HasPages: true, LookupCount: 1}
+	file := m.nodes.Import([]inode.NodeState{state}, 0, state.ID).Find(state.ID)
 	m.importFile(file, &state)
-	m.nodes.addHandle(&handle{node: file, remote: &protocol.Handle{Access: unix.R_OK | unix.W_OK}})
+	m.nodes.AddHandle(&inode.Handle{Node: file, Remote: &protocol.Handle{Access: unix.R_OK | unix.W_OK}})
 	return m, file
 }
 
@@ -39,6 +40,6 @@ func TestSyncedLookupOfInheritedFileHasItsType(t *testing.T) {
 
 type ignoredNames struct{}
 
-func (ignoredNames) RecordFormerNameLocked(*node, entryName) {}
+func (ignoredNames) RecordFormerNameLocked(*inode.Node, inode.EntryName) {}
 
-func (ignoredNames) IsContestedLocked(entryName) bool { return false }
+func (ignoredNames) IsContestedLocked(inode.EntryName) bool { return false }

@@ -66,7 +66,7 @@ func (t *transfer) findSharedRegions(count uint64) []unix.RemoteIovec {
 	regions := buffer.SliceRegions(t.offset-start, count)
 	// The kernel also runs io_uring requests in a thread whose read has just ended.
 	if t.thread.IsPrivateMemory(regions) || t.thread.ReadKernelStack().ContainsAny("task_work_run") ||
-		t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.dispatcher.device.GetNumber(), t.file.node.reference.ID.Inode) {
+		t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode) {
 		return nil
 	}
 	return regions
@@ -124,5 +124,5 @@ func (t *transfer) mayBePartOf(s caller.Submission) bool {
 			return false
 		}
 	}
-	return s.Descriptor < 0 || !t.thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.node.reference.ID.Inode)
+	return s.Descriptor < 0 || !t.thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/inode"
 )
 
 // A walk can find the dentry of a watched directory just before a rename moves it. If the
@@ -16,14 +18,14 @@ import (
 
 // protectMovedWatch precedes the reply to a revalidation that contradicts a watched directory.
 // If it keeps the dentry for a program, it leaves status for that caller's next request.
-func (u *dentryUpcall) protectMovedWatch(directory *node, name entryName, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
+func (u *dentryUpcall) protectMovedWatch(directory *inode.Node, name inode.EntryName, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
 	if u.isOwnCall() { // a repair must be able to invalidate a removed or replaced directory
 		if call := u.findRepairCall(); status == fuse.ENOENT && call != nil && call.keepsWatches {
 			return statusKeepsDentry, true
 		}
 		return status, false
 	}
-	if status == fuse.ENOENT && u.usesOnlyLastComponent(name.name) && u.confirmDentry(directory, status, out) {
+	if status == fuse.ENOENT && u.usesOnlyLastComponent(name.Name) && u.confirmDentry(directory, status, out) {
 		return fuse.OK, true
 	}
 	go u.tracker.reattachWatch(directory)
@@ -42,7 +44,7 @@ func (u *dentryUpcall) usesOnlyLastComponent(name string) bool {
 
 // reattachWatch looks a directory's current path up. The kernel invalidates the dentry when
 // the caller next runs, which no request shows, so this is repeated.
-func (t *dentryTracker) reattachWatch(directory *node) {
+func (t *dentryTracker) reattachWatch(directory *inode.Node) {
 	if _, isRunning := t.reattachments.Swap(directory, true); isRunning {
 		return
 	}

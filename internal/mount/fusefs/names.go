@@ -4,6 +4,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -26,16 +27,16 @@ func (fs *fileSystem) makeNode(header *fuse.InHeader, name string, request *prot
 	request.Op, request.Target.Path = protocol.OpMakeNode, name
 	reply, status := u.send(request)
 	if status.Ok() {
-		fs.registerNewName(entryName{u.node, name}, reply, out)
+		fs.registerNewName(inode.EntryName{Parent: u.node, Name: name}, reply, out)
 	}
 	return status
 }
 
 // registerNewName gives the kernel the file that a mutation has named.
-func (fs *fileSystem) registerNewName(name entryName, reply *protocol.Reply, out *fuse.EntryOut) *node {
-	named := fs.nodes.registerCreated(name, reply)
+func (fs *fileSystem) registerNewName(name inode.EntryName, reply *protocol.Reply, out *fuse.EntryOut) *inode.Node {
+	named := fs.nodes.RegisterCreated(name, reply)
 	fs.pages.dropOutdatedTail(named)
-	fillEntry(out, named, reply.GetLastEntry())
+	inode.FillEntry(out, named, reply.GetLastEntry())
 	return named
 }
 
@@ -44,22 +45,22 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 	defer u.end()
 	fs.links.endLink(in.Pid)
 	parent := u.node
-	u.node = fs.nodes.get(in.Oldnodeid)
-	request := &protocol.Request{Op: protocol.OpLink, Destination: &protocol.Location{Base: parent.reference, Path: name}}
-	if u.node.isLinkable.Load() {
+	u.node = fs.nodes.Get(in.Oldnodeid)
+	request := &protocol.Request{Op: protocol.OpLink, Destination: &protocol.Location{Base: parent.Reference, Path: name}}
+	if u.node.IsLinkable.Load() {
 		request.Flags = protocol.FlagLinkable
 	}
 	version := fs.pages.getSizeVersion(u.node)
 	reply, status := u.send(request)
 	switch status {
 	case fuse.OK:
-		u.node.isLinkable.Store(false)
+		u.node.IsLinkable.Store(false)
 		entry, status := fs.pages.prepareReset(u.upcall, reply.GetLastEntry(), version)
 		if !status.Ok() {
 			return status
 		}
 		*reply.GetLastEntry() = *entry
-		fs.registerNewName(entryName{parent, name}, reply, out)
+		fs.registerNewName(inode.EntryName{Parent: parent, Name: name}, reply, out)
 	case kernel.StatusStale: // the file or the directory is gone
 		return fuse.ENOENT
 	}
@@ -77,14 +78,14 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name string) fuse.Status {
 	u := fs.beginUpcall(header)
 	defer u.end()
-	defer u.links.beginRemoval(entryName{u.node, name})()
+	defer u.links.beginRemoval(inode.EntryName{Parent: u.node, Name: name})()
 	if op == protocol.OpRemoveDirectory {
 		defer fs.dentries.beginMove()()
-		fs.library.closeParent(entryName{u.node, name})
+		fs.library.closeParent(inode.EntryName{Parent: u.node, Name: name})
 	}
 	_, status := u.send(newRequest(op, name))
 	if status.Ok() {
-		fs.nodes.recordRemoval(entryName{u.node, name})
+		fs.nodes.RecordRemoval(inode.EntryName{Parent: u.node, Name: name})
 		u.dentries.reattachAliased()
 	}
 	return status
@@ -94,21 +95,21 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
 	lookups := u.dentries.takeRenameLookups()
-	newParent, clock := fs.nodes.get(in.Newdir), fs.nodes.getClock()
-	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.dentries.mayExchangeDetachMounts(entryName{u.node, oldName}) || fs.dentries.mayExchangeDetachMounts(entryName{newParent, newName})) {
+	newParent, clock := fs.nodes.Get(in.Newdir), fs.nodes.GetClock()
+	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.dentries.mayExchangeDetachMounts(inode.EntryName{Parent: u.node, Name: oldName}) || fs.dentries.mayExchangeDetachMounts(inode.EntryName{Parent: newParent, Name: newName})) {
 		return fuse.EBUSY
 	}
-	fs.library.closeParent(entryName{newParent, newName})
-	defer u.links.beginRemoval(entryName{newParent, newName})()
+	fs.library.closeParent(inode.EntryName{Parent: newParent, Name: newName})
+	defer u.links.beginRemoval(inode.EntryName{Parent: newParent, Name: newName})()
 	defer fs.dentries.beginMove()()
 	request := newRequest(protocol.OpRename, oldName)
-	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.reference, Path: newName}
+	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.Reference, Path: newName}
 	_, status := u.send(request)
 	if status.Ok() {
-		fs.nodes.recordRename(entryName{u.node, oldName}, entryName{newParent, newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
-		fs.dentries.watchNewAncestors(entryName{newParent, newName})
-		fs.dentries.watchNewAncestors(entryName{u.node, oldName}) // after an exchange
+		fs.nodes.RecordRename(inode.EntryName{Parent: u.node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
+		fs.dentries.watchNewAncestors(inode.EntryName{Parent: newParent, Name: newName})
+		fs.dentries.watchNewAncestors(inode.EntryName{Parent: u.node, Name: oldName}) // after an exchange
 		u.dentries.reattachAliased()
 	}
-	return u.dentries.correctLoopError(status, lookups, entryName{u.node, oldName}, entryName{newParent, newName}, in.Flags)
+	return u.dentries.correctLoopError(status, lookups, inode.EntryName{Parent: u.node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, in.Flags)
 }

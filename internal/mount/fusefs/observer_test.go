@@ -25,6 +25,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
@@ -179,7 +180,7 @@ func (o *Observer) Control(command [2]string, result *int) error {
 	case "drain":
 		o.fs.device.DrainReleases()
 	case "count nodes":
-		*result = len(o.fs.nodes.listNodes(func(*node) bool { return true }))
+		*result = len(o.fs.nodes.ListNodes(func(*inode.Node) bool { return true }))
 	case "count calls": // reads aside
 		*result = int(o.callCount.Load())
 	default:

@@ -4,6 +4,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -20,7 +21,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if in.Flags&(unix.O_ACCMODE|unix.O_TRUNC) == unix.O_RDONLY|unix.O_TRUNC && fs.isRunning(u.node) {
 		return fuse.Status(unix.ETXTBSY)
 	}
-	clock := fs.nodes.getClock()
+	clock := fs.nodes.GetClock()
 	reply, status := u.send(newOpenRequest("", in.Flags))
 	if in.Flags&unix.O_TRUNC != 0 {
 		fs.pages.recordResize(u.node, 0)
@@ -29,8 +30,8 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		return status
 	}
 	opened := fs.addHandle(u.node, in.Flags, reply)
-	opened.userThreadID.Store(u.header.Pid)
-	*out = fuse.OpenOut{Fh: opened.id, OpenFlags: fuse.FOPEN_DIRECT_IO}
+	opened.UserThreadID.Store(u.header.Pid)
+	*out = fuse.OpenOut{Fh: opened.ID, OpenFlags: fuse.FOPEN_DIRECT_IO}
 	if in.Flags&unix.O_TRUNC != 0 {
 		fs.pages.recordTruncatingOpen(u.upcall, opened, reply)
 		return fuse.OK
@@ -45,9 +46,9 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 }
 
 // isRunning reports whether a process on this mount executes the file.
-func (fs *fileSystem) isRunning(file *node) bool {
+func (fs *fileSystem) isRunning(file *inode.Node) bool {
 	fs.device.DrainReleases()
-	return fs.nodes.hasHandle(file, func(open *handle) bool { return open.holds&protocol.HoldExecute != 0 })
+	return fs.nodes.HasHandle(file, func(open *inode.Handle) bool { return open.Holds&protocol.HoldExecute != 0 })
 }
 
 func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
@@ -70,24 +71,24 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 	if !status.Ok() {
 		return status
 	}
-	var created *node
+	var created *inode.Node
 	if op == protocol.OpCreate {
-		created = fs.registerNewName(entryName{u.node, name}, reply, &out.EntryOut)
+		created = fs.registerNewName(inode.EntryName{Parent: u.node, Name: name}, reply, &out.EntryOut)
 	} else {
-		created = fs.registerNewName(entryName{}, reply, &out.EntryOut)
-		created.isLinkable.Store(in.Flags&unix.O_EXCL == 0)
+		created = fs.registerNewName(inode.EntryName{}, reply, &out.EntryOut)
+		created.IsLinkable.Store(in.Flags&unix.O_EXCL == 0)
 	}
 	opened := fs.addHandle(created, in.Flags, reply)
-	opened.userThreadID.Store(u.header.Pid)
-	out.OpenOut = fuse.OpenOut{Fh: opened.id, OpenFlags: fuse.FOPEN_DIRECT_IO}
+	opened.UserThreadID.Store(u.header.Pid)
+	out.OpenOut = fuse.OpenOut{Fh: opened.ID, OpenFlags: fuse.FOPEN_DIRECT_IO}
 	fs.pages.updateCreatedEntry(u.upcall, created, reply, &out.EntryOut)
 	return fuse.OK
 }
 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	synced := fs.handles.get(in.Fh)
-	err := synced.writer.Sync(synced.node.reference, in.Uid)
-	if session := synced.lockSession.Load(); err == nil && session != 0 && session != fs.client.GetSession() { // its lock is lost
+	err := synced.Writer.Sync(synced.Node.Reference, in.Uid)
+	if session := synced.LockSession.Load(); err == nil && session != 0 && session != fs.client.GetSession() { // its lock is lost
 		return fuse.EIO
 	}
 	return fuse.ToStatus(err)
@@ -100,14 +101,14 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		return fuse.OK
 	}
 	closed := fs.handles.getOpen(in.Fh)
-	err := closed.writer.Flush(closed.node.reference, in.Uid)
-	if err == nil && closed.holds&protocol.HoldWrite != 0 {
-		err = fs.client.FlushPages(closed.node.reference.ID)
+	err := closed.Writer.Flush(closed.Node.Reference, in.Uid)
+	if err == nil && closed.Holds&protocol.HoldWrite != 0 {
+		err = fs.client.FlushPages(closed.Node.Reference.ID)
 	}
 	closed.async.waitForDuplicate()
-	fs.pages.waitForStoreSync(closed.node)
-	fs.pages.confirmTruncatedSize(closed.handle)
-	fs.locks.unlockOnClose(closed.node, lockOwner{protocol.PosixLock, in.LockOwner})
+	fs.pages.waitForStoreSync(closed.Node)
+	fs.pages.confirmTruncatedSize(closed.Handle)
+	fs.locks.unlockOnClose(closed.Node, lockOwner{protocol.PosixLock, in.LockOwner})
 	return fuse.ToStatus(err)
 }
 
@@ -117,11 +118,11 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		return
 	}
 	released := fs.handles.get(in.Fh)
-	if released.holds&protocol.HoldWrite != 0 { // so that DrainReleases covers the holds of the writeback
-		_ = fs.client.WaitForWriteback(released.node.reference.ID) // it continues after a timeout
+	if released.Holds&protocol.HoldWrite != 0 { // so that DrainReleases covers the holds of the writeback
+		_ = fs.client.WaitForWriteback(released.Node.Reference.ID) // it continues after a timeout
 	}
 	for _, owner := range fs.locks.listOwners(released) {
-		fs.locks.unlockOnClose(released.node, owner)
+		fs.locks.unlockOnClose(released.Node, owner)
 	}
 	fs.removeHandle(in.Fh)
 }

@@ -28,8 +28,8 @@ func (b recallBarrier) WaitForRecalls(header *fuse.InHeader, status fuse.Status)
 		return status
 	}
 	var file protocol.FileID // a directory's calls use its ID, which no recall changes
-	if used := b.nodes.get(header.NodeId); !used.isDirectory {
-		file = used.reference.ID
+	if used := b.nodes.Get(header.NodeId); !used.IsDirectory {
+		file = used.Reference.ID
 	}
 	if err := b.client.WaitForOverdueRecalls(file); err != nil && status.Ok() {
 		return fuse.ToStatus(err)
@@ -49,7 +49,7 @@ func (b recallBarrier) BeginChannelUpcall(header *fuse.InHeader) *walkUpcall {
 // the handle with handleID. An error then hides those bytes, so it fails the handle.
 func (b recallBarrier) waitAfterWrite(header *fuse.InHeader, handleID uint64, count uint32, status fuse.Status) fuse.Status {
 	if status = b.WaitForRecalls(header, status); count > 0 && !status.Ok() {
-		b.handles.get(handleID).writer.RecordUnknownOutcome()
+		b.handles.get(handleID).Writer.RecordUnknownOutcome()
 	}
 	return status
 }

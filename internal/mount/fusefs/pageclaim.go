@@ -38,7 +38,7 @@ func (h *dropHistory) precedesGrant(earlier dropHistory, grantNumber uint64) boo
 func (m *pageManager) NotePageRecall(file protocol.FileID, number uint64) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	if cached := m.nodes.findFileLocked(file); cached != nil {
+	if cached := m.nodes.FindFileLocked(file); cached != nil {
 		getFile(cached).pageRecallNumber.Store(max(getFile(cached).pageRecallNumber.Load(), cmp.Or(number, unnumberedRecall)))
 	}
 }

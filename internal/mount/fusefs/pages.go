@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -82,14 +83,14 @@ func (c *pageCache) signalLocked() {
 
 // getPageCache returns the state for a node's page cache, and the handles that
 // have read into it or could dirty it, if any.
-func (m *pageManager) getPageCache(cached *node) (cache *pageCache, reader, writer *handle) {
+func (m *pageManager) getPageCache(cached *inode.Node) (cache *pageCache, reader, writer *inode.Handle) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	if getFile(cached).pages == nil {
 		getFile(cached).pages = &pageCache{waiting: readSet{}, reading: readSet{}, scan: scanState{windows: map[uint64]*aheadWindow{}}}
 	}
-	for open := range cached.handles {
-		if open.usesPageCache.Load() {
+	for open := range cached.Handles {
+		if open.UsesPageCache.Load() {
 			reader = open
 		}
 		if canDirtyPages(open) {
@@ -99,33 +100,33 @@ func (m *pageManager) getPageCache(cached *node) (cache *pageCache, reader, writ
 	return getFile(cached).pages, reader, writer
 }
 
-func canDirtyPages(h *handle) bool { return h.remote.Access == unix.R_OK|unix.W_OK }
+func canDirtyPages(h *inode.Handle) bool { return h.Remote.Access == unix.R_OK|unix.W_OK }
 
-func (m *pageManager) listPageWriters(cached *node) []*handle {
+func (m *pageManager) listPageWriters(cached *inode.Node) []*inode.Handle {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Keys(cached.handles)), func(open *handle) bool { return !canDirtyPages(open) })
+	return slices.DeleteFunc(slices.Collect(maps.Keys(cached.Handles)), func(open *inode.Handle) bool { return !canDirtyPages(open) })
 }
 
 // hasPages reports whether a node's page cache has ever been used.
-func (m *pageManager) hasPages(cached *node) bool {
+func (m *pageManager) hasPages(cached *inode.Node) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	return hasPagesLocked(cached)
 }
 
 // hasPagesLocked is hasPages for a holder of the node table's lock.
-func hasPagesLocked(cached *node) bool { return getFile(cached).pages != nil }
+func hasPagesLocked(cached *inode.Node) bool { return getFile(cached).pages != nil }
 
 // readPages sends the request for a READ into the page cache.
-func (m *pageManager) readPages(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
-	if m.device.AddPagedNode(source.node.id) != nil {
+func (m *pageManager) readPages(source *inode.Handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	if m.device.AddPagedNode(source.Node.ID) != nil {
 		return nil, fuse.EIO
 	}
 	request.Flags, request.Mode = protocol.FlagPageCache, protocol.ReadPart
-	source.usesPageCache.Store(true)
-	source.userThreadID.Store(in.Pid)
-	c, _, writer := m.getPageCache(source.node)
+	source.UsesPageCache.Store(true)
+	source.UserThreadID.Store(in.Pid)
+	c, _, writer := m.getPageCache(source.Node)
 	if writer == nil {
 		return m.readSharedPages(source, c, in, *request, output)
 	}
@@ -142,10 +143,10 @@ func (m *pageManager) readPages(source *handle, in *fuse.ReadIn, request *protoc
 }
 
 // readOwnedPages is for a file that some handle can dirty.
-func (m *pageManager) readOwnedPages(source *handle, c *pageCache, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) readOwnedPages(source *inode.Handle, c *pageCache, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	c.mu.Lock()
-	for !c.isOwner || getFile(source.node).activeWriteCount.Load() > 0 {
-		reply, status := c.readAsWaiterLocked(source.node, in, func() (*protocol.Reply, fuse.Status) { return m.takeOwnershipLocked(source, c, *request) })
+	for !c.isOwner || getFile(source.Node).activeWriteCount.Load() > 0 {
+		reply, status := c.readAsWaiterLocked(source.Node, in, func() (*protocol.Reply, fuse.Status) { return m.takeOwnershipLocked(source, c, *request) })
 		if !status.Ok() || reply != nil {
 			c.mu.Unlock()
 			return reply, status
@@ -155,13 +156,13 @@ func (m *pageManager) readOwnedPages(source *handle, c *pageCache, in *fuse.Read
 	return m.readUncontended(source, c, request, output)
 }
 
-func (m *pageManager) readUncontended(source *handle, c *pageCache, request *protocol.Request, output []byte) (reply *protocol.Reply, status fuse.Status) {
+func (m *pageManager) readUncontended(source *inode.Handle, c *pageCache, request *protocol.Request, output []byte) (reply *protocol.Reply, status fuse.Status) {
 	c.timeRead(func() { reply, status = m.readWindow(source, c, request, output) })
 	return reply, status
 }
 
 // readSharedPages is for a file that no handle can dirty. If another client owns its pages, that one loses them first.
-func (m *pageManager) readSharedPages(source *handle, c *pageCache, in *fuse.ReadIn, request protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) readSharedPages(source *inode.Handle, c *pageCache, in *fuse.ReadIn, request protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagComplete
 	reply, status := m.readUncontended(source, c, &request, output)
 	if status != fuse.EAGAIN {
@@ -170,7 +171,7 @@ func (m *pageManager) readSharedPages(source *handle, c *pageCache, in *fuse.Rea
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for {
-		reply, status = c.readAsWaiterLocked(source.node, in, func() (*protocol.Reply, fuse.Status) { return m.sendExclusiveReadLocked(c, request) })
+		reply, status = c.readAsWaiterLocked(source.Node, in, func() (*protocol.Reply, fuse.Status) { return m.sendExclusiveReadLocked(c, request) })
 		if !status.Ok() || reply != nil {
 			return reply, status
 		}
@@ -178,7 +179,7 @@ func (m *pageManager) readSharedPages(source *handle, c *pageCache, in *fuse.Rea
 }
 
 // readAsWaiterLocked runs readLocked while invalidations skip the pages of in. It returns no reply if the READ must start again.
-func (c *pageCache) readAsWaiterLocked(cached *node, in *fuse.ReadIn, readLocked func() (*protocol.Reply, fuse.Status)) (*protocol.Reply, fuse.Status) {
+func (c *pageCache) readAsWaiterLocked(cached *inode.Node, in *fuse.ReadIn, readLocked func() (*protocol.Reply, fuse.Status)) (*protocol.Reply, fuse.Status) {
 	c.waiting[in] = struct{}{}
 	defer delete(c.waiting, in)
 	c.signalLocked()
@@ -191,7 +192,7 @@ func (c *pageCache) readAsWaiterLocked(cached *node, in *fuse.ReadIn, readLocked
 }
 
 // waitForWritesLocked returns the node's startedWriteCount at a time when no write was active.
-func (c *pageCache) waitForWritesLocked(cached *node) uint64 {
+func (c *pageCache) waitForWritesLocked(cached *inode.Node) uint64 {
 	for ; ; c.waitLocked() {
 		if writeCount := getFile(cached).startedWriteCount.Load(); getFile(cached).activeWriteCount.Load() == 0 {
 			return writeCount
@@ -204,7 +205,7 @@ func (c *pageCache) waitForWritesLocked(cached *node) uint64 {
 // but a fault can read it again before the write reaches the server. Once
 // dirtied and written back, that page would undo the write.
 // end takes the result of the change, and returns the result for the kernel.
-func (m *pageManager) excludePages(written *node, offset, length uint64) (end func(fuse.Status) fuse.Status) {
+func (m *pageManager) excludePages(written *inode.Node, offset, length uint64) (end func(fuse.Status) fuse.Status) {
 	// The counts come first: a READ either sees them, or is seen by hasPages.
 	getFile(written).activeWriteCount.Add(1)
 	getFile(written).startedWriteCount.Add(1)
@@ -229,7 +230,7 @@ func (m *pageManager) excludePages(written *node, offset, length uint64) (end fu
 }
 
 // takeOwnershipLocked makes this client the owner. It returns a reply only if request itself did so.
-func (m *pageManager) takeOwnershipLocked(source *handle, c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) takeOwnershipLocked(source *inode.Handle, c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	for c.isClaiming && !c.isOwner {
 		c.waitLocked()
 	}
@@ -241,8 +242,8 @@ func (m *pageManager) takeOwnershipLocked(source *handle, c *pageCache, request 
 	defer func() { c.isClaiming = false }()
 	// The server permits the writeback by the handle that takes the pages.
 	if !canDirtyPages(source) {
-		for _, writer := range m.listPageWriters(source.node) {
-			claim := writer.newOwnRequest(protocol.OpRead)
+		for _, writer := range m.listPageWriters(source.Node) {
+			claim := writer.NewOwnRequest(protocol.OpRead)
 			claim.Flags, claim.Mode, claim.OpenFlags, claim.LockSession = request.Flags, request.Mode, request.OpenFlags, 0
 			if _, status := m.sendClaimLocked(c, *claim); status != fuse.EACCES {
 				return nil, status
@@ -299,7 +300,7 @@ func (m *pageManager) DropPages(files []protocol.FileID) {
 	var group errgroup.Group
 	group.SetLimit(maxParallelDropCount)
 	for _, file := range files {
-		if cached, _ := m.nodes.findOpenFile(file); cached != nil {
+		if cached, _ := m.nodes.FindOpenFile(file); cached != nil {
 			group.Go(func() error {
 				m.dropNodePages(cached)
 				return nil
@@ -311,9 +312,9 @@ func (m *pageManager) DropPages(files []protocol.FileID) {
 
 // sendWriteback handles a WRITE of dirty pages. An invalidation sends them one at a
 // time, so it does not wait for the server, and the client joins them into large writes.
-func (m *pageManager) sendWriteback(target *handle, request *protocol.Request) fuse.Status {
-	request.Flags, request.Caller = protocol.FlagPageCache, target.getOpener()
-	c, _, _ := m.getPageCache(target.node)
+func (m *pageManager) sendWriteback(target *inode.Handle, request *protocol.Request) fuse.Status {
+	request.Flags, request.Caller = protocol.FlagPageCache, target.GetOpener()
+	c, _, _ := m.getPageCache(target.Node)
 	c.mu.Lock()
 	isDropping := c.versions.dropCount > 0
 	request.PageSession = c.ownerSession
@@ -324,12 +325,12 @@ func (m *pageManager) sendWriteback(target *handle, request *protocol.Request) f
 		end = request.Offset + uint64(len(request.Data))
 	}
 	m.endPendingTruncation(target)
-	m.recordResize(target.node, end)
+	m.recordResize(target.Node, end)
 	return fuse.ToStatus(err)
 }
 
 // writeBackPages makes the stores to this mount's shared mappings of a file precede its next call on that file.
-func (m *pageManager) writeBackPages(cached *node) {
+func (m *pageManager) writeBackPages(cached *inode.Node) {
 	if m.mayHaveDirtyPages(cached) {
 		c, _, _ := m.getPageCache(cached)
 		m.releasePages(c, cached)
@@ -337,7 +338,7 @@ func (m *pageManager) writeBackPages(cached *node) {
 }
 
 // mayHaveDirtyPages reports whether this client is the owner, or has not finished dropping the owner's pages.
-func (m *pageManager) mayHaveDirtyPages(cached *node) bool {
+func (m *pageManager) mayHaveDirtyPages(cached *inode.Node) bool {
 	if !m.hasPages(cached) {
 		return false
 	}
@@ -347,7 +348,7 @@ func (m *pageManager) mayHaveDirtyPages(cached *node) bool {
 	return writer != nil && (c.isOwner || c.isInherited || c.activeCount > 0)
 }
 
-func (m *pageManager) dropNodePages(cached *node) {
+func (m *pageManager) dropNodePages(cached *inode.Node) {
 	c, _, _ := m.getPageCache(cached)
 	c.waitForOwnershipEnd()
 	c.mu.Lock()
@@ -355,14 +356,14 @@ func (m *pageManager) dropNodePages(cached *node) {
 	m.releasePagesLocked(c, cached, getFile(cached).pageRecallNumber.Swap(0))
 }
 
-func (m *pageManager) releasePages(c *pageCache, cached *node) {
+func (m *pageManager) releasePages(c *pageCache, cached *inode.Node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m.releasePagesLocked(c, cached, unnumberedRecall)
 }
 
 // releasePagesLocked releases c.mu meanwhile. recallNumber is the highest of the recalls that it is for.
-func (m *pageManager) releasePagesLocked(c *pageCache, cached *node, recallNumber uint64) {
+func (m *pageManager) releasePagesLocked(c *pageCache, cached *inode.Node, recallNumber uint64) {
 	c.isOwner, c.isInherited, c.space = false, false, zeroPageBudget{credit: c.space.credit}
 	c.drops.add(recallNumber)
 	c.activeCount++
@@ -373,7 +374,7 @@ func (m *pageManager) releasePagesLocked(c *pageCache, cached *node, recallNumbe
 
 // invalidateLocked writes back and drops the pages in within, except those of
 // waiting READs. It releases c.mu meanwhile.
-func (m *pageManager) invalidateLocked(c *pageCache, cached *node, within pageRange) {
+func (m *pageManager) invalidateLocked(c *pageCache, cached *inode.Node, within pageRange) {
 	// A pass can block on the page of a READ that has not arrived yet. It is then
 	// left to finish by itself, and a new one skips that page too.
 	for isComplete := false; !isComplete; {
@@ -383,13 +384,13 @@ func (m *pageManager) invalidateLocked(c *pageCache, cached *node, within pageRa
 }
 
 // startPass invalidates the pages in within, except those of skipped, and then closes its result.
-func (m *pageManager) startPass(cached *node, skipped readSet, within pageRange) <-chan struct{} {
+func (m *pageManager) startPass(cached *inode.Node, skipped readSet, within pageRange) <-chan struct{} {
 	done, ranges := make(chan struct{}), moveFirstPageToEnd(getRangesBetween(slices.Collect(maps.Keys(skipped))))
 	go func() {
 		defer close(done)
 		for _, pages := range ranges {
 			if pages, ok := pages.intersect(within); ok {
-				m.device.InvalidatePages(cached.id, pages.offset, pages.length)
+				m.device.InvalidatePages(cached.ID, pages.offset, pages.length)
 			}
 		}
 	}()

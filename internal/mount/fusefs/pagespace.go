@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -50,7 +51,7 @@ func countZeroPageBytes(data []byte) (size uint64) {
 
 // checkZeroPages precedes the reply to a READ of data through a handle that can dirty it.
 // If mustReread, it has dropped the other pages, and the caller must discard data.
-func (m *pageManager) checkZeroPages(source *handle, c *pageCache, in *fuse.ReadIn, data []byte) (mustReread bool, status fuse.Status) {
+func (m *pageManager) checkZeroPages(source *inode.Handle, c *pageCache, in *fuse.ReadIn, data []byte) (mustReread bool, status fuse.Status) {
 	size := countZeroPageBytes(data)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -58,7 +59,7 @@ func (m *pageManager) checkZeroPages(source *handle, c *pageCache, in *fuse.Read
 		c.mu.Unlock()
 		freeSize, isLimited := m.querySpace(source)
 		isReadahead := int(in.Size) > len(zeroPage) // After its failure the kernel reads the one page that it needs.
-		isExempt := isLimited && (!m.mayStore(source.node, in.Pid) || !isReadahead && m.isAllocated(source, in.Offset))
+		isExempt := isLimited && (!m.mayStore(source.Node, in.Pid) || !isReadahead && m.isAllocated(source, in.Offset))
 		c.mu.Lock()
 		neededSize := c.space.cachedSize + size + spaceMargin
 		if isReadahead {
@@ -75,7 +76,7 @@ func (m *pageManager) checkZeroPages(source *handle, c *pageCache, in *fuse.Read
 			c.waiting[in] = struct{}{}
 			defer delete(c.waiting, in)
 			c.signalLocked()
-			m.releasePagesLocked(c, source.node, unnumberedRecall)
+			m.releasePagesLocked(c, source.Node, unnumberedRecall)
 			return true, fuse.OK
 		default:
 			return false, fuse.Status(unix.ENOSPC)
@@ -86,9 +87,9 @@ func (m *pageManager) checkZeroPages(source *handle, c *pageCache, in *fuse.Read
 }
 
 // querySpace returns the space that any user may use, if that is known to be less than the holes in the file of source.
-func (m *pageManager) querySpace(source *handle) (freeSize uint64, isLimited bool) {
-	opener := source.getOpener()
-	found, status := m.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: opener, Target: protocol.Location{Base: source.node.reference}})
+func (m *pageManager) querySpace(source *inode.Handle) (freeSize uint64, isLimited bool) {
+	opener := source.GetOpener()
+	found, status := m.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: opener, Target: protocol.Location{Base: source.Node.Reference}})
 	if !status.Ok() {
 		return 0, false
 	}
@@ -106,21 +107,21 @@ func (m *pageManager) querySpace(source *handle) (freeSize uint64, isLimited boo
 }
 
 // mayStore is false if the thread reads pages for a copy, or has no mapping through which it could change file.
-func (m *pageManager) mayStore(file *node, threadID uint32) bool {
+func (m *pageManager) mayStore(file *inode.Node, threadID uint32) bool {
 	var isReader atomic.Bool
 	monotime.WaitWithTimeout(func() {
 		thread := caller.NewThread(threadID)
 		defer thread.Close()
 		invocation, _ := thread.ReadInvocation()
 		isCopying := !invocation.IsFault && slices.Contains([]uint64{unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE}, invocation.Number)
-		isReader.Store(isCopying || !thread.MayStoreToFile(m.device.GetNumber(), file.reference.ID.Inode))
+		isReader.Store(isCopying || !thread.MayStoreToFile(m.device.GetNumber(), file.Reference.ID.Inode))
 	}, mappingInspectionTimeout)
 	return !isReader.Load()
 }
 
 // isAllocated reports whether the server has data, and no hole, at offset.
-func (m *pageManager) isAllocated(source *handle, offset uint64) bool {
-	request := source.newOwnRequest(protocol.OpSeek)
+func (m *pageManager) isAllocated(source *inode.Handle, offset uint64) bool {
+	request := source.NewOwnRequest(protocol.OpSeek)
 	request.Offset, request.Mode, request.Flags = offset, unix.SEEK_DATA, protocol.FlagPageCache // which waits for no other client
 	reply, status := m.server.send(request)
 	return status.Ok() && reply.Offset == offset

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 )
 
 // The only notification that writes pages back also drops them, with the data of a direct read that
@@ -13,7 +14,7 @@ import (
 // mount closes a duplicate of the caller's descriptor.
 
 // syncPagesForUnlock is writeBackPages for a thread that is blocked in fcntl or flock on locked.
-func (m *pageManager) syncPagesForUnlock(locked *node, threadID uint32) {
+func (m *pageManager) syncPagesForUnlock(locked *inode.Node, threadID uint32) {
 	if !m.mayHaveDirtyPages(locked) {
 		return
 	}
@@ -27,17 +28,17 @@ func (m *pageManager) syncPagesForUnlock(locked *node, threadID uint32) {
 }
 
 // syncThroughDescriptor writes back the pages of file and keeps them. It returns false if it cannot use descriptor for that.
-func (m *pageManager) syncThroughDescriptor(file *node, descriptor programDescriptor) (isClosed bool) {
+func (m *pageManager) syncThroughDescriptor(file *inode.Node, descriptor programDescriptor) (isClosed bool) {
 	var closeErr error
 	_ = m.ownCalls.runUnregistered(func() { isClosed, closeErr = m.closeDuplicate(file, descriptor.threadID, descriptor.number) }) // isClosed shows a failure
 	if errno, hasFailed := errors.AsType[unix.Errno](closeErr); isClosed && hasFailed {                                            // the kernel reports it to one close only
-		m.client.RecordPageLoss(file.reference.ID, errno)
+		m.client.RecordPageLoss(file.Reference.ID, errno)
 	}
 	return isClosed
 }
 
 // closeDuplicate reports whether the thread's descriptor is of file, and returns the result of closing a duplicate.
-func (m *pageManager) closeDuplicate(file *node, threadID uint32, descriptor int) (isClosed bool, err error) {
+func (m *pageManager) closeDuplicate(file *inode.Node, threadID uint32, descriptor int) (isClosed bool, err error) {
 	duplicate, err := duplicateDescriptor(threadID, descriptor)
 	if err != nil {
 		return false, err

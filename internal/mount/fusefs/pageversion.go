@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -47,7 +48,7 @@ func (c *pageCache) endVersionedRead(openCount, version uint64) (isCurrent bool)
 }
 
 // dropAllLocked writes back and drops all pages. It releases c.mu meanwhile.
-func (m *pageManager) dropAllLocked(c *pageCache, cached *node) {
+func (m *pageManager) dropAllLocked(c *pageCache, cached *inode.Node) {
 	c.versions.common, c.versions.hasReads = 0, false
 	c.versions.dropCount++
 	m.invalidateLocked(c, cached, pageRange{})
@@ -55,11 +56,11 @@ func (m *pageManager) dropAllLocked(c *pageCache, cached *node) {
 }
 
 // chooseOpenFlags returns the FOPEN_ flags for an open without O_TRUNC.
-func (m *pageManager) chooseOpenFlags(opened *handle) uint32 {
+func (m *pageManager) chooseOpenFlags(opened *inode.Handle) uint32 {
 	switch {
-	case !m.hasPages(opened.node) || !m.validatePages(opened):
+	case !m.hasPages(opened.Node) || !m.validatePages(opened):
 		return fuse.FOPEN_DIRECT_IO
-	case opened.remote.Access == unix.X_OK: // With direct I/O, each mmap drops the pages.
+	case opened.Remote.Access == unix.X_OK: // With direct I/O, each mmap drops the pages.
 		return fuse.FOPEN_KEEP_CACHE
 	default:
 		return fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE
@@ -68,19 +69,19 @@ func (m *pageManager) chooseOpenFlags(opened *handle) uint32 {
 
 // validatePages reports whether the pages of an opened file are current, and of use to
 // a mapping or to an execution. If they are not, it drops them.
-func (m *pageManager) validatePages(opened *handle) bool {
-	c, reader, _ := m.getPageCache(opened.node)
+func (m *pageManager) validatePages(opened *inode.Handle) bool {
+	c, reader, _ := m.getPageCache(opened.Node)
 	var length uint64
-	if opened.remote.Access == unix.X_OK {
+	if opened.Remote.Access == unix.X_OK {
 		reader, length = opened, 1 // which sets the atime
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	needsOwnership := opened.remote.Access == unix.R_OK|unix.W_OK && !c.isOwner
+	needsOwnership := opened.Remote.Access == unix.R_OK|unix.W_OK && !c.isOwner
 	if version := c.versions.common; reader != nil && version != 0 && !needsOwnership {
 		c.versions.openCount++
 		c.mu.Unlock()
-		request := reader.newOwnRequest(protocol.OpRead)
+		request := reader.NewOwnRequest(protocol.OpRead)
 		request.Mode, request.Flags, request.Length = protocol.ReadPart, protocol.FlagPageCache, length
 		reply, status := m.server.send(request)
 		c.mu.Lock()
@@ -90,7 +91,7 @@ func (m *pageManager) validatePages(opened *handle) bool {
 	}
 	// The kernel drops them too, but only after the reply, and the next open may precede that.
 	if c.versions.hasReads {
-		m.dropAllLocked(c, opened.node)
+		m.dropAllLocked(c, opened.Node)
 	}
 	return false
 }

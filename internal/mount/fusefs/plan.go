@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -13,7 +14,7 @@ import (
 // taken in order and once: any other call to the server discards the plan.
 type plan struct {
 	owner fuse.Owner // overlayfs, for one, changes it within a system call
-	clock uint64     // nodeTable.clock before the server was asked
+	clock uint64     // inode.Table.clock before the server was asked
 	steps []step
 	rest  route // where the walk continues after the steps
 	// isParentWalk marks the first half of a splitOpen. The server has searched each of its directories.
@@ -49,8 +50,8 @@ func (u *walkUpcall) takeStep(request *protocol.Request) *protocol.Reply {
 		return nil
 	}
 	next := &p.steps[0]
-	if next.key != getStepKey(u.node.reference.ID, request) || p.owner != u.header.Owner || u.getSystemCall().Kind == caller.KindUnknown ||
-		u.walker.nodes.hasNewerState(entryName{u.node, request.Target.Path}, next.reply.Entries, p.clock) {
+	if next.key != getStepKey(u.node.Reference.ID, request) || p.owner != u.header.Owner || u.getSystemCall().Kind == caller.KindUnknown ||
+		u.walker.nodes.HasNewerState(inode.EntryName{Parent: u.node, Name: request.Target.Path}, next.reply.Entries, p.clock) {
 		u.walker.discardSteps(p)
 		return nil
 	}

@@ -66,7 +66,7 @@ func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
 					continue
 				}
 				defer unix.Close(duplicate)
-				if d.ownCalls.isDescriptorOf(duplicate, target.node) && call.identifyHandle(duplicate) == target.id {
+				if d.ownCalls.isDescriptorOf(duplicate, target.Node) && call.identifyHandle(duplicate) == target.ID {
 					l.original, l.duplicate, err = descriptor, int32(duplicate), nil
 					break
 				}

@@ -82,7 +82,7 @@ func (s *ringState) isStaleOffset(offset uint64) bool {
 
 // beginPositionUpdate sets update. The kernel has chosen the offset of an append, from which it would count the position.
 func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
-	if t.file.remote.Access&unix.R_OK != 0 && t.dispatcher.pages.hasPages(t.file.node) {
+	if t.file.Remote.Access&unix.R_OK != 0 && t.dispatcher.pages.hasPages(t.file.Node) {
 		return t.refusePosition(errCachedPages)
 	}
 	if !isAppend && t.mayBeContinuation && len(t.listEnclosingTransfers()) > 0 {
@@ -113,7 +113,7 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 	position, ok := lock.readPosition()
 	update := &positionUpdate{
 		state: state, lock: lock, threadID: t.header.Pid, operation: t.operation,
-		isAppend: isAppend, isWritable: t.file.remote.Access&unix.W_OK != 0, firstOffset: t.offset, nextOffset: t.offset, position: position,
+		isAppend: isAppend, isWritable: t.file.Remote.Access&unix.W_OK != 0, firstOffset: t.offset, nextOffset: t.offset, position: position,
 	}
 	if !isAppend && state.isLost(position) {
 		update.end()
@@ -254,7 +254,7 @@ func (p *positionUpdate) end() {
 func (t *transfer) readAtPosition(read func(offset uint64) (int, fuse.Status)) fuse.Status {
 	p := t.update
 	count, status := read(p.position)
-	if status.Ok() && t.dispatcher.pages.hasPages(t.file.node) { // it has been mapped meanwhile
+	if status.Ok() && t.dispatcher.pages.hasPages(t.file.Node) { // it has been mapped meanwhile
 		status = t.refusePosition(errCachedPages)
 	}
 	if !status.Ok() {
@@ -299,7 +299,7 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 	request.Offset = offset
 	count, status := t.writeFragment(request)
 	if count > 0 && offset != t.offset { // the kernel would add the count to the request's offset
-		t.dispatcher.pages.extendKernelSize(t.file.node, offset+count)
+		t.dispatcher.pages.extendKernelSize(t.file.Node, offset+count)
 	}
 	if count == t.size {
 		p.waitForStore(count)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -20,11 +21,11 @@ import (
 // is speculative: the kernel has made its own checks by then. But the kernel applies
 // the mutation to those inodes, so the server refuses it if they have lost their names.
 type prediction struct {
-	base    *node // of the first path
-	answers map[entryName]*node
+	base    *inode.Node // of the first path
+	answers map[inode.EntryName]*inode.Node
 	// unverified has the directories that the kernel reaches without the server's
 	// permission. A request may start from one only after the server has walked to it.
-	unverified map[*node]protocol.Location
+	unverified map[*inode.Node]protocol.Location
 }
 
 // mutation is the role of a path in an announced system call. Zero cannot be predicted.
@@ -50,7 +51,7 @@ func (u *walkUpcall) predictMutation(op mutation, target route) (ticket uint64, 
 	p, names := &announced.prediction, target.names
 	if op != mutationRenameTarget {
 		announced.number, announced.ticket = predictedSystemCalls[op], makeTicket()
-		*p = prediction{base: u.node, answers: map[entryName]*node{}, unverified: map[*node]protocol.Location{}}
+		*p = prediction{base: u.node, answers: map[inode.EntryName]*inode.Node{}, unverified: map[*inode.Node]protocol.Location{}}
 	}
 	// A directory could otherwise be both one path's base and the other's guess.
 	isPlain := len(names) > 0 && target.ending == endsWithName && !slices.Contains(names, "..") &&
@@ -68,32 +69,32 @@ func (u *walkUpcall) predictPath(op mutation, names []string) bool {
 	defer nodes.Unlock()
 	directory, last := u.node, len(names)-1
 	for index, name := range names[:last] {
-		child := nodes.findNameLocked(entryName{directory, name})
-		if child == nil || !child.isDirectory || child.isMovePending.Load() || !u.appearsSearchableLocked(directory) {
+		child := nodes.FindNameLocked(inode.EntryName{Parent: directory, Name: name})
+		if child == nil || !child.IsDirectory || child.IsMovePending.Load() || !u.appearsSearchableLocked(directory) {
 			return false
 		}
-		p.answers[entryName{directory, name}] = child
-		p.unverified[child] = protocol.Location{Base: u.node.reference, Path: path.Join(names[:index+1]...)}
+		p.answers[inode.EntryName{Parent: directory, Name: name}] = child
+		p.unverified[child] = protocol.Location{Base: u.node.Reference, Path: path.Join(names[:index+1]...)}
 		directory = child
 	}
-	name := entryName{directory, names[last]}
-	file := nodes.findNameLocked(name)
+	name := inode.EntryName{Parent: directory, Name: names[last]}
+	file := nodes.FindNameLocked(name)
 	if _, isSource := p.answers[name]; isSource || !u.appearsSearchableLocked(directory) {
 		return false
 	}
 	p.answers[name] = file
 	if file == nil {
 		// The kernel may know a hard link by a name that byName lacks, and would drop it.
-		return op != mutationUnlink && op != mutationRenameSource && !directory.hasHardLinks
+		return op != mutationUnlink && op != mutationRenameSource && !directory.HasHardLinks
 	}
-	isRegular := file.attributes.GetType() == unix.S_IFREG || file.attributes.Mode == 0 // see recordResize
-	return op != mutationCreate && op != mutationMkdir && isRegular && !file.isDirectory
+	isRegular := file.Attributes.GetType() == unix.S_IFREG || file.Attributes.Mode == 0 // see recordResize
+	return op != mutationCreate && op != mutationMkdir && isRegular && !file.IsDirectory
 }
 
 // appearsSearchableLocked keeps a ticket from telling the caller which names
 // others have looked up in a private directory. It grants nothing.
-func (u *walkUpcall) appearsSearchableLocked(directory *node) bool {
-	attributes := &directory.attributes
+func (u *walkUpcall) appearsSearchableLocked(directory *inode.Node) bool {
+	attributes := &directory.Attributes
 	switch {
 	case u.header.Uid == 0, attributes.Mode == 0: // the root, before its first stat
 		return true
@@ -120,37 +121,37 @@ func isPredictable(call *caller.SystemCall) bool {
 }
 
 // lookUpPredicted returns false if the server must answer the LOOKUP. found is the node in out, if status is OK.
-func (u *walkUpcall) lookUpPredicted(name entryName, out *fuse.EntryOut) (found *node, status fuse.Status, isAnswered bool) {
+func (u *walkUpcall) lookUpPredicted(name inode.EntryName, out *fuse.EntryOut) (found *inode.Node, status fuse.Status, isAnswered bool) {
 	p := u.getPrediction()
 	if p == nil {
 		return nil, fuse.OK, false
 	}
 	if expected, isPredicted := p.answers[name]; isPredicted {
-		entry, isCurrent := u.walker.nodes.repeatLookup(name, expected)
+		entry, isCurrent := u.walker.nodes.RepeatLookup(name, expected)
 		switch {
 		case isCurrent && expected == nil:
 			return nil, fuse.ENOENT, true
 		case isCurrent:
-			if !expected.isDirectory { // an old size would truncate its page cache
-				u.walker.device.InvalidateAttributes(expected.id)
+			if !expected.IsDirectory { // an old size would truncate its page cache
+				u.walker.device.InvalidateAttributes(expected.ID)
 			}
-			fillEntry(out, expected, &entry)
+			inode.FillEntry(out, expected, &entry)
 			return expected, fuse.OK, true
 		}
 	}
 	p.answers = nil
-	location, isUnverified := p.unverified[name.parent]
+	location, isUnverified := p.unverified[name.Parent]
 	if !isUnverified {
 		return nil, fuse.OK, false
 	}
-	if status = u.verifyDirectory(name.parent, location); status.Ok() {
-		delete(p.unverified, name.parent)
+	if status = u.verifyDirectory(name.Parent, location); status.Ok() {
+		delete(p.unverified, name.Parent)
 	}
 	return nil, status, !status.Ok()
 }
 
 // verifyDirectory gives ESTALE, for which the kernel walks again, unless location is directory.
-func (u *walkUpcall) verifyDirectory(directory *node, location protocol.Location) fuse.Status {
+func (u *walkUpcall) verifyDirectory(directory *inode.Node, location protocol.Location) fuse.Status {
 	credentials, status := u.readCredentials()
 	if !status.Ok() {
 		return status
@@ -160,7 +161,7 @@ func (u *walkUpcall) verifyDirectory(directory *node, location protocol.Location
 		return status
 	}
 	u.walker.server.releaseHolds(reply)
-	if !status.Ok() || reply.GetLastEntry().Node.ID != directory.reference.ID {
+	if !status.Ok() || reply.GetLastEntry().Node.ID != directory.Reference.ID {
 		return u.requestSecondWalk()
 	}
 	return fuse.OK
@@ -169,14 +170,14 @@ func (u *walkUpcall) verifyDirectory(directory *node, location protocol.Location
 // getExpectedEntry returns the inodes that the kernel has been given for a name without the server's confirmation.
 func (p *prediction) getExpectedEntry(location protocol.Location) (expected protocol.ExpectedEntry) {
 	for name, child := range p.answers {
-		if name.parent.reference != location.Base || name.name != location.Path {
+		if name.Parent.Reference != location.Base || name.Name != location.Path {
 			continue
 		}
-		if _, isUnverified := p.unverified[name.parent]; isUnverified {
-			expected.Parent = name.parent.reference.ID
+		if _, isUnverified := p.unverified[name.Parent]; isUnverified {
+			expected.Parent = name.Parent.Reference.ID
 		}
 		if child != nil {
-			expected.Child = child.reference.ID
+			expected.Child = child.Reference.ID
 		}
 	}
 	return expected
@@ -187,7 +188,7 @@ func (p *prediction) getExpectedEntry(location protocol.Location) (expected prot
 func (u *walkUpcall) sendPredicted(p *prediction, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	restorePath := func(location protocol.Location) *protocol.Location {
 		for directory, walked := range p.unverified {
-			if directory.reference == location.Base {
+			if directory.Reference == location.Base {
 				return &protocol.Location{Base: walked.Base, Path: walked.Path + "/" + location.Path}
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 )
 
 // programDescriptor is a descriptor of another process. It may have been closed or reused since it was found.
@@ -14,11 +15,11 @@ type programDescriptor struct {
 }
 
 // findUserDescriptor searches the threads that have last opened file or read its pages.
-func (m *pageManager) findUserDescriptor(file *node) (_ programDescriptor, isFound bool) {
+func (m *pageManager) findUserDescriptor(file *inode.Node) (_ programDescriptor, isFound bool) {
 	var threadIDs []uint32
 	m.nodes.Lock()
-	for open := range file.handles {
-		threadIDs = append(threadIDs, open.userThreadID.Load())
+	for open := range file.Handles {
+		threadIDs = append(threadIDs, open.UserThreadID.Load())
 	}
 	m.nodes.Unlock()
 	slices.Sort(threadIDs)
@@ -26,23 +27,23 @@ func (m *pageManager) findUserDescriptor(file *node) (_ programDescriptor, isFou
 }
 
 // findAnyDescriptor searches every process if findUserDescriptor fails. The next call starts with the one that it finds.
-func (m *pageManager) findAnyDescriptor(file *node) (found programDescriptor, isFound bool) {
-	_, open := m.nodes.findOpenFile(file.reference.ID)
+func (m *pageManager) findAnyDescriptor(file *inode.Node) (found programDescriptor, isFound bool) {
+	_, open := m.nodes.FindOpenFile(file.Reference.ID)
 	if found, isFound = m.findUserDescriptor(file); isFound || open == nil {
 		return found, isFound
 	}
 	if found, isFound = m.findDescriptor(file, caller.ListProcesses()); isFound {
-		open.userThreadID.Store(found.threadID)
+		open.UserThreadID.Store(found.threadID)
 	}
 	return found, isFound
 }
 
-func (m *pageManager) findDescriptor(file *node, threadIDs []uint32) (_ programDescriptor, isFound bool) {
+func (m *pageManager) findDescriptor(file *inode.Node, threadIDs []uint32) (_ programDescriptor, isFound bool) {
 	for _, threadID := range threadIDs {
 		if int(threadID) == os.Getpid() {
 			continue
 		}
-		if number, isFound := caller.NewThread(threadID).FindDescriptor(m.device.GetNumber(), file.reference.ID.Inode); isFound {
+		if number, isFound := caller.NewThread(threadID).FindDescriptor(m.device.GetNumber(), file.Reference.ID.Inode); isFound {
 			return programDescriptor{threadID, number}, true
 		}
 	}

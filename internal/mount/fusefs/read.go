@@ -11,8 +11,8 @@ import (
 func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byte) (fuse.ReadResult, fuse.Status) {
 	in := new(*message) // output may overlap the message
 	open, output := fs.handles.getOpen(in.Fh), output[:in.Size]
-	source := open.handle
-	request := source.newRequest(protocol.OpRead, &in.InHeader)
+	source := open.Handle
+	request := source.NewRequest(protocol.OpRead, &in.InHeader)
 	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only direct reads name an owner
 		count := 0
@@ -43,8 +43,8 @@ func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byt
 
 func (fs *fileSystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	source := fs.handles.get(in.Fh)
-	fs.pages.writeBackPages(source.node) // SEEK_DATA must not skip stores
-	request := source.newRequest(protocol.OpSeek, &in.InHeader)
+	fs.pages.writeBackPages(source.Node) // SEEK_DATA must not skip stores
+	request := source.NewRequest(protocol.OpSeek, &in.InHeader)
 	request.Offset, request.Mode = in.Offset, in.Whence
 	reply, status := fs.server.send(request)
 	if status.Ok() {

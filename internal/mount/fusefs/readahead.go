@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -38,10 +39,10 @@ type aheadWindow struct {
 }
 
 // readWindow is sendRead for a READ into the pages of source, whose state is c.
-func (m *pageManager) readWindow(source *handle, c *pageCache, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
-	window := m.advanceScan(source.node, c, request)
+func (m *pageManager) readWindow(source *inode.Handle, c *pageCache, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	window := m.advanceScan(source.Node, c, request)
 	if window == nil {
-		return m.sendRead(source.node, request, output)
+		return m.sendRead(source.Node, request, output)
 	}
 	<-window.fetched
 	if window.reply != nil && window.reply.Offset != 0 {
@@ -54,11 +55,11 @@ func (m *pageManager) readWindow(source *handle, c *pageCache, request *protocol
 			return window.reply, fuse.OK
 		}
 	}
-	return m.sendRead(source.node, request, output)
+	return m.sendRead(source.Node, request, output)
 }
 
 // advanceScan returns the window for request, or nil. It fetches the next ones if request continues a scan.
-func (m *pageManager) advanceScan(file *node, c *pageCache, request *protocol.Request) *aheadWindow {
+func (m *pageManager) advanceScan(file *inode.Node, c *pageCache, request *protocol.Request) *aheadWindow {
 	if request.Length != windowSize {
 		return nil
 	}
@@ -107,7 +108,7 @@ func (m *pageManager) fetchWindow(c *pageCache, window *aheadWindow, request pro
 }
 
 // sendRead is send for a read that fits in output, where the reply's Data may be.
-func (m *pageManager) sendRead(file *node, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) sendRead(file *inode.Node, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	if request.Length < client.MinSplitReadSize {
 		return m.server.send(request)
 	}
@@ -120,7 +121,7 @@ func (m *pageManager) sendRead(file *node, request *protocol.Request, output []b
 }
 
 // estimateReadSize returns how many bytes request gets, by the largest size that the kernel may have.
-func (m *pageManager) estimateReadSize(file *node, request *protocol.Request) uint64 {
+func (m *pageManager) estimateReadSize(file *inode.Node, request *protocol.Request) uint64 {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	return min(request.Length, getSize(file).maximum-min(getSize(file).maximum, request.Offset))

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -63,9 +64,9 @@ func (t *readTimeout) failsRead(reader uint32) bool {
 }
 
 // readPagesOnce is readPages, but fails the READs with which the kernel repeats one that has timed out.
-func (m *pageManager) readPagesOnce(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+func (m *pageManager) readPagesOnce(source *inode.Handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	const statusTimeout = fuse.Status(unix.ETIMEDOUT)
-	lastTimeout := &getSize(source.node).tail.lastTimeout
+	lastTimeout := &getSize(source.Node).tail.lastTimeout
 	if latest := lastTimeout.Load(); latest != nil && latest.failsRead(in.Pid) {
 		latest.addFailedCall(in.Pid)
 		return nil, statusTimeout

@@ -23,7 +23,7 @@ func (fs *fileSystem) DrainReleases() {
 
 // EvictFiles implements client.Kernel.
 func (fs *fileSystem) EvictFiles(files []protocol.FileID) {
-	fs.device.Prune(fs.nodes.markUnlinked(files))
+	fs.device.Prune(fs.nodes.MarkUnlinked(files))
 }
 
 // RefreshFiles implements client.Refresher.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -12,7 +13,7 @@ import (
 // older than the changes which that refresh is for, or than any lower size in an earlier reply.
 type recalledSize struct {
 	size       uint64 // zero if there is none
-	clock      uint64 // nodeTable.clock at its arrival
+	clock      uint64 // inode.Table.clock at its arrival
 	receivedAt time.Duration
 }
 
@@ -24,17 +25,17 @@ func (m *pageManager) NoteRecalledSize(file protocol.FileID, size uint64) {
 	t := m.nodes
 	t.Lock()
 	defer t.Unlock()
-	if recalled := t.findFileLocked(file); recalled != nil {
+	if recalled := t.FindFileLocked(file); recalled != nil {
 		if size == protocol.TruncatedSize {
 			size = 0
 			getSize(recalled).isTruncationRecalled.Store(true)
 		}
-		getSize(recalled).recalled = recalledSize{size, t.getClock(), monotime.Now()}
+		getSize(recalled).recalled = recalledSize{size, t.GetClock(), monotime.Now()}
 	}
 }
 
 // takeRecalledSize returns the file's attributes with its recalled size, or nil unless raising i_size to that is a refresh.
-func (m *pageManager) takeRecalledSize(file *node) (attributes *protocol.Attributes, resetCount uint64) {
+func (m *pageManager) takeRecalledSize(file *inode.Node) (attributes *protocol.Attributes, resetCount uint64) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s := getSize(file)
@@ -45,13 +46,13 @@ func (m *pageManager) takeRecalledSize(file *node) (attributes *protocol.Attribu
 	}
 	s.tail.announceSize(recalled.size)
 	s.maximum = recalled.size
-	attributes = new(file.attributes)
+	attributes = new(file.Attributes)
 	attributes.Size = recalled.size
 	return attributes, s.resetCount
 }
 
 // applyRecalledSize returns false if the mount must ask the server for the size.
-func (m *pageManager) applyRecalledSize(file *node) (isApplied bool) {
+func (m *pageManager) applyRecalledSize(file *inode.Node) (isApplied bool) {
 	getSize(file).confirmMu.Lock()
 	defer getSize(file).confirmMu.Unlock()
 	attributes, resetCount := m.takeRecalledSize(file)
@@ -64,7 +65,7 @@ func (m *pageManager) applyRecalledSize(file *node) (isApplied bool) {
 
 // refreshRecalledFile is refreshOpenFile for a recall. Another confirmation may hold confirmMu while it waits for a
 // page, whose READ waits for a write, and that write for this recall. So after a delay the size is raised without confirmMu.
-func (m *pageManager) refreshRecalledFile(file *node) {
+func (m *pageManager) refreshRecalledFile(file *inode.Node) {
 	// The next recall is queued behind this one, and the server waits 3 s for both.
 	const bypassDelay, maxRaisedWait = 100 * time.Millisecond, time.Second
 	if getSize(file).isTruncationRecalled.Swap(false) {
@@ -98,18 +99,18 @@ func (m *pageManager) refreshRecalledFile(file *node) {
 // waitForOwnWrite precedes the refresh for another client's truncation. The kernel raises i_size to the end
 // of a write after its reply, although the truncation may have followed that write, and then releases the inode lock.
 // The wait is short, since the write may be waiting for a third client's write, and that for this recall.
-func (m *pageManager) waitForOwnWrite(file *node) {
+func (m *pageManager) waitForOwnWrite(file *inode.Node) {
 	m.nodes.Lock()
 	mayRaise := getFile(file).activeWriteCount.Load() > 0 || getSize(file).mayHaveUnappliedWrite(false)
 	m.nodes.Unlock()
 	if mayRaise && !getSize(file).isTruncating.Load() {
-		monotime.WaitWithTimeout(func() { m.device.WaitForInodeLock(file.id) }, replyApplyTime)
+		monotime.WaitWithTimeout(func() { m.device.WaitForInodeLock(file.ID) }, replyApplyTime)
 	}
 }
 
 // raiseAsWrite raises i_size and records that like a write of this mount, which confirmations
 // in progress allow for. isCurrent is false if i_size may be above the file's size.
-func (m *pageManager) raiseAsWrite(file *node, recalled recalledSize) (isRaised, isCurrent bool) {
+func (m *pageManager) raiseAsWrite(file *inode.Node, recalled recalledSize) (isRaised, isCurrent bool) {
 	s := getSize(file)
 	if s.isTruncating.Load() || s.isResetPending() || !m.mayChangeSize(file) {
 		return false, false

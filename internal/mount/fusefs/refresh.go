@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -38,7 +39,7 @@ var hiddenPrefix = rand.Text()
 
 // refreshSource is a file to refresh, a user who has access to it, and its attributes.
 type refreshSource struct {
-	node            *node
+	node            *inode.Node
 	user            protocol.Credentials
 	observed        sizeObservation
 	isSizeOnly      bool          // see confirmSizeUntil
@@ -61,7 +62,7 @@ type hiddenCall struct {
 	source atomic.Pointer[refreshSource]
 	answer atomic.Pointer[hiddenAnswer]
 
-	syncedFile atomic.Pointer[node] // see syncHiddenName
+	syncedFile atomic.Pointer[inode.Node] // see syncHiddenName
 }
 
 // findHiddenCall returns nil unless the mount itself makes u, with a hiddenCall.
@@ -70,11 +71,11 @@ func (m *pageManager) findHiddenCall(u *upcall) *hiddenCall {
 }
 
 // refreshFile gives the kernel the size of a file that another client has changed. For a directory, it returns the node instead.
-func (m *pageManager) refreshFile(file protocol.FileID) (directory *node) {
+func (m *pageManager) refreshFile(file protocol.FileID) (directory *inode.Node) {
 	m.missedResizes.Store(file, time.Now()) // first, so that an open sees this or is seen
-	switch changed, open := m.nodes.findOpenFile(file); {
+	switch changed, open := m.nodes.FindOpenFile(file); {
 	case changed == nil:
-	case changed.isDirectory:
+	case changed.IsDirectory:
 		return changed
 	case open != nil:
 		m.missedResizes.Delete(file)
@@ -89,7 +90,7 @@ func (m *pageManager) refreshAllFiles(refreshDirectories func()) {
 	pass, session := m.passCount.Add(1), m.client.GetSession()
 	isPaced := session == m.refreshedSession.Load()
 	refreshDirectories()
-	for index, file := range m.nodes.listNodes(func(n *node) bool { return !n.isDirectory && len(n.handles) > 0 }) {
+	for index, file := range m.nodes.ListNodes(func(n *inode.Node) bool { return !n.IsDirectory && len(n.Handles) > 0 }) {
 		if isPaced && index >= unpacedRefreshCount {
 			time.Sleep(refreshInterval)
 		}
@@ -101,9 +102,9 @@ func (m *pageManager) refreshAllFiles(refreshDirectories func()) {
 	m.refreshedSession.Store(session)
 }
 
-// takeMissedResize follows addHandle, and reports whether a recall for file came before it.
-func (m *pageManager) takeMissedResize(file *node) bool {
-	_, isMissed := m.missedResizes.LoadAndDelete(file.reference.ID)
+// takeMissedResize follows AddHandle, and reports whether a recall for file came before it.
+func (m *pageManager) takeMissedResize(file *inode.Node) bool {
+	_, isMissed := m.missedResizes.LoadAndDelete(file.Reference.ID)
 	return isMissed
 }
 
@@ -116,8 +117,8 @@ func (m *pageManager) forgetMissedResizes() {
 	}
 }
 
-func (m *pageManager) refreshIfOpen(file *node) {
-	if current, open := m.nodes.findOpenFile(file.reference.ID); open != nil {
+func (m *pageManager) refreshIfOpen(file *inode.Node) {
+	if current, open := m.nodes.FindOpenFile(file.Reference.ID); open != nil {
 		m.refreshOpenFile(current)
 	}
 }
@@ -125,14 +126,14 @@ func (m *pageManager) refreshIfOpen(file *node) {
 // refreshOpenFile gives the kernel an open file's current size. It does not wait for
 // this mount's own change of that file, which may itself be waiting for the other
 // client, but refreshes once more afterwards.
-func (m *pageManager) refreshOpenFile(file *node) {
+func (m *pageManager) refreshOpenFile(file *inode.Node) {
 	getSize(file).waitForReset()
 	start := time.Now()
 	isResizing := func() bool { return getSize(file).isTruncating.Load() || getFile(file).isAllocating.Load() }
 	mayBeUndone := isResizing() || getFile(file).activeWriteCount.Load() > 0 || getSize(file).hasRecentReset()
 	status := fuse.OK
 	if isApplied := m.applyRecalledSize(file); !isApplied {
-		for opener := range m.nodes.listOpeners(file) {
+		for opener := range m.nodes.ListOpeners(file) {
 			status = m.confirmSizeUntil(file, protocol.Credentials{UID: opener.Uid, GID: opener.Gid}, sizeObservation{}, true, func() bool {
 				return isResizing() || time.Since(start) > refreshTimeout
 			})
@@ -147,10 +148,10 @@ func (m *pageManager) refreshOpenFile(file *node) {
 }
 
 // scheduleRefresh refreshes file after replyApplyTime.
-func (m *pageManager) scheduleRefresh(file *node) { m.scheduleRefreshAfter(file, replyApplyTime) }
+func (m *pageManager) scheduleRefresh(file *inode.Node) { m.scheduleRefreshAfter(file, replyApplyTime) }
 
 // scheduleRefreshAfter refreshes file after delay. A file has at most one such timer.
-func (m *pageManager) scheduleRefreshAfter(file *node, delay time.Duration) {
+func (m *pageManager) scheduleRefreshAfter(file *inode.Node, delay time.Duration) {
 	wasScheduled := getSize(file).isRefreshScheduled.Swap(true)
 	if !wasScheduled {
 		time.AfterFunc(delay, func() {
@@ -209,7 +210,7 @@ func (m *pageManager) applySource(call *hiddenCall, source *refreshSource, stat 
 	err := stat(&cached)
 	source.activeLookup.Store(nil)
 	answer := call.answer.Load() // nil after a success if stat has reached another node of the file
-	if err != nil && m.nodes.get(source.node.id) == nil || err == nil && answer == nil {
+	if err != nil && m.nodes.Get(source.node.ID) == nil || err == nil && answer == nil {
 		return statusNoOwnCall, false
 	} else if err != nil {
 		return fuse.EAGAIN, false
@@ -225,13 +226,13 @@ func (m *pageManager) applySource(call *hiddenCall, source *refreshSource, stat 
 }
 
 // lookUpHidden answers the lookups of statHiddenName and syncHiddenName, and no other.
-func (m *pageManager) lookUpHidden(u *upcall, name entryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
-	if !strings.HasPrefix(name.name, hiddenPrefix) {
+func (m *pageManager) lookUpHidden(u *upcall, name inode.EntryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
+	if !strings.HasPrefix(name.Name, hiddenPrefix) {
 		return fuse.OK, false
 	}
 	call := m.findHiddenCall(u)
-	if call != nil && name.name == hiddenPrefix {
-		m.nodes.registerHiddenDirectory(out)
+	if call != nil && name.Name == hiddenPrefix {
+		m.nodes.RegisterHiddenDirectory(out)
 		return fuse.OK, true
 	}
 	if call != nil && call.syncedFile.Load() != nil {
@@ -240,37 +241,37 @@ func (m *pageManager) lookUpHidden(u *upcall, name entryName, out *fuse.EntryOut
 	if call == nil || call.source.Load() == nil {
 		return fuse.ENOENT, true
 	}
-	return m.answerFromSource(call, func(file *node, entry *protocol.Entry) {
-		file.lookupCount++
-		fillEntry(out, file, entry)
+	return m.answerFromSource(call, func(file *inode.Node, entry *protocol.Entry) {
+		file.LookupCount++
+		inode.FillEntry(out, file, entry)
 	}), true
 }
 
 // answerFromSource calls fillLocked, with the node table's lock held, unless the attributes of call.source are outdated.
-func (m *pageManager) answerFromSource(call *hiddenCall, fillLocked func(*node, *protocol.Entry)) fuse.Status {
+func (m *pageManager) answerFromSource(call *hiddenCall, fillLocked func(*inode.Node, *protocol.Entry)) fuse.Status {
 	source, nodes := call.source.Load(), m.nodes
 	file, mayRaise := source.node, false
 	defer func() {
 		if mayRaise { // the write will raise i_size by itself, without zeroing a page
-			m.device.InvalidateAttributes(file.id)
+			m.device.InvalidateAttributes(file.ID)
 		}
 	}()
 	nodes.Lock()
 	defer nodes.Unlock()
-	if nodes.getLocked(file.id) == nil || source.isAbandoned.Load() || getSize(file).isOutdated(source.observed) {
+	if nodes.GetLocked(file.ID) == nil || source.isAbandoned.Load() || getSize(file).isOutdated(source.observed) {
 		return fuse.ENOENT
 	}
-	entry := &protocol.Entry{Node: file.reference, Attributes: *source.observed.attributes}
+	entry := &protocol.Entry{Node: file.Reference, Attributes: *source.observed.attributes}
 	entry.Attributes.Size = getSize(file).getLimit(source.observed)
 	mayRaise = getFile(file).pages != nil && entry.Attributes.Size > source.observed.attributes.Size
-	nodes.setAttributesLocked(file, &entry.Attributes, nodes.getClock())
+	nodes.SetAttributesLocked(file, &entry.Attributes, nodes.GetClock())
 	call.answer.Store(&hiddenAnswer{entry.Attributes, getSize(file).resetCount})
 	fillLocked(file, entry)
 	return fuse.OK
 }
 
 // refreshLinkCount gives the kernel the attributes of file until its link count is above one, or the file has no name.
-func (m *pageManager) refreshLinkCount(file *node, user protocol.Credentials) {
+func (m *pageManager) refreshLinkCount(file *inode.Node, user protocol.Credentials) {
 	getSize(file).confirmMu.Lock() // the lookup sets the size too
 	defer getSize(file).confirmMu.Unlock()
 	for start := time.Now(); time.Since(start) < refreshTimeout; {
@@ -280,7 +281,7 @@ func (m *pageManager) refreshLinkCount(file *node, user protocol.Credentials) {
 			return
 		}
 		source.observed = sizeObservation{&entry.Attributes, clock}
-		if status = m.replaceKernelSize(source); status == statusNoOwnCall || source.cachedLinkCount.Load() > 1 || m.nodes.get(file.id) == nil {
+		if status = m.replaceKernelSize(source); status == statusNoOwnCall || source.cachedLinkCount.Load() > 1 || m.nodes.Get(file.ID) == nil {
 			return
 		}
 	}

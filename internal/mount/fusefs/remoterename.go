@@ -9,6 +9,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -19,17 +20,17 @@ import (
 // renameLookups are the results of a thread's lookups in one rename system call,
 // in the order of each name's first. The kernel may look a name up twice.
 type renameLookups struct {
-	names []entryName
+	names []inode.EntryName
 	files []protocol.FileID // zero after a failure
 }
 
 // recordRenameLookup returns the earlier name under which the caller's rename has
 // found file too, if any. vfs_rename would then return success without an
 // upcall, although another client may have made the same rename in between.
-func (u *dentryUpcall) recordRenameLookup(name entryName, file protocol.FileID) (source entryName, isFound bool) {
+func (u *dentryUpcall) recordRenameLookup(name inode.EntryName, file protocol.FileID) (source inode.EntryName, isFound bool) {
 	kind := u.getSystemCall().Kind
 	if kind != caller.KindRename && (kind != caller.KindUnknown || !u.isAtRenamedName()) {
-		return entryName{}, false
+		return inode.EntryName{}, false
 	}
 	lookups := &u.getState().renameLookups
 	if last := len(lookups.names) - 1; kind == caller.KindUnknown && last >= 0 && lookups.names[last] != name { // the state outlives such a call
@@ -47,7 +48,7 @@ func (u *dentryUpcall) recordRenameLookup(name entryName, file protocol.FileID) 
 	if earlier := slices.Index(lookups.files, file); earlier < index {
 		return lookups.names[earlier], true
 	}
-	return entryName{}, false
+	return inode.EntryName{}, false
 }
 
 // takeRenameLookups removes and returns the lookups that have preceded the caller's RENAME.
@@ -65,39 +66,39 @@ func (u *dentryUpcall) isAtRenamedName() bool {
 
 // isExclusiveRename reports whether the caller renames source to target with
 // RENAME_NOREPLACE, which the kernel sends only if it finds no target.
-func (u *dentryUpcall) isExclusiveRename(source, target entryName) bool {
+func (u *dentryUpcall) isExclusiveRename(source, target inode.EntryName) bool {
 	paths := u.getPaths()
 	return u.getSystemCall().GetFlags()&unix.RENAME_NOREPLACE != 0 &&
-		path.Base(paths[0]) == source.name && path.Base(paths[1]) == target.name
+		path.Base(paths[0]) == source.Name && path.Base(paths[1]) == target.Name
 }
 
 // mustHideRenameTarget reports whether the kernel would refuse the caller's rename for the types of target and
 // of a source that has changed since its lookup, or is its ancestor. If it finds no target it sends RENAME, so that the server decides.
 // It then also invalidates the target's dentry, so a directory that is in use is never hidden.
-func (u *dentryUpcall) mustHideRenameTarget(name entryName, target *protocol.Entry) bool {
+func (u *dentryUpcall) mustHideRenameTarget(name inode.EntryName, target *protocol.Entry) bool {
 	if !u.isReplacingRename() {
 		return false
 	}
 	paths, lookups, t := u.getPaths(), &u.getState().renameLookups, u.tracker
 	index := slices.Index(lookups.names, name) - 1
-	for earlier := index; earlier >= 0 && lookups.names[index].name != path.Base(paths[0]); earlier-- {
+	for earlier := index; earlier >= 0 && lookups.names[index].Name != path.Base(paths[0]); earlier-- {
 		if u.isBelowAliased(u.node, lookups.files[earlier]) { // the source may have been a component of the target's path
 			index = earlier
 		}
 	}
-	if index < 0 || name.name != path.Base(paths[1]) || lookups.names[index].name != path.Base(paths[0]) {
+	if index < 0 || name.Name != path.Base(paths[1]) || lookups.names[index].Name != path.Base(paths[0]) {
 		return false
 	}
 	sourceName := lookups.names[index]
 	t.nodes.Lock()
-	source, known := t.nodes.findFileLocked(lookups.files[index]), t.nodes.findFileLocked(target.Node.ID)
-	isRefused := source != nil && source.isDirectory != target.Attributes.IsDirectory()
-	isInUse := known != nil && (t.isAttachedLocked(known) || known.isDirectory && (known.watcher != nil || len(known.handles) > 0))
+	source, known := t.nodes.FindFileLocked(lookups.files[index]), t.nodes.FindFileLocked(target.Node.ID)
+	isRefused := source != nil && source.IsDirectory != target.Attributes.IsDirectory()
+	isInUse := known != nil && (t.isAttachedLocked(known) || known.IsDirectory && (known.Watcher != nil || len(known.Handles) > 0))
 	t.nodes.Unlock()
 	if !isRefused || isInUse || !u.isAtLastComponent() {
 		return false
 	}
-	if !u.isBelowAliased(u.node, source.reference.ID) && !u.hasSourceChanged(sourceName, source) {
+	if !u.isBelowAliased(u.node, source.Reference.ID) && !u.hasSourceChanged(sourceName, source) {
 		return false
 	}
 	_, isAttached := u.tracker.scanAttachments()[known]
@@ -105,16 +106,16 @@ func (u *dentryUpcall) mustHideRenameTarget(name entryName, target *protocol.Ent
 }
 
 // hasSourceChanged reports whether source may have lost sourceName since the caller's lookup.
-func (u *dentryUpcall) hasSourceChanged(sourceName entryName, source *node) bool {
+func (u *dentryUpcall) hasSourceChanged(sourceName inode.EntryName, source *inode.Node) bool {
 	user, _ := u.readCredentials() // the lookup has read them already
-	reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.parent.reference, Path: sourceName.name}})
+	reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.Parent.Reference, Path: sourceName.Name}})
 	if !status.Ok() {
 		return status == fuse.ENOENT || status == kernel.StatusStale
 	}
 	u.tracker.server.releaseHolds(reply)
 	// A source that has left its name and returned has a new ctime.
 	current := reply.GetLastEntry()
-	return current.Node.ID != source.reference.ID || current.Attributes.ChangeTime != u.tracker.nodes.getAttributes(source).ChangeTime
+	return current.Node.ID != source.Reference.ID || current.Attributes.ChangeTime != u.tracker.nodes.GetAttributes(source).ChangeTime
 }
 
 // registerDirectory is register for a lookup that has found a directory. It returns nil to hide a rename's target: see renameloop.go.
@@ -127,47 +128,47 @@ func (u *dentryUpcall) hasSourceChanged(sourceName entryName, source *node) bool
 //
 // The kernel applies concurrent replies in any order, so after a directory's first move the table
 // cannot tell where the dentry is. Only a revalidation, which moves nothing, is then certain to succeed.
-func (u *dentryUpcall) registerDirectory(name entryName, reply *protocol.Reply, clock uint64) *node {
+func (u *dentryUpcall) registerDirectory(name inode.EntryName, reply *protocol.Reply, clock uint64) *inode.Node {
 	state, t, file := u.getState(), u.tracker, reply.GetLastEntry().Node.ID
-	holdsParent := u.mayHoldParentLock(name.name)
+	holdsParent := u.mayHoldParentLock(name.Name)
 	isLastWalk := holdsParent || u.mayBeLastWalk() && !u.isOwnCall()
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
-	known := t.nodes.findFileLocked(file)
-	if known != nil && known.mayMoveLocked(u.node) && (isLastWalk || known.isReserved && !known.isUsed.Load() || known.isAncestorLocked(u.node)) {
-		appearsInPlace := known.name.parent == u.node && !known.isMovePending.Load()
-		isMovableWatch := known.watcher != nil && !known.isAncestorLocked(u.node)
+	known := t.nodes.FindFileLocked(file)
+	if known != nil && known.MayMoveLocked(u.node) && (isLastWalk || known.IsReserved && !known.IsUsed.Load() || known.IsAncestorLocked(u.node)) {
+		appearsInPlace := known.Name.Parent == u.node && !known.IsMovePending.Load()
+		isMovableWatch := known.Watcher != nil && !known.IsAncestorLocked(u.node)
 		t.nodes.Unlock()
 		isKept := u.isRevalidation(appearsInPlace) || u.prepareAttachedMove(known, holdsParent) ||
 			isMovableWatch && u.prepareWatchedMove(known, holdsParent, appearsInPlace)
 		isHidden := !isKept && isMovableWatch && u.isTargetAboveSource(name, file)
 		t.nodes.Lock()
-		switch current := t.nodes.findFileLocked(file); {
+		switch current := t.nodes.FindFileLocked(file); {
 		case current == nil, isKept && current == known:
-		case current.watcher != nil:
+		case current.Watcher != nil:
 			state.aliasedWatches = append(state.aliasedWatches, current)
 			go u.tracker.reattachWatch(current)
 			if isHidden {
 				return nil
 			}
-			return t.nodes.registerLocked(name, reply, clock, true)
+			return t.nodes.RegisterLocked(name, reply, clock, true)
 		default:
-			t.nodes.retireLocked(current)
+			t.nodes.RetireLocked(current)
 		}
 	}
-	if known = t.nodes.findFileLocked(file); known != nil && known.name != name {
-		t.nodes.endStabilityLocked(known.name)
-		known.hasMoved = true // a rename in progress may move the dentry, and recordRename then misses it
-		if known.name.parent != u.node {
-			t.nodes.markMovePendingLocked(known)
+	if known = t.nodes.FindFileLocked(file); known != nil && known.Name != name {
+		t.nodes.EndStabilityLocked(known.Name)
+		known.HasMoved = true // a rename in progress may move the dentry, and RecordRename then misses it
+		if known.Name.Parent != u.node {
+			t.nodes.MarkMovePendingLocked(known)
 		}
-		if known.watcher != nil && !u.isOwnCall() { // the reply may predate a rename, and so move the dentry back
+		if known.Watcher != nil && !u.isOwnCall() { // the reply may predate a rename, and so move the dentry back
 			go u.tracker.reattachWatch(known)
 		}
 	}
-	found := t.nodes.registerLocked(name, reply, clock, false)
-	found.isReserved = found.isReserved || isLastWalk
-	if found.hasMoved {
+	found := t.nodes.RegisterLocked(name, reply, clock, false)
+	found.IsReserved = found.IsReserved || isLastWalk
+	if found.HasMoved {
 		state.movedDirectory = found
 	}
 	return found
@@ -189,7 +190,7 @@ func (u *dentryUpcall) mayHoldParentLock(name string) bool {
 
 // prepareAttachedMove returns whether directory is attached. A new inode would hide its mounts, so the
 // mount moves the dentry below the upcall's node, with retries. The caller's move then needs no lock.
-func (u *dentryUpcall) prepareAttachedMove(directory *node, holdsParent bool) (isAttached bool) {
+func (u *dentryUpcall) prepareAttachedMove(directory *inode.Node, holdsParent bool) (isAttached bool) {
 	if _, isAttached = u.tracker.scanAttachments()[directory]; !isAttached {
 		return false
 	}
@@ -204,7 +205,7 @@ func (u *dentryUpcall) prepareAttachedMove(directory *node, holdsParent bool) (i
 
 // prepareWatchedMove returns whether the lookup may name a watched directory's own inode. An alias must not
 // become a working directory or stay open. If a rename moves one, the directory's users follow only afterwards.
-func (u *dentryUpcall) prepareWatchedMove(directory *node, holdsParent, appearsInPlace bool) bool {
+func (u *dentryUpcall) prepareWatchedMove(directory *inode.Node, holdsParent, appearsInPlace bool) bool {
 	switch call := u.getSystemCall(); {
 	case call.Kind == caller.KindRename: // if the table is wrong, the second walk gets the alias
 		return appearsInPlace && !u.mayBeLastWalk()
@@ -218,9 +219,9 @@ func (u *dentryUpcall) prepareWatchedMove(directory *node, holdsParent, appearsI
 }
 
 // moveBelowParent reports whether it has given a directory's dentry a temporary name in the upcall's node.
-func (u *dentryUpcall) moveBelowParent(directory *node) bool {
+func (u *dentryUpcall) moveBelowParent(directory *inode.Node) bool {
 	location := ""
-	if u.node.id != fusedev.RootID {
+	if u.node.ID != fusedev.RootID {
 		if location = u.tracker.getKnownLocation(u.node); location == "" {
 			return false
 		}
@@ -239,13 +240,13 @@ func (u *dentryUpcall) reattachAliased() {
 // confirmMove begins each upcall. A request on the directory shows that the thread's
 // latest lookup has moved the dentry. Any other may start the walk that follows a failure.
 func (u *dentryUpcall) confirmMove() {
-	if u.node != nil && !u.node.isUsed.Load() {
-		u.node.isUsed.Store(true)
+	if u.node != nil && !u.node.IsUsed.Load() {
+		u.node.IsUsed.Store(true)
 	}
 	switch state := u.state; state.movedDirectory {
 	case nil:
 	case u.node:
-		u.node.isMovePending.Store(false)
+		u.node.IsMovePending.Store(false)
 		state.movedDirectory = nil
 	default:
 		state.movedDirectory = nil

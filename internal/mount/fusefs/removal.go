@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -17,7 +18,7 @@ import (
 // and ESTALE makes the kernel walk again, once. Otherwise it is a descriptor's or
 // a working directory, and the answer is ENOENT as on a local disk.
 func (u *walkUpcall) translateStatus(request *protocol.Request, status fuse.Status) fuse.Status {
-	if status != kernel.StatusStale || !u.node.isDirectory {
+	if status != kernel.StatusStale || !u.node.IsDirectory {
 		if request.Target.Path == "" { // the walk is over
 			u.state.call.lastDirectory, u.state.call.isWalkingAgain = nil, false
 		}
@@ -37,7 +38,7 @@ func (u *walkUpcall) translateStatus(request *protocol.Request, status fuse.Stat
 
 // isRemovedDirectory interprets the status of a call on the upcall's node itself.
 func (u *walkUpcall) isRemovedDirectory(status fuse.Status) bool {
-	return status == fuse.ENOENT && u.node.isDirectory && u.getDeferredFailure(u.node.reference).Ok()
+	return status == fuse.ENOENT && u.node.IsDirectory && u.getDeferredFailure(u.node.Reference).Ok()
 }
 
 // changeLostDirectory answers a change to a directory that was removed after its
@@ -46,7 +47,7 @@ func (u *walkUpcall) isRemovedDirectory(status fuse.Status) bool {
 func (u *walkUpcall) changeLostDirectory(change *protocol.AttributeChange, out *fuse.AttrOut) fuse.Status {
 	const unchanged = math.MaxUint32
 	credentials, status := u.readCredentials()
-	entry := &protocol.Entry{Node: u.node.reference, Attributes: u.walker.nodes.getAttributes(u.node)}
+	entry := &protocol.Entry{Node: u.node.Reference, Attributes: u.walker.nodes.GetAttributes(u.node)}
 	owner, group := entry.Attributes.UID, entry.Attributes.GID
 	isPermitted := credentials.UID == owner
 	if change.Mask == protocol.ChangeOwner {
@@ -57,7 +58,7 @@ func (u *walkUpcall) changeLostDirectory(change *protocol.AttributeChange, out *
 		return cmp.Or(status, fuse.EPERM)
 	}
 	entry.Attributes.LinkCount = 0
-	out.Attr = convertAttributes(entry)
+	out.Attr = inode.ConvertAttributes(entry)
 	return status
 }
 

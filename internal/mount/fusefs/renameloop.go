@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -28,38 +29,38 @@ func (u *dentryUpcall) isAtLastComponent() bool {
 }
 
 // isBelowAliased reports whether the caller's system call has got an alias of directory, and n is at or below directory.
-func (u *dentryUpcall) isBelowAliased(n *node, directory protocol.FileID) bool {
-	isAliased := slices.ContainsFunc(u.getState().aliasedWatches, func(watched *node) bool { return watched.reference.ID == directory })
-	return isAliased && u.tracker.nodes.isAtOrBelow(n, directory)
+func (u *dentryUpcall) isBelowAliased(n *inode.Node, directory protocol.FileID) bool {
+	isAliased := slices.ContainsFunc(u.getState().aliasedWatches, func(watched *inode.Node) bool { return watched.Reference.ID == directory })
+	return isAliased && u.tracker.nodes.IsAtOrBelow(n, directory)
 }
 
 // isTargetAboveSource reports whether name, which has directory, is the target of the caller's rename and an ancestor of its source.
-func (u *dentryUpcall) isTargetAboveSource(name entryName, directory protocol.FileID) bool {
+func (u *dentryUpcall) isTargetAboveSource(name inode.EntryName, directory protocol.FileID) bool {
 	names := u.getState().renameLookups.names
 	if !u.isReplacingRename() || len(names) == 0 {
 		return false
 	}
 	source, paths := names[len(names)-1], u.getPaths()
-	if source.name != path.Base(paths[0]) || name.name != path.Base(paths[1]) || source.name == name.name {
+	if source.Name != path.Base(paths[0]) || name.Name != path.Base(paths[1]) || source.Name == name.Name {
 		return false
 	}
-	return u.tracker.nodes.isAtOrBelow(source.parent, directory) && u.isAtLastComponent()
+	return u.tracker.nodes.IsAtOrBelow(source.Parent, directory) && u.isAtLastComponent()
 }
 
 // correctLoopError returns the error of a local file system for a rename to which the server has replied with status.
 // The server checks permissions and types before ancestry, and the kernel after it.
-func (u *dentryUpcall) correctLoopError(status fuse.Status, lookups renameLookups, source, target entryName, flags uint32) fuse.Status {
+func (u *dentryUpcall) correctLoopError(status fuse.Status, lookups renameLookups, source, target inode.EntryName, flags uint32) fuse.Status {
 	if !slices.Contains([]fuse.Status{fuse.EACCES, fuse.EPERM, fuse.ENOTDIR, fuse.EISDIR}, status) {
 		return status
 	}
-	isAncestor := func(name entryName, descendant *node) bool {
+	isAncestor := func(name inode.EntryName, descendant *inode.Node) bool {
 		index := slices.Index(lookups.names, name)
 		return index >= 0 && u.isBelowAliased(descendant, lookups.files[index])
 	}
 	switch {
-	case isAncestor(source, target.parent):
+	case isAncestor(source, target.Parent):
 		return fuse.EINVAL
-	case !isAncestor(target, source.parent):
+	case !isAncestor(target, source.Parent):
 		return status
 	case flags&unix.RENAME_EXCHANGE != 0:
 		return fuse.EINVAL

@@ -6,7 +6,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// newRequest returns a request for the file at path below the upcall's node.
+// NewRequest returns a request for the file at path below the upcall's node.
 func newRequest(op protocol.Op, path string) *protocol.Request {
 	return &protocol.Request{Op: op, Target: protocol.Location{Path: path}}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -32,7 +33,7 @@ func newSizeReset(u *upcall) *sizeReset {
 func (r *sizeReset) hasCallEnded() bool { return r.thread.GetSystemCallID() != r.systemCallID }
 
 // expectReset precedes such a reply for file.
-func (m *pageManager) expectReset(u *upcall, file *node) {
+func (m *pageManager) expectReset(u *upcall, file *inode.Node) {
 	getSize(file).reset.Store(newSizeReset(u))
 }
 
@@ -59,13 +60,13 @@ func (s *sizeState) waitForReset() {
 // sizeVersion changes when a node is recalled, or the kernel may get another size for it.
 type sizeVersion struct{ recallCount, changedAt uint64 }
 
-func (m *pageManager) getSizeVersion(file *node) sizeVersion {
-	if file.isDirectory {
+func (m *pageManager) getSizeVersion(file *inode.Node) sizeVersion {
+	if file.IsDirectory {
 		return sizeVersion{}
 	}
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	return sizeVersion{getSize(file).recallCount.Load(), file.changedAt}
+	return sizeVersion{getSize(file).recallCount.Load(), file.ChangedAt}
 }
 
 // prepareReset precedes such a reply about the upcall's node, and returns the entry for it.
@@ -88,9 +89,9 @@ func (m *pageManager) prepareReset(u *upcall, entry *protocol.Entry, version siz
 	return entry, fuse.OK
 }
 
-// expectResetByOpen follows addHandle for a CREATE or an open with O_TRUNC. It
+// expectResetByOpen follows AddHandle for a CREATE or an open with O_TRUNC. It
 // reports whether another client may have resized file since the server's reply.
-func (m *pageManager) expectResetByOpen(u *upcall, file *node, reply *protocol.Reply) (mayBeResized bool) {
+func (m *pageManager) expectResetByOpen(u *upcall, file *inode.Node, reply *protocol.Reply) (mayBeResized bool) {
 	m.expectReset(u, file)
 	if m.takeMissedResize(file) || reply.IsRetransmitted() { // after a restart, no hold made the server recall the size
 		getSize(file).recallCount.Add(1)
@@ -100,36 +101,36 @@ func (m *pageManager) expectResetByOpen(u *upcall, file *node, reply *protocol.R
 
 // hasOtherWriter reports whether a write of this mount may have overlapped the open with O_TRUNC that gave
 // truncating. The kernel zeroes its size at the end of that open, even if the write followed the truncation.
-func (m *pageManager) hasOtherWriter(truncating *handle) bool {
-	return m.nodes.hasHandle(truncating.node, func(open *handle) bool { return open != truncating && open.holds&protocol.HoldWrite != 0 })
+func (m *pageManager) hasOtherWriter(truncating *inode.Handle) bool {
+	return m.nodes.HasHandle(truncating.Node, func(open *inode.Handle) bool { return open != truncating && open.Holds&protocol.HoldWrite != 0 })
 }
 
 // confirmTruncatedSize repairs such a size, or one that lacks another client's write, at a read or close that is the handle's first use.
-func (m *pageManager) confirmTruncatedSize(used *handle) {
-	if used.hasPendingTruncation.Load() && (getSize(used.node).recallCount.Load() > 0 || m.hasOtherWriter(used)) {
+func (m *pageManager) confirmTruncatedSize(used *inode.Handle) {
+	if used.HasPendingTruncation.Load() && (getSize(used.Node).recallCount.Load() > 0 || m.hasOtherWriter(used)) {
 		m.endPendingTruncation(used)
 		// After a failure the open's scheduled refresh remains.
-		m.ConfirmSizeOnce(used.node, used.getOpener())
+		m.ConfirmSizeOnce(used.Node, used.GetOpener())
 	}
 }
 
 // refetchEntry replaces entry, unless the server gives no answer. A scheduled refresh covers that.
-func (m *pageManager) refetchEntry(u *upcall, file *node, entry *protocol.Entry) *protocol.Entry {
+func (m *pageManager) refetchEntry(u *upcall, file *inode.Node, entry *protocol.Entry) *protocol.Entry {
 	defer m.expectReset(u, file)
-	latest, status := m.fetchEntry(file, getCaller(u.header))
+	latest, status := m.fetchEntry(file, inode.GetCaller(u.header))
 	if !status.Ok() {
 		return entry
 	}
 	return latest
 }
 
-// updateCreatedEntry follows addHandle for a CREATE.
-func (m *pageManager) updateCreatedEntry(u *upcall, created *node, reply *protocol.Reply, out *fuse.EntryOut) {
+// updateCreatedEntry follows AddHandle for a CREATE.
+func (m *pageManager) updateCreatedEntry(u *upcall, created *inode.Node, reply *protocol.Reply, out *fuse.EntryOut) {
 	if mayBeResized := m.expectResetByOpen(u, created, reply); mayBeResized {
 		m.scheduleRefresh(created)
 		entry := m.refetchEntry(u, created, reply.GetLastEntry())
-		m.nodes.setAttributes(created, &entry.Attributes)
+		m.nodes.SetAttributes(created, &entry.Attributes)
 		m.dropOutdatedTail(created)
-		fillEntry(out, created, entry)
+		inode.FillEntry(out, created, entry)
 	}
 }

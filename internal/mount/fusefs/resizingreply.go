@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
@@ -29,12 +30,12 @@ func (m *pageManager) excludeSizeChanges(u *upcall) (end func()) {
 
 // mayChangeSize precedes a confirmation's change of i_size. If it returns
 // true, a SETATTR or LINK in progress will fetch the size again.
-func (m *pageManager) mayChangeSize(file *node) bool {
+func (m *pageManager) mayChangeSize(file *inode.Node) bool {
 	if !m.hasPages(file) {
 		return true
 	}
 	m.nodes.Lock()
-	m.nodes.markChangedLocked(file)
+	m.nodes.MarkChangedLocked(file)
 	m.nodes.Unlock()
 	if getSize(file).mayBeDiscardingPages() {
 		return false
@@ -63,7 +64,7 @@ func (r *sizeReset) mayBeUnapplied() bool {
 
 // extendForTruncation is extendBeforeReply for the reply to a truncation, which can drop no page.
 // The kernel must still zero what lies beyond the data that it has read.
-func (m *pageManager) extendForTruncation(file *node, size uint64) {
+func (m *pageManager) extendForTruncation(file *inode.Node, size uint64) {
 	m.nodes.Lock()
 	size, getSize(file).tail.surplusEnd = min(size, getSize(file).tail.surplusEnd), 0
 	m.nodes.Unlock()
@@ -73,8 +74,8 @@ func (m *pageManager) extendForTruncation(file *node, size uint64) {
 }
 
 // extendBeforeReply raises i_size to size, so that a reply which the kernel will apply can only lower it.
-func (m *pageManager) extendBeforeReply(file *node, size uint64) {
-	if file.isDirectory || size == 0 || getSize(file).isTruncating.Load() || !m.hasPages(file) {
+func (m *pageManager) extendBeforeReply(file *inode.Node, size uint64) {
+	if file.IsDirectory || size == 0 || getSize(file).isTruncating.Load() || !m.hasPages(file) {
 		return
 	}
 	m.nodes.Lock()
@@ -89,18 +90,18 @@ func (m *pageManager) extendBeforeReply(file *node, size uint64) {
 
 // discardResizingLookup precedes the reply to a lookup that the table has recorded. The
 // size of an open file does not depend on it, and the next open or stat confirms that size.
-func (m *pageManager) discardResizingLookup(file *node) {
-	if file.isDirectory {
+func (m *pageManager) discardResizingLookup(file *inode.Node) {
+	if file.IsDirectory {
 		return
 	}
 	m.nodes.Lock()
 	s := getSize(file)
 	// Without an upper bound every lookup would be discarded, and link(2) would never see a new owner.
 	mayResize := (s.minimum != s.maximum || s.mayHaveUnappliedWrite(!s.hasPermissionChange)) && (s.maximum != math.MaxUint64 || !s.hasPermissionChange)
-	mustDiscard := mayResize && getFile(file).pages != nil && len(file.handles) > 0
+	mustDiscard := mayResize && getFile(file).pages != nil && len(file.Handles) > 0
 	mayDiscard := getFile(file).pages != nil && !s.hasPermissionChange
 	m.nodes.Unlock()
 	if mustDiscard || mayDiscard && m.mayHaveDirtyPages(file) { // The mtime of its own writeback would make the kernel drop the pages.
-		m.device.InvalidateAttributes(file.id)
+		m.device.InvalidateAttributes(file.ID)
 	}
 }

@@ -35,7 +35,7 @@ type resolution struct {
 // returns the walk's status, not the final operation's, and declines whatever
 // leaves the upcall's node or is rare.
 func (u *walkUpcall) resolvePath(r *resolution) fuse.Status {
-	r.reply, r.plan = &protocol.Reply{}, plan{owner: u.header.Owner, clock: u.walker.nodes.getClock()}
+	r.reply, r.plan = &protocol.Reply{}, plan{owner: u.header.Owner, clock: u.walker.nodes.GetClock()}
 	credentials, status := u.readCredentials()
 	for symlinkCount := 0; status.Ok(); {
 		if len(r.route.names) > 0 && r.route.names[0] == ".." && u.thread.MayHaveRootOn(u.walker.device.GetNumber()) {
@@ -48,7 +48,7 @@ func (u *walkUpcall) resolvePath(r *resolution) fuse.Status {
 			return statusDeclined
 		}
 		w := r.newWalk()
-		w.request.Caller, w.request.Target.Base = credentials, u.node.reference
+		w.request.Caller, w.request.Target.Base = credentials, u.node.Reference
 		if len(r.nodes) > 0 {
 			w.request.Target.Base = r.nodes[len(r.nodes)-1]
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -27,16 +28,16 @@ const statusKeepsDentry = fuse.Status(unix.ENOMEM)
 
 // lookupStart is what the mount knew of a name when the handler of its LOOKUP began.
 type lookupStart struct {
-	name     entryName
-	known    *node
+	name     inode.EntryName
+	known    *inode.Node
 	isFormer bool
 
 	earlierWalks []*earlierWalks
 }
 
-func (t *dentryTracker) beginLookup(name entryName) lookupStart {
-	if stable := t.nodes.findStable(name); stable != nil {
-		return lookupStart{name: name, known: stable.node}
+func (t *dentryTracker) beginLookup(name inode.EntryName) lookupStart {
+	if stable := t.nodes.FindStable(name); stable != nil {
+		return lookupStart{name: name, known: stable.Node}
 	}
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
@@ -46,8 +47,8 @@ func (t *dentryTracker) beginLookup(name entryName) lookupStart {
 
 // findRevalidatedLocked returns the node whose dentry a LOOKUP is for, if it is for any. A directory
 // that has moved meanwhile takes precedence, since the walk had found it before its successor had a dentry.
-func (t *dentryTracker) findRevalidatedLocked(start lookupStart) (known *node, isFormer bool) {
-	if start.known != nil && t.nodes.getLocked(start.known.id) == start.known && t.formerNames[start.name].directory == start.known {
+func (t *dentryTracker) findRevalidatedLocked(start lookupStart) (known *inode.Node, isFormer bool) {
+	if start.known != nil && t.nodes.GetLocked(start.known.ID) == start.known && t.formerNames[start.name].directory == start.known {
 		return start.known, start.isFormer
 	}
 	return t.findDentryLocked(start.name)
@@ -56,14 +57,14 @@ func (t *dentryTracker) findRevalidatedLocked(start lookupStart) (known *node, i
 // findTornNameLocked returns an attached directory, and its former name, whose revalidation may
 // show as torn. Linux 6.1 and 6.12 read a LOOKUP's parent and name length first, and the name's bytes
 // when the mount receives it. After a move in between, those are the start of the new name.
-func (t *dentryTracker) findTornNameLocked(torn entryName) (*node, entryName) {
-	prefix, _, _ := strings.Cut(torn.name, "\x00")
+func (t *dentryTracker) findTornNameLocked(torn inode.EntryName) (*inode.Node, inode.EntryName) {
+	prefix, _, _ := strings.Cut(torn.Name, "\x00")
 	for attached := range t.isMountpoint {
-		if !strings.HasPrefix(attached.name.name, prefix) && !strings.HasPrefix(temporaryPrefix, prefix) {
+		if !strings.HasPrefix(attached.Name.Name, prefix) && !strings.HasPrefix(temporaryPrefix, prefix) {
 			continue
 		}
 		for name, former := range t.formerNames {
-			if former.directory == attached && name.parent == torn.parent && len(torn.name) <= len(name.name)+1 { // the length includes the NUL
+			if former.directory == attached && name.Parent == torn.Parent && len(torn.Name) <= len(name.Name)+1 { // the length includes the NUL
 				return attached, name
 			}
 		}
@@ -73,19 +74,19 @@ func (t *dentryTracker) findTornNameLocked(torn entryName) (*node, entryName) {
 
 // isLaterName reports whether the caller has found the dentry of directory before that moved
 // to name. Linux 6.1 and 6.12 revalidate a dentry's current name, and not the path's component.
-func (u *dentryUpcall) isLaterName(directory *node, name entryName) bool {
-	if strings.HasPrefix(name.name, temporaryPrefix) {
+func (u *dentryUpcall) isLaterName(directory *inode.Node, name inode.EntryName) bool {
+	if strings.HasPrefix(name.Name, temporaryPrefix) {
 		return true
 	}
 	paths, t := u.getPaths(), u.tracker
 	components := strings.Split(paths[0]+"/"+paths[1], "/")
-	if slices.Contains(components, name.name) {
+	if slices.Contains(components, name.Name) {
 		return false
 	}
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	for earlier, former := range t.formerNames {
-		if former.directory == directory && slices.Contains(components, earlier.name) {
+		if former.directory == directory && slices.Contains(components, earlier.Name) {
 			return true
 		}
 	}
@@ -98,7 +99,7 @@ func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, stat
 	if status.Ok() {
 		u.clearStaleFailure(file)
 	}
-	isNameChanged := status.Ok() || status == fuse.ENOENT && u.getDeferredFailure(u.node.reference).Ok()
+	isNameChanged := status.Ok() || status == fuse.ENOENT && u.getDeferredFailure(u.node.Reference).Ok()
 	if !status.Ok() && status != fuse.ENOENT && status != kernel.StatusStale && kernel.GetFeatures().KeepsDentryAfterError {
 		return status, false
 	}
@@ -111,17 +112,17 @@ func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, stat
 	}
 	wasAttached := t.isAttachedLocked(known)
 	t.nodes.Unlock()
-	if known == nil || status.Ok() && known.reference.ID == file.ID || !u.isRevalidation(!isFormer) {
+	if known == nil || status.Ok() && known.Reference.ID == file.ID || !u.isRevalidation(!isFormer) {
 		return status, false
 	}
 	// A directory can become a mountpoint through any descriptor, and so without a hint.
-	if known.isDirectory || wasAttached || t.dueScanCount.Load() > 0 {
+	if known.IsDirectory || wasAttached || t.dueScanCount.Load() > 0 {
 		u.tracker.scanAttachments()
 	}
 	t.nodes.Lock()
 	isMountpoint, isAttached := t.isMountpoint[known]
-	isWatched := known.isDirectory && known.watcher != nil
-	isInUse := known.isDirectory && (known.watcher != nil || len(known.handles) > 0)
+	isWatched := known.IsDirectory && known.Watcher != nil
+	isInUse := known.IsDirectory && (known.Watcher != nil || len(known.Handles) > 0)
 	t.nodes.Unlock()
 	isKept := isAttached || isInUse && !isNameChanged
 	if isKept && isNameChanged {
@@ -140,8 +141,8 @@ func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, stat
 	}
 	isCovered, err := u.tracker.isThreadsMountpoint(u.header.Pid, known)
 	// The mount of a renamed file stays under the old name: see coveredfiles.go.
-	isUnmount := isNameChanged && isCovered && !known.isDirectory && u.getSystemCall().Number == unix.SYS_UMOUNT2
-	if !isUnmount && (isMountpoint || isCovered || err != nil || !u.hasNextRequest(name.name) || !known.isDirectory) {
+	isUnmount := isNameChanged && isCovered && !known.IsDirectory && u.getSystemCall().Number == unix.SYS_UMOUNT2
+	if !isUnmount && (isMountpoint || isCovered || err != nil || !u.hasNextRequest(name.Name) || !known.IsDirectory) {
 		return statusKeepsDentry, true
 	}
 	return fuse.OK, u.confirmDentry(known, status, out)
@@ -149,19 +150,19 @@ func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, stat
 
 // confirmDentry answers a revalidation with known, and makes the system call's requests on it fail
 // with status. It returns false if the kernel has forgotten known.
-func (u *dentryUpcall) confirmDentry(known *node, status fuse.Status, out *fuse.EntryOut) bool {
-	u.deferFailure(known.reference, status)
-	u.tracker.device.InvalidateAttributes(known.id) // those of the entry may be out of date
-	return u.tracker.nodes.repeatEntry(known, out)
+func (u *dentryUpcall) confirmDentry(known *inode.Node, status fuse.Status, out *fuse.EntryOut) bool {
+	u.deferFailure(known.Reference, status)
+	u.tracker.device.InvalidateAttributes(known.ID) // those of the entry may be out of date
+	return u.tracker.nodes.RepeatEntry(known, out)
 }
 
 // followAttached handles an attached node that has lost name, and returns whether it still exists.
-func (u *dentryUpcall) followAttached(attached *node, name entryName, isReplaced bool) (exists bool) {
+func (u *dentryUpcall) followAttached(attached *inode.Node, name inode.EntryName, isReplaced bool) (exists bool) {
 	user, _ := u.readCredentials() // the lookup has read them already
-	if attached.isDirectory {
+	if attached.IsDirectory {
 		return u.tracker.vacateName(attached, name, &user, isReplaced, u.isOwnCall())
 	}
-	reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: attached.reference}})
+	reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: attached.Reference}})
 	if !status.Ok() {
 		return status != kernel.StatusStale
 	}
@@ -204,21 +205,21 @@ func (u *dentryUpcall) hasNextRequest(name string) bool {
 
 // confirmStableDirectory counts a lookup that got reply, and returns its node.
 // It returns nil if the lookup needs the checks of lookUp.
-func (u *dentryUpcall) confirmStableDirectory(name entryName, reply *protocol.Reply) *node {
+func (u *dentryUpcall) confirmStableDirectory(name inode.EntryName, reply *protocol.Reply) *inode.Node {
 	entry, call := reply.GetLastEntry(), u.getSystemCall()
 	if !entry.Attributes.IsDirectory() || reply.Granted != 0 || u.mayHaveDeferredFailure() ||
 		!call.HasOrdinaryWalk() || call.Kind == caller.KindRename {
 		return nil
 	}
-	stable := u.tracker.nodes.findStable(name)
-	if !stable.isConfirmedBy(entry) || (stable.hasMoved || !stable.node.isUsed.Load()) && (u.mayBeLastWalk() || u.mayHoldParentLock(name.name)) {
+	stable := u.tracker.nodes.FindStable(name)
+	if !stable.IsConfirmedBy(entry) || (stable.HasMoved || !stable.Node.IsUsed.Load()) && (u.mayBeLastWalk() || u.mayHoldParentLock(name.Name)) {
 		return nil
 	}
-	if !stable.countLookup() {
+	if !stable.CountLookup() {
 		return nil
 	}
-	if stable.hasMoved { // see registerDirectory
-		u.getState().movedDirectory = stable.node
+	if stable.HasMoved { // see registerDirectory
+		u.getState().movedDirectory = stable.Node
 	}
-	return stable.node
+	return stable.Node
 }

@@ -85,7 +85,7 @@ func (s *splitWrite) export() SplitWriteState {
 	if !s.isPending() {
 		return SplitWriteState{}
 	}
-	return SplitWriteState{s.file.id, s.nextOffset, s.remaining, s.written, s.isSent}
+	return SplitWriteState{s.file.ID, s.nextOffset, s.remaining, s.written, s.isSent}
 }
 
 // restore is the inverse of export. file has the handle state.Handle.

@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/sys/uring"
 )
@@ -22,10 +23,10 @@ type testFile struct {
 
 // importOpenFile returns a file for which any offset may be that of an append.
 func importOpenFile() *testFile {
-	nodes := newNodeTable("root", allocateNode)
-	file, pages := nodes.get(fusedev.RootID), newPageManager(nil, nodes, nil, nil, nil, nil)
-	pages.importFile(file, &NodeState{})
-	return &testFile{asyncFile{handle: &handle{id: 1, node: file}}, &transferDispatcher{pages: pages, device: new(kernel.Device)}}
+	nodes := inode.NewTable("root", allocateNode)
+	file, pages := nodes.Get(fusedev.RootID), newPageManager(nil, nodes, nil, nil, nil, nil)
+	pages.importFile(file, &inode.NodeState{})
+	return &testFile{asyncFile{Handle: &inode.Handle{ID: 1, Node: file}}, &transferDispatcher{pages: pages, device: new(kernel.Device)}}
 }
 
 // simulateHandoff returns file as a successor has it.

@@ -86,13 +86,13 @@ func (r *ownCallRunner) registerOwnCall(state any) (unregister func()) {
 	return func() { r.states.Delete(id) }
 }
 
-// isOwnThread reports whether threadID is registered.
+// isOwnThread reports whether ThreadID is registered.
 func (r *ownCallRunner) isOwnThread(threadID uint32) bool {
 	_, isRegistered := r.states.Load(threadID)
 	return isRegistered
 }
 
-// findCallState returns the state with which threadID is registered, or nil if that is not a *State.
+// findCallState returns the state with which ThreadID is registered, or nil if that is not a *State.
 func findCallState[State any](runner *ownCallRunner, threadID uint32) *State {
 	value, _ := runner.states.Load(threadID)
 	state, _ := value.(*State)

@@ -4,6 +4,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -40,7 +41,7 @@ func (u *walkUpcall) sendToServer(request *protocol.Request) (reply *protocol.Re
 		u.refuseRequest(uninspectableReason) // before the truncation, since each write would be refused
 		return nil, fuse.EACCES
 	}
-	request.Target.Base, request.Caller = u.node.reference, getCaller(u.header)
+	request.Target.Base, request.Caller = u.node.Reference, inode.GetCaller(u.header)
 	request.SetWaitingThread(u.header.Pid)
 	if needsGroups(request) {
 		if request.Caller, status = u.readCredentials(); !status.Ok() {

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -52,7 +53,7 @@ type sizeState struct {
 	appendOffsets    appendOffsets
 	// resetCount counts the replies that can lower i_size.
 	resetCount uint64
-	// confirmedAt is nodeTable.clock at the latest confirmation or own truncation.
+	// confirmedAt is inode.Table.clock at the latest confirmation or own truncation.
 	// An earlier observation of another size may be outdated.
 	confirmedAt uint64
 	// modifyTime is the mtime at the latest confirmation.
@@ -61,12 +62,12 @@ type sizeState struct {
 	// that reply, so after a change of them the next confirmation must replace all attributes.
 	permissions         permissions
 	hasPermissionChange bool
-	// observedAt is nodeTable.clock at the latest observation under confirmMu, and
+	// observedAt is inode.Table.clock at the latest observation under confirmMu, and
 	// maxWriteEnd the highest end of this mount's writes since then, if there are any.
 	observedAt, maxWriteEnd uint64
-	lastWriteAt             uint64 // nodeTable.clock
+	lastWriteAt             uint64 // inode.Table.clock
 	lastWriteTime           time.Duration
-	pendingTruncationCount  int // of handles with hasPendingTruncation
+	pendingTruncationCount  int // of handles with HasPendingTruncation
 }
 
 // permissions are the cached attributes by which the kernel permits execve and linkat.
@@ -76,7 +77,7 @@ func getPermissions(a *protocol.Attributes) permissions {
 	return permissions{a.Mode, a.UID, a.GID, a.LinkCount}
 }
 
-// sizeObservation is a file's attributes from a request that began at nodeTable.clock.
+// sizeObservation is a file's attributes from a request that began at inode.Table.clock.
 type sizeObservation struct {
 	attributes *protocol.Attributes // nil if the server has not been asked
 	clock      uint64
@@ -132,22 +133,22 @@ func (s *sizeState) markUnknown() {
 
 // recordResize notes a reply from which the kernel may derive a new size. writeEnd
 // is where a write ended. Zero means that the size is unknown.
-func (m *pageManager) recordResize(resized *node, writeEnd uint64) {
+func (m *pageManager) recordResize(resized *inode.Node, writeEnd uint64) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	m.nodes.markChangedLocked(resized)
-	resized.attributes = protocol.Attributes{}
+	m.nodes.MarkChangedLocked(resized)
+	resized.Attributes = protocol.Attributes{}
 	s := getSize(resized)
 	if writeEnd == 0 {
 		s.markUnknown()
-		s.confirmedAt, s.maxWriteEnd = m.nodes.getClock(), 0
+		s.confirmedAt, s.maxWriteEnd = m.nodes.GetClock(), 0
 		return
 	}
 	s.tail.announceSize(writeEnd)
 	if s.lastWriteAt <= s.observedAt {
 		s.maxWriteEnd = 0
 	}
-	s.maxWriteEnd, s.lastWriteAt, s.lastWriteTime = max(s.maxWriteEnd, writeEnd), m.nodes.getClock(), monotime.Now()
+	s.maxWriteEnd, s.lastWriteAt, s.lastWriteTime = max(s.maxWriteEnd, writeEnd), m.nodes.GetClock(), monotime.Now()
 	s.maximum = max(s.maximum, writeEnd)
 	if s.pendingTruncationCount == 0 {
 		s.minimum = max(s.minimum, writeEnd)
@@ -155,38 +156,38 @@ func (m *pageManager) recordResize(resized *node, writeEnd uint64) {
 }
 
 // recordDataChange notes a change that leaves i_size as it is.
-func (m *pageManager) recordDataChange(changed *node) {
+func (m *pageManager) recordDataChange(changed *inode.Node) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	m.nodes.markChangedLocked(changed)
-	changed.attributes = protocol.Attributes{}
+	m.nodes.MarkChangedLocked(changed)
+	changed.Attributes = protocol.Attributes{}
 }
 
 // recordPendingTruncation notes an open with O_TRUNC. The kernel zeroes its size once more at
 // the end of that system call (handle_truncate), even after another thread's write.
-func (m *pageManager) recordPendingTruncation(opened *handle, reset *sizeReset) {
+func (m *pageManager) recordPendingTruncation(opened *inode.Handle, reset *sizeReset) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	opened.hasPendingTruncation.Store(true)
-	s := getSize(opened.node)
+	opened.HasPendingTruncation.Store(true)
+	s := getSize(opened.Node)
 	s.pendingTruncationCount++
 	s.resetCount++
 	s.minimum, s.maximum = 0, 0
-	s.appendOffsets.addTruncatingOpen(truncatingOpen{opened, reset}, m.nodes.advanceClockLocked())
+	s.appendOffsets.addTruncatingOpen(truncatingOpen{opened, reset}, m.nodes.AdvanceClockLocked())
 }
 
 // endPendingTruncation notes a use of a handle, which shows that its open has returned.
-func (m *pageManager) endPendingTruncation(used *handle) {
-	wasEmptying := used.hasPendingTruncation.Swap(false)
+func (m *pageManager) endPendingTruncation(used *inode.Handle) {
+	wasEmptying := used.HasPendingTruncation.Swap(false)
 	if wasEmptying {
 		m.nodes.Lock()
 		defer m.nodes.Unlock()
-		getSize(used.node).pendingTruncationCount--
+		getSize(used.Node).pendingTruncationCount--
 	}
 }
 
 // isSizeKnown reports whether the kernel can have only one size.
-func (m *pageManager) isSizeKnown(file *node) bool {
+func (m *pageManager) isSizeKnown(file *inode.Node) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	return getSize(file).minimum == getSize(file).maximum
@@ -205,7 +206,7 @@ const (
 )
 
 // chooseSizeAction also returns the state's resetCount, for recordConfirmation.
-func (m *pageManager) chooseSizeAction(file *node, observed sizeObservation) (sizeAction, uint64) {
+func (m *pageManager) chooseSizeAction(file *inode.Node, observed sizeObservation) (sizeAction, uint64) {
 	if observed.attributes == nil {
 		return observeAgain, 0
 	}
@@ -232,7 +233,7 @@ func (m *pageManager) chooseSizeAction(file *node, observed sizeObservation) (si
 }
 
 // chooseExtension reports whether extendSize can take the place of replaceSize, if permissions do not matter.
-func (m *pageManager) chooseExtension(file *node, observed sizeObservation) bool {
+func (m *pageManager) chooseExtension(file *inode.Node, observed sizeObservation) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s, size := getSize(file), observed.attributes.Size
@@ -245,13 +246,13 @@ func (m *pageManager) chooseExtension(file *node, observed sizeObservation) bool
 
 // recordConfirmation notes that i_size was at least attributes.Size, or equal to
 // it if isExact. It returns false if a reply since resetCount may have undone that.
-func (m *pageManager) recordConfirmation(file *node, attributes *protocol.Attributes, resetCount uint64, isExact bool) bool {
+func (m *pageManager) recordConfirmation(file *inode.Node, attributes *protocol.Attributes, resetCount uint64, isExact bool) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s, size := getSize(file), attributes.Size
 	s.maximum = max(s.maximum, size)
-	m.nodes.markChangedLocked(file) // for hasNewerState
-	s.confirmedAt = m.nodes.getClock()
+	m.nodes.MarkChangedLocked(file) // for HasNewerState
+	s.confirmedAt = m.nodes.GetClock()
 	if s.resetCount != resetCount {
 		return false
 	}
@@ -260,17 +261,17 @@ func (m *pageManager) recordConfirmation(file *node, attributes *protocol.Attrib
 		s.minimum = max(s.minimum, size)
 	}
 	mayApplyWrite := s.maxWriteEnd > size && monotime.Now()-s.lastWriteTime < replyApplyTime
-	if isExact && !mayApplyWrite && file.attributes == *attributes {
+	if isExact && !mayApplyWrite && file.Attributes == *attributes {
 		s.maximum = size
 	}
-	if file.attributes.Mode != 0 && file.attributes.Size < size {
-		file.attributes = *attributes
+	if file.Attributes.Mode != 0 && file.Attributes.Size < size {
+		file.Attributes = *attributes
 	}
 	return true
 }
 
 // confirmSize returns once the kernel has the observed size or a later one. user has access to the file.
-func (m *pageManager) confirmSize(file *node, user protocol.Credentials, observed sizeObservation) fuse.Status {
+func (m *pageManager) confirmSize(file *inode.Node, user protocol.Credentials, observed sizeObservation) fuse.Status {
 	start, failedCount := time.Now(), 0
 	status := m.confirmSizeUntil(file, user, observed, false, func() bool {
 		if !getSize(file).isTruncating.Load() { // the truncation has its own timeout
@@ -286,7 +287,7 @@ func (m *pageManager) confirmSize(file *node, user protocol.Credentials, observe
 
 // confirmSizeUntil is confirmSize, but returns EAGAIN if shouldStop after a failed attempt.
 // isSizeOnly leaves a change of permissions to the next stat, since that needs a call on the mount itself.
-func (m *pageManager) confirmSizeUntil(file *node, user protocol.Credentials, observed sizeObservation, isSizeOnly bool, shouldStop func() bool) fuse.Status {
+func (m *pageManager) confirmSizeUntil(file *inode.Node, user protocol.Credentials, observed sizeObservation, isSizeOnly bool, shouldStop func() bool) fuse.Status {
 	for backoff := firstSizeBackoff; ; backoff = min(2*backoff, maxSizeBackoff) {
 		status := m.tryConfirmSize(&refreshSource{node: file, user: user, observed: observed, isSizeOnly: isSizeOnly})
 		if status != fuse.EAGAIN || shouldStop() {
@@ -298,12 +299,12 @@ func (m *pageManager) confirmSizeUntil(file *node, user protocol.Credentials, ob
 }
 
 // ConfirmCurrentSize is confirmSize for a size that it fetches.
-func (m *pageManager) ConfirmCurrentSize(file *node, user protocol.Credentials) fuse.Status {
+func (m *pageManager) ConfirmCurrentSize(file *inode.Node, user protocol.Credentials) fuse.Status {
 	return m.confirmSize(file, user, sizeObservation{})
 }
 
 // ConfirmSizeOnce makes one attempt of ConfirmCurrentSize, for the size alone. EAGAIN means that a further one may succeed.
-func (m *pageManager) ConfirmSizeOnce(file *node, user protocol.Credentials) fuse.Status {
+func (m *pageManager) ConfirmSizeOnce(file *inode.Node, user protocol.Credentials) fuse.Status {
 	return m.tryConfirmSize(&refreshSource{node: file, user: user, isSizeOnly: true})
 }
 
@@ -339,7 +340,7 @@ func (m *pageManager) tryConfirmSize(source *refreshSource) fuse.Status {
 		m.ensureMinimumSize(file, source.observed)
 		return fuse.EAGAIN
 	case discardReplies:
-		m.device.InvalidateAttributes(file.id)
+		m.device.InvalidateAttributes(file.ID)
 	case extendSize:
 		isExtended := m.extendKernelSize(file, source.observed.attributes.Size)
 		if !isExtended {
@@ -362,7 +363,7 @@ func (m *pageManager) tryConfirmSize(source *refreshSource) fuse.Status {
 
 // ensureMinimumSize follows a failed attempt to set i_size exactly, and raises it at least, which the
 // kernel never discards. Writeback ends at i_size, so a size that is too low loses stores. The caller holds confirmMu.
-func (m *pageManager) ensureMinimumSize(file *node, observed sizeObservation) {
+func (m *pageManager) ensureMinimumSize(file *inode.Node, observed sizeObservation) {
 	resetCount, isNeeded := m.beginMinimumSize(file, observed)
 	if isNeeded && m.extendKernelSize(file, observed.attributes.Size) {
 		m.recordConfirmation(file, observed.attributes, resetCount, false)
@@ -370,7 +371,7 @@ func (m *pageManager) ensureMinimumSize(file *node, observed sizeObservation) {
 }
 
 // beginMinimumSize reports whether i_size may be below the observed size, and nothing has lowered it deliberately since.
-func (m *pageManager) beginMinimumSize(file *node, observed sizeObservation) (resetCount uint64, isNeeded bool) {
+func (m *pageManager) beginMinimumSize(file *inode.Node, observed sizeObservation) (resetCount uint64, isNeeded bool) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s, size := getSize(file), observed.attributes.Size
@@ -382,16 +383,16 @@ func (m *pageManager) beginMinimumSize(file *node, observed sizeObservation) (re
 }
 
 // beginObservation returns the clock for a sizeObservation. The caller holds confirmMu.
-func (m *pageManager) beginObservation(file *node) uint64 {
+func (m *pageManager) beginObservation(file *inode.Node) uint64 {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	getSize(file).observedAt = m.nodes.getClock()
-	return m.nodes.getClock()
+	getSize(file).observedAt = m.nodes.GetClock()
+	return m.nodes.GetClock()
 }
 
 // fetchEntry asks the server for the current attributes of file.
-func (m *pageManager) fetchEntry(file *node, user protocol.Credentials) (*protocol.Entry, fuse.Status) {
-	reply, status := m.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: file.reference}})
+func (m *pageManager) fetchEntry(file *inode.Node, user protocol.Credentials) (*protocol.Entry, fuse.Status) {
+	reply, status := m.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: file.Reference}})
 	if !status.Ok() {
 		return nil, status
 	}
@@ -403,7 +404,7 @@ func (m *pageManager) fetchEntry(file *node, user protocol.Credentials) (*protoc
 // a request that began at clock, or nil if the server must be asked.
 func (m *pageManager) confirmReplySize(u *upcall, attributes *protocol.Attributes, clock uint64) fuse.Status {
 	getSize(u.node).lastWriter.CompareAndSwap(u.header.Pid, 0)
-	status := m.confirmSize(u.node, getCaller(u.header), sizeObservation{attributes, clock})
+	status := m.confirmSize(u.node, inode.GetCaller(u.header), sizeObservation{attributes, clock})
 	if status == statusNoOwnCall || status == statusOwnCallTimeout {
 		return fuse.OK
 	}
@@ -411,10 +412,10 @@ func (m *pageManager) confirmReplySize(u *upcall, attributes *protocol.Attribute
 }
 
 // confirmLockedSize follows the grant of a lock, so its only error is that of an unknown outcome.
-func (m *pageManager) confirmLockedSize(locker *handle) fuse.Status {
+func (m *pageManager) confirmLockedSize(locker *inode.Handle) fuse.Status {
 	status := statusOwnCallTimeout
 	for start := time.Now(); status == statusOwnCallTimeout && time.Since(start) < confirmTimeout; {
-		status = m.ConfirmCurrentSize(locker.node, locker.getOpener())
+		status = m.ConfirmCurrentSize(locker.Node, locker.GetOpener())
 	}
 	if status.Ok() || status == statusNoOwnCall {
 		return fuse.OK
@@ -422,7 +423,7 @@ func (m *pageManager) confirmLockedSize(locker *handle) fuse.Status {
 	return fuse.Status(unix.ETIMEDOUT)
 }
 
-// confirmOpenedSize follows addHandle for an open without O_TRUNC, whose upcall began at clock.
+// confirmOpenedSize follows AddHandle for an open without O_TRUNC, whose upcall began at clock.
 func (m *pageManager) confirmOpenedSize(u *upcall, reply *protocol.Reply, clock uint64) fuse.Status {
 	defer m.recordOpenedSize(u.node)
 	isResizeMissed := m.takeMissedResize(u.node)

@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -16,17 +17,17 @@ func TestOldReplyDuringExtensionVoidsItsConfirmation(t *testing.T) {
 	m, file := newTestManager(), allocateNode()
 	old, current := &protocol.Attributes{Size: 6000}, &protocol.Attributes{Size: 7500}
 	getSize(file).initialize(old)
-	action, resetCount := m.chooseSizeAction(file, sizeObservation{current, m.nodes.getClock()})
+	action, resetCount := m.chooseSizeAction(file, sizeObservation{current, m.nodes.GetClock()})
 	require.Equal(t, extendSize, action)
-	m.nodes.setAttributes(file, old)
+	m.nodes.SetAttributes(file, old)
 	require.False(t, m.recordConfirmation(file, current, resetCount, false))
-	action, _ = m.chooseSizeAction(file, sizeObservation{current, m.nodes.getClock()})
+	action, _ = m.chooseSizeAction(file, sizeObservation{current, m.nodes.GetClock()})
 	require.Equal(t, extendSize, action)
 }
 
 func TestAppendOffsetsCoverAnOpenWithTruncationUntilItReturns(t *testing.T) {
 	m, file := newTestManager(), allocateNode()
-	appender, truncating := &handle{id: 1, node: file}, &handle{id: 2, node: file}
+	appender, truncating := &inode.Handle{ID: 1, Node: file}, &inode.Handle{ID: 2, Node: file}
 	recordWrite := func(end uint64) {
 		m.recordResize(file, end)
 		m.recordExtension(file, end, false)
@@ -46,14 +47,14 @@ func TestAppendOffsetsCoverAnOpenWithTruncationUntilItReturns(t *testing.T) {
 
 func TestForwardedSizeStaysOutdatedAfterAnotherOldReply(t *testing.T) {
 	m := newTestManager()
-	m.nodes.setNameObserver(ignoredNames{})
+	m.nodes.SetNameObserver(ignoredNames{})
 	reply := &protocol.Reply{Entries: []protocol.Entry{{Attributes: protocol.Attributes{Mode: unix.S_IFREG, Size: 16}}}}
-	name := entryName{m.nodes.get(fusedev.RootID), "file"}
-	file := m.nodes.register(name, reply, 0, false)
-	forwardClock := m.nodes.getClock()
+	name := inode.EntryName{Parent: m.nodes.Get(fusedev.RootID), Name: "file"}
+	file := m.nodes.Register(name, reply, 0, false)
+	forwardClock := m.nodes.GetClock()
 	m.recordResize(file, 32)
-	m.nodes.setAttributes(file, &reply.Entries[0].Attributes)
-	require.True(t, m.nodes.hasNewerState(name, reply.Entries, forwardClock))
+	m.nodes.SetAttributes(file, &reply.Entries[0].Attributes)
+	require.True(t, m.nodes.HasNewerState(name, reply.Entries, forwardClock))
 }
 
 // The write's handler can wait long for a READ. If the stat's reply raised i_size meanwhile, the kernel would zero the last page beyond it.
@@ -64,6 +65,6 @@ func TestStatExtendsPagedFileBeforeSlowWriteIsApplied(t *testing.T) {
 	getSize(file).lastWriter.Store(1)
 	m.recordResize(file, 128)
 	getSize(file).lastWriteTime -= 2 * replyApplyTime
-	action, _ := m.chooseSizeAction(file, sizeObservation{&protocol.Attributes{Size: 128}, m.nodes.getClock()})
+	action, _ := m.chooseSizeAction(file, sizeObservation{&protocol.Attributes{Size: 128}, m.nodes.GetClock()})
 	require.Equal(t, extendSize, action)
 }

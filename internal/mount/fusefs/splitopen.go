@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/spin"
 )
 
@@ -116,9 +117,9 @@ func (t *parentTable) removeUser(mountID int32) {
 }
 
 // closeParent precedes the removal of name. A descriptor would delay its IN_DELETE_SELF event.
-func (s *libraryServer) closeParent(name entryName) {
-	if removed := s.nodes.findName(name); removed != nil && removed.isDirectory {
-		s.parents.closeMatching(func(parent mountedNode, _ *parentDescriptor) bool { return parent.nodeID == removed.id })
+func (s *libraryServer) closeParent(name inode.EntryName) {
+	if removed := s.nodes.FindName(name); removed != nil && removed.IsDirectory {
+		s.parents.closeMatching(func(parent mountedNode, _ *parentDescriptor) bool { return parent.nodeID == removed.ID })
 	}
 }
 
@@ -131,7 +132,7 @@ type splitOpen struct {
 
 // splitPlan moves the steps for the last component of a resolved open from its plan to c.split, if
 // that saves upcalls. It returns openParent, receiveParent or nil.
-func (c *libraryChannel) splitPlan(base *node, mountID int32, result *resolution) []byte {
+func (c *libraryChannel) splitPlan(base *inode.Node, mountID int32, result *resolution) []byte {
 	last := len(result.names) - 1
 	// The steps must end with the LOOKUP and a successful OPEN, so that the open cannot block.
 	if last+1 < minSplitDepth || !result.endsWithPlainName() || !c.CanSendDescriptors() || !result.plan.endsWithOpen() {
@@ -143,8 +144,8 @@ func (c *libraryChannel) splitPlan(base *node, mountID int32, result *resolution
 		c.CloseAtExit()
 	}
 	c.split = splitOpen{parent: mountedNode{mountID: mountID}}
-	if parent := c.library.nodes.findDirectory(base, result.names[:last], result.nodes); parent != nil {
-		c.split.parent.nodeID = parent.id
+	if parent := c.library.nodes.FindDirectory(base, result.names[:last], result.nodes); parent != nil {
+		c.split.parent.nodeID = parent.ID
 	}
 	exists, hasRoom := c.library.parents.find(c.split.parent)
 	if !exists && !hasRoom {
@@ -167,7 +168,7 @@ func (c *libraryChannel) enterParent(u *libraryUpcall, number, socketCookie uint
 	}
 	if !c.split.isReceived {
 		if parent, file := c.openDirectory(number); parent != nil && file.MountID == c.split.parent.mountID {
-			c.library.parents.add(mountedNode{file.MountID, parent.id}, file.Descriptor)
+			c.library.parents.add(mountedNode{file.MountID, parent.ID}, file.Descriptor)
 		} else if parent != nil {
 			unix.Close(file.Descriptor)
 		}

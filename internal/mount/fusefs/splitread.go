@@ -11,6 +11,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -22,7 +23,7 @@ const maxSplitReadBufferCount = 64
 // splitRead is a read system call that the kernel sends in several requests, as it does beyond
 // 256 page fragments. The first request reads the call's whole range, and the others take their share.
 type splitRead struct {
-	handle       *handle // nil if there is no such call
+	handle       *inode.Handle // nil if there is no such call
 	nextOffset   uint64
 	remaining    uint64 // bytes that the kernel has yet to ask for
 	tail         client.ReadTail
@@ -54,7 +55,7 @@ func (fs *fileSystem) keepsSplitRead(id uint32, thread *thread, state *threadSta
 }
 
 // readDirectly answers a READ that bypasses the page cache, and returns the count of bytes in output.
-func (fs *fileSystem) readDirectly(source *handle, header *fuse.InHeader, request *protocol.Request, output []byte) (int, fuse.Status) {
+func (fs *fileSystem) readDirectly(source *inode.Handle, header *fuse.InHeader, request *protocol.Request, output []byte) (int, fuse.Status) {
 	u := fs.beginUpcall(header)
 	defer u.end()
 	request.SetWaitingThread(header.Pid)
@@ -72,7 +73,7 @@ func (fs *fileSystem) readDirectly(source *handle, header *fuse.InHeader, reques
 			return fs.startSplitRead(split, *request, output)
 		}
 	}
-	reply, status := fs.pages.sendRead(source.node, request, output)
+	reply, status := fs.pages.sendRead(source.Node, request, output)
 	if !status.Ok() {
 		return 0, status
 	}
@@ -88,7 +89,7 @@ func (u *activeUpcall) findSplitReadSize(first *protocol.Request) uint64 {
 	call := u.getSystemCall()
 	size := min(u.thread.ReadDestination(&caller.TransferCall{SystemCall: *call}).Size, kernel.MaxSystemCallSize)
 	// The kernel also runs io_uring requests in a thread that is reading another file.
-	if size <= first.Length || u.thread.IsOtherFile(int32(call.Arguments[0]), u.fs.device.GetNumber(), u.node.reference.ID.Inode) {
+	if size <= first.Length || u.thread.IsOtherFile(int32(call.Arguments[0]), u.fs.device.GetNumber(), u.node.Reference.ID.Inode) {
 		return 0
 	}
 	return size
@@ -96,7 +97,7 @@ func (u *activeUpcall) findSplitReadSize(first *protocol.Request) uint64 {
 
 func (fs *fileSystem) startSplitRead(split *splitRead, whole protocol.Request, output []byte) (int, fuse.Status) {
 	whole.Length = split.remaining
-	expectedSize := fs.pages.estimateReadSize(split.handle.node, &whole)
+	expectedSize := fs.pages.estimateReadSize(split.handle.Node, &whole)
 	if expectedSize > 2*fusedev.MaxDataSize {
 		split.memory, split.reservedSize = fs.readMemory, int64(expectedSize)
 		_ = split.memory.Acquire(context.Background(), split.reservedSize) // fails only with its context

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -15,36 +16,36 @@ func makeDirectoryReply(inode uint64) *protocol.Reply {
 }
 
 func TestEveryChangeEndsStability(t *testing.T) {
-	var nodes *nodeTable
-	var name, otherName entryName
-	var directory *node
+	var nodes *inode.Table
+	var name, otherName inode.EntryName
+	var directory *inode.Node
 	var u dentryUpcall
 	reply, otherReply := makeDirectoryReply(1), makeDirectoryReply(2)
 	for description, change := range map[string]func(){
 		"absence":            func() { u.recordAbsence(name) },
-		"removal":            func() { nodes.recordRemoval(name) },
-		"rename":             func() { nodes.recordRename(name, otherName, nodes.getClock(), false) },
-		"replacement":        func() { nodes.recordRename(otherName, name, nodes.getClock(), false) },
-		"exchange":           func() { nodes.recordRename(otherName, name, nodes.getClock(), true) },
-		"remote rename":      func() { nodes.register(otherName, reply, nodes.getClock(), false).lookupCount-- },
-		"remote replacement": func() { nodes.register(name, otherReply, nodes.getClock(), false) },
-		"overtaken reply":    func() { nodes.register(name, otherReply, 0, false) },
-		"pending move":       func() { directory.isMovePending.Store(true) },
-		"idle count":         func() { nodes.collectUnused() },
+		"removal":            func() { nodes.RecordRemoval(name) },
+		"rename":             func() { nodes.RecordRename(name, otherName, nodes.GetClock(), false) },
+		"replacement":        func() { nodes.RecordRename(otherName, name, nodes.GetClock(), false) },
+		"exchange":           func() { nodes.RecordRename(otherName, name, nodes.GetClock(), true) },
+		"remote rename":      func() { nodes.Register(otherName, reply, nodes.GetClock(), false).LookupCount-- },
+		"remote replacement": func() { nodes.Register(name, otherReply, nodes.GetClock(), false) },
+		"overtaken reply":    func() { nodes.Register(name, otherReply, 0, false) },
+		"pending move":       func() { directory.IsMovePending.Store(true) },
+		"idle count":         func() { nodes.CollectUnused() },
 	} {
 		tracker := newTestTracker()
 		nodes = tracker.nodes
-		root := nodes.get(fusedev.RootID)
-		name, otherName = entryName{root, "name"}, entryName{root, "other"}
-		nodes.register(otherName, otherReply, nodes.getClock(), false)
-		directory = nodes.register(name, reply, nodes.getClock(), false)
+		root := nodes.Get(fusedev.RootID)
+		name, otherName = inode.EntryName{Parent: root, Name: "name"}, inode.EntryName{Parent: root, Name: "other"}
+		nodes.Register(otherName, otherReply, nodes.GetClock(), false)
+		directory = nodes.Register(name, reply, nodes.GetClock(), false)
 		u = beginStat(tracker)
 		require.Same(t, directory, u.confirmStableDirectory(name, reply))
 		require.Nil(t, u.confirmStableDirectory(name, otherReply))
 
 		change()
 		require.Nil(t, u.confirmStableDirectory(name, reply), description)
-		require.Nil(t, nodes.forget(directory.id, 1), description)
-		require.Same(t, directory, nodes.forget(directory.id, 1), description)
+		require.Nil(t, nodes.Forget(directory.ID, 1), description)
+		require.Same(t, directory, nodes.Forget(directory.ID, 1), description)
 	}
 }

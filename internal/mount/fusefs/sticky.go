@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -50,7 +51,7 @@ func (u *walkUpcall) checkStickyDirectory(parent protocol.Node, known, file *pro
 	}
 	writeBits := getProtectedWriteBits(file.GetType(), isFollowed)
 	if writeBits != 0 && known == nil {
-		reply, status := u.walker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: getCaller(u.header), Target: protocol.Location{Base: parent}})
+		reply, status := u.walker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.header), Target: protocol.Location{Base: parent}})
 		if !status.Ok() {
 			return status
 		}
@@ -68,7 +69,7 @@ func (u *walkUpcall) isExemptFromProtection(parent, file *protocol.Attributes) b
 }
 
 // getWalkedAttributes returns a directory's attributes if this system call has just looked it up.
-func (u *walkUpcall) getWalkedAttributes(directory *node) *protocol.Attributes {
+func (u *walkUpcall) getWalkedAttributes(directory *inode.Node) *protocol.Attributes {
 	if state := u.getState(); state.lastDirectory == directory {
 		return state.lastAttributes
 	}
@@ -100,7 +101,7 @@ func (u *walkUpcall) checkCreateOfExisting(file *protocol.Attributes, openFlags 
 		file.GetType() == unix.S_IFLNK && openFlags&unix.O_NOFOLLOW == 0 {
 		return fuse.OK
 	}
-	return u.checkStickyDirectory(u.node.reference, u.getWalkedAttributes(u.node), file, false)
+	return u.checkStickyDirectory(u.node.Reference, u.getWalkedAttributes(u.node), file, false)
 }
 
 // mayBeSticky reports whether the upcall's node may protect its regular files.
@@ -118,16 +119,16 @@ func (u *walkUpcall) checkFollow(target string) fuse.Status {
 		return fuse.OK
 	}
 	u.walker.nodes.Lock()
-	name, attributes := u.node.name, u.node.attributes
+	name, attributes := u.node.Name, u.node.Attributes
 	u.walker.nodes.Unlock()
 	state := u.getState()
 	if state.followedLinks == nil || len(state.followedLinks) > maxFollowCount {
 		state.followedLinks = followedLinks{}
 	}
-	isInner := state.followedLinks.isInner(name.name, u.getPaths())
-	state.followedLinks[name.name] = target
+	isInner := state.followedLinks.isInner(name.Name, u.getPaths())
+	state.followedLinks[name.Name] = target
 	state.plan.expectTarget(target)
-	parent := u.getWalkedAttributes(name.parent)
+	parent := u.getWalkedAttributes(name.Parent)
 	if u.isExemptFromProtection(parent, &attributes) {
 		return fuse.OK
 	}
@@ -138,7 +139,7 @@ func (u *walkUpcall) checkFollow(target string) fuse.Status {
 	if isInner {
 		return fuse.OK
 	}
-	return u.checkStickyDirectory(name.parent.reference, parent, &attributes, true)
+	return u.checkStickyDirectory(name.Parent.Reference, parent, &attributes, true)
 }
 
 // listTexts returns paths and the targets of the followed symlinks.

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -24,27 +25,27 @@ const noHandleID = 0
 // WriteBackStores implements client.PageClaimer.
 func (m *pageManager) WriteBackStores(files []protocol.FileID) {
 	for _, id := range files {
-		if file, open := m.nodes.findOpenFile(id); open != nil && m.mayHaveDirtyPages(file) {
+		if file, open := m.nodes.FindOpenFile(id); open != nil && m.mayHaveDirtyPages(file) {
 			m.syncStores(file)
 		}
 	}
 }
 
-func (m *pageManager) syncStores(file *node) {
+func (m *pageManager) syncStores(file *inode.Node) {
 	hasLease := m.hasWriteLease(file)
-	if isSynced := (hasLease || file.mayHaveWatch.Load()) && m.syncStoresWithoutOpen(file); isSynced || hasLease {
+	if isSynced := (hasLease || file.MayHaveWatch.Load()) && m.syncStoresWithoutOpen(file); isSynced || hasLease {
 		return
 	}
 	var syncErr error
 	call := new(hiddenCall)
 	m.ownCalls.callOnSelf(call, func(root int) { syncErr = syncHiddenName(root, call, file) })
 	if errno, hasFailed := errors.AsType[unix.Errno](syncErr); hasFailed { // the kernel no longer reports it to a close
-		m.client.RecordPageLoss(file.reference.ID, errno)
+		m.client.RecordPageLoss(file.Reference.ID, errno)
 	}
 }
 
 // syncStoresWithoutOpen returns false if it finds no descriptor. The client runs one such call for a file at a time.
-func (m *pageManager) syncStoresWithoutOpen(file *node) (isSynced bool) {
+func (m *pageManager) syncStoresWithoutOpen(file *inode.Node) (isSynced bool) {
 	descriptor, isFound := m.findUserDescriptor(file)
 	if !isFound {
 		return false
@@ -57,22 +58,22 @@ func (m *pageManager) syncStoresWithoutOpen(file *node) (isSynced bool) {
 }
 
 // waitForStoreSync keeps that duplicate from delaying the end of an open file, and so of its locks and lease, beyond its last close.
-func (m *pageManager) waitForStoreSync(file *node) {
+func (m *pageManager) waitForStoreSync(file *inode.Node) {
 	if done := getFile(file).lastStoreSync.Load(); done != nil {
 		monotime.WaitWithTimeout(func() { <-*done }, confirmTimeout) // its writeback fails after that time too
 	}
 }
 
 // hasWriteLease reports whether an open of file would signal a program. Only a file's sole user can have such a lease.
-func (m *pageManager) hasWriteLease(file *node) bool {
+func (m *pageManager) hasWriteLease(file *inode.Node) bool {
 	m.nodes.Lock()
-	openCount := len(file.handles)
+	openCount := len(file.Handles)
 	m.nodes.Unlock()
 	if openCount != 1 {
 		return false
 	}
 	device := m.device.GetNumber()
-	name := fmt.Sprintf(" %02x:%02x:%d ", unix.Major(device), unix.Minor(device), file.reference.ID.Inode)
+	name := fmt.Sprintf(" %02x:%02x:%d ", unix.Major(device), unix.Minor(device), file.Reference.ID.Inode)
 	locks, err := os.ReadFile("/proc/locks")
 	for line := range strings.Lines(string(locks)) {
 		if strings.Contains(line, " LEASE ") && strings.Contains(line, name) {
@@ -83,7 +84,7 @@ func (m *pageManager) hasWriteLease(file *node) bool {
 }
 
 // syncHiddenName returns only the error of a writeback.
-func syncHiddenName(root int, call *hiddenCall, file *node) error {
+func syncHiddenName(root int, call *hiddenCall, file *inode.Node) error {
 	name := getHiddenName()
 	call.syncedFile.Store(file)
 	descriptor, err := unix.Openat(root, name, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
@@ -97,22 +98,22 @@ func syncHiddenName(root int, call *hiddenCall, file *node) error {
 }
 
 // lookUpSyncedFile answers the lookup of syncHiddenName. The kernel discards its attributes, unless it has just evicted the inode.
-func (m *pageManager) lookUpSyncedFile(file *node, out *fuse.EntryOut) fuse.Status {
-	defer m.device.InvalidateAttributes(file.id)
+func (m *pageManager) lookUpSyncedFile(file *inode.Node, out *fuse.EntryOut) fuse.Status {
+	defer m.device.InvalidateAttributes(file.ID)
 	return m.fillSyncedEntry(file, out)
 }
 
 // fillSyncedEntry counts one lookup.
-func (m *pageManager) fillSyncedEntry(file *node, out *fuse.EntryOut) fuse.Status {
+func (m *pageManager) fillSyncedEntry(file *inode.Node, out *fuse.EntryOut) fuse.Status {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	if m.nodes.getLocked(file.id) == nil {
+	if m.nodes.GetLocked(file.ID) == nil {
 		return fuse.ENOENT
 	}
-	file.lookupCount++
+	file.LookupCount++
 	known := getSize(file).permissions // zero after an upgrade, and the kernel sends no FORGET for a reply without a file type
 	attributes := protocol.Attributes{Mode: unix.S_IFREG | known.mode, UID: known.uid, GID: known.gid, LinkCount: known.linkCount, Size: getSize(file).minimum}
-	fillEntry(out, file, &protocol.Entry{Node: file.reference, Attributes: attributes})
+	inode.FillEntry(out, file, &protocol.Entry{Node: file.Reference, Attributes: attributes})
 	return fuse.OK
 }
 

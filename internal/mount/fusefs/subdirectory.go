@@ -68,7 +68,7 @@ func (v *remoteVolume) callAtRoot(request *protocol.Request) (*protocol.Reply, e
 	// on which it fails. A listing fails, though, and does not come out empty.
 	if errno != 0 && request.Op == protocol.OpLookup && request.Target.Path == "" {
 		errno = unix.ENOENT
-		v.nodes.setAttributes(v.nodes.get(fusedev.RootID), &protocol.Attributes{Mode: unix.S_IFDIR})
+		v.nodes.SetAttributes(v.nodes.Get(fusedev.RootID), &protocol.Attributes{Mode: unix.S_IFDIR})
 	} else if errno == unix.ENOENT && request.Target.Path == "" {
 		errno = unix.ENOTDIR
 	}
@@ -104,7 +104,7 @@ func (v *remoteVolume) findRoot() (*protocol.Node, unix.Errno, error) {
 	}
 	entry := reply.GetLastEntry()
 	if v.root.reference.CompareAndSwap(nil, &entry.Node) {
-		v.nodes.setAttributes(v.nodes.get(fusedev.RootID), &entry.Attributes) // they outlast its removal
+		v.nodes.SetAttributes(v.nodes.Get(fusedev.RootID), &entry.Attributes) // they outlast its removal
 	}
 	return cmp.Or(v.root.reference.Load(), &entry.Node), 0, nil
 }

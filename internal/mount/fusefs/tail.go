@@ -6,6 +6,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -54,7 +55,7 @@ func (s *tailState) announceSize(size uint64) {
 
 // dropOutdatedTail drops the padding that an announced size would expose. It waits
 // for writeback, so neither a writeback nor a truncation may call it.
-func (m *pageManager) dropOutdatedTail(file *node) {
+func (m *pageManager) dropOutdatedTail(file *inode.Node) {
 	tail := &getSize(file).tail
 	if !tail.isOutdated.Load() {
 		return
@@ -77,13 +78,13 @@ func (m *pageManager) dropOutdatedTail(file *node) {
 
 // readCurrentPages is readPagesOnce, repeated while its reply ends below a size that was announced
 // meanwhile, or may be older than the pages that an open has kept, and once after overdue recalls.
-func (m *pageManager) readCurrentPages(source *handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
-	cache, _, _ := m.getPageCache(source.node)
+func (m *pageManager) readCurrentPages(source *inode.Handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	cache, _, _ := m.getPageCache(source.Node)
 	defer cache.trackRead(in)()
 	for hasYielded := false; ; {
-		read, openCount := m.beginPageRead(source.node), cache.beginVersionedRead()
+		read, openCount := m.beginPageRead(source.Node), cache.beginVersionedRead()
 		reply, status := m.readPagesOnce(source, in, request, output)
-		isCurrent, extensions := m.endPageRead(source.node, read, in, reply, status)
+		isCurrent, extensions := m.endPageRead(source.Node, read, in, reply, status)
 		for _, pending := range extensions {
 			pending.waitUntilApplied()
 		}
@@ -100,7 +101,7 @@ func (m *pageManager) readCurrentPages(source *handle, in *fuse.ReadIn, request 
 	}
 }
 
-func (m *pageManager) beginPageRead(file *node) *pageRead {
+func (m *pageManager) beginPageRead(file *inode.Node) *pageRead {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	read := new(pageRead)
@@ -109,7 +110,7 @@ func (m *pageManager) beginPageRead(file *node) *pageRead {
 }
 
 // endPageRead returns false if the kernel must not get the reply, and the extensions that must precede it.
-func (m *pageManager) endPageRead(file *node, read *pageRead, in *fuse.ReadIn, reply *protocol.Reply, status fuse.Status) (isCurrent bool, _ []*extension) {
+func (m *pageManager) endPageRead(file *inode.Node, read *pageRead, in *fuse.ReadIn, reply *protocol.Reply, status fuse.Status) (isCurrent bool, _ []*extension) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s, tail := getSize(file), &getSize(file).tail

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/threadmap"
 )
 
@@ -35,8 +36,8 @@ type thread struct {
 	mu sync.Mutex
 	*caller.Thread
 	keepsFiles  bool
-	idleSeconds int   // guarded by its shard of threadTable.byID
-	lastNode    *node // the likely node of its next upcall
+	idleSeconds int         // guarded by its shard of threadTable.byID
+	lastNode    *inode.Node // the likely node of its next upcall
 	call        callIdentity
 }
 
@@ -125,7 +126,7 @@ func (t *threadTable[State]) visitAll(visit func(id uint32, thread *thread, stat
 }
 
 // GetWalkProgress returns a thread's lookupEpoch, and whether it is in an upcall or its latest one has found parent.
-func (t *threadTable[State]) GetWalkProgress(id uint32, parent *node) (lookupEpoch uint64, mayBeInParent bool) {
+func (t *threadTable[State]) GetWalkProgress(id uint32, parent *inode.Node) (lookupEpoch uint64, mayBeInParent bool) {
 	shard := t.byID.LockShard(id)
 	defer shard.Unlock()
 	found := shard.Values[id]

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -13,12 +14,12 @@ import (
 // walkObserver shows how far the path walks of other threads have come.
 type walkObserver interface {
 	// GetWalkProgress returns the thread's lookupEpoch, and whether it may be looking a name up in parent.
-	GetWalkProgress(threadID uint32, parent *node) (lookupEpoch uint64, mayBeInParent bool)
+	GetWalkProgress(threadID uint32, parent *inode.Node) (lookupEpoch uint64, mayBeInParent bool)
 }
 
 // dentryTracker keeps the dentries of one volume that are in use where the server has their directories.
 type dentryTracker struct {
-	nodes    *nodeTable
+	nodes    *inode.Table
 	server   *remoteVolume
 	device   *kernel.Device
 	ownCalls *ownCallRunner
@@ -38,25 +39,25 @@ type dentryTracker struct {
 	walkEpoch atomic.Uint64 // of the latest earlierWalks
 
 	// The lock of nodes guards the rest.
-	isMountpoint map[*node]bool // has every attached node
-	formerNames  map[entryName]formerName
-	earlierWalks map[entryName][]*earlierWalks
-	hintedFiles  map[protocol.FileID]time.Time // when a lookup may have prepared a mount on each
-	coveredFiles map[entryName]*node           // the mountpoints that are not directories, by their dentries' names
+	isMountpoint map[*inode.Node]bool // has every attached node
+	formerNames  map[inode.EntryName]formerName
+	earlierWalks map[inode.EntryName][]*earlierWalks
+	hintedFiles  map[protocol.FileID]time.Time   // when a lookup may have prepared a mount on each
+	coveredFiles map[inode.EntryName]*inode.Node // the mountpoints that are not directories, by their dentries' names
 }
 
-// newDentryTracker returns an empty tracker, which becomes the nameObserver of nodes.
-func newDentryTracker(nodes *nodeTable, server *remoteVolume, device *kernel.Device, ownCalls *ownCallRunner, threads walkObserver, logger *slog.Logger) *dentryTracker {
+// newDentryTracker returns an empty tracker, which becomes the inode.NameObserver of nodes.
+func newDentryTracker(nodes *inode.Table, server *remoteVolume, device *kernel.Device, ownCalls *ownCallRunner, threads walkObserver, logger *slog.Logger) *dentryTracker {
 	tracker := &dentryTracker{nodes: nodes, server: server, device: device, ownCalls: ownCalls, threads: threads, logger: logger}
-	nodes.setNameObserver(tracker)
+	nodes.SetNameObserver(tracker)
 	return tracker
 }
 
 // dentryState is what the lookups of one system call leave for its later upcalls. Its zero value is empty.
 type dentryState struct {
 	renameLookups  renameLookups
-	movedDirectory *node   // see confirmMove
-	aliasedWatches []*node // see registerDirectory
+	movedDirectory *inode.Node   // see confirmMove
+	aliasedWatches []*inode.Node // see registerDirectory
 }
 
 // dentryUpcall is an upcall whose reply may move or invalidate a dentry.

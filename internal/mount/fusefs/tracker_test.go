@@ -5,11 +5,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
 )
 
 // newTestTracker returns a tracker without a mount or a server.
 func newTestTracker() *dentryTracker {
-	return newDentryTracker(newNodeTable("root", allocateNode), nil, nil, nil, nil, nil)
+	return newDentryTracker(inode.NewTable("root", allocateNode), nil, nil, nil, nil, nil)
 }
 
 type emptyState struct{}

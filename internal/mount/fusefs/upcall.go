@@ -9,13 +9,14 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // upcall is one synchronous FUSE request, together with the thread that waits for it.
 type upcall struct {
 	header       *fuse.InHeader
-	node         *node
+	node         *inode.Node
 	thread       *thread
 	systemCallID caller.SystemCallID // zero if the call has none, or the request has not come from the kernel
 	// credentials are set if the request came through a library channel, and not from the kernel.
@@ -39,9 +40,9 @@ func (u *upcall) begin(header *fuse.InHeader, thread *thread, server *remoteVolu
 }
 
 // identify sets the node and the system call of a request from the kernel.
-func (u *upcall) identify(nodes *nodeTable) {
-	if u.thread.lastNode == nil || u.thread.lastNode.id != u.header.NodeId {
-		u.thread.lastNode = nodes.get(u.header.NodeId)
+func (u *upcall) identify(nodes *inode.Table) {
+	if u.thread.lastNode == nil || u.thread.lastNode.ID != u.header.NodeId {
+		u.thread.lastNode = nodes.Get(u.header.NodeId)
 	}
 	u.node, u.systemCallID = u.thread.lastNode, u.thread.GetSystemCallID()
 }

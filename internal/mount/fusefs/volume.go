@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -21,7 +22,7 @@ type remoteClient interface {
 type remoteVolume struct {
 	client     remoteClient
 	device     *kernel.Device
-	nodes      *nodeTable
+	nodes      *inode.Table
 	logger     *slog.Logger
 	root       subdirectory
 	afterReply func()
@@ -29,7 +30,7 @@ type remoteVolume struct {
 
 // newRemoteVolume returns the volume of client, with rootPath as its root unless that is empty.
 // afterReply is called before send returns a reply, except for locks and for the page cache.
-func newRemoteVolume(client remoteClient, device *kernel.Device, nodes *nodeTable, logger *slog.Logger, rootPath string, afterReply func()) *remoteVolume {
+func newRemoteVolume(client remoteClient, device *kernel.Device, nodes *inode.Table, logger *slog.Logger, rootPath string, afterReply func()) *remoteVolume {
 	return &remoteVolume{client: client, device: device, nodes: nodes, logger: logger, root: subdirectory{path: rootPath}, afterReply: afterReply}
 }
 
@@ -56,7 +57,7 @@ func getStatus(reply *protocol.Reply) fuse.Status {
 
 // releaseHolds releases the holds of reply that nothing has taken over.
 func (v *remoteVolume) releaseHolds(reply *protocol.Reply) {
-	if kinds := takeHolds(reply, ^protocol.HoldPages); kinds != 0 {
+	if kinds := inode.TakeHolds(reply, ^protocol.HoldPages); kinds != 0 {
 		v.client.Release(reply.GrantedFile, kinds)
 	}
 }
@@ -66,7 +67,7 @@ func (v *remoteVolume) findMountedPath(file protocol.FileID) (string, bool) {
 	if root := v.root.reference.Load(); file == (protocol.FileID{}) || root != nil && root.ID == file {
 		return v.device.GetMountpoint(), true
 	}
-	relative, isFound := v.nodes.findPath(file)
+	relative, isFound := v.nodes.FindPath(file)
 	if !isFound {
 		return "", false
 	}

@@ -5,13 +5,14 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // walker resolves the paths of one volume's system calls.
 type walker struct {
-	nodes        *nodeTable
+	nodes        *inode.Table
 	server       *remoteVolume
 	device       *kernel.Device
 	ownCalls     *ownCallRunner
@@ -20,8 +21,8 @@ type walker struct {
 }
 
 // newWalker returns a walker that forwards whole paths if isForwarding. isCovered reports
-// whether a mount covers file in the mount namespace of threadID.
-func newWalker(nodes *nodeTable, server *remoteVolume, device *kernel.Device, ownCalls *ownCallRunner,
+// whether a mount covers file in the mount namespace of ThreadID.
+func newWalker(nodes *inode.Table, server *remoteVolume, device *kernel.Device, ownCalls *ownCallRunner,
 	isCovered func(threadID uint32, file protocol.FileID) bool, isForwarding bool,
 ) *walker {
 	return &walker{nodes, server, device, ownCalls, isCovered, isForwarding}
@@ -44,9 +45,9 @@ type walkCallState struct {
 
 	prediction       prediction
 	followedLinks    followedLinks
-	lastDirectory    *node // the latest that a lookup found
-	mayBeLastWalk    bool  // the kernel may have used its retry after ESTALE
-	isWalkingAgain   bool  // see translateStatus
+	lastDirectory    *inode.Node // the latest that a lookup found
+	mayBeLastWalk    bool        // the kernel may have used its retry after ESTALE
+	isWalkingAgain   bool        // see translateStatus
 	deferredFailures []deferredFailure
 }
 
@@ -82,10 +83,10 @@ func (u *walkUpcall) isCoveredForCaller(file protocol.FileID) bool {
 }
 
 // finishLookup gives the kernel a node whose lookup has been counted.
-func (u *walkUpcall) finishLookup(found *node, entry *protocol.Entry, out *fuse.EntryOut) {
-	fillEntry(out, found, entry)
+func (u *walkUpcall) finishLookup(found *inode.Node, entry *protocol.Entry, out *fuse.EntryOut) {
+	inode.FillEntry(out, found, entry)
 	u.thread.lastNode = found
-	if found.isDirectory {
+	if found.IsDirectory {
 		state := u.getState()
 		state.lastDirectory, state.lastAttributes = found, nil
 		if u.mayKeepAnswers() {

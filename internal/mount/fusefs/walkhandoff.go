@@ -1,11 +1,14 @@
 package fusefs
 
-import "nelmark.example/nelfs/internal/wire/protocol"
+import (
+	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
 
 // PredictionState is a prediction.
 type PredictionState struct {
 	Base       uint64
-	Answers    map[NameState]uint64
+	Answers    map[inode.NameState]uint64
 	Unverified map[uint64]protocol.Location
 }
 
@@ -20,34 +23,34 @@ type walkSnapshot struct {
 // export returns the snapshot of s.
 func (s *walkState) export() walkSnapshot {
 	p := &s.call.prediction
-	exported := PredictionState{Base: p.base.getID(), Answers: map[NameState]uint64{}, Unverified: map[uint64]protocol.Location{}}
+	exported := PredictionState{Base: p.base.GetID(), Answers: map[inode.NameState]uint64{}, Unverified: map[uint64]protocol.Location{}}
 	for name, answer := range p.answers {
-		exported.Answers[name.export()] = answer.getID()
+		exported.Answers[name.Export()] = answer.GetID()
 	}
 	for directory, location := range p.unverified {
-		exported.Unverified[directory.id] = location
+		exported.Unverified[directory.ID] = location
 	}
-	return walkSnapshot{s.call.isWalkingAgain, s.call.lastDirectory.getID(), exported, s.call.deferredFailures}
+	return walkSnapshot{s.call.isWalkingAgain, s.call.lastDirectory.GetID(), exported, s.call.deferredFailures}
 }
 
 // restore is the inverse of export.
-func (s *walkState) restore(snapshot walkSnapshot, nodes nodeFinder) {
+func (s *walkState) restore(snapshot walkSnapshot, nodes inode.Finder) {
 	s.call = walkCallState{
-		isWalkingAgain: snapshot.IsWalkingAgain, lastDirectory: nodes.find(snapshot.LastDirectory),
+		isWalkingAgain: snapshot.IsWalkingAgain, lastDirectory: nodes.Find(snapshot.LastDirectory),
 		prediction: importPrediction(&snapshot.Prediction, nodes), deferredFailures: snapshot.DeferredFailures,
 	}
 }
 
-func importPrediction(state *PredictionState, nodes nodeFinder) prediction {
-	p := prediction{base: nodes.find(state.Base), unverified: map[*node]protocol.Location{}}
+func importPrediction(state *PredictionState, nodes inode.Finder) prediction {
+	p := prediction{base: nodes.Find(state.Base), unverified: map[*inode.Node]protocol.Location{}}
 	if len(state.Answers) > 0 {
-		p.answers = map[entryName]*node{}
+		p.answers = map[inode.EntryName]*inode.Node{}
 	}
 	for name, answer := range state.Answers {
-		p.answers[nodes.findName(name)] = nodes.find(answer)
+		p.answers[nodes.FindName(name)] = nodes.Find(answer)
 	}
 	for directory, location := range state.Unverified {
-		p.unverified[nodes.find(directory)] = location
+		p.unverified[nodes.Find(directory)] = location
 	}
 	return p
 }

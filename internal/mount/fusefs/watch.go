@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/sys/monotime"
@@ -38,7 +39,7 @@ func (u *dentryUpcall) watchWorkingDirectory() {
 }
 
 // watchDirectory watches a directory and its ancestors, on behalf of watcher.
-func (t *dentryTracker) watchDirectory(directory *node, watcher *protocol.Credentials) {
+func (t *dentryTracker) watchDirectory(directory *inode.Node, watcher *protocol.Credentials) {
 	var group sync.WaitGroup
 	for _, added := range t.setWatcher(directory, watcher) {
 		group.Go(func() { t.holdDirectory(added, watcher) })
@@ -47,7 +48,7 @@ func (t *dentryTracker) watchDirectory(directory *node, watcher *protocol.Creden
 }
 
 // holdDirectory has the server report the moves of a directory that has a watcher.
-func (t *dentryTracker) holdDirectory(directory *node, watcher *protocol.Credentials) {
+func (t *dentryTracker) holdDirectory(directory *inode.Node, watcher *protocol.Credentials) {
 	_, isStale := t.locateDirectory(directory, watcher)
 	if isStale { // It moved before the server had the hold.
 		go t.repairDentry(directory, func() {})
@@ -55,15 +56,15 @@ func (t *dentryTracker) holdDirectory(directory *node, watcher *protocol.Credent
 }
 
 // setWatcher returns those of a directory and its ancestors that have no hold yet.
-func (t *dentryTracker) setWatcher(directory *node, watcher *protocol.Credentials) (added []*node) {
+func (t *dentryTracker) setWatcher(directory *inode.Node, watcher *protocol.Credentials) (added []*inode.Node) {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
-	isAdded := map[*node]bool{}
-	for ancestor := range directory.walkToRootLocked {
-		if ancestor.id == fusedev.RootID {
+	isAdded := map[*inode.Node]bool{}
+	for ancestor := range directory.WalkToRootLocked {
+		if ancestor.ID == fusedev.RootID {
 			break
 		}
-		if ancestor.watcher = watcher; ancestor.holds == 0 && !isAdded[ancestor] {
+		if ancestor.Watcher = watcher; ancestor.Holds == 0 && !isAdded[ancestor] {
 			added, isAdded[ancestor] = append(added, ancestor), true
 		}
 	}
@@ -72,28 +73,28 @@ func (t *dentryTracker) setWatcher(directory *node, watcher *protocol.Credential
 
 // locateDirectory takes the hold of a watched directory, and returns its path below the root,
 // which is empty if it was removed. isStale means that the kernel has it elsewhere.
-func (t *dentryTracker) locateDirectory(directory *node, watcher *protocol.Credentials) (location string, isStale bool) {
+func (t *dentryTracker) locateDirectory(directory *inode.Node, watcher *protocol.Credentials) (location string, isStale bool) {
 	reply, status := t.server.send(&protocol.Request{
-		Op: protocol.OpLocate, Caller: *watcher, Target: protocol.Location{Base: directory.reference}, Destination: &protocol.Location{},
+		Op: protocol.OpLocate, Caller: *watcher, Target: protocol.Location{Base: directory.Reference}, Destination: &protocol.Location{},
 	})
 	if reply == nil {
 		return "", false
 	}
 	t.nodes.Lock()
-	if directory.holds == 0 && t.nodes.getLocked(directory.id) == directory {
-		directory.holds = takeHolds(reply, protocol.HoldReference)
+	if directory.Holds == 0 && t.nodes.GetLocked(directory.ID) == directory {
+		directory.Holds = inode.TakeHolds(reply, protocol.HoldReference)
 	}
 	t.nodes.Unlock()
 	t.server.releaseHolds(reply)
 	if !status.Ok() {
 		return "", status == kernel.StatusStale
 	}
-	return string(reply.Data), directory.isMovePending.Load() || t.getKnownLocation(directory) != string(reply.Data)
+	return string(reply.Data), directory.IsMovePending.Load() || t.getKnownLocation(directory) != string(reply.Data)
 }
 
 // getKnownLocation returns the path below the root that the kernel was last given, or "".
-func (t *dentryTracker) getKnownLocation(directory *node) string {
-	known, _ := t.server.findMountedPath(directory.reference.ID)
+func (t *dentryTracker) getKnownLocation(directory *inode.Node) string {
+	known, _ := t.server.findMountedPath(directory.Reference.ID)
 	return strings.TrimPrefix(known, t.device.GetMountpoint()+"/")
 }
 
@@ -105,7 +106,7 @@ func (t *dentryTracker) beginMove() (end func()) {
 
 // followMove returns once a watched directory's dentry has moved, or if that must
 // wait for a rename on this mount, which may itself be waiting for the other client.
-func (t *dentryTracker) followMove(directory *node) {
+func (t *dentryTracker) followMove(directory *inode.Node) {
 	proceed := make(chan struct{})
 	go func() {
 		// After an exchange, one directory's lookup invalidates the other's dentry, even if that has just moved.
@@ -122,16 +123,16 @@ func (t *dentryTracker) followMove(directory *node) {
 
 // repairAllDentries calls repairDentry for every watched directory.
 func (t *dentryTracker) repairAllDentries() {
-	for _, directory := range t.nodes.listNodes(func(n *node) bool { return n.watcher != nil }) {
+	for _, directory := range t.nodes.ListNodes(func(n *inode.Node) bool { return n.Watcher != nil }) {
 		t.repairDentry(directory, func() {})
 	}
 }
 
 // repairDentry moves or removes the dentry of a watched directory. It calls onAttempt after each attempt.
-func (t *dentryTracker) repairDentry(directory *node, onAttempt func()) {
+func (t *dentryTracker) repairDentry(directory *inode.Node, onAttempt func()) {
 	defer onAttempt()
 	t.nodes.Lock()
-	watcher := directory.watcher
+	watcher := directory.Watcher
 	t.nodes.Unlock()
 	if watcher == nil {
 		return
@@ -162,9 +163,9 @@ func isMoveRace(err error) bool {
 }
 
 // watchParent follows a move of a directory, which may have given it new ancestors.
-func (t *dentryTracker) watchParent(directory *node) {
+func (t *dentryTracker) watchParent(directory *inode.Node) {
 	t.nodes.Lock()
-	parent, watcher := directory.name.parent, directory.watcher
+	parent, watcher := directory.Name.Parent, directory.Watcher
 	t.nodes.Unlock()
 	if watcher != nil {
 		t.watchDirectory(parent, watcher)
@@ -172,8 +173,8 @@ func (t *dentryTracker) watchParent(directory *node) {
 }
 
 // watchNewAncestors follows this mount's own rename to name.
-func (t *dentryTracker) watchNewAncestors(name entryName) {
-	if moved := t.nodes.findName(name); moved != nil {
+func (t *dentryTracker) watchNewAncestors(name inode.EntryName) {
+	if moved := t.nodes.FindName(name); moved != nil {
 		t.watchParent(moved)
 	}
 }
@@ -185,7 +186,7 @@ func (t *dentryTracker) lookUpAs(user *protocol.Credentials, location string) er
 }
 
 // lookUpWatched is lookUpAs for the path of a watched directory, which user may be unable to search.
-func (t *dentryTracker) lookUpWatched(directory *node, user *protocol.Credentials, location string) error {
+func (t *dentryTracker) lookUpWatched(directory *inode.Node, user *protocol.Credentials, location string) error {
 	return t.walkAs(user, location, repairCall{keepsWatches: true, watched: directory})
 }
 
@@ -202,7 +203,7 @@ func (u *dentryUpcall) findWatchedAncestor(name string) (*protocol.Reply, fuse.S
 	}
 	reply, status := u.tracker.server.send(&protocol.Request{
 		Op: protocol.OpLocate, Caller: user, Name: name,
-		Target: protocol.Location{Base: call.watched.reference}, Destination: &protocol.Location{Base: u.node.reference},
+		Target: protocol.Location{Base: call.watched.Reference}, Destination: &protocol.Location{Base: u.node.Reference},
 	})
 	if reply != nil {
 		u.keepReply(reply)
@@ -215,8 +216,8 @@ func (u *dentryUpcall) findWatchedAncestor(name string) (*protocol.Reply, fuse.S
 
 // repairCall is the state of a path walk of the mount on itself.
 type repairCall struct {
-	keepsWatches bool  // see lookUpAs
-	watched      *node // see lookUpWatched
+	keepsWatches bool        // see lookUpAs
+	watched      *inode.Node // see lookUpWatched
 }
 
 // findRepairCall returns nil unless the caller is the thread of walkAs.
@@ -256,34 +257,34 @@ func openDirectory(base int, location string) (int, error) {
 // watchOpenDirectories watches the open directories, and must be called once a second. Watching each directory from its open
 // would double the round trips of a program that scans a tree.
 func (t *dentryTracker) watchOpenDirectories() {
-	isUnwatched := func(n *node) bool {
-		return n.isDirectory && len(n.handles) > 0 && n.watcher == nil && n.id != fusedev.RootID
+	isUnwatched := func(n *inode.Node) bool {
+		return n.IsDirectory && len(n.Handles) > 0 && n.Watcher == nil && n.ID != fusedev.RootID
 	}
-	for _, directory := range t.nodes.listNodes(isUnwatched) {
-		if _, open := t.nodes.findOpenFile(directory.reference.ID); open != nil && open.remote != nil {
+	for _, directory := range t.nodes.ListNodes(isUnwatched) {
+		if _, open := t.nodes.FindOpenFile(directory.Reference.ID); open != nil && open.Remote != nil {
 			t.watchDirectory(directory, getWatchingUser(open))
 		}
 	}
 }
 
 // getWatchingUser returns the user on whose behalf the directory of h is watched.
-func getWatchingUser(h *handle) *protocol.Credentials {
-	if h.remote.Opener.IsAnonymous() { // see getOpener
-		return new(h.getOpener())
+func getWatchingUser(h *inode.Handle) *protocol.Credentials {
+	if h.Remote.Opener.IsAnonymous() { // see GetOpener
+		return new(h.GetOpener())
 	}
-	return &h.remote.Opener
+	return &h.Remote.Opener
 }
 
 // scheduleProgramWatch watches the directory of a program that is still running after programWatchDelay, for /proc/PID/exe.
 // It also watches the directory of the file's latest name, to which a rename may have moved it.
-func (t *dentryTracker) scheduleProgramWatch(open *handle) {
+func (t *dentryTracker) scheduleProgramWatch(open *inode.Handle) {
 	time.AfterFunc(programWatchDelay, func() {
-		if !t.nodes.hasHandle(open.node, func(other *handle) bool { return other == open }) {
+		if !t.nodes.HasHandle(open.Node, func(other *inode.Handle) bool { return other == open }) {
 			return
 		}
-		if first := open.programDirectory; first != nil && t.nodes.get(first.id) == first {
+		if first := open.ProgramDirectory; first != nil && t.nodes.Get(first.ID) == first {
 			t.watchDirectory(first, getWatchingUser(open))
 		}
-		t.watchDirectory(t.nodes.findKnownParent(open.node), getWatchingUser(open))
+		t.watchDirectory(t.nodes.FindKnownParent(open.Node), getWatchingUser(open))
 	})
 }

@@ -8,10 +8,10 @@ import (
 
 func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	target := fs.handles.getOpen(in.Fh)
-	request := target.newRequest(protocol.OpWrite, &in.InHeader)
+	request := target.NewRequest(protocol.OpWrite, &in.InHeader)
 	request.Offset, request.Data = in.Offset, data
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 { // from a shared mapping, through any writable handle
-		return uint32(len(data)), fs.pages.sendWriteback(target.handle, request)
+		return uint32(len(data)), fs.pages.sendWriteback(target.Handle, request)
 	}
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()

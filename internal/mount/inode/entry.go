@@ -1,4 +1,4 @@
-package fusefs
+package inode
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -9,15 +9,15 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// fillEntry sets the reply to a request that gives the kernel the node found.
-func fillEntry(out *fuse.EntryOut, found *node, entry *protocol.Entry) {
-	*out = fuse.EntryOut{NodeId: found.id, Attr: convertCachedAttributes(found, entry)}
+// FillEntry sets the reply to a request that gives the kernel the node found.
+func FillEntry(out *fuse.EntryOut, found *Node, entry *protocol.Entry) {
+	*out = fuse.EntryOut{NodeId: found.ID, Attr: ConvertCachedAttributes(found, entry)}
 }
 
-// convertCachedAttributes is for a reply that the kernel keeps, and that stat does not show.
-func convertCachedAttributes(file *node, entry *protocol.Entry) fuse.Attr {
-	attributes := convertAttributes(entry)
-	if file.isLosingLink(entry) || file.mayGainLink(entry) {
+// ConvertCachedAttributes is for a reply that the kernel keeps, and that stat does not show.
+func ConvertCachedAttributes(file *Node, entry *protocol.Entry) fuse.Attr {
+	attributes := ConvertAttributes(entry)
+	if file.IsLosingLink(entry) || file.MayGainLink(entry) {
 		attributes.Nlink++
 	}
 	return attributes
@@ -32,8 +32,8 @@ func getBlockSize(attributes *protocol.Attributes) uint32 {
 	return attributes.BlockSize
 }
 
-// convertAttributes returns the attributes of entry in the form of FUSE.
-func convertAttributes(entry *protocol.Entry) fuse.Attr {
+// ConvertAttributes returns the attributes of entry in the form of FUSE.
+func ConvertAttributes(entry *protocol.Entry) fuse.Attr {
 	a := &entry.Attributes
 	return fuse.Attr{
 		Ino: entry.Node.ID.Inode, Size: a.Size, Blocks: a.BlockCount, Blksize: getBlockSize(a),
@@ -45,8 +45,8 @@ func convertAttributes(entry *protocol.Entry) fuse.Attr {
 	}
 }
 
-// convertStatx is convertAttributes for STATX.
-func convertStatx(entry *protocol.Entry) fuse.Statx {
+// ConvertStatx is ConvertAttributes for STATX.
+func ConvertStatx(entry *protocol.Entry) fuse.Statx {
 	convertTime := func(t protocol.Timestamp) fuse.SxTime {
 		return fuse.SxTime{Sec: uint64(t.Seconds), Nsec: t.Nanoseconds}
 	}
@@ -65,32 +65,32 @@ func convertStatx(entry *protocol.Entry) fuse.Statx {
 	return out
 }
 
-// removal is a system call that has had its reply, and the removalEnd that it has set.
-type removal struct {
-	threadID uint32
-	callID   caller.SystemCallID
-	end      int64
+// Removal is a system call that has had its reply, and the RemovalEnd that it has set.
+type Removal struct {
+	ThreadID uint32
+	CallID   caller.SystemCallID
+	End      int64
 }
 
-// isLosingLink reports whether the kernel may yet subtract one from the link count
+// IsLosingLink reports whether the kernel may yet subtract one from the link count
 // in entry, as the server already has. At zero it would refuse link(2) by itself.
-func (n *node) isLosingLink(entry *protocol.Entry) bool {
-	return entry.Attributes.LinkCount > 0 && monotime.IsBefore(n.removalEnd.Load())
+func (n *Node) IsLosingLink(entry *protocol.Entry) bool {
+	return entry.Attributes.LinkCount > 0 && monotime.IsBefore(n.RemovalEnd.Load())
 }
 
-// mayGainLink reports whether link(2) may yet check the kernel's link count. A
+// MayGainLink reports whether link(2) may yet check the kernel's link count. A
 // removal must not take that to zero, since another client may have added a name.
-func (n *node) mayGainLink(entry *protocol.Entry) bool {
-	return entry.Attributes.LinkCount > 0 && monotime.IsBefore(n.linkEnd.Load())
+func (n *Node) MayGainLink(entry *protocol.Entry) bool {
+	return entry.Attributes.LinkCount > 0 && monotime.IsBefore(n.LinkEnd.Load())
 }
 
-// repeatLookup counts another lookup of name, if that still is expected's.
-func (t *nodeTable) repeatLookup(name entryName, expected *node) (entry protocol.Entry, isCurrent bool) {
+// RepeatLookup counts another lookup of name, if that still is expected's.
+func (t *Table) RepeatLookup(name EntryName, expected *Node) (entry protocol.Entry, isCurrent bool) {
 	t.Lock()
 	defer t.Unlock()
 	if isCurrent = t.byName[name] == expected; isCurrent && expected != nil {
-		expected.lookupCount++
-		entry = protocol.Entry{Node: expected.reference, Attributes: expected.attributes}
+		expected.LookupCount++
+		entry = protocol.Entry{Node: expected.Reference, Attributes: expected.Attributes}
 		if entry.Attributes.Mode == 0 {
 			entry.Attributes = protocol.Attributes{Mode: unix.S_IFREG, LinkCount: 1}
 		}
@@ -98,47 +98,47 @@ func (t *nodeTable) repeatLookup(name entryName, expected *node) (entry protocol
 	return entry, isCurrent
 }
 
-// repeatEntry counts a lookup of a node with its last attributes, unless the kernel has forgotten it.
-func (t *nodeTable) repeatEntry(known *node, out *fuse.EntryOut) (isKnown bool) {
+// RepeatEntry counts a lookup of a node with its last attributes, unless the kernel has forgotten it.
+func (t *Table) RepeatEntry(known *Node, out *fuse.EntryOut) (isKnown bool) {
 	t.Lock()
 	defer t.Unlock()
-	if t.byID[known.id] != known {
+	if t.byID[known.ID] != known {
 		return false
 	}
-	known.lookupCount++
-	entry := protocol.Entry{Node: known.reference, Attributes: known.attributes}
+	known.LookupCount++
+	entry := protocol.Entry{Node: known.Reference, Attributes: known.Attributes}
 	if entry.Attributes.Mode == 0 { // see recordResize
 		entry.Attributes.Mode, entry.Attributes.LinkCount = unix.S_IFREG, 1
 	}
-	*out = fuse.EntryOut{NodeId: known.id, Attr: convertAttributes(&entry)}
+	*out = fuse.EntryOut{NodeId: known.ID, Attr: ConvertAttributes(&entry)}
 	return true
 }
 
-// hasNewerState reports whether the kernel was told something after clock that
+// HasNewerState reports whether the kernel was told something after clock that
 // a reply about name, with at most one entry, would undo. The kernel protects
 // itself only from replies to requests that it sent earlier. An old size would
 // truncate its page cache, dirty pages too, and an old name would move or
 // detach another process's working directory.
-func (t *nodeTable) hasNewerState(name entryName, entries []protocol.Entry, clock uint64) bool {
-	if len(entries) > 0 && entries[0].Attributes.IsDirectory() && t.findStable(name).isConfirmedBy(&entries[0]) {
+func (t *Table) HasNewerState(name EntryName, entries []protocol.Entry, clock uint64) bool {
+	if len(entries) > 0 && entries[0].Attributes.IsDirectory() && t.FindStable(name).IsConfirmedBy(&entries[0]) {
 		return false
 	}
 	t.Lock()
 	defer t.Unlock()
-	var found *node
+	var found *Node
 	if len(entries) > 0 {
 		found = t.byFile[entries[0].Node.ID]
 	}
-	if named := t.byName[name]; named != nil && named != found && named.changedAt > clock {
+	if named := t.byName[name]; named != nil && named != found && named.ChangedAt > clock {
 		return true
 	}
 	switch {
-	case found == nil || found.changedAt <= clock:
+	case found == nil || found.ChangedAt <= clock:
 		return false
-	case found.isDirectory:
-		return name.name != "" && found.name != name
+	case found.IsDirectory:
+		return name.Name != "" && found.Name != name
 	default:
 		// Another thread's outdated reply may have restored the attributes.
-		return found.attributes != entries[0].Attributes || found.cache.GetSizeClockLocked() > clock
+		return found.Attributes != entries[0].Attributes || found.Cache.GetSizeClockLocked() > clock
 	}
 }

@@ -1,4 +1,4 @@
-package fusefs
+package inode
 
 import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
@@ -9,38 +9,38 @@ import (
 // server a hold, and with zero timeouts saves no round trip.
 const maxIdleSeconds = 10
 
-// markUnlinked records that files have no name on the server, and returns the IDs of their nodes.
-func (t *nodeTable) markUnlinked(files []protocol.FileID) (ids []uint64) {
+// MarkUnlinked records that files have no name on the server, and returns the IDs of their nodes.
+func (t *Table) MarkUnlinked(files []protocol.FileID) (ids []uint64) {
 	t.Lock()
 	defer t.Unlock()
 	for _, file := range files {
 		if unlinked := t.byFile[file]; unlinked != nil {
 			unlinked.isUnlinked, unlinked.idleSeconds = true, 0
-			ids = append(ids, unlinked.id)
+			ids = append(ids, unlinked.ID)
 		}
 	}
 	return ids
 }
 
-// collectUnused returns the nodes to prune, and the names of unlinked files that
+// CollectUnused returns the nodes to prune, and the names of unlinked files that
 // the kernel still has. Invalidating such a name works on every kernel, and lets
 // the last close evict the file. It waits for a node's second run, since this
 // mount's own rename may not yet have given the name to another file.
-func (t *nodeTable) collectUnused() (ids []uint64, names []entryName) {
+func (t *Table) CollectUnused() (ids []uint64, names []EntryName) {
 	t.Lock()
 	defer t.Unlock()
 	t.endAllStabilityLocked() // so that each directory's next lookup resets idleSeconds
 	for _, file := range t.byID {
-		if file.id == fusedev.RootID || file == t.hiddenDirectory {
+		if file.ID == fusedev.RootID || file == t.hiddenDirectory {
 			continue
 		}
 		file.idleSeconds++
-		if len(file.handles) == 0 && (file.isUnlinked || file.idleSeconds%maxIdleSeconds == 0) {
-			ids = append(ids, file.id)
+		if len(file.Handles) == 0 && (file.isUnlinked || file.idleSeconds%maxIdleSeconds == 0) {
+			ids = append(ids, file.ID)
 		}
-		if file.isUnlinked && file.idleSeconds > 1 && t.byName[file.name] == file {
-			names = append(names, file.name)
-			t.deleteNameLocked(file.name)
+		if file.isUnlinked && file.idleSeconds > 1 && t.byName[file.Name] == file {
+			names = append(names, file.Name)
+			t.deleteNameLocked(file.Name)
 		}
 	}
 	return ids, names

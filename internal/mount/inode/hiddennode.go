@@ -1,4 +1,4 @@
-package fusefs
+package inode
 
 import (
 	"time"
@@ -11,30 +11,30 @@ import (
 
 const hiddenDirectoryLifetime = 365 * 24 * time.Hour
 
-// registerHiddenDirectory counts one lookup of the directory that only the mount itself knows.
+// RegisterHiddenDirectory counts one lookup of the directory that only the mount itself knows.
 // The node is retired, so a successor leaves it to be forgotten.
-func (t *nodeTable) registerHiddenDirectory(out *fuse.EntryOut) {
+func (t *Table) RegisterHiddenDirectory(out *fuse.EntryOut) {
 	t.Lock()
 	defer t.Unlock()
-	if !t.hasHiddenDirectoryLocked() {
+	if !t.HasHiddenDirectoryLocked() {
 		t.lastID++
 		t.hiddenDirectory = t.newNode(t.lastID, invalidReference, true)
 		t.byID[t.lastID] = t.hiddenDirectory
 	}
 	directory := t.hiddenDirectory
-	directory.lookupCount++
-	fillEntry(out, directory, &protocol.Entry{Node: directory.reference, Attributes: protocol.Attributes{Mode: unix.S_IFDIR, LinkCount: 1}})
+	directory.LookupCount++
+	FillEntry(out, directory, &protocol.Entry{Node: directory.Reference, Attributes: protocol.Attributes{Mode: unix.S_IFDIR, LinkCount: 1}})
 	out.SetEntryTimeout(hiddenDirectoryLifetime)
 }
 
-// hasHiddenDirectoryLocked reports whether the kernel still has that directory.
-func (t *nodeTable) hasHiddenDirectoryLocked() bool {
+// HasHiddenDirectoryLocked reports whether the kernel still has that directory.
+func (t *Table) HasHiddenDirectoryLocked() bool {
 	directory := t.hiddenDirectory
-	return directory != nil && t.byID[directory.id] != nil
+	return directory != nil && t.byID[directory.ID] != nil
 }
 
 // HasRegisteredHiddenDirectory reports, for tests, whether the kernel has ever looked that directory up.
-func (t *nodeTable) HasRegisteredHiddenDirectory() bool {
+func (t *Table) HasRegisteredHiddenDirectory() bool {
 	t.Lock()
 	defer t.Unlock()
 	return t.hiddenDirectory != nil
