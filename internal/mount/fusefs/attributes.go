@@ -6,6 +6,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -178,7 +179,7 @@ func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
 	u := fs.beginUpcall(header)
 	defer u.end()
-	reply, status := u.send(newRequest(protocol.OpReadLink, ""))
+	reply, status := u.send(remote.NewRequest(protocol.OpReadLink, ""))
 	if !status.Ok() {
 		return nil, status
 	}
@@ -193,10 +194,10 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 		return status
 	}
 	// The base is the root, since the caller's directory may have been removed.
-	reply, status := fs.server.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(header)})
+	reply, status := fs.server.Send(&protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(header)})
 	if status == fuse.EACCES {
 		status = u.retryAsOpener(func() (status fuse.Status) {
-			reply, status = fs.server.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(u.header)})
+			reply, status = fs.server.Send(&protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(u.header)})
 			return status
 		})
 	}
@@ -214,11 +215,11 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 
 // fetchAttributes gets the attributes of the upcall's node with send. If includesStores, they follow the owner's writeback.
 func fetchAttributes(send func(*protocol.Request) (*protocol.Reply, fuse.Status), includesStores bool) (*protocol.Reply, fuse.Status) {
-	reply, status := send(newRequest(protocol.OpLookup, ""))
+	reply, status := send(remote.NewRequest(protocol.OpLookup, ""))
 	if !status.Ok() || !includesStores || reply.Count != protocol.MayHaveStores {
 		return reply, status
 	}
-	request := newRequest(protocol.OpLookup, "")
+	request := remote.NewRequest(protocol.OpLookup, "")
 	request.Flags = protocol.FlagPageCache
 	return send(request)
 }

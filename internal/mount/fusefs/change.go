@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -41,7 +42,7 @@ func (m *pageManager) sendWriteRequest(target *inode.Handle, request *protocol.R
 	if m.hasPages(target.Node) {
 		request.Flags &^= protocol.FlagDeferrable
 	}
-	reply, status := convertResult(target.Writer.Write(request))
+	reply, status := remote.ConvertResult(target.Writer.Write(request))
 	if request.IsAtEnd && status == statusRefused { // nothing has changed, and the kernel's size may be outdated
 		m.recordExtension(target.Node, 0, false)
 		m.scheduleRefresh(target.Node)
@@ -67,7 +68,7 @@ func (m *pageManager) allocate(target *inode.Handle, in *fuse.FallocateIn) fuse.
 	endExclusion := m.excludePages(target.Node, in.Offset, in.Length)
 	request := target.NewRequest(protocol.OpAllocate, &in.InHeader)
 	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
-	_, status := m.server.send(request)
+	_, status := m.server.Send(request)
 	m.endPendingTruncation(target)
 	switch { // An unknown size would make each refresh need the root's lock.
 	case !status.Ok():

@@ -33,7 +33,7 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 		read := source.NewRequest(protocol.OpRead, &in.InHeader)
 		read.Offset, read.Length = in.OffIn+copied, min(length-copied, protocol.MaxDataSize)
 		var reply *protocol.Reply
-		if reply, status = fs.server.send(read); !status.Ok() || len(reply.Data) == 0 {
+		if reply, status = fs.server.Send(read); !status.Ok() || len(reply.Data) == 0 {
 			break
 		}
 		write := target.NewRequest(protocol.OpWrite, &in.InHeader)

@@ -40,11 +40,11 @@ func (u *dentryUpcall) checkCoveredFile(name inode.EntryName, entry *protocol.En
 		return status
 	}
 	for _, covered := range t.listCoveredNames(file) {
-		reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: protocol.Location{Base: covered.Parent.Reference, Path: covered.Name}})
+		reply, status := u.tracker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: protocol.Location{Base: covered.Parent.Reference, Path: covered.Name}})
 		if reply == nil {
 			return status
 		}
-		u.tracker.server.releaseHolds(reply)
+		u.tracker.server.ReleaseHolds(reply)
 		isHardLink := status.Ok() && reply.GetLastEntry().Node.ID == entry.Node.ID || status == fuse.EACCES && entry.Attributes.LinkCount > 1
 		if !isHardLink {
 			return fuse.EBUSY

@@ -5,6 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -33,7 +34,7 @@ func (u *walkUpcall) sendCreate(request *protocol.Request, openFlags uint32) (*p
 		if reply == nil || reply.Errno != unix.ESTALE && (reply.Errno != unix.EEXIST || !checksExisting) {
 			return reply, status
 		}
-		reply, status = u.send(newRequest(protocol.OpLookup, request.Target.Path))
+		reply, status = u.send(remote.NewRequest(protocol.OpLookup, request.Target.Path))
 		if reply == nil || reply.Errno == unix.ESTALE { // the directory is gone
 			return nil, status
 		}
@@ -86,7 +87,7 @@ func (u *walkUpcall) findEntry(name inode.EntryName) (reply *protocol.Reply, sta
 
 func (w *walker) discardRacedEntry(state *walkCallState) {
 	if raced := &state.raced; raced.reply != nil {
-		w.server.releaseHolds(raced.reply)
+		w.server.ReleaseHolds(raced.reply)
 		raced.reply = nil
 	}
 }

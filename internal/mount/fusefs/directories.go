@@ -7,13 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
-	reply, status := u.send(newOpenRequest("", in.Flags))
+	reply, status := u.send(remote.NewOpenRequest("", in.Flags))
 	if u.isRemovedDirectory(status) {
 		reply, status = &protocol.Reply{}, fuse.OK
 	}
@@ -40,7 +41,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	request := directory.NewRequest(protocol.OpReadDirectory, &in.InHeader)
 	request.Offset, request.Length, request.OpenFlags = offset, uint64(in.Size), in.Flags&unix.O_NOATIME
 	request.SetWaitingThread(in.Pid)
-	reply, status := fs.server.send(request)
+	reply, status := fs.server.Send(request)
 	if status == kernel.StatusStale { // it was removed
 		return fuse.ENOENT
 	} else if !status.Ok() {

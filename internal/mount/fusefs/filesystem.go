@@ -18,12 +18,13 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // volumeClient is the part of client.Client that a fileSystem uses.
 type volumeClient interface {
-	remoteClient
+	remote.Client
 	pageClient
 	deadline.Client
 	WaitForLock(ctx context.Context, request *protocol.Request) error
@@ -44,7 +45,7 @@ type fileSystem struct {
 	nodes      *inode.Table
 	handles    handleTable
 	threads    threadTable[threadState]
-	server     *remoteVolume
+	server     *remote.Volume
 	ownCalls   *ownCallRunner
 	walker     *walker
 	pages      *pageManager
@@ -77,7 +78,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 		calls:         deadline.NewTracker(client, device),
 		readMemory:    semaphore.NewWeighted(protocol.MaxWriteSize),
 	}
-	fs.server = newRemoteVolume(client, device, nodes, logger, options.Subdirectory, func() { fs.locks.flushUnlocks() }) // a failure is a further outage
+	fs.server = remote.NewVolume(client, device, nodes, logger, options.Subdirectory, func() { fs.locks.flushUnlocks() }) // a failure is a further outage
 	fs.locks = newLockTable(fs.server)
 	fs.pages = newPageManager(client, nodes, fs.server, device, fs.ownCalls, logger)
 	fs.dentries = newDentryTracker(nodes, fs.server, device, fs.ownCalls, &fs.threads, logger)
@@ -94,7 +95,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 // mountFileSystem mounts the volume at path within options.Mountpoint.
 func mountFileSystem(client volumeClient, path string, options Options) (*fileSystem, error) {
 	fs, deviceOptions := newFileSystem(client, path, options)
-	err := fs.server.checkRoot()
+	err := fs.server.CheckRoot()
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -34,7 +35,7 @@ type walk struct {
 
 // sendLookup is send for the lookup of name, from a plan if possible.
 func (u *walkUpcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
-	request := newRequest(protocol.OpLookup, name) // stays on the stack
+	request := remote.NewRequest(protocol.OpLookup, name) // stays on the stack
 	reply := u.takeStep(request)
 	if reply == nil && u.walker.isForwarding && u.mayKeepAnswers() {
 		var status fuse.Status
@@ -106,7 +107,7 @@ func (u *walkUpcall) hasCommonStart() bool {
 
 func (u *walkUpcall) newWalk(r route) *walk {
 	w := &walk{route: r, count: r.cut()}
-	w.request = newRequest(protocol.OpLookup, strings.Join(r.names[:w.count], "/"))
+	w.request = remote.NewRequest(protocol.OpLookup, strings.Join(r.names[:w.count], "/"))
 	follows := w.count < len(r.names) || r.ending == endsWithDot
 	switch {
 	case r.searchesLast(w.count): // the kernel would not check this
@@ -134,7 +135,7 @@ func (u *walkUpcall) addFinalOp(w *walk) (follows bool) {
 	case caller.KindAccess:
 		w.finalOp, w.request.Op, w.request.Mode = protocol.OpAccess, protocol.OpAccess, call.GetMask()&7
 	case caller.KindExecute:
-		w.finalOp, w.request = protocol.OpOpen, newOpenRequest(w.request.Target.Path, unix.O_RDONLY|executeFlag)
+		w.finalOp, w.request = protocol.OpOpen, remote.NewOpenRequest(w.request.Target.Path, unix.O_RDONLY|remote.ExecuteFlag)
 	case caller.KindReadLink:
 		w.finalOp, w.request.Op = protocol.OpReadLink, protocol.OpReadLink
 		return false
@@ -143,7 +144,7 @@ func (u *walkUpcall) addFinalOp(w *walk) (follows bool) {
 		fallthrough
 	case caller.KindOpen:
 		if isForwardableOpen(flags) {
-			w.finalOp, w.request = protocol.OpOpen, newOpenRequest(w.request.Target.Path, flags&^executeFlag)
+			w.finalOp, w.request = protocol.OpOpen, remote.NewOpenRequest(w.request.Target.Path, flags&^remote.ExecuteFlag)
 		}
 		return !isExclusiveOpen(flags) && flags&unix.O_NOFOLLOW == 0 && (flags&unix.O_CREAT == 0 || w.route.ending != endsWithSlash)
 	case caller.KindGetXattr:
@@ -179,7 +180,7 @@ func (u *walkUpcall) sendWalks(walks []*walk) fuse.Status {
 	send := func(w *walk) {
 		w.request.Target.Base, w.request.Caller = u.node.Reference, credentials
 		w.request.SetWaitingThread(u.header.Pid)
-		w.reply, w.status = u.walker.server.send(w.request)
+		w.reply, w.status = u.walker.server.Send(w.request)
 	}
 	var group sync.WaitGroup
 	for _, other := range walks[1:] {
@@ -209,20 +210,20 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 		steps = append(steps, step{getStepKey(base, request), result})
 	}
 	for index := range entries {
-		add(newRequest(protocol.OpLookup, w.route.names[index]), protocol.Reply{Entries: entries[index : index+1]}, protocol.HoldReference)
+		add(remote.NewRequest(protocol.OpLookup, w.route.names[index]), protocol.Reply{Entries: entries[index : index+1]}, protocol.HoldReference)
 		base = entries[index].Node.ID
 	}
 	last := entries[max(len(entries), 1)-1:]
 	switch {
 	case reply.Status == protocol.StatusSymlink:
-		add(newRequest(protocol.OpReadLink, ""), protocol.Reply{Data: reply.Data}, 0)
+		add(remote.NewRequest(protocol.OpReadLink, ""), protocol.Reply{Data: reply.Data}, 0)
 		return steps, w.route.skip(len(entries) - 1).follow(string(reply.Data))
 	case len(entries) < w.count:
 		// Any other error may belong to the operation and not to this component.
 		// So may EACCES without any entry: the check with the groups that the server drops reports none.
 		isDenied := reply.Errno == unix.EACCES && (len(entries) > 0 || w.count == 1 && w.request.Op == protocol.OpLookup)
 		if reply.Errno == unix.ENOENT || isDenied {
-			add(newRequest(protocol.OpLookup, w.route.names[len(entries)]), protocol.Reply{Errno: reply.Errno}, 0)
+			add(remote.NewRequest(protocol.OpLookup, w.route.names[len(entries)]), protocol.Reply{Errno: reply.Errno}, 0)
 		}
 		return steps, route{}
 	case w.route.searchesLast(w.count) && reply.Errno == unix.EACCES && last[0].Attributes.IsDirectory():
@@ -235,7 +236,7 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 	// The kernel refreshes a regular file's mode before it checks for execution.
 	checksExecution := fileType == unix.S_IFREG && w.finalOp != 0 && (final.Flags&protocol.FlagExecute != 0 || final.Mode&unix.X_OK != 0)
 	if w.finalOp == protocol.OpLookup || checksExecution {
-		add(newRequest(protocol.OpLookup, ""), protocol.Reply{Entries: last, Count: reply.Count}, 0)
+		add(remote.NewRequest(protocol.OpLookup, ""), protocol.Reply{Entries: last, Count: reply.Count}, 0)
 	}
 	if w.finalOp == protocol.OpAccess || w.finalOp == protocol.OpGetXattr || w.finalOp == protocol.OpListXattrs ||
 		w.finalOp == protocol.OpReadLink && fileType == unix.S_IFLNK ||

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -50,7 +51,7 @@ func newOpenHandle(base *inode.Handle) *openHandle {
 // AddHandle records an open of opened, which takes over the holds that reply has for it.
 func (fs *fileSystem) addHandle(opened *inode.Node, openFlags uint32, reply *protocol.Reply) *inode.Handle {
 	added := &inode.Handle{Node: opened, Remote: reply.Handle, Writer: fs.client.NewWriter(), Holds: inode.TakeHolds(reply, protocol.OpenHolds)}
-	added.DeferralFlag = getDeferralFlag(openFlags)
+	added.DeferralFlag = remote.GetDeferralFlag(openFlags)
 	isProgram := added.Holds&protocol.HoldExecute != 0
 	if isProgram {
 		added.ProgramDirectory = fs.nodes.FindKnownParent(opened)

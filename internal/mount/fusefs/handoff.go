@@ -94,7 +94,7 @@ func (v *mountedVolume) suspend() VolumeState {
 	v.Client.Suspend()
 	tables, writers := fs.exportTables()
 	return VolumeState{
-		Path: v.Path, IsRemoved: v.IsRemoved, DeviceNumber: fs.device.GetNumber(), Root: fs.server.getRoot(),
+		Path: v.Path, IsRemoved: v.IsRemoved, DeviceNumber: fs.device.GetNumber(), Root: fs.server.GetRoot(),
 		Device: fs.device.Export(), Client: v.Client.Export(writers), Tables: tables,
 	}
 }
@@ -148,7 +148,7 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	session, writers := client.Import(clientOptions, &state.Client)
 	fs, deviceOptions := newFileSystem(session, state.Path, n.options)
 	fs.device.SetNumber(state.DeviceNumber)
-	fs.server.setRoot(state.Root)
+	fs.server.SetRoot(state.Root)
 	cachedFiles := fs.importTables(&state.Tables, writers)
 	if len(state.Tables.Nodes) > 1 { // the root cannot be renamed
 		fs.dentries.adoptDentries()

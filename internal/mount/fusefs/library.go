@@ -12,6 +12,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -115,7 +116,7 @@ type libraryHost interface {
 // libraryServer answers the library for one volume.
 type libraryServer struct {
 	nodes  *inode.Table
-	server *remoteVolume
+	server *remote.Volume
 	device *kernel.Device
 	walker *walker
 	host   libraryHost
@@ -126,7 +127,7 @@ type libraryServer struct {
 }
 
 // newLibraryServer returns a server without channels.
-func newLibraryServer(nodes *inode.Table, server *remoteVolume, device *kernel.Device, walker *walker, host libraryHost) *libraryServer {
+func newLibraryServer(nodes *inode.Table, server *remote.Volume, device *kernel.Device, walker *walker, host libraryHost) *libraryServer {
 	return &libraryServer{nodes: nodes, server: server, device: device, walker: walker, host: host}
 }
 
@@ -182,7 +183,7 @@ func (u *libraryUpcall) executeLibraryRequest(request *libraryRequest) (reply li
 
 // inspectPath executes a call that returns no descriptor.
 func (u *libraryUpcall) inspectPath(request *libraryRequest) ([]byte, fuse.Status) {
-	final := newRequest(protocol.OpLookup, "")
+	final := remote.NewRequest(protocol.OpLookup, "")
 	switch request.op { //nolint:exhaustive // The others are plain lookups.
 	case libraryAccess:
 		// access(2) checks the real IDs and root's permitted capabilities, and a request has the effective ones.
@@ -210,7 +211,7 @@ func (u *libraryUpcall) inspectPath(request *libraryRequest) ([]byte, fuse.Statu
 	case request.op == libraryStat:
 		return u.encodeStatx(result.reply.GetLastEntry()), fuse.OK
 	default:
-		return result.reply.Data, getStatus(result.reply)
+		return result.reply.Data, remote.GetStatus(result.reply)
 	}
 }
 
@@ -225,9 +226,9 @@ func (u *libraryUpcall) isConfinedRoot() bool {
 
 // prepareOpen reports a failed walk, or makes a plan for the openat that follows.
 func (u *libraryUpcall) prepareOpen(request *libraryRequest) (reply libraryReply) {
-	result := resolution{route: request.route, final: newRequest(protocol.OpLookup, ""), keepsSteps: true}
+	result := resolution{route: request.route, final: remote.NewRequest(protocol.OpLookup, ""), keepsSteps: true}
 	if isForwardableOpen(request.flags) {
-		result.final = newOpenRequest("", request.flags&^executeFlag)
+		result.final = remote.NewOpenRequest("", request.flags&^remote.ExecuteFlag)
 	}
 	if request.flags&unix.O_NOFOLLOW == 0 {
 		result.final.Flags |= protocol.FlagFollow

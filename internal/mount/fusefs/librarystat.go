@@ -39,9 +39,9 @@ func (c *libraryChannel) statOpenedFile(u *libraryUpcall, target mountedNode) li
 		c.mounts.GetRestrictions(int(target.mountID))&mounttable.Opaque != 0 {
 		return libraryReply{status: statusDeclined}
 	}
-	reply, status := c.library.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.header), Target: protocol.Location{Base: file.Reference}})
+	reply, status := c.library.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.header), Target: protocol.Location{Base: file.Reference}})
 	if reply != nil {
-		c.library.server.releaseHolds(reply)
+		c.library.server.ReleaseHolds(reply)
 	}
 	if !status.Ok() || reply.Count == protocol.MayHaveStores || c.library.host.HasOverdueRecalls() { // recallBarrier waits longer for the file's own
 		return libraryReply{status: statusDeclined}

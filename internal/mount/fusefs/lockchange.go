@@ -41,7 +41,7 @@ func (t *lockTable) changeLock(locker *inode.Handle, request *protocol.Request) 
 	if status := t.retryUnlocks(); !status.Ok() {
 		return status
 	}
-	reply, status := t.server.send(request)
+	reply, status := t.server.Send(request)
 	switch {
 	case status.Ok():
 		t.recordLock(locker, lock, reply.Count)
@@ -65,7 +65,7 @@ func (t *lockTable) unlockOnClose(locked *inode.Node, owner lockOwner) {
 
 // sendUnlock unlocks now, or as soon as the server answers again.
 func (t *lockTable) sendUnlock(unlock *protocol.Request) fuse.Status {
-	reply, status := t.server.send(unlock)
+	reply, status := t.server.Send(unlock)
 	if reply == nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -101,7 +101,7 @@ func (t *lockTable) sendUnlockBatch(unlocks []*protocol.Request) (unanswered []*
 	var mu sync.Mutex
 	for _, unlock := range unlocks {
 		group.Go(func() {
-			if reply, failure := t.server.send(unlock); reply == nil {
+			if reply, failure := t.server.Send(unlock); reply == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				unanswered, status = append(unanswered, unlock), failure

@@ -11,12 +11,13 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // blockingClient answers no call until isReleased is closed.
 type blockingClient struct {
-	remoteClient
+	remote.Client
 	callCount  atomic.Int32
 	isReleased chan struct{}
 }
@@ -31,7 +32,7 @@ func TestLockAttemptsLeaveSlotsForUnlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := &blockingClient{isReleased: make(chan struct{})}
 		defer close(server.isReleased)
-		table := newLockTable(newRemoteVolume(server, &kernel.Device{Connection: new(fusedev.Connection)}, nil, nil, "", func() {}))
+		table := newLockTable(remote.NewVolume(server, &kernel.Device{Connection: new(fusedev.Connection)}, nil, nil, "", func() {}))
 		startChange := func(lockType protocol.LockType, owner uint64) {
 			go table.changeLock(&inode.Handle{Node: new(inode.Node)}, &protocol.Request{Lock: &protocol.Lock{Type: lockType, Owner: owner}})
 		}

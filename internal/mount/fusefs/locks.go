@@ -40,7 +40,7 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) f
 	if status := fs.locks.flushUnlocks(); !status.Ok() {
 		return status
 	}
-	reply, status := fs.server.send(request)
+	reply, status := fs.server.Send(request)
 	out.Lk.Typ = unix.F_UNLCK
 	if status.Ok() && reply.Lock != nil {
 		out.Lk = fuse.FileLock{Typ: kernelLockTypes[reply.Lock.Type], Start: reply.Lock.Start, End: reply.Lock.End, Pid: reply.Lock.PID}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -38,7 +39,7 @@ func (h heldLock) overlaps(lock *protocol.Lock) bool {
 //
 // Lock order: beginChange, attemptTokens, retryMu, mu.
 type lockTable struct {
-	server *remoteVolume
+	server *remote.Volume
 
 	mu      spin.Mutex
 	byNode  map[*inode.Node]map[lockOwner][]heldLock // the latest last; never empty
@@ -52,7 +53,7 @@ type lockTable struct {
 }
 
 // newLockTable returns an empty table for the locks on server.
-func newLockTable(server *remoteVolume) *lockTable {
+func newLockTable(server *remote.Volume) *lockTable {
 	return &lockTable{
 		server: server, byNode: map[*inode.Node]map[lockOwner][]heldLock{}, changes: map[lockChange]chan struct{}{},
 		attemptTokens: make(chan struct{}, maxLockAttemptCount),

@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -27,7 +28,7 @@ type pageClient interface {
 type pageManager struct {
 	client   pageClient
 	nodes    *inode.Table
-	server   *remoteVolume
+	server   *remote.Volume
 	device   *kernel.Device
 	ownCalls *ownCallRunner
 	logger   *slog.Logger
@@ -41,7 +42,7 @@ type pageManager struct {
 }
 
 // newPageManager returns the manager for nodes, whose allocator must be allocateNode.
-func newPageManager(client pageClient, nodes *inode.Table, server *remoteVolume, device *kernel.Device, ownCalls *ownCallRunner, logger *slog.Logger) *pageManager {
+func newPageManager(client pageClient, nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *ownCallRunner, logger *slog.Logger) *pageManager {
 	return &pageManager{client: client, nodes: nodes, server: server, device: device, ownCalls: ownCalls, logger: logger}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -83,7 +84,7 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 		defer fs.dentries.beginMove()()
 		fs.library.closeParent(inode.EntryName{Parent: u.node, Name: name})
 	}
-	_, status := u.send(newRequest(op, name))
+	_, status := u.send(remote.NewRequest(op, name))
 	if status.Ok() {
 		fs.nodes.RecordRemoval(inode.EntryName{Parent: u.node, Name: name})
 		u.dentries.reattachAliased()
@@ -102,7 +103,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 	fs.library.closeParent(inode.EntryName{Parent: newParent, Name: newName})
 	defer u.links.beginRemoval(inode.EntryName{Parent: newParent, Name: newName})()
 	defer fs.dentries.beginMove()()
-	request := newRequest(protocol.OpRename, oldName)
+	request := remote.NewRequest(protocol.OpRename, oldName)
 	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.Reference, Path: newName}
 	_, status := u.send(request)
 	if status.Ok() {

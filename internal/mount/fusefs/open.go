@@ -5,6 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -22,7 +23,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		return fuse.Status(unix.ETXTBSY)
 	}
 	clock := fs.nodes.GetClock()
-	reply, status := u.send(newOpenRequest("", in.Flags))
+	reply, status := u.send(remote.NewOpenRequest("", in.Flags))
 	if in.Flags&unix.O_TRUNC != 0 {
 		fs.pages.recordResize(u.node, 0)
 	}
@@ -62,10 +63,10 @@ func (fs *fileSystem) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.Cr
 func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
-	request := newRequest(op, name)
-	request.OpenFlags, request.Mode, request.Umask = in.Flags&serverOpenFlags, in.Mode&0o7777, in.Umask
+	request := remote.NewRequest(op, name)
+	request.OpenFlags, request.Mode, request.Umask = in.Flags&remote.ServerOpenFlags, in.Mode&0o7777, in.Umask
 	if op == protocol.OpCreate {
-		request.Flags = getDeferralFlag(in.Flags)
+		request.Flags = remote.GetDeferralFlag(in.Flags)
 	}
 	reply, status := u.sendCreate(request, in.Flags)
 	if !status.Ok() {

@@ -7,12 +7,13 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // claimClient begins a drop for recallNumber during the first claim, whose grant follows recall 7.
 type claimClient struct {
-	remoteClient
+	remote.Client
 	cache        *pageCache
 	recallNumber uint64
 	claimCount   int
@@ -30,7 +31,7 @@ func TestOnlyRecallBeforeGrantLeavesClaimValid(t *testing.T) {
 		client := &claimClient{cache: new(pageCache), recallNumber: recallNumber}
 		client.cache.mu.Lock()
 		request := protocol.Request{Op: protocol.OpRead, Target: protocol.Location{Base: protocol.Node{ID: protocol.FileID{Inode: 1}}}}
-		_, status := (&pageManager{server: newRemoteVolume(client, &kernel.Device{Connection: new(fusedev.Connection)}, nil, nil, "", func() {})}).sendExclusiveReadLocked(client.cache, request)
+		_, status := (&pageManager{server: remote.NewVolume(client, &kernel.Device{Connection: new(fusedev.Connection)}, nil, nil, "", func() {})}).sendExclusiveReadLocked(client.cache, request)
 		require.True(t, status.Ok())
 		require.Equal(t, expectedCount, client.claimCount, "recall %d", recallNumber)
 	}

@@ -278,7 +278,7 @@ func (m *pageManager) sendExclusiveReadLocked(c *pageCache, request protocol.Req
 		}
 		earlierDrops, start := c.drops, time.Now()
 		c.mu.Unlock()
-		reply, status := m.server.send(&request)
+		reply, status := m.server.Send(&request)
 		c.mu.Lock()
 		if !status.Ok() {
 			return reply, status

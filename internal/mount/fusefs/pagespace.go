@@ -89,7 +89,7 @@ func (m *pageManager) checkZeroPages(source *inode.Handle, c *pageCache, in *fus
 // querySpace returns the space that any user may use, if that is known to be less than the holes in the file of source.
 func (m *pageManager) querySpace(source *inode.Handle) (freeSize uint64, isLimited bool) {
 	opener := source.GetOpener()
-	found, status := m.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: opener, Target: protocol.Location{Base: source.Node.Reference}})
+	found, status := m.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: opener, Target: protocol.Location{Base: source.Node.Reference}})
 	if !status.Ok() {
 		return 0, false
 	}
@@ -98,7 +98,7 @@ func (m *pageManager) querySpace(source *inode.Handle) (freeSize uint64, isLimit
 	if holeSize == 0 {
 		return 0, false
 	}
-	reply, status := m.server.send(&protocol.Request{Op: protocol.OpGetUsage, Caller: opener})
+	reply, status := m.server.Send(&protocol.Request{Op: protocol.OpGetUsage, Caller: opener})
 	if !status.Ok() {
 		return 0, false
 	}
@@ -123,6 +123,6 @@ func (m *pageManager) mayStore(file *inode.Node, threadID uint32) bool {
 func (m *pageManager) isAllocated(source *inode.Handle, offset uint64) bool {
 	request := source.NewOwnRequest(protocol.OpSeek)
 	request.Offset, request.Mode, request.Flags = offset, unix.SEEK_DATA, protocol.FlagPageCache // which waits for no other client
-	reply, status := m.server.send(request)
+	reply, status := m.server.Send(request)
 	return status.Ok() && reply.Offset == offset
 }

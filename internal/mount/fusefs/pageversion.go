@@ -83,7 +83,7 @@ func (m *pageManager) validatePages(opened *inode.Handle) bool {
 		c.mu.Unlock()
 		request := reader.NewOwnRequest(protocol.OpRead)
 		request.Mode, request.Flags, request.Length = protocol.ReadPart, protocol.FlagPageCache, length
-		reply, status := m.server.send(request)
+		reply, status := m.server.Send(request)
 		c.mu.Lock()
 		if status.Ok() && reply.Offset == version && c.versions.common == version {
 			return c.versions.dropCount == 0

@@ -62,7 +62,7 @@ func (u *walkUpcall) takeStep(request *protocol.Request) *protocol.Reply {
 // discardSteps makes the rest of the system call ask the server again.
 func (w *walker) discardSteps(p *plan) {
 	for index := range p.steps {
-		w.server.releaseHolds(&p.steps[index].reply)
+		w.server.ReleaseHolds(&p.steps[index].reply)
 	}
 	p.steps, p.rest, p.isParentWalk = nil, route{}, false
 }

@@ -156,11 +156,11 @@ func (u *walkUpcall) verifyDirectory(directory *inode.Node, location protocol.Lo
 	if !status.Ok() {
 		return status
 	}
-	reply, status := u.walker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: location})
+	reply, status := u.walker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: location})
 	if reply == nil || status == fuse.EACCES {
 		return status
 	}
-	u.walker.server.releaseHolds(reply)
+	u.walker.server.ReleaseHolds(reply)
 	if !status.Ok() || reply.GetLastEntry().Node.ID != directory.Reference.ID {
 		return u.requestSecondWalk()
 	}
@@ -212,7 +212,7 @@ func (u *walkUpcall) sendPredicted(p *prediction, request protocol.Request) (*pr
 	}
 	hasPath, hasAnswers := len(p.unverified) > 0, p.answers != nil
 	*p = prediction{}
-	reply, status := u.walker.server.send(&request)
+	reply, status := u.walker.server.Send(&request)
 	// A directory that has become a symlink gives ENOTDIR if it is the parent, and ELOOP further up.
 	if reply != nil && (hasAnswers && reply.Errno == unix.ESTALE || hasPath && (reply.Errno == unix.ENOTDIR || reply.Errno == unix.ELOOP) || assumesAbsence && reply.Errno == unix.EEXIST) {
 		return nil, u.requestSecondWalk()

@@ -46,7 +46,7 @@ func (fs *fileSystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.Lseek
 	fs.pages.writeBackPages(source.Node) // SEEK_DATA must not skip stores
 	request := source.NewRequest(protocol.OpSeek, &in.InHeader)
 	request.Offset, request.Mode = in.Offset, in.Whence
-	reply, status := fs.server.send(request)
+	reply, status := fs.server.Send(request)
 	if status.Ok() {
 		out.Offset = reply.Offset
 	}

@@ -9,6 +9,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -48,7 +49,7 @@ func (m *pageManager) readWindow(source *inode.Handle, c *pageCache, request *pr
 	if window.reply != nil && window.reply.Offset != 0 {
 		query := *request
 		query.Length = 0
-		current, status := m.server.send(&query)
+		current, status := m.server.Send(&query)
 		if !status.Ok() {
 			return nil, status
 		} else if current.Offset == window.reply.Offset {
@@ -91,7 +92,7 @@ func (m *pageManager) advanceScan(file *inode.Node, c *pageCache, request *proto
 
 func (m *pageManager) fetchWindow(c *pageCache, window *aheadWindow, request protocol.Request) {
 	defer aheadWindowTokens.Release(1)
-	reply, status := m.server.send(&request)
+	reply, status := m.server.Send(&request)
 	if status.Ok() {
 		window.reply = reply
 	}
@@ -110,14 +111,14 @@ func (m *pageManager) fetchWindow(c *pageCache, window *aheadWindow, request pro
 // sendRead is send for a read that fits in output, where the reply's Data may be.
 func (m *pageManager) sendRead(file *inode.Node, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	if request.Length < client.MinSplitReadSize {
-		return m.server.send(request)
+		return m.server.Send(request)
 	}
 	expectedSize := m.estimateReadSize(file, request)
 	if expectedSize < client.MinSplitReadSize {
-		return m.server.send(request)
+		return m.server.Send(request)
 	}
 	reply, _, err := m.client.ReadParts(request, expectedSize, output)
-	return convertResult(reply, err)
+	return remote.ConvertResult(reply, err)
 }
 
 // estimateReadSize returns how many bytes request gets, by the largest size that the kernel may have.

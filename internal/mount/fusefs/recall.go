@@ -59,5 +59,5 @@ func (fs *fileSystem) WriteBackStores(files []protocol.FileID) { fs.pages.WriteB
 
 // FindPath implements client.PathFinder.
 func (fs *fileSystem) FindPath(file protocol.FileID) (string, bool) {
-	return fs.server.findMountedPath(file)
+	return fs.server.FindPath(file)
 }

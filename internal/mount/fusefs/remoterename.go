@@ -108,11 +108,11 @@ func (u *dentryUpcall) mustHideRenameTarget(name inode.EntryName, target *protoc
 // hasSourceChanged reports whether source may have lost sourceName since the caller's lookup.
 func (u *dentryUpcall) hasSourceChanged(sourceName inode.EntryName, source *inode.Node) bool {
 	user, _ := u.readCredentials() // the lookup has read them already
-	reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.Parent.Reference, Path: sourceName.Name}})
+	reply, status := u.tracker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.Parent.Reference, Path: sourceName.Name}})
 	if !status.Ok() {
 		return status == fuse.ENOENT || status == kernel.StatusStale
 	}
-	u.tracker.server.releaseHolds(reply)
+	u.tracker.server.ReleaseHolds(reply)
 	// A source that has left its name and returned has a new ctime.
 	current := reply.GetLastEntry()
 	return current.Node.ID != source.Reference.ID || current.Attributes.ChangeTime != u.tracker.nodes.GetAttributes(source).ChangeTime

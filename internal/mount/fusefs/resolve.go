@@ -52,7 +52,7 @@ func (u *walkUpcall) resolvePath(r *resolution) fuse.Status {
 		if len(r.nodes) > 0 {
 			w.request.Target.Base = r.nodes[len(r.nodes)-1]
 		}
-		if r.reply, status = u.walker.server.send(w.request); r.reply == nil {
+		if r.reply, status = u.walker.server.Send(w.request); r.reply == nil {
 			break
 		}
 		u.keepReply(r.reply)

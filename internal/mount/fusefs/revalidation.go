@@ -162,11 +162,11 @@ func (u *dentryUpcall) followAttached(attached *inode.Node, name inode.EntryName
 	if attached.IsDirectory {
 		return u.tracker.vacateName(attached, name, &user, isReplaced, u.isOwnCall())
 	}
-	reply, status := u.tracker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: attached.Reference}})
+	reply, status := u.tracker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: attached.Reference}})
 	if !status.Ok() {
 		return status != kernel.StatusStale
 	}
-	u.tracker.server.releaseHolds(reply)
+	u.tracker.server.ReleaseHolds(reply)
 	return reply.GetLastEntry().Attributes.LinkCount > 0
 }
 

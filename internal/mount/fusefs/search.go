@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -15,7 +16,7 @@ import (
 
 // sendSingleLookup sends the lookup of one component that no plan has answered.
 func (u *walkUpcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status) {
-	request := newRequest(protocol.OpLookup, name)
+	request := remote.NewRequest(protocol.OpLookup, name)
 	if u.isOwnCall() || !u.mayPrecedeDot(name) {
 		return u.sendToServer(request)
 	}

@@ -5,6 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -30,7 +31,7 @@ func (u *walkUpcall) send(request *protocol.Request) (*protocol.Reply, fuse.Stat
 
 func (u *walkUpcall) acceptReply(request *protocol.Request, reply *protocol.Reply) (*protocol.Reply, fuse.Status) {
 	u.keepReply(reply)
-	return reply, u.translateStatus(request, getStatus(reply))
+	return reply, u.translateStatus(request, remote.GetStatus(reply))
 }
 
 func (u *walkUpcall) sendToServer(request *protocol.Request) (reply *protocol.Reply, status fuse.Status) {
@@ -51,7 +52,7 @@ func (u *walkUpcall) sendToServer(request *protocol.Request) (reply *protocol.Re
 	if request.Op.IsMutation() && u.getPrediction() != nil {
 		reply, status = u.sendPredicted(u.getPrediction(), *request)
 	} else {
-		reply, status = u.walker.server.send(request)
+		reply, status = u.walker.server.Send(request)
 	}
 	if reply == nil {
 		return nil, status

@@ -392,7 +392,7 @@ func (m *pageManager) beginObservation(file *inode.Node) uint64 {
 
 // fetchEntry asks the server for the current attributes of file.
 func (m *pageManager) fetchEntry(file *inode.Node, user protocol.Credentials) (*protocol.Entry, fuse.Status) {
-	reply, status := m.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: file.Reference}})
+	reply, status := m.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: file.Reference}})
 	if !status.Ok() {
 		return nil, status
 	}

@@ -26,8 +26,8 @@ func (u *walkUpcall) checkAccess(entry *protocol.Entry, mask uint32) fuse.Status
 	if status.Ok() {
 		var reply *protocol.Reply
 		request := &protocol.Request{Op: protocol.OpAccess, Caller: credentials, Target: protocol.Location{Base: entry.Node}, Mode: mask}
-		if reply, status = u.walker.server.send(request); reply != nil {
-			u.walker.server.releaseHolds(reply)
+		if reply, status = u.walker.server.Send(request); reply != nil {
+			u.walker.server.ReleaseHolds(reply)
 		}
 	}
 	return status

@@ -13,6 +13,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -103,7 +104,7 @@ func (fs *fileSystem) startSplitRead(split *splitRead, whole protocol.Request, o
 		_ = split.memory.Acquire(context.Background(), split.reservedSize) // fails only with its context
 	}
 	reply, tail, err := fs.client.ReadParts(&whole, expectedSize, output)
-	reply, status := convertResult(reply, err)
+	reply, status := remote.ConvertResult(reply, err)
 	if !status.Ok() {
 		split.discard()
 		return 0, status

@@ -51,7 +51,7 @@ func (u *walkUpcall) checkStickyDirectory(parent protocol.Node, known, file *pro
 	}
 	writeBits := getProtectedWriteBits(file.GetType(), isFollowed)
 	if writeBits != 0 && known == nil {
-		reply, status := u.walker.server.send(&protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.header), Target: protocol.Location{Base: parent}})
+		reply, status := u.walker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.header), Target: protocol.Location{Base: parent}})
 		if !status.Ok() {
 			return status
 		}

@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -20,7 +21,7 @@ type walkObserver interface {
 // dentryTracker keeps the dentries of one volume that are in use where the server has their directories.
 type dentryTracker struct {
 	nodes    *inode.Table
-	server   *remoteVolume
+	server   *remote.Volume
 	device   *kernel.Device
 	ownCalls *ownCallRunner
 	threads  walkObserver
@@ -47,7 +48,7 @@ type dentryTracker struct {
 }
 
 // newDentryTracker returns an empty tracker, which becomes the inode.NameObserver of nodes.
-func newDentryTracker(nodes *inode.Table, server *remoteVolume, device *kernel.Device, ownCalls *ownCallRunner, threads walkObserver, logger *slog.Logger) *dentryTracker {
+func newDentryTracker(nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *ownCallRunner, threads walkObserver, logger *slog.Logger) *dentryTracker {
 	tracker := &dentryTracker{nodes: nodes, server: server, device: device, ownCalls: ownCalls, threads: threads, logger: logger}
 	nodes.SetNameObserver(tracker)
 	return tracker

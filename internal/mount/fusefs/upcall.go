@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -22,7 +23,7 @@ type upcall struct {
 	// credentials are set if the request came through a library channel, and not from the kernel.
 	credentials *protocol.Credentials
 
-	server *remoteVolume
+	server *remote.Volume
 	logger *slog.Logger
 	owner  stateOwner
 
@@ -35,7 +36,7 @@ type upcall struct {
 }
 
 // begin initializes u for a request of thread, whose lock it takes over until end.
-func (u *upcall) begin(header *fuse.InHeader, thread *thread, server *remoteVolume, logger *slog.Logger, owner stateOwner) {
+func (u *upcall) begin(header *fuse.InHeader, thread *thread, server *remote.Volume, logger *slog.Logger, owner stateOwner) {
 	u.header, u.thread, u.server, u.logger, u.owner, u.replies = header, thread, server, logger, owner, u.replyBuffer[:0]
 }
 
@@ -53,7 +54,7 @@ func (u *upcall) keepReply(reply *protocol.Reply) { u.replies = append(u.replies
 // end releases the holds of the kept replies, and the thread.
 func (u *upcall) end() {
 	for _, reply := range u.replies {
-		u.server.releaseHolds(reply)
+		u.server.ReleaseHolds(reply)
 	}
 	u.thread.release()
 }

@@ -7,13 +7,14 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // walker resolves the paths of one volume's system calls.
 type walker struct {
 	nodes        *inode.Table
-	server       *remoteVolume
+	server       *remote.Volume
 	device       *kernel.Device
 	ownCalls     *ownCallRunner
 	isCovered    func(threadID uint32, file protocol.FileID) bool
@@ -22,7 +23,7 @@ type walker struct {
 
 // newWalker returns a walker that forwards whole paths if isForwarding. isCovered reports
 // whether a mount covers file in the mount namespace of ThreadID.
-func newWalker(nodes *inode.Table, server *remoteVolume, device *kernel.Device, ownCalls *ownCallRunner,
+func newWalker(nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *ownCallRunner,
 	isCovered func(threadID uint32, file protocol.FileID) bool, isForwarding bool,
 ) *walker {
 	return &walker{nodes, server, device, ownCalls, isCovered, isForwarding}

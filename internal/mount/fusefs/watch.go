@@ -74,7 +74,7 @@ func (t *dentryTracker) setWatcher(directory *inode.Node, watcher *protocol.Cred
 // locateDirectory takes the hold of a watched directory, and returns its path below the root,
 // which is empty if it was removed. isStale means that the kernel has it elsewhere.
 func (t *dentryTracker) locateDirectory(directory *inode.Node, watcher *protocol.Credentials) (location string, isStale bool) {
-	reply, status := t.server.send(&protocol.Request{
+	reply, status := t.server.Send(&protocol.Request{
 		Op: protocol.OpLocate, Caller: *watcher, Target: protocol.Location{Base: directory.Reference}, Destination: &protocol.Location{},
 	})
 	if reply == nil {
@@ -85,7 +85,7 @@ func (t *dentryTracker) locateDirectory(directory *inode.Node, watcher *protocol
 		directory.Holds = inode.TakeHolds(reply, protocol.HoldReference)
 	}
 	t.nodes.Unlock()
-	t.server.releaseHolds(reply)
+	t.server.ReleaseHolds(reply)
 	if !status.Ok() {
 		return "", status == kernel.StatusStale
 	}
@@ -94,7 +94,7 @@ func (t *dentryTracker) locateDirectory(directory *inode.Node, watcher *protocol
 
 // getKnownLocation returns the path below the root that the kernel was last given, or "".
 func (t *dentryTracker) getKnownLocation(directory *inode.Node) string {
-	known, _ := t.server.findMountedPath(directory.Reference.ID)
+	known, _ := t.server.FindPath(directory.Reference.ID)
 	return strings.TrimPrefix(known, t.device.GetMountpoint()+"/")
 }
 
@@ -201,7 +201,7 @@ func (u *dentryUpcall) findWatchedAncestor(name string) (*protocol.Reply, fuse.S
 	if !status.Ok() {
 		return nil, status
 	}
-	reply, status := u.tracker.server.send(&protocol.Request{
+	reply, status := u.tracker.server.Send(&protocol.Request{
 		Op: protocol.OpLocate, Caller: user, Name: name,
 		Target: protocol.Location{Base: call.watched.Reference}, Destination: &protocol.Location{Base: u.node.Reference},
 	})

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -65,7 +66,7 @@ func (u *walkUpcall) checkSearchOrRead(directory *protocol.Entry) fuse.Status {
 		return fuse.OK
 	}
 	if steps := u.getState().plan.steps; len(steps) > 0 {
-		if next := &steps[0]; next.key.base == directory.Node.ID && next.key.path != "" && getStatus(&next.reply).Ok() {
+		if next := &steps[0]; next.key.base == directory.Node.ID && next.key.path != "" && remote.GetStatus(&next.reply).Ok() {
 			return fuse.OK // the server has searched it for this system call
 		}
 	}

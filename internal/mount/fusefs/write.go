@@ -3,6 +3,7 @@ package fusefs
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -16,7 +17,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.end()
 	fs.pages.recordWriter(u.node, in.Pid)
-	request.Flags = getDeferralFlag(in.Flags)
+	request.Flags = remote.GetDeferralFlag(in.Flags)
 	return fs.transfers.writeDirectly(u.upcall, &u.threadState.splitWrite, &target.async, request, in.Flags)
 }
 

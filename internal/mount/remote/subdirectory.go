@@ -1,4 +1,4 @@
-package fusefs
+package remote
 
 import (
 	"cmp"
@@ -25,7 +25,7 @@ type subdirectory struct {
 
 // call is Call for a request whose zero references stand for the mount's root. Its
 // ESTALE means that a file is gone, so a reference from before a restore gives EIO.
-func (v *remoteVolume) call(request *protocol.Request) (*protocol.Reply, error) {
+func (v *Volume) call(request *protocol.Request) (*protocol.Reply, error) {
 	v.device.BeginWait()
 	defer v.device.EndWait()
 	root := v.root.reference.Load()
@@ -47,7 +47,7 @@ func isUnauthentic(reply *protocol.Reply) bool {
 }
 
 // forgetUnauthenticRoot makes findRoot look the subdirectory up again if root is from before a restore, and reports that.
-func (v *remoteVolume) forgetUnauthenticRoot(root *protocol.Node) bool {
+func (v *Volume) forgetUnauthenticRoot(root *protocol.Node) bool {
 	reply, _ := v.client.Call(&protocol.Request{Op: protocol.OpLookup, Target: protocol.Location{Base: *root}})
 	if !isUnauthentic(reply) {
 		return false
@@ -58,7 +58,7 @@ func (v *remoteVolume) forgetUnauthenticRoot(root *protocol.Node) bool {
 	return true
 }
 
-func (v *remoteVolume) callAtRoot(request *protocol.Request) (*protocol.Reply, error) {
+func (v *Volume) callAtRoot(request *protocol.Request) (*protocol.Reply, error) {
 	isAtRoot := func(location *protocol.Location) bool { return location != nil && location.Base == protocol.Node{} }
 	if v.root.path == "" || !isAtRoot(&request.Target) && !isAtRoot(request.Destination) {
 		return v.client.Call(request)
@@ -87,15 +87,15 @@ func (v *remoteVolume) callAtRoot(request *protocol.Request) (*protocol.Reply, e
 
 // findRoot looks the subdirectory up as root, until that has succeeded once in the volume's history.
 // Like a bind mount, the mount then follows that directory and not its name.
-func (v *remoteVolume) findRoot() (*protocol.Node, unix.Errno, error) {
+func (v *Volume) findRoot() (*protocol.Node, unix.Errno, error) {
 	if root := v.root.reference.Load(); root != nil {
 		return root, 0, nil
 	}
-	reply, err := v.client.Call(newRequest(protocol.OpLookup, v.root.path))
+	reply, err := v.client.Call(NewRequest(protocol.OpLookup, v.root.path))
 	if err != nil {
 		return nil, 0, err
 	}
-	v.releaseHolds(reply)
+	v.ReleaseHolds(reply)
 	switch {
 	case reply.Errno != 0:
 		return nil, reply.Errno, nil
@@ -109,8 +109,8 @@ func (v *remoteVolume) findRoot() (*protocol.Node, unix.Errno, error) {
 	return cmp.Or(v.root.reference.Load(), &entry.Node), 0, nil
 }
 
-// checkRoot returns an error if the server promptly refuses the subdirectory. A later refusal is logged.
-func (v *remoteVolume) checkRoot() error {
+// CheckRoot returns an error if the server promptly refuses the subdirectory. A later refusal is logged.
+func (v *Volume) CheckRoot() error {
 	if v.root.path == "" {
 		return nil
 	}
