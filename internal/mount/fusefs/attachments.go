@@ -15,6 +15,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -248,14 +249,14 @@ func (t *dentryTracker) vacateName(directory *inode.Node, name inode.EntryName, 
 			t.vacateMu.Lock()
 			defer t.vacateMu.Unlock()
 		}
-		if time.Since(start) > refreshTimeout {
+		if time.Since(start) > selfcall.RefreshTimeout {
 			return
 		}
 		t.repairAttached(directory, user)
 		if needsTemporaryName() && !strings.HasPrefix(name.Name, temporaryPrefix) {
 			t.moveToTemporaryName(directory, "", &protocol.Credentials{})
 		}
-	}, refreshTimeout)
+	}, selfcall.RefreshTimeout)
 	return true
 }
 
@@ -300,7 +301,7 @@ func (t *dentryTracker) moveToTemporaryName(directory *inode.Node, parentLocatio
 			}
 			time.Sleep(firstMoveBackoff << attempt)
 		}
-	}, refreshTimeout)
+	}, selfcall.RefreshTimeout)
 	return hasSucceeded.Load()
 }
 

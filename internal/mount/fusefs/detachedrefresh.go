@@ -20,7 +20,7 @@ func (m *pageManager) statDetachedFile(source *refreshSource) fuse.Status {
 		return statusNoOwnCall
 	}
 	status := statusNoOwnCall
-	_ = m.ownCalls.runUnregistered(func() { status = m.statProgramDescriptor(found, source) }) // status shows a failure
+	_ = m.ownCalls.RunUnregistered(func() { status = m.statProgramDescriptor(found, source) }) // status shows a failure
 	return status
 }
 
@@ -31,11 +31,11 @@ func (m *pageManager) statProgramDescriptor(found programDescriptor, source *ref
 		return fuse.EAGAIN
 	}
 	defer unix.Close(reference)
-	if !m.ownCalls.isDescriptorOf(reference, source.node) {
+	if !m.ownCalls.IsDescriptorOf(reference, source.node) {
 		return fuse.EAGAIN
 	}
 	call := new(hiddenCall)
-	defer m.ownCalls.registerOwnCall(call)()
+	defer m.ownCalls.RegisterThread(call)()
 	status, _ := m.applySource(call, source, func(cached *unix.Statx_t) error {
 		if err := unix.Statx(reference, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, cached); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -16,7 +17,7 @@ import (
 type transferDispatcher struct {
 	pages       *pageManager
 	device      *kernel.Device
-	ownCalls    *ownCallRunner
+	ownCalls    *selfcall.Runner
 	logger      *slog.Logger
 	beginUpcall func(*fuse.InHeader) *upcall
 	writeMemory *semaphore.Weighted // bytes copied from callers for whole writes
@@ -24,7 +25,7 @@ type transferDispatcher struct {
 
 // newTransferDispatcher returns a dispatcher that sends writes through pages. A read calls beginUpcall, and
 // ends the result, for each inspection of its caller.
-func newTransferDispatcher(pages *pageManager, device *kernel.Device, ownCalls *ownCallRunner, logger *slog.Logger, beginUpcall func(*fuse.InHeader) *upcall) *transferDispatcher {
+func newTransferDispatcher(pages *pageManager, device *kernel.Device, ownCalls *selfcall.Runner, logger *slog.Logger, beginUpcall func(*fuse.InHeader) *upcall) *transferDispatcher {
 	return &transferDispatcher{pages, device, ownCalls, logger, beginUpcall, semaphore.NewWeighted(protocol.MaxWriteSize)}
 }
 

@@ -9,6 +9,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -82,7 +83,7 @@ func (u *dentryUpcall) waitForEarlierWalks(name inode.EntryName, file protocol.F
 	var group sync.WaitGroup
 	group.Go(func() { u.tracker.observeWalks(walks, walkerIDs, name.Parent) })
 	group.Go(func() { u.tracker.observeWalks(walks, otherIDs, name.Parent) })
-	monotime.WaitWithTimeout(group.Wait, refreshTimeout)
+	monotime.WaitWithTimeout(group.Wait, selfcall.RefreshTimeout)
 	if u.systemCallID == 0 { // there may be callers outside the PID namespace, which /proc does not list
 		time.Sleep(time.Until(walks.listedAt.Add(unrelatedWalkTimeout)))
 	}
@@ -90,7 +91,7 @@ func (u *dentryUpcall) waitForEarlierWalks(name inode.EntryName, file protocol.F
 
 // observeWalks removes threads from walks until none is left that has not timed out.
 func (t *dentryTracker) observeWalks(walks *earlierWalks, threadIDs []uint32, parent *inode.Node) {
-	for start := time.Now(); len(threadIDs) > 0 && time.Since(start) < refreshTimeout; {
+	for start := time.Now(); len(threadIDs) > 0 && time.Since(start) < selfcall.RefreshTimeout; {
 		t.device.DrainReleases() // starts a handler for each queued request
 		elapsed := time.Since(start)
 		threadIDs = slices.DeleteFunc(threadIDs, func(id uint32) bool {

@@ -25,7 +25,7 @@ func (fs *fileSystem) evictUnusedNodes() {
 // pruneAllNodes makes the kernel forget every node that nothing uses. It
 // reconfigures the superblock without a change, which runs shrink_dcache_sb.
 func (fs *fileSystem) pruneAllNodes() {
-	fs.ownCalls.callOnSelf(nil, func(root int) {
+	fs.ownCalls.RunAtRoot(nil, func(root int) {
 		context, err := unix.Fspick(root, "", unix.FSPICK_EMPTY_PATH|unix.FSPICK_CLOEXEC)
 		if err == nil {
 			err = unix.FsconfigReconfigure(context)

@@ -19,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/remote"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -46,7 +47,7 @@ type fileSystem struct {
 	handles    handleTable
 	threads    threadTable[threadState]
 	server     *remote.Volume
-	ownCalls   *ownCallRunner
+	ownCalls   *selfcall.Runner
 	walker     *walker
 	pages      *pageManager
 	dentries   *dentryTracker
@@ -74,7 +75,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 		logger:        logger,
 		nodes:         nodes,
 		handles:       handleTable{byID: map[uint64]*openHandle{}},
-		ownCalls:      newOwnCallRunner(device, logger),
+		ownCalls:      selfcall.NewRunner(device, logger),
 		calls:         deadline.NewTracker(client, device),
 		readMemory:    semaphore.NewWeighted(protocol.MaxWriteSize),
 	}

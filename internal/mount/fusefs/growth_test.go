@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/selfcall"
 )
 
 // The kernel clips writeback to its cached size, so a missed append discards the stores to it.
@@ -122,7 +124,7 @@ func TestRefreshDoesNotWaitForLockedLastPage(t *testing.T) {
 		start := time.Now()
 		_, err := unix.Write(appender, []byte("a"))
 		require.NoError(t, err)
-		if time.Since(start) < refreshTimeout {
+		if time.Since(start) < selfcall.RefreshTimeout {
 			break
 		}
 		require.Less(t, attempt, 5, "each append waited for a refresh that timed out")

@@ -12,7 +12,7 @@ import (
 
 // cacheHiddenDirectory gives the kernel the dentry.
 func (m *pageManager) cacheHiddenDirectory() {
-	m.ownCalls.callOnSelf(new(hiddenCall), func(root int) {
+	m.ownCalls.RunAtRoot(new(hiddenCall), func(root int) {
 		_ = unix.Statx(root, hiddenPrefix, unix.AT_STATX_DONT_SYNC, 0, new(unix.Statx_t)) // the next refresh repeats this lookup
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/remote"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -30,7 +31,7 @@ type pageManager struct {
 	nodes    *inode.Table
 	server   *remote.Volume
 	device   *kernel.Device
-	ownCalls *ownCallRunner
+	ownCalls *selfcall.Runner
 	logger   *slog.Logger
 
 	// missedResizes has the time of each recent resize of a file that was not
@@ -42,7 +43,7 @@ type pageManager struct {
 }
 
 // newPageManager returns the manager for nodes, whose allocator must be allocateNode.
-func newPageManager(client pageClient, nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *ownCallRunner, logger *slog.Logger) *pageManager {
+func newPageManager(client pageClient, nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *selfcall.Runner, logger *slog.Logger) *pageManager {
 	return &pageManager{client: client, nodes: nodes, server: server, device: device, ownCalls: ownCalls, logger: logger}
 }
 

@@ -98,7 +98,7 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 // Flush comes at every close. It makes the handle's writes durable, and then ends
 // the closing process's POSIX locks on the file.
 func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if fs.ownCalls.isOwnThread(in.Pid) { // see closeDuplicate and positionLock
+	if fs.ownCalls.IsOwnThread(in.Pid) { // see closeDuplicate and positionLock
 		return fuse.OK
 	}
 	closed := fs.handles.getOpen(in.Fh)

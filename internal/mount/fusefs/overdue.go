@@ -24,7 +24,7 @@ func (b recallBarrier) WaitForRecalls(header *fuse.InHeader, status fuse.Status)
 	if status == fuse.Status(unix.ETIMEDOUT) || !b.client.HasOverdueRecalls() {
 		return status
 	}
-	if b.ownCalls.isOwnThread(header.Pid) {
+	if b.ownCalls.IsOwnThread(header.Pid) {
 		return status
 	}
 	var file protocol.FileID // a directory's calls use its ID, which no recall changes

@@ -7,6 +7,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 )
 
 // The only notification that writes pages back also drops them, with the data of a direct read that
@@ -30,7 +31,7 @@ func (m *pageManager) syncPagesForUnlock(locked *inode.Node, threadID uint32) {
 // syncThroughDescriptor writes back the pages of file and keeps them. It returns false if it cannot use descriptor for that.
 func (m *pageManager) syncThroughDescriptor(file *inode.Node, descriptor programDescriptor) (isClosed bool) {
 	var closeErr error
-	_ = m.ownCalls.runUnregistered(func() { isClosed, closeErr = m.closeDuplicate(file, descriptor.threadID, descriptor.number) }) // isClosed shows a failure
+	_ = m.ownCalls.RunUnregistered(func() { isClosed, closeErr = m.closeDuplicate(file, descriptor.threadID, descriptor.number) }) // isClosed shows a failure
 	if errno, hasFailed := errors.AsType[unix.Errno](closeErr); isClosed && hasFailed {                                            // the kernel reports it to one close only
 		m.client.RecordPageLoss(file.Reference.ID, errno)
 	}
@@ -39,11 +40,11 @@ func (m *pageManager) syncThroughDescriptor(file *inode.Node, descriptor program
 
 // closeDuplicate reports whether the thread's descriptor is of file, and returns the result of closing a duplicate.
 func (m *pageManager) closeDuplicate(file *inode.Node, threadID uint32, descriptor int) (isClosed bool, err error) {
-	duplicate, err := duplicateDescriptor(threadID, descriptor)
+	duplicate, err := selfcall.DuplicateDescriptor(threadID, descriptor)
 	if err != nil {
 		return false, err
 	}
-	defer m.ownCalls.registerOwnCall(nil)()
-	isOfFile := m.ownCalls.isDescriptorOf(duplicate, file)
+	defer m.ownCalls.RegisterThread(nil)()
+	isOfFile := m.ownCalls.IsDescriptorOf(duplicate, file)
 	return isOfFile, unix.Close(duplicate)
 }

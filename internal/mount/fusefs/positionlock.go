@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/sys/faultgate"
 	"nelmark.example/nelfs/internal/sys/privatethread"
 )
@@ -56,17 +57,17 @@ func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
 		defer close(l.closed)
 		err := privatethread.Run(func() {
 			ownID, call := uint32(unix.Gettid()), new(handleQuery)
-			defer d.ownCalls.registerOwnCall(call)()
+			defer d.ownCalls.RegisterThread(call)()
 			l.thread = caller.NewThread(ownID)
 			err := errNoDescriptor
 			for _, descriptor := range descriptors {
-				duplicate, duplicateErr := duplicateDescriptor(threadID, int(descriptor))
+				duplicate, duplicateErr := selfcall.DuplicateDescriptor(threadID, int(descriptor))
 				if duplicateErr != nil {
 					err = duplicateErr
 					continue
 				}
 				defer unix.Close(duplicate)
-				if d.ownCalls.isDescriptorOf(duplicate, target.Node) && call.identifyHandle(duplicate) == target.ID {
+				if d.ownCalls.IsDescriptorOf(duplicate, target.Node) && call.identifyHandle(duplicate) == target.ID {
 					l.original, l.duplicate, err = descriptor, int32(duplicate), nil
 					break
 				}
@@ -98,7 +99,7 @@ type handleQuery struct{ handleID atomic.Uint64 }
 
 // answerHandleQuery reports whether a GETLK is that of identifyHandle, and gives that its result.
 func (d *transferDispatcher) answerHandleQuery(in *fuse.LkIn) (isAnswered bool) {
-	query := findCallState[handleQuery](d.ownCalls, in.Pid)
+	query := selfcall.FindState[handleQuery](d.ownCalls, in.Pid)
 	if query != nil {
 		query.handleID.Store(in.Fh)
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -345,7 +346,7 @@ func (f *asyncFile) waitForDuplicate() {
 	if lock := f.ring.lastLock.Load(); lock != nil {
 		select {
 		case <-lock.closed:
-		case <-time.After(refreshTimeout): // a request is in progress, which keeps the file open too
+		case <-time.After(selfcall.RefreshTimeout): // a request is in progress, which keeps the file open too
 		}
 	}
 }
@@ -353,7 +354,7 @@ func (f *asyncFile) waitForDuplicate() {
 // waitForPositionUpdates follows the end of all handlers. An update that remains needs a further request.
 func waitForPositionUpdates() error {
 	for start := time.Now(); positionUpdateCount.Load() > 0; time.Sleep(time.Millisecond) {
-		if time.Since(start) > refreshTimeout {
+		if time.Since(start) > selfcall.RefreshTimeout {
 			return errUpdateInProgress
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -67,7 +68,7 @@ type hiddenCall struct {
 
 // findHiddenCall returns nil unless the mount itself makes u, with a hiddenCall.
 func (m *pageManager) findHiddenCall(u *upcall) *hiddenCall {
-	return findCallState[hiddenCall](m.ownCalls, u.header.Pid)
+	return selfcall.FindState[hiddenCall](m.ownCalls, u.header.Pid)
 }
 
 // refreshFile gives the kernel the size of a file that another client has changed. For a directory, it returns the node instead.
@@ -135,7 +136,7 @@ func (m *pageManager) refreshOpenFile(file *inode.Node) {
 	if isApplied := m.applyRecalledSize(file); !isApplied {
 		for opener := range m.nodes.ListOpeners(file) {
 			status = m.confirmSizeUntil(file, protocol.Credentials{UID: opener.Uid, GID: opener.Gid}, sizeObservation{}, true, func() bool {
-				return isResizing() || time.Since(start) > refreshTimeout
+				return isResizing() || time.Since(start) > selfcall.RefreshTimeout
 			})
 			if status != fuse.EACCES { // the server has removed that user, but perhaps not the others
 				break
@@ -171,13 +172,13 @@ func (m *pageManager) replaceKernelSize(source *refreshSource) fuse.Status {
 	go func() {
 		status, hasPath := statusNoOwnCall, false
 		call := new(hiddenCall)
-		m.ownCalls.callOnSelf(call, func(root int) { status, hasPath = m.statHiddenName(root, call, source), true })
+		m.ownCalls.RunAtRoot(call, func(root int) { status, hasPath = m.statHiddenName(root, call, source), true })
 		if !hasPath && source.isSizeOnly { // any other confirmation has a reply that carries the size
 			status = m.statDetachedFile(source)
 		}
 		result <- status
 	}()
-	for start := time.Now(); time.Since(start) < refreshTimeout; {
+	for start := time.Now(); time.Since(start) < selfcall.RefreshTimeout; {
 		select {
 		case status := <-result:
 			return status
@@ -274,7 +275,7 @@ func (m *pageManager) answerFromSource(call *hiddenCall, fillLocked func(*inode.
 func (m *pageManager) refreshLinkCount(file *inode.Node, user protocol.Credentials) {
 	getSize(file).confirmMu.Lock() // the lookup sets the size too
 	defer getSize(file).confirmMu.Unlock()
-	for start := time.Now(); time.Since(start) < refreshTimeout; {
+	for start := time.Now(); time.Since(start) < selfcall.RefreshTimeout; {
 		source, clock := &refreshSource{needsLinkCount: true, node: file, user: user}, m.beginObservation(file)
 		entry, status := m.fetchEntry(file, source.user)
 		if !status.Ok() || entry.Attributes.LinkCount == 0 {

@@ -38,7 +38,7 @@ func (m *pageManager) syncStores(file *inode.Node) {
 	}
 	var syncErr error
 	call := new(hiddenCall)
-	m.ownCalls.callOnSelf(call, func(root int) { syncErr = syncHiddenName(root, call, file) })
+	m.ownCalls.RunAtRoot(call, func(root int) { syncErr = syncHiddenName(root, call, file) })
 	if errno, hasFailed := errors.AsType[unix.Errno](syncErr); hasFailed { // the kernel no longer reports it to a close
 		m.client.RecordPageLoss(file.Reference.ID, errno)
 	}

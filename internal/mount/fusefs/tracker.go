@@ -9,6 +9,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/remote"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -23,7 +24,7 @@ type dentryTracker struct {
 	nodes    *inode.Table
 	server   *remote.Volume
 	device   *kernel.Device
-	ownCalls *ownCallRunner
+	ownCalls *selfcall.Runner
 	threads  walkObserver
 	logger   *slog.Logger
 
@@ -48,7 +49,7 @@ type dentryTracker struct {
 }
 
 // newDentryTracker returns an empty tracker, which becomes the inode.NameObserver of nodes.
-func newDentryTracker(nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *ownCallRunner, threads walkObserver, logger *slog.Logger) *dentryTracker {
+func newDentryTracker(nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *selfcall.Runner, threads walkObserver, logger *slog.Logger) *dentryTracker {
 	tracker := &dentryTracker{nodes: nodes, server: server, device: device, ownCalls: ownCalls, threads: threads, logger: logger}
 	nodes.SetNameObserver(tracker)
 	return tracker

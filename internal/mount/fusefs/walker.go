@@ -8,6 +8,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/remote"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -16,14 +17,14 @@ type walker struct {
 	nodes        *inode.Table
 	server       *remote.Volume
 	device       *kernel.Device
-	ownCalls     *ownCallRunner
+	ownCalls     *selfcall.Runner
 	isCovered    func(threadID uint32, file protocol.FileID) bool
 	isForwarding bool
 }
 
 // newWalker returns a walker that forwards whole paths if isForwarding. isCovered reports
 // whether a mount covers file in the mount namespace of ThreadID.
-func newWalker(nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *ownCallRunner,
+func newWalker(nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *selfcall.Runner,
 	isCovered func(threadID uint32, file protocol.FileID) bool, isForwarding bool,
 ) *walker {
 	return &walker{nodes, server, device, ownCalls, isCovered, isForwarding}
@@ -74,7 +75,7 @@ func (u *walkUpcall) getState() *walkCallState {
 }
 
 // isOwnCall reports whether the caller is the mount itself.
-func (u *walkUpcall) isOwnCall() bool { return u.walker.ownCalls.isOwnThread(u.header.Pid) }
+func (u *walkUpcall) isOwnCall() bool { return u.walker.ownCalls.IsOwnThread(u.header.Pid) }
 
 // isParentWalk reports whether the caller's system call opens a parent directory for the library.
 func (u *walkUpcall) isParentWalk() bool { return u.getState().plan.isParentWalk }

@@ -12,6 +12,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -117,7 +118,7 @@ func (t *dentryTracker) followMove(directory *inode.Node) {
 		}))
 	}()
 	if t.moveCount.Load() == 0 {
-		monotime.WaitWithTimeout(func() { <-proceed }, refreshTimeout)
+		monotime.WaitWithTimeout(func() { <-proceed }, selfcall.RefreshTimeout)
 	}
 }
 
@@ -222,12 +223,12 @@ type repairCall struct {
 
 // findRepairCall returns nil unless the caller is the thread of walkAs.
 func (u *dentryUpcall) findRepairCall() *repairCall {
-	return findCallState[repairCall](u.tracker.ownCalls, u.header.Pid)
+	return selfcall.FindState[repairCall](u.tracker.ownCalls, u.header.Pid)
 }
 
 // walkAs opens the directory at location with the permissions of user.
 func (t *dentryTracker) walkAs(user *protocol.Credentials, location string, call repairCall) (err error) {
-	t.ownCalls.callOnSelf(&call, func(root int) {
+	t.ownCalls.RunAtRoot(&call, func(root int) {
 		err = identity.RunAs(*user, func() error {
 			descriptor, err := openDirectory(root, location)
 			if err != nil {
