@@ -3,6 +3,7 @@ package fusefs
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -10,14 +11,14 @@ import (
 type threadState struct {
 	walk walkState
 
-	// The rest ends with the system call: see upcall.syncState.
+	// The rest ends with the system call: see upcall.SyncState.
 	dentries   dentryState
 	links      foundFile
 	splitRead  splitRead
 	splitWrite splitWrite
 }
 
-// activeUpcall binds one upcall to each mechanism that keeps state for its system call. It implements stateOwner.
+// activeUpcall binds one upcall to each mechanism that keeps state for its system call. It implements upcall.StateOwner.
 type activeUpcall struct {
 	walkUpcall
 	dentries dentryUpcall
@@ -25,14 +26,14 @@ type activeUpcall struct {
 
 	fs          *fileSystem
 	threadState *threadState
-	request     upcall
+	request     upcall.Request
 }
 
 // newUpcall locks the thread of header until the end of the result.
 func (fs *fileSystem) newUpcall(header *fuse.InHeader) *activeUpcall {
-	thread, state := fs.threads.acquire(header.Pid)
+	thread, state := fs.threads.Acquire(header.Pid)
 	u := &activeUpcall{fs: fs, threadState: state}
-	u.request.begin(header, thread, fs.server, fs.logger, u)
+	u.request.Begin(header, thread, fs.server, fs.logger, u)
 	u.walkUpcall = fs.walker.bindWalk(&u.request, &state.walk)
 	u.dentries = fs.dentries.bindDentry(&u.walkUpcall, &state.dentries)
 	u.links = fs.links.bindLink(&u.request, &state.links)
@@ -42,7 +43,7 @@ func (fs *fileSystem) newUpcall(header *fuse.InHeader) *activeUpcall {
 // beginUpcall is newUpcall for a request from the kernel.
 func (fs *fileSystem) beginUpcall(header *fuse.InHeader) *activeUpcall {
 	u := fs.newUpcall(header)
-	u.identify(fs.nodes)
+	u.Identify(fs.nodes)
 	u.dentries.confirmMove()
 	return u
 }
@@ -73,13 +74,13 @@ func (fs *fileSystem) releaseThreadState(state *threadState) (isNeeded bool) {
 // closeIdleThreads releases the descriptors and the state of idle callers. It runs once a second.
 func (fs *fileSystem) closeIdleThreads() {
 	fs.library.closeUnusedParents()
-	fs.threads.closeIdle(fs.keepsSplitRead, fs.releaseThreadState)
+	fs.threads.CloseIdle(fs.keepsSplitRead, fs.releaseThreadState)
 }
 
 // sendOnce handles an upcall that is one call and has no result but its status.
 func (fs *fileSystem) sendOnce(header *fuse.InHeader, request *protocol.Request) fuse.Status {
 	u := fs.beginUpcall(header)
-	defer u.end()
+	defer u.End()
 	_, status := u.send(request)
 	return status
 }

@@ -20,7 +20,7 @@ func (u *walkUpcall) adoptAnnouncement() {
 	if announced.ticket == 0 {
 		return
 	}
-	if call := u.getSystemCall(); call.Number == announced.number && call.Arguments[5] == announced.ticket {
+	if call := u.GetSystemCall(); call.Number == announced.number && call.Arguments[5] == announced.ticket {
 		state.plan, announced.plan = announced.plan, plan{}
 		if isPredictable(call) {
 			state.prediction = announced.prediction

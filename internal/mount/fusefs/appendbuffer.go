@@ -20,10 +20,10 @@ func (t *transfer) findAppendBuffer(data []byte) bool {
 	var candidates []caller.Submission
 	scratch := make([]byte, len(data))
 	for _, submission := range t.matches {
-		buffer := t.thread.ReadSubmissionBuffer(submission)
+		buffer := t.Thread.ReadSubmissionBuffer(submission)
 		isKnown := len(candidates) > 0 && slices.Equal(buffer.Regions, t.wholeBuffer.Regions)
 		canStart := buffer.Size == t.size || buffer.Size > t.size && caller.MayBeSplit(t.size, submission.BufferCount)
-		if !canStart || !isKnown && !bytes.Equal(t.thread.Gather(scratch, buffer.Regions...), data) {
+		if !canStart || !isKnown && !bytes.Equal(t.Thread.Gather(scratch, buffer.Regions...), data) {
 			continue
 		}
 		isSplit := max(buffer.Size, t.wholeBuffer.Size) > t.size
@@ -48,7 +48,7 @@ func (t *transfer) dropDisprovedMatches(openFlags uint32, data []byte) {
 	mayAppend, scratch := t.dispatcher.pages.mayBeAppendOffset(t.file.Handle, t.offset), make([]byte, len(data))
 	remaining := slices.DeleteFunc(slices.Clone(t.matches), func(s caller.Submission) bool {
 		return !mayAppend && isAppend(openFlags, s.Flags) ||
-			s.Size != 0 && !bytes.Equal(t.thread.Gather(scratch, t.thread.ReadSubmissionBuffer(s).Regions...), data)
+			s.Size != 0 && !bytes.Equal(t.Thread.Gather(scratch, t.Thread.ReadSubmissionBuffer(s).Regions...), data)
 	})
 	if len(remaining) > 0 {
 		t.matches = remaining
@@ -65,13 +65,13 @@ func (t *transfer) findWriteEnd(data []byte) uint64 {
 func (t *transfer) findWriteEndRange(data []byte) (minimumEnd, maximumEnd uint64) {
 	var scratch []byte
 	for _, submission := range t.matches {
-		buffer := t.thread.ReadSubmissionBuffer(submission)
+		buffer := t.Thread.ReadSubmissionBuffer(submission)
 		end := t.offset + buffer.Size
 		if minimumEnd <= end && end <= maximumEnd {
 			continue
 		}
 		scratch = slices.Grow(scratch, len(data))
-		if bytes.Equal(t.thread.Gather(scratch[:len(data)], buffer.Regions...), data) {
+		if bytes.Equal(t.Thread.Gather(scratch[:len(data)], buffer.Regions...), data) {
 			minimumEnd, maximumEnd = min(cmp.Or(minimumEnd, end), end), max(maximumEnd, end)
 		}
 	}
@@ -88,14 +88,14 @@ type enclosingTransfer struct {
 }
 
 func (t *transfer) listEnclosingTransfers() (transfers []enclosingTransfer) {
-	for _, ring := range t.thread.ListRings() {
-		submissions, _ := t.thread.ReadRing(ring)
+	for _, ring := range t.Thread.ListRings() {
+		submissions, _ := t.Thread.ReadRing(ring)
 		for _, s := range submissions {
 			if s.Operation != t.operation || s.Offset >= t.offset || !caller.MayBeSplit(t.offset-s.Offset, s.BufferCount) {
 				continue
 			}
-			buffer := t.thread.ReadSubmissionBuffer(s)
-			if s.Offset+buffer.Size >= t.offset+t.size && !t.thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode) {
+			buffer := t.Thread.ReadSubmissionBuffer(s)
+			if s.Offset+buffer.Size >= t.offset+t.size && !t.Thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode) {
 				transfers = append(transfers, enclosingTransfer{s, buffer})
 			}
 		}
@@ -107,6 +107,6 @@ func (t *transfer) listEnclosingTransfers() (transfers []enclosingTransfer) {
 func (t *transfer) isInsidePositionedWrite(openFlags uint32, data []byte) bool {
 	scratch := make([]byte, len(data))
 	return slices.ContainsFunc(t.listEnclosingTransfers(), func(write enclosingTransfer) bool {
-		return !isAppend(openFlags, write.Flags) && bytes.Equal(t.thread.Gather(scratch, write.buffer.SliceRegions(t.offset-write.Offset, t.size)...), data)
+		return !isAppend(openFlags, write.Flags) && bytes.Equal(t.Thread.Gather(scratch, write.buffer.SliceRegions(t.offset-write.Offset, t.size)...), data)
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -86,7 +87,7 @@ func (s *ringState) findRetry(key retryKey, isFinal bool) (found retry, ok bool)
 
 // transfer is one READ, WRITE or truncating SETATTR request.
 type transfer struct {
-	*upcall
+	*upcall.Request
 	dispatcher   *transferDispatcher
 	file         *asyncFile
 	split        *splitWrite // of the caller's system call; only for a WRITE
@@ -106,15 +107,15 @@ type transfer struct {
 	hasIncompleteRing bool // a pending request's entry has been overwritten
 }
 
-func (d *transferDispatcher) newTransfer(u *upcall, file *asyncFile, operation caller.Operation, offset, size uint64) transfer {
-	origin, call := u.thread.ReadInterface(u.getSystemCall(), size)
-	return transfer{upcall: u, dispatcher: d, file: file, operation: operation, offset: offset, size: size, origin: origin, call: call}
+func (d *transferDispatcher) newTransfer(u *upcall.Request, file *asyncFile, operation caller.Operation, offset, size uint64) transfer {
+	origin, call := u.Thread.ReadInterface(u.GetSystemCall(), size)
+	return transfer{Request: u, dispatcher: d, file: file, operation: operation, offset: offset, size: size, origin: origin, call: call}
 }
 
 // findSubmissions sets matches. It finds none if the program has reused the queue entry.
 func (t *transfer) findSubmissions(openFlags uint32) {
 	if t.origin == caller.LinuxAIO {
-		t.matches = t.selectMatches(t.thread.ReadControlBlocks(&t.call), openFlags)
+		t.matches = t.selectMatches(t.Thread.ReadControlBlocks(&t.call), openFlags)
 		return
 	}
 	state := &t.file.ring
@@ -125,7 +126,7 @@ func (t *transfer) findSubmissions(openFlags uint32) {
 	if len(t.matches) > 0 && t.offset != 0 {
 		return
 	}
-	rings = t.thread.ListRings()
+	rings = t.Thread.ListRings()
 	state.mu.Lock()
 	state.rings = rings
 	state.mu.Unlock()
@@ -135,7 +136,7 @@ func (t *transfer) findSubmissions(openFlags uint32) {
 func (t *transfer) searchRings(rings []caller.Ring, openFlags uint32) {
 	t.matches, t.hasNoRings, t.hasIncompleteRing = nil, len(rings) == 0, false
 	for _, ring := range rings {
-		submissions, isIncomplete := t.thread.ReadRing(ring)
+		submissions, isIncomplete := t.Thread.ReadRing(ring)
 		t.matches, t.hasIncompleteRing = append(t.matches, t.selectMatches(submissions, openFlags)...), t.hasIncompleteRing || isIncomplete
 	}
 	if slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return !isAtPosition(s) }) {
@@ -149,7 +150,7 @@ func (t *transfer) isAtOtherPosition(s caller.Submission) bool {
 	if !isAtPosition(s) {
 		return false
 	}
-	position, ok := t.thread.ReadPosition(s.Descriptor)
+	position, ok := t.Thread.ReadPosition(s.Descriptor)
 	return ok && position != t.offset && !t.file.ring.isStaleOffset(t.offset)
 }
 
@@ -162,7 +163,7 @@ func (t *transfer) selectMatches(submissions []caller.Submission, openFlags uint
 			return true
 		}
 		if _, ok := isOtherFile[s.Descriptor]; !ok {
-			isOtherFile[s.Descriptor] = t.thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
+			isOtherFile[s.Descriptor] = t.Thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
 		}
 		return isOtherFile[s.Descriptor]
 	})
@@ -182,20 +183,20 @@ func (t *transfer) mayBeSplit() bool {
 // offset: by all the submissions that it may be, or by differing from the file position.
 func (t *transfer) checkOffset() fuse.Status {
 	if t.usesFilePosition() { // which the caller may still serve
-		return statusRefused
+		return upcall.StatusRefused
 	}
 	mayBeAtPosition := slices.ContainsFunc(t.matches, isAtPosition)
 	if !mayBeAtPosition && (len(t.matches) == 0 || t.hasIncompleteRing) { // A registered file needs no descriptor, and starts at zero.
 		mayBeAtPosition = t.offset == 0 || slices.Contains(t.listPositions(), t.offset) || t.file.ring.isStaleOffset(t.offset)
 	}
 	if mayBeAtPosition {
-		return t.refuseRequest(ambiguousPositionReason)
+		return t.Refuse(ambiguousPositionReason)
 	}
 	return fuse.OK
 }
 
 func (t *transfer) listPositions() []uint64 {
-	return t.thread.ListPositions(t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
+	return t.Thread.ListPositions(t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
 }
 
 const ambiguousPositionReason = "an io_uring request may be at the file position, which this kernel does not advance, and its queue names no descriptor for certain"
@@ -213,7 +214,7 @@ func (d *transferDispatcher) guardRead(source *asyncFile, in *fuse.ReadIn, read 
 		if !t.resumePositionUpdate() {
 			mustBeComplete, status = t.classifyRead(key)
 		}
-		u.end()
+		u.End()
 		if t.update != nil {
 			return t.readAtPosition(read)
 		}
@@ -238,11 +239,11 @@ func (t *transfer) classifyRead(key retryKey) (mustBeComplete bool, _ fuse.Statu
 		return false, status
 	}
 	if t.origin == caller.Uninspectable {
-		return false, t.refuseRequest(uninspectableReason)
+		return false, t.Refuse(upcall.UninspectableReason)
 	}
 	state, isWorker := &t.file.ring, t.origin == caller.RingWorker
-	nextKey := retryKey{thread: t.header.Pid, offset: t.offset + t.size}
-	previous, mayContinue := state.findRetry(retryKey{thread: t.header.Pid, offset: t.offset}, true)
+	nextKey := retryKey{thread: t.Header.Pid, offset: t.offset + t.size}
+	previous, mayContinue := state.findRetry(retryKey{thread: t.Header.Pid, offset: t.offset}, true)
 	if nextKey.offset <= previous.minimumEnd { // a later part, whose matches would be other submissions
 		state.expectRetry(nextKey, previous)
 		return false, fuse.OK
@@ -304,7 +305,7 @@ func (t *transfer) findMinimumReadEnd() uint64 {
 func (t *transfer) classifyWrite(openFlags uint32, data []byte) (protocol.Flags, fuse.Status) {
 	call := &t.call
 	if t.origin == caller.Uninspectable {
-		return 0, t.refuseRequest(uninspectableReason)
+		return 0, t.Refuse(upcall.UninspectableReason)
 	}
 	if status := t.checkPosition(); !status.Ok() {
 		return 0, status
@@ -334,7 +335,7 @@ func (t *transfer) classifyWrite(openFlags uint32, data []byte) (protocol.Flags,
 		flags = getAppendFlag(openFlags, t.matches[0].Flags)
 	}
 	if t.hasMixedAppendFlags(openFlags) {
-		return 0, t.refuseRequest("an append cannot be told from another write of the same size")
+		return 0, t.Refuse("an append cannot be told from another write of the same size")
 	}
 	if isFromRing {
 		flags, status = t.verifyAppendFlag(openFlags, flags, data)
@@ -343,7 +344,7 @@ func (t *transfer) classifyWrite(openFlags uint32, data []byte) (protocol.Flags,
 	case !status.Ok():
 		return 0, status
 	case appends && !t.findAppendBuffer(data):
-		return 0, t.refuseRequest(splitAppendReason)
+		return 0, t.Refuse(splitAppendReason)
 	case !isFromRing || !kernel.LosesOffset(openFlags) || appends && len(t.matches) == 0:
 		return flags, fuse.OK
 	}
@@ -359,7 +360,7 @@ func (t *transfer) classifyWrite(openFlags uint32, data []byte) (protocol.Flags,
 	if !t.usesFilePosition() {
 		return flags, t.checkOffset()
 	} else if t.findWriteEnd(data) == 0 { // the request's own entry has been overwritten
-		return 0, t.refuseRequest(ambiguousPositionReason)
+		return 0, t.Refuse(ambiguousPositionReason)
 	}
 	return flags, t.beginPositionUpdate(flags == protocol.FlagAppend)
 }
@@ -385,7 +386,7 @@ func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 	state.mu.Lock()
 	previous := state.continuation
 	state.mu.Unlock()
-	t.mayBeContinuation = previous.thread == t.header.Pid && previous.offset == t.offset
+	t.mayBeContinuation = previous.thread == t.Header.Pid && previous.offset == t.offset
 	next := t.offset + t.size
 	if !t.mayBeContinuation || next > previous.end {
 		return false
@@ -424,12 +425,12 @@ func (t *transfer) verifyAppendFlag(openFlags uint32, flags protocol.Flags, data
 	}
 	state.continuation = writeContinuation{}
 	if next := t.offset + t.size; flags == 0 && (next < end || end == 0 && t.mayBeSplit()) {
-		state.continuation = writeContinuation{t.header.Pid, next, end, minimumEnd, t.mustBeAtEnd}
+		state.continuation = writeContinuation{t.Header.Pid, next, end, minimumEnd, t.mustBeAtEnd}
 	}
 	state.mu.Unlock()
 	switch hasAppendMode := isAppend(openFlags, 0); {
 	case flags == protocol.FlagAppend && !mayAppend && (end != 0 || hasAppendMode):
-		return 0, t.refuseRequest("an io_uring write resembles an append but has another offset, so its queue entry has been reused")
+		return 0, t.Refuse("an io_uring write resembles an append but has another offset, so its queue entry has been reused")
 	case end != 0, hasAppendMode && flags == protocol.FlagAppend && !supportsNoAppend():
 		return flags, fuse.OK
 	}
@@ -456,30 +457,30 @@ func (t *transfer) recordFailedWrite(openFlags uint32, wasExecuted bool) {
 	state := &t.file.ring
 	state.mu.Lock()
 	defer state.mu.Unlock()
-	state.failedWriter, state.continuation = t.header.Pid, writeContinuation{}
+	state.failedWriter, state.continuation = t.Header.Pid, writeContinuation{}
 	if wasExecuted && t.origin != caller.LinuxAIO && openFlags&unix.O_DIRECT != 0 {
 		state.writeFailure = fuse.EIO
 	}
 }
 
 // checkTruncation refuses the truncation with which the kernel follows a failed asynchronous write.
-func (d *transferDispatcher) checkTruncation(u *upcall, target *asyncFile, size uint64) fuse.Status {
+func (d *transferDispatcher) checkTruncation(u *upcall.Request, target *asyncFile, size uint64) fuse.Status {
 	t := d.newTransfer(u, target, caller.Truncate, size, 0)
 	if t.origin == caller.Synchronous {
 		return fuse.OK
 	}
 	if t.origin == caller.Uninspectable {
-		return u.refuseRequest(uninspectableReason)
+		return u.Refuse(upcall.UninspectableReason)
 	}
 	target.ring.mu.Lock()
-	followsFailure := target.ring.failedWriter == u.header.Pid
+	followsFailure := target.ring.failedWriter == u.Header.Pid
 	target.ring.failedWriter = 0
 	target.ring.mu.Unlock()
 	if t.origin == caller.RingWorker {
 		t.findSubmissions(0)
 	}
 	if followsFailure || t.origin != caller.Undetermined && len(t.matches) == 0 {
-		return statusRefused
+		return upcall.StatusRefused
 	}
 	return fuse.OK
 }

@@ -64,7 +64,7 @@ func (t *dentryTracker) isAttachedLocked(n *inode.Node) bool {
 
 // recordMountHint schedules scans if the caller's system call can be, or prepare, a mount.
 func (u *dentryUpcall) recordMountHint() {
-	call := u.getSystemCall()
+	call := u.GetSystemCall()
 	if (call.Kind == caller.KindUnknown || call.Kind == caller.KindOpenHow || call.Kind == caller.KindOpen && call.GetFlags()&unix.O_PATH != 0) &&
 		!u.isOwnCall() && !u.isParentWalk() {
 		u.tracker.dueScanCount.Store(scansAfterHint)

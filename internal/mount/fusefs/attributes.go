@@ -24,18 +24,18 @@ func (u *activeUpcall) getAttributes(isForSeek, includesStores bool) (*protocol.
 	switch {
 	case status.Ok():
 		entry := reply.GetLastEntry()
-		u.fs.nodes.SetObservedAttributes(u.node, &entry.Attributes, startClock)
-		u.fs.pages.dropOutdatedTail(u.node)
+		u.fs.nodes.SetObservedAttributes(u.Node, &entry.Attributes, startClock)
+		u.fs.pages.dropOutdatedTail(u.Node)
 		switch {
-		case !u.node.IsLosingLink(entry) && (!u.node.MayGainLink(entry) || !u.fs.links.hasLink(u.node)):
+		case !u.Node.IsLosingLink(entry) && (!u.Node.MayGainLink(entry) || !u.fs.links.hasLink(u.Node)):
 		case isForSeek: // it uses the kernel's copy of the size, and shows no link count
 			entry.Attributes.LinkCount++
 		default: // the kernel shows this reply and keeps nothing of it
-			u.fs.device.InvalidateAttributes(u.node.ID)
+			u.fs.device.InvalidateAttributes(u.Node.ID)
 		}
 		return entry, fuse.OK
 	case u.isRemovedDirectory(status):
-		entry := &protocol.Entry{Node: u.node.Reference, Attributes: u.fs.nodes.GetAttributes(u.node)}
+		entry := &protocol.Entry{Node: u.Node.Reference, Attributes: u.fs.nodes.GetAttributes(u.Node)}
 		entry.Attributes.LinkCount = 0
 		return entry, fuse.OK
 	default:
@@ -47,15 +47,15 @@ func (u *activeUpcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fu
 	clock := u.fs.nodes.GetClock() // a forwarded reply is older, but HasNewerState has found no change since
 	entry, status := u.getAttributes(isForSeek, !isForSeek)
 	if status.Ok() && entry.Attributes.GetType() == unix.S_IFREG {
-		status = u.fs.pages.confirmReplySize(u.upcall, &entry.Attributes, clock)
+		status = u.fs.pages.confirmReplySize(u.Request, &entry.Attributes, clock)
 	}
 	return entry, status
 }
 
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
-	defer u.end()
-	if status, isAnswered := fs.pages.answerDetachedStat(u.upcall, out); isAnswered {
+	defer u.End()
+	if status, isAnswered := fs.pages.answerDetachedStat(u.Request, out); isAnswered {
 		return status
 	}
 	entry, status := u.getAttributesForStat(in.Flags()&fuse.FUSE_GETATTR_FH != 0)
@@ -67,7 +67,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 
 func (fs *fileSystem) Statx(_ <-chan struct{}, in *fuse.StatxIn, out *fuse.StatxOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
-	defer u.end()
+	defer u.End()
 	entry, status := u.getAttributesForStat(false)
 	if status.Ok() {
 		out.Statx = inode.ConvertStatx(entry)
@@ -77,19 +77,19 @@ func (fs *fileSystem) Statx(_ <-chan struct{}, in *fuse.StatxIn, out *fuse.Statx
 
 func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
-	defer u.end()
+	defer u.End()
 	// An empty request is chown(-1, -1), or the kernel's wish to clear setuid bits
 	// before a change that will clear them on the server.
-	if in.Valid&^fuse.FATTR_FH == 0 && u.getSystemCall().Kind != caller.KindChangeOwner {
-		version := fs.pages.getSizeVersion(u.node)
+	if in.Valid&^fuse.FATTR_FH == 0 && u.GetSystemCall().Kind != caller.KindChangeOwner {
+		version := fs.pages.getSizeVersion(u.Node)
 		entry, status := u.getAttributes(false, false)
 		if status.Ok() {
-			entry, status = fs.pages.prepareReset(u.upcall, entry, version)
+			entry, status = fs.pages.prepareReset(u.Request, entry, version)
 		}
 		if status.Ok() {
-			fs.nodes.SetAttributes(u.node, &entry.Attributes)
-			fs.pages.dropOutdatedTail(u.node)
-			out.Attr = inode.ConvertCachedAttributes(u.node, entry)
+			fs.nodes.SetAttributes(u.Node, &entry.Attributes)
+			fs.pages.dropOutdatedTail(u.Node)
+			out.Attr = inode.ConvertCachedAttributes(u.Node, entry)
 		}
 		return status
 	}
@@ -97,38 +97,38 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	var target *inode.Handle
 	if handleID, ok := in.GetFh(); ok && in.Valid&fuse.FATTR_SIZE != 0 {
 		target = fs.handles.get(handleID)
-		status := fs.transfers.checkTruncation(u.upcall, &fs.handles.getOpen(handleID).async, in.Size)
+		status := fs.transfers.checkTruncation(u.Request, &fs.handles.getOpen(handleID).async, in.Size)
 		if !status.Ok() {
 			return status
 		}
 		request = target.NewRequest(protocol.OpSetAttributes, &in.InHeader)
 	}
 	if request.Change = convertChange(in); request.Change.IsUndoneByWrite() {
-		fs.pages.writeBackPages(u.node)
+		fs.pages.writeBackPages(u.Node)
 	}
 	if request.Change.Mask == protocol.ChangeSize {
-		return fs.pages.truncateFile(u.upcall, target, out, func() (*protocol.Entry, fuse.Status) { return u.changeAttributes(request) })
+		return fs.pages.truncateFile(u.Request, target, out, func() (*protocol.Entry, fuse.Status) { return u.changeAttributes(request) })
 	}
 	entry, status := u.changeAttributes(request)
 	if status == fuse.ENOENT && u.hasLostDirectory {
 		return u.changeLostDirectory(request.Change, out)
 	}
 	if status.Ok() {
-		fs.nodes.SetAttributes(u.node, &entry.Attributes)
-		fs.pages.dropOutdatedTail(u.node)
-		out.Attr = inode.ConvertCachedAttributes(u.node, entry)
+		fs.nodes.SetAttributes(u.Node, &entry.Attributes)
+		fs.pages.dropOutdatedTail(u.Node)
+		out.Attr = inode.ConvertCachedAttributes(u.Node, entry)
 	}
 	return status
 }
 
 // changeAttributes sends a SETATTR.
 func (u *activeUpcall) changeAttributes(request *protocol.Request) (*protocol.Entry, fuse.Status) {
-	version := u.fs.pages.getSizeVersion(u.node)
+	version := u.fs.pages.getSizeVersion(u.Node)
 	reply, status := u.send(request)
 	if !status.Ok() {
 		return nil, status
 	}
-	return u.fs.pages.prepareReset(u.upcall, reply.GetLastEntry(), version)
+	return u.fs.pages.prepareReset(u.Request, reply.GetLastEntry(), version)
 }
 
 // convertChange returns the one system call that in stands for. Any further
@@ -165,12 +165,12 @@ func convertChange(in *fuse.SetAttrIn) *protocol.AttributeChange {
 
 func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
-	defer u.end()
+	defer u.End()
 	_, status := u.send(&protocol.Request{Op: protocol.OpAccess, Mode: in.Mask})
 	if u.isRemovedDirectory(status) { // it is empty for ever, so access to it grants nothing
 		return fuse.OK
 	}
-	if status.Ok() && u.node.IsDirectory && in.Mask == unix.X_OK {
+	if status.Ok() && u.Node.IsDirectory && in.Mask == unix.X_OK {
 		u.dentries.watchWorkingDirectory()
 	}
 	return status
@@ -178,7 +178,7 @@ func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 
 func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
 	u := fs.beginUpcall(header)
-	defer u.end()
+	defer u.End()
 	reply, status := u.send(remote.NewRequest(protocol.OpReadLink, ""))
 	if !status.Ok() {
 		return nil, status
@@ -189,15 +189,15 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	fs.library.closeAllParents()
 	u := fs.beginUpcall(header)
-	defer u.end()
-	if status := u.getDeferredFailure(u.node.Reference); !status.Ok() {
+	defer u.End()
+	if status := u.getDeferredFailure(u.Node.Reference); !status.Ok() {
 		return status
 	}
 	// The base is the root, since the caller's directory may have been removed.
 	reply, status := fs.server.Send(&protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(header)})
 	if status == fuse.EACCES {
 		status = u.retryAsOpener(func() (status fuse.Status) {
-			reply, status = fs.server.Send(&protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(u.header)})
+			reply, status = fs.server.Send(&protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(u.Header)})
 			return status
 		})
 	}

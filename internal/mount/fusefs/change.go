@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/remote"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -43,10 +44,10 @@ func (m *pageManager) sendWriteRequest(target *inode.Handle, request *protocol.R
 		request.Flags &^= protocol.FlagDeferrable
 	}
 	reply, status := remote.ConvertResult(target.Writer.Write(request))
-	if request.IsAtEnd && status == statusRefused { // nothing has changed, and the kernel's size may be outdated
+	if request.IsAtEnd && status == upcall.StatusRefused { // nothing has changed, and the kernel's size may be outdated
 		m.recordExtension(target.Node, 0, false)
 		m.scheduleRefresh(target.Node)
-		return reply, logRefusal(m.logger, "an io_uring write may be an append, and another client has resized the file", getSize(target.Node).lastWriter.Load(), request.Caller.UID)
+		return reply, upcall.LogRefusal(m.logger, "an io_uring write may be an append, and another client has resized the file", getSize(target.Node).lastWriter.Load(), request.Caller.UID)
 	}
 	var end uint64
 	if status.Ok() {
@@ -86,10 +87,10 @@ func (m *pageManager) allocate(target *inode.Handle, in *fuse.FallocateIn) fuse.
 
 // truncateFile handles a SETATTR of the size, which send makes. target may be nil.
 // Until its reply the kernel takes no smaller size.
-func (m *pageManager) truncateFile(u *upcall, target *inode.Handle, out *fuse.AttrOut, send func() (*protocol.Entry, fuse.Status)) fuse.Status {
-	getSize(u.node).isTruncating.Store(true)
-	defer getSize(u.node).isTruncating.Store(false)
-	if status := m.waitForDiscardedPages(u.node); !status.Ok() {
+func (m *pageManager) truncateFile(u *upcall.Request, target *inode.Handle, out *fuse.AttrOut, send func() (*protocol.Entry, fuse.Status)) fuse.Status {
+	getSize(u.Node).isTruncating.Store(true)
+	defer getSize(u.Node).isTruncating.Store(false)
+	if status := m.waitForDiscardedPages(u.Node); !status.Ok() {
 		return status
 	}
 	entry, status := send()
@@ -99,18 +100,18 @@ func (m *pageManager) truncateFile(u *upcall, target *inode.Handle, out *fuse.At
 	if target != nil {
 		m.endPendingTruncation(target)
 	}
-	m.recordResize(u.node, 0)
-	m.recordTruncation(u.node, entry.Attributes.Size)
-	m.nodes.SetAttributes(u.node, &entry.Attributes)
-	out.Attr = inode.ConvertCachedAttributes(u.node, entry)
+	m.recordResize(u.Node, 0)
+	m.recordTruncation(u.Node, entry.Attributes.Size)
+	m.nodes.SetAttributes(u.Node, &entry.Attributes)
+	out.Attr = inode.ConvertCachedAttributes(u.Node, entry)
 	return fuse.OK
 }
 
 // recordTruncatingOpen records the successful open with O_TRUNC that has got reply and the handle opened.
-func (m *pageManager) recordTruncatingOpen(u *upcall, opened *inode.Handle, reply *protocol.Reply) {
+func (m *pageManager) recordTruncatingOpen(u *upcall.Request, opened *inode.Handle, reply *protocol.Reply) {
 	m.recordPendingTruncation(opened, newSizeReset(u))
-	if mayBeResized := m.expectResetByOpen(u, u.node, reply); mayBeResized || m.hasOtherWriter(opened) {
-		m.scheduleRefreshAfter(u.node, 0)
+	if mayBeResized := m.expectResetByOpen(u, u.Node, reply); mayBeResized || m.hasOtherWriter(opened) {
+		m.scheduleRefreshAfter(u.Node, 0)
 	}
 }
 

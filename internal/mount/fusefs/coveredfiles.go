@@ -32,10 +32,10 @@ func (u *dentryUpcall) checkCoveredFile(name inode.EntryName, entry *protocol.En
 	_, isHinted := t.hintedFiles[entry.Node.ID]
 	mayBeCovered := file != nil && !file.IsDirectory && (t.isMountpoint[file] || isHinted && file.Name != name)
 	t.nodes.Unlock()
-	if !mayBeCovered || t.isCoveredName(name, file) || !u.tracker.scanAttachments()[file] || t.isCoveredName(name, file) || !t.isCovered(u.header.Pid, entry.Node.ID) {
+	if !mayBeCovered || t.isCoveredName(name, file) || !u.tracker.scanAttachments()[file] || t.isCoveredName(name, file) || !t.isCovered(u.Header.Pid, entry.Node.ID) {
 		return fuse.OK
 	}
-	credentials, status := u.readCredentials()
+	credentials, status := u.ReadCredentials()
 	if !status.Ok() {
 		return status
 	}

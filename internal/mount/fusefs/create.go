@@ -59,13 +59,13 @@ func (u *walkUpcall) sendCreate(request *protocol.Request, openFlags uint32) (*p
 
 // keepRacedEntry keeps reply for the second walk.
 func (u *walkUpcall) keepRacedEntry(name string, reply *protocol.Reply) {
-	if !u.mayKeepAnswers() {
+	if !u.MayKeepAnswers() {
 		return
 	}
 	state := u.getState()
 	u.walker.discardAnswers(state)
 	kept := &protocol.Reply{Entries: reply.Entries, GrantedFile: reply.GrantedFile, Granted: inode.TakeHolds(reply, protocol.HoldReference)}
-	state.raced = racedEntry{inode.EntryName{Parent: u.node, Name: name}, kept}
+	state.raced = racedEntry{inode.EntryName{Parent: u.Node, Name: name}, kept}
 }
 
 // findEntry is sendLookup, with the special cases of an open with O_CREAT.
@@ -73,13 +73,13 @@ func (u *walkUpcall) findEntry(name inode.EntryName) (reply *protocol.Reply, sta
 	if state := u.getState(); state.raced.name == name && state.raced.reply != nil {
 		u.walker.discardSteps(&state.plan)
 		reply, state.raced.reply = state.raced.reply, nil
-		u.keepReply(reply)
+		u.KeepReply(reply)
 		return reply, fuse.OK
 	}
 	if reply, status = u.sendLookup(name.Name); !status.Ok() {
 		return reply, status
 	}
-	if found := &reply.GetLastEntry().Attributes; !found.IsDirectory() && found.UID != u.header.Uid {
+	if found := &reply.GetLastEntry().Attributes; !found.IsDirectory() && found.UID != u.Header.Uid {
 		status = u.checkCreateOfExisting(found, u.getOpenFlags(name.Name))
 	}
 	return reply, status

@@ -31,7 +31,7 @@ func (u *walkUpcall) getDeferredFailure(base protocol.Node) fuse.Status {
 
 // checkDeferredFailures is getDeferredFailure for both nodes of request.
 func (u *walkUpcall) checkDeferredFailures(request *protocol.Request) fuse.Status {
-	status := u.getDeferredFailure(u.node.Reference)
+	status := u.getDeferredFailure(u.Node.Reference)
 	if status.Ok() && request.Destination != nil {
 		return u.getDeferredFailure(request.Destination.Base)
 	}
@@ -43,7 +43,7 @@ func (u *walkUpcall) mayHaveDeferredFailure() bool { return len(u.state.call.def
 
 // deferFailure makes the requests of the caller's system call on failed give status, if the end of that call can be detected.
 func (u *walkUpcall) deferFailure(failed protocol.Node, status fuse.Status) {
-	if u.mayKeepAnswers() {
+	if u.MayKeepAnswers() {
 		state := u.getState()
 		u.walker.discardAnswers(state)
 		state.deferredFailures = append(state.deferredFailures, deferredFailure{failed, status})

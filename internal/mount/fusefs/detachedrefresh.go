@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -47,9 +48,9 @@ func (m *pageManager) statProgramDescriptor(found programDescriptor, source *ref
 }
 
 // answerDetachedStat answers the GETATTR of statProgramDescriptor, and no other.
-func (m *pageManager) answerDetachedStat(u *upcall, out *fuse.AttrOut) (status fuse.Status, isAnswered bool) {
+func (m *pageManager) answerDetachedStat(u *upcall.Request, out *fuse.AttrOut) (status fuse.Status, isAnswered bool) {
 	call := m.findHiddenCall(u)
-	if call == nil || call.source.Load() == nil || call.source.Load().node != u.node {
+	if call == nil || call.source.Load() == nil || call.source.Load().node != u.Node {
 		return fuse.OK, false
 	}
 	return m.answerFromSource(call, func(file *inode.Node, entry *protocol.Entry) { out.Attr = inode.ConvertCachedAttributes(file, entry) }), true

@@ -13,13 +13,13 @@ import (
 
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
-	defer u.end()
+	defer u.End()
 	reply, status := u.send(remote.NewOpenRequest("", in.Flags))
 	if u.isRemovedDirectory(status) {
 		reply, status = &protocol.Reply{}, fuse.OK
 	}
 	if status.Ok() {
-		out.Fh = fs.addHandle(u.node, in.Flags, reply).ID
+		out.Fh = fs.addHandle(u.Node, in.Flags, reply).ID
 	}
 	return status
 }

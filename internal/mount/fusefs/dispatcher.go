@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/selfcall"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -19,13 +20,13 @@ type transferDispatcher struct {
 	device      *kernel.Device
 	ownCalls    *selfcall.Runner
 	logger      *slog.Logger
-	beginUpcall func(*fuse.InHeader) *upcall
+	beginUpcall func(*fuse.InHeader) *upcall.Request
 	writeMemory *semaphore.Weighted // bytes copied from callers for whole writes
 }
 
 // newTransferDispatcher returns a dispatcher that sends writes through pages. A read calls beginUpcall, and
 // ends the result, for each inspection of its caller.
-func newTransferDispatcher(pages *pageManager, device *kernel.Device, ownCalls *selfcall.Runner, logger *slog.Logger, beginUpcall func(*fuse.InHeader) *upcall) *transferDispatcher {
+func newTransferDispatcher(pages *pageManager, device *kernel.Device, ownCalls *selfcall.Runner, logger *slog.Logger, beginUpcall func(*fuse.InHeader) *upcall.Request) *transferDispatcher {
 	return &transferDispatcher{pages, device, ownCalls, logger, beginUpcall, semaphore.NewWeighted(protocol.MaxWriteSize)}
 }
 
@@ -37,14 +38,14 @@ type asyncFile struct {
 
 // writeDirectly executes request, which is a WRITE with openFlags that bypasses the page cache, and returns
 // the byte count for the kernel. split belongs to the thread of u.
-func (d *transferDispatcher) writeDirectly(u *upcall, split *splitWrite, target *asyncFile, request *protocol.Request, openFlags uint32) (uint32, fuse.Status) {
+func (d *transferDispatcher) writeDirectly(u *upcall.Request, split *splitWrite, target *asyncFile, request *protocol.Request, openFlags uint32) (uint32, fuse.Status) {
 	t := d.newTransfer(u, target, caller.Write, request.Offset, uint64(len(request.Data)))
-	u.syncState()
+	u.SyncState()
 	t.split = split
 	if !t.resumePositionUpdate() && (!split.isSent || !split.isContinuedBy(target, request)) {
 		flags, status := t.classifyWrite(openFlags, request.Data)
 		if !status.Ok() {
-			d.pages.recordExtension(u.node, 0, false)
+			d.pages.recordExtension(u.Node, 0, false)
 			t.recordFailedWrite(openFlags, t.mayBeContinuation)
 			return 0, status
 		}
@@ -52,7 +53,7 @@ func (d *transferDispatcher) writeDirectly(u *upcall, split *splitWrite, target 
 	}
 	count, status := t.writeAtPosition(request)
 	if count < t.size {
-		t.recordFailedWrite(openFlags, status != statusRefused || t.mayBeContinuation)
+		t.recordFailedWrite(openFlags, status != upcall.StatusRefused || t.mayBeContinuation)
 	}
 	return uint32(count), status
 }

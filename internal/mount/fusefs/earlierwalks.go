@@ -24,7 +24,7 @@ import (
 const (
 	// unrelatedWalkTimeout bounds the wait for threads that are not known to walk on this mount.
 	unrelatedWalkTimeout = 100 * time.Millisecond
-	// epochDuringLookup is thread.lookupEpoch from mayBeEarlierWalk until endLookup.
+	// epochDuringLookup is thread.LookupEpoch from mayBeEarlierWalk until endLookup.
 	epochDuringLookup = math.MaxUint64
 )
 
@@ -84,7 +84,7 @@ func (u *dentryUpcall) waitForEarlierWalks(name inode.EntryName, file protocol.F
 	group.Go(func() { u.tracker.observeWalks(walks, walkerIDs, name.Parent) })
 	group.Go(func() { u.tracker.observeWalks(walks, otherIDs, name.Parent) })
 	monotime.WaitWithTimeout(group.Wait, selfcall.RefreshTimeout)
-	if u.systemCallID == 0 { // there may be callers outside the PID namespace, which /proc does not list
+	if u.SystemCallID == 0 { // there may be callers outside the PID namespace, which /proc does not list
 		time.Sleep(time.Until(walks.listedAt.Add(unrelatedWalkTimeout)))
 	}
 }
@@ -110,15 +110,15 @@ func (t *dentryTracker) observeWalks(walks *earlierWalks, threadIDs []uint32, pa
 
 // mayBeEarlierWalk reports whether the caller may have found another dentry than that of start.known.
 func (u *dentryUpcall) mayBeEarlierWalk(start lookupStart) bool {
-	lookupEpoch := u.thread.lookupEpoch.Swap(epochDuringLookup)
+	lookupEpoch := u.Thread.LookupEpoch.Swap(epochDuringLookup)
 	return slices.ContainsFunc(start.earlierWalks, func(walks *earlierWalks) bool {
-		callID, _ := walks.callIDs.Load(u.header.Pid)
-		return lookupEpoch < walks.epoch && callID == u.systemCallID
+		callID, _ := walks.callIDs.Load(u.Header.Pid)
+		return lookupEpoch < walks.epoch && callID == u.SystemCallID
 	}) && u.isRevalidation(true)
 }
 
 // endLookup undoes mayBeEarlierWalk, at the end of each LOOKUP.
-func (u *dentryUpcall) endLookup() { u.thread.lookupEpoch.Store(u.tracker.walkEpoch.Load()) }
+func (u *dentryUpcall) endLookup() { u.Thread.LookupEpoch.Store(u.tracker.walkEpoch.Load()) }
 
 // listEarlierWalksLocked returns those of the attached directories that had name before known.
 func (t *dentryTracker) listEarlierWalksLocked(name inode.EntryName, known *inode.Node) []*earlierWalks {

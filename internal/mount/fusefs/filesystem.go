@@ -20,6 +20,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/mount/selfcall"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -45,7 +46,7 @@ type fileSystem struct {
 
 	nodes      *inode.Table
 	handles    handleTable
-	threads    threadTable[threadState]
+	threads    upcall.ThreadTable[threadState]
 	server     *remote.Volume
 	ownCalls   *selfcall.Runner
 	walker     *walker
@@ -85,7 +86,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	fs.dentries = newDentryTracker(nodes, fs.server, device, fs.ownCalls, &fs.threads, logger)
 	fs.links = newLinkTable(nodes, fs.pages)
 	fs.walker = newWalker(nodes, fs.server, device, fs.ownCalls, fs.dentries.isCovered, !options.DisableForwarding)
-	fs.transfers = newTransferDispatcher(fs.pages, device, fs.ownCalls, logger, func(header *fuse.InHeader) *upcall { return fs.beginUpcall(header).upcall })
+	fs.transfers = newTransferDispatcher(fs.pages, device, fs.ownCalls, logger, func(header *fuse.InHeader) *upcall.Request { return fs.beginUpcall(header).Request })
 	fs.library = newLibraryServer(nodes, fs.server, device, fs.walker, recallBarrier{fs})
 	return fs, fusedev.Options{
 		Source: options.getSource(path), Mountpoint: mountpoint, Flags: options.Flags | mountFlags, Protocol: kernel.ProtocolOptions, Logger: logger,

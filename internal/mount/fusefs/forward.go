@@ -37,7 +37,7 @@ type walk struct {
 func (u *walkUpcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
 	request := remote.NewRequest(protocol.OpLookup, name) // stays on the stack
 	reply := u.takeStep(request)
-	if reply == nil && u.walker.isForwarding && u.mayKeepAnswers() {
+	if reply == nil && u.walker.isForwarding && u.MayKeepAnswers() {
 		var status fuse.Status
 		if reply, status = u.makePlan(name); !status.Ok() {
 			return nil, status
@@ -54,7 +54,7 @@ func (u *walkUpcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
 func (u *walkUpcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 	p := &u.getState().plan
 	walks := u.chooseWalks(name)
-	*p = plan{owner: u.header.Owner, clock: u.walker.nodes.GetClock()}
+	*p = plan{owner: u.Header.Owner, clock: u.walker.nodes.GetClock()}
 	if len(walks) == 0 {
 		return nil, fuse.OK
 	}
@@ -62,7 +62,7 @@ func (u *walkUpcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 		return nil, status
 	}
 	walks[0].stepBuffer = u.state.stepBuffer
-	p.steps, p.rest = walks[0].makeSteps(u.node.Reference.ID)
+	p.steps, p.rest = walks[0].makeSteps(u.Node.Reference.ID)
 	u.state.stepBuffer = p.steps
 	if len(walks) > 1 {
 		u.addSecondWalk(walks[0], walks[1])
@@ -78,8 +78,8 @@ func (u *walkUpcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 
 // chooseWalks locates a lookup of name in the caller's paths.
 func (u *walkUpcall) chooseWalks(name string) []*walk {
-	paths, state := u.getPaths(), u.getState()
-	parentName := u.walker.nodes.GetName(u.node)
+	paths, state := u.GetPaths(), u.getState()
+	parentName := u.walker.nodes.GetName(u.Node)
 	if index := state.plan.rest.find(parentName, name); index >= 0 {
 		return []*walk{u.newWalk(state.plan.rest.skip(index))}
 	}
@@ -101,8 +101,8 @@ func (u *walkUpcall) chooseWalks(name string) []*walk {
 }
 
 func (u *walkUpcall) hasCommonStart() bool {
-	isAbsolute := strings.HasPrefix(u.getPaths()[0], "/")
-	return isAbsolute == strings.HasPrefix(u.getPaths()[1], "/") && (isAbsolute || u.getSystemCall().HasOneDirectory())
+	isAbsolute := strings.HasPrefix(u.GetPaths()[0], "/")
+	return isAbsolute == strings.HasPrefix(u.GetPaths()[1], "/") && (isAbsolute || u.GetSystemCall().HasOneDirectory())
 }
 
 func (u *walkUpcall) newWalk(r route) *walk {
@@ -125,7 +125,7 @@ func (u *walkUpcall) newWalk(r route) *walk {
 // addFinalOp makes w's request the caller's operation, if that changes nothing.
 // It returns whether the system call is known to follow a final symlink.
 func (u *walkUpcall) addFinalOp(w *walk) (follows bool) {
-	call := u.getSystemCall()
+	call := u.GetSystemCall()
 	flags := call.GetFlags()
 	switch call.Kind {
 	case caller.KindStat:
@@ -140,7 +140,7 @@ func (u *walkUpcall) addFinalOp(w *walk) (follows bool) {
 		w.finalOp, w.request.Op = protocol.OpReadLink, protocol.OpReadLink
 		return false
 	case caller.KindOpenHow:
-		flags, _ = u.thread.ReadOpenHowFlags(call)
+		flags, _ = u.Thread.ReadOpenHowFlags(call)
 		fallthrough
 	case caller.KindOpen:
 		if isForwardableOpen(flags) {
@@ -148,7 +148,7 @@ func (u *walkUpcall) addFinalOp(w *walk) (follows bool) {
 		}
 		return !isExclusiveOpen(flags) && flags&unix.O_NOFOLLOW == 0 && (flags&unix.O_CREAT == 0 || w.route.ending != endsWithSlash)
 	case caller.KindGetXattr:
-		name := u.thread.ReadXattrName(call)
+		name := u.Thread.ReadXattrName(call)
 		if name == "" || len(name) > protocol.MaxNameSize || strings.HasPrefix(name, libraryPrefix) {
 			return false
 		}
@@ -173,13 +173,13 @@ func isForwardableOpen(flags uint32) bool {
 
 // sendWalks makes the calls at the same time. It fails only if one has no reply.
 func (u *walkUpcall) sendWalks(walks []*walk) fuse.Status {
-	credentials, status := u.readCredentials()
+	credentials, status := u.ReadCredentials()
 	if !status.Ok() {
 		return status
 	}
 	send := func(w *walk) {
-		w.request.Target.Base, w.request.Caller = u.node.Reference, credentials
-		w.request.SetWaitingThread(u.header.Pid)
+		w.request.Target.Base, w.request.Caller = u.Node.Reference, credentials
+		w.request.SetWaitingThread(u.Header.Pid)
 		w.reply, w.status = u.walker.server.Send(w.request)
 	}
 	var group sync.WaitGroup
@@ -192,7 +192,7 @@ func (u *walkUpcall) sendWalks(walks []*walk) fuse.Status {
 		if w.reply == nil {
 			status = w.status
 		} else {
-			u.keepReply(w.reply)
+			u.KeepReply(w.reply)
 		}
 	}
 	return status
@@ -256,10 +256,10 @@ func (u *walkUpcall) addSecondWalk(first, second *walk) {
 	}
 	p := &u.getState().plan
 	firstCount := len(p.steps)
-	if u.getSystemCall().Kind == caller.KindRename {
+	if u.GetSystemCall().Kind == caller.KindRename {
 		firstCount-- // It walks to both parents before it looks up either name.
 	}
-	steps, _ := second.makeSteps(u.node.Reference.ID)
+	steps, _ := second.makeSteps(u.Node.Reference.ID)
 	parentCount := len(steps) - 1
 	p.steps = slices.Concat(p.steps[:firstCount], steps[:parentCount], p.steps[firstCount:], steps[parentCount:])
 }
@@ -267,7 +267,7 @@ func (u *walkUpcall) addSecondWalk(first, second *walk) {
 // isRefusedByKernel reports whether the kernel would fail a link or rename after these two
 // lookups. It must then look the target up again, since the server may have done so first.
 func (u *walkUpcall) isRefusedByKernel(source, target *protocol.Reply) bool {
-	call, hasTarget := u.getSystemCall(), target.Errno == 0
+	call, hasTarget := u.GetSystemCall(), target.Errno == 0
 	switch {
 	case call.Kind != caller.KindRename, call.GetFlags()&unix.RENAME_NOREPLACE != 0:
 		return hasTarget

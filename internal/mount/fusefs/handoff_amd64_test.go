@@ -54,8 +54,8 @@ func (o *Observer) SimulateWriteAcrossHandoffs(write SimulatedWrite, totalCount 
 
 // exportWriteState returns the part of the tables that a write needs. Unlike exportTables, it may run beside handlers.
 func exportWriteState(fs *fileSystem, target *openHandle, threadID uint32) *TableState {
-	thread, threadState := fs.threads.acquire(threadID)
-	defer thread.release()
+	thread, threadState := fs.threads.Acquire(threadID)
+	defer thread.Release()
 	state := &TableState{Handles: []HandleState{target.export()}, Threads: []ThreadState{exportThread(threadID, thread, threadState)}}
 	state.Nodes, state.Clock, state.LastNodeID = fs.nodes.Export(exportFileLocked)
 	return state

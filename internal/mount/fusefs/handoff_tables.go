@@ -4,6 +4,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -58,10 +59,10 @@ type DirectoryState struct {
 
 // exportTables also returns the handles' writers.
 func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer) {
-	fs.threads.visitAll(func(id uint32, thread *thread, threadState *threadState) {
+	fs.threads.VisitAll(func(id uint32, thread *upcall.Thread, threadState *threadState) {
 		fs.releaseThreadState(threadState)
 		// A successor with another TrackerID could not tell that the call has ended.
-		if callID, _ := thread.getCall(); callID == 0 || thread.isInSameCall() {
+		if callID, _ := thread.GetCall(); callID == 0 || thread.IsInSameCall() {
 			state.Threads = append(state.Threads, exportThread(id, thread, threadState))
 		}
 	})
@@ -85,8 +86,8 @@ func (h *openHandle) export() HandleState {
 	}
 }
 
-func exportThread(id uint32, thread *thread, state *threadState) ThreadState {
-	callID, registers := thread.getCall()
+func exportThread(id uint32, thread *upcall.Thread, state *threadState) ThreadState {
+	callID, registers := thread.GetCall()
 	walk := state.walk.export()
 	rename, movedDirectoryID := state.dentries.export()
 	return ThreadState{
@@ -134,8 +135,8 @@ func (fs *fileSystem) importHandle(state *HandleState, writer *client.Writer, no
 }
 
 func (fs *fileSystem) importThread(exported *ThreadState, nodes inode.Finder) {
-	thread, state := fs.threads.acquire(exported.ID)
-	defer thread.release()
+	thread, state := fs.threads.Acquire(exported.ID)
+	defer thread.Release()
 	registers := exported.LastDirectory.SystemCall
 	hasRegisters := registers != caller.Registers{}
 	walk := walkSnapshot{IsWalkingAgain: exported.IsWalkingAgain, LastDirectory: exported.LastDirectory.Node, DeferredFailures: exported.DeferredFailures}
@@ -154,5 +155,5 @@ func (fs *fileSystem) importThread(exported *ThreadState, nodes inode.Finder) {
 	} else if written != nil && !hasRegisters {
 		callID = thread.GetSystemCallID() // nothing else links this call's requests; exportTables has dropped the ended calls
 	}
-	thread.setCall(callID, registers)
+	thread.SetCall(callID, registers)
 }

@@ -49,17 +49,17 @@ func (o *Observer) SimulateFailureAcrossHandoff(failure fuse.Status, results *[2
 	}
 	startNextRead()
 	u := o.fs.beginUpcall(header)
-	u.getSystemCall()
-	u.syncState()
+	u.GetSystemCall()
+	u.SyncState()
 	u.threadState.walk.restore(walkSnapshot{DeferredFailures: []deferredFailure{{Status: failure}}}, inode.Finder{})
-	exported := exportThread(header.Pid, u.thread, u.threadState)
-	u.end()
+	exported := exportThread(header.Pid, u.Thread, u.threadState)
+	u.End()
 	for index := range results {
 		successor, _ := newFileSystem(o, "/", Options{Logger: slog.Default()})
 		successor.importTables(&TableState{Threads: []ThreadState{exported}}, nil)
 		u = successor.beginUpcall(header)
 		results[index] = u.getDeferredFailure(protocol.Node{})
-		u.end()
+		u.End()
 		startNextRead()
 	}
 	return errors.Join(echoErr, input.Close(), command.Wait())

@@ -8,22 +8,22 @@ import "github.com/hanwen/go-fuse/v2/fuse"
 // retryAsOpener follows EACCES for such an upcall. If the caller has inherited a descriptor of the node, it
 // repeats send as the node's openers. After a success the rest of the upcall runs as that opener too.
 func (u *activeUpcall) retryAsOpener(send func() fuse.Status) fuse.Status {
-	openers, original := u.fs.nodes.ListOpeners(u.node), u.header
+	openers, original := u.fs.nodes.ListOpeners(u.Node), u.Header
 	for opener := range openers {
 		if opener.Uid == original.Uid { // a removed user's own descriptor
 			return fuse.EACCES
 		}
 	}
-	if len(openers) == 0 || !u.thread.HasOpenFile(u.fs.device.GetNumber(), u.node.Reference.ID.Inode) {
+	if len(openers) == 0 || !u.Thread.HasOpenFile(u.fs.device.GetNumber(), u.Node.Reference.ID.Inode) {
 		return fuse.EACCES
 	}
 	for opener := range openers {
-		u.header = new(*original)
-		u.header.Owner = opener
+		u.Header = new(*original)
+		u.Header.Owner = opener
 		if status := send(); status != fuse.EACCES {
 			return status
 		}
 	}
-	u.header = original
+	u.Header = original
 	return fuse.EACCES
 }

@@ -145,19 +145,19 @@ func (s *libraryServer) answerLibrary(walk *walkUpcall, text string, output []by
 	u := &libraryUpcall{walkUpcall: walk, library: s}
 	request, ok := parseLibraryRequest(text)
 	// overlayfs passes a getxattr on its own directory down, with its mounter's IDs.
-	hasOwnIDs, hasRealIDs := u.thread.CompareIDs(u.header.Uid, u.header.Gid)
-	if !ok || !u.node.IsDirectory || !hasOwnIDs || request.deviceMinor != unix.Minor(u.library.device.GetNumber()) {
+	hasOwnIDs, hasRealIDs := u.Thread.CompareIDs(u.Header.Uid, u.Header.Gid)
+	if !ok || !u.Node.IsDirectory || !hasOwnIDs || request.deviceMinor != unix.Minor(u.library.device.GetNumber()) {
 		return 0, fuse.ENOTSUP
 	}
-	u.resetState()
+	u.ResetState()
 	request.hasRealIDs = hasRealIDs
 	reply := libraryReply{status: statusDeclined}
 	switch {
 	case request.op == libraryOpenChannel:
 		reply.status = u.openChannel(&request)
-	case u.thread.SharesNamespaces() && mounttable.IsPlain(u.library.device.GetNumber()) && mounttable.HasMount(int(request.mountID)):
+	case u.Thread.SharesNamespaces() && mounttable.IsPlain(u.library.device.GetNumber()) && mounttable.HasMount(int(request.mountID)):
 		reply = u.executeLibraryRequest(&request)
-	case u.systemCallID == 0: // A channel, which knows the base's mount, cannot serve this caller either.
+	case u.SystemCallID == 0: // A channel, which knows the base's mount, cannot serve this caller either.
 		return 0, fuse.ENOTSUP
 	}
 	if size := reply.encode(output); size > 0 {
@@ -217,10 +217,10 @@ func (u *libraryUpcall) inspectPath(request *libraryRequest) ([]byte, fuse.Statu
 
 // isConfinedRoot reports whether the caller has uid 0, and may lack an effective capability on files.
 func (u *libraryUpcall) isConfinedRoot() bool {
-	if u.header.Uid != 0 {
+	if u.Header.Uid != 0 {
 		return false
 	}
-	credentials, status := u.readCredentials()
+	credentials, status := u.ReadCredentials()
 	return !status.Ok() || credentials.MissingCapabilities != 0
 }
 
@@ -242,7 +242,7 @@ func (u *libraryUpcall) prepareOpen(request *libraryRequest) (reply libraryReply
 		if result.reply.Handle != nil {
 			u.channel.opened.add(result.reply.GetLastEntry().Node.ID)
 		}
-		reply.data = u.channel.splitPlan(u.node, request.mountID, &result)
+		reply.data = u.channel.splitPlan(u.Node, request.mountID, &result)
 	}
 	reply.ticket = u.announceOpen(result.plan)
 	return reply

@@ -97,16 +97,16 @@ type libraryChannel struct {
 
 // openChannel serves the memfd of the caller that request names.
 func (u *libraryUpcall) openChannel(request *libraryRequest) fuse.Status {
-	c := &libraryChannel{library: u.library, header: *u.header, generation: u.thread.GetCredentialGeneration(), hasRealIDs: request.hasRealIDs, bases: map[mountedNode]*inode.Node{}}
-	if request.flags != channel.Version || c.generation == 0 || !u.library.addChannel(u.header.Uid) {
+	c := &libraryChannel{library: u.library, header: *u.Header, generation: u.Thread.GetCredentialGeneration(), hasRealIDs: request.hasRealIDs, bases: map[mountedNode]*inode.Node{}}
+	if request.flags != channel.Version || c.generation == 0 || !u.library.addChannel(u.Header.Uid) {
 		return statusDeclined
 	}
 	if !c.inspectCaller(u) {
-		u.library.removeChannel(u.header.Uid)
+		u.library.removeChannel(u.Header.Uid)
 		return statusDeclined
 	}
 	var err error
-	if c.Channel, err = channel.Open(u.thread.ReadProcessID(), u.header.Pid, request.mode); err != nil {
+	if c.Channel, err = channel.Open(u.Thread.ReadProcessID(), u.Header.Pid, request.mode); err != nil {
 		c.Close()
 		return statusDeclined
 	}
@@ -117,22 +117,22 @@ func (u *libraryUpcall) openChannel(request *libraryRequest) fuse.Status {
 // inspectCaller reads what holds for c.generation, and reports whether it could.
 func (c *libraryChannel) inspectCaller(u *libraryUpcall) bool {
 	var status fuse.Status
-	c.credentials, status = u.readCredentials()
+	c.credentials, status = u.ReadCredentials()
 	if !status.Ok() {
 		return false
 	}
 	var err error
-	if u.thread.SharesNamespaces() {
+	if u.Thread.SharesNamespaces() {
 		c.mounts, err = mounttable.Watch()
 		return err == nil
 	}
-	if c.uidMap, err = u.thread.ReadIDMap("uid"); err != nil {
+	if c.uidMap, err = u.Thread.ReadIDMap("uid"); err != nil {
 		return false
 	}
-	if c.gidMap, err = u.thread.ReadIDMap("gid"); err != nil {
+	if c.gidMap, err = u.Thread.ReadIDMap("gid"); err != nil {
 		return false
 	}
-	c.mounts, err = mounttable.WatchThread(int(u.header.Pid))
+	c.mounts, err = mounttable.WatchThread(int(u.Header.Pid))
 	return err == nil
 }
 
@@ -157,13 +157,13 @@ func (c *libraryChannel) HandleRequest(request channel.Request, path string, out
 	header := c.header
 	header.NodeId = fuse.FUSE_ROOT_ID // the kernel may forget any other node during the request
 	u := &libraryUpcall{c.library.host.BeginChannelUpcall(&header), c.library, c}
-	u.credentials = &c.credentials
-	if u.thread.GetCredentialGeneration() != c.generation {
-		u.end()
+	u.Credentials = &c.credentials
+	if u.Thread.GetCredentialGeneration() != c.generation {
+		u.End()
 		return 0
 	}
 	reply := c.executeRequest(u, request, path)
-	u.end()
+	u.End()
 	reply.status = c.library.host.WaitForRecalls(&header, reply.status)
 	return reply.encode(output)
 }
@@ -184,7 +184,7 @@ func (c *libraryChannel) executeRequest(u *libraryUpcall, message channel.Reques
 	if op == libraryStatFile {
 		return c.statOpenedFile(u, base)
 	}
-	if u.node = c.bases[base]; u.node == nil {
+	if u.Node = c.bases[base]; u.Node == nil {
 		return libraryReply{status: statusUnattested}
 	}
 	request := libraryRequest{op: op, flags: message.Flags, mode: message.Mode, route: parseRoute(path), hasRealIDs: c.hasRealIDs, mountID: base.mountID}

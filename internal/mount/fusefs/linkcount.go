@@ -8,6 +8,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
@@ -34,26 +35,26 @@ type foundFile struct {
 
 // linkUpcall is an upcall that may belong to a link(2) or to a removal.
 type linkUpcall struct {
-	*upcall
+	*upcall.Request
 	table *linkTable
 	state *foundFile
 }
 
 // bindLink returns the linkUpcall for request, whose thread has state.
-func (t *linkTable) bindLink(request *upcall, state *foundFile) linkUpcall {
+func (t *linkTable) bindLink(request *upcall.Request, state *foundFile) linkUpcall {
 	return linkUpcall{request, t, state}
 }
 
 // getState returns the state of the caller's system call.
 func (u *linkUpcall) getState() *foundFile {
-	u.syncState()
+	u.SyncState()
 	return u.state
 }
 
 // endEarlierLink calls endLink if the thread's previous system call, which has ended, was a link(2).
 func (u *linkUpcall) endEarlierLink() {
 	if u.state.isLinkSource {
-		u.table.endLink(u.header.Pid)
+		u.table.endLink(u.Header.Pid)
 	}
 }
 
@@ -76,9 +77,9 @@ func (t *linkTable) endFinishedCalls(file *inode.Node) {
 func (u *linkUpcall) recordFoundFile(name inode.EntryName, file *inode.Node) {
 	u.table.endFinishedCalls(file)
 	found := u.getState()
-	*found = foundFile{name: name, node: file, isLinkSource: u.getSystemCall().IsLink()}
+	*found = foundFile{name: name, node: file, isLinkSource: u.GetSystemCall().IsLink()}
 	if found.isLinkSource {
-		u.table.beginLink(u.header.Pid, u.systemCallID, file)
+		u.table.beginLink(u.Header.Pid, u.SystemCallID, file)
 		found.overlapsRemoval = file.RemovalEnd.Load() != 0 && monotime.IsBefore(file.RemovalEnd.Load()+int64(linkTime))
 	}
 }
@@ -86,7 +87,7 @@ func (u *linkUpcall) recordFoundFile(name inode.EntryName, file *inode.Node) {
 // prepareLink follows a lookup that found nothing, which in link(2) is the last upcall before the kernel's check.
 func (u *linkUpcall) prepareLink() {
 	if u.state.overlapsRemoval && u.getState().overlapsRemoval {
-		u.raiseLinkCount(u.getState().node, u.node)
+		u.raiseLinkCount(u.getState().node, u.Node)
 	}
 }
 
@@ -103,10 +104,10 @@ func (u *linkUpcall) beginRemoval(name inode.EntryName) (end func()) {
 	}
 	removed.RemovalEnd.Store(monotime.NewDeadline(maxRemovalTime))
 	if monotime.IsBefore(removed.LinkEnd.Load()) && u.table.hasLink(removed) {
-		u.raiseLinkCount(removed, u.node, name.Parent)
+		u.raiseLinkCount(removed, u.Node, name.Parent)
 	}
 	return func() {
-		last := &inode.Removal{ThreadID: u.header.Pid, CallID: u.systemCallID, End: monotime.NewDeadline(linkDropTime)}
+		last := &inode.Removal{ThreadID: u.Header.Pid, CallID: u.SystemCallID, End: monotime.NewDeadline(linkDropTime)}
 		removed.RemovalEnd.Store(last.End)
 		removed.LastRemoval.Store(last)
 	}
@@ -118,5 +119,5 @@ func (u *linkUpcall) raiseLinkCount(file *inode.Node, lockedDirectories ...*inod
 	if slices.ContainsFunc(lockedDirectories, func(directory *inode.Node) bool { return directory.ID == fusedev.RootID }) {
 		return
 	}
-	u.table.pages.refreshLinkCount(file, inode.GetCaller(u.header))
+	u.table.pages.refreshLinkCount(file, inode.GetCaller(u.Header))
 }

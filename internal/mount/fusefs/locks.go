@@ -17,14 +17,14 @@ var (
 // description lock from a POSIX lock; if it is unreadable, RELEASE still unlocks.
 func (fs *fileSystem) newLockRequest(op protocol.Op, in *fuse.LkIn) (*inode.Handle, *protocol.Request) {
 	u := fs.beginUpcall(&in.InHeader)
-	defer u.end()
+	defer u.End()
 	locker := fs.handles.get(in.Fh)
 	request := locker.NewRequest(op, &in.InHeader)
 	request.Lock = &protocol.Lock{Type: lockTypes[in.Lk.Typ], Owner: locker.ID, Start: in.Lk.Start, End: in.Lk.End, PID: in.Lk.Pid}
 	switch {
 	case in.LkFlags&fuse.LK_FLOCK != 0:
 		request.Lock.Family = protocol.FlockLock
-	case u.getSystemCall().IsOpenFileLock():
+	case u.GetSystemCall().IsOpenFileLock():
 		request.Lock.Family = protocol.OpenFileLock
 	default:
 		request.Lock.Family, request.Lock.Owner = protocol.PosixLock, in.Owner

@@ -11,18 +11,18 @@ import (
 
 func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	u := fs.beginUpcall(header)
-	defer u.end()
+	defer u.End()
 	defer u.dentries.endLookup()
-	status := u.lookUp(inode.EntryName{Parent: u.node, Name: name}, out)
+	status := u.lookUp(inode.EntryName{Parent: u.Node, Name: name}, out)
 	if status == fuse.ENOENT {
-		u.dentries.recordAbsence(inode.EntryName{Parent: u.node, Name: name})
+		u.dentries.recordAbsence(inode.EntryName{Parent: u.Node, Name: name})
 		u.links.prepareLink()
 	}
 	return status
 }
 
 func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Status {
-	if status, isAnswered := u.fs.pages.lookUpHidden(u.upcall, name, out); isAnswered {
+	if status, isAnswered := u.fs.pages.lookUpHidden(u.Request, name, out); isAnswered {
 		return status
 	}
 	if isAnswered := u.dentries.lookUpTemporary(name, out); isAnswered {
@@ -32,7 +32,7 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 	if u.dentries.mayBeEarlierWalk(start) {
 		return statusKeepsDentry
 	}
-	if status := u.getDeferredFailure(u.node.Reference); !status.Ok() {
+	if status := u.getDeferredFailure(u.Node.Reference); !status.Ok() {
 		return u.failLookup(start, status, out)
 	}
 	if found, status, isAnswered := u.lookUpPredicted(name, out); found != nil {
@@ -60,7 +60,7 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 	if isAnswered {
 		return status
 	}
-	purpose := u.thread.ReadWalkPurpose(u.getSystemCall())
+	purpose := u.Thread.ReadWalkPurpose(u.GetSystemCall())
 	if status = u.authorizeWatch(purpose, name.Name, entry); status.Ok() {
 		status = u.dentries.checkCoveredFile(name, entry)
 	}

@@ -26,7 +26,7 @@ var storeTokens = make(chan struct{}, 256)
 // storeInSharedBuffer precedes a direct READ's reply, which has data.
 func (d *transferDispatcher) storeInSharedBuffer(source *asyncFile, in *fuse.ReadIn, data []byte) fuse.Status {
 	u := d.beginUpcall(&in.InHeader)
-	defer u.end()
+	defer u.End()
 	t := d.newTransfer(u, source, caller.Read, in.Offset, uint64(in.Size))
 	findRegions := t.findSubmittedRegions
 	if t.origin == caller.Synchronous {
@@ -39,7 +39,7 @@ func (d *transferDispatcher) storeInSharedBuffer(source *asyncFile, in *fuse.Rea
 	storeTokens <- struct{}{}
 	defer func() { <-storeTokens }()
 	var storeErr error
-	threadErr := privatethread.Run(func() { storeErr = u.thread.Scatter(data, regions) }) // a fault is a call on the mount itself
+	threadErr := privatethread.Run(func() { storeErr = u.Thread.Scatter(data, regions) }) // a fault is a call on the mount itself
 	switch err := cmp.Or(threadErr, storeErr); {
 	case err == nil, errors.Is(err, unix.ESRCH): // the caller has been killed
 		return fuse.OK
@@ -55,18 +55,18 @@ func (d *transferDispatcher) storeInSharedBuffer(source *asyncFile, in *fuse.Rea
 // findSharedRegions returns the memory for the first count bytes of the reply,
 // unless that is private or the request is not part of a read system call.
 func (t *transfer) findSharedRegions(count uint64) []unix.RemoteIovec {
-	buffer := t.thread.ReadDestination(&t.call)
-	if buffer.Size < t.size || buffer.Size == t.size && t.thread.IsPrivateMemory(buffer.SliceRegions(0, count)) {
+	buffer := t.Thread.ReadDestination(&t.call)
+	if buffer.Size < t.size || buffer.Size == t.size && t.Thread.IsPrivateMemory(buffer.SliceRegions(0, count)) {
 		return nil
 	}
-	start, ok := t.thread.ReadStartOffset(&t.call)
+	start, ok := t.Thread.ReadStartOffset(&t.call)
 	if !ok || t.offset < start || t.offset-start > buffer.Size-t.size {
 		return nil
 	}
 	regions := buffer.SliceRegions(t.offset-start, count)
 	// The kernel also runs io_uring requests in a thread whose read has just ended.
-	if t.thread.IsPrivateMemory(regions) || t.thread.ReadKernelStack().ContainsAny("task_work_run") ||
-		t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode) {
+	if t.Thread.IsPrivateMemory(regions) || t.Thread.ReadKernelStack().ContainsAny("task_work_run") ||
+		t.Thread.IsOtherFile(int32(t.call.Arguments[0]), t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode) {
 		return nil
 	}
 	return regions
@@ -76,7 +76,7 @@ func (t *transfer) findSharedRegions(count uint64) []unix.RemoteIovec {
 // returns nil unless all submissions that can be the request's have one buffer, which maps a remote
 // file. A ring does not show which of its entries have completed, and a program may use them in any order.
 func (t *transfer) findSubmittedRegions(count uint64) []unix.RemoteIovec {
-	mappings := t.thread.ListRemoteMappings()
+	mappings := t.Thread.ListRemoteMappings()
 	if len(mappings) == 0 {
 		return nil
 	}
@@ -85,7 +85,7 @@ func (t *transfer) findSubmittedRegions(count uint64) []unix.RemoteIovec {
 		return nil
 	}
 	read := candidates[0]
-	buffer, start := t.thread.ReadSubmissionBuffer(read), t.offset-read.Offset
+	buffer, start := t.Thread.ReadSubmissionBuffer(read), t.offset-read.Offset
 	if start+t.size > buffer.Size {
 		return nil
 	}
@@ -99,10 +99,10 @@ func (t *transfer) findSubmittedRegions(count uint64) []unix.RemoteIovec {
 // listSubmissions returns nil if an entry of a pending request is known to have been overwritten.
 func (t *transfer) listSubmissions() (submissions []caller.Submission) {
 	if t.origin == caller.LinuxAIO {
-		return t.thread.ReadControlBlocks(&t.call)
+		return t.Thread.ReadControlBlocks(&t.call)
 	}
-	for _, ring := range t.thread.ListRings() {
-		queued, isIncomplete := t.thread.ReadRing(ring)
+	for _, ring := range t.Thread.ListRings() {
+		queued, isIncomplete := t.Thread.ReadRing(ring)
 		if isIncomplete {
 			return nil
 		}
@@ -120,9 +120,9 @@ func (t *transfer) mayBePartOf(s caller.Submission) bool {
 	case s.Offset > t.offset, start != 0 && !caller.MayBeSplit(start, s.BufferCount):
 		return false
 	case s.HasCertainBuffer():
-		if size := t.thread.ReadSubmissionBuffer(s).Size; size < start+t.size || size > start+t.size && !caller.MayBeSplit(t.size, s.BufferCount) {
+		if size := t.Thread.ReadSubmissionBuffer(s).Size; size < start+t.size || size > start+t.size && !caller.MayBeSplit(t.size, s.BufferCount) {
 			return false
 		}
 	}
-	return s.Descriptor < 0 || !t.thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
+	return s.Descriptor < 0 || !t.Thread.IsOtherFile(s.Descriptor, t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
 }

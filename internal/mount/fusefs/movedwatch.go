@@ -35,11 +35,11 @@ func (u *dentryUpcall) protectMovedWatch(directory *inode.Node, name inode.Entry
 // usesOnlyLastComponent reports whether name ends the caller's path, and its call then makes a request
 // on that file. A deferred failure further up would contradict the dentries below it.
 func (u *dentryUpcall) usesOnlyLastComponent(name string) bool {
-	paths := u.getPaths()
+	paths := u.GetPaths()
 	parents, last := path.Split(strings.TrimRight(paths[0], "/"))
-	call := u.getSystemCall()
+	call := u.GetSystemCall()
 	return last == name && paths[1] == "" && !strings.Contains("/"+parents, "/"+name+"/") &&
-		(u.hasNextRequest(name) || u.mayKeepAnswers() && (call.UsesTargetAttributes() || call.Number == unix.SYS_STATFS))
+		(u.hasNextRequest(name) || u.MayKeepAnswers() && (call.UsesTargetAttributes() || call.Number == unix.SYS_STATFS))
 }
 
 // reattachWatch looks a directory's current path up. The kernel invalidates the dentry when

@@ -24,11 +24,11 @@ func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 
 func (fs *fileSystem) makeNode(header *fuse.InHeader, name string, request *protocol.Request, out *fuse.EntryOut) fuse.Status {
 	u := fs.beginUpcall(header)
-	defer u.end()
+	defer u.End()
 	request.Op, request.Target.Path = protocol.OpMakeNode, name
 	reply, status := u.send(request)
 	if status.Ok() {
-		fs.registerNewName(inode.EntryName{Parent: u.node, Name: name}, reply, out)
+		fs.registerNewName(inode.EntryName{Parent: u.Node, Name: name}, reply, out)
 	}
 	return status
 }
@@ -43,20 +43,20 @@ func (fs *fileSystem) registerNewName(name inode.EntryName, reply *protocol.Repl
 
 func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
-	defer u.end()
+	defer u.End()
 	fs.links.endLink(in.Pid)
-	parent := u.node
-	u.node = fs.nodes.Get(in.Oldnodeid)
+	parent := u.Node
+	u.Node = fs.nodes.Get(in.Oldnodeid)
 	request := &protocol.Request{Op: protocol.OpLink, Destination: &protocol.Location{Base: parent.Reference, Path: name}}
-	if u.node.IsLinkable.Load() {
+	if u.Node.IsLinkable.Load() {
 		request.Flags = protocol.FlagLinkable
 	}
-	version := fs.pages.getSizeVersion(u.node)
+	version := fs.pages.getSizeVersion(u.Node)
 	reply, status := u.send(request)
 	switch status {
 	case fuse.OK:
-		u.node.IsLinkable.Store(false)
-		entry, status := fs.pages.prepareReset(u.upcall, reply.GetLastEntry(), version)
+		u.Node.IsLinkable.Store(false)
+		entry, status := fs.pages.prepareReset(u.Request, reply.GetLastEntry(), version)
 		if !status.Ok() {
 			return status
 		}
@@ -78,15 +78,15 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 
 func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name string) fuse.Status {
 	u := fs.beginUpcall(header)
-	defer u.end()
-	defer u.links.beginRemoval(inode.EntryName{Parent: u.node, Name: name})()
+	defer u.End()
+	defer u.links.beginRemoval(inode.EntryName{Parent: u.Node, Name: name})()
 	if op == protocol.OpRemoveDirectory {
 		defer fs.dentries.beginMove()()
-		fs.library.closeParent(inode.EntryName{Parent: u.node, Name: name})
+		fs.library.closeParent(inode.EntryName{Parent: u.Node, Name: name})
 	}
 	_, status := u.send(remote.NewRequest(op, name))
 	if status.Ok() {
-		fs.nodes.RecordRemoval(inode.EntryName{Parent: u.node, Name: name})
+		fs.nodes.RecordRemoval(inode.EntryName{Parent: u.Node, Name: name})
 		u.dentries.reattachAliased()
 	}
 	return status
@@ -94,10 +94,10 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 
 func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
-	defer u.end()
+	defer u.End()
 	lookups := u.dentries.takeRenameLookups()
 	newParent, clock := fs.nodes.Get(in.Newdir), fs.nodes.GetClock()
-	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.dentries.mayExchangeDetachMounts(inode.EntryName{Parent: u.node, Name: oldName}) || fs.dentries.mayExchangeDetachMounts(inode.EntryName{Parent: newParent, Name: newName})) {
+	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.dentries.mayExchangeDetachMounts(inode.EntryName{Parent: u.Node, Name: oldName}) || fs.dentries.mayExchangeDetachMounts(inode.EntryName{Parent: newParent, Name: newName})) {
 		return fuse.EBUSY
 	}
 	fs.library.closeParent(inode.EntryName{Parent: newParent, Name: newName})
@@ -107,10 +107,10 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.Reference, Path: newName}
 	_, status := u.send(request)
 	if status.Ok() {
-		fs.nodes.RecordRename(inode.EntryName{Parent: u.node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
+		fs.nodes.RecordRename(inode.EntryName{Parent: u.Node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
 		fs.dentries.watchNewAncestors(inode.EntryName{Parent: newParent, Name: newName})
-		fs.dentries.watchNewAncestors(inode.EntryName{Parent: u.node, Name: oldName}) // after an exchange
+		fs.dentries.watchNewAncestors(inode.EntryName{Parent: u.Node, Name: oldName}) // after an exchange
 		u.dentries.reattachAliased()
 	}
-	return u.dentries.correctLoopError(status, lookups, inode.EntryName{Parent: u.node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, in.Flags)
+	return u.dentries.correctLoopError(status, lookups, inode.EntryName{Parent: u.Node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, in.Flags)
 }

@@ -158,12 +158,12 @@ func (o *Observer) Control(command [2]string, result *int) error {
 		if err != nil {
 			return err
 		}
-		locked, _ := o.fs.threads.acquire(uint32(id))
+		locked, _ := o.fs.threads.Acquire(uint32(id))
 		resumed := make(chan struct{})
 		go func() {
 			o.held <- resumed
 			<-resumed
-			locked.release()
+			locked.Release()
 		}()
 	case "scan attachments":
 		o.fs.dentries.scanAttachments()

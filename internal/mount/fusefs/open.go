@@ -14,30 +14,30 @@ import (
 // the mmap_lock that reading their buffers needs.
 func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
-	defer u.end()
-	if fs.pages.openSyncedFile(u.upcall, out) {
+	defer u.End()
+	if fs.pages.openSyncedFile(u.Request, out) {
 		return fuse.OK
 	}
 	// The kernel makes this check only after the open, which has truncated by then.
-	if in.Flags&(unix.O_ACCMODE|unix.O_TRUNC) == unix.O_RDONLY|unix.O_TRUNC && fs.isRunning(u.node) {
+	if in.Flags&(unix.O_ACCMODE|unix.O_TRUNC) == unix.O_RDONLY|unix.O_TRUNC && fs.isRunning(u.Node) {
 		return fuse.Status(unix.ETXTBSY)
 	}
 	clock := fs.nodes.GetClock()
 	reply, status := u.send(remote.NewOpenRequest("", in.Flags))
 	if in.Flags&unix.O_TRUNC != 0 {
-		fs.pages.recordResize(u.node, 0)
+		fs.pages.recordResize(u.Node, 0)
 	}
 	if !status.Ok() {
 		return status
 	}
-	opened := fs.addHandle(u.node, in.Flags, reply)
-	opened.UserThreadID.Store(u.header.Pid)
+	opened := fs.addHandle(u.Node, in.Flags, reply)
+	opened.UserThreadID.Store(u.Header.Pid)
 	*out = fuse.OpenOut{Fh: opened.ID, OpenFlags: fuse.FOPEN_DIRECT_IO}
 	if in.Flags&unix.O_TRUNC != 0 {
-		fs.pages.recordTruncatingOpen(u.upcall, opened, reply)
+		fs.pages.recordTruncatingOpen(u.Request, opened, reply)
 		return fuse.OK
 	}
-	status = fs.pages.confirmOpenedSize(u.upcall, reply, clock)
+	status = fs.pages.confirmOpenedSize(u.Request, reply, clock)
 	if !status.Ok() {
 		fs.removeHandle(out.Fh)
 		return status
@@ -62,7 +62,7 @@ func (fs *fileSystem) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.Cr
 
 func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
-	defer u.end()
+	defer u.End()
 	request := remote.NewRequest(op, name)
 	request.OpenFlags, request.Mode, request.Umask = in.Flags&remote.ServerOpenFlags, in.Mode&0o7777, in.Umask
 	if op == protocol.OpCreate {
@@ -74,15 +74,15 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 	}
 	var created *inode.Node
 	if op == protocol.OpCreate {
-		created = fs.registerNewName(inode.EntryName{Parent: u.node, Name: name}, reply, &out.EntryOut)
+		created = fs.registerNewName(inode.EntryName{Parent: u.Node, Name: name}, reply, &out.EntryOut)
 	} else {
 		created = fs.registerNewName(inode.EntryName{}, reply, &out.EntryOut)
 		created.IsLinkable.Store(in.Flags&unix.O_EXCL == 0)
 	}
 	opened := fs.addHandle(created, in.Flags, reply)
-	opened.UserThreadID.Store(u.header.Pid)
+	opened.UserThreadID.Store(u.Header.Pid)
 	out.OpenOut = fuse.OpenOut{Fh: opened.ID, OpenFlags: fuse.FOPEN_DIRECT_IO}
-	fs.pages.updateCreatedEntry(u.upcall, created, reply, &out.EntryOut)
+	fs.pages.updateCreatedEntry(u.Request, created, reply, &out.EntryOut)
 	return fuse.OK
 }
 

@@ -50,8 +50,8 @@ func (u *walkUpcall) takeStep(request *protocol.Request) *protocol.Reply {
 		return nil
 	}
 	next := &p.steps[0]
-	if next.key != getStepKey(u.node.Reference.ID, request) || p.owner != u.header.Owner || u.getSystemCall().Kind == caller.KindUnknown ||
-		u.walker.nodes.HasNewerState(inode.EntryName{Parent: u.node, Name: request.Target.Path}, next.reply.Entries, p.clock) {
+	if next.key != getStepKey(u.Node.Reference.ID, request) || p.owner != u.Header.Owner || u.GetSystemCall().Kind == caller.KindUnknown ||
+		u.walker.nodes.HasNewerState(inode.EntryName{Parent: u.Node, Name: request.Target.Path}, next.reply.Entries, p.clock) {
 		u.walker.discardSteps(p)
 		return nil
 	}

@@ -51,7 +51,7 @@ func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
 	if t.operation == caller.Write {
 		l.systemCall = unix.SYS_WRITEV
 	}
-	d, target, threadID := t.dispatcher, t.file, t.header.Pid
+	d, target, threadID := t.dispatcher, t.file, t.Header.Pid
 	result := make(chan error, 1)
 	go func() {
 		defer close(l.closed)

@@ -92,10 +92,10 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 	var descriptors []int32
 	var mappings []caller.Mapping
 	if t.operation == caller.Read {
-		mappings = t.thread.ListRemoteMappings()
+		mappings = t.Thread.ListRemoteMappings()
 	}
 	for _, submission := range t.matches {
-		if slices.ContainsFunc(mappings, func(m caller.Mapping) bool { return m.Overlaps(t.thread.ReadSubmissionBuffer(submission).Regions) }) {
+		if slices.ContainsFunc(mappings, func(m caller.Mapping) bool { return m.Overlaps(t.Thread.ReadSubmissionBuffer(submission).Regions) }) {
 			return t.refusePosition(errSharedBuffer)
 		}
 		if !slices.Contains(descriptors, submission.Descriptor) {
@@ -113,7 +113,7 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 	state.lastLock.Store(lock)
 	position, ok := lock.readPosition()
 	update := &positionUpdate{
-		state: state, lock: lock, threadID: t.header.Pid, operation: t.operation,
+		state: state, lock: lock, threadID: t.Header.Pid, operation: t.operation,
 		isAppend: isAppend, isWritable: t.file.Remote.Access&unix.W_OK != 0, firstOffset: t.offset, nextOffset: t.offset, position: position,
 	}
 	if !isAppend && state.isLost(position) {
@@ -134,7 +134,7 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 }
 
 func (t *transfer) refusePosition(cause error) fuse.Status {
-	return t.refuseRequest(fmt.Sprint("cannot advance the file position for io_uring: ", cause))
+	return t.Refuse(fmt.Sprint("cannot advance the file position for io_uring: ", cause))
 }
 
 // resumePositionUpdate sets update if the request is the next part of one.
@@ -143,7 +143,7 @@ func (t *transfer) resumePositionUpdate() bool {
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	p := state.waitingUpdate
-	if p == nil || p.threadID != t.header.Pid || p.operation != t.operation || p.nextOffset != t.offset || p.isStored() {
+	if p == nil || p.threadID != t.Header.Pid || p.operation != t.operation || p.nextOffset != t.offset || p.isStored() {
 		return false
 	}
 	t.update, state.waitingUpdate = p, nil
@@ -286,7 +286,7 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 	}
 	p, offset := t.update, t.update.getOffset()
 	if offset != t.offset { // the kernel has applied RLIMIT_FSIZE to the request's offset
-		limit := t.thread.ReadFileSizeLimit()
+		limit := t.Thread.ReadFileSizeLimit()
 		if offset >= limit {
 			p.abort(0)
 			return 0, fuse.Status(unix.EFBIG)
@@ -314,10 +314,10 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 func (t *transfer) checkPosition() fuse.Status {
 	state := &t.file.ring
 	if _, usesPosition := t.call.GetCopyDescriptor(t.operation); usesPosition {
-		return t.file.checkCopyPosition(t.header.Pid, t.operation, t.offset, true)
+		return t.file.checkCopyPosition(t.Header.Pid, t.operation, t.offset, true)
 	}
 	if t.origin == caller.Synchronous && t.call.UsesPosition() && state.isLost(t.offset) {
-		if position, _ := t.thread.ReadPosition(int32(t.call.Arguments[0])); position == t.offset { // an append has another offset
+		if position, _ := t.Thread.ReadPosition(int32(t.call.Arguments[0])); position == t.offset { // an append has another offset
 			return t.failLostPosition()
 		}
 	}
@@ -335,9 +335,9 @@ func (s *ringState) isLostLocked(position uint64) bool {
 	return s.lostPosition != nil && *s.lostPosition == position
 }
 
-// failLostPosition does not give statusRefused, after which the caller would repeat the transfer there.
+// failLostPosition does not give upcall.StatusRefused, after which the caller would repeat the transfer there.
 func (t *transfer) failLostPosition() fuse.Status {
-	t.refuseRequest("the file position is back at the start of an io_uring request, which may be the kernel's mistake, so its use gives EIO")
+	t.Refuse("the file position is back at the start of an io_uring request, which may be the kernel's mistake, so its use gives EIO")
 	return fuse.EIO
 }
 

@@ -51,11 +51,11 @@ func (u *walkUpcall) predictMutation(op mutation, target route) (ticket uint64, 
 	p, names := &announced.prediction, target.names
 	if op != mutationRenameTarget {
 		announced.number, announced.ticket = predictedSystemCalls[op], makeTicket()
-		*p = prediction{base: u.node, answers: map[inode.EntryName]*inode.Node{}, unverified: map[*inode.Node]protocol.Location{}}
+		*p = prediction{base: u.Node, answers: map[inode.EntryName]*inode.Node{}, unverified: map[*inode.Node]protocol.Location{}}
 	}
 	// A directory could otherwise be both one path's base and the other's guess.
 	isPlain := len(names) > 0 && target.ending == endsWithName && !slices.Contains(names, "..") &&
-		(p.base == u.node || len(p.unverified) == 0 && len(names) == 1)
+		(p.base == u.Node || len(p.unverified) == 0 && len(names) == 1)
 	if !isPlain || p.base == nil || announced.number == 0 || announced.number != predictedSystemCalls[op] || !u.predictPath(op, names) {
 		u.cancelAnnouncement()
 		return 0, statusDeclined
@@ -67,14 +67,14 @@ func (u *walkUpcall) predictPath(op mutation, names []string) bool {
 	p, nodes := &u.state.announced.prediction, u.walker.nodes
 	nodes.Lock()
 	defer nodes.Unlock()
-	directory, last := u.node, len(names)-1
+	directory, last := u.Node, len(names)-1
 	for index, name := range names[:last] {
 		child := nodes.FindNameLocked(inode.EntryName{Parent: directory, Name: name})
 		if child == nil || !child.IsDirectory || child.IsMovePending.Load() || !u.appearsSearchableLocked(directory) {
 			return false
 		}
 		p.answers[inode.EntryName{Parent: directory, Name: name}] = child
-		p.unverified[child] = protocol.Location{Base: u.node.Reference, Path: path.Join(names[:index+1]...)}
+		p.unverified[child] = protocol.Location{Base: u.Node.Reference, Path: path.Join(names[:index+1]...)}
 		directory = child
 	}
 	name := inode.EntryName{Parent: directory, Name: names[last]}
@@ -96,11 +96,11 @@ func (u *walkUpcall) predictPath(op mutation, names []string) bool {
 func (u *walkUpcall) appearsSearchableLocked(directory *inode.Node) bool {
 	attributes := &directory.Attributes
 	switch {
-	case u.header.Uid == 0, attributes.Mode == 0: // the root, before its first stat
+	case u.Header.Uid == 0, attributes.Mode == 0: // the root, before its first stat
 		return true
-	case u.header.Uid == attributes.UID:
+	case u.Header.Uid == attributes.UID:
 		return attributes.Mode&unix.S_IXUSR != 0
-	case u.header.Gid == attributes.GID:
+	case u.Header.Gid == attributes.GID:
 		return attributes.Mode&unix.S_IXGRP != 0
 	default:
 		return attributes.Mode&unix.S_IXOTH != 0
@@ -152,7 +152,7 @@ func (u *walkUpcall) lookUpPredicted(name inode.EntryName, out *fuse.EntryOut) (
 
 // verifyDirectory gives ESTALE, for which the kernel walks again, unless location is directory.
 func (u *walkUpcall) verifyDirectory(directory *inode.Node, location protocol.Location) fuse.Status {
-	credentials, status := u.readCredentials()
+	credentials, status := u.ReadCredentials()
 	if !status.Ok() {
 		return status
 	}

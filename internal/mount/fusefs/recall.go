@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -18,7 +19,7 @@ var _ interface {
 func (fs *fileSystem) DrainReleases() {
 	fs.device.DrainReleases()
 	fs.locks.retryUnlocks()
-	fs.threads.visitWaiting(func(_ uint32, _ *thread, state *threadState) { fs.walker.releaseOpenHolds(&state.walk) })
+	fs.threads.VisitWaiting(func(_ uint32, _ *upcall.Thread, state *threadState) { fs.walker.releaseOpenHolds(&state.walk) })
 }
 
 // EvictFiles implements client.Kernel.

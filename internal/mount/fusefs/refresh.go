@@ -12,6 +12,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/selfcall"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -67,8 +68,8 @@ type hiddenCall struct {
 }
 
 // findHiddenCall returns nil unless the mount itself makes u, with a hiddenCall.
-func (m *pageManager) findHiddenCall(u *upcall) *hiddenCall {
-	return selfcall.FindState[hiddenCall](m.ownCalls, u.header.Pid)
+func (m *pageManager) findHiddenCall(u *upcall.Request) *hiddenCall {
+	return selfcall.FindState[hiddenCall](m.ownCalls, u.Header.Pid)
 }
 
 // refreshFile gives the kernel the size of a file that another client has changed. For a directory, it returns the node instead.
@@ -227,7 +228,7 @@ func (m *pageManager) applySource(call *hiddenCall, source *refreshSource, stat 
 }
 
 // lookUpHidden answers the lookups of statHiddenName and syncHiddenName, and no other.
-func (m *pageManager) lookUpHidden(u *upcall, name inode.EntryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
+func (m *pageManager) lookUpHidden(u *upcall.Request, name inode.EntryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
 	if !strings.HasPrefix(name.Name, hiddenPrefix) {
 		return fuse.OK, false
 	}

@@ -28,7 +28,7 @@ type renameLookups struct {
 // found file too, if any. vfs_rename would then return success without an
 // upcall, although another client may have made the same rename in between.
 func (u *dentryUpcall) recordRenameLookup(name inode.EntryName, file protocol.FileID) (source inode.EntryName, isFound bool) {
-	kind := u.getSystemCall().Kind
+	kind := u.GetSystemCall().Kind
 	if kind != caller.KindRename && (kind != caller.KindUnknown || !u.isAtRenamedName()) {
 		return inode.EntryName{}, false
 	}
@@ -60,15 +60,15 @@ func (u *dentryUpcall) takeRenameLookups() (lookups renameLookups) {
 
 // isAtRenamedName reports whether a caller whose system call cannot be decoded looks up the source or target of a rename.
 func (u *dentryUpcall) isAtRenamedName() bool {
-	stack := u.thread.ReadKernelStack()
+	stack := u.Thread.ReadKernelStack()
 	return stack.ContainsAny("renameat", "sys_rename") && !stack.IsInnerComponent()
 }
 
 // isExclusiveRename reports whether the caller renames source to target with
 // RENAME_NOREPLACE, which the kernel sends only if it finds no target.
 func (u *dentryUpcall) isExclusiveRename(source, target inode.EntryName) bool {
-	paths := u.getPaths()
-	return u.getSystemCall().GetFlags()&unix.RENAME_NOREPLACE != 0 &&
+	paths := u.GetPaths()
+	return u.GetSystemCall().GetFlags()&unix.RENAME_NOREPLACE != 0 &&
 		path.Base(paths[0]) == source.Name && path.Base(paths[1]) == target.Name
 }
 
@@ -79,10 +79,10 @@ func (u *dentryUpcall) mustHideRenameTarget(name inode.EntryName, target *protoc
 	if !u.isReplacingRename() {
 		return false
 	}
-	paths, lookups, t := u.getPaths(), &u.getState().renameLookups, u.tracker
+	paths, lookups, t := u.GetPaths(), &u.getState().renameLookups, u.tracker
 	index := slices.Index(lookups.names, name) - 1
 	for earlier := index; earlier >= 0 && lookups.names[index].Name != path.Base(paths[0]); earlier-- {
-		if u.isBelowAliased(u.node, lookups.files[earlier]) { // the source may have been a component of the target's path
+		if u.isBelowAliased(u.Node, lookups.files[earlier]) { // the source may have been a component of the target's path
 			index = earlier
 		}
 	}
@@ -98,7 +98,7 @@ func (u *dentryUpcall) mustHideRenameTarget(name inode.EntryName, target *protoc
 	if !isRefused || isInUse || !u.isAtLastComponent() {
 		return false
 	}
-	if !u.isBelowAliased(u.node, source.Reference.ID) && !u.hasSourceChanged(sourceName, source) {
+	if !u.isBelowAliased(u.Node, source.Reference.ID) && !u.hasSourceChanged(sourceName, source) {
 		return false
 	}
 	_, isAttached := u.tracker.scanAttachments()[known]
@@ -107,7 +107,7 @@ func (u *dentryUpcall) mustHideRenameTarget(name inode.EntryName, target *protoc
 
 // hasSourceChanged reports whether source may have lost sourceName since the caller's lookup.
 func (u *dentryUpcall) hasSourceChanged(sourceName inode.EntryName, source *inode.Node) bool {
-	user, _ := u.readCredentials() // the lookup has read them already
+	user, _ := u.ReadCredentials() // the lookup has read them already
 	reply, status := u.tracker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.Parent.Reference, Path: sourceName.Name}})
 	if !status.Ok() {
 		return status == fuse.ENOENT || status == kernel.StatusStale
@@ -135,9 +135,9 @@ func (u *dentryUpcall) registerDirectory(name inode.EntryName, reply *protocol.R
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	known := t.nodes.FindFileLocked(file)
-	if known != nil && known.MayMoveLocked(u.node) && (isLastWalk || known.IsReserved && !known.IsUsed.Load() || known.IsAncestorLocked(u.node)) {
-		appearsInPlace := known.Name.Parent == u.node && !known.IsMovePending.Load()
-		isMovableWatch := known.Watcher != nil && !known.IsAncestorLocked(u.node)
+	if known != nil && known.MayMoveLocked(u.Node) && (isLastWalk || known.IsReserved && !known.IsUsed.Load() || known.IsAncestorLocked(u.Node)) {
+		appearsInPlace := known.Name.Parent == u.Node && !known.IsMovePending.Load()
+		isMovableWatch := known.Watcher != nil && !known.IsAncestorLocked(u.Node)
 		t.nodes.Unlock()
 		isKept := u.isRevalidation(appearsInPlace) || u.prepareAttachedMove(known, holdsParent) ||
 			isMovableWatch && u.prepareWatchedMove(known, holdsParent, appearsInPlace)
@@ -159,7 +159,7 @@ func (u *dentryUpcall) registerDirectory(name inode.EntryName, reply *protocol.R
 	if known = t.nodes.FindFileLocked(file); known != nil && known.Name != name {
 		t.nodes.EndStabilityLocked(known.Name)
 		known.HasMoved = true // a rename in progress may move the dentry, and RecordRename then misses it
-		if known.Name.Parent != u.node {
+		if known.Name.Parent != u.Node {
 			t.nodes.MarkMovePendingLocked(known)
 		}
 		if known.Watcher != nil && !u.isOwnCall() { // the reply may predate a rename, and so move the dentry back
@@ -178,10 +178,10 @@ func (u *dentryUpcall) registerDirectory(name inode.EntryName, reply *protocol.R
 // parent. Then rename holds the locks of a move itself, mkdir, link and the like
 // do not walk again, and an open needs its second walk for sendCreate.
 func (u *dentryUpcall) mayHoldParentLock(name string) bool {
-	switch call := u.getSystemCall(); {
+	switch call := u.GetSystemCall(); {
 	case call.Kind == caller.KindRename, call.Kind == caller.KindOtherPath && !call.UsesTargetAttributes(), call.Kind == caller.KindUnknown,
 		call.Kind == caller.KindOpen && call.GetFlags()&unix.O_CREAT != 0:
-		paths := u.getPaths()
+		paths := u.GetPaths()
 		return paths[0] == "" || path.Base(paths[0]) == name || path.Base(paths[1]) == name
 	default:
 		return false
@@ -195,7 +195,7 @@ func (u *dentryUpcall) prepareAttachedMove(directory *inode.Node, holdsParent bo
 		return false
 	}
 	if holdsParent || u.isOwnCall() {
-		user, _ := u.readCredentials() // the lookup has read them already
+		user, _ := u.ReadCredentials() // the lookup has read them already
 		go u.tracker.repairAttached(directory, &user)
 	} else {
 		u.moveBelowParent(directory)
@@ -206,7 +206,7 @@ func (u *dentryUpcall) prepareAttachedMove(directory *inode.Node, holdsParent bo
 // prepareWatchedMove returns whether the lookup may name a watched directory's own inode. An alias must not
 // become a working directory or stay open. If a rename moves one, the directory's users follow only afterwards.
 func (u *dentryUpcall) prepareWatchedMove(directory *inode.Node, holdsParent, appearsInPlace bool) bool {
-	switch call := u.getSystemCall(); {
+	switch call := u.GetSystemCall(); {
 	case call.Kind == caller.KindRename: // if the table is wrong, the second walk gets the alias
 		return appearsInPlace && !u.mayBeLastWalk()
 	case holdsParent, u.isOwnCall():
@@ -221,12 +221,12 @@ func (u *dentryUpcall) prepareWatchedMove(directory *inode.Node, holdsParent, ap
 // moveBelowParent reports whether it has given a directory's dentry a temporary name in the upcall's node.
 func (u *dentryUpcall) moveBelowParent(directory *inode.Node) bool {
 	location := ""
-	if u.node.ID != fusedev.RootID {
-		if location = u.tracker.getKnownLocation(u.node); location == "" {
+	if u.Node.ID != fusedev.RootID {
+		if location = u.tracker.getKnownLocation(u.Node); location == "" {
 			return false
 		}
 	}
-	user, _ := u.readCredentials() // the lookup has read them already
+	user, _ := u.ReadCredentials() // the lookup has read them already
 	return u.tracker.moveToTemporaryName(directory, location, &user)
 }
 
@@ -240,13 +240,13 @@ func (u *dentryUpcall) reattachAliased() {
 // confirmMove begins each upcall. A request on the directory shows that the thread's
 // latest lookup has moved the dentry. Any other may start the walk that follows a failure.
 func (u *dentryUpcall) confirmMove() {
-	if u.node != nil && !u.node.IsUsed.Load() {
-		u.node.IsUsed.Store(true)
+	if u.Node != nil && !u.Node.IsUsed.Load() {
+		u.Node.IsUsed.Store(true)
 	}
 	switch state := u.state; state.movedDirectory {
 	case nil:
-	case u.node:
-		u.node.IsMovePending.Store(false)
+	case u.Node:
+		u.Node.IsMovePending.Store(false)
 		state.movedDirectory = nil
 	default:
 		state.movedDirectory = nil

@@ -18,16 +18,16 @@ import (
 // and ESTALE makes the kernel walk again, once. Otherwise it is a descriptor's or
 // a working directory, and the answer is ENOENT as on a local disk.
 func (u *walkUpcall) translateStatus(request *protocol.Request, status fuse.Status) fuse.Status {
-	if status != kernel.StatusStale || !u.node.IsDirectory {
+	if status != kernel.StatusStale || !u.Node.IsDirectory {
 		if request.Target.Path == "" { // the walk is over
 			u.state.call.lastDirectory, u.state.call.isWalkingAgain = nil, false
 		}
 		return status
 	}
 	if state := u.getState(); request.Target.Path == "" {
-		u.hasLostDirectory = state.lastDirectory == u.node
+		u.hasLostDirectory = state.lastDirectory == u.Node
 		// An open has one retry for its walk and its request together, and other calls one for each.
-		state.isWalkingAgain = u.hasLostDirectory && !state.isWalkingAgain && (!state.mayBeLastWalk || !fusedev.IsOpen(u.header))
+		state.isWalkingAgain = u.hasLostDirectory && !state.isWalkingAgain && (!state.mayBeLastWalk || !fusedev.IsOpen(u.Header))
 		state.lastDirectory = nil
 		if state.isWalkingAgain {
 			return u.requestSecondWalk()
@@ -38,7 +38,7 @@ func (u *walkUpcall) translateStatus(request *protocol.Request, status fuse.Stat
 
 // isRemovedDirectory interprets the status of a call on the upcall's node itself.
 func (u *walkUpcall) isRemovedDirectory(status fuse.Status) bool {
-	return status == fuse.ENOENT && u.node.IsDirectory && u.getDeferredFailure(u.node.Reference).Ok()
+	return status == fuse.ENOENT && u.Node.IsDirectory && u.getDeferredFailure(u.Node.Reference).Ok()
 }
 
 // changeLostDirectory answers a change to a directory that was removed after its
@@ -46,8 +46,8 @@ func (u *walkUpcall) isRemovedDirectory(status fuse.Status) bool {
 // so only the permission matters.
 func (u *walkUpcall) changeLostDirectory(change *protocol.AttributeChange, out *fuse.AttrOut) fuse.Status {
 	const unchanged = math.MaxUint32
-	credentials, status := u.readCredentials()
-	entry := &protocol.Entry{Node: u.node.Reference, Attributes: u.walker.nodes.GetAttributes(u.node)}
+	credentials, status := u.ReadCredentials()
+	entry := &protocol.Entry{Node: u.Node.Reference, Attributes: u.walker.nodes.GetAttributes(u.Node)}
 	owner, group := entry.Attributes.UID, entry.Attributes.GID
 	isPermitted := credentials.UID == owner
 	if change.Mask == protocol.ChangeOwner {

@@ -18,13 +18,13 @@ import (
 
 // isReplacingRename reports whether the caller is in a rename whose source and target must have matching types.
 func (u *dentryUpcall) isReplacingRename() bool {
-	call := u.getSystemCall()
+	call := u.GetSystemCall()
 	return call.Kind == caller.KindRename && call.GetFlags()&(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) == 0
 }
 
 // isAtLastComponent reports whether the kernel stack shows that the caller looks up the last component of a path.
 func (u *dentryUpcall) isAtLastComponent() bool {
-	stack := u.thread.ReadKernelStack()
+	stack := u.Thread.ReadKernelStack()
 	return stack.IsComplete() && !stack.IsInnerComponent()
 }
 
@@ -40,7 +40,7 @@ func (u *dentryUpcall) isTargetAboveSource(name inode.EntryName, directory proto
 	if !u.isReplacingRename() || len(names) == 0 {
 		return false
 	}
-	source, paths := names[len(names)-1], u.getPaths()
+	source, paths := names[len(names)-1], u.GetPaths()
 	if source.Name != path.Base(paths[0]) || name.Name != path.Base(paths[1]) || source.Name == name.Name {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -25,15 +26,15 @@ type sizeReset struct {
 	end          int64 // for monotime.IsBefore
 }
 
-func newSizeReset(u *upcall) *sizeReset {
-	return &sizeReset{u.thread.Thread, u.systemCallID, monotime.NewDeadline(replyApplyTime)}
+func newSizeReset(u *upcall.Request) *sizeReset {
+	return &sizeReset{u.Thread.Thread, u.SystemCallID, monotime.NewDeadline(replyApplyTime)}
 }
 
 // hasCallEnded reports whether the reply's thread is known to have entered another system call.
 func (r *sizeReset) hasCallEnded() bool { return r.thread.GetSystemCallID() != r.systemCallID }
 
 // expectReset precedes such a reply for file.
-func (m *pageManager) expectReset(u *upcall, file *inode.Node) {
+func (m *pageManager) expectReset(u *upcall.Request, file *inode.Node) {
 	getSize(file).reset.Store(newSizeReset(u))
 }
 
@@ -71,27 +72,27 @@ func (m *pageManager) getSizeVersion(file *inode.Node) sizeVersion {
 
 // prepareReset precedes such a reply about the upcall's node, and returns the entry for it.
 // version is from before the request that gave entry.
-func (m *pageManager) prepareReset(u *upcall, entry *protocol.Entry, version sizeVersion) (*protocol.Entry, fuse.Status) {
-	m.expectReset(u, u.node)
+func (m *pageManager) prepareReset(u *upcall.Request, entry *protocol.Entry, version sizeVersion) (*protocol.Entry, fuse.Status) {
+	m.expectReset(u, u.Node)
 	defer m.excludeSizeChanges(u)() // first, so that a confirmation sees it or changes the version
-	if status := m.waitForDiscardedPages(u.node); !status.Ok() {
+	if status := m.waitForDiscardedPages(u.Node); !status.Ok() {
 		return nil, status
 	}
-	if m.getSizeVersion(u.node) != version {
-		entry = m.refetchEntry(u, u.node, entry)
-		m.scheduleRefresh(u.node)
+	if m.getSizeVersion(u.Node) != version {
+		entry = m.refetchEntry(u, u.Node, entry)
+		m.scheduleRefresh(u.Node)
 	}
-	if getSize(u.node).isTruncating.Load() { // by this upcall, which has the inode lock
-		m.extendForTruncation(u.node, entry.Attributes.Size)
+	if getSize(u.Node).isTruncating.Load() { // by this upcall, which has the inode lock
+		m.extendForTruncation(u.Node, entry.Attributes.Size)
 	} else {
-		m.extendBeforeReply(u.node, entry.Attributes.Size)
+		m.extendBeforeReply(u.Node, entry.Attributes.Size)
 	}
 	return entry, fuse.OK
 }
 
 // expectResetByOpen follows AddHandle for a CREATE or an open with O_TRUNC. It
 // reports whether another client may have resized file since the server's reply.
-func (m *pageManager) expectResetByOpen(u *upcall, file *inode.Node, reply *protocol.Reply) (mayBeResized bool) {
+func (m *pageManager) expectResetByOpen(u *upcall.Request, file *inode.Node, reply *protocol.Reply) (mayBeResized bool) {
 	m.expectReset(u, file)
 	if m.takeMissedResize(file) || reply.IsRetransmitted() { // after a restart, no hold made the server recall the size
 		getSize(file).recallCount.Add(1)
@@ -115,9 +116,9 @@ func (m *pageManager) confirmTruncatedSize(used *inode.Handle) {
 }
 
 // refetchEntry replaces entry, unless the server gives no answer. A scheduled refresh covers that.
-func (m *pageManager) refetchEntry(u *upcall, file *inode.Node, entry *protocol.Entry) *protocol.Entry {
+func (m *pageManager) refetchEntry(u *upcall.Request, file *inode.Node, entry *protocol.Entry) *protocol.Entry {
 	defer m.expectReset(u, file)
-	latest, status := m.fetchEntry(file, inode.GetCaller(u.header))
+	latest, status := m.fetchEntry(file, inode.GetCaller(u.Header))
 	if !status.Ok() {
 		return entry
 	}
@@ -125,7 +126,7 @@ func (m *pageManager) refetchEntry(u *upcall, file *inode.Node, entry *protocol.
 }
 
 // updateCreatedEntry follows AddHandle for a CREATE.
-func (m *pageManager) updateCreatedEntry(u *upcall, created *inode.Node, reply *protocol.Reply, out *fuse.EntryOut) {
+func (m *pageManager) updateCreatedEntry(u *upcall.Request, created *inode.Node, reply *protocol.Reply, out *fuse.EntryOut) {
 	if mayBeResized := m.expectResetByOpen(u, created, reply); mayBeResized {
 		m.scheduleRefresh(created)
 		entry := m.refetchEntry(u, created, reply.GetLastEntry())

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
@@ -21,11 +22,11 @@ import (
 const maxReplyApplyTime = 10 * time.Second
 
 // excludeSizeChanges makes mayChangeSize false until the kernel has applied the upcall's reply. end precedes that reply.
-func (m *pageManager) excludeSizeChanges(u *upcall) (end func()) {
+func (m *pageManager) excludeSizeChanges(u *upcall.Request) (end func()) {
 	unanswered := newSizeReset(u)
 	unanswered.end = math.MaxInt64
-	getSize(u.node).exclusiveReset.Store(unanswered)
-	return func() { getSize(u.node).exclusiveReset.Store(newSizeReset(u)) }
+	getSize(u.Node).exclusiveReset.Store(unanswered)
+	return func() { getSize(u.Node).exclusiveReset.Store(newSizeReset(u)) }
 }
 
 // mayChangeSize precedes a confirmation's change of i_size. If it returns

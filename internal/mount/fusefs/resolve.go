@@ -35,10 +35,10 @@ type resolution struct {
 // returns the walk's status, not the final operation's, and declines whatever
 // leaves the upcall's node or is rare.
 func (u *walkUpcall) resolvePath(r *resolution) fuse.Status {
-	r.reply, r.plan = &protocol.Reply{}, plan{owner: u.header.Owner, clock: u.walker.nodes.GetClock()}
-	credentials, status := u.readCredentials()
+	r.reply, r.plan = &protocol.Reply{}, plan{owner: u.Header.Owner, clock: u.walker.nodes.GetClock()}
+	credentials, status := u.ReadCredentials()
 	for symlinkCount := 0; status.Ok(); {
-		if len(r.route.names) > 0 && r.route.names[0] == ".." && u.thread.MayHaveRootOn(u.walker.device.GetNumber()) {
+		if len(r.route.names) > 0 && r.route.names[0] == ".." && u.Thread.MayHaveRootOn(u.walker.device.GetNumber()) {
 			return statusDeclined // ".." stays at the caller's root
 		}
 		for len(r.route.names) > 0 && r.route.names[0] == ".." && len(r.names) > 0 {
@@ -48,14 +48,14 @@ func (u *walkUpcall) resolvePath(r *resolution) fuse.Status {
 			return statusDeclined
 		}
 		w := r.newWalk()
-		w.request.Caller, w.request.Target.Base = credentials, u.node.Reference
+		w.request.Caller, w.request.Target.Base = credentials, u.Node.Reference
 		if len(r.nodes) > 0 {
 			w.request.Target.Base = r.nodes[len(r.nodes)-1]
 		}
 		if r.reply, status = u.walker.server.Send(w.request); r.reply == nil {
 			break
 		}
-		u.keepReply(r.reply)
+		u.KeepReply(r.reply)
 		w.reply = r.reply
 		if r.keepsSteps {
 			steps, _ := w.makeSteps(w.request.Target.Base.ID)

@@ -78,7 +78,7 @@ func (u *dentryUpcall) isLaterName(directory *inode.Node, name inode.EntryName) 
 	if strings.HasPrefix(name.Name, temporaryPrefix) {
 		return true
 	}
-	paths, t := u.getPaths(), u.tracker
+	paths, t := u.GetPaths(), u.tracker
 	components := strings.Split(paths[0]+"/"+paths[1], "/")
 	if slices.Contains(components, name.Name) {
 		return false
@@ -99,7 +99,7 @@ func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, stat
 	if status.Ok() {
 		u.clearStaleFailure(file)
 	}
-	isNameChanged := status.Ok() || status == fuse.ENOENT && u.getDeferredFailure(u.node.Reference).Ok()
+	isNameChanged := status.Ok() || status == fuse.ENOENT && u.getDeferredFailure(u.Node.Reference).Ok()
 	if !status.Ok() && status != fuse.ENOENT && status != kernel.StatusStale && kernel.GetFeatures().KeepsDentryAfterError {
 		return status, false
 	}
@@ -139,9 +139,9 @@ func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, stat
 	if status.Ok() || name != start.name || u.isLaterName(known, name) {
 		status = u.requestSecondWalk()
 	}
-	isCovered, err := u.tracker.isThreadsMountpoint(u.header.Pid, known)
+	isCovered, err := u.tracker.isThreadsMountpoint(u.Header.Pid, known)
 	// The mount of a renamed file stays under the old name: see coveredfiles.go.
-	isUnmount := isNameChanged && isCovered && !known.IsDirectory && u.getSystemCall().Number == unix.SYS_UMOUNT2
+	isUnmount := isNameChanged && isCovered && !known.IsDirectory && u.GetSystemCall().Number == unix.SYS_UMOUNT2
 	if !isUnmount && (isMountpoint || isCovered || err != nil || !u.hasNextRequest(name.Name) || !known.IsDirectory) {
 		return statusKeepsDentry, true
 	}
@@ -158,7 +158,7 @@ func (u *dentryUpcall) confirmDentry(known *inode.Node, status fuse.Status, out 
 
 // followAttached handles an attached node that has lost name, and returns whether it still exists.
 func (u *dentryUpcall) followAttached(attached *inode.Node, name inode.EntryName, isReplaced bool) (exists bool) {
-	user, _ := u.readCredentials() // the lookup has read them already
+	user, _ := u.ReadCredentials() // the lookup has read them already
 	if attached.IsDirectory {
 		return u.tracker.vacateName(attached, name, &user, isReplaced, u.isOwnCall())
 	}
@@ -173,7 +173,7 @@ func (u *dentryUpcall) followAttached(attached *inode.Node, name inode.EntryName
 // isRevalidation reports whether the caller's LOOKUP is for an existing dentry. The
 // request does not say so. The result is assumed if the kernel shows no stacks.
 func (u *dentryUpcall) isRevalidation(assumed bool) bool {
-	stack := u.thread.ReadKernelStack()
+	stack := u.Thread.ReadKernelStack()
 	return stack.ContainsAny("fuse_dentry_revalidate") || assumed && !stack.ContainsAny("fuse_lookup")
 }
 
@@ -181,8 +181,8 @@ func (u *dentryUpcall) isRevalidation(assumed bool) bool {
 // name, makes a request on it before it succeeds. The registers alone exclude the calls that
 // would gain access otherwise; one whose path is rewritten learns only that name exists.
 func (u *dentryUpcall) hasNextRequest(name string) bool {
-	call, isLast := u.getSystemCall(), false
-	for _, argument := range u.getPaths() {
+	call, isLast := u.GetSystemCall(), false
+	for _, argument := range u.GetPaths() {
 		if slices.Contains(strings.Split(strings.TrimLeft(argument, "./"), "/"), "..") {
 			return false
 		}
@@ -190,7 +190,7 @@ func (u *dentryUpcall) hasNextRequest(name string) bool {
 	}
 	flags := call.GetFlags()
 	switch {
-	case !u.mayKeepAnswers(), call.Number == unix.SYS_STATFS, call.Number == unix.SYS_INOTIFY_ADD_WATCH:
+	case !u.MayKeepAnswers(), call.Number == unix.SYS_STATFS, call.Number == unix.SYS_INOTIFY_ADD_WATCH:
 		return false
 	case call.Kind == caller.KindStat:
 		return flags&unix.AT_STATX_DONT_SYNC == 0 && call.GetMask()&unix.STATX_BASIC_STATS != 0
@@ -206,7 +206,7 @@ func (u *dentryUpcall) hasNextRequest(name string) bool {
 // confirmStableDirectory counts a lookup that got reply, and returns its node.
 // It returns nil if the lookup needs the checks of lookUp.
 func (u *dentryUpcall) confirmStableDirectory(name inode.EntryName, reply *protocol.Reply) *inode.Node {
-	entry, call := reply.GetLastEntry(), u.getSystemCall()
+	entry, call := reply.GetLastEntry(), u.GetSystemCall()
 	if !entry.Attributes.IsDirectory() || reply.Granted != 0 || u.mayHaveDeferredFailure() ||
 		!call.HasOrdinaryWalk() || call.Kind == caller.KindRename {
 		return nil

@@ -12,6 +12,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/sys/uring"
 )
 
@@ -39,9 +40,9 @@ func simulateHandoff(file *testFile) *testFile {
 // makeFragmentTransfer returns the full request with that index, as if this thread were an io_uring worker. The caller closes its thread.
 func makeFragmentTransfer(file *testFile, operation caller.Operation, index uint64) transfer {
 	id := uint32(unix.Gettid())
-	u := &upcall{header: &fuse.InHeader{Caller: fuse.Caller{Pid: id}}, thread: &thread{Thread: caller.NewThread(id)}}
+	u := &upcall.Request{Header: &fuse.InHeader{Caller: fuse.Caller{Pid: id}}, Thread: &upcall.Thread{Thread: caller.NewThread(id)}}
 	return transfer{
-		upcall: u, dispatcher: file.dispatcher, file: &file.asyncFile, operation: operation,
+		Request: u, dispatcher: file.dispatcher, file: &file.asyncFile, operation: operation,
 		offset: index * fragmentSize, size: fragmentSize, origin: caller.RingWorker,
 	}
 }
@@ -49,8 +50,8 @@ func makeFragmentTransfer(file *testFile, operation caller.Operation, index uint
 // admitFragment decides on a worker's READ.
 func admitFragment(file *testFile, index uint64) fuse.Status {
 	t := makeFragmentTransfer(file, caller.Read, index)
-	defer t.thread.Close()
-	_, status := t.classifyRead(retryKey{thread: t.header.Pid, size: fragmentSize, offset: t.offset})
+	defer t.Thread.Close()
+	_, status := t.classifyRead(retryKey{thread: t.Header.Pid, size: fragmentSize, offset: t.offset})
 	return status
 }
 
@@ -84,7 +85,7 @@ func TestSplitRingReadAcrossHandoff(t *testing.T) {
 // admitWriteFragment decides on a worker's WRITE of the request with that index in buffer.
 func admitWriteFragment(file *testFile, buffer []byte, index uint64) (transfer, fuse.Status) {
 	t := makeFragmentTransfer(file, caller.Write, index)
-	defer t.thread.Close()
+	defer t.Thread.Close()
 	_, status := t.classifyWrite(unix.O_WRONLY|unix.O_DIRECT, buffer[t.offset:][:t.size])
 	return t, status
 }

@@ -31,7 +31,7 @@ func (u *walkUpcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status
 		}
 	}
 	entry := reply.GetLastEntry()
-	if entry.Attributes.IsDirectory() && u.thread.ReadKernelStack().IsInnerComponent() && !u.isCoveredForCaller(entry.Node.ID) {
+	if entry.Attributes.IsDirectory() && u.Thread.ReadKernelStack().IsInnerComponent() && !u.isCoveredForCaller(entry.Node.ID) {
 		return nil, fuse.EACCES
 	}
 	reply.Errno = 0
@@ -41,7 +41,7 @@ func (u *walkUpcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status
 // mayPrecedeDot returns false if name is in the caller's paths or in the targets of their
 // symlinks, and none of those has "." or ".." after a name.
 func (u *walkUpcall) mayPrecedeDot(name string) bool {
-	paths := u.getPaths()
+	paths := u.GetPaths()
 	if paths[0] == "" { // It cannot be decoded, and followedLinks may be those of an earlier io_uring request.
 		return true
 	}

@@ -6,6 +6,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/remote"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -30,7 +31,7 @@ func (u *walkUpcall) send(request *protocol.Request) (*protocol.Reply, fuse.Stat
 }
 
 func (u *walkUpcall) acceptReply(request *protocol.Request, reply *protocol.Reply) (*protocol.Reply, fuse.Status) {
-	u.keepReply(reply)
+	u.KeepReply(reply)
 	return reply, u.translateStatus(request, remote.GetStatus(reply))
 }
 
@@ -38,14 +39,14 @@ func (u *walkUpcall) sendToServer(request *protocol.Request) (reply *protocol.Re
 	if status = u.checkDeferredFailures(request); !status.Ok() {
 		return nil, status
 	}
-	if u.header.Pid == 0 && (request.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY || request.OpenFlags&unix.O_TRUNC != 0) {
-		u.refuseRequest(uninspectableReason) // before the truncation, since each write would be refused
+	if u.Header.Pid == 0 && (request.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY || request.OpenFlags&unix.O_TRUNC != 0) {
+		u.Refuse(upcall.UninspectableReason) // before the truncation, since each write would be refused
 		return nil, fuse.EACCES
 	}
-	request.Target.Base, request.Caller = u.node.Reference, inode.GetCaller(u.header)
-	request.SetWaitingThread(u.header.Pid)
+	request.Target.Base, request.Caller = u.Node.Reference, inode.GetCaller(u.Header)
+	request.SetWaitingThread(u.Header.Pid)
 	if needsGroups(request) {
-		if request.Caller, status = u.readCredentials(); !status.Ok() {
+		if request.Caller, status = u.ReadCredentials(); !status.Ok() {
 			return nil, status
 		}
 	}

@@ -19,8 +19,8 @@ type shortOffsets struct {
 // detectShortOffsets precedes a listing from the start.
 func (fs *fileSystem) detectShortOffsets(directory *openHandle, header *fuse.InHeader) {
 	u := fs.beginUpcall(header)
-	defer u.end()
-	if _, call := u.thread.ReadInterface(u.getSystemCall(), 0); call.IsCompat() {
+	defer u.End()
+	if _, call := u.Thread.ReadInterface(u.GetSystemCall(), 0); call.IsCompat() {
 		directory.shortOffsets.add([]uint64{0})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -402,9 +403,9 @@ func (m *pageManager) fetchEntry(file *inode.Node, user protocol.Credentials) (*
 // confirmReplySize is confirmSize for a system call whose own reply carries the size.
 // That reply is the only means if the mount cannot make a call on itself. attributes are from
 // a request that began at clock, or nil if the server must be asked.
-func (m *pageManager) confirmReplySize(u *upcall, attributes *protocol.Attributes, clock uint64) fuse.Status {
-	getSize(u.node).lastWriter.CompareAndSwap(u.header.Pid, 0)
-	status := m.confirmSize(u.node, inode.GetCaller(u.header), sizeObservation{attributes, clock})
+func (m *pageManager) confirmReplySize(u *upcall.Request, attributes *protocol.Attributes, clock uint64) fuse.Status {
+	getSize(u.Node).lastWriter.CompareAndSwap(u.Header.Pid, 0)
+	status := m.confirmSize(u.Node, inode.GetCaller(u.Header), sizeObservation{attributes, clock})
 	if status == statusNoOwnCall || status == statusOwnCallTimeout {
 		return fuse.OK
 	}
@@ -424,15 +425,15 @@ func (m *pageManager) confirmLockedSize(locker *inode.Handle) fuse.Status {
 }
 
 // confirmOpenedSize follows AddHandle for an open without O_TRUNC, whose upcall began at clock.
-func (m *pageManager) confirmOpenedSize(u *upcall, reply *protocol.Reply, clock uint64) fuse.Status {
-	defer m.recordOpenedSize(u.node)
-	isResizeMissed := m.takeMissedResize(u.node)
+func (m *pageManager) confirmOpenedSize(u *upcall.Request, reply *protocol.Reply, clock uint64) fuse.Status {
+	defer m.recordOpenedSize(u.Node)
+	isResizeMissed := m.takeMissedResize(u.Node)
 	switch {
 	case isResizeMissed:
 		return m.confirmReplySize(u, nil, 0)
 	case len(reply.Entries) > 0:
 		return m.confirmReplySize(u, &reply.GetLastEntry().Attributes, clock)
-	case m.isSizeKnown(u.node): // it was forwarded, and its LOOKUP had the same reply
+	case m.isSizeKnown(u.Node): // it was forwarded, and its LOOKUP had the same reply
 		return fuse.OK
 	default:
 		return m.confirmReplySize(u, nil, 0)

@@ -22,7 +22,7 @@ func (u *walkUpcall) authorizeSpecialFile(name string, entry *protocol.Entry) fu
 
 // checkAccess asks the server whether the caller has the access in mask to a file that it has looked up.
 func (u *walkUpcall) checkAccess(entry *protocol.Entry, mask uint32) fuse.Status {
-	credentials, status := u.readCredentials()
+	credentials, status := u.ReadCredentials()
 	if status.Ok() {
 		var reply *protocol.Reply
 		request := &protocol.Request{Op: protocol.OpAccess, Caller: credentials, Target: protocol.Location{Base: entry.Node}, Mode: mask}
@@ -41,14 +41,14 @@ func (u *walkUpcall) getSpecialFileAccess(name string, attributes *protocol.Attr
 	if attributes.GetType() == unix.S_IFSOCK {
 		anyAccess = unix.W_OK
 	}
-	isOwner := attributes.UID == u.header.Uid
-	switch call := u.getSystemCall(); call.Kind {
+	isOwner := attributes.UID == u.Header.Uid
+	switch call := u.GetSystemCall(); call.Kind {
 	case caller.KindSocket:
 		return unix.W_OK
 	case caller.KindOpen:
 		return getOpenAccess(call.GetFlags(), anyAccess, isOwner)
 	case caller.KindOpenHow:
-		if flags, ok := u.thread.ReadOpenHowFlags(call); ok && isOwner {
+		if flags, ok := u.Thread.ReadOpenHowFlags(call); ok && isOwner {
 			return getOpenAccess(flags, anyAccess, isOwner)
 		}
 		return u.findAccessFromStack(name, anyAccess)
@@ -66,11 +66,11 @@ func (u *walkUpcall) getSpecialFileAccess(name string, attributes *protocol.Attr
 // The stack cannot be forged, but the flags of an open can. So an open needs some access whatever they say:
 // with that, the caller could reopen a FIFO through /proc/self/fd anyway, and a socket cannot be opened.
 func (u *walkUpcall) findAccessFromStack(name string, anyAccess uint32) (mask uint32) {
-	switch stack := u.thread.ReadKernelStack(); {
+	switch stack := u.Thread.ReadKernelStack(); {
 	case stack.CannotUseSpecialFile():
 		return 0
 	case stack.IsOpen():
-		for _, flags := range u.thread.ListOpenFlags(stack, name) {
+		for _, flags := range u.Thread.ListOpenFlags(stack, name) {
 			mask |= getOpenAccess(flags, anyAccess, false)
 		}
 	}

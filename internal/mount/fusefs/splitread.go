@@ -14,6 +14,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/remote"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -50,18 +51,18 @@ func (s *splitRead) advance(size uint64, count int) {
 
 // keepsSplitRead reports whether an idle thread has yet to take the rest of its read, as after a pause
 // of the mount. A thread that never does must not keep other reads waiting for the memory.
-func (fs *fileSystem) keepsSplitRead(id uint32, thread *thread, state *threadState) bool {
-	return state.splitRead.handle != nil && thread.isInSameCall() &&
+func (fs *fileSystem) keepsSplitRead(id uint32, thread *upcall.Thread, state *threadState) bool {
+	return state.splitRead.handle != nil && thread.IsInSameCall() &&
 		!errors.Is(unix.Kill(int(id), 0), unix.ESRCH) && fs.readMemory.TryAcquire(0) // which fails if a read waits
 }
 
 // readDirectly answers a READ that bypasses the page cache, and returns the count of bytes in output.
 func (fs *fileSystem) readDirectly(source *inode.Handle, header *fuse.InHeader, request *protocol.Request, output []byte) (int, fuse.Status) {
 	u := fs.beginUpcall(header)
-	defer u.end()
+	defer u.End()
 	request.SetWaitingThread(header.Pid)
-	if u.systemCallID != 0 { // which ends the state with its system call
-		u.syncState()
+	if u.SystemCallID != 0 { // which ends the state with its system call
+		u.SyncState()
 		split := &u.threadState.splitRead
 		if split.handle == source && split.nextOffset == request.Offset && split.remaining >= request.Length {
 			count := split.tail.MoveTo(output)
@@ -87,10 +88,10 @@ func (u *activeUpcall) findSplitReadSize(first *protocol.Request) uint64 {
 	if !caller.MayBeSplit(first.Length, maxSplitReadBufferCount) {
 		return 0
 	}
-	call := u.getSystemCall()
-	size := min(u.thread.ReadDestination(&caller.TransferCall{SystemCall: *call}).Size, kernel.MaxSystemCallSize)
+	call := u.GetSystemCall()
+	size := min(u.Thread.ReadDestination(&caller.TransferCall{SystemCall: *call}).Size, kernel.MaxSystemCallSize)
 	// The kernel also runs io_uring requests in a thread that is reading another file.
-	if size <= first.Length || u.thread.IsOtherFile(int32(call.Arguments[0]), u.fs.device.GetNumber(), u.node.Reference.ID.Inode) {
+	if size <= first.Length || u.Thread.IsOtherFile(int32(call.Arguments[0]), u.fs.device.GetNumber(), u.Node.Reference.ID.Inode) {
 		return 0
 	}
 	return size

@@ -73,24 +73,24 @@ func (t *transfer) writeFragment(request *protocol.Request) (count uint64, statu
 func (t *transfer) isLaterFragment(request *protocol.Request) bool {
 	split := t.split
 	return split.file == t.file && split.nextOffset == request.Offset && t.origin == caller.Synchronous &&
-		(split.remaining > 0 || t.systemCallID != 0) && !t.isOutsideCall()
+		(split.remaining > 0 || t.SystemCallID != 0) && !t.isOutsideCall()
 }
 
 // startSplitWrite sends the caller's whole buffer, if first is only a part of it.
 func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
-	u, target, buffer, firstSize := t.upcall, t.file, t.wholeBuffer, t.size
+	u, target, buffer, firstSize := t.Request, t.file, t.wholeBuffer, t.size
 	if buffer.Size == 0 {
-		if buffer = u.thread.ReadWriteBuffer(&t.call); buffer.Size > firstSize && t.isOutsideCall() {
+		if buffer = u.Thread.ReadWriteBuffer(&t.call); buffer.Size > firstSize && t.isOutsideCall() {
 			buffer = caller.Buffer{}
 		}
 	}
 	size := buffer.Size
 	if size > firstSize {
-		limit := u.thread.ReadFileSizeLimit()
+		limit := u.Thread.ReadFileSizeLimit()
 		size = min(size, kernel.MaxSystemCallSize, limit-min(limit, first.Offset))
 	}
 	split := t.split
-	isFirstFragment := t.systemCallID != 0 && split.file == nil
+	isFirstFragment := t.SystemCallID != 0 && split.file == nil
 	*split = splitWrite{file: target, remaining: max(size, firstSize)}
 	if size <= firstSize {
 		return fuse.OK
@@ -100,14 +100,14 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	memory, recycle := allocateWriteBuffer(size)
 	defer recycle()
 	whole := *first
-	whole.Data = u.thread.Gather(memory, buffer.Regions...)
+	whole.Data = u.Thread.Gather(memory, buffer.Regions...)
 	if isFirstFragment && len(whole.Data) >= len(first.Data) && !bytes.HasPrefix(whole.Data, first.Data) && t.isOwnDescriptorWrite() {
 		copy(whole.Data, first.Data) // another thread or process is changing the buffer
 	}
 	if !bytes.HasPrefix(whole.Data, first.Data) {
 		if first.Flags&protocol.FlagAppend != 0 {
 			split.isSent = true
-			return u.refuseRequest(splitAppendReason)
+			return u.Refuse(splitAppendReason)
 		}
 		return fuse.OK
 	}
@@ -117,7 +117,7 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	// The kernel stops at an unreadable page too, unless that has become readable. A nonzero remaining keeps
 	// the state for that case, but without an ID an identical later call would be taken for the rest of this one.
 	// Asynchronous writes share the ID of their worker or of the call that submits them.
-	if t.systemCallID == 0 || t.origin != caller.Synchronous {
+	if t.SystemCallID == 0 || t.origin != caller.Synchronous {
 		split.remaining = uint64(len(whole.Data))
 	}
 	if split.written > firstSize { // a thread that is killed sends no further request
@@ -129,14 +129,14 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 // isOutsideCall reports whether the kernel makes a WRITE after the end of the write
 // system call that the thread's registers still show, as for a core dump.
 func (t *transfer) isOutsideCall() bool {
-	if stack := t.thread.ReadKernelStack(); stack.IsComplete() {
+	if stack := t.Thread.ReadKernelStack(); stack.IsComplete() {
 		return stack.ContainsAny("coredump", "task_work_run")
 	}
 	return t.isCallOnOtherFile()
 }
 
 func (t *transfer) isCallOnOtherFile() bool {
-	return t.thread.IsOtherFile(int32(t.call.Arguments[0]), t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
+	return t.Thread.IsOtherFile(int32(t.call.Arguments[0]), t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
 }
 
 // isOwnDescriptorWrite reports whether the WRITE has the buffer of the thread's system call. One that

@@ -51,7 +51,7 @@ func (u *walkUpcall) checkStickyDirectory(parent protocol.Node, known, file *pro
 	}
 	writeBits := getProtectedWriteBits(file.GetType(), isFollowed)
 	if writeBits != 0 && known == nil {
-		reply, status := u.walker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.header), Target: protocol.Location{Base: parent}})
+		reply, status := u.walker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.Header), Target: protocol.Location{Base: parent}})
 		if !status.Ok() {
 			return status
 		}
@@ -65,7 +65,7 @@ func (u *walkUpcall) checkStickyDirectory(parent protocol.Node, known, file *pro
 
 // isExemptFromProtection reports whether no sysctl protects the caller from file. parent may be nil.
 func (u *walkUpcall) isExemptFromProtection(parent, file *protocol.Attributes) bool {
-	return file.UID == u.header.Uid || parent != nil && (parent.Mode&unix.S_ISVTX == 0 || parent.UID == file.UID)
+	return file.UID == u.Header.Uid || parent != nil && (parent.Mode&unix.S_ISVTX == 0 || parent.UID == file.UID)
 }
 
 // getWalkedAttributes returns a directory's attributes if this system call has just looked it up.
@@ -78,14 +78,14 @@ func (u *walkUpcall) getWalkedAttributes(directory *inode.Node) *protocol.Attrib
 
 // getOpenFlags returns the O_ flags of the caller's open of name, or zero. Of several candidates, it prefers one with O_CREAT.
 func (u *walkUpcall) getOpenFlags(name string) (flags uint32) {
-	switch call := u.getSystemCall(); call.Kind { //nolint:exhaustive // The others open nothing.
+	switch call := u.GetSystemCall(); call.Kind { //nolint:exhaustive // The others open nothing.
 	case caller.KindOpen:
 		flags = call.GetFlags()
 	case caller.KindOpenHow:
-		flags, _ = u.thread.ReadOpenHowFlags(call)
+		flags, _ = u.Thread.ReadOpenHowFlags(call)
 	case caller.KindUnknown:
-		if stack := u.thread.ReadKernelStack(); stack.IsOpen() {
-			for _, flags = range u.thread.ListOpenFlags(stack, name) {
+		if stack := u.Thread.ReadKernelStack(); stack.IsOpen() {
+			for _, flags = range u.Thread.ListOpenFlags(stack, name) {
 				if flags&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT {
 					break
 				}
@@ -101,12 +101,12 @@ func (u *walkUpcall) checkCreateOfExisting(file *protocol.Attributes, openFlags 
 		file.GetType() == unix.S_IFLNK && openFlags&unix.O_NOFOLLOW == 0 {
 		return fuse.OK
 	}
-	return u.checkStickyDirectory(u.node.Reference, u.getWalkedAttributes(u.node), file, false)
+	return u.checkStickyDirectory(u.Node.Reference, u.getWalkedAttributes(u.Node), file, false)
 }
 
 // mayBeSticky reports whether the upcall's node may protect its regular files.
 func (u *walkUpcall) mayBeSticky() bool {
-	known := u.getWalkedAttributes(u.node)
+	known := u.getWalkedAttributes(u.Node)
 	return (known == nil || known.Mode&unix.S_ISVTX != 0) && getProtectedWriteBits(unix.S_IFREG, false) != 0
 }
 
@@ -115,17 +115,17 @@ type followedLinks map[string]string
 
 // checkFollow precedes the answer to a READLINK.
 func (u *walkUpcall) checkFollow(target string) fuse.Status {
-	if u.getSystemCall().Kind == caller.KindReadLink { // It follows no symlink that ends a path.
+	if u.GetSystemCall().Kind == caller.KindReadLink { // It follows no symlink that ends a path.
 		return fuse.OK
 	}
 	u.walker.nodes.Lock()
-	name, attributes := u.node.Name, u.node.Attributes
+	name, attributes := u.Node.Name, u.Node.Attributes
 	u.walker.nodes.Unlock()
 	state := u.getState()
 	if state.followedLinks == nil || len(state.followedLinks) > maxFollowCount {
 		state.followedLinks = followedLinks{}
 	}
-	isInner := state.followedLinks.isInner(name.Name, u.getPaths())
+	isInner := state.followedLinks.isInner(name.Name, u.GetPaths())
 	state.followedLinks[name.Name] = target
 	state.plan.expectTarget(target)
 	parent := u.getWalkedAttributes(name.Parent)
@@ -133,7 +133,7 @@ func (u *walkUpcall) checkFollow(target string) fuse.Status {
 		return fuse.OK
 	}
 	// The paths lack the targets of symlinks outside the volume, so they count only without a stack.
-	if stack := u.thread.ReadKernelStack(); stack.IsComplete() {
+	if stack := u.Thread.ReadKernelStack(); stack.IsComplete() {
 		isInner = stack.IsInnerComponent() || stack.ContainsAny("readlinkat", "vfs_readlink")
 	}
 	if isInner {

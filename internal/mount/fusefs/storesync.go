@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -118,7 +119,7 @@ func (m *pageManager) fillSyncedEntry(file *inode.Node, out *fuse.EntryOut) fuse
 }
 
 // openSyncedFile returns false unless the upcall is the open of syncHiddenName.
-func (m *pageManager) openSyncedFile(u *upcall, out *fuse.OpenOut) bool {
+func (m *pageManager) openSyncedFile(u *upcall.Request, out *fuse.OpenOut) bool {
 	if call := m.findHiddenCall(u); call == nil || call.syncedFile.Load() == nil {
 		return false
 	}

@@ -15,7 +15,7 @@ import (
 
 // walkObserver shows how far the path walks of other threads have come.
 type walkObserver interface {
-	// GetWalkProgress returns the thread's lookupEpoch, and whether it may be looking a name up in parent.
+	// GetWalkProgress returns the thread's LookupEpoch, and whether it may be looking a name up in parent.
 	GetWalkProgress(threadID uint32, parent *inode.Node) (lookupEpoch uint64, mayBeInParent bool)
 }
 
@@ -76,6 +76,6 @@ func (t *dentryTracker) bindDentry(walk *walkUpcall, state *dentryState) dentryU
 
 // getState returns the state of the caller's system call.
 func (u *dentryUpcall) getState() *dentryState {
-	u.syncState()
+	u.SyncState()
 	return u.state
 }

@@ -9,6 +9,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/mount/selfcall"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -40,7 +41,7 @@ type walkState struct {
 // walkCallState is the part of a walkState that ends with its system call.
 type walkCallState struct {
 	// These hold answers of the server, which must never reach a later call. They
-	// are filled only if mayKeepAnswers, or from an announcement.
+	// are filled only if MayKeepAnswers, or from an announcement.
 	plan           plan
 	raced          racedEntry
 	lastAttributes *protocol.Attributes // of lastDirectory
@@ -55,7 +56,7 @@ type walkCallState struct {
 
 // walkUpcall is an upcall that sends its requests as part of a path walk.
 type walkUpcall struct {
-	*upcall
+	*upcall.Request
 	// hasLostDirectory: the node is a directory that was removed after this system call found it.
 	hasLostDirectory bool
 
@@ -64,34 +65,34 @@ type walkUpcall struct {
 }
 
 // bindWalk returns the walkUpcall for request, whose thread has state.
-func (w *walker) bindWalk(request *upcall, state *walkState) walkUpcall {
-	return walkUpcall{upcall: request, walker: w, state: state}
+func (w *walker) bindWalk(request *upcall.Request, state *walkState) walkUpcall {
+	return walkUpcall{Request: request, walker: w, state: state}
 }
 
 // getState returns the state of the caller's system call.
 func (u *walkUpcall) getState() *walkCallState {
-	u.syncState()
+	u.SyncState()
 	return &u.state.call
 }
 
 // isOwnCall reports whether the caller is the mount itself.
-func (u *walkUpcall) isOwnCall() bool { return u.walker.ownCalls.IsOwnThread(u.header.Pid) }
+func (u *walkUpcall) isOwnCall() bool { return u.walker.ownCalls.IsOwnThread(u.Header.Pid) }
 
 // isParentWalk reports whether the caller's system call opens a parent directory for the library.
 func (u *walkUpcall) isParentWalk() bool { return u.getState().plan.isParentWalk }
 
 func (u *walkUpcall) isCoveredForCaller(file protocol.FileID) bool {
-	return u.walker.isCovered(u.header.Pid, file)
+	return u.walker.isCovered(u.Header.Pid, file)
 }
 
 // finishLookup gives the kernel a node whose lookup has been counted.
 func (u *walkUpcall) finishLookup(found *inode.Node, entry *protocol.Entry, out *fuse.EntryOut) {
 	inode.FillEntry(out, found, entry)
-	u.thread.lastNode = found
+	u.Thread.LastNode = found
 	if found.IsDirectory {
 		state := u.getState()
 		state.lastDirectory, state.lastAttributes = found, nil
-		if u.mayKeepAnswers() {
+		if u.MayKeepAnswers() {
 			state.lastAttributes = &entry.Attributes
 		}
 	}

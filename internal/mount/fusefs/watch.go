@@ -31,11 +31,11 @@ const (
 
 // watchWorkingDirectory follows a successful ACCESS, which chdir and fchdir always send.
 func (u *dentryUpcall) watchWorkingDirectory() {
-	if number := u.getSystemCall().Number; number != unix.SYS_CHDIR && number != unix.SYS_FCHDIR {
+	if number := u.GetSystemCall().Number; number != unix.SYS_CHDIR && number != unix.SYS_FCHDIR {
 		return
 	}
-	if credentials, status := u.readCredentials(); status.Ok() {
-		u.tracker.watchDirectory(u.node, &credentials)
+	if credentials, status := u.ReadCredentials(); status.Ok() {
+		u.tracker.watchDirectory(u.Node, &credentials)
 	}
 }
 
@@ -198,16 +198,16 @@ func (u *dentryUpcall) findWatchedAncestor(name string) (*protocol.Reply, fuse.S
 	if call == nil || call.watched == nil {
 		return nil, fuse.EACCES
 	}
-	user, status := u.readCredentials()
+	user, status := u.ReadCredentials()
 	if !status.Ok() {
 		return nil, status
 	}
 	reply, status := u.tracker.server.Send(&protocol.Request{
 		Op: protocol.OpLocate, Caller: user, Name: name,
-		Target: protocol.Location{Base: call.watched.Reference}, Destination: &protocol.Location{Base: u.node.Reference},
+		Target: protocol.Location{Base: call.watched.Reference}, Destination: &protocol.Location{Base: u.Node.Reference},
 	})
 	if reply != nil {
-		u.keepReply(reply)
+		u.KeepReply(reply)
 	}
 	if !status.Ok() || len(reply.Entries) == 0 {
 		return nil, fuse.EACCES
@@ -223,7 +223,7 @@ type repairCall struct {
 
 // findRepairCall returns nil unless the caller is the thread of walkAs.
 func (u *dentryUpcall) findRepairCall() *repairCall {
-	return selfcall.FindState[repairCall](u.tracker.ownCalls, u.header.Pid)
+	return selfcall.FindState[repairCall](u.tracker.ownCalls, u.Header.Pid)
 }
 
 // walkAs opens the directory at location with the permissions of user.

@@ -38,8 +38,8 @@ func (u *walkUpcall) authorizeWatch(purpose caller.WalkPurpose, name string, ent
 
 // isWatchTarget reports whether the caller's watch ends at the directory name.
 func (u *walkUpcall) isWatchTarget(name string) bool {
-	watched := path.Clean(u.thread.ReadWatchedPath(u.getSystemCall())) // shows the target of "name/."
-	return u.getState().followedLinks.isOnlyLast(name, watched) || u.thread.IsAtLastComponent()
+	watched := path.Clean(u.Thread.ReadWatchedPath(u.GetSystemCall())) // shows the target of "name/."
+	return u.getState().followedLinks.isOnlyLast(name, watched) || u.Thread.IsAtLastComponent()
 }
 
 // isOnlyLast reports whether name is the last component of a clean path, and no other.
@@ -54,10 +54,10 @@ func (l followedLinks) isOnlyLast(name, walked string) bool {
 // canGainAccess reports whether the caller could chmod a file, or become its owner.
 // A container runtime binds users' private directories even where root is squashed.
 func (u *walkUpcall) canGainAccess(entry *protocol.Entry) bool {
-	if u.header.Uid != 0 {
-		return u.header.Uid == entry.Attributes.UID
+	if u.Header.Uid != 0 {
+		return u.Header.Uid == entry.Attributes.UID
 	}
-	credentials, status := u.readCredentials()
+	credentials, status := u.ReadCredentials()
 	return status.Ok() && (credentials.MissingCapabilities == 0 || entry.Attributes.UID == 0)
 }
 

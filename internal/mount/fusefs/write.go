@@ -15,10 +15,10 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		return uint32(len(data)), fs.pages.sendWriteback(target.Handle, request)
 	}
 	u := fs.beginUpcall(&in.InHeader)
-	defer u.end()
-	fs.pages.recordWriter(u.node, in.Pid)
+	defer u.End()
+	fs.pages.recordWriter(u.Node, in.Pid)
 	request.Flags = remote.GetDeferralFlag(in.Flags)
-	return fs.transfers.writeDirectly(u.upcall, &u.threadState.splitWrite, &target.async, request, in.Flags)
+	return fs.transfers.writeDirectly(u.Request, &u.threadState.splitWrite, &target.async, request, in.Flags)
 }
 
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {

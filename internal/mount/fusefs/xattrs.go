@@ -11,14 +11,14 @@ import (
 
 func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, value []byte) (uint32, fuse.Status) {
 	u := fs.beginUpcall(header)
-	defer u.end()
+	defer u.End()
 	if text, isLibraryCall := strings.CutPrefix(name, libraryPrefix); isLibraryCall {
 		return fs.library.answerLibrary(&u.walkUpcall, text, value)
 	}
 	// Before a chown or truncation the kernel looks for capabilities, and would
 	// remove them as the caller, who may not. The server's own call removes them.
 	if name == "security.capability" {
-		if kind := u.getSystemCall().Kind; kind != caller.KindGetXattr && kind != caller.KindUnknown {
+		if kind := u.GetSystemCall().Kind; kind != caller.KindGetXattr && kind != caller.KindUnknown {
 			return 0, fuse.ENODATA
 		}
 	}
@@ -27,7 +27,7 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 
 func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, names []byte) (uint32, fuse.Status) {
 	u := fs.beginUpcall(header)
-	defer u.end()
+	defer u.End()
 	return u.fetchXattrData(&protocol.Request{Op: protocol.OpListXattrs}, names)
 }
 

@@ -1,4 +1,4 @@
-package fusefs
+package upcall
 
 import (
 	"sync"
@@ -26,60 +26,60 @@ var growDescriptorTable = sync.OnceFunc(func() {
 	}
 })
 
-// thread is what one upcall of a thread leaves for its next.
-type thread struct {
-	// lookupEpoch orders the thread's latest LOOKUP and the moves of dentries. It needs no lock.
-	lookupEpoch atomic.Uint64
+// Thread is what one upcall of a thread leaves for its next.
+type Thread struct {
+	// LookupEpoch orders the thread's latest LOOKUP and the moves of dentries. It needs no lock.
+	LookupEpoch atomic.Uint64
 
 	// mu is held during each upcall, and guards the rest. Only callers outside
 	// the PID namespace, who share the ID zero, would contend for it.
 	mu sync.Mutex
 	*caller.Thread
 	keepsFiles  bool
-	idleSeconds int         // guarded by its shard of threadTable.byID
-	lastNode    *inode.Node // the likely node of its next upcall
+	idleSeconds int         // guarded by its shard of ThreadTable.byID
+	LastNode    *inode.Node // the likely node of its next upcall
 	call        callIdentity
 }
 
-// getCall returns the system call to which the thread's state belongs. Either result may be zero.
-func (t *thread) getCall() (caller.SystemCallID, caller.Registers) {
+// GetCall returns the system call to which the thread's state belongs. Either result may be zero.
+func (t *Thread) GetCall() (caller.SystemCallID, caller.Registers) {
 	return t.call.id, t.call.registers.GetRegisters()
 }
 
-// setCall restores the results of getCall after a handoff.
-func (t *thread) setCall(id caller.SystemCallID, registers caller.Registers) {
+// SetCall restores the results of GetCall after a handoff.
+func (t *Thread) SetCall(id caller.SystemCallID, registers caller.Registers) {
 	t.call = callIdentity{id: id, registers: registers.GetSystemCall()}
 }
 
-// isInSameCall reports whether the thread still has the system call ID to which its state belongs.
-func (t *thread) isInSameCall() bool { return t.GetSystemCallID() == t.call.id }
+// IsInSameCall reports whether the thread still has the system call ID to which its state belongs.
+func (t *Thread) IsInSameCall() bool { return t.GetSystemCallID() == t.call.id }
 
-// release undoes threadTable.acquire.
-func (t *thread) release() {
+// Release undoes ThreadTable.acquire.
+func (t *Thread) Release() {
 	if !t.keepsFiles {
 		t.Close()
 	}
 	t.mu.Unlock()
 }
 
-// threadTable has the threads that have made upcalls, each with a State that its lock guards. Its zero value is empty.
-type threadTable[State any] struct {
+// ThreadTable has the threads that have made upcalls, each with a State that its lock guards. Its zero value is empty.
+type ThreadTable[State any] struct {
 	byID  threadmap.Map[*threadEntry[State]]
 	count atomic.Int32
 }
 
 type threadEntry[State any] struct {
-	thread thread
+	thread Thread
 	state  State
 }
 
-// acquire returns the thread with its lock held.
-func (t *threadTable[State]) acquire(id uint32) (*thread, *State) {
+// Acquire returns the thread with its lock held.
+func (t *ThreadTable[State]) Acquire(id uint32) (*Thread, *State) {
 	growDescriptorTable()
 	shard := t.byID.LockShard(id)
 	found := shard.Values[id]
 	if found == nil {
-		found = &threadEntry[State]{thread: thread{Thread: caller.NewThread(id)}}
+		found = &threadEntry[State]{thread: Thread{Thread: caller.NewThread(id)}}
 		if id != 0 {
 			found.thread.keepsFiles = t.count.Add(1) <= maxOpenThreadCount
 			shard.Values[id] = found
@@ -91,11 +91,11 @@ func (t *threadTable[State]) acquire(id uint32) (*thread, *State) {
 	return &found.thread, &found.state
 }
 
-// closeIdle must be called once a second. It calls discard for the threads that have made no upcall since its last
+// CloseIdle must be called once a second. It calls discard for the threads that have made no upcall since its last
 // run and are not isBusy, and forgets them unless discard returns true. After maxCallGapSeconds it forgets any thread.
 // It does not inspect them, since that waits for one that is running.
-func (t *threadTable[State]) closeIdle(isBusy func(id uint32, thread *thread, state *State) bool, discard func(*State) (isNeeded bool)) {
-	t.visitWaiting(func(id uint32, thread *thread, state *State) {
+func (t *ThreadTable[State]) CloseIdle(isBusy func(id uint32, thread *Thread, state *State) bool, discard func(*State) (isNeeded bool)) {
+	t.VisitWaiting(func(id uint32, thread *Thread, state *State) {
 		thread.idleSeconds++
 		isExpired := thread.idleSeconds > maxCallGapSeconds
 		if thread.idleSeconds < 2 || !isExpired && isBusy(id, thread, state) {
@@ -110,9 +110,9 @@ func (t *threadTable[State]) closeIdle(isBusy func(id uint32, thread *thread, st
 	})
 }
 
-// visitWaiting calls visit, with its own and its shard's lock held, for each thread that is not in an upcall.
-func (t *threadTable[State]) visitWaiting(visit func(id uint32, thread *thread, state *State)) {
-	t.visitAll(func(id uint32, thread *thread, state *State) {
+// VisitWaiting calls visit, with its own and its shard's lock held, for each thread that is not in an upcall.
+func (t *ThreadTable[State]) VisitWaiting(visit func(id uint32, thread *Thread, state *State)) {
+	t.VisitAll(func(id uint32, thread *Thread, state *State) {
 		if thread.mu.TryLock() {
 			visit(id, thread, state)
 			thread.mu.Unlock()
@@ -120,13 +120,13 @@ func (t *threadTable[State]) visitWaiting(visit func(id uint32, thread *thread, 
 	})
 }
 
-// visitAll calls visit for each thread, with only its shard's lock held. That is exclusive while no upcall runs.
-func (t *threadTable[State]) visitAll(visit func(id uint32, thread *thread, state *State)) {
+// VisitAll calls visit for each thread, with only its shard's lock held. That is exclusive while no upcall runs.
+func (t *ThreadTable[State]) VisitAll(visit func(id uint32, thread *Thread, state *State)) {
 	t.byID.VisitAll(func(id uint32, entry *threadEntry[State]) { visit(id, &entry.thread, &entry.state) })
 }
 
-// GetWalkProgress returns a thread's lookupEpoch, and whether it is in an upcall or its latest one has found parent.
-func (t *threadTable[State]) GetWalkProgress(id uint32, parent *inode.Node) (lookupEpoch uint64, mayBeInParent bool) {
+// GetWalkProgress returns a thread's LookupEpoch, and whether it is in an upcall or its latest one has found parent.
+func (t *ThreadTable[State]) GetWalkProgress(id uint32, parent *inode.Node) (lookupEpoch uint64, mayBeInParent bool) {
 	shard := t.byID.LockShard(id)
 	defer shard.Unlock()
 	found := shard.Values[id]
@@ -134,8 +134,8 @@ func (t *threadTable[State]) GetWalkProgress(id uint32, parent *inode.Node) (loo
 		return 0, false
 	}
 	if !found.thread.mu.TryLock() {
-		return found.thread.lookupEpoch.Load(), true
+		return found.thread.LookupEpoch.Load(), true
 	}
 	defer found.thread.mu.Unlock()
-	return found.thread.lookupEpoch.Load(), found.thread.lastNode == parent
+	return found.thread.LookupEpoch.Load(), found.thread.LastNode == parent
 }
