@@ -18,6 +18,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/locks"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/mount/upcall"
@@ -53,7 +54,7 @@ type fileSystem struct {
 	pages      *pageManager
 	dentries   *dentryTracker
 	links      *linkTable
-	locks      *lockTable
+	locks      *locks.Table
 	transfers  *transferDispatcher
 	library    *libraryServer
 	calls      *deadline.Tracker
@@ -80,8 +81,8 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 		calls:         deadline.NewTracker(client, device),
 		readMemory:    semaphore.NewWeighted(protocol.MaxWriteSize),
 	}
-	fs.server = remote.NewVolume(client, device, nodes, logger, options.Subdirectory, func() { fs.locks.flushUnlocks() }) // a failure is a further outage
-	fs.locks = newLockTable(fs.server)
+	fs.server = remote.NewVolume(client, device, nodes, logger, options.Subdirectory, func() { fs.locks.FlushUnlocks() }) // a failure is a further outage
+	fs.locks = locks.NewTable(fs.server)
 	fs.pages = newPageManager(client, nodes, fs.server, device, fs.ownCalls, logger)
 	fs.dentries = newDentryTracker(nodes, fs.server, device, fs.ownCalls, &fs.threads, logger)
 	fs.links = newLinkTable(nodes, fs.pages)
@@ -134,7 +135,7 @@ func (fs *fileSystem) startPeriodicTasks() {
 	go fs.runPeriodically(fs.calls.UpdateOldestStart)
 	go fs.runPeriodically(fs.device.RenewPageTimer)
 	go fs.runPeriodically(fs.links.extendBlockedLinks)
-	go fs.runPeriodically(func() { fs.locks.retryUnlocks() })
+	go fs.runPeriodically(func() { fs.locks.RetryUnlocks() })
 }
 
 // runPeriodically calls task once a second until the volume is unmounted, and

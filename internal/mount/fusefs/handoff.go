@@ -81,7 +81,7 @@ func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), e
 	return state, func() {
 		for _, volume := range n.volumes {
 			volume.Client.Resume()
-			volume.fs.locks.resume()
+			volume.fs.locks.Resume()
 			volume.fs.device.Resume()
 		}
 		n.allowChannels(true)
@@ -90,7 +90,7 @@ func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), e
 
 func (v *mountedVolume) suspend() VolumeState {
 	fs := v.fs
-	fs.locks.suspend()
+	fs.locks.Suspend()
 	v.Client.Suspend()
 	tables, writers := fs.exportTables()
 	return VolumeState{

@@ -4,6 +4,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/locks"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -14,7 +15,7 @@ type TableState struct {
 	Clock, LastNodeID, LastHandleID uint64
 	Nodes                           []inode.NodeState
 	Handles                         []HandleState // in the order of client.SessionState.Writers
-	Locks                           []LockState
+	Locks                           []locks.State
 	FailedUnlocks                   []*protocol.Request
 	Threads                         []ThreadState
 	HasSplitReads                   bool // always true; see checkVersion
@@ -67,7 +68,7 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 		}
 	})
 	state.Nodes, state.Clock, state.LastNodeID = fs.nodes.Export(exportFileLocked)
-	state.Locks, state.FailedUnlocks = fs.locks.export()
+	state.Locks, state.FailedUnlocks = fs.locks.Export()
 	state.LastHandleID, state.HasSplitReads = fs.handles.lastID, true
 	for _, h := range fs.handles.listAll() {
 		writers = append(writers, h.Writer)
@@ -111,7 +112,7 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 	for index := range state.Handles {
 		fs.importHandle(&state.Handles[index], writers[index], nodes)
 	}
-	fs.locks.restore(state.Locks, state.FailedUnlocks, fs.handles.get)
+	fs.locks.Restore(state.Locks, state.FailedUnlocks, fs.handles.get)
 	for index := range state.Threads {
 		fs.importThread(&state.Threads[index], nodes)
 	}

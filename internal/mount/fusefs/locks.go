@@ -37,7 +37,7 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) f
 		return fuse.EAGAIN
 	}
 	_, request := fs.newLockRequest(protocol.OpTestLock, in)
-	if status := fs.locks.flushUnlocks(); !status.Ok() {
+	if status := fs.locks.FlushUnlocks(); !status.Ok() {
 		return status
 	}
 	reply, status := fs.server.Send(request)
@@ -67,10 +67,10 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 
 func (fs *fileSystem) tryLock(locker *inode.Handle, request *protocol.Request, threadID uint32) fuse.Status {
 	// The stores that a lock protects must not outlast it only in this host's memory. A read lock may replace a write lock.
-	if request.Lock.Type == protocol.Unlock || request.Lock.Type == protocol.ReadLock && fs.locks.mayHoldLock(locker.Node, request.Lock) {
+	if request.Lock.Type == protocol.Unlock || request.Lock.Type == protocol.ReadLock && fs.locks.MayHoldLock(locker.Node, request.Lock) {
 		fs.pages.syncPagesForUnlock(locker.Node, threadID)
 	}
-	status := fs.locks.changeLock(locker, request)
+	status := fs.locks.Change(locker, request)
 	if !status.Ok() || request.Lock.Type == protocol.Unlock {
 		return status
 	}

@@ -5,6 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/locks"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -109,7 +110,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	closed.async.waitForDuplicate()
 	fs.pages.waitForStoreSync(closed.Node)
 	fs.pages.confirmTruncatedSize(closed.Handle)
-	fs.locks.unlockOnClose(closed.Node, lockOwner{protocol.PosixLock, in.LockOwner})
+	fs.locks.UnlockOnClose(closed.Node, locks.Owner{Family: protocol.PosixLock, ID: in.LockOwner})
 	return fuse.ToStatus(err)
 }
 
@@ -122,8 +123,8 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if released.Holds&protocol.HoldWrite != 0 { // so that DrainReleases covers the holds of the writeback
 		_ = fs.client.WaitForWriteback(released.Node.Reference.ID) // it continues after a timeout
 	}
-	for _, owner := range fs.locks.listOwners(released) {
-		fs.locks.unlockOnClose(released.Node, owner)
+	for _, owner := range fs.locks.ListOwners(released) {
+		fs.locks.UnlockOnClose(released.Node, owner)
 	}
 	fs.removeHandle(in.Fh)
 }

@@ -19,7 +19,7 @@ type recallBarrier struct{ *fileSystem }
 // WaitForRecalls returns the status of a request that has been handled, or ETIMEDOUT.
 func (b recallBarrier) WaitForRecalls(header *fuse.InHeader, status fuse.Status) fuse.Status {
 	if status.Ok() { // writes and large reads bypass remote.Volume
-		b.locks.flushUnlocks()
+		b.locks.FlushUnlocks()
 	}
 	if status == fuse.Status(unix.ETIMEDOUT) || !b.client.HasOverdueRecalls() {
 		return status

@@ -18,7 +18,7 @@ var _ interface {
 // DrainReleases implements client.Kernel.
 func (fs *fileSystem) DrainReleases() {
 	fs.device.DrainReleases()
-	fs.locks.retryUnlocks()
+	fs.locks.RetryUnlocks()
 	fs.threads.VisitWaiting(func(_ uint32, _ *upcall.Thread, state *threadState) { fs.walker.releaseOpenHolds(&state.walk) })
 }
 

@@ -1,4 +1,4 @@
-package fusefs
+package locks
 
 import (
 	"slices"
@@ -21,8 +21,8 @@ const maxUnlockRetryCount = protocol.SlotCount
 // maxAttemptSlotTime exceeds the wait after which the server detaches an attempt, which frees its slot.
 const maxAttemptSlotTime = 250 * time.Millisecond
 
-// changeLock sends a lock or an unlock, and records its result.
-func (t *lockTable) changeLock(locker *inode.Handle, request *protocol.Request) fuse.Status {
+// Change sends a lock or an unlock, and records its result.
+func (t *Table) Change(locker *inode.Handle, request *protocol.Request) fuse.Status {
 	lock := request.Lock
 	defer t.beginChange(locker.Node, getLockOwner(lock))()
 	request.LockSession = locker.LockSession.Load()
@@ -38,7 +38,7 @@ func (t *lockTable) changeLock(locker *inode.Handle, request *protocol.Request) 
 	defer releaseToken()
 	defer time.AfterFunc(maxAttemptSlotTime, releaseToken).Stop()
 	// An earlier unlock by the same owner must not arrive after this lock.
-	if status := t.retryUnlocks(); !status.Ok() {
+	if status := t.RetryUnlocks(); !status.Ok() {
 		return status
 	}
 	reply, status := t.server.Send(request)
@@ -54,8 +54,8 @@ func (t *lockTable) changeLock(locker *inode.Handle, request *protocol.Request) 
 	return status
 }
 
-// unlockOnClose ends an owner's locks on a node.
-func (t *lockTable) unlockOnClose(locked *inode.Node, owner lockOwner) {
+// UnlockOnClose ends an owner's locks on a node.
+func (t *Table) UnlockOnClose(locked *inode.Node, owner Owner) {
 	defer t.beginChange(locked, owner)()
 	if unlock := t.newUnlockRequest(locked, owner); unlock != nil {
 		t.recordUnlock(locked, unlock.Lock)
@@ -64,7 +64,7 @@ func (t *lockTable) unlockOnClose(locked *inode.Node, owner lockOwner) {
 }
 
 // sendUnlock unlocks now, or as soon as the server answers again.
-func (t *lockTable) sendUnlock(unlock *protocol.Request) fuse.Status {
+func (t *Table) sendUnlock(unlock *protocol.Request) fuse.Status {
 	reply, status := t.server.Send(unlock)
 	if reply == nil {
 		t.mu.Lock()
@@ -75,8 +75,8 @@ func (t *lockTable) sendUnlock(unlock *protocol.Request) fuse.Status {
 	return status
 }
 
-// retryUnlocks sends the failed unlocks again, until one fails again.
-func (t *lockTable) retryUnlocks() fuse.Status {
+// RetryUnlocks sends the failed unlocks again, until one fails again.
+func (t *Table) RetryUnlocks() fuse.Status {
 	t.retryMu.Lock()
 	defer t.retryMu.Unlock()
 	t.mu.Lock()
@@ -96,7 +96,7 @@ func (t *lockTable) retryUnlocks() fuse.Status {
 }
 
 // sendUnlockBatch sends unlocks in parallel, since their order does not matter. status is that of an unanswered one.
-func (t *lockTable) sendUnlockBatch(unlocks []*protocol.Request) (unanswered []*protocol.Request, status fuse.Status) {
+func (t *Table) sendUnlockBatch(unlocks []*protocol.Request) (unanswered []*protocol.Request, status fuse.Status) {
 	var group sync.WaitGroup
 	var mu sync.Mutex
 	for _, unlock := range unlocks {
@@ -112,11 +112,11 @@ func (t *lockTable) sendUnlockBatch(unlocks []*protocol.Request) (unanswered []*
 	return unanswered, status
 }
 
-// flushUnlocks calls retryUnlocks if an unlock has failed. It must precede a reply that shows a program that the server is
+// FlushUnlocks calls RetryUnlocks if an unlock has failed. It must precede a reply that shows a program that the server is
 // reachable again. The locks of its closed files must have ended by then, since no conflict drains a POSIX lock.
-func (t *lockTable) flushUnlocks() fuse.Status {
+func (t *Table) FlushUnlocks() fuse.Status {
 	if t.isFlushed.Load() {
 		return fuse.OK
 	}
-	return t.retryUnlocks()
+	return t.RetryUnlocks()
 }

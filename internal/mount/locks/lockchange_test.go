@@ -1,4 +1,4 @@
-package fusefs
+package locks
 
 import (
 	"sync/atomic"
@@ -32,9 +32,9 @@ func TestLockAttemptsLeaveSlotsForUnlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := &blockingClient{isReleased: make(chan struct{})}
 		defer close(server.isReleased)
-		table := newLockTable(remote.NewVolume(server, &kernel.Device{Connection: new(fusedev.Connection)}, nil, nil, "", func() {}))
+		table := NewTable(remote.NewVolume(server, &kernel.Device{Connection: new(fusedev.Connection)}, nil, nil, "", func() {}))
 		startChange := func(lockType protocol.LockType, owner uint64) {
-			go table.changeLock(&inode.Handle{Node: new(inode.Node)}, &protocol.Request{Lock: &protocol.Lock{Type: lockType, Owner: owner}})
+			go table.Change(&inode.Handle{Node: new(inode.Node)}, &protocol.Request{Lock: &protocol.Lock{Type: lockType, Owner: owner}})
 		}
 		for owner := range uint64(2 * protocol.SlotCount) {
 			startChange(protocol.WriteLock, owner)

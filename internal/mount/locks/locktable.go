@@ -1,4 +1,6 @@
-package fusefs
+// Package locks sends a mount's file locks to the server, and records what each close must unlock.
+// Table states the invariant and the lock order.
+package locks
 
 import (
 	"math"
@@ -12,14 +14,14 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// lockOwner is the kernel's owner for POSIX locks, and otherwise the handle's
+// Owner is the kernel's owner for POSIX locks, and otherwise the handle's
 // ID: the kernel may reuse its owner before the asynchronous RELEASE arrives.
-type lockOwner struct {
-	family protocol.LockFamily
-	id     uint64
+type Owner struct {
+	Family protocol.LockFamily
+	ID     uint64
 }
 
-func getLockOwner(lock *protocol.Lock) lockOwner { return lockOwner{lock.Family, lock.Owner} }
+func getLockOwner(lock *protocol.Lock) Owner { return Owner{lock.Family, lock.Owner} }
 
 // heldLock says that an owner may have locked the bytes from start to end, inclusive, through handle.
 type heldLock struct {
@@ -31,20 +33,20 @@ func (h heldLock) overlaps(lock *protocol.Lock) bool {
 	return lock.Start <= h.end && lock.End >= h.start
 }
 
-// lockTable has what a close must unlock, and the handles that have a lock to lose.
+// Table has what a close must unlock, and the handles that have a lock to lose.
 // The locks themselves are the server's.
 //
 // Invariant: an owner's locks on a node change only between beginChange and its end, on
 // the server and here. The table therefore has the changes in the server's order.
 //
 // Lock order: beginChange, attemptTokens, retryMu, mu.
-type lockTable struct {
+type Table struct {
 	server *remote.Volume
 
 	mu      spin.Mutex
-	byNode  map[*inode.Node]map[lockOwner][]heldLock // the latest last; never empty
-	changes map[lockChange]chan struct{}             // each is closed at its end
-	failed  []*protocol.Request                      // unlocks that the server has not acknowledged
+	byNode  map[*inode.Node]map[Owner][]heldLock // the latest last; never empty
+	changes map[lockChange]chan struct{}         // each is closed at its end
+	failed  []*protocol.Request                  // unlocks that the server has not acknowledged
 
 	attemptTokens chan struct{} // see maxLockAttemptCount
 	retryMu       sync.Mutex    // held while failed unlocks are sent again
@@ -52,21 +54,21 @@ type lockTable struct {
 	isFlushed atomic.Bool
 }
 
-// newLockTable returns an empty table for the locks on server.
-func newLockTable(server *remote.Volume) *lockTable {
-	return &lockTable{
-		server: server, byNode: map[*inode.Node]map[lockOwner][]heldLock{}, changes: map[lockChange]chan struct{}{},
+// NewTable returns an empty table for the locks on server.
+func NewTable(server *remote.Volume) *Table {
+	return &Table{
+		server: server, byNode: map[*inode.Node]map[Owner][]heldLock{}, changes: map[lockChange]chan struct{}{},
 		attemptTokens: make(chan struct{}, maxLockAttemptCount),
 	}
 }
 
 type lockChange struct {
 	node  *inode.Node
-	owner lockOwner
+	owner Owner
 }
 
 // beginChange waits for the owner's change in progress, if there is one.
-func (t *lockTable) beginChange(locked *inode.Node, owner lockOwner) (end func()) {
+func (t *Table) beginChange(locked *inode.Node, owner Owner) (end func()) {
 	key, done := lockChange{locked, owner}, make(chan struct{})
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -84,7 +86,7 @@ func (t *lockTable) beginChange(locked *inode.Node, owner lockOwner) (end func()
 	}
 }
 
-func (t *lockTable) recordLock(locker *inode.Handle, lock *protocol.Lock, session uint64) {
+func (t *Table) recordLock(locker *inode.Handle, lock *protocol.Lock, session uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	owner, added := getLockOwner(lock), heldLock{locker, lock.Start, lock.End}
@@ -100,7 +102,7 @@ func (t *lockTable) recordLock(locker *inode.Handle, lock *protocol.Lock, sessio
 }
 
 // recordUnlock notes that the owner of lock has none in its range. A handle with no lock left has none to lose.
-func (t *lockTable) recordUnlock(locked *inode.Node, lock *protocol.Lock) {
+func (t *Table) recordUnlock(locked *inode.Node, lock *protocol.Lock) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	owner := getLockOwner(lock)
@@ -127,7 +129,7 @@ func (t *lockTable) recordUnlock(locked *inode.Node, lock *protocol.Lock) {
 	}
 }
 
-func (t *lockTable) storeLocked(locked *inode.Node, owner lockOwner, locks []heldLock) {
+func (t *Table) storeLocked(locked *inode.Node, owner Owner, locks []heldLock) {
 	if len(locks) == 0 {
 		if delete(t.byNode[locked], owner); len(t.byNode[locked]) == 0 {
 			delete(t.byNode, locked)
@@ -135,26 +137,26 @@ func (t *lockTable) storeLocked(locked *inode.Node, owner lockOwner, locks []hel
 		return
 	}
 	if t.byNode[locked] == nil {
-		t.byNode[locked] = map[lockOwner][]heldLock{}
+		t.byNode[locked] = map[Owner][]heldLock{}
 	}
 	t.byNode[locked][owner] = locks
 }
 
-// mayHoldLock reports whether the owner of lock may have a lock in its range.
-func (t *lockTable) mayHoldLock(locked *inode.Node, lock *protocol.Lock) bool {
+// MayHoldLock reports whether the owner of lock may have a lock in its range.
+func (t *Table) MayHoldLock(locked *inode.Node, lock *protocol.Lock) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.ContainsFunc(t.byNode[locked][getLockOwner(lock)], func(held heldLock) bool { return held.overlaps(lock) })
 }
 
-// listOwners returns the owners that have a lock through locker.
-func (t *lockTable) listOwners(locker *inode.Handle) []lockOwner {
+// ListOwners returns the owners that have a lock through locker.
+func (t *Table) ListOwners(locker *inode.Handle) []Owner {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.listOwnersLocked(locker)
 }
 
-func (t *lockTable) listOwnersLocked(locker *inode.Handle) (owners []lockOwner) {
+func (t *Table) listOwnersLocked(locker *inode.Handle) (owners []Owner) {
 	for owner, locks := range t.byNode[locker.Node] {
 		if slices.ContainsFunc(locks, func(held heldLock) bool { return held.handle == locker }) {
 			owners = append(owners, owner)
@@ -164,7 +166,7 @@ func (t *lockTable) listOwnersLocked(locker *inode.Handle) (owners []lockOwner) 
 }
 
 // newUnlockRequest returns the request that ends all of an owner's locks on a node, or nil if it has none.
-func (t *lockTable) newUnlockRequest(locked *inode.Node, owner lockOwner) *protocol.Request {
+func (t *Table) newUnlockRequest(locked *inode.Node, owner Owner) *protocol.Request {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	locks := t.byNode[locked][owner]
@@ -172,6 +174,6 @@ func (t *lockTable) newUnlockRequest(locked *inode.Node, owner lockOwner) *proto
 		return nil
 	}
 	unlock := locks[len(locks)-1].handle.NewOwnRequest(protocol.OpLock) // an earlier one may be of an expired session
-	unlock.Lock = &protocol.Lock{Family: owner.family, Type: protocol.Unlock, Owner: owner.id, End: math.MaxInt64}
+	unlock.Lock = &protocol.Lock{Family: owner.Family, Type: protocol.Unlock, Owner: owner.ID, End: math.MaxInt64}
 	return unlock
 }
