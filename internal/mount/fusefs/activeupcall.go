@@ -3,13 +3,14 @@ package fusefs
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // threadState is what one upcall leaves for the later upcalls of its thread. The thread's lock guards it.
 type threadState struct {
-	walk walkState
+	walk pathwalk.ThreadState
 
 	// The rest ends with the system call: see upcall.SyncState.
 	dentries   dentryState
@@ -20,7 +21,7 @@ type threadState struct {
 
 // activeUpcall binds one upcall to each mechanism that keeps state for its system call. It implements upcall.StateOwner.
 type activeUpcall struct {
-	walkUpcall
+	pathwalk.Upcall
 	dentries dentryUpcall
 	links    linkUpcall
 
@@ -34,8 +35,8 @@ func (fs *fileSystem) newUpcall(header *fuse.InHeader) *activeUpcall {
 	thread, state := fs.threads.Acquire(header.Pid)
 	u := &activeUpcall{fs: fs, threadState: state}
 	u.request.Begin(header, thread, fs.server, fs.logger, u)
-	u.walkUpcall = fs.walker.bindWalk(&u.request, &state.walk)
-	u.dentries = fs.dentries.bindDentry(&u.walkUpcall, &state.dentries)
+	u.Upcall = fs.walker.Bind(&u.request, &state.walk)
+	u.dentries = fs.dentries.bindDentry(&u.Upcall, &state.dentries)
 	u.links = fs.links.bindLink(&u.request, &state.links)
 	return u
 }
@@ -51,24 +52,24 @@ func (fs *fileSystem) beginUpcall(header *fuse.InHeader) *activeUpcall {
 func (u *activeUpcall) BeginSystemCall() {
 	u.links.endEarlierLink()
 	u.ClearState()
-	u.adoptAnnouncement()
+	u.AdoptAnnouncement()
 }
 
 func (u *activeUpcall) ClearState() {
 	state := u.threadState
-	u.fs.walker.endCall(&state.walk)
+	u.fs.walker.EndCall(&state.walk)
 	state.splitRead.discard()
 	state.dentries, state.links, state.splitWrite = dentryState{}, foundFile{}, splitWrite{}
 }
 
 func (u *activeUpcall) MustSurvivePathChange() bool {
-	return u.threadState.walk.mustSurvivePathChange()
+	return u.threadState.walk.MustSurvivePathChange()
 }
 
 // releaseThreadState releases the holds and the memory of state, and reports whether a result may depend on the rest.
 func (fs *fileSystem) releaseThreadState(state *threadState) (isNeeded bool) {
 	state.splitRead.discard()
-	return fs.walker.releaseState(&state.walk) || state.splitWrite.isPending()
+	return fs.walker.ReleaseState(&state.walk) || state.splitWrite.isPending()
 }
 
 // closeIdleThreads releases the descriptors and the state of idle callers. It runs once a second.
@@ -81,6 +82,6 @@ func (fs *fileSystem) closeIdleThreads() {
 func (fs *fileSystem) sendOnce(header *fuse.InHeader, request *protocol.Request) fuse.Status {
 	u := fs.beginUpcall(header)
 	defer u.End()
-	_, status := u.send(request)
+	_, status := u.Send(request)
 	return status
 }

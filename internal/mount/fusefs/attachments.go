@@ -66,7 +66,7 @@ func (t *dentryTracker) isAttachedLocked(n *inode.Node) bool {
 func (u *dentryUpcall) recordMountHint() {
 	call := u.GetSystemCall()
 	if (call.Kind == caller.KindUnknown || call.Kind == caller.KindOpenHow || call.Kind == caller.KindOpen && call.GetFlags()&unix.O_PATH != 0) &&
-		!u.isOwnCall() && !u.isParentWalk() {
+		!u.IsOwnCall() && !u.IsParentWalk() {
 		u.tracker.dueScanCount.Store(scansAfterHint)
 	}
 }
@@ -307,7 +307,7 @@ func (t *dentryTracker) moveToTemporaryName(directory *inode.Node, parentLocatio
 
 // lookUpTemporary answers the lookup of moveToTemporaryName, and no other.
 func (u *dentryUpcall) lookUpTemporary(name inode.EntryName, out *fuse.EntryOut) (isAnswered bool) {
-	if !strings.HasPrefix(name.Name, temporaryPrefix) || !u.isOwnCall() {
+	if !strings.HasPrefix(name.Name, temporaryPrefix) || !u.IsOwnCall() {
 		return false
 	}
 	t := u.tracker

@@ -14,10 +14,10 @@ import (
 // directory keeps its last ones, with no links.
 func (u *activeUpcall) getAttributes(isForSeek, includesStores bool) (*protocol.Entry, fuse.Status) {
 	startClock := u.fs.nodes.GetClock()
-	reply, status := fetchAttributes(u.send, includesStores)
+	reply, status := fetchAttributes(u.Send, includesStores)
 	if status == fuse.EACCES {
 		status = u.retryAsOpener(func() (status fuse.Status) {
-			reply, status = fetchAttributes(u.sendToServer, includesStores)
+			reply, status = fetchAttributes(u.SendToServer, includesStores)
 			return status
 		})
 	}
@@ -34,7 +34,7 @@ func (u *activeUpcall) getAttributes(isForSeek, includesStores bool) (*protocol.
 			u.fs.device.InvalidateAttributes(u.Node.ID)
 		}
 		return entry, fuse.OK
-	case u.isRemovedDirectory(status):
+	case u.IsRemovedDirectory(status):
 		entry := &protocol.Entry{Node: u.Node.Reference, Attributes: u.fs.nodes.GetAttributes(u.Node)}
 		entry.Attributes.LinkCount = 0
 		return entry, fuse.OK
@@ -110,8 +110,8 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		return fs.pages.truncateFile(u.Request, target, out, func() (*protocol.Entry, fuse.Status) { return u.changeAttributes(request) })
 	}
 	entry, status := u.changeAttributes(request)
-	if status == fuse.ENOENT && u.hasLostDirectory {
-		return u.changeLostDirectory(request.Change, out)
+	if status == fuse.ENOENT && u.HasLostDirectory {
+		return u.ChangeLostDirectory(request.Change, out)
 	}
 	if status.Ok() {
 		fs.nodes.SetAttributes(u.Node, &entry.Attributes)
@@ -124,7 +124,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 // changeAttributes sends a SETATTR.
 func (u *activeUpcall) changeAttributes(request *protocol.Request) (*protocol.Entry, fuse.Status) {
 	version := u.fs.pages.getSizeVersion(u.Node)
-	reply, status := u.send(request)
+	reply, status := u.Send(request)
 	if !status.Ok() {
 		return nil, status
 	}
@@ -166,8 +166,8 @@ func convertChange(in *fuse.SetAttrIn) *protocol.AttributeChange {
 func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.End()
-	_, status := u.send(&protocol.Request{Op: protocol.OpAccess, Mode: in.Mask})
-	if u.isRemovedDirectory(status) { // it is empty for ever, so access to it grants nothing
+	_, status := u.Send(&protocol.Request{Op: protocol.OpAccess, Mode: in.Mask})
+	if u.IsRemovedDirectory(status) { // it is empty for ever, so access to it grants nothing
 		return fuse.OK
 	}
 	if status.Ok() && u.Node.IsDirectory && in.Mask == unix.X_OK {
@@ -179,18 +179,18 @@ func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
 	u := fs.beginUpcall(header)
 	defer u.End()
-	reply, status := u.send(remote.NewRequest(protocol.OpReadLink, ""))
+	reply, status := u.Send(remote.NewRequest(protocol.OpReadLink, ""))
 	if !status.Ok() {
 		return nil, status
 	}
-	return reply.Data, u.checkFollow(string(reply.Data))
+	return reply.Data, u.CheckFollow(string(reply.Data))
 }
 
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	fs.library.closeAllParents()
 	u := fs.beginUpcall(header)
 	defer u.End()
-	if status := u.getDeferredFailure(u.Node.Reference); !status.Ok() {
+	if status := u.GetDeferredFailure(u.Node.Reference); !status.Ok() {
 		return status
 	}
 	// The base is the root, since the caller's directory may have been removed.

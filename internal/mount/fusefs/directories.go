@@ -14,8 +14,8 @@ import (
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.End()
-	reply, status := u.send(remote.NewOpenRequest("", in.Flags))
-	if u.isRemovedDirectory(status) {
+	reply, status := u.Send(remote.NewOpenRequest("", in.Flags))
+	if u.IsRemovedDirectory(status) {
 		reply, status = &protocol.Reply{}, fuse.OK
 	}
 	if status.Ok() {

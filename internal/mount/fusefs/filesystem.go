@@ -19,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/locks"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/mount/upcall"
@@ -50,7 +51,7 @@ type fileSystem struct {
 	threads    upcall.ThreadTable[threadState]
 	server     *remote.Volume
 	ownCalls   *selfcall.Runner
-	walker     *walker
+	walker     *pathwalk.Walker
 	pages      *pageManager
 	dentries   *dentryTracker
 	links      *linkTable
@@ -86,7 +87,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	fs.pages = newPageManager(client, nodes, fs.server, device, fs.ownCalls, logger)
 	fs.dentries = newDentryTracker(nodes, fs.server, device, fs.ownCalls, &fs.threads, logger)
 	fs.links = newLinkTable(nodes, fs.pages)
-	fs.walker = newWalker(nodes, fs.server, device, fs.ownCalls, fs.dentries.isCovered, !options.DisableForwarding)
+	fs.walker = pathwalk.NewWalker(nodes, fs.server, device, fs.ownCalls, fs.dentries.isCovered, !options.DisableForwarding)
 	fs.transfers = newTransferDispatcher(fs.pages, device, fs.ownCalls, logger, func(header *fuse.InHeader) *upcall.Request { return fs.beginUpcall(header).Request })
 	fs.library = newLibraryServer(nodes, fs.server, device, fs.walker, recallBarrier{fs})
 	return fs, fusedev.Options{

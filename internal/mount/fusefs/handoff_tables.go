@@ -5,6 +5,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/locks"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -48,8 +49,8 @@ type ThreadState struct {
 	LastDirectory, LastMove DirectoryState
 	SplitWrite              SplitWriteState
 	Rename                  RenameState
-	Prediction              PredictionState
-	DeferredFailures        []deferredFailure
+	Prediction              pathwalk.PredictionState
+	DeferredFailures        []pathwalk.DeferredFailure
 }
 
 // DirectoryState is a directory that a system call has looked up.
@@ -89,7 +90,7 @@ func (h *openHandle) export() HandleState {
 
 func exportThread(id uint32, thread *upcall.Thread, state *threadState) ThreadState {
 	callID, registers := thread.GetCall()
-	walk := state.walk.export()
+	walk := state.walk.Export()
 	rename, movedDirectoryID := state.dentries.export()
 	return ThreadState{
 		ID: id, SystemCallID: callID, TrackerID: caller.GetTrackerID(), SplitWrite: state.splitWrite.export(),
@@ -140,11 +141,11 @@ func (fs *fileSystem) importThread(exported *ThreadState, nodes inode.Finder) {
 	defer thread.Release()
 	registers := exported.LastDirectory.SystemCall
 	hasRegisters := registers != caller.Registers{}
-	walk := walkSnapshot{IsWalkingAgain: exported.IsWalkingAgain, LastDirectory: exported.LastDirectory.Node, DeferredFailures: exported.DeferredFailures}
+	walk := pathwalk.Snapshot{IsWalkingAgain: exported.IsWalkingAgain, LastDirectory: exported.LastDirectory.Node, DeferredFailures: exported.DeferredFailures}
 	if hasRegisters {
 		walk.Prediction = exported.Prediction
 	}
-	state.walk.restore(walk, nodes)
+	state.walk.Restore(walk, nodes)
 	state.dentries.restore(exported.Rename, exported.LastMove.Node, nodes)
 	written := fs.handles.getOpen(exported.SplitWrite.Handle)
 	if written != nil {

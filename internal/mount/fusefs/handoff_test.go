@@ -19,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/sys/uring"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -51,14 +52,14 @@ func (o *Observer) SimulateFailureAcrossHandoff(failure fuse.Status, results *[2
 	u := o.fs.beginUpcall(header)
 	u.GetSystemCall()
 	u.SyncState()
-	u.threadState.walk.restore(walkSnapshot{DeferredFailures: []deferredFailure{{Status: failure}}}, inode.Finder{})
+	u.threadState.walk.Restore(pathwalk.Snapshot{DeferredFailures: []pathwalk.DeferredFailure{{Status: failure}}}, inode.Finder{})
 	exported := exportThread(header.Pid, u.Thread, u.threadState)
 	u.End()
 	for index := range results {
 		successor, _ := newFileSystem(o, "/", Options{Logger: slog.Default()})
 		successor.importTables(&TableState{Threads: []ThreadState{exported}}, nil)
 		u = successor.beginUpcall(header)
-		results[index] = u.getDeferredFailure(protocol.Node{})
+		results[index] = u.GetDeferredFailure(protocol.Node{})
 		u.End()
 		startNextRead()
 	}

@@ -12,6 +12,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -23,7 +24,7 @@ import (
 // defines the messages. librarychannel.go receives the same ones without an upcall.
 
 const (
-	// libraryVersion follows libraryPrefix. A mount refuses any other version without asking the server.
+	// libraryVersion follows pathwalk.LibraryPrefix. A mount refuses any other version without asking the server.
 	libraryVersion = "v3."
 	libraryMagic   = 0x6e656c31
 )
@@ -49,16 +50,16 @@ const (
 	libraryStatFile
 )
 
-var predictedMutations = map[libraryOp]mutation{
-	libraryCreate: mutationCreate, libraryMkdir: mutationMkdir, libraryUnlink: mutationUnlink,
-	libraryRenameSource: mutationRenameSource, libraryRenameTarget: mutationRenameTarget,
+var predictedMutations = map[libraryOp]pathwalk.Mutation{
+	libraryCreate: pathwalk.MutationCreate, libraryMkdir: pathwalk.MutationMkdir, libraryUnlink: pathwalk.MutationUnlink,
+	libraryRenameSource: pathwalk.MutationRenameSource, libraryRenameTarget: pathwalk.MutationRenameTarget,
 }
 
 type libraryRequest struct {
 	op          libraryOp
 	flags, mode uint32
 	deviceMinor uint32 // of the base, in an upcall
-	route       route
+	route       pathwalk.Route
 	hasRealIDs  bool  // the caller's real IDs equal its effective ones
 	mountID     int32 // of the base
 }
@@ -96,7 +97,7 @@ func parseLibraryRequest(text string) (request libraryRequest, ok bool) {
 		}
 		*field = uint32(value)
 	}
-	request.route, request.mountID = parseRoute(text), int32(mountID)
+	request.route, request.mountID = pathwalk.ParseRoute(text), int32(mountID)
 	return request, true
 }
 
@@ -107,7 +108,7 @@ func getBytes[T any](value *T) []byte {
 // libraryHost is what a channel needs of the FUSE handlers, since its requests do not pass through them.
 type libraryHost interface {
 	// BeginChannelUpcall locks the thread of header, and returns an upcall without a node or a system call.
-	BeginChannelUpcall(header *fuse.InHeader) *walkUpcall
+	BeginChannelUpcall(header *fuse.InHeader) *pathwalk.Upcall
 	// WaitForRecalls returns status once the kernel has handled the overdue recalls, or else ETIMEDOUT.
 	WaitForRecalls(header *fuse.InHeader, status fuse.Status) fuse.Status
 	HasOverdueRecalls() bool
@@ -118,7 +119,7 @@ type libraryServer struct {
 	nodes  *inode.Table
 	server *remote.Volume
 	device *kernel.Device
-	walker *walker
+	walker *pathwalk.Walker
 	host   libraryHost
 
 	count       atomic.Int32 // of open channels
@@ -127,22 +128,22 @@ type libraryServer struct {
 }
 
 // newLibraryServer returns a server without channels.
-func newLibraryServer(nodes *inode.Table, server *remote.Volume, device *kernel.Device, walker *walker, host libraryHost) *libraryServer {
+func newLibraryServer(nodes *inode.Table, server *remote.Volume, device *kernel.Device, walker *pathwalk.Walker, host libraryHost) *libraryServer {
 	return &libraryServer{nodes: nodes, server: server, device: device, walker: walker, host: host}
 }
 
 // libraryUpcall is one request of the library.
 type libraryUpcall struct {
-	*walkUpcall
+	*pathwalk.Upcall
 	library *libraryServer
 	channel *libraryChannel // nil if the request came from the kernel
 }
 
-// answerLibrary fills output with the reply to a GETXATTR of libraryPrefix and text. It refuses
+// answerLibrary fills output with the reply to a GETXATTR of pathwalk.LibraryPrefix and text. It refuses
 // a caller for whom the kernel might
 // resolve a path differently from the server, or deny what the server allows.
-func (s *libraryServer) answerLibrary(walk *walkUpcall, text string, output []byte) (uint32, fuse.Status) {
-	u := &libraryUpcall{walkUpcall: walk, library: s}
+func (s *libraryServer) answerLibrary(walk *pathwalk.Upcall, text string, output []byte) (uint32, fuse.Status) {
+	u := &libraryUpcall{Upcall: walk, library: s}
 	request, ok := parseLibraryRequest(text)
 	// overlayfs passes a getxattr on its own directory down, with its mounter's IDs.
 	hasOwnIDs, hasRealIDs := u.Thread.CompareIDs(u.Header.Uid, u.Header.Gid)
@@ -151,7 +152,7 @@ func (s *libraryServer) answerLibrary(walk *walkUpcall, text string, output []by
 	}
 	u.ResetState()
 	request.hasRealIDs = hasRealIDs
-	reply := libraryReply{status: statusDeclined}
+	reply := libraryReply{status: pathwalk.StatusDeclined}
 	switch {
 	case request.op == libraryOpenChannel:
 		reply.status = u.openChannel(&request)
@@ -168,7 +169,7 @@ func (s *libraryServer) answerLibrary(walk *walkUpcall, text string, output []by
 
 func (u *libraryUpcall) executeLibraryRequest(request *libraryRequest) (reply libraryReply) {
 	if request.op != libraryRenameTarget {
-		u.cancelAnnouncement()
+		u.CancelAnnouncement()
 	}
 	switch request.op {
 	case libraryAccess, libraryReadLink, libraryRealPath, libraryStat:
@@ -176,7 +177,7 @@ func (u *libraryUpcall) executeLibraryRequest(request *libraryRequest) (reply li
 	case libraryOpen:
 		reply = u.prepareOpen(request)
 	default:
-		reply.ticket, reply.status = u.predictMutation(predictedMutations[request.op], request.route)
+		reply.ticket, reply.status = u.PredictMutation(predictedMutations[request.op], request.route)
 	}
 	return reply
 }
@@ -188,7 +189,7 @@ func (u *libraryUpcall) inspectPath(request *libraryRequest) ([]byte, fuse.Statu
 	case libraryAccess:
 		// access(2) checks the real IDs and root's permitted capabilities, and a request has the effective ones.
 		if request.flags&unix.AT_EACCESS == 0 && (!request.hasRealIDs || u.isConfinedRoot()) {
-			return nil, statusDeclined
+			return nil, pathwalk.StatusDeclined
 		}
 		final.Op, final.Mode = protocol.OpAccess, request.mode&7
 	case libraryReadLink:
@@ -197,21 +198,21 @@ func (u *libraryUpcall) inspectPath(request *libraryRequest) ([]byte, fuse.Statu
 	if request.op != libraryReadLink && request.flags&unix.AT_SYMLINK_NOFOLLOW == 0 {
 		final.Flags = protocol.FlagFollow
 	}
-	result := resolution{route: request.route, final: final}
-	status := u.resolvePath(&result)
+	result := pathwalk.Resolution{Route: request.route, Final: final}
+	status := u.ResolvePath(&result)
 	switch {
 	case request.op == libraryRealPath && (status.Ok() || status == fuse.ENOENT):
-		return []byte("/" + strings.Join(result.names, "/")), status
-	case request.op == libraryRealPath && result.reply != nil: // glibc checks less than the kernel does
-		return nil, statusDeclined
+		return []byte("/" + strings.Join(result.Names, "/")), status
+	case request.op == libraryRealPath && result.Reply != nil: // glibc checks less than the kernel does
+		return nil, pathwalk.StatusDeclined
 	case !status.Ok():
 		return nil, status
-	case request.op == libraryStat && result.reply.Count == protocol.MayHaveStores: // see fetchAttributes
-		return nil, statusDeclined
+	case request.op == libraryStat && result.Reply.Count == protocol.MayHaveStores: // see fetchAttributes
+		return nil, pathwalk.StatusDeclined
 	case request.op == libraryStat:
-		return u.encodeStatx(result.reply.GetLastEntry()), fuse.OK
+		return u.encodeStatx(result.Reply.GetLastEntry()), fuse.OK
 	default:
-		return result.reply.Data, remote.GetStatus(result.reply)
+		return result.Reply.Data, remote.GetStatus(result.Reply)
 	}
 }
 
@@ -226,24 +227,24 @@ func (u *libraryUpcall) isConfinedRoot() bool {
 
 // prepareOpen reports a failed walk, or makes a plan for the openat that follows.
 func (u *libraryUpcall) prepareOpen(request *libraryRequest) (reply libraryReply) {
-	result := resolution{route: request.route, final: remote.NewRequest(protocol.OpLookup, ""), keepsSteps: true}
-	if isForwardableOpen(request.flags) {
-		result.final = remote.NewOpenRequest("", request.flags&^remote.ExecuteFlag)
+	result := pathwalk.Resolution{Route: request.route, Final: remote.NewRequest(protocol.OpLookup, ""), KeepsSteps: true}
+	if pathwalk.IsForwardableOpen(request.flags) {
+		result.Final = remote.NewOpenRequest("", request.flags&^remote.ExecuteFlag)
 	}
 	if request.flags&unix.O_NOFOLLOW == 0 {
-		result.final.Flags |= protocol.FlagFollow
+		result.Final.Flags |= protocol.FlagFollow
 	}
-	status := u.resolvePath(&result)
-	if !status.Ok() && status != statusDeclined {
-		u.library.walker.discardSteps(&result.plan)
+	status := u.ResolvePath(&result)
+	if !status.Ok() && status != pathwalk.StatusDeclined {
+		u.library.walker.DiscardSteps(&result.Plan)
 		return libraryReply{status: status}
 	}
 	if status.Ok() && u.channel != nil {
-		if result.reply.Handle != nil {
-			u.channel.opened.add(result.reply.GetLastEntry().Node.ID)
+		if result.Reply.Handle != nil {
+			u.channel.opened.add(result.Reply.GetLastEntry().Node.ID)
 		}
 		reply.data = u.channel.splitPlan(u.Node, request.mountID, &result)
 	}
-	reply.ticket = u.announceOpen(result.plan)
+	reply.ticket = u.AnnounceOpen(result.Plan)
 	return reply
 }

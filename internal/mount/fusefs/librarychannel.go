@@ -9,6 +9,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/channel"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -99,16 +100,16 @@ type libraryChannel struct {
 func (u *libraryUpcall) openChannel(request *libraryRequest) fuse.Status {
 	c := &libraryChannel{library: u.library, header: *u.Header, generation: u.Thread.GetCredentialGeneration(), hasRealIDs: request.hasRealIDs, bases: map[mountedNode]*inode.Node{}}
 	if request.flags != channel.Version || c.generation == 0 || !u.library.addChannel(u.Header.Uid) {
-		return statusDeclined
+		return pathwalk.StatusDeclined
 	}
 	if !c.inspectCaller(u) {
 		u.library.removeChannel(u.Header.Uid)
-		return statusDeclined
+		return pathwalk.StatusDeclined
 	}
 	var err error
 	if c.Channel, err = channel.Open(u.Thread.ReadProcessID(), u.Header.Pid, request.mode); err != nil {
 		c.Close()
-		return statusDeclined
+		return pathwalk.StatusDeclined
 	}
 	go c.Serve(c)
 	return fuse.OK
@@ -137,7 +138,7 @@ func (c *libraryChannel) inspectCaller(u *libraryUpcall) bool {
 }
 
 func (c *libraryChannel) Close() {
-	c.library.walker.discardSteps(&c.split.plan)
+	c.library.walker.DiscardSteps(&c.split.plan)
 	for _, mountID := range c.splitMountIDs {
 		c.library.parents.removeUser(mountID)
 	}
@@ -177,7 +178,7 @@ func (c *libraryChannel) executeRequest(u *libraryUpcall, message channel.Reques
 	if op == libraryEnterParent {
 		return c.enterParent(u, message.Mode, message.Flags)
 	}
-	c.library.walker.discardSteps(&c.split.plan)
+	c.library.walker.DiscardSteps(&c.split.plan)
 	if op == libraryAttestBase {
 		return libraryReply{status: c.attestBase(message.Mode)}
 	}
@@ -187,9 +188,9 @@ func (c *libraryChannel) executeRequest(u *libraryUpcall, message channel.Reques
 	if u.Node = c.bases[base]; u.Node == nil {
 		return libraryReply{status: statusUnattested}
 	}
-	request := libraryRequest{op: op, flags: message.Flags, mode: message.Mode, route: parseRoute(path), hasRealIDs: c.hasRealIDs, mountID: base.mountID}
+	request := libraryRequest{op: op, flags: message.Flags, mode: message.Mode, route: pathwalk.ParseRoute(path), hasRealIDs: c.hasRealIDs, mountID: base.mountID}
 	if request.isAffectedBy(c.mounts.GetRestrictions(int(base.mountID))) {
-		return libraryReply{status: statusDeclined}
+		return libraryReply{status: pathwalk.StatusDeclined}
 	}
 	return u.executeLibraryRequest(&request)
 }
@@ -225,7 +226,7 @@ func (c *libraryChannel) openDirectory(number uint32) (*inode.Node, channel.File
 func (c *libraryChannel) attestBase(number uint32) fuse.Status {
 	directory, file := c.openDirectory(number)
 	if directory == nil {
-		return statusDeclined
+		return pathwalk.StatusDeclined
 	}
 	defer unix.Close(file.Descriptor)
 	if len(c.bases) >= maxBaseCount {

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -37,14 +38,14 @@ func (c *libraryChannel) statOpenedFile(u *libraryUpcall, target mountedNode) li
 	file := c.library.nodes.Get(target.nodeID)
 	if file == nil || file.IsDirectory || !slices.Contains(c.opened[:], file.Reference.ID) ||
 		c.mounts.GetRestrictions(int(target.mountID))&mounttable.Opaque != 0 {
-		return libraryReply{status: statusDeclined}
+		return libraryReply{status: pathwalk.StatusDeclined}
 	}
 	reply, status := c.library.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.Header), Target: protocol.Location{Base: file.Reference}})
 	if reply != nil {
 		c.library.server.ReleaseHolds(reply)
 	}
 	if !status.Ok() || reply.Count == protocol.MayHaveStores || c.library.host.HasOverdueRecalls() { // recallBarrier waits longer for the file's own
-		return libraryReply{status: statusDeclined}
+		return libraryReply{status: pathwalk.StatusDeclined}
 	}
 	return libraryReply{status: fuse.OK, data: u.encodeStatx(reply.GetLastEntry())}
 }

@@ -32,10 +32,10 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 	if u.dentries.mayBeEarlierWalk(start) {
 		return statusKeepsDentry
 	}
-	if status := u.getDeferredFailure(u.Node.Reference); !status.Ok() {
+	if status := u.GetDeferredFailure(u.Node.Reference); !status.Ok() {
 		return u.failLookup(start, status, out)
 	}
-	if found, status, isAnswered := u.lookUpPredicted(name, out); found != nil {
+	if found, status, isAnswered := u.LookUpPredicted(name, out); found != nil {
 		u.dentries.recordRenameLookup(name, found.Reference.ID)
 		return fuse.OK
 	} else if status == fuse.ENOENT {
@@ -44,7 +44,7 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 		return u.failLookup(start, status, out)
 	}
 	clock := u.fs.nodes.GetClock()
-	reply, status := u.findEntry(name)
+	reply, status := u.FindEntry(name)
 	if status == fuse.EACCES {
 		reply, status = u.dentries.findWatchedAncestor(name.Name)
 	}
@@ -53,7 +53,7 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 	}
 	entry := reply.GetLastEntry()
 	if found := u.dentries.confirmStableDirectory(name, reply); found != nil {
-		u.finishLookup(found, entry, out)
+		u.FinishLookup(found, entry, out)
 		return fuse.OK
 	}
 	status, isAnswered := u.dentries.protectDentry(start, entry.Node, status, out)
@@ -61,7 +61,7 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 		return status
 	}
 	purpose := u.Thread.ReadWalkPurpose(u.GetSystemCall())
-	if status = u.authorizeWatch(purpose, name.Name, entry); status.Ok() {
+	if status = u.AuthorizeWatch(purpose, name.Name, entry); status.Ok() {
 		status = u.dentries.checkCoveredFile(name, entry)
 	}
 	if !status.Ok() {
@@ -82,10 +82,10 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 		if directory == nil {
 			return fuse.ENOENT
 		}
-		u.finishLookup(directory, entry, out)
+		u.FinishLookup(directory, entry, out)
 		return fuse.OK
 	case fileType == unix.S_IFIFO, fileType == unix.S_IFSOCK:
-		if status := u.authorizeSpecialFile(name.Name, entry); !status.Ok() {
+		if status := u.AuthorizeSpecialFile(name.Name, entry); !status.Ok() {
 			return u.failLookup(start, status, out)
 		}
 	}
@@ -98,7 +98,7 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 	}
 	u.fs.pages.dropOutdatedTail(found)
 	u.fs.pages.discardResizingLookup(found)
-	u.finishLookup(found, entry, out)
+	u.FinishLookup(found, entry, out)
 	return fuse.OK
 }
 

@@ -19,7 +19,7 @@ import (
 // protectMovedWatch precedes the reply to a revalidation that contradicts a watched directory.
 // If it keeps the dentry for a program, it leaves status for that caller's next request.
 func (u *dentryUpcall) protectMovedWatch(directory *inode.Node, name inode.EntryName, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
-	if u.isOwnCall() { // a repair must be able to invalidate a removed or replaced directory
+	if u.IsOwnCall() { // a repair must be able to invalidate a removed or replaced directory
 		if call := u.findRepairCall(); status == fuse.ENOENT && call != nil && call.keepsWatches {
 			return statusKeepsDentry, true
 		}

@@ -26,7 +26,7 @@ func (fs *fileSystem) makeNode(header *fuse.InHeader, name string, request *prot
 	u := fs.beginUpcall(header)
 	defer u.End()
 	request.Op, request.Target.Path = protocol.OpMakeNode, name
-	reply, status := u.send(request)
+	reply, status := u.Send(request)
 	if status.Ok() {
 		fs.registerNewName(inode.EntryName{Parent: u.Node, Name: name}, reply, out)
 	}
@@ -52,7 +52,7 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 		request.Flags = protocol.FlagLinkable
 	}
 	version := fs.pages.getSizeVersion(u.Node)
-	reply, status := u.send(request)
+	reply, status := u.Send(request)
 	switch status {
 	case fuse.OK:
 		u.Node.IsLinkable.Store(false)
@@ -84,7 +84,7 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 		defer fs.dentries.beginMove()()
 		fs.library.closeParent(inode.EntryName{Parent: u.Node, Name: name})
 	}
-	_, status := u.send(remote.NewRequest(op, name))
+	_, status := u.Send(remote.NewRequest(op, name))
 	if status.Ok() {
 		fs.nodes.RecordRemoval(inode.EntryName{Parent: u.Node, Name: name})
 		u.dentries.reattachAliased()
@@ -105,7 +105,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 	defer fs.dentries.beginMove()()
 	request := remote.NewRequest(protocol.OpRename, oldName)
 	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.Reference, Path: newName}
-	_, status := u.send(request)
+	_, status := u.Send(request)
 	if status.Ok() {
 		fs.nodes.RecordRename(inode.EntryName{Parent: u.Node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
 		fs.dentries.watchNewAncestors(inode.EntryName{Parent: newParent, Name: newName})

@@ -20,6 +20,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 )
 
@@ -176,7 +177,7 @@ func listDeadMounts(mountpoint string) ([]mounttable.Mount, error) {
 
 // isDeadMount makes an upcall that needs no server.
 func isDeadMount(path string) bool {
-	_, err := unix.Getxattr(path, libraryPrefix, nil)
+	_, err := unix.Getxattr(path, pathwalk.LibraryPrefix, nil)
 	return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
 }
 

@@ -24,7 +24,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		return fuse.Status(unix.ETXTBSY)
 	}
 	clock := fs.nodes.GetClock()
-	reply, status := u.send(remote.NewOpenRequest("", in.Flags))
+	reply, status := u.Send(remote.NewOpenRequest("", in.Flags))
 	if in.Flags&unix.O_TRUNC != 0 {
 		fs.pages.recordResize(u.Node, 0)
 	}
@@ -69,7 +69,7 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 	if op == protocol.OpCreate {
 		request.Flags = remote.GetDeferralFlag(in.Flags)
 	}
-	reply, status := u.sendCreate(request, in.Flags)
+	reply, status := u.SendCreate(request, in.Flags)
 	if !status.Ok() {
 		return status
 	}

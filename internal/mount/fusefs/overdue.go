@@ -5,6 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -41,8 +42,8 @@ func (b recallBarrier) WaitForRecalls(header *fuse.InHeader, status fuse.Status)
 func (b recallBarrier) HasOverdueRecalls() bool { return b.client.HasOverdueRecalls() }
 
 // BeginChannelUpcall implements libraryHost.
-func (b recallBarrier) BeginChannelUpcall(header *fuse.InHeader) *walkUpcall {
-	return &b.newUpcall(header).walkUpcall
+func (b recallBarrier) BeginChannelUpcall(header *fuse.InHeader) *pathwalk.Upcall {
+	return &b.newUpcall(header).Upcall
 }
 
 // waitAfterWrite is WaitForRecalls for a request that has written count bytes through

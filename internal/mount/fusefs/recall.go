@@ -19,7 +19,7 @@ var _ interface {
 func (fs *fileSystem) DrainReleases() {
 	fs.device.DrainReleases()
 	fs.locks.RetryUnlocks()
-	fs.threads.VisitWaiting(func(_ uint32, _ *upcall.Thread, state *threadState) { fs.walker.releaseOpenHolds(&state.walk) })
+	fs.threads.VisitWaiting(func(_ uint32, _ *upcall.Thread, state *threadState) { fs.walker.ReleaseOpenHolds(&state.walk) })
 }
 
 // EvictFiles implements client.Kernel.

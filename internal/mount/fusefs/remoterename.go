@@ -131,7 +131,7 @@ func (u *dentryUpcall) hasSourceChanged(sourceName inode.EntryName, source *inod
 func (u *dentryUpcall) registerDirectory(name inode.EntryName, reply *protocol.Reply, clock uint64) *inode.Node {
 	state, t, file := u.getState(), u.tracker, reply.GetLastEntry().Node.ID
 	holdsParent := u.mayHoldParentLock(name.Name)
-	isLastWalk := holdsParent || u.mayBeLastWalk() && !u.isOwnCall()
+	isLastWalk := holdsParent || u.MayBeLastWalk() && !u.IsOwnCall()
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	known := t.nodes.FindFileLocked(file)
@@ -162,7 +162,7 @@ func (u *dentryUpcall) registerDirectory(name inode.EntryName, reply *protocol.R
 		if known.Name.Parent != u.Node {
 			t.nodes.MarkMovePendingLocked(known)
 		}
-		if known.Watcher != nil && !u.isOwnCall() { // the reply may predate a rename, and so move the dentry back
+		if known.Watcher != nil && !u.IsOwnCall() { // the reply may predate a rename, and so move the dentry back
 			go u.tracker.reattachWatch(known)
 		}
 	}
@@ -176,7 +176,7 @@ func (u *dentryUpcall) registerDirectory(name inode.EntryName, reply *protocol.R
 
 // mayHoldParentLock reports whether name may be the last component of a call that changes its
 // parent. Then rename holds the locks of a move itself, mkdir, link and the like
-// do not walk again, and an open needs its second walk for sendCreate.
+// do not walk again, and an open needs its second walk for SendCreate.
 func (u *dentryUpcall) mayHoldParentLock(name string) bool {
 	switch call := u.GetSystemCall(); {
 	case call.Kind == caller.KindRename, call.Kind == caller.KindOtherPath && !call.UsesTargetAttributes(), call.Kind == caller.KindUnknown,
@@ -194,7 +194,7 @@ func (u *dentryUpcall) prepareAttachedMove(directory *inode.Node, holdsParent bo
 	if _, isAttached = u.tracker.scanAttachments()[directory]; !isAttached {
 		return false
 	}
-	if holdsParent || u.isOwnCall() {
+	if holdsParent || u.IsOwnCall() {
 		user, _ := u.ReadCredentials() // the lookup has read them already
 		go u.tracker.repairAttached(directory, &user)
 	} else {
@@ -208,8 +208,8 @@ func (u *dentryUpcall) prepareAttachedMove(directory *inode.Node, holdsParent bo
 func (u *dentryUpcall) prepareWatchedMove(directory *inode.Node, holdsParent, appearsInPlace bool) bool {
 	switch call := u.GetSystemCall(); {
 	case call.Kind == caller.KindRename: // if the table is wrong, the second walk gets the alias
-		return appearsInPlace && !u.mayBeLastWalk()
-	case holdsParent, u.isOwnCall():
+		return appearsInPlace && !u.MayBeLastWalk()
+	case holdsParent, u.IsOwnCall():
 		return false
 	case call.Number == unix.SYS_CHDIR, call.Kind == caller.KindOpen, call.Kind == caller.KindOpenHow:
 		return u.moveBelowParent(directory)
@@ -250,6 +250,6 @@ func (u *dentryUpcall) confirmMove() {
 		state.movedDirectory = nil
 	default:
 		state.movedDirectory = nil
-		u.markLastWalk()
+		u.MarkLastWalk()
 	}
 }

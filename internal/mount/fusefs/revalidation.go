@@ -97,9 +97,9 @@ func (u *dentryUpcall) isLaterName(directory *inode.Node, name inode.EntryName) 
 // found file. If the reply would invalidate a dentry in use, it makes another.
 func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
 	if status.Ok() {
-		u.clearStaleFailure(file)
+		u.ClearStaleFailure(file)
 	}
-	isNameChanged := status.Ok() || status == fuse.ENOENT && u.getDeferredFailure(u.Node.Reference).Ok()
+	isNameChanged := status.Ok() || status == fuse.ENOENT && u.GetDeferredFailure(u.Node.Reference).Ok()
 	if !status.Ok() && status != fuse.ENOENT && status != kernel.StatusStale && kernel.GetFeatures().KeepsDentryAfterError {
 		return status, false
 	}
@@ -137,7 +137,7 @@ func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, stat
 
 	// The server's error for a name that the caller has not asked for says nothing about the caller's.
 	if status.Ok() || name != start.name || u.isLaterName(known, name) {
-		status = u.requestSecondWalk()
+		status = u.RequestSecondWalk()
 	}
 	isCovered, err := u.tracker.isThreadsMountpoint(u.Header.Pid, known)
 	// The mount of a renamed file stays under the old name: see coveredfiles.go.
@@ -151,7 +151,7 @@ func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, stat
 // confirmDentry answers a revalidation with known, and makes the system call's requests on it fail
 // with status. It returns false if the kernel has forgotten known.
 func (u *dentryUpcall) confirmDentry(known *inode.Node, status fuse.Status, out *fuse.EntryOut) bool {
-	u.deferFailure(known.Reference, status)
+	u.DeferFailure(known.Reference, status)
 	u.tracker.device.InvalidateAttributes(known.ID) // those of the entry may be out of date
 	return u.tracker.nodes.RepeatEntry(known, out)
 }
@@ -160,7 +160,7 @@ func (u *dentryUpcall) confirmDentry(known *inode.Node, status fuse.Status, out 
 func (u *dentryUpcall) followAttached(attached *inode.Node, name inode.EntryName, isReplaced bool) (exists bool) {
 	user, _ := u.ReadCredentials() // the lookup has read them already
 	if attached.IsDirectory {
-		return u.tracker.vacateName(attached, name, &user, isReplaced, u.isOwnCall())
+		return u.tracker.vacateName(attached, name, &user, isReplaced, u.IsOwnCall())
 	}
 	reply, status := u.tracker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: attached.Reference}})
 	if !status.Ok() {
@@ -207,12 +207,12 @@ func (u *dentryUpcall) hasNextRequest(name string) bool {
 // It returns nil if the lookup needs the checks of lookUp.
 func (u *dentryUpcall) confirmStableDirectory(name inode.EntryName, reply *protocol.Reply) *inode.Node {
 	entry, call := reply.GetLastEntry(), u.GetSystemCall()
-	if !entry.Attributes.IsDirectory() || reply.Granted != 0 || u.mayHaveDeferredFailure() ||
+	if !entry.Attributes.IsDirectory() || reply.Granted != 0 || u.MayHaveDeferredFailure() ||
 		!call.HasOrdinaryWalk() || call.Kind == caller.KindRename {
 		return nil
 	}
 	stable := u.tracker.nodes.FindStable(name)
-	if !stable.IsConfirmedBy(entry) || (stable.HasMoved || !stable.Node.IsUsed.Load()) && (u.mayBeLastWalk() || u.mayHoldParentLock(name.Name)) {
+	if !stable.IsConfirmedBy(entry) || (stable.HasMoved || !stable.Node.IsUsed.Load()) && (u.MayBeLastWalk() || u.mayHoldParentLock(name.Name)) {
 		return nil
 	}
 	if !stable.CountLookup() {

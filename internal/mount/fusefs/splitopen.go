@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/sys/spin"
 )
 
@@ -125,17 +126,17 @@ func (s *libraryServer) closeParent(name inode.EntryName) {
 
 // splitOpen is an open between its libraryOpen and its libraryEnterParent.
 type splitOpen struct {
-	plan       plan // for the last component; without steps, there is no such open
+	plan       pathwalk.Plan // for the last component; without steps, there is no such open
 	parent     mountedNode
 	isReceived bool // the library receives the parent's descriptor, and does not open it
 }
 
 // splitPlan moves the steps for the last component of a resolved open from its plan to c.split, if
 // that saves upcalls. It returns openParent, receiveParent or nil.
-func (c *libraryChannel) splitPlan(base *inode.Node, mountID int32, result *resolution) []byte {
-	last := len(result.names) - 1
+func (c *libraryChannel) splitPlan(base *inode.Node, mountID int32, result *pathwalk.Resolution) []byte {
+	last := len(result.Names) - 1
 	// The steps must end with the LOOKUP and a successful OPEN, so that the open cannot block.
-	if last+1 < minSplitDepth || !result.endsWithPlainName() || !c.CanSendDescriptors() || !result.plan.endsWithOpen() {
+	if last+1 < minSplitDepth || !result.EndsWithPlainName() || !c.CanSendDescriptors() || !result.Plan.EndsWithOpen() {
 		return nil
 	}
 	if !slices.Contains(c.splitMountIDs, mountID) {
@@ -144,16 +145,16 @@ func (c *libraryChannel) splitPlan(base *inode.Node, mountID int32, result *reso
 		c.CloseAtExit()
 	}
 	c.split = splitOpen{parent: mountedNode{mountID: mountID}}
-	if parent := c.library.nodes.FindDirectory(base, result.names[:last], result.nodes); parent != nil {
+	if parent := c.library.nodes.FindDirectory(base, result.Names[:last], result.Nodes); parent != nil {
 		c.split.parent.nodeID = parent.ID
 	}
 	exists, hasRoom := c.library.parents.find(c.split.parent)
 	if !exists && !hasRoom {
 		return nil
 	}
-	c.split.plan, c.split.isReceived = result.plan.splitOffOpen(), exists
+	c.split.plan, c.split.isReceived = result.Plan.SplitOffOpen(), exists
 	if exists {
-		c.library.walker.discardSteps(&result.plan)
+		c.library.walker.DiscardSteps(&result.Plan)
 		return receiveParent
 	}
 	return openParent
@@ -162,9 +163,9 @@ func (c *libraryChannel) splitPlan(base *inode.Node, mountID int32, result *reso
 // enterParent exchanges the parent's descriptor through the thread's descriptor
 // with that number, and announces the open of the last component.
 func (c *libraryChannel) enterParent(u *libraryUpcall, number, socketCookie uint32) libraryReply {
-	if c.split.plan.isEmpty() || c.split.isReceived && c.sendParent(number, socketCookie) != nil {
-		c.library.walker.discardSteps(&c.split.plan)
-		return libraryReply{status: statusDeclined}
+	if c.split.plan.IsEmpty() || c.split.isReceived && c.sendParent(number, socketCookie) != nil {
+		c.library.walker.DiscardSteps(&c.split.plan)
+		return libraryReply{status: pathwalk.StatusDeclined}
 	}
 	if !c.split.isReceived {
 		if parent, file := c.openDirectory(number); parent != nil && file.MountID == c.split.parent.mountID {
@@ -173,8 +174,8 @@ func (c *libraryChannel) enterParent(u *libraryUpcall, number, socketCookie uint
 			unix.Close(file.Descriptor)
 		}
 	}
-	u.cancelAnnouncement()
-	ticket := u.announceOpen(c.split.plan)
+	u.CancelAnnouncement()
+	ticket := u.AnnounceOpen(c.split.plan)
 	c.split = splitOpen{}
 	return libraryReply{status: fuse.OK, ticket: ticket}
 }

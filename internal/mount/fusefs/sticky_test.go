@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/sys/uring"
 )
 
@@ -20,7 +21,7 @@ const sysctlVariable = "NELFS_TEST_SYSCTL_DIRECTORY"
 
 func init() {
 	if directory := os.Getenv(sysctlVariable); directory != "" {
-		sysctlDirectory = directory
+		pathwalk.SysctlDirectory = directory
 	}
 }
 
@@ -114,11 +115,11 @@ func TestLibraryLeavesProtectedSymlinksToKernel(t *testing.T) {
 	require.NoError(t, errors.Join(unix.Symlink("own", m.remote+"/sticky/sibling"), unix.Lchown(m.remote+"/sticky/sibling", otherUID, -1)))
 	var root unix.Statx_t
 	require.NoError(t, unix.Statx(unix.AT_FDCWD, m.path, 0, unix.STATX_MNT_ID, &root))
-	for level, expected := range map[string]fuse.Status{"0": fuse.OK, "1": statusDeclined} {
+	for level, expected := range map[string]fuse.Status{"0": fuse.OK, "1": pathwalk.StatusDeclined} {
 		setLevel(level)
 		for base, path := range map[string]string{m.path: "sticky/sibling", m.path + "/sticky": "sibling"} {
 			reply := make([]byte, unix.PathMax)
-			_, err := unix.Getxattr(base, fmt.Sprintf("%s%x.0.0.%x.%x.%s", libraryPrefix+libraryVersion, libraryStat, root.Dev_minor, root.Mnt_id, path), reply)
+			_, err := unix.Getxattr(base, fmt.Sprintf("%s%x.0.0.%x.%x.%s", pathwalk.LibraryPrefix+libraryVersion, libraryStat, root.Dev_minor, root.Mnt_id, path), reply)
 			require.NoError(t, err)
 			var status fuse.Status
 			copy(getBytes(&status), reply[4:])

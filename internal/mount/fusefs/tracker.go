@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -64,13 +65,13 @@ type dentryState struct {
 
 // dentryUpcall is an upcall whose reply may move or invalidate a dentry.
 type dentryUpcall struct {
-	*walkUpcall
+	*pathwalk.Upcall
 	tracker *dentryTracker
 	state   *dentryState
 }
 
 // bindDentry returns the dentryUpcall for walk, whose thread has state.
-func (t *dentryTracker) bindDentry(walk *walkUpcall, state *dentryState) dentryUpcall {
+func (t *dentryTracker) bindDentry(walk *pathwalk.Upcall, state *dentryState) dentryUpcall {
 	return dentryUpcall{walk, t, state}
 }
 

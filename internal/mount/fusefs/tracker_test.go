@@ -6,6 +6,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/mount/upcall"
 )
 
@@ -24,9 +25,9 @@ func (emptyState) MustSurvivePathChange() bool { return false }
 
 // beginStat returns an upcall whose caller is in stat.
 func beginStat(tracker *dentryTracker) dentryUpcall {
-	thread, state := new(upcall.ThreadTable[walkState]).Acquire(0)
+	thread, state := new(upcall.ThreadTable[pathwalk.ThreadState]).Acquire(0)
 	thread.SetCall(1, caller.Registers{unix.SYS_STATX})
 	request := &upcall.Request{SystemCallID: 1}
 	request.Begin(new(fuse.InHeader), thread, nil, nil, emptyState{})
-	return tracker.bindDentry(new(new(walker).bindWalk(request, state)), new(dentryState))
+	return tracker.bindDentry(new(new(pathwalk.Walker).Bind(request, state)), new(dentryState))
 }

@@ -6,14 +6,15 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, value []byte) (uint32, fuse.Status) {
 	u := fs.beginUpcall(header)
 	defer u.End()
-	if text, isLibraryCall := strings.CutPrefix(name, libraryPrefix); isLibraryCall {
-		return fs.library.answerLibrary(&u.walkUpcall, text, value)
+	if text, isLibraryCall := strings.CutPrefix(name, pathwalk.LibraryPrefix); isLibraryCall {
+		return fs.library.answerLibrary(&u.Upcall, text, value)
 	}
 	// Before a chown or truncation the kernel looks for capabilities, and would
 	// remove them as the caller, who may not. The server's own call removes them.
@@ -34,7 +35,7 @@ func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, names 
 // fetchXattrData copies the reply to buffer. go-fuse turns ERANGE for an empty
 // buffer into the answer to a size query.
 func (u *activeUpcall) fetchXattrData(request *protocol.Request, buffer []byte) (uint32, fuse.Status) {
-	reply, status := u.send(request)
+	reply, status := u.Send(request)
 	if !status.Ok() {
 		return 0, status
 	}

@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"maps"
@@ -21,7 +21,8 @@ import (
 // maxFollowCount is MAXSYMLINKS.
 const maxFollowCount = 40
 
-var sysctlDirectory = "/proc/sys/fs"
+// SysctlDirectory has the protected_ settings. Only tests change it.
+var SysctlDirectory = "/proc/sys/fs"
 
 // getProtectedWriteBits returns the write bits of a sticky directory's mode that
 // protect other users from a file of that type in it.
@@ -33,7 +34,7 @@ func getProtectedWriteBits(fileType uint32, isFollowed bool) uint32 {
 	if !isOptional {
 		return unix.S_IWOTH
 	}
-	switch level, _ := os.ReadFile(sysctlDirectory + "/protected_" + name); string(level) {
+	switch level, _ := os.ReadFile(SysctlDirectory + "/protected_" + name); string(level) {
 	case "0\n":
 		return 0
 	case "2\n":
@@ -45,7 +46,7 @@ func getProtectedWriteBits(fileType uint32, isFollowed bool) uint32 {
 
 // checkStickyDirectory gives EACCES if the caller may not follow a symlink, or open a file with
 // O_CREAT, in parent. known has the parent's attributes, if this system call has fetched them.
-func (u *walkUpcall) checkStickyDirectory(parent protocol.Node, known, file *protocol.Attributes, isFollowed bool) fuse.Status {
+func (u *Upcall) checkStickyDirectory(parent protocol.Node, known, file *protocol.Attributes, isFollowed bool) fuse.Status {
 	if u.isExemptFromProtection(known, file) {
 		return fuse.OK
 	}
@@ -64,12 +65,12 @@ func (u *walkUpcall) checkStickyDirectory(parent protocol.Node, known, file *pro
 }
 
 // isExemptFromProtection reports whether no sysctl protects the caller from file. parent may be nil.
-func (u *walkUpcall) isExemptFromProtection(parent, file *protocol.Attributes) bool {
+func (u *Upcall) isExemptFromProtection(parent, file *protocol.Attributes) bool {
 	return file.UID == u.Header.Uid || parent != nil && (parent.Mode&unix.S_ISVTX == 0 || parent.UID == file.UID)
 }
 
 // getWalkedAttributes returns a directory's attributes if this system call has just looked it up.
-func (u *walkUpcall) getWalkedAttributes(directory *inode.Node) *protocol.Attributes {
+func (u *Upcall) getWalkedAttributes(directory *inode.Node) *protocol.Attributes {
 	if state := u.getState(); state.lastDirectory == directory {
 		return state.lastAttributes
 	}
@@ -77,7 +78,7 @@ func (u *walkUpcall) getWalkedAttributes(directory *inode.Node) *protocol.Attrib
 }
 
 // getOpenFlags returns the O_ flags of the caller's open of name, or zero. Of several candidates, it prefers one with O_CREAT.
-func (u *walkUpcall) getOpenFlags(name string) (flags uint32) {
+func (u *Upcall) getOpenFlags(name string) (flags uint32) {
 	switch call := u.GetSystemCall(); call.Kind { //nolint:exhaustive // The others open nothing.
 	case caller.KindOpen:
 		flags = call.GetFlags()
@@ -96,7 +97,7 @@ func (u *walkUpcall) getOpenFlags(name string) (flags uint32) {
 }
 
 // checkCreateOfExisting checks an open with openFlags that has found file in the upcall's node.
-func (u *walkUpcall) checkCreateOfExisting(file *protocol.Attributes, openFlags uint32) fuse.Status {
+func (u *Upcall) checkCreateOfExisting(file *protocol.Attributes, openFlags uint32) fuse.Status {
 	if openFlags&(unix.O_CREAT|unix.O_EXCL|unix.O_PATH) != unix.O_CREAT || file.IsDirectory() ||
 		file.GetType() == unix.S_IFLNK && openFlags&unix.O_NOFOLLOW == 0 {
 		return fuse.OK
@@ -105,7 +106,7 @@ func (u *walkUpcall) checkCreateOfExisting(file *protocol.Attributes, openFlags 
 }
 
 // mayBeSticky reports whether the upcall's node may protect its regular files.
-func (u *walkUpcall) mayBeSticky() bool {
+func (u *Upcall) mayBeSticky() bool {
 	known := u.getWalkedAttributes(u.Node)
 	return (known == nil || known.Mode&unix.S_ISVTX != 0) && getProtectedWriteBits(unix.S_IFREG, false) != 0
 }
@@ -113,8 +114,8 @@ func (u *walkUpcall) mayBeSticky() bool {
 // followedLinks has the targets of the symlinks that one system call has followed, by name.
 type followedLinks map[string]string
 
-// checkFollow precedes the answer to a READLINK.
-func (u *walkUpcall) checkFollow(target string) fuse.Status {
+// CheckFollow precedes the answer to a READLINK.
+func (u *Upcall) CheckFollow(target string) fuse.Status {
 	if u.GetSystemCall().Kind == caller.KindReadLink { // It follows no symlink that ends a path.
 		return fuse.OK
 	}
@@ -158,7 +159,7 @@ func (l followedLinks) isInner(name string, paths [2]string) bool {
 }
 
 // mayFollow reports whether the symlink that ends reply, to a walk from base, is certainly unprotected.
-func (u *walkUpcall) mayFollow(base protocol.Node, reply *protocol.Reply) bool {
+func (u *Upcall) mayFollow(base protocol.Node, reply *protocol.Reply) bool {
 	var parent *protocol.Attributes
 	if count := len(reply.Entries); count > 1 {
 		parent = &reply.Entries[count-2].Attributes

@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"path"
@@ -18,9 +18,9 @@ import (
 // makes no lookup either, so a caller gets no descriptor of a directory that it may
 // neither read nor search. See journal/caller-privileges.md.
 
-// authorizeWatch checks an entry that the caller's system call may watch, now or through its result.
-func (u *walkUpcall) authorizeWatch(purpose caller.WalkPurpose, name string, entry *protocol.Entry) fuse.Status {
-	if entry.Attributes.GetType() == unix.S_IFLNK || u.isOwnCall() {
+// AuthorizeWatch checks an entry that the caller's system call may watch, now or through its result.
+func (u *Upcall) AuthorizeWatch(purpose caller.WalkPurpose, name string, entry *protocol.Entry) fuse.Status {
+	if entry.Attributes.GetType() == unix.S_IFLNK || u.IsOwnCall() {
 		return fuse.OK
 	}
 	status, isDirectory := fuse.OK, entry.Attributes.IsDirectory()
@@ -37,7 +37,7 @@ func (u *walkUpcall) authorizeWatch(purpose caller.WalkPurpose, name string, ent
 }
 
 // isWatchTarget reports whether the caller's watch ends at the directory name.
-func (u *walkUpcall) isWatchTarget(name string) bool {
+func (u *Upcall) isWatchTarget(name string) bool {
 	watched := path.Clean(u.Thread.ReadWatchedPath(u.GetSystemCall())) // shows the target of "name/."
 	return u.getState().followedLinks.isOnlyLast(name, watched) || u.Thread.IsAtLastComponent()
 }
@@ -53,7 +53,7 @@ func (l followedLinks) isOnlyLast(name, walked string) bool {
 
 // canGainAccess reports whether the caller could chmod a file, or become its owner.
 // A container runtime binds users' private directories even where root is squashed.
-func (u *walkUpcall) canGainAccess(entry *protocol.Entry) bool {
+func (u *Upcall) canGainAccess(entry *protocol.Entry) bool {
 	if u.Header.Uid != 0 {
 		return u.Header.Uid == entry.Attributes.UID
 	}
@@ -61,7 +61,7 @@ func (u *walkUpcall) canGainAccess(entry *protocol.Entry) bool {
 	return status.Ok() && (credentials.MissingCapabilities == 0 || entry.Attributes.UID == 0)
 }
 
-func (u *walkUpcall) checkSearchOrRead(directory *protocol.Entry) fuse.Status {
+func (u *Upcall) checkSearchOrRead(directory *protocol.Entry) fuse.Status {
 	if u.getState().plan.isParentWalk {
 		return fuse.OK
 	}

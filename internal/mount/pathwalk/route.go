@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"slices"
@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// route is a path that the kernel is walking. It is only a prediction: a wrong
+// Route is a path that the kernel is walking. It is only a prediction: a wrong
 // one costs round trips, because each upcall is compared with its step.
-type route struct {
+type Route struct {
 	names []string // without "." and empty components
 	// ending is the path's last component if that is "" or ".". Either makes the
 	// kernel follow a final symlink, and "." also needs search permission.
@@ -24,8 +24,8 @@ const (
 	endsWithDot
 )
 
-func parseRoute(path string) route {
-	r := route{names: strings.Split(path, "/")}
+func ParseRoute(path string) Route {
+	r := Route{names: strings.Split(path, "/")}
 	switch trimmed := strings.TrimRight(path, "/"); {
 	case strings.HasSuffix(trimmed, "/."):
 		r.ending = endsWithDot
@@ -38,7 +38,7 @@ func parseRoute(path string) route {
 
 // find returns the index of the component that a lookup of name in a directory
 // called parentName most likely is, or -1.
-func (r route) find(parentName, name string) int {
+func (r Route) find(parentName, name string) int {
 	for index := 1; index < len(r.names) && r.names[0] != name; index++ {
 		if r.names[index] == name && r.names[index-1] == parentName {
 			return index
@@ -48,14 +48,14 @@ func (r route) find(parentName, name string) int {
 }
 
 // skip returns the route from index on.
-func (r route) skip(index int) route {
+func (r Route) skip(index int) Route {
 	r.names = r.names[index:]
 	return r
 }
 
 // follow returns the route that results when its first component is a symlink to target.
-func (r route) follow(target string) route {
-	followed := parseRoute(target)
+func (r Route) follow(target string) Route {
+	followed := ParseRoute(target)
 	followed.names = append(followed.names, r.names[1:]...)
 	if len(r.names) > 1 || r.ending != endsWithName {
 		followed.ending = r.ending
@@ -65,7 +65,7 @@ func (r route) follow(target string) route {
 
 // cut returns the number of components, at least one, that one call may walk.
 // It stops at "..", which the kernel resolves.
-func (r route) cut() int {
+func (r Route) cut() int {
 	for index, name := range r.names[1:] {
 		if name == ".." || len(name) > unix.NAME_MAX {
 			return index + 1
@@ -75,7 +75,7 @@ func (r route) cut() int {
 }
 
 // searchesLast reports whether "." or ".." follows the first count components.
-func (r route) searchesLast(count int) bool {
+func (r Route) searchesLast(count int) bool {
 	if count < len(r.names) {
 		return r.names[count] == ".."
 	}

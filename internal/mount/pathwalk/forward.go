@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"slices"
@@ -17,12 +17,12 @@ import (
 // Whole-path forwarding: a system call's first LOOKUP sends the rest of its path
 // and, unless that is a mutation, its operation. The reply becomes a plan.
 
-// libraryPrefix starts the names of the extended attributes that are requests of libnelfs.so. No walk forwards them.
-const libraryPrefix = "system.nelfs.1."
+// LibraryPrefix starts the names of the extended attributes that are requests of libnelfs.so. No walk forwards them.
+const LibraryPrefix = "system.nelfs.1."
 
 // walk is one call that forwards the start of a route.
 type walk struct {
-	route   route
+	route   Route
 	count   int // the components in request
 	request *protocol.Request
 	// finalOp is what the kernel asks of the last file after its LOOKUP, or zero.
@@ -34,7 +34,7 @@ type walk struct {
 }
 
 // sendLookup is send for the lookup of name, from a plan if possible.
-func (u *walkUpcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
+func (u *Upcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
 	request := remote.NewRequest(protocol.OpLookup, name) // stays on the stack
 	reply := u.takeStep(request)
 	if reply == nil && u.walker.isForwarding && u.MayKeepAnswers() {
@@ -51,10 +51,10 @@ func (u *walkUpcall) sendLookup(name string) (*protocol.Reply, fuse.Status) {
 
 // makePlan forwards the caller's path from name on, and returns the reply for
 // name, or nil if the path does not help. A failure is one to reach the server.
-func (u *walkUpcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
+func (u *Upcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 	p := &u.getState().plan
 	walks := u.chooseWalks(name)
-	*p = plan{owner: u.Header.Owner, clock: u.walker.nodes.GetClock()}
+	*p = Plan{owner: u.Header.Owner, clock: u.walker.nodes.GetClock()}
 	if len(walks) == 0 {
 		return nil, fuse.OK
 	}
@@ -68,7 +68,7 @@ func (u *walkUpcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 		u.addSecondWalk(walks[0], walks[1])
 	}
 	if len(p.steps) == 0 || p.steps[0].key.path != name {
-		u.walker.discardSteps(p)
+		u.walker.DiscardSteps(p)
 		return nil, fuse.OK
 	}
 	first := &p.steps[0]
@@ -77,13 +77,13 @@ func (u *walkUpcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 }
 
 // chooseWalks locates a lookup of name in the caller's paths.
-func (u *walkUpcall) chooseWalks(name string) []*walk {
+func (u *Upcall) chooseWalks(name string) []*walk {
 	paths, state := u.GetPaths(), u.getState()
 	parentName := u.walker.nodes.GetName(u.Node)
 	if index := state.plan.rest.find(parentName, name); index >= 0 {
 		return []*walk{u.newWalk(state.plan.rest.skip(index))}
 	}
-	routes := [2]route{parseRoute(paths[0]), parseRoute(paths[1])}
+	routes := [2]Route{ParseRoute(paths[0]), ParseRoute(paths[1])}
 	for _, found := range routes {
 		index := found.find(parentName, name)
 		if index < 0 {
@@ -100,12 +100,12 @@ func (u *walkUpcall) chooseWalks(name string) []*walk {
 	return nil
 }
 
-func (u *walkUpcall) hasCommonStart() bool {
+func (u *Upcall) hasCommonStart() bool {
 	isAbsolute := strings.HasPrefix(u.GetPaths()[0], "/")
 	return isAbsolute == strings.HasPrefix(u.GetPaths()[1], "/") && (isAbsolute || u.GetSystemCall().HasOneDirectory())
 }
 
-func (u *walkUpcall) newWalk(r route) *walk {
+func (u *Upcall) newWalk(r Route) *walk {
 	w := &walk{route: r, count: r.cut()}
 	w.request = remote.NewRequest(protocol.OpLookup, strings.Join(r.names[:w.count], "/"))
 	follows := w.count < len(r.names) || r.ending == endsWithDot
@@ -124,7 +124,7 @@ func (u *walkUpcall) newWalk(r route) *walk {
 
 // addFinalOp makes w's request the caller's operation, if that changes nothing.
 // It returns whether the system call is known to follow a final symlink.
-func (u *walkUpcall) addFinalOp(w *walk) (follows bool) {
+func (u *Upcall) addFinalOp(w *walk) (follows bool) {
 	call := u.GetSystemCall()
 	flags := call.GetFlags()
 	switch call.Kind {
@@ -143,13 +143,13 @@ func (u *walkUpcall) addFinalOp(w *walk) (follows bool) {
 		flags, _ = u.Thread.ReadOpenHowFlags(call)
 		fallthrough
 	case caller.KindOpen:
-		if isForwardableOpen(flags) {
+		if IsForwardableOpen(flags) {
 			w.finalOp, w.request = protocol.OpOpen, remote.NewOpenRequest(w.request.Target.Path, flags&^remote.ExecuteFlag)
 		}
 		return !isExclusiveOpen(flags) && flags&unix.O_NOFOLLOW == 0 && (flags&unix.O_CREAT == 0 || w.route.ending != endsWithSlash)
 	case caller.KindGetXattr:
 		name := u.Thread.ReadXattrName(call)
-		if name == "" || len(name) > protocol.MaxNameSize || strings.HasPrefix(name, libraryPrefix) {
+		if name == "" || len(name) > protocol.MaxNameSize || strings.HasPrefix(name, LibraryPrefix) {
 			return false
 		}
 		w.finalOp, w.request.Op, w.request.Name = protocol.OpGetXattr, protocol.OpGetXattr, name
@@ -166,13 +166,13 @@ func isExclusiveOpen(flags uint32) bool {
 	return flags&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT|unix.O_EXCL
 }
 
-// isForwardableOpen reports whether the kernel sends an OPEN for an existing file, and that changes nothing.
-func isForwardableOpen(flags uint32) bool {
+// IsForwardableOpen reports whether the kernel sends an OPEN for an existing file, and that changes nothing.
+func IsForwardableOpen(flags uint32) bool {
 	return !isExclusiveOpen(flags) && flags&(unix.O_PATH|unix.O_TRUNC|unix.O_TMPFILE&^unix.O_DIRECTORY) == 0
 }
 
 // sendWalks makes the calls at the same time. It fails only if one has no reply.
-func (u *walkUpcall) sendWalks(walks []*walk) fuse.Status {
+func (u *Upcall) sendWalks(walks []*walk) fuse.Status {
 	credentials, status := u.ReadCredentials()
 	if !status.Ok() {
 		return status
@@ -200,7 +200,7 @@ func (u *walkUpcall) sendWalks(walks []*walk) fuse.Status {
 
 // makeSteps splits w's reply into the upcalls that the kernel will make, which
 // take over its holds, and returns where the kernel goes on from there.
-func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
+func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest Route) {
 	reply, entries := w.reply, w.reply.Entries
 	steps = slices.Grow(w.stepBuffer[:0], len(entries)+2)
 	add := func(request *protocol.Request, result protocol.Reply, kinds protocol.HoldSet) {
@@ -225,10 +225,10 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 		if reply.Errno == unix.ENOENT || isDenied {
 			add(remote.NewRequest(protocol.OpLookup, w.route.names[len(entries)]), protocol.Reply{Errno: reply.Errno}, 0)
 		}
-		return steps, route{}
+		return steps, Route{}
 	case w.route.searchesLast(w.count) && reply.Errno == unix.EACCES && last[0].Attributes.IsDirectory():
 		steps[len(steps)-1].reply = protocol.Reply{Errno: unix.EACCES, Entries: last} // see isDeniedUnderMount
-		return steps, route{}
+		return steps, Route{}
 	}
 
 	fileType, final := last[0].Attributes.GetType(), *w.request
@@ -250,7 +250,7 @@ func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest route) {
 
 // addSecondWalk merges the steps for the second path of a rename or link into
 // the plan, in the kernel's order.
-func (u *walkUpcall) addSecondWalk(first, second *walk) {
+func (u *Upcall) addSecondWalk(first, second *walk) {
 	if !first.reachesEnd() || !second.reachesEnd() || first.reply.Errno != 0 || u.isRefusedByKernel(first.reply, second.reply) {
 		return
 	}
@@ -266,7 +266,7 @@ func (u *walkUpcall) addSecondWalk(first, second *walk) {
 
 // isRefusedByKernel reports whether the kernel would fail a link or rename after these two
 // lookups. It must then look the target up again, since the server may have done so first.
-func (u *walkUpcall) isRefusedByKernel(source, target *protocol.Reply) bool {
+func (u *Upcall) isRefusedByKernel(source, target *protocol.Reply) bool {
 	call, hasTarget := u.GetSystemCall(), target.Errno == 0
 	switch {
 	case call.Kind != caller.KindRename, call.GetFlags()&unix.RENAME_NOREPLACE != 0:

@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"cmp"
@@ -10,9 +10,9 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// authorizeSpecialFile checks a FIFO or socket at its lookup, because the kernel
+// AuthorizeSpecialFile checks a FIFO or socket at its lookup, because the kernel
 // opens or connects to it without another upcall.
-func (u *walkUpcall) authorizeSpecialFile(name string, entry *protocol.Entry) fuse.Status {
+func (u *Upcall) AuthorizeSpecialFile(name string, entry *protocol.Entry) fuse.Status {
 	mask := u.getSpecialFileAccess(name, &entry.Attributes)
 	if mask == 0 {
 		return fuse.OK
@@ -21,7 +21,7 @@ func (u *walkUpcall) authorizeSpecialFile(name string, entry *protocol.Entry) fu
 }
 
 // checkAccess asks the server whether the caller has the access in mask to a file that it has looked up.
-func (u *walkUpcall) checkAccess(entry *protocol.Entry, mask uint32) fuse.Status {
+func (u *Upcall) checkAccess(entry *protocol.Entry, mask uint32) fuse.Status {
 	credentials, status := u.ReadCredentials()
 	if status.Ok() {
 		var reply *protocol.Reply
@@ -34,7 +34,7 @@ func (u *walkUpcall) checkAccess(entry *protocol.Entry, mask uint32) fuse.Status
 }
 
 // getSpecialFileAccess returns the access that the caller's system call can gain.
-func (u *walkUpcall) getSpecialFileAccess(name string, attributes *protocol.Attributes) uint32 {
+func (u *Upcall) getSpecialFileAccess(name string, attributes *protocol.Attributes) uint32 {
 	// A call that cannot be decoded, and a descriptor from O_PATH, can gain any
 	// access. The owner could gain it by chmod anyway.
 	anyAccess := uint32(unix.R_OK | unix.W_OK)
@@ -65,7 +65,7 @@ func (u *walkUpcall) getSpecialFileAccess(name string, attributes *protocol.Attr
 // findAccessFromStack is getSpecialFileAccess for another user's file, if the registers do not show the access.
 // The stack cannot be forged, but the flags of an open can. So an open needs some access whatever they say:
 // with that, the caller could reopen a FIFO through /proc/self/fd anyway, and a socket cannot be opened.
-func (u *walkUpcall) findAccessFromStack(name string, anyAccess uint32) (mask uint32) {
+func (u *Upcall) findAccessFromStack(name string, anyAccess uint32) (mask uint32) {
 	switch stack := u.Thread.ReadKernelStack(); {
 	case stack.CannotUseSpecialFile():
 		return 0

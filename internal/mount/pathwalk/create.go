@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -22,7 +22,7 @@ type racedEntry struct {
 	reply *protocol.Reply // owns its holds; nil if there is no such entry
 }
 
-func (u *walkUpcall) sendCreate(request *protocol.Request, openFlags uint32) (*protocol.Reply, fuse.Status) {
+func (u *Upcall) SendCreate(request *protocol.Request, openFlags uint32) (*protocol.Reply, fuse.Status) {
 	// The server would open an existing file without the check of a sticky directory.
 	checksExisting := request.Op == protocol.OpCreate && openFlags&unix.O_EXCL == 0 && u.getPrediction() == nil && u.mayBeSticky()
 	for range maxCreateAttemptCount {
@@ -30,11 +30,11 @@ func (u *walkUpcall) sendCreate(request *protocol.Request, openFlags uint32) (*p
 		if checksExisting {
 			attempt.OpenFlags |= unix.O_EXCL
 		}
-		reply, status := u.send(&attempt)
+		reply, status := u.Send(&attempt)
 		if reply == nil || reply.Errno != unix.ESTALE && (reply.Errno != unix.EEXIST || !checksExisting) {
 			return reply, status
 		}
-		reply, status = u.send(remote.NewRequest(protocol.OpLookup, request.Target.Path))
+		reply, status = u.Send(remote.NewRequest(protocol.OpLookup, request.Target.Path))
 		if reply == nil || reply.Errno == unix.ESTALE { // the directory is gone
 			return nil, status
 		}
@@ -50,15 +50,15 @@ func (u *walkUpcall) sendCreate(request *protocol.Request, openFlags uint32) (*p
 			return nil, fuse.Status(unix.ELOOP)
 		case fileType != unix.S_IFREG && fileType != unix.S_IFDIR:
 			u.keepRacedEntry(request.Target.Path, reply)
-			return nil, u.requestSecondWalk()
+			return nil, u.RequestSecondWalk()
 		}
 		checksExisting = false // If the directory is sticky, only trusted users can replace this file.
 	}
-	return nil, u.requestSecondWalk()
+	return nil, u.RequestSecondWalk()
 }
 
 // keepRacedEntry keeps reply for the second walk.
-func (u *walkUpcall) keepRacedEntry(name string, reply *protocol.Reply) {
+func (u *Upcall) keepRacedEntry(name string, reply *protocol.Reply) {
 	if !u.MayKeepAnswers() {
 		return
 	}
@@ -68,10 +68,10 @@ func (u *walkUpcall) keepRacedEntry(name string, reply *protocol.Reply) {
 	state.raced = racedEntry{inode.EntryName{Parent: u.Node, Name: name}, kept}
 }
 
-// findEntry is sendLookup, with the special cases of an open with O_CREAT.
-func (u *walkUpcall) findEntry(name inode.EntryName) (reply *protocol.Reply, status fuse.Status) {
+// FindEntry is sendLookup, with the special cases of an open with O_CREAT.
+func (u *Upcall) FindEntry(name inode.EntryName) (reply *protocol.Reply, status fuse.Status) {
 	if state := u.getState(); state.raced.name == name && state.raced.reply != nil {
-		u.walker.discardSteps(&state.plan)
+		u.walker.DiscardSteps(&state.plan)
 		reply, state.raced.reply = state.raced.reply, nil
 		u.KeepReply(reply)
 		return reply, fuse.OK
@@ -85,7 +85,7 @@ func (u *walkUpcall) findEntry(name inode.EntryName) (reply *protocol.Reply, sta
 	return reply, status
 }
 
-func (w *walker) discardRacedEntry(state *walkCallState) {
+func (w *Walker) discardRacedEntry(state *callState) {
 	if raced := &state.raced; raced.reply != nil {
 		w.server.ReleaseHolds(raced.reply)
 		raced.reply = nil

@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"math/rand/v2"
@@ -10,36 +10,36 @@ import (
 // that follows it, which shows ticket in an unused argument.
 type announcement struct {
 	number, ticket uint64
-	plan           plan
+	plan           Plan
 	prediction     prediction
 }
 
-// adoptAnnouncement gives a new system call what was announced for it, and discards what was not.
-func (u *walkUpcall) adoptAnnouncement() {
+// AdoptAnnouncement gives a new system call what was announced for it, and discards what was not.
+func (u *Upcall) AdoptAnnouncement() {
 	announced, state := &u.state.announced, &u.state.call
 	if announced.ticket == 0 {
 		return
 	}
 	if call := u.GetSystemCall(); call.Number == announced.number && call.Arguments[5] == announced.ticket {
-		state.plan, announced.plan = announced.plan, plan{}
+		state.plan, announced.plan = announced.plan, Plan{}
 		if isPredictable(call) {
 			state.prediction = announced.prediction
 		}
 	}
-	u.cancelAnnouncement()
+	u.CancelAnnouncement()
 }
 
 // discardAnnouncement releases the holds of what the library has announced for a thread.
-func (w *walker) discardAnnouncement(state *walkState) {
-	w.discardSteps(&state.announced.plan)
+func (w *Walker) discardAnnouncement(state *ThreadState) {
+	w.DiscardSteps(&state.announced.plan)
 	state.announced = announcement{}
 }
 
-// cancelAnnouncement is discardAnnouncement for the caller.
-func (u *walkUpcall) cancelAnnouncement() { u.walker.discardAnnouncement(u.state) }
+// CancelAnnouncement is discardAnnouncement for the caller.
+func (u *Upcall) CancelAnnouncement() { u.walker.discardAnnouncement(u.state) }
 
-// announceOpen returns the ticket of the openat that takes over p.
-func (u *walkUpcall) announceOpen(p plan) uint64 {
+// AnnounceOpen returns the ticket of the openat that takes over p.
+func (u *Upcall) AnnounceOpen(p Plan) uint64 {
 	u.state.announced = announcement{number: unix.SYS_OPENAT, ticket: makeTicket(), plan: p}
 	return u.state.announced.ticket
 }

@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ import (
 // this system call has just found it by name, the name may now belong to another,
 // and ESTALE makes the kernel walk again, once. Otherwise it is a descriptor's or
 // a working directory, and the answer is ENOENT as on a local disk.
-func (u *walkUpcall) translateStatus(request *protocol.Request, status fuse.Status) fuse.Status {
+func (u *Upcall) translateStatus(request *protocol.Request, status fuse.Status) fuse.Status {
 	if status != kernel.StatusStale || !u.Node.IsDirectory {
 		if request.Target.Path == "" { // the walk is over
 			u.state.call.lastDirectory, u.state.call.isWalkingAgain = nil, false
@@ -25,26 +25,26 @@ func (u *walkUpcall) translateStatus(request *protocol.Request, status fuse.Stat
 		return status
 	}
 	if state := u.getState(); request.Target.Path == "" {
-		u.hasLostDirectory = state.lastDirectory == u.Node
+		u.HasLostDirectory = state.lastDirectory == u.Node
 		// An open has one retry for its walk and its request together, and other calls one for each.
-		state.isWalkingAgain = u.hasLostDirectory && !state.isWalkingAgain && (!state.mayBeLastWalk || !fusedev.IsOpen(u.Header))
+		state.isWalkingAgain = u.HasLostDirectory && !state.isWalkingAgain && (!state.mayBeLastWalk || !fusedev.IsOpen(u.Header))
 		state.lastDirectory = nil
 		if state.isWalkingAgain {
-			return u.requestSecondWalk()
+			return u.RequestSecondWalk()
 		}
 	}
 	return fuse.ENOENT
 }
 
-// isRemovedDirectory interprets the status of a call on the upcall's node itself.
-func (u *walkUpcall) isRemovedDirectory(status fuse.Status) bool {
-	return status == fuse.ENOENT && u.Node.IsDirectory && u.getDeferredFailure(u.Node.Reference).Ok()
+// IsRemovedDirectory interprets the status of a call on the upcall's node itself.
+func (u *Upcall) IsRemovedDirectory(status fuse.Status) bool {
+	return status == fuse.ENOENT && u.Node.IsDirectory && u.GetDeferredFailure(u.Node.Reference).Ok()
 }
 
-// changeLostDirectory answers a change to a directory that was removed after its
+// ChangeLostDirectory answers a change to a directory that was removed after its
 // lookup in the second walk too. A local disk would change the removed directory,
 // so only the permission matters.
-func (u *walkUpcall) changeLostDirectory(change *protocol.AttributeChange, out *fuse.AttrOut) fuse.Status {
+func (u *Upcall) ChangeLostDirectory(change *protocol.AttributeChange, out *fuse.AttrOut) fuse.Status {
 	const unchanged = math.MaxUint32
 	credentials, status := u.ReadCredentials()
 	entry := &protocol.Entry{Node: u.Node.Reference, Attributes: u.walker.nodes.GetAttributes(u.Node)}
@@ -62,14 +62,14 @@ func (u *walkUpcall) changeLostDirectory(change *protocol.AttributeChange, out *
 	return status
 }
 
-// requestSecondWalk returns the status for which the kernel walks the caller's path again, once.
-func (u *walkUpcall) requestSecondWalk() fuse.Status {
+// RequestSecondWalk returns the status for which the kernel walks the caller's path again, once.
+func (u *Upcall) RequestSecondWalk() fuse.Status {
 	u.getState().mayBeLastWalk = true
 	return kernel.StatusStale
 }
 
-// mayBeLastWalk reports whether the kernel may have used its retry after ESTALE in the caller's system call.
-func (u *walkUpcall) mayBeLastWalk() bool { return u.getState().mayBeLastWalk }
+// MayBeLastWalk reports whether the kernel may have used its retry after ESTALE in the caller's system call.
+func (u *Upcall) MayBeLastWalk() bool { return u.getState().mayBeLastWalk }
 
-// markLastWalk sets mayBeLastWalk for the thread's latest system call, without inspecting the caller.
-func (u *walkUpcall) markLastWalk() { u.state.call.mayBeLastWalk = true }
+// MarkLastWalk sets MayBeLastWalk for the thread's latest system call, without inspecting the caller.
+func (u *Upcall) MarkLastWalk() { u.state.call.mayBeLastWalk = true }

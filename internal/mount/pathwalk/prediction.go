@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"path"
@@ -28,28 +28,28 @@ type prediction struct {
 	unverified map[*inode.Node]protocol.Location
 }
 
-// mutation is the role of a path in an announced system call. Zero cannot be predicted.
-type mutation uint8
+// Mutation is the role of a path in an announced system call. Zero cannot be predicted.
+type Mutation uint8
 
 // The mutations. A rename is announced with its source, and then with its target.
 const (
-	mutationCreate mutation = iota + 1
-	mutationMkdir
-	mutationUnlink
-	mutationRenameSource
-	mutationRenameTarget
+	MutationCreate Mutation = iota + 1
+	MutationMkdir
+	MutationUnlink
+	MutationRenameSource
+	MutationRenameTarget
 )
 
-var predictedSystemCalls = map[mutation]uint64{
-	mutationCreate: unix.SYS_OPENAT, mutationMkdir: unix.SYS_MKDIRAT, mutationUnlink: unix.SYS_UNLINKAT,
-	mutationRenameSource: unix.SYS_RENAMEAT, mutationRenameTarget: unix.SYS_RENAMEAT,
+var predictedSystemCalls = map[Mutation]uint64{
+	MutationCreate: unix.SYS_OPENAT, MutationMkdir: unix.SYS_MKDIRAT, MutationUnlink: unix.SYS_UNLINKAT,
+	MutationRenameSource: unix.SYS_RENAMEAT, MutationRenameTarget: unix.SYS_RENAMEAT,
 }
 
-// predictMutation adds one path of a system call to the thread's announcement.
-func (u *walkUpcall) predictMutation(op mutation, target route) (ticket uint64, status fuse.Status) {
+// PredictMutation adds one path of a system call to the thread's announcement.
+func (u *Upcall) PredictMutation(op Mutation, target Route) (ticket uint64, status fuse.Status) {
 	announced := &u.state.announced
 	p, names := &announced.prediction, target.names
-	if op != mutationRenameTarget {
+	if op != MutationRenameTarget {
 		announced.number, announced.ticket = predictedSystemCalls[op], makeTicket()
 		*p = prediction{base: u.Node, answers: map[inode.EntryName]*inode.Node{}, unverified: map[*inode.Node]protocol.Location{}}
 	}
@@ -57,13 +57,13 @@ func (u *walkUpcall) predictMutation(op mutation, target route) (ticket uint64, 
 	isPlain := len(names) > 0 && target.ending == endsWithName && !slices.Contains(names, "..") &&
 		(p.base == u.Node || len(p.unverified) == 0 && len(names) == 1)
 	if !isPlain || p.base == nil || announced.number == 0 || announced.number != predictedSystemCalls[op] || !u.predictPath(op, names) {
-		u.cancelAnnouncement()
-		return 0, statusDeclined
+		u.CancelAnnouncement()
+		return 0, StatusDeclined
 	}
 	return announced.ticket, fuse.OK
 }
 
-func (u *walkUpcall) predictPath(op mutation, names []string) bool {
+func (u *Upcall) predictPath(op Mutation, names []string) bool {
 	p, nodes := &u.state.announced.prediction, u.walker.nodes
 	nodes.Lock()
 	defer nodes.Unlock()
@@ -85,15 +85,15 @@ func (u *walkUpcall) predictPath(op mutation, names []string) bool {
 	p.answers[name] = file
 	if file == nil {
 		// The kernel may know a hard link by a name that byName lacks, and would drop it.
-		return op != mutationUnlink && op != mutationRenameSource && !directory.HasHardLinks
+		return op != MutationUnlink && op != MutationRenameSource && !directory.HasHardLinks
 	}
 	isRegular := file.Attributes.GetType() == unix.S_IFREG || file.Attributes.Mode == 0 // see recordResize
-	return op != mutationCreate && op != mutationMkdir && isRegular && !file.IsDirectory
+	return op != MutationCreate && op != MutationMkdir && isRegular && !file.IsDirectory
 }
 
 // appearsSearchableLocked keeps a ticket from telling the caller which names
 // others have looked up in a private directory. It grants nothing.
-func (u *walkUpcall) appearsSearchableLocked(directory *inode.Node) bool {
+func (u *Upcall) appearsSearchableLocked(directory *inode.Node) bool {
 	attributes := &directory.Attributes
 	switch {
 	case u.Header.Uid == 0, attributes.Mode == 0: // the root, before its first stat
@@ -108,7 +108,7 @@ func (u *walkUpcall) appearsSearchableLocked(directory *inode.Node) bool {
 }
 
 // getPrediction returns the prediction for the caller's system call, or nil.
-func (u *walkUpcall) getPrediction() *prediction {
+func (u *Upcall) getPrediction() *prediction {
 	if p := &u.getState().prediction; p.base != nil {
 		return p
 	}
@@ -120,8 +120,8 @@ func isPredictable(call *caller.SystemCall) bool {
 	return call.Kind != caller.KindOpen || call.GetFlags()&(unix.O_CREAT|unix.O_PATH) == unix.O_CREAT
 }
 
-// lookUpPredicted returns false if the server must answer the LOOKUP. found is the node in out, if status is OK.
-func (u *walkUpcall) lookUpPredicted(name inode.EntryName, out *fuse.EntryOut) (found *inode.Node, status fuse.Status, isAnswered bool) {
+// LookUpPredicted returns false if the server must answer the LOOKUP. found is the node in out, if status is OK.
+func (u *Upcall) LookUpPredicted(name inode.EntryName, out *fuse.EntryOut) (found *inode.Node, status fuse.Status, isAnswered bool) {
 	p := u.getPrediction()
 	if p == nil {
 		return nil, fuse.OK, false
@@ -151,7 +151,7 @@ func (u *walkUpcall) lookUpPredicted(name inode.EntryName, out *fuse.EntryOut) (
 }
 
 // verifyDirectory gives ESTALE, for which the kernel walks again, unless location is directory.
-func (u *walkUpcall) verifyDirectory(directory *inode.Node, location protocol.Location) fuse.Status {
+func (u *Upcall) verifyDirectory(directory *inode.Node, location protocol.Location) fuse.Status {
 	credentials, status := u.ReadCredentials()
 	if !status.Ok() {
 		return status
@@ -162,7 +162,7 @@ func (u *walkUpcall) verifyDirectory(directory *inode.Node, location protocol.Lo
 	}
 	u.walker.server.ReleaseHolds(reply)
 	if !status.Ok() || reply.GetLastEntry().Node.ID != directory.Reference.ID {
-		return u.requestSecondWalk()
+		return u.RequestSecondWalk()
 	}
 	return fuse.OK
 }
@@ -185,7 +185,7 @@ func (p *prediction) getExpectedEntry(location protocol.Location) (expected prot
 
 // sendPredicted sends a mutation with the paths that the kernel walked, and ends
 // the prediction. It gives ESTALE, without a reply, if the kernel must see more.
-func (u *walkUpcall) sendPredicted(p *prediction, request protocol.Request) (*protocol.Reply, fuse.Status) {
+func (u *Upcall) sendPredicted(p *prediction, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	restorePath := func(location protocol.Location) *protocol.Location {
 		for directory, walked := range p.unverified {
 			if directory.Reference == location.Base {
@@ -197,7 +197,7 @@ func (u *walkUpcall) sendPredicted(p *prediction, request protocol.Request) (*pr
 	// A rename may have used the answer for its source before it gave up the others.
 	if request.Op == protocol.OpRename && p.answers == nil && !u.getState().mayBeLastWalk {
 		*p = prediction{}
-		return nil, u.requestSecondWalk()
+		return nil, u.RequestSecondWalk()
 	}
 	request.ExpectedEntries = []protocol.ExpectedEntry{p.getExpectedEntry(request.Target)}
 	request.Target = *restorePath(request.Target)
@@ -215,7 +215,7 @@ func (u *walkUpcall) sendPredicted(p *prediction, request protocol.Request) (*pr
 	reply, status := u.walker.server.Send(&request)
 	// A directory that has become a symlink gives ENOTDIR if it is the parent, and ELOOP further up.
 	if reply != nil && (hasAnswers && reply.Errno == unix.ESTALE || hasPath && (reply.Errno == unix.ENOTDIR || reply.Errno == unix.ELOOP) || assumesAbsence && reply.Errno == unix.EEXIST) {
-		return nil, u.requestSecondWalk()
+		return nil, u.RequestSecondWalk()
 	}
 	return reply, status
 }

@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -20,22 +20,22 @@ func needsGroups(request *protocol.Request) bool {
 	}
 }
 
-// send makes a call as the caller, on a path below the upcall's node, unless
+// Send makes a call as the caller, on a path below the upcall's node, unless
 // this system call has made it already. The reply is nil if the server gave none.
-func (u *walkUpcall) send(request *protocol.Request) (*protocol.Reply, fuse.Status) {
+func (u *Upcall) Send(request *protocol.Request) (*protocol.Reply, fuse.Status) {
 	reply := u.takeStep(request)
 	if reply != nil {
 		return u.acceptReply(request, reply)
 	}
-	return u.sendToServer(request)
+	return u.SendToServer(request)
 }
 
-func (u *walkUpcall) acceptReply(request *protocol.Request, reply *protocol.Reply) (*protocol.Reply, fuse.Status) {
+func (u *Upcall) acceptReply(request *protocol.Request, reply *protocol.Reply) (*protocol.Reply, fuse.Status) {
 	u.KeepReply(reply)
 	return reply, u.translateStatus(request, remote.GetStatus(reply))
 }
 
-func (u *walkUpcall) sendToServer(request *protocol.Request) (reply *protocol.Reply, status fuse.Status) {
+func (u *Upcall) SendToServer(request *protocol.Request) (reply *protocol.Reply, status fuse.Status) {
 	if status = u.checkDeferredFailures(request); !status.Ok() {
 		return nil, status
 	}

@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"slices"
@@ -15,17 +15,17 @@ import (
 // that they need at the lookup of the directory before them. newWalk does that for a plan.
 
 // sendSingleLookup sends the lookup of one component that no plan has answered.
-func (u *walkUpcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status) {
+func (u *Upcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status) {
 	request := remote.NewRequest(protocol.OpLookup, name)
-	if u.isOwnCall() || !u.mayPrecedeDot(name) {
-		return u.sendToServer(request)
+	if u.IsOwnCall() || !u.mayPrecedeDot(name) {
+		return u.SendToServer(request)
 	}
-	reply, status := u.sendToServer(&protocol.Request{Op: protocol.OpAccess, Target: request.Target, Mode: unix.X_OK})
+	reply, status := u.SendToServer(&protocol.Request{Op: protocol.OpAccess, Target: request.Target, Mode: unix.X_OK})
 	if reply == nil || status != fuse.EACCES {
 		return reply, status
 	}
 	if len(reply.Entries) == 0 { // The check with the groups that the server drops does not report which step it denied.
-		reply, status = u.sendToServer(request)
+		reply, status = u.SendToServer(request)
 		if !status.Ok() {
 			return reply, status
 		}
@@ -40,7 +40,7 @@ func (u *walkUpcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status
 
 // mayPrecedeDot returns false if name is in the caller's paths or in the targets of their
 // symlinks, and none of those has "." or ".." after a name.
-func (u *walkUpcall) mayPrecedeDot(name string) bool {
+func (u *Upcall) mayPrecedeDot(name string) bool {
 	paths := u.GetPaths()
 	if paths[0] == "" { // It cannot be decoded, and followedLinks may be those of an earlier io_uring request.
 		return true
@@ -64,14 +64,14 @@ func hasDotAfterName(path string) bool {
 
 // expectTarget follows a READLINK. If p has not foreseen that, a name in target
 // could otherwise be taken for one in the path argument, which no dot follows.
-func (p *plan) expectTarget(target string) {
+func (p *Plan) expectTarget(target string) {
 	if len(p.steps) == 0 && len(p.rest.names) == 0 && hasDotAfterName(target) {
-		p.rest = parseRoute(target)
+		p.rest = ParseRoute(target)
 	}
 }
 
 // isDeniedUnderMount reports whether a step denies the search of a directory that a mount covers for
 // the caller. The kernel then searches that mount's root instead.
-func (u *walkUpcall) isDeniedUnderMount(step *protocol.Reply) bool {
+func (u *Upcall) isDeniedUnderMount(step *protocol.Reply) bool {
 	return step.Errno == unix.EACCES && len(step.Entries) > 0 && u.isCoveredForCaller(step.GetLastEntry().Node.ID)
 }

@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"slices"
@@ -10,14 +10,14 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// plan has the answers to the remaining upcalls of one system call. A step is
+// Plan has the answers to the remaining upcalls of one system call. A step is
 // taken in order and once: any other call to the server discards the plan.
-type plan struct {
+type Plan struct {
 	owner fuse.Owner // overlayfs, for one, changes it within a system call
 	clock uint64     // inode.Table.clock before the server was asked
 	steps []step
-	rest  route // where the walk continues after the steps
-	// isParentWalk marks the first half of a splitOpen. The server has searched each of its directories.
+	rest  Route // where the walk continues after the steps
+	// IsParentWalk marks the first half of a splitOpen. The server has searched each of its directories.
 	isParentWalk bool
 }
 
@@ -40,7 +40,7 @@ func getStepKey(base protocol.FileID, request *protocol.Request) stepKey {
 }
 
 // takeStep returns the planned reply to request, or nil.
-func (u *walkUpcall) takeStep(request *protocol.Request) *protocol.Reply {
+func (u *Upcall) takeStep(request *protocol.Request) *protocol.Reply {
 	// Without an ID, getState reads the registers, which execve can block.
 	if len(u.state.call.plan.steps)+len(u.state.announced.plan.steps) == 0 {
 		return nil
@@ -52,31 +52,31 @@ func (u *walkUpcall) takeStep(request *protocol.Request) *protocol.Reply {
 	next := &p.steps[0]
 	if next.key != getStepKey(u.Node.Reference.ID, request) || p.owner != u.Header.Owner || u.GetSystemCall().Kind == caller.KindUnknown ||
 		u.walker.nodes.HasNewerState(inode.EntryName{Parent: u.Node, Name: request.Target.Path}, next.reply.Entries, p.clock) {
-		u.walker.discardSteps(p)
+		u.walker.DiscardSteps(p)
 		return nil
 	}
 	p.steps = p.steps[1:]
 	return &next.reply
 }
 
-// discardSteps makes the rest of the system call ask the server again.
-func (w *walker) discardSteps(p *plan) {
+// DiscardSteps makes the rest of the system call ask the server again.
+func (w *Walker) DiscardSteps(p *Plan) {
 	for index := range p.steps {
 		w.server.ReleaseHolds(&p.steps[index].reply)
 	}
-	p.steps, p.rest, p.isParentWalk = nil, route{}, false
+	p.steps, p.rest, p.isParentWalk = nil, Route{}, false
 }
 
-// isEmpty reports whether p has no steps.
-func (p *plan) isEmpty() bool { return len(p.steps) == 0 }
+// IsEmpty reports whether p has no steps.
+func (p *Plan) IsEmpty() bool { return len(p.steps) == 0 }
 
-// endsWithOpen reports whether the last step of p is a successful OPEN.
-func (p *plan) endsWithOpen() bool {
+// EndsWithOpen reports whether the last step of p is a successful OPEN.
+func (p *Plan) EndsWithOpen() bool {
 	return len(p.steps) > 0 && p.steps[len(p.steps)-1].key.op == protocol.OpOpen && p.steps[len(p.steps)-1].reply.Errno == 0
 }
 
-// splitOffOpen removes and returns the LOOKUP and the OPEN that end p. The rest becomes the walk to the parent.
-func (p *plan) splitOffOpen() (open plan) {
+// SplitOffOpen removes and returns the LOOKUP and the OPEN that end p. The rest becomes the walk to the parent.
+func (p *Plan) SplitOffOpen() (open Plan) {
 	count := len(p.steps) - 2
 	open = *p
 	open.steps, p.steps, p.isParentWalk = p.steps[count:], slices.Clip(p.steps[:count]), true

@@ -1,4 +1,4 @@
-package fusefs
+package pathwalk
 
 import (
 	"nelmark.example/nelfs/internal/mount/inode"
@@ -12,16 +12,16 @@ type PredictionState struct {
 	Unverified map[uint64]protocol.Location
 }
 
-// walkSnapshot is what a successor needs of a walkState. Plans are only shortcuts, and are omitted.
-type walkSnapshot struct {
+// Snapshot is what a successor needs of a ThreadState. Plans are only shortcuts, and are omitted.
+type Snapshot struct {
 	IsWalkingAgain   bool
 	LastDirectory    uint64
 	Prediction       PredictionState
-	DeferredFailures []deferredFailure
+	DeferredFailures []DeferredFailure
 }
 
-// export returns the snapshot of s.
-func (s *walkState) export() walkSnapshot {
+// Export returns the snapshot of s.
+func (s *ThreadState) Export() Snapshot {
 	p := &s.call.prediction
 	exported := PredictionState{Base: p.base.GetID(), Answers: map[inode.NameState]uint64{}, Unverified: map[uint64]protocol.Location{}}
 	for name, answer := range p.answers {
@@ -30,12 +30,12 @@ func (s *walkState) export() walkSnapshot {
 	for directory, location := range p.unverified {
 		exported.Unverified[directory.ID] = location
 	}
-	return walkSnapshot{s.call.isWalkingAgain, s.call.lastDirectory.GetID(), exported, s.call.deferredFailures}
+	return Snapshot{s.call.isWalkingAgain, s.call.lastDirectory.GetID(), exported, s.call.deferredFailures}
 }
 
-// restore is the inverse of export.
-func (s *walkState) restore(snapshot walkSnapshot, nodes inode.Finder) {
-	s.call = walkCallState{
+// Restore is the inverse of export.
+func (s *ThreadState) Restore(snapshot Snapshot, nodes inode.Finder) {
+	s.call = callState{
 		isWalkingAgain: snapshot.IsWalkingAgain, lastDirectory: nodes.Find(snapshot.LastDirectory),
 		prediction: importPrediction(&snapshot.Prediction, nodes), deferredFailures: snapshot.DeferredFailures,
 	}
