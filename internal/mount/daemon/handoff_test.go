@@ -15,6 +15,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusefs"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 )
 
 // visitFields calls visit for each field of each struct type below internal/mount that root
@@ -60,7 +61,7 @@ func readFieldList(t *testing.T, file string) map[string]string {
 // dynamicTypes has the type of the value in each carried field that is an interface.
 var dynamicTypes = map[string]reflect.Type{
 	"fusefs.fileSystem.client": reflect.TypeFor[client.Client](),
-	"inode.Node.Cache":         reflect.TypeFor[fusefs.FileState](),
+	"inode.Node.Cache":         reflect.TypeFor[pagecache.FileState](),
 }
 
 func TestHandoffConsidersEveryField(t *testing.T) {

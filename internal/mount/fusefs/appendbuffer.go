@@ -45,7 +45,7 @@ func (t *transfer) hasMixedAppendFlags(openFlags uint32) bool {
 // dropDisprovedMatches removes the appends if the offset cannot be the file's size, and the matches whose
 // buffer does not start with data, unless none would remain. A vector may have been reused, so it disproves nothing.
 func (t *transfer) dropDisprovedMatches(openFlags uint32, data []byte) {
-	mayAppend, scratch := t.dispatcher.pages.mayBeAppendOffset(t.file.Handle, t.offset), make([]byte, len(data))
+	mayAppend, scratch := t.dispatcher.pages.MayBeAppendOffset(t.file.Handle, t.offset), make([]byte, len(data))
 	remaining := slices.DeleteFunc(slices.Clone(t.matches), func(s caller.Submission) bool {
 		return !mayAppend && isAppend(openFlags, s.Flags) ||
 			s.Size != 0 && !bytes.Equal(t.Thread.Gather(scratch, t.Thread.ReadSubmissionBuffer(s).Regions...), data)

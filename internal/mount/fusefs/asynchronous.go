@@ -392,7 +392,7 @@ func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 		return false
 	}
 	isUncertain := next > previous.minimumEnd
-	mayAppend := isUncertain && t.dispatcher.pages.mayBeAppendOffset(t.file.Handle, t.offset) &&
+	mayAppend := isUncertain && t.dispatcher.pages.MayBeAppendOffset(t.file.Handle, t.offset) &&
 		slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return isAppend(openFlags, s.Flags) })
 	startsMatch := isUncertain && t.findWriteEnd(data) != 0
 	if mayAppend && startsMatch && !previous.mustBeAtEnd && !t.isInsidePositionedWrite(openFlags, data) {
@@ -412,7 +412,7 @@ func (t *transfer) matchContinuation(openFlags uint32, data []byte) bool {
 // buffer. Otherwise the request's own entry may have been overwritten, with its RWF_ flags.
 // An append and a positioned write then have the same result only at the end of the file.
 func (t *transfer) verifyAppendFlag(openFlags uint32, flags protocol.Flags, data []byte) (protocol.Flags, fuse.Status) {
-	mayAppend := t.dispatcher.pages.mayBeAppendOffset(t.file.Handle, t.offset)
+	mayAppend := t.dispatcher.pages.MayBeAppendOffset(t.file.Handle, t.offset)
 	var minimumEnd, end uint64
 	if mayAppend || flags != 0 || t.mayBeSplit() {
 		minimumEnd, end = t.findWriteEndRange(data)

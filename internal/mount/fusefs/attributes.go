@@ -25,7 +25,7 @@ func (u *activeUpcall) getAttributes(isForSeek, includesStores bool) (*protocol.
 	case status.Ok():
 		entry := reply.GetLastEntry()
 		u.fs.nodes.SetObservedAttributes(u.Node, &entry.Attributes, startClock)
-		u.fs.pages.dropOutdatedTail(u.Node)
+		u.fs.pages.DropOutdatedTail(u.Node)
 		switch {
 		case !u.Node.IsLosingLink(entry) && (!u.Node.MayGainLink(entry) || !u.fs.links.hasLink(u.Node)):
 		case isForSeek: // it uses the kernel's copy of the size, and shows no link count
@@ -47,7 +47,7 @@ func (u *activeUpcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fu
 	clock := u.fs.nodes.GetClock() // a forwarded reply is older, but HasNewerState has found no change since
 	entry, status := u.getAttributes(isForSeek, !isForSeek)
 	if status.Ok() && entry.Attributes.GetType() == unix.S_IFREG {
-		status = u.fs.pages.confirmReplySize(u.Request, &entry.Attributes, clock)
+		status = u.fs.pages.ConfirmReplySize(u.Request, &entry.Attributes, clock)
 	}
 	return entry, status
 }
@@ -55,7 +55,7 @@ func (u *activeUpcall) getAttributesForStat(isForSeek bool) (*protocol.Entry, fu
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.End()
-	if status, isAnswered := fs.pages.answerDetachedStat(u.Request, out); isAnswered {
+	if status, isAnswered := fs.pages.AnswerDetachedStat(u.Request, out); isAnswered {
 		return status
 	}
 	entry, status := u.getAttributesForStat(in.Flags()&fuse.FUSE_GETATTR_FH != 0)
@@ -81,14 +81,14 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	// An empty request is chown(-1, -1), or the kernel's wish to clear setuid bits
 	// before a change that will clear them on the server.
 	if in.Valid&^fuse.FATTR_FH == 0 && u.GetSystemCall().Kind != caller.KindChangeOwner {
-		version := fs.pages.getSizeVersion(u.Node)
+		version := fs.pages.GetSizeVersion(u.Node)
 		entry, status := u.getAttributes(false, false)
 		if status.Ok() {
-			entry, status = fs.pages.prepareReset(u.Request, entry, version)
+			entry, status = fs.pages.PrepareReset(u.Request, entry, version)
 		}
 		if status.Ok() {
 			fs.nodes.SetAttributes(u.Node, &entry.Attributes)
-			fs.pages.dropOutdatedTail(u.Node)
+			fs.pages.DropOutdatedTail(u.Node)
 			out.Attr = inode.ConvertCachedAttributes(u.Node, entry)
 		}
 		return status
@@ -104,10 +104,10 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		request = target.NewRequest(protocol.OpSetAttributes, &in.InHeader)
 	}
 	if request.Change = convertChange(in); request.Change.IsUndoneByWrite() {
-		fs.pages.writeBackPages(u.Node)
+		fs.pages.WriteBackPages(u.Node)
 	}
 	if request.Change.Mask == protocol.ChangeSize {
-		return fs.pages.truncateFile(u.Request, target, out, func() (*protocol.Entry, fuse.Status) { return u.changeAttributes(request) })
+		return fs.pages.TruncateFile(u.Request, target, out, func() (*protocol.Entry, fuse.Status) { return u.changeAttributes(request) })
 	}
 	entry, status := u.changeAttributes(request)
 	if status == fuse.ENOENT && u.HasLostDirectory {
@@ -115,7 +115,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	}
 	if status.Ok() {
 		fs.nodes.SetAttributes(u.Node, &entry.Attributes)
-		fs.pages.dropOutdatedTail(u.Node)
+		fs.pages.DropOutdatedTail(u.Node)
 		out.Attr = inode.ConvertCachedAttributes(u.Node, entry)
 	}
 	return status
@@ -123,12 +123,12 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 
 // changeAttributes sends a SETATTR.
 func (u *activeUpcall) changeAttributes(request *protocol.Request) (*protocol.Entry, fuse.Status) {
-	version := u.fs.pages.getSizeVersion(u.Node)
+	version := u.fs.pages.GetSizeVersion(u.Node)
 	reply, status := u.Send(request)
 	if !status.Ok() {
 		return nil, status
 	}
-	return u.fs.pages.prepareReset(u.Request, reply.GetLastEntry(), version)
+	return u.fs.pages.PrepareReset(u.Request, reply.GetLastEntry(), version)
 }
 
 // convertChange returns the one system call that in stands for. Any further

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -24,14 +25,14 @@ func (o *Observer) findOpenFile() *inode.Node {
 func (o *Observer) RecallSize(_ int, isEarly *bool) error {
 	file := o.findOpenFile()
 	o.fs.RefreshFiles([]protocol.FileID{file.Reference.ID})
-	*isEarly = HasAcknowledgedRefresh(file)
+	*isEarly = pagecache.HasAcknowledgedRefresh(file)
 	return nil
 }
 
 // ConfirmSize reports whether the size of the only open file is confirmed.
 func (o *Observer) ConfirmSize(_ int, isConfirmed *bool) error {
 	file := o.findOpenFile()
-	o.fs.pages.recordResize(file, 0) // as after its truncation
+	o.fs.pages.RecordResize(file, 0) // as after its truncation
 	*isConfirmed = o.fs.pages.ConfirmCurrentSize(file, protocol.Credentials{}).Ok()
 	return nil
 }

@@ -23,10 +23,10 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 	if status := cmp.Or(source.async.checkCopyPosition(in.Pid, caller.Read, in.OffIn, true), target.async.checkCopyPosition(in.Pid, caller.Write, in.OffOut, true)); !status.Ok() {
 		return 0, status
 	}
-	if fs.pages.mayDiscardStores(target.Node, in.OffOut, in.Len) {
+	if fs.pages.MayDiscardStores(target.Node, in.OffOut, in.Len) {
 		return 0, statusCopyFallback
 	}
-	fs.pages.recordWriter(target.Node, in.Pid)
+	fs.pages.RecordWriter(target.Node, in.Pid)
 	var copied uint64
 	status := fuse.OK
 	for length := min(in.Len, kernel.MaxSystemCallSize); copied < length; {
@@ -39,7 +39,7 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 		write := target.NewRequest(protocol.OpWrite, &in.InHeader)
 		write.Offset, write.Data, write.Flags = in.OffOut+copied, reply.Data, target.DeferralFlag
 		var count uint64
-		count, status = fs.pages.sendWrite(target.Handle, write)
+		count, status = fs.pages.SendWrite(target.Handle, write)
 		if copied += count; count < read.Length {
 			break
 		}
@@ -47,7 +47,7 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 	if copied > 0 { // Unlike a WRITE, the request does not show whether the mount has the option sync.
 		status = fuse.ToStatus(target.Writer.Flush(target.Node.Reference, in.Uid))
 	}
-	if status.Ok() && copied > 0 && fs.pages.mayDiscardStores(target.Node, in.OffOut, copied) { // it was opened or mapped meanwhile
+	if status.Ok() && copied > 0 && fs.pages.MayDiscardStores(target.Node, in.OffOut, copied) { // it was opened or mapped meanwhile
 		return 0, statusCopyFallback
 	}
 	return uint32(copied), status

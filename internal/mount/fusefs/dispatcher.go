@@ -9,6 +9,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -16,7 +17,7 @@ import (
 
 // transferDispatcher executes the direct reads and writes of one volume as their callers have submitted them.
 type transferDispatcher struct {
-	pages       *pageManager
+	pages       *pagecache.Manager
 	device      *kernel.Device
 	ownCalls    *selfcall.Runner
 	logger      *slog.Logger
@@ -26,7 +27,7 @@ type transferDispatcher struct {
 
 // newTransferDispatcher returns a dispatcher that sends writes through pages. A read calls beginUpcall, and
 // ends the result, for each inspection of its caller.
-func newTransferDispatcher(pages *pageManager, device *kernel.Device, ownCalls *selfcall.Runner, logger *slog.Logger, beginUpcall func(*fuse.InHeader) *upcall.Request) *transferDispatcher {
+func newTransferDispatcher(pages *pagecache.Manager, device *kernel.Device, ownCalls *selfcall.Runner, logger *slog.Logger, beginUpcall func(*fuse.InHeader) *upcall.Request) *transferDispatcher {
 	return &transferDispatcher{pages, device, ownCalls, logger, beginUpcall, semaphore.NewWeighted(protocol.MaxWriteSize)}
 }
 
@@ -45,7 +46,7 @@ func (d *transferDispatcher) writeDirectly(u *upcall.Request, split *splitWrite,
 	if !t.resumePositionUpdate() && (!split.isSent || !split.isContinuedBy(target, request)) {
 		flags, status := t.classifyWrite(openFlags, request.Data)
 		if !status.Ok() {
-			d.pages.recordExtension(u.Node, 0, false)
+			d.pages.RecordExtension(u.Node, 0, false)
 			t.recordFailedWrite(openFlags, t.mayBeContinuation)
 			return 0, status
 		}

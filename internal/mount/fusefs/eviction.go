@@ -9,7 +9,7 @@ import (
 // evictUnusedNodes runs once a second. It makes the kernel forget idle files,
 // and unlinked ones that were in use when EvictFiles came.
 func (fs *fileSystem) evictUnusedNodes() {
-	fs.pages.forgetMissedResizes()
+	fs.pages.ForgetMissedResizes()
 	go fs.dentries.watchOpenDirectories()
 	go fs.dentries.watchAttachments()
 	ids, names := fs.nodes.CollectUnused()

@@ -19,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/locks"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/mount/selfcall"
@@ -29,7 +30,7 @@ import (
 // volumeClient is the part of client.Client that a fileSystem uses.
 type volumeClient interface {
 	remote.Client
-	pageClient
+	pagecache.Client
 	deadline.Client
 	WaitForLock(ctx context.Context, request *protocol.Request) error
 	NewWriter() *client.Writer
@@ -52,7 +53,7 @@ type fileSystem struct {
 	server     *remote.Volume
 	ownCalls   *selfcall.Runner
 	walker     *pathwalk.Walker
-	pages      *pageManager
+	pages      *pagecache.Manager
 	dentries   *dentryTracker
 	links      *linkTable
 	locks      *locks.Table
@@ -70,7 +71,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	if err := caller.TrackSystemCalls(); err != nil {
 		logger.Warn("each path component costs a round trip", "error", err, "remedy", caller.TrackingRemedy)
 	}
-	device, nodes := new(kernel.Device), inode.NewTable(filepath.Base(mountpoint), allocateNode)
+	device, nodes := new(kernel.Device), inode.NewTable(filepath.Base(mountpoint), pagecache.AllocateNode)
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		client:        client,
@@ -84,7 +85,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	}
 	fs.server = remote.NewVolume(client, device, nodes, logger, options.Subdirectory, func() { fs.locks.FlushUnlocks() }) // a failure is a further outage
 	fs.locks = locks.NewTable(fs.server)
-	fs.pages = newPageManager(client, nodes, fs.server, device, fs.ownCalls, logger)
+	fs.pages = pagecache.NewManager(client, nodes, fs.server, device, fs.ownCalls, logger)
 	fs.dentries = newDentryTracker(nodes, fs.server, device, fs.ownCalls, &fs.threads, logger)
 	fs.links = newLinkTable(nodes, fs.pages)
 	fs.walker = pathwalk.NewWalker(nodes, fs.server, device, fs.ownCalls, fs.dentries.isCovered, !options.DisableForwarding)
@@ -114,8 +115,8 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 		return nil, errors.Join(&os.PathError{Op: "statx", Path: deviceOptions.Mountpoint, Err: err}, fs.device.Unmount())
 	}
 	fs.device.SetNumber(unix.Mkdev(root.Dev_major, root.Dev_minor))
-	fs.pages.setFaultWindow()
-	fs.pages.cacheHiddenDirectory()
+	fs.pages.SetFaultWindow()
+	fs.pages.CacheHiddenDirectory()
 	fs.startPeriodicTasks()
 	return fs, nil
 }
@@ -129,7 +130,7 @@ func (fs *fileSystem) startPeriodicTasks() {
 	go fs.runPeriodically(fs.evictUnusedNodes)
 	go fs.runPeriodically(func() {
 		if !fs.handles.isEmpty() {
-			fs.pages.restoreHiddenDirectory()
+			fs.pages.RestoreHiddenDirectory()
 		}
 	})
 	go fs.runPeriodically(fs.closeIdleThreads)

@@ -76,7 +76,7 @@ func (fs *fileSystem) removeHandle(id uint64) {
 	delete(fs.handles.byID, id)
 	fs.handles.mu.Unlock()
 
-	fs.pages.endPendingTruncation(removed)
+	fs.pages.EndPendingTruncation(removed)
 	fs.nodes.RemoveHandle(removed)
 	if removed.Holds != 0 {
 		fs.client.Release(removed.Node.Reference.ID, removed.Holds)

@@ -12,6 +12,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -157,7 +158,7 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	if fs.device.Connection, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {
 		return nil, err
 	}
-	for _, paged := range fs.nodes.ListNodes(hasPagesLocked) { // for this process's watchdog
+	for _, paged := range fs.nodes.ListNodes(pagecache.HasPagesLocked) { // for this process's watchdog
 		if err := fs.device.AddPagedNode(paged.ID); err != nil {
 			return nil, err
 		}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 )
 
 const handoffFragmentCount = 4
@@ -57,7 +58,7 @@ func exportWriteState(fs *fileSystem, target *openHandle, threadID uint32) *Tabl
 	thread, threadState := fs.threads.Acquire(threadID)
 	defer thread.Release()
 	state := &TableState{Handles: []HandleState{target.export()}, Threads: []ThreadState{exportThread(threadID, thread, threadState)}}
-	state.Nodes, state.Clock, state.LastNodeID = fs.nodes.Export(exportFileLocked)
+	state.Nodes, state.Clock, state.LastNodeID = fs.nodes.Export(pagecache.ExportFileLocked)
 	return state
 }
 

@@ -5,6 +5,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/locks"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -68,7 +69,7 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 			state.Threads = append(state.Threads, exportThread(id, thread, threadState))
 		}
 	})
-	state.Nodes, state.Clock, state.LastNodeID = fs.nodes.Export(exportFileLocked)
+	state.Nodes, state.Clock, state.LastNodeID = fs.nodes.Export(pagecache.ExportFileLocked)
 	state.Locks, state.FailedUnlocks = fs.locks.Export()
 	state.LastHandleID, state.HasSplitReads = fs.handles.lastID, true
 	for _, h := range fs.handles.listAll() {
@@ -104,7 +105,7 @@ func (fs *fileSystem) importTables(state *TableState, writers []*client.Writer) 
 	nodes := fs.nodes.Import(state.Nodes, state.Clock, state.LastNodeID)
 	for index := range state.Nodes {
 		imported := &state.Nodes[index]
-		fs.pages.importFile(nodes.Find(imported.ID), imported)
+		fs.pages.ImportFile(nodes.Find(imported.ID), imported)
 		if imported.HasPages {
 			cachedFiles = append(cachedFiles, imported.Reference.ID)
 		}

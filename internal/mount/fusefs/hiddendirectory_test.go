@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -34,9 +35,9 @@ func TestSizeIsLoweredWhileRootIsLocked(t *testing.T) {
 
 // ConfirmForgottenSize counts the attempts to confirm the size of the only open file, through a node that the kernel lacks.
 func (o *Observer) ConfirmForgottenSize(_ int, attemptCount *int) error {
-	forgotten := allocateNode()
+	forgotten := pagecache.AllocateNode()
 	forgotten.ID, forgotten.Reference = 1<<40, o.findOpenFile().Reference
-	o.fs.pages.recordResize(forgotten, 0)
+	o.fs.pages.RecordResize(forgotten, 0)
 	*attemptCount = 1
 	if o.fs.pages.ConfirmSizeOnce(forgotten, protocol.Credentials{}) == fuse.EAGAIN {
 		*attemptCount++

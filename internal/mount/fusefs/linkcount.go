@@ -119,5 +119,5 @@ func (u *linkUpcall) raiseLinkCount(file *inode.Node, lockedDirectories ...*inod
 	if slices.ContainsFunc(lockedDirectories, func(directory *inode.Node) bool { return directory.ID == fusedev.RootID }) {
 		return
 	}
-	u.table.pages.refreshLinkCount(file, inode.GetCaller(u.Header))
+	u.table.pages.RefreshLinkCount(file, inode.GetCaller(u.Header))
 }

@@ -7,6 +7,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
@@ -34,14 +35,14 @@ type linkCall struct {
 // linkTable has the threads that may be in link(2), by their IDs.
 type linkTable struct {
 	nodes *inode.Table
-	pages *pageManager
+	pages *pagecache.Manager
 
 	mu       sync.Mutex
 	byThread map[uint32]*linkCall
 }
 
 // newLinkTable returns an empty table, which raises link counts through pages.
-func newLinkTable(nodes *inode.Table, pages *pageManager) *linkTable {
+func newLinkTable(nodes *inode.Table, pages *pagecache.Manager) *linkTable {
 	return &linkTable{nodes: nodes, pages: pages}
 }
 

@@ -68,12 +68,12 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 func (fs *fileSystem) tryLock(locker *inode.Handle, request *protocol.Request, threadID uint32) fuse.Status {
 	// The stores that a lock protects must not outlast it only in this host's memory. A read lock may replace a write lock.
 	if request.Lock.Type == protocol.Unlock || request.Lock.Type == protocol.ReadLock && fs.locks.MayHoldLock(locker.Node, request.Lock) {
-		fs.pages.syncPagesForUnlock(locker.Node, threadID)
+		fs.pages.SyncPagesForUnlock(locker.Node, threadID)
 	}
 	status := fs.locks.Change(locker, request)
 	if !status.Ok() || request.Lock.Type == protocol.Unlock {
 		return status
 	}
 	// The lock's previous owner may have resized the file without a recall to this client.
-	return fs.pages.confirmLockedSize(locker)
+	return fs.pages.ConfirmLockedSize(locker)
 }

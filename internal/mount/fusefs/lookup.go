@@ -22,7 +22,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 }
 
 func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Status {
-	if status, isAnswered := u.fs.pages.lookUpHidden(u.Request, name, out); isAnswered {
+	if status, isAnswered := u.fs.pages.LookUpHidden(u.Request, name, out); isAnswered {
 		return status
 	}
 	if isAnswered := u.dentries.lookUpTemporary(name, out); isAnswered {
@@ -96,8 +96,8 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 	if purpose == caller.PurposeWatch {
 		found.MayHaveWatch.Store(true)
 	}
-	u.fs.pages.dropOutdatedTail(found)
-	u.fs.pages.discardResizingLookup(found)
+	u.fs.pages.DropOutdatedTail(found)
+	u.fs.pages.DiscardResizingLookup(found)
 	u.FinishLookup(found, entry, out)
 	return fuse.OK
 }

@@ -36,7 +36,7 @@ func (fs *fileSystem) makeNode(header *fuse.InHeader, name string, request *prot
 // registerNewName gives the kernel the file that a mutation has named.
 func (fs *fileSystem) registerNewName(name inode.EntryName, reply *protocol.Reply, out *fuse.EntryOut) *inode.Node {
 	named := fs.nodes.RegisterCreated(name, reply)
-	fs.pages.dropOutdatedTail(named)
+	fs.pages.DropOutdatedTail(named)
 	inode.FillEntry(out, named, reply.GetLastEntry())
 	return named
 }
@@ -51,12 +51,12 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 	if u.Node.IsLinkable.Load() {
 		request.Flags = protocol.FlagLinkable
 	}
-	version := fs.pages.getSizeVersion(u.Node)
+	version := fs.pages.GetSizeVersion(u.Node)
 	reply, status := u.Send(request)
 	switch status {
 	case fuse.OK:
 		u.Node.IsLinkable.Store(false)
-		entry, status := fs.pages.prepareReset(u.Request, reply.GetLastEntry(), version)
+		entry, status := fs.pages.PrepareReset(u.Request, reply.GetLastEntry(), version)
 		if !status.Ok() {
 			return status
 		}

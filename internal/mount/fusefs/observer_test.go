@@ -26,6 +26,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
 )
@@ -108,7 +109,7 @@ func (o *Observer) Call(request *protocol.Request) (*protocol.Reply, error) {
 		o.callCount.Add(1)
 	} else if o.failsReadsLate.Load() {
 		o.callCount.Add(1)
-		time.Sleep(minFinalReadTime)
+		time.Sleep(pagecache.MinFinalReadTime)
 		return &protocol.Reply{Errno: unix.ETIMEDOUT}, nil
 	}
 	defer o.holdReply(request)

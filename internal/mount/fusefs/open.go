@@ -6,6 +6,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/locks"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -16,7 +17,7 @@ import (
 func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.End()
-	if fs.pages.openSyncedFile(u.Request, out) {
+	if fs.pages.OpenSyncedFile(u.Request, out) {
 		return fuse.OK
 	}
 	// The kernel makes this check only after the open, which has truncated by then.
@@ -26,7 +27,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	clock := fs.nodes.GetClock()
 	reply, status := u.Send(remote.NewOpenRequest("", in.Flags))
 	if in.Flags&unix.O_TRUNC != 0 {
-		fs.pages.recordResize(u.Node, 0)
+		fs.pages.RecordResize(u.Node, 0)
 	}
 	if !status.Ok() {
 		return status
@@ -35,15 +36,15 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	opened.UserThreadID.Store(u.Header.Pid)
 	*out = fuse.OpenOut{Fh: opened.ID, OpenFlags: fuse.FOPEN_DIRECT_IO}
 	if in.Flags&unix.O_TRUNC != 0 {
-		fs.pages.recordTruncatingOpen(u.Request, opened, reply)
+		fs.pages.RecordTruncatingOpen(u.Request, opened, reply)
 		return fuse.OK
 	}
-	status = fs.pages.confirmOpenedSize(u.Request, reply, clock)
+	status = fs.pages.ConfirmOpenedSize(u.Request, reply, clock)
 	if !status.Ok() {
 		fs.removeHandle(out.Fh)
 		return status
 	}
-	out.OpenFlags = fs.pages.chooseOpenFlags(opened)
+	out.OpenFlags = fs.pages.ChooseOpenFlags(opened)
 	return fuse.OK
 }
 
@@ -83,7 +84,7 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 	opened := fs.addHandle(created, in.Flags, reply)
 	opened.UserThreadID.Store(u.Header.Pid)
 	out.OpenOut = fuse.OpenOut{Fh: opened.ID, OpenFlags: fuse.FOPEN_DIRECT_IO}
-	fs.pages.updateCreatedEntry(u.Request, created, reply, &out.EntryOut)
+	fs.pages.UpdateCreatedEntry(u.Request, created, reply, &out.EntryOut)
 	return fuse.OK
 }
 
@@ -108,15 +109,15 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		err = fs.client.FlushPages(closed.Node.Reference.ID)
 	}
 	closed.async.waitForDuplicate()
-	fs.pages.waitForStoreSync(closed.Node)
-	fs.pages.confirmTruncatedSize(closed.Handle)
+	fs.pages.WaitForStoreSync(closed.Node)
+	fs.pages.ConfirmTruncatedSize(closed.Handle)
 	fs.locks.UnlockOnClose(closed.Node, locks.Owner{Family: protocol.PosixLock, ID: in.LockOwner})
 	return fuse.ToStatus(err)
 }
 
 // Release comes some time after the last close, and ends the handle's other locks.
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	if in.Fh == noHandleID {
+	if in.Fh == pagecache.NoHandleID {
 		return
 	}
 	released := fs.handles.get(in.Fh)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/ops/trace"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/testcluster"
@@ -113,11 +114,11 @@ func TestScanUsesNoWindowFromBeforeAChange(t *testing.T) {
 	require.Equal(t, size/4, bytes.Count(mapping[:size/4], []byte("0")))
 	residentSize := countResidentPages(t, mapping) * os.Getpagesize()
 	waitUntil(t, "the next windows are fetched", func() bool {
-		return countReadCalls(t, first)-before >= residentSize/windowSize+2*aheadWindowCount
+		return countReadCalls(t, first)-before >= residentSize/pagecache.WindowSize+2*pagecache.AheadWindowCount
 	})
-	_, err := unix.Pwrite(writer, []byte("1"), int64(residentSize+windowSize))
+	_, err := unix.Pwrite(writer, []byte("1"), int64(residentSize+pagecache.WindowSize))
 	require.NoError(t, err)
-	require.EqualValues(t, '0', mapping[residentSize+windowSize*3/2]) // the kernel centers the window on a fault
-	require.EqualValues(t, '1', mapping[residentSize+windowSize])
+	require.EqualValues(t, '0', mapping[residentSize+pagecache.WindowSize*3/2]) // the kernel centers the window on a fault
+	require.EqualValues(t, '1', mapping[residentSize+pagecache.WindowSize])
 	require.Equal(t, size-1, bytes.Count(mapping, []byte("0")))
 }

@@ -83,7 +83,7 @@ func (s *ringState) isStaleOffset(offset uint64) bool {
 
 // beginPositionUpdate sets update. The kernel has chosen the offset of an append, from which it would count the position.
 func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
-	if t.file.Remote.Access&unix.R_OK != 0 && t.dispatcher.pages.hasPages(t.file.Node) {
+	if t.file.Remote.Access&unix.R_OK != 0 && t.dispatcher.pages.HasPages(t.file.Node) {
 		return t.refusePosition(errCachedPages)
 	}
 	if !isAppend && t.mayBeContinuation && len(t.listEnclosingTransfers()) > 0 {
@@ -255,7 +255,7 @@ func (p *positionUpdate) end() {
 func (t *transfer) readAtPosition(read func(offset uint64) (int, fuse.Status)) fuse.Status {
 	p := t.update
 	count, status := read(p.position)
-	if status.Ok() && t.dispatcher.pages.hasPages(t.file.Node) { // it has been mapped meanwhile
+	if status.Ok() && t.dispatcher.pages.HasPages(t.file.Node) { // it has been mapped meanwhile
 		status = t.refusePosition(errCachedPages)
 	}
 	if !status.Ok() {
@@ -300,7 +300,7 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 	request.Offset = offset
 	count, status := t.writeFragment(request)
 	if count > 0 && offset != t.offset { // the kernel would add the count to the request's offset
-		t.dispatcher.pages.extendKernelSize(t.file.Node, offset+count)
+		t.dispatcher.pages.ExtendKernelSize(t.file.Node, offset+count)
 	}
 	if count == t.size {
 		p.waitForStore(count)

@@ -22,7 +22,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byt
 			return count, status
 		})
 		if status.Ok() && count > 0 {
-			fs.pages.confirmTruncatedSize(source)
+			fs.pages.ConfirmTruncatedSize(source)
 			status = fs.transfers.storeInSharedBuffer(&open.async, in, output[:count])
 		}
 		if !status.Ok() {
@@ -33,7 +33,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byt
 	if status := open.async.checkCopyPosition(in.Pid, caller.Read, in.Offset, false); !status.Ok() {
 		return nil, status
 	}
-	reply, status := fs.pages.readCurrentPages(source, in, request, output)
+	reply, status := fs.pages.ReadPages(source, in, request, output)
 	if !status.Ok() {
 		return nil, status
 	}
@@ -43,7 +43,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byt
 
 func (fs *fileSystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	source := fs.handles.get(in.Fh)
-	fs.pages.writeBackPages(source.Node) // SEEK_DATA must not skip stores
+	fs.pages.WriteBackPages(source.Node) // SEEK_DATA must not skip stores
 	request := source.NewRequest(protocol.OpSeek, &in.InHeader)
 	request.Offset, request.Mode = in.Offset, in.Whence
 	reply, status := fs.server.Send(request)

@@ -30,14 +30,14 @@ func (fs *fileSystem) EvictFiles(files []protocol.FileID) {
 // RefreshFiles implements client.Refresher.
 func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
 	for _, file := range files {
-		if directory := fs.pages.refreshFile(file); directory != nil {
+		if directory := fs.pages.RefreshFile(file); directory != nil {
 			fs.dentries.followMove(directory)
 		}
 	}
 }
 
 // RefreshAll implements client.Refresher.
-func (fs *fileSystem) RefreshAll() { fs.pages.refreshAllFiles(fs.dentries.repairAllDentries) }
+func (fs *fileSystem) RefreshAll() { fs.pages.RefreshAllFiles(fs.dentries.repairAllDentries) }
 
 // NoteRecalledSize implements client.Refresher.
 func (fs *fileSystem) NoteRecalledSize(file protocol.FileID, size uint64) {

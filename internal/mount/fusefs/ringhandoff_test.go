@@ -12,6 +12,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/sys/uring"
 )
@@ -24,9 +25,9 @@ type testFile struct {
 
 // importOpenFile returns a file for which any offset may be that of an append.
 func importOpenFile() *testFile {
-	nodes := inode.NewTable("root", allocateNode)
-	file, pages := nodes.Get(fusedev.RootID), newPageManager(nil, nodes, nil, nil, nil, nil)
-	pages.importFile(file, &inode.NodeState{})
+	nodes := inode.NewTable("root", pagecache.AllocateNode)
+	file, pages := nodes.Get(fusedev.RootID), pagecache.NewManager(nil, nodes, nil, nil, nil, nil)
+	pages.ImportFile(file, &inode.NodeState{})
 	return &testFile{asyncFile{Handle: &inode.Handle{ID: 1, Node: file}}, &transferDispatcher{pages: pages, device: new(kernel.Device)}}
 }
 

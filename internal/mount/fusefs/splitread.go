@@ -75,7 +75,7 @@ func (fs *fileSystem) readDirectly(source *inode.Handle, header *fuse.InHeader, 
 			return fs.startSplitRead(split, *request, output)
 		}
 	}
-	reply, status := fs.pages.sendRead(source.Node, request, output)
+	reply, status := fs.pages.SendRead(source.Node, request, output)
 	if !status.Ok() {
 		return 0, status
 	}
@@ -99,7 +99,7 @@ func (u *activeUpcall) findSplitReadSize(first *protocol.Request) uint64 {
 
 func (fs *fileSystem) startSplitRead(split *splitRead, whole protocol.Request, output []byte) (int, fuse.Status) {
 	whole.Length = split.remaining
-	expectedSize := fs.pages.estimateReadSize(split.handle.Node, &whole)
+	expectedSize := fs.pages.EstimateReadSize(split.handle.Node, &whole)
 	if expectedSize > 2*fusedev.MaxDataSize {
 		split.memory, split.reservedSize = fs.readMemory, int64(expectedSize)
 		_ = split.memory.Acquire(context.Background(), split.reservedSize) // fails only with its context

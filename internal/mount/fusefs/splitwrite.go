@@ -60,7 +60,7 @@ func (t *transfer) writeFragment(request *protocol.Request) (count uint64, statu
 		count = min(size, split.written)
 		split.written -= count
 	} else {
-		count, status = t.dispatcher.pages.sendWrite(t.file.Handle, request)
+		count, status = t.dispatcher.pages.SendWrite(t.file.Handle, request)
 	}
 	split.nextOffset, split.remaining = request.Offset+size, split.remaining-size
 	if count < size { // the kernel ends the system call
@@ -112,7 +112,7 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 		return fuse.OK
 	}
 	var status fuse.Status
-	split.written, status = t.dispatcher.pages.sendWrite(target.Handle, &whole)
+	split.written, status = t.dispatcher.pages.SendWrite(target.Handle, &whole)
 	split.isSent = true
 	// The kernel stops at an unreadable page too, unless that has become readable. A nonzero remaining keeps
 	// the state for that case, but without an ID an identical later call would be taken for the rest of this one.
@@ -121,7 +121,7 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 		split.remaining = uint64(len(whole.Data))
 	}
 	if split.written > firstSize { // a thread that is killed sends no further request
-		t.dispatcher.pages.extendKernelSize(target.Node, first.Offset+split.written)
+		t.dispatcher.pages.ExtendKernelSize(target.Node, first.Offset+split.written)
 	}
 	return status
 }

@@ -6,13 +6,14 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/mount/upcall"
 )
 
 // newTestTracker returns a tracker without a mount or a server.
 func newTestTracker() *dentryTracker {
-	return newDentryTracker(inode.NewTable("root", allocateNode), nil, nil, nil, nil, nil)
+	return newDentryTracker(inode.NewTable("root", pagecache.AllocateNode), nil, nil, nil, nil, nil)
 }
 
 type emptyState struct{}

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"fmt"
@@ -15,7 +15,7 @@ import (
 // its file, and the kernel applies the reply to a GETATTR in the same steps as that to a LOOKUP.
 
 // statDetachedFile is statHiddenName for a volume without a path.
-func (m *pageManager) statDetachedFile(source *refreshSource) fuse.Status {
+func (m *Manager) statDetachedFile(source *refreshSource) fuse.Status {
 	found, isFound := m.findAnyDescriptor(source.node)
 	if !isFound {
 		return statusNoOwnCall
@@ -26,7 +26,7 @@ func (m *pageManager) statDetachedFile(source *refreshSource) fuse.Status {
 }
 
 // statProgramDescriptor returns EAGAIN if found is no longer a descriptor of the file.
-func (m *pageManager) statProgramDescriptor(found programDescriptor, source *refreshSource) fuse.Status {
+func (m *Manager) statProgramDescriptor(found programDescriptor, source *refreshSource) fuse.Status {
 	reference, err := unix.Open(fmt.Sprintf("/proc/%d/fd/%d", found.threadID, found.number), unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return fuse.EAGAIN
@@ -47,8 +47,8 @@ func (m *pageManager) statProgramDescriptor(found programDescriptor, source *ref
 	return status
 }
 
-// answerDetachedStat answers the GETATTR of statProgramDescriptor, and no other.
-func (m *pageManager) answerDetachedStat(u *upcall.Request, out *fuse.AttrOut) (status fuse.Status, isAnswered bool) {
+// AnswerDetachedStat answers the GETATTR of statProgramDescriptor, and no other.
+func (m *Manager) AnswerDetachedStat(u *upcall.Request, out *fuse.AttrOut) (status fuse.Status, isAnswered bool) {
 	call := m.findHiddenCall(u)
 	if call == nil || call.source.Load() == nil || call.source.Load().node != u.Node {
 		return fuse.OK, false

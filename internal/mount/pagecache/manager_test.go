@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"testing"
@@ -12,15 +12,15 @@ import (
 )
 
 // newTestManager returns a manager without a mount or a server.
-func newTestManager() *pageManager {
-	return &pageManager{nodes: inode.NewTable("volume", allocateNode)}
+func newTestManager() *Manager {
+	return &Manager{nodes: inode.NewTable("volume", AllocateNode)}
 }
 
 // importMappedFile returns a file that has inherited pages and a writable handle.
-func importMappedFile() (*pageManager, *inode.Node) {
+func importMappedFile() (*Manager, *inode.Node) {
 	m, state := newTestManager(), inode.NodeState{ID: 2, HasPages: true, LookupCount: 1}
 	file := m.nodes.Import([]inode.NodeState{state}, 0, state.ID).Find(state.ID)
-	m.importFile(file, &state)
+	m.ImportFile(file, &state)
 	m.nodes.AddHandle(&inode.Handle{Node: file, Remote: &protocol.Handle{Access: unix.R_OK | unix.W_OK}})
 	return m, file
 }

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"crypto/rand"
@@ -22,7 +22,7 @@ import (
 // See journal/kernel-state-refresh.md.
 
 const (
-	// Within a session, refreshAllFiles paces all but the first unpacedRefreshCount files by refreshInterval:
+	// Within a session, RefreshAllFiles paces all but the first unpacedRefreshCount files by refreshInterval:
 	// 4,000 clients then add 40,000 calls/s to a restarted server.
 	unpacedRefreshCount = 16
 	refreshInterval     = 100 * time.Millisecond
@@ -68,12 +68,12 @@ type hiddenCall struct {
 }
 
 // findHiddenCall returns nil unless the mount itself makes u, with a hiddenCall.
-func (m *pageManager) findHiddenCall(u *upcall.Request) *hiddenCall {
+func (m *Manager) findHiddenCall(u *upcall.Request) *hiddenCall {
 	return selfcall.FindState[hiddenCall](m.ownCalls, u.Header.Pid)
 }
 
-// refreshFile gives the kernel the size of a file that another client has changed. For a directory, it returns the node instead.
-func (m *pageManager) refreshFile(file protocol.FileID) (directory *inode.Node) {
+// RefreshFile gives the kernel the size of a file that another client has changed. For a directory, it returns the node instead.
+func (m *Manager) RefreshFile(file protocol.FileID) (directory *inode.Node) {
 	m.missedResizes.Store(file, time.Now()) // first, so that an open sees this or is seen
 	switch changed, open := m.nodes.FindOpenFile(file); {
 	case changed == nil:
@@ -87,8 +87,8 @@ func (m *pageManager) refreshFile(file protocol.FileID) (directory *inode.Node) 
 	return nil
 }
 
-// refreshAllFiles calls refreshDirectories, and then refreshes every open file. A later call ends an earlier one.
-func (m *pageManager) refreshAllFiles(refreshDirectories func()) {
+// RefreshAllFiles calls refreshDirectories, and then refreshes every open file. A later call ends an earlier one.
+func (m *Manager) RefreshAllFiles(refreshDirectories func()) {
 	pass, session := m.passCount.Add(1), m.client.GetSession()
 	isPaced := session == m.refreshedSession.Load()
 	refreshDirectories()
@@ -105,13 +105,13 @@ func (m *pageManager) refreshAllFiles(refreshDirectories func()) {
 }
 
 // takeMissedResize follows AddHandle, and reports whether a recall for file came before it.
-func (m *pageManager) takeMissedResize(file *inode.Node) bool {
+func (m *Manager) takeMissedResize(file *inode.Node) bool {
 	_, isMissed := m.missedResizes.LoadAndDelete(file.Reference.ID)
 	return isMissed
 }
 
-// forgetMissedResizes expires missedResizes. It must be called once a second.
-func (m *pageManager) forgetMissedResizes() {
+// ForgetMissedResizes expires missedResizes. It must be called once a second.
+func (m *Manager) ForgetMissedResizes() {
 	for file, value := range m.missedResizes.Range {
 		if missedAt, _ := value.(time.Time); time.Since(missedAt) > missedResizeTime {
 			m.missedResizes.CompareAndDelete(file, value)
@@ -119,7 +119,7 @@ func (m *pageManager) forgetMissedResizes() {
 	}
 }
 
-func (m *pageManager) refreshIfOpen(file *inode.Node) {
+func (m *Manager) refreshIfOpen(file *inode.Node) {
 	if current, open := m.nodes.FindOpenFile(file.Reference.ID); open != nil {
 		m.refreshOpenFile(current)
 	}
@@ -128,7 +128,7 @@ func (m *pageManager) refreshIfOpen(file *inode.Node) {
 // refreshOpenFile gives the kernel an open file's current size. It does not wait for
 // this mount's own change of that file, which may itself be waiting for the other
 // client, but refreshes once more afterwards.
-func (m *pageManager) refreshOpenFile(file *inode.Node) {
+func (m *Manager) refreshOpenFile(file *inode.Node) {
 	getSize(file).waitForReset()
 	start := time.Now()
 	isResizing := func() bool { return getSize(file).isTruncating.Load() || getFile(file).isAllocating.Load() }
@@ -149,11 +149,11 @@ func (m *pageManager) refreshOpenFile(file *inode.Node) {
 	}
 }
 
-// scheduleRefresh refreshes file after replyApplyTime.
-func (m *pageManager) scheduleRefresh(file *inode.Node) { m.scheduleRefreshAfter(file, replyApplyTime) }
+// scheduleRefresh refreshes file after ReplyApplyTime.
+func (m *Manager) scheduleRefresh(file *inode.Node) { m.scheduleRefreshAfter(file, ReplyApplyTime) }
 
 // scheduleRefreshAfter refreshes file after delay. A file has at most one such timer.
-func (m *pageManager) scheduleRefreshAfter(file *inode.Node, delay time.Duration) {
+func (m *Manager) scheduleRefreshAfter(file *inode.Node, delay time.Duration) {
 	wasScheduled := getSize(file).isRefreshScheduled.Swap(true)
 	if !wasScheduled {
 		time.AfterFunc(delay, func() {
@@ -165,7 +165,7 @@ func (m *pageManager) scheduleRefreshAfter(file *inode.Node, delay time.Duration
 
 // replaceKernelSize sets i_size to any value, or returns EAGAIN if the kernel discards it.
 // The timeout ends the wait for a locked page, or for the root's lock if the kernel has evicted the hidden directory.
-func (m *pageManager) replaceKernelSize(source *refreshSource) fuse.Status {
+func (m *Manager) replaceKernelSize(source *refreshSource) fuse.Status {
 	getSize(source.node).replacement.Store(source)
 	defer getSize(source.node).replacement.CompareAndSwap(source, nil)
 	defer source.isAbandoned.Store(true)
@@ -193,7 +193,7 @@ func (m *pageManager) replaceKernelSize(source *refreshSource) fuse.Status {
 }
 
 // statHiddenName looks a file up under a hidden name, since it may have no other that the user can reach.
-func (m *pageManager) statHiddenName(root int, call *hiddenCall, source *refreshSource) fuse.Status {
+func (m *Manager) statHiddenName(root int, call *hiddenCall, source *refreshSource) fuse.Status {
 	name := getHiddenName()
 	status, isAnswered := m.applySource(call, source, func(cached *unix.Statx_t) error {
 		return unix.Statx(root, name, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, cached)
@@ -205,7 +205,7 @@ func (m *pageManager) statHiddenName(root int, call *hiddenCall, source *refresh
 }
 
 // applySource runs stat, whose request answerFromSource answers, and which returns the kernel's attributes after that.
-func (m *pageManager) applySource(call *hiddenCall, source *refreshSource, stat func(cached *unix.Statx_t) error) (_ fuse.Status, isAnswered bool) {
+func (m *Manager) applySource(call *hiddenCall, source *refreshSource, stat func(cached *unix.Statx_t) error) (_ fuse.Status, isAnswered bool) {
 	var cached unix.Statx_t
 	call.source.Store(source)
 	source.activeLookup.Store(&hiddenLookup{call, caller.NewThread(uint32(unix.Gettid()))})
@@ -227,8 +227,8 @@ func (m *pageManager) applySource(call *hiddenCall, source *refreshSource, stat 
 	return fuse.OK, true
 }
 
-// lookUpHidden answers the lookups of statHiddenName and syncHiddenName, and no other.
-func (m *pageManager) lookUpHidden(u *upcall.Request, name inode.EntryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
+// LookUpHidden answers the lookups of statHiddenName and syncHiddenName, and no other.
+func (m *Manager) LookUpHidden(u *upcall.Request, name inode.EntryName, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
 	if !strings.HasPrefix(name.Name, hiddenPrefix) {
 		return fuse.OK, false
 	}
@@ -250,7 +250,7 @@ func (m *pageManager) lookUpHidden(u *upcall.Request, name inode.EntryName, out 
 }
 
 // answerFromSource calls fillLocked, with the node table's lock held, unless the attributes of call.source are outdated.
-func (m *pageManager) answerFromSource(call *hiddenCall, fillLocked func(*inode.Node, *protocol.Entry)) fuse.Status {
+func (m *Manager) answerFromSource(call *hiddenCall, fillLocked func(*inode.Node, *protocol.Entry)) fuse.Status {
 	source, nodes := call.source.Load(), m.nodes
 	file, mayRaise := source.node, false
 	defer func() {
@@ -272,8 +272,8 @@ func (m *pageManager) answerFromSource(call *hiddenCall, fillLocked func(*inode.
 	return fuse.OK
 }
 
-// refreshLinkCount gives the kernel the attributes of file until its link count is above one, or the file has no name.
-func (m *pageManager) refreshLinkCount(file *inode.Node, user protocol.Credentials) {
+// RefreshLinkCount gives the kernel the attributes of file until its link count is above one, or the file has no name.
+func (m *Manager) RefreshLinkCount(file *inode.Node, user protocol.Credentials) {
 	getSize(file).confirmMu.Lock() // the lookup sets the size too
 	defer getSize(file).confirmMu.Unlock()
 	for start := time.Now(); time.Since(start) < selfcall.RefreshTimeout; {

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"maps"
@@ -18,7 +18,7 @@ import (
 const cleanPassPollInterval = 50 * time.Millisecond
 
 // trackRead enters a READ into the page cache in c.reading until end is called.
-func (c *pageCache) trackRead(in *fuse.ReadIn) (end func()) {
+func (c *filePages) trackRead(in *fuse.ReadIn) (end func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reading[in] = struct{}{}
@@ -29,14 +29,14 @@ func (c *pageCache) trackRead(in *fuse.ReadIn) (end func()) {
 	}
 }
 
-func (c *pageCache) cloneReads() readSet {
+func (c *filePages) cloneReads() readSet {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return maps.Clone(c.reading)
 }
 
 // DropCleanPages implements client.CleanPageDropper. It leaves an owner's pages, which are never stale.
-func (m *pageManager) DropCleanPages(files []protocol.FileID) {
+func (m *Manager) DropCleanPages(files []protocol.FileID) {
 	for _, id := range files {
 		if file, _ := m.nodes.FindOpenFile(id); file != nil && !m.mayHaveDirtyPages(file) {
 			m.dropUnlockedPages(file)
@@ -44,8 +44,8 @@ func (m *pageManager) DropCleanPages(files []protocol.FileID) {
 	}
 }
 
-func (m *pageManager) dropUnlockedPages(file *inode.Node) {
-	c, _, _ := m.getPageCache(file)
+func (m *Manager) dropUnlockedPages(file *inode.Node) {
+	c, _, _ := m.getFilePages(file)
 	skipped := c.cloneReads()
 	for done := m.startPass(file, skipped, pageRange{}); ; {
 		select {

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"cmp"
@@ -23,13 +23,13 @@ const (
 	maxParallelDropCount = 64
 )
 
-// pageCache is a node's share of the page cache, which mmap, exec and sendfile
+// filePages is a node's share of the page cache, which mmap, exec and sendfile
 // use whatever the open flags say. The kernel writes a shared mapping back in
 // whole pages and announces no mmap. So while a file is open O_RDWR, a READ into
 // the page cache is answered only when no other client has pages of it.
 //
 // Lock order: mu, then the node table's lock or the client's lock.
-type pageCache struct {
+type filePages struct {
 	mu           sync.Mutex
 	isOwner      bool
 	isInherited  bool   // it may have a predecessor's stores, and no drop has begun
@@ -60,34 +60,34 @@ func (s readSet) isSubsetOf(other readSet) bool {
 	return true
 }
 
-func (c *pageCache) getChangedLocked() <-chan struct{} {
+func (c *filePages) getChangedLocked() <-chan struct{} {
 	if c.changed == nil {
 		c.changed = make(chan struct{})
 	}
 	return c.changed
 }
 
-func (c *pageCache) waitLocked() {
+func (c *filePages) waitLocked() {
 	changed := c.getChangedLocked()
 	c.mu.Unlock()
 	<-changed
 	c.mu.Lock()
 }
 
-func (c *pageCache) signalLocked() {
+func (c *filePages) signalLocked() {
 	if c.changed != nil {
 		close(c.changed)
 		c.changed = nil
 	}
 }
 
-// getPageCache returns the state for a node's page cache, and the handles that
+// getFilePages returns the state for a node's page cache, and the handles that
 // have read into it or could dirty it, if any.
-func (m *pageManager) getPageCache(cached *inode.Node) (cache *pageCache, reader, writer *inode.Handle) {
+func (m *Manager) getFilePages(cached *inode.Node) (cache *filePages, reader, writer *inode.Handle) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	if getFile(cached).pages == nil {
-		getFile(cached).pages = &pageCache{waiting: readSet{}, reading: readSet{}, scan: scanState{windows: map[uint64]*aheadWindow{}}}
+		getFile(cached).pages = &filePages{waiting: readSet{}, reading: readSet{}, scan: scanState{windows: map[uint64]*aheadWindow{}}}
 	}
 	for open := range cached.Handles {
 		if open.UsesPageCache.Load() {
@@ -102,31 +102,31 @@ func (m *pageManager) getPageCache(cached *inode.Node) (cache *pageCache, reader
 
 func canDirtyPages(h *inode.Handle) bool { return h.Remote.Access == unix.R_OK|unix.W_OK }
 
-func (m *pageManager) listPageWriters(cached *inode.Node) []*inode.Handle {
+func (m *Manager) listPageWriters(cached *inode.Node) []*inode.Handle {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	return slices.DeleteFunc(slices.Collect(maps.Keys(cached.Handles)), func(open *inode.Handle) bool { return !canDirtyPages(open) })
 }
 
-// hasPages reports whether a node's page cache has ever been used.
-func (m *pageManager) hasPages(cached *inode.Node) bool {
+// HasPages reports whether a node's page cache has ever been used.
+func (m *Manager) HasPages(cached *inode.Node) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	return hasPagesLocked(cached)
+	return HasPagesLocked(cached)
 }
 
-// hasPagesLocked is hasPages for a holder of the node table's lock.
-func hasPagesLocked(cached *inode.Node) bool { return getFile(cached).pages != nil }
+// HasPagesLocked is HasPages for a holder of the node table's lock.
+func HasPagesLocked(cached *inode.Node) bool { return getFile(cached).pages != nil }
 
 // readPages sends the request for a READ into the page cache.
-func (m *pageManager) readPages(source *inode.Handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+func (m *Manager) readPages(source *inode.Handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	if m.device.AddPagedNode(source.Node.ID) != nil {
 		return nil, fuse.EIO
 	}
 	request.Flags, request.Mode = protocol.FlagPageCache, protocol.ReadPart
 	source.UsesPageCache.Store(true)
 	source.UserThreadID.Store(in.Pid)
-	c, _, writer := m.getPageCache(source.Node)
+	c, _, writer := m.getFilePages(source.Node)
 	if writer == nil {
 		return m.readSharedPages(source, c, in, *request, output)
 	}
@@ -143,7 +143,7 @@ func (m *pageManager) readPages(source *inode.Handle, in *fuse.ReadIn, request *
 }
 
 // readOwnedPages is for a file that some handle can dirty.
-func (m *pageManager) readOwnedPages(source *inode.Handle, c *pageCache, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+func (m *Manager) readOwnedPages(source *inode.Handle, c *filePages, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	c.mu.Lock()
 	for !c.isOwner || getFile(source.Node).activeWriteCount.Load() > 0 {
 		reply, status := c.readAsWaiterLocked(source.Node, in, func() (*protocol.Reply, fuse.Status) { return m.takeOwnershipLocked(source, c, *request) })
@@ -156,13 +156,13 @@ func (m *pageManager) readOwnedPages(source *inode.Handle, c *pageCache, in *fus
 	return m.readUncontended(source, c, request, output)
 }
 
-func (m *pageManager) readUncontended(source *inode.Handle, c *pageCache, request *protocol.Request, output []byte) (reply *protocol.Reply, status fuse.Status) {
+func (m *Manager) readUncontended(source *inode.Handle, c *filePages, request *protocol.Request, output []byte) (reply *protocol.Reply, status fuse.Status) {
 	c.timeRead(func() { reply, status = m.readWindow(source, c, request, output) })
 	return reply, status
 }
 
 // readSharedPages is for a file that no handle can dirty. If another client owns its pages, that one loses them first.
-func (m *pageManager) readSharedPages(source *inode.Handle, c *pageCache, in *fuse.ReadIn, request protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+func (m *Manager) readSharedPages(source *inode.Handle, c *filePages, in *fuse.ReadIn, request protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagComplete
 	reply, status := m.readUncontended(source, c, &request, output)
 	if status != fuse.EAGAIN {
@@ -179,7 +179,7 @@ func (m *pageManager) readSharedPages(source *inode.Handle, c *pageCache, in *fu
 }
 
 // readAsWaiterLocked runs readLocked while invalidations skip the pages of in. It returns no reply if the READ must start again.
-func (c *pageCache) readAsWaiterLocked(cached *inode.Node, in *fuse.ReadIn, readLocked func() (*protocol.Reply, fuse.Status)) (*protocol.Reply, fuse.Status) {
+func (c *filePages) readAsWaiterLocked(cached *inode.Node, in *fuse.ReadIn, readLocked func() (*protocol.Reply, fuse.Status)) (*protocol.Reply, fuse.Status) {
 	c.waiting[in] = struct{}{}
 	defer delete(c.waiting, in)
 	c.signalLocked()
@@ -192,7 +192,7 @@ func (c *pageCache) readAsWaiterLocked(cached *inode.Node, in *fuse.ReadIn, read
 }
 
 // waitForWritesLocked returns the node's startedWriteCount at a time when no write was active.
-func (c *pageCache) waitForWritesLocked(cached *inode.Node) uint64 {
+func (c *filePages) waitForWritesLocked(cached *inode.Node) uint64 {
 	for ; ; c.waitLocked() {
 		if writeCount := getFile(cached).startedWriteCount.Load(); getFile(cached).activeWriteCount.Load() == 0 {
 			return writeCount
@@ -205,23 +205,23 @@ func (c *pageCache) waitForWritesLocked(cached *inode.Node) uint64 {
 // but a fault can read it again before the write reaches the server. Once
 // dirtied and written back, that page would undo the write.
 // end takes the result of the change, and returns the result for the kernel.
-func (m *pageManager) excludePages(written *inode.Node, offset, length uint64) (end func(fuse.Status) fuse.Status) {
-	// The counts come first: a READ either sees them, or is seen by hasPages.
+func (m *Manager) excludePages(written *inode.Node, offset, length uint64) (end func(fuse.Status) fuse.Status) {
+	// The counts come first: a READ either sees them, or is seen by HasPages.
 	getFile(written).activeWriteCount.Add(1)
 	getFile(written).startedWriteCount.Add(1)
-	withCache := func(action func(*pageCache)) {
-		if !m.hasPages(written) {
+	withCache := func(action func(*filePages)) {
+		if !m.HasPages(written) {
 			return
 		}
-		c, _, _ := m.getPageCache(written)
+		c, _, _ := m.getFilePages(written)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		action(c)
 	}
-	withCache(func(c *pageCache) { m.invalidateLocked(c, written, pageRange{offset, length}) })
+	withCache(func(c *filePages) { m.invalidateLocked(c, written, pageRange{offset, length}) })
 	return func(status fuse.Status) fuse.Status {
 		getFile(written).activeWriteCount.Add(-1)
-		withCache((*pageCache).signalLocked)
+		withCache((*filePages).signalLocked)
 		if !status.Ok() {
 			return status
 		}
@@ -230,7 +230,7 @@ func (m *pageManager) excludePages(written *inode.Node, offset, length uint64) (
 }
 
 // takeOwnershipLocked makes this client the owner. It returns a reply only if request itself did so.
-func (m *pageManager) takeOwnershipLocked(source *inode.Handle, c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
+func (m *Manager) takeOwnershipLocked(source *inode.Handle, c *filePages, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	for c.isClaiming && !c.isOwner {
 		c.waitLocked()
 	}
@@ -254,7 +254,7 @@ func (m *pageManager) takeOwnershipLocked(source *inode.Handle, c *pageCache, re
 }
 
 // sendClaimLocked sets isOwner and ownerSession if request succeeds.
-func (m *pageManager) sendClaimLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
+func (m *Manager) sendClaimLocked(c *filePages, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	for {
 		session := m.client.GetSession()
 		reply, status := m.sendExclusiveReadLocked(c, request)
@@ -269,7 +269,7 @@ func (m *pageManager) sendClaimLocked(c *pageCache, request protocol.Request) (*
 }
 
 // sendExclusiveReadLocked sends request with FlagExclusive until no drop may have followed its grant.
-func (m *pageManager) sendExclusiveReadLocked(c *pageCache, request protocol.Request) (*protocol.Reply, fuse.Status) {
+func (m *Manager) sendExclusiveReadLocked(c *filePages, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagExclusive
 	c.ownership.hasClaimed = true
 	for backoff, claimStart := time.Duration(0), time.Now(); ; {
@@ -296,7 +296,7 @@ func (m *pageManager) sendExclusiveReadLocked(c *pageCache, request protocol.Req
 }
 
 // DropPages implements client.Kernel.
-func (m *pageManager) DropPages(files []protocol.FileID) {
+func (m *Manager) DropPages(files []protocol.FileID) {
 	var group errgroup.Group
 	group.SetLimit(maxParallelDropCount)
 	for _, file := range files {
@@ -310,11 +310,11 @@ func (m *pageManager) DropPages(files []protocol.FileID) {
 	_ = group.Wait() // no function fails
 }
 
-// sendWriteback handles a WRITE of dirty pages. An invalidation sends them one at a
+// SendWriteback handles a WRITE of dirty pages. An invalidation sends them one at a
 // time, so it does not wait for the server, and the client joins them into large writes.
-func (m *pageManager) sendWriteback(target *inode.Handle, request *protocol.Request) fuse.Status {
+func (m *Manager) SendWriteback(target *inode.Handle, request *protocol.Request) fuse.Status {
 	request.Flags, request.Caller = protocol.FlagPageCache, target.GetOpener()
-	c, _, _ := m.getPageCache(target.Node)
+	c, _, _ := m.getFilePages(target.Node)
 	c.mu.Lock()
 	isDropping := c.versions.dropCount > 0
 	request.PageSession = c.ownerSession
@@ -324,46 +324,46 @@ func (m *pageManager) sendWriteback(target *inode.Handle, request *protocol.Requ
 	if err == nil {
 		end = request.Offset + uint64(len(request.Data))
 	}
-	m.endPendingTruncation(target)
-	m.recordResize(target.Node, end)
+	m.EndPendingTruncation(target)
+	m.RecordResize(target.Node, end)
 	return fuse.ToStatus(err)
 }
 
-// writeBackPages makes the stores to this mount's shared mappings of a file precede its next call on that file.
-func (m *pageManager) writeBackPages(cached *inode.Node) {
+// WriteBackPages makes the stores to this mount's shared mappings of a file precede its next call on that file.
+func (m *Manager) WriteBackPages(cached *inode.Node) {
 	if m.mayHaveDirtyPages(cached) {
-		c, _, _ := m.getPageCache(cached)
+		c, _, _ := m.getFilePages(cached)
 		m.releasePages(c, cached)
 	}
 }
 
 // mayHaveDirtyPages reports whether this client is the owner, or has not finished dropping the owner's pages.
-func (m *pageManager) mayHaveDirtyPages(cached *inode.Node) bool {
-	if !m.hasPages(cached) {
+func (m *Manager) mayHaveDirtyPages(cached *inode.Node) bool {
+	if !m.HasPages(cached) {
 		return false
 	}
-	c, _, writer := m.getPageCache(cached)
+	c, _, writer := m.getFilePages(cached)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return writer != nil && (c.isOwner || c.isInherited || c.activeCount > 0)
 }
 
-func (m *pageManager) dropNodePages(cached *inode.Node) {
-	c, _, _ := m.getPageCache(cached)
+func (m *Manager) dropNodePages(cached *inode.Node) {
+	c, _, _ := m.getFilePages(cached)
 	c.waitForOwnershipEnd()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m.releasePagesLocked(c, cached, getFile(cached).pageRecallNumber.Swap(0))
 }
 
-func (m *pageManager) releasePages(c *pageCache, cached *inode.Node) {
+func (m *Manager) releasePages(c *filePages, cached *inode.Node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m.releasePagesLocked(c, cached, unnumberedRecall)
 }
 
 // releasePagesLocked releases c.mu meanwhile. recallNumber is the highest of the recalls that it is for.
-func (m *pageManager) releasePagesLocked(c *pageCache, cached *inode.Node, recallNumber uint64) {
+func (m *Manager) releasePagesLocked(c *filePages, cached *inode.Node, recallNumber uint64) {
 	c.isOwner, c.isInherited, c.space = false, false, zeroPageBudget{credit: c.space.credit}
 	c.drops.add(recallNumber)
 	c.activeCount++
@@ -374,7 +374,7 @@ func (m *pageManager) releasePagesLocked(c *pageCache, cached *inode.Node, recal
 
 // invalidateLocked writes back and drops the pages in within, except those of
 // waiting READs. It releases c.mu meanwhile.
-func (m *pageManager) invalidateLocked(c *pageCache, cached *inode.Node, within pageRange) {
+func (m *Manager) invalidateLocked(c *filePages, cached *inode.Node, within pageRange) {
 	// A pass can block on the page of a READ that has not arrived yet. It is then
 	// left to finish by itself, and a new one skips that page too.
 	for isComplete := false; !isComplete; {
@@ -384,7 +384,7 @@ func (m *pageManager) invalidateLocked(c *pageCache, cached *inode.Node, within 
 }
 
 // startPass invalidates the pages in within, except those of skipped, and then closes its result.
-func (m *pageManager) startPass(cached *inode.Node, skipped readSet, within pageRange) <-chan struct{} {
+func (m *Manager) startPass(cached *inode.Node, skipped readSet, within pageRange) <-chan struct{} {
 	done, ranges := make(chan struct{}), moveFirstPageToEnd(getRangesBetween(slices.Collect(maps.Keys(skipped))))
 	go func() {
 		defer close(done)
@@ -399,7 +399,7 @@ func (m *pageManager) startPass(cached *inode.Node, skipped readSet, within page
 
 // waitForPassLocked reports whether done is closed before a READ waits that is not in skipped.
 // No other event may end the wait, since each abandoned pass keeps a thread.
-func (c *pageCache) waitForPassLocked(skipped readSet, done <-chan struct{}) bool {
+func (c *filePages) waitForPassLocked(skipped readSet, done <-chan struct{}) bool {
 	for c.waiting.isSubsetOf(skipped) {
 		changed := c.getChangedLocked()
 		c.mu.Unlock()

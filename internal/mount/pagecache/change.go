@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"os"
@@ -12,13 +12,13 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// recordWriter records that ThreadID writes to file, so that the kernel may raise i_size until that thread's next call.
-func (m *pageManager) recordWriter(file *inode.Node, threadID uint32) {
+// RecordWriter records that ThreadID writes to file, so that the kernel may raise i_size until that thread's next call.
+func (m *Manager) RecordWriter(file *inode.Node, threadID uint32) {
 	getSize(file).lastWriter.Store(threadID)
 }
 
-// sendWrite sends a write that bypasses the page cache, and returns the number of bytes written.
-func (m *pageManager) sendWrite(target *inode.Handle, request *protocol.Request) (uint64, fuse.Status) {
+// SendWrite sends a write that bypasses the page cache, and returns the number of bytes written.
+func (m *Manager) SendWrite(target *inode.Handle, request *protocol.Request) (uint64, fuse.Status) {
 	length := uint64(len(request.Data))
 	if request.Flags&protocol.FlagAppend != 0 {
 		length = 0
@@ -33,19 +33,19 @@ func (m *pageManager) sendWrite(target *inode.Handle, request *protocol.Request)
 	}
 	// Another client's append came first. The kernel would add the count to its old size.
 	if reply.Offset > request.Offset && request.Flags&protocol.FlagAppend != 0 {
-		m.extendKernelSize(target.Node, reply.Offset+reply.Count)
+		m.ExtendKernelSize(target.Node, reply.Offset+reply.Count)
 	}
 	return reply.Count, fuse.OK
 }
 
-func (m *pageManager) sendWriteRequest(target *inode.Handle, request *protocol.Request) (*protocol.Reply, fuse.Status) {
+func (m *Manager) sendWriteRequest(target *inode.Handle, request *protocol.Request) (*protocol.Reply, fuse.Status) {
 	// A deferrable write must overlap no other. The kernel's inode lock covers all but writeback.
-	if m.hasPages(target.Node) {
+	if m.HasPages(target.Node) {
 		request.Flags &^= protocol.FlagDeferrable
 	}
 	reply, status := remote.ConvertResult(target.Writer.Write(request))
 	if request.IsAtEnd && status == upcall.StatusRefused { // nothing has changed, and the kernel's size may be outdated
-		m.recordExtension(target.Node, 0, false)
+		m.RecordExtension(target.Node, 0, false)
 		m.scheduleRefresh(target.Node)
 		return reply, upcall.LogRefusal(m.logger, "an io_uring write may be an append, and another client has resized the file", getSize(target.Node).lastWriter.Load(), request.Caller.UID)
 	}
@@ -53,41 +53,41 @@ func (m *pageManager) sendWriteRequest(target *inode.Handle, request *protocol.R
 	if status.Ok() {
 		end = max(request.Offset, reply.Offset) + reply.Count
 	}
-	m.endPendingTruncation(target)
-	m.recordResize(target.Node, end)
+	m.EndPendingTruncation(target)
+	m.RecordResize(target.Node, end)
 	if status.Ok() && reply.Count > 0 {
-		m.recordExtension(target.Node, request.Offset+reply.Count, request.IsAtEnd)
+		m.RecordExtension(target.Node, request.Offset+reply.Count, request.IsAtEnd)
 	}
-	m.dropOutdatedTail(target.Node)
+	m.DropOutdatedTail(target.Node)
 	return reply, status
 }
 
-// allocate executes a FALLOCATE through target.
-func (m *pageManager) allocate(target *inode.Handle, in *fuse.FallocateIn) fuse.Status {
+// Allocate executes a FALLOCATE through target.
+func (m *Manager) Allocate(target *inode.Handle, in *fuse.FallocateIn) fuse.Status {
 	getFile(target.Node).isAllocating.Store(true)
 	defer getFile(target.Node).isAllocating.Store(false)
 	endExclusion := m.excludePages(target.Node, in.Offset, in.Length)
 	request := target.NewRequest(protocol.OpAllocate, &in.InHeader)
 	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
 	_, status := m.server.Send(request)
-	m.endPendingTruncation(target)
+	m.EndPendingTruncation(target)
 	switch { // An unknown size would make each refresh need the root's lock.
 	case !status.Ok():
-		m.recordResize(target.Node, 0)
+		m.RecordResize(target.Node, 0)
 	case in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0:
 		m.recordDataChange(target.Node)
 	default:
-		m.recordWriter(target.Node, in.Pid)
-		m.recordResize(target.Node, in.Offset+in.Length)
-		m.recordExtension(target.Node, in.Offset+in.Length, false)
+		m.RecordWriter(target.Node, in.Pid)
+		m.RecordResize(target.Node, in.Offset+in.Length)
+		m.RecordExtension(target.Node, in.Offset+in.Length, false)
 	}
-	m.dropOutdatedTail(target.Node)
+	m.DropOutdatedTail(target.Node)
 	return endExclusion(status)
 }
 
-// truncateFile handles a SETATTR of the size, which send makes. target may be nil.
+// TruncateFile handles a SETATTR of the size, which send makes. target may be nil.
 // Until its reply the kernel takes no smaller size.
-func (m *pageManager) truncateFile(u *upcall.Request, target *inode.Handle, out *fuse.AttrOut, send func() (*protocol.Entry, fuse.Status)) fuse.Status {
+func (m *Manager) TruncateFile(u *upcall.Request, target *inode.Handle, out *fuse.AttrOut, send func() (*protocol.Entry, fuse.Status)) fuse.Status {
 	getSize(u.Node).isTruncating.Store(true)
 	defer getSize(u.Node).isTruncating.Store(false)
 	if status := m.waitForDiscardedPages(u.Node); !status.Ok() {
@@ -98,26 +98,26 @@ func (m *pageManager) truncateFile(u *upcall.Request, target *inode.Handle, out 
 		return status
 	}
 	if target != nil {
-		m.endPendingTruncation(target)
+		m.EndPendingTruncation(target)
 	}
-	m.recordResize(u.Node, 0)
+	m.RecordResize(u.Node, 0)
 	m.recordTruncation(u.Node, entry.Attributes.Size)
 	m.nodes.SetAttributes(u.Node, &entry.Attributes)
 	out.Attr = inode.ConvertCachedAttributes(u.Node, entry)
 	return fuse.OK
 }
 
-// recordTruncatingOpen records the successful open with O_TRUNC that has got reply and the handle opened.
-func (m *pageManager) recordTruncatingOpen(u *upcall.Request, opened *inode.Handle, reply *protocol.Reply) {
+// RecordTruncatingOpen records the successful open with O_TRUNC that has got reply and the handle opened.
+func (m *Manager) RecordTruncatingOpen(u *upcall.Request, opened *inode.Handle, reply *protocol.Reply) {
 	m.recordPendingTruncation(opened, newSizeReset(u))
 	if mayBeResized := m.expectResetByOpen(u, u.Node, reply); mayBeResized || m.hasOtherWriter(opened) {
 		m.scheduleRefreshAfter(u.Node, 0)
 	}
 }
 
-// mayDiscardStores reports whether a shared mapping may have a store in the pages of a range of target. Without
+// MayDiscardStores reports whether a shared mapping may have a store in the pages of a range of target. Without
 // pages, a first fault would have to overtake the reply, so only the bytes beside the range are considered.
-func (m *pageManager) mayDiscardStores(target *inode.Node, offset, length uint64) bool {
+func (m *Manager) MayDiscardStores(target *inode.Node, offset, length uint64) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	pageSize, end := uint64(os.Getpagesize()), offset+length

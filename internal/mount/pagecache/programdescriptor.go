@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"os"
@@ -15,7 +15,7 @@ type programDescriptor struct {
 }
 
 // findUserDescriptor searches the threads that have last opened file or read its pages.
-func (m *pageManager) findUserDescriptor(file *inode.Node) (_ programDescriptor, isFound bool) {
+func (m *Manager) findUserDescriptor(file *inode.Node) (_ programDescriptor, isFound bool) {
 	var threadIDs []uint32
 	m.nodes.Lock()
 	for open := range file.Handles {
@@ -27,7 +27,7 @@ func (m *pageManager) findUserDescriptor(file *inode.Node) (_ programDescriptor,
 }
 
 // findAnyDescriptor searches every process if findUserDescriptor fails. The next call starts with the one that it finds.
-func (m *pageManager) findAnyDescriptor(file *inode.Node) (found programDescriptor, isFound bool) {
+func (m *Manager) findAnyDescriptor(file *inode.Node) (found programDescriptor, isFound bool) {
 	_, open := m.nodes.FindOpenFile(file.Reference.ID)
 	if found, isFound = m.findUserDescriptor(file); isFound || open == nil {
 		return found, isFound
@@ -38,7 +38,7 @@ func (m *pageManager) findAnyDescriptor(file *inode.Node) (found programDescript
 	return found, isFound
 }
 
-func (m *pageManager) findDescriptor(file *inode.Node, threadIDs []uint32) (_ programDescriptor, isFound bool) {
+func (m *Manager) findDescriptor(file *inode.Node, threadIDs []uint32) (_ programDescriptor, isFound bool) {
 	for _, threadID := range threadIDs {
 		if int(threadID) == os.Getpid() {
 			continue

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"errors"
@@ -20,11 +20,11 @@ import (
 // owner opens the file under a hidden name, without a handle, and calls sync_file_range. That open would break
 // a lease and give a watch two events, so for such a file it closes a duplicate of a program's descriptor.
 
-// noHandleID is the handle of such an open. The kernel sends only a RELEASE for it.
-const noHandleID = 0
+// NoHandleID is the handle of such an open. The kernel sends only a RELEASE for it.
+const NoHandleID = 0
 
 // WriteBackStores implements client.PageClaimer.
-func (m *pageManager) WriteBackStores(files []protocol.FileID) {
+func (m *Manager) WriteBackStores(files []protocol.FileID) {
 	for _, id := range files {
 		if file, open := m.nodes.FindOpenFile(id); open != nil && m.mayHaveDirtyPages(file) {
 			m.syncStores(file)
@@ -32,7 +32,7 @@ func (m *pageManager) WriteBackStores(files []protocol.FileID) {
 	}
 }
 
-func (m *pageManager) syncStores(file *inode.Node) {
+func (m *Manager) syncStores(file *inode.Node) {
 	hasLease := m.hasWriteLease(file)
 	if isSynced := (hasLease || file.MayHaveWatch.Load()) && m.syncStoresWithoutOpen(file); isSynced || hasLease {
 		return
@@ -46,7 +46,7 @@ func (m *pageManager) syncStores(file *inode.Node) {
 }
 
 // syncStoresWithoutOpen returns false if it finds no descriptor. The client runs one such call for a file at a time.
-func (m *pageManager) syncStoresWithoutOpen(file *inode.Node) (isSynced bool) {
+func (m *Manager) syncStoresWithoutOpen(file *inode.Node) (isSynced bool) {
 	descriptor, isFound := m.findUserDescriptor(file)
 	if !isFound {
 		return false
@@ -58,15 +58,15 @@ func (m *pageManager) syncStoresWithoutOpen(file *inode.Node) (isSynced bool) {
 	return m.syncThroughDescriptor(file, descriptor)
 }
 
-// waitForStoreSync keeps that duplicate from delaying the end of an open file, and so of its locks and lease, beyond its last close.
-func (m *pageManager) waitForStoreSync(file *inode.Node) {
+// WaitForStoreSync keeps that duplicate from delaying the end of an open file, and so of its locks and lease, beyond its last close.
+func (m *Manager) WaitForStoreSync(file *inode.Node) {
 	if done := getFile(file).lastStoreSync.Load(); done != nil {
 		monotime.WaitWithTimeout(func() { <-*done }, confirmTimeout) // its writeback fails after that time too
 	}
 }
 
 // hasWriteLease reports whether an open of file would signal a program. Only a file's sole user can have such a lease.
-func (m *pageManager) hasWriteLease(file *inode.Node) bool {
+func (m *Manager) hasWriteLease(file *inode.Node) bool {
 	m.nodes.Lock()
 	openCount := len(file.Handles)
 	m.nodes.Unlock()
@@ -99,13 +99,13 @@ func syncHiddenName(root int, call *hiddenCall, file *inode.Node) error {
 }
 
 // lookUpSyncedFile answers the lookup of syncHiddenName. The kernel discards its attributes, unless it has just evicted the inode.
-func (m *pageManager) lookUpSyncedFile(file *inode.Node, out *fuse.EntryOut) fuse.Status {
+func (m *Manager) lookUpSyncedFile(file *inode.Node, out *fuse.EntryOut) fuse.Status {
 	defer m.device.InvalidateAttributes(file.ID)
 	return m.fillSyncedEntry(file, out)
 }
 
 // fillSyncedEntry counts one lookup.
-func (m *pageManager) fillSyncedEntry(file *inode.Node, out *fuse.EntryOut) fuse.Status {
+func (m *Manager) fillSyncedEntry(file *inode.Node, out *fuse.EntryOut) fuse.Status {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	if m.nodes.GetLocked(file.ID) == nil {
@@ -118,11 +118,11 @@ func (m *pageManager) fillSyncedEntry(file *inode.Node, out *fuse.EntryOut) fuse
 	return fuse.OK
 }
 
-// openSyncedFile returns false unless the upcall is the open of syncHiddenName.
-func (m *pageManager) openSyncedFile(u *upcall.Request, out *fuse.OpenOut) bool {
+// OpenSyncedFile returns false unless the upcall is the open of syncHiddenName.
+func (m *Manager) OpenSyncedFile(u *upcall.Request, out *fuse.OpenOut) bool {
 	if call := m.findHiddenCall(u); call == nil || call.syncedFile.Load() == nil {
 		return false
 	}
-	*out = fuse.OpenOut{Fh: noHandleID, OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
+	*out = fuse.OpenOut{Fh: NoHandleID, OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
 	return true
 }

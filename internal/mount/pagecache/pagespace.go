@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"bytes"
@@ -32,7 +32,7 @@ const (
 	mappingInspectionTimeout = 2 * time.Second
 )
 
-// zeroPageBudget counts the bytes in a node's pages of zeros. pageCache.mu guards it.
+// zeroPageBudget counts the bytes in a node's pages of zeros. filePages.mu guards it.
 type zeroPageBudget struct {
 	cachedSize uint64 // read since the pages were last dropped
 	credit     uint64 // what may be read before the next query
@@ -51,7 +51,7 @@ func countZeroPageBytes(data []byte) (size uint64) {
 
 // checkZeroPages precedes the reply to a READ of data through a handle that can dirty it.
 // If mustReread, it has dropped the other pages, and the caller must discard data.
-func (m *pageManager) checkZeroPages(source *inode.Handle, c *pageCache, in *fuse.ReadIn, data []byte) (mustReread bool, status fuse.Status) {
+func (m *Manager) checkZeroPages(source *inode.Handle, c *filePages, in *fuse.ReadIn, data []byte) (mustReread bool, status fuse.Status) {
 	size := countZeroPageBytes(data)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -87,7 +87,7 @@ func (m *pageManager) checkZeroPages(source *inode.Handle, c *pageCache, in *fus
 }
 
 // querySpace returns the space that any user may use, if that is known to be less than the holes in the file of source.
-func (m *pageManager) querySpace(source *inode.Handle) (freeSize uint64, isLimited bool) {
+func (m *Manager) querySpace(source *inode.Handle) (freeSize uint64, isLimited bool) {
 	opener := source.GetOpener()
 	found, status := m.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: opener, Target: protocol.Location{Base: source.Node.Reference}})
 	if !status.Ok() {
@@ -107,7 +107,7 @@ func (m *pageManager) querySpace(source *inode.Handle) (freeSize uint64, isLimit
 }
 
 // mayStore is false if the thread reads pages for a copy, or has no mapping through which it could change file.
-func (m *pageManager) mayStore(file *inode.Node, threadID uint32) bool {
+func (m *Manager) mayStore(file *inode.Node, threadID uint32) bool {
 	var isReader atomic.Bool
 	monotime.WaitWithTimeout(func() {
 		thread := caller.NewThread(threadID)
@@ -120,7 +120,7 @@ func (m *pageManager) mayStore(file *inode.Node, threadID uint32) bool {
 }
 
 // isAllocated reports whether the server has data, and no hole, at offset.
-func (m *pageManager) isAllocated(source *inode.Handle, offset uint64) bool {
+func (m *Manager) isAllocated(source *inode.Handle, offset uint64) bool {
 	request := source.NewOwnRequest(protocol.OpSeek)
 	request.Offset, request.Mode, request.Flags = offset, unix.SEEK_DATA, protocol.FlagPageCache // which waits for no other client
 	reply, status := m.server.Send(request)

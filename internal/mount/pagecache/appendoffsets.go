@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"slices"
@@ -91,8 +91,8 @@ func (s *sizeState) narrowAppendOffsets() {
 	}
 }
 
-// mayBeAppendOffset reports whether the kernel may have chosen offset for an append through target.
-func (m *pageManager) mayBeAppendOffset(target *inode.Handle, offset uint64) bool {
+// MayBeAppendOffset reports whether the kernel may have chosen offset for an append through target.
+func (m *Manager) MayBeAppendOffset(target *inode.Handle, offset uint64) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	minimum, maximum := getSize(target.Node).appendOffsets.getRange(target.ID)
@@ -100,7 +100,7 @@ func (m *pageManager) mayBeAppendOffset(target *inode.Handle, offset uint64) boo
 }
 
 // recordOpenedSize precedes the reply to an open that has confirmed the size.
-func (m *pageManager) recordOpenedSize(file *inode.Node) {
+func (m *Manager) recordOpenedSize(file *inode.Node) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	if len(file.Handles) == 1 {
@@ -109,7 +109,7 @@ func (m *pageManager) recordOpenedSize(file *inode.Node) {
 }
 
 // recordTruncation precedes a reply on which the kernel sets i_size to size under the inode lock.
-func (m *pageManager) recordTruncation(file *inode.Node, size uint64) {
+func (m *Manager) recordTruncation(file *inode.Node, size uint64) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	m.nodes.AdvanceClockLocked()
@@ -118,9 +118,9 @@ func (m *pageManager) recordTruncation(file *inode.Node, size uint64) {
 	getSize(file).narrowAppendOffsets()
 }
 
-// recordExtension precedes the reply to a write or fallocate, on which the kernel raises i_size
+// RecordExtension precedes the reply to a write or fallocate, on which the kernel raises i_size
 // to at least end. If mayContinue is true, the next part of a split append may have the offset end.
-func (m *pageManager) recordExtension(file *inode.Node, end uint64, mayContinue bool) {
+func (m *Manager) RecordExtension(file *inode.Node, end uint64, mayContinue bool) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s, a := getSize(file), &getSize(file).appendOffsets
@@ -136,7 +136,7 @@ func (m *pageManager) recordExtension(file *inode.Node, end uint64, mayContinue 
 }
 
 // notifySize raises i_size to size.
-func (m *pageManager) notifySize(file *inode.Node, size uint64) {
+func (m *Manager) notifySize(file *inode.Node, size uint64) {
 	m.countNotification(file, size, 1)
 	defer m.countNotification(file, size, -1)
 	// If i_size is size already, ExtendSize would let a reply in flight lower it.
@@ -144,7 +144,7 @@ func (m *pageManager) notifySize(file *inode.Node, size uint64) {
 	m.device.ExtendSize(file.ID, size)
 }
 
-func (m *pageManager) countNotification(file *inode.Node, size uint64, delta int) {
+func (m *Manager) countNotification(file *inode.Node, size uint64, delta int) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	a := &getSize(file).appendOffsets

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"fmt"
@@ -10,20 +10,20 @@ import (
 // file's lock or for another client, and either may be waiting for a refresh. So the hidden names are in a
 // directory named hiddenPrefix, which only the mount knows. Reaching it takes no lock while the kernel keeps its dentry.
 
-// cacheHiddenDirectory gives the kernel the dentry.
-func (m *pageManager) cacheHiddenDirectory() {
+// CacheHiddenDirectory gives the kernel the dentry.
+func (m *Manager) CacheHiddenDirectory() {
 	m.ownCalls.RunAtRoot(new(hiddenCall), func(root int) {
 		_ = unix.Statx(root, hiddenPrefix, unix.AT_STATX_DONT_SYNC, 0, new(unix.Statx_t)) // the next refresh repeats this lookup
 	})
 }
 
-// restoreHiddenDirectory calls cacheHiddenDirectory if the kernel has evicted it. Without an open file, that could cause EBUSY at an unmount.
-func (m *pageManager) restoreHiddenDirectory() {
+// RestoreHiddenDirectory calls CacheHiddenDirectory if the kernel has evicted it. Without an open file, that could cause EBUSY at an unmount.
+func (m *Manager) RestoreHiddenDirectory() {
 	m.nodes.Lock()
 	isCached := m.nodes.HasHiddenDirectoryLocked()
 	m.nodes.Unlock()
 	if !isCached {
-		m.cacheHiddenDirectory()
+		m.CacheHiddenDirectory()
 	}
 }
 

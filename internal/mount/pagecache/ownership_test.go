@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ import (
 
 func TestPagesOfUnchangedFileAreKeptForTheirReadTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache := &pageCache{ownership: ownershipInterval{hasClaimed: true}}
+		cache := &filePages{ownership: ownershipInterval{hasClaimed: true}}
 		measureWait := func(pageVersion uint64, readTime time.Duration) time.Duration {
 			cache.ownership.restart(pageVersion, maxOwnershipTime)
 			cache.timeRead(func() { time.Sleep(readTime) })
@@ -28,7 +28,7 @@ func TestPagesOfUnchangedFileAreKeptForTheirReadTime(t *testing.T) {
 
 func TestClaimThatWaitedForSeveralOwnersGetsNoExtension(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache := &pageCache{ownership: ownershipInterval{hasClaimed: true, pageVersion: 1}}
+		cache := &filePages{ownership: ownershipInterval{hasClaimed: true, pageVersion: 1}}
 		cache.ownership.restart(1, 2*maxOwnershipTime)
 		cache.timeRead(func() { time.Sleep(maxOwnershipTime / 2) })
 		start := time.Now()
@@ -39,7 +39,7 @@ func TestClaimThatWaitedForSeveralOwnersGetsNoExtension(t *testing.T) {
 
 func TestRecallWaitsForReplyToFirstClaim(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache, start := new(pageCache), time.Now()
+		cache, start := new(filePages), time.Now()
 		cache.waitForOwnershipEnd()
 		require.Zero(t, time.Since(start))
 		cache.ownership.hasClaimed = true

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"time"
@@ -35,7 +35,7 @@ func (s *refreshSource) findBlockedAnswer(functions ...string) *hiddenAnswer {
 }
 
 // confirmBlockedRefresh reports whether the lookup for source has reached the second step, and records its size.
-func (m *pageManager) confirmBlockedRefresh(source *refreshSource) bool {
+func (m *Manager) confirmBlockedRefresh(source *refreshSource) bool {
 	answer := source.findBlockedAnswer("invalidate_inode_pages2")
 	if answer == nil || source.needsLinkCount {
 		return false
@@ -47,7 +47,7 @@ func (m *pageManager) confirmBlockedRefresh(source *refreshSource) bool {
 }
 
 // startRefresh runs refreshOpenFile in the background. Each later sizeObservation has at least clock.
-func (m *pageManager) startRefresh(file *inode.Node) (clock uint64, _ <-chan struct{}) {
+func (m *Manager) startRefresh(file *inode.Node) (clock uint64, _ <-chan struct{}) {
 	m.nodes.Lock()
 	clock = m.nodes.AdvanceClockLocked()
 	m.nodes.Unlock()
@@ -61,7 +61,7 @@ func (m *pageManager) startRefresh(file *inode.Node) (clock uint64, _ <-chan str
 
 // acknowledgeBlockedRefresh reports whether the kernel is in the first step, with a size
 // that the file has had since clock. A write of this mount would raise that size by itself.
-func (m *pageManager) acknowledgeBlockedRefresh(file *inode.Node, clock uint64) bool {
+func (m *Manager) acknowledgeBlockedRefresh(file *inode.Node, clock uint64) bool {
 	source := getSize(file).replacement.Load()
 	if source == nil || getFile(file).activeWriteCount.Load() > 0 {
 		return false
@@ -92,9 +92,9 @@ func (s *sizeState) mayBeDiscardingPages() bool {
 // waitForDiscardedPages precedes a reply after which the kernel may raise i_size by itself. The caller
 // must not count as an active write, for which a READ would wait. After confirmTimeout it returns ETIMEDOUT,
 // which must replace that reply even if the server has made the change. A refresh then gives the kernel the size.
-func (m *pageManager) waitForDiscardedPages(file *inode.Node) fuse.Status {
+func (m *Manager) waitForDiscardedPages(file *inode.Node) fuse.Status {
 	start := time.Now()
-	for backoff := firstSizeBackoff; getSize(file).mayBeDiscardingPages() && m.hasPages(file); backoff = min(2*backoff, maxSizeBackoff) {
+	for backoff := firstSizeBackoff; getSize(file).mayBeDiscardingPages() && m.HasPages(file); backoff = min(2*backoff, maxSizeBackoff) {
 		if time.Since(start) > confirmTimeout {
 			m.logger.Error("a change of a file timed out, since page reads still block the refresh of its size", "inode", file.Reference.ID.Inode,
 				"remedy", "check the file, and repeat the call")
@@ -108,8 +108,8 @@ func (m *pageManager) waitForDiscardedPages(file *inode.Node) fuse.Status {
 }
 
 // recordWithheldSize notes that the kernel does not get a size which the table may already have recorded.
-func (m *pageManager) recordWithheldSize(file *inode.Node) {
-	m.recordResize(file, 0)
+func (m *Manager) recordWithheldSize(file *inode.Node) {
+	m.RecordResize(file, 0)
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	getSize(file).appendOffsets.includeSize(0)

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"fmt"
@@ -17,7 +17,7 @@ import (
 // has FOPEN_KEEP_CACHE. An open sets that only if the server confirms the page version with
 // which every page was read, so it relies on no recall. See journal/large-files.md.
 
-// pageVersions describes the READs that a node's pages came from. pageCache.mu guards it.
+// pageVersions describes the READs that a node's pages came from. filePages.mu guards it.
 type pageVersions struct {
 	common    uint64 // the page version of all of them; zero if there is none
 	hasReads  bool
@@ -26,7 +26,7 @@ type pageVersions struct {
 }
 
 // beginVersionedRead returns the argument of endVersionedRead.
-func (c *pageCache) beginVersionedRead() (openCount uint64) {
+func (c *filePages) beginVersionedRead() (openCount uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.versions.openCount
@@ -34,7 +34,7 @@ func (c *pageCache) beginVersionedRead() (openCount uint64) {
 
 // endVersionedRead returns false if the kernel must not get the reply, since it
 // may be older than the pages that an open has kept meanwhile.
-func (c *pageCache) endVersionedRead(openCount, version uint64) (isCurrent bool) {
+func (c *filePages) endVersionedRead(openCount, version uint64) (isCurrent bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	v := &c.versions
@@ -48,17 +48,17 @@ func (c *pageCache) endVersionedRead(openCount, version uint64) (isCurrent bool)
 }
 
 // dropAllLocked writes back and drops all pages. It releases c.mu meanwhile.
-func (m *pageManager) dropAllLocked(c *pageCache, cached *inode.Node) {
+func (m *Manager) dropAllLocked(c *filePages, cached *inode.Node) {
 	c.versions.common, c.versions.hasReads = 0, false
 	c.versions.dropCount++
 	m.invalidateLocked(c, cached, pageRange{})
 	c.versions.dropCount--
 }
 
-// chooseOpenFlags returns the FOPEN_ flags for an open without O_TRUNC.
-func (m *pageManager) chooseOpenFlags(opened *inode.Handle) uint32 {
+// ChooseOpenFlags returns the FOPEN_ flags for an open without O_TRUNC.
+func (m *Manager) ChooseOpenFlags(opened *inode.Handle) uint32 {
 	switch {
-	case !m.hasPages(opened.Node) || !m.validatePages(opened):
+	case !m.HasPages(opened.Node) || !m.validatePages(opened):
 		return fuse.FOPEN_DIRECT_IO
 	case opened.Remote.Access == unix.X_OK: // With direct I/O, each mmap drops the pages.
 		return fuse.FOPEN_KEEP_CACHE
@@ -69,8 +69,8 @@ func (m *pageManager) chooseOpenFlags(opened *inode.Handle) uint32 {
 
 // validatePages reports whether the pages of an opened file are current, and of use to
 // a mapping or to an execution. If they are not, it drops them.
-func (m *pageManager) validatePages(opened *inode.Handle) bool {
-	c, reader, _ := m.getPageCache(opened.Node)
+func (m *Manager) validatePages(opened *inode.Handle) bool {
+	c, reader, _ := m.getFilePages(opened.Node)
 	var length uint64
 	if opened.Remote.Access == unix.X_OK {
 		reader, length = opened, 1 // which sets the atime
@@ -96,9 +96,9 @@ func (m *pageManager) validatePages(opened *inode.Handle) bool {
 	return false
 }
 
-// setFaultWindow makes a page fault read as much as one READ can carry. The kernel's
+// SetFaultWindow makes a page fault read as much as one READ can carry. The kernel's
 // default is 128 KiB, which the reply to INIT can only lower.
-func (m *pageManager) setFaultWindow() {
+func (m *Manager) SetFaultWindow() {
 	device := m.device.GetNumber()
 	path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(device), unix.Minor(device))
 	if err := os.WriteFile(path, []byte(strconv.Itoa(fusedev.MaxDataSize>>10)), 0); err != nil {

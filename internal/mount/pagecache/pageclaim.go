@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 // unnumberedRecall stands for a drop that no recall of the server has asked for. It voids every claim.
 const unnumberedRecall = math.MaxUint64
 
-// dropHistory is the drops of a node's pages that have begun. pageCache.mu guards it.
+// dropHistory is the drops of a node's pages that have begun. filePages.mu guards it.
 type dropHistory struct {
 	numberedCount, unnumberedCount uint64
 	lastNumber                     uint64
@@ -35,7 +35,7 @@ func (h *dropHistory) precedesGrant(earlier dropHistory, grantNumber uint64) boo
 }
 
 // NotePageRecall implements client.PageClaimer. It leaves the node the highest number that no drop has taken.
-func (m *pageManager) NotePageRecall(file protocol.FileID, number uint64) {
+func (m *Manager) NotePageRecall(file protocol.FileID, number uint64) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	if cached := m.nodes.FindFileLocked(file); cached != nil {

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"testing"
@@ -14,7 +14,7 @@ import (
 // claimClient begins a drop for recallNumber during the first claim, whose grant follows recall 7.
 type claimClient struct {
 	remote.Client
-	cache        *pageCache
+	cache        *filePages
 	recallNumber uint64
 	claimCount   int
 }
@@ -28,10 +28,10 @@ func (c *claimClient) Call(*protocol.Request) (*protocol.Reply, error) {
 
 func TestOnlyRecallBeforeGrantLeavesClaimValid(t *testing.T) {
 	for recallNumber, expectedCount := range map[uint64]int{7: 1, 8: 2, 0: 2, unnumberedRecall: 2} {
-		client := &claimClient{cache: new(pageCache), recallNumber: recallNumber}
+		client := &claimClient{cache: new(filePages), recallNumber: recallNumber}
 		client.cache.mu.Lock()
 		request := protocol.Request{Op: protocol.OpRead, Target: protocol.Location{Base: protocol.Node{ID: protocol.FileID{Inode: 1}}}}
-		_, status := (&pageManager{server: remote.NewVolume(client, &kernel.Device{Connection: new(fusedev.Connection)}, nil, nil, "", func() {})}).sendExclusiveReadLocked(client.cache, request)
+		_, status := (&Manager{server: remote.NewVolume(client, &kernel.Device{Connection: new(fusedev.Connection)}, nil, nil, "", func() {})}).sendExclusiveReadLocked(client.cache, request)
 		require.True(t, status.Ok())
 		require.Equal(t, expectedCount, client.claimCount, "recall %d", recallNumber)
 	}

@@ -1,4 +1,15 @@
-package fusefs
+// Package pagecache keeps the kernel's cached pages and sizes (i_size) coherent with the server.
+// mmap, exec and sendfile use them whatever the open flags say.
+//
+// Invariants:
+//   - Only one client at a time has pages of a file that it can dirty (pages.go).
+//   - An open, a lock, a seek, a stat and a recall end only when i_size is a size that the
+//     file has had during that call (size.go).
+//   - No size reaches the kernel while it has the padding of a READ that ended below that size (tail.go).
+//   - While a file has pages, only a notification or this mount's own change raises i_size (resizingreply.go).
+//
+// Lock order: sizeState.confirmMu, filePages.mu, and then the node table's or the client's lock.
+package pagecache
 
 import (
 	"log/slog"
@@ -15,8 +26,8 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// pageClient is the part of client.Client that a pageManager uses.
-type pageClient interface {
+// Client is the part of client.Client that a Manager uses.
+type Client interface {
 	GetSession() uint64
 	ReadParts(request *protocol.Request, expectedSize uint64, head []byte) (*protocol.Reply, client.ReadTail, error)
 	WriteBack(request *protocol.Request, mayWriteBehind bool) error
@@ -25,9 +36,9 @@ type pageClient interface {
 	WaitForOverdueRecalls(file protocol.FileID) error
 }
 
-// pageManager keeps the kernel's cached pages and sizes of one volume's files coherent with the server.
-type pageManager struct {
-	client   pageClient
+// Manager keeps the kernel's cached pages and sizes of one volume's files coherent with the server.
+type Manager struct {
+	client   Client
 	nodes    *inode.Table
 	server   *remote.Volume
 	device   *kernel.Device
@@ -37,14 +48,14 @@ type pageManager struct {
 	// missedResizes has the time of each recent resize of a file that was not
 	// open, by FileID. An open that is in progress may have the earlier size.
 	missedResizes sync.Map
-	passCount     atomic.Uint64 // calls of refreshAllFiles
+	passCount     atomic.Uint64 // calls of RefreshAllFiles
 	// refreshedSession is that of the last complete pass. Recalls outlive a connection, but not a session.
 	refreshedSession atomic.Uint64
 }
 
-// newPageManager returns the manager for nodes, whose allocator must be allocateNode.
-func newPageManager(client pageClient, nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *selfcall.Runner, logger *slog.Logger) *pageManager {
-	return &pageManager{client: client, nodes: nodes, server: server, device: device, ownCalls: ownCalls, logger: logger}
+// NewManager returns the manager for nodes, whose allocator must be AllocateNode.
+func NewManager(client Client, nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *selfcall.Runner, logger *slog.Logger) *Manager {
+	return &Manager{client: client, nodes: nodes, server: server, device: device, ownCalls: ownCalls, logger: logger}
 }
 
 // FileState is the state of this package for one node. It implements inode.AttributeCache.
@@ -53,14 +64,14 @@ type FileState struct {
 	startedWriteCount atomic.Uint64
 	isAllocating      atomic.Bool                   // the active write is a fallocate
 	pageRecallNumber  atomic.Uint64                 // see NotePageRecall
-	lastStoreSync     atomic.Pointer[chan struct{}] // see waitForStoreSync
+	lastStoreSync     atomic.Pointer[chan struct{}] // see WaitForStoreSync
 
 	size  sizeState
-	pages *pageCache // nil until it is used; the node table's lock guards the pointer
+	pages *filePages // nil until it is used; the node table's lock guards the pointer
 }
 
-// allocateNode returns a zero node with its FileState, in one allocation.
-func allocateNode() *inode.Node {
+// AllocateNode returns a zero node with its FileState, in one allocation.
+func AllocateNode() *inode.Node {
 	allocated := new(struct {
 		node  inode.Node
 		state FileState
@@ -85,18 +96,18 @@ func (f *FileState) RecordReplyLocked(attributes *protocol.Attributes, clock uin
 // GetSizeClockLocked implements inode.AttributeCache.
 func (f *FileState) GetSizeClockLocked() uint64 { return max(f.size.lastWriteAt, f.size.confirmedAt) }
 
-// exportFileLocked adds the FileState of file to state.
-func exportFileLocked(file *inode.Node, state *inode.NodeState) {
+// ExportFileLocked adds the FileState of file to state.
+func ExportFileLocked(file *inode.Node, state *inode.NodeState) {
 	minOffset, maxOffset := getSize(file).appendOffsets.getRange(0)
-	state.MinAppendOffset, state.AppendOffsetCount, state.HasPages = minOffset, maxOffset-minOffset+1, hasPagesLocked(file)
+	state.MinAppendOffset, state.AppendOffsetCount, state.HasPages = minOffset, maxOffset-minOffset+1, HasPagesLocked(file)
 }
 
-// importFile is the inverse of exportFileLocked. The size is unknown, and the caller must have the pages dropped.
-func (m *pageManager) importFile(file *inode.Node, state *inode.NodeState) {
+// ImportFile is the inverse of ExportFileLocked. The size is unknown, and the caller must have the pages dropped.
+func (m *Manager) ImportFile(file *inode.Node, state *inode.NodeState) {
 	getSize(file).markUnknown()
 	getSize(file).appendOffsets.setRange(state.MinAppendOffset, state.MinAppendOffset+state.AppendOffsetCount-1)
 	if state.HasPages {
-		cache, _, _ := m.getPageCache(file)
+		cache, _, _ := m.getFilePages(file)
 		cache.isInherited, cache.versions.hasReads = true, true // of an unknown version
 	}
 }

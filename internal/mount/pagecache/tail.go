@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"slices"
@@ -37,7 +37,7 @@ type tailState struct {
 // pageRead is a READ into the page cache that is in progress.
 type pageRead struct{ maxAnnouncedSize uint64 }
 
-// announceSize precedes anything that may raise i_size to size. dropOutdatedTail must come between the two.
+// announceSize precedes anything that may raise i_size to size. DropOutdatedTail must come between the two.
 func (s *tailState) announceSize(size uint64) {
 	for _, read := range s.activeReads {
 		read.maxAnnouncedSize = max(read.maxAnnouncedSize, size)
@@ -53,9 +53,9 @@ func (s *tailState) announceSize(size uint64) {
 	s.isOutdated.Store(true)
 }
 
-// dropOutdatedTail drops the padding that an announced size would expose. It waits
+// DropOutdatedTail drops the padding that an announced size would expose. It waits
 // for writeback, so neither a writeback nor a truncation may call it.
-func (m *pageManager) dropOutdatedTail(file *inode.Node) {
+func (m *Manager) DropOutdatedTail(file *inode.Node) {
 	tail := &getSize(file).tail
 	if !tail.isOutdated.Load() {
 		return
@@ -64,7 +64,7 @@ func (m *pageManager) dropOutdatedTail(file *inode.Node) {
 	offset, outdatedCount := tail.outdatedFrom, tail.outdatedCount
 	m.nodes.Unlock()
 
-	cache, _, _ := m.getPageCache(file)
+	cache, _, _ := m.getFilePages(file)
 	cache.mu.Lock()
 	m.invalidateLocked(cache, file, pageRange{offset: offset})
 	cache.mu.Unlock()
@@ -76,10 +76,10 @@ func (m *pageManager) dropOutdatedTail(file *inode.Node) {
 	}
 }
 
-// readCurrentPages is readPagesOnce, repeated while its reply ends below a size that was announced
+// ReadPages is readPagesOnce, repeated while its reply ends below a size that was announced
 // meanwhile, or may be older than the pages that an open has kept, and once after overdue recalls.
-func (m *pageManager) readCurrentPages(source *inode.Handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
-	cache, _, _ := m.getPageCache(source.Node)
+func (m *Manager) ReadPages(source *inode.Handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+	cache, _, _ := m.getFilePages(source.Node)
 	defer cache.trackRead(in)()
 	for hasYielded := false; ; {
 		read, openCount := m.beginPageRead(source.Node), cache.beginVersionedRead()
@@ -101,7 +101,7 @@ func (m *pageManager) readCurrentPages(source *inode.Handle, in *fuse.ReadIn, re
 	}
 }
 
-func (m *pageManager) beginPageRead(file *inode.Node) *pageRead {
+func (m *Manager) beginPageRead(file *inode.Node) *pageRead {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	read := new(pageRead)
@@ -110,7 +110,7 @@ func (m *pageManager) beginPageRead(file *inode.Node) *pageRead {
 }
 
 // endPageRead returns false if the kernel must not get the reply, and the extensions that must precede it.
-func (m *pageManager) endPageRead(file *inode.Node, read *pageRead, in *fuse.ReadIn, reply *protocol.Reply, status fuse.Status) (isCurrent bool, _ []*extension) {
+func (m *Manager) endPageRead(file *inode.Node, read *pageRead, in *fuse.ReadIn, reply *protocol.Reply, status fuse.Status) (isCurrent bool, _ []*extension) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s, tail := getSize(file), &getSize(file).tail
@@ -140,7 +140,7 @@ func (s *tailState) recordPadding(offset uint64) {
 
 // waitForOverdueRecalls delays a READ into the page cache until the overdue recalls have ended. Those
 // skip its locked pages meanwhile, so the caller must read the data again afterwards.
-func (m *pageManager) waitForOverdueRecalls(c *pageCache, in *fuse.ReadIn) {
+func (m *Manager) waitForOverdueRecalls(c *filePages, in *fuse.ReadIn) {
 	c.mu.Lock()
 	c.waiting[in] = struct{}{}
 	c.signalLocked()

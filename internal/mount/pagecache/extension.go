@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"runtime"
@@ -29,17 +29,17 @@ type extension struct {
 	earlierCount int // of the file's extensions that were in progress at its start
 }
 
-// extendKernelSize raises i_size, and returns false if that is not known to have taken effect. It does not wait
+// ExtendKernelSize raises i_size, and returns false if that is not known to have taken effect. It does not wait
 // for a READ of the last page, which may be waiting for a write, and that write for a refresh. It does
 // wait for writeback, so neither a writeback nor a truncation may call it.
-func (m *pageManager) extendKernelSize(file *inode.Node, size uint64) bool {
-	if !m.hasPages(file) {
+func (m *Manager) ExtendKernelSize(file *inode.Node, size uint64) bool {
+	if !m.HasPages(file) {
 		m.notifySize(file, size)
 		return true
 	}
 	started := &extension{done: make(chan struct{})}
 	for !m.beginExtension(file, started, size) {
-		m.dropOutdatedTail(file)
+		m.DropOutdatedTail(file)
 	}
 	go func() {
 		runtime.LockOSThread()
@@ -55,7 +55,7 @@ func (m *pageManager) extendKernelSize(file *inode.Node, size uint64) bool {
 }
 
 // beginExtension returns false if a page must be dropped first.
-func (m *pageManager) beginExtension(file *inode.Node, started *extension, size uint64) bool {
+func (m *Manager) beginExtension(file *inode.Node, started *extension, size uint64) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	tail := &getSize(file).tail
@@ -66,7 +66,7 @@ func (m *pageManager) beginExtension(file *inode.Node, started *extension, size 
 	return true
 }
 
-func (m *pageManager) endExtension(file *inode.Node, ended *extension) {
+func (m *Manager) endExtension(file *inode.Node, ended *extension) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	tail := &getSize(file).tail

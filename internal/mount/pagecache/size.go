@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"math"
@@ -117,9 +117,9 @@ func (s *sizeState) isOutdated(observed sizeObservation) bool {
 }
 
 // mayHaveUnappliedWrite reports whether minimum counts a write whose thread may not have run since its reply.
-// A write to a file that hasPages also waits for READs before its reply, and a reply that overtook it would zero data.
+// A write to a file that HasPages also waits for READs before its reply, and a reply that overtook it would zero data.
 func (s *sizeState) mayHaveUnappliedWrite(hasPages bool) bool {
-	maxAge := replyApplyTime
+	maxAge := ReplyApplyTime
 	if hasPages {
 		maxAge = maxReplyApplyTime
 	}
@@ -132,9 +132,9 @@ func (s *sizeState) markUnknown() {
 	s.tail.announceSize(math.MaxUint64)
 }
 
-// recordResize notes a reply from which the kernel may derive a new size. writeEnd
+// RecordResize notes a reply from which the kernel may derive a new size. writeEnd
 // is where a write ended. Zero means that the size is unknown.
-func (m *pageManager) recordResize(resized *inode.Node, writeEnd uint64) {
+func (m *Manager) RecordResize(resized *inode.Node, writeEnd uint64) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	m.nodes.MarkChangedLocked(resized)
@@ -157,7 +157,7 @@ func (m *pageManager) recordResize(resized *inode.Node, writeEnd uint64) {
 }
 
 // recordDataChange notes a change that leaves i_size as it is.
-func (m *pageManager) recordDataChange(changed *inode.Node) {
+func (m *Manager) recordDataChange(changed *inode.Node) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	m.nodes.MarkChangedLocked(changed)
@@ -166,7 +166,7 @@ func (m *pageManager) recordDataChange(changed *inode.Node) {
 
 // recordPendingTruncation notes an open with O_TRUNC. The kernel zeroes its size once more at
 // the end of that system call (handle_truncate), even after another thread's write.
-func (m *pageManager) recordPendingTruncation(opened *inode.Handle, reset *sizeReset) {
+func (m *Manager) recordPendingTruncation(opened *inode.Handle, reset *sizeReset) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	opened.HasPendingTruncation.Store(true)
@@ -177,8 +177,8 @@ func (m *pageManager) recordPendingTruncation(opened *inode.Handle, reset *sizeR
 	s.appendOffsets.addTruncatingOpen(truncatingOpen{opened, reset}, m.nodes.AdvanceClockLocked())
 }
 
-// endPendingTruncation notes a use of a handle, which shows that its open has returned.
-func (m *pageManager) endPendingTruncation(used *inode.Handle) {
+// EndPendingTruncation notes a use of a handle, which shows that its open has returned.
+func (m *Manager) EndPendingTruncation(used *inode.Handle) {
 	wasEmptying := used.HasPendingTruncation.Swap(false)
 	if wasEmptying {
 		m.nodes.Lock()
@@ -188,7 +188,7 @@ func (m *pageManager) endPendingTruncation(used *inode.Handle) {
 }
 
 // isSizeKnown reports whether the kernel can have only one size.
-func (m *pageManager) isSizeKnown(file *inode.Node) bool {
+func (m *Manager) isSizeKnown(file *inode.Node) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	return getSize(file).minimum == getSize(file).maximum
@@ -207,7 +207,7 @@ const (
 )
 
 // chooseSizeAction also returns the state's resetCount, for recordConfirmation.
-func (m *pageManager) chooseSizeAction(file *inode.Node, observed sizeObservation) (sizeAction, uint64) {
+func (m *Manager) chooseSizeAction(file *inode.Node, observed sizeObservation) (sizeAction, uint64) {
 	if observed.attributes == nil {
 		return observeAgain, 0
 	}
@@ -234,7 +234,7 @@ func (m *pageManager) chooseSizeAction(file *inode.Node, observed sizeObservatio
 }
 
 // chooseExtension reports whether extendSize can take the place of replaceSize, if permissions do not matter.
-func (m *pageManager) chooseExtension(file *inode.Node, observed sizeObservation) bool {
+func (m *Manager) chooseExtension(file *inode.Node, observed sizeObservation) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s, size := getSize(file), observed.attributes.Size
@@ -247,7 +247,7 @@ func (m *pageManager) chooseExtension(file *inode.Node, observed sizeObservation
 
 // recordConfirmation notes that i_size was at least attributes.Size, or equal to
 // it if isExact. It returns false if a reply since resetCount may have undone that.
-func (m *pageManager) recordConfirmation(file *inode.Node, attributes *protocol.Attributes, resetCount uint64, isExact bool) bool {
+func (m *Manager) recordConfirmation(file *inode.Node, attributes *protocol.Attributes, resetCount uint64, isExact bool) bool {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s, size := getSize(file), attributes.Size
@@ -261,7 +261,7 @@ func (m *pageManager) recordConfirmation(file *inode.Node, attributes *protocol.
 	if s.pendingTruncationCount == 0 && !s.isResetPending() {
 		s.minimum = max(s.minimum, size)
 	}
-	mayApplyWrite := s.maxWriteEnd > size && monotime.Now()-s.lastWriteTime < replyApplyTime
+	mayApplyWrite := s.maxWriteEnd > size && monotime.Now()-s.lastWriteTime < ReplyApplyTime
 	if isExact && !mayApplyWrite && file.Attributes == *attributes {
 		s.maximum = size
 	}
@@ -272,7 +272,7 @@ func (m *pageManager) recordConfirmation(file *inode.Node, attributes *protocol.
 }
 
 // confirmSize returns once the kernel has the observed size or a later one. user has access to the file.
-func (m *pageManager) confirmSize(file *inode.Node, user protocol.Credentials, observed sizeObservation) fuse.Status {
+func (m *Manager) confirmSize(file *inode.Node, user protocol.Credentials, observed sizeObservation) fuse.Status {
 	start, failedCount := time.Now(), 0
 	status := m.confirmSizeUntil(file, user, observed, false, func() bool {
 		if !getSize(file).isTruncating.Load() { // the truncation has its own timeout
@@ -288,7 +288,7 @@ func (m *pageManager) confirmSize(file *inode.Node, user protocol.Credentials, o
 
 // confirmSizeUntil is confirmSize, but returns EAGAIN if shouldStop after a failed attempt.
 // isSizeOnly leaves a change of permissions to the next stat, since that needs a call on the mount itself.
-func (m *pageManager) confirmSizeUntil(file *inode.Node, user protocol.Credentials, observed sizeObservation, isSizeOnly bool, shouldStop func() bool) fuse.Status {
+func (m *Manager) confirmSizeUntil(file *inode.Node, user protocol.Credentials, observed sizeObservation, isSizeOnly bool, shouldStop func() bool) fuse.Status {
 	for backoff := firstSizeBackoff; ; backoff = min(2*backoff, maxSizeBackoff) {
 		status := m.tryConfirmSize(&refreshSource{node: file, user: user, observed: observed, isSizeOnly: isSizeOnly})
 		if status != fuse.EAGAIN || shouldStop() {
@@ -300,17 +300,17 @@ func (m *pageManager) confirmSizeUntil(file *inode.Node, user protocol.Credentia
 }
 
 // ConfirmCurrentSize is confirmSize for a size that it fetches.
-func (m *pageManager) ConfirmCurrentSize(file *inode.Node, user protocol.Credentials) fuse.Status {
+func (m *Manager) ConfirmCurrentSize(file *inode.Node, user protocol.Credentials) fuse.Status {
 	return m.confirmSize(file, user, sizeObservation{})
 }
 
 // ConfirmSizeOnce makes one attempt of ConfirmCurrentSize, for the size alone. EAGAIN means that a further one may succeed.
-func (m *pageManager) ConfirmSizeOnce(file *inode.Node, user protocol.Credentials) fuse.Status {
+func (m *Manager) ConfirmSizeOnce(file *inode.Node, user protocol.Credentials) fuse.Status {
 	return m.tryConfirmSize(&refreshSource{node: file, user: user, isSizeOnly: true})
 }
 
 // tryConfirmSize returns EAGAIN if another request of the kernel has interfered.
-func (m *pageManager) tryConfirmSize(source *refreshSource) fuse.Status {
+func (m *Manager) tryConfirmSize(source *refreshSource) fuse.Status {
 	file := source.node
 	getSize(file).confirmMu.Lock()
 	defer getSize(file).confirmMu.Unlock()
@@ -327,7 +327,7 @@ func (m *pageManager) tryConfirmSize(source *refreshSource) fuse.Status {
 	if action == replaceSize && source.isSizeOnly && m.chooseExtension(file, source.observed) {
 		action = extendSize
 	}
-	m.dropOutdatedTail(file)
+	m.DropOutdatedTail(file)
 	if action != keepSize && action != discardReplies && !m.mayChangeSize(file) {
 		return fuse.EAGAIN
 	}
@@ -343,7 +343,7 @@ func (m *pageManager) tryConfirmSize(source *refreshSource) fuse.Status {
 	case discardReplies:
 		m.device.InvalidateAttributes(file.ID)
 	case extendSize:
-		isExtended := m.extendKernelSize(file, source.observed.attributes.Size)
+		isExtended := m.ExtendKernelSize(file, source.observed.attributes.Size)
 		if !isExtended {
 			return m.replaceKernelSize(source)
 		}
@@ -364,15 +364,15 @@ func (m *pageManager) tryConfirmSize(source *refreshSource) fuse.Status {
 
 // ensureMinimumSize follows a failed attempt to set i_size exactly, and raises it at least, which the
 // kernel never discards. Writeback ends at i_size, so a size that is too low loses stores. The caller holds confirmMu.
-func (m *pageManager) ensureMinimumSize(file *inode.Node, observed sizeObservation) {
+func (m *Manager) ensureMinimumSize(file *inode.Node, observed sizeObservation) {
 	resetCount, isNeeded := m.beginMinimumSize(file, observed)
-	if isNeeded && m.extendKernelSize(file, observed.attributes.Size) {
+	if isNeeded && m.ExtendKernelSize(file, observed.attributes.Size) {
 		m.recordConfirmation(file, observed.attributes, resetCount, false)
 	}
 }
 
 // beginMinimumSize reports whether i_size may be below the observed size, and nothing has lowered it deliberately since.
-func (m *pageManager) beginMinimumSize(file *inode.Node, observed sizeObservation) (resetCount uint64, isNeeded bool) {
+func (m *Manager) beginMinimumSize(file *inode.Node, observed sizeObservation) (resetCount uint64, isNeeded bool) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s, size := getSize(file), observed.attributes.Size
@@ -384,7 +384,7 @@ func (m *pageManager) beginMinimumSize(file *inode.Node, observed sizeObservatio
 }
 
 // beginObservation returns the clock for a sizeObservation. The caller holds confirmMu.
-func (m *pageManager) beginObservation(file *inode.Node) uint64 {
+func (m *Manager) beginObservation(file *inode.Node) uint64 {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	getSize(file).observedAt = m.nodes.GetClock()
@@ -392,7 +392,7 @@ func (m *pageManager) beginObservation(file *inode.Node) uint64 {
 }
 
 // fetchEntry asks the server for the current attributes of file.
-func (m *pageManager) fetchEntry(file *inode.Node, user protocol.Credentials) (*protocol.Entry, fuse.Status) {
+func (m *Manager) fetchEntry(file *inode.Node, user protocol.Credentials) (*protocol.Entry, fuse.Status) {
 	reply, status := m.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: file.Reference}})
 	if !status.Ok() {
 		return nil, status
@@ -400,10 +400,10 @@ func (m *pageManager) fetchEntry(file *inode.Node, user protocol.Credentials) (*
 	return reply.GetLastEntry(), fuse.OK
 }
 
-// confirmReplySize is confirmSize for a system call whose own reply carries the size.
+// ConfirmReplySize is confirmSize for a system call whose own reply carries the size.
 // That reply is the only means if the mount cannot make a call on itself. attributes are from
 // a request that began at clock, or nil if the server must be asked.
-func (m *pageManager) confirmReplySize(u *upcall.Request, attributes *protocol.Attributes, clock uint64) fuse.Status {
+func (m *Manager) ConfirmReplySize(u *upcall.Request, attributes *protocol.Attributes, clock uint64) fuse.Status {
 	getSize(u.Node).lastWriter.CompareAndSwap(u.Header.Pid, 0)
 	status := m.confirmSize(u.Node, inode.GetCaller(u.Header), sizeObservation{attributes, clock})
 	if status == statusNoOwnCall || status == statusOwnCallTimeout {
@@ -412,8 +412,8 @@ func (m *pageManager) confirmReplySize(u *upcall.Request, attributes *protocol.A
 	return status
 }
 
-// confirmLockedSize follows the grant of a lock, so its only error is that of an unknown outcome.
-func (m *pageManager) confirmLockedSize(locker *inode.Handle) fuse.Status {
+// ConfirmLockedSize follows the grant of a lock, so its only error is that of an unknown outcome.
+func (m *Manager) ConfirmLockedSize(locker *inode.Handle) fuse.Status {
 	status := statusOwnCallTimeout
 	for start := time.Now(); status == statusOwnCallTimeout && time.Since(start) < confirmTimeout; {
 		status = m.ConfirmCurrentSize(locker.Node, locker.GetOpener())
@@ -424,18 +424,18 @@ func (m *pageManager) confirmLockedSize(locker *inode.Handle) fuse.Status {
 	return fuse.Status(unix.ETIMEDOUT)
 }
 
-// confirmOpenedSize follows AddHandle for an open without O_TRUNC, whose upcall began at clock.
-func (m *pageManager) confirmOpenedSize(u *upcall.Request, reply *protocol.Reply, clock uint64) fuse.Status {
+// ConfirmOpenedSize follows AddHandle for an open without O_TRUNC, whose upcall began at clock.
+func (m *Manager) ConfirmOpenedSize(u *upcall.Request, reply *protocol.Reply, clock uint64) fuse.Status {
 	defer m.recordOpenedSize(u.Node)
 	isResizeMissed := m.takeMissedResize(u.Node)
 	switch {
 	case isResizeMissed:
-		return m.confirmReplySize(u, nil, 0)
+		return m.ConfirmReplySize(u, nil, 0)
 	case len(reply.Entries) > 0:
-		return m.confirmReplySize(u, &reply.GetLastEntry().Attributes, clock)
+		return m.ConfirmReplySize(u, &reply.GetLastEntry().Attributes, clock)
 	case m.isSizeKnown(u.Node): // it was forwarded, and its LOOKUP had the same reply
 		return fuse.OK
 	default:
-		return m.confirmReplySize(u, nil, 0)
+		return m.ConfirmReplySize(u, nil, 0)
 	}
 }

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"errors"
@@ -14,8 +14,8 @@ import (
 // has them pinned. A close writes them back and keeps them (fuse_flush). So before an unlock, the
 // mount closes a duplicate of the caller's descriptor.
 
-// syncPagesForUnlock is writeBackPages for a thread that is blocked in fcntl or flock on locked.
-func (m *pageManager) syncPagesForUnlock(locked *inode.Node, threadID uint32) {
+// SyncPagesForUnlock is WriteBackPages for a thread that is blocked in fcntl or flock on locked.
+func (m *Manager) SyncPagesForUnlock(locked *inode.Node, threadID uint32) {
 	if !m.mayHaveDirtyPages(locked) {
 		return
 	}
@@ -24,12 +24,12 @@ func (m *pageManager) syncPagesForUnlock(locked *inode.Node, threadID uint32) {
 	thread.Close()
 	isLockCall := call.Number == unix.SYS_FCNTL || call.Number == unix.SYS_FLOCK
 	if !isLockCall || !m.syncThroughDescriptor(locked, programDescriptor{threadID, int(int32(call.Arguments[0]))}) {
-		m.writeBackPages(locked)
+		m.WriteBackPages(locked)
 	}
 }
 
 // syncThroughDescriptor writes back the pages of file and keeps them. It returns false if it cannot use descriptor for that.
-func (m *pageManager) syncThroughDescriptor(file *inode.Node, descriptor programDescriptor) (isClosed bool) {
+func (m *Manager) syncThroughDescriptor(file *inode.Node, descriptor programDescriptor) (isClosed bool) {
 	var closeErr error
 	_ = m.ownCalls.RunUnregistered(func() { isClosed, closeErr = m.closeDuplicate(file, descriptor.threadID, descriptor.number) }) // isClosed shows a failure
 	if errno, hasFailed := errors.AsType[unix.Errno](closeErr); isClosed && hasFailed {                                            // the kernel reports it to one close only
@@ -39,7 +39,7 @@ func (m *pageManager) syncThroughDescriptor(file *inode.Node, descriptor program
 }
 
 // closeDuplicate reports whether the thread's descriptor is of file, and returns the result of closing a duplicate.
-func (m *pageManager) closeDuplicate(file *inode.Node, threadID uint32, descriptor int) (isClosed bool, err error) {
+func (m *Manager) closeDuplicate(file *inode.Node, threadID uint32, descriptor int) (isClosed bool, err error) {
 	duplicate, err := selfcall.DuplicateDescriptor(threadID, descriptor)
 	if err != nil {
 		return false, err

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"sync"
@@ -19,8 +19,8 @@ import (
 // A waiter looks like a new caller, so it fails only just after the server itself has reported the timeout.
 
 const (
-	// minFinalReadTime is the wait after which a second one could exceed the 30 s of a system call.
-	minFinalReadTime = 5 * time.Second
+	// MinFinalReadTime is the wait after which a second one could exceed the 30 s of a system call.
+	MinFinalReadTime = 5 * time.Second
 	// maxReadRepeatDelay is for a thread that makes no further system call.
 	maxReadRepeatDelay = 2 * time.Second
 )
@@ -35,10 +35,10 @@ type readTimeout struct {
 func newReadTimeout(threadID uint32, isFromServer bool) *readTimeout {
 	t, delay := new(readTimeout), maxReadRepeatDelay
 	if isFromServer { // in an outage, the client fails a waiter's call
-		t.waiterEnd = monotime.NewDeadline(replyApplyTime)
+		t.waiterEnd = monotime.NewDeadline(ReplyApplyTime)
 	}
 	if t.addFailedCall(threadID) == 0 { // nothing shows the end of that call
-		delay = replyApplyTime
+		delay = ReplyApplyTime
 	}
 	t.end = monotime.NewDeadline(delay)
 	return t
@@ -64,7 +64,7 @@ func (t *readTimeout) failsRead(reader uint32) bool {
 }
 
 // readPagesOnce is readPages, but fails the READs with which the kernel repeats one that has timed out.
-func (m *pageManager) readPagesOnce(source *inode.Handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+func (m *Manager) readPagesOnce(source *inode.Handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	const statusTimeout = fuse.Status(unix.ETIMEDOUT)
 	lastTimeout := &getSize(source.Node).tail.lastTimeout
 	if latest := lastTimeout.Load(); latest != nil && latest.failsRead(in.Pid) {
@@ -73,7 +73,7 @@ func (m *pageManager) readPagesOnce(source *inode.Handle, in *fuse.ReadIn, reque
 	}
 	start := time.Now()
 	reply, status := m.readPages(source, in, request, output)
-	if status == statusTimeout && time.Since(start) >= minFinalReadTime {
+	if status == statusTimeout && time.Since(start) >= MinFinalReadTime {
 		lastTimeout.Store(newReadTimeout(in.Pid, reply != nil))
 	}
 	return reply, status

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"time"
@@ -16,8 +16,8 @@ import (
 // even if it has a later one, and discards the dirty pages beyond it. A size that precedes such a
 // reply therefore goes into the reply, and a refresh that follows it waits until the kernel has applied it.
 
-// replyApplyTime is how long the kernel may take to apply a reply.
-const replyApplyTime = 200 * time.Millisecond
+// ReplyApplyTime is how long the kernel may take to apply a reply.
+const ReplyApplyTime = 200 * time.Millisecond
 
 // sizeReset is a reply that sets i_size unconditionally.
 type sizeReset struct {
@@ -27,18 +27,18 @@ type sizeReset struct {
 }
 
 func newSizeReset(u *upcall.Request) *sizeReset {
-	return &sizeReset{u.Thread.Thread, u.SystemCallID, monotime.NewDeadline(replyApplyTime)}
+	return &sizeReset{u.Thread.Thread, u.SystemCallID, monotime.NewDeadline(ReplyApplyTime)}
 }
 
 // hasCallEnded reports whether the reply's thread is known to have entered another system call.
 func (r *sizeReset) hasCallEnded() bool { return r.thread.GetSystemCallID() != r.systemCallID }
 
 // expectReset precedes such a reply for file.
-func (m *pageManager) expectReset(u *upcall.Request, file *inode.Node) {
+func (m *Manager) expectReset(u *upcall.Request, file *inode.Node) {
 	getSize(file).reset.Store(newSizeReset(u))
 }
 
-// hasRecentReset reports whether any such reply is younger than replyApplyTime.
+// hasRecentReset reports whether any such reply is younger than ReplyApplyTime.
 func (s *sizeState) hasRecentReset() bool {
 	reset := s.reset.Load()
 	return reset != nil && monotime.IsBefore(reset.end)
@@ -50,10 +50,10 @@ func (s *sizeState) isResetPending() bool {
 	return reset != nil && monotime.IsBefore(reset.end) && !reset.hasCallEnded()
 }
 
-// waitForReset waits for at most replyApplyTime.
+// waitForReset waits for at most ReplyApplyTime.
 func (s *sizeState) waitForReset() {
 	start := time.Now()
-	for backoff := firstSizeBackoff; s.isResetPending() && time.Since(start) < replyApplyTime; backoff = min(2*backoff, maxSizeBackoff) {
+	for backoff := firstSizeBackoff; s.isResetPending() && time.Since(start) < ReplyApplyTime; backoff = min(2*backoff, maxSizeBackoff) {
 		time.Sleep(backoff)
 	}
 }
@@ -61,7 +61,7 @@ func (s *sizeState) waitForReset() {
 // sizeVersion changes when a node is recalled, or the kernel may get another size for it.
 type sizeVersion struct{ recallCount, changedAt uint64 }
 
-func (m *pageManager) getSizeVersion(file *inode.Node) sizeVersion {
+func (m *Manager) GetSizeVersion(file *inode.Node) sizeVersion {
 	if file.IsDirectory {
 		return sizeVersion{}
 	}
@@ -70,15 +70,15 @@ func (m *pageManager) getSizeVersion(file *inode.Node) sizeVersion {
 	return sizeVersion{getSize(file).recallCount.Load(), file.ChangedAt}
 }
 
-// prepareReset precedes such a reply about the upcall's node, and returns the entry for it.
+// PrepareReset precedes such a reply about the upcall's node, and returns the entry for it.
 // version is from before the request that gave entry.
-func (m *pageManager) prepareReset(u *upcall.Request, entry *protocol.Entry, version sizeVersion) (*protocol.Entry, fuse.Status) {
+func (m *Manager) PrepareReset(u *upcall.Request, entry *protocol.Entry, version sizeVersion) (*protocol.Entry, fuse.Status) {
 	m.expectReset(u, u.Node)
 	defer m.excludeSizeChanges(u)() // first, so that a confirmation sees it or changes the version
 	if status := m.waitForDiscardedPages(u.Node); !status.Ok() {
 		return nil, status
 	}
-	if m.getSizeVersion(u.Node) != version {
+	if m.GetSizeVersion(u.Node) != version {
 		entry = m.refetchEntry(u, u.Node, entry)
 		m.scheduleRefresh(u.Node)
 	}
@@ -92,7 +92,7 @@ func (m *pageManager) prepareReset(u *upcall.Request, entry *protocol.Entry, ver
 
 // expectResetByOpen follows AddHandle for a CREATE or an open with O_TRUNC. It
 // reports whether another client may have resized file since the server's reply.
-func (m *pageManager) expectResetByOpen(u *upcall.Request, file *inode.Node, reply *protocol.Reply) (mayBeResized bool) {
+func (m *Manager) expectResetByOpen(u *upcall.Request, file *inode.Node, reply *protocol.Reply) (mayBeResized bool) {
 	m.expectReset(u, file)
 	if m.takeMissedResize(file) || reply.IsRetransmitted() { // after a restart, no hold made the server recall the size
 		getSize(file).recallCount.Add(1)
@@ -102,21 +102,21 @@ func (m *pageManager) expectResetByOpen(u *upcall.Request, file *inode.Node, rep
 
 // hasOtherWriter reports whether a write of this mount may have overlapped the open with O_TRUNC that gave
 // truncating. The kernel zeroes its size at the end of that open, even if the write followed the truncation.
-func (m *pageManager) hasOtherWriter(truncating *inode.Handle) bool {
+func (m *Manager) hasOtherWriter(truncating *inode.Handle) bool {
 	return m.nodes.HasHandle(truncating.Node, func(open *inode.Handle) bool { return open != truncating && open.Holds&protocol.HoldWrite != 0 })
 }
 
-// confirmTruncatedSize repairs such a size, or one that lacks another client's write, at a read or close that is the handle's first use.
-func (m *pageManager) confirmTruncatedSize(used *inode.Handle) {
+// ConfirmTruncatedSize repairs such a size, or one that lacks another client's write, at a read or close that is the handle's first use.
+func (m *Manager) ConfirmTruncatedSize(used *inode.Handle) {
 	if used.HasPendingTruncation.Load() && (getSize(used.Node).recallCount.Load() > 0 || m.hasOtherWriter(used)) {
-		m.endPendingTruncation(used)
+		m.EndPendingTruncation(used)
 		// After a failure the open's scheduled refresh remains.
 		m.ConfirmSizeOnce(used.Node, used.GetOpener())
 	}
 }
 
 // refetchEntry replaces entry, unless the server gives no answer. A scheduled refresh covers that.
-func (m *pageManager) refetchEntry(u *upcall.Request, file *inode.Node, entry *protocol.Entry) *protocol.Entry {
+func (m *Manager) refetchEntry(u *upcall.Request, file *inode.Node, entry *protocol.Entry) *protocol.Entry {
 	defer m.expectReset(u, file)
 	latest, status := m.fetchEntry(file, inode.GetCaller(u.Header))
 	if !status.Ok() {
@@ -125,13 +125,13 @@ func (m *pageManager) refetchEntry(u *upcall.Request, file *inode.Node, entry *p
 	return latest
 }
 
-// updateCreatedEntry follows AddHandle for a CREATE.
-func (m *pageManager) updateCreatedEntry(u *upcall.Request, created *inode.Node, reply *protocol.Reply, out *fuse.EntryOut) {
+// UpdateCreatedEntry follows AddHandle for a CREATE.
+func (m *Manager) UpdateCreatedEntry(u *upcall.Request, created *inode.Node, reply *protocol.Reply, out *fuse.EntryOut) {
 	if mayBeResized := m.expectResetByOpen(u, created, reply); mayBeResized {
 		m.scheduleRefresh(created)
 		entry := m.refetchEntry(u, created, reply.GetLastEntry())
 		m.nodes.SetAttributes(created, &entry.Attributes)
-		m.dropOutdatedTail(created)
+		m.DropOutdatedTail(created)
 		inode.FillEntry(out, created, entry)
 	}
 }

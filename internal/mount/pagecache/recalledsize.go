@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"math"
@@ -21,7 +21,7 @@ type recalledSize struct {
 const maxRecalledSizeAge = 100 * time.Millisecond
 
 // NoteRecalledSize implements client.Refresher.
-func (m *pageManager) NoteRecalledSize(file protocol.FileID, size uint64) {
+func (m *Manager) NoteRecalledSize(file protocol.FileID, size uint64) {
 	t := m.nodes
 	t.Lock()
 	defer t.Unlock()
@@ -35,7 +35,7 @@ func (m *pageManager) NoteRecalledSize(file protocol.FileID, size uint64) {
 }
 
 // takeRecalledSize returns the file's attributes with its recalled size, or nil unless raising i_size to that is a refresh.
-func (m *pageManager) takeRecalledSize(file *inode.Node) (attributes *protocol.Attributes, resetCount uint64) {
+func (m *Manager) takeRecalledSize(file *inode.Node) (attributes *protocol.Attributes, resetCount uint64) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	s := getSize(file)
@@ -52,20 +52,20 @@ func (m *pageManager) takeRecalledSize(file *inode.Node) (attributes *protocol.A
 }
 
 // applyRecalledSize returns false if the mount must ask the server for the size.
-func (m *pageManager) applyRecalledSize(file *inode.Node) (isApplied bool) {
+func (m *Manager) applyRecalledSize(file *inode.Node) (isApplied bool) {
 	getSize(file).confirmMu.Lock()
 	defer getSize(file).confirmMu.Unlock()
 	attributes, resetCount := m.takeRecalledSize(file)
 	if attributes == nil {
 		return false
 	}
-	m.dropOutdatedTail(file)
-	return m.mayChangeSize(file) && m.extendKernelSize(file, attributes.Size) && m.recordConfirmation(file, attributes, resetCount, false)
+	m.DropOutdatedTail(file)
+	return m.mayChangeSize(file) && m.ExtendKernelSize(file, attributes.Size) && m.recordConfirmation(file, attributes, resetCount, false)
 }
 
 // refreshRecalledFile is refreshOpenFile for a recall. Another confirmation may hold confirmMu while it waits for a
 // page, whose READ waits for a write, and that write for this recall. So after a delay the size is raised without confirmMu.
-func (m *pageManager) refreshRecalledFile(file *inode.Node) {
+func (m *Manager) refreshRecalledFile(file *inode.Node) {
 	// The next recall is queued behind this one, and the server waits 3 s for both.
 	const bypassDelay, maxRaisedWait = 100 * time.Millisecond, time.Second
 	if getSize(file).isTruncationRecalled.Swap(false) {
@@ -75,7 +75,7 @@ func (m *pageManager) refreshRecalledFile(file *inode.Node) {
 	recalled := getSize(file).recalled
 	m.nodes.Unlock()
 	mayRaise := recalled.size != 0 && monotime.Now()-recalled.receivedAt <= missedResizeTime
-	if !mayRaise && !m.hasPages(file) {
+	if !mayRaise && !m.HasPages(file) {
 		m.refreshOpenFile(file)
 		return
 	}
@@ -99,18 +99,18 @@ func (m *pageManager) refreshRecalledFile(file *inode.Node) {
 // waitForOwnWrite precedes the refresh for another client's truncation. The kernel raises i_size to the end
 // of a write after its reply, although the truncation may have followed that write, and then releases the inode lock.
 // The wait is short, since the write may be waiting for a third client's write, and that for this recall.
-func (m *pageManager) waitForOwnWrite(file *inode.Node) {
+func (m *Manager) waitForOwnWrite(file *inode.Node) {
 	m.nodes.Lock()
 	mayRaise := getFile(file).activeWriteCount.Load() > 0 || getSize(file).mayHaveUnappliedWrite(false)
 	m.nodes.Unlock()
 	if mayRaise && !getSize(file).isTruncating.Load() {
-		monotime.WaitWithTimeout(func() { m.device.WaitForInodeLock(file.ID) }, replyApplyTime)
+		monotime.WaitWithTimeout(func() { m.device.WaitForInodeLock(file.ID) }, ReplyApplyTime)
 	}
 }
 
 // raiseAsWrite raises i_size and records that like a write of this mount, which confirmations
 // in progress allow for. isCurrent is false if i_size may be above the file's size.
-func (m *pageManager) raiseAsWrite(file *inode.Node, recalled recalledSize) (isRaised, isCurrent bool) {
+func (m *Manager) raiseAsWrite(file *inode.Node, recalled recalledSize) (isRaised, isCurrent bool) {
 	s := getSize(file)
 	if s.isTruncating.Load() || s.isResetPending() || !m.mayChangeSize(file) {
 		return false, false
@@ -123,8 +123,8 @@ func (m *pageManager) raiseAsWrite(file *inode.Node, recalled recalledSize) (isR
 		return false, false
 	}
 	s.lastWriter.Store(math.MaxUint32) // no thread's, so that no stat takes the raise as applied
-	m.recordResize(file, recalled.size)
-	isRaised = m.extendKernelSize(file, recalled.size)
+	m.RecordResize(file, recalled.size)
+	isRaised = m.ExtendKernelSize(file, recalled.size)
 	m.scheduleRefresh(file)
 	return isRaised, isCurrent
 }

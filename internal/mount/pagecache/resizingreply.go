@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"math"
@@ -22,7 +22,7 @@ import (
 const maxReplyApplyTime = 10 * time.Second
 
 // excludeSizeChanges makes mayChangeSize false until the kernel has applied the upcall's reply. end precedes that reply.
-func (m *pageManager) excludeSizeChanges(u *upcall.Request) (end func()) {
+func (m *Manager) excludeSizeChanges(u *upcall.Request) (end func()) {
 	unanswered := newSizeReset(u)
 	unanswered.end = math.MaxInt64
 	getSize(u.Node).exclusiveReset.Store(unanswered)
@@ -31,8 +31,8 @@ func (m *pageManager) excludeSizeChanges(u *upcall.Request) (end func()) {
 
 // mayChangeSize precedes a confirmation's change of i_size. If it returns
 // true, a SETATTR or LINK in progress will fetch the size again.
-func (m *pageManager) mayChangeSize(file *inode.Node) bool {
-	if !m.hasPages(file) {
+func (m *Manager) mayChangeSize(file *inode.Node) bool {
+	if !m.HasPages(file) {
 		return true
 	}
 	m.nodes.Lock()
@@ -50,7 +50,7 @@ func (m *pageManager) mayChangeSize(file *inode.Node) bool {
 }
 
 // mayBeUnapplied is for the reply to a SETATTR or LINK. A thread that is not
-// scheduled can exceed replyApplyTime, but then it shows its stack.
+// scheduled can exceed ReplyApplyTime, but then it shows its stack.
 func (r *sizeReset) mayBeUnapplied() bool {
 	if r.end == math.MaxInt64 {
 		return true
@@ -65,7 +65,7 @@ func (r *sizeReset) mayBeUnapplied() bool {
 
 // extendForTruncation is extendBeforeReply for the reply to a truncation, which can drop no page.
 // The kernel must still zero what lies beyond the data that it has read.
-func (m *pageManager) extendForTruncation(file *inode.Node, size uint64) {
+func (m *Manager) extendForTruncation(file *inode.Node, size uint64) {
 	m.nodes.Lock()
 	size, getSize(file).tail.surplusEnd = min(size, getSize(file).tail.surplusEnd), 0
 	m.nodes.Unlock()
@@ -75,8 +75,8 @@ func (m *pageManager) extendForTruncation(file *inode.Node, size uint64) {
 }
 
 // extendBeforeReply raises i_size to size, so that a reply which the kernel will apply can only lower it.
-func (m *pageManager) extendBeforeReply(file *inode.Node, size uint64) {
-	if file.IsDirectory || size == 0 || getSize(file).isTruncating.Load() || !m.hasPages(file) {
+func (m *Manager) extendBeforeReply(file *inode.Node, size uint64) {
+	if file.IsDirectory || size == 0 || getSize(file).isTruncating.Load() || !m.HasPages(file) {
 		return
 	}
 	m.nodes.Lock()
@@ -85,13 +85,13 @@ func (m *pageManager) extendBeforeReply(file *inode.Node, size uint64) {
 	s.maximum = max(s.maximum, size)
 	m.nodes.Unlock()
 	if mayRaise {
-		m.extendKernelSize(file, size)
+		m.ExtendKernelSize(file, size)
 	}
 }
 
-// discardResizingLookup precedes the reply to a lookup that the table has recorded. The
+// DiscardResizingLookup precedes the reply to a lookup that the table has recorded. The
 // size of an open file does not depend on it, and the next open or stat confirms that size.
-func (m *pageManager) discardResizingLookup(file *inode.Node) {
+func (m *Manager) DiscardResizingLookup(file *inode.Node) {
 	if file.IsDirectory {
 		return
 	}

@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"maps"
@@ -20,7 +20,7 @@ func TestRangesBetweenReads(t *testing.T) {
 func TestOnlyNewReadEndsInvalidationPass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		skipped := map[*fuse.ReadIn]struct{}{new(fuse.ReadIn): {}}
-		cache, results := &pageCache{waiting: maps.Clone(skipped)}, make(chan bool, 1)
+		cache, results := &filePages{waiting: maps.Clone(skipped)}, make(chan bool, 1)
 		go func() {
 			cache.mu.Lock()
 			defer cache.mu.Unlock()
@@ -49,7 +49,7 @@ func TestFirstPageIsDroppedLast(t *testing.T) {
 }
 
 func TestReadThatAnOpenOvertookIsRepeatedOnce(t *testing.T) {
-	var cache pageCache
+	var cache filePages
 	slowRead := cache.beginVersionedRead()
 	require.True(t, cache.endVersionedRead(cache.beginVersionedRead(), 5))
 	cache.versions.openCount++

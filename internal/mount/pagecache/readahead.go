@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import (
 	"time"
@@ -18,16 +18,16 @@ import (
 // and its hold, and uses a fetched window only if that has the same version.
 
 const (
-	windowSize       = fusedev.MaxDataSize
-	aheadWindowCount = 4
+	WindowSize       = fusedev.MaxDataSize
+	AheadWindowCount = 4
 	// windowLifetime is how long a fetched window waits for its READ.
 	windowLifetime = 200 * time.Millisecond
 )
 
 // aheadWindowTokens bounds the windows of all files.
-var aheadWindowTokens = semaphore.NewWeighted(16 * aheadWindowCount)
+var aheadWindowTokens = semaphore.NewWeighted(16 * AheadWindowCount)
 
-// scanState follows the READs into a node's pages. pageCache.mu guards it.
+// scanState follows the READs into a node's pages. filePages.mu guards it.
 type scanState struct {
 	nextOffset uint64                  // the end of the latest one
 	windows    map[uint64]*aheadWindow // by offset
@@ -39,11 +39,11 @@ type aheadWindow struct {
 	taken   chan struct{}
 }
 
-// readWindow is sendRead for a READ into the pages of source, whose state is c.
-func (m *pageManager) readWindow(source *inode.Handle, c *pageCache, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+// readWindow is SendRead for a READ into the pages of source, whose state is c.
+func (m *Manager) readWindow(source *inode.Handle, c *filePages, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	window := m.advanceScan(source.Node, c, request)
 	if window == nil {
-		return m.sendRead(source.Node, request, output)
+		return m.SendRead(source.Node, request, output)
 	}
 	<-window.fetched
 	if window.reply != nil && window.reply.Offset != 0 {
@@ -56,18 +56,18 @@ func (m *pageManager) readWindow(source *inode.Handle, c *pageCache, request *pr
 			return window.reply, fuse.OK
 		}
 	}
-	return m.sendRead(source.Node, request, output)
+	return m.SendRead(source.Node, request, output)
 }
 
 // advanceScan returns the window for request, or nil. It fetches the next ones if request continues a scan.
-func (m *pageManager) advanceScan(file *inode.Node, c *pageCache, request *protocol.Request) *aheadWindow {
-	if request.Length != windowSize {
+func (m *Manager) advanceScan(file *inode.Node, c *filePages, request *protocol.Request) *aheadWindow {
+	if request.Length != WindowSize {
 		return nil
 	}
 	ahead := *request
-	ahead.Offset, ahead.Length = request.Offset+windowSize, aheadWindowCount*windowSize
-	windowCount := m.estimateReadSize(file, &ahead) / windowSize
-	ahead.Mode, ahead.Length = protocol.ReadAhead, windowSize
+	ahead.Offset, ahead.Length = request.Offset+WindowSize, AheadWindowCount*WindowSize
+	windowCount := m.EstimateReadSize(file, &ahead) / WindowSize
+	ahead.Mode, ahead.Length = protocol.ReadAhead, WindowSize
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -85,12 +85,12 @@ func (m *pageManager) advanceScan(file *inode.Node, c *pageCache, request *proto
 			c.scan.windows[ahead.Offset] = next
 			go m.fetchWindow(c, next, ahead)
 		}
-		ahead.Offset += windowSize
+		ahead.Offset += WindowSize
 	}
 	return window
 }
 
-func (m *pageManager) fetchWindow(c *pageCache, window *aheadWindow, request protocol.Request) {
+func (m *Manager) fetchWindow(c *filePages, window *aheadWindow, request protocol.Request) {
 	defer aheadWindowTokens.Release(1)
 	reply, status := m.server.Send(&request)
 	if status.Ok() {
@@ -108,12 +108,12 @@ func (m *pageManager) fetchWindow(c *pageCache, window *aheadWindow, request pro
 	}
 }
 
-// sendRead is send for a read that fits in output, where the reply's Data may be.
-func (m *pageManager) sendRead(file *inode.Node, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
+// SendRead is send for a read that fits in output, where the reply's Data may be.
+func (m *Manager) SendRead(file *inode.Node, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	if request.Length < client.MinSplitReadSize {
 		return m.server.Send(request)
 	}
-	expectedSize := m.estimateReadSize(file, request)
+	expectedSize := m.EstimateReadSize(file, request)
 	if expectedSize < client.MinSplitReadSize {
 		return m.server.Send(request)
 	}
@@ -121,8 +121,8 @@ func (m *pageManager) sendRead(file *inode.Node, request *protocol.Request, outp
 	return remote.ConvertResult(reply, err)
 }
 
-// estimateReadSize returns how many bytes request gets, by the largest size that the kernel may have.
-func (m *pageManager) estimateReadSize(file *inode.Node, request *protocol.Request) uint64 {
+// EstimateReadSize returns how many bytes request gets, by the largest size that the kernel may have.
+func (m *Manager) EstimateReadSize(file *inode.Node, request *protocol.Request) uint64 {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	return min(request.Length, getSize(file).maximum-min(getSize(file).maximum, request.Offset))

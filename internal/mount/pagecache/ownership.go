@@ -1,4 +1,4 @@
-package fusefs
+package pagecache
 
 import "time"
 
@@ -19,7 +19,7 @@ const (
 	maxClaimWait = maxOwnershipTime * 3 / 2
 )
 
-// ownershipInterval is the time since a READ last took a node's pages from other clients. pageCache.mu guards it.
+// ownershipInterval is the time since a READ last took a node's pages from other clients. filePages.mu guards it.
 type ownershipInterval struct {
 	pageVersion     uint64
 	hasClaimed      bool // a READ has asked for other clients' pages, perhaps without a reply yet
@@ -40,7 +40,7 @@ func (t *ownershipInterval) hasEnded() bool {
 }
 
 // timeRead runs a READ that waits for no other client.
-func (c *pageCache) timeRead(read func()) {
+func (c *filePages) timeRead(read func()) {
 	start := time.Now()
 	c.mu.Lock()
 	c.ownership.activeReadCount++
@@ -55,7 +55,7 @@ func (c *pageCache) timeRead(read func()) {
 
 // waitForOwnershipEnd precedes the drop for a recall. A node that no READ has had to claim has no ownershipInterval.
 // Any other waits at least minOwnershipTime, since the recall may have overtaken the reply that grants its claim.
-func (c *pageCache) waitForOwnershipEnd() {
+func (c *filePages) waitForOwnershipEnd() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for hasEnded := !c.ownership.hasClaimed; !hasEnded; hasEnded = c.ownership.hasEnded() {
