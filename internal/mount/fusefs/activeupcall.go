@@ -3,6 +3,7 @@ package fusefs
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"nelmark.example/nelfs/internal/mount/dentry"
 	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -13,7 +14,7 @@ type threadState struct {
 	walk pathwalk.ThreadState
 
 	// The rest ends with the system call: see upcall.SyncState.
-	dentries   dentryState
+	dentries   dentry.CallState
 	links      foundFile
 	splitRead  splitRead
 	splitWrite splitWrite
@@ -22,7 +23,7 @@ type threadState struct {
 // activeUpcall binds one upcall to each mechanism that keeps state for its system call. It implements upcall.StateOwner.
 type activeUpcall struct {
 	pathwalk.Upcall
-	dentries dentryUpcall
+	dentries dentry.Upcall
 	links    linkUpcall
 
 	fs          *fileSystem
@@ -36,7 +37,7 @@ func (fs *fileSystem) newUpcall(header *fuse.InHeader) *activeUpcall {
 	u := &activeUpcall{fs: fs, threadState: state}
 	u.request.Begin(header, thread, fs.server, fs.logger, u)
 	u.Upcall = fs.walker.Bind(&u.request, &state.walk)
-	u.dentries = fs.dentries.bindDentry(&u.Upcall, &state.dentries)
+	u.dentries = fs.dentries.Bind(&u.Upcall, &state.dentries)
 	u.links = fs.links.bindLink(&u.request, &state.links)
 	return u
 }
@@ -45,7 +46,7 @@ func (fs *fileSystem) newUpcall(header *fuse.InHeader) *activeUpcall {
 func (fs *fileSystem) beginUpcall(header *fuse.InHeader) *activeUpcall {
 	u := fs.newUpcall(header)
 	u.Identify(fs.nodes)
-	u.dentries.confirmMove()
+	u.dentries.ConfirmMove()
 	return u
 }
 
@@ -59,7 +60,7 @@ func (u *activeUpcall) ClearState() {
 	state := u.threadState
 	u.fs.walker.EndCall(&state.walk)
 	state.splitRead.discard()
-	state.dentries, state.links, state.splitWrite = dentryState{}, foundFile{}, splitWrite{}
+	state.dentries, state.links, state.splitWrite = dentry.CallState{}, foundFile{}, splitWrite{}
 }
 
 func (u *activeUpcall) MustSurvivePathChange() bool {

@@ -171,7 +171,7 @@ func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 		return fuse.OK
 	}
 	if status.Ok() && u.Node.IsDirectory && in.Mask == unix.X_OK {
-		u.dentries.watchWorkingDirectory()
+		u.dentries.WatchWorkingDirectory()
 	}
 	return status
 }

@@ -10,8 +10,8 @@ import (
 // and unlinked ones that were in use when EvictFiles came.
 func (fs *fileSystem) evictUnusedNodes() {
 	fs.pages.ForgetMissedResizes()
-	go fs.dentries.watchOpenDirectories()
-	go fs.dentries.watchAttachments()
+	go fs.dentries.WatchOpenDirectories()
+	go fs.dentries.WatchAttachments()
 	ids, names := fs.nodes.CollectUnused()
 	fs.device.Prune(ids)
 	if len(ids) > 0 && !kernel.GetFeatures().HasPrune {

@@ -15,6 +15,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/deadline"
+	"nelmark.example/nelfs/internal/mount/dentry"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
@@ -54,7 +55,7 @@ type fileSystem struct {
 	ownCalls   *selfcall.Runner
 	walker     *pathwalk.Walker
 	pages      *pagecache.Manager
-	dentries   *dentryTracker
+	dentries   *dentry.Tracker
 	links      *linkTable
 	locks      *locks.Table
 	transfers  *transferDispatcher
@@ -86,9 +87,9 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	fs.server = remote.NewVolume(client, device, nodes, logger, options.Subdirectory, func() { fs.locks.FlushUnlocks() }) // a failure is a further outage
 	fs.locks = locks.NewTable(fs.server)
 	fs.pages = pagecache.NewManager(client, nodes, fs.server, device, fs.ownCalls, logger)
-	fs.dentries = newDentryTracker(nodes, fs.server, device, fs.ownCalls, &fs.threads, logger)
+	fs.dentries = dentry.NewTracker(nodes, fs.server, device, fs.ownCalls, &fs.threads, logger)
 	fs.links = newLinkTable(nodes, fs.pages)
-	fs.walker = pathwalk.NewWalker(nodes, fs.server, device, fs.ownCalls, fs.dentries.isCovered, !options.DisableForwarding)
+	fs.walker = pathwalk.NewWalker(nodes, fs.server, device, fs.ownCalls, fs.dentries.IsCovered, !options.DisableForwarding)
 	fs.transfers = newTransferDispatcher(fs.pages, device, fs.ownCalls, logger, func(header *fuse.InHeader) *upcall.Request { return fs.beginUpcall(header).Request })
 	fs.library = newLibraryServer(nodes, fs.server, device, fs.walker, recallBarrier{fs})
 	return fs, fusedev.Options{
@@ -124,7 +125,7 @@ func mountFileSystem(client volumeClient, path string, options Options) (*fileSy
 func (fs *fileSystem) startPeriodicTasks() {
 	for _, inherited := range fs.handles.listAll() { // in place of the timers of a predecessor
 		if inherited.Holds&protocol.HoldExecute != 0 {
-			fs.dentries.scheduleProgramWatch(inherited.Handle)
+			fs.dentries.ScheduleProgramWatch(inherited.Handle)
 		}
 	}
 	go fs.runPeriodically(fs.evictUnusedNodes)

@@ -65,7 +65,7 @@ func (fs *fileSystem) addHandle(opened *inode.Node, openFlags uint32, reply *pro
 
 	fs.nodes.AddHandle(added)
 	if isProgram {
-		fs.dentries.scheduleProgramWatch(added)
+		fs.dentries.ScheduleProgramWatch(added)
 	}
 	return added
 }

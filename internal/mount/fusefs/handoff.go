@@ -152,7 +152,7 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	fs.server.SetRoot(state.Root)
 	cachedFiles := fs.importTables(&state.Tables, writers)
 	if len(state.Tables.Nodes) > 1 { // the root cannot be renamed
-		fs.dentries.adoptDentries()
+		fs.dentries.AdoptDentries()
 	}
 	var startDevice func()
 	if fs.device.Connection, startDevice, err = fusedev.Adopt(recallBarrier{fs}, deviceOptions, &state.Device, firstDescriptor); err != nil {

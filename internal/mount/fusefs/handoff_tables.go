@@ -3,6 +3,7 @@ package fusefs
 import (
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
+	"nelmark.example/nelfs/internal/mount/dentry"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/locks"
 	"nelmark.example/nelfs/internal/mount/pagecache"
@@ -49,7 +50,7 @@ type ThreadState struct {
 	IsWalkingAgain          bool
 	LastDirectory, LastMove DirectoryState
 	SplitWrite              SplitWriteState
-	Rename                  RenameState
+	Rename                  dentry.RenameState
 	Prediction              pathwalk.PredictionState
 	DeferredFailures        []pathwalk.DeferredFailure
 }
@@ -92,7 +93,7 @@ func (h *openHandle) export() HandleState {
 func exportThread(id uint32, thread *upcall.Thread, state *threadState) ThreadState {
 	callID, registers := thread.GetCall()
 	walk := state.walk.Export()
-	rename, movedDirectoryID := state.dentries.export()
+	rename, movedDirectoryID := state.dentries.Export()
 	return ThreadState{
 		ID: id, SystemCallID: callID, TrackerID: caller.GetTrackerID(), SplitWrite: state.splitWrite.export(),
 		IsWalkingAgain: walk.IsWalkingAgain, Prediction: walk.Prediction, DeferredFailures: walk.DeferredFailures,
@@ -147,7 +148,7 @@ func (fs *fileSystem) importThread(exported *ThreadState, nodes inode.Finder) {
 		walk.Prediction = exported.Prediction
 	}
 	state.walk.Restore(walk, nodes)
-	state.dentries.restore(exported.Rename, exported.LastMove.Node, nodes)
+	state.dentries.Restore(exported.Rename, exported.LastMove.Node, nodes)
 	written := fs.handles.getOpen(exported.SplitWrite.Handle)
 	if written != nil {
 		state.splitWrite.restore(exported.SplitWrite, &written.async)

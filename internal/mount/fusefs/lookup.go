@@ -5,6 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/dentry"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -12,10 +13,10 @@ import (
 func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	u := fs.beginUpcall(header)
 	defer u.End()
-	defer u.dentries.endLookup()
+	defer u.dentries.EndLookup()
 	status := u.lookUp(inode.EntryName{Parent: u.Node, Name: name}, out)
 	if status == fuse.ENOENT {
-		u.dentries.recordAbsence(inode.EntryName{Parent: u.Node, Name: name})
+		u.dentries.RecordAbsence(inode.EntryName{Parent: u.Node, Name: name})
 		u.links.prepareLink()
 	}
 	return status
@@ -25,18 +26,18 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 	if status, isAnswered := u.fs.pages.LookUpHidden(u.Request, name, out); isAnswered {
 		return status
 	}
-	if isAnswered := u.dentries.lookUpTemporary(name, out); isAnswered {
+	if isAnswered := u.dentries.LookUpTemporary(name, out); isAnswered {
 		return fuse.OK
 	}
-	start := u.fs.dentries.beginLookup(name)
-	if u.dentries.mayBeEarlierWalk(start) {
-		return statusKeepsDentry
+	start := u.fs.dentries.BeginLookup(name)
+	if u.dentries.MayBeEarlierWalk(start) {
+		return dentry.StatusKeepsDentry
 	}
 	if status := u.GetDeferredFailure(u.Node.Reference); !status.Ok() {
 		return u.failLookup(start, status, out)
 	}
 	if found, status, isAnswered := u.LookUpPredicted(name, out); found != nil {
-		u.dentries.recordRenameLookup(name, found.Reference.ID)
+		u.dentries.RecordRenameLookup(name, found.Reference.ID)
 		return fuse.OK
 	} else if status == fuse.ENOENT {
 		return status
@@ -46,39 +47,39 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 	clock := u.fs.nodes.GetClock()
 	reply, status := u.FindEntry(name)
 	if status == fuse.EACCES {
-		reply, status = u.dentries.findWatchedAncestor(name.Name)
+		reply, status = u.dentries.FindWatchedAncestor(name.Name)
 	}
 	if !status.Ok() {
 		return u.failLookup(start, status, out)
 	}
 	entry := reply.GetLastEntry()
-	if found := u.dentries.confirmStableDirectory(name, reply); found != nil {
+	if found := u.dentries.ConfirmStableDirectory(name, reply); found != nil {
 		u.FinishLookup(found, entry, out)
 		return fuse.OK
 	}
-	status, isAnswered := u.dentries.protectDentry(start, entry.Node, status, out)
+	status, isAnswered := u.dentries.ProtectDentry(start, entry.Node, status, out)
 	if isAnswered {
 		return status
 	}
 	purpose := u.Thread.ReadWalkPurpose(u.GetSystemCall())
 	if status = u.AuthorizeWatch(purpose, name.Name, entry); status.Ok() {
-		status = u.dentries.checkCoveredFile(name, entry)
+		status = u.dentries.CheckCoveredFile(name, entry)
 	}
 	if !status.Ok() {
 		return u.failLookup(start, status, out)
 	}
-	u.dentries.recordMountHint()
+	u.dentries.RecordMountHint()
 	if purpose == caller.PurposeReference && !entry.Attributes.IsDirectory() {
-		u.fs.dentries.recordFileHint(entry.Node.ID)
+		u.fs.dentries.RecordFileHint(entry.Node.ID)
 	}
-	u.dentries.waitForEarlierWalks(name, entry.Node.ID)
+	u.dentries.WaitForEarlierWalks(name, entry.Node.ID)
 	// An alias node makes the kernel send RENAME, so that the server decides.
-	source, isAlias := u.dentries.recordRenameLookup(name, entry.Node.ID)
+	source, isAlias := u.dentries.RecordRenameLookup(name, entry.Node.ID)
 	switch fileType := entry.Attributes.GetType(); {
-	case isAlias && u.dentries.isExclusiveRename(source, name), !isAlias && u.dentries.mustHideRenameTarget(name, entry):
+	case isAlias && u.dentries.IsExclusiveRename(source, name), !isAlias && u.dentries.MustHideRenameTarget(name, entry):
 		return fuse.ENOENT
 	case fileType == unix.S_IFDIR && !isAlias:
-		directory := u.dentries.registerDirectory(name, reply, clock)
+		directory := u.dentries.RegisterDirectory(name, reply, clock)
 		if directory == nil {
 			return fuse.ENOENT
 		}
@@ -103,9 +104,9 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 }
 
 // failLookup returns the reply to a lookup that has failed with status.
-func (u *activeUpcall) failLookup(start lookupStart, status fuse.Status, out *fuse.EntryOut) fuse.Status {
-	u.dentries.recordRenameLookup(start.name, protocol.FileID{})
-	replacement, isAnswered := u.dentries.protectDentry(start, protocol.Node{}, status, out)
+func (u *activeUpcall) failLookup(start dentry.LookupStart, status fuse.Status, out *fuse.EntryOut) fuse.Status {
+	u.dentries.RecordRenameLookup(start.Name, protocol.FileID{})
+	replacement, isAnswered := u.dentries.ProtectDentry(start, protocol.Node{}, status, out)
 	if isAnswered {
 		return replacement
 	}

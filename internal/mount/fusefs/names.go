@@ -81,13 +81,13 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 	defer u.End()
 	defer u.links.beginRemoval(inode.EntryName{Parent: u.Node, Name: name})()
 	if op == protocol.OpRemoveDirectory {
-		defer fs.dentries.beginMove()()
+		defer fs.dentries.BeginMove()()
 		fs.library.closeParent(inode.EntryName{Parent: u.Node, Name: name})
 	}
 	_, status := u.Send(remote.NewRequest(op, name))
 	if status.Ok() {
 		fs.nodes.RecordRemoval(inode.EntryName{Parent: u.Node, Name: name})
-		u.dentries.reattachAliased()
+		u.dentries.ReattachAliased()
 	}
 	return status
 }
@@ -95,22 +95,22 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.End()
-	lookups := u.dentries.takeRenameLookups()
+	lookups := u.dentries.TakeRenameLookups()
 	newParent, clock := fs.nodes.Get(in.Newdir), fs.nodes.GetClock()
-	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.dentries.mayExchangeDetachMounts(inode.EntryName{Parent: u.Node, Name: oldName}) || fs.dentries.mayExchangeDetachMounts(inode.EntryName{Parent: newParent, Name: newName})) {
+	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.dentries.MayExchangeDetachMounts(inode.EntryName{Parent: u.Node, Name: oldName}) || fs.dentries.MayExchangeDetachMounts(inode.EntryName{Parent: newParent, Name: newName})) {
 		return fuse.EBUSY
 	}
 	fs.library.closeParent(inode.EntryName{Parent: newParent, Name: newName})
 	defer u.links.beginRemoval(inode.EntryName{Parent: newParent, Name: newName})()
-	defer fs.dentries.beginMove()()
+	defer fs.dentries.BeginMove()()
 	request := remote.NewRequest(protocol.OpRename, oldName)
 	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.Reference, Path: newName}
 	_, status := u.Send(request)
 	if status.Ok() {
 		fs.nodes.RecordRename(inode.EntryName{Parent: u.Node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, clock, in.Flags&unix.RENAME_EXCHANGE != 0)
-		fs.dentries.watchNewAncestors(inode.EntryName{Parent: newParent, Name: newName})
-		fs.dentries.watchNewAncestors(inode.EntryName{Parent: u.Node, Name: oldName}) // after an exchange
-		u.dentries.reattachAliased()
+		fs.dentries.WatchNewAncestors(inode.EntryName{Parent: newParent, Name: newName})
+		fs.dentries.WatchNewAncestors(inode.EntryName{Parent: u.Node, Name: oldName}) // after an exchange
+		u.dentries.ReattachAliased()
 	}
-	return u.dentries.correctLoopError(status, lookups, inode.EntryName{Parent: u.Node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, in.Flags)
+	return u.dentries.CorrectLoopError(status, lookups, inode.EntryName{Parent: u.Node, Name: oldName}, inode.EntryName{Parent: newParent, Name: newName}, in.Flags)
 }

@@ -167,7 +167,7 @@ func (o *Observer) Control(command [2]string, result *int) error {
 			locked.Release()
 		}()
 	case "scan attachments":
-		o.fs.dentries.scanAttachments()
+		o.fs.dentries.ScanAttachments()
 	case "disconnect", "reconnect":
 		o.isUnreachable.Store(command[0] == "disconnect")
 	case "ignore refreshes", "apply refreshes":

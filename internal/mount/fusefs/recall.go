@@ -31,13 +31,13 @@ func (fs *fileSystem) EvictFiles(files []protocol.FileID) {
 func (fs *fileSystem) RefreshFiles(files []protocol.FileID) {
 	for _, file := range files {
 		if directory := fs.pages.RefreshFile(file); directory != nil {
-			fs.dentries.followMove(directory)
+			fs.dentries.FollowMove(directory)
 		}
 	}
 }
 
 // RefreshAll implements client.Refresher.
-func (fs *fileSystem) RefreshAll() { fs.pages.RefreshAllFiles(fs.dentries.repairAllDentries) }
+func (fs *fileSystem) RefreshAll() { fs.pages.RefreshAllFiles(fs.dentries.RepairAllDentries) }
 
 // NoteRecalledSize implements client.Refresher.
 func (fs *fileSystem) NoteRecalledSize(file protocol.FileID, size uint64) {

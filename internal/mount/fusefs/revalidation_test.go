@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/dentry"
 	"nelmark.example/nelfs/internal/mount/kernel"
 )
 
@@ -32,7 +33,7 @@ func TestRevalidationWithOtherName(t *testing.T) {
 			blocking.runDuringCall("job", func() {
 				var status fuse.Status
 				assert.NoError(t, m.observer.Call("Observer.SimulateStat", lookup, &status))
-				assert.Contains(t, []fuse.Status{kernel.StatusStale, statusKeepsDentry}, status) // the latter without BPF
+				assert.Contains(t, []fuse.Status{kernel.StatusStale, dentry.StatusKeepsDentry}, status) // the latter without BPF
 			})
 			statFile(t, blocking.path+"/job")
 		})

@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"errors"
@@ -29,8 +29,8 @@ const (
 	programWatchDelay = 2 * time.Second
 )
 
-// watchWorkingDirectory follows a successful ACCESS, which chdir and fchdir always send.
-func (u *dentryUpcall) watchWorkingDirectory() {
+// WatchWorkingDirectory follows a successful ACCESS, which chdir and fchdir always send.
+func (u *Upcall) WatchWorkingDirectory() {
 	if number := u.GetSystemCall().Number; number != unix.SYS_CHDIR && number != unix.SYS_FCHDIR {
 		return
 	}
@@ -40,7 +40,7 @@ func (u *dentryUpcall) watchWorkingDirectory() {
 }
 
 // watchDirectory watches a directory and its ancestors, on behalf of watcher.
-func (t *dentryTracker) watchDirectory(directory *inode.Node, watcher *protocol.Credentials) {
+func (t *Tracker) watchDirectory(directory *inode.Node, watcher *protocol.Credentials) {
 	var group sync.WaitGroup
 	for _, added := range t.setWatcher(directory, watcher) {
 		group.Go(func() { t.holdDirectory(added, watcher) })
@@ -49,7 +49,7 @@ func (t *dentryTracker) watchDirectory(directory *inode.Node, watcher *protocol.
 }
 
 // holdDirectory has the server report the moves of a directory that has a watcher.
-func (t *dentryTracker) holdDirectory(directory *inode.Node, watcher *protocol.Credentials) {
+func (t *Tracker) holdDirectory(directory *inode.Node, watcher *protocol.Credentials) {
 	_, isStale := t.locateDirectory(directory, watcher)
 	if isStale { // It moved before the server had the hold.
 		go t.repairDentry(directory, func() {})
@@ -57,7 +57,7 @@ func (t *dentryTracker) holdDirectory(directory *inode.Node, watcher *protocol.C
 }
 
 // setWatcher returns those of a directory and its ancestors that have no hold yet.
-func (t *dentryTracker) setWatcher(directory *inode.Node, watcher *protocol.Credentials) (added []*inode.Node) {
+func (t *Tracker) setWatcher(directory *inode.Node, watcher *protocol.Credentials) (added []*inode.Node) {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	isAdded := map[*inode.Node]bool{}
@@ -74,7 +74,7 @@ func (t *dentryTracker) setWatcher(directory *inode.Node, watcher *protocol.Cred
 
 // locateDirectory takes the hold of a watched directory, and returns its path below the root,
 // which is empty if it was removed. isStale means that the kernel has it elsewhere.
-func (t *dentryTracker) locateDirectory(directory *inode.Node, watcher *protocol.Credentials) (location string, isStale bool) {
+func (t *Tracker) locateDirectory(directory *inode.Node, watcher *protocol.Credentials) (location string, isStale bool) {
 	reply, status := t.server.Send(&protocol.Request{
 		Op: protocol.OpLocate, Caller: *watcher, Target: protocol.Location{Base: directory.Reference}, Destination: &protocol.Location{},
 	})
@@ -94,20 +94,20 @@ func (t *dentryTracker) locateDirectory(directory *inode.Node, watcher *protocol
 }
 
 // getKnownLocation returns the path below the root that the kernel was last given, or "".
-func (t *dentryTracker) getKnownLocation(directory *inode.Node) string {
+func (t *Tracker) getKnownLocation(directory *inode.Node) string {
 	known, _ := t.server.FindPath(directory.Reference.ID)
 	return strings.TrimPrefix(known, t.device.GetMountpoint()+"/")
 }
 
-// beginMove notes a rename or rmdir, and returns the function to call when it replies.
-func (t *dentryTracker) beginMove() (end func()) {
+// BeginMove notes a rename or rmdir, and returns the function to call when it replies.
+func (t *Tracker) BeginMove() (end func()) {
 	t.moveCount.Add(1)
 	return func() { t.moveCount.Add(-1) }
 }
 
-// followMove returns once a watched directory's dentry has moved, or if that must
+// FollowMove returns once a watched directory's dentry has moved, or if that must
 // wait for a rename on this mount, which may itself be waiting for the other client.
-func (t *dentryTracker) followMove(directory *inode.Node) {
+func (t *Tracker) FollowMove(directory *inode.Node) {
 	proceed := make(chan struct{})
 	go func() {
 		// After an exchange, one directory's lookup invalidates the other's dentry, even if that has just moved.
@@ -122,15 +122,15 @@ func (t *dentryTracker) followMove(directory *inode.Node) {
 	}
 }
 
-// repairAllDentries calls repairDentry for every watched directory.
-func (t *dentryTracker) repairAllDentries() {
+// RepairAllDentries calls repairDentry for every watched directory.
+func (t *Tracker) RepairAllDentries() {
 	for _, directory := range t.nodes.ListNodes(func(n *inode.Node) bool { return n.Watcher != nil }) {
 		t.repairDentry(directory, func() {})
 	}
 }
 
 // repairDentry moves or removes the dentry of a watched directory. It calls onAttempt after each attempt.
-func (t *dentryTracker) repairDentry(directory *inode.Node, onAttempt func()) {
+func (t *Tracker) repairDentry(directory *inode.Node, onAttempt func()) {
 	defer onAttempt()
 	t.nodes.Lock()
 	watcher := directory.Watcher
@@ -160,11 +160,11 @@ func (t *dentryTracker) repairDentry(directory *inode.Node, onAttempt func()) {
 
 // isMoveRace reports whether a further lookUpAs may succeed. ESTALE: the kernel only tries the locks that moving a dentry needs.
 func isMoveRace(err error) bool {
-	return errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.Errno(statusKeepsDentry))
+	return errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.Errno(StatusKeepsDentry))
 }
 
 // watchParent follows a move of a directory, which may have given it new ancestors.
-func (t *dentryTracker) watchParent(directory *inode.Node) {
+func (t *Tracker) watchParent(directory *inode.Node) {
 	t.nodes.Lock()
 	parent, watcher := directory.Name.Parent, directory.Watcher
 	t.nodes.Unlock()
@@ -173,27 +173,27 @@ func (t *dentryTracker) watchParent(directory *inode.Node) {
 	}
 }
 
-// watchNewAncestors follows this mount's own rename to name.
-func (t *dentryTracker) watchNewAncestors(name inode.EntryName) {
+// WatchNewAncestors follows this mount's own rename to name.
+func (t *Tracker) WatchNewAncestors(name inode.EntryName) {
 	if moved := t.nodes.FindName(name); moved != nil {
 		t.watchParent(moved)
 	}
 }
 
 // lookUpAs looks a path below the root up with a user's permissions. If a rename has
-// outdated that path, it gives statusKeepsDentry, and leaves watched directories valid.
-func (t *dentryTracker) lookUpAs(user *protocol.Credentials, location string) error {
+// outdated that path, it gives StatusKeepsDentry, and leaves watched directories valid.
+func (t *Tracker) lookUpAs(user *protocol.Credentials, location string) error {
 	return t.walkAs(user, location, repairCall{keepsWatches: true})
 }
 
 // lookUpWatched is lookUpAs for the path of a watched directory, which user may be unable to search.
-func (t *dentryTracker) lookUpWatched(directory *inode.Node, user *protocol.Credentials, location string) error {
+func (t *Tracker) lookUpWatched(directory *inode.Node, user *protocol.Credentials, location string) error {
 	return t.walkAs(user, location, repairCall{keepsWatches: true, watched: directory})
 }
 
-// findWatchedAncestor follows a lookup of name that has given EACCES. For lookUpWatched, the server
+// FindWatchedAncestor follows a lookup of name that has given EACCES. For lookUpWatched, the server
 // reports the entry even so, if the user can reach it from the watched directory through "..".
-func (u *dentryUpcall) findWatchedAncestor(name string) (*protocol.Reply, fuse.Status) {
+func (u *Upcall) FindWatchedAncestor(name string) (*protocol.Reply, fuse.Status) {
 	call := u.findRepairCall()
 	if call == nil || call.watched == nil {
 		return nil, fuse.EACCES
@@ -222,12 +222,12 @@ type repairCall struct {
 }
 
 // findRepairCall returns nil unless the caller is the thread of walkAs.
-func (u *dentryUpcall) findRepairCall() *repairCall {
+func (u *Upcall) findRepairCall() *repairCall {
 	return selfcall.FindState[repairCall](u.tracker.ownCalls, u.Header.Pid)
 }
 
 // walkAs opens the directory at location with the permissions of user.
-func (t *dentryTracker) walkAs(user *protocol.Credentials, location string, call repairCall) (err error) {
+func (t *Tracker) walkAs(user *protocol.Credentials, location string, call repairCall) (err error) {
 	t.ownCalls.RunAtRoot(&call, func(root int) {
 		err = identity.RunAs(*user, func() error {
 			descriptor, err := openDirectory(root, location)
@@ -235,7 +235,7 @@ func (t *dentryTracker) walkAs(user *protocol.Credentials, location string, call
 				return err
 			}
 			defer unix.Close(descriptor)
-			return unix.Fstat(descriptor, new(unix.Stat_t)) // see confirmMove
+			return unix.Fstat(descriptor, new(unix.Stat_t)) // see ConfirmMove
 		})
 	})
 	return err
@@ -255,9 +255,9 @@ func openDirectory(base int, location string) (int, error) {
 	return unix.Openat2(base, location, &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV})
 }
 
-// watchOpenDirectories watches the open directories, and must be called once a second. Watching each directory from its open
+// WatchOpenDirectories watches the open directories, and must be called once a second. Watching each directory from its open
 // would double the round trips of a program that scans a tree.
-func (t *dentryTracker) watchOpenDirectories() {
+func (t *Tracker) WatchOpenDirectories() {
 	isUnwatched := func(n *inode.Node) bool {
 		return n.IsDirectory && len(n.Handles) > 0 && n.Watcher == nil && n.ID != fusedev.RootID
 	}
@@ -276,9 +276,9 @@ func getWatchingUser(h *inode.Handle) *protocol.Credentials {
 	return &h.Remote.Opener
 }
 
-// scheduleProgramWatch watches the directory of a program that is still running after programWatchDelay, for /proc/PID/exe.
+// ScheduleProgramWatch watches the directory of a program that is still running after programWatchDelay, for /proc/PID/exe.
 // It also watches the directory of the file's latest name, to which a rename may have moved it.
-func (t *dentryTracker) scheduleProgramWatch(open *inode.Handle) {
+func (t *Tracker) ScheduleProgramWatch(open *inode.Handle) {
 	time.AfterFunc(programWatchDelay, func() {
 		if !t.nodes.HasHandle(open.Node, func(other *inode.Handle) bool { return other == open }) {
 			return

@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"time"
@@ -13,8 +13,8 @@ import (
 // is a mountpoint here, its mount stays under the old name, and the new name would
 // show the covered file. Both names fail until the unmount or the file's deletion.
 
-// recordFileHint follows a lookup that may prepare a mount on a file, which no scan has seen yet.
-func (t *dentryTracker) recordFileHint(file protocol.FileID) {
+// RecordFileHint follows a lookup that may prepare a mount on a file, which no scan has seen yet.
+func (t *Tracker) RecordFileHint(file protocol.FileID) {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	if t.hintedFiles == nil {
@@ -23,16 +23,16 @@ func (t *dentryTracker) recordFileHint(file protocol.FileID) {
 	t.hintedFiles[file] = time.Now()
 }
 
-// checkCoveredFile gives EBUSY if name is the new name of a file that a mount covers
+// CheckCoveredFile gives EBUSY if name is the new name of a file that a mount covers
 // for the caller. It precedes register, after which byName has only one name of the file.
-func (u *dentryUpcall) checkCoveredFile(name inode.EntryName, entry *protocol.Entry) fuse.Status {
+func (u *Upcall) CheckCoveredFile(name inode.EntryName, entry *protocol.Entry) fuse.Status {
 	t := u.tracker
 	t.nodes.Lock()
 	file := t.nodes.FindFileLocked(entry.Node.ID)
 	_, isHinted := t.hintedFiles[entry.Node.ID]
 	mayBeCovered := file != nil && !file.IsDirectory && (t.isMountpoint[file] || isHinted && file.Name != name)
 	t.nodes.Unlock()
-	if !mayBeCovered || t.isCoveredName(name, file) || !u.tracker.scanAttachments()[file] || t.isCoveredName(name, file) || !t.isCovered(u.Header.Pid, entry.Node.ID) {
+	if !mayBeCovered || t.isCoveredName(name, file) || !u.tracker.ScanAttachments()[file] || t.isCoveredName(name, file) || !t.IsCovered(u.Header.Pid, entry.Node.ID) {
 		return fuse.OK
 	}
 	credentials, status := u.ReadCredentials()
@@ -53,13 +53,13 @@ func (u *dentryUpcall) checkCoveredFile(name inode.EntryName, entry *protocol.En
 	return fuse.OK
 }
 
-func (t *dentryTracker) isCoveredName(name inode.EntryName, file *inode.Node) bool {
+func (t *Tracker) isCoveredName(name inode.EntryName, file *inode.Node) bool {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	return t.coveredFiles[name] == file
 }
 
-func (t *dentryTracker) listCoveredNames(file *inode.Node) (names []inode.EntryName) {
+func (t *Tracker) listCoveredNames(file *inode.Node) (names []inode.EntryName) {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	for name, covered := range t.coveredFiles {

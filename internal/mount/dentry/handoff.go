@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"nelmark.example/nelfs/internal/mount/inode"
@@ -11,8 +11,8 @@ type RenameState struct {
 	Files []protocol.FileID
 }
 
-// export returns what a successor needs of s.
-func (s *dentryState) export() (rename RenameState, movedDirectoryID uint64) {
+// Export returns what a successor needs of s.
+func (s *CallState) Export() (rename RenameState, movedDirectoryID uint64) {
 	rename.Files = s.renameLookups.files
 	for _, name := range s.renameLookups.names {
 		rename.Names = append(rename.Names, name.Export())
@@ -20,17 +20,17 @@ func (s *dentryState) export() (rename RenameState, movedDirectoryID uint64) {
 	return rename, s.movedDirectory.GetID()
 }
 
-// restore is the inverse of export.
-func (s *dentryState) restore(rename RenameState, movedDirectoryID uint64, nodes inode.Finder) {
-	*s = dentryState{renameLookups: renameLookups{files: rename.Files}, movedDirectory: nodes.Find(movedDirectoryID)}
+// Restore is the inverse of export.
+func (s *CallState) Restore(rename RenameState, movedDirectoryID uint64, nodes inode.Finder) {
+	*s = CallState{renameLookups: renameLookups{files: rename.Files}, movedDirectory: nodes.Find(movedDirectoryID)}
 	for _, name := range rename.Names {
 		s.renameLookups.names = append(s.renameLookups.names, nodes.FindName(name))
 	}
 }
 
-// adoptDentries rebuilds what the predecessor knew of the imported nodes' dentries. It must precede
+// AdoptDentries rebuilds what the predecessor knew of the imported nodes' dentries. It must precede
 // the first upcall, since a lookup protects a mount on a file only if a scan has found it.
-func (t *dentryTracker) adoptDentries() {
-	t.scanAttachments()
+func (t *Tracker) AdoptDentries() {
+	t.ScanAttachments()
 	t.dueScanCount.Store(scansAfterHint) // for a mount in progress, and for the watches
 }

@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"testing"
@@ -19,10 +19,10 @@ func TestEveryChangeEndsStability(t *testing.T) {
 	var nodes *inode.Table
 	var name, otherName inode.EntryName
 	var directory *inode.Node
-	var u dentryUpcall
+	var u Upcall
 	reply, otherReply := makeDirectoryReply(1), makeDirectoryReply(2)
 	for description, change := range map[string]func(){
-		"absence":            func() { u.recordAbsence(name) },
+		"absence":            func() { u.RecordAbsence(name) },
 		"removal":            func() { nodes.RecordRemoval(name) },
 		"rename":             func() { nodes.RecordRename(name, otherName, nodes.GetClock(), false) },
 		"replacement":        func() { nodes.RecordRename(otherName, name, nodes.GetClock(), false) },
@@ -40,11 +40,11 @@ func TestEveryChangeEndsStability(t *testing.T) {
 		nodes.Register(otherName, otherReply, nodes.GetClock(), false)
 		directory = nodes.Register(name, reply, nodes.GetClock(), false)
 		u = beginStat(tracker)
-		require.Same(t, directory, u.confirmStableDirectory(name, reply))
-		require.Nil(t, u.confirmStableDirectory(name, otherReply))
+		require.Same(t, directory, u.ConfirmStableDirectory(name, reply))
+		require.Nil(t, u.ConfirmStableDirectory(name, otherReply))
 
 		change()
-		require.Nil(t, u.confirmStableDirectory(name, reply), description)
+		require.Nil(t, u.ConfirmStableDirectory(name, reply), description)
 		require.Nil(t, nodes.Forget(directory.ID, 1), description)
 		require.Same(t, directory, nodes.Forget(directory.ID, 1), description)
 	}

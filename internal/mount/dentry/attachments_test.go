@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"testing"
@@ -21,5 +21,5 @@ func TestOvertakenLookupLeavesItsDentryKnown(t *testing.T) {
 	clock := table.GetClock()
 	table.Register(inode.EntryName{Parent: root, Name: "third"}, reply, clock, false)
 	table.Register(inode.EntryName{Parent: root, Name: "second"}, reply, clock, false)
-	require.Same(t, directory, tracker.beginLookup(inode.EntryName{Parent: root, Name: "second"}).known)
+	require.Same(t, directory, tracker.BeginLookup(inode.EntryName{Parent: root, Name: "second"}).known)
 }

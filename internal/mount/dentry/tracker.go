@@ -1,4 +1,12 @@
-package fusefs
+// Package dentry keeps the kernel's dentries valid through other clients' renames, where programs
+// depend on them: working directories, open directories, and mountpoints with their ancestors.
+//
+// Invariants: a watched directory has a hold, so the server reports its moves, and the mount
+// then moves its dentry. No reply to a LOOKUP invalidates the dentry of an existing directory
+// with a mount at or below it.
+//
+// Lock order: Tracker.followMu or vacateMu, Tracker.scanMu, and then the node table's lock.
+package dentry
 
 import (
 	"log/slog"
@@ -14,27 +22,27 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// walkObserver shows how far the path walks of other threads have come.
-type walkObserver interface {
+// WalkObserver shows how far the path walks of other threads have come.
+type WalkObserver interface {
 	// GetWalkProgress returns the thread's LookupEpoch, and whether it may be looking a name up in parent.
 	GetWalkProgress(threadID uint32, parent *inode.Node) (lookupEpoch uint64, mayBeInParent bool)
 }
 
-// dentryTracker keeps the dentries of one volume that are in use where the server has their directories.
-type dentryTracker struct {
+// Tracker keeps the dentries of one volume that are in use where the server has their directories.
+type Tracker struct {
 	nodes    *inode.Table
 	server   *remote.Volume
 	device   *kernel.Device
 	ownCalls *selfcall.Runner
-	threads  walkObserver
+	threads  WalkObserver
 	logger   *slog.Logger
 
 	moveCount        atomic.Int32 // the renames and rmdirs that hold directory locks in this kernel
 	scanMu           sync.Mutex   // orders the scans
 	startedScanCount atomic.Uint64
-	followMu         sync.Mutex   // see followMove
+	followMu         sync.Mutex   // see FollowMove
 	vacateMu         sync.Mutex   // see vacateName; no own call takes it
-	dueScanCount     atomic.Int32 // runs of watchAttachments that still scan
+	dueScanCount     atomic.Int32 // runs of WatchAttachments that still scan
 	temporaryNames   sync.Map     // *node by name, during moveToTemporaryName
 	repairs          sync.Map     // has the *node of each running repairAttached
 	reattachments    sync.Map     // by the *node of each running reattachWatch: whether it must start again
@@ -49,34 +57,34 @@ type dentryTracker struct {
 	coveredFiles map[inode.EntryName]*inode.Node // the mountpoints that are not directories, by their dentries' names
 }
 
-// newDentryTracker returns an empty tracker, which becomes the inode.NameObserver of nodes.
-func newDentryTracker(nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *selfcall.Runner, threads walkObserver, logger *slog.Logger) *dentryTracker {
-	tracker := &dentryTracker{nodes: nodes, server: server, device: device, ownCalls: ownCalls, threads: threads, logger: logger}
+// NewTracker returns an empty tracker, which becomes the inode.NameObserver of nodes.
+func NewTracker(nodes *inode.Table, server *remote.Volume, device *kernel.Device, ownCalls *selfcall.Runner, threads WalkObserver, logger *slog.Logger) *Tracker {
+	tracker := &Tracker{nodes: nodes, server: server, device: device, ownCalls: ownCalls, threads: threads, logger: logger}
 	nodes.SetNameObserver(tracker)
 	return tracker
 }
 
-// dentryState is what the lookups of one system call leave for its later upcalls. Its zero value is empty.
-type dentryState struct {
+// CallState is what the lookups of one system call leave for its later upcalls. Its zero value is empty.
+type CallState struct {
 	renameLookups  renameLookups
-	movedDirectory *inode.Node   // see confirmMove
-	aliasedWatches []*inode.Node // see registerDirectory
+	movedDirectory *inode.Node   // see ConfirmMove
+	aliasedWatches []*inode.Node // see RegisterDirectory
 }
 
-// dentryUpcall is an upcall whose reply may move or invalidate a dentry.
-type dentryUpcall struct {
+// Upcall is an upcall whose reply may move or invalidate a dentry.
+type Upcall struct {
 	*pathwalk.Upcall
-	tracker *dentryTracker
-	state   *dentryState
+	tracker *Tracker
+	state   *CallState
 }
 
-// bindDentry returns the dentryUpcall for walk, whose thread has state.
-func (t *dentryTracker) bindDentry(walk *pathwalk.Upcall, state *dentryState) dentryUpcall {
-	return dentryUpcall{walk, t, state}
+// Bind returns the Upcall for walk, whose thread has state.
+func (t *Tracker) Bind(walk *pathwalk.Upcall, state *CallState) Upcall {
+	return Upcall{walk, t, state}
 }
 
 // getState returns the state of the caller's system call.
-func (u *dentryUpcall) getState() *dentryState {
+func (u *Upcall) getState() *CallState {
 	u.SyncState()
 	return u.state
 }

@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"path"
@@ -13,15 +13,15 @@ import (
 
 // A walk can find the dentry of a watched directory just before a rename moves it. If the
 // revalidation then fails, the kernel invalidates the dentry under its new name, and getcwd gives
-// ENOENT at and below it until that name is looked up. This file is protectDentry for such
-// a directory without mounts, for which no program may get statusKeepsDentry.
+// ENOENT at and below it until that name is looked up. This file is ProtectDentry for such
+// a directory without mounts, for which no program may get StatusKeepsDentry.
 
 // protectMovedWatch precedes the reply to a revalidation that contradicts a watched directory.
 // If it keeps the dentry for a program, it leaves status for that caller's next request.
-func (u *dentryUpcall) protectMovedWatch(directory *inode.Node, name inode.EntryName, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
+func (u *Upcall) protectMovedWatch(directory *inode.Node, name inode.EntryName, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
 	if u.IsOwnCall() { // a repair must be able to invalidate a removed or replaced directory
 		if call := u.findRepairCall(); status == fuse.ENOENT && call != nil && call.keepsWatches {
-			return statusKeepsDentry, true
+			return StatusKeepsDentry, true
 		}
 		return status, false
 	}
@@ -34,7 +34,7 @@ func (u *dentryUpcall) protectMovedWatch(directory *inode.Node, name inode.Entry
 
 // usesOnlyLastComponent reports whether name ends the caller's path, and its call then makes a request
 // on that file. A deferred failure further up would contradict the dentries below it.
-func (u *dentryUpcall) usesOnlyLastComponent(name string) bool {
+func (u *Upcall) usesOnlyLastComponent(name string) bool {
 	paths := u.GetPaths()
 	parents, last := path.Split(strings.TrimRight(paths[0], "/"))
 	call := u.GetSystemCall()
@@ -44,7 +44,7 @@ func (u *dentryUpcall) usesOnlyLastComponent(name string) bool {
 
 // reattachWatch looks a directory's current path up. The kernel invalidates the dentry when
 // the caller next runs, which no request shows, so this is repeated.
-func (t *dentryTracker) reattachWatch(directory *inode.Node) {
+func (t *Tracker) reattachWatch(directory *inode.Node) {
 	if _, isRunning := t.reattachments.Swap(directory, true); isRunning {
 		return
 	}

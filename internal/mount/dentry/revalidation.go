@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"path"
@@ -21,43 +21,43 @@ import (
 //
 // For a dentry that is in use, the mount therefore confirms the entry and fails the
 // system call's next request instead. If there may be no next request, it gives
-// statusKeepsDentry. See journal/old-kernels.md.
+// StatusKeepsDentry. See journal/old-kernels.md.
 
-// statusKeepsDentry fails a lookup and keeps the dentry. Programs would repeat the call for ever after EINTR.
-const statusKeepsDentry = fuse.Status(unix.ENOMEM)
+// StatusKeepsDentry fails a lookup and keeps the dentry. Programs would repeat the call for ever after EINTR.
+const StatusKeepsDentry = fuse.Status(unix.ENOMEM)
 
-// lookupStart is what the mount knew of a name when the handler of its LOOKUP began.
-type lookupStart struct {
-	name     inode.EntryName
+// LookupStart is what the mount knew of a name when the handler of its LOOKUP began.
+type LookupStart struct {
+	Name     inode.EntryName
 	known    *inode.Node
 	isFormer bool
 
 	earlierWalks []*earlierWalks
 }
 
-func (t *dentryTracker) beginLookup(name inode.EntryName) lookupStart {
+func (t *Tracker) BeginLookup(name inode.EntryName) LookupStart {
 	if stable := t.nodes.FindStable(name); stable != nil {
-		return lookupStart{name: name, known: stable.Node}
+		return LookupStart{Name: name, known: stable.Node}
 	}
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	known, isFormer := t.findDentryLocked(name)
-	return lookupStart{name, known, isFormer, t.listEarlierWalksLocked(name, known)}
+	return LookupStart{name, known, isFormer, t.listEarlierWalksLocked(name, known)}
 }
 
 // findRevalidatedLocked returns the node whose dentry a LOOKUP is for, if it is for any. A directory
 // that has moved meanwhile takes precedence, since the walk had found it before its successor had a dentry.
-func (t *dentryTracker) findRevalidatedLocked(start lookupStart) (known *inode.Node, isFormer bool) {
-	if start.known != nil && t.nodes.GetLocked(start.known.ID) == start.known && t.formerNames[start.name].directory == start.known {
+func (t *Tracker) findRevalidatedLocked(start LookupStart) (known *inode.Node, isFormer bool) {
+	if start.known != nil && t.nodes.GetLocked(start.known.ID) == start.known && t.formerNames[start.Name].directory == start.known {
 		return start.known, start.isFormer
 	}
-	return t.findDentryLocked(start.name)
+	return t.findDentryLocked(start.Name)
 }
 
 // findTornNameLocked returns an attached directory, and its former name, whose revalidation may
 // show as torn. Linux 6.1 and 6.12 read a LOOKUP's parent and name length first, and the name's bytes
 // when the mount receives it. After a move in between, those are the start of the new name.
-func (t *dentryTracker) findTornNameLocked(torn inode.EntryName) (*inode.Node, inode.EntryName) {
+func (t *Tracker) findTornNameLocked(torn inode.EntryName) (*inode.Node, inode.EntryName) {
 	prefix, _, _ := strings.Cut(torn.Name, "\x00")
 	for attached := range t.isMountpoint {
 		if !strings.HasPrefix(attached.Name.Name, prefix) && !strings.HasPrefix(temporaryPrefix, prefix) {
@@ -74,7 +74,7 @@ func (t *dentryTracker) findTornNameLocked(torn inode.EntryName) (*inode.Node, i
 
 // isLaterName reports whether the caller has found the dentry of directory before that moved
 // to name. Linux 6.1 and 6.12 revalidate a dentry's current name, and not the path's component.
-func (u *dentryUpcall) isLaterName(directory *inode.Node, name inode.EntryName) bool {
+func (u *Upcall) isLaterName(directory *inode.Node, name inode.EntryName) bool {
 	if strings.HasPrefix(name.Name, temporaryPrefix) {
 		return true
 	}
@@ -93,9 +93,9 @@ func (u *dentryUpcall) isLaterName(directory *inode.Node, name inode.EntryName) 
 	return false
 }
 
-// protectDentry precedes the reply to a lookup that has status and, if that is OK,
+// ProtectDentry precedes the reply to a lookup that has status and, if that is OK,
 // found file. If the reply would invalidate a dentry in use, it makes another.
-func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
+func (u *Upcall) ProtectDentry(start LookupStart, file protocol.Node, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
 	if status.Ok() {
 		u.ClearStaleFailure(file)
 	}
@@ -103,7 +103,7 @@ func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, stat
 	if !status.Ok() && status != fuse.ENOENT && status != kernel.StatusStale && kernel.GetFeatures().KeepsDentryAfterError {
 		return status, false
 	}
-	t, name := u.tracker, start.name
+	t, name := u.tracker, start.Name
 	t.nodes.Lock()
 	known, isFormer := t.findRevalidatedLocked(start)
 	if known == nil {
@@ -117,7 +117,7 @@ func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, stat
 	}
 	// A directory can become a mountpoint through any descriptor, and so without a hint.
 	if known.IsDirectory || wasAttached || t.dueScanCount.Load() > 0 {
-		u.tracker.scanAttachments()
+		u.tracker.ScanAttachments()
 	}
 	t.nodes.Lock()
 	isMountpoint, isAttached := t.isMountpoint[known]
@@ -129,35 +129,35 @@ func (u *dentryUpcall) protectDentry(start lookupStart, file protocol.Node, stat
 		isKept = u.followAttached(known, name, status.Ok())
 	}
 	if !isKept {
-		if isWatched && !isAttached && name == start.name {
+		if isWatched && !isAttached && name == start.Name {
 			return u.protectMovedWatch(known, name, status, out)
 		}
 		return status, false
 	}
 
 	// The server's error for a name that the caller has not asked for says nothing about the caller's.
-	if status.Ok() || name != start.name || u.isLaterName(known, name) {
+	if status.Ok() || name != start.Name || u.isLaterName(known, name) {
 		status = u.RequestSecondWalk()
 	}
 	isCovered, err := u.tracker.isThreadsMountpoint(u.Header.Pid, known)
 	// The mount of a renamed file stays under the old name: see coveredfiles.go.
 	isUnmount := isNameChanged && isCovered && !known.IsDirectory && u.GetSystemCall().Number == unix.SYS_UMOUNT2
 	if !isUnmount && (isMountpoint || isCovered || err != nil || !u.hasNextRequest(name.Name) || !known.IsDirectory) {
-		return statusKeepsDentry, true
+		return StatusKeepsDentry, true
 	}
 	return fuse.OK, u.confirmDentry(known, status, out)
 }
 
 // confirmDentry answers a revalidation with known, and makes the system call's requests on it fail
 // with status. It returns false if the kernel has forgotten known.
-func (u *dentryUpcall) confirmDentry(known *inode.Node, status fuse.Status, out *fuse.EntryOut) bool {
+func (u *Upcall) confirmDentry(known *inode.Node, status fuse.Status, out *fuse.EntryOut) bool {
 	u.DeferFailure(known.Reference, status)
 	u.tracker.device.InvalidateAttributes(known.ID) // those of the entry may be out of date
 	return u.tracker.nodes.RepeatEntry(known, out)
 }
 
 // followAttached handles an attached node that has lost name, and returns whether it still exists.
-func (u *dentryUpcall) followAttached(attached *inode.Node, name inode.EntryName, isReplaced bool) (exists bool) {
+func (u *Upcall) followAttached(attached *inode.Node, name inode.EntryName, isReplaced bool) (exists bool) {
 	user, _ := u.ReadCredentials() // the lookup has read them already
 	if attached.IsDirectory {
 		return u.tracker.vacateName(attached, name, &user, isReplaced, u.IsOwnCall())
@@ -172,7 +172,7 @@ func (u *dentryUpcall) followAttached(attached *inode.Node, name inode.EntryName
 
 // isRevalidation reports whether the caller's LOOKUP is for an existing dentry. The
 // request does not say so. The result is assumed if the kernel shows no stacks.
-func (u *dentryUpcall) isRevalidation(assumed bool) bool {
+func (u *Upcall) isRevalidation(assumed bool) bool {
 	stack := u.Thread.ReadKernelStack()
 	return stack.ContainsAny("fuse_dentry_revalidate") || assumed && !stack.ContainsAny("fuse_lookup")
 }
@@ -180,7 +180,7 @@ func (u *dentryUpcall) isRevalidation(assumed bool) bool {
 // hasNextRequest reports whether the caller's system call, once it has found the directory
 // name, makes a request on it before it succeeds. The registers alone exclude the calls that
 // would gain access otherwise; one whose path is rewritten learns only that name exists.
-func (u *dentryUpcall) hasNextRequest(name string) bool {
+func (u *Upcall) hasNextRequest(name string) bool {
 	call, isLast := u.GetSystemCall(), false
 	for _, argument := range u.GetPaths() {
 		if slices.Contains(strings.Split(strings.TrimLeft(argument, "./"), "/"), "..") {
@@ -203,9 +203,9 @@ func (u *dentryUpcall) hasNextRequest(name string) bool {
 	}
 }
 
-// confirmStableDirectory counts a lookup that got reply, and returns its node.
+// ConfirmStableDirectory counts a lookup that got reply, and returns its node.
 // It returns nil if the lookup needs the checks of lookUp.
-func (u *dentryUpcall) confirmStableDirectory(name inode.EntryName, reply *protocol.Reply) *inode.Node {
+func (u *Upcall) ConfirmStableDirectory(name inode.EntryName, reply *protocol.Reply) *inode.Node {
 	entry, call := reply.GetLastEntry(), u.GetSystemCall()
 	if !entry.Attributes.IsDirectory() || reply.Granted != 0 || u.MayHaveDeferredFailure() ||
 		!call.HasOrdinaryWalk() || call.Kind == caller.KindRename {
@@ -218,7 +218,7 @@ func (u *dentryUpcall) confirmStableDirectory(name inode.EntryName, reply *proto
 	if !stable.CountLookup() {
 		return nil
 	}
-	if stable.HasMoved { // see registerDirectory
+	if stable.HasMoved { // see RegisterDirectory
 		u.getState().movedDirectory = stable.Node
 	}
 	return stable.Node

@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"crypto/rand"
@@ -42,7 +42,7 @@ type formerName struct {
 }
 
 // RecordFormerNameLocked implements inode.NameObserver.
-func (t *dentryTracker) RecordFormerNameLocked(moved *inode.Node, name inode.EntryName) {
+func (t *Tracker) RecordFormerNameLocked(moved *inode.Node, name inode.EntryName) {
 	if !moved.IsDirectory || name.Parent == nil {
 		return
 	}
@@ -53,17 +53,17 @@ func (t *dentryTracker) RecordFormerNameLocked(moved *inode.Node, name inode.Ent
 }
 
 // IsContestedLocked implements inode.NameObserver.
-func (t *dentryTracker) IsContestedLocked(name inode.EntryName) bool {
+func (t *Tracker) IsContestedLocked(name inode.EntryName) bool {
 	return t.isAttachedLocked(t.formerNames[name].directory) || t.earlierWalks[name] != nil
 }
 
-func (t *dentryTracker) isAttachedLocked(n *inode.Node) bool {
+func (t *Tracker) isAttachedLocked(n *inode.Node) bool {
 	_, isAttached := t.isMountpoint[n]
 	return isAttached
 }
 
-// recordMountHint schedules scans if the caller's system call can be, or prepare, a mount.
-func (u *dentryUpcall) recordMountHint() {
+// RecordMountHint schedules scans if the caller's system call can be, or prepare, a mount.
+func (u *Upcall) RecordMountHint() {
 	call := u.GetSystemCall()
 	if (call.Kind == caller.KindUnknown || call.Kind == caller.KindOpenHow || call.Kind == caller.KindOpen && call.GetFlags()&unix.O_PATH != 0) &&
 		!u.IsOwnCall() && !u.IsParentWalk() {
@@ -71,8 +71,8 @@ func (u *dentryUpcall) recordMountHint() {
 	}
 }
 
-// scanAttachments brings the table up to date, and returns the attached nodes.
-func (t *dentryTracker) scanAttachments() map[*inode.Node]bool {
+// ScanAttachments brings the table up to date, and returns the attached nodes.
+func (t *Tracker) ScanAttachments() map[*inode.Node]bool {
 	earlierScanCount := t.startedScanCount.Load()
 	t.scanMu.Lock()
 	defer t.scanMu.Unlock()
@@ -118,7 +118,7 @@ func (t *dentryTracker) scanAttachments() map[*inode.Node]bool {
 }
 
 // resolveLocked returns the nodes of a path's components, as far as they are known.
-func (t *dentryTracker) resolveLocked(location string) (chain []*inode.Node, isFound bool) {
+func (t *Tracker) resolveLocked(location string) (chain []*inode.Node, isFound bool) {
 	current := t.nodes.GetLocked(fusedev.RootID)
 	for component := range strings.FieldsFuncSeq(location, func(r rune) bool { return r == '/' }) {
 		if current, _ = t.findDentryLocked(inode.EntryName{Parent: current, Name: component}); current == nil {
@@ -130,7 +130,7 @@ func (t *dentryTracker) resolveLocked(location string) (chain []*inode.Node, isF
 }
 
 // findDentryLocked returns the node that the kernel has under name, or had there a moment ago.
-func (t *dentryTracker) findDentryLocked(name inode.EntryName) (known *inode.Node, isFormer bool) {
+func (t *Tracker) findDentryLocked(name inode.EntryName) (known *inode.Node, isFormer bool) {
 	if known = t.nodes.FindNameLocked(name); known != nil {
 		return known, false
 	}
@@ -144,7 +144,7 @@ func (t *dentryTracker) findDentryLocked(name inode.EntryName) (known *inode.Nod
 }
 
 // isThreadsMountpoint reports whether a mount covers a node in the mount namespace of ThreadID.
-func (t *dentryTracker) isThreadsMountpoint(threadID uint32, covered *inode.Node) (bool, error) {
+func (t *Tracker) isThreadsMountpoint(threadID uint32, covered *inode.Node) (bool, error) {
 	mounts, err := mounttable.ReadThread(int(threadID))
 	attachments := mounts.ListAttachments(t.device.GetNumber())
 	t.nodes.Lock()
@@ -157,8 +157,8 @@ func (t *dentryTracker) isThreadsMountpoint(threadID uint32, covered *inode.Node
 	return false, err
 }
 
-// isCovered is isThreadsMountpoint for a file that may have no node. It is false after an error.
-func (t *dentryTracker) isCovered(threadID uint32, file protocol.FileID) bool {
+// IsCovered is isThreadsMountpoint for a file that may have no node. It is false after an error.
+func (t *Tracker) IsCovered(threadID uint32, file protocol.FileID) bool {
 	known, _ := t.nodes.FindOpenFile(file)
 	if known == nil {
 		return false
@@ -167,10 +167,10 @@ func (t *dentryTracker) isCovered(threadID uint32, file protocol.FileID) bool {
 	return isCovered
 }
 
-// watchAttachments expires the former names, and watches the attached directories if a scan is due. It must be called
+// WatchAttachments expires the former names, and watches the attached directories if a scan is due. It must be called
 // once a second. A watched directory's dentry moves before
 // another client's rename returns, so that no lookup finds it under the old name.
-func (t *dentryTracker) watchAttachments() {
+func (t *Tracker) WatchAttachments() {
 	t.nodes.Lock()
 	maps.DeleteFunc(t.formerNames, func(_ inode.EntryName, former formerName) bool {
 		return t.nodes.GetLocked(former.directory.ID) == nil || time.Since(former.lostAt) > formerNameTime
@@ -184,7 +184,7 @@ func (t *dentryTracker) watchAttachments() {
 	if dueScanCount == 0 {
 		return
 	}
-	attachedNodes, root := t.scanAttachments(), &protocol.Credentials{}
+	attachedNodes, root := t.ScanAttachments(), &protocol.Credentials{}
 	t.dueScanCount.CompareAndSwap(dueScanCount, dueScanCount-1)
 	for attached := range attachedNodes {
 		t.nodes.Lock()
@@ -199,7 +199,7 @@ func (t *dentryTracker) watchAttachments() {
 	}
 }
 
-func (t *dentryTracker) getWatcher(directory *inode.Node) *protocol.Credentials {
+func (t *Tracker) getWatcher(directory *inode.Node) *protocol.Credentials {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	return directory.Watcher
@@ -209,8 +209,8 @@ func (t *dentryTracker) getWatcher(directory *inode.Node) *protocol.Credentials 
 // under name. It returns false if the directory was removed, which ends its own mounts.
 //
 // mustMove means that the caller's result depends on the move. Otherwise a lost race leaves the
-// dentry to the next lookup, since the move back from a temporary name can fail: see registerDirectory.
-func (t *dentryTracker) vacateName(directory *inode.Node, name inode.EntryName, user *protocol.Credentials, mustMove, isOwnCall bool) (exists bool) {
+// dentry to the next lookup, since the move back from a temporary name can fail: see RegisterDirectory.
+func (t *Tracker) vacateName(directory *inode.Node, name inode.EntryName, user *protocol.Credentials, mustMove, isOwnCall bool) (exists bool) {
 	if location, isStale := t.locateDirectory(directory, user); isStale && location == "" {
 		for child, childName := range t.listAttachedSubdirectories(directory) {
 			t.vacateName(child, childName, user, true, isOwnCall)
@@ -261,7 +261,7 @@ func (t *dentryTracker) vacateName(directory *inode.Node, name inode.EntryName, 
 }
 
 // repairAttached is repairDentry, unless that is running: its own lookups can lead here.
-func (t *dentryTracker) repairAttached(directory *inode.Node, user *protocol.Credentials) {
+func (t *Tracker) repairAttached(directory *inode.Node, user *protocol.Credentials) {
 	_, isRunning := t.repairs.LoadOrStore(directory, nil)
 	if isRunning {
 		return
@@ -273,7 +273,7 @@ func (t *dentryTracker) repairAttached(directory *inode.Node, user *protocol.Cre
 	t.repairDentry(directory, func() {})
 }
 
-func (t *dentryTracker) listAttachedSubdirectories(parent *inode.Node) map[*inode.Node]inode.EntryName {
+func (t *Tracker) listAttachedSubdirectories(parent *inode.Node) map[*inode.Node]inode.EntryName {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	names := map[*inode.Node]inode.EntryName{}
@@ -287,7 +287,7 @@ func (t *dentryTracker) listAttachedSubdirectories(parent *inode.Node) map[*inod
 
 // moveToTemporaryName moves a dentry into the directory at parentLocation, which for the
 // root needs no permission. The next lookup of the real path moves the dentry there.
-func (t *dentryTracker) moveToTemporaryName(directory *inode.Node, parentLocation string, user *protocol.Credentials) (hasMoved bool) {
+func (t *Tracker) moveToTemporaryName(directory *inode.Node, parentLocation string, user *protocol.Credentials) (hasMoved bool) {
 	name := temporaryPrefix + rand.Text()
 	t.temporaryNames.Store(name, directory)
 	defer t.temporaryNames.Delete(name)
@@ -305,8 +305,8 @@ func (t *dentryTracker) moveToTemporaryName(directory *inode.Node, parentLocatio
 	return hasSucceeded.Load()
 }
 
-// lookUpTemporary answers the lookup of moveToTemporaryName, and no other.
-func (u *dentryUpcall) lookUpTemporary(name inode.EntryName, out *fuse.EntryOut) (isAnswered bool) {
+// LookUpTemporary answers the lookup of moveToTemporaryName, and no other.
+func (u *Upcall) LookUpTemporary(name inode.EntryName, out *fuse.EntryOut) (isAnswered bool) {
 	if !strings.HasPrefix(name.Name, temporaryPrefix) || !u.IsOwnCall() {
 		return false
 	}

@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"path"
@@ -24,10 +24,10 @@ type renameLookups struct {
 	files []protocol.FileID // zero after a failure
 }
 
-// recordRenameLookup returns the earlier name under which the caller's rename has
+// RecordRenameLookup returns the earlier name under which the caller's rename has
 // found file too, if any. vfs_rename would then return success without an
 // upcall, although another client may have made the same rename in between.
-func (u *dentryUpcall) recordRenameLookup(name inode.EntryName, file protocol.FileID) (source inode.EntryName, isFound bool) {
+func (u *Upcall) RecordRenameLookup(name inode.EntryName, file protocol.FileID) (source inode.EntryName, isFound bool) {
 	kind := u.GetSystemCall().Kind
 	if kind != caller.KindRename && (kind != caller.KindUnknown || !u.isAtRenamedName()) {
 		return inode.EntryName{}, false
@@ -51,31 +51,31 @@ func (u *dentryUpcall) recordRenameLookup(name inode.EntryName, file protocol.Fi
 	return inode.EntryName{}, false
 }
 
-// takeRenameLookups removes and returns the lookups that have preceded the caller's RENAME.
-func (u *dentryUpcall) takeRenameLookups() (lookups renameLookups) {
+// TakeRenameLookups removes and returns the lookups that have preceded the caller's RENAME.
+func (u *Upcall) TakeRenameLookups() (lookups renameLookups) {
 	state := u.getState()
 	lookups, state.renameLookups = state.renameLookups, renameLookups{}
 	return lookups
 }
 
 // isAtRenamedName reports whether a caller whose system call cannot be decoded looks up the source or target of a rename.
-func (u *dentryUpcall) isAtRenamedName() bool {
+func (u *Upcall) isAtRenamedName() bool {
 	stack := u.Thread.ReadKernelStack()
 	return stack.ContainsAny("renameat", "sys_rename") && !stack.IsInnerComponent()
 }
 
-// isExclusiveRename reports whether the caller renames source to target with
+// IsExclusiveRename reports whether the caller renames source to target with
 // RENAME_NOREPLACE, which the kernel sends only if it finds no target.
-func (u *dentryUpcall) isExclusiveRename(source, target inode.EntryName) bool {
+func (u *Upcall) IsExclusiveRename(source, target inode.EntryName) bool {
 	paths := u.GetPaths()
 	return u.GetSystemCall().GetFlags()&unix.RENAME_NOREPLACE != 0 &&
 		path.Base(paths[0]) == source.Name && path.Base(paths[1]) == target.Name
 }
 
-// mustHideRenameTarget reports whether the kernel would refuse the caller's rename for the types of target and
+// MustHideRenameTarget reports whether the kernel would refuse the caller's rename for the types of target and
 // of a source that has changed since its lookup, or is its ancestor. If it finds no target it sends RENAME, so that the server decides.
 // It then also invalidates the target's dentry, so a directory that is in use is never hidden.
-func (u *dentryUpcall) mustHideRenameTarget(name inode.EntryName, target *protocol.Entry) bool {
+func (u *Upcall) MustHideRenameTarget(name inode.EntryName, target *protocol.Entry) bool {
 	if !u.isReplacingRename() {
 		return false
 	}
@@ -101,12 +101,12 @@ func (u *dentryUpcall) mustHideRenameTarget(name inode.EntryName, target *protoc
 	if !u.isBelowAliased(u.Node, source.Reference.ID) && !u.hasSourceChanged(sourceName, source) {
 		return false
 	}
-	_, isAttached := u.tracker.scanAttachments()[known]
+	_, isAttached := u.tracker.ScanAttachments()[known]
 	return !isAttached
 }
 
 // hasSourceChanged reports whether source may have lost sourceName since the caller's lookup.
-func (u *dentryUpcall) hasSourceChanged(sourceName inode.EntryName, source *inode.Node) bool {
+func (u *Upcall) hasSourceChanged(sourceName inode.EntryName, source *inode.Node) bool {
 	user, _ := u.ReadCredentials() // the lookup has read them already
 	reply, status := u.tracker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.Parent.Reference, Path: sourceName.Name}})
 	if !status.Ok() {
@@ -118,7 +118,7 @@ func (u *dentryUpcall) hasSourceChanged(sourceName inode.EntryName, source *inod
 	return current.Node.ID != source.Reference.ID || current.Attributes.ChangeTime != u.tracker.nodes.GetAttributes(source).ChangeTime
 }
 
-// registerDirectory is register for a lookup that has found a directory. It returns nil to hide a rename's target: see renameloop.go.
+// RegisterDirectory is register for a lookup that has found a directory. It returns nil to hide a rename's target: see renameloop.go.
 //
 // If its one dentry has another parent, the kernel moves that, which repairs getcwd and ".."
 // for its users. The move fails with ESTALE while a rename or the old parent holds a lock. So it is
@@ -128,7 +128,7 @@ func (u *dentryUpcall) hasSourceChanged(sourceName inode.EntryName, source *inod
 //
 // The kernel applies concurrent replies in any order, so after a directory's first move the table
 // cannot tell where the dentry is. Only a revalidation, which moves nothing, is then certain to succeed.
-func (u *dentryUpcall) registerDirectory(name inode.EntryName, reply *protocol.Reply, clock uint64) *inode.Node {
+func (u *Upcall) RegisterDirectory(name inode.EntryName, reply *protocol.Reply, clock uint64) *inode.Node {
 	state, t, file := u.getState(), u.tracker, reply.GetLastEntry().Node.ID
 	holdsParent := u.mayHoldParentLock(name.Name)
 	isLastWalk := holdsParent || u.MayBeLastWalk() && !u.IsOwnCall()
@@ -177,7 +177,7 @@ func (u *dentryUpcall) registerDirectory(name inode.EntryName, reply *protocol.R
 // mayHoldParentLock reports whether name may be the last component of a call that changes its
 // parent. Then rename holds the locks of a move itself, mkdir, link and the like
 // do not walk again, and an open needs its second walk for SendCreate.
-func (u *dentryUpcall) mayHoldParentLock(name string) bool {
+func (u *Upcall) mayHoldParentLock(name string) bool {
 	switch call := u.GetSystemCall(); {
 	case call.Kind == caller.KindRename, call.Kind == caller.KindOtherPath && !call.UsesTargetAttributes(), call.Kind == caller.KindUnknown,
 		call.Kind == caller.KindOpen && call.GetFlags()&unix.O_CREAT != 0:
@@ -190,8 +190,8 @@ func (u *dentryUpcall) mayHoldParentLock(name string) bool {
 
 // prepareAttachedMove returns whether directory is attached. A new inode would hide its mounts, so the
 // mount moves the dentry below the upcall's node, with retries. The caller's move then needs no lock.
-func (u *dentryUpcall) prepareAttachedMove(directory *inode.Node, holdsParent bool) (isAttached bool) {
-	if _, isAttached = u.tracker.scanAttachments()[directory]; !isAttached {
+func (u *Upcall) prepareAttachedMove(directory *inode.Node, holdsParent bool) (isAttached bool) {
+	if _, isAttached = u.tracker.ScanAttachments()[directory]; !isAttached {
 		return false
 	}
 	if holdsParent || u.IsOwnCall() {
@@ -205,7 +205,7 @@ func (u *dentryUpcall) prepareAttachedMove(directory *inode.Node, holdsParent bo
 
 // prepareWatchedMove returns whether the lookup may name a watched directory's own inode. An alias must not
 // become a working directory or stay open. If a rename moves one, the directory's users follow only afterwards.
-func (u *dentryUpcall) prepareWatchedMove(directory *inode.Node, holdsParent, appearsInPlace bool) bool {
+func (u *Upcall) prepareWatchedMove(directory *inode.Node, holdsParent, appearsInPlace bool) bool {
 	switch call := u.GetSystemCall(); {
 	case call.Kind == caller.KindRename: // if the table is wrong, the second walk gets the alias
 		return appearsInPlace && !u.MayBeLastWalk()
@@ -219,7 +219,7 @@ func (u *dentryUpcall) prepareWatchedMove(directory *inode.Node, holdsParent, ap
 }
 
 // moveBelowParent reports whether it has given a directory's dentry a temporary name in the upcall's node.
-func (u *dentryUpcall) moveBelowParent(directory *inode.Node) bool {
+func (u *Upcall) moveBelowParent(directory *inode.Node) bool {
 	location := ""
 	if u.Node.ID != fusedev.RootID {
 		if location = u.tracker.getKnownLocation(u.Node); location == "" {
@@ -230,16 +230,16 @@ func (u *dentryUpcall) moveBelowParent(directory *inode.Node) bool {
 	return u.tracker.moveToTemporaryName(directory, location, &user)
 }
 
-// reattachAliased follows a rename or removal, which the kernel may apply to aliases.
-func (u *dentryUpcall) reattachAliased() {
+// ReattachAliased follows a rename or removal, which the kernel may apply to aliases.
+func (u *Upcall) ReattachAliased() {
 	for _, directory := range u.getState().aliasedWatches {
 		go u.tracker.reattachWatch(directory)
 	}
 }
 
-// confirmMove begins each upcall. A request on the directory shows that the thread's
+// ConfirmMove begins each upcall. A request on the directory shows that the thread's
 // latest lookup has moved the dentry. Any other may start the walk that follows a failure.
-func (u *dentryUpcall) confirmMove() {
+func (u *Upcall) ConfirmMove() {
 	if u.Node != nil && !u.Node.IsUsed.Load() {
 		u.Node.IsUsed.Store(true)
 	}

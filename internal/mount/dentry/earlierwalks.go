@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"math"
@@ -18,13 +18,13 @@ import (
 // a name, and reach its handler after another file has that name. A reply with that file would
 // detach the directory's mounts. So before the name gets its next dentry, the mount lists every
 // thread, and removes those that it observes outside that interval. If one of the rest revalidates
-// the name in the same system call, it gets statusKeepsDentry. The timeouts below only make that
+// the name in the same system call, it gets StatusKeepsDentry. The timeouts below only make that
 // error rare. See journal/second-walk.md.
 
 const (
 	// unrelatedWalkTimeout bounds the wait for threads that are not known to walk on this mount.
 	unrelatedWalkTimeout = 100 * time.Millisecond
-	// epochDuringLookup is thread.LookupEpoch from mayBeEarlierWalk until endLookup.
+	// epochDuringLookup is thread.LookupEpoch from MayBeEarlierWalk until EndLookup.
 	epochDuringLookup = math.MaxUint64
 )
 
@@ -36,20 +36,20 @@ type earlierWalks struct {
 	callIDs   sync.Map // caller.SystemCallID by thread ID
 }
 
-// recordAbsence records that the kernel is told that name does not exist, after which the caller may create it.
-func (u *dentryUpcall) recordAbsence(name inode.EntryName) {
+// RecordAbsence records that the kernel is told that name does not exist, after which the caller may create it.
+func (u *Upcall) RecordAbsence(name inode.EntryName) {
 	t := u.tracker
 	t.nodes.Lock()
 	t.nodes.DisplaceLocked(name)
 	wasAttached := t.isAttachedLocked(t.formerNames[name].directory)
 	t.nodes.Unlock()
 	if wasAttached && u.mayHoldParentLock(name.Name) {
-		u.waitForEarlierWalks(name, protocol.FileID{})
+		u.WaitForEarlierWalks(name, protocol.FileID{})
 	}
 }
 
-// waitForEarlierWalks precedes a reply that lets file have name. file is zero if the caller may create it.
-func (u *dentryUpcall) waitForEarlierWalks(name inode.EntryName, file protocol.FileID) {
+// WaitForEarlierWalks precedes a reply that lets file have name. file is zero if the caller may create it.
+func (u *Upcall) WaitForEarlierWalks(name inode.EntryName, file protocol.FileID) {
 	t := u.tracker
 	t.nodes.Lock()
 	former := t.formerNames[name]
@@ -90,7 +90,7 @@ func (u *dentryUpcall) waitForEarlierWalks(name inode.EntryName, file protocol.F
 }
 
 // observeWalks removes threads from walks until none is left that has not timed out.
-func (t *dentryTracker) observeWalks(walks *earlierWalks, threadIDs []uint32, parent *inode.Node) {
+func (t *Tracker) observeWalks(walks *earlierWalks, threadIDs []uint32, parent *inode.Node) {
 	for start := time.Now(); len(threadIDs) > 0 && time.Since(start) < selfcall.RefreshTimeout; {
 		t.device.DrainReleases() // starts a handler for each queued request
 		elapsed := time.Since(start)
@@ -108,8 +108,8 @@ func (t *dentryTracker) observeWalks(walks *earlierWalks, threadIDs []uint32, pa
 	}
 }
 
-// mayBeEarlierWalk reports whether the caller may have found another dentry than that of start.known.
-func (u *dentryUpcall) mayBeEarlierWalk(start lookupStart) bool {
+// MayBeEarlierWalk reports whether the caller may have found another dentry than that of start.known.
+func (u *Upcall) MayBeEarlierWalk(start LookupStart) bool {
 	lookupEpoch := u.Thread.LookupEpoch.Swap(epochDuringLookup)
 	return slices.ContainsFunc(start.earlierWalks, func(walks *earlierWalks) bool {
 		callID, _ := walks.callIDs.Load(u.Header.Pid)
@@ -117,17 +117,17 @@ func (u *dentryUpcall) mayBeEarlierWalk(start lookupStart) bool {
 	}) && u.isRevalidation(true)
 }
 
-// endLookup undoes mayBeEarlierWalk, at the end of each LOOKUP.
-func (u *dentryUpcall) endLookup() { u.Thread.LookupEpoch.Store(u.tracker.walkEpoch.Load()) }
+// EndLookup undoes MayBeEarlierWalk, at the end of each LOOKUP.
+func (u *Upcall) EndLookup() { u.Thread.LookupEpoch.Store(u.tracker.walkEpoch.Load()) }
 
 // listEarlierWalksLocked returns those of the attached directories that had name before known.
-func (t *dentryTracker) listEarlierWalksLocked(name inode.EntryName, known *inode.Node) []*earlierWalks {
+func (t *Tracker) listEarlierWalksLocked(name inode.EntryName, known *inode.Node) []*earlierWalks {
 	return slices.DeleteFunc(slices.Clone(t.earlierWalks[name]), func(walks *earlierWalks) bool {
 		return walks.directory == known || !t.isAttachedLocked(walks.directory)
 	})
 }
 
-func (t *dentryTracker) expireEarlierWalksLocked() {
+func (t *Tracker) expireEarlierWalksLocked() {
 	for name, list := range t.earlierWalks {
 		list = slices.DeleteFunc(list, func(walks *earlierWalks) bool { return time.Since(walks.listedAt) > formerNameTime })
 		if t.earlierWalks[name] = list; len(list) == 0 {
@@ -136,9 +136,9 @@ func (t *dentryTracker) expireEarlierWalksLocked() {
 	}
 }
 
-// mayExchangeDetachMounts reports whether an exchange of name must be refused. The kernel gives the
+// MayExchangeDetachMounts reports whether an exchange of name must be refused. The kernel gives the
 // name to its successor without a lookup, so no request tells the earlier walks from the later ones.
-func (t *dentryTracker) mayExchangeDetachMounts(name inode.EntryName) bool {
+func (t *Tracker) MayExchangeDetachMounts(name inode.EntryName) bool {
 	if kernel.GetFeatures().KeepsDentryAfterError { // Linux 7.3 also keeps the mounts in this race
 		return false
 	}
@@ -149,7 +149,7 @@ func (t *dentryTracker) mayExchangeDetachMounts(name inode.EntryName) bool {
 	if !mayBeAttached {
 		return false
 	}
-	attachedNodes := t.scanAttachments()
+	attachedNodes := t.ScanAttachments()
 	t.nodes.Lock()
 	defer t.nodes.Unlock()
 	for attached, isMountpoint := range attachedNodes {

@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"path"
@@ -13,29 +13,29 @@ import (
 )
 
 // The kernel compares dentries to refuse a rename between a directory and its descendant. If the call's two lookups of
-// that directory gave two inodes (see registerDirectory), it misses that case, and reports the types' mismatch instead.
+// that directory gave two inodes (see RegisterDirectory), it misses that case, and reports the types' mismatch instead.
 // The mount then hides the target, so that the kernel sends RENAME, and corrects the error of the server's refusal.
 
 // isReplacingRename reports whether the caller is in a rename whose source and target must have matching types.
-func (u *dentryUpcall) isReplacingRename() bool {
+func (u *Upcall) isReplacingRename() bool {
 	call := u.GetSystemCall()
 	return call.Kind == caller.KindRename && call.GetFlags()&(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) == 0
 }
 
 // isAtLastComponent reports whether the kernel stack shows that the caller looks up the last component of a path.
-func (u *dentryUpcall) isAtLastComponent() bool {
+func (u *Upcall) isAtLastComponent() bool {
 	stack := u.Thread.ReadKernelStack()
 	return stack.IsComplete() && !stack.IsInnerComponent()
 }
 
 // isBelowAliased reports whether the caller's system call has got an alias of directory, and n is at or below directory.
-func (u *dentryUpcall) isBelowAliased(n *inode.Node, directory protocol.FileID) bool {
+func (u *Upcall) isBelowAliased(n *inode.Node, directory protocol.FileID) bool {
 	isAliased := slices.ContainsFunc(u.getState().aliasedWatches, func(watched *inode.Node) bool { return watched.Reference.ID == directory })
 	return isAliased && u.tracker.nodes.IsAtOrBelow(n, directory)
 }
 
 // isTargetAboveSource reports whether name, which has directory, is the target of the caller's rename and an ancestor of its source.
-func (u *dentryUpcall) isTargetAboveSource(name inode.EntryName, directory protocol.FileID) bool {
+func (u *Upcall) isTargetAboveSource(name inode.EntryName, directory protocol.FileID) bool {
 	names := u.getState().renameLookups.names
 	if !u.isReplacingRename() || len(names) == 0 {
 		return false
@@ -47,9 +47,9 @@ func (u *dentryUpcall) isTargetAboveSource(name inode.EntryName, directory proto
 	return u.tracker.nodes.IsAtOrBelow(source.Parent, directory) && u.isAtLastComponent()
 }
 
-// correctLoopError returns the error of a local file system for a rename to which the server has replied with status.
+// CorrectLoopError returns the error of a local file system for a rename to which the server has replied with status.
 // The server checks permissions and types before ancestry, and the kernel after it.
-func (u *dentryUpcall) correctLoopError(status fuse.Status, lookups renameLookups, source, target inode.EntryName, flags uint32) fuse.Status {
+func (u *Upcall) CorrectLoopError(status fuse.Status, lookups renameLookups, source, target inode.EntryName, flags uint32) fuse.Status {
 	if !slices.Contains([]fuse.Status{fuse.EACCES, fuse.EPERM, fuse.ENOTDIR, fuse.EISDIR}, status) {
 		return status
 	}

@@ -1,4 +1,4 @@
-package fusefs
+package dentry
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,8 +12,8 @@ import (
 )
 
 // newTestTracker returns a tracker without a mount or a server.
-func newTestTracker() *dentryTracker {
-	return newDentryTracker(inode.NewTable("root", pagecache.AllocateNode), nil, nil, nil, nil, nil)
+func newTestTracker() *Tracker {
+	return NewTracker(inode.NewTable("root", pagecache.AllocateNode), nil, nil, nil, nil, nil)
 }
 
 type emptyState struct{}
@@ -25,10 +25,10 @@ func (emptyState) ClearState() {}
 func (emptyState) MustSurvivePathChange() bool { return false }
 
 // beginStat returns an upcall whose caller is in stat.
-func beginStat(tracker *dentryTracker) dentryUpcall {
+func beginStat(tracker *Tracker) Upcall {
 	thread, state := new(upcall.ThreadTable[pathwalk.ThreadState]).Acquire(0)
 	thread.SetCall(1, caller.Registers{unix.SYS_STATX})
 	request := &upcall.Request{SystemCallID: 1}
 	request.Begin(new(fuse.InHeader), thread, nil, nil, emptyState{})
-	return tracker.bindDentry(new(new(pathwalk.Walker).Bind(request, state)), new(dentryState))
+	return tracker.Bind(new(new(pathwalk.Walker).Bind(request, state)), new(CallState))
 }
