@@ -4,6 +4,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/mount/dentry"
+	"nelmark.example/nelfs/internal/mount/linkcount"
 	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -15,7 +16,7 @@ type threadState struct {
 
 	// The rest ends with the system call: see upcall.SyncState.
 	dentries   dentry.CallState
-	links      foundFile
+	links      linkcount.CallState
 	splitRead  splitRead
 	splitWrite splitWrite
 }
@@ -24,7 +25,7 @@ type threadState struct {
 type activeUpcall struct {
 	pathwalk.Upcall
 	dentries dentry.Upcall
-	links    linkUpcall
+	links    linkcount.Upcall
 
 	fs          *fileSystem
 	threadState *threadState
@@ -38,7 +39,7 @@ func (fs *fileSystem) newUpcall(header *fuse.InHeader) *activeUpcall {
 	u.request.Begin(header, thread, fs.server, fs.logger, u)
 	u.Upcall = fs.walker.Bind(&u.request, &state.walk)
 	u.dentries = fs.dentries.Bind(&u.Upcall, &state.dentries)
-	u.links = fs.links.bindLink(&u.request, &state.links)
+	u.links = fs.links.Bind(&u.request, &state.links)
 	return u
 }
 
@@ -51,7 +52,7 @@ func (fs *fileSystem) beginUpcall(header *fuse.InHeader) *activeUpcall {
 }
 
 func (u *activeUpcall) BeginSystemCall() {
-	u.links.endEarlierLink()
+	u.links.EndEarlierLink()
 	u.ClearState()
 	u.AdoptAnnouncement()
 }
@@ -60,7 +61,7 @@ func (u *activeUpcall) ClearState() {
 	state := u.threadState
 	u.fs.walker.EndCall(&state.walk)
 	state.splitRead.discard()
-	state.dentries, state.links, state.splitWrite = dentry.CallState{}, foundFile{}, splitWrite{}
+	state.dentries, state.links, state.splitWrite = dentry.CallState{}, linkcount.CallState{}, splitWrite{}
 }
 
 func (u *activeUpcall) MustSurvivePathChange() bool {

@@ -27,7 +27,7 @@ func (u *activeUpcall) getAttributes(isForSeek, includesStores bool) (*protocol.
 		u.fs.nodes.SetObservedAttributes(u.Node, &entry.Attributes, startClock)
 		u.fs.pages.DropOutdatedTail(u.Node)
 		switch {
-		case !u.Node.IsLosingLink(entry) && (!u.Node.MayGainLink(entry) || !u.fs.links.hasLink(u.Node)):
+		case !u.Node.IsLosingLink(entry) && (!u.Node.MayGainLink(entry) || !u.fs.links.HasLink(u.Node)):
 		case isForSeek: // it uses the kernel's copy of the size, and shows no link count
 			entry.Attributes.LinkCount++
 		default: // the kernel shows this reply and keeps nothing of it

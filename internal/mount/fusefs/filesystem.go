@@ -19,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/linkcount"
 	"nelmark.example/nelfs/internal/mount/locks"
 	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/mount/pathwalk"
@@ -56,7 +57,7 @@ type fileSystem struct {
 	walker     *pathwalk.Walker
 	pages      *pagecache.Manager
 	dentries   *dentry.Tracker
-	links      *linkTable
+	links      *linkcount.Table
 	locks      *locks.Table
 	transfers  *transferDispatcher
 	library    *libraryServer
@@ -88,7 +89,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	fs.locks = locks.NewTable(fs.server)
 	fs.pages = pagecache.NewManager(client, nodes, fs.server, device, fs.ownCalls, logger)
 	fs.dentries = dentry.NewTracker(nodes, fs.server, device, fs.ownCalls, &fs.threads, logger)
-	fs.links = newLinkTable(nodes, fs.pages)
+	fs.links = linkcount.NewTable(nodes, fs.pages)
 	fs.walker = pathwalk.NewWalker(nodes, fs.server, device, fs.ownCalls, fs.dentries.IsCovered, !options.DisableForwarding)
 	fs.transfers = newTransferDispatcher(fs.pages, device, fs.ownCalls, logger, func(header *fuse.InHeader) *upcall.Request { return fs.beginUpcall(header).Request })
 	fs.library = newLibraryServer(nodes, fs.server, device, fs.walker, recallBarrier{fs})
@@ -137,7 +138,7 @@ func (fs *fileSystem) startPeriodicTasks() {
 	go fs.runPeriodically(fs.closeIdleThreads)
 	go fs.runPeriodically(fs.calls.UpdateOldestStart)
 	go fs.runPeriodically(fs.device.RenewPageTimer)
-	go fs.runPeriodically(fs.links.extendBlockedLinks)
+	go fs.runPeriodically(fs.links.ExtendBlockedLinks)
 	go fs.runPeriodically(func() { fs.locks.RetryUnlocks() })
 }
 

@@ -17,7 +17,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	status := u.lookUp(inode.EntryName{Parent: u.Node, Name: name}, out)
 	if status == fuse.ENOENT {
 		u.dentries.RecordAbsence(inode.EntryName{Parent: u.Node, Name: name})
-		u.links.prepareLink()
+		u.links.PrepareLink()
 	}
 	return status
 }
@@ -92,7 +92,7 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 	}
 	found := u.fs.nodes.Register(name, reply, clock, isAlias)
 	if !found.IsDirectory {
-		u.links.recordFoundFile(name, found)
+		u.links.RecordFoundFile(name, found)
 	}
 	if purpose == caller.PurposeWatch {
 		found.MayHaveWatch.Store(true)

@@ -44,7 +44,7 @@ func (fs *fileSystem) registerNewName(name inode.EntryName, reply *protocol.Repl
 func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	u := fs.beginUpcall(&in.InHeader)
 	defer u.End()
-	fs.links.endLink(in.Pid)
+	fs.links.EndLink(in.Pid)
 	parent := u.Node
 	u.Node = fs.nodes.Get(in.Oldnodeid)
 	request := &protocol.Request{Op: protocol.OpLink, Destination: &protocol.Location{Base: parent.Reference, Path: name}}
@@ -79,7 +79,7 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name string) fuse.Status {
 	u := fs.beginUpcall(header)
 	defer u.End()
-	defer u.links.beginRemoval(inode.EntryName{Parent: u.Node, Name: name})()
+	defer u.links.BeginRemoval(inode.EntryName{Parent: u.Node, Name: name})()
 	if op == protocol.OpRemoveDirectory {
 		defer fs.dentries.BeginMove()()
 		fs.library.closeParent(inode.EntryName{Parent: u.Node, Name: name})
@@ -101,7 +101,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 		return fuse.EBUSY
 	}
 	fs.library.closeParent(inode.EntryName{Parent: newParent, Name: newName})
-	defer u.links.beginRemoval(inode.EntryName{Parent: newParent, Name: newName})()
+	defer u.links.BeginRemoval(inode.EntryName{Parent: newParent, Name: newName})()
 	defer fs.dentries.BeginMove()()
 	request := remote.NewRequest(protocol.OpRename, oldName)
 	request.Mode, request.Destination = in.Flags, &protocol.Location{Base: newParent.Reference, Path: newName}

@@ -1,4 +1,14 @@
-package fusefs
+// Package linkcount keeps the kernel's cached link count above zero while a link(2) may check it.
+//
+// vfs_link gives ENOENT, without an upcall, if the kernel's own link count is zero, and each removal
+// subtracts one from that. The extra link of inode.FillEntry prevents this only if the kernel applies the
+// reply, but it discards one that another change has overtaken, and GETATTR and SETATTR set the true count.
+//
+// So if a link(2) and a removal of one file overlap, the later of the two reads the kernel's count, and
+// raises it to two. Each announces itself before it looks for the other.
+//
+// Lock order: Table.mu is held with no other lock but the caller's upcall.Thread.
+package linkcount
 
 import (
 	"math"
@@ -12,49 +22,42 @@ import (
 	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
-// vfs_link gives ENOENT, without an upcall, if the kernel's own link count is zero, and each removal
-// subtracts one from that. The extra link of inode.FillEntry prevents this only if the kernel applies the
-// reply, but it discards one that another change has overtaken, and GETATTR and SETATTR set the true count.
-//
-// So if a link(2) and a removal of one file overlap, the later of the two reads the kernel's count, and
-// raises it to two. Each announces itself before it looks for the other.
-
 // linkDropTime is how long the kernel may take to act on the reply to a removal.
 const linkDropTime = 200 * time.Millisecond
 
 // maxRemovalTime stands for no limit, and leaves room to add linkTime.
 const maxRemovalTime = time.Duration(math.MaxInt64 / 2)
 
-// foundFile is the result of a system call's latest lookup of a file that is not a directory.
-type foundFile struct {
+// CallState is the result of a system call's latest lookup of a file that is not a directory.
+type CallState struct {
 	name inode.EntryName
 	node *inode.Node
-	// isLinkSource means that linkTable has the call, and overlapsRemoval that a removal had begun before that.
+	// isLinkSource means that Table has the call, and overlapsRemoval that a removal had begun before that.
 	isLinkSource, overlapsRemoval bool
 }
 
-// linkUpcall is an upcall that may belong to a link(2) or to a removal.
-type linkUpcall struct {
+// Upcall is an upcall that may belong to a link(2) or to a removal.
+type Upcall struct {
 	*upcall.Request
-	table *linkTable
-	state *foundFile
+	table *Table
+	state *CallState
 }
 
-// bindLink returns the linkUpcall for request, whose thread has state.
-func (t *linkTable) bindLink(request *upcall.Request, state *foundFile) linkUpcall {
-	return linkUpcall{request, t, state}
+// Bind returns the Upcall for request, whose thread has state.
+func (t *Table) Bind(request *upcall.Request, state *CallState) Upcall {
+	return Upcall{request, t, state}
 }
 
 // getState returns the state of the caller's system call.
-func (u *linkUpcall) getState() *foundFile {
+func (u *Upcall) getState() *CallState {
 	u.SyncState()
 	return u.state
 }
 
-// endEarlierLink calls endLink if the thread's previous system call, which has ended, was a link(2).
-func (u *linkUpcall) endEarlierLink() {
+// EndEarlierLink calls EndLink if the thread's previous system call, which has ended, was a link(2).
+func (u *Upcall) EndEarlierLink() {
 	if u.state.isLinkSource {
-		u.table.endLink(u.Header.Pid)
+		u.table.EndLink(u.Header.Pid)
 	}
 }
 
@@ -64,7 +67,7 @@ func hasCallEnded(threadID uint32, callID caller.SystemCallID) bool {
 }
 
 // endFinishedCalls ends the extra link for the calls that have returned. It would hide the file's deletion from inotify.
-func (t *linkTable) endFinishedCalls(file *inode.Node) {
+func (t *Table) endFinishedCalls(file *inode.Node) {
 	if monotime.IsBefore(file.LinkEnd.Load()) {
 		t.endFinishedLinks(file)
 	}
@@ -73,27 +76,27 @@ func (t *linkTable) endFinishedCalls(file *inode.Node) {
 	}
 }
 
-// recordFoundFile precedes the reply to a lookup.
-func (u *linkUpcall) recordFoundFile(name inode.EntryName, file *inode.Node) {
+// RecordFoundFile precedes the reply to a lookup.
+func (u *Upcall) RecordFoundFile(name inode.EntryName, file *inode.Node) {
 	u.table.endFinishedCalls(file)
 	found := u.getState()
-	*found = foundFile{name: name, node: file, isLinkSource: u.GetSystemCall().IsLink()}
+	*found = CallState{name: name, node: file, isLinkSource: u.GetSystemCall().IsLink()}
 	if found.isLinkSource {
 		u.table.beginLink(u.Header.Pid, u.SystemCallID, file)
 		found.overlapsRemoval = file.RemovalEnd.Load() != 0 && monotime.IsBefore(file.RemovalEnd.Load()+int64(linkTime))
 	}
 }
 
-// prepareLink follows a lookup that found nothing, which in link(2) is the last upcall before the kernel's check.
-func (u *linkUpcall) prepareLink() {
+// PrepareLink follows a lookup that found nothing, which in link(2) is the last upcall before the kernel's check.
+func (u *Upcall) PrepareLink() {
 	if u.state.overlapsRemoval && u.getState().overlapsRemoval {
 		u.raiseLinkCount(u.getState().node, u.Node)
 	}
 }
 
-// beginRemoval notes that an unlink or rename is removing name, and returns the
+// BeginRemoval notes that an unlink or rename is removing name, and returns the
 // function to call when it replies. The kernel runs one at a time for each file.
-func (u *linkUpcall) beginRemoval(name inode.EntryName) (end func()) {
+func (u *Upcall) BeginRemoval(name inode.EntryName) (end func()) {
 	found := *u.getState()
 	removed := found.node // byName has only one of a file's names
 	if found.name != name {
@@ -103,7 +106,7 @@ func (u *linkUpcall) beginRemoval(name inode.EntryName) (end func()) {
 		return func() {}
 	}
 	removed.RemovalEnd.Store(monotime.NewDeadline(maxRemovalTime))
-	if monotime.IsBefore(removed.LinkEnd.Load()) && u.table.hasLink(removed) {
+	if monotime.IsBefore(removed.LinkEnd.Load()) && u.table.HasLink(removed) {
 		u.raiseLinkCount(removed, u.Node, name.Parent)
 	}
 	return func() {
@@ -115,7 +118,7 @@ func (u *linkUpcall) beginRemoval(name inode.EntryName) (end func()) {
 
 // raiseLinkCount returns once the kernel's count outlasts a removal, or the file has no name. Its lookup
 // of the hidden name needs the root's lock, so it does nothing if the caller holds that.
-func (u *linkUpcall) raiseLinkCount(file *inode.Node, lockedDirectories ...*inode.Node) {
+func (u *Upcall) raiseLinkCount(file *inode.Node, lockedDirectories ...*inode.Node) {
 	if slices.ContainsFunc(lockedDirectories, func(directory *inode.Node) bool { return directory.ID == fusedev.RootID }) {
 		return
 	}

@@ -1,4 +1,4 @@
-package fusefs
+package linkcount
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ import (
 
 func TestNodeMayGainLinkForAsLongAsTheCallIsBlocked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var table linkTable
+		var table Table
 		earlier, source, entry := new(inode.Node), new(inode.Node), &protocol.Entry{Attributes: protocol.Attributes{LinkCount: 1}}
 		runChecks := func(duration time.Duration, isInLink bool) {
 			for range duration / time.Second {

@@ -1,4 +1,4 @@
-package fusefs
+package linkcount
 
 import (
 	"slices"
@@ -32,8 +32,8 @@ type linkCall struct {
 	seenAt time.Time
 }
 
-// linkTable has the threads that may be in link(2), by their IDs.
-type linkTable struct {
+// Table has the threads that may be in link(2), by their IDs.
+type Table struct {
 	nodes *inode.Table
 	pages *pagecache.Manager
 
@@ -41,13 +41,13 @@ type linkTable struct {
 	byThread map[uint32]*linkCall
 }
 
-// newLinkTable returns an empty table, which raises link counts through pages.
-func newLinkTable(nodes *inode.Table, pages *pagecache.Manager) *linkTable {
-	return &linkTable{nodes: nodes, pages: pages}
+// NewTable returns an empty table, which raises link counts through pages.
+func NewTable(nodes *inode.Table, pages *pagecache.Manager) *Table {
+	return &Table{nodes: nodes, pages: pages}
 }
 
 // beginLink notes that link(2) has looked found up. CallID may be zero.
-func (t *linkTable) beginLink(threadID uint32, callID caller.SystemCallID, found *inode.Node) {
+func (t *Table) beginLink(threadID uint32, callID caller.SystemCallID, found *inode.Node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	extendLinkEnd(found)
@@ -62,15 +62,15 @@ func (t *linkTable) beginLink(threadID uint32, callID caller.SystemCallID, found
 	call.nodes, call.seenAt = append(call.nodes[max(0, len(call.nodes)+1-maxLinkNodeCount):], found), time.Now()
 }
 
-// endLink notes that the kernel has checked the link count for a thread's link(2), or never will.
-func (t *linkTable) endLink(threadID uint32) {
+// EndLink notes that the kernel has checked the link count for a thread's link(2), or never will.
+func (t *Table) EndLink(threadID uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.endLinkLocked(threadID)
 }
 
-// endFinishedLinks is endLink for the threads that have returned from a link(2) of file.
-func (t *linkTable) endFinishedLinks(file *inode.Node) {
+// endFinishedLinks is EndLink for the threads that have returned from a link(2) of file.
+func (t *Table) endFinishedLinks(file *inode.Node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for threadID, call := range t.byThread {
@@ -80,7 +80,7 @@ func (t *linkTable) endFinishedLinks(file *inode.Node) {
 	}
 }
 
-func (t *linkTable) endLinkLocked(threadID uint32) {
+func (t *Table) endLinkLocked(threadID uint32) {
 	call := t.byThread[threadID]
 	if call == nil {
 		return
@@ -93,14 +93,14 @@ func (t *linkTable) endLinkLocked(threadID uint32) {
 	}
 }
 
-// hasLink reports whether a link(2) of file may be in progress.
-func (t *linkTable) hasLink(file *inode.Node) bool {
+// HasLink reports whether a link(2) of file may be in progress.
+func (t *Table) HasLink(file *inode.Node) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.hasLinkLocked(file)
 }
 
-func (t *linkTable) hasLinkLocked(file *inode.Node) bool {
+func (t *Table) hasLinkLocked(file *inode.Node) bool {
 	for _, call := range t.byThread {
 		if slices.Contains(call.nodes, file) {
 			return true
@@ -109,11 +109,11 @@ func (t *linkTable) hasLinkLocked(file *inode.Node) bool {
 	return false
 }
 
-// extendBlockedLinks advances LinkEnd for the threads that are blocked in link(2). It must be called once a second.
-func (t *linkTable) extendBlockedLinks() { t.extendLinks(isBlockedInLink) }
+// ExtendBlockedLinks advances LinkEnd for the threads that are blocked in link(2). It must be called once a second.
+func (t *Table) ExtendBlockedLinks() { t.extendLinks(isBlockedInLink) }
 
-// extendLinks is extendBlockedLinks with the inspection isInLink, which may block.
-func (t *linkTable) extendLinks(isInLink func(threadID uint32) bool) {
+// extendLinks is ExtendBlockedLinks with the inspection isInLink, which may block.
+func (t *Table) extendLinks(isInLink func(threadID uint32) bool) {
 	var due []uint32
 	t.mu.Lock()
 	for id, call := range t.byThread {
