@@ -3,6 +3,7 @@ package fusefs
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"nelmark.example/nelfs/internal/mount/asyncio"
 	"nelmark.example/nelfs/internal/mount/dentry"
 	"nelmark.example/nelfs/internal/mount/linkcount"
 	"nelmark.example/nelfs/internal/mount/pathwalk"
@@ -18,7 +19,7 @@ type threadState struct {
 	dentries   dentry.CallState
 	links      linkcount.CallState
 	splitRead  splitRead
-	splitWrite splitWrite
+	splitWrite asyncio.SplitWrite
 }
 
 // activeUpcall binds one upcall to each mechanism that keeps state for its system call. It implements upcall.StateOwner.
@@ -61,7 +62,7 @@ func (u *activeUpcall) ClearState() {
 	state := u.threadState
 	u.fs.walker.EndCall(&state.walk)
 	state.splitRead.discard()
-	state.dentries, state.links, state.splitWrite = dentry.CallState{}, linkcount.CallState{}, splitWrite{}
+	state.dentries, state.links, state.splitWrite = dentry.CallState{}, linkcount.CallState{}, asyncio.SplitWrite{}
 }
 
 func (u *activeUpcall) MustSurvivePathChange() bool {
@@ -71,7 +72,7 @@ func (u *activeUpcall) MustSurvivePathChange() bool {
 // releaseThreadState releases the holds and the memory of state, and reports whether a result may depend on the rest.
 func (fs *fileSystem) releaseThreadState(state *threadState) (isNeeded bool) {
 	state.splitRead.discard()
-	return fs.walker.ReleaseState(&state.walk) || state.splitWrite.isPending()
+	return fs.walker.ReleaseState(&state.walk) || state.splitWrite.IsPending()
 }
 
 // closeIdleThreads releases the descriptors and the state of idle callers. It runs once a second.

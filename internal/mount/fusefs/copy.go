@@ -20,7 +20,7 @@ const statusCopyFallback = fuse.Status(unix.EOPNOTSUPP)
 // CopyFileRange copies through this process.
 func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	source, target := fs.handles.getOpen(in.FhIn), fs.handles.getOpen(in.FhOut)
-	if status := cmp.Or(source.async.checkCopyPosition(in.Pid, caller.Read, in.OffIn, true), target.async.checkCopyPosition(in.Pid, caller.Write, in.OffOut, true)); !status.Ok() {
+	if status := cmp.Or(source.async.CheckCopyPosition(in.Pid, caller.Read, in.OffIn, true), target.async.CheckCopyPosition(in.Pid, caller.Write, in.OffOut, true)); !status.Ok() {
 		return 0, status
 	}
 	if fs.pages.MayDiscardStores(target.Node, in.OffOut, in.Len) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/asyncio"
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/deadline"
@@ -59,7 +60,7 @@ type fileSystem struct {
 	dentries   *dentry.Tracker
 	links      *linkcount.Table
 	locks      *locks.Table
-	transfers  *transferDispatcher
+	transfers  *asyncio.Dispatcher
 	library    *libraryServer
 	calls      *deadline.Tracker
 	readMemory *semaphore.Weighted // bytes of splitReads above 2 MiB
@@ -91,7 +92,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	fs.dentries = dentry.NewTracker(nodes, fs.server, device, fs.ownCalls, &fs.threads, logger)
 	fs.links = linkcount.NewTable(nodes, fs.pages)
 	fs.walker = pathwalk.NewWalker(nodes, fs.server, device, fs.ownCalls, fs.dentries.IsCovered, !options.DisableForwarding)
-	fs.transfers = newTransferDispatcher(fs.pages, device, fs.ownCalls, logger, func(header *fuse.InHeader) *upcall.Request { return fs.beginUpcall(header).Request })
+	fs.transfers = asyncio.NewDispatcher(fs.pages, device, fs.ownCalls, logger, func(header *fuse.InHeader) *upcall.Request { return fs.beginUpcall(header).Request })
 	fs.library = newLibraryServer(nodes, fs.server, device, fs.walker, recallBarrier{fs})
 	return fs, fusedev.Options{
 		Source: options.getSource(path), Mountpoint: mountpoint, Flags: options.Flags | mountFlags, Protocol: kernel.ProtocolOptions, Logger: logger,

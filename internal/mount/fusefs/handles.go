@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"nelmark.example/nelfs/internal/mount/asyncio"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/sys/spin"
@@ -13,7 +14,7 @@ import (
 // openHandle is a handle with the state that the handlers keep for it.
 type openHandle struct {
 	*inode.Handle
-	async        asyncFile
+	async        asyncio.File
 	shortOffsets shortOffsets
 }
 
@@ -45,7 +46,7 @@ func (t *handleTable) isEmpty() bool {
 }
 
 func newOpenHandle(base *inode.Handle) *openHandle {
-	return &openHandle{Handle: base, async: asyncFile{Handle: base}}
+	return &openHandle{Handle: base, async: asyncio.File{Handle: base}}
 }
 
 // AddHandle records an open of opened, which takes over the holds that reply has for it.

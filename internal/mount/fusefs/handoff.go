@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"nelmark.example/nelfs/internal/mount/asyncio"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/kernel"
@@ -66,7 +67,7 @@ func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), e
 		n.allowChannels(true)
 		return nil, nil, err
 	}
-	if err = waitForPositionUpdates(); err != nil {
+	if err = asyncio.WaitForPositionUpdates(); err != nil {
 		for _, device := range devices {
 			device.Resume()
 		}

@@ -14,6 +14,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/pagecache"
+	"nelmark.example/nelfs/test/testring"
 )
 
 const handoffFragmentCount = 4
@@ -25,7 +26,7 @@ type SimulatedWrite struct {
 }
 
 func makeFragment(index, step int) []byte {
-	return bytes.Repeat([]byte{byte(index * step)}, fragmentSize)
+	return bytes.Repeat([]byte{byte(index * step)}, testring.FragmentSize)
 }
 
 // SimulateWriteAcrossHandoffs runs the handler of each request of write, with a handoff between any two.
@@ -38,7 +39,7 @@ func (o *Observer) SimulateWriteAcrossHandoffs(write SimulatedWrite, totalCount 
 		target, data := fs.handles.getOpen(handleID), makeFragment(index, write.Step)
 		in := &fuse.WriteIn{
 			InHeader: fuse.InHeader{NodeId: target.Node.ID, Caller: fuse.Caller{Pid: write.ThreadID}},
-			Fh:       handleID, Offset: uint64(index * fragmentSize), Flags: write.OpenFlags,
+			Fh:       handleID, Offset: uint64(index * testring.FragmentSize), Flags: write.OpenFlags,
 		}
 		count, status := fs.Write(nil, in, data)
 		if !status.Ok() {

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"nelmark.example/nelfs/internal/mount/asyncio"
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/dentry"
@@ -36,9 +37,9 @@ type HandleState struct {
 	UpdatedPosition       uint64
 	ProgramDirectory      uint64
 	LostPositions         []uint64 // at most one; gob omits a pointer to zero
-	SplitReads            []SplitReadState
-	ReadRetries           []ReadRetryState
-	RingWrite             RingWriteState
+	SplitReads            []asyncio.SplitReadState
+	ReadRetries           []asyncio.ReadRetryState
+	RingWrite             asyncio.RingWriteState
 }
 
 // ThreadState is what a thread's system call needs at its next upcall. Its plan
@@ -49,7 +50,7 @@ type ThreadState struct {
 	TrackerID               uint32 // for which SystemCallID is valid
 	IsWalkingAgain          bool
 	LastDirectory, LastMove DirectoryState
-	SplitWrite              SplitWriteState
+	SplitWrite              asyncio.SplitWriteState
 	Rename                  dentry.RenameState
 	Prediction              pathwalk.PredictionState
 	DeferredFailures        []pathwalk.DeferredFailure
@@ -81,7 +82,7 @@ func (fs *fileSystem) exportTables() (state TableState, writers []*client.Writer
 }
 
 func (h *openHandle) export() HandleState {
-	ring := h.async.export()
+	ring := h.async.Export()
 	return HandleState{
 		ID: h.ID, Node: h.Node.ID, LockSession: h.LockSession.Load(), Remote: h.Remote, Holds: h.Holds, DeferralFlag: h.DeferralFlag,
 		UsesPageCache: h.UsesPageCache.Load(), ShortOffsets: h.shortOffsets.export(), ProgramDirectory: h.ProgramDirectory.GetID(),
@@ -95,7 +96,7 @@ func exportThread(id uint32, thread *upcall.Thread, state *threadState) ThreadSt
 	walk := state.walk.Export()
 	rename, movedDirectoryID := state.dentries.Export()
 	return ThreadState{
-		ID: id, SystemCallID: callID, TrackerID: caller.GetTrackerID(), SplitWrite: state.splitWrite.export(),
+		ID: id, SystemCallID: callID, TrackerID: caller.GetTrackerID(), SplitWrite: state.splitWrite.Export(),
 		IsWalkingAgain: walk.IsWalkingAgain, Prediction: walk.Prediction, DeferredFailures: walk.DeferredFailures,
 		LastDirectory: DirectoryState{walk.LastDirectory, registers}, LastMove: DirectoryState{Node: movedDirectoryID}, Rename: rename,
 	}
@@ -130,7 +131,7 @@ func (fs *fileSystem) importHandle(state *HandleState, writer *client.Writer, no
 	h.LockSession.Store(state.LockSession)
 	h.UsesPageCache.Store(state.UsesPageCache)
 	h.shortOffsets.add(state.ShortOffsets)
-	h.async.restore(ringSnapshot{
+	h.async.Restore(asyncio.Snapshot{
 		StaleOffsets: state.StaleOffsets, UpdatedPosition: state.UpdatedPosition, LostPositions: state.LostPositions,
 		SplitReads: state.SplitReads, ReadRetries: state.ReadRetries, RingWrite: state.RingWrite,
 	})
@@ -151,7 +152,7 @@ func (fs *fileSystem) importThread(exported *ThreadState, nodes inode.Finder) {
 	state.dentries.Restore(exported.Rename, exported.LastMove.Node, nodes)
 	written := fs.handles.getOpen(exported.SplitWrite.Handle)
 	if written != nil {
-		state.splitWrite.restore(exported.SplitWrite, &written.async)
+		state.splitWrite.Restore(exported.SplitWrite, &written.async)
 	}
 	var callID caller.SystemCallID
 	if exported.SystemCallID != 0 && exported.TrackerID == caller.GetTrackerID() {

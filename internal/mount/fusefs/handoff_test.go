@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/asyncio"
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
@@ -22,6 +23,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/sys/uring"
 	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/test/testring"
 )
 
 // SimulateFailureAcrossHandoff defers a failure in a shell's read, and exports that thread. It returns
@@ -79,10 +81,10 @@ func TestSplitRingAppendKeepsOtherData(t *testing.T) {
 		for _, mode := range []struct{ openFlags, writeFlags uint32 }{{0, unix.RWF_APPEND}, {unix.O_APPEND, 0}} {
 			name := fmt.Sprintf("step=%d,openFlags=%#o", step, mode.openFlags)
 			t.Run(name, func(t *testing.T) {
-				descriptor, buffer := openFile(t, m.path+"/"+name, unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC|int(mode.openFlags)), makeSplitBuffer(t, step)
+				descriptor, buffer := openFile(t, m.path+"/"+name, unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC|int(mode.openFlags)), testring.MakeSplitBuffer(t, step)
 				require.NoError(t, os.WriteFile(m.export+"/"+name, otherData, 0))
-				require.EqualValues(t, len(buffer), runRingEntry(t, uring.Entry{
-					Opcode: ringWriteOpcode, FD: int32(descriptor), Address: getBufferAddress(buffer), Length: uint32(len(buffer)), TransferFlags: mode.writeFlags,
+				require.EqualValues(t, len(buffer), testring.RunEntry(t, uring.Entry{
+					Opcode: testring.WriteOpcode, FD: int32(descriptor), Address: testring.GetAddress(buffer), Length: uint32(len(buffer)), TransferFlags: mode.writeFlags,
 				}))
 				content, err := os.ReadFile(m.export + "/" + name)
 				require.NoError(t, err)
@@ -100,7 +102,7 @@ func TestAdoptRefusesStateOfUnsupportedVersion(t *testing.T) {
 			Tables: TableState{HasSplitReads: true}, Client: client.SessionState{Volume: "unnumbered", RetainedWrites: []client.CallState{{Request: protocol.Request{Op: protocol.OpReplay}}}},
 		},
 		"volume unbounded has unfinished writes": {
-			Tables: TableState{HasSplitReads: true, Threads: []ThreadState{{SplitWrite: SplitWriteState{Remaining: math.MaxUint64}}}}, Client: client.SessionState{Volume: "unbounded"},
+			Tables: TableState{HasSplitReads: true, Threads: []ThreadState{{SplitWrite: asyncio.SplitWriteState{Remaining: math.MaxUint64}}}}, Client: client.SessionState{Volume: "unbounded"},
 		},
 	} {
 		_, _, err := Adopt(Options{}, &State{Volumes: []VolumeState{volume}}, -1, nil)

@@ -33,7 +33,7 @@ func (fs *fileSystem) newLockRequest(op protocol.Op, in *fuse.LkIn) (*inode.Hand
 }
 
 func (fs *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	if fs.transfers.answerHandleQuery(in) {
+	if fs.transfers.AnswerHandleQuery(in) {
 		return fuse.EAGAIN
 	}
 	_, request := fs.newLockRequest(protocol.OpTestLock, in)

@@ -108,7 +108,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if err == nil && closed.Holds&protocol.HoldWrite != 0 {
 		err = fs.client.FlushPages(closed.Node.Reference.ID)
 	}
-	closed.async.waitForDuplicate()
+	closed.async.WaitForDuplicate()
 	fs.pages.WaitForStoreSync(closed.Node)
 	fs.pages.ConfirmTruncatedSize(closed.Handle)
 	fs.locks.UnlockOnClose(closed.Node, locks.Owner{Family: protocol.PosixLock, ID: in.LockOwner})

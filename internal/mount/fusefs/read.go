@@ -16,21 +16,21 @@ func (fs *fileSystem) Read(_ <-chan struct{}, message *fuse.ReadIn, output []byt
 	request.Offset, request.Length, request.OpenFlags = in.Offset, uint64(in.Size), in.Flags&unix.O_NOATIME
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only direct reads name an owner
 		count := 0
-		status := fs.transfers.guardRead(&open.async, in, func(offset uint64) (_ int, status fuse.Status) {
+		status := fs.transfers.GuardRead(&open.async, in, func(offset uint64) (_ int, status fuse.Status) {
 			request.Offset = offset
 			count, status = fs.readDirectly(source, &in.InHeader, request, output)
 			return count, status
 		})
 		if status.Ok() && count > 0 {
 			fs.pages.ConfirmTruncatedSize(source)
-			status = fs.transfers.storeInSharedBuffer(&open.async, in, output[:count])
+			status = fs.transfers.StoreInSharedBuffer(&open.async, in, output[:count])
 		}
 		if !status.Ok() {
 			return nil, status
 		}
 		return fuse.ReadResultData(output[:count]), fuse.OK
 	}
-	if status := open.async.checkCopyPosition(in.Pid, caller.Read, in.Offset, false); !status.Ok() {
+	if status := open.async.CheckCopyPosition(in.Pid, caller.Read, in.Offset, false); !status.Ok() {
 		return nil, status
 	}
 	reply, status := fs.pages.ReadPages(source, in, request, output)

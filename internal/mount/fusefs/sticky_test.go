@@ -14,6 +14,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/sys/uring"
+	"nelmark.example/nelfs/test/testring"
 )
 
 // The sysctls are machine-wide, so an observed mount reads them from a test's directory.
@@ -141,8 +142,8 @@ func TestProtectedSymlinksBehindOutsideSymlink(t *testing.T) {
 // tryRingOpen is tryOpenAt through a new io_uring instance.
 func tryRingOpen(t *testing.T, path string, flags uint32) error {
 	const opcode = 18
-	text := mapBuffer(t, []byte(path+"\x00"))
-	result := runRingEntry(t, uring.Entry{Opcode: opcode, FD: unix.AT_FDCWD, Address: getBufferAddress(text), TransferFlags: flags | unix.O_CLOEXEC})
+	text := testring.MapBuffer(t, []byte(path+"\x00"))
+	result := testring.RunEntry(t, uring.Entry{Opcode: opcode, FD: unix.AT_FDCWD, Address: testring.GetAddress(text), TransferFlags: flags | unix.O_CLOEXEC})
 	if result < 0 {
 		return unix.Errno(-result)
 	}

@@ -18,7 +18,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	defer u.End()
 	fs.pages.RecordWriter(u.Node, in.Pid)
 	request.Flags = remote.GetDeferralFlag(in.Flags)
-	return fs.transfers.writeDirectly(u.Request, &u.threadState.splitWrite, &target.async, request, in.Flags)
+	return fs.transfers.Write(u.Request, &u.threadState.splitWrite, &target.async, request, in.Flags)
 }
 
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {

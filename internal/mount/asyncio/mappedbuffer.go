@@ -1,4 +1,4 @@
-package fusefs
+package asyncio
 
 import (
 	"cmp"
@@ -23,8 +23,8 @@ import (
 // storeTokens bounds the threads that such stores block in page faults.
 var storeTokens = make(chan struct{}, 256)
 
-// storeInSharedBuffer precedes a direct READ's reply, which has data.
-func (d *transferDispatcher) storeInSharedBuffer(source *asyncFile, in *fuse.ReadIn, data []byte) fuse.Status {
+// StoreInSharedBuffer precedes a direct READ's reply, which has data.
+func (d *Dispatcher) StoreInSharedBuffer(source *File, in *fuse.ReadIn, data []byte) fuse.Status {
 	u := d.beginUpcall(&in.InHeader)
 	defer u.End()
 	t := d.newTransfer(u, source, caller.Read, in.Offset, uint64(in.Size))

@@ -1,4 +1,4 @@
-package fusefs
+package asyncio
 
 import (
 	"runtime"
@@ -15,12 +15,13 @@ import (
 	"nelmark.example/nelfs/internal/mount/pagecache"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/sys/uring"
+	"nelmark.example/nelfs/test/testring"
 )
 
 // testFile is an open file of an unmounted volume.
 type testFile struct {
-	asyncFile
-	dispatcher *transferDispatcher
+	File
+	dispatcher *Dispatcher
 }
 
 // importOpenFile returns a file for which any offset may be that of an append.
@@ -28,13 +29,13 @@ func importOpenFile() *testFile {
 	nodes := inode.NewTable("root", pagecache.AllocateNode)
 	file, pages := nodes.Get(fusedev.RootID), pagecache.NewManager(nil, nodes, nil, nil, nil, nil)
 	pages.ImportFile(file, &inode.NodeState{})
-	return &testFile{asyncFile{Handle: &inode.Handle{ID: 1, Node: file}}, &transferDispatcher{pages: pages, device: new(kernel.Device)}}
+	return &testFile{File{Handle: &inode.Handle{ID: 1, Node: file}}, &Dispatcher{pages: pages, device: new(kernel.Device)}}
 }
 
 // simulateHandoff returns file as a successor has it.
 func simulateHandoff(file *testFile) *testFile {
 	successor := importOpenFile()
-	successor.restore(file.export())
+	successor.Restore(file.Export())
 	return successor
 }
 
@@ -43,8 +44,8 @@ func makeFragmentTransfer(file *testFile, operation caller.Operation, index uint
 	id := uint32(unix.Gettid())
 	u := &upcall.Request{Header: &fuse.InHeader{Caller: fuse.Caller{Pid: id}}, Thread: &upcall.Thread{Thread: caller.NewThread(id)}}
 	return transfer{
-		Request: u, dispatcher: file.dispatcher, file: &file.asyncFile, operation: operation,
-		offset: index * fragmentSize, size: fragmentSize, origin: caller.RingWorker,
+		Request: u, dispatcher: file.dispatcher, file: &file.File, operation: operation,
+		offset: index * testring.FragmentSize, size: testring.FragmentSize, origin: caller.RingWorker,
 	}
 }
 
@@ -52,7 +53,7 @@ func makeFragmentTransfer(file *testFile, operation caller.Operation, index uint
 func admitFragment(file *testFile, index uint64) fuse.Status {
 	t := makeFragmentTransfer(file, caller.Read, index)
 	defer t.Thread.Close()
-	_, status := t.classifyRead(retryKey{thread: t.Header.Pid, size: fragmentSize, offset: t.offset})
+	_, status := t.classifyRead(retryKey{thread: t.Header.Pid, size: testring.FragmentSize, offset: t.offset})
 	return status
 }
 
@@ -61,21 +62,21 @@ func queueSplitEntry(t *testing.T, opcode, entryFlags uint8) []byte {
 	const fixedFileFlag = 1
 	runtime.LockOSThread() // makeFragmentTransfer uses the thread's ID
 	t.Cleanup(runtime.UnlockOSThread)
-	buffer := makeSplitBuffer(t, 1)
-	t.Cleanup(newTestRing(t, uring.Entry{Opcode: opcode, Flags: entryFlags | fixedFileFlag, Address: getBufferAddress(buffer), Length: uint32(len(buffer))}).close)
+	buffer := testring.MakeSplitBuffer(t, 1)
+	t.Cleanup(testring.New(t, uring.Entry{Opcode: opcode, Flags: entryFlags | fixedFileFlag, Address: testring.GetAddress(buffer), Length: uint32(len(buffer))}).Close)
 	return buffer
 }
 
 func TestRingReadRetryAcrossHandoff(t *testing.T) {
 	const asyncFlag = 16
-	queueSplitEntry(t, ringReadOpcode, asyncFlag)
+	queueSplitEntry(t, testring.ReadOpcode, asyncFlag)
 	file := importOpenFile()
 	require.Equal(t, fuse.EAGAIN, admitFragment(file, 0), "the nonblocking attempt")
 	require.Equal(t, fuse.OK, admitFragment(simulateHandoff(file), 0), "the blocking attempt")
 }
 
 func TestSplitRingReadAcrossHandoff(t *testing.T) {
-	queueSplitEntry(t, ringReadOpcode, 0)
+	queueSplitEntry(t, testring.ReadOpcode, 0)
 	file := importOpenFile()
 	require.Equal(t, fuse.OK, admitFragment(file, 0), "the first part")
 	successor := simulateHandoff(file)
@@ -92,7 +93,7 @@ func admitWriteFragment(file *testFile, buffer []byte, index uint64) (transfer, 
 }
 
 func TestSplitRingWriteAcrossHandoff(t *testing.T) {
-	buffer, file := queueSplitEntry(t, ringWriteOpcode, 0), importOpenFile()
+	buffer, file := queueSplitEntry(t, testring.WriteOpcode, 0), importOpenFile()
 	for index := range uint64(3) {
 		admitted, status := admitWriteFragment(file, buffer, index)
 		require.Equal(t, fuse.OK, status, "index %d", index)

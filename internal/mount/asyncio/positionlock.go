@@ -1,4 +1,4 @@
-package fusefs
+package asyncio
 
 import (
 	"errors"
@@ -97,8 +97,8 @@ func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
 // handleQuery is the state of a positionLock's calls on the mount.
 type handleQuery struct{ handleID atomic.Uint64 }
 
-// answerHandleQuery reports whether a GETLK is that of identifyHandle, and gives that its result.
-func (d *transferDispatcher) answerHandleQuery(in *fuse.LkIn) (isAnswered bool) {
+// AnswerHandleQuery reports whether a GETLK is that of identifyHandle, and gives that its result.
+func (d *Dispatcher) AnswerHandleQuery(in *fuse.LkIn) (isAnswered bool) {
 	query := selfcall.FindState[handleQuery](d.ownCalls, in.Pid)
 	if query != nil {
 		query.handleID.Store(in.Fh)

@@ -1,4 +1,5 @@
-package fusefs
+// Package testring queues and runs single io_uring requests for tests.
+package testring
 
 import (
 	"bytes"
@@ -16,16 +17,16 @@ import (
 )
 
 const (
-	// fragmentSize is the data in a full FUSE request.
-	fragmentSize = 1 << 20
-	// ringReadOpcode is IORING_OP_READ.
-	ringReadOpcode = 22
-	// ringWriteOpcode is IORING_OP_WRITE.
-	ringWriteOpcode = 23
+	// FragmentSize is the data in a full FUSE request.
+	FragmentSize = 1 << 20
+	// ReadOpcode is IORING_OP_READ.
+	ReadOpcode = 22
+	// WriteOpcode is IORING_OP_WRITE.
+	WriteOpcode = 23
 )
 
-// testRing is an io_uring instance with one entry, for one request.
-type testRing struct {
+// Ring is an io_uring instance with one entry, for one request.
+type Ring struct {
 	t          *testing.T
 	descriptor uintptr
 	parameters [30]uint32 // struct io_uring_params
@@ -33,9 +34,9 @@ type testRing struct {
 	entries    []byte
 }
 
-// newTestRing puts entry in the queue, and does not submit it.
-func newTestRing(t *testing.T, entry uring.Entry) *testRing {
-	r := &testRing{t: t}
+// New puts entry in the queue, and does not submit it.
+func New(t *testing.T, entry uring.Entry) *Ring {
+	r := &Ring{t: t}
 	var errno unix.Errno
 	r.descriptor, _, errno = unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&r.parameters)), 0)
 	require.Zero(t, errno, "io_uring_setup")
@@ -45,18 +46,18 @@ func newTestRing(t *testing.T, entry uring.Entry) *testRing {
 	return r
 }
 
-// close unmaps and closes the ring.
-func (r *testRing) close() {
+// Close unmaps and closes the ring.
+func (r *Ring) Close() {
 	require.NoError(r.t, errors.Join(unix.Munmap(r.header), unix.Munmap(r.entries), unix.Close(int(r.descriptor))))
 }
 
-// runRingEntry submits entry to a new ring, and returns the result in its completion.
-func runRingEntry(t *testing.T, entry uring.Entry) int32 {
+// RunEntry submits entry to a new ring, and returns the result in its completion.
+func RunEntry(t *testing.T, entry uring.Entry) int32 {
 	const getEvents, submissionTail, completions, resultOffset = 1, 11, 25, 8
 	runtime.LockOSThread() // A request belongs to the thread that submits it.
 	defer runtime.UnlockOSThread()
-	r := newTestRing(t, entry)
-	defer r.close()
+	r := New(t, entry)
+	defer r.Close()
 	binary.NativeEndian.PutUint32(r.header[r.parameters[submissionTail]:], 1)
 	var errno unix.Errno
 	for submittedCount := uintptr(1); submittedCount > 0 || errno == unix.EINTR; submittedCount = 0 {
@@ -73,22 +74,22 @@ func mapMemory(t *testing.T, descriptor int, offset int64, size, flags int) []by
 	return mapping
 }
 
-// mapBuffer returns a copy of data at a fixed, page-aligned address.
-func mapBuffer(t *testing.T, data []byte) []byte {
+// MapBuffer returns a copy of data at a fixed, page-aligned address.
+func MapBuffer(t *testing.T, data []byte) []byte {
 	buffer := mapMemory(t, -1, 0, len(data), unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	t.Cleanup(func() { require.NoError(t, unix.Munmap(buffer)) })
 	copy(buffer, data)
 	return buffer
 }
 
-// getBufferAddress returns the address of buffer for an entry.
-func getBufferAddress(buffer []byte) uint64 { return uint64(uintptr(unsafe.Pointer(&buffer[0]))) }
+// GetAddress returns the address of buffer for an entry.
+func GetAddress(buffer []byte) uint64 { return uint64(uintptr(unsafe.Pointer(&buffer[0]))) }
 
-// makeSplitBuffer returns the data of three full requests and a partial one. Each byte is step times the index of its request.
-func makeSplitBuffer(t *testing.T, step int) []byte {
-	buffer := mapBuffer(t, make([]byte, 3*fragmentSize+100))
-	for offset := 0; offset < len(buffer); offset += fragmentSize {
-		copy(buffer[offset:], bytes.Repeat([]byte{byte(offset / fragmentSize * step)}, fragmentSize))
+// MakeSplitBuffer returns the data of three full requests and a partial one. Each byte is step times the index of its request.
+func MakeSplitBuffer(t *testing.T, step int) []byte {
+	buffer := MapBuffer(t, make([]byte, 3*FragmentSize+100))
+	for offset := 0; offset < len(buffer); offset += FragmentSize {
+		copy(buffer[offset:], bytes.Repeat([]byte{byte(offset / FragmentSize * step)}, FragmentSize))
 	}
 	return buffer
 }

@@ -1,4 +1,4 @@
-package fusefs
+package asyncio
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,9 +14,9 @@ import (
 // statusStaleCopy is the result on which programs fall back to read and write.
 const statusStaleCopy = fuse.EINVAL
 
-// checkCopyPosition precedes a request that reads or writes at offset for a thread that may be in one of those calls.
+// CheckCopyPosition precedes a request that reads or writes at offset for a thread that may be in one of those calls.
 // The offset of a read into the page cache says nothing about the call's, so isExact is false for it.
-func (f *asyncFile) checkCopyPosition(threadID uint32, operation caller.Operation, offset uint64, isExact bool) fuse.Status {
+func (f *File) CheckCopyPosition(threadID uint32, operation caller.Operation, offset uint64, isExact bool) fuse.Status {
 	s := &f.ring
 	s.mu.Lock()
 	mayBeStale := len(s.staleOffsets) > 0 && s.staleOffsets[0] != s.updatedPosition && (!isExact || offset == s.staleOffsets[0])

@@ -1,9 +1,9 @@
-package fusefs
+package asyncio
 
 import "github.com/hanwen/go-fuse/v2/fuse"
 
-// ringSnapshot is what a successor needs of a ringState.
-type ringSnapshot struct {
+// Snapshot is what a successor needs of a ringState.
+type Snapshot struct {
 	StaleOffsets    []uint64
 	UpdatedPosition uint64
 	LostPositions   []uint64 // at most one; gob omits a pointer to zero
@@ -34,16 +34,16 @@ type ReadRetryState struct {
 	AttemptCount int
 }
 
-// SplitWriteState is a splitWrite.
+// SplitWriteState is a SplitWrite.
 type SplitWriteState struct {
 	Handle, NextOffset, Remaining, Written uint64
 	IsSent                                 bool
 }
 
-// export returns the snapshot of f while no request is in progress.
-func (f *asyncFile) export() ringSnapshot {
+// Export returns the snapshot of f while no request is in progress.
+func (f *File) Export() Snapshot {
 	s, next := &f.ring, f.ring.continuation
-	exported := ringSnapshot{
+	exported := Snapshot{
 		StaleOffsets: s.staleOffsets, UpdatedPosition: s.updatedPosition,
 		RingWrite: RingWriteState{next.thread, s.failedWriter, next.offset, next.end, next.minimumEnd, next.mustBeAtEnd, s.writeFailure},
 	}
@@ -60,8 +60,8 @@ func (f *asyncFile) export() ringSnapshot {
 	return exported
 }
 
-// restore is the inverse of export for a new asyncFile.
-func (f *asyncFile) restore(snapshot ringSnapshot) {
+// Restore is the inverse of export for a new File.
+func (f *File) Restore(snapshot Snapshot) {
 	s, write := &f.ring, snapshot.RingWrite
 	s.staleOffsets, s.updatedPosition = snapshot.StaleOffsets, snapshot.UpdatedPosition
 	s.continuation = writeContinuation{write.Thread, write.Offset, write.End, write.MinimumEnd, write.MustBeAtEnd}
@@ -80,15 +80,15 @@ func (f *asyncFile) restore(snapshot ringSnapshot) {
 	}
 }
 
-// export returns the zero state unless s isPending.
-func (s *splitWrite) export() SplitWriteState {
-	if !s.isPending() {
+// Export returns the zero state unless s IsPending.
+func (s *SplitWrite) Export() SplitWriteState {
+	if !s.IsPending() {
 		return SplitWriteState{}
 	}
 	return SplitWriteState{s.file.ID, s.nextOffset, s.remaining, s.written, s.isSent}
 }
 
-// restore is the inverse of export. file has the handle state.Handle.
-func (s *splitWrite) restore(state SplitWriteState, file *asyncFile) {
-	*s = splitWrite{file: file, nextOffset: state.NextOffset, remaining: state.Remaining, written: state.Written, isSent: state.IsSent}
+// Restore is the inverse of export. file has the handle state.Handle.
+func (s *SplitWrite) Restore(state SplitWriteState, file *File) {
+	*s = SplitWrite{file: file, nextOffset: state.NextOffset, remaining: state.Remaining, written: state.Written, isSent: state.IsSent}
 }

@@ -1,4 +1,4 @@
-package fusefs
+package asyncio
 
 import (
 	"cmp"
@@ -29,7 +29,7 @@ import (
 // maxRetryCount bounds ringState.retries, in which canceled requests remain.
 const maxRetryCount = 1 << 16
 
-// ringState is what a handle's asynchronous requests leave for later ones. ringSnapshot has what a handoff carries.
+// ringState is what a handle's asynchronous requests leave for later ones. Snapshot has what a handoff carries.
 type ringState struct {
 	mu           sync.Mutex
 	rings        []caller.Ring      // of the process that made the last request
@@ -88,9 +88,9 @@ func (s *ringState) findRetry(key retryKey, isFinal bool) (found retry, ok bool)
 // transfer is one READ, WRITE or truncating SETATTR request.
 type transfer struct {
 	*upcall.Request
-	dispatcher   *transferDispatcher
-	file         *asyncFile
-	split        *splitWrite // of the caller's system call; only for a WRITE
+	dispatcher   *Dispatcher
+	file         *File
+	split        *SplitWrite // of the caller's system call; only for a WRITE
 	operation    caller.Operation
 	offset, size uint64
 	origin       caller.Interface
@@ -107,7 +107,7 @@ type transfer struct {
 	hasIncompleteRing bool // a pending request's entry has been overwritten
 }
 
-func (d *transferDispatcher) newTransfer(u *upcall.Request, file *asyncFile, operation caller.Operation, offset, size uint64) transfer {
+func (d *Dispatcher) newTransfer(u *upcall.Request, file *File, operation caller.Operation, offset, size uint64) transfer {
 	origin, call := u.Thread.ReadInterface(u.GetSystemCall(), size)
 	return transfer{Request: u, dispatcher: d, file: file, operation: operation, offset: offset, size: size, origin: origin, call: call}
 }
@@ -201,8 +201,8 @@ func (t *transfer) listPositions() []uint64 {
 
 const ambiguousPositionReason = "an io_uring request may be at the file position, which this kernel does not advance, and its queue names no descriptor for certain"
 
-// guardRead calls read, which returns a byte count, unless its result would be misplaced.
-func (d *transferDispatcher) guardRead(source *asyncFile, in *fuse.ReadIn, read func(offset uint64) (int, fuse.Status)) fuse.Status {
+// GuardRead calls read, which returns a byte count, unless its result would be misplaced.
+func (d *Dispatcher) GuardRead(source *File, in *fuse.ReadIn, read func(offset uint64) (int, fuse.Status)) fuse.Status {
 	mustBeComplete, status := false, fuse.OK
 	key := retryKey{size: in.Size, offset: in.Offset}
 	if kernel.LosesOffset(in.Flags) {
@@ -463,8 +463,8 @@ func (t *transfer) recordFailedWrite(openFlags uint32, wasExecuted bool) {
 	}
 }
 
-// checkTruncation refuses the truncation with which the kernel follows a failed asynchronous write.
-func (d *transferDispatcher) checkTruncation(u *upcall.Request, target *asyncFile, size uint64) fuse.Status {
+// CheckTruncation refuses the truncation with which the kernel follows a failed asynchronous write.
+func (d *Dispatcher) CheckTruncation(u *upcall.Request, target *File, size uint64) fuse.Status {
 	t := d.newTransfer(u, target, caller.Truncate, size, 0)
 	if t.origin == caller.Synchronous {
 		return fuse.OK

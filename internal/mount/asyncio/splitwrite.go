@@ -1,4 +1,4 @@
-package fusefs
+package asyncio
 
 import (
 	"bytes"
@@ -15,22 +15,22 @@ import (
 // splitAppendReason is why an append is refused whose parts could interleave with another client's.
 const splitAppendReason = "the kernel splits this append, and its whole buffer cannot be read"
 
-// splitWrite is a write system call or an asynchronous append that the kernel sends in several requests,
+// SplitWrite is a write system call or an asynchronous append that the kernel sends in several requests,
 // as it does beyond 256 page fragments. The first request sends the whole buffer
 // from the caller's memory, so that it lands contiguously or not at all; the
 // others only collect their share of the result.
-type splitWrite struct {
-	file       *asyncFile
+type SplitWrite struct {
+	file       *File
 	nextOffset uint64
 	remaining  uint64 // bytes that the kernel has yet to send; zero if there is no such call
 	isSent     bool   // if not, the buffer was unreadable and each request is sent by itself
 	written    uint64 // bytes that the server wrote and the kernel has not been told of
 }
 
-// isPending reports whether the kernel has yet to send a part of the write.
-func (s *splitWrite) isPending() bool { return s.remaining > 0 }
+// IsPending reports whether the kernel has yet to send a part of the write.
+func (s *SplitWrite) IsPending() bool { return s.remaining > 0 }
 
-func (s *splitWrite) isContinuedBy(target *asyncFile, request *protocol.Request) bool {
+func (s *SplitWrite) isContinuedBy(target *File, request *protocol.Request) bool {
 	return s.remaining >= uint64(len(request.Data)) && s.file == target && s.nextOffset == request.Offset
 }
 
@@ -91,7 +91,7 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	}
 	split := t.split
 	isFirstFragment := t.SystemCallID != 0 && split.file == nil
-	*split = splitWrite{file: target, remaining: max(size, firstSize)}
+	*split = SplitWrite{file: target, remaining: max(size, firstSize)}
 	if size <= firstSize {
 		return fuse.OK
 	}

@@ -1,4 +1,4 @@
-package fusefs
+package asyncio
 
 import (
 	"bytes"
@@ -28,10 +28,10 @@ import (
 // errUpdateInProgress fails a handoff, after which no process would correct the position.
 var errUpdateInProgress = errors.New("an io_uring request at the file position is in progress; repeat the upgrade")
 
-// errSharedBuffer refuses a read that storeInSharedBuffer could not protect.
+// errSharedBuffer refuses a read that StoreInSharedBuffer could not protect.
 var errSharedBuffer = errors.New("the read's buffer is a shared mapping of a remote file")
 
-// errCachedPages refuses an update that checkCopyPosition could not protect.
+// errCachedPages refuses an update that CheckCopyPosition could not protect.
 var errCachedPages = errors.New("the file is readable and has cached pages")
 
 // errPossibleLaterPart refuses a request whose matches at the file position may all have completed.
@@ -314,7 +314,7 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 func (t *transfer) checkPosition() fuse.Status {
 	state := &t.file.ring
 	if _, usesPosition := t.call.GetCopyDescriptor(t.operation); usesPosition {
-		return t.file.checkCopyPosition(t.Header.Pid, t.operation, t.offset, true)
+		return t.file.CheckCopyPosition(t.Header.Pid, t.operation, t.offset, true)
 	}
 	if t.origin == caller.Synchronous && t.call.UsesPosition() && state.isLost(t.offset) {
 		if position, _ := t.Thread.ReadPosition(int32(t.call.Arguments[0])); position == t.offset { // an append has another offset
@@ -341,8 +341,8 @@ func (t *transfer) failLostPosition() fuse.Status {
 	return fuse.EIO
 }
 
-// waitForDuplicate keeps a positionLock from delaying the end of an open file beyond its last close.
-func (f *asyncFile) waitForDuplicate() {
+// WaitForDuplicate keeps a positionLock from delaying the end of an open file beyond its last close.
+func (f *File) WaitForDuplicate() {
 	if lock := f.ring.lastLock.Load(); lock != nil {
 		select {
 		case <-lock.closed:
@@ -351,8 +351,8 @@ func (f *asyncFile) waitForDuplicate() {
 	}
 }
 
-// waitForPositionUpdates follows the end of all handlers. An update that remains needs a further request.
-func waitForPositionUpdates() error {
+// WaitForPositionUpdates follows the end of all handlers. An update that remains needs a further request.
+func WaitForPositionUpdates() error {
 	for start := time.Now(); positionUpdateCount.Load() > 0; time.Sleep(time.Millisecond) {
 		if time.Since(start) > selfcall.RefreshTimeout {
 			return errUpdateInProgress

@@ -1,4 +1,13 @@
-package fusefs
+// Package asyncio executes direct reads and writes as their callers have submitted them. A FUSE
+// request does not show whether it comes from io_uring or Linux AIO, uses the file position,
+// appends, or is a part of a larger transfer, so the package inspects the caller.
+// See journal/asynchronous-io.md.
+//
+// Invariants: a request whose submission is ambiguous gets an error if a wrong guess could
+// misplace data. A write that the kernel splits reaches the server whole, if it is an append.
+//
+// Lock order: the caller's upcall.Thread, positionState.updateMu, and then ringState.mu.
+package asyncio
 
 import (
 	"log/slog"
@@ -15,8 +24,8 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// transferDispatcher executes the direct reads and writes of one volume as their callers have submitted them.
-type transferDispatcher struct {
+// Dispatcher executes the direct reads and writes of one volume as their callers have submitted them.
+type Dispatcher struct {
 	pages       *pagecache.Manager
 	device      *kernel.Device
 	ownCalls    *selfcall.Runner
@@ -25,21 +34,21 @@ type transferDispatcher struct {
 	writeMemory *semaphore.Weighted // bytes copied from callers for whole writes
 }
 
-// newTransferDispatcher returns a dispatcher that sends writes through pages. A read calls beginUpcall, and
+// NewDispatcher returns a dispatcher that sends writes through pages. A read calls beginUpcall, and
 // ends the result, for each inspection of its caller.
-func newTransferDispatcher(pages *pagecache.Manager, device *kernel.Device, ownCalls *selfcall.Runner, logger *slog.Logger, beginUpcall func(*fuse.InHeader) *upcall.Request) *transferDispatcher {
-	return &transferDispatcher{pages, device, ownCalls, logger, beginUpcall, semaphore.NewWeighted(protocol.MaxWriteSize)}
+func NewDispatcher(pages *pagecache.Manager, device *kernel.Device, ownCalls *selfcall.Runner, logger *slog.Logger, beginUpcall func(*fuse.InHeader) *upcall.Request) *Dispatcher {
+	return &Dispatcher{pages, device, ownCalls, logger, beginUpcall, semaphore.NewWeighted(protocol.MaxWriteSize)}
 }
 
-// asyncFile is a handle with the state of its asynchronous requests.
-type asyncFile struct {
+// File is a handle with the state of its asynchronous requests.
+type File struct {
 	*inode.Handle
 	ring ringState
 }
 
-// writeDirectly executes request, which is a WRITE with openFlags that bypasses the page cache, and returns
+// Write executes request, which is a WRITE with openFlags that bypasses the page cache, and returns
 // the byte count for the kernel. split belongs to the thread of u.
-func (d *transferDispatcher) writeDirectly(u *upcall.Request, split *splitWrite, target *asyncFile, request *protocol.Request, openFlags uint32) (uint32, fuse.Status) {
+func (d *Dispatcher) Write(u *upcall.Request, split *SplitWrite, target *File, request *protocol.Request, openFlags uint32) (uint32, fuse.Status) {
 	t := d.newTransfer(u, target, caller.Write, request.Offset, uint64(len(request.Data)))
 	u.SyncState()
 	t.split = split
