@@ -25,7 +25,7 @@ static int open_with_ticket(int directory_fd, const char *path, int flags, mode_
 static bool is_temporary(int flags) { return (flags & O_TMPFILE & ~O_DIRECTORY) != 0; }
 
 // The mount may split an open, so that the kernel looks up only the last component, from a
-// descriptor of its parent. See internal/mount/fusefs/splitopen.go.
+// descriptor of its parent. See internal/mount/library/splitopen.go.
 enum parent_source { OPEN_PARENT = 1, RECEIVE_PARENT };
 
 struct open_reply {

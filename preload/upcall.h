@@ -1,4 +1,4 @@
-// The library's requests, which internal/mount/fusefs/library.go answers. One goes
+// The library's requests, which internal/mount/library/library.go answers. One goes
 // through the thread's channel or else as an upcall: a getxattr on a directory of the
 // mount, whose name holds the request. Neither way waits for a lock or calls malloc,
 // so both work after fork and in signal handlers.

@@ -77,7 +77,7 @@ func (fs *fileSystem) releaseThreadState(state *threadState) (isNeeded bool) {
 
 // closeIdleThreads releases the descriptors and the state of idle callers. It runs once a second.
 func (fs *fileSystem) closeIdleThreads() {
-	fs.library.closeUnusedParents()
+	fs.library.CloseUnusedParents()
 	fs.threads.CloseIdle(fs.keepsSplitRead, fs.releaseThreadState)
 }
 

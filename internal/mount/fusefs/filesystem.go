@@ -20,6 +20,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/mount/library"
 	"nelmark.example/nelfs/internal/mount/linkcount"
 	"nelmark.example/nelfs/internal/mount/locks"
 	"nelmark.example/nelfs/internal/mount/pagecache"
@@ -61,7 +62,7 @@ type fileSystem struct {
 	links      *linkcount.Table
 	locks      *locks.Table
 	transfers  *asyncio.Dispatcher
-	library    *libraryServer
+	library    *library.Server
 	calls      *deadline.Tracker
 	readMemory *semaphore.Weighted // bytes of splitReads above 2 MiB
 }
@@ -93,7 +94,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	fs.links = linkcount.NewTable(nodes, fs.pages)
 	fs.walker = pathwalk.NewWalker(nodes, fs.server, device, fs.ownCalls, fs.dentries.IsCovered, !options.DisableForwarding)
 	fs.transfers = asyncio.NewDispatcher(fs.pages, device, fs.ownCalls, logger, func(header *fuse.InHeader) *upcall.Request { return fs.beginUpcall(header).Request })
-	fs.library = newLibraryServer(nodes, fs.server, device, fs.walker, recallBarrier{fs})
+	fs.library = library.NewServer(nodes, fs.server, device, fs.walker, recallBarrier{fs})
 	return fs, fusedev.Options{
 		Source: options.getSource(path), Mountpoint: mountpoint, Flags: options.Flags | mountFlags, Protocol: kernel.ProtocolOptions, Logger: logger,
 		DisableIOUring: options.DisableIOUring,

@@ -174,18 +174,18 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 	}, nil
 }
 
-// allowChannels sets whether library channels may open, and make further requests.
+// AllowChannels sets whether library channels may open, and make further requests.
 func (n *Namespace) allowChannels(isAllowed bool) {
 	for _, volume := range n.volumes {
-		volume.fs.library.allowChannels(isAllowed)
+		volume.fs.library.AllowChannels(isAllowed)
 	}
 }
 
-// suspendChannels waits for all channels to close. None opens until allowChannels.
+// suspendChannels waits for all channels to close. None opens until AllowChannels.
 func (n *Namespace) suspendChannels(ctx context.Context) error {
 	n.allowChannels(false)
 	for _, volume := range n.volumes {
-		for volume.fs.library.hasChannels() {
+		for volume.fs.library.HasChannels() {
 			if ctx.Err() != nil {
 				return fmt.Errorf("wait for the calls of libnelfs.so on %s: %w", volume.Path, context.Cause(ctx))
 			}

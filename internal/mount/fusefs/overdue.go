@@ -38,10 +38,10 @@ func (b recallBarrier) WaitForRecalls(header *fuse.InHeader, status fuse.Status)
 	return status
 }
 
-// HasOverdueRecalls implements libraryHost.
+// HasOverdueRecalls implements library.Host.
 func (b recallBarrier) HasOverdueRecalls() bool { return b.client.HasOverdueRecalls() }
 
-// BeginChannelUpcall implements libraryHost.
+// BeginChannelUpcall implements library.Host.
 func (b recallBarrier) BeginChannelUpcall(header *fuse.InHeader) *pathwalk.Upcall {
 	return &b.newUpcall(header).Upcall
 }

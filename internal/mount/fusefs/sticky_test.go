@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/library"
 	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/sys/uring"
 	"nelmark.example/nelfs/test/testring"
@@ -112,6 +114,7 @@ func TestProtectedSymlinks(t *testing.T) {
 }
 
 func TestLibraryLeavesProtectedSymlinksToKernel(t *testing.T) {
+	const statOp = 4 // of preload/upcall.h
 	m, setLevel := startStickyMount(t)
 	require.NoError(t, errors.Join(unix.Symlink("own", m.remote+"/sticky/sibling"), unix.Lchown(m.remote+"/sticky/sibling", otherUID, -1)))
 	var root unix.Statx_t
@@ -120,10 +123,9 @@ func TestLibraryLeavesProtectedSymlinksToKernel(t *testing.T) {
 		setLevel(level)
 		for base, path := range map[string]string{m.path: "sticky/sibling", m.path + "/sticky": "sibling"} {
 			reply := make([]byte, unix.PathMax)
-			_, err := unix.Getxattr(base, fmt.Sprintf("%s%x.0.0.%x.%x.%s", pathwalk.LibraryPrefix+libraryVersion, libraryStat, root.Dev_minor, root.Mnt_id, path), reply)
+			_, err := unix.Getxattr(base, fmt.Sprintf("%s%x.0.0.%x.%x.%s", pathwalk.LibraryPrefix+library.Version, statOp, root.Dev_minor, root.Mnt_id, path), reply)
 			require.NoError(t, err)
-			var status fuse.Status
-			copy(getBytes(&status), reply[4:])
+			status := fuse.Status(binary.NativeEndian.Uint32(reply[4:]))
 			assert.Equal(t, expected, status, "level %s, %s", level, path)
 		}
 	}

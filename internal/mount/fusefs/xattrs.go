@@ -14,7 +14,7 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 	u := fs.beginUpcall(header)
 	defer u.End()
 	if text, isLibraryCall := strings.CutPrefix(name, pathwalk.LibraryPrefix); isLibraryCall {
-		return fs.library.answerLibrary(&u.Upcall, text, value)
+		return fs.library.AnswerUpcall(&u.Upcall, text, value)
 	}
 	// Before a chown or truncation the kernel looks for capabilities, and would
 	// remove them as the caller, who may not. The server's own call removes them.

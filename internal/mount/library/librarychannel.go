@@ -1,4 +1,4 @@
-package fusefs
+package library
 
 import (
 	"sync"
@@ -37,18 +37,18 @@ var channelCounts = struct {
 	byUID map[uint32]int
 }{byUID: map[uint32]int{}}
 
-// allowChannels sets whether channels may open, and make further requests.
-func (s *libraryServer) allowChannels(isAllowed bool) {
+// AllowChannels sets whether channels may open, and make further requests.
+func (s *Server) AllowChannels(isAllowed bool) {
 	channelCounts.mu.Lock()
 	defer channelCounts.mu.Unlock()
 	s.isSuspended.Store(!isAllowed)
 }
 
-// hasChannels reports whether a channel is open.
-func (s *libraryServer) hasChannels() bool { return s.count.Load() > 0 }
+// HasChannels reports whether a channel is open.
+func (s *Server) HasChannels() bool { return s.count.Load() > 0 }
 
 // addChannel counts a channel of uid, unless it would exceed a limit.
-func (s *libraryServer) addChannel(uid uint32) bool {
+func (s *Server) addChannel(uid uint32) bool {
 	channelCounts.mu.Lock()
 	defer channelCounts.mu.Unlock()
 	if s.isSuspended.Load() || channelCounts.total >= maxChannelCount || channelCounts.byUID[uid] >= maxUserChannelCount {
@@ -60,7 +60,7 @@ func (s *libraryServer) addChannel(uid uint32) bool {
 	return true
 }
 
-func (s *libraryServer) removeChannel(uid uint32) {
+func (s *Server) removeChannel(uid uint32) {
 	channelCounts.mu.Lock()
 	channelCounts.total--
 	channelCounts.byUID[uid]--
@@ -80,7 +80,7 @@ type mountedNode struct {
 // libraryChannel implements channel.Handler.
 type libraryChannel struct {
 	*channel.Channel
-	library *libraryServer
+	library *Server
 	header  fuse.InHeader // of the upcall that opened it
 
 	generation     caller.CredentialGeneration // for which the next four lines hold

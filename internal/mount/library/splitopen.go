@@ -1,4 +1,4 @@
-package fusefs
+package library
 
 import (
 	"slices"
@@ -35,7 +35,7 @@ var (
 )
 
 // parentTable has O_PATH descriptors of directories. They keep their mounts busy,
-// so they are closed when unused for a second, with the last channel that uses their mount, and by closeAllParents.
+// so they are closed when unused for a second, with the last channel that uses their mount, and by CloseAllParents.
 type parentTable struct {
 	// closeMu precedes mu. It makes closeMatching wait for the descriptors that a concurrent call has removed.
 	closeMu    sync.Mutex
@@ -46,7 +46,7 @@ type parentTable struct {
 
 type parentDescriptor struct {
 	number int
-	isUsed bool // since the last closeUnusedParents
+	isUsed bool // since the last CloseUnusedParents
 }
 
 // add takes over descriptor.
@@ -117,8 +117,8 @@ func (t *parentTable) removeUser(mountID int32) {
 	}
 }
 
-// closeParent precedes the removal of name. A descriptor would delay its IN_DELETE_SELF event.
-func (s *libraryServer) closeParent(name inode.EntryName) {
+// CloseParent precedes the removal of name. A descriptor would delay its IN_DELETE_SELF event.
+func (s *Server) CloseParent(name inode.EntryName) {
 	if removed := s.nodes.FindName(name); removed != nil && removed.IsDirectory {
 		s.parents.closeMatching(func(parent mountedNode, _ *parentDescriptor) bool { return parent.nodeID == removed.ID })
 	}
@@ -189,8 +189,8 @@ func (c *libraryChannel) sendParent(socketNumber, socketCookie uint32) error {
 	return c.SendDescriptor(socketNumber, socketCookie, descriptor)
 }
 
-// closeUnusedParents closes the descriptors that no open has used since the last call. It must be called once a second.
-func (s *libraryServer) closeUnusedParents() {
+// CloseUnusedParents closes the descriptors that no open has used since the last call. It must be called once a second.
+func (s *Server) CloseUnusedParents() {
 	s.parents.closeMatching(func(_ mountedNode, descriptor *parentDescriptor) bool {
 		wasUsed := descriptor.isUsed
 		descriptor.isUsed = false
@@ -198,7 +198,7 @@ func (s *libraryServer) closeUnusedParents() {
 	})
 }
 
-// closeAllParents closes every descriptor. umount2 makes no upcall, but umount(8) calls statfs before it.
-func (s *libraryServer) closeAllParents() {
+// CloseAllParents closes every descriptor. umount2 makes no upcall, but umount(8) calls statfs before it.
+func (s *Server) CloseAllParents() {
 	s.parents.closeMatching(func(mountedNode, *parentDescriptor) bool { return true })
 }

@@ -1,4 +1,12 @@
-package fusefs
+// Package library answers the requests of libnelfs.so, each of which has a whole path.
+//
+// libnelfs.so makes its upcall as a GETXATTR on the directory where a path
+// starts, so the kernel attests the thread, its IDs and that directory. Any
+// program can do the same: nothing here trusts the library. preload/upcall.h
+// defines the messages. librarychannel.go receives the same ones without an upcall.
+//
+// Lock order: the caller's upcall.Thread, parentTable.closeMu, and then parentTable.mu or channelCounts.mu.
+package library
 
 import (
 	"encoding/binary"
@@ -18,15 +26,10 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// libnelfs.so makes its upcall as a GETXATTR on the directory where a path
-// starts, so the kernel attests the thread, its IDs and that directory. Any
-// program can do the same: nothing here trusts the library. preload/upcall.h
-// defines the messages. librarychannel.go receives the same ones without an upcall.
-
 const (
-	// libraryVersion follows pathwalk.LibraryPrefix. A mount refuses any other version without asking the server.
-	libraryVersion = "v3."
-	libraryMagic   = 0x6e656c31
+	// Version follows pathwalk.LibraryPrefix. A mount refuses any other version without asking the server.
+	Version      = "v3."
+	libraryMagic = 0x6e656c31
 )
 
 type libraryOp uint32
@@ -82,9 +85,9 @@ func (r *libraryReply) encode(output []byte) int {
 	return headerSize + copy(output[headerSize:], r.data)
 }
 
-// parseLibraryRequest decodes libraryVersion, five hexadecimal fields that end with a dot, and a relative path.
+// parseLibraryRequest decodes Version, five hexadecimal fields that end with a dot, and a relative path.
 func parseLibraryRequest(text string) (request libraryRequest, ok bool) {
-	if text, ok = strings.CutPrefix(text, libraryVersion); !ok {
+	if text, ok = strings.CutPrefix(text, Version); !ok {
 		return request, false
 	}
 	var mountID uint32
@@ -105,8 +108,8 @@ func getBytes[T any](value *T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }
 
-// libraryHost is what a channel needs of the FUSE handlers, since its requests do not pass through them.
-type libraryHost interface {
+// Host is what a channel needs of the FUSE handlers, since its requests do not pass through them.
+type Host interface {
 	// BeginChannelUpcall locks the thread of header, and returns an upcall without a node or a system call.
 	BeginChannelUpcall(header *fuse.InHeader) *pathwalk.Upcall
 	// WaitForRecalls returns status once the kernel has handled the overdue recalls, or else ETIMEDOUT.
@@ -114,35 +117,35 @@ type libraryHost interface {
 	HasOverdueRecalls() bool
 }
 
-// libraryServer answers the library for one volume.
-type libraryServer struct {
+// Server answers the library for one volume.
+type Server struct {
 	nodes  *inode.Table
 	server *remote.Volume
 	device *kernel.Device
 	walker *pathwalk.Walker
-	host   libraryHost
+	host   Host
 
 	count       atomic.Int32 // of open channels
-	isSuspended atomic.Bool  // see allowChannels
+	isSuspended atomic.Bool  // see AllowChannels
 	parents     parentTable
 }
 
-// newLibraryServer returns a server without channels.
-func newLibraryServer(nodes *inode.Table, server *remote.Volume, device *kernel.Device, walker *pathwalk.Walker, host libraryHost) *libraryServer {
-	return &libraryServer{nodes: nodes, server: server, device: device, walker: walker, host: host}
+// NewServer returns a server without channels.
+func NewServer(nodes *inode.Table, server *remote.Volume, device *kernel.Device, walker *pathwalk.Walker, host Host) *Server {
+	return &Server{nodes: nodes, server: server, device: device, walker: walker, host: host}
 }
 
 // libraryUpcall is one request of the library.
 type libraryUpcall struct {
 	*pathwalk.Upcall
-	library *libraryServer
+	library *Server
 	channel *libraryChannel // nil if the request came from the kernel
 }
 
-// answerLibrary fills output with the reply to a GETXATTR of pathwalk.LibraryPrefix and text. It refuses
+// AnswerUpcall fills output with the reply to a GETXATTR of pathwalk.LibraryPrefix and text. It refuses
 // a caller for whom the kernel might
 // resolve a path differently from the server, or deny what the server allows.
-func (s *libraryServer) answerLibrary(walk *pathwalk.Upcall, text string, output []byte) (uint32, fuse.Status) {
+func (s *Server) AnswerUpcall(walk *pathwalk.Upcall, text string, output []byte) (uint32, fuse.Status) {
 	u := &libraryUpcall{Upcall: walk, library: s}
 	request, ok := parseLibraryRequest(text)
 	// overlayfs passes a getxattr on its own directory down, with its mounter's IDs.
