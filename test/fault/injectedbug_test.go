@@ -58,15 +58,15 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestSynchronousWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"names are cached for 20 ms": {
-		"fuse.EntryOut{NodeId: found.id, Attr: convertCachedAttributes(", "fuse.EntryOut{EntryValidNsec: 20e6, NodeId: found.id, Attr: convertCachedAttributes(",
+		"fuse.EntryOut{NodeId: found.ID, Attr: ConvertCachedAttributes(", "fuse.EntryOut{EntryValidNsec: 20e6, NodeId: found.ID, Attr: ConvertCachedAttributes(",
 		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
 	},
 	"attributes are cached for 20 ms": {
-		"fuse.EntryOut{NodeId: found.id, Attr: convertCachedAttributes(", "fuse.EntryOut{AttrValidNsec: 20e6, NodeId: found.id, Attr: convertCachedAttributes(",
+		"fuse.EntryOut{NodeId: found.ID, Attr: ConvertCachedAttributes(", "fuse.EntryOut{AttrValidNsec: 20e6, NodeId: found.ID, Attr: ConvertCachedAttributes(",
 		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
 	},
 	"a larger size does not reach the kernel": {
-		"fs.extendKernelSize(file, source.observed.attributes.Size)", "true",
+		"m.ExtendKernelSize(file, source.observed.attributes.Size)", "true",
 		map[string]string{"TestHistoryOfSharedFilesWithSlowClients": `no order explains: .* (lseek|sendfile|copy_file_range|load).*`},
 	},
 	"open checks only read permission": {

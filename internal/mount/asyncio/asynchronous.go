@@ -260,14 +260,14 @@ func (t *transfer) classifyRead(key retryKey) (mustBeComplete bool, _ fuse.Statu
 	if expected.positionMatches != nil {
 		t.matches, t.hasIncompleteRing = append(t.matches, expected.positionMatches...), false
 	}
-	verdict, isBlocking := expected.status, isRetry || mayContinue && len(t.matches) == 0
-	if isRetry && verdict.Ok() && slices.ContainsFunc(t.matches, isAtPosition) { // an identical read may have left the verdict
-		verdict = t.checkOffset()
+	decision, isBlocking := expected.status, isRetry || mayContinue && len(t.matches) == 0
+	if isRetry && decision.Ok() && slices.ContainsFunc(t.matches, isAtPosition) { // an identical read may have left the decision
+		decision = t.checkOffset()
 	} else if !isBlocking {
 		if t.origin == caller.Undetermined && t.hasNoRings {
 			return false, fuse.OK
 		}
-		verdict = t.checkOffset()
+		decision = t.checkOffset()
 		isBlocking = isWorker && len(t.matches) > 0 && !slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return s.StartsInWorker })
 	}
 	isWhole := len(t.matches) > 0 && !t.mayBeSplit()
@@ -276,19 +276,19 @@ func (t *transfer) classifyRead(key retryKey) (mustBeComplete bool, _ fuse.Statu
 		return false, t.beginPositionUpdate(false)
 	case t.usesFilePosition(): // only a blocking attempt is certain to end with the store
 		expected.positionMatches = t.matches
-	case isBlocking && verdict.Ok() && (!isWhole || mayContinue):
+	case isBlocking && decision.Ok() && (!isWhole || mayContinue):
 		var next retry
 		if !mayContinue || isRetry { // otherwise the matches may be completed reads that a later part overlaps
 			next.minimumEnd = t.findMinimumReadEnd()
 		}
 		state.expectRetry(nextKey, next)
 		return false, fuse.OK
-	case isBlocking, isWorker && !verdict.Ok():
-		return false, verdict
-	case verdict.Ok() && (isWhole || isWorker && !t.mayBeSplit()):
+	case isBlocking, isWorker && !decision.Ok():
+		return false, decision
+	case decision.Ok() && (isWhole || isWorker && !t.mayBeSplit()):
 		return true, fuse.OK
 	}
-	expected.status = verdict
+	expected.status = decision
 	state.expectRetry(key, expected)
 	return false, fuse.EAGAIN
 }
@@ -448,7 +448,7 @@ var supportsNoAppend = sync.OnceValue(func() bool {
 	return !errors.Is(err, unix.EOPNOTSUPP)
 })
 
-// recordFailedWrite follows a write that was refused, failed or was short. With O_DIRECT, io_uring
+// recordFailedWrite records a write that was refused, failed or was short. With O_DIRECT, io_uring
 // may send the rest of one that was executed to its first offset, so the handle's later ones fail.
 func (t *transfer) recordFailedWrite(openFlags uint32, wasExecuted bool) {
 	if t.origin == caller.Synchronous || t.origin == caller.Uninspectable {

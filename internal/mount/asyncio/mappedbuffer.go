@@ -23,7 +23,7 @@ import (
 // storeTokens bounds the threads that such stores block in page faults.
 var storeTokens = make(chan struct{}, 256)
 
-// StoreInSharedBuffer precedes a direct READ's reply, which has data.
+// StoreInSharedBuffer stores data, the reply to a direct READ, in the caller's buffer if that is shared memory.
 func (d *Dispatcher) StoreInSharedBuffer(source *File, in *fuse.ReadIn, data []byte) fuse.Status {
 	u := d.beginUpcall(&in.InHeader)
 	defer u.End()

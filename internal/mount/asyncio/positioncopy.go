@@ -14,7 +14,7 @@ import (
 // statusStaleCopy is the result on which programs fall back to read and write.
 const statusStaleCopy = fuse.EINVAL
 
-// CheckCopyPosition precedes a request that reads or writes at offset for a thread that may be in one of those calls.
+// CheckCopyPosition refuses a request at offset if threadID is in one of those calls, and may have the stale position.
 // The offset of a read into the page cache says nothing about the call's, so isExact is false for it.
 func (f *File) CheckCopyPosition(threadID uint32, operation caller.Operation, offset uint64, isExact bool) fuse.Status {
 	s := &f.ring

@@ -168,7 +168,7 @@ func (p *positionUpdate) prepareTransfer(size uint64) error {
 	return err
 }
 
-// waitForStore precedes the reply to a request that has transferred the size bytes that were prepared.
+// waitForStore starts to wait for the kernel's store of the position. The request has transferred the size bytes that were prepared.
 func (p *positionUpdate) waitForStore(size uint64) {
 	p.state.mu.Lock()
 	defer p.state.mu.Unlock()
@@ -310,7 +310,7 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 	return count, status
 }
 
-// checkPosition precedes a direct read or write. beginPositionUpdate has the check for io_uring.
+// checkPosition refuses a direct read or write at a position that may be stale. beginPositionUpdate has the check for io_uring.
 func (t *transfer) checkPosition() fuse.Status {
 	state := &t.file.ring
 	if _, usesPosition := t.call.GetCopyDescriptor(t.operation); usesPosition {
@@ -351,7 +351,7 @@ func (f *File) WaitForDuplicate() {
 	}
 }
 
-// WaitForPositionUpdates follows the end of all handlers. An update that remains needs a further request.
+// WaitForPositionUpdates waits until no positionUpdate remains. No handler may be running, so an update that remains needs a further request.
 func WaitForPositionUpdates() error {
 	for start := time.Now(); positionUpdateCount.Load() > 0; time.Sleep(time.Millisecond) {
 		if time.Since(start) > selfcall.RefreshTimeout {

@@ -13,7 +13,7 @@ import (
 // is a mountpoint here, its mount stays under the old name, and the new name would
 // show the covered file. Both names fail until the unmount or the file's deletion.
 
-// RecordFileHint follows a lookup that may prepare a mount on a file, which no scan has seen yet.
+// RecordFileHint records that a lookup may prepare a mount on file, which no scan has seen yet.
 func (t *Tracker) RecordFileHint(file protocol.FileID) {
 	t.nodes.Lock()
 	defer t.nodes.Unlock()

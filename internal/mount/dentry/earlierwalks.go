@@ -48,7 +48,8 @@ func (u *Upcall) RecordAbsence(name inode.EntryName) {
 	}
 }
 
-// WaitForEarlierWalks precedes a reply that lets file have name. file is zero if the caller may create it.
+// WaitForEarlierWalks waits for the walks that may have found an attached directory under name, before
+// a reply lets file have it. file is zero if the caller may create it.
 func (u *Upcall) WaitForEarlierWalks(name inode.EntryName, file protocol.FileID) {
 	t := u.tracker
 	t.nodes.Lock()

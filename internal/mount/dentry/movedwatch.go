@@ -16,7 +16,7 @@ import (
 // ENOENT at and below it until that name is looked up. This file is ProtectDentry for such
 // a directory without mounts, for which no program may get StatusKeepsDentry.
 
-// protectMovedWatch precedes the reply to a revalidation that contradicts a watched directory.
+// protectMovedWatch may replace the reply to a revalidation that contradicts a watched directory.
 // If it keeps the dentry for a program, it leaves status for that caller's next request.
 func (u *Upcall) protectMovedWatch(directory *inode.Node, name inode.EntryName, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
 	if u.IsOwnCall() { // a repair must be able to invalidate a removed or replaced directory

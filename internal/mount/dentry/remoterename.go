@@ -230,14 +230,14 @@ func (u *Upcall) moveBelowParent(directory *inode.Node) bool {
 	return u.tracker.moveToTemporaryName(directory, location, &user)
 }
 
-// ReattachAliased follows a rename or removal, which the kernel may apply to aliases.
+// ReattachAliased repairs the watched directories to whose aliases the kernel may apply the caller's rename or removal.
 func (u *Upcall) ReattachAliased() {
 	for _, directory := range u.getState().aliasedWatches {
 		go u.tracker.reattachWatch(directory)
 	}
 }
 
-// ConfirmMove begins each upcall. A request on the directory shows that the thread's
+// ConfirmMove ends a pending move, and must be called at the start of each upcall. A request on the directory shows that the thread's
 // latest lookup has moved the dentry. Any other may start the walk that follows a failure.
 func (u *Upcall) ConfirmMove() {
 	if u.Node != nil && !u.Node.IsUsed.Load() {

@@ -35,6 +35,7 @@ type LookupStart struct {
 	earlierWalks []*earlierWalks
 }
 
+// BeginLookup returns the argument for ProtectDentry and MayBeEarlierWalk.
 func (t *Tracker) BeginLookup(name inode.EntryName) LookupStart {
 	if stable := t.nodes.FindStable(name); stable != nil {
 		return LookupStart{Name: name, known: stable.Node}
@@ -93,7 +94,7 @@ func (u *Upcall) isLaterName(directory *inode.Node, name inode.EntryName) bool {
 	return false
 }
 
-// ProtectDentry precedes the reply to a lookup that has status and, if that is OK,
+// ProtectDentry checks the reply to a lookup that has status and, if that is OK,
 // found file. If the reply would invalidate a dentry in use, it makes another.
 func (u *Upcall) ProtectDentry(start LookupStart, file protocol.Node, status fuse.Status, out *fuse.EntryOut) (_ fuse.Status, isAnswered bool) {
 	if status.Ok() {

@@ -29,7 +29,7 @@ const (
 	programWatchDelay = 2 * time.Second
 )
 
-// WatchWorkingDirectory follows a successful ACCESS, which chdir and fchdir always send.
+// WatchWorkingDirectory watches the node of a successful ACCESS if that is for chdir or fchdir, which always send one.
 func (u *Upcall) WatchWorkingDirectory() {
 	if number := u.GetSystemCall().Number; number != unix.SYS_CHDIR && number != unix.SYS_FCHDIR {
 		return
@@ -99,7 +99,7 @@ func (t *Tracker) getKnownLocation(directory *inode.Node) string {
 	return strings.TrimPrefix(known, t.device.GetMountpoint()+"/")
 }
 
-// BeginMove notes a rename or rmdir, and returns the function to call when it replies.
+// BeginMove records a rename or rmdir, and returns the function to call when it replies.
 func (t *Tracker) BeginMove() (end func()) {
 	t.moveCount.Add(1)
 	return func() { t.moveCount.Add(-1) }
@@ -163,7 +163,7 @@ func isMoveRace(err error) bool {
 	return errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.Errno(StatusKeepsDentry))
 }
 
-// watchParent follows a move of a directory, which may have given it new ancestors.
+// watchParent watches the ancestors of a watched directory, which a move may have changed.
 func (t *Tracker) watchParent(directory *inode.Node) {
 	t.nodes.Lock()
 	parent, watcher := directory.Name.Parent, directory.Watcher
@@ -173,7 +173,7 @@ func (t *Tracker) watchParent(directory *inode.Node) {
 	}
 }
 
-// WatchNewAncestors follows this mount's own rename to name.
+// WatchNewAncestors watches the ancestors of a watched directory that this mount has renamed to name.
 func (t *Tracker) WatchNewAncestors(name inode.EntryName) {
 	if moved := t.nodes.FindName(name); moved != nil {
 		t.watchParent(moved)
@@ -191,7 +191,7 @@ func (t *Tracker) lookUpWatched(directory *inode.Node, user *protocol.Credential
 	return t.walkAs(user, location, repairCall{keepsWatches: true, watched: directory})
 }
 
-// FindWatchedAncestor follows a lookup of name that has given EACCES. For lookUpWatched, the server
+// FindWatchedAncestor repeats a lookup of name that has given EACCES. For lookUpWatched, the server
 // reports the entry even so, if the user can reach it from the watched directory through "..".
 func (u *Upcall) FindWatchedAncestor(name string) (*protocol.Reply, fuse.Status) {
 	call := u.findRepairCall()

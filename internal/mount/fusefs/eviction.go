@@ -6,7 +6,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/kernel"
 )
 
-// evictUnusedNodes runs once a second. It makes the kernel forget idle files,
+// evictUnusedNodes, which runs once a second, makes the kernel forget idle files,
 // and unlinked ones that were in use when EvictFiles came.
 func (fs *fileSystem) evictUnusedNodes() {
 	fs.pages.ForgetMissedResizes()

@@ -5,7 +5,7 @@ import "github.com/hanwen/go-fuse/v2/fuse"
 // A descriptor has its opener's rights, but the upcalls of fstat and fstatfs name no handle.
 // They need no permission, so the server refuses them only for a user whom it does not list.
 
-// retryAsOpener follows EACCES for such an upcall. If the caller has inherited a descriptor of the node, it
+// retryAsOpener handles EACCES for such an upcall. If the caller has inherited a descriptor of the node, it
 // repeats send as the node's openers. After a success the rest of the upcall runs as that opener too.
 func (u *activeUpcall) retryAsOpener(send func() fuse.Status) fuse.Status {
 	openers, original := u.fs.nodes.ListOpeners(u.Node), u.Header

@@ -1,6 +1,3 @@
-// Package fusefs presents volumes as a FUSE mount that caches nothing: every
-// timeout is zero, file data bypasses the page cache, and the server makes
-// every permission decision. docs/mount.md lists what the kernel forces on it.
 package fusefs
 
 import (
@@ -127,7 +124,7 @@ func Mount(options Options) (_ *Namespace, err error) {
 	return n, nil
 }
 
-// recordUserOptions precedes the mount at path. If systemd saw that without
+// recordUserOptions records options in utab, before the mount at path. If systemd saw that without
 // _netdev, even briefly, it would order it before local-fs.target as well as
 // after the network, which can stall a boot.
 func (n *Namespace) recordUserOptions(path string, options ...string) {

@@ -16,7 +16,7 @@ type shortOffsets struct {
 	numbers map[uint64]uint64 // the inverse
 }
 
-// detectShortOffsets precedes a listing from the start.
+// detectShortOffsets enables shortOffsets if a 32-bit process lists directory from the start.
 func (fs *fileSystem) detectShortOffsets(directory *openHandle, header *fuse.InHeader) {
 	u := fs.beginUpcall(header)
 	defer u.End()

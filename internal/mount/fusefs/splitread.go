@@ -41,7 +41,7 @@ func (s *splitRead) discard() {
 	*s = splitRead{}
 }
 
-// advance follows the answer of count bytes to a request for size.
+// advance records the answer of count bytes to a request for size.
 func (s *splitRead) advance(size uint64, count int) {
 	s.nextOffset, s.remaining = s.nextOffset+size, s.remaining-size
 	if s.remaining == 0 || uint64(count) < size {

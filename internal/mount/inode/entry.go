@@ -14,7 +14,8 @@ func FillEntry(out *fuse.EntryOut, found *Node, entry *protocol.Entry) {
 	*out = fuse.EntryOut{NodeId: found.ID, Attr: ConvertCachedAttributes(found, entry)}
 }
 
-// ConvertCachedAttributes is for a reply that the kernel keeps, and that stat does not show.
+// ConvertCachedAttributes is ConvertAttributes with an extra link during a removal or a link(2). It is
+// for a reply that the kernel keeps, and that stat does not show.
 func ConvertCachedAttributes(file *Node, entry *protocol.Entry) fuse.Attr {
 	attributes := ConvertAttributes(entry)
 	if file.IsLosingLink(entry) || file.MayGainLink(entry) {

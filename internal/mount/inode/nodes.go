@@ -149,6 +149,7 @@ func (t *Table) Register(name EntryName, reply *protocol.Reply, clock uint64, is
 	return t.RegisterLocked(name, reply, clock, isAlias)
 }
 
+// RegisterLocked is Register for a holder of the table's lock.
 func (t *Table) RegisterLocked(name EntryName, reply *protocol.Reply, clock uint64, isAlias bool) *Node {
 	entry := reply.GetLastEntry()
 	found := t.byFile[entry.Node.ID]
@@ -195,6 +196,7 @@ func (t *Table) RegisterCreated(name EntryName, reply *protocol.Reply) *Node {
 	return t.RegisterLocked(name, reply, math.MaxUint64, known != nil && known.IsDirectory && known.MayMoveLocked(name.Parent))
 }
 
+// SetNameLocked gives name to named, and takes it from any other node.
 func (t *Table) SetNameLocked(named *Node, name EntryName) {
 	if named.Name != name {
 		t.removeNameLocked(named)
@@ -231,6 +233,7 @@ func (t *Table) deleteNameLocked(name EntryName) {
 	delete(t.byName, name)
 }
 
+// RetireLocked makes the next lookup of the file of retired create a new node.
 func (t *Table) RetireLocked(retired *Node) {
 	if t.byFile[retired.Reference.ID] == retired {
 		t.EndStabilityLocked(retired.Name)
@@ -238,7 +241,7 @@ func (t *Table) RetireLocked(retired *Node) {
 	}
 }
 
-// RecordRemoval notes an unlink or rmdir.
+// RecordRemoval records an unlink or rmdir.
 func (t *Table) RecordRemoval(name EntryName) {
 	t.Lock()
 	defer t.Unlock()
@@ -254,7 +257,7 @@ func (t *Table) recordRemovalLocked(name EntryName) {
 	t.deleteNameLocked(name)
 }
 
-// RecordRename notes a rename whose upcall began at clock.
+// RecordRename records a rename whose upcall began at clock.
 func (t *Table) RecordRename(from, to EntryName, clock uint64, isExchange bool) {
 	t.Lock()
 	defer t.Unlock()
@@ -277,17 +280,19 @@ func (t *Table) RecordRename(from, to EntryName, clock uint64, isExchange bool) 
 	move(source, to)
 }
 
+// SetAttributes records the attributes in a reply that the kernel applies unconditionally.
 func (t *Table) SetAttributes(changed *Node, attributes *protocol.Attributes) {
 	t.SetObservedAttributes(changed, attributes, math.MaxUint64)
 }
 
-// SetObservedAttributes is for a reply that the kernel discards if it has changed the inode since clock.
+// SetObservedAttributes is SetAttributes for a reply that the kernel discards if it has changed the inode since clock.
 func (t *Table) SetObservedAttributes(changed *Node, attributes *protocol.Attributes, clock uint64) {
 	t.Lock()
 	defer t.Unlock()
 	t.SetAttributesLocked(changed, attributes, clock)
 }
 
+// SetAttributesLocked is SetObservedAttributes for a holder of the table's lock.
 func (t *Table) SetAttributesLocked(changed *Node, attributes *protocol.Attributes, clock uint64) {
 	if !changed.IsDirectory && changed.Attributes != *attributes {
 		t.MarkChangedLocked(changed)
@@ -305,12 +310,14 @@ func (t *Table) AdvanceClockLocked() uint64 { return t.clock.Add(1) }
 // GetClock returns the logical time, which orders requests and changes of the table.
 func (t *Table) GetClock() uint64 { return t.clock.Load() }
 
+// GetName returns the last component of the name that the kernel was last given for named.
 func (t *Table) GetName(named *Node) string {
 	t.Lock()
 	defer t.Unlock()
 	return named.Name.Name
 }
 
+// GetAttributes returns the attributes that the kernel was last given for known. They are zero after a write.
 func (t *Table) GetAttributes(known *Node) protocol.Attributes {
 	t.Lock()
 	defer t.Unlock()
@@ -332,6 +339,7 @@ func (t *Table) Forget(id, count uint64) *Node {
 	return forgotten
 }
 
+// ListNodes returns the nodes that are not retired and satisfy matches, which runs under the table's lock.
 func (t *Table) ListNodes(matches func(*Node) bool) (nodes []*Node) {
 	t.Lock()
 	defer t.Unlock()

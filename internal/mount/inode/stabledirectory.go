@@ -34,7 +34,7 @@ func (s *StableDirectory) IsConfirmedBy(entry *protocol.Entry) bool {
 // CountLookup counts one lookup, and returns false if the stability has ended.
 func (s *StableDirectory) CountLookup() bool { return s.lookupCount.Add(1) >= 0 }
 
-// beginStabilityLocked follows a lookup that has put directory into byName and byFile.
+// beginStabilityLocked makes directory, which a lookup has put into byName and byFile, a StableDirectory unless its name is contested.
 func (t *Table) beginStabilityLocked(directory *Node) {
 	t.EndStabilityLocked(directory.Name)
 	if !t.nameObserver.IsContestedLocked(directory.Name) {
@@ -42,7 +42,8 @@ func (t *Table) beginStabilityLocked(directory *Node) {
 	}
 }
 
-// EndStabilityLocked accompanies each change to the node that has name, and precedes each use of its LookupCount.
+// EndStabilityLocked removes the StableDirectory of name, and adds its lookups to the node's LookupCount.
+// It must be called for each change to the node that has name, and before each use of that count.
 func (t *Table) EndStabilityLocked(name EntryName) {
 	if stable := t.FindStable(name); stable != nil {
 		t.stableDirectories.Delete(name)

@@ -117,7 +117,7 @@ func (t *parentTable) removeUser(mountID int32) {
 	}
 }
 
-// CloseParent precedes the removal of name. A descriptor would delay its IN_DELETE_SELF event.
+// CloseParent closes the descriptors of the directory name, which would delay the IN_DELETE_SELF of its removal.
 func (s *Server) CloseParent(name inode.EntryName) {
 	if removed := s.nodes.FindName(name); removed != nil && removed.IsDirectory {
 		s.parents.closeMatching(func(parent mountedNode, _ *parentDescriptor) bool { return parent.nodeID == removed.ID })

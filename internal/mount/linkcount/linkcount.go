@@ -76,7 +76,7 @@ func (t *Table) endFinishedCalls(file *inode.Node) {
 	}
 }
 
-// RecordFoundFile precedes the reply to a lookup.
+// RecordFoundFile records that a lookup of name gives file, which is no directory, and whether that is for link(2).
 func (u *Upcall) RecordFoundFile(name inode.EntryName, file *inode.Node) {
 	u.table.endFinishedCalls(file)
 	found := u.getState()
@@ -87,14 +87,15 @@ func (u *Upcall) RecordFoundFile(name inode.EntryName, file *inode.Node) {
 	}
 }
 
-// PrepareLink follows a lookup that found nothing, which in link(2) is the last upcall before the kernel's check.
+// PrepareLink raises the link count of a source that is being removed. It is for a lookup that found
+// nothing, which in link(2) is the last upcall before the kernel's check.
 func (u *Upcall) PrepareLink() {
 	if u.state.overlapsRemoval && u.getState().overlapsRemoval {
 		u.raiseLinkCount(u.getState().node, u.Node)
 	}
 }
 
-// BeginRemoval notes that an unlink or rename is removing name, and returns the
+// BeginRemoval records that an unlink or rename is removing name, and returns the
 // function to call when it replies. The kernel runs one at a time for each file.
 func (u *Upcall) BeginRemoval(name inode.EntryName) (end func()) {
 	found := *u.getState()

@@ -46,7 +46,7 @@ func NewTable(nodes *inode.Table, pages *pagecache.Manager) *Table {
 	return &Table{nodes: nodes, pages: pages}
 }
 
-// beginLink notes that link(2) has looked found up. CallID may be zero.
+// beginLink records that link(2) has looked found up. CallID may be zero.
 func (t *Table) beginLink(threadID uint32, callID caller.SystemCallID, found *inode.Node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -62,7 +62,7 @@ func (t *Table) beginLink(threadID uint32, callID caller.SystemCallID, found *in
 	call.nodes, call.seenAt = append(call.nodes[max(0, len(call.nodes)+1-maxLinkNodeCount):], found), time.Now()
 }
 
-// EndLink notes that the kernel has checked the link count for a thread's link(2), or never will.
+// EndLink records that the kernel has checked the link count for a thread's link(2), or never will.
 func (t *Table) EndLink(threadID uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

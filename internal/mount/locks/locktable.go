@@ -101,7 +101,7 @@ func (t *Table) recordLock(locker *inode.Handle, lock *protocol.Lock, session ui
 	locker.LockSession.Store(session)
 }
 
-// recordUnlock notes that the owner of lock has none in its range. A handle with no lock left has none to lose.
+// recordUnlock records that the owner of lock has none in its range. A handle with no lock left has none to lose.
 func (t *Table) recordUnlock(locked *inode.Node, lock *protocol.Lock) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

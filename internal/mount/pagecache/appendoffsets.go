@@ -35,7 +35,7 @@ func (o truncatingOpen) hasReturned() bool {
 	return !o.handle.HasPendingTruncation.Load() || o.reset.hasCallEnded()
 }
 
-// addTruncatingOpen precedes the reply to open. clock is a new value of inode.Table.clock.
+// addTruncatingOpen records open before its reply. clock is a new value of inode.Table.clock.
 func (a *appendOffsets) addTruncatingOpen(open truncatingOpen, clock uint64) {
 	a.truncatingOpens = append(slices.DeleteFunc(a.truncatingOpens, truncatingOpen.hasReturned), open)
 	a.formerMaximum, a.truncatingHandleID, a.truncatedAt = max(a.formerMaximum, a.maximum), open.handle.ID, clock
@@ -58,7 +58,7 @@ func (a *appendOffsets) includeSize(size uint64) {
 	a.minimum, a.maximum = min(a.minimum, size), max(a.maximum, size)
 }
 
-// recordReply notes the size in the reply to an upcall that began at clock.
+// recordReply records the size in the reply to an upcall that began at clock.
 func (a *appendOffsets) recordReply(size, clock uint64) {
 	switch {
 	case clock < a.truncatedAt:
@@ -99,7 +99,7 @@ func (m *Manager) MayBeAppendOffset(target *inode.Handle, offset uint64) bool {
 	return minimum <= offset && offset <= maximum
 }
 
-// recordOpenedSize precedes the reply to an open that has confirmed the size.
+// recordOpenedSize narrows the append offsets if the open that has confirmed the size has the only handle.
 func (m *Manager) recordOpenedSize(file *inode.Node) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
@@ -108,7 +108,7 @@ func (m *Manager) recordOpenedSize(file *inode.Node) {
 	}
 }
 
-// recordTruncation precedes a reply on which the kernel sets i_size to size under the inode lock.
+// recordTruncation resets the append offsets for a reply on which the kernel sets i_size to size under the inode lock.
 func (m *Manager) recordTruncation(file *inode.Node, size uint64) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
@@ -118,7 +118,7 @@ func (m *Manager) recordTruncation(file *inode.Node, size uint64) {
 	getSize(file).narrowAppendOffsets()
 }
 
-// RecordExtension precedes the reply to a write or fallocate, on which the kernel raises i_size
+// RecordExtension updates the append offsets for the reply to a write or fallocate, on which the kernel raises i_size
 // to at least end. If mayContinue is true, the next part of a split append may have the offset end.
 func (m *Manager) RecordExtension(file *inode.Node, end uint64, mayContinue bool) {
 	m.nodes.Lock()

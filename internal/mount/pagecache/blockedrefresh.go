@@ -89,7 +89,7 @@ func (s *sizeState) mayBeDiscardingPages() bool {
 	return lookup != nil && lookup.call.answer.Load() != nil && source.findBlockedAnswer("invalidate_inode_pages2") == nil
 }
 
-// waitForDiscardedPages precedes a reply after which the kernel may raise i_size by itself. The caller
+// waitForDiscardedPages waits for the first step of a refresh, before a reply after which the kernel may raise i_size by itself. The caller
 // must not count as an active write, for which a READ would wait. After confirmTimeout it returns ETIMEDOUT,
 // which must replace that reply even if the server has made the change. A refresh then gives the kernel the size.
 func (m *Manager) waitForDiscardedPages(file *inode.Node) fuse.Status {
@@ -107,7 +107,7 @@ func (m *Manager) waitForDiscardedPages(file *inode.Node) fuse.Status {
 	return fuse.OK
 }
 
-// recordWithheldSize notes that the kernel does not get a size which the table may already have recorded.
+// recordWithheldSize records that the kernel does not get a size which the table may already have recorded.
 func (m *Manager) recordWithheldSize(file *inode.Node) {
 	m.RecordResize(file, 0)
 	m.nodes.Lock()

@@ -53,7 +53,8 @@ func (c *filePages) timeRead(read func()) {
 	c.ownership.readTime += time.Since(start)
 }
 
-// waitForOwnershipEnd precedes the drop for a recall. A node that no READ has had to claim has no ownershipInterval.
+// waitForOwnershipEnd delays the drop for a recall until the ownershipInterval has ended.
+// A node that no READ has had to claim has no ownershipInterval.
 // Any other waits at least minOwnershipTime, since the recall may have overtaken the reply that grants its claim.
 func (c *filePages) waitForOwnershipEnd() {
 	c.mu.Lock()

@@ -142,7 +142,7 @@ func (m *Manager) readPages(source *inode.Handle, in *fuse.ReadIn, request *prot
 	}
 }
 
-// readOwnedPages is for a file that some handle can dirty.
+// readOwnedPages takes ownership and reads, for a file that some handle can dirty.
 func (m *Manager) readOwnedPages(source *inode.Handle, c *filePages, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	c.mu.Lock()
 	for !c.isOwner || getFile(source.Node).activeWriteCount.Load() > 0 {
@@ -161,7 +161,7 @@ func (m *Manager) readUncontended(source *inode.Handle, c *filePages, request *p
 	return reply, status
 }
 
-// readSharedPages is for a file that no handle can dirty. If another client owns its pages, that one loses them first.
+// readSharedPages reads a file that no handle can dirty. If another client owns its pages, that one loses them first.
 func (m *Manager) readSharedPages(source *inode.Handle, c *filePages, in *fuse.ReadIn, request protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagComplete
 	reply, status := m.readUncontended(source, c, &request, output)

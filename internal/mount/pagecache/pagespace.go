@@ -49,7 +49,7 @@ func countZeroPageBytes(data []byte) (size uint64) {
 	return size
 }
 
-// checkZeroPages precedes the reply to a READ of data through a handle that can dirty it.
+// checkZeroPages gives ENOSPC if the volume lacks space for the holes in data, which a handle that can dirty it has read.
 // If mustReread, it has dropped the other pages, and the caller must discard data.
 func (m *Manager) checkZeroPages(source *inode.Handle, c *filePages, in *fuse.ReadIn, data []byte) (mustReread bool, status fuse.Status) {
 	size := countZeroPageBytes(data)

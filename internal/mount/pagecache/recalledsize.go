@@ -96,7 +96,8 @@ func (m *Manager) refreshRecalledFile(file *inode.Node) {
 	}
 }
 
-// waitForOwnWrite precedes the refresh for another client's truncation. The kernel raises i_size to the end
+// waitForOwnWrite waits for this mount's write before the refresh for another client's truncation.
+// The kernel raises i_size to the end
 // of a write after its reply, although the truncation may have followed that write, and then releases the inode lock.
 // The wait is short, since the write may be waiting for a third client's write, and that for this recall.
 func (m *Manager) waitForOwnWrite(file *inode.Node) {

@@ -104,7 +104,7 @@ func (m *Manager) RefreshAllFiles(refreshDirectories func()) {
 	m.refreshedSession.Store(session)
 }
 
-// takeMissedResize follows AddHandle, and reports whether a recall for file came before it.
+// takeMissedResize reports whether a recall for file came before the caller added its handle.
 func (m *Manager) takeMissedResize(file *inode.Node) bool {
 	_, isMissed := m.missedResizes.LoadAndDelete(file.Reference.ID)
 	return isMissed

@@ -33,7 +33,7 @@ func newSizeReset(u *upcall.Request) *sizeReset {
 // hasCallEnded reports whether the reply's thread is known to have entered another system call.
 func (r *sizeReset) hasCallEnded() bool { return r.thread.GetSystemCallID() != r.systemCallID }
 
-// expectReset precedes such a reply for file.
+// expectReset records that u is about to give such a reply for file.
 func (m *Manager) expectReset(u *upcall.Request, file *inode.Node) {
 	getSize(file).reset.Store(newSizeReset(u))
 }
@@ -61,6 +61,7 @@ func (s *sizeState) waitForReset() {
 // sizeVersion changes when a node is recalled, or the kernel may get another size for it.
 type sizeVersion struct{ recallCount, changedAt uint64 }
 
+// GetSizeVersion returns the argument for PrepareReset. It must be called before the request.
 func (m *Manager) GetSizeVersion(file *inode.Node) sizeVersion {
 	if file.IsDirectory {
 		return sizeVersion{}
@@ -70,7 +71,7 @@ func (m *Manager) GetSizeVersion(file *inode.Node) sizeVersion {
 	return sizeVersion{getSize(file).recallCount.Load(), file.ChangedAt}
 }
 
-// PrepareReset precedes such a reply about the upcall's node, and returns the entry for it.
+// PrepareReset excludes other size changes from a SETATTR or LINK reply about the node of u, and returns the entry for it.
 // version is from before the request that gave entry.
 func (m *Manager) PrepareReset(u *upcall.Request, entry *protocol.Entry, version sizeVersion) (*protocol.Entry, fuse.Status) {
 	m.expectReset(u, u.Node)
@@ -90,7 +91,7 @@ func (m *Manager) PrepareReset(u *upcall.Request, entry *protocol.Entry, version
 	return entry, fuse.OK
 }
 
-// expectResetByOpen follows AddHandle for a CREATE or an open with O_TRUNC. It
+// expectResetByOpen is expectReset for a CREATE or an open with O_TRUNC, whose handle has been added. It
 // reports whether another client may have resized file since the server's reply.
 func (m *Manager) expectResetByOpen(u *upcall.Request, file *inode.Node, reply *protocol.Reply) (mayBeResized bool) {
 	m.expectReset(u, file)
@@ -125,7 +126,7 @@ func (m *Manager) refetchEntry(u *upcall.Request, file *inode.Node, entry *proto
 	return latest
 }
 
-// UpdateCreatedEntry follows AddHandle for a CREATE.
+// UpdateCreatedEntry refetches out if another client may have resized the file of a CREATE. The handle must have been added.
 func (m *Manager) UpdateCreatedEntry(u *upcall.Request, created *inode.Node, reply *protocol.Reply, out *fuse.EntryOut) {
 	if mayBeResized := m.expectResetByOpen(u, created, reply); mayBeResized {
 		m.scheduleRefresh(created)

@@ -29,7 +29,7 @@ func (m *Manager) excludeSizeChanges(u *upcall.Request) (end func()) {
 	return func() { getSize(u.Node).exclusiveReset.Store(newSizeReset(u)) }
 }
 
-// mayChangeSize precedes a confirmation's change of i_size. If it returns
+// mayChangeSize reports whether a confirmation may change i_size now. If it returns
 // true, a SETATTR or LINK in progress will fetch the size again.
 func (m *Manager) mayChangeSize(file *inode.Node) bool {
 	if !m.HasPages(file) {
@@ -49,7 +49,7 @@ func (m *Manager) mayChangeSize(file *inode.Node) bool {
 	return true
 }
 
-// mayBeUnapplied is for the reply to a SETATTR or LINK. A thread that is not
+// mayBeUnapplied reports whether the kernel may yet apply the reply to a SETATTR or LINK. A thread that is not
 // scheduled can exceed ReplyApplyTime, but then it shows its stack.
 func (r *sizeReset) mayBeUnapplied() bool {
 	if r.end == math.MaxInt64 {
@@ -89,7 +89,7 @@ func (m *Manager) extendBeforeReply(file *inode.Node, size uint64) {
 	}
 }
 
-// DiscardResizingLookup precedes the reply to a lookup that the table has recorded. The
+// DiscardResizingLookup makes the kernel discard the attributes of a registered lookup, if they could resize a file with pages. The
 // size of an open file does not depend on it, and the next open or stat confirms that size.
 func (m *Manager) DiscardResizingLookup(file *inode.Node) {
 	if file.IsDirectory {

@@ -84,13 +84,13 @@ type sizeObservation struct {
 	clock      uint64
 }
 
-// initialize notes the attributes with which the kernel creates its inode.
+// initialize records the attributes with which the kernel creates its inode.
 func (s *sizeState) initialize(attributes *protocol.Attributes) {
 	s.minimum, s.maximum, s.modifyTime, s.permissions = attributes.Size, attributes.Size, attributes.ModifyTime, getPermissions(attributes)
 	s.appendOffsets.setRange(attributes.Size, attributes.Size)
 }
 
-// recordReply notes attributes that the kernel may take or discard.
+// recordReply records attributes that the kernel may take or discard.
 func (s *sizeState) recordReply(attributes *protocol.Attributes) {
 	size := attributes.Size
 	if s.permissions != getPermissions(attributes) {
@@ -132,7 +132,7 @@ func (s *sizeState) markUnknown() {
 	s.tail.announceSize(math.MaxUint64)
 }
 
-// RecordResize notes a reply from which the kernel may derive a new size. writeEnd
+// RecordResize records a reply from which the kernel may derive a new size. writeEnd
 // is where a write ended. Zero means that the size is unknown.
 func (m *Manager) RecordResize(resized *inode.Node, writeEnd uint64) {
 	m.nodes.Lock()
@@ -156,7 +156,7 @@ func (m *Manager) RecordResize(resized *inode.Node, writeEnd uint64) {
 	}
 }
 
-// recordDataChange notes a change that leaves i_size as it is.
+// recordDataChange records a change that leaves i_size as it is.
 func (m *Manager) recordDataChange(changed *inode.Node) {
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
@@ -164,7 +164,7 @@ func (m *Manager) recordDataChange(changed *inode.Node) {
 	changed.Attributes = protocol.Attributes{}
 }
 
-// recordPendingTruncation notes an open with O_TRUNC. The kernel zeroes its size once more at
+// recordPendingTruncation records an open with O_TRUNC. The kernel zeroes its size once more at
 // the end of that system call (handle_truncate), even after another thread's write.
 func (m *Manager) recordPendingTruncation(opened *inode.Handle, reset *sizeReset) {
 	m.nodes.Lock()
@@ -177,10 +177,10 @@ func (m *Manager) recordPendingTruncation(opened *inode.Handle, reset *sizeReset
 	s.appendOffsets.addTruncatingOpen(truncatingOpen{opened, reset}, m.nodes.AdvanceClockLocked())
 }
 
-// EndPendingTruncation notes a use of a handle, which shows that its open has returned.
+// EndPendingTruncation records a use of a handle, which shows that its open has returned.
 func (m *Manager) EndPendingTruncation(used *inode.Handle) {
-	wasEmptying := used.HasPendingTruncation.Swap(false)
-	if wasEmptying {
+	wasPending := used.HasPendingTruncation.Swap(false)
+	if wasPending {
 		m.nodes.Lock()
 		defer m.nodes.Unlock()
 		getSize(used.Node).pendingTruncationCount--
@@ -245,7 +245,7 @@ func (m *Manager) chooseExtension(file *inode.Node, observed sizeObservation) bo
 	return true
 }
 
-// recordConfirmation notes that i_size was at least attributes.Size, or equal to
+// recordConfirmation records that i_size was at least attributes.Size, or equal to
 // it if isExact. It returns false if a reply since resetCount may have undone that.
 func (m *Manager) recordConfirmation(file *inode.Node, attributes *protocol.Attributes, resetCount uint64, isExact bool) bool {
 	m.nodes.Lock()
@@ -362,7 +362,7 @@ func (m *Manager) tryConfirmSize(source *refreshSource) fuse.Status {
 	return fuse.OK
 }
 
-// ensureMinimumSize follows a failed attempt to set i_size exactly, and raises it at least, which the
+// ensureMinimumSize raises i_size after a failed attempt to set it exactly, which the
 // kernel never discards. Writeback ends at i_size, so a size that is too low loses stores. The caller holds confirmMu.
 func (m *Manager) ensureMinimumSize(file *inode.Node, observed sizeObservation) {
 	resetCount, isNeeded := m.beginMinimumSize(file, observed)
@@ -412,7 +412,7 @@ func (m *Manager) ConfirmReplySize(u *upcall.Request, attributes *protocol.Attri
 	return status
 }
 
-// ConfirmLockedSize follows the grant of a lock, so its only error is that of an unknown outcome.
+// ConfirmLockedSize gives the kernel the current size after the grant of a lock. Its only error is that of an unknown outcome.
 func (m *Manager) ConfirmLockedSize(locker *inode.Handle) fuse.Status {
 	status := statusOwnCallTimeout
 	for start := time.Now(); status == statusOwnCallTimeout && time.Since(start) < confirmTimeout; {
@@ -424,7 +424,8 @@ func (m *Manager) ConfirmLockedSize(locker *inode.Handle) fuse.Status {
 	return fuse.Status(unix.ETIMEDOUT)
 }
 
-// ConfirmOpenedSize follows AddHandle for an open without O_TRUNC, whose upcall began at clock.
+// ConfirmOpenedSize gives the kernel the current size for an open without O_TRUNC, whose upcall
+// began at clock. The handle must have been added.
 func (m *Manager) ConfirmOpenedSize(u *upcall.Request, reply *protocol.Reply, clock uint64) fuse.Status {
 	defer m.recordOpenedSize(u.Node)
 	isResizeMissed := m.takeMissedResize(u.Node)

@@ -37,7 +37,7 @@ type tailState struct {
 // pageRead is a READ into the page cache that is in progress.
 type pageRead struct{ maxAnnouncedSize uint64 }
 
-// announceSize precedes anything that may raise i_size to size. DropOutdatedTail must come between the two.
+// announceSize outdates the padding below size, before anything raises i_size to that. DropOutdatedTail must come between the two.
 func (s *tailState) announceSize(size uint64) {
 	for _, read := range s.activeReads {
 		read.maxAnnouncedSize = max(read.maxAnnouncedSize, size)

@@ -22,6 +22,7 @@ type racedEntry struct {
 	reply *protocol.Reply // owns its holds; nil if there is no such entry
 }
 
+// SendCreate sends the request of a CREATE or TMPFILE, and handles a file that exists already.
 func (u *Upcall) SendCreate(request *protocol.Request, openFlags uint32) (*protocol.Reply, fuse.Status) {
 	// The server would open an existing file without the check of a sticky directory.
 	checksExisting := request.Op == protocol.OpCreate && openFlags&unix.O_EXCL == 0 && u.getPrediction() == nil && u.mayBeSticky()

@@ -24,6 +24,7 @@ const (
 	endsWithDot
 )
 
+// ParseRoute returns the route of path.
 func ParseRoute(path string) Route {
 	r := Route{names: strings.Split(path, "/")}
 	switch trimmed := strings.TrimRight(path, "/"); {

@@ -62,7 +62,7 @@ func hasDotAfterName(path string) bool {
 	return false
 }
 
-// expectTarget follows a READLINK. If p has not foreseen that, a name in target
+// expectTarget makes the target of a READLINK the rest of p. If p has not predicted that, a name in target
 // could otherwise be taken for one in the path argument, which no dot follows.
 func (p *Plan) expectTarget(target string) {
 	if len(p.steps) == 0 && len(p.rest.names) == 0 && hasDotAfterName(target) {

@@ -35,6 +35,7 @@ func (u *Upcall) acceptReply(request *protocol.Request, reply *protocol.Reply) (
 	return reply, u.translateStatus(request, remote.GetStatus(reply))
 }
 
+// SendToServer is Send without the plan.
 func (u *Upcall) SendToServer(request *protocol.Request) (reply *protocol.Reply, status fuse.Status) {
 	if status = u.checkDeferredFailures(request); !status.Ok() {
 		return nil, status

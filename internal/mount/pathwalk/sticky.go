@@ -114,7 +114,7 @@ func (u *Upcall) mayBeSticky() bool {
 // followedLinks has the targets of the symlinks that one system call has followed, by name.
 type followedLinks map[string]string
 
-// CheckFollow precedes the answer to a READLINK.
+// CheckFollow records that the caller's READLINK gets target, and gives EACCES if it may not follow that symlink.
 func (u *Upcall) CheckFollow(target string) fuse.Status {
 	if u.GetSystemCall().Kind == caller.KindReadLink { // It follows no symlink that ends a path.
 		return fuse.OK
