@@ -5,7 +5,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// RenameState is a renameLookups.
+// RenameState is a RenameLookups.
 type RenameState struct {
 	Names []inode.NameState
 	Files []protocol.FileID
@@ -22,7 +22,7 @@ func (s *CallState) Export() (rename RenameState, movedDirectoryID uint64) {
 
 // Restore is the inverse of export.
 func (s *CallState) Restore(rename RenameState, movedDirectoryID uint64, nodes inode.Finder) {
-	*s = CallState{renameLookups: renameLookups{files: rename.Files}, movedDirectory: nodes.Find(movedDirectoryID)}
+	*s = CallState{renameLookups: RenameLookups{files: rename.Files}, movedDirectory: nodes.Find(movedDirectoryID)}
 	for _, name := range rename.Names {
 		s.renameLookups.names = append(s.renameLookups.names, nodes.FindName(name))
 	}

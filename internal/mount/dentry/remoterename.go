@@ -17,9 +17,9 @@ import (
 // The kernel assumes that only its own renames move a file. This file keeps it
 // from drawing wrong conclusions when a lookup shows another client's rename.
 
-// renameLookups are the results of a thread's lookups in one rename system call,
+// RenameLookups are the results of a thread's lookups in one rename system call,
 // in the order of each name's first. The kernel may look a name up twice.
-type renameLookups struct {
+type RenameLookups struct {
 	names []inode.EntryName
 	files []protocol.FileID // zero after a failure
 }
@@ -34,10 +34,10 @@ func (u *Upcall) RecordRenameLookup(name inode.EntryName, file protocol.FileID) 
 	}
 	lookups := &u.getState().renameLookups
 	if last := len(lookups.names) - 1; kind == caller.KindUnknown && last >= 0 && lookups.names[last] != name { // the state outlives such a call
-		*lookups = renameLookups{lookups.names[last:], lookups.files[last:]}
+		*lookups = RenameLookups{lookups.names[last:], lookups.files[last:]}
 	}
 	if len(lookups.names) > protocol.MaxPathSize {
-		*lookups = renameLookups{}
+		*lookups = RenameLookups{}
 	}
 	index := slices.Index(lookups.names, name)
 	if index < 0 {
@@ -52,9 +52,9 @@ func (u *Upcall) RecordRenameLookup(name inode.EntryName, file protocol.FileID) 
 }
 
 // TakeRenameLookups removes and returns the lookups that have preceded the caller's RENAME.
-func (u *Upcall) TakeRenameLookups() (lookups renameLookups) {
+func (u *Upcall) TakeRenameLookups() (lookups RenameLookups) {
 	state := u.getState()
-	lookups, state.renameLookups = state.renameLookups, renameLookups{}
+	lookups, state.renameLookups = state.renameLookups, RenameLookups{}
 	return lookups
 }
 

@@ -49,7 +49,7 @@ func (u *Upcall) isTargetAboveSource(name inode.EntryName, directory protocol.Fi
 
 // CorrectLoopError returns the error of a local file system for a rename to which the server has replied with status.
 // The server checks permissions and types before ancestry, and the kernel after it.
-func (u *Upcall) CorrectLoopError(status fuse.Status, lookups renameLookups, source, target inode.EntryName, flags uint32) fuse.Status {
+func (u *Upcall) CorrectLoopError(status fuse.Status, lookups RenameLookups, source, target inode.EntryName, flags uint32) fuse.Status {
 	if !slices.Contains([]fuse.Status{fuse.EACCES, fuse.EPERM, fuse.ENOTDIR, fuse.EISDIR}, status) {
 		return status
 	}

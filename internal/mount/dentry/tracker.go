@@ -66,7 +66,7 @@ func NewTracker(nodes *inode.Table, server *remote.Volume, device *kernel.Device
 
 // CallState is what the lookups of one system call leave for its later upcalls. Its zero value is empty.
 type CallState struct {
-	renameLookups  renameLookups
+	renameLookups  RenameLookups
 	movedDirectory *inode.Node   // see ConfirmMove
 	aliasedWatches []*inode.Node // see RegisterDirectory
 }

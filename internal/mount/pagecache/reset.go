@@ -58,22 +58,22 @@ func (s *sizeState) waitForReset() {
 	}
 }
 
-// sizeVersion changes when a node is recalled, or the kernel may get another size for it.
-type sizeVersion struct{ recallCount, changedAt uint64 }
+// SizeVersion changes when a node is recalled, or the kernel may get another size for it.
+type SizeVersion struct{ recallCount, changedAt uint64 }
 
 // GetSizeVersion returns the argument for PrepareReset. It must be called before the request.
-func (m *Manager) GetSizeVersion(file *inode.Node) sizeVersion {
+func (m *Manager) GetSizeVersion(file *inode.Node) SizeVersion {
 	if file.IsDirectory {
-		return sizeVersion{}
+		return SizeVersion{}
 	}
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
-	return sizeVersion{getSize(file).recallCount.Load(), file.ChangedAt}
+	return SizeVersion{getSize(file).recallCount.Load(), file.ChangedAt}
 }
 
 // PrepareReset excludes other size changes from a SETATTR or LINK reply about the node of u, and returns the entry for it.
 // version is from before the request that gave entry.
-func (m *Manager) PrepareReset(u *upcall.Request, entry *protocol.Entry, version sizeVersion) (*protocol.Entry, fuse.Status) {
+func (m *Manager) PrepareReset(u *upcall.Request, entry *protocol.Entry, version SizeVersion) (*protocol.Entry, fuse.Status) {
 	m.expectReset(u, u.Node)
 	defer m.excludeSizeChanges(u)() // first, so that a confirmation sees it or changes the version
 	if status := m.waitForDiscardedPages(u.Node); !status.Ok() {
