@@ -46,11 +46,11 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestPowerLoss": wrongJobResult},
 	},
 	"close does not flush": {
-		"closed.writer.Flush(closed.node.reference, in.Uid)", "error(nil)",
+		"closed.Writer.Flush(closed.Node.Reference, in.Uid)", "error(nil)",
 		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"fsync does not flush": {
-		"synced.writer.Sync(synced.node.reference, in.Uid)", "func(any) error { return nil }(synced)",
+		"synced.Writer.Sync(synced.Node.Reference, in.Uid)", "func(any) error { return nil }(synced)",
 		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"O_DSYNC does not flush": {
