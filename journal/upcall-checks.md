@@ -35,7 +35,8 @@ So a job is mostly lookups that a plan answers. The machine is the shared 32-vCP
   then used the joined thread's library channel with its credentials. `exit` now counts too.
 - A generation has 30 bits. Nothing is kept for more than a second, so a repeated value cannot match.
 - The kernel skips a raw tracepoint's program that is already running on the CPU. Under a real-time thread that preempted
-  a loop of 8 million system calls 10,000 times, its `recursion_misses` stayed 0.
+  a loop of 8 million system calls 10,000 times, its `recursion_misses` stayed 0. That proved nothing, since the
+  kernel had no preemption: see [skips-1](bugs/skips-1.md).
 
 ## Registers
 

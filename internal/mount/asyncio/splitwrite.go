@@ -30,6 +30,13 @@ type SplitWrite struct {
 // IsPending reports whether the kernel has yet to send a part of the write.
 func (s *SplitWrite) IsPending() bool { return s.remaining > 0 }
 
+// ClearIfComplete forgets the write unless the kernel has yet to send bytes of it that must not be written again.
+func (s *SplitWrite) ClearIfComplete() {
+	if s.remaining == 0 || s.isSent && s.written == 0 {
+		*s = SplitWrite{}
+	}
+}
+
 func (s *SplitWrite) isContinuedBy(target *File, request *protocol.Request) bool {
 	return s.remaining >= uint64(len(request.Data)) && s.file == target && s.nextOffset == request.Offset
 }

@@ -20,7 +20,8 @@ type emptyState struct{}
 
 func (emptyState) BeginSystemCall() {}
 
-func (emptyState) ClearState() {}
+func (emptyState) ClearState()    {}
+func (emptyState) DistrustState() {}
 
 func (emptyState) MustSurvivePathChange() bool { return false }
 

@@ -65,6 +65,12 @@ func (u *activeUpcall) ClearState() {
 	state.dentries, state.links, state.splitWrite = dentry.CallState{}, linkcount.CallState{}, asyncio.SplitWrite{}
 }
 
+// DistrustState keeps a split transfer in progress, whose offset tells its next part from another call.
+func (u *activeUpcall) DistrustState() {
+	u.fs.walker.DistrustAnswers(&u.threadState.walk)
+	u.threadState.splitWrite.ClearIfComplete()
+}
+
 func (u *activeUpcall) MustSurvivePathChange() bool {
 	return u.threadState.walk.MustSurvivePathChange()
 }

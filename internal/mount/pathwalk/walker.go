@@ -125,6 +125,12 @@ func (w *Walker) ReleaseState(state *ThreadState) (isNeeded bool) {
 	return len(state.call.deferredFailures) > 0 || len(state.call.prediction.unverified) > 0
 }
 
+// DistrustAnswers discards every answer of the server that state has.
+func (w *Walker) DistrustAnswers(state *ThreadState) {
+	w.discardAnswers(&state.call)
+	state.call.lastAttributes = nil
+}
+
 // ReleaseOpenHolds discards the plan of state if it holds a file for writing or execution. The kernel may have refused that open.
 func (w *Walker) ReleaseOpenHolds(state *ThreadState) {
 	if slices.ContainsFunc(state.call.plan.steps, func(s step) bool { return s.reply.Granted&(protocol.HoldWrite|protocol.HoldExecute) != 0 }) {

@@ -15,6 +15,8 @@ type StateOwner interface {
 	BeginSystemCall()
 	// ClearState releases and zeroes the state.
 	ClearState()
+	// DistrustState discards what must not reach a later system call, and keeps what the same one needs.
+	DistrustState()
 	// MustSurvivePathChange reports whether the state remains valid if only the bytes of the path arguments differ.
 	MustSurvivePathChange() bool
 }
@@ -34,6 +36,20 @@ func (u *Request) SyncState() {
 		call.registers, call.paths = u.systemCall, u.paths
 	}
 	call.id, u.hasState = u.SystemCallID, true
+}
+
+// detectSkippedRun precedes every use of the thread's state. If the kernel may have skipped the BPF program
+// since the thread's previous upcall, an unchanged ID does not show that the system call is the same.
+func (u *Request) detectSkippedRun() {
+	mayHaveEnded := u.isStateCurrent() && caller.HasSkippedSince(u.Thread.skipCount)
+	u.Thread.skipCount = caller.GetEarlierSkipCount()
+	if !mayHaveEnded {
+		return
+	}
+	u.owner.DistrustState()
+	if call := &u.Thread.call; call.registers != (caller.SystemCall{}) {
+		call.id = 0 // continuesSystemCall reads the registers again, and compares them
+	}
 }
 
 // ResetState discards the thread's state, whichever system call it belongs to.

@@ -39,6 +39,7 @@ type Thread struct {
 	idleSeconds int         // guarded by its shard of ThreadTable.byID
 	LastNode    *inode.Node // the likely node of its next upcall
 	call        callIdentity
+	skipCount   caller.SkipCount // from before the end of its latest upcall
 }
 
 // GetCall returns the system call to which the thread's state belongs. Either result may be zero.

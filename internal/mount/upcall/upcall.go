@@ -53,6 +53,7 @@ func (u *Request) Identify(nodes *inode.Table) {
 		u.Thread.LastNode = nodes.Get(u.Header.NodeId)
 	}
 	u.Node, u.SystemCallID = u.Thread.LastNode, u.Thread.GetSystemCallID()
+	u.detectSkippedRun()
 }
 
 // KeepReply makes end release the holds that are left in reply.
