@@ -24,8 +24,10 @@ Cost: a second write and device flush in each flush of the log. On a loaded mach
 
 Options that lost: an end marker in the ring lies next to the batch, so one burst of damage takes both. A commit record that the reply does not wait for leaves the same loss for a moment. Refusing every torn tail breaks recovery after an ordinary power loss.
 
+Version 2 of the log has replaced the commit record by sectors that name their write; see [one-write-commit.md](../one-write-commit.md). The commit record is only read, in logs of version 1.
+
 ## Test
 
-`TestDamageNeverDropsAnAcknowledgedBatch`, `TestLogWithoutACommitFileGetsOne` and `TestOneDamagedBlockOfTheLastBatchIsRestored` in internal/storage/wal. `TestDamagedLastRecordIsRestored` and `TestCorruptLastRecordIsRefused` in test/diskfault; the latter replaces a test that expected the start to succeed. Two tests of torn tails now restore the earlier commit record, as a crash during the batch's write leaves it.
+`TestDamageNeverDropsAnAcknowledgedBatch`, `TestDamageNeverDropsAnAcknowledgedBatchOfVersion1` and `TestOneDamagedBlockOfTheLastBatchIsRestored` in internal/storage/wal. `TestDamagedLastRecordIsRestored` and `TestCorruptLastRecordIsRefused` in test/diskfault; the latter replaces a test that expected the start to succeed. Two tests of torn tails now restore the earlier commit record, as a crash during the batch's write leaves it.
 
 Reviewed by a developer who did not write it: the replacement is stricter, and `TestRolledBackDiskIsRefused` still detects an ignored witness; test/crash has no crash point at the commit record, which only package wal covers.

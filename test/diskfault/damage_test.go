@@ -44,6 +44,15 @@ func damageLastBatch(t *testing.T, m *machine.Machine, pattern []byte) {
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
+// tearLastBatch leaves the block with pattern as it was in the log before, as a power loss during its write would.
+func tearLastBatch(t *testing.T, m *machine.Machine, pattern, before []byte) {
+	offset := damageStateFile(t, m, "log", pattern) / blockSize * blockSize
+	file, err := os.OpenFile(filepath.Join(m.Options.StateDirectory, "log"), os.O_WRONLY|os.O_SYNC, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(before[offset:][:blockSize], offset)
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
 // requireRemedyWorks accepts the loss, after which the tree is served and old handles are not.
 func requireRemedyWorks(t *testing.T, m *machine.Machine, client *machine.Client, oldFile machine.File) {
 	require.NoError(t, volume.AcceptRollback(m.Options))
@@ -61,14 +70,16 @@ func TestTornLogTailIsRepaired(t *testing.T) {
 		file := client.Open("file", 0)
 		client.MustCall(file.NewAppend([]byte("first")))
 		request := client.Number(file.NewAppend([]byte(", torn")), 0)
+		before, err := os.ReadFile(filepath.Join(m.Options.StateDirectory, "log"))
+		require.NoError(t, err)
 		sendWithFailure(t, m, client, request, 1, true) // after the write of the intent, before its sync
 		require.NoError(t, m.CommitJournal())           // or else the disk might drop the batch whole
 		m.CutPower()
-		damageLastBatch(t, m, request.Data)
+		tearLastBatch(t, m, request.Data, before)
 
 		restartServer(t, m, client)
 		requireContent(t, m, "file", []byte("first"))
-		_, err := client.Send(*request)
+		_, err = client.Send(*request)
 		require.NoError(t, err)
 		requireContent(t, m, "file", []byte("first, torn"))
 	})

@@ -116,8 +116,11 @@ func checkFixture(t *testing.T, path string) {
 	m := loadImage(t, path)
 	require.NoFileExists(t, m.GetPath("log"), "the fixture must need redo")
 	require.FileExists(t, filepath.Join(m.Options.StateDirectory, "alias-index"))
-	require.NoError(t, m.Start())
+	requireFixtureOpensWhole(t, m)
+}
 
+func requireFixtureOpensWhole(t *testing.T, m *machine.Machine) {
+	require.NoError(t, m.Start())
 	other := m.NewClient("other")
 	var ids []byte
 	for index := range fileCount {

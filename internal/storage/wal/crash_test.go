@@ -114,6 +114,14 @@ func (r *run) runWorkload(random *rand.Rand, stepCount int) {
 	require.NoError(r.t, r.log.Close())
 }
 
+func listCrashedDisks(disk *memdisk.Disk, random *rand.Rand) []*memdisk.Disk {
+	disks := []*memdisk.Disk{disk.Clone()} // the process dies, and the power stays on
+	for _, mode := range memdisk.CrashModes {
+		disks = append(disks, disk.Crash(mode, random))
+	}
+	return disks
+}
+
 // enumerateCrashes runs stepCounts[0] steps, and continues from each crash
 // point with the remaining stepCounts. It returns the number of recoveries.
 func enumerateCrashes(t *testing.T, random *rand.Rand, start crashPoint, stepCounts ...int) int {
@@ -124,11 +132,7 @@ func enumerateCrashes(t *testing.T, random *rand.Rand, start crashPoint, stepCou
 	r.runWorkload(random, stepCounts[0])
 	recoveryCount := 1
 	for _, point := range r.crashPoints {
-		disks := []*memdisk.Disk{point.disk.Clone()} // the process dies, and the power stays on
-		for _, mode := range memdisk.CrashModes {
-			disks = append(disks, point.disk.Crash(mode, random))
-		}
-		for _, disk := range disks {
+		for _, disk := range listCrashedDisks(point.disk, random) {
 			recoveryCount += enumerateCrashes(t, random, crashPoint{disk, point.history}, stepCounts[1:]...)
 		}
 	}

@@ -55,13 +55,13 @@ func OpenFile(path string) (File, error) {
 	return directFile{file}, nil
 }
 
-// files holds the open files of a log, and the fields of its file header.
+// files holds the open files of a log. One goroutine at a time may write to the ring.
 type files struct {
+	ringFormat
 	ring        File
 	checkpoints [2]File
-	commit      File // nil if there was no space to create it
-	identity    uint64
-	ringSize    uint64
+	opening     uint32 // of this process's writes; above that of every sector that Open found
+	writeBuffer []byte // aligned; kept between writes to the ring
 }
 
 func (o *Options) openFile(name string) (File, error) {
@@ -71,7 +71,6 @@ func (o *Options) openFile(name string) (File, error) {
 	return o.OpenFile(filepath.Join(o.Directory, name))
 }
 
-// open leaves out the commit file, which needs the identity.
 func (f *files) open(options Options) (err error) {
 	if f.ring, err = options.openFile(logFileName); err != nil {
 		return err
@@ -85,7 +84,7 @@ func (f *files) open(options Options) (err error) {
 }
 
 func (f *files) close() (err error) {
-	for _, file := range []File{f.ring, f.checkpoints[0], f.checkpoints[1], f.commit} {
+	for _, file := range []File{f.ring, f.checkpoints[0], f.checkpoints[1]} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}
@@ -99,36 +98,56 @@ func (f *files) getCheckpointFileSize() uint64 {
 	return roundUpToBlock(f.ringSize / 2)
 }
 
-// writeBatch seals frame and makes it durable at position start, with one
-// device flush even where it wraps around the ring.
+// writeBatch seals frame and makes it durable at position start.
 func (f *files) writeBatch(frame []byte, start Position) error {
-	end, hasRecords := start+uint64(roundUpToBlock(len(frame))), len(frame) > headerSize
-	frame = sealFrame(frame, batchMagic, header{Identity: f.identity, Start: start, End: end})
-	if hasRecords {
-		frame, end = appendParity(frame, f.identity, start), end+blockSize
+	size := getBatchSize(len(frame))
+	sealFrame(frame, batchMagic, header{Identity: f.identity, Start: start, End: start + size})
+	if int(size+blockSize) > len(f.writeBuffer) {
+		f.writeBuffer = allocateAligned(int(2 * size))
 	}
-	for position := start; position < end; {
-		offset := position % f.ringSize
-		part := frame[position-start:][:min(end-position, f.ringSize-offset)]
-		if _, err := f.ring.WriteAt(part, int64(blockSize+offset)); err != nil {
-			return err
-		}
-		position += uint64(len(part))
+	blocks := f.writeBuffer[:size+blockSize]
+	if len(f.writeBuffer) > maxSpareSize {
+		f.writeBuffer = nil
 	}
-	return f.ring.Sync()
+	f.encodeBatch(blocks, frame, writeID{start, f.opening, uint32(size / blockSize)})
+	return f.writeRingDurably(blocks, start)
 }
 
 // writeEndMarker requires that everything below position is durable.
 func (f *files) writeEndMarker(position Position) error {
-	return f.writeBatch(allocateAligned(headerSize), position)
+	blocks := allocateAligned(minimumWriteSize)
+	f.sealSectors(blocks, position, writeID{start: position, opening: f.opening})
+	return f.writeRingDurably(blocks, position)
+}
+
+// writeRingDurably flushes the device once, even if blocks wrap around the ring.
+func (f *files) writeRingDurably(blocks []byte, position Position) error {
+	if err := f.writeRing(blocks, position); err != nil {
+		return err
+	}
+	return f.ring.Sync()
+}
+
+func (f *files) writeRing(blocks []byte, position Position) error {
+	for len(blocks) > 0 {
+		offset := position % f.ringSize
+		size := min(uint64(len(blocks)), f.ringSize-offset)
+		if _, err := f.ring.WriteAt(blocks[:size], int64(blockSize+offset)); err != nil {
+			return err
+		}
+		blocks, position = blocks[size:], position+size
+	}
+	return nil
 }
 
 // writeCheckpoint overwrites the older of the two checkpoints.
 func (f *files) writeCheckpoint(h header, snapshot []byte) error {
-	frame := allocateAligned(headerSize + len(snapshot))
-	copy(frame[headerSize:], snapshot)
 	h.Identity = f.identity
-	return writeDurably(f.checkpoints[h.Sequence%2], sealFrame(frame, checkpointMagic, h), 0)
+	return writeDurably(f.checkpoints[h.Sequence%2], makePaddedFrame(checkpointMagic, h, snapshot), 0)
+}
+
+func (f *files) writeFileHeader(ringState uint64) error {
+	return writeDurably(f.ring, makePaddedFrame(logMagic, header{Identity: f.identity, End: f.ringSize, Sequence: ringState}, nil), 0)
 }
 
 func writeDurably(file File, data []byte, offset uint64) error {
@@ -147,7 +166,7 @@ func Create(options Options) (err error) {
 	}
 	var identity [8]byte
 	_, _ = rand.Read(identity[:]) // never fails
-	f := files{identity: binary.LittleEndian.Uint64(identity[:]), ringSize: uint64(size)}
+	f := files{ringFormat: ringFormat{identity: binary.LittleEndian.Uint64(identity[:]), ringSize: uint64(size)}}
 	if options.OpenFile == nil {
 		if err := f.allocate(options.Directory); err != nil {
 			return err
@@ -157,7 +176,7 @@ func Create(options Options) (err error) {
 	if err := f.open(options); err != nil {
 		return err
 	}
-	if err := f.openCommitFile(options); err != nil {
+	if err := options.removeCommitFile(); err != nil {
 		return err
 	}
 	return f.format()
@@ -187,7 +206,7 @@ func (f *files) allocate(directory string) error {
 // resetFile gives file size bytes with blocks, and voids its header. It
 // keeps the blocks of a former log, which a full disk might not give back.
 func resetFile(file *os.File, size int64) error {
-	const sectorSize = 512 // the unit of Stat_t.Blocks
+	const statBlockSize = 512 // the unit of Stat_t.Blocks
 	var status unix.Stat_t
 	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
 		return err
@@ -197,7 +216,7 @@ func resetFile(file *os.File, size int64) error {
 			return err
 		}
 	}
-	if status.Size < size || status.Blocks*sectorSize < status.Size { // XFS needs free space even for a range that has its blocks
+	if status.Size < size || status.Blocks*statBlockSize < status.Size { // XFS needs free space even for a range that has its blocks
 		if err := unix.Fallocate(int(file.Fd()), 0, 0, size); err != nil {
 			return err
 		}
@@ -218,27 +237,31 @@ func syncDirectory(path string) error {
 
 // format writes the file header last, so that Open refuses a partial log.
 func (f *files) format() error {
-	// The first write to an unwritten extent changes metadata, and its flush
-	// would wait for the file system's journal. So the ring is written once here.
-	zeros := allocateAligned(int(min(f.ringSize, 4<<20)))
-	for offset := uint64(0); offset < f.ringSize; offset += uint64(len(zeros)) {
-		if _, err := f.ring.WriteAt(zeros[:min(uint64(len(zeros)), f.ringSize-offset)], int64(blockSize+offset)); err != nil {
-			return err
-		}
-	}
-	if err := f.ring.Sync(); err != nil {
-		return err
-	}
 	for _, file := range f.checkpoints {
-		if err := writeDurably(file, zeros[:blockSize], f.getCheckpointFileSize()-blockSize); err != nil {
+		if err := writeDurably(file, allocateAligned(blockSize), f.getCheckpointFileSize()-blockSize); err != nil {
 			return err
 		}
 	}
 	if err := f.writeCheckpoint(header{}, nil); err != nil {
 		return err
 	}
-	if err := f.writeCommitRecord(0); err != nil {
+	return f.formatRing(0)
+}
+
+// formatRing fills the ring with the sectors of an end marker at position end, and then writes the file header.
+// That also leaves no unwritten extent, whose first flush would wait for the file system's journal.
+func (f *files) formatRing(end Position) error {
+	buffer := allocateAligned(int(min(f.ringSize, 4<<20)))
+	for offset := uint64(0); offset < f.ringSize; offset += uint64(len(buffer)) {
+		blocks := buffer[:min(uint64(len(buffer)), f.ringSize-offset)]
+		f.sealSectors(blocks, offset, writeID{start: end, opening: 1})
+		if err := f.writeRing(blocks, offset); err != nil {
+			return err
+		}
+	}
+	if err := f.ring.Sync(); err != nil {
 		return err
 	}
-	return writeDurably(f.ring, sealFrame(allocateAligned(headerSize), logMagic, header{Identity: f.identity, End: f.ringSize}), 0)
+	f.opening = 1
+	return f.writeFileHeader(ringFormatted)
 }

@@ -3,20 +3,23 @@
 //
 // # Files
 //
-// A log is four preallocated files, read and written in 4 KiB blocks:
+// A log is three preallocated files, read and written in 4 KiB blocks:
 //
 //	log            | file header | ring of Size bytes ...........................|
 //	checkpoint.0   | header | snapshot | padding |     even sequence numbers
 //	checkpoint.1   | header | snapshot | padding |     odd sequence numbers
-//	commit         | header | padding |                the end of the last durable batch
 //
 // A Position is an offset into an unbounded stream of batches, and the ring
 // holds position p at offset p mod Size. A batch is what one flush writes. It
 // starts and ends on a block boundary, so no write touches a block that holds a
-// durable record:
+// durable record. Its frame is
 //
 //	| header | length | record | length | record | ... | padding |
-//	^ Start  ^ position of the first record                      ^ End
+//	^ Start  ^ position of the first record
+//
+// The frame is stored in 512-byte sectors, each with a checksum and the ID of
+// its write; see sector.go. A record's position counts only bytes of the frame.
+// The write ends with a parity block, which the next batch overwrites.
 //
 // All kinds of header have one layout (little-endian):
 //
@@ -24,23 +27,22 @@
 //	| magic | version | identity | start | end | sequence | length | payload | header |
 //	|       |         |          |       |     |          |        | CRC32C  | CRC32C |
 //
-// The identity is random and salts both checksums. The authors of records never
-// see it, so record bytes cannot pass as a header. A batch from an earlier lap
-// of the ring has the wrong Start.
+// The identity is random and seeds every checksum.
 //
-// # Torn tail or corruption
+// # Torn write or damage
+//
+// Formatting makes every sector of the ring valid, and a power loss leaves each
+// sector of a write either old or new. So a torn batch contains a valid sector of
+// an older write, and a damaged one contains invalid sectors instead. Open drops
+// the first. It repairs the second from its parity block, or returns ErrCorrupt.
 //
 // A batch is written only after its predecessor is durable, so a crash can tear
-// only the last one. Open follows the batches from the checkpoint's Start to the
-// first invalid one. That one was once durable, and the log is corrupt, if any
-// header in the ring has a higher Start or any checkpoint has a higher End.
-// Otherwise its parity block may restore it. Failing that, it is a torn tail
-// unless the commit record has a higher End.
+// only the last one. The log is also corrupt if its batches end before the start
+// of any write in the ring, or before the End of a checkpoint.
 //
-// Open and Close write an end marker after the last batch: a header without
-// records, which the next batch overwrites. It erases the header of a torn
-// batch, which later torn writes could otherwise complete, and it proves that
-// the batch before it was durable.
+// Open and Close write an end marker after the last batch: two blocks without
+// records, which the next batch overwrites. It supersedes a torn batch, and it
+// proves that the batch before it was durable.
 package wal
 
 import (
@@ -52,7 +54,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	blockSize     = 4096
 	headerSize    = 56
 	lengthSize    = 4
@@ -71,36 +73,41 @@ func newCorruptionError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 }
 
-// header starts the log file, each batch, each checkpoint and the commit file.
+// header starts the log file, each batch and each checkpoint.
 type header struct {
 	Magic    [4]byte
 	Version  uint32
 	Identity uint64
 	// Start and End are, for the log file, 0 and the ring size; for a batch, its
 	// extent; for a checkpoint, the first batch to replay and a durable position.
-	// A commit record has only End.
 	Start, End      Position
-	Sequence        uint64 // checkpoints only
+	Sequence        uint64 // of a checkpoint; for the log file, ringFormatted or ringUnformatted
 	Length          uint64 // of the payload, without padding
 	PayloadChecksum uint32
 	HeaderChecksum  uint32
 }
 
+func getChecksumSeed(identity uint64) uint32 { return uint32(identity) ^ uint32(identity>>32) }
+
 func computeChecksum(identity uint64, data []byte) uint32 {
-	return crc32.Update(uint32(identity)^uint32(identity>>32), castagnoli, data)
+	return crc32.Update(getChecksumSeed(identity), castagnoli, data)
 }
 
-// sealFrame completes frame, which is room for a header followed by the
-// payload, and returns it padded to whole blocks within its capacity.
-func sealFrame(frame []byte, magic string, h header) []byte {
+// sealFrame completes frame, which is room for a header followed by the payload.
+func sealFrame(frame []byte, magic string, h header) {
 	h.Magic, h.Version = [4]byte([]byte(magic)), formatVersion
 	h.Length = uint64(len(frame) - headerSize)
 	h.PayloadChecksum = computeChecksum(h.Identity, frame[headerSize:])
 	_, _ = binary.Encode(frame, binary.LittleEndian, &h) // fails only on a short buffer
 	binary.LittleEndian.PutUint32(frame[headerSize-4:], computeChecksum(h.Identity, frame[:headerSize-4]))
-	padded := frame[:roundUpToBlock(len(frame))]
-	clear(padded[len(frame):])
-	return padded
+}
+
+// makePaddedFrame returns a sealed frame in whole, aligned blocks.
+func makePaddedFrame(magic string, h header, payload []byte) []byte {
+	frame := allocateAligned(headerSize + len(payload))
+	copy(frame[headerSize:], payload)
+	sealFrame(frame, magic, h)
+	return frame[:cap(frame)]
 }
 
 // decodeHeader returns the header that starts block, if it is intact and has

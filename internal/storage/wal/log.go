@@ -68,8 +68,8 @@ type Log struct {
 	changed sync.Cond // broadcast when flushing, checkpointing or err changes, or pins during a pause
 
 	// head <= every pin <= batchStart, and head <= durable <= batchStart.
-	// getEndLocked() + reservedSize + blockSize <= head + ringSize; the last
-	// block is for the parity block or the end marker.
+	// getEndLocked() + reservedSize + minimumWriteSize <= head + ringSize; the last
+	// blocks are for the parity block or the end marker.
 	head         Position // Start of the newest durable checkpoint
 	batchStart   Position
 	batch        []byte // empty, or room for a header and the unwritten records
@@ -78,6 +78,10 @@ type Log struct {
 	pins         list.List      // of *Reservation, by ascending position
 	waiters      []*Reservation // in order of arrival
 	pauseCount   int            // no reservation is granted unless it is zero
+
+	// needsMigration is true for a log of version 1. It grants no reservation, and
+	// its ring is not written. It changes under both mutex and checkpointing.
+	needsMigration bool
 
 	flushing      bool
 	checkpointing bool   // held by a checkpoint or by Close
@@ -98,7 +102,8 @@ type Reservation struct {
 
 // getSize assumes that each record has a batch of its own, with the most padding.
 func (r *Reservation) getSize() uint64 {
-	return uint64(r.byteCount + r.recordCount*(headerSize+lengthSize+blockSize))
+	frameSize := r.byteCount + r.recordCount*(headerSize+lengthSize+blockDataSize)
+	return uint64((frameSize*sectorSize + sectorDataSize - 1) / sectorDataSize)
 }
 
 // Reserve blocks, in order of arrival, until the ring has room for recordCount
@@ -106,7 +111,7 @@ func (r *Reservation) getSize() uint64 {
 // reservations, so the caller must hold none, nor any lock that their holders need.
 func (l *Log) Reserve(byteCount, recordCount int) (*Reservation, error) {
 	r := &Reservation{log: l, byteCount: byteCount, recordCount: recordCount}
-	if limit := l.files.ringSize - blockSize; uint64(byteCount) > limit || uint64(recordCount) > limit || r.getSize() > limit {
+	if limit := l.files.ringSize - minimumWriteSize; uint64(byteCount) > limit || uint64(recordCount) > limit || r.getSize() > limit {
 		return nil, fmt.Errorf("%d bytes in %d records do not fit in a log of %d bytes", byteCount, recordCount, l.files.ringSize)
 	}
 	l.mutex.Lock()
@@ -127,11 +132,11 @@ func (l *Log) Reserve(byteCount, recordCount int) (*Reservation, error) {
 }
 
 func (l *Log) getEndLocked() Position {
-	return l.batchStart + uint64(roundUpToBlock(len(l.batch)))
+	return l.batchStart + getBatchSize(len(l.batch))
 }
 
 func (l *Log) grantLocked(r *Reservation) bool {
-	if l.pauseCount > 0 || l.getEndLocked()+l.reservedSize+r.getSize()+blockSize > l.head+l.files.ringSize {
+	if l.pauseCount > 0 || l.needsMigration || l.getEndLocked()+l.reservedSize+r.getSize()+minimumWriteSize > l.head+l.files.ringSize {
 		return false
 	}
 	l.reservedSize += r.getSize()
@@ -148,14 +153,15 @@ func (l *Log) getOldestPinLocked(limit Position) Position {
 }
 
 // makeRoomLocked admits the waiters that fit. It starts a checkpoint if that
-// would free half of the ring, or anything at all for a waiter.
+// would free half of the ring, or anything at all for a waiter. A migration counts as that.
 func (l *Log) makeRoomLocked() {
 	for len(l.waiters) > 0 && l.grantLocked(l.waiters[0]) {
 		l.waiters[0].ready <- nil
 		l.waiters = l.waiters[1:]
 	}
 	unpinnedSize := l.getOldestPinLocked(l.getEndLocked()) - l.head
-	if l.err == nil && !l.checkpointing && !l.closed && (unpinnedSize >= l.files.ringSize/2 || unpinnedSize > 0 && len(l.waiters) > 0 && l.pauseCount == 0) {
+	helpsWaiter := (unpinnedSize > 0 || l.needsMigration) && len(l.waiters) > 0 && l.pauseCount == 0
+	if l.err == nil && !l.checkpointing && !l.closed && (unpinnedSize >= l.files.ringSize/2 || helpsWaiter) {
 		l.checkpointing = true
 		go func() { _ = l.runCheckpoint() }() // a failure is sticky and goes to OnFailure
 	}
@@ -180,8 +186,8 @@ func (r *Reservation) AppendWith(record []byte, onAppend func(Position)) Positio
 	l.reservedSize += r.getSize()
 
 	offset := max(len(l.batch), headerSize)
-	if size := offset + lengthSize + len(record); size+blockSize > cap(l.batch) { // with room for the parity block
-		l.batch = append(allocateAligned(2*size + blockSize)[:0], l.batch...)
+	if size := offset + lengthSize + len(record); size > cap(l.batch) {
+		l.batch = append(make([]byte, 0, 2*size), l.batch...)
 	}
 	l.batch = append(binary.LittleEndian.AppendUint32(l.batch[:offset], uint32(len(record))), record...)
 	position := l.batchStart + uint64(offset)
@@ -253,10 +259,7 @@ func (l *Log) writeBatch(batch []byte, start, end Position) error {
 	if l.options.Mirror != nil {
 		wait = l.options.Mirror(Batch{Start: start + headerSize, End: end, Payload: batch[headerSize:]})
 	}
-	if err := l.files.writeBatch(batch, start); err != nil {
-		return err
-	}
-	if err := l.files.writeCommitRecord(end); err != nil || wait == nil {
+	if err := l.files.writeBatch(batch, start); err != nil || wait == nil {
 		return err
 	}
 	return wait()
@@ -295,7 +298,7 @@ func (l *Log) runCheckpoint() error {
 		err := l.persistSnapshot(start)
 		l.mutex.Lock()
 		if err == nil {
-			l.head = start
+			l.head, l.needsMigration = start, false
 		} else {
 			l.failLocked(fmt.Errorf("checkpoint the log at position %d: %w", start, err))
 		}
@@ -318,7 +321,11 @@ func (l *Log) persistSnapshot(start Position) error {
 		return err
 	}
 	l.sequence++
-	return l.files.writeCheckpoint(header{Start: start, End: l.durable.Load(), Sequence: l.sequence}, snapshot)
+	h := header{Start: start, End: l.durable.Load(), Sequence: l.sequence}
+	if err := l.files.writeCheckpoint(h, snapshot); err != nil || !l.needsMigration {
+		return err
+	}
+	return l.migrate(h, snapshot)
 }
 
 // Fail stops the log as a failed flush would. A caller that abandons a
@@ -360,12 +367,12 @@ func (l *Log) Close() error {
 	for l.flushing {
 		l.changed.Wait()
 	}
-	err := l.err
+	err, needsMigration := l.err, l.needsMigration
 	l.failLocked(ErrClosed)
 	l.checkpointing = false
 	l.changed.Broadcast()
 	l.mutex.Unlock()
-	if err == nil {
+	if err == nil && !needsMigration {
 		err = l.files.writeEndMarker(l.durable.Load())
 	}
 	return errors.Join(err, l.files.close())

@@ -22,8 +22,11 @@ import (
 )
 
 const (
-	blockSize     = 4096
-	smallRingSize = 16 * blockSize
+	blockSize      = 4096
+	sectorSize     = 512
+	blockDataSize  = 8 * 492 // without the sectors' trailers
+	ringBlockCount = 16
+	smallRingSize  = ringBlockCount * blockSize
 )
 
 // recovered is what Open passed to its callbacks.
@@ -110,7 +113,7 @@ func TestRecordsSurviveReopenOnRealFiles(t *testing.T) {
 		options := wal.Options{Directory: directory, Size: 8 << 20}
 		log := createLog(t, options)
 		var expected recovered
-		for _, size := range []int{0, 1, blockSize - 61, blockSize - 60, blockSize - 59, wal.MaxRecordSize} {
+		for _, size := range []int{0, 1, blockDataSize - 61, blockDataSize - 60, blockDataSize - 59, wal.MaxRecordSize} {
 			record := makeRecord(size, size)
 			position := mustCommitRecord(t, log, record)
 			require.NotZero(t, position)
@@ -193,7 +196,7 @@ func TestReserveWaitsInOrderOfArrival(t *testing.T) {
 		first := mustReserve(t, log, 9*blockSize, 1)
 		first.Append(make([]byte, 9*blockSize))
 		granted := make(chan *wal.Reservation, 2)
-		for _, byteCount := range []int{13 * blockSize, 0} {
+		for _, byteCount := range []int{12 * blockSize, 0} {
 			go func() { granted <- mustReserve(t, log, byteCount, 1) }()
 			synctest.Wait()
 		}
@@ -202,7 +205,7 @@ func TestReserveWaitsInOrderOfArrival(t *testing.T) {
 		synctest.Wait()
 		require.Len(t, granted, 1)
 		large := <-granted
-		large.Append(make([]byte, 13*blockSize))
+		large.Append(make([]byte, 12*blockSize))
 		large.Release()
 		(<-granted).Release()
 		require.NoError(t, log.Close())
@@ -234,7 +237,6 @@ func TestFailureIsSticky(t *testing.T) {
 	}{
 		"log write": {memdisk.Write, "log"}, "log sync": {memdisk.Sync, "log"},
 		"checkpoint write": {memdisk.Write, "checkpoint.1"}, "checkpoint sync": {memdisk.Sync, "checkpoint.1"},
-		"commit write": {memdisk.Write, "commit"}, "commit sync": {memdisk.Sync, "commit"},
 		"snapshot": {},
 	} {
 		t.Run(name, func(t *testing.T) {

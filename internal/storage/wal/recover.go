@@ -8,6 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +25,8 @@ import (
 // whose snapshot must reflect all of them. If the newest checkpoint is damaged,
 // Open uses the previous one, so state that no record describes is safe only
 // after two checkpoints.
+//
+// The first checkpoint or Reserve migrates a log of format version 1.
 func Open(options Options, restore func(snapshot []byte) error, replay func(position Position, record []byte) error) (*Log, error) {
 	l := &Log{options: options}
 	l.changed.L = &l.mutex
@@ -39,15 +43,23 @@ func (l *Log) recover(restore func([]byte) error, replay func(Position, []byte) 
 	} else if err != nil {
 		return err
 	}
-	if err := f.readFileHeader(); err != nil {
+	fileHeader, err := f.readFileHeader()
+	if err != nil {
 		return err
 	}
-	if err := f.openCommitFile(l.options); err != nil {
-		return err
-	}
+	l.needsMigration = fileHeader.Version == 1
 	// The last block comes first, so that a wrong ringSize cannot allocate more than the file's size.
 	if _, err := readBlocks(f.ring, logFileName, f.ringSize, blockSize); err != nil {
 		return err
+	}
+	if fileHeader.Sequence == ringUnformatted {
+		newest, err := f.readCheckpoint()
+		if err != nil {
+			return err
+		}
+		if err := f.replaceRing(l.options, newest.Start); err != nil {
+			return err
+		}
 	}
 	// On the heap, the copy of a ring that is mostly unused would stay resident until a garbage collection.
 	data, err := unix.Mmap(-1, 0, int(f.ringSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
@@ -56,7 +68,7 @@ func (l *Log) recover(restore func([]byte) error, replay func(Position, []byte) 
 	}
 	defer func() { _ = unix.Munmap(data) }() // fails only for invalid arguments
 	var (
-		ring   = ringImage{data: data, identity: f.identity}
+		ring   = ringImage{f.ringFormat, data}
 		newest checkpoint
 		group  errgroup.Group
 	)
@@ -68,45 +80,66 @@ func (l *Log) recover(restore func([]byte) error, replay func(Position, []byte) 
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	records, end, err := ring.decodeRecords(newest.Start, newest.End)
+	contents, err := l.decodeRing(ring, newest)
 	if err != nil {
 		return fmt.Errorf("%w%s", err, newest.fallbackNote)
 	}
-	if block := ring.repairBatch(end, newest.Start+f.ringSize); block != nil {
-		if records, end, err = ring.decodeRecords(newest.Start, newest.End); err != nil {
+	// The sync below precedes the end marker, which replaces the parity block.
+	for _, position := range contents.repairedBlocks {
+		if err := f.writeRing(ring.getRange(position, position+blockSize), position); err != nil {
 			return err
 		}
-		// The sync below precedes the end marker, which replaces the parity block.
-		if _, err := f.ring.WriteAt(append(allocateAligned(blockSize)[:0], block.data...), int64(blockSize+block.position%f.ringSize)); err != nil {
-			return err
-		}
-	}
-	if err := f.checkCommitRecord(ring, end); err != nil {
-		return fmt.Errorf("%w%s", err, newest.fallbackNote)
 	}
 
 	// A process that was killed may have left its last writes in a volatile cache.
 	if err := errors.Join(f.ring.Sync(), f.checkpoints[newest.Sequence%2].Sync()); err != nil {
 		return err
 	}
-	if err := f.writeEndMarker(end); err != nil {
-		return err
+	if !l.needsMigration {
+		f.opening = contents.lastOpening + 1
+		if err := f.writeEndMarker(contents.end); err != nil {
+			return err
+		}
 	}
-	if err := f.writeCommitRecord(end); err != nil {
-		return err
+	if contents.isDamagedAtEnd {
+		if err := errors.Join(os.Remove(l.options.getDiscardPath(contents.end)), syncDirectory(l.options.Directory)); err != nil {
+			return err
+		}
 	}
-	l.head, l.batchStart, l.sequence = newest.Start, end, newest.Sequence
-	l.durable.Store(end)
+	l.head, l.batchStart, l.sequence = newest.Start, contents.end, newest.Sequence
+	l.durable.Store(contents.end)
 
 	if err := restore(newest.snapshot); err != nil {
 		return err
 	}
-	for _, r := range records {
+	for _, r := range contents.records {
 		if err := replay(r.position, r.data); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// decodeRing returns contents with isDamagedAtEnd only if the operator has asked to discard that batch.
+func (l *Log) decodeRing(ring ringImage, newest checkpoint) (ringContents, error) {
+	if l.needsMigration {
+		return version1Ring{ring}.decodeBatches(l.options, newest.Start, newest.End)
+	}
+	contents, err := ring.decodeBatches(newest.Start, newest.End)
+	if err != nil || !contents.isDamagedAtEnd {
+		return contents, err
+	}
+	path := l.options.getDiscardPath(contents.end)
+	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		err = newCorruptionError("the last batch, at position %d (offset %d of %s), is damaged and may have been durable (creating the file %s drops only that batch, with its acknowledged calls)",
+			contents.end, blockSize+contents.end%ring.ringSize, logFileName, filepath.Base(path))
+	}
+	return contents, err
+}
+
+// getDiscardPath returns the file that permits one Open to drop a damaged last batch at position start.
+func (o *Options) getDiscardPath(start Position) string {
+	return filepath.Join(o.Directory, fmt.Sprint("discard-batch-", start))
 }
 
 // readBlocks reports a short file as corruption. It reads the last block first,
@@ -137,20 +170,21 @@ func readFull(file File, name string, offset uint64, data []byte) error {
 	}
 }
 
-func (f *files) readFileHeader() error {
+// readFileHeader also sets f.ringFormat.
+func (f *files) readFileHeader() (header, error) {
 	block, err := readBlocks(f.ring, logFileName, 0, blockSize)
 	if err != nil {
-		return err
+		return header{}, err
 	}
 	h, ok := decodeHeader(block, logMagic)
 	switch {
-	case ok && h.Version != formatVersion:
-		return fmt.Errorf("log has format version %d, and this program reads version %d; run the version of nelfs that wrote it", h.Version, formatVersion)
-	case !ok || h.End < minimumRingSize || h.End%blockSize != 0:
-		return newCorruptionError("the file header of %s is damaged", logFileName)
+	case ok && h.Version != 1 && h.Version != formatVersion:
+		return h, fmt.Errorf("log has format version %d, and this program reads versions 1 to %d; run the version of nelfs that wrote it", h.Version, formatVersion)
+	case !ok || h.End < minimumRingSize || h.End%blockSize != 0 || h.Version == 1 && h.Sequence != ringFormatted:
+		return h, newCorruptionError("the file header of %s is damaged", logFileName)
 	}
-	f.identity, f.ringSize = h.Identity, h.End
-	return nil
+	f.ringFormat = ringFormat{h.Identity, h.End}
+	return h, nil
 }
 
 type checkpoint struct {
@@ -201,63 +235,6 @@ func (f *files) readCheckpoint() (checkpoint, error) {
 type record struct {
 	position Position
 	data     []byte
-}
-
-// ringImage is a copy of the ring in memory.
-type ringImage struct {
-	data     []byte
-	identity uint64
-}
-
-// decodeRecords returns the records from position start to the end of the log,
-// and that end, which must be at least durable. The records do not refer to r.data.
-func (r ringImage) decodeRecords(start, durable Position) (records []record, end Position, err error) {
-	size := uint64(len(r.data))
-	for end = start; ; {
-		h, ok := r.decodeBatchHeader(end % size)
-		if !ok || h.Start != end || h.Length == 0 {
-			break
-		}
-		if h.End <= h.Start || h.End%blockSize != 0 || h.End-start > size-blockSize {
-			return nil, 0, newCorruptionError("the batch from position %d to %d does not fit in a ring that starts at %d", h.Start, h.End, start)
-		}
-		payload, ok := h.getPayload(r.getRange(h.Start, h.End))
-		if !ok {
-			break
-		}
-		if records, err = appendRecords(records, h.Start+headerSize, slices.Clone(payload)); err != nil {
-			return nil, 0, err
-		}
-		end = h.End
-	}
-	for offset := uint64(0); offset < size; offset += blockSize {
-		if h, ok := r.decodeBatchHeader(offset); ok {
-			durable = max(durable, h.Start)
-		}
-	}
-	if end < durable {
-		return nil, 0, r.newDamagedBatchError(end, durable)
-	}
-	return records, end, nil
-}
-
-func (r ringImage) newDamagedBatchError(start, durable Position) error {
-	return newCorruptionError("the batch at position %d (offset %d of %s) is damaged or overwritten, although the log was durable up to position %d",
-		start, blockSize+start%uint64(len(r.data)), logFileName, durable)
-}
-
-func (r ringImage) decodeBatchHeader(offset uint64) (header, bool) {
-	h, ok := decodeHeader(r.data[offset:], batchMagic)
-	return h, ok && h.Identity == r.identity && h.Start%uint64(len(r.data)) == offset
-}
-
-// getRange copies only a range that wraps around.
-func (r ringImage) getRange(start, end Position) []byte {
-	first := r.data[start%uint64(len(r.data)):]
-	if end-start <= uint64(len(first)) {
-		return first[:end-start]
-	}
-	return slices.Concat(first, r.data[:end-start-uint64(len(first))])
 }
 
 // appendRecords splits the payload of a batch, which starts at position.

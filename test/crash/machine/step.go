@@ -29,9 +29,6 @@ func (m *Machine) InterceptSteps(intercept func(Step) error) {
 		if err != nil {
 			return nil, err
 		}
-		if filepath.Base(path) == "commit" { // it changes no result of recovery; package wal tests its crashes
-			return file, nil
-		}
 		return &logFile{file, filepath.Base(path), intercept}, nil
 	}
 }
