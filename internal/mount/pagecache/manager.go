@@ -47,6 +47,7 @@ type Manager struct {
 
 	// missedResizes has the time of each recent resize of a file that was not
 	// open, by FileID. An open that is in progress may have the earlier size.
+	// Invariant: an entry remains until it expires or the kernel has a later size, so that every open waits.
 	missedResizes sync.Map
 	passCount     atomic.Uint64 // calls of RefreshAllFiles
 	// refreshedSession is that of the last complete pass. Recalls outlive a connection, but not a session.

@@ -74,13 +74,17 @@ func (m *Manager) findHiddenCall(u *upcall.Request) *hiddenCall {
 
 // RefreshFile gives the kernel the size of a file that another client has changed. For a directory, it returns the node instead.
 func (m *Manager) RefreshFile(file protocol.FileID) (directory *inode.Node) {
-	m.missedResizes.Store(file, time.Now()) // first, so that an open sees this or is seen
+	_, hasEarlierResize := m.missedResizes.Swap(file, time.Now()) // first, so that an open sees this or is seen
 	switch changed, open := m.nodes.FindOpenFile(file); {
 	case changed == nil:
 	case changed.IsDirectory:
 		return changed
 	case open != nil:
-		m.missedResizes.Delete(file)
+		if hasEarlierResize { // whose call has returned, so opens must wait until this refresh has ended
+			defer m.missedResizes.Delete(file)
+		} else {
+			m.missedResizes.Delete(file)
+		}
 		getSize(changed).recallCount.Add(1)
 		m.refreshRecalledFile(changed)
 	}
@@ -104,10 +108,10 @@ func (m *Manager) RefreshAllFiles(refreshDirectories func()) {
 	m.refreshedSession.Store(session)
 }
 
-// takeMissedResize reports whether a recall for file came before the caller added its handle.
-func (m *Manager) takeMissedResize(file *inode.Node) bool {
-	_, isMissed := m.missedResizes.LoadAndDelete(file.Reference.ID)
-	return isMissed
+// findMissedResize returns the entry of missedResizes for file, or nil. The caller must have added its handle.
+func (m *Manager) findMissedResize(file *inode.Node) any {
+	missedAt, _ := m.missedResizes.Load(file.Reference.ID)
+	return missedAt
 }
 
 // ForgetMissedResizes expires missedResizes. It must be called once a second.

@@ -95,7 +95,7 @@ func (m *Manager) PrepareReset(u *upcall.Request, entry *protocol.Entry, version
 // reports whether another client may have resized file since the server's reply.
 func (m *Manager) expectResetByOpen(u *upcall.Request, file *inode.Node, reply *protocol.Reply) (mayBeResized bool) {
 	m.expectReset(u, file)
-	if m.takeMissedResize(file) || reply.IsRetransmitted() { // after a restart, no hold made the server recall the size
+	if m.findMissedResize(file) != nil || reply.IsRetransmitted() { // after a restart, no hold made the server recall the size
 		getSize(file).recallCount.Add(1)
 	}
 	return getSize(file).recallCount.Load() > 0

@@ -428,10 +428,13 @@ func (m *Manager) ConfirmLockedSize(locker *inode.Handle) fuse.Status {
 // began at clock. The handle must have been added.
 func (m *Manager) ConfirmOpenedSize(u *upcall.Request, reply *protocol.Reply, clock uint64) fuse.Status {
 	defer m.recordOpenedSize(u.Node)
-	isResizeMissed := m.takeMissedResize(u.Node)
-	switch {
-	case isResizeMissed:
-		return m.ConfirmReplySize(u, nil, 0)
+	switch missedAt := m.findMissedResize(u.Node); {
+	case missedAt != nil:
+		status := m.ConfirmReplySize(u, nil, 0)
+		if status.Ok() {
+			m.missedResizes.CompareAndDelete(u.Node.Reference.ID, missedAt) // unless a later resize has replaced it
+		}
+		return status
 	case len(reply.Entries) > 0:
 		return m.ConfirmReplySize(u, &reply.GetLastEntry().Attributes, clock)
 	case m.isSizeKnown(u.Node): // it was forwarded, and its LOOKUP had the same reply
