@@ -84,6 +84,8 @@ func newConnection(fileSystem fuse.RawFileSystem, options Options, descriptor in
 		return nil, err
 	}
 	options.Protocol.MaxWrite = MaxDataSize
+	// A handler that has panicked may hold a lock. After go-fuse's recovery, later calls would wait for it without a timeout.
+	options.Protocol.PanicHandler = func(value any) fuse.Status { panic(value) }
 	options.Protocol.Logger = slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn)
 	c := &Connection{
 		options:      options,

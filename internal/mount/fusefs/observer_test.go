@@ -56,6 +56,7 @@ type Observer struct {
 	ignoresRefreshes atomic.Bool
 	retransmitsOpens atomic.Bool
 	failsReadsLate   atomic.Bool
+	panicsInCalls    atomic.Bool
 	hasBlockedRecall atomic.Bool
 	heldPath         atomic.Pointer[string]
 	held             chan chan struct{} // closing the element resumes the call
@@ -102,6 +103,9 @@ func serveObserver(configPath string, options Options) error {
 }
 
 func (o *Observer) Call(request *protocol.Request) (*protocol.Reply, error) {
+	if o.panicsInCalls.Load() {
+		panic("injected by the test")
+	}
 	if o.isUnreachable.Load() {
 		return nil, unix.ETIMEDOUT
 	}
@@ -178,6 +182,8 @@ func (o *Observer) Control(command [2]string, result *int) error {
 		o.failsReadsLate.Store(true)
 	case "block recalls", "unblock recalls": // as if one had been overdue for its whole timeout
 		o.hasBlockedRecall.Store(command[0] == "block recalls")
+	case "panic":
+		o.panicsInCalls.Store(true)
 	case "drain":
 		o.fs.device.DrainReleases()
 	case "count nodes":
@@ -214,6 +220,8 @@ type observedMount struct {
 	path     string
 	export   string // the volume on the server's disk
 	remote   string // the same volume on an ordinary mount
+
+	expectedExit string // the error of its process, if any
 }
 
 // startObservedMount also locks the test to its thread, as a C program would be.
@@ -232,7 +240,11 @@ func startObservedMount(t *testing.T, modes ...string) *observedMount {
 	m.observer = rpc.NewClient(pipes{output, input})
 	t.Cleanup(func() {
 		m.observer.Close()
-		require.NoError(t, command.Wait())
+		if err := command.Wait(); m.expectedExit == "" {
+			require.NoError(t, err)
+		} else {
+			require.EqualError(t, err, m.expectedExit)
+		}
 	})
 	m.control("drain") // answered once it is mounted
 	return m
