@@ -106,6 +106,9 @@ func Mount(options Options) (_ *Namespace, err error) {
 		return nil, err
 	}
 	n := newNamespace(options)
+	if err := checkSysctls(); err != nil { // after the probes, which load the module
+		return nil, err
+	}
 	isReused, err := n.replacePredecessor(options.Volumes)
 	if err != nil {
 		return nil, err
@@ -122,6 +125,14 @@ func Mount(options Options) (_ *Namespace, err error) {
 		}
 	}
 	return n, nil
+}
+
+// checkSysctls returns an error if the kernel's settings would make a new connection unsafe.
+func checkSysctls() (err error) {
+	for _, problem := range kernel.CheckSysctls("/") {
+		err = errors.Join(err, problem)
+	}
+	return err
 }
 
 // recordUserOptions records options in utab, before the mount at path. If systemd saw that without
@@ -232,6 +243,9 @@ func (n *Namespace) HasRoot() bool {
 
 // Add mounts a volume.
 func (n *Namespace) Add(volume Volume) error {
+	if err := checkSysctls(); err != nil {
+		return err
+	}
 	if n.root != nil {
 		if err := n.root.makeDirectory(volume.Path); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -40,6 +41,8 @@ func findKernelProblems(t *testing.T, changedPath, content string) []Finding {
 
 func TestEachKernelProblemHasItsRemedy(t *testing.T) {
 	require.Empty(t, findKernelProblems(t, "proc/sys/kernel/osrelease", "10.0.1"))
+	require.Empty(t, findKernelProblems(t, "proc/sys/fs/fuse/max_pages_limit", "1024"))
+	require.Empty(t, findKernelProblems(t, "proc/sys/fs/fuse/max_request_timeout", "0"))
 	require.Empty(t, findKernelProblems(t, "proc/self/limits", "Max open files  unlimited  unlimited  files"))
 	require.Empty(t, findKernelProblems(t, "proc/sys/net/ipv4/neigh/default/gc_thresh3", ""))
 	for _, test := range []struct {
@@ -48,6 +51,9 @@ func TestEachKernelProblemHasItsRemedy(t *testing.T) {
 		remedy        string
 	}{
 		{"proc/sys/kernel/osrelease", "5.4.0-150-generic", Failure, "5.12"},
+		{"proc/sys/fs/fuse/default_request_timeout", "600", Failure, "fs.fuse.default_request_timeout=0"},
+		{"proc/sys/fs/fuse/max_request_timeout", "600", Failure, "fs.fuse.max_request_timeout=0"},
+		{"proc/sys/fs/fuse/max_pages_limit", "8", Failure, fmt.Sprint("fs.fuse.max_pages_limit=", 1<<20/os.Getpagesize())},
 		{"dev/fuse", "", Failure, "modprobe fuse"},
 		{"proc/filesystems", "ext4", Failure, "CONFIG_FUSE_FS"},
 		{"sys/module/fuse/parameters/enable_uring", "", Warning, "6.14"},

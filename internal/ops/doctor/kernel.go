@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/kernel"
 )
 
 // Kernel examines the kernel whose /proc, /sys and /dev are below Root. The zero value is this host's.
@@ -68,10 +69,14 @@ func (k Kernel) CheckForServer() []Finding {
 
 // CheckForMount returns the findings about a host that runs `nelfs mount`.
 func (k Kernel) CheckForMount(isIOUringDisabled bool) []Finding {
-	return []Finding{
+	findings := []Finding{
 		k.checkRelease(), k.checkFUSE(), k.checkIOUring(isIOUringDisabled), k.checkForwarding(),
 		k.checkDescriptorLimit(20_000, "each thread that uses the mount takes descriptors in it"),
 	}
+	for _, problem := range kernel.CheckSysctls(k.Root) { // after checkFUSE, which loads the module
+		findings = append(findings, Finding{Failure, "FUSE", problem.GetCause(), problem.GetRemedy()})
+	}
+	return findings
 }
 
 func (k Kernel) checkFUSE() Finding {
