@@ -35,9 +35,18 @@ func TestAdmission(t *testing.T) {
 		"exclusive request":              {claim{IsExclusive: true, Affinity: low}, []claim{newClaim(0, high)}, false},
 		"exclusive job":                  {newClaim(0, low), []claim{{IsExclusive: true, Affinity: high}}, false},
 	} {
+		test.request.RunnerID = "requester"
 		capacity := resources{CPUs: cpuShare * float64(len(test.request.Affinity)), MemoryMiB: 1000, Threads: 1000}
 		require.Equal(t, test.isAdmitted, canAdmit(test.request, test.others, capacity, now), name)
 	}
+}
+
+func TestLowLimitCountsOnlyTheRunnersOwnJobs(t *testing.T) {
+	newClaim := func(runnerID string) claim {
+		return claim{resources: resources{CPUs: 2}, RunnerID: runnerID, Affinity: []int{0, 1, 2, 3, 4, 5, 6, 7}}
+	}
+	require.True(t, canAdmit(newClaim("own"), []claim{newClaim("other")}, resources{CPUs: 3}, time.Now()))
+	require.False(t, canAdmit(newClaim("own"), []claim{newClaim("own")}, resources{CPUs: 3}, time.Now()))
 }
 
 func TestRunnersShareTheLedgerInOrder(t *testing.T) {
@@ -47,6 +56,7 @@ func TestRunnersShareTheLedgerInOrder(t *testing.T) {
 		var err error
 		ledgers[index], err = openLedger(directory, 4, false)
 		require.NoError(t, err)
+		ledgers[index].affinity = []int{0, 1, 2, 3}
 	}
 	tryClaim := func(index int, cpus float64) *os.File {
 		file, err := ledgers[index].tryClaim(resources{CPUs: cpus})
@@ -81,4 +91,14 @@ func TestQueueIsLongestFirstWithCostsOfMovedAndNewTests(t *testing.T) {
 	require.Equal(t, []*job{long, moved, added, short}, s.queue)
 	require.Equal(t, cost{800 * time.Second, resources{2.5, 7, 8}}, moved.cost)
 	require.Equal(t, defaultCost, added.cost)
+}
+
+func TestConfinedJobGetsTheLeastLoadedCPUs(t *testing.T) {
+	newExecution := func(load float64, cpus ...int) *execution {
+		return &execution{job: &job{cost: cost{resources: resources{CPUs: load}}}, cpus: cpus}
+	}
+	s := &scheduler{ledger: &ledger{affinity: []int{2, 3, 4, 5, 6, 7}}, running: []*execution{newExecution(2, 2, 3), newExecution(0, 4, 5), newExecution(9)}}
+	require.Equal(t, []int{6, 7, 4, 5}, s.selectCPUs(4))
+	require.Len(t, s.selectCPUs(8), 6)
+	require.Nil(t, s.selectCPUs(0))
 }

@@ -62,5 +62,7 @@ func (t costTable) getCost(j *job) cost {
 			return c
 		}
 	}
-	return defaultCost
+	c := defaultCost
+	c.CPUs = max(c.CPUs, cpuShare*float64(j.cpuCount))
+	return c
 }

@@ -29,6 +29,7 @@ type job struct {
 	name        string
 	packagePath string // relative to the module
 	command     command
+	cpuCount    int // the size of its affinity, or 0 for that of the runner
 	// classify judges a command that has ended by itself.
 	classify func(exitStatus int, output string) verdict
 	cost     cost // set by the scheduler

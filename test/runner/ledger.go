@@ -1,17 +1,21 @@
 package main
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/membuffer"
 )
 
 // ledger is the directory through which the runners of a machine share the budget.
@@ -21,6 +25,7 @@ import (
 // Their names sort by age. A waiting claim counts against the younger ones, so none starves.
 type ledger struct {
 	directory   string
+	runnerID    string
 	affinity    []int
 	capacity    resources
 	isExclusive bool
@@ -34,10 +39,11 @@ func openLedger(directory string, cpuLimit float64, isExclusive bool) (*ledger, 
 	pidText, readErr := os.ReadFile("/proc/sys/kernel/pid_max")
 	maxPID, parseErr := strconv.ParseFloat(strings.TrimSpace(string(pidText)), 64)
 	if cpuLimit == 0 {
-		cpuLimit = cpuShare * float64(len(affinity))
+		cpuLimit = cpuShare * float64(min(len(affinity), runtime.GOMAXPROCS(0))) // which follows the cgroup's CPU quota
 	}
-	capacity := resources{CPUs: cpuLimit, MemoryMiB: memoryShare * float64(parseField(string(memoryInfo), "MemTotal")>>10), Threads: threadShare * maxPID}
-	l := &ledger{directory: directory, affinity: affinity, capacity: capacity, isExclusive: isExclusive}
+	memorySize := min(uint64(parseField(string(memoryInfo), "MemTotal"))<<10, membuffer.ReadMemoryLimit())
+	capacity := resources{CPUs: cpuLimit, MemoryMiB: memoryShare * float64(memorySize>>20), Threads: threadShare * maxPID}
+	l := &ledger{directory: directory, runnerID: rand.Text(), affinity: affinity, capacity: capacity, isExclusive: isExclusive}
 	return l, errors.Join(affinityErr, memoryErr, readErr, parseErr, os.MkdirAll(directory, 0o755))
 }
 
@@ -76,7 +82,7 @@ func (l *ledger) tryClaim(amount resources) (*os.File, error) {
 		return nil, err
 	}
 	amount.CPUs = min(amount.CPUs, l.capacity.CPUs)
-	request := claim{resources: amount, Affinity: l.affinity, IsExclusive: l.isExclusive}
+	request := claim{resources: amount, RunnerID: l.runnerID, Affinity: l.affinity, IsExclusive: l.isExclusive}
 	if now := time.Now(); canAdmit(request, others, l.capacity, now) {
 		request.StartTime = now
 	}

@@ -62,7 +62,7 @@ func parseOptions(arguments []string, output io.Writer) (options, error) {
 	flags.BoolVar(&o.isVerbose, "v", false, "pass -test.v, and print the output of jobs that pass too")
 	flags.BoolVar(&o.isExclusive, "exclusive", false, "run each job while no other job runs on this machine")
 	flags.IntVar(&o.runCount, "count", 1, "run each job this many times; every failure counts")
-	flags.Float64Var(&o.cpuLimit, "cpus", 0, "admit jobs for at most this many CPUs (default: three quarters of the affinity)")
+	flags.Float64Var(&o.cpuLimit, "cpus", 0, "admit this runner's jobs for at most this many CPUs (default: three quarters of the affinity)")
 	flags.DurationVar(&o.timeout, "timeout", 0, fmt.Sprintf("end a job after this time (default: %v for a test, %v for a script)", testTimeout, scriptTimeout))
 	flags.StringVar(&o.ledgerDirectory, "ledger", "/run/nelfs-test-runner", "`directory` through which runners share the budget")
 	if err := flags.Parse(arguments); err != nil {

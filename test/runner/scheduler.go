@@ -31,6 +31,7 @@ type scheduler struct {
 // execution is a job that has started.
 type execution struct {
 	job           *job
+	cpus          []int // its affinity, or nil for that of the runner
 	startTime     time.Time
 	supervisorPID int
 	peak          resources // without CPUs and the tmpfs, which the supervisor measures
@@ -81,7 +82,7 @@ func (s *scheduler) startJobs(ctx context.Context, group *sync.WaitGroup) (isFin
 		if claim == nil {
 			return false, err
 		}
-		e := &execution{job: s.queue[0], startTime: time.Now()}
+		e := &execution{job: s.queue[0], cpus: s.selectCPUs(s.queue[0].cpuCount), startTime: time.Now()}
 		s.queue, s.running = s.queue[1:], append(s.running, e)
 		s.startedCount++
 		logDirectory := filepath.Join(s.logDirectory, fmt.Sprint(e.job.name, "-", s.startedCount))
@@ -90,8 +91,25 @@ func (s *scheduler) startJobs(ctx context.Context, group *sync.WaitGroup) (isFin
 	return !s.isBuilding && len(s.running) == 0, nil
 }
 
+// selectCPUs returns the count CPUs of the runner's affinity to which the least load is confined, or nil if count is 0.
+func (s *scheduler) selectCPUs(count int) []int {
+	if count == 0 {
+		return nil
+	}
+	loads := map[int]float64{}
+	for _, e := range s.running {
+		for _, cpu := range e.cpus {
+			loads[cpu] += max(e.job.cost.CPUs, minJobCPUs)
+		}
+	}
+	cpus := slices.SortedStableFunc(slices.Values(s.ledger.affinity), func(a, b int) int { return cmp.Compare(loads[a], loads[b]) })
+	return cpus[:min(count, len(cpus))]
+}
+
 func (s *scheduler) execute(ctx context.Context, e *execution, claim *os.File, logDirectory string) {
-	r := e.job.execute(ctx, claim, logDirectory, func(pid int) {
+	confined := *e.job
+	confined.command = confined.command.confineTo(e.cpus)
+	r := confined.execute(ctx, claim, logDirectory, func(pid int) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		e.supervisorPID = pid

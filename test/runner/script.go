@@ -104,9 +104,8 @@ func getLastLine(output string) string {
 	return output[strings.LastIndexByte(output, '\n')+1:]
 }
 
-// getArguments returns the command that runs s with binaryPath on cpus.
-func (s script) getArguments(binaryPath string, cpus []string) []string {
-	arguments := []string{"taskset", "-c", strings.Join(cpus, ",")}
+// getArguments returns the command that runs s with binaryPath.
+func (s script) getArguments(binaryPath string) (arguments []string) {
 	if s.kernelSeries != "" {
 		arguments = append(arguments, "scripts/with-kernel", s.kernelSeries)
 	}
@@ -140,18 +139,10 @@ func (b *builder) buildScriptJobs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	affinity, err := getAffinity()
-	if err != nil {
-		return err
-	}
-	cpuGroups := make([][]string, max(1, len(affinity)/scriptCPUCount))
-	for index, cpu := range affinity {
-		cpuGroups[index%len(cpuGroups)] = append(cpuGroups[index%len(cpuGroups)], fmt.Sprint(cpu))
-	}
 	var jobs []*job
-	for index, s := range scripts {
-		c := command{Arguments: s.getArguments(binaryPath, cpuGroups[index%len(cpuGroups)]), Timeout: cmp.Or(b.timeout, scriptTimeout)}
-		jobs = append(jobs, &job{name: filepath.Base(s.path), packagePath: scriptDirectory, command: c, classify: s.classify})
+	for _, s := range scripts {
+		c := command{Arguments: s.getArguments(binaryPath), Timeout: cmp.Or(b.timeout, scriptTimeout)}
+		jobs = append(jobs, &job{name: filepath.Base(s.path), packagePath: scriptDirectory, command: c, classify: s.classify, cpuCount: scriptCPUCount})
 	}
 	b.addJobs(jobs)
 	return nil

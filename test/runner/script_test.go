@@ -24,7 +24,7 @@ func TestScriptsAreJudgedByTheirHeaders(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(scriptDirectory, name), []byte("#!/bin/bash\n# reproduction: "+header+"\n"+body), 0o644))
 	}
 	const fixedBug, openBug = "bug=a-1 set=quick expected=pass", "bug=a-2 set=quick expected=lost count=[1-9]"
-	writeScript("fixed.sh", fixedBug, `[ "$1" = /given/nelfs ]`)
+	writeScript("fixed.sh", fixedBug, `[ "$1" = /given/nelfs ] && [ "$(nproc)" -le 4 ]`)
 	writeScript("regressed.sh", fixedBug, "echo pass; exit 1")
 	writeScript("shown.sh", openBug, "echo lost count=3; exit 1")
 	writeScript("not-shown.sh", openBug, "echo lost count=0")
@@ -46,7 +46,7 @@ func TestScriptsAreJudgedByTheirHeaders(t *testing.T) {
 	selected, err := selectScripts(scripts, []string{"long", "a-1", "shown.sh"})
 	require.NoError(t, err)
 	require.Len(t, selected, 5)
-	require.Subset(t, selected[1].getArguments("nelfs", []string{"0"}), []string{"scripts/with-kernel", "6.12"})
+	require.Subset(t, selected[1].getArguments("nelfs"), []string{"scripts/with-kernel", "6.12"})
 	_, err = selectScripts(scripts, []string{"a-5"})
 	require.ErrorContains(t, err, `no set, bug or script named "a-5"`)
 

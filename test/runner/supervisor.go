@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -44,6 +46,18 @@ type command struct {
 	Timeout     time.Duration
 	SessionNice int  // for the kernel's autogroups
 	UsesTmpfs   bool // for the disk images of its clusters
+}
+
+// confineTo returns c with the affinity cpus, or unchanged if cpus is empty.
+func (c command) confineTo(cpus []int) command {
+	var numbers []string
+	for _, cpu := range cpus {
+		numbers = append(numbers, strconv.Itoa(cpu))
+	}
+	if len(cpus) > 0 {
+		c.Arguments = append([]string{"taskset", "--cpu-list", strings.Join(numbers, ",")}, c.Arguments...)
+	}
+	return c
 }
 
 type supervisorRequest struct {

@@ -22,7 +22,7 @@ var totalSize atomic.Int64
 // Allocate returns size zero bytes, which the caller must Free. It fails if all buffers
 // together would exceed half of the available memory, or a quarter of the cgroup's limit.
 func Allocate(size uint64) (buffer []byte, err error) {
-	limit := min(readAvailableSize()/2, readCgroupLimit("/proc/self/cgroup", "/sys/fs/cgroup")/4)
+	limit := min(readAvailableSize()/2, ReadMemoryLimit()/4)
 	if total := uint64(totalSize.Add(int64(size))); total > limit {
 		err = fmt.Errorf("buffers of %d bytes would exceed the limit of %d: %w", total, limit, unix.ENOMEM)
 	} else {
@@ -57,6 +57,9 @@ func readAvailableSize() uint64 {
 	_, _ = fmt.Sscan(string(rest), &kibibytes)
 	return kibibytes << 10
 }
+
+// ReadMemoryLimit returns the limit of this process's cgroup in bytes, or a huge value if it has none.
+func ReadMemoryLimit() uint64 { return readCgroupLimit("/proc/self/cgroup", "/sys/fs/cgroup") }
 
 // readCgroupLimit returns the lowest memory limit of the cgroups in membershipFile and their ancestors, in version 1 or 2.
 func readCgroupLimit(membershipFile, rootDirectory string) uint64 {
