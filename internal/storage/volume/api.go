@@ -1,6 +1,9 @@
 package volume
 
-import "nelmark.example/nelfs/internal/storage/fscall"
+import (
+	"nelmark.example/nelfs/internal/storage/fscall"
+	"nelmark.example/nelfs/internal/storage/mirroring"
+)
 
 // The types in the signatures of Volume and Standby, so that their callers import only this package.
 type (
@@ -8,6 +11,10 @@ type (
 	Connection = fscall.Connection
 	Detacher   = fscall.Detacher
 	User       = fscall.User
+
+	ChangeTracker = mirroring.ChangeTracker
+	Mirror        = mirroring.Mirror
+	Payload       = mirroring.Payload
 )
 
 // NewCall returns a Call with an empty Request.

@@ -77,7 +77,7 @@ func (v *Volume) truncateTime(value protocol.Timestamp) protocol.Timestamp {
 	case time.Duration(value.Nanoseconds) >= time.Second:
 	case !v.tree.HasNanoseconds():
 		return protocol.Timestamp{Seconds: min(value.Seconds, math.MaxInt32)}
-	case value.Seconds >= math.MaxInt32 && (v.has32BitTimes.Load() || v.tree.Has32BitTimes()):
+	case value.Seconds >= math.MaxInt32 && (v.link.Has32BitTimes.Load() || v.tree.Has32BitTimes()):
 		return protocol.Timestamp{Seconds: math.MaxInt32}
 	}
 	return value

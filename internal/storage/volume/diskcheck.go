@@ -20,7 +20,7 @@ func (v *Volume) CheckDisk(errno unix.Errno) {
 	if !backing.IsDiskFailure(errno) {
 		return
 	}
-	if v.mirror.Load() == nil {
+	if v.link.Mirror.Load() == nil {
 		v.monitor.isDiskSuspect.Store(true)
 	} else if err := v.stateLock.Sync(); err != nil {
 		_ = v.lifecycle.Fail(fmt.Errorf("a call got %w, and its file system has failed: %w", errno, err))

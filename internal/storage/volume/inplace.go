@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/mirroring"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -145,7 +146,7 @@ func (p *plan) endInPlaceWrite(hasSucceeded bool) error {
 		return err
 	}
 	if !hasSucceeded { // a copy may have read the parts
-		defer v.trackChange(&p.intent, protocol.FileID{})
+		defer v.link.TrackChange(&p.intent, protocol.FileID{})
 	}
 	return v.settleUndoRecord(&w.undoRecord, hasSucceeded)
 }
@@ -240,7 +241,7 @@ func (p *plan) writePart(offset uint64, data []byte, partCount int, backgroundSy
 
 // shipInPlaceWrite gives the standby the write as payloads. They follow a stage part that has
 // the request's whole ID, and as data the undoRecord and the mode that the write has left.
-func (v *Volume) shipInPlaceWrite(w *inPlaceWrite, mirror Mirror) error {
+func (v *Volume) shipInPlaceWrite(w *inPlaceWrite, mirror mirroring.Mirror) error {
 	if err := w.target.Stat(); err != nil {
 		return err
 	}
@@ -256,7 +257,7 @@ func (v *Volume) shipInPlaceWrite(w *inPlaceWrite, mirror Mirror) error {
 	for offset := uint64(0); err == nil && offset < w.length; offset += protocol.MaxDataSize {
 		data := make([]byte, min(protocol.MaxDataSize, w.length-offset))
 		if _, err = w.target.ReadAt(data, w.offset+offset); err == nil {
-			mirror.ShipPayload(Payload{w.file, w.offset + offset, data, headerPosition})
+			mirror.ShipPayload(mirroring.Payload{File: w.file, Offset: w.offset + offset, Data: data, PriorPosition: headerPosition})
 			v.progress.RecordStep()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/mirroring"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -22,34 +23,8 @@ import (
 // NoLease is the lease end of a volume that no other replica can take over.
 const NoLease time.Duration = math.MaxInt64
 
-// Mirror takes a primary's log to its standby.
-type Mirror interface {
-	// Ship is called for one batch at a time. wait returns once the standby has
-	// flushed it, or can no longer be promoted; an error stops the volume.
-	Ship(batch *record.ShippedBatch) (wait func() error)
-	// ShipPayload keeps the payload's Data. It blocks while the standby is far behind.
-	ShipPayload(payload Payload)
-	// SyncPayloads has the standby make the shipped payloads durable. wait is as for Ship.
-	SyncPayloads() (wait func() error)
-	// WaitUntilApplied returns once the standby's tree has the flushed record at
-	// position, or the standby can no longer be promoted, or the volume has stopped.
-	WaitUntilApplied(position wal.Position)
-	// WaitForUndoRecord is like WaitUntilApplied, for the standby's report that it has saved the large undo
-	// record whose header is at position. It calls onProgress, which must not block, while that work advances.
-	WaitForUndoRecord(position wal.Position, onProgress func())
-	// Drop returns once the standby can no longer be promoted, or the volume has stopped.
-	Drop(cause error)
-}
-
-// mirroring is a primary's side of replication.
-type mirroring struct {
-	// mirror is set only while the log is paused, so it is constant for the holder of a reservation, or becomes nil.
-	mirror    atomic.Pointer[Mirror]
-	tracker   atomic.Pointer[ChangeTracker]
-	isProbing atomic.Bool // see probeStalledLog
-	// has32BitTimes: the latest standby to join stores no time after 2038, so calls set none.
-	has32BitTimes atomic.Bool
-
+// primaryLease is how long no other replica can take over.
+type primaryLease struct {
 	leaseEnd     atomic.Int64 // a time of Options.Clock, or NoLease
 	leaseMu      sync.Mutex
 	leaseChanged chan struct{} // closed and replaced under leaseMu
@@ -77,6 +52,9 @@ func (v *Volume) GetTree() *treecopy.Tree {
 	return &treecopy.Tree{Tree: v.tree, OrphanPath: filepath.Join(v.options.StateDirectory, backing.OrphanDirectoryName)}
 }
 
+// TrackChanges replaces any earlier ChangeTracker.
+func (v *Volume) TrackChanges() *mirroring.ChangeTracker { return v.link.TrackChanges() }
+
 // Fail stops the volume at once, and returns why it has stopped.
 func (v *Volume) Fail(cause error) error { return v.lifecycle.Fail(cause) }
 
@@ -98,9 +76,9 @@ type PausedState struct {
 
 // Pause waits up to timeout for the running mutations, and holds later ones back
 // until resume is called. resume sets the Mirror, unless its argument is nil.
-func (v *Volume) Pause(timeout time.Duration) (resume func(Mirror), _ error) {
+func (v *Volume) Pause(timeout time.Duration) (resume func(mirroring.Mirror), _ error) {
 	readmitWrites := func() {}
-	if v.tracker.Load() != nil {
+	if v.link.IsTracking() {
 		readmitWrites = v.inPlace.excludeWrites()
 	}
 	resumeLog, err := v.log.Pause(timeout)
@@ -108,9 +86,9 @@ func (v *Volume) Pause(timeout time.Duration) (resume func(Mirror), _ error) {
 		readmitWrites()
 		return nil, err
 	}
-	return func(mirror Mirror) {
+	return func(mirror mirroring.Mirror) {
 		if mirror != nil {
-			v.mirror.Store(&mirror)
+			v.link.Mirror.Store(&mirror)
 		}
 		resumeLog()
 		readmitWrites()
@@ -124,13 +102,13 @@ func (v *Volume) GetPausedState() PausedState {
 }
 
 // Set32BitTimes sets whether later calls clamp the times that they set, as XFS without bigtime does.
-func (v *Volume) Set32BitTimes(has32BitTimes bool) { v.has32BitTimes.Store(has32BitTimes) }
+func (v *Volume) Set32BitTimes(has32BitTimes bool) { v.link.Has32BitTimes.Store(has32BitTimes) }
 
 // RemoveMirror stops shipping the log.
-func (v *Volume) RemoveMirror() { v.mirror.Store(nil) }
+func (v *Volume) RemoveMirror() { v.link.Mirror.Store(nil) }
 
 func (v *Volume) shipBatch(batch wal.Batch) (wait func() error) {
-	mirror := v.mirror.Load()
+	mirror := v.link.Mirror.Load()
 	if mirror == nil {
 		return nil
 	}
@@ -141,7 +119,7 @@ func (v *Volume) shipBatch(batch wal.Batch) (wait func() error) {
 // waitForStandbyTree precedes the reply to a change, and to its retransmissions. A backup can freeze
 // the standby's file system at any time, and copies its tree without its log. The caller holds no lock.
 func (v *Volume) waitForStandbyTree() error {
-	mirror := v.mirror.Load()
+	mirror := v.link.Mirror.Load()
 	if mirror == nil {
 		return nil
 	}
@@ -157,7 +135,7 @@ const minProbedStallTime = 3 * tickInterval / 2
 // probeStalledLog runs at each tick, and logs an empty record while a mirrored volume makes no progress.
 // A primary stops only if a log write hangs, and a call can block on the disk before it has made one.
 func (v *Volume) probeStalledLog() {
-	if v.mirror.Load() == nil {
+	if v.link.Mirror.Load() == nil {
 		return
 	}
 	if now := v.ReadClock(); now-v.progress.ReadProgressTime(now) >= minProbedStallTime && v.isProbing.CompareAndSwap(false, true) {
@@ -203,7 +181,7 @@ func (v *Volume) hasLease() bool {
 // A standby needs a stage in the log.
 func (v *Volume) reserveIntent(id record.RequestID, in *record.Intent, inPlace *inPlaceWrite) (data []byte, reservation *wal.Reservation, err error) {
 	for {
-		mirror := v.mirror.Load()
+		mirror := v.link.Mirror.Load()
 		if err := v.chooseLogging(in, mirror != nil); err != nil {
 			return nil, nil, err
 		}
@@ -216,7 +194,7 @@ func (v *Volume) reserveIntent(id record.RequestID, in *record.Intent, inPlace *
 		if reservation, err = v.log.Reserve(len(data)+record.MaxOutcomeSize, 2); err != nil {
 			return nil, nil, err
 		}
-		if current := v.mirror.Load(); current == nil || current == mirror {
+		if current := v.link.Mirror.Load(); current == nil || current == mirror {
 			return data, reservation, nil
 		}
 		reservation.Release()
@@ -224,7 +202,7 @@ func (v *Volume) reserveIntent(id record.RequestID, in *record.Intent, inPlace *
 }
 
 // logStage copies a stage into the log. If the stage is incomplete, the write will fail.
-func (v *Volume) logStage(id record.RequestID, in *record.Intent, inPlace *inPlaceWrite, mirror Mirror) (err error) {
+func (v *Volume) logStage(id record.RequestID, in *record.Intent, inPlace *inPlaceWrite, mirror mirroring.Mirror) (err error) {
 	if inPlace != nil {
 		return v.shipInPlaceWrite(inPlace, mirror)
 	}

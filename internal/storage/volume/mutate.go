@@ -65,7 +65,7 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 		if request.Op == protocol.OpLock {
 			return v.coherence.ChangeLock(call)
 		}
-		v.waitForCopy(call)
+		v.link.WaitForCopy(call)
 		p := &plan{volume: v, call: call, changes: v.coherence.MakeChangeSet(call)}
 		result, err := v.mutateTree(p, request.Op)
 		isAnswered = err == nil
@@ -195,7 +195,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	if err != nil {
 		return none, err
 	}
-	v.trackChange(in, end.Effects.NewFile.ID)
+	v.link.TrackChange(in, end.Effects.NewFile.ID)
 	if in.MakesWhiteout() || p.isShortOfInodes || in.RemovesEncodedName() {
 		end.SyncedPosition = v.records.GetLastPosition()
 		if err := v.store.SyncTree(); err != nil {

@@ -32,7 +32,7 @@ func (e *execution) checkRoomToZero() error {
 
 // dropStandbyAfterPartialFailure leaves the file to a catch-up. The caller holds the file's lock.
 func (e *liveExecution) dropStandbyAfterPartialFailure(callErr error) {
-	if mirror := e.volume.mirror.Load(); mirror != nil && e.mayHaveDiscardedData(callErr) {
+	if mirror := e.volume.link.Mirror.Load(); mirror != nil && e.mayHaveDiscardedData(callErr) {
 		(*mirror).Drop(fmt.Errorf("a %v of %s failed after a part of its effect: %w", e.Op, e.volume.store.DescribeFile(e.File), callErr))
 	}
 }

@@ -62,7 +62,7 @@ func (v *Volume) freeOrphan(file protocol.FileID) error {
 		return err
 	}
 	return v.records.Append(&record.Record{FreedOrphan: file, Mark: &record.Mark{File: file}}, func(position uint64) error {
-		v.trackChange(&record.Intent{Orphan: file}, protocol.FileID{})
+		v.link.TrackChange(&record.Intent{Orphan: file}, protocol.FileID{})
 		return v.marker.Advance(position)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/deferral"
+	"nelmark.example/nelfs/internal/storage/mirroring"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -24,15 +25,6 @@ import (
 //
 // An in-place write is shipped likewise, with its undo record instead of a mark. See journal/large-files.md.
 
-// Payload is the data of an unlogged write.
-type Payload struct {
-	File   protocol.FileID
-	Offset uint64
-	Data   []byte
-	// PriorPosition is a durable record that the standby must apply first.
-	PriorPosition wal.Position
-}
-
 // PayloadWriter writes payloads into a standby's files. Each is for one goroutine,
 // and they may run beside Receive. An error has stopped the standby.
 type PayloadWriter struct {
@@ -46,7 +38,7 @@ type PayloadWriter struct {
 func (s *Standby) NewPayloadWriter() *PayloadWriter { return &PayloadWriter{standby: s} }
 
 // Write leaves the payload in the page cache.
-func (w *PayloadWriter) Write(payload *Payload) error {
+func (w *PayloadWriter) Write(payload *mirroring.Payload) error {
 	v := w.standby.volume
 	if err := w.waitForRecord(payload.PriorPosition); err != nil {
 		return err

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"nelmark.example/nelfs/internal/storage/deferral"
+	"nelmark.example/nelfs/internal/storage/mirroring"
 	"nelmark.example/nelfs/internal/storage/record"
 )
 
@@ -46,15 +47,15 @@ func (v *Volume) extendRun(in *record.Intent, end *record.Record) {
 	if v.unlogged.PayloadSize.Add(in.Length) > earlyFlushSize {
 		v.records.RequestFlush()
 	}
-	if mirror := v.mirror.Load(); mirror != nil {
-		(*mirror).ShipPayload(Payload{in.File, in.Offset, in.Data, in.Run.LoggedPosition})
+	if mirror := v.link.Mirror.Load(); mirror != nil {
+		(*mirror).ShipPayload(mirroring.Payload{File: in.File, Offset: in.Offset, Data: in.Data, PriorPosition: in.Run.LoggedPosition})
 	}
 }
 
 // syncUnloggedFiles runs before each write of the log.
 func (v *Volume) syncUnloggedFiles() error {
 	v.unlogged.PayloadSize.Store(0)
-	mirror := v.mirror.Load()
+	mirror := v.link.Mirror.Load()
 	if mirror == nil {
 		return v.unlogged.SyncAll(v.lifecycle)
 	}

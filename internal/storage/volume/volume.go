@@ -25,6 +25,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
+	"nelmark.example/nelfs/internal/storage/mirroring"
 	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/progress"
 	"nelmark.example/nelfs/internal/storage/readdir"
@@ -86,7 +87,9 @@ type Volume struct {
 	isServing     bool
 
 	replicaID uint64
-	mirroring
+	primaryLease
+	isProbing       atomic.Bool // see probeStalledLog
+	link            *mirroring.Link
 	coherenceTables *coherence.Tables
 	pairing         pairingFile
 	// roleMu orders snapshots with changes of role, and guards follower, which is nil on a primary.
@@ -128,6 +131,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	}
 	// Calls may be waiting for the room in the log that a failed one has reserved.
 	v.lifecycle = lifecycle.NewState(func(cause error) { v.log.Fail(cause) }, options.OnStep)
+	v.link = &mirroring.Link{Lifecycle: v.lifecycle, Clock: options.Clock, CheckClock: v.checkClock}
 	v.marks.Reset()
 	v.hasNewWitness = make(chan struct{}, 1)
 	v.leaseEnd.Store(int64(NoLease))

@@ -1,4 +1,4 @@
-package volume
+package mirroring
 
 import (
 	"testing"
@@ -15,7 +15,7 @@ const callTimeout = 25 * time.Second
 
 // newLimitedTracker has a clock that stands at zero, and allows 100 mutations a second.
 func newLimitedTracker() *ChangeTracker {
-	tracker := (&Volume{options: Options{Clock: func() time.Duration { return 0 }}}).TrackChanges()
+	tracker := (&Link{Clock: func() time.Duration { return 0 }}).TrackChanges()
 	tracker.LimitMutations(100)
 	return tracker
 }

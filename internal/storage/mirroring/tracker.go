@@ -1,4 +1,4 @@
-package volume
+package mirroring
 
 import (
 	"sync"
@@ -26,7 +26,7 @@ const (
 // ChangeTracker collects what changes in a primary while a replica copies it.
 // A change is added after it is made, and before its reservation is released.
 type ChangeTracker struct {
-	volume  *Volume
+	link    *Link
 	stopped chan struct{}
 	stop    func()
 
@@ -52,16 +52,16 @@ func (p *pacer) reserve(now time.Duration, count uint64, limit rate.Limit) time.
 }
 
 // TrackChanges replaces any earlier ChangeTracker.
-func (v *Volume) TrackChanges() *ChangeTracker {
-	t := &ChangeTracker{volume: v, limit: rate.Inf, stopped: make(chan struct{})}
+func (l *Link) TrackChanges() *ChangeTracker {
+	t := &ChangeTracker{link: l, limit: rate.Inf, stopped: make(chan struct{})}
 	t.stop = sync.OnceFunc(func() { close(t.stopped) })
-	v.tracker.Store(t)
+	l.tracker.Store(t)
 	return t
 }
 
 // Stop ends the tracking, and the limit on mutations.
 func (t *ChangeTracker) Stop() {
-	t.volume.tracker.CompareAndSwap(t, nil)
+	t.link.tracker.CompareAndSwap(t, nil)
 	t.stop()
 }
 
@@ -82,7 +82,7 @@ func (t *ChangeTracker) Take() (changes treecopy.Changes) {
 
 // reserveDelay returns how long call must wait for the copy.
 func (t *ChangeTracker) reserveDelay(call *fscall.Call) time.Duration {
-	request, now := call.Request, t.volume.ReadClock()
+	request, now := call.Request, t.link.Clock()
 	size := uint64(len(request.Data))
 	if request.StageID != 0 {
 		size = request.Length
@@ -93,10 +93,10 @@ func (t *ChangeTracker) reserveDelay(call *fscall.Call) time.Duration {
 	return min(max(t.calls.reserve(now, 1, t.limit), t.dataUnits.reserve(now, size/dataUnitSize, t.limit)), allowed)
 }
 
-// waitForCopy precedes a mutation's locks.
-func (v *Volume) waitForCopy(call *fscall.Call) {
-	defer v.checkClock()
-	t := v.tracker.Load()
+// WaitForCopy delays a mutation, before it takes any lock, as ChangeTracker.LimitMutations asks.
+func (l *Link) WaitForCopy(call *fscall.Call) {
+	defer l.CheckClock()
+	t := l.tracker.Load()
 	if t == nil {
 		return
 	}
@@ -106,15 +106,16 @@ func (v *Volume) waitForCopy(call *fscall.Call) {
 		select {
 		case <-time.After(delay):
 		case <-t.stopped:
-		case <-v.lifecycle.Done():
+		case <-l.Lifecycle.Done():
 		}
 	}
 }
 
-// trackChange takes an intent that has been executed, even if it failed.
-func (v *Volume) trackChange(in *record.Intent, created protocol.FileID) {
-	v.checkClock()
-	t := v.tracker.Load()
+// TrackChange adds an intent that has been executed, even if it failed, to the ChangeTracker. created is its new file,
+// or zero.
+func (l *Link) TrackChange(in *record.Intent, created protocol.FileID) {
+	l.CheckClock()
+	t := l.tracker.Load()
 	if t == nil {
 		return
 	}
@@ -150,3 +151,6 @@ func (v *Volume) trackChange(in *record.Intent, created protocol.FileID) {
 	}
 	c.AddFile(in.File, data)
 }
+
+// IsTracking reports whether a replica is copying the tree.
+func (l *Link) IsTracking() bool { return l.tracker.Load() != nil }
