@@ -60,7 +60,7 @@ func (e *execution) openInputs() error {
 	if err := e.openFiles(); err != nil || e.StageID == 0 {
 		return err
 	}
-	payload, err := e.volume.mapStage(e.id.Session, e.StageID, e.Length)
+	payload, err := e.volume.stages.MapStage(e.id.Session, e.StageID, e.Length)
 	if err == nil {
 		e.payload = payload
 	} else if e.IsInPlace() && errors.Is(err, unix.ESTALE) { // only an older standby stages such a write

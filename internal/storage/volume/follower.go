@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -55,7 +56,7 @@ type follower struct {
 	survivedPosition wal.Position
 	contents         contentTable
 	syncedAhead      []protocol.FileID // see findSyncedAhead
-	inPlace          map[stageKey]*undoRecord
+	inPlace          map[largewrite.StageKey]*largewrite.UndoRecord
 	// applyErr ended a recovery. The log is kept for the next, unless a catch-up starts first.
 	applyErr error
 	// noted has the aliases with a note, by the number of snapshots since.
@@ -68,7 +69,7 @@ type follower struct {
 }
 
 func newFollower(v *Volume, state *followerState) *follower {
-	f := &follower{followerState: *state, redo: newRedo(v), inPlace: map[stageKey]*undoRecord{}, undoTaskAdded: make(chan struct{}, 1)}
+	f := &follower{followerState: *state, redo: newRedo(v), inPlace: map[largewrite.StageKey]*largewrite.UndoRecord{}, undoTaskAdded: make(chan struct{}, 1)}
 	for index := range state.unfinished {
 		f.addRecord(0, &state.unfinished[index])
 	}
@@ -109,7 +110,7 @@ func (f *follower) recover(batches []receivedBatch) (err error) {
 	if f.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.Path); err != nil {
 		return err
 	}
-	defer v.allocateUndoReserve()
+	defer v.stages.AllocateUndoReserve()
 	if f.noted[0] = f.notes.list(); !f.isComplete {
 		return nil
 	}
@@ -224,7 +225,7 @@ func (f *follower) applyChange(change loggedChange, position, primaryPosition wa
 		return err
 	}
 	if in != nil {
-		v.removeStage(change.id.Session, in.StageID)
+		v.stages.RemoveStage(change.id.Session, in.StageID)
 	}
 	return f.endInPlaceWrite(change)
 }
@@ -245,7 +246,7 @@ func (f *follower) repeatIntent(change loggedChange) error {
 	case in.Op == protocol.OpWrite && count < in.Length:
 		in.Length, in.Data = count, in.Data[:min(count, uint64(len(in.Data)))]
 		if in.StageID != 0 {
-			if err := os.Truncate(v.getStagePath(change.id.Session, in.StageID), int64(count)); err != nil {
+			if err := os.Truncate(v.stages.GetStagePath(change.id.Session, in.StageID), int64(count)); err != nil {
 				return err
 			}
 		}

@@ -9,9 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/mirroring"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
@@ -79,7 +78,7 @@ type PausedState struct {
 func (v *Volume) Pause(timeout time.Duration) (resume func(mirroring.Mirror), _ error) {
 	readmitWrites := func() {}
 	if v.link.IsTracking() {
-		readmitWrites = v.inPlace.excludeWrites()
+		readmitWrites = v.largeWrites.ExcludeWrites()
 	}
 	resumeLog, err := v.log.Pause(timeout)
 	if err != nil {
@@ -179,14 +178,14 @@ func (v *Volume) hasLease() bool {
 
 // reserveIntent returns the intent's encoding, and room for it and its outcome.
 // A standby needs a stage in the log.
-func (v *Volume) reserveIntent(id record.RequestID, in *record.Intent, inPlace *inPlaceWrite) (data []byte, reservation *wal.Reservation, err error) {
+func (v *Volume) reserveIntent(id record.RequestID, in *record.Intent, inPlace *largewrite.InPlaceWrite) (data []byte, reservation *wal.Reservation, err error) {
 	for {
 		mirror := v.link.Mirror.Load()
 		if err := v.chooseLogging(in, mirror != nil); err != nil {
 			return nil, nil, err
 		}
 		if mirror != nil && in.StageID != 0 {
-			if err := v.logStage(id, in, inPlace, *mirror); err != nil {
+			if err := v.largeWrites.LogStage(id, in, inPlace, *mirror); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -199,28 +198,4 @@ func (v *Volume) reserveIntent(id record.RequestID, in *record.Intent, inPlace *
 		}
 		reservation.Release()
 	}
-}
-
-// logStage copies a stage into the log. If the stage is incomplete, the write will fail.
-func (v *Volume) logStage(id record.RequestID, in *record.Intent, inPlace *inPlaceWrite, mirror mirroring.Mirror) (err error) {
-	if inPlace != nil {
-		return v.shipInPlaceWrite(inPlace, mirror)
-	}
-	payload, mapErr := v.mapStage(id.Session, in.StageID, in.Length)
-	if mapErr != nil {
-		in.StageID = absentStageID // not even if a late part completes it
-		return nil
-	}
-	defer func() { _ = unix.Munmap(payload) }()
-	for offset := 0; err == nil && offset < len(payload); offset += protocol.MaxDataSize {
-		part := record.StagePart{StageID: in.StageID, Offset: uint64(offset), Data: payload[offset:min(offset+protocol.MaxDataSize, len(payload))]}
-		err = v.logStagePart(id.Session, &part)
-	}
-	return err
-}
-
-func (v *Volume) logStagePart(session uint64, part *record.StagePart) error {
-	err := v.records.Append(&record.Record{ID: record.RequestID{Session: session}, StagePart: part}, v.log.Flush)
-	v.progress.RecordStep()
-	return err
 }

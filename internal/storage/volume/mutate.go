@@ -126,7 +126,7 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 		return session.Result{}, v.lifecycle.Err()
 	case errors.Is(err, fscall.ErrPostponed):
 		return session.Result{}, err
-	case v.inPlace.isRefusedByStop(request, err):
+	case v.largeWrites.IsRefusedByStop(request, err):
 		return session.Result{IsLate: true}, nil
 	case err != nil: // a failure that changed nothing needs no record
 		return session.Result{Errno: fscall.GetErrno(err)}, nil
@@ -241,7 +241,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	}
 	v.applyToSessions(end)
 	reservation.Release()
-	v.removeStage(id.Session, in.StageID)
+	v.stages.RemoveStage(id.Session, in.StageID)
 	return *end.Outcome, nil
 }
 

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"nelmark.example/nelfs/internal/storage/coherence"
+	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/readpath"
 	"nelmark.example/nelfs/internal/storage/resolve"
@@ -22,4 +23,5 @@ func (v *Volume) connectParts() {
 		Tree: v.tree, Keys: v.keys, Watch: v.watch, Listings: v.listings, View: v.view, Resolver: v.resolver, Coherence: v.coherence,
 		Lifecycle: v.lifecycle, Progress: v.progress, Logger: v.options.Logger, StartTime: v.startTime,
 	}
+	v.largeWrites = &largewrite.Manager{Store: v.store, Stages: v.stages, Keys: v.keys, Marks: v.marks, View: v.view, Resolver: v.resolver, Records: v.records, Link: v.link}
 }

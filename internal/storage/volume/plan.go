@@ -14,6 +14,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/resolve"
@@ -58,7 +59,7 @@ type plan struct {
 	locks   []keylock.Request
 	intent  record.Intent
 	created *tree.File // the file of an OpCreate, which has no name yet
-	inPlace *inPlaceWrite
+	inPlace *largewrite.InPlaceWrite
 	// hasSideEffects: redo could not repeat a change to the data of the intent's
 	// file, which is append-only or would lose a mode bit.
 	hasSideEffects    bool

@@ -24,7 +24,7 @@ func (v *Volume) Read(call *fscall.Call) {
 	case protocol.OpSync:
 		err = v.view.SyncFile(call, v.resolver.GetBaseID(&call.Request.Target))
 	case protocol.OpStage:
-		err = v.stagePart(call)
+		err = v.largeWrites.ReceivePart(call)
 	case protocol.OpLocate:
 		err = v.reader.LocateDirectory(call)
 	case protocol.OpAwaitRecalls:

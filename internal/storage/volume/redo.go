@@ -75,7 +75,7 @@ func (r *redo) run() (err error) {
 	if r.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.Path); err != nil {
 		return err
 	}
-	defer v.allocateUndoReserve() // after the redo has taken the space that it needs
+	defer v.stages.AllocateUndoReserve() // after the redo has taken the space that it needs
 	defer r.refillReserves()
 	if len(r.finished)+len(r.unfinished) > 0 {
 		if err := r.lendReserves(); err != nil {

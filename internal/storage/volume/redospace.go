@@ -1,10 +1,6 @@
 package volume
 
 import (
-	"os"
-	"path/filepath"
-	"strings"
-
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
@@ -58,7 +54,7 @@ func (r *redo) lendReserves() error {
 		if in := change.intent; in != nil {
 			neededSize += uint64(len(in.Data)) + 4*backing.PageSize
 			if change.end == nil {
-				neededStages[v.getStagePath(change.id.Session, in.StageID)] = true
+				neededStages[v.stages.GetStagePath(change.id.Session, in.StageID)] = true
 			}
 		}
 	}
@@ -66,19 +62,14 @@ func (r *redo) lendReserves() error {
 	if err != nil || usage.AvailableBlockCount*usage.BlockSize >= neededSize+backing.MinRedoSpace/2 {
 		return err
 	}
-	stages, _ := os.ReadDir(v.getStageDirectory()) // redo reports a lack of space
-	for _, stage := range stages {
-		if path := filepath.Join(v.getStageDirectory(), stage.Name()); !neededStages[path] && !strings.HasPrefix(stage.Name(), undoPrefix) {
-			_ = os.Remove(path)
-		}
-	}
-	r.lentUndoSize += v.releaseUndoReserve()
+	v.stages.RemoveUnneededStages(neededStages)
+	r.lentUndoSize += v.stages.ReleaseUndoReserve()
 	return v.store.SyncFileSystem() // freed blocks are usable only after a commit
 }
 
 // refillReserves takes back what lendReserves has lent, as far as the disk has room.
 func (r *redo) refillReserves() {
 	r.volume.orphans.RefillReserve()
-	r.volume.refillUndoReserve(r.lentUndoSize)
+	r.volume.stages.RefillUndoReserve(r.lentUndoSize)
 	r.lentUndoSize = 0
 }

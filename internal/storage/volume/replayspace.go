@@ -76,7 +76,7 @@ func (v *Volume) isShortOfReplaySpace(allocatedSize uint64, countsReserve bool) 
 func (v *Volume) getReplaySpaceSize(countsReserve bool) uint64 {
 	size := uint64(v.marks.CountAwaitedWithin(v.options.ReplayTimeout)) * protocol.MaxRetainedSize
 	if size > 0 && countsReserve {
-		size -= min(size, v.getIdleUndoReserveSize())
+		size -= min(size, v.stages.GetIdleUndoReserveSize())
 	}
 	return size
 }
@@ -100,13 +100,13 @@ func (e *liveExecution) repeatReplayedWrite(execute func(*execution) error) erro
 	defer func() { e.isExemptFromLimits = false }()
 	run := func() error { return e.runCall(execute) }
 	runWithLoans := func() error {
-		for reserveSize, hasBorrowed := v.getIdleUndoReserveSize(), false; ; hasBorrowed = true {
+		for reserveSize, hasBorrowed := v.stages.GetIdleUndoReserveSize(), false; ; hasBorrowed = true {
 			err := v.store.RepeatWithoutQuotas(run, run())
-			if errors.Is(err, unix.ENOSPC) && v.shrinkUndoReserve(e.Length+replayLoanMargin) {
+			if errors.Is(err, unix.ENOSPC) && v.stages.ShrinkUndoReserve(e.Length+replayLoanMargin) {
 				continue
 			}
 			if hasBorrowed { // the following writes need what this one has left
-				v.refillUndoReserve(reserveSize)
+				v.stages.RefillUndoReserve(reserveSize)
 			}
 			return err
 		}

@@ -311,7 +311,7 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 	if err := s.markIncomplete(&adopted); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(v.removeContradictingWitnesses(&adopted), v.clearStages()); err != nil {
+	if err := cmp.Or(v.removeContradictingWitnesses(&adopted), v.stages.ClearStages()); err != nil {
 		return nil, err
 	}
 	options.DetachedPath = filepath.Join(v.options.StateDirectory, backing.DetachedDirectoryName)

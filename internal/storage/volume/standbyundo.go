@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/wal"
 )
 
@@ -20,12 +21,9 @@ type UndoReport struct {
 	IsSaved  bool
 }
 
-// isLarge reports whether a standby saves u in the background. Both replicas must agree on that.
-func (u *undoRecord) isLarge() bool { return u.getReplacedEnd()-u.offset > maxUnsyncedSize }
-
 // undoTask is a large undo record whose header the applier has passed.
 type undoTask struct {
-	record   *undoRecord
+	record   *largewrite.UndoRecord
 	mode     uint32
 	position wal.Position
 }
@@ -52,10 +50,10 @@ func (s *Standby) SaveUndoRecords(ctx context.Context, reports chan<- UndoReport
 			if err := v.runUndoTask(ctx, task, reports); ctx.Err() != nil {
 				return context.Cause(ctx)
 			} else if err != nil {
-				return v.lifecycle.Fail(fmt.Errorf("save the data that a write replaces in %s: %w", v.store.DescribeFile(task.record.file), err))
+				return v.lifecycle.Fail(fmt.Errorf("save the data that a write replaces in %s: %w", v.store.DescribeFile(task.record.File), err))
 			}
 			v.roleMu.Lock()
-			f.inPlace[task.record.getStageKey()] = task.record
+			f.inPlace[task.record.GetStageKey()] = task.record
 			v.roleMu.Unlock()
 			select {
 			case reports <- UndoReport{Position: task.position, IsSaved: true}:
@@ -72,7 +70,7 @@ func (s *Standby) SaveUndoRecords(ctx context.Context, reports chan<- UndoReport
 
 // runUndoTask sends a report of progress whenever reports has room for one.
 func (v *Volume) runUndoTask(ctx context.Context, task undoTask, reports chan<- UndoReport) error {
-	task.record.onProgress = func() error {
+	task.record.OnProgress = func() error {
 		err := v.lifecycle.RunFailpoint("undo-image-read")
 		select {
 		case reports <- UndoReport{Position: task.position}:
@@ -80,11 +78,11 @@ func (v *Volume) runUndoTask(ctx context.Context, task undoTask, reports chan<- 
 		}
 		return cmp.Or(err, ctx.Err(), v.lifecycle.Err())
 	}
-	err := v.prepareInPlaceWrite(task.record, task.mode, false)
+	err := v.stages.PrepareStandbyWrite(task.record, task.mode, false)
 	// A later write may have taken the reserve. This wait reports no progress, so the primary's timeout ends it.
-	for errors.Is(err, errReserveInUse) && ctx.Err() == nil {
-		if time.Sleep(reservePollInterval); v.getIdleUndoReserveSize() > 0 {
-			err = v.prepareInPlaceWrite(task.record, task.mode, false)
+	for errors.Is(err, largewrite.ErrReserveInUse) && ctx.Err() == nil {
+		if time.Sleep(largewrite.ReservePollInterval); v.stages.GetIdleUndoReserveSize() > 0 {
+			err = v.stages.PrepareStandbyWrite(task.record, task.mode, false)
 		}
 	}
 	return err

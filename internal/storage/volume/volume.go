@@ -24,6 +24,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/mirroring"
 	"nelmark.example/nelfs/internal/storage/orphan"
@@ -67,7 +68,8 @@ type Volume struct {
 	resolver      *resolve.Resolver // nil until start
 	listings      *readdir.Lister   // nil until start
 	reader        *readpath.Reader  // nil until start
-	inPlace       inPlaceTable
+	stages        *largewrite.Directory
+	largeWrites   *largewrite.Manager // nil until start
 	progress      *progress.Tracker
 	slowLeaseEnd  atomic.Int64 // until when, by ReadClock, SlowLeases applies
 	orphans       *orphan.Directory
@@ -167,6 +169,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 		ExportDirectory: options.ExportDirectory, StateDirectory: options.StateDirectory,
 		Tree: v.tree, Marker: v.marker, Lifecycle: v.lifecycle, Progress: v.progress, Logger: options.Logger,
 	}
+	v.stages = &largewrite.Directory{Store: v.store, LogSize: options.LogSize}
 	v.records = &recordlog.Log{
 		Marks: v.marks, Store: v.store, Lifecycle: v.lifecycle, Apply: v.applyToSessions,
 		FlushDelay: options.FlushDelay, SyncInterval: options.SyncInterval,
@@ -246,6 +249,13 @@ func (v *Volume) Close() (err error) {
 	return err
 }
 
+// EndLargeWrites prepares a planned stop. It waits until the running in-place writes are undone, which can
+// outlast the other calls' timeout, so those must still be served. Later writes wait for it.
+func (v *Volume) EndLargeWrites() { v.largeWrites.Suspend() }
+
+// ResumeLargeWrites admits in-place writes again after EndLargeWrites has returned, if the stop is delayed.
+func (v *Volume) ResumeLargeWrites() { v.largeWrites.Resume() }
+
 // Done is closed once the volume has failed or is closed.
 func (v *Volume) Done() <-chan struct{} { return v.lifecycle.Done() }
 
@@ -300,7 +310,7 @@ func (v *Volume) runTicks() {
 		if tick%sweepTicks == 0 {
 			v.holds.Sweep()
 			v.listings.Sweep()
-			v.sweepStages()
+			v.largeWrites.SweepStages()
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -92,10 +93,10 @@ func repeatWrite(e *execution) error {
 	return executeWrite(e)
 }
 
-// writePayload sets count. It leaves at most maxUnsyncedSize bytes unsynced.
+// writePayload sets count. It leaves at most largewrite.MaxUnsyncedSize bytes unsynced.
 func (e *execution) writePayload() error {
 	e.count = 0
-	for chunk := range slices.Chunk(e.payload, maxUnsyncedSize) {
+	for chunk := range slices.Chunk(e.payload, largewrite.MaxUnsyncedSize) {
 		if e.count > 0 {
 			if err := e.volume.store.SyncData(e.target); err != nil {
 				return err
@@ -186,4 +187,24 @@ func executeAllocate(e *execution) error {
 		_ = e.undoExtension() // the call has failed anyway
 	}
 	return err
+}
+
+// writeInPlace receives the data of p's write into its locked file. It gives EEXIST if the
+// write needs a stage, and ESTALE if parts did not arrive. endInPlaceWrite must follow.
+func (p *plan) writeInPlace(locked *tree.File) (err error) {
+	if p.inPlace, err = p.volume.largeWrites.BeginInPlaceWrite(p.call, &p.intent, locked, p.getCredentials()); err != nil {
+		return err
+	}
+	p.intent.Mode = protocol.WriteInPlace
+	return p.inPlace.WriteData()
+}
+
+// endInPlaceWrite keeps or undoes p's in-place write, if it has one. An error has stopped the volume.
+func (p *plan) endInPlaceWrite(hasSucceeded bool) error {
+	w := p.inPlace
+	if w == nil {
+		return nil
+	}
+	p.inPlace = nil
+	return w.End(hasSucceeded)
 }

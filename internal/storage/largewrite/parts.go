@@ -1,4 +1,4 @@
-package volume
+package largewrite
 
 import (
 	"errors"
@@ -28,12 +28,12 @@ type partReceiver struct {
 type acceptPartFunc func(part *protocol.Request, receivedSize uint64, networkTime time.Duration) error
 
 // receiveParts gives accept each part of call's write of length bytes once. It gives ESTALE if the client is silent for visibility.MaxPartGap.
-func (v *Volume) receiveParts(call *fscall.Call, file protocol.FileID, length uint64, accept acceptPartFunc) (err error) {
+func (m *Manager) receiveParts(call *fscall.Call, file protocol.FileID, length uint64, accept acceptPartFunc) (err error) {
 	r := &partReceiver{file: file, length: length, parts: make(chan *protocol.Request), results: make(chan error), ended: make(chan struct{})}
-	key := stageKey{call.Session.ID, call.Request.StageID}
-	v.inPlace.receivers.Store(key, r) // it may replace that of an earlier connection
+	key := StageKey{call.Session.ID, call.Request.StageID}
+	m.receivers.Store(key, r) // it may replace that of an earlier connection
 	defer close(r.ended)
-	defer v.inPlace.receivers.CompareAndDelete(key, r)
+	defer m.receivers.CompareAndDelete(key, r)
 	call.BeforeClientWait()
 	defer call.ResumeWork()
 
@@ -44,8 +44,8 @@ func (v *Volume) receiveParts(call *fscall.Call, file protocol.FileID, length ui
 	for receivedSize := uint64(0); err == nil && receivedSize < length; {
 		waitStart := time.Now()
 		select {
-		case <-v.lifecycle.Done():
-			return v.lifecycle.Err()
+		case <-m.Lifecycle.Done():
+			return m.Lifecycle.Err()
 		case <-timeout.C:
 			return unix.ESTALE
 		case part := <-r.parts:
@@ -59,7 +59,7 @@ func (v *Volume) receiveParts(call *fscall.Call, file protocol.FileID, length ui
 				timeout.Reset(visibility.MaxPartGap)
 			}
 			if err != nil || receivedSize == length { // before the reply, after which the client asks again
-				v.inPlace.receivers.CompareAndDelete(key, r)
+				m.receivers.CompareAndDelete(key, r)
 			}
 			r.results <- err
 		}
@@ -69,12 +69,12 @@ func (v *Volume) receiveParts(call *fscall.Call, file protocol.FileID, length ui
 
 // deliverPart gives an OpStage to its write, or ESTALE if that is not
 // receiving parts. A request without data asks only that.
-func (v *Volume) deliverPart(call *fscall.Call) error {
+func (m *Manager) deliverPart(call *fscall.Call) error {
 	part := call.Request
-	value, _ := v.inPlace.receivers.Load(stageKey{call.Session.ID, part.StageID})
+	value, _ := m.receivers.Load(StageKey{call.Session.ID, part.StageID})
 	r, ok := value.(*partReceiver)
 	switch {
-	case !ok || r.file != v.resolver.GetBaseID(&part.Target):
+	case !ok || r.file != m.Resolver.GetBaseID(&part.Target):
 		return unix.ESTALE
 	case len(part.Data) == 0:
 		return nil
@@ -91,27 +91,27 @@ func (v *Volume) deliverPart(call *fscall.Call) error {
 	return unix.ESTALE
 }
 
-// yieldWriteLock returns the error that ends p's in-place write, so that its data crosses the network without the
+// yieldWriteLock returns the error that ends w, so that its data crosses the network without the
 // file's lock: into memory, or else into a stage. It returns nil if the server has room for neither.
-func (p *plan) yieldWriteLock() error {
-	v, call, file := p.volume, p.call, p.inPlace.file
-	buffer, err := membuffer.Allocate(p.inPlace.length)
+func (w *InPlaceWrite) yieldWriteLock() error {
+	m, call, file := w.manager, w.call, w.File
+	buffer, err := membuffer.Allocate(w.length)
 	if err != nil {
-		if usage, err := v.tree.GetUsage(); err == nil && usage.AvailableBlockCount*usage.BlockSize >= 2*p.inPlace.length {
+		if usage, err := m.Tree.GetUsage(); err == nil && usage.AvailableBlockCount*usage.BlockSize >= 2*w.length {
 			return unix.EEXIST
 		}
 		return nil
 	}
 	call.ClientWait.WriteBuffer = buffer
 	return call.Postpone(func() error {
-		call.UnlockPages(v.keys)
+		call.UnlockPages(m.Keys)
 		call.ClientWait.Deadline = time.Time{} // the transfer is no wait for another client
-		return v.receiveParts(call, file, uint64(len(buffer)), func(part *protocol.Request, _ uint64, _ time.Duration) error {
-			if v.view.Gate.IsLate(call) {
+		return m.receiveParts(call, file, uint64(len(buffer)), func(part *protocol.Request, _ uint64, _ time.Duration) error {
+			if m.View.Gate.IsLate(call) {
 				return unix.ESTALE
 			}
 			copy(buffer[part.Offset:], part.Data)
-			v.progress.RecordStep()
+			m.Progress.RecordStep()
 			return nil
 		})
 	})

@@ -1,4 +1,4 @@
-package volume
+package largewrite
 
 import (
 	"bytes"
@@ -23,7 +23,7 @@ import (
 // undoReserveName is a preallocated file in the state directory. It is in use while it has a second link.
 const undoReserveName = "undo-reserve"
 
-var errReserveInUse = errors.New("another write uses the undo reserve")
+var ErrReserveInUse = errors.New("another write uses the undo reserve")
 
 // fileProtection has the attributes that a write removes, or must suspend.
 type fileProtection struct {
@@ -86,15 +86,15 @@ func findNonzeroBlock(file *tree.File, offset, end uint64) (uint64, error) {
 	return end, nil
 }
 
-// findReplacedData is findNonzeroBlock for the rest of the replaced range, with a call of onProgress for each maxUnsyncedSize bytes.
-func (u *undoRecord) findReplacedData(source *tree.File, offset uint64) (start uint64, err error) {
+// findReplacedData is findNonzeroBlock for the rest of the replaced range, with a call of OnProgress for each MaxUnsyncedSize bytes.
+func (u *UndoRecord) findReplacedData(source *tree.File, offset uint64) (start uint64, err error) {
 	for end := u.getReplacedEnd(); ; offset = start {
-		if u.onProgress != nil {
-			if err := u.onProgress(); err != nil {
+		if u.OnProgress != nil {
+			if err := u.OnProgress(); err != nil {
 				return 0, err
 			}
 		}
-		stepEnd := min(offset-offset%backing.MaxBlockSize+maxUnsyncedSize, end)
+		stepEnd := min(offset-offset%backing.MaxBlockSize+MaxUnsyncedSize, end)
 		if start, err = findNonzeroBlock(source, offset, stepEnd); err != nil || start < stepEnd || stepEnd == end {
 			return start, err
 		}
@@ -103,7 +103,7 @@ func (u *undoRecord) findReplacedData(source *tree.File, offset uint64) (start u
 
 // imageWriter writes an undo image of at most capacity bytes.
 type imageWriter struct {
-	volume         *Volume
+	stages         *Directory
 	file           *tree.File
 	credentials    protocol.Credentials // which decide on the file system's reserved blocks
 	size, capacity uint64
@@ -113,19 +113,19 @@ func (w *imageWriter) Write(data []byte) (count int, err error) {
 	if uint64(len(data)) > w.capacity-w.size {
 		return 0, unix.ENOSPC
 	}
-	err = w.volume.store.RunAllocating(w.credentials, func() (err error) {
+	err = w.stages.Store.RunAllocating(w.credentials, func() (err error) {
 		count, err = w.file.WriteAt(data, w.size)
 		return err
 	})
-	if err == nil && w.size/maxUnsyncedSize < (w.size+uint64(count))/maxUnsyncedSize {
-		err = w.volume.store.SyncData(w.file)
+	if err == nil && w.size/MaxUnsyncedSize < (w.size+uint64(count))/MaxUnsyncedSize {
+		err = w.stages.Store.SyncData(w.file)
 	}
 	w.size += uint64(count)
 	return count, err
 }
 
 // saveImage writes the image of u's write to source, and then saves u as a link to it.
-func (w *imageWriter) saveImage(u *undoRecord, source *tree.File) error {
+func (w *imageWriter) saveImage(u *UndoRecord, source *tree.File) error {
 	encoder, buffer, end := gob.NewEncoder(w), make([]byte, protocol.MaxDataSize), u.getReplacedEnd()
 	protection, err := readProtection(source)
 	if err := cmp.Or(err, encoder.Encode(protection)); err != nil {
@@ -149,43 +149,43 @@ func (w *imageWriter) saveImage(u *undoRecord, source *tree.File) error {
 		}
 		offset = start + uint64(len(data))
 	}
-	if err := w.volume.store.SyncData(w.file); err != nil {
+	if err := w.stages.Store.SyncData(w.file); err != nil {
 		return err
 	}
-	return w.volume.linkUndoRecord(u, w.file.GetPath())
+	return w.stages.linkUndoRecord(u, w.file.GetPath())
 }
 
 // saveImageInNewFile needs free space for the replaced data.
-func (v *Volume) saveImageInNewFile(u *undoRecord, source *tree.File, writer protocol.Credentials) error {
-	fd, err := unix.Open(v.getStageDirectory(), unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
+func (d *Directory) saveImageInNewFile(u *UndoRecord, source *tree.File, writer protocol.Credentials) error {
+	fd, err := unix.Open(d.getStageDirectory(), unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return err
 	}
-	image := imageWriter{volume: v, file: &tree.File{FD: fd}, credentials: writer, capacity: 2 * protocol.MaxWriteSize}
+	image := imageWriter{stages: d, file: &tree.File{FD: fd}, credentials: writer, capacity: 2 * protocol.MaxWriteSize}
 	defer image.file.Close()
 	return image.saveImage(u, source)
 }
 
 // saveImageInReserve gives ENOSPC if the image exceeds the reserve.
-func (v *Volume) saveImageInReserve(u *undoRecord, source *tree.File) error {
-	if !v.inPlace.reserveMu.TryLock() {
-		return errReserveInUse
+func (d *Directory) saveImageInReserve(u *UndoRecord, source *tree.File) error {
+	if !d.reserveMu.TryLock() {
+		return ErrReserveInUse
 	}
-	defer v.inPlace.reserveMu.Unlock()
-	reserve, err := v.openUndoReserve()
+	defer d.reserveMu.Unlock()
+	reserve, err := d.openUndoReserve()
 	if err != nil {
 		return err
 	}
 	defer reserve.Close()
 	if reserve.Attributes.LinkCount > 1 {
-		return errReserveInUse
+		return ErrReserveInUse
 	}
-	image := imageWriter{volume: v, file: reserve, capacity: reserve.Attributes.Size}
+	image := imageWriter{stages: d, file: reserve, capacity: reserve.Attributes.Size}
 	return image.saveImage(u, source)
 }
 
-func (v *Volume) openUndoReserve() (*tree.File, error) {
-	fd, err := unix.Open(filepath.Join(v.options.StateDirectory, undoReserveName), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
+func (d *Directory) openUndoReserve() (*tree.File, error) {
+	fd, err := unix.Open(filepath.Join(d.StateDirectory, undoReserveName), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -197,21 +197,21 @@ func (v *Volume) openUndoReserve() (*tree.File, error) {
 	return reserve, nil
 }
 
-// allocateUndoReserve gives the reserve the log's size, unless that would take half of the free space.
-func (v *Volume) allocateUndoReserve() {
-	size := cmp.Or(v.options.LogSize, backing.DefaultUndoReserveSize)
-	if usage, err := v.tree.GetUsage(); err != nil || usage.AvailableBlockCount*usage.BlockSize < backing.MinRedoSpace+2*uint64(size) {
+// AllocateUndoReserve gives the reserve the log's size, unless that would take half of the free space.
+func (d *Directory) AllocateUndoReserve() {
+	size := cmp.Or(d.LogSize, backing.DefaultUndoReserveSize)
+	if usage, err := d.Tree.GetUsage(); err != nil || usage.AvailableBlockCount*usage.BlockSize < backing.MinRedoSpace+2*uint64(size) {
 		return
 	}
-	if reserve, err := v.openUndoReserve(); err == nil {
+	if reserve, err := d.openUndoReserve(); err == nil {
 		defer reserve.Close()
 		_ = unix.Fallocate(reserve.FD, 0, 0, size) // without it, an overwrite needs free space
 	}
 }
 
-// releaseUndoReserve frees the reserve, unless it has an image, and returns the freed size.
-func (v *Volume) releaseUndoReserve() uint64 {
-	reserve, err := v.openUndoReserve()
+// ReleaseUndoReserve frees the reserve, unless it has an image, and returns the freed size.
+func (d *Directory) ReleaseUndoReserve() uint64 {
+	reserve, err := d.openUndoReserve()
 	if err != nil {
 		return 0
 	}
@@ -222,37 +222,37 @@ func (v *Volume) releaseUndoReserve() uint64 {
 	return reserve.Attributes.Size
 }
 
-// getIdleUndoReserveSize returns zero while the reserve has an image.
-func (v *Volume) getIdleUndoReserveSize() uint64 {
+// GetIdleUndoReserveSize returns zero while the reserve has an image.
+func (d *Directory) GetIdleUndoReserveSize() uint64 {
 	var status unix.Stat_t
-	if unix.Stat(filepath.Join(v.options.StateDirectory, undoReserveName), &status) != nil || status.Nlink > 1 {
+	if unix.Stat(filepath.Join(d.StateDirectory, undoReserveName), &status) != nil || status.Nlink > 1 {
 		return 0
 	}
 	return uint64(status.Size)
 }
 
-// shrinkUndoReserve durably frees up to size bytes of an idle reserve, and reports whether it freed any.
-func (v *Volume) shrinkUndoReserve(size uint64) bool {
-	if !v.inPlace.reserveMu.TryLock() { // its holder may be waiting for the caller's use of the space
+// ShrinkUndoReserve durably frees up to size bytes of an idle reserve, and reports whether it freed any.
+func (d *Directory) ShrinkUndoReserve(size uint64) bool {
+	if !d.reserveMu.TryLock() { // its holder may be waiting for the caller's use of the space
 		return false
 	}
-	defer v.inPlace.reserveMu.Unlock()
-	idleSize := v.getIdleUndoReserveSize()
-	reserve, err := v.openUndoReserve()
+	defer d.reserveMu.Unlock()
+	idleSize := d.GetIdleUndoReserveSize()
+	reserve, err := d.openUndoReserve()
 	if err != nil {
 		return false
 	}
 	defer reserve.Close()
-	v.inPlace.hasLentReserve.Store(true)
-	return idleSize > 0 && unix.Ftruncate(reserve.FD, int64(idleSize-min(idleSize, size))) == nil && v.store.SyncData(reserve) == nil
+	d.hasLentReserve.Store(true)
+	return idleSize > 0 && unix.Ftruncate(reserve.FD, int64(idleSize-min(idleSize, size))) == nil && d.Store.SyncData(reserve) == nil
 }
 
-// refillUndoReserve gives the reserve size bytes, or as many as are free.
-func (v *Volume) refillUndoReserve(size uint64) {
+// RefillUndoReserve gives the reserve size bytes, or as many as are free.
+func (d *Directory) RefillUndoReserve(size uint64) {
 	if size == 0 {
 		return
 	}
-	if reserve, err := v.openUndoReserve(); err == nil {
+	if reserve, err := d.openUndoReserve(); err == nil {
 		defer reserve.Close()
 		tree.GrowFile(reserve.FD, int64(size))
 	}
@@ -265,11 +265,11 @@ type imageReader struct {
 	decoder *gob.Decoder
 }
 
-func (v *Volume) openImage(u *undoRecord) (image imageReader, err error) {
+func (d *Directory) openImage(u *UndoRecord) (image imageReader, err error) {
 	if !u.hasImage {
 		return image, nil
 	}
-	if image.file, err = os.Open(v.getUndoPath(u)); err != nil {
+	if image.file, err = os.Open(d.getUndoPath(u)); err != nil {
 		return image, err
 	}
 	image.decoder = gob.NewDecoder(image.file)
@@ -288,3 +288,6 @@ func (r *imageReader) readExtent() (next savedExtent, err error) {
 }
 
 func (r *imageReader) close() { _ = r.file.Close() } // it was only read, or is nil
+
+// isUndoReserveLent reports whether a replay has shrunk the reserve.
+func (d *Directory) isUndoReserveLent() bool { return d.hasLentReserve.Load() }
