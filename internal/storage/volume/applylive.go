@@ -8,6 +8,7 @@ import (
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/fscall"
+	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -15,7 +16,8 @@ import (
 
 // liveExecution applies the intent of a running call, beside other calls.
 type liveExecution struct {
-	execution
+	fsop.Execution
+	volume      *Volume
 	call        *fscall.Call
 	isEarly     bool // an earlyCreation, which has begun the change to its directory
 	isReordered bool // a directory got another mtime than the intent's
@@ -25,11 +27,9 @@ type liveExecution struct {
 
 // newLiveExecution takes over the descriptors of p.
 func newLiveExecution(p *plan, isEarly bool) *liveExecution {
-	e := &liveExecution{call: p.call, isEarly: isEarly}
-	e.execution = execution{
-		driver: e, volume: p.volume, id: p.call.GetRequestID(), Intent: &p.intent,
-		target: p.created, hasAssignedID: p.created != nil, fileSet: p.takeFiles(),
-	}
+	e := &liveExecution{volume: p.volume, call: p.call, isEarly: isEarly}
+	e.Execution = p.volume.executor.MakeExecution(e, p.call.GetRequestID(), &p.intent)
+	e.Target, e.HasAssignedID, e.FileSet = p.created, p.created != nil, p.takeFiles()
 	return e
 }
 
@@ -37,17 +37,17 @@ func newLiveExecution(p *plan, isEarly bool) *liveExecution {
 // record; an error means that the tree's state is unknown.
 func (e *liveExecution) applyIntent() (*record.Record, error) {
 	v := e.volume
-	defer e.closeInputs()
-	if callErr := e.openInputs(); callErr != nil { // nothing has changed yet
-		return e.makeRecord(callErr), nil
+	defer e.CloseInputs()
+	if callErr := e.OpenInputs(); callErr != nil { // nothing has changed yet
+		return e.MakeRecord(callErr), nil
 	}
-	for _, directory := range [...]*tree.File{e.parent, e.sourceParent} {
+	for _, directory := range [...]*tree.File{e.Parent, e.SourceParent} {
 		if directory != nil && !e.isEarly {
 			v.view.Stamps.BeginChange(directory)
 			defer v.view.Stamps.EndChange(directory)
 		}
 	}
-	execute := operations[e.Op].execute
+	execute := fsop.Operations[e.Op].Execute
 	callErr := e.runLiveCall(execute)
 	if v.store.HasFreedSpace(e.call.Arrival, callErr) {
 		callErr = e.runLiveCall(execute)
@@ -59,11 +59,11 @@ func (e *liveExecution) applyIntent() (*record.Record, error) {
 		return nil, err
 	}
 	e.dropStandbyAfterPartialFailure(callErr)
-	return e.completeCall(callErr)
+	return e.CompleteCall(callErr)
 }
 
-func (e *liveExecution) runLiveCall(execute func(*execution) error) error {
-	err := e.runCall(execute)
+func (e *liveExecution) runLiveCall(execute func(*fsop.Execution) error) error {
+	err := e.RunCall(execute)
 	if backing.IsDiskFull(err) && e.call.Request.Op == protocol.OpReplay {
 		return e.repeatReplayedWrite(execute)
 	}
@@ -81,46 +81,50 @@ func (e *liveExecution) checkWriteback(callErr error) error {
 		return nil
 	}
 	v.records.RequestTreeSync() // that sync frees descriptors
-	return e.syncTarget()
+	return e.SyncTarget()
 }
 
-// openFile reuses a descriptor of the plan, or of the file's previous write, if it can.
-func (e *liveExecution) openFile(id protocol.FileID, flags int) (*tree.File, error) {
-	switch planned := e.findFile(id); {
+// OpenFile reuses a descriptor of the plan, or of the file's previous write, if it can.
+func (e *liveExecution) OpenFile(id protocol.FileID, flags int) (*tree.File, error) {
+	switch planned := e.FindFile(id); {
 	case planned == nil:
 	case flags == unix.O_PATH:
 		return planned, nil
 	case e.Op == protocol.OpWrite && e.SetsMark() && !planned.IsImmutable: // on XFS only the open checks that flag
-		return e.add(e.volume.tree.OpenShared(id, flags))
+		return e.Add(e.volume.tree.OpenShared(id, flags))
 	}
-	return e.add(e.volume.tree.OpenFile(id, flags))
+	return e.Add(e.volume.tree.OpenFile(id, flags))
 }
 
-func (e *liveExecution) runAsUser(action func() error) error {
+func (e *liveExecution) RunAsUser(action func() error) error {
 	if e.isExemptFromLimits {
 		return identity.RunWithoutResourceLimits(e.Credentials, action)
 	}
 	return e.volume.store.RunAllocating(e.Credentials, action)
 }
 
-func (e *liveExecution) linkOrphan(file *tree.File) error { return e.volume.orphans.Link(file) }
+func (e *liveExecution) LinkOrphan(file *tree.File) error { return e.volume.orphans.Link(file) }
 
-// linkTemporary pins the file until its creator has a hold. It must not lock the inode
+// LinkTemporary pins the file until its creator has a hold. It must not lock the inode
 // instead, since the holder of that lock may be waiting for room in the log.
-func (e *liveExecution) linkTemporary() error {
+func (e *liveExecution) LinkTemporary() error {
 	v := e.volume
-	v.reaper.Pin(e.target.ID)
-	err := v.orphans.Link(e.target)
+	v.reaper.Pin(e.Target.ID)
+	err := v.orphans.Link(e.Target)
 	if err != nil {
-		v.reaper.Unpin(e.target.ID)
+		v.reaper.Unpin(e.Target.ID)
 	}
 	return err
 }
 
-func (e *liveExecution) stampDirectory(directory *tree.File) (protocol.Timestamp, error) {
+func (e *liveExecution) StampDirectory(directory *tree.File) (protocol.Timestamp, error) {
 	modifyTime, err := e.volume.view.Stamps.StampDirectory(directory, e.Time, e.volume.clock.Read)
 	e.isReordered = e.isReordered || modifyTime != e.Time
 	return modifyTime, err
 }
 
-func (e *liveExecution) statFile(file *tree.File) error { return e.volume.view.Stat(file) }
+func (e *liveExecution) StatFile(file *tree.File) error { return e.volume.view.Stat(file) }
+
+func (e *liveExecution) IsLive() bool { return true }
+
+func (e *liveExecution) MayUseReservedBlocks() bool { return e.isExemptFromLimits }

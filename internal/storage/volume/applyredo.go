@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -15,45 +16,47 @@ import (
 
 // redoExecution applies a logged intent in recovery or on a standby. The tree may have any part of its effect.
 type redoExecution struct {
-	execution
+	fsop.Execution
+	volume      *Volume
 	unprotected *tree.File // the target, while its append-only flag is cleared
 	// mayBeAcknowledged: a client may have been told of its success, so no limit on space applies.
 	mayBeAcknowledged bool
 }
 
-// applyIntent returns the outcome record. newID is that of the created file, if the log has it.
+// applyIntent returns the outcome record. NewID is that of the created file, if the log has it.
 // If mayBeAcknowledged is true, a failure that the live call need not have had is an error.
 func (r *redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAcknowledged bool) (*record.Record, error) {
-	operation, ok := operations[change.intent.Op]
+	operation, ok := fsop.Operations[change.intent.Op]
 	if !ok {
 		return nil, fmt.Errorf("unknown operation %v", change.intent.Op)
 	}
 	if change.intent.Op == protocol.OpWrite {
-		operation.execute = repeatWrite
+		operation.Execute = fsop.RepeatWrite
 	}
-	e := &redoExecution{mayBeAcknowledged: mayBeAcknowledged}
-	e.execution = execution{driver: e, volume: r.volume, id: change.id, Intent: change.intent, newID: newID}
-	defer e.closeInputs()
-	if callErr := e.openInputs(); callErr != nil {
+	e := &redoExecution{volume: r.volume, mayBeAcknowledged: mayBeAcknowledged}
+	e.Execution = r.volume.executor.MakeExecution(e, change.id, change.intent)
+	e.NewID = newID
+	defer e.CloseInputs()
+	if callErr := e.OpenInputs(); callErr != nil {
 		return e.reportOpenFailure(callErr)
 	}
 	var isApplied bool
 	var callErr, err error
-	if operation.isApplied != nil {
-		if isApplied, err = operation.isApplied(&e.execution); err != nil {
+	if operation.IsApplied != nil {
+		if isApplied, err = operation.IsApplied(&e.Execution); err != nil {
 			return nil, err
 		}
 	}
 	if !isApplied {
-		callErr = e.runCall(operation.execute)
+		callErr = e.RunCall(operation.Execute)
 	}
 	if err := e.restoreProtection(); err != nil {
 		return nil, fmt.Errorf("set the append-only flag: %w", err)
 	}
-	if err := e.checkFailure(cmp.Or(callErr, e.writeErr)); err != nil {
+	if err := e.checkFailure(cmp.Or(callErr, e.WriteErr)); err != nil {
 		return nil, err
 	}
-	return e.completeCall(callErr)
+	return e.CompleteCall(callErr)
 }
 
 // checkFailure returns an error unless callErr, which may be nil, can be the call's outcome.
@@ -64,32 +67,32 @@ func (e *redoExecution) checkFailure(callErr error) error {
 	return fmt.Errorf("%w: %w", errNotRepeated, callErr)
 }
 
-// runAsUser is exempt from quotas if the call may have been acknowledged.
-func (e *redoExecution) runAsUser(action func() error) error {
+// RunAsUser is exempt from quotas if the call may have been acknowledged.
+func (e *redoExecution) RunAsUser(action func() error) error {
 	if !e.mayBeAcknowledged {
 		return e.volume.store.RunAllocating(e.Credentials, action)
 	}
 	err := e.volume.store.RetryWithoutQuotas(func() error {
-		e.writeErr = nil
+		e.WriteErr = nil
 		err := identity.RunWithoutResourceLimits(e.Credentials, action)
-		return cmp.Or(err, e.writeErr)
+		return cmp.Or(err, e.WriteErr)
 	})
-	if errors.Is(e.writeErr, err) { // a short write is no failure
+	if errors.Is(e.WriteErr, err) { // a short write is no failure
 		return nil
 	}
 	return err
 }
 
-// linkOrphan is exempt from quotas if the call may have been acknowledged.
-func (e *redoExecution) linkOrphan(file *tree.File) error {
+// LinkOrphan is exempt from quotas if the call may have been acknowledged.
+func (e *redoExecution) LinkOrphan(file *tree.File) error {
 	if !e.mayBeAcknowledged {
 		return e.volume.orphans.Link(file)
 	}
 	return e.volume.orphans.LinkWithRetry(file, e.volume.store.RetryWithReserve)
 }
 
-// linkTemporary needs no pin, since the reaper is not running.
-func (e *redoExecution) linkTemporary() error { return e.linkOrphan(e.target) }
+// LinkTemporary needs no pin, since the reaper is not running.
+func (e *redoExecution) LinkTemporary() error { return e.LinkOrphan(e.Target) }
 
 // reportOpenFailure accepts only a file that was freed after the reply, or that the live call could not open either.
 func (e *redoExecution) reportOpenFailure(callErr error) (*record.Record, error) {
@@ -99,14 +102,14 @@ func (e *redoExecution) reportOpenFailure(callErr error) (*record.Record, error)
 	if !errors.Is(callErr, unix.ESTALE) && !errors.Is(callErr, unix.EPERM) && !errors.Is(callErr, unix.ETXTBSY) {
 		return nil, callErr
 	}
-	return e.makeRecord(callErr), e.checkFailure(callErr)
+	return e.MakeRecord(callErr), e.checkFailure(callErr)
 }
 
-// openFile clears the append-only flag for a write, since the repair of a torn one
+// OpenFile clears the append-only flag for a write, since the repair of a torn one
 // overwrites. restoreProtection precedes every outcome, after a crash in between too.
-func (e *redoExecution) openFile(id protocol.FileID, flags int) (*tree.File, error) {
+func (e *redoExecution) OpenFile(id protocol.FileID, flags int) (*tree.File, error) {
 	if e.Op == protocol.OpWrite && e.IsAppendOnly {
-		protected, err := e.add(e.volume.tree.OpenFile(id, unix.O_RDONLY))
+		protected, err := e.Add(e.volume.tree.OpenFile(id, unix.O_RDONLY))
 		if err != nil {
 			return nil, err
 		}
@@ -115,7 +118,7 @@ func (e *redoExecution) openFile(id protocol.FileID, flags int) (*tree.File, err
 		}
 		e.unprotected, flags = protected, unix.O_RDWR
 	}
-	file, err := e.add(e.volume.tree.OpenFile(id, flags))
+	file, err := e.Add(e.volume.tree.OpenFile(id, flags))
 	if err == nil && (id == e.Entry.Parent || id == e.Source.Parent) && !e.RemovesEncodedName() { // an absent name would count as removed already
 		err = file.CheckEncryptionKey()
 	}
@@ -129,13 +132,17 @@ func (e *redoExecution) restoreProtection() error {
 	return tree.SetInodeFlag(e.unprotected.FD, tree.AppendOnlyFlag, true)
 }
 
-// stampDirectory leaves the tree alone: directoryTimes sets all mtimes at the end.
-func (e *redoExecution) stampDirectory(*tree.File) (protocol.Timestamp, error) { return e.Time, nil }
+// StampDirectory leaves the tree alone: directoryTimes sets all mtimes at the end.
+func (e *redoExecution) StampDirectory(*tree.File) (protocol.Timestamp, error) { return e.Time, nil }
 
-func (e *redoExecution) statFile(file *tree.File) error {
+func (e *redoExecution) StatFile(file *tree.File) error {
 	err := file.Stat()
 	if err == nil {
 		e.volume.orphans.HideLink(file)
 	}
 	return err
 }
+
+func (e *redoExecution) IsLive() bool { return false }
+
+func (e *redoExecution) MayUseReservedBlocks() bool { return true }

@@ -3,19 +3,16 @@ package volume
 import (
 	"errors"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
-	"nelmark.example/nelfs/internal/storage/fscall"
+	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
-
-const defaultACLName = "system.posix_acl_default"
 
 func prepareSetAttributes(p *plan) error {
 	request := p.call.Request
@@ -83,21 +80,6 @@ func (v *Volume) truncateTime(value protocol.Timestamp) protocol.Timestamp {
 	return value
 }
 
-func executeSetAttributes(e *execution) error {
-	change, path := &e.Change, e.target.GetPath()
-	switch {
-	case change.Mask == protocol.ChangeMode:
-		return unix.Chmod(path, change.Mode&^unix.S_IFMT)
-	case change.Mask == protocol.ChangeOwner:
-		return unix.Fchownat(e.target.FD, "", int(change.UID), int(change.GID), unix.AT_EMPTY_PATH)
-	case change.Mask == protocol.ChangeTimes:
-		return e.target.SetTimes(change.AccessTime, change.ModifyTime)
-	case e.IsOpen:
-		return unix.Ftruncate(e.target.FD, int64(change.Size))
-	}
-	return unix.Truncate(path, int64(change.Size))
-}
-
 func prepareChangeXattr(p *plan) error {
 	request := p.call.Request
 	file, err := p.lockTarget()
@@ -111,7 +93,7 @@ func prepareChangeXattr(p *plan) error {
 		in.Durability = record.DurableBySync
 	}
 	// A flag whose condition holds is dropped, so that the call can be repeated.
-	if in.HadXattr, err = hasXattr(file.GetPath(), in.XattrName); err != nil {
+	if in.HadXattr, err = fsop.HasXattr(file.GetPath(), in.XattrName); err != nil {
 		return err
 	} else if in.HadXattr {
 		in.Mode &^= unix.XATTR_REPLACE
@@ -132,24 +114,4 @@ func prepareChangeXattr(p *plan) error {
 		}
 		return nil
 	})
-}
-
-// hasXattr gives an error if the disk cannot tell. An invalid name is absent.
-func hasXattr(path, name string) (bool, error) {
-	_, err := unix.Getxattr(path, name, nil)
-	if err != nil && slices.Contains(deterministicErrnos, fscall.GetErrno(err)) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-func executeSetXattr(e *execution) error {
-	return unix.Setxattr(e.target.GetPath(), e.XattrName, e.Data, int(e.Mode))
-}
-
-func executeRemoveXattr(e *execution) error { return unix.Removexattr(e.target.GetPath(), e.XattrName) }
-
-func isXattrRemoved(e *execution) (bool, error) {
-	isPresent, err := hasXattr(e.target.GetPath(), e.XattrName)
-	return e.HadXattr && !isPresent && err == nil, err
 }

@@ -1,11 +1,8 @@
 package volume
 
 import (
-	"errors"
-
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
@@ -43,7 +40,7 @@ func prepareCreate(p *plan) error {
 	}
 	// The file is made now, without a name, so that the intent has its ID.
 	create := func() (err error) {
-		p.created, err = p.volume.createUnnamed(b.parent, &p.intent)
+		p.created, err = p.volume.executor.CreateUnnamed(b.parent, &p.intent)
 		return err
 	}
 	if err = p.prepareNewFile(b.checkCreation, create); p.volume.store.HasFreedSpace(p.call.Arrival, err) {
@@ -105,23 +102,6 @@ func (p *plan) prepareNewFile(check, create func() error) error {
 	})
 }
 
-func (v *Volume) createUnnamed(directory *tree.File, in *record.Intent) (file *tree.File, err error) {
-	err = identity.RunWithUmask(in.Umask, func() error {
-		file, err = v.tree.CreateUnnamed(directory, in.Mode)
-		return err
-	})
-	return file, err
-}
-
-func executeCreate(e *execution) error {
-	if e.target == nil { // in recovery
-		if err := executeCreateTemporary(e); err != nil {
-			return err
-		}
-	}
-	return executeLink(e)
-}
-
 func prepareCreateTemporary(p *plan) error {
 	directory, err := p.resolve(&p.call.Request.Target)
 	if err != nil {
@@ -135,12 +115,6 @@ func prepareCreateTemporary(p *plan) error {
 	return p.prepareNewFile((&binding{parent: directory}).checkCreation, nil)
 }
 
-// executeCreateTemporary may run twice: nobody holds the first file, so it is reaped.
-func executeCreateTemporary(e *execution) (err error) {
-	e.target, err = e.add(e.volume.createUnnamed(e.parent, e.Intent))
-	return err
-}
-
 func prepareMakeNode(p *plan) error {
 	b, err := p.lockName()
 	if err != nil {
@@ -148,18 +122,6 @@ func prepareMakeNode(p *plan) error {
 	}
 	p.intent.Device, p.intent.Data = p.call.Request.Device, p.call.Request.Data
 	return p.prepareNewFile(b.checkCreation, nil)
-}
-
-func executeMakeNode(e *execution) error {
-	return identity.RunWithUmask(e.Umask, func() error {
-		switch e.Mode & unix.S_IFMT {
-		case unix.S_IFDIR:
-			return unix.Mkdirat(e.parent.FD, e.Entry.Name, e.Mode&^unix.S_IFMT)
-		case unix.S_IFLNK:
-			return unix.Symlinkat(string(e.Data), e.parent.FD, e.Entry.Name)
-		}
-		return unix.Mknodat(e.parent.FD, e.Entry.Name, e.Mode, int(e.Device))
-	})
 }
 
 func prepareLink(p *plan) error {
@@ -190,65 +152,4 @@ func prepareLink(p *plan) error {
 		p.intent.Orphan = file.ID
 	}
 	return nil
-}
-
-func executeLink(e *execution) error { return e.target.Link(e.parent.FD, e.Entry.Name) }
-
-// isEntryPresent relies on the name having been absent, and locked since.
-func isEntryPresent(e *execution) (bool, error) {
-	id, err := e.findEntry()
-	return id != protocol.FileID{}, err
-}
-
-// settleCreation is isEntryPresent for OpMakeNode, except that it removes a file that lacks
-// its security label or the ACLs it inherits, which XFS commits after the name. No later
-// change to that file can have reached the disk.
-func settleCreation(e *execution) (bool, error) {
-	if isPresent, err := isEntryPresent(e); !isPresent {
-		return false, err
-	}
-	child, err := e.add(e.volume.tree.OpenChild(e.parent, e.Entry.Name))
-	if err != nil {
-		return false, err
-	}
-	expectedNames, err := listInitialXattrs(e.parent, e.Mode&unix.S_IFMT)
-	isComplete := true
-	for index := 0; err == nil && isComplete && index < len(expectedNames); index++ {
-		isComplete, err = hasXattr(child.GetPath(), expectedNames[index])
-	}
-	if err != nil || isComplete {
-		return true, err
-	}
-	flags := 0
-	if e.Mode&unix.S_IFMT == unix.S_IFDIR {
-		flags = unix.AT_REMOVEDIR
-	}
-	if err := e.parent.Stat(); err != nil {
-		return false, err
-	}
-	unlink := func() error { return unix.Unlinkat(e.parent.FD, e.Entry.Name, flags) }
-	return false, e.volume.store.RetryWithoutQuotas(func() error { return e.volume.store.SuspendAppendOnly(e.parent, unlink) })
-}
-
-// listInitialXattrs returns the names of the xattrs that a new file in parent gets.
-func listInitialXattrs(parent *tree.File, fileType uint32) (names []string, _ error) {
-	const minimalACLSize = 4 + 3*8 // one that the mode bits express in full
-	for _, label := range [...]string{"security.selinux", "security.SMACK64"} {
-		if hasLabel, err := hasXattr(parent.GetPath(), label); err != nil {
-			return nil, err
-		} else if hasLabel {
-			names = append(names, label)
-		}
-	}
-	inherited, err := parent.ReadXattr(defaultACLName)
-	if fileType == unix.S_IFLNK || errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EOPNOTSUPP) {
-		return names, nil
-	}
-	if len(inherited) > minimalACLSize {
-		names = append(names, record.AccessACLName)
-	}
-	if fileType == unix.S_IFDIR {
-		names = append(names, defaultACLName)
-	}
-	return names, err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -16,15 +17,15 @@ import (
 // The holder of the lock on a reused inode number may be waiting for room in the log, which the creation pins.
 func TestTemporaryFileNeedsNoInodeLock(t *testing.T) {
 	v := openTestVolume(t)
-	original := operations[protocol.OpCreateTemporary]
-	defer func() { operations[protocol.OpCreateTemporary] = original }()
+	original := fsop.Operations[protocol.OpCreateTemporary]
+	defer func() { fsop.Operations[protocol.OpCreateTemporary] = original }()
 	var hasWaited atomic.Bool
 	var unlockTimer *time.Timer
 	locking := original
-	locking.execute = func(e *execution) error {
-		err := original.execute(e)
+	locking.Execute = func(e *fsop.Execution) error {
+		err := original.Execute(e)
 		if err == nil {
-			lock := lockorder.MakeInodeLock(e.target.ID, keylock.Exclusive)
+			lock := lockorder.MakeInodeLock(e.Target.ID, keylock.Exclusive)
 			v.keys.Lock(lock)
 			unlockTimer = time.AfterFunc(time.Minute, func() {
 				hasWaited.Store(true)
@@ -33,7 +34,7 @@ func TestTemporaryFileNeedsNoInodeLock(t *testing.T) {
 		}
 		return err
 	}
-	operations[protocol.OpCreateTemporary] = locking
+	fsop.Operations[protocol.OpCreateTemporary] = locking
 
 	reply := v.connect()(protocol.Request{Op: protocol.OpCreateTemporary, OpenFlags: unix.O_RDWR, Mode: 0o600})
 	require.NoError(t, reply.GetError())

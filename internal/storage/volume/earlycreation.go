@@ -58,7 +58,7 @@ func (v *Volume) beginEarlyCreation(p *plan, position wal.Position) *earlyCreati
 		return nil
 	}
 	// Recovery could not remove the file, or would need its inode before it does.
-	parent := p.findFile(in.Entry.Parent)
+	parent := p.FindFile(in.Entry.Parent)
 	if parent.IsAppendOnly || p.isShortOfInodes {
 		return nil
 	}

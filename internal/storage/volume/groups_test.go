@@ -111,7 +111,7 @@ func TestPostponedMutationWalksWithAllGroups(t *testing.T) {
 	_, err = v.executeInSlot(call, func() (session.Result, error) {
 		p := &plan{volume: v.Volume, call: call}
 		defer p.unlock()
-		defer p.closeFiles()
+		defer p.CloseFiles()
 		attemptCount++
 		if _, err := p.lockTarget(); err != nil || attemptCount == 2 {
 			return session.Result{}, err

@@ -14,31 +14,20 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// operation is one kind of mutation of the tree.
-type operation struct {
-	// prepare locks and checks, and fills the intent. It changes nothing.
-	prepare func(*plan) error
-	// execute makes the system call, on a thread with the user's credentials.
-	execute func(*execution) error
-	// isApplied tells recovery whether execute has taken its full effect, given
-	// that its names are as before or as after it. It is nil if execute can
-	// simply be repeated.
-	isApplied func(*execution) (bool, error)
-}
-
-var operations = map[protocol.Op]operation{
-	protocol.OpCreate:          {prepareCreate, executeCreate, isEntryPresent},
-	protocol.OpCreateTemporary: {prepareCreateTemporary, executeCreateTemporary, nil},
-	protocol.OpMakeNode:        {prepareMakeNode, executeMakeNode, settleCreation},
-	protocol.OpLink:            {prepareLink, executeLink, isEntryPresent},
-	protocol.OpUnlink:          {prepareRemove, executeRemove, isEntryAbsent},
-	protocol.OpRemoveDirectory: {prepareRemove, executeRemove, isEntryAbsent},
-	protocol.OpRename:          {prepareRename, executeRename, isRenamed},
-	protocol.OpSetAttributes:   {prepareSetAttributes, executeSetAttributes, nil},
-	protocol.OpSetXattr:        {prepareChangeXattr, executeSetXattr, nil},
-	protocol.OpRemoveXattr:     {prepareChangeXattr, executeRemoveXattr, isXattrRemoved},
-	protocol.OpWrite:           {prepareWrite, executeWrite, nil},
-	protocol.OpAllocate:        {prepareAllocate, executeAllocate, nil},
+// preparations has, for each mutation of the tree, the function that locks and checks, and fills the intent. It changes nothing.
+var preparations = map[protocol.Op]func(*plan) error{
+	protocol.OpCreate:          prepareCreate,
+	protocol.OpCreateTemporary: prepareCreateTemporary,
+	protocol.OpMakeNode:        prepareMakeNode,
+	protocol.OpLink:            prepareLink,
+	protocol.OpUnlink:          prepareRemove,
+	protocol.OpRemoveDirectory: prepareRemove,
+	protocol.OpRename:          prepareRename,
+	protocol.OpSetAttributes:   prepareSetAttributes,
+	protocol.OpSetXattr:        prepareChangeXattr,
+	protocol.OpRemoveXattr:     prepareChangeXattr,
+	protocol.OpWrite:           prepareWrite,
+	protocol.OpAllocate:        prepareAllocate,
 }
 
 // Mutate executes a mutation at most once, and fills call.Reply. An error means
@@ -99,7 +88,7 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 
 // mutateTree leaves p's locks for the caller to release.
 func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
-	operation, ok := operations[op]
+	prepare, ok := preparations[op]
 	if !ok {
 		return session.Result{Errno: unix.ENOSYS}, nil
 	}
@@ -111,14 +100,14 @@ func (v *Volume) mutateTree(p *plan, op protocol.Op) (session.Result, error) {
 		}
 		p.intent.Open = session.Open{Access: fscall.GetOpenAccess(request), UID: request.Caller.UID}
 	}
-	err := operation.prepare(p)
+	err := prepare(p)
 	if err == nil && p.inPlace == nil {
 		err = p.volume.coherence.CheckOtherClients(p.call, &p.intent)
 	}
 	if err == nil && request.Op != protocol.OpReplay { // the first execution logged any refresh, and that waits for the replay
-		p.changes.AddIntent(&p.intent, p.fileSet, p.locks)
+		p.changes.AddIntent(&p.intent, p.FileSet, p.locks)
 	}
-	defer p.closeFiles()
+	defer p.CloseFiles()
 	defer p.created.Close()
 	defer func() { _ = p.endInPlaceWrite(false) }() // an error has stopped the volume, which suppresses the reply
 	switch {
@@ -219,7 +208,7 @@ func (v *Volume) commitIntent(p *plan) (none session.Result, err error) {
 	// Without the outcome, recovery repeats the intent. That need not give the
 	// same result after a failure, or for an ID or a time that the intent lacks.
 	switch {
-	case end.Outcome.Errno != 0 || e.hasSynced || in.MakesWhiteout() || in.Op == protocol.OpMakeNode || e.isReordered || in.RemovesEncodedName():
+	case end.Outcome.Errno != 0 || e.HasSynced || in.MakesWhiteout() || in.Op == protocol.OpMakeNode || e.isReordered || in.RemovesEncodedName():
 		if err := v.log.Flush(position); err != nil {
 			return none, err
 		}

@@ -13,6 +13,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/fscall"
+	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/lockorder"
@@ -22,38 +23,11 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// fileSet owns descriptors.
-type fileSet []*tree.File
-
-func (s *fileSet) add(file *tree.File, err error) (*tree.File, error) {
-	if err == nil {
-		*s = append(*s, file)
-	}
-	return file, err
-}
-
-// findFile returns a descriptor of id, or nil.
-func (s *fileSet) findFile(id protocol.FileID) *tree.File {
-	for _, file := range *s {
-		if file.ID == id {
-			return file
-		}
-	}
-	return nil
-}
-
-func (s *fileSet) closeFiles() {
-	for _, file := range *s {
-		file.Close()
-	}
-	*s = nil
-}
-
 // plan is a mutation before its intent is logged. Once prepared, it holds
 // exclusive locks on every name and inode that will change, and Parent locks on
 // their directories, so its checks stay true until the outcome.
 type plan struct {
-	fileSet
+	fsop.FileSet
 	volume  *Volume
 	call    *fscall.Call
 	locks   []keylock.Request
@@ -113,16 +87,16 @@ func (b *binding) checkCreation() error {
 }
 
 // takeFiles passes the descriptors to the execution, except those that would keep a removed directory's inode allocated.
-func (p *plan) takeFiles() fileSet {
-	files := p.fileSet[:0]
-	for _, file := range p.fileSet {
+func (p *plan) takeFiles() fsop.FileSet {
+	files := p.FileSet[:0]
+	for _, file := range p.FileSet {
 		if file.ID == p.intent.RemovedDirectory {
 			file.Close()
 		} else {
 			files = append(files, file)
 		}
 	}
-	p.fileSet = nil
+	p.FileSet = nil
 	return files
 }
 
@@ -146,7 +120,7 @@ func (p *plan) getCredentials() protocol.Credentials {
 
 // resolve walks to a file as the user. It must precede every lock.
 func (p *plan) resolve(location *protocol.Location) (*tree.File, error) {
-	base, err := p.add(p.volume.resolver.OpenBase(location, unix.O_PATH))
+	base, err := p.Add(p.volume.resolver.OpenBase(location, unix.O_PATH))
 	if err != nil || location.Path == "" {
 		return base, err
 	}
@@ -157,7 +131,7 @@ func (p *plan) resolve(location *protocol.Location) (*tree.File, error) {
 				return nil
 			}
 			var err error
-			target, err = p.add(file.Duplicate())
+			target, err = p.Add(file.Duplicate())
 			return err
 		})
 	})
@@ -196,7 +170,7 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 	addInode(file, keylock.Exclusive)
 	for index, b := range bindings {
 		v.resolver.Directories.RemoveName(b.getEntryName())
-		if b.child, b.lookupErr = p.add(v.tree.OpenChild(b.parent, b.name)); errors.Is(b.lookupErr, unix.ENOENT) {
+		if b.child, b.lookupErr = p.Add(v.tree.OpenChild(b.parent, b.name)); errors.Is(b.lookupErr, unix.ENOENT) {
 			b.lookupErr = nil
 		}
 		if expected := p.call.Request.ExpectedEntries; index < len(expected) && !b.matches(expected[index]) {
@@ -283,7 +257,7 @@ func (p *plan) setFile(file *tree.File) {
 	}
 	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
 	if m, _ := p.volume.marks.Find(file.ID); m.Session == 0 && fscall.ChangesData(p.call.Request) { // a marked file has no capabilities
-		hasCapabilities, err := hasXattr(file.GetPath(), backing.CapabilitiesName)
+		hasCapabilities, err := fsop.HasXattr(file.GetPath(), backing.CapabilitiesName)
 		p.hasSideEffects = p.hasSideEffects || hasCapabilities || err != nil
 	}
 }

@@ -2,12 +2,12 @@ package volume
 
 import (
 	"fmt"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/fscall"
+	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -15,12 +15,6 @@ import (
 // Invariant: an acknowledged outcome is final. Redo repeats it or fails, and the volume then
 // does not serve. An intent without an outcome may have been acknowledged as a success, so
 // redo stores an error for it only if the live call must have got the same.
-
-// deterministicErrnos follow from the arguments, the credentials and the locked files alone.
-var deterministicErrnos = []unix.Errno{
-	unix.EPERM, unix.EACCES, unix.ENOENT, unix.EEXIST, unix.ENOTEMPTY, unix.ENOTDIR, unix.EISDIR, unix.EINVAL, unix.EXDEV, unix.EBUSY,
-	unix.EMLINK, unix.ELOOP, unix.ENAMETOOLONG, unix.EFBIG, unix.E2BIG, unix.ERANGE, unix.ENODATA, unix.EOPNOTSUPP, unix.EOVERFLOW,
-}
 
 // isFinalFailure reports whether redo may store callErr for an intent that may have been acknowledged.
 func (v *Volume) isFinalFailure(in *record.Intent, callErr error) bool {
@@ -33,7 +27,7 @@ func (v *Volume) isFinalFailure(in *record.Intent, callErr error) bool {
 		return err == nil && v.tree.GetFileSystemType() == unix.EXT4_SUPER_MAGIC && (!changesData || in.Op == protocol.OpCreate) &&
 			usage.AvailableBlockCount*usage.BlockSize >= backing.MinRedoSpace/2 && (usage.FreeFileCount > 0 || !in.IsCreation())
 	default:
-		return slices.Contains(deterministicErrnos, errno)
+		return fsop.IsDeterministic(errno)
 	}
 }
 

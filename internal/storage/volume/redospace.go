@@ -37,7 +37,7 @@ func (p *plan) getUnsettledSize() int64 {
 	if isPunched || in.Change.Mask == protocol.ChangeSize && in.Change.Size <= in.PriorSize {
 		freed = in.File
 	}
-	if file := p.findFile(freed); file != nil {
+	if file := p.FindFile(freed); file != nil {
 		size += min(file.Attributes.BlockCount*backing.SectorSize, maxSize)
 	}
 	return int64(size)

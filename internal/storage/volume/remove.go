@@ -1,12 +1,12 @@
 package volume
 
 import (
-	"cmp"
 	"errors"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -73,7 +73,7 @@ func prepareRemove(p *plan) error {
 		return err
 	}
 	p.planRemoval(b)
-	if b.child != nil && isEncryptionKeyAbsent(*b.parent) { // redo could not find the name once the key is added
+	if b.child != nil && fsop.IsEncryptionKeyAbsent(*b.parent) { // redo could not find the name once the key is added
 		p.intent.Durability = record.DurableBySync
 	}
 	return p.call.CheckAsUser(func() error {
@@ -82,34 +82,6 @@ func prepareRemove(p *plan) error {
 		}
 		return b.checkRemoval(p.intent.Op == protocol.OpRemoveDirectory)
 	})
-}
-
-func executeRemove(e *execution) error {
-	flags := 0
-	if e.Op == protocol.OpRemoveDirectory {
-		flags = unix.AT_REMOVEDIR
-	}
-	return unix.Unlinkat(e.parent.FD, e.Entry.Name, flags)
-}
-
-// isEntryAbsent relies on the name having been present, and locked since.
-func isEntryAbsent(e *execution) (bool, error) {
-	isPresent, err := isEntryPresent(e)
-	if err != nil || isPresent || !e.RemovesEncodedName() || isEncryptionKeyAbsent(*e.parent) {
-		return !isPresent, err
-	}
-	// With the key an encoded name is always absent, so only the file can tell. If it has a name, the call gets ENOENT.
-	removed := cmp.Or(e.Orphan, e.RemovedDirectory)
-	if removed == (protocol.FileID{}) {
-		return false, nil
-	}
-	attributes, err := e.volume.store.StatIfPresent(removed)
-	return attributes.LinkCount == 0 || attributes.LinkCount == 1 && e.volume.orphans.Contains(removed), err
-}
-
-// isEncryptionKeyAbsent takes a copy of directory, whose attributes it reads again.
-func isEncryptionKeyAbsent(directory tree.File) bool {
-	return errors.Is(directory.CheckEncryptionKey(), unix.ENOKEY)
 }
 
 func prepareRename(p *plan) error {
@@ -198,15 +170,4 @@ func checkRename(source, destination *binding, flags uint32) error {
 		err = destination.child.CheckAccess(unix.W_OK)
 	}
 	return err
-}
-
-func executeRename(e *execution) error {
-	return unix.Renameat2(e.sourceParent.FD, e.Source.Name, e.parent.FD, e.Entry.Name, uint(e.Mode))
-}
-
-// isRenamed relies on the destination having referred to another file or none.
-// That holds for RENAME_EXCHANGE too, which a second execution would undo.
-func isRenamed(e *execution) (bool, error) {
-	id, err := e.findEntry()
-	return id == e.File, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -94,11 +95,11 @@ func (v *Volume) getUnallocatedSize(id protocol.FileID, offset, length uint64) u
 
 // repeatReplayedWrite follows a replayed write that found no space. It was acknowledged, so like a
 // redo it is exempt from quotas, and may use the reserved blocks and the undo reserve.
-func (e *liveExecution) repeatReplayedWrite(execute func(*execution) error) error {
+func (e *liveExecution) repeatReplayedWrite(execute func(*fsop.Execution) error) error {
 	v := e.volume
 	e.isExemptFromLimits = true
 	defer func() { e.isExemptFromLimits = false }()
-	run := func() error { return e.runCall(execute) }
+	run := func() error { return e.RunCall(execute) }
 	runWithLoans := func() error {
 		for reserveSize, hasBorrowed := v.stages.GetIdleUndoReserveSize(), false; ; hasBorrowed = true {
 			err := v.store.RepeatWithoutQuotas(run, run())

@@ -23,6 +23,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/deferral"
+	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
@@ -68,6 +69,7 @@ type Volume struct {
 	resolver      *resolve.Resolver // nil until start
 	listings      *readdir.Lister   // nil until start
 	reader        *readpath.Reader  // nil until start
+	executor      *fsop.Executor
 	stages        *largewrite.Directory
 	largeWrites   *largewrite.Manager // nil until start
 	progress      *progress.Tracker
@@ -170,6 +172,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 		Tree: v.tree, Marker: v.marker, Lifecycle: v.lifecycle, Progress: v.progress, Logger: options.Logger,
 	}
 	v.stages = &largewrite.Directory{Store: v.store, LogSize: options.LogSize}
+	v.executor = &fsop.Executor{Store: v.store, Stages: v.stages, Unlogged: v.unlogged}
 	v.records = &recordlog.Log{
 		Marks: v.marks, Store: v.store, Lifecycle: v.lifecycle, Apply: v.applyToSessions,
 		FlushDelay: options.FlushDelay, SyncInterval: options.SyncInterval,

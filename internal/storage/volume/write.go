@@ -1,15 +1,9 @@
 package volume
 
 import (
-	"cmp"
-	"errors"
-	"slices"
-
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
-	"nelmark.example/nelfs/internal/storage/backing"
-	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -55,105 +49,6 @@ func prepareWrite(p *plan) error {
 	return err
 }
 
-// executeWrite is idempotent, since the offset is fixed: it repairs a torn write.
-func executeWrite(e *execution) error {
-	if e.isWrittenInPlace {
-		e.count = e.Length
-		return nil
-	}
-	// Only a synced write can find the disk full.
-	if e.IsSynced() && e.Offset >= e.PriorSize && e.mustAllocateFirst() {
-		if err := e.allocateFirst(); err != nil {
-			return err
-		}
-	}
-	err := e.writePayload()
-	switch {
-	case err == nil:
-	case errors.Is(err, unix.EFBIG) && e.count > 0: // it ends at the size limit, as on a local disk
-		e.writeErr = err
-		return nil
-	case e.Offset >= e.PriorSize && e.undoExtension() == nil:
-		// An append lands whole or not at all, on a full disk too.
-		e.count = 0
-	case e.count > 0:
-		e.writeErr = err
-		return nil // a short write, as on a local disk
-	}
-	return err
-}
-
-// repeatWrite is executeWrite for a redo. The kernel zeroes the rest of the old last block only if the file still ends there.
-func repeatWrite(e *execution) error {
-	if !e.isWrittenInPlace && e.Offset > e.PriorSize {
-		if err := e.undoExtension(); err != nil {
-			return err
-		}
-	}
-	return executeWrite(e)
-}
-
-// writePayload sets count. It leaves at most largewrite.MaxUnsyncedSize bytes unsynced.
-func (e *execution) writePayload() error {
-	e.count = 0
-	for chunk := range slices.Chunk(e.payload, largewrite.MaxUnsyncedSize) {
-		if e.count > 0 {
-			if err := e.volume.store.SyncData(e.target); err != nil {
-				return err
-			}
-		}
-		count, err := e.target.WriteAt(chunk, e.Offset+e.count)
-		e.count += uint64(count)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// undoExtension gives the file its prior size, and keeps its preallocated blocks.
-func (e *execution) undoExtension() error {
-	if err := e.target.Stat(); err != nil || e.target.Attributes.Size == e.PriorSize {
-		return err
-	}
-	return e.target.RestoreSize(e.PriorSize)
-}
-
-// mustAllocateFirst reports whether the undo of a failed extension would be refused, or would
-// free preallocated blocks for other files to take.
-func (e *execution) mustAllocateFirst() bool {
-	return e.IsAppendOnly || e.target.Stat() == nil && e.target.HasPreallocation()
-}
-
-// allocateFirst gives blocks to the intent's range and changes nothing else. It leaves
-// every error other than ENOSPC and EDQUOT to the system call that follows.
-func (e *execution) allocateFirst() error {
-	end := e.Offset + e.Length
-	if _, err := unix.Seek(e.target.FD, int64(end), unix.SEEK_SET); err != nil || end < e.Offset { // beyond the size limit
-		return nil
-	}
-	// Only the holes, since XFS needs free space even to allocate a range that has its blocks.
-	holes, _ := e.target.ListHoles(tree.Extent{Start: e.Offset, End: end})
-	// On ext4 a failing fallocate fills the disk for a moment. XFS checks first, and can reclaim more than it shows as free.
-	usage, err := e.volume.tree.GetUsage()
-	if err == nil && e.volume.tree.GetFileSystemType() == unix.EXT4_SUPER_MAGIC {
-		usableBlockCount := usage.FreeBlockCount
-		if live, isLive := e.driver.(*liveExecution); isLive && !live.isExemptFromLimits && e.Credentials.UID != 0 { // the others may use reserved blocks
-			usableBlockCount = usage.AvailableBlockCount
-		}
-		if tree.SumSizes(holes) > usableBlockCount*usage.BlockSize {
-			return unix.ENOSPC
-		}
-	}
-	e.notePriorAllocation()
-	for _, hole := range holes {
-		if err := unix.Fallocate(e.target.FD, unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start)); backing.IsDiskFull(err) {
-			return err
-		}
-	}
-	return nil
-}
-
 func prepareAllocate(p *plan) error {
 	request := p.call.Request
 	if request.Mode&^(unix.FALLOC_FL_KEEP_SIZE|unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
@@ -164,29 +59,6 @@ func prepareAllocate(p *plan) error {
 		return err
 	}
 	return p.checkReplaySpace()
-}
-
-func executeAllocate(e *execution) error {
-	var err error
-	switch e.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
-	case 0:
-		e.notePriorAllocation()
-		if e.mustAllocateFirst() { // ext4 extends the file as it goes
-			err = e.allocateFirst()
-		}
-	case unix.FALLOC_FL_ZERO_RANGE:
-		if !e.IsAppendOnly { // XFS zeroes first, and may then find no room
-			err = cmp.Or(e.allocateFirst(), e.checkRoomToZero())
-		}
-	}
-	if err == nil {
-		e.hasBegunToClear = e.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0
-		err = unix.Fallocate(e.target.FD, e.Mode, int64(e.Offset), int64(e.Length))
-	}
-	if err != nil {
-		_ = e.undoExtension() // the call has failed anyway
-	}
-	return err
 }
 
 // writeInPlace receives the data of p's write into its locked file. It gives EEXIST if the

@@ -1,4 +1,4 @@
-package volume
+package fsop
 
 import (
 	"cmp"
@@ -21,10 +21,10 @@ type priorAllocation struct {
 	beyondEnd  []tree.Extent // the blocks from the size on
 }
 
-// notePriorAllocation precedes each fallocate that adds blocks.
-func (e *execution) notePriorAllocation() {
-	file := e.target
-	if e.priorAllocation != nil || e.volume.tree.GetFileSystemType() != unix.EXT4_SUPER_MAGIC || file.Stat() != nil {
+// savePriorAllocation saves the blocks that the target has, once, before a fallocate adds any.
+func (e *Execution) savePriorAllocation() {
+	file := e.Target
+	if e.priorAllocation != nil || e.executor.Tree.GetFileSystemType() != unix.EXT4_SUPER_MAGIC || file.Stat() != nil {
 		return
 	}
 	beyondEnd, err := file.ListExtents(tree.Extent{Start: e.PriorSize, End: math.MaxInt64})
@@ -42,16 +42,16 @@ func (e *execution) notePriorAllocation() {
 
 // restorePriorAllocation frees the blocks that a failed intent has added. ext4 ignores a punch beyond the
 // end, so those go with a truncation, and the earlier ones are allocated again before any call can take them.
-func (e *execution) restorePriorAllocation() error {
-	v, file, prior := e.volume, e.target, e.priorAllocation
+func (e *Execution) restorePriorAllocation() error {
+	x, file, prior := e.executor, e.Target, e.priorAllocation
 	if prior == nil {
 		return nil
 	}
 	if err := file.Stat(); err != nil || file.Attributes.BlockCount <= prior.blockCount || file.Attributes.Size != e.PriorSize {
 		return err
 	}
-	err := v.store.SuspendAppendOnly(file, func() error {
-		return v.orphans.UseSpaceExclusively(func() error {
+	err := x.Store.SuspendAppendOnly(file, func() error {
+		return x.Orphans.UseSpaceExclusively(func() error {
 			for _, hole := range prior.holes { // it may need a block to split an extent
 				_ = unix.Fallocate(file.FD, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start))
 			}
