@@ -74,7 +74,7 @@ var callBugs = []injectedBug{
 
 // sequenceBugs need dependent mutations.
 var sequenceBugs = []injectedBug{
-	{"marker does not advance", "data by itself\n\t\tif err := cmp.Or(v.marker.Advance(position), ", "data by itself\nif err := cmp.Or("},
+	{"marker does not advance", "data by itself\n\t\tif err := cmp.Or(c.Marker.Advance(position), ", "data by itself\nif err := cmp.Or("},
 	{"redo does not advance the marker", "v.marker.Advance(change.position), ", ""},
 	{"redo notes no alias", "err == nil && own != change", "false && own != change"},
 	{"checkpoint omits aliases", "t.setLocked(change.key, change.alias)", "_ = change"},
@@ -88,7 +88,7 @@ var sequenceBugs = []injectedBug{
 
 // interleavingBugs each have a test of their own.
 var interleavingBugs = []injectedBug{
-	{"shared append is not flushed", "v.records.Flush(p.unflushedPosition)", "v.records.Flush(0)"},
+	{"shared append is not flushed", "c.Records.Flush(p.unflushedPosition)", "c.Records.Flush(0)"},
 	{"mark of an ending session is used", "t.isEnding[r.ID.Session] = true", ""},
 	{"orphans are freed before the reassertion", "AddSession(recovered.ID, true", "AddSession(recovered.ID, false"},
 	{"mknod is completed before create", "change.intent.IsSynced() || change.intent.Op == protocol.OpMakeNode", "change.intent.IsSynced()"},

@@ -52,8 +52,8 @@ var injectedBugs = []injectedBug{
 	{"close does not flush", "lost write", "if retainedCount == 0 {", "if retainedCount >= 0 {"},
 	{"unlogged writes stay in the tree", wrongEffect + "|damaged file", "range v.marks.List() {\n\t\tif isSelected(", "range v.marks.List()[:0] {\n\t\tif isSelected("},
 	{"a large write is not retained", "lost write|damaged file|stale read", "isDeferred || in.IsUnlogged():", "isDeferred && !in.IsUnlogged():"},
-	{"a renamed directory stays cached", "mixed path", "v.resolver.Directories.RemoveName(b.getEntryName())", ""},
-	{"cached attributes never expire", "late effect", "p.volume.resolver.Directories.ExpireAttributes(p.locks)", ""},
+	{"a renamed directory stays cached", "mixed path", "c.Resolver.Directories.RemoveName(b.getEntryName())", ""},
+	{"cached attributes never expire", "late effect", "p.committer.Resolver.Directories.ExpireAttributes(p.locks)", ""},
 	{"holds of an old connection stay", "leaked orphan", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""},
 	{"an abandoned call keeps its holds", "leaked orphan", "c.releaseLocked(reply.GrantedFile, reply.Granted)", ""},
 
@@ -64,7 +64,7 @@ var injectedBugs = []injectedBug{
 	{"mirror: the standby acknowledges before its flush", lostEffect, "if flushes {", "if false {"},
 	{"mirror: the primary goes on alone without the record", lostEffect, `p.changeRecordLocked("", 0, recordsNone)):`, `p.changeRecordLocked("", 0, recordsNone) || true):`},
 	{"mirror: a stale replica is promoted", lostEffect, "case record.Standby == c.self && c.follower != nil:", "case c.follower != nil:"},
-	{"mirror: a catch-up misses changes", lostEffect + "|replicas differ|no catch-up", "v.link.TrackChange(in, end.Effects.NewFile.ID)", ""},
+	{"mirror: a catch-up misses changes", lostEffect + "|replicas differ|no catch-up", "c.Link.TrackChange(in, end.Effects.NewFile.ID)", ""},
 	{"mirror: a catch-up omits the locks", "two lock holders|lock fencing", "return s.setState(&state, followerState{", "state.locks = nil\nreturn s.setState(&state, followerState{"},
 }
 

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/identity"
-	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -95,32 +94,6 @@ func TestDroppedGroupDeniesOnceTheBaseDirectoryHasIt(t *testing.T) {
 	require.Equal(t, unix.EACCES, user(lookUp).Errno)
 }
 
-func TestPostponedMutationWalksWithAllGroups(t *testing.T) {
-	v, groups := openTestVolume(t), makeGroups(1000)
-	outer := filepath.Join(v.options.ExportDirectory, "outer")
-	require.NoError(t, os.MkdirAll(filepath.Join(outer, "inner"), 0o750))
-	require.NoError(t, os.Chown(outer, 0, int(groups[7])))
-	connection, err := v.Connect("host", &protocol.Hello{MountName: "mount", Attempt: 1}, silentPeer{})
-	require.NoError(t, err)
-	user := fscall.User{User: identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000, Groups: groups}}}
-	call := &fscall.Call{
-		Connection: connection, Request: &protocol.Request{Op: protocol.OpSetAttributes, Sequence: 1, Caller: user.Granted, Target: protocol.Location{Path: "outer/inner"}},
-		ResolveUser: func(*protocol.Request) (fscall.User, error) { return user, nil },
-	}
-	attemptCount := 0
-	_, err = v.executeInSlot(call, func() (session.Result, error) {
-		p := &plan{volume: v.Volume, call: call}
-		defer p.unlock()
-		defer p.CloseFiles()
-		attemptCount++
-		if _, err := p.lockTarget(); err != nil || attemptCount == 2 {
-			return session.Result{}, err
-		}
-		return session.Result{}, call.Postpone(func() error { return nil })
-	})
-	require.NoError(t, err)
-}
-
 func TestChangeOfGroupAppliesToTheNextCall(t *testing.T) {
 	v, groups := openTestVolume(t), makeGroups(1000)
 	require.NoError(t, os.MkdirAll(filepath.Join(v.options.ExportDirectory, "outer/inner"), 0o705))
@@ -132,4 +105,30 @@ func TestChangeOfGroupAppliesToTheNextCall(t *testing.T) {
 	change := &protocol.AttributeChange{Mask: protocol.ChangeOwner, GID: groups[7]}
 	require.NoError(t, root(protocol.Request{Op: protocol.OpSetAttributes, Change: change, Target: protocol.Location{Path: "outer"}}).GetError())
 	require.Equal(t, unix.EACCES, user(lookUp).Errno)
+}
+
+func TestPostponedMutationWalksWithAllGroups(t *testing.T) {
+	v, groups := openTestVolume(t), makeGroups(1000)
+	outer, target := filepath.Join(v.options.ExportDirectory, "outer"), protocol.Location{Path: "outer/file"}
+	require.NoError(t, os.Mkdir(outer, 0o750))
+	require.NoError(t, os.Chown(outer, 0, int(groups[7])))
+	require.NoError(t, os.WriteFile(filepath.Join(outer, "file"), nil, 0o644))
+	require.NoError(t, os.Chown(filepath.Join(outer, "file"), 1000, 1000))
+	call := v.connect(groups...)
+	file := call(protocol.Request{Op: protocol.OpLookup, Target: target}).GetLastEntry().Node.ID
+	holder, recalls := v.reconnectHost("holder", protocol.Hold{File: file, Kind: protocol.HoldPages, Count: 1})
+
+	// The holder's pages postpone the first attempt, which has selected the groups of the file alone.
+	replies := make(chan *protocol.Reply)
+	go func() { replies <- call(newTruncation(target)) }()
+	for recallCount := 0; ; recallCount++ {
+		select {
+		case recalled := <-recalls:
+			holder.Recalls.Acknowledge(recalled.Number)
+		case reply := <-replies:
+			require.NoError(t, reply.GetError())
+			require.NotZero(t, recallCount)
+			return
+		}
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/storage/backing"
-	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/mirroring"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
@@ -174,28 +173,4 @@ func (v *Volume) WaitForLease() error {
 func (v *Volume) hasLease() bool {
 	end := time.Duration(v.leaseEnd.Load())
 	return end == NoLease || v.options.Clock() < end
-}
-
-// reserveIntent returns the intent's encoding, and room for it and its outcome.
-// A standby needs a stage in the log.
-func (v *Volume) reserveIntent(id record.RequestID, in *record.Intent, inPlace *largewrite.InPlaceWrite) (data []byte, reservation *wal.Reservation, err error) {
-	for {
-		mirror := v.link.Mirror.Load()
-		if err := v.chooseLogging(in, mirror != nil); err != nil {
-			return nil, nil, err
-		}
-		if mirror != nil && in.StageID != 0 {
-			if err := v.largeWrites.LogStage(id, in, inPlace, *mirror); err != nil {
-				return nil, nil, err
-			}
-		}
-		data = codec.Append(make([]byte, 0, 512), &record.Record{ID: id, Intent: in})
-		if reservation, err = v.log.Reserve(len(data)+record.MaxOutcomeSize, 2); err != nil {
-			return nil, nil, err
-		}
-		if current := v.link.Mirror.Load(); current == nil || current == mirror {
-			return data, reservation, nil
-		}
-		reservation.Release()
-	}
 }

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"nelmark.example/nelfs/internal/storage/coherence"
+	"nelmark.example/nelfs/internal/storage/commit"
 	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/readpath"
@@ -24,4 +25,10 @@ func (v *Volume) connectParts() {
 		Lifecycle: v.lifecycle, Progress: v.progress, Logger: v.options.Logger, StartTime: v.startTime,
 	}
 	v.largeWrites = &largewrite.Manager{Store: v.store, Stages: v.stages, Keys: v.keys, Marks: v.marks, View: v.view, Resolver: v.resolver, Records: v.records, Link: v.link}
+	v.committer = &commit.Committer{
+		Store: v.store, Keys: v.keys, View: v.view, Resolver: v.resolver, Listings: v.listings, Recaller: v.coherence,
+		Log: v.log, Records: v.records, Marks: v.marks, Unlogged: v.unlogged, Link: v.link,
+		Executor: v.executor, Stages: v.stages, LargeWrites: v.largeWrites,
+		Clock: v.clock, EpochNonce: v.history.getEpochNonce(), ReplayTimeout: v.options.ReplayTimeout,
+	}
 }

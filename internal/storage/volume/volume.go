@@ -22,6 +22,7 @@ import (
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/coherence"
+	"nelmark.example/nelfs/internal/storage/commit"
 	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/keylock"
@@ -63,32 +64,31 @@ type Volume struct {
 
 	hasNewWitness chan struct{} // wakes runWitnessWriter
 
-	sessions      *session.Table
-	fileLocks     *filelock.Table
-	keys          *keylock.Table
-	resolver      *resolve.Resolver // nil until start
-	listings      *readdir.Lister   // nil until start
-	reader        *readpath.Reader  // nil until start
-	executor      *fsop.Executor
-	stages        *largewrite.Directory
-	largeWrites   *largewrite.Manager // nil until start
-	progress      *progress.Tracker
-	slowLeaseEnd  atomic.Int64 // until when, by ReadClock, SlowLeases applies
-	orphans       *orphan.Directory
-	reaper        *orphan.Reaper
-	holds         *hold.Table
-	recalls       *recall.Table
-	clock         backing.FileClock
-	view          *visibility.View // nil until start
-	marker        *backing.Marker
-	creationSlots creationSlots
-	marks         *deferral.MarkTable
-	coherence     *coherence.Manager // nil until start
-	unlogged      *deferral.UnloggedFiles
-	records       *recordlog.Log
-	unsettledSize atomic.Int64 // the sum of getUnsettledSize over the running mutations
-	monitor       monitor
-	isServing     bool
+	sessions     *session.Table
+	fileLocks    *filelock.Table
+	keys         *keylock.Table
+	resolver     *resolve.Resolver // nil until start
+	listings     *readdir.Lister   // nil until start
+	reader       *readpath.Reader  // nil until start
+	executor     *fsop.Executor
+	stages       *largewrite.Directory
+	largeWrites  *largewrite.Manager // nil until start
+	progress     *progress.Tracker
+	slowLeaseEnd atomic.Int64 // until when, by ReadClock, SlowLeases applies
+	orphans      *orphan.Directory
+	reaper       *orphan.Reaper
+	holds        *hold.Table
+	recalls      *recall.Table
+	clock        backing.FileClock
+	view         *visibility.View // nil until start
+	marker       *backing.Marker
+	committer    *commit.Committer // nil until start
+	marks        *deferral.MarkTable
+	coherence    *coherence.Manager // nil until start
+	unlogged     *deferral.UnloggedFiles
+	records      *recordlog.Log
+	monitor      monitor
+	isServing    bool
 
 	replicaID uint64
 	primaryLease
@@ -202,8 +202,8 @@ func (v *Volume) start() (err error) {
 	}
 	v.coherenceTables.MarkInherited()
 	v.marks.AwaitReplays()
-	replayingVolumes.Store(v, nil)
 	v.connectParts()
+	v.committer.ReserveReplaySpace()
 	v.isServing = true
 	v.lifecycle.Go(v.runTicks)
 	v.lifecycle.Go(v.records.RunFlusher)
@@ -225,7 +225,7 @@ func (v *Volume) start() (err error) {
 func (v *Volume) Close() (err error) {
 	v.lifecycle.Stop(errClosed)
 	v.lifecycle.WaitForTasks()
-	replayingVolumes.Delete(v)
+	v.committer.ReleaseReplaySpace()
 	v.monitor.inspections.Lock()
 	defer v.monitor.inspections.Unlock()
 	if v.isServing && errors.Is(v.lifecycle.Err(), errClosed) {
@@ -303,7 +303,7 @@ func (v *Volume) runTicks() {
 		}
 		v.probeStalledLog()
 		if time.Duration(tick)*tickInterval >= v.options.ReplayTimeout {
-			v.forfeitReplays()
+			v.abortBlockingReplays()
 		}
 		position := v.log.GetDurablePosition()
 		if !v.options.KeepsIdleMarks {

@@ -1,4 +1,4 @@
-package volume
+package commit
 
 import (
 	"cmp"
@@ -10,7 +10,6 @@ import (
 
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/backing"
-	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/fsop"
@@ -28,17 +27,17 @@ import (
 // their directories, so its checks stay true until the outcome.
 type plan struct {
 	fsop.FileSet
-	volume  *Volume
-	call    *fscall.Call
-	locks   []keylock.Request
-	intent  record.Intent
-	created *tree.File // the file of an OpCreate, which has no name yet
-	inPlace *largewrite.InPlaceWrite
+	committer *Committer
+	call      *fscall.Call
+	locks     []keylock.Request
+	intent    record.Intent
+	created   *tree.File // the file of an OpCreate, which has no name yet
+	inPlace   *largewrite.InPlaceWrite
 	// hasSideEffects: redo could not repeat a change to the data of the intent's
 	// file, which is append-only or would lose a mode bit.
 	hasSideEffects    bool
 	isShortOfInodes   bool // see minRedoInodeCount
-	changes           coherence.ChangeSet
+	changes           changeSet
 	changesGroups     bool            // see resolve.DirectoryCache.BeginGroupChange
 	unchanged         *session.Result // set if the call succeeds with no change
 	unflushedPosition uint64          // see finishSharedAppend
@@ -101,11 +100,11 @@ func (p *plan) takeFiles() fsop.FileSet {
 }
 
 func (p *plan) unlock() {
-	p.volume.resolver.Directories.ExpireAttributes(p.locks)
+	p.committer.Resolver.Directories.ExpireAttributes(p.locks)
 	if p.changesGroups {
-		p.volume.resolver.Directories.EndGroupChange()
+		p.committer.Resolver.Directories.EndGroupChange()
 	}
-	p.volume.keys.Unlock(p.locks...)
+	p.committer.Keys.Unlock(p.locks...)
 }
 
 // getCredentials returns whom the intent runs as. A caller who inherited root's
@@ -120,13 +119,13 @@ func (p *plan) getCredentials() protocol.Credentials {
 
 // resolve walks to a file as the user. It must precede every lock.
 func (p *plan) resolve(location *protocol.Location) (*tree.File, error) {
-	base, err := p.Add(p.volume.resolver.OpenBase(location, unix.O_PATH))
+	base, err := p.Add(p.committer.Resolver.OpenBase(location, unix.O_PATH))
 	if err != nil || location.Path == "" {
 		return base, err
 	}
 	var target *tree.File
 	err = p.call.RunAsUser(func(isFinal bool) error {
-		return p.volume.resolver.Walk(p.call, base, location.Path, func(file *tree.File, isLast bool) error {
+		return p.committer.Resolver.Walk(p.call, base, location.Path, func(file *tree.File, isLast bool) error {
 			if !isLast || !isFinal {
 				return nil
 			}
@@ -155,12 +154,12 @@ func (p *plan) resolveName(location *protocol.Location) (*binding, error) {
 // lock locks the bindings' names, looks them up, and then locks and stats their
 // parents, their children and file, which may be nil.
 func (p *plan) lock(file *tree.File, bindings ...*binding) error {
-	v := p.volume
+	c := p.committer
 	var names, inodes []keylock.Request
 	for _, b := range bindings {
 		names = append(names, lockorder.MakeNameLock(b.parent.ID, b.name, keylock.Exclusive))
 	}
-	p.locks = v.keys.LockAll(names...)
+	p.locks = c.Keys.LockAll(names...)
 	var files []*tree.File
 	addInode := func(file *tree.File, mode keylock.Mode) {
 		if file != nil {
@@ -169,8 +168,8 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 	}
 	addInode(file, keylock.Exclusive)
 	for index, b := range bindings {
-		v.resolver.Directories.RemoveName(b.getEntryName())
-		if b.child, b.lookupErr = p.Add(v.tree.OpenChild(b.parent, b.name)); errors.Is(b.lookupErr, unix.ENOENT) {
+		c.Resolver.Directories.RemoveName(b.getEntryName())
+		if b.child, b.lookupErr = p.Add(c.Tree.OpenChild(b.parent, b.name)); errors.Is(b.lookupErr, unix.ENOENT) {
 			b.lookupErr = nil
 		}
 		if expected := p.call.Request.ExpectedEntries; index < len(expected) && !b.matches(expected[index]) {
@@ -181,21 +180,21 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 	}
 	if movesDirectory(bindings) {
 		// Whether such renames form a cycle depends on their order, which redo must repeat.
-		p.locks = append(p.locks, v.keys.LockAll(lockorder.MakeRenameLock(v.tree.Root))...)
+		p.locks = append(p.locks, c.Keys.LockAll(lockorder.MakeRenameLock(c.Tree.Root))...)
 	}
 	for _, file := range files {
-		v.view.Transfers.PrepareToLock(p.call, file.ID)
-		if id := file.ID; v.view.IsAwaitingReplay(p.call, id) {
-			return p.call.Postpone(func() error { return v.view.WaitForReplay(p.call, id) })
+		c.View.Transfers.PrepareToLock(p.call, file.ID)
+		if id := file.ID; c.View.IsAwaitingReplay(p.call, id) {
+			return p.call.Postpone(func() error { return c.View.WaitForReplay(p.call, id) })
 		}
 	}
-	p.locks = append(p.locks, v.keys.LockAll(inodes...)...)
+	p.locks = append(p.locks, c.Keys.LockAll(inodes...)...)
 	for _, locked := range files {
 		var flushErr error
 		if !deferral.MayShareFlush(p.call.Request) {
-			flushErr = v.view.FlushWrites(locked.ID, p.call.Session.ID)
+			flushErr = c.View.FlushWrites(locked.ID, p.call.Session.ID)
 		}
-		if err := cmp.Or(flushErr, v.view.Stat(locked)); err != nil {
+		if err := cmp.Or(flushErr, c.View.Stat(locked)); err != nil {
 			return err
 		}
 	}
@@ -224,7 +223,7 @@ func (p *plan) lockTarget() (*tree.File, error) {
 	if err == nil {
 		err = p.lock(file)
 	}
-	if err == nil && p.volume.view.IsRemoved(file) { // neither redo nor a standby could change it
+	if err == nil && p.committer.View.IsRemoved(file) { // neither redo nor a standby could change it
 		err = unix.ESTALE
 	}
 	if err == nil {
@@ -243,7 +242,7 @@ func (p *plan) lockOpenTarget() (*tree.File, error) {
 		return nil, err
 	}
 	p.intent.IsOpen = true
-	return file, p.volume.coherence.CheckWriter(p.call, file)
+	return file, p.committer.Recaller.CheckWriter(p.call, file)
 }
 
 func (p *plan) setFile(file *tree.File) {
@@ -253,11 +252,31 @@ func (p *plan) setFile(file *tree.File) {
 	change := p.call.Request.Change
 	if file.Attributes.IsDirectory() && (change == nil || change.Mask == protocol.ChangeOwner) {
 		p.changesGroups = true
-		p.volume.resolver.Directories.BeginGroupChange()
+		p.committer.Resolver.Directories.BeginGroupChange()
 	}
 	p.hasSideEffects = file.IsAppendOnly || file.Attributes.Mode&(unix.S_ISUID|unix.S_ISGID) != 0
-	if m, _ := p.volume.marks.Find(file.ID); m.Session == 0 && fscall.ChangesData(p.call.Request) { // a marked file has no capabilities
+	if m, _ := p.committer.Marks.Find(file.ID); m.Session == 0 && fscall.ChangesData(p.call.Request) { // a marked file has no capabilities
 		hasCapabilities, err := fsop.HasXattr(file.GetPath(), backing.CapabilitiesName)
 		p.hasSideEffects = p.hasSideEffects || hasCapabilities || err != nil
 	}
+}
+
+// findRelevantGroups limits the rest of the call to the groups of its locked files.
+func (p *plan) findRelevantGroups(files []*tree.File) (err error) {
+	request := p.call.Request
+	p.call.LockedFiles = files
+	if !fscall.HasManyGroups(&request.Caller) && (request.Handle == nil || !fscall.HasManyGroups(&request.Handle.Opener)) {
+		return nil
+	}
+	var groups []uint32
+	if request.Change != nil {
+		groups = append(groups, request.Change.GID) // chown asks for the new group
+	}
+	for _, file := range files {
+		if groups, err = fscall.AppendFileGroups(groups, file); err != nil {
+			return err
+		}
+	}
+	p.call.RelevantGroups = groups
+	return nil
 }

@@ -1,7 +1,8 @@
-package volume
+package commit
 
 import (
 	"errors"
+	"fmt"
 
 	"golang.org/x/sys/unix"
 
@@ -17,7 +18,7 @@ import (
 // liveExecution applies the intent of a running call, beside other calls.
 type liveExecution struct {
 	fsop.Execution
-	volume      *Volume
+	committer   *Committer
 	call        *fscall.Call
 	isEarly     bool // an earlyCreation, which has begun the change to its directory
 	isReordered bool // a directory got another mtime than the intent's
@@ -27,8 +28,8 @@ type liveExecution struct {
 
 // newLiveExecution takes over the descriptors of p.
 func newLiveExecution(p *plan, isEarly bool) *liveExecution {
-	e := &liveExecution{volume: p.volume, call: p.call, isEarly: isEarly}
-	e.Execution = p.volume.executor.MakeExecution(e, p.call.GetRequestID(), &p.intent)
+	e := &liveExecution{committer: p.committer, call: p.call, isEarly: isEarly}
+	e.Execution = p.committer.Executor.MakeExecution(e, p.call.GetRequestID(), &p.intent)
 	e.Target, e.HasAssignedID, e.FileSet = p.created, p.created != nil, p.takeFiles()
 	return e
 }
@@ -36,24 +37,24 @@ func newLiveExecution(p *plan, isEarly bool) *liveExecution {
 // applyIntent returns the outcome record. The call's own failure is in the
 // record; an error means that the tree's state is unknown.
 func (e *liveExecution) applyIntent() (*record.Record, error) {
-	v := e.volume
+	c := e.committer
 	defer e.CloseInputs()
 	if callErr := e.OpenInputs(); callErr != nil { // nothing has changed yet
 		return e.MakeRecord(callErr), nil
 	}
 	for _, directory := range [...]*tree.File{e.Parent, e.SourceParent} {
 		if directory != nil && !e.isEarly {
-			v.view.Stamps.BeginChange(directory)
-			defer v.view.Stamps.EndChange(directory)
+			c.View.Stamps.BeginChange(directory)
+			defer c.View.Stamps.EndChange(directory)
 		}
 	}
 	execute := fsop.Operations[e.Op].Execute
 	callErr := e.runLiveCall(execute)
-	if v.store.HasFreedSpace(e.call.Arrival, callErr) {
+	if c.Store.HasFreedSpace(e.call.Arrival, callErr) {
 		callErr = e.runLiveCall(execute)
 	}
 	if callErr == nil && e.MakesOrphan() { // after a redo, the start reviews every orphan
-		v.reaper.Add(e.Orphan)
+		c.Reaper.Add(e.Orphan)
 	}
 	if err := e.checkWriteback(callErr); err != nil {
 		return nil, err
@@ -72,15 +73,15 @@ func (e *liveExecution) runLiveCall(execute func(*fsop.Execution) error) error {
 
 // checkWriteback keeps a failed writeback from becoming the call's result, or from going unnoticed by later reads.
 func (e *liveExecution) checkWriteback(callErr error) error {
-	v := e.volume
+	c := e.committer
 	_, changesData := e.GetFinalSize()
 	switch {
 	case errors.Is(callErr, unix.EIO): // XFS reports it from a truncation
-		return v.store.SyncFileSystem()
-	case callErr != nil || !changesData || e.Op == protocol.OpCreate || e.IsSynced() || v.tree.WatchWriteback(e.File):
+		return c.Store.SyncFileSystem()
+	case callErr != nil || !changesData || e.Op == protocol.OpCreate || e.IsSynced() || c.Tree.WatchWriteback(e.File):
 		return nil
 	}
-	v.records.RequestTreeSync() // that sync frees descriptors
+	c.Records.RequestTreeSync() // that sync frees descriptors
 	return e.SyncTarget()
 }
 
@@ -91,40 +92,51 @@ func (e *liveExecution) OpenFile(id protocol.FileID, flags int) (*tree.File, err
 	case flags == unix.O_PATH:
 		return planned, nil
 	case e.Op == protocol.OpWrite && e.SetsMark() && !planned.IsImmutable: // on XFS only the open checks that flag
-		return e.Add(e.volume.tree.OpenShared(id, flags))
+		return e.Add(e.committer.Tree.OpenShared(id, flags))
 	}
-	return e.Add(e.volume.tree.OpenFile(id, flags))
+	return e.Add(e.committer.Tree.OpenFile(id, flags))
 }
 
 func (e *liveExecution) RunAsUser(action func() error) error {
 	if e.isExemptFromLimits {
 		return identity.RunWithoutResourceLimits(e.Credentials, action)
 	}
-	return e.volume.store.RunAllocating(e.Credentials, action)
+	return e.committer.Store.RunAllocating(e.Credentials, action)
 }
 
-func (e *liveExecution) LinkOrphan(file *tree.File) error { return e.volume.orphans.Link(file) }
+func (e *liveExecution) LinkOrphan(file *tree.File) error { return e.committer.Orphans.Link(file) }
 
 // LinkTemporary pins the file until its creator has a hold. It must not lock the inode
 // instead, since the holder of that lock may be waiting for room in the log.
 func (e *liveExecution) LinkTemporary() error {
-	v := e.volume
-	v.reaper.Pin(e.Target.ID)
-	err := v.orphans.Link(e.Target)
+	c := e.committer
+	c.Reaper.Pin(e.Target.ID)
+	err := c.Orphans.Link(e.Target)
 	if err != nil {
-		v.reaper.Unpin(e.Target.ID)
+		c.Reaper.Unpin(e.Target.ID)
 	}
 	return err
 }
 
 func (e *liveExecution) StampDirectory(directory *tree.File) (protocol.Timestamp, error) {
-	modifyTime, err := e.volume.view.Stamps.StampDirectory(directory, e.Time, e.volume.clock.Read)
+	modifyTime, err := e.committer.View.Stamps.StampDirectory(directory, e.Time, e.committer.Clock.Read)
 	e.isReordered = e.isReordered || modifyTime != e.Time
 	return modifyTime, err
 }
 
-func (e *liveExecution) StatFile(file *tree.File) error { return e.volume.view.Stat(file) }
+func (e *liveExecution) StatFile(file *tree.File) error { return e.committer.View.Stat(file) }
 
 func (e *liveExecution) IsLive() bool { return true }
 
 func (e *liveExecution) MayUseReservedBlocks() bool { return e.isExemptFromLimits }
+
+// A truncation, a punch or FALLOC_FL_ZERO_RANGE can fail after it has discarded data, as on a
+// local disk. A standby repeats only successes, and the log does not say which bytes are gone.
+// Invariant: such a standby has left the in-sync set before any call can see the file.
+
+// dropStandbyAfterPartialFailure leaves the file to a catch-up. The caller holds the file's lock.
+func (e *liveExecution) dropStandbyAfterPartialFailure(callErr error) {
+	if mirror := e.committer.Link.Mirror.Load(); mirror != nil && e.MayHaveDiscardedData(callErr) {
+		(*mirror).Drop(fmt.Errorf("a %v of %s failed after a part of its effect: %w", e.Op, e.committer.Store.DescribeFile(e.File), callErr))
+	}
+}

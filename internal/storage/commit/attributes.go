@@ -1,4 +1,4 @@
-package volume
+package commit
 
 import (
 	"errors"
@@ -21,7 +21,7 @@ func prepareSetAttributes(p *plan) error {
 	}
 	change := *request.Change
 	if change.Mask == protocol.ChangeTimes {
-		change.AccessTime, change.ModifyTime = p.volume.truncateTime(change.AccessTime), p.volume.truncateTime(change.ModifyTime)
+		change.AccessTime, change.ModifyTime = p.committer.truncateTime(change.AccessTime), p.committer.truncateTime(change.ModifyTime)
 	}
 	p.intent.Change = change
 	if request.Handle != nil {
@@ -59,22 +59,22 @@ func prepareSetAttributes(p *plan) error {
 		return unix.EINVAL
 	})
 	if err == nil && change.Mask == protocol.ChangeSize {
-		return p.volume.coherence.CheckNotExecuted(p.call, file.ID)
+		return p.committer.Recaller.CheckNotExecuted(p.call, file.ID)
 	}
 	if err == nil && change.Mask == protocol.ChangeMode && change.Mode&0o111 != 0 {
-		return p.volume.coherence.LogPossibleWriters(file)
+		return p.committer.Recaller.LogPossibleWriters(file)
 	}
 	return err
 }
 
 // truncateTime is the kernel's timestamp_truncate for the more limited of the two replicas' file systems,
 // so that both store the same time. It leaves UTIME_NOW, UTIME_OMIT and invalid nanoseconds to the system call.
-func (v *Volume) truncateTime(value protocol.Timestamp) protocol.Timestamp {
+func (c *Committer) truncateTime(value protocol.Timestamp) protocol.Timestamp {
 	switch {
 	case time.Duration(value.Nanoseconds) >= time.Second:
-	case !v.tree.HasNanoseconds():
+	case !c.Tree.HasNanoseconds():
 		return protocol.Timestamp{Seconds: min(value.Seconds, math.MaxInt32)}
-	case value.Seconds >= math.MaxInt32 && (v.link.Has32BitTimes.Load() || v.tree.Has32BitTimes()):
+	case value.Seconds >= math.MaxInt32 && (c.Link.Has32BitTimes.Load() || c.Tree.Has32BitTimes()):
 		return protocol.Timestamp{Seconds: math.MaxInt32}
 	}
 	return value
@@ -101,7 +101,7 @@ func prepareChangeXattr(p *plan) error {
 		in.Mode &^= unix.XATTR_CREATE
 	}
 	if in.Op == protocol.OpSetXattr && in.XattrName == record.AccessACLName {
-		if err := p.volume.coherence.LogPossibleWriters(file); err != nil {
+		if err := p.committer.Recaller.LogPossibleWriters(file); err != nil {
 			return err
 		}
 	}

@@ -1,4 +1,4 @@
-package volume
+package commit
 
 import (
 	"golang.org/x/sys/unix"
@@ -36,13 +36,13 @@ func prepareWrite(p *plan) error {
 	} else if err := p.checkReplaySpace(); err != nil {
 		return err
 	} else if in.StageID != 0 && request.Mode == protocol.WriteInPlace {
-		err = p.volume.coherence.CheckOtherClients(p.call, &p.intent) // now, since the file changes before the intent
+		err = p.committer.Recaller.CheckOtherClients(p.call, &p.intent) // now, since the file changes before the intent
 		if err != nil {
 			return err
 		}
 		return p.writeInPlace(file)
 	}
-	hasSpace, err := p.volume.hasRedoSpace(in.Length)
+	hasSpace, err := p.committer.hasRedoSpace(in.Length)
 	if !hasSpace {
 		in.Durability = record.DurableBySync
 	}
@@ -64,7 +64,7 @@ func prepareAllocate(p *plan) error {
 // writeInPlace receives the data of p's write into its locked file. It gives EEXIST if the
 // write needs a stage, and ESTALE if parts did not arrive. endInPlaceWrite must follow.
 func (p *plan) writeInPlace(locked *tree.File) (err error) {
-	if p.inPlace, err = p.volume.largeWrites.BeginInPlaceWrite(p.call, &p.intent, locked, p.getCredentials()); err != nil {
+	if p.inPlace, err = p.committer.LargeWrites.BeginInPlaceWrite(p.call, &p.intent, locked, p.getCredentials()); err != nil {
 		return err
 	}
 	p.intent.Mode = protocol.WriteInPlace

@@ -1,4 +1,4 @@
-package volume
+package commit
 
 import (
 	"golang.org/x/sys/unix"
@@ -40,14 +40,14 @@ func prepareCreate(p *plan) error {
 	}
 	// The file is made now, without a name, so that the intent has its ID.
 	create := func() (err error) {
-		p.created, err = p.volume.executor.CreateUnnamed(b.parent, &p.intent)
+		p.created, err = p.committer.Executor.CreateUnnamed(b.parent, &p.intent)
 		return err
 	}
-	if err = p.prepareNewFile(b.checkCreation, create); p.volume.store.HasFreedSpace(p.call.Arrival, err) {
+	if err = p.prepareNewFile(b.checkCreation, create); p.committer.Store.HasFreedSpace(p.call.Arrival, err) {
 		err = p.prepareNewFile(b.checkCreation, create)
 	}
 	if err == nil {
-		p.volume.tree.Aliases.Assign(p.created, protocol.FileID{})
+		p.committer.Tree.Aliases.Assign(p.created, protocol.FileID{})
 		p.intent.File = p.created.ID
 	}
 	return err
@@ -70,7 +70,7 @@ func (p *plan) prepareOpen(file *tree.File, checkSearch func() error) error {
 	}
 	isTruncating := request.OpenFlags&unix.O_TRUNC != 0
 	if isTruncating || fscall.GetOpenAccess(request)&unix.W_OK != 0 {
-		err = p.volume.coherence.CheckNotExecuted(p.call, file.ID)
+		err = p.committer.Recaller.CheckNotExecuted(p.call, file.ID)
 	}
 	if err != nil {
 		return err
@@ -88,7 +88,7 @@ func (p *plan) prepareNewFile(check, create func() error) error {
 	if p.call.Account.IsFull() {
 		return unix.ENFILE
 	}
-	usage, err := p.volume.tree.GetUsage()
+	usage, err := p.committer.Tree.GetUsage()
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (p *plan) prepareNewFile(check, create func() error) error {
 		if err := check(); err != nil || !isFinal || create == nil {
 			return err
 		}
-		return p.volume.tree.Allocate(create)
+		return p.committer.Tree.Allocate(create)
 	})
 }
 
@@ -107,7 +107,7 @@ func prepareCreateTemporary(p *plan) error {
 	if err != nil {
 		return err
 	}
-	p.locks = p.volume.keys.LockAll(lockorder.MakeInodeLock(directory.ID, keylock.Parent))
+	p.locks = p.committer.Keys.LockAll(lockorder.MakeInodeLock(directory.ID, keylock.Parent))
 	if err := directory.Stat(); err != nil {
 		return err
 	}

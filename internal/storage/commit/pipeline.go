@@ -1,0 +1,126 @@
+package commit
+
+import (
+	"cmp"
+	"runtime"
+
+	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/deferral"
+	"nelmark.example/nelfs/internal/storage/largewrite"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// commitIntent logs, applies and records a mutation whose locks are held. After
+// an error the reservation stays, so that no checkpoint drops the intent.
+func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
+	id, in, request := p.call.GetRequestID(), &p.intent, p.call.Request
+	if err := c.completeIntent(p); err != nil {
+		return none, err
+	}
+	data, reservation, err := c.reserveIntent(id, in, p.inPlace)
+	if err != nil {
+		return none, err
+	}
+	position, markOwner := c.Marks.AppendIntent(reservation, data, in)
+	isDeferred := markOwner == id.Session || markOwner != 0 && deferral.MayShareFlush(request)
+	early := c.beginEarlyCreation(p, position)
+	if !isDeferred && early == nil {
+		if err := c.Log.Flush(position); err != nil {
+			return none, err
+		}
+	}
+	if err := c.Lifecycle.RunFailpoint("intent-logged"); err != nil {
+		return none, err
+	}
+	e := newLiveExecution(p, early != nil)
+	end, err := e.applyIntent()
+	if err != nil {
+		return none, err
+	}
+	c.Link.TrackChange(in, end.Effects.NewFile.ID)
+	if in.MakesWhiteout() || p.isShortOfInodes || in.RemovesEncodedName() {
+		end.SyncedPosition = c.Records.GetLastPosition()
+		if err := c.Store.SyncTree(); err != nil {
+			return none, err
+		}
+	}
+
+	if end.Mark != nil {
+		end.Mark.IsDurable = !isDeferred && !in.IsUnlogged()
+	}
+	c.extendRun(in, end)
+	position = c.Records.AppendReserved(reservation, codec.Append(data[:0], end), end)
+	if err := c.Lifecycle.RunFailpoint("outcome-appended"); err != nil {
+		return none, err
+	}
+	if in.Op != protocol.OpWrite { // recovery checks data by itself
+		if err := cmp.Or(c.Marker.Advance(position), c.Lifecycle.RunFailpoint("marker-advanced")); err != nil {
+			return none, err
+		}
+	}
+	// Without the outcome, recovery repeats the intent. That need not give the
+	// same result after a failure, or for an ID or a time that the intent lacks.
+	switch {
+	case end.Outcome.Errno != 0 || e.HasSynced || in.MakesWhiteout() || in.Op == protocol.OpMakeNode || e.isReordered || in.RemovesEncodedName():
+		if err := c.Log.Flush(position); err != nil {
+			return none, err
+		}
+	case isDeferred && markOwner != id.Session:
+		p.unflushedPosition = position
+	case isDeferred || in.IsUnlogged():
+		if err := c.Records.WaitForDeferralWindow(position, in.Length); err != nil {
+			return none, err
+		}
+		end.Outcome.Deferral = &protocol.Deferral{Position: position, Time: in.Time}
+		if request.IsNumbered {
+			end.Outcome.Deferral.Number = in.ChangeNumber
+		}
+	}
+	c.endEarlyCreation(early)
+	// While the undo record exists, recovery needs the outcome, which the reservation keeps in the log.
+	if err := p.endInPlaceWrite(end.Outcome.Errno == 0); err != nil {
+		return none, err
+	}
+	c.Records.Apply(end)
+	reservation.Release()
+	c.Stages.RemoveStage(id.Session, in.StageID)
+	return *end.Outcome, nil
+}
+
+// reserveIntent returns the intent's encoding, and room for it and its outcome.
+// A standby needs a stage in the log.
+func (c *Committer) reserveIntent(id record.RequestID, in *record.Intent, inPlace *largewrite.InPlaceWrite) (data []byte, reservation *wal.Reservation, err error) {
+	for {
+		mirror := c.Link.Mirror.Load()
+		if err := c.chooseLogging(in, mirror != nil); err != nil {
+			return nil, nil, err
+		}
+		if mirror != nil && in.StageID != 0 {
+			if err := c.LargeWrites.LogStage(id, in, inPlace, *mirror); err != nil {
+				return nil, nil, err
+			}
+		}
+		data = codec.Append(make([]byte, 0, 512), &record.Record{ID: id, Intent: in})
+		if reservation, err = c.Log.Reserve(len(data)+record.MaxOutcomeSize, 2); err != nil {
+			return nil, nil, err
+		}
+		if current := c.Link.Mirror.Load(); current == nil || current == mirror {
+			return data, reservation, nil
+		}
+		reservation.Release()
+	}
+}
+
+// finishSharedAppend makes p durable if it is such an append. The caller has
+// released p's locks and still holds its slot, so a retransmission waits too.
+func (c *Committer) finishSharedAppend(p *plan) error {
+	if p.unflushedPosition == 0 {
+		return nil
+	}
+	// The next holder of the inode lock is queued on this P. It now runs without waiting for a thread to wake.
+	runtime.Gosched()
+	return c.Records.Flush(p.unflushedPosition)
+}
