@@ -106,7 +106,7 @@ func (v *Volume) endStaleSiblings(host string, hello *protocol.Hello) error {
 // succeeds that one only at the same path, as after a restore, or with the history that the mount has seen.
 func (v *Volume) checkNamespacePath(hello *protocol.Hello) error {
 	own := v.options.NamespacePath
-	if own == "" || hello.NamespacePath == "" || hello.NamespacePath == own || hello.Witness.Seal == v.history.makeSeal(hello.Witness) {
+	if own == "" || hello.NamespacePath == "" || hello.NamespacePath == own || v.history.IsAuthentic(hello.Witness) {
 		return nil
 	}
 	return fmt.Errorf("the volume at %q was removed, and %q now names another at %q; unmount the former", hello.NamespacePath, hello.Volume, own)

@@ -33,7 +33,7 @@ func (v *Volume) Replay(call *fscall.Call) {
 	defer v.keys.Unlock(v.lockMount(writer.Host, writer.MountName))
 	m, replayed := v.marks.Find(v.resolver.GetBaseID(&request.Target))
 	switch {
-	case v.lifecycle.Err() != nil || !call.IsCurrent() || writer.ForfeitedEpoch.Load() == v.GetWitness().Epoch:
+	case v.lifecycle.Err() != nil || !call.IsCurrent() || writer.ForfeitedEpoch.Load() == v.witnesses.GetWitness().Epoch:
 		call.SetError(unix.EIO)
 	case request.Flags&protocol.FlagComplete != 0 && len(call.FailedReplays) > 0:
 		v.abortReplayLocked(writer) // it flushes the other files' writes, and reports the failure even if this reply is lost
@@ -77,7 +77,7 @@ func (v *Volume) abortBlockingReplays() {
 
 // abortReplayLocked ends a replay as failed. The caller has locked the mount.
 func (v *Volume) abortReplayLocked(writer *session.Session) {
-	if v.marks.IsAwaited(writer.ID) && v.records.Commit(&record.Record{ID: record.RequestID{Session: writer.ID}, ForfeitedEpoch: v.GetWitness().Epoch}) == nil {
+	if v.marks.IsAwaited(writer.ID) && v.records.Commit(&record.Record{ID: record.RequestID{Session: writer.ID}, ForfeitedEpoch: v.witnesses.GetWitness().Epoch}) == nil {
 		v.options.Logger.Warn("a writer did not complete its replay; writes that it had not synced may be lost", "host", writer.Host, "mount", writer.MountName,
 			"remedy", "write those files again; that host's log names them")
 		v.marks.EndReplay(writer.ID)

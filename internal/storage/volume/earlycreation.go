@@ -20,7 +20,7 @@ func (v *Volume) undoEarlyCreations() error {
 			return fmt.Errorf("read an xattr of %q: %w", v.marker.Path, err)
 		}
 		var note backing.CreationNote
-		if codec.Decode(data, &note) != nil || note.EpochNonce != v.history.getEpochNonce() || note.Position < v.log.GetDurablePosition() {
+		if codec.Decode(data, &note) != nil || note.EpochNonce != v.history.GetEpochNonce() || note.Position < v.log.GetDurablePosition() {
 			continue
 		}
 		if err := v.undoCreation(&note); err != nil && !errors.Is(err, unix.ESTALE) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -132,7 +133,7 @@ func (f *pairingFile) endEraLocked() error {
 func (f *pairingFile) saveLocked(ownID uint64, outlasted Pairing) error {
 	stored := f.get(ownID)
 	stored.version, stored.ownID, stored.Pairing = pairingVersion, ownID, cmp.Or(outlasted, stored.Pairing)
-	stored.floor = ClockFloor{cmp.Or(stored.floor.Era, makeRandomID()), max(stored.floor.Seconds, time.Now().Add(-f.margin).Unix())}
+	stored.floor = ClockFloor{cmp.Or(stored.floor.Era, history.MakeRandomID()), max(stored.floor.Seconds, time.Now().Add(-f.margin).Unix())}
 	if f.guardSeconds.Store(stored.floor.Seconds); f.isClockBehind() {
 		return f.endEraLocked()
 	}

@@ -10,13 +10,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // pairWith returns peer's Identity after a Pairing at which the time of day was aheadBy later than it is now.
 func (v *testVolume) pairWith(peer *testVolume, aheadBy time.Duration) *Identity {
-	floor := ClockFloor{Era: makeRandomID(), Seconds: time.Now().Add(aheadBy - defaultPairingMargin).Unix()}
+	floor := ClockFloor{Era: history.MakeRandomID(), Seconds: time.Now().Add(aheadBy - defaultPairingMargin).Unix()}
 	stored := &storedPairing{pairingVersion, v.replicaID, floor, Pairing{peer.replicaID, peer.GetClockFloor(), floor}}
 	require.NoError(v.t, os.WriteFile(v.pairing.getPath(), codec.Append(nil, stored), 0o600))
 	v.pairing.stored.Store(stored)

@@ -19,7 +19,7 @@ func (v *Volume) connectParts() {
 		Tables: v.coherenceTables, Sessions: v.sessions, Holds: v.holds, Recalls: v.recalls, FileLocks: v.fileLocks, Keys: v.keys, Tree: v.tree,
 		View: v.view, Resolver: v.resolver, Records: v.records, Lifecycle: v.lifecycle, Logger: v.options.Logger, StartTime: v.startTime,
 	}
-	v.listings = readdir.NewLister(v.tree, v.watch, [16]byte(v.history.deriveKey("directory offsets")), v.options.ListingCapacity)
+	v.listings = readdir.NewLister(v.tree, v.watch, [16]byte(v.history.DeriveKey("directory offsets")), v.options.ListingCapacity)
 	v.reader = &readpath.Reader{
 		Tree: v.tree, Keys: v.keys, Watch: v.watch, Listings: v.listings, View: v.view, Resolver: v.resolver, Coherence: v.coherence,
 		Lifecycle: v.lifecycle, Progress: v.progress, Logger: v.options.Logger, StartTime: v.startTime,
@@ -29,6 +29,6 @@ func (v *Volume) connectParts() {
 		Store: v.store, Keys: v.keys, View: v.view, Resolver: v.resolver, Listings: v.listings, Recaller: v.coherence,
 		Log: v.log, Records: v.records, Marks: v.marks, Unlogged: v.unlogged, Link: v.link,
 		Executor: v.executor, Stages: v.stages, LargeWrites: v.largeWrites,
-		Clock: v.clock, EpochNonce: v.history.getEpochNonce(), ReplayTimeout: v.options.ReplayTimeout,
+		Clock: v.clock, EpochNonce: v.history.GetEpochNonce(), ReplayTimeout: v.options.ReplayTimeout,
 	}
 }

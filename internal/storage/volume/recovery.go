@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -30,13 +31,13 @@ func (v *Volume) recover() (err error) {
 		return err
 	}
 	if errors.Is(err, wal.ErrCorrupt) {
-		return fmt.Errorf("state directory %q: %w; %s", v.options.StateDirectory, err, rollbackRemedy)
+		return fmt.Errorf("state directory %q: %w; %s", v.options.StateDirectory, err, history.RollbackRemedy)
 	} else if err != nil {
 		return fmt.Errorf("state directory %q: %w", v.options.StateDirectory, err)
 	}
-	if len(v.history.epochs) > 0 && v.history.root != v.tree.Root {
+	if !v.history.BelongsTo(v.tree.Root) {
 		return fmt.Errorf("export directory %q is not the directory that state directory %q belongs to; %s",
-			v.options.ExportDirectory, v.options.StateDirectory, rollbackRemedy)
+			v.options.ExportDirectory, v.options.StateDirectory, history.RollbackRemedy)
 	}
 	if err := errors.Join(v.store.RestoreQuotas(), v.store.RestoreProtectionFlags()); err != nil {
 		return fmt.Errorf("recover export directory %q: %w", v.options.ExportDirectory, err)
@@ -50,7 +51,7 @@ func (v *Volume) recover() (err error) {
 			return nil
 		}
 	} else if err = r.run(); err == nil {
-		v.history.startEpoch(v.tree.Root, v.log.GetDurablePosition())
+		v.history.StartEpoch(v.tree.Root, v.log.GetDurablePosition())
 	}
 	if err != nil {
 		return fmt.Errorf("recover export directory %q: %w", v.options.ExportDirectory, err)

@@ -10,6 +10,7 @@ import (
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/coherence"
+	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -21,7 +22,7 @@ const defaultMaxAliasChanges = 16384
 
 // sharedState is the memory state that both replicas of a volume have.
 type sharedState struct {
-	history    history
+	history    history.History
 	sessions   []*session.Session
 	locks      []filelock.Held
 	marks      []record.Mark
@@ -86,7 +87,6 @@ func (v *Volume) setSharedState(state *sharedState) error {
 		return codec.ErrMalformed
 	}
 	v.history, v.sessions, v.fileLocks = state.history, session.NewTable(), filelock.NewTable()
-	v.witness.Store(nil)
 	v.marks.Reset()
 	v.coherenceTables.Clear()
 	for _, restored := range state.sessions {
@@ -181,6 +181,6 @@ func (v *Volume) restoreSnapshot(data []byte) error {
 	if err := v.tree.Aliases.Restore(state.aliases, v.getAliasIndexPath()); err != nil {
 		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
 	}
-	v.tree.SetSalt(getSalt(v.replicaID))
+	v.tree.SetSalt(history.GetSalt(v.replicaID))
 	return nil
 }

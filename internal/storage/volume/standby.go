@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -67,7 +67,7 @@ func OpenStandby(options Options) (*Standby, error) {
 	}
 	s := newStandby(v)
 	marker := filepath.Join(options.StateDirectory, backing.RollbackMarkerName)
-	rollbackErr := v.checkStoredWitness()
+	rollbackErr := v.witnesses.CheckStored(v.getHistoryEnd())
 	if rollbackErr != nil {
 		v.options.Logger.Warn("this replica is stale", "error", rollbackErr, "remedy", "none, if the other replica serves; otherwise see `nelfs status`")
 	}
@@ -124,7 +124,7 @@ func (s *Standby) CanServe(floor protocol.Witness) bool {
 	if !isComplete || v.follower != nil && v.follower.applyErr != nil {
 		return false
 	}
-	_, isContained := v.history.findEnd(floor, end)
+	_, isContained := v.history.FindEnd(floor, end)
 	return isContained || floor.Epoch == 0
 }
 
@@ -254,7 +254,7 @@ func (s *Standby) finishFollowing() error {
 			break
 		}
 		v.follower = nil
-		v.history.startEpoch(v.tree.Root, f.receivedPosition)
+		v.history.StartEpoch(v.tree.Root, f.receivedPosition)
 	}
 	v.roleMu.Unlock()
 	if err != nil || f == nil {
@@ -281,7 +281,7 @@ func (s *Standby) GetWitness() (witness protocol.Witness) {
 	v.roleMu.Lock()
 	defer v.roleMu.Unlock()
 	if v.follower != nil && v.follower.isComplete {
-		witness = v.history.makeWitness(v.follower.confirmedPosition)
+		witness = v.history.MakeWitness(v.follower.confirmedPosition)
 	}
 	return witness
 }
@@ -290,7 +290,7 @@ func (s *Standby) GetWitness() (witness protocol.Witness) {
 // its tree from a primary. The primary must have recorded that it is not in sync.
 func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treecopy.Copier, error) {
 	v := s.volume
-	var adopted history
+	var adopted history.History
 	if err := codec.Decode(primary.History, &adopted); err != nil {
 		return nil, err
 	}
@@ -311,7 +311,7 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 	if err := s.markIncomplete(&adopted); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(v.removeContradictingWitnesses(&adopted), v.stages.ClearStages()); err != nil {
+	if err := cmp.Or(v.witnesses.RemoveContradicting(&adopted), v.stages.ClearStages()); err != nil {
 		return nil, err
 	}
 	options.DetachedPath = filepath.Join(v.options.StateDirectory, backing.DetachedDirectoryName)
@@ -322,16 +322,16 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 }
 
 // checkDisposable returns an error if a copy from a primary with the adopted history could remove the only copy of a file.
-func (s *Standby) checkDisposable(adopted *history) error {
+func (s *Standby) checkDisposable(adopted *history.History) error {
 	v := s.volume
 	v.roleMu.Lock()
 	isFormerPrimary := v.follower == nil
 	v.roleMu.Unlock()
 	var content string
 	switch {
-	case !bytes.Equal(adopted.secret[:], v.history.secret[:]):
+	case !adopted.HasSameSecret(&v.history):
 		content = "are not a copy of this volume's history"
-	case isFormerPrimary && adopted.wasForcedSince(&v.history):
+	case isFormerPrimary && adopted.WasForcedSince(&v.history):
 		content = "may be missing on the primary, which was forced"
 	default:
 		return nil
@@ -354,12 +354,12 @@ func (s *Standby) checkDisposable(adopted *history) error {
 func (s *Standby) MarkForced() error {
 	v := s.volume
 	v.roleMu.Lock()
-	v.history.markForced()
+	v.history.MarkForced()
 	v.roleMu.Unlock()
 	return cmp.Or(s.Checkpoint(), s.Checkpoint()) // the log falls back to the older one
 }
 
-func (s *Standby) markIncomplete(adopted *history) error {
+func (s *Standby) markIncomplete(adopted *history.History) error {
 	return s.setState(&sharedState{history: *adopted}, followerState{}, 2)
 }
 
@@ -381,9 +381,10 @@ func (s *Standby) setState(shared *sharedState, state followerState, checkpointC
 	err := v.records.Flush(math.MaxUint64)
 	if v.roleMu.Lock(); err == nil {
 		err = v.setSharedState(shared)
+		v.witnesses.ForgetWitness()
 	}
 	if err == nil {
-		v.tree.AssignRoot(v.history.root)
+		v.tree.AssignRoot(v.history.GetRoot())
 		v.follower = newFollower(v, &state)
 		v.follower.onApplied = s.replaceAppliedPosition
 		s.replaceAppliedPosition(0) // an earlier one may be of another primary's log

@@ -12,16 +12,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 )
 
-const (
-	rollbackRemedy = "mount the right disk or, to serve this one and accept the loss, run `nelfs volume accept-rollback`"
-	// stateLockTimeout covers the exit of a server that was just killed.
-	stateLockTimeout = 10 * time.Second
-)
+// stateLockTimeout covers the exit of a server that was just killed.
+const stateLockTimeout = 10 * time.Second
 
 // ErrUnsafeFileSystem is the error that Options.AllowUnsafeFileSystem overrides.
 var ErrUnsafeFileSystem = tree.ErrUnsafeFileSystem
@@ -130,7 +128,7 @@ func (o *Options) checkState() error {
 			"mount the right disk or, for a new volume, run `nelfs volume init`", o.StateDirectory)
 	}
 	if evidence, err := os.ReadFile(filepath.Join(o.StateDirectory, backing.RollbackMarkerName)); err == nil {
-		return rollbackError{string(evidence)}
+		return history.RollbackError{Evidence: string(evidence)}
 	}
 	return o.checkLayout()
 }

@@ -25,6 +25,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/commit"
 	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/fsop"
+	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
@@ -59,10 +60,9 @@ type Volume struct {
 	store     *backing.Store
 	log       *wal.Log
 	watch     *treewatch.Watch
-	history   history                          // constant once Open has returned
-	witness   atomic.Pointer[protocol.Witness] // the latest result of GetWitness
+	history   history.History // constant once Open has returned
 
-	hasNewWitness chan struct{} // wakes runWitnessWriter
+	witnesses *history.Witnesses
 
 	sessions     *session.Table
 	fileLocks    *filelock.Table
@@ -113,13 +113,13 @@ func Open(options Options) (*Volume, error) {
 	if v.follower != nil {
 		err = fmt.Errorf("state directory %q is a standby's, which may be out of date; serve it as a mirrored volume or, to accept the loss, run `nelfs volume accept-rollback`",
 			options.StateDirectory)
-	} else if err = cmp.Or(v.checkStoredWitness(), v.checkSupersededHistories()); err == nil {
+	} else if err = cmp.Or(v.witnesses.CheckStored(v.getHistoryEnd()), v.witnesses.CheckSuperseded()); err == nil {
 		err = v.start()
 	}
 	if err == nil {
 		return v, nil
 	}
-	if rollback, isRolledBack := errors.AsType[rollbackError](err); isRolledBack {
+	if rollback, isRolledBack := errors.AsType[history.RollbackError](err); isRolledBack {
 		err = errors.Join(err, v.markRolledBack(rollback))
 	}
 	_ = v.Close()
@@ -137,9 +137,13 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	v.lifecycle = lifecycle.NewState(func(cause error) { v.log.Fail(cause) }, options.OnStep)
 	v.link = &mirroring.Link{Lifecycle: v.lifecycle, Clock: options.Clock, CheckClock: v.checkClock}
 	v.marks.Reset()
-	v.hasNewWitness = make(chan struct{}, 1)
+	v.witnesses = &history.Witnesses{
+		History: &v.history, GetDurablePosition: func() uint64 { return v.log.GetDurablePosition() },
+		WitnessPath: options.WitnessPath, StateDirectory: options.StateDirectory, Lifecycle: v.lifecycle, Logger: options.Logger,
+	}
+	v.witnesses.Initialize()
 	v.leaseEnd.Store(int64(NoLease))
-	if v.replicaID = makeReplicaID(); isNewStandby {
+	if v.replicaID = history.MakeReplicaID(); isNewStandby {
 		v.follower = newFollower(v, &followerState{})
 	}
 	defer func() {
@@ -178,7 +182,7 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 		FlushDelay: options.FlushDelay, SyncInterval: options.SyncInterval,
 	}
 	v.records.Initialize()
-	v.tree.SetSalt(getSalt(v.replicaID)) // a checkpoint replaces both
+	v.tree.SetSalt(history.GetSalt(v.replicaID)) // a checkpoint replaces both
 	return v, v.recover()
 }
 
@@ -210,7 +214,7 @@ func (v *Volume) start() (err error) {
 	v.lifecycle.Go(v.records.RunSyncer)
 	v.lifecycle.Go(v.coherence.RunSweeper)
 	if v.options.WitnessPath != "" {
-		v.startWitnessWriter()
+		v.witnesses.StartWriter(v.replicaID)
 	}
 	v.lifecycle.Go(func() {
 		if err := v.reaper.Run(v.lifecycle.Done()); err != nil {
