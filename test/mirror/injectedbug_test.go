@@ -39,15 +39,15 @@ var injectedBugs = map[string]struct {
 		"-run=LaggingCoordinator", "stale replica: it became the primary",
 	},
 	"the standby ignores locks": {
-		injectedbug.Bug{Original: "f.volume.applyRecord(primaryPosition, next)", Replacement: "next.Lock = nil\nf.volume.applyRecord(primaryPosition, next)"},
+		injectedbug.Bug{Original: "f.replica.ApplyRecord(primaryPosition, next)", Replacement: "next.Lock = nil\nf.replica.ApplyRecord(primaryPosition, next)"},
 		"-run=UnderLoad -rounds=1 -faults=switch", "lock . was lost",
 	},
 	"the standby ignores replies": {
-		injectedbug.Bug{Original: "f.volume.applyRecord(primaryPosition, next)", Replacement: "if next.Effects == nil { f.volume.applyRecord(primaryPosition, next) }"},
+		injectedbug.Bug{Original: "f.replica.ApplyRecord(primaryPosition, next)", Replacement: "if next.Effects == nil { f.replica.ApplyRecord(primaryPosition, next) }"},
 		"-run=UnderLoad -rounds=4 -faults=r", "panic: (file exists|directory not empty|no such file or directory|the unlinked file has)|violate the model",
 	},
 	"each replica has its own directory offsets": {
-		injectedbug.Bug{Original: `deriveKey("directory offsets")`, Replacement: "deriveKey(v.options.StateDirectory)"},
+		injectedbug.Bug{Original: `DeriveKey("directory offsets")`, Replacement: "DeriveKey(v.options.StateDirectory)"},
 		"-run=UnderLoad -rounds=1 -faults=switch", "offset changed its meaning|stream repeated",
 	},
 }

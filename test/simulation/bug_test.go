@@ -41,8 +41,8 @@ var injectedBugs = []injectedBug{
 	{"calls are not retransmitted", "availability: |did not end", "\t\tconnection.enqueueLocked(pending)\n\t}\n\tc.beginReassertionLocked(", "\t}\n\tc.beginReassertionLocked("},
 	{"an abandoned call leaks its slot", "leaked slot", "c.freeSlots <- pending.request.Slot", "if !pending.isAbandoned || pending.request.Slot != 7 { c.freeSlots <- pending.request.Slot }"},
 	{"the log is not synced", wrongEffect + "|lost its session|recovery failed", "}\n\treturn f.ring.Sync()", "}\n\treturn nil"},
-	{"checkpoints omit locks", "two lock holders", "state.pageOwners = v.fileLocks.ListLocks()", "state.pageOwners = nil"},
-	{"an ended session keeps its locks", "leaked lock", "v.fileLocks.RemoveSession(r.ID.Session)", ""},
+	{"checkpoints omit locks", "two lock holders", "state.PageOwners = s.FileLocks.ListLocks()", "state.PageOwners = nil"},
+	{"an ended session keeps its locks", "leaked lock", "s.FileLocks.RemoveSession(r.ID.Session)", ""},
 	{"a lost lock goes unnoticed", "lock fencing", "request.LockSession != 0 &&", "false &&"},
 	{"orphans are reaped before reassertion", "early reap", "return t.unknownCount == 0", "return true"},
 	{"a write does not wait for page recalls", "stale pages", "unanswered := call.WaitForRecalls(batch)", "unanswered := call.WaitForRecalls(nil)"},
@@ -50,7 +50,7 @@ var injectedBugs = []injectedBug{
 	{"readers do not wait for a replay", "stale read|not linearizable", "if !v.Marks.MayAwaitReplays() ||", "if true ||"},
 	{"a forfeit is not reported", "lost write", "write.writer.hasFailed, write.writer.hasLostWrites = true, true", ""},
 	{"close does not flush", "lost write", "if retainedCount == 0 {", "if retainedCount >= 0 {"},
-	{"unlogged writes stay in the tree", wrongEffect + "|damaged file", "range v.marks.List() {\n\t\tif isSelected(", "range v.marks.List()[:0] {\n\t\tif isSelected("},
+	{"unlogged writes stay in the tree", wrongEffect + "|damaged file", "range replica.Marks.List() {\n\t\tif isSelected(", "range replica.Marks.List()[:0] {\n\t\tif isSelected("},
 	{"a large write is not retained", "lost write|damaged file|stale read", "isDeferred || in.IsUnlogged():", "isDeferred && !in.IsUnlogged():"},
 	{"a renamed directory stays cached", "mixed path", "c.Resolver.Directories.RemoveName(b.getEntryName())", ""},
 	{"cached attributes never expire", "late effect", "p.committer.Resolver.Directories.ExpireAttributes(p.locks)", ""},
@@ -65,7 +65,7 @@ var injectedBugs = []injectedBug{
 	{"mirror: the primary goes on alone without the record", lostEffect, `p.changeRecordLocked("", 0, recordsNone)):`, `p.changeRecordLocked("", 0, recordsNone) || true):`},
 	{"mirror: a stale replica is promoted", lostEffect, "case record.Standby == c.self && c.follower != nil:", "case c.follower != nil:"},
 	{"mirror: a catch-up misses changes", lostEffect + "|replicas differ|no catch-up", "c.Link.TrackChange(in, end.Effects.NewFile.ID)", ""},
-	{"mirror: a catch-up omits the locks", "two lock holders|lock fencing", "return s.setState(&state, followerState{", "state.locks = nil\nreturn s.setState(&state, followerState{"},
+	{"mirror: a catch-up omits the locks", "two lock holders|lock fencing", "return s.setState(&state, recovery.FollowerState{", "state.Locks = nil\nreturn s.setState(&state, recovery.FollowerState{"},
 }
 
 // TestInjectedBugsAreDetected shows that each check can fail.

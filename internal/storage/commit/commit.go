@@ -71,8 +71,8 @@ type Recaller interface {
 	LogPossibleWriters(file *tree.File) error
 }
 
-// changeSet collects what one mutation makes stale in other clients' kernels. *coherence.ChangeSet implements it.
-type changeSet interface {
+// ChangeSet collects what one mutation makes stale in other clients' kernels. *coherence.ChangeSet implements it.
+type ChangeSet interface {
 	// AddIntent runs under the mutation's locks, before in is logged.
 	AddIntent(in *record.Intent, files []*tree.File, locks []keylock.Request)
 }
@@ -96,7 +96,7 @@ var preparations = map[protocol.Op]func(*plan) error{
 // Execute makes one attempt at a mutation of the tree, in the call's slot. Unless it returns an error, it calls
 // setResult before it unlocks, so that the holds in the reply precede any unlink. The error is fscall.ErrPostponed, or
 // has stopped the volume.
-func (c *Committer) Execute(call *fscall.Call, changes changeSet, setResult func(session.Result)) (session.Result, error) {
+func (c *Committer) Execute(call *fscall.Call, changes ChangeSet, setResult func(session.Result)) (session.Result, error) {
 	p := &plan{committer: c, call: call, changes: changes}
 	result, err := c.mutateTree(p, call.Request.Op)
 	if err == nil {

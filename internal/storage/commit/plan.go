@@ -37,7 +37,7 @@ type plan struct {
 	// file, which is append-only or would lose a mode bit.
 	hasSideEffects    bool
 	isShortOfInodes   bool // see minRedoInodeCount
-	changes           changeSet
+	changes           ChangeSet
 	changesGroups     bool            // see resolve.DirectoryCache.BeginGroupChange
 	unchanged         *session.Result // set if the call succeeds with no change
 	unflushedPosition uint64          // see finishSharedAppend

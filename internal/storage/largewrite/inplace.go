@@ -41,7 +41,7 @@ func (m *Manager) BeginInPlaceWrite(call *fscall.Call, in *record.Intent, locked
 	}
 	w := &InPlaceWrite{
 		UndoRecord: UndoRecord{
-			Id: call.GetRequestID(), stageID: in.StageID, File: in.File, offset: in.Offset, length: in.Length,
+			ID: call.GetRequestID(), stageID: in.StageID, File: in.File, offset: in.Offset, length: in.Length,
 			priorSize: in.PriorSize, priorBlockCount: locked.Attributes.BlockCount, priorModifyTime: in.PriorModifyTime,
 			OnProgress: func() error { m.Progress.RecordStep(); return nil },
 		},
@@ -215,7 +215,7 @@ func (w *InPlaceWrite) Ship(mirror mirroring.Mirror) error {
 	}
 	header := fmt.Appendf(nil, "%s %o", w.formatName(), w.target.Attributes.Mode&^unix.S_IFMT)
 	var headerPosition wal.Position
-	err := m.Records.Append(&record.Record{ID: w.Id, StagePart: &record.StagePart{StageID: w.stageID, Data: header}}, func(position wal.Position) error {
+	err := m.Records.Append(&record.Record{ID: w.ID, StagePart: &record.StagePart{StageID: w.stageID, Data: header}}, func(position wal.Position) error {
 		headerPosition = position
 		return m.Records.WAL.Flush(position)
 	})

@@ -30,7 +30,7 @@ const (
 // write's first byte, and until the write's outcome is. It is stored as the name of a
 // hard link in the stage directory. Without an image, it needs neither an inode nor a data block.
 type UndoRecord struct {
-	Id                         record.RequestID
+	ID                         record.RequestID
 	stageID                    uint64
 	File                       protocol.FileID
 	offset, length             uint64
@@ -42,7 +42,7 @@ type UndoRecord struct {
 }
 
 // GetStageKey returns the key of u's write.
-func (u *UndoRecord) GetStageKey() StageKey { return StageKey{u.Id.Session, u.stageID} }
+func (u *UndoRecord) GetStageKey() StageKey { return StageKey{u.ID.Session, u.stageID} }
 
 // getReplacedEnd returns the end of the write's range inside the prior size, or offset if there is none.
 func (u *UndoRecord) getReplacedEnd() uint64 {
@@ -58,14 +58,14 @@ func (d *Directory) getUndoPath(u *UndoRecord) string {
 }
 
 func (u *UndoRecord) formatName() string {
-	return fmt.Sprintf(undoFormat, u.Id.Session, u.Id.Slot, u.Id.Sequence, u.stageID, u.File.Inode, u.File.Generation,
+	return fmt.Sprintf(undoFormat, u.ID.Session, u.ID.Slot, u.ID.Sequence, u.stageID, u.File.Inode, u.File.Generation,
 		u.offset, u.length, u.priorSize, u.priorBlockCount, u.priorModifyTime.Seconds, u.priorModifyTime.Nanoseconds)
 }
 
 // ParseUndoRecord returns the record that the name of a link in the stage directory describes.
 func ParseUndoRecord(name string) (*UndoRecord, error) {
 	u := &UndoRecord{hasImage: strings.HasSuffix(name, imageSuffix)}
-	_, err := fmt.Sscanf(name, undoFormat, &u.Id.Session, &u.Id.Slot, &u.Id.Sequence, &u.stageID, &u.File.Inode, &u.File.Generation,
+	_, err := fmt.Sscanf(name, undoFormat, &u.ID.Session, &u.ID.Slot, &u.ID.Sequence, &u.stageID, &u.File.Inode, &u.File.Generation,
 		&u.offset, &u.length, &u.priorSize, &u.priorBlockCount, &u.priorModifyTime.Seconds, &u.priorModifyTime.Nanoseconds)
 	if err != nil {
 		return nil, fmt.Errorf("parse undo record %q: %w", name, err)

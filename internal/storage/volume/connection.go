@@ -38,7 +38,7 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*fscall
 	if err := v.endStaleSiblings(host, hello); err != nil {
 		return nil, err
 	}
-	current, hostCount := v.sessions.FindByMount(host, hello.MountName)
+	current, hostCount := v.state.Sessions.FindByMount(host, hello.MountName)
 	// A session from before a force may lack replies and locks that its client has seen.
 	if current != nil && (current.Instance != hello.Instance || isDiscarded) {
 		if hello.AcceptNumber < current.AcceptNumber { // a delayed Hello of the predecessor
@@ -58,7 +58,7 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*fscall
 		if err := v.records.Commit(&record.Record{SessionStart: &identity}); err != nil {
 			return nil, err
 		}
-		current = v.sessions.Get(identity.ID)
+		current = v.state.Sessions.Get(identity.ID)
 		current.AcceptNumber = hello.AcceptNumber
 		v.holds.AddSession(identity.ID, false)
 		v.recalls.AddSession(identity.ID, false)
@@ -86,11 +86,11 @@ func (v *Volume) Connect(host string, hello *protocol.Hello, peer Peer) (*fscall
 // endStaleSiblings ends the sibling sessions of the mount's previous instances.
 // Lock order: the mount's lock, which the caller holds, and then a sibling's.
 func (v *Volume) endStaleSiblings(host string, hello *protocol.Hello) error {
-	for _, sibling := range v.sessions.ListStaleSiblings(host, hello.MountName, hello.Instance) {
+	for _, sibling := range v.state.Sessions.ListStaleSiblings(host, hello.MountName, hello.Instance) {
 		lock := v.lockMount(host, sibling.MountName)
 		var err error
 		// A lower AcceptNumber is a delayed Hello of the sibling's predecessor.
-		if v.sessions.Get(sibling.ID) == sibling && hello.AcceptNumber >= sibling.AcceptNumber {
+		if v.state.Sessions.Get(sibling.ID) == sibling && hello.AcceptNumber >= sibling.AcceptNumber {
 			err = v.endSessionLocked(sibling)
 			sibling.Disconnect()
 		}
@@ -106,7 +106,7 @@ func (v *Volume) endStaleSiblings(host string, hello *protocol.Hello) error {
 // succeeds that one only at the same path, as after a restore, or with the history that the mount has seen.
 func (v *Volume) checkNamespacePath(hello *protocol.Hello) error {
 	own := v.options.NamespacePath
-	if own == "" || hello.NamespacePath == "" || hello.NamespacePath == own || v.history.IsAuthentic(hello.Witness) {
+	if own == "" || hello.NamespacePath == "" || hello.NamespacePath == own || v.state.History.IsAuthentic(hello.Witness) {
 		return nil
 	}
 	return fmt.Errorf("the volume at %q was removed, and %q now names another at %q; unmount the former", hello.NamespacePath, hello.Volume, own)
@@ -143,7 +143,7 @@ func (v *Volume) endSessionLocked(ended *session.Session) error {
 	if err := v.records.Commit(&record.Record{ID: record.RequestID{Session: ended.ID}, IsSessionEnd: true}); err != nil {
 		return err
 	}
-	v.marks.EndReplay(ended.ID)
+	v.state.Marks.EndReplay(ended.ID)
 	v.holds.RemoveSession(ended.ID)
 	v.recalls.RemoveSession(ended.ID)
 	return nil
@@ -159,7 +159,7 @@ func (v *Volume) Reassert(connection *fscall.Connection, holds []protocol.Hold) 
 			break
 		}
 		connection.Account.Grant(held.File, held.Kind)
-		if held.Kind == protocol.HoldReference && v.orphans.Contains(held.File) {
+		if held.Kind == protocol.HoldReference && v.store.Orphans.Contains(held.File) {
 			orphans = append(orphans, held.File)
 		}
 	}

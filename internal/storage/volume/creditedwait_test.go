@@ -24,15 +24,15 @@ func TestWaitForAReplayIsCredited(t *testing.T) {
 	v := openTestVolume(t, func(options *Options) { options.ReplayTimeout = time.Hour })
 	const writer = 1
 	file, notices, result := createEmptyFile(t, v), make(noticeRecorder, 1), make(chan error)
-	v.marks.ReplayRecord(math.MaxInt64, &record.Record{Mark: &record.Mark{File: file, Session: writer}})
-	v.marks.AwaitReplays()
+	v.state.Marks.ReplayRecord(math.MaxInt64, &record.Record{Mark: &record.Mark{File: file, Session: writer}})
+	v.state.Marks.AwaitReplays()
 	call := &fscall.Call{Request: &protocol.Request{Op: protocol.OpLookup}, BeforeClientWait: func() {}, Detacher: notices}
 	call.UseThread(new(identity.Thread))
 	call.BeginWork(v.progress)
 	defer call.EndWork()
 	go func() { result <- v.view.WaitForReplay(call, file) }()
 	notice := <-notices
-	v.marks.EndReplay(writer)
+	v.state.Marks.EndReplay(writer)
 	require.NoError(t, <-result)
 	require.Equal(t, protocol.StatusWaiting, notice.Status)
 	require.EqualValues(t, protocol.CreditedWait, notice.Count)

@@ -36,11 +36,11 @@ type Statistics struct {
 // ReadStatistics takes time linear in the number of sessions and orphans.
 func (v *Volume) ReadStatistics() Statistics {
 	statistics := Statistics{
-		Calls: v.monitor.calls.ReadCounts(), Log: v.log.ReadStatistics(), OrphanCount: len(v.orphans.List()),
+		Calls: v.monitor.calls.ReadCounts(), Log: v.log.ReadStatistics(), OrphanCount: len(v.store.Orphans.List()),
 		DuplicateCount: v.monitor.duplicateCount.Load(), ExpiryCount: v.monitor.expiryCount.Load(), EvictionCount: v.monitor.evictionCount.Load(),
 	}
 	statistics.Log.FlushAge = v.GetFlushAge()
-	statistics.LockCount, statistics.LockWaitCount = v.fileLocks.Count()
+	statistics.LockCount, statistics.LockWaitCount = v.state.FileLocks.Count()
 	_ = v.runInspection(func() error { // Usage stays zero
 		usage, err := v.tree.GetUsage()
 		if err == nil {
@@ -81,13 +81,13 @@ type SessionState struct {
 
 // ListSessions returns every session.
 func (v *Volume) ListSessions() []SessionState {
-	sessions := v.sessions.List()
+	sessions := v.state.Sessions.List()
 	states := make([]SessionState, len(sessions))
 	for index, listed := range sessions {
 		activity, account := listed.ReadActivity(), v.holds.GetAccount(listed.ID)
 		states[index] = SessionState{
 			Session: listed, IsConnected: account.IsConnected(), Silence: time.Duration(activity.IdleTicks) * tickInterval,
-			BusySlotCount: activity.BusySlotCount, LockCount: v.fileLocks.CountLocks(listed.ID), HoldCount: account.GetCount(),
+			BusySlotCount: activity.BusySlotCount, LockCount: v.state.FileLocks.CountLocks(listed.ID), HoldCount: account.GetCount(),
 		}
 	}
 	return states
@@ -95,7 +95,7 @@ func (v *Volume) ListSessions() []SessionState {
 
 // ListLocks returns the locks that are held, and the requests that wait.
 func (v *Volume) ListLocks() (held, waiting []filelock.Held) {
-	return v.fileLocks.ListLocks(), v.fileLocks.ListWaiting()
+	return v.state.FileLocks.ListLocks(), v.state.FileLocks.ListWaiting()
 }
 
 // FindHolders returns, by session ID, how clients use file. IsComplete is false
@@ -154,7 +154,7 @@ func (v *Volume) NewPathFinder() func(protocol.FileID) string {
 		}
 		path, err := v.inspectPath(id)
 		switch relative, relativeErr := filepath.Rel(root, path); {
-		case errors.Is(err, unix.ESTALE) || v.orphans.Contains(id) && !filepath.IsLocal(relative):
+		case errors.Is(err, unix.ESTALE) || v.store.Orphans.Contains(id) && !filepath.IsLocal(relative):
 			paths[id] = fmt.Sprintf("<deleted inode %d>", id.Inode)
 		case relativeErr != nil || !filepath.IsLocal(relative):
 			paths[id] = fmt.Sprintf("<inode %d>", id.Inode)

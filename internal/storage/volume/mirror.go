@@ -39,7 +39,7 @@ type Identity struct {
 
 // GetIdentity returns the volume's Identity, which includes its secret.
 func (v *Volume) GetIdentity() Identity {
-	return Identity{v.replicaID, v.tree.GetFileSystemType(), codec.Append(nil, &v.history), v.GetClockFloor().Era, v.tree.HasNanoseconds()}
+	return Identity{v.replicaID, v.tree.GetFileSystemType(), codec.Append(nil, &v.state.History), v.GetClockFloor().Era, v.tree.HasNanoseconds()}
 }
 
 // GetReplicaID returns a random number that names the state directory. A replaced disk has another.
@@ -95,7 +95,7 @@ func (v *Volume) Pause(timeout time.Duration) (resume func(mirroring.Mirror), _ 
 
 // GetPausedState may be called only during a pause.
 func (v *Volume) GetPausedState() PausedState {
-	state := v.getSharedState()
+	state := v.state.GetSharedState()
 	return PausedState{codec.Append(nil, &state), v.log.GetDurablePosition()}
 }
 
@@ -173,4 +173,18 @@ func (v *Volume) WaitForLease() error {
 func (v *Volume) hasLease() bool {
 	end := time.Duration(v.leaseEnd.Load())
 	return end == NoLease || v.options.Clock() < end
+}
+
+// syncUnloggedFiles runs before each write of the log.
+func (v *Volume) syncUnloggedFiles() error {
+	v.unlogged.PayloadSize.Store(0)
+	mirror := v.link.Mirror.Load()
+	if mirror == nil {
+		return v.unlogged.SyncAll(v.lifecycle)
+	}
+	waitForStandby := (*mirror).SyncPayloads()
+	if err := v.unlogged.SyncAll(v.lifecycle); err != nil {
+		return err
+	}
+	return waitForStandby()
 }

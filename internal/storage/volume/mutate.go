@@ -1,10 +1,13 @@
 package volume
 
 import (
+	"errors"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/fscall"
+	"nelmark.example/nelfs/internal/sys/membuffer"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -78,4 +81,60 @@ func (v *Volume) setResult(c *fscall.Call, result session.Result, isDuplicate bo
 		}
 		v.coherence.IssueHandle(c, result.File, result.Attributes.IsDirectory(), opener)
 	}
+}
+
+// executeInSlot runs attempt at most once to completion, and between attempts the recalls that they postponed.
+func (v *Volume) executeInSlot(call *fscall.Call, attempt func() (session.Result, error)) (session.Result, error) {
+	defer call.UnlockPages(v.keys)
+	defer func() { membuffer.Free(call.ClientWait.WriteBuffer) }()
+	var recallErr error
+	for {
+		call.EnterPhase(fscall.PhaseInSlot)
+		result, err := call.Session.Execute(call.Request.Slot, call.Request.Sequence, attempt)
+		if result.IsLate && recallErr != nil { // a new attempt would fail too
+			result = session.Result{Errno: fscall.GetErrno(recallErr)}
+		}
+		if !errors.Is(err, fscall.ErrPostponed) {
+			return result, err
+		}
+		call.EnterPhase(fscall.PhasePostponed)
+		call.RelevantGroups, call.LockedFiles = nil, nil // the next attempt walks its path again
+		recallErr = call.RunPostponedWait()
+		if v.recalls.IsInterrupted() { // the next process or primary gets the call again
+			attempt = func() (session.Result, error) { return session.Result{IsLate: true}, nil }
+		} else if recallErr != nil { // through the slot, since a retransmission may have succeeded meanwhile
+			attempt = func() (session.Result, error) {
+				return session.Result{Errno: fscall.GetErrno(recallErr)}, v.lifecycle.Err()
+			}
+		}
+	}
+}
+
+// InterruptClientWaits ends the waits for recalls, which no client can answer once the
+// volume has lost its connections for good. No reply may be sent afterwards.
+func (v *Volume) InterruptClientWaits() { v.recalls.Interrupt() }
+
+// findRepeatedOpener returns the opener for the handle that a duplicate gets. The first execution may have
+// relied on IDs that the caller has lost since. So the handle has the granted IDs only if those suffice
+// for the open; otherwise it has the claimed ones, with which CheckOpener checks each call.
+func (v *Volume) findRepeatedOpener(call *fscall.Call, id protocol.FileID) protocol.Credentials {
+	if call.LoadUser() == nil && (!call.User.HasShrunk || v.mayReopen(call, id)) {
+		return call.User.Granted
+	}
+	claimed := call.Request.Caller
+	if claimed.IsAnonymous() { // which would be taken for a squashed root, whom nothing revokes
+		claimed.Groups = []uint32{protocol.AnonymousID}
+	}
+	return claimed
+}
+
+// mayReopen reports whether the caller has the access of its open, or owns the file: a creator gets any access, whatever the mode.
+func (v *Volume) mayReopen(call *fscall.Call, id protocol.FileID) bool {
+	file, err := v.tree.OpenFile(id, unix.O_PATH)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return file.Stat() == nil && file.Attributes.UID == call.User.Granted.UID ||
+		call.CheckAsUser(func() error { return file.CheckAccess(fscall.GetOpenAccess(call.Request)) }) == nil
 }

@@ -32,7 +32,7 @@ func (v *Volume) Read(call *fscall.Call) {
 	case protocol.OpTestLock:
 		err = v.coherence.TestLock(call)
 	case protocol.OpGetUsage:
-		v.reaper.WaitForRecentOrphans(call.BeforeClientWait)
+		v.store.Reaper.WaitForRecentOrphans(call.BeforeClientWait)
 		fallthrough
 	default:
 		err = v.reader.InspectPath(call)

@@ -8,10 +8,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/state/filelock"
-	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/recovery"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 )
@@ -23,7 +22,7 @@ func (v *Volume) recover() (err error) {
 	if v.options.AllowUnsafeFileSystem {
 		tree.CacheInlineDirectories(v.options.ExportDirectory)
 	}
-	r := newRedo(v)
+	r := recovery.NewRedo(v.replica)
 	var opening errgroup.Group
 	opening.Go(v.openOrphans) // listing 100,000 takes as long as the replay
 	batches, err := v.replayLog(r)
@@ -35,7 +34,7 @@ func (v *Volume) recover() (err error) {
 	} else if err != nil {
 		return fmt.Errorf("state directory %q: %w", v.options.StateDirectory, err)
 	}
-	if !v.history.BelongsTo(v.tree.Root) {
+	if !v.state.History.BelongsTo(v.tree.Root) {
 		return fmt.Errorf("export directory %q is not the directory that state directory %q belongs to; %s",
 			v.options.ExportDirectory, v.options.StateDirectory, history.RollbackRemedy)
 	}
@@ -43,40 +42,24 @@ func (v *Volume) recover() (err error) {
 		return fmt.Errorf("recover export directory %q: %w", v.options.ExportDirectory, err)
 	}
 	if v.follower != nil {
-		r = v.follower.redo
-		if err = v.follower.recover(batches); errors.Is(err, errNotRepeated) || errors.Is(err, unix.ENOSPC) {
+		r = v.follower.Redo
+		if err = v.follower.Recover(batches); errors.Is(err, recovery.ErrNotRepeated) || errors.Is(err, unix.ENOSPC) {
 			v.options.Logger.Error("the standby cannot apply its log, and cannot take over", "error", err,
 				"remedy", "none, if its primary is running, from which it will catch up; otherwise repair the cause and restart the server")
-			v.follower.applyErr = err
+			v.follower.ApplyErr = err
 			return nil
 		}
-	} else if err = r.run(); err == nil {
-		v.history.StartEpoch(v.tree.Root, v.log.GetDurablePosition())
+	} else if err = r.Run(v.options.keepsExtensions); err == nil {
+		v.state.History.StartEpoch(v.tree.Root, v.log.GetDurablePosition())
 	}
 	if err != nil {
 		return fmt.Errorf("recover export directory %q: %w", v.options.ExportDirectory, err)
 	}
-	return r.endRecovery()
-}
-
-// endRecovery saves a new epoch and what redo found, which no record has. Both
-// checkpoint files get them, since the log falls back to the older one if the newer is damaged.
-func (r *redo) endRecovery() error {
-	v := r.volume
-	for range 2 {
-		if err := v.log.Checkpoint(); err != nil {
-			return err
-		}
-	}
-	if err := r.notes.remove(r.notes.list()); err != nil {
-		return err
-	}
-	v.options.Logger.Info("volume recovered", "sessions", len(v.sessions.List()), "redone_changes", r.redoneCount, "unfinished_intents", len(r.unfinished))
-	return v.lifecycle.RunFailpoint("recovered")
+	return r.End()
 }
 
 // replayLog gives a primary's records to r, and returns a standby's.
-func (v *Volume) replayLog(r *redo) (batches []receivedBatch, err error) {
+func (v *Volume) replayLog(r *recovery.Redo) (batches []recovery.ReceivedBatch, err error) {
 	options := v.options.getLogOptions()
 	options.Snapshot = v.takeSnapshot
 	options.BeforeWrite = v.syncUnloggedFiles
@@ -88,53 +71,13 @@ func (v *Volume) replayLog(r *redo) (batches []receivedBatch, err error) {
 		case err != nil:
 			return err
 		case next.Shipped != nil:
-			batches = append(batches, receivedBatch{next.Shipped, position})
+			batches = append(batches, recovery.ReceivedBatch{ShippedBatch: next.Shipped, Position: position})
 		case v.follower == nil:
-			r.addRecord(position, next)
-			v.applyRecord(position, next)
+			r.AddRecord(position, next)
+			v.state.ApplyRecord(position, next)
 		}
 		return nil
 	})
-	v.records.WAL = v.log
+	v.records.WAL, v.replica.Log = v.log, v.log
 	return batches, err
-}
-
-// applyRecord brings the memory state up to a durable record. Replaying
-// a suffix of the log over a snapshot that already reflects part of it ends in
-// the same state.
-func (v *Volume) applyRecord(position wal.Position, r *record.Record) {
-	v.marks.ReplayRecord(position, r)
-	v.applyToSessions(r)
-}
-
-// applyToSessions applies a record to the sessions and their locks, live and in recovery.
-func (v *Volume) applyToSessions(r *record.Record) {
-	owner := v.sessions.Get(r.ID.Session)
-	if r.Lock != nil {
-		v.applyLock(*r.Lock)
-	}
-	switch {
-	case r.PageOwner != nil:
-		v.coherenceTables.ApplyPageOwner(*r.PageOwner)
-	case r.SessionStart != nil:
-		v.sessions.Add(&session.Session{Identity: *r.SessionStart})
-	case r.IsSessionEnd:
-		v.fileLocks.RemoveSession(r.ID.Session)
-		v.sessions.Remove(r.ID.Session)
-	case owner == nil:
-	case r.HasPages:
-		owner.HasHadPages.Store(true)
-	case r.ForfeitedEpoch != 0:
-		owner.ForfeitedEpoch.Store(r.ForfeitedEpoch)
-	case r.Outcome != nil:
-		owner.Record(r.ID.Slot, r.ID.Sequence, *r.Outcome)
-		v.coherenceTables.ApplyOutcome(owner.ID, r.Outcome)
-	}
-}
-
-// applyLock applies the lock of a record or a snapshot.
-func (v *Volume) applyLock(held filelock.Held) {
-	if !v.coherenceTables.ApplyLock(held) {
-		v.fileLocks.Apply(held)
-	}
 }

@@ -26,5 +26,5 @@ func (v *Volume) ageLeases(tick int) []*session.Session {
 	if tick%leaseSlowdown != 0 && v.ReadClock() < time.Duration(v.slowLeaseEnd.Load()) {
 		return nil
 	}
-	return v.sessions.Tick(int64(v.options.getSessionLease() / tickInterval))
+	return v.state.Sessions.Tick(int64(v.options.getSessionLease() / tickInterval))
 }

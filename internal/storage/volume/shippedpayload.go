@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/mirroring"
-	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -30,7 +28,7 @@ import (
 type PayloadWriter struct {
 	standby *Standby
 	written deferral.UnloggedFiles
-	// appliedPosition is in the primary's log. The durable marker has passed every record before it.
+	// AppliedPosition is in the primary's log. The durable marker has passed every record before it.
 	appliedPosition wal.Position
 }
 
@@ -97,12 +95,12 @@ func (w *PayloadWriter) waitForRecord(position wal.Position) error {
 	}
 	w.standby.waitForApplier()
 	v.roleMu.Lock()
-	w.appliedPosition = v.follower.receivedPosition
+	w.appliedPosition = v.follower.ReceivedPosition
 	v.roleMu.Unlock()
 	if position >= w.appliedPosition {
 		return v.lifecycle.Fail(errors.New("a payload has arrived before the record that precedes it"))
 	}
-	if err := unix.Fsync(v.marker.File.FD); err != nil {
+	if err := unix.Fsync(v.store.Marker.File.FD); err != nil {
 		return v.lifecycle.Fail(err)
 	}
 	return v.lifecycle.Err()
@@ -120,39 +118,4 @@ func (w *PayloadWriter) Sync() error {
 // Close releases the files that have not been synced.
 func (w *PayloadWriter) Close() {
 	w.written.CloseAll()
-}
-
-func (c *loggedChange) isUnloggedSuccess() bool {
-	return c.intent != nil && c.intent.IsUnlogged() && c.intent.IsCompletedBy(c.end.Outcome)
-}
-
-// findSyncedAhead returns the files with an unlogged write beyond the marker. Each was
-// synced with that payload, which restoring its content as of the marker would cut off.
-func (f *follower) findSyncedAhead(batches []receivedBatch) (files []protocol.FileID, _ error) {
-	scan := newRedo(f.volume)
-	maps.Copy(scan.unfinished, f.redo.unfinished)
-	for _, batch := range batches {
-		err := batch.visitRecords(func(ownPosition, primaryPosition wal.Position, next *record.Record) error {
-			scan.finished = scan.finished[:0]
-			scan.addRecord(primaryPosition, next)
-			if ownPosition > f.survivedPosition && len(scan.finished) > 0 && scan.finished[0].isUnloggedSuccess() {
-				files = append(files, scan.finished[0].intent.File)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return files, nil
-}
-
-// applyUnloggedWrite sets the mtime, which is all that the file lacks.
-func (f *follower) applyUnloggedWrite(in *record.Intent) error {
-	file, err := f.volume.tree.OpenFile(in.File, unix.O_PATH)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.SetTimes(record.TimeOmitted, in.Time)
 }

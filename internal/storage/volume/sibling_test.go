@@ -17,7 +17,7 @@ func TestNewInstanceEndsOnlyItsPredecessorsSiblings(t *testing.T) {
 		require.NoError(t, err)
 		return connection
 	}
-	hasSession := func(connection *fscall.Connection) bool { return v.sessions.Get(connection.Session.ID) != nil }
+	hasSession := func(connection *fscall.Connection) bool { return v.state.Sessions.Get(connection.Session.ID) != nil }
 	siblingName := protocol.NewSiblingName("mount#1", 1)
 	first, second := startSession("host", siblingName, 2, 10), startSession("host", protocol.NewSiblingName(siblingName, 2), 3, 11)
 	otherHost, otherMount := startSession("other", siblingName, 2, 12), startSession("host", protocol.NewSiblingName("mount#10", 1), 4, 13)

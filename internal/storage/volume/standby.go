@@ -19,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/recovery"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/codec"
@@ -48,7 +49,7 @@ type Standby struct {
 }
 
 type queuedBatch struct {
-	receivedBatch
+	recovery.ReceivedBatch
 	reservation *wal.Reservation
 	cost        int64
 }
@@ -72,7 +73,7 @@ func OpenStandby(options Options) (*Standby, error) {
 		v.options.Logger.Warn("this replica is stale", "error", rollbackErr, "remedy", "none, if the other replica serves; otherwise see `nelfs status`")
 	}
 	if _, err := os.Stat(marker); err == nil || rollbackErr != nil { // only a catch-up can make it current
-		if err := cmp.Or(s.markIncomplete(&v.history), v.lifecycle.Err()); err != nil {
+		if err := cmp.Or(s.markIncomplete(&v.state.History), v.lifecycle.Err()); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
 		if err := os.RemoveAll(marker); err != nil {
@@ -121,17 +122,17 @@ func (s *Standby) CanServe(floor protocol.Witness) bool {
 	v.roleMu.Lock()
 	defer v.roleMu.Unlock()
 	end, isComplete := v.getHistoryEnd()
-	if !isComplete || v.follower != nil && v.follower.applyErr != nil {
+	if !isComplete || v.follower != nil && v.follower.ApplyErr != nil {
 		return false
 	}
-	_, isContained := v.history.FindEnd(floor, end)
+	_, isContained := v.state.History.FindEnd(floor, end)
 	return isContained || floor.Epoch == 0
 }
 
 // getHistoryEnd returns the position that the last epoch has reached here. The caller holds roleMu, or has just loaded the replica.
 func (v *Volume) getHistoryEnd() (position uint64, isComplete bool) {
 	if v.follower != nil {
-		return v.follower.receivedPosition, v.follower.isComplete
+		return v.follower.ReceivedPosition, v.follower.IsComplete
 	}
 	return v.log.GetDurablePosition(), true
 }
@@ -158,7 +159,7 @@ func (s *Standby) Receive(ctx context.Context, batch *record.ShippedBatch, flush
 	if flushes {
 		err = v.records.Flush(position)
 	}
-	s.queue <- queuedBatch{receivedBatch{batch, position}, reservation, cost}
+	s.queue <- queuedBatch{recovery.ReceivedBatch{ShippedBatch: batch, Position: position}, reservation, cost}
 	return err
 }
 
@@ -168,10 +169,10 @@ func (s *Standby) runApplier() {
 	var checkpoint *time.Timer
 	isDue := make(chan struct{}, 1)
 	for next := range s.queue {
-		err := v.records.Flush(next.position)
+		err := v.records.Flush(next.Position)
 		v.checkClock()
 		if v.roleMu.Lock(); err == nil && v.lifecycle.Err() == nil {
-			err = v.follower.applyBatch(next.receivedBatch)
+			err = v.follower.ApplyBatch(next.ReceivedBatch)
 			v.checkClock()
 		}
 		if err != nil {
@@ -219,7 +220,7 @@ func (s *Standby) Settle() error {
 	if v.follower == nil {
 		return nil
 	}
-	return cmp.Or(v.lifecycle.Err(), v.follower.directoryTimes.restore(v))
+	return cmp.Or(v.lifecycle.Err(), v.follower.RestoreDirectoryTimes())
 }
 
 // Promote consumes s, and returns the volume as Open would. The caller must know
@@ -246,21 +247,21 @@ func (s *Standby) finishFollowing() error {
 	f, err := v.follower, v.lifecycle.Err()
 	switch {
 	case err != nil || f == nil:
-	case !f.isComplete:
+	case !f.IsComplete:
 		err = errors.New("its copy is incomplete")
 	default:
-		if err = f.finish(); err != nil {
+		if err = f.Finish(); err != nil {
 			err = v.lifecycle.Fail(err)
 			break
 		}
 		v.follower = nil
-		v.history.StartEpoch(v.tree.Root, f.receivedPosition)
+		v.state.History.StartEpoch(v.tree.Root, f.ReceivedPosition)
 	}
 	v.roleMu.Unlock()
 	if err != nil || f == nil {
 		return err
 	}
-	return f.endRecovery()
+	return f.End()
 }
 
 // Close leaves the tree complete by itself, but for the changes that have no outcome yet.
@@ -280,8 +281,8 @@ func (s *Standby) GetWitness() (witness protocol.Witness) {
 	v := s.volume
 	v.roleMu.Lock()
 	defer v.roleMu.Unlock()
-	if v.follower != nil && v.follower.isComplete {
-		witness = v.history.MakeWitness(v.follower.confirmedPosition)
+	if v.follower != nil && v.follower.IsComplete {
+		witness = v.state.History.MakeWitness(v.follower.ConfirmedPosition)
 	}
 	return witness
 }
@@ -329,9 +330,9 @@ func (s *Standby) checkDisposable(adopted *history.History) error {
 	v.roleMu.Unlock()
 	var content string
 	switch {
-	case !adopted.HasSameSecret(&v.history):
+	case !adopted.HasSameSecret(&v.state.History):
 		content = "are not a copy of this volume's history"
-	case isFormerPrimary && adopted.WasForcedSince(&v.history):
+	case isFormerPrimary && adopted.WasForcedSince(&v.state.History):
 		content = "may be missing on the primary, which was forced"
 	default:
 		return nil
@@ -354,44 +355,40 @@ func (s *Standby) checkDisposable(adopted *history.History) error {
 func (s *Standby) MarkForced() error {
 	v := s.volume
 	v.roleMu.Lock()
-	v.history.MarkForced()
+	v.state.History.MarkForced()
 	v.roleMu.Unlock()
 	return cmp.Or(s.Checkpoint(), s.Checkpoint()) // the log falls back to the older one
 }
 
 func (s *Standby) markIncomplete(adopted *history.History) error {
-	return s.setState(&sharedState{history: *adopted}, followerState{}, 2)
+	return s.setState(&recovery.SharedState{History: *adopted}, recovery.FollowerState{}, 2)
 }
 
 // FinishCopy takes the state of the paused primary that the tree is now equal to.
 // Receive may follow at once. The copy counts after the next Checkpoint.
 func (s *Standby) FinishCopy(pause *PausedState) error {
-	var state sharedState
-	if err := cmp.Or(codec.Decode(pause.State, &state), s.volume.orphans.Load()); err != nil {
+	var state recovery.SharedState
+	if err := cmp.Or(codec.Decode(pause.State, &state), s.volume.store.Orphans.Load()); err != nil {
 		return err
 	}
-	return s.setState(&state, followerState{
-		isComplete: true, appliedPosition: s.volume.log.GetDurablePosition(), receivedPosition: pause.Position, confirmedPosition: pause.Position,
+	return s.setState(&state, recovery.FollowerState{
+		IsComplete: true, AppliedPosition: s.volume.log.GetDurablePosition(), ReceivedPosition: pause.Position, ConfirmedPosition: pause.Position,
 	}, 0)
 }
 
-func (s *Standby) setState(shared *sharedState, state followerState, checkpointCount int) error {
+func (s *Standby) setState(shared *recovery.SharedState, state recovery.FollowerState, checkpointCount int) error {
 	v := s.volume
 	s.waitForApplier()
 	err := v.records.Flush(math.MaxUint64)
 	if v.roleMu.Lock(); err == nil {
-		err = v.setSharedState(shared)
+		err = v.state.SetSharedState(shared)
 		v.witnesses.ForgetWitness()
 	}
 	if err == nil {
-		v.tree.AssignRoot(v.history.GetRoot())
-		v.follower = newFollower(v, &state)
-		v.follower.onApplied = s.replaceAppliedPosition
+		v.tree.AssignRoot(v.state.History.GetRoot())
+		v.follower = recovery.NewFollower(v.replica, &state)
 		s.replaceAppliedPosition(0) // an earlier one may be of another primary's log
-		v.follower.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.Path)
-	}
-	if err == nil {
-		v.follower.noted[0], err = v.follower.notes.list(), v.marker.Advance(v.log.GetDurablePosition())
+		err = v.follower.Start(s.replaceAppliedPosition)
 	}
 	if err != nil {
 		err = v.lifecycle.Fail(err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/storage/largewrite"
+	"nelmark.example/nelfs/internal/storage/recovery"
 	"nelmark.example/nelfs/internal/storage/wal"
 )
 
@@ -21,21 +22,6 @@ type UndoReport struct {
 	IsSaved  bool
 }
 
-// undoTask is a large undo record whose header the applier has passed.
-type undoTask struct {
-	record   *largewrite.UndoRecord
-	mode     uint32
-	position wal.Position
-}
-
-func (f *follower) queueUndoTask(task undoTask) {
-	f.undoTasks = append(f.undoTasks, task)
-	select {
-	case f.undoTaskAdded <- struct{}{}:
-	default:
-	}
-}
-
 // SaveUndoRecords saves large undo records, in the order of the log, until ctx ends. It follows FinishCopy,
 // and must return before the standby is promoted or copied to. Any error but that of ctx has stopped the standby.
 func (s *Standby) SaveUndoRecords(ctx context.Context, reports chan<- UndoReport) error {
@@ -43,25 +29,24 @@ func (s *Standby) SaveUndoRecords(ctx context.Context, reports chan<- UndoReport
 	for {
 		v.roleMu.Lock()
 		f := v.follower
-		tasks := f.undoTasks
-		f.undoTasks = nil
+		tasks := f.TakeUndoTasks()
 		v.roleMu.Unlock()
 		for _, task := range tasks {
 			if err := v.runUndoTask(ctx, task, reports); ctx.Err() != nil {
 				return context.Cause(ctx)
 			} else if err != nil {
-				return v.lifecycle.Fail(fmt.Errorf("save the data that a write replaces in %s: %w", v.store.DescribeFile(task.record.File), err))
+				return v.lifecycle.Fail(fmt.Errorf("save the data that a write replaces in %s: %w", v.store.DescribeFile(task.Record.File), err))
 			}
 			v.roleMu.Lock()
-			f.inPlace[task.record.GetStageKey()] = task.record
+			f.FinishUndoTask(task)
 			v.roleMu.Unlock()
 			select {
-			case reports <- UndoReport{Position: task.position, IsSaved: true}:
+			case reports <- UndoReport{Position: task.Position, IsSaved: true}:
 			case <-ctx.Done():
 			}
 		}
 		select {
-		case <-f.undoTaskAdded:
+		case <-f.UndoTaskAdded:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -69,20 +54,20 @@ func (s *Standby) SaveUndoRecords(ctx context.Context, reports chan<- UndoReport
 }
 
 // runUndoTask sends a report of progress whenever reports has room for one.
-func (v *Volume) runUndoTask(ctx context.Context, task undoTask, reports chan<- UndoReport) error {
-	task.record.OnProgress = func() error {
+func (v *Volume) runUndoTask(ctx context.Context, task recovery.UndoTask, reports chan<- UndoReport) error {
+	task.Record.OnProgress = func() error {
 		err := v.lifecycle.RunFailpoint("undo-image-read")
 		select {
-		case reports <- UndoReport{Position: task.position}:
+		case reports <- UndoReport{Position: task.Position}:
 		default:
 		}
 		return cmp.Or(err, ctx.Err(), v.lifecycle.Err())
 	}
-	err := v.stages.PrepareStandbyWrite(task.record, task.mode, false)
+	err := v.stages.PrepareStandbyWrite(task.Record, task.Mode, false)
 	// A later write may have taken the reserve. This wait reports no progress, so the primary's timeout ends it.
 	for errors.Is(err, largewrite.ErrReserveInUse) && ctx.Err() == nil {
 		if time.Sleep(largewrite.ReservePollInterval); v.stages.GetIdleUndoReserveSize() > 0 {
-			err = v.stages.PrepareStandbyWrite(task.record, task.mode, false)
+			err = v.stages.PrepareStandbyWrite(task.Record, task.Mode, false)
 		}
 	}
 	return err

@@ -1,8 +1,14 @@
-// Package volume executes calls on one exported tree, durably and at most once.
-// docs/recovery.md argues why each step is safe.
+// Package volume executes calls on one exported tree, durably and at most once. It opens and
+// closes a replica, changes its role, keeps its sessions, and gives each call to the part for it:
 //
-// Lock order: a file's pages, a session slot, the admission gate, names, inodes,
-// and a log reservation. The holder of a reservation takes no further lock.
+//	readpath    calls that change nothing
+//	commit      mutations, which fsop applies
+//	coherence   what other clients' kernels keep, and file locks
+//	largewrite  the parts of large writes
+//	recovery    a start after a crash, and a standby's tree
+//
+// No part knows a Volume, and readpath, commit and coherence know each other only through
+// interfaces. Package lockorder states the lock order. docs/recovery.md argues why each step is safe.
 package volume
 
 import (
@@ -11,15 +17,12 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/hold"
 	"nelmark.example/nelfs/internal/state/recall"
-	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/commit"
@@ -30,11 +33,11 @@ import (
 	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/mirroring"
-	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/progress"
 	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/readpath"
 	"nelmark.example/nelfs/internal/storage/recordlog"
+	"nelmark.example/nelfs/internal/storage/recovery"
 	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treewatch"
@@ -54,51 +57,48 @@ var errClosed = errors.New("the volume is closed")
 type Volume struct {
 	options   Options
 	lifecycle *lifecycle.State
-	startTime protocol.Timestamp
-	stateLock *os.File
-	tree      *tree.Tree
-	store     *backing.Store
-	log       *wal.Log
-	watch     *treewatch.Watch
-	history   history.History // constant once Open has returned
+	progress  *progress.Tracker
+	monitor   monitor
 
-	witnesses *history.Witnesses
-
-	sessions     *session.Table
-	fileLocks    *filelock.Table
-	keys         *keylock.Table
-	resolver     *resolve.Resolver // nil until start
-	listings     *readdir.Lister   // nil until start
-	reader       *readpath.Reader  // nil until start
-	executor     *fsop.Executor
-	stages       *largewrite.Directory
-	largeWrites  *largewrite.Manager // nil until start
-	progress     *progress.Tracker
-	slowLeaseEnd atomic.Int64 // until when, by ReadClock, SlowLeases applies
-	orphans      *orphan.Directory
-	reaper       *orphan.Reaper
-	holds        *hold.Table
-	recalls      *recall.Table
-	clock        backing.FileClock
-	view         *visibility.View // nil until start
-	marker       *backing.Marker
-	committer    *commit.Committer // nil until start
-	marks        *deferral.MarkTable
-	coherence    *coherence.Manager // nil until start
-	unlogged     *deferral.UnloggedFiles
-	records      *recordlog.Log
-	monitor      monitor
-	isServing    bool
-
+	// A replica has these in every role.
 	replicaID uint64
-	primaryLease
-	isProbing       atomic.Bool // see probeStalledLog
-	link            *mirroring.Link
-	coherenceTables *coherence.Tables
-	pairing         pairingFile
+	stateLock *os.File
+	pairing   pairingFile
+	tree      *tree.Tree
+	watch     *treewatch.Watch
+	clock     backing.FileClock
+	store     *backing.Store
+	stages    *largewrite.Directory
+	executor  *fsop.Executor
+	log       *wal.Log
+	records   *recordlog.Log
+	unlogged  *deferral.UnloggedFiles
+	state     *recovery.State // its History is constant while the volume serves
+	replica   *recovery.Replica
+	witnesses *history.Witnesses
+	keys      *keylock.Table
+	holds     *hold.Table
+	recalls   *recall.Table
+	link      *mirroring.Link
+
 	// roleMu orders snapshots with changes of role, and guards follower, which is nil on a primary.
 	roleMu   sync.Mutex
-	follower *follower
+	follower *recovery.Follower
+
+	// These are zero until start.
+	isServing   bool
+	startTime   protocol.Timestamp
+	view        *visibility.View
+	resolver    *resolve.Resolver
+	listings    *readdir.Lister
+	reader      *readpath.Reader
+	coherence   *coherence.Manager
+	largeWrites *largewrite.Manager
+	committer   *commit.Committer
+
+	primaryLease
+	isProbing    atomic.Bool  // see probeStalledLog
+	slowLeaseEnd atomic.Int64 // until when, by ReadClock, SlowLeases applies
 }
 
 // Open recovers the volume. It can serve calls as soon as Open returns.
@@ -129,23 +129,7 @@ func Open(options Options) (*Volume, error) {
 // load recovers a replica in either role. isNewStandby gives the role of one that has no checkpoint yet.
 func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 	options.setDefaults()
-	v := &Volume{
-		options: options, progress: new(progress.Tracker), coherenceTables: new(coherence.Tables), marks: new(deferral.MarkTable), unlogged: new(deferral.UnloggedFiles),
-		keys: new(keylock.Table), recalls: new(recall.Table), sessions: session.NewTable(), fileLocks: filelock.NewTable(),
-	}
-	// Calls may be waiting for the room in the log that a failed one has reserved.
-	v.lifecycle = lifecycle.NewState(func(cause error) { v.log.Fail(cause) }, options.OnStep)
-	v.link = &mirroring.Link{Lifecycle: v.lifecycle, Clock: options.Clock, CheckClock: v.checkClock}
-	v.marks.Reset()
-	v.witnesses = &history.Witnesses{
-		History: &v.history, GetDurablePosition: func() uint64 { return v.log.GetDurablePosition() },
-		WitnessPath: options.WitnessPath, StateDirectory: options.StateDirectory, Lifecycle: v.lifecycle, Logger: options.Logger,
-	}
-	v.witnesses.Initialize()
-	v.leaseEnd.Store(int64(NoLease))
-	if v.replicaID = history.MakeReplicaID(); isNewStandby {
-		v.follower = newFollower(v, &followerState{})
-	}
+	v := newVolume(options)
 	defer func() {
 		if err != nil {
 			_ = v.Close()
@@ -165,33 +149,18 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 			return nil, err
 		}
 	}
-	if v.marker, err = backing.OpenMarker(options.StateDirectory); err != nil {
+	if v.store.Marker, err = backing.OpenMarker(options.StateDirectory); err != nil {
 		return nil, err
 	}
 	if v.clock, err = backing.OpenFileClock(); err != nil {
 		return nil, err
 	}
-	v.store = &backing.Store{
-		ExportDirectory: options.ExportDirectory, StateDirectory: options.StateDirectory,
-		Tree: v.tree, Marker: v.marker, Lifecycle: v.lifecycle, Progress: v.progress, Logger: options.Logger,
+	v.store.Tree = v.tree
+	if isNewStandby {
+		v.follower = recovery.NewFollower(v.replica, &recovery.FollowerState{})
 	}
-	v.stages = &largewrite.Directory{Store: v.store, LogSize: options.LogSize}
-	v.executor = &fsop.Executor{Store: v.store, Stages: v.stages, Unlogged: v.unlogged}
-	v.records = &recordlog.Log{
-		Marks: v.marks, Store: v.store, Lifecycle: v.lifecycle, Apply: v.applyToSessions,
-		FlushDelay: options.FlushDelay, SyncInterval: options.SyncInterval,
-	}
-	v.records.Initialize()
 	v.tree.SetSalt(history.GetSalt(v.replicaID)) // a checkpoint replaces both
 	return v, v.recover()
-}
-
-func (v *Volume) openOrphans() (err error) {
-	if v.orphans, err = orphan.OpenDirectory(filepath.Join(v.options.StateDirectory, backing.OrphanDirectoryName)); err == nil {
-		v.reaper = orphan.NewReaper(v.orphans, v.keys, v.freeOrphan)
-		v.holds, v.store.Orphans, v.store.Reaper = v.reaper.Holds, v.orphans, v.reaper
-	}
-	return err
 }
 
 // start makes a recovered primary serve.
@@ -200,12 +169,12 @@ func (v *Volume) start() (err error) {
 	if v.startTime, err = v.clock.Read(); err != nil {
 		return err
 	}
-	for _, recovered := range v.sessions.List() {
+	for _, recovered := range v.state.Sessions.List() {
 		v.holds.AddSession(recovered.ID, true)
 		v.recalls.AddSession(recovered.ID, recovered.HasHadPages.Load())
 	}
-	v.coherenceTables.MarkInherited()
-	v.marks.AwaitReplays()
+	v.state.Coherence.MarkInherited()
+	v.state.Marks.AwaitReplays()
 	v.connectParts()
 	v.committer.ReserveReplaySpace()
 	v.isServing = true
@@ -217,7 +186,7 @@ func (v *Volume) start() (err error) {
 		v.witnesses.StartWriter(v.replicaID)
 	}
 	v.lifecycle.Go(func() {
-		if err := v.reaper.Run(v.lifecycle.Done()); err != nil {
+		if err := v.store.Reaper.Run(v.lifecycle.Done()); err != nil {
 			_ = v.lifecycle.Fail(err)
 		}
 	})
@@ -241,12 +210,12 @@ func (v *Volume) Close() (err error) {
 		err = cmp.Or(err, v.log.Close())
 	}
 	v.unlogged.CloseAll()
-	if v.marker != nil {
-		v.marker.Close()
+	if v.store.Marker != nil {
+		v.store.Marker.Close()
 	}
 	v.clock.Close()
-	if v.orphans != nil {
-		v.orphans.Close()
+	if v.store.Orphans != nil {
+		v.store.Orphans.Close()
 	}
 	if v.tree != nil {
 		v.tree.Close()

@@ -78,9 +78,9 @@ func createEmptyFile(t *testing.T, v *testVolume) protocol.FileID {
 func TestWaitsForAReplayTakeNoThreads(t *testing.T) {
 	v := openTestVolume(t, func(options *Options) { options.ReplayTimeout = time.Hour })
 	const writer = 1
-	v.marks.ReplayRecord(math.MaxInt64, &record.Record{Mark: &record.Mark{File: createEmptyFile(t, v), Session: writer}})
-	v.marks.AwaitReplays()
-	requireBoundedThreads(t, v, func() { v.marks.EndReplay(writer) })
+	v.state.Marks.ReplayRecord(math.MaxInt64, &record.Record{Mark: &record.Mark{File: createEmptyFile(t, v), Session: writer}})
+	v.state.Marks.AwaitReplays()
+	requireBoundedThreads(t, v, func() { v.state.Marks.EndReplay(writer) })
 }
 
 func TestWaitsForALargeWriteTakeFewThreads(t *testing.T) {

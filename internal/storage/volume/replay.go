@@ -16,7 +16,7 @@ import (
 // retains. The caller has locked the mount.
 func (v *Volume) getReplayState(writer *session.Session, seen protocol.Witness) protocol.ReplayState {
 	switch {
-	case v.marks.IsAwaited(writer.ID):
+	case v.state.Marks.IsAwaited(writer.ID):
 		return protocol.ReplayRequired
 	case writer.ForfeitedEpoch.Load() > seen.Epoch:
 		return protocol.ReplayForfeited
@@ -31,7 +31,7 @@ func (v *Volume) Replay(call *fscall.Call) {
 	defer call.EndWork()
 	writer, request := call.Session, call.Request
 	defer v.keys.Unlock(v.lockMount(writer.Host, writer.MountName))
-	m, replayed := v.marks.Find(v.resolver.GetBaseID(&request.Target))
+	m, replayed := v.state.Marks.Find(v.resolver.GetBaseID(&request.Target))
 	switch {
 	case v.lifecycle.Err() != nil || !call.IsCurrent() || writer.ForfeitedEpoch.Load() == v.witnesses.GetWitness().Epoch:
 		call.SetError(unix.EIO)
@@ -40,13 +40,13 @@ func (v *Volume) Replay(call *fscall.Call) {
 		call.SetError(protocol.ErrPartialReplay)
 	case request.Flags&protocol.FlagComplete != 0:
 		if v.records.Flush(math.MaxUint64) == nil {
-			v.marks.EndReplay(writer.ID)
+			v.state.Marks.EndReplay(writer.ID)
 		}
 	case replayed == nil || m.Session != writer.ID || m.IncludesChange(request):
 	case slices.Contains(call.FailedReplays, m.File): // it would leave a hole
 		call.SetError(unix.EIO)
 	case v.committer.ReplayChange(call, &m):
-		v.marks.RecordReplayProgress(writer.ID)
+		v.state.Marks.RecordReplayProgress(writer.ID)
 	default:
 		// The file keeps its mark, so after a crash here the replay starts again.
 		if err := v.lifecycle.RunFailpoint("replay-failed"); err != nil {
@@ -60,27 +60,27 @@ func (v *Volume) Replay(call *fscall.Call) {
 // abortBlockingReplays aborts each replay that blocks a call and has made no progress for
 // deferral.MaxReplayGap. Its files show a prefix of their changes, and their handles get EIO.
 func (v *Volume) abortBlockingReplays() {
-	for _, id := range v.marks.ListAwaited() {
-		if writer := v.sessions.Get(id); writer != nil && v.marks.IsBlocking(id) {
+	for _, id := range v.state.Marks.ListAwaited() {
+		if writer := v.state.Sessions.Get(id); writer != nil && v.state.Marks.IsBlocking(id) {
 			var abort fscall.Call // stands for the calls that wait for it
 			abort.BeginWork(v.progress)
 			lock := v.lockMount(writer.Host, writer.MountName)
-			if !v.marks.IsReplaying(id) { // the lock has waited for any change that was running
+			if !v.state.Marks.IsReplaying(id) { // the lock has waited for any change that was running
 				v.abortReplayLocked(writer)
 			}
 			v.keys.Unlock(lock)
 			abort.EndWork()
 		}
 	}
-	v.marks.RecountReplays()
+	v.state.Marks.RecountReplays()
 }
 
 // abortReplayLocked ends a replay as failed. The caller has locked the mount.
 func (v *Volume) abortReplayLocked(writer *session.Session) {
-	if v.marks.IsAwaited(writer.ID) && v.records.Commit(&record.Record{ID: record.RequestID{Session: writer.ID}, ForfeitedEpoch: v.witnesses.GetWitness().Epoch}) == nil {
+	if v.state.Marks.IsAwaited(writer.ID) && v.records.Commit(&record.Record{ID: record.RequestID{Session: writer.ID}, ForfeitedEpoch: v.witnesses.GetWitness().Epoch}) == nil {
 		v.options.Logger.Warn("a writer did not complete its replay; writes that it had not synced may be lost", "host", writer.Host, "mount", writer.MountName,
 			"remedy", "write those files again; that host's log names them")
-		v.marks.EndReplay(writer.ID)
+		v.state.Marks.EndReplay(writer.ID)
 	}
 }
 

@@ -12,19 +12,19 @@ import (
 )
 
 // DeriveHostKey returns the key that authenticates the nodes and handles of host.
-func (v *Volume) DeriveHostKey(host string) []byte { return v.history.DeriveKey("host " + host) }
+func (v *Volume) DeriveHostKey(host string) []byte { return v.state.History.DeriveKey("host " + host) }
 
 func (v *Volume) isDiscardedByForce(seen protocol.Witness) bool {
-	return v.history.IsDiscardedByForce(seen, v.log.GetDurablePosition())
+	return v.state.History.IsDiscardedByForce(seen, v.log.GetDurablePosition())
 }
 
 // checkWitness returns the Welcome.LostPosition for a witness. It stops the volume,
 // across restarts too, if host has seen a point in its history that the disk lacks.
 func (v *Volume) checkWitness(host string, seen protocol.Witness) (lostPosition uint64, _ error) {
-	if !v.history.IsVerifiable(seen) {
+	if !v.state.History.IsVerifiable(seen) {
 		return 1, nil
 	}
-	if end, isContained := v.history.FindEnd(seen, v.log.GetDurablePosition()); isContained {
+	if end, isContained := v.state.History.FindEnd(seen, v.log.GetDurablePosition()); isContained {
 		return end, nil
 	}
 	rollback := history.RollbackError{Evidence: fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)}

@@ -4,14 +4,11 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
-	"slices"
 
-	"nelmark.example/nelfs/internal/state/filelock"
-	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/backing"
-	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/recovery"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/codec"
@@ -20,40 +17,13 @@ import (
 // defaultMaxAliasChanges bounds the aliases in memory and in a checkpoint.
 const defaultMaxAliasChanges = 16384
 
-// sharedState is the memory state that both replicas of a volume have.
-type sharedState struct {
-	history    history.History
-	sessions   []*session.Session
-	locks      []filelock.Held
-	marks      []record.Mark
-	pageOwners []record.PageOwner
-}
-
-func (s *sharedState) Code(c *codec.Codec) {
-	s.history.Code(c)
-	for index := range codec.List(c, &s.sessions, math.MaxInt32) {
-		if codec.Optional(c, &s.sessions[index]) {
-			s.sessions[index].Code(c)
-		}
-	}
-	for index := range codec.List(c, &s.locks, math.MaxInt32) {
-		record.CodeHeldLock(c, &s.locks[index])
-	}
-	for index := range codec.List(c, &s.marks, math.MaxInt32) {
-		s.marks[index].Code(c)
-	}
-	for index := range codec.List(c, &s.pageOwners, math.MaxInt32) {
-		s.pageOwners[index].Code(c)
-	}
-}
-
 // snapshot is the content of a checkpoint.
 type snapshot struct {
 	version uint32
-	sharedState
+	recovery.SharedState
 	replicaID uint64
 	aliases   tree.AliasState
-	follower  *followerState // nil on a primary
+	follower  *recovery.FollowerState // nil on a primary
 }
 
 func (s *snapshot) isReadable() bool {
@@ -65,47 +35,12 @@ func (s *snapshot) Code(c *codec.Codec) {
 	if !s.isReadable() {
 		return
 	}
-	s.sharedState.Code(c)
+	s.SharedState.Code(c)
 	codec.Unsigned(c, &s.replicaID)
 	s.aliases.Code(c)
 	if codec.Optional(c, &s.follower) {
 		s.follower.Code(c)
 	}
-}
-
-func (v *Volume) getSharedState() sharedState {
-	// Sessions first: a lock or mark whose session is missing then has records to replay.
-	state := sharedState{history: v.history, sessions: v.sessions.List()}
-	state.locks, state.marks, state.pageOwners = v.fileLocks.ListLocks(), v.marks.List(), v.coherenceTables.ListPageOwners()
-	state.locks = append(state.locks, v.coherenceTables.ListLocks()...)
-	return state
-}
-
-// setSharedState replaces the memory state of a volume that is not serving.
-func (v *Volume) setSharedState(state *sharedState) error {
-	if slices.Contains(state.sessions, nil) {
-		return codec.ErrMalformed
-	}
-	v.history, v.sessions, v.fileLocks = state.history, session.NewTable(), filelock.NewTable()
-	v.marks.Reset()
-	v.coherenceTables.Clear()
-	for _, restored := range state.sessions {
-		v.sessions.Add(restored)
-	}
-	for _, held := range state.locks {
-		if coherence.IsByteRangeLock(held) {
-			v.fileLocks.Restore(held)
-		} else {
-			v.applyLock(held)
-		}
-	}
-	for _, m := range state.marks {
-		v.marks.ReplayRecord(m.Position, &record.Record{Mark: &m})
-	}
-	for _, owner := range state.pageOwners {
-		v.coherenceTables.ApplyPageOwner(owner)
-	}
-	return nil
 }
 
 func (v *Volume) getAliasIndexPath() string {
@@ -142,11 +77,11 @@ func (v *Volume) takeSnapshot() ([]byte, error) {
 func (v *Volume) encodeSnapshot() (data []byte, aliases tree.AliasState, err error) {
 	v.roleMu.Lock()
 	defer v.roleMu.Unlock()
-	state := snapshot{version: record.FormatVersion, sharedState: v.getSharedState(), replicaID: v.replicaID, aliases: v.tree.Aliases.GetState()}
+	state := snapshot{version: record.FormatVersion, SharedState: v.state.GetSharedState(), replicaID: v.replicaID, aliases: v.tree.Aliases.GetState()}
 	if err := v.lifecycle.Err(); err != nil && v.follower != nil { // a change may be half applied
 		return nil, aliases, err
 	} else if v.follower != nil {
-		if state.follower, err = v.follower.prepareSnapshot(); err != nil {
+		if state.follower, err = v.follower.PrepareSnapshot(); err != nil {
 			return nil, aliases, err
 		}
 	}
@@ -157,10 +92,10 @@ func (v *Volume) encodeSnapshot() (data []byte, aliases tree.AliasState, err err
 	// This keeps the marker near the log's end. After a recovery it may also move
 	// back, since the positions of lost records are used again.
 	position := v.log.GetDurablePosition()
-	if state.follower != nil && state.follower.isComplete {
-		position = state.follower.appliedPosition
+	if state.follower != nil && state.follower.IsComplete {
+		position = state.follower.AppliedPosition
 	}
-	return data, state.aliases, v.marker.Advance(position)
+	return data, state.aliases, v.store.Marker.Advance(position)
 }
 
 func (v *Volume) restoreSnapshot(data []byte) error {
@@ -172,11 +107,11 @@ func (v *Volume) restoreSnapshot(data []byte) error {
 	if !state.isReadable() {
 		return fmt.Errorf("the state has format version %d, and this nelfs reads versions %d to %d; upgrade nelfs", state.version, record.OldestFormatVersion, record.FormatVersion)
 	}
-	if err != nil || v.setSharedState(&state.sharedState) != nil {
+	if err != nil || v.state.SetSharedState(&state.SharedState) != nil {
 		return fmt.Errorf("%w: the checkpoint is invalid", wal.ErrCorrupt)
 	}
 	if v.replicaID = state.replicaID; state.follower != nil {
-		v.follower = newFollower(v, state.follower)
+		v.follower = recovery.NewFollower(v.replica, state.follower)
 	}
 	if err := v.tree.Aliases.Restore(state.aliases, v.getAliasIndexPath()); err != nil {
 		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)

@@ -1,4 +1,4 @@
-package volume
+package recovery
 
 import (
 	"cmp"
@@ -17,8 +17,8 @@ import (
 // A standby makes an in-place write in place too. Its payloads follow its undo record, and are
 // durable before its intent is logged. The undo records on the disk say which writes are in place.
 
-func (f *follower) loadUndoRecords() error {
-	records, err := f.volume.stages.ListUndoRecords()
+func (f *Follower) loadUndoRecords() error {
+	records, err := f.replica.Stages.ListUndoRecords()
 	for _, u := range records {
 		f.inPlace[u.GetStageKey()] = u
 	}
@@ -26,15 +26,15 @@ func (f *follower) loadUndoRecords() error {
 }
 
 // applyPart applies a record that has a ReceivePart.
-func (f *follower) applyPart(r *record.Record, primaryPosition wal.Position) error {
+func (f *Follower) applyPart(r *record.Record, primaryPosition wal.Position) error {
 	if r.IsUndoRecord() {
 		return f.startInPlaceWrite(string(r.StagePart.Data), primaryPosition)
 	}
-	return f.volume.stages.WriteStagePart(r.ID.Session, r.StagePart, func(write func() error) error { return write() })
+	return f.replica.Stages.WriteStagePart(r.ID.Session, r.StagePart, func(write func() error) error { return write() })
 }
 
 // startInPlaceWrite takes the header that largewrite.InPlaceWrite.Ship has made.
-func (f *follower) startInPlaceWrite(header string, primaryPosition wal.Position) error {
+func (f *Follower) startInPlaceWrite(header string, primaryPosition wal.Position) error {
 	name, modeText, _ := strings.Cut(header, " ")
 	u, err := largewrite.ParseUndoRecord(name)
 	mode, modeErr := strconv.ParseUint(modeText, 8, 32)
@@ -46,12 +46,12 @@ func (f *follower) startInPlaceWrite(header string, primaryPosition wal.Position
 		return err
 	}
 	if isRecovering := f.onApplied == nil; u.IsLarge() && !isRecovering {
-		f.queueUndoTask(undoTask{u, uint32(mode), primaryPosition})
+		f.queueUndoTask(UndoTask{u, uint32(mode), primaryPosition})
 		return nil
 	}
 	// A record that has survived a crash has the image from before any part.
 	isSaved := f.inPlace[u.GetStageKey()] != nil
-	if err := f.volume.stages.PrepareStandbyWrite(u, uint32(mode), isSaved); errors.Is(err, largewrite.ErrReserveInUse) {
+	if err := f.replica.Stages.PrepareStandbyWrite(u, uint32(mode), isSaved); errors.Is(err, largewrite.ErrReserveInUse) {
 		return unix.ENOSPC
 	} else if err != nil {
 		return err
@@ -62,8 +62,8 @@ func (f *follower) startInPlaceWrite(header string, primaryPosition wal.Position
 	return nil
 }
 
-func (f *follower) syncFile(id protocol.FileID) error {
-	file, err := f.volume.tree.OpenFile(id, unix.O_RDONLY|unix.O_NOATIME)
+func (f *Follower) syncFile(id protocol.FileID) error {
+	file, err := f.replica.Tree.OpenFile(id, unix.O_RDONLY|unix.O_NOATIME)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (f *follower) syncFile(id protocol.FileID) error {
 }
 
 // noteSurvivedPart is applyPart for a record that the tree has.
-func (f *follower) noteSurvivedPart(r *record.Record) error {
+func (f *Follower) noteSurvivedPart(r *record.Record) error {
 	if !r.IsUndoRecord() {
 		return nil
 	}
@@ -84,15 +84,39 @@ func (f *follower) noteSurvivedPart(r *record.Record) error {
 }
 
 // endInPlaceWrite removes the undo record of a change that the marker has passed.
-func (f *follower) endInPlaceWrite(change loggedChange) error {
+func (f *Follower) endInPlaceWrite(change loggedChange) error {
 	if change.intent == nil {
 		return nil
 	}
 	key := largewrite.StageKey{Session: change.id.Session, StageID: change.intent.StageID}
 	u := f.inPlace[key]
-	if u == nil || u.Id != change.id {
+	if u == nil || u.ID != change.id {
 		return nil
 	}
 	delete(f.inPlace, key)
-	return f.volume.stages.SettleUndoRecord(u, change.end.Outcome.Errno == 0)
+	return f.replica.Stages.SettleUndoRecord(u, change.end.Outcome.Errno == 0)
 }
+
+// UndoTask is a large undo record whose header the applier has passed.
+type UndoTask struct {
+	Record   *largewrite.UndoRecord
+	Mode     uint32
+	Position wal.Position
+}
+
+func (f *Follower) queueUndoTask(task UndoTask) {
+	f.undoTasks = append(f.undoTasks, task)
+	select {
+	case f.UndoTaskAdded <- struct{}{}:
+	default:
+	}
+}
+
+// TakeUndoTasks returns and removes the queued tasks, in the order of the log.
+func (f *Follower) TakeUndoTasks() (tasks []UndoTask) {
+	tasks, f.undoTasks = f.undoTasks, nil
+	return tasks
+}
+
+// FinishUndoTask notes that the undo record of task is saved.
+func (f *Follower) FinishUndoTask(task UndoTask) { f.inPlace[task.Record.GetStageKey()] = task.Record }

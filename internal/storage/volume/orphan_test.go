@@ -23,7 +23,7 @@ func TestOrphanStaysAllocatedUntilItsRemovalIsLogged(t *testing.T) {
 	require.NoError(t, err)
 	freed := make(chan error, 1)
 	go func() { freed <- v.freeOrphan(id) }()
-	require.Eventually(t, func() bool { return !v.orphans.Contains(id) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return !v.store.Orphans.Contains(id) }, time.Minute, time.Millisecond)
 	wasAllocated := isAllocated()
 	resumeLog()
 	require.NoError(t, <-freed)

@@ -1,4 +1,4 @@
-package volume
+package recovery
 
 import (
 	"errors"
@@ -42,15 +42,15 @@ func (d directoryTimes) add(in *record.Intent, end *record.Record, isUnsynced, i
 }
 
 // restore sets the mtimes that differ.
-func (d directoryTimes) restore(v *Volume) error {
+func (d directoryTimes) restore(replica *Replica) error {
 	for id, expected := range d {
 		if !expected.isUnsynced {
 			continue
 		}
-		directory, err := v.tree.OpenFile(id, unix.O_PATH)
+		directory, err := replica.Tree.OpenFile(id, unix.O_PATH)
 		if err == nil {
 			if err = directory.Stat(); err == nil && directory.Attributes.ModifyTime != expected.modifyTime {
-				err = v.store.RestoreTimes(directory, record.TimeOmitted, expected.modifyTime)
+				err = replica.Store.RestoreTimes(directory, record.TimeOmitted, expected.modifyTime)
 			}
 			if errors.Is(err, unix.EPERM) && directory.IsImmutable { // chattr +i followed the change, and fixes the times
 				err = nil

@@ -2,9 +2,12 @@ package volume
 
 import (
 	"errors"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -17,7 +20,7 @@ func (v *Volume) freeOrphan(file protocol.FileID) error {
 	}
 	kept, err := v.tree.OpenFile(file, unix.O_PATH)
 	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) {
-		v.reaper.OnBulkRelease() // the next review tries again
+		v.store.Reaper.OnBulkRelease() // the next review tries again
 		return nil
 	}
 	defer kept.Close() // it is nil after any other error, which must not keep the link
@@ -26,6 +29,14 @@ func (v *Volume) freeOrphan(file protocol.FileID) error {
 	}
 	return v.records.Append(&record.Record{FreedOrphan: file, Mark: &record.Mark{File: file}}, func(position uint64) error {
 		v.link.TrackChange(&record.Intent{Orphan: file}, protocol.FileID{})
-		return v.marker.Advance(position)
+		return v.store.Marker.Advance(position)
 	})
+}
+
+func (v *Volume) openOrphans() (err error) {
+	if v.store.Orphans, err = orphan.OpenDirectory(filepath.Join(v.options.StateDirectory, backing.OrphanDirectoryName)); err == nil {
+		v.store.Reaper = orphan.NewReaper(v.store.Orphans, v.keys, v.freeOrphan)
+		v.holds = v.store.Reaper.Holds
+	}
+	return err
 }

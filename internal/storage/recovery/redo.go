@@ -1,4 +1,4 @@
-package volume
+package recovery
 
 import (
 	"cmp"
@@ -14,7 +14,8 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-var errNotRepeated = errors.New("it may have been acknowledged, and now gives")
+// ErrNotRepeated wraps the failure of a logged change whose success a client may have seen.
+var ErrNotRepeated = errors.New("it may have been acknowledged, and now gives")
 
 // loggedChange is a change to the tree that the log describes.
 type loggedChange struct {
@@ -39,9 +40,9 @@ func (c *loggedChange) hasFailedRemoval() bool {
 	return c.intent != nil && c.end.Outcome.Errno != 0 && c.intent.Op != protocol.OpLink
 }
 
-// redo brings the tree up to the log.
-type redo struct {
-	volume         *Volume
+// Redo brings the tree up to the log.
+type Redo struct {
+	replica        *Replica
 	finished       []loggedChange // in the order of their ends, which respects every conflict
 	unfinished     map[record.RequestID]loggedChange
 	syncedPosition wal.Position // the tree is durable up to this end
@@ -51,12 +52,13 @@ type redo struct {
 	lentUndoSize   uint64 // see lendReserves
 }
 
-func newRedo(v *Volume) *redo {
-	return &redo{volume: v, unfinished: map[record.RequestID]loggedChange{}, directoryTimes: directoryTimes{}}
+// NewRedo returns a Redo without records.
+func NewRedo(replica *Replica) *Redo {
+	return &Redo{replica: replica, unfinished: map[record.RequestID]loggedChange{}, directoryTimes: directoryTimes{}}
 }
 
-// addRecord takes the log's records in order.
-func (r *redo) addRecord(position wal.Position, next *record.Record) {
+// AddRecord takes the record next, at position. The records come in the order of the log.
+func (r *Redo) AddRecord(position wal.Position, next *record.Record) {
 	switch {
 	case next.Intent != nil:
 		r.unfinished[next.ID] = loggedChange{id: next.ID, intent: next.Intent, position: position}
@@ -69,27 +71,27 @@ func (r *redo) addRecord(position wal.Position, next *record.Record) {
 	r.syncedPosition = max(r.syncedPosition, next.SyncedPosition)
 }
 
-// run redoes the finished changes, and then completes the unfinished ones.
-func (r *redo) run() (err error) {
-	v := r.volume
-	if r.notes, err = readAliasNotes(v.options.StateDirectory, v.marker.Path); err != nil {
+// Run redoes the finished changes, and then completes the unfinished ones. For keepsExtensions, see keepUnloggedExtensions.
+func (r *Redo) Run(keepsExtensions bool) (err error) {
+	replica := r.replica
+	if r.notes, err = readAliasNotes(replica.StateDirectory, replica.Marker.Path); err != nil {
 		return err
 	}
-	defer v.stages.AllocateUndoReserve() // after the redo has taken the space that it needs
+	defer replica.Stages.AllocateUndoReserve() // after the redo has taken the space that it needs
 	defer r.refillReserves()
 	if len(r.finished)+len(r.unfinished) > 0 {
 		if err := r.lendReserves(); err != nil {
 			return err
 		}
 		// After a kill, what the tree shows may be in the page cache only.
-		if err := v.store.SyncFileSystem(); err != nil {
+		if err := replica.Store.SyncFileSystem(); err != nil {
 			return err
 		}
 	}
 	if err := r.redoMetadata(); err != nil {
 		return err
 	}
-	if err := v.undoEarlyCreations(); err != nil {
+	if err := replica.undoEarlyCreations(); err != nil {
 		return err
 	}
 	if err := r.settleUndoRecords(); err != nil {
@@ -110,12 +112,12 @@ func (r *redo) run() (err error) {
 			delete(contents, change.intent.File)
 		}
 	}
-	if v.options.keepsExtensions {
+	if keepsExtensions {
 		if err := r.keepUnloggedExtensions(contents); err != nil {
 			return err
 		}
 	}
-	if err := v.restoreContents(contents); err != nil {
+	if err := replica.restoreContents(contents); err != nil {
 		return err
 	}
 	return r.rollBackAndComplete()
@@ -123,13 +125,13 @@ func (r *redo) run() (err error) {
 
 // rollBackAndComplete undoes the changes that were executed and never logged, and
 // completes the unfinished ones. Each of those must find its file as it did when it ran.
-func (r *redo) rollBackAndComplete() error {
+func (r *Redo) rollBackAndComplete() error {
 	unfinished := map[protocol.FileID]*record.Intent{}
 	for _, change := range r.unfinished {
 		in := change.intent
 		unfinished[in.File] = in
 		if in.HasPriorMark() {
-			r.volume.applyRecord(change.position, &record.Record{Mark: in.MakePriorMark(change.id.Session)})
+			r.replica.ApplyRecord(change.position, &record.Record{Mark: in.MakePriorMark(change.id.Session)})
 		}
 	}
 	err := r.rollBackMarkedFiles(func(file protocol.FileID) bool {
@@ -146,28 +148,28 @@ func (r *redo) rollBackAndComplete() error {
 }
 
 // rollBackMarkedFiles cuts off the deferred writes that were executed and never logged.
-func (r *redo) rollBackMarkedFiles(isSelected func(protocol.FileID) bool) error {
-	v, selected := r.volume, map[protocol.FileID]*record.Mark{}
-	for _, m := range v.marks.List() {
+func (r *Redo) rollBackMarkedFiles(isSelected func(protocol.FileID) bool) error {
+	replica, selected := r.replica, map[protocol.FileID]*record.Mark{}
+	for _, m := range replica.Marks.List() {
 		if isSelected(m.File) {
 			selected[m.File] = &m
 		}
 	}
-	return backing.RestoreFiles(v.store, selected, func(file protocol.FileID, m *record.Mark) error {
-		return v.store.RestoreContent(file, &backing.Content{Size: m.Size, ModifyTime: m.ModifyTime})
+	return backing.RestoreFiles(replica.Store, selected, func(file protocol.FileID, m *record.Mark) error {
+		return replica.Store.RestoreContent(file, &backing.Content{Size: m.Size, ModifyTime: m.ModifyTime})
 	})
 }
 
-func (r *redo) redoMetadata() error {
-	v := r.volume
-	applied, err := v.marker.Read(v.log.GetDurablePosition())
+func (r *Redo) redoMetadata() error {
+	replica := r.replica
+	applied, err := replica.Marker.Read(replica.Log.GetDurablePosition())
 	if err != nil {
 		return err
 	}
 	applied = max(applied, r.syncedPosition)
 	for _, change := range r.finished {
 		if change.position > applied && change.hasFailedRemoval() {
-			if err := v.orphans.Unlink(change.intent.Orphan); err != nil {
+			if err := replica.Orphans.Unlink(change.intent.Orphan); err != nil {
 				return err
 			}
 		}
@@ -176,14 +178,14 @@ func (r *redo) redoMetadata() error {
 			continue
 		}
 		if change.intent == nil {
-			err = v.store.RemoveOrphan(change.end.FreedOrphan)
+			err = replica.Store.RemoveOrphan(change.end.FreedOrphan)
 		} else {
 			err = r.redoIntent(change)
 		}
-		if err := cmp.Or(err, v.lifecycle.RunFailpoint("redone")); err != nil {
-			return fmt.Errorf("redo the change at log position %d: %w", change.position, v.describeFailure(change.intent, err))
+		if err := cmp.Or(err, replica.Lifecycle.RunFailpoint("redone")); err != nil {
+			return fmt.Errorf("redo the change at log position %d: %w", change.position, replica.describeFailure(change.intent, err))
 		}
-		if err := cmp.Or(v.marker.Advance(change.position), v.lifecycle.RunFailpoint("marker-advanced")); err != nil {
+		if err := cmp.Or(replica.Marker.Advance(change.position), replica.Lifecycle.RunFailpoint("marker-advanced")); err != nil {
 			return err
 		}
 		r.redoneCount++
@@ -192,8 +194,8 @@ func (r *redo) redoMetadata() error {
 }
 
 // restoreAliases repeats, for a change that the tree has, what it did to the aliases.
-func (r *redo) restoreAliases(change loggedChange) {
-	aliases := &r.volume.tree.Aliases
+func (r *Redo) restoreAliases(change loggedChange) {
+	aliases := &r.replica.Tree.Aliases
 	switch {
 	case change.end.Effects == nil:
 		aliases.Remove(change.end.FreedOrphan)
@@ -208,16 +210,16 @@ func (r *redo) restoreAliases(change loggedChange) {
 }
 
 // redoIntent applies a logged success again, with the same file ID.
-func (r *redo) redoIntent(change loggedChange) error {
+func (r *Redo) redoIntent(change loggedChange) error {
 	own, err := r.repeatSuccess(change)
 	if err == nil && own != change.end.Effects.NewFile {
-		return r.volume.store.RetryWithoutQuotas(func() error { return r.notes.add(own) })
+		return r.replica.Store.RetryWithoutQuotas(func() error { return r.notes.add(own) })
 	}
 	return err
 }
 
 // repeatSuccess returns the IDs of the new file, if there is one.
-func (r *redo) repeatSuccess(change loggedChange) (tree.Alias, error) {
+func (r *Redo) repeatSuccess(change loggedChange) (tree.Alias, error) {
 	in, newID := change.intent, change.end.Effects.NewFile.ID
 	if in.IsCreation() {
 		in.File = newID
@@ -227,21 +229,21 @@ func (r *redo) repeatSuccess(change loggedChange) (tree.Alias, error) {
 	case err != nil:
 		return tree.Alias{}, err
 	case end.Outcome.Errno != 0:
-		return tree.Alias{}, fmt.Errorf("%w: %w", errNotRepeated, end.Outcome.Errno)
+		return tree.Alias{}, fmt.Errorf("%w: %w", ErrNotRepeated, end.Outcome.Errno)
 	case end.Outcome.Count != change.end.Outcome.Count:
-		return tree.Alias{}, fmt.Errorf("%w: %d of %d bytes", errNotRepeated, end.Outcome.Count, change.end.Outcome.Count)
+		return tree.Alias{}, fmt.Errorf("%w: %d of %d bytes", ErrNotRepeated, end.Outcome.Count, change.end.Outcome.Count)
 	}
 	return end.Effects.NewFile, nil
 }
 
-func (r *redo) listUnfinished() []loggedChange {
+func (r *Redo) listUnfinished() []loggedChange {
 	return slices.SortedFunc(maps.Values(r.unfinished), func(a, b loggedChange) int {
 		return cmp.Or(a.intent.Time.Compare(b.intent.Time), cmp.Compare(a.position, b.position), cmp.Compare(a.id.Session, b.id.Session), cmp.Compare(a.id.Slot, b.id.Slot))
 	})
 }
 
 // completeAllUnfinished also sets the directories' mtimes.
-func (r *redo) completeAllUnfinished() error {
+func (r *Redo) completeAllUnfinished() error {
 	if err := r.completeUnfinished(true); err != nil {
 		return err
 	}
@@ -249,13 +251,13 @@ func (r *redo) completeAllUnfinished() error {
 	if err := r.completeUnfinished(false); err != nil {
 		return err
 	}
-	return r.directoryTimes.restore(r.volume)
+	return r.directoryTimes.restore(r.replica)
 }
 
 // completeUnfinished may take any order: they all held their locks at the crash.
 // Those that may have been acknowledged come first, so that a new file without
 // a logged ID cannot take the inode number of one that has.
-func (r *redo) completeUnfinished(mayBeAcknowledged bool) error {
+func (r *Redo) completeUnfinished(mayBeAcknowledged bool) error {
 	var pending []loggedChange
 	for _, change := range r.listUnfinished() {
 		if flushesOutcome := change.intent.IsSynced() || change.intent.Op == protocol.OpMakeNode; flushesOutcome == mayBeAcknowledged {
@@ -272,10 +274,42 @@ func (r *redo) completeUnfinished(mayBeAcknowledged bool) error {
 			pending, retryCount = append(pending, change), retryCount-1
 			continue
 		} else if err != nil {
-			return fmt.Errorf("complete the change at log position %d: %w", change.position, r.volume.describeFailure(change.intent, err))
+			return fmt.Errorf("complete the change at log position %d: %w", change.position, r.replica.describeFailure(change.intent, err))
 		}
-		r.volume.applyRecord(change.position, end)
+		r.replica.ApplyRecord(change.position, end)
 		r.directoryTimes.add(change.intent, end, true, true)
 	}
 	return nil
+}
+
+// End saves a new epoch and what redo found, which no record has. Both
+// checkpoint files get them, since the log falls back to the older one if the newer is damaged.
+func (r *Redo) End() error {
+	replica := r.replica
+	for range 2 {
+		if err := replica.Log.Checkpoint(); err != nil {
+			return err
+		}
+	}
+	if err := r.notes.remove(r.notes.list()); err != nil {
+		return err
+	}
+	replica.Logger.Info("volume recovered", "sessions", len(replica.Sessions.List()), "redone_changes", r.redoneCount, "unfinished_intents", len(r.unfinished))
+	return replica.Lifecycle.RunFailpoint("recovered")
+}
+
+// settleUndoRecords undoes each in-place write that failed or has no intent. An intent follows all of its data.
+func (r *Redo) settleUndoRecords() error {
+	replica := r.replica
+	records, err := replica.Stages.ListUndoRecords()
+	for _, u := range records {
+		_, isUnfinished := r.unfinished[u.ID]
+		hasSucceeded := isUnfinished || slices.ContainsFunc(r.finished, func(change loggedChange) bool {
+			return change.id == u.ID && change.end.Outcome != nil && change.end.Outcome.Errno == 0
+		})
+		if err := replica.Stages.SettleUndoRecord(u, hasSucceeded); err != nil {
+			return err
+		}
+	}
+	return err
 }

@@ -1,4 +1,4 @@
-package volume
+package recovery
 
 import (
 	"testing"
@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/state/filelock"
-	"nelmark.example/nelfs/internal/storage/coherence"
-	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -20,15 +18,15 @@ func TestLocksOfOneFileAreRestoredAndReplayedWithoutScans(t *testing.T) {
 		lock := protocol.Lock{Type: protocol.WriteLock, Owner: owner, Start: 2 * index, End: 2 * index}
 		return filelock.Held{File: protocol.FileID{Inode: inode}, Session: 1, Lock: lock}
 	}
-	var state sharedState
+	var state SharedState
 	for index := range uint64(lockCount) {
-		state.locks = append(state.locks, makeLock(1, index, index))
+		state.Locks = append(state.Locks, makeLock(1, index, index))
 	}
-	v, result := &Volume{coherenceTables: new(coherence.Tables), marks: new(deferral.MarkTable)}, make(chan error, 1)
+	s, result := NewState(), make(chan error, 1)
 	go func() {
-		err := v.setSharedState(&state)
+		err := s.SetSharedState(&state)
 		for index := range uint64(2 * lockCount) {
-			v.applyLock(makeLock(2, index/lockCount, index))
+			s.applyLock(makeLock(2, index/lockCount, index))
 		}
 		result <- err
 	}()
@@ -38,8 +36,8 @@ func TestLocksOfOneFileAreRestoredAndReplayedWithoutScans(t *testing.T) {
 	case <-time.After(2 * time.Minute):
 		t.Fatal("timeout while the locks were restored")
 	}
-	require.Equal(t, 3*lockCount, v.fileLocks.CountLocks(1))
-	conflict, isHeld := v.fileLocks.FindConflict(makeLock(1, 0, 7))
+	require.Equal(t, 3*lockCount, s.FileLocks.CountLocks(1))
+	conflict, isHeld := s.FileLocks.FindConflict(makeLock(1, 0, 7))
 	require.True(t, isHeld)
-	require.Equal(t, state.locks[7], conflict)
+	require.Equal(t, state.Locks[7], conflict)
 }

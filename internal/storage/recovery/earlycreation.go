@@ -1,4 +1,4 @@
-package volume
+package recovery
 
 import (
 	"errors"
@@ -13,17 +13,17 @@ import (
 )
 
 // undoEarlyCreations removes the files whose intents the log lacks. It needs the aliases.
-func (v *Volume) undoEarlyCreations() error {
+func (replica *Replica) undoEarlyCreations() error {
 	for slotIndex := range backing.MaxEarlyCreationCount {
-		data, err := v.marker.File.ReadXattr(backing.GetCreationNoteName(slotIndex))
+		data, err := replica.Marker.File.ReadXattr(backing.GetCreationNoteName(slotIndex))
 		if err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.EOPNOTSUPP) {
-			return fmt.Errorf("read an xattr of %q: %w", v.marker.Path, err)
+			return fmt.Errorf("read an xattr of %q: %w", replica.Marker.Path, err)
 		}
 		var note backing.CreationNote
-		if codec.Decode(data, &note) != nil || note.EpochNonce != v.history.GetEpochNonce() || note.Position < v.log.GetDurablePosition() {
+		if codec.Decode(data, &note) != nil || note.EpochNonce != replica.History.GetEpochNonce() || note.Position < replica.Log.GetDurablePosition() {
 			continue
 		}
-		if err := v.undoCreation(&note); err != nil && !errors.Is(err, unix.ESTALE) {
+		if err := replica.undoCreation(&note); err != nil && !errors.Is(err, unix.ESTALE) {
 			return fmt.Errorf("remove %q, which was never logged, from inode %d: %w", note.Entry.Name, note.Entry.Parent.Inode, err)
 		}
 	}
@@ -31,8 +31,8 @@ func (v *Volume) undoEarlyCreations() error {
 }
 
 // undoCreation relies on the name having been absent, and locked until the crash.
-func (v *Volume) undoCreation(note *backing.CreationNote) error {
-	parent, err := v.tree.OpenFile(note.Entry.Parent, unix.O_PATH)
+func (replica *Replica) undoCreation(note *backing.CreationNote) error {
+	parent, err := replica.Tree.OpenFile(note.Entry.Parent, unix.O_PATH)
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (v *Volume) undoCreation(note *backing.CreationNote) error {
 	if err := removeEmptyNode(parent, note.Entry.Name); err != nil {
 		return err
 	}
-	if err := v.lifecycle.RunFailpoint("creation-undone"); err != nil {
+	if err := replica.Lifecycle.RunFailpoint("creation-undone"); err != nil {
 		return err
 	}
 	return parent.SetTimes(record.TimeOmitted, note.ParentModifyTime) // a logged stamp replaces it later

@@ -1,4 +1,4 @@
-package volume
+package recovery
 
 import (
 	"cmp"
@@ -33,6 +33,6 @@ func (t contentTable) add(change loggedChange) {
 	}
 }
 
-func (v *Volume) restoreContents(contents contentTable) error {
-	return backing.RestoreFiles(v.store, contents, v.store.RestoreContent)
+func (replica *Replica) restoreContents(contents contentTable) error {
+	return backing.RestoreFiles(replica.Store, contents, replica.Store.RestoreContent)
 }

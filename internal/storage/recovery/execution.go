@@ -1,4 +1,4 @@
-package volume
+package recovery
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ import (
 // redoExecution applies a logged intent in recovery or on a standby. The tree may have any part of its effect.
 type redoExecution struct {
 	fsop.Execution
-	volume      *Volume
+	replica     *Replica
 	unprotected *tree.File // the target, while its append-only flag is cleared
 	// mayBeAcknowledged: a client may have been told of its success, so no limit on space applies.
 	mayBeAcknowledged bool
@@ -25,7 +25,7 @@ type redoExecution struct {
 
 // applyIntent returns the outcome record. NewID is that of the created file, if the log has it.
 // If mayBeAcknowledged is true, a failure that the live call need not have had is an error.
-func (r *redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAcknowledged bool) (*record.Record, error) {
+func (r *Redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAcknowledged bool) (*record.Record, error) {
 	operation, ok := fsop.Operations[change.intent.Op]
 	if !ok {
 		return nil, fmt.Errorf("unknown operation %v", change.intent.Op)
@@ -33,8 +33,8 @@ func (r *redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAckn
 	if change.intent.Op == protocol.OpWrite {
 		operation.Execute = fsop.RepeatWrite
 	}
-	e := &redoExecution{volume: r.volume, mayBeAcknowledged: mayBeAcknowledged}
-	e.Execution = r.volume.executor.MakeExecution(e, change.id, change.intent)
+	e := &redoExecution{replica: r.replica, mayBeAcknowledged: mayBeAcknowledged}
+	e.Execution = r.replica.Executor.MakeExecution(e, change.id, change.intent)
 	e.NewID = newID
 	defer e.CloseInputs()
 	if callErr := e.OpenInputs(); callErr != nil {
@@ -61,18 +61,18 @@ func (r *redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAckn
 
 // checkFailure returns an error unless callErr, which may be nil, can be the call's outcome.
 func (e *redoExecution) checkFailure(callErr error) error {
-	if callErr == nil || !e.mayBeAcknowledged || e.volume.isFinalFailure(e.Intent, callErr) {
+	if callErr == nil || !e.mayBeAcknowledged || e.replica.isFinalFailure(e.Intent, callErr) {
 		return nil
 	}
-	return fmt.Errorf("%w: %w", errNotRepeated, callErr)
+	return fmt.Errorf("%w: %w", ErrNotRepeated, callErr)
 }
 
 // RunAsUser is exempt from quotas if the call may have been acknowledged.
 func (e *redoExecution) RunAsUser(action func() error) error {
 	if !e.mayBeAcknowledged {
-		return e.volume.store.RunAllocating(e.Credentials, action)
+		return e.replica.Store.RunAllocating(e.Credentials, action)
 	}
-	err := e.volume.store.RetryWithoutQuotas(func() error {
+	err := e.replica.Store.RetryWithoutQuotas(func() error {
 		e.WriteErr = nil
 		err := identity.RunWithoutResourceLimits(e.Credentials, action)
 		return cmp.Or(err, e.WriteErr)
@@ -86,9 +86,9 @@ func (e *redoExecution) RunAsUser(action func() error) error {
 // LinkOrphan is exempt from quotas if the call may have been acknowledged.
 func (e *redoExecution) LinkOrphan(file *tree.File) error {
 	if !e.mayBeAcknowledged {
-		return e.volume.orphans.Link(file)
+		return e.replica.Orphans.Link(file)
 	}
-	return e.volume.orphans.LinkWithRetry(file, e.volume.store.RetryWithReserve)
+	return e.replica.Orphans.LinkWithRetry(file, e.replica.Store.RetryWithReserve)
 }
 
 // LinkTemporary needs no pin, since the reaper is not running.
@@ -109,7 +109,7 @@ func (e *redoExecution) reportOpenFailure(callErr error) (*record.Record, error)
 // overwrites. restoreProtection precedes every outcome, after a crash in between too.
 func (e *redoExecution) OpenFile(id protocol.FileID, flags int) (*tree.File, error) {
 	if e.Op == protocol.OpWrite && e.IsAppendOnly {
-		protected, err := e.Add(e.volume.tree.OpenFile(id, unix.O_RDONLY))
+		protected, err := e.Add(e.replica.Tree.OpenFile(id, unix.O_RDONLY))
 		if err != nil {
 			return nil, err
 		}
@@ -118,7 +118,7 @@ func (e *redoExecution) OpenFile(id protocol.FileID, flags int) (*tree.File, err
 		}
 		e.unprotected, flags = protected, unix.O_RDWR
 	}
-	file, err := e.Add(e.volume.tree.OpenFile(id, flags))
+	file, err := e.Add(e.replica.Tree.OpenFile(id, flags))
 	if err == nil && (id == e.Entry.Parent || id == e.Source.Parent) && !e.RemovesEncodedName() { // an absent name would count as removed already
 		err = file.CheckEncryptionKey()
 	}
@@ -138,7 +138,7 @@ func (e *redoExecution) StampDirectory(*tree.File) (protocol.Timestamp, error) {
 func (e *redoExecution) StatFile(file *tree.File) error {
 	err := file.Stat()
 	if err == nil {
-		e.volume.orphans.HideLink(file)
+		e.replica.Orphans.HideLink(file)
 	}
 	return err
 }

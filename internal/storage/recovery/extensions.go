@@ -1,4 +1,4 @@
-package volume
+package recovery
 
 import (
 	"cmp"
@@ -13,15 +13,15 @@ import (
 // session. There the tree has the only copy, so its extensions are kept.
 
 // keepUnloggedExtensions changes contents and the marks, so that no file loses what was appended after its last record.
-func (r *redo) keepUnloggedExtensions(contents contentTable) error {
-	v := r.volume
+func (r *Redo) keepUnloggedExtensions(contents contentTable) error {
+	replica := r.replica
 	unfinished := map[protocol.FileID]bool{}
 	for id, change := range r.unfinished {
 		in := change.intent
 		if unfinished[in.File] = true; !in.SetsMark() || in.IsInPlace() {
 			continue
 		}
-		attributes, err := v.store.StatIfPresent(in.File)
+		attributes, err := replica.Store.StatIfPresent(in.File)
 		if err != nil {
 			return err
 		}
@@ -31,24 +31,24 @@ func (r *redo) keepUnloggedExtensions(contents contentTable) error {
 			contents[in.File] = cmp.Or(contents[in.File], &backing.Content{})
 			contents[in.File].AddIntent(in)
 			delete(r.unfinished, id)
-			v.keepSize(contents, in.File, &attributes)
+			replica.keepSize(contents, in.File, &attributes)
 		}
 	}
-	for _, m := range v.marks.List() {
-		attributes, err := v.store.StatIfPresent(m.File)
+	for _, m := range replica.Marks.List() {
+		attributes, err := replica.Store.StatIfPresent(m.File)
 		if err != nil {
 			return err
 		}
 		if !unfinished[m.File] && attributes.Size > m.Size {
-			v.keepSize(contents, m.File, &attributes)
+			replica.keepSize(contents, m.File, &attributes)
 		}
 	}
 	return nil
 }
 
 // keepSize leaves only the logged bytes of a file to be repaired.
-func (v *Volume) keepSize(contents contentTable, file protocol.FileID, attributes *protocol.Attributes) {
-	v.marks.ReplayRecord(0, &record.Record{Mark: &record.Mark{File: file}})
+func (replica *Replica) keepSize(contents contentTable, file protocol.FileID, attributes *protocol.Attributes) {
+	replica.Marks.ReplayRecord(0, &record.Record{Mark: &record.Mark{File: file}})
 	if logged := contents[file]; logged != nil {
 		logged.Size, logged.ModifyTime = attributes.Size, attributes.ModifyTime
 	}

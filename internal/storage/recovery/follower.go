@@ -1,0 +1,360 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/largewrite"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// FollowerState is what a standby's checkpoint has beyond a primary's.
+type FollowerState struct {
+	// IsComplete is false from the start of a catch-up to its end. The other fields are then void.
+	IsComplete bool
+	// AppliedPosition is in the standby's own log. The tree has everything up to it.
+	AppliedPosition wal.Position
+	// In the primary's log: the end of what was received, and of what the primary had flushed by then.
+	ReceivedPosition, ConfirmedPosition wal.Position
+
+	unfinished []record.Record // intents, so that they pin no room in the log
+	stamps     []record.DirectoryStamp
+}
+
+// Code implements codec.Message.
+func (s *FollowerState) Code(c *codec.Codec) {
+	c.Bool(&s.IsComplete)
+	for _, field := range [...]*uint64{&s.AppliedPosition, &s.ReceivedPosition, &s.ConfirmedPosition} {
+		codec.Unsigned(c, field)
+	}
+	for index := range codec.List(c, &s.unfinished, math.MaxInt32) {
+		s.unfinished[index].Code(c)
+	}
+	for index := range codec.List(c, &s.stamps, math.MaxInt32) {
+		s.stamps[index].Directory.Code(c)
+		s.stamps[index].ModifyTime.Code(c)
+	}
+}
+
+// Follower applies a primary's log to a standby's tree: each change once its
+// outcome is durable here, one at a time, advancing the marker after each. That
+// is redo without end, so a crash is handled in the same way. Its user must serialize all uses.
+type Follower struct {
+	FollowerState
+	*Redo
+	// During recovery: the tree has the metadata up to survivedPosition, and
+	// contents is the data that those changes wrote.
+	survivedPosition wal.Position
+	contents         contentTable
+	syncedAhead      []protocol.FileID // see findSyncedAhead
+	inPlace          map[largewrite.StageKey]*largewrite.UndoRecord
+	// ApplyErr ended a recovery. The log is kept for the next, unless a catch-up starts first.
+	ApplyErr error
+	// noted has the aliases with a note, by the number of snapshots since.
+	noted [3][]tree.Alias
+	// onApplied, unless it is nil, gets each record's position in the primary's log.
+	onApplied func(wal.Position)
+	// undoTasks wait for SaveUndoRecords.
+	undoTasks     []UndoTask
+	UndoTaskAdded chan struct{}
+}
+
+// NewFollower returns the follower of replica that continues from state.
+func NewFollower(replica *Replica, state *FollowerState) *Follower {
+	f := &Follower{FollowerState: *state, Redo: NewRedo(replica), inPlace: map[largewrite.StageKey]*largewrite.UndoRecord{}, UndoTaskAdded: make(chan struct{}, 1)}
+	for index := range state.unfinished {
+		f.AddRecord(0, &state.unfinished[index])
+	}
+	for _, stamp := range state.stamps {
+		f.directoryTimes[stamp.Directory] = &directoryTime{modifyTime: stamp.ModifyTime}
+	}
+	return f
+}
+
+// Start prepares a follower that no recovery has made. onApplied gets each later record's position in the primary's log.
+func (f *Follower) Start(onApplied func(wal.Position)) (err error) {
+	replica := f.replica
+	f.onApplied = onApplied
+	if f.notes, err = readAliasNotes(replica.StateDirectory, replica.Marker.Path); err != nil {
+		return err
+	}
+	f.noted[0] = f.notes.list()
+	return replica.Marker.Advance(replica.Log.GetDurablePosition())
+}
+
+// RestoreDirectoryTimes gives the directories the mtimes of the applied changes.
+func (f *Follower) RestoreDirectoryTimes() error { return f.directoryTimes.restore(f.replica) }
+
+// PrepareSnapshot sets the directories' mtimes, and removes the notes that both checkpoints have.
+func (f *Follower) PrepareSnapshot() (*FollowerState, error) {
+	if f.ApplyErr != nil {
+		return nil, f.ApplyErr
+	}
+	if err := f.directoryTimes.restore(f.replica); err != nil {
+		return nil, err
+	}
+	state := f.FollowerState
+	state.unfinished, state.stamps = nil, nil
+	kept := directoryTimes{}
+	for _, change := range f.listUnfinished() {
+		state.unfinished = append(state.unfinished, record.Record{ID: change.id, Intent: change.intent})
+		// Its outcome may have an earlier stamp than one that was applied already.
+		for _, id := range [...]protocol.FileID{change.intent.Entry.Parent, change.intent.Source.Parent} {
+			if latest := f.directoryTimes[id]; latest != nil && kept[id] == nil {
+				kept[id], state.stamps = latest, append(state.stamps, record.DirectoryStamp{Directory: id, ModifyTime: latest.modifyTime})
+			}
+		}
+	}
+	obsolete := f.noted[2]
+	f.directoryTimes, f.noted = kept, [3][]tree.Alias{nil, f.noted[0], f.noted[1]}
+	return &state, f.notes.remove(obsolete)
+}
+
+// Recover applies the batches in the standby's own log.
+func (f *Follower) Recover(batches []ReceivedBatch) (err error) {
+	replica := f.replica
+	if f.notes, err = readAliasNotes(replica.StateDirectory, replica.Marker.Path); err != nil {
+		return err
+	}
+	defer replica.Stages.AllocateUndoReserve()
+	if f.noted[0] = f.notes.list(); !f.IsComplete {
+		return nil
+	}
+	if err := replica.Store.SyncFileSystem(); err != nil { // after a kill, what it shows may be in the page cache only
+		return err
+	}
+	if f.survivedPosition, err = replica.Marker.Read(replica.Log.GetDurablePosition()); err != nil {
+		return err
+	}
+	if err := f.loadUndoRecords(); err != nil {
+		return err
+	}
+	batches = slices.DeleteFunc(batches, func(batch ReceivedBatch) bool { return batch.Position <= f.AppliedPosition })
+	if f.syncedAhead, err = f.findSyncedAhead(batches); err != nil {
+		return err
+	}
+	f.contents = contentTable{}
+	for _, batch := range batches {
+		if err := f.ApplyBatch(batch); err != nil {
+			return err
+		}
+	}
+	return f.restoreSurvivedContents()
+}
+
+func (f *Follower) restoreSurvivedContents() error {
+	contents := f.contents
+	for _, file := range f.syncedAhead {
+		delete(contents, file)
+	}
+	f.contents, f.syncedAhead = nil, nil
+	return f.replica.restoreContents(contents)
+}
+
+// ReceivedBatch is a part of the primary's log, and its position in the standby's.
+type ReceivedBatch struct {
+	*record.ShippedBatch
+	Position wal.Position
+}
+
+// visitRecords gives each record a position of its own inside the batch's.
+func (b ReceivedBatch) visitRecords(visit func(ownPosition, primaryPosition wal.Position, next *record.Record) error) error {
+	position := b.Position
+	return b.ForEachRecord(func(primaryPosition wal.Position, data []byte) error {
+		next, err := record.Decode(primaryPosition, data)
+		if err != nil {
+			return err
+		}
+		position++
+		return visit(position, primaryPosition, next)
+	})
+}
+
+// ApplyBatch applies the records of batch, which is durable in the standby's log.
+func (f *Follower) ApplyBatch(batch ReceivedBatch) error {
+	f.AppliedPosition = batch.Position
+	err := batch.visitRecords(func(position, primaryPosition wal.Position, next *record.Record) error {
+		f.AppliedPosition = position
+		f.finished = f.finished[:0]
+		f.AddRecord(primaryPosition, next)
+		f.replica.ApplyRecord(primaryPosition, next)
+		if next.StagePart != nil {
+			f.finished = append(f.finished, loggedChange{id: next.ID, end: next})
+		}
+		if len(f.finished) > 0 {
+			if err := f.applyChange(f.finished[0], position, primaryPosition); err != nil {
+				return fmt.Errorf("apply the change at position %d of the primary's log: %w", primaryPosition, f.replica.describeChange(f.finished[0].intent, err))
+			}
+		}
+		if f.onApplied != nil {
+			f.onApplied(primaryPosition)
+		}
+		return nil
+	})
+	f.ReceivedPosition, f.ConfirmedPosition = batch.End, batch.ConfirmedPosition
+	return err
+}
+
+// applyChange takes a change that the tree lacks, has, or has in part if it is the first beyond the marker.
+func (f *Follower) applyChange(change loggedChange, position, primaryPosition wal.Position) (err error) {
+	replica, in, end := f.replica, change.intent, change.end
+	if end.Effects != nil {
+		if in == nil {
+			return errors.New("the outcome has no intent")
+		}
+		f.directoryTimes.add(in, end, true, false)
+	}
+	if position <= f.survivedPosition {
+		return f.noteSurvivedChange(change)
+	}
+	if f.contents != nil {
+		if err := f.restoreSurvivedContents(); err != nil {
+			return err
+		}
+	}
+	switch {
+	case end.StagePart != nil:
+		err = f.applyPart(end, primaryPosition)
+	case in == nil:
+		err = replica.Store.RemoveOrphan(end.FreedOrphan)
+	case change.isUnloggedSuccess():
+		err = f.applyUnloggedWrite(in)
+	case end.Outcome.Errno == 0:
+		err = f.repeatIntent(change)
+	}
+	if err == nil && end.Effects != nil && end.Effects.IsSynced && !change.isUnloggedSuccess() {
+		err = f.settleSyncedFile(change)
+	}
+	if err := cmp.Or(err, replica.Lifecycle.RunFailpoint("followed")); err != nil {
+		return err
+	}
+	if err := cmp.Or(replica.Marker.Advance(position), replica.Lifecycle.RunFailpoint("marker-advanced")); err != nil {
+		return err
+	}
+	if in != nil {
+		replica.Stages.RemoveStage(change.id.Session, in.StageID)
+	}
+	return f.endInPlaceWrite(change)
+}
+
+func (f *Follower) noteSurvivedChange(change loggedChange) error {
+	if change.end.StagePart != nil {
+		return f.noteSurvivedPart(change.end)
+	}
+	f.restoreAliases(change)
+	f.contents.add(change)
+	return f.endInPlaceWrite(change)
+}
+
+// repeatIntent applies a success with the primary's results.
+func (f *Follower) repeatIntent(change loggedChange) error {
+	replica, in, logged := f.replica, change.intent, change.end.Effects.NewFile
+	switch count := change.end.Outcome.Count; {
+	case in.Op == protocol.OpWrite && count < in.Length:
+		in.Length, in.Data = count, in.Data[:min(count, uint64(len(in.Data)))]
+		if in.StageID != 0 {
+			if err := os.Truncate(replica.Stages.GetStagePath(change.id.Session, in.StageID), int64(count)); err != nil {
+				return err
+			}
+		}
+	case in.Op == protocol.OpCreateTemporary: // an interrupted attempt may have left its file
+		if err := replica.Orphans.Unlink(logged.ID); err != nil {
+			return err
+		}
+	}
+	own, err := f.repeatSuccess(change)
+	if err != nil || logged == (tree.Alias{}) {
+		return err
+	}
+	f.noted[0] = append(f.noted[0], own)
+	return replica.Store.RetryWithoutQuotas(func() error { return f.notes.add(own) })
+}
+
+// settleSyncedFile copies what the primary's kernel chose for a change that is not
+// repeatable, or left after one that failed. As there, earlier data is then durable.
+func (f *Follower) settleSyncedFile(change loggedChange) error {
+	logged := change.end.Effects
+	file, err := f.replica.Tree.OpenFile(change.intent.File, unix.O_RDONLY|unix.O_NOATIME)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err = file.Stat(); err == nil && file.Attributes.Mode != logged.Mode {
+		err = unix.Fchmod(file.FD, logged.Mode&^unix.S_IFMT)
+	}
+	if err == nil && file.Attributes.ModifyTime != logged.ModifyTime {
+		err = f.replica.Store.RestoreTimes(file, record.TimeOmitted, logged.ModifyTime)
+	}
+	return cmp.Or(err, unix.Fsync(file.FD))
+}
+
+// Finish brings the tree to where a recovery of the primary would.
+func (f *Follower) Finish() error {
+	if f.ApplyErr != nil {
+		return f.ApplyErr
+	}
+	if err := f.settleUndoRecords(); err != nil {
+		return err
+	}
+	f.finished = nil // only shipped payloads need a rollback, which takes no history
+	defer f.refillReserves()
+	if len(f.Redo.unfinished) > 0 {
+		if err := f.lendReserves(); err != nil {
+			return err
+		}
+	}
+	if err := f.rollBackAndComplete(); err != nil {
+		return err
+	}
+	marks := f.replica.Marks
+	for _, m := range marks.List() { // their positions are the other log's
+		marks.ReplayRecord(0, &record.Record{Mark: &m})
+	}
+	return nil
+}
+
+func (c *loggedChange) isUnloggedSuccess() bool {
+	return c.intent != nil && c.intent.IsUnlogged() && c.intent.IsCompletedBy(c.end.Outcome)
+}
+
+// findSyncedAhead returns the files with an unlogged write beyond the marker. Each was
+// synced with that payload, which restoring its content as of the marker would cut off.
+func (f *Follower) findSyncedAhead(batches []ReceivedBatch) (files []protocol.FileID, _ error) {
+	scan := NewRedo(f.replica)
+	maps.Copy(scan.unfinished, f.Redo.unfinished)
+	for _, batch := range batches {
+		err := batch.visitRecords(func(ownPosition, primaryPosition wal.Position, next *record.Record) error {
+			scan.finished = scan.finished[:0]
+			scan.AddRecord(primaryPosition, next)
+			if ownPosition > f.survivedPosition && len(scan.finished) > 0 && scan.finished[0].isUnloggedSuccess() {
+				files = append(files, scan.finished[0].intent.File)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// applyUnloggedWrite sets the mtime, which is all that the file lacks.
+func (f *Follower) applyUnloggedWrite(in *record.Intent) error {
+	file, err := f.replica.Tree.OpenFile(in.File, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.SetTimes(record.TimeOmitted, in.Time)
+}

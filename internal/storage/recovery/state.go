@@ -1,0 +1,136 @@
+package recovery
+
+import (
+	"math"
+	"slices"
+
+	"nelmark.example/nelfs/internal/state/filelock"
+	"nelmark.example/nelfs/internal/state/session"
+	"nelmark.example/nelfs/internal/storage/coherence"
+	"nelmark.example/nelfs/internal/storage/deferral"
+	"nelmark.example/nelfs/internal/storage/history"
+	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/codec"
+)
+
+// State is the part of a replica's memory that the log and the checkpoints determine.
+// SetSharedState replaces Sessions and FileLocks, so only a serving volume may keep those pointers.
+type State struct {
+	History   history.History
+	Sessions  *session.Table
+	FileLocks *filelock.Table
+	Marks     *deferral.MarkTable
+	Coherence *coherence.Tables
+}
+
+// NewState returns the State of a volume without a log.
+func NewState() *State {
+	s := &State{Sessions: session.NewTable(), FileLocks: filelock.NewTable(), Marks: new(deferral.MarkTable), Coherence: new(coherence.Tables)}
+	s.Marks.Reset()
+	return s
+}
+
+// ApplyRecord brings the memory state up to a durable record. Replaying
+// a suffix of the log over a snapshot that already reflects part of it ends in
+// the same state.
+func (s *State) ApplyRecord(position wal.Position, r *record.Record) {
+	s.Marks.ReplayRecord(position, r)
+	s.ApplyToSessions(r)
+}
+
+// ApplyToSessions applies a record to the sessions and their locks, live and in recovery.
+func (s *State) ApplyToSessions(r *record.Record) {
+	owner := s.Sessions.Get(r.ID.Session)
+	if r.Lock != nil {
+		s.applyLock(*r.Lock)
+	}
+	switch {
+	case r.PageOwner != nil:
+		s.Coherence.ApplyPageOwner(*r.PageOwner)
+	case r.SessionStart != nil:
+		s.Sessions.Add(&session.Session{Identity: *r.SessionStart})
+	case r.IsSessionEnd:
+		s.FileLocks.RemoveSession(r.ID.Session)
+		s.Sessions.Remove(r.ID.Session)
+	case owner == nil:
+	case r.HasPages:
+		owner.HasHadPages.Store(true)
+	case r.ForfeitedEpoch != 0:
+		owner.ForfeitedEpoch.Store(r.ForfeitedEpoch)
+	case r.Outcome != nil:
+		owner.Record(r.ID.Slot, r.ID.Sequence, *r.Outcome)
+		s.Coherence.ApplyOutcome(owner.ID, r.Outcome)
+	}
+}
+
+// applyLock applies the lock of a record or a snapshot.
+func (s *State) applyLock(held filelock.Held) {
+	if !s.Coherence.ApplyLock(held) {
+		s.FileLocks.Apply(held)
+	}
+}
+
+// SharedState is the memory state that both replicas of a volume have.
+type SharedState struct {
+	History    history.History
+	Sessions   []*session.Session
+	Locks      []filelock.Held
+	Marks      []record.Mark
+	PageOwners []record.PageOwner
+}
+
+// Code implements codec.Message.
+func (s *SharedState) Code(c *codec.Codec) {
+	s.History.Code(c)
+	for index := range codec.List(c, &s.Sessions, math.MaxInt32) {
+		if codec.Optional(c, &s.Sessions[index]) {
+			s.Sessions[index].Code(c)
+		}
+	}
+	for index := range codec.List(c, &s.Locks, math.MaxInt32) {
+		record.CodeHeldLock(c, &s.Locks[index])
+	}
+	for index := range codec.List(c, &s.Marks, math.MaxInt32) {
+		s.Marks[index].Code(c)
+	}
+	for index := range codec.List(c, &s.PageOwners, math.MaxInt32) {
+		s.PageOwners[index].Code(c)
+	}
+}
+
+// GetSharedState returns the state for a checkpoint or a new standby. It may run beside calls.
+func (s *State) GetSharedState() SharedState {
+	// Sessions first: a lock or mark whose session is missing then has records to replay.
+	state := SharedState{History: s.History, Sessions: s.Sessions.List()}
+	state.Locks, state.Marks, state.PageOwners = s.FileLocks.ListLocks(), s.Marks.List(), s.Coherence.ListPageOwners()
+	state.Locks = append(state.Locks, s.Coherence.ListLocks()...)
+	return state
+}
+
+// SetSharedState replaces the memory state of a volume that is not serving.
+func (s *State) SetSharedState(state *SharedState) error {
+	if slices.Contains(state.Sessions, nil) {
+		return codec.ErrMalformed
+	}
+	s.History, s.Sessions, s.FileLocks = state.History, session.NewTable(), filelock.NewTable()
+	s.Marks.Reset()
+	s.Coherence.Clear()
+	for _, restored := range state.Sessions {
+		s.Sessions.Add(restored)
+	}
+	for _, held := range state.Locks {
+		if coherence.IsByteRangeLock(held) {
+			s.FileLocks.Restore(held)
+		} else {
+			s.applyLock(held)
+		}
+	}
+	for _, m := range state.Marks {
+		s.Marks.ReplayRecord(m.Position, &record.Record{Mark: &m})
+	}
+	for _, owner := range state.PageOwners {
+		s.Coherence.ApplyPageOwner(owner)
+	}
+	return nil
+}
