@@ -49,7 +49,7 @@ var logBugs = []injectedBug{
 
 // callBugs show in a single mutation.
 var callBugs = []injectedBug{
-	{"intent is not flushed", "if !isDeferred && early == nil {", "if false {"},
+	{"intent is not flushed", "if mode.flushesIntentFirst() {", "if false {"},
 	{"the device is not flushed", "unix.Fdatasync(int(f.Fd()))", "error(nil)"},
 	{"outcome of a mkdir is not flushed", "|| in.Op == protocol.OpMakeNode ", ""},
 	{"unlogged mkdir is kept", "replica.undoEarlyCreations()", "error(nil)"},

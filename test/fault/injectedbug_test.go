@@ -38,7 +38,7 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestPowerLoss": wrongJobResult, "TestHistoryUnderMixedFaults": notLinearizable},
 	},
 	"the intent is not flushed": {
-		"if !isDeferred && early == nil {", "if false {",
+		"if mode.flushesIntentFirst() {", "if false {",
 		map[string]string{"TestPowerLoss": wrongJobResult},
 	},
 	"deferred writes are not retained": {

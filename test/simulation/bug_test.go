@@ -51,7 +51,7 @@ var injectedBugs = []injectedBug{
 	{"a forfeit is not reported", "lost write", "write.writer.hasFailed, write.writer.hasLostWrites = true, true", ""},
 	{"close does not flush", "lost write", "if retainedCount == 0 {", "if retainedCount >= 0 {"},
 	{"unlogged writes stay in the tree", wrongEffect + "|damaged file", "range replica.Marks.List() {\n\t\tif isSelected(", "range replica.Marks.List()[:0] {\n\t\tif isSelected("},
-	{"a large write is not retained", "lost write|damaged file|stale read", "isDeferred || in.IsUnlogged():", "isDeferred && !in.IsUnlogged():"},
+	{"a large write is not retained", "lost write|damaged file|stale read", "mode == modeDeferred || mode == modeUnlogged:", "mode == modeDeferred && !in.IsUnlogged():"},
 	{"a renamed directory stays cached", "mixed path", "c.Resolver.Directories.RemoveName(b.getEntryName())", ""},
 	{"cached attributes never expire", "late effect", "p.committer.Resolver.Directories.ExpireAttributes(p.locks)", ""},
 	{"holds of an old connection stay", "leaked orphan", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""},

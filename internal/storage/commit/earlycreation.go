@@ -11,7 +11,6 @@ import (
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/sys/metrics"
 	"nelmark.example/nelfs/internal/wire/codec"
-	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // The ID of a directory or symlink is known only once it has its name. An early
@@ -48,17 +47,17 @@ type earlyCreation struct {
 	slotIndex int
 }
 
-// beginEarlyCreation returns nil if p's intent, at position, must be durable before its execution.
+// mayUndoCreation returns false if recovery could not remove a file from p's directory, or would need its inode before it does.
+func (p *plan) mayUndoCreation() bool {
+	parent := p.FindFile(p.intent.Entry.Parent)
+	return parent != nil && !parent.IsAppendOnly && !p.isShortOfInodes
+}
+
+// beginEarlyCreation saves the note for p's intent, at position, and hides its change to the directory. It returns
+// nil if no slot is free, another change is running in that directory, or the disk is full.
 func (c *Committer) beginEarlyCreation(p *plan, position wal.Position) *earlyCreation {
 	in := &p.intent
-	if fileType := in.Mode & unix.S_IFMT; in.Op != protocol.OpMakeNode || fileType != unix.S_IFDIR && fileType != unix.S_IFLNK {
-		return nil
-	}
-	// Recovery could not remove the file, or would need its inode before it does.
 	parent := p.FindFile(in.Entry.Parent)
-	if parent.IsAppendOnly || p.isShortOfInodes {
-		return nil
-	}
 	slotIndex, isAcquired := c.creationSlots.acquireSlot()
 	if !isAcquired {
 		return nil

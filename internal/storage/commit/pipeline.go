@@ -5,7 +5,6 @@ import (
 	"runtime"
 
 	"nelmark.example/nelfs/internal/state/session"
-	"nelmark.example/nelfs/internal/storage/deferral"
 	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -25,9 +24,14 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 		return none, err
 	}
 	position, markOwner := c.Marks.AppendIntent(reservation, data, in)
-	isDeferred := markOwner == id.Session || markOwner != 0 && deferral.MayShareFlush(request)
-	early := c.beginEarlyCreation(p, position)
-	if !isDeferred && early == nil {
+	mode := selectCommitMode(modeInputs{request: request, intent: in, session: id.Session, markOwner: markOwner, mayUndoCreation: p.mayUndoCreation()})
+	var early *earlyCreation
+	if mode == modeEarlyCreation {
+		if early = c.beginEarlyCreation(p, position); early == nil {
+			mode = modeFlushed
+		}
+	}
+	if mode.flushesIntentFirst() {
 		if err := c.Log.Flush(position); err != nil {
 			return none, err
 		}
@@ -49,7 +53,7 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	}
 
 	if end.Mark != nil {
-		end.Mark.IsDurable = !isDeferred && !in.IsUnlogged()
+		end.Mark.IsDurable = mode.isDurableAtUnlock()
 	}
 	c.extendRun(in, end)
 	position = c.Records.AppendReserved(reservation, codec.Append(data[:0], end), end)
@@ -68,9 +72,9 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 		if err := c.Log.Flush(position); err != nil {
 			return none, err
 		}
-	case isDeferred && markOwner != id.Session:
+	case mode == modeSharedAppend:
 		p.unflushedPosition = position
-	case isDeferred || in.IsUnlogged():
+	case mode == modeDeferred || mode == modeUnlogged:
 		if err := c.Records.WaitForDeferralWindow(position, in.Length); err != nil {
 			return none, err
 		}
