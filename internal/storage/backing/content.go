@@ -35,7 +35,7 @@ type DataExtent struct {
 // journal does not order data, so the marker says nothing of it: any page of
 // any of these writes may be missing or torn. Other bytes are as they were.
 type Content struct {
-	// writes are in order. None ever reaches beyond size, where it would replace a later unlogged payload.
+	// Writes are in order. None ever reaches beyond Size, where it would replace a later unlogged payload.
 	Writes     []DataExtent
 	Size       uint64
 	ModifyTime protocol.Timestamp
@@ -57,8 +57,8 @@ func (c *Content) AddIntent(in *record.Intent) {
 	c.addHole(in.PriorSize, size)
 }
 
-// addHole takes an extension from start that leaves a hole up to end, if that is
-// larger. It zeroed the rest of the old last block, and that is data too.
+// addHole adds an extension from start that leaves a hole up to end, if that is larger. It
+// zeroed the rest of the old last block, and that is data too.
 func (c *Content) addHole(start, end uint64) {
 	if start < end {
 		c.Writes = append(c.Writes, DataExtent{start, ZeroBlock[:min(-start%MaxBlockSize, end-start)]})

@@ -87,7 +87,7 @@ func (m *Manager) predatesStart(attributes *protocol.Attributes) bool {
 	return attributes.BirthTime.Compare(m.StartTime) <= 0
 }
 
-// readAttributes is for the server's own decisions, and checks no permission.
+// readAttributes stats the file id for the server's own decisions. It checks no permission.
 func (m *Manager) readAttributes(id protocol.FileID) (attributes protocol.Attributes, exists bool) {
 	file, err := m.Tree.OpenFile(id, unix.O_PATH)
 	if err != nil {

@@ -98,8 +98,8 @@ func (t *pageOwners) list() (owners []record.PageOwner) {
 	return slices.DeleteFunc(owners, func(owner record.PageOwner) bool { return owner.Session == 0 })
 }
 
-// getOtherPageOwner returns zero if file has no owner, or the call's client is the owner. That
-// orders its calls with its own writeback, also if it has the pages from a session that has ended.
+// getOtherPageOwner returns the session that owns the pages of file, or zero if file has no owner, or the call's client is the
+// owner. That orders its calls with its own writeback, also if it has the pages from a session that has ended.
 func (m *Manager) getOtherPageOwner(call *fscall.Call, file protocol.FileID) uint64 {
 	owner := m.pageOwners.get(file)
 	if owner == 0 || owner == call.Session.ID {
@@ -138,7 +138,8 @@ func (m *Manager) CheckWriter(call *fscall.Call, file *tree.File) error {
 	return nil
 }
 
-// mayHaveDirtyPages relies on a writable mapping keeping its file open for writing.
+// mayHaveDirtyPages reports whether owner may have stores that it has not written back. It
+// relies on a writable mapping keeping its file open for writing.
 func (m *Manager) mayHaveDirtyPages(owner record.PageOwner) bool {
 	return m.Holds.MayHold(owner.Session, owner.File, protocol.HoldWrite)
 }
@@ -173,7 +174,7 @@ func (m *Manager) RecallStores(call *fscall.Call) {
 	call.WaitForRecalls(m.Recalls.Start(recall.Stores, id, m.pageOwners.get(id)))
 }
 
-// endPageOwnership needs no flush: whatever depends on it comes later in the log.
+// endPageOwnership logs that file has no owner. It needs no flush: whatever depends on it comes later in the log.
 func (m *Manager) endPageOwnership(file protocol.FileID) error {
 	return m.Records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file}})
 }

@@ -36,9 +36,8 @@ func (m *Manager) takePages(call *fscall.Call, file protocol.FileID) error {
 	return m.endPageOwnership(file)
 }
 
-// lockPagesUnlessOwner is for a truncation, during which its kernel writes no page
-// back. The lock's holder may be waiting for that writeback, so the owner of the
-// pages proceeds without the lock: no other client can have dirty pages.
+// lockPagesUnlessOwner takes the pages lock for a truncation, during which its kernel writes no page back. The lock's holder
+// may be waiting for that writeback, so the owner of the pages proceeds without the lock: no other client can have dirty pages.
 func (m *Manager) lockPagesUnlessOwner(call *fscall.Call, file protocol.FileID) {
 	const checkInterval = 10 * time.Millisecond
 	lock, locked, abandoned := lockorder.MakePagesLock(file), make(chan struct{}), make(chan struct{})

@@ -191,7 +191,8 @@ func (m *Manager) LogPossibleWriters(file *tree.File) error {
 	return nil
 }
 
-// endFinishedUses needs no flush: whatever depends on it comes later in the log. The caller has no lock.
+// endFinishedUses logs the end of each use of file whose hold is gone. It needs no flush:
+// whatever depends on it comes later in the log. The caller has no lock.
 func (m *Manager) endFinishedUses(use programUse, file protocol.FileID) {
 	isFinished := func(id uint64) bool { return !m.Holds.MayHold(id, file, use.getHoldKind()) }
 	sessions := m.programUses.listSessions(use, file)

@@ -23,8 +23,8 @@ func (m *Manager) drainReleases(call *fscall.Call, sessions []uint64) {
 	state.SilentSessions = append(state.SilentSessions, call.WaitForRecalls(batch)...)
 }
 
-// waitForReassertions follows drainReleases. A client that has reconnected answers a drain
-// while its previous connection's holds still count, and those include files that it has closed.
+// waitForReassertions waits until sessions, which drainReleases has asked, have reasserted their holds. A client that has
+// reconnected answers a drain while its previous connection's holds still count, and those include files that it has closed.
 // The wait needs its timeout: a reassertion ends after the client's retransmitted mutations, which may be waiting here.
 func (m *Manager) waitForReassertions(call *fscall.Call, sessions []uint64) {
 	isSilent := func(id uint64) bool { return slices.Contains(call.ClientWait.SilentSessions, id) }

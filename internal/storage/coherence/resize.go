@@ -58,7 +58,7 @@ func (t *resizeTable) lockShard(file protocol.FileID) *resizeShard {
 	return shard
 }
 
-// beginResize runs under the inode lock. EndResize must follow.
+// beginResize registers the change of a size by in, under the inode lock. EndResize must follow.
 func (t *resizeTable) beginResize(in *record.Intent) *resize {
 	shard := t.lockShard(in.File)
 	defer shard.mu.Unlock()
@@ -101,7 +101,7 @@ func (shard *resizeShard) addCallLocked(state *resizeState, in *record.Intent) *
 	return &resize{shard: shard, state: state, file: in.File, priorSize: in.PriorSize, epoch: state.epoch, isRunning: true, isTruncation: isTruncation}
 }
 
-// findSize returns zero if a refresh of file must go without a size.
+// findSize returns the size that goes with a refresh of file, or zero if it must go without one.
 func (t *resizeTable) findSize(file protocol.FileID) uint64 {
 	shard := t.lockShard(file)
 	defer shard.mu.Unlock()
@@ -114,7 +114,7 @@ func (t *resizeTable) findSize(file protocol.FileID) uint64 {
 	return 0
 }
 
-// finishRunning follows a successful resize, and sets refreshesWriters. It reports whether
+// finishRunning counts a successful resize as executed, and sets refreshesWriters. It reports whether
 // they have missed another call's change, which may be later than this call's.
 func (r *resize) finishRunning(isWrite bool) (hadStaleWriters bool) {
 	r.shard.mu.Lock()
@@ -130,7 +130,8 @@ func (r *resize) finishRunning(isWrite bool) (hadStaleWriters bool) {
 	return hadStaleWriters
 }
 
-// publishSize precedes the refreshes. size is zero if the call has left none that is known to be durable.
+// publishSize gives size to the refreshes that start afterwards. size is zero if
+// the call has left none that is known to be durable.
 func (r *resize) publishSize(size uint64) {
 	r.shard.mu.Lock()
 	defer r.shard.mu.Unlock()

@@ -15,7 +15,7 @@ import (
 //	a stage or an undo image              a descriptor keeps them until the removal is durable
 //	a truncation, fallocate, rmdir        they count as used until its outcome is in the log
 //
-// What the server cannot order, such as another volume's use of the disk, is covered by lendReserves.
+// What the server cannot order, such as another volume's use of the disk, is covered by the reserves that package recovery lends.
 
 // hasRedoSpace reports whether a write of size bytes may rely on the log alone.
 func (c *Committer) hasRedoSpace(size uint64) (bool, error) {

@@ -89,7 +89,7 @@ func (t *MarkTable) ReplayRecord(position wal.Position, r *record.Record) {
 
 // AppendRecord appends data, which is the encoding of r, and applies r to the marks.
 // A session's marks must outlast the flush of its end or forfeit, since a crash
-// before then brings its writes back; commitRecord removes them.
+// before then brings its writes back; ReplayRecord removes them then.
 func (t *MarkTable) AppendRecord(reservation *wal.Reservation, data []byte, r *record.Record) wal.Position {
 	switch {
 	case r.Mark != nil || r.MarksExpireBefore != 0:

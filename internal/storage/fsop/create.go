@@ -31,7 +31,7 @@ func executeCreate(e *Execution) error {
 	return executeLink(e)
 }
 
-// executeCreateTemporary may run twice: nobody holds the first file, so it is reaped.
+// executeCreateTemporary creates a file without a name. It may run twice: nobody holds the first file, so it is reaped.
 func executeCreateTemporary(e *Execution) (err error) {
 	e.Target, err = e.Add(e.executor.CreateUnnamed(e.Parent, e.Intent))
 	return err
@@ -51,7 +51,7 @@ func executeMakeNode(e *Execution) error {
 
 func executeLink(e *Execution) error { return e.Target.Link(e.Parent.FD, e.Entry.Name) }
 
-// isEntryPresent relies on the name having been absent, and locked since.
+// isEntryPresent reports whether the intent's name exists. It relies on the name having been absent, and locked since.
 func isEntryPresent(e *Execution) (bool, error) {
 	id, err := e.findEntry()
 	return id != protocol.FileID{}, err

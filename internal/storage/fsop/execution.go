@@ -22,7 +22,7 @@ type Execution struct {
 	executor *Executor
 	id       record.RequestID
 	NewID    protocol.FileID // of the file that it creates, if that is logged
-	// target is the intent's file. A live create brings it along, without a name and with HasAssignedID.
+	// Target is the intent's file. A live create brings it along, without a name and with HasAssignedID.
 	Target        *tree.File
 	HasAssignedID bool
 

@@ -25,10 +25,10 @@ type Executor struct {
 
 // Operation is one kind of mutation of the tree.
 type Operation struct {
-	// execute makes the system call, on a thread with the user's credentials.
+	// Execute makes the system call, on a thread with the user's credentials.
 	Execute func(*Execution) error
-	// IsApplied tells recovery whether execute has taken its full effect, given
-	// that its names are as before or as after it. It is nil if execute can
+	// IsApplied tells recovery whether Execute has taken its full effect, given
+	// that its names are as before or as after it. It is nil if Execute can
 	// simply be repeated.
 	IsApplied func(*Execution) (bool, error)
 }

@@ -18,7 +18,7 @@ func executeRemove(e *Execution) error {
 	return unix.Unlinkat(e.Parent.FD, e.Entry.Name, flags)
 }
 
-// isEntryAbsent relies on the name having been present, and locked since.
+// isEntryAbsent reports whether the intent's name is gone. It relies on the name having been present, and locked since.
 func isEntryAbsent(e *Execution) (bool, error) {
 	isPresent, err := isEntryPresent(e)
 	if err != nil || isPresent || !e.RemovesEncodedName() || IsEncryptionKeyAbsent(*e.Parent) {
@@ -33,7 +33,8 @@ func isEntryAbsent(e *Execution) (bool, error) {
 	return attributes.LinkCount == 0 || attributes.LinkCount == 1 && e.executor.Orphans.Contains(removed), err
 }
 
-// IsEncryptionKeyAbsent takes a copy of directory, whose attributes it reads again.
+// IsEncryptionKeyAbsent reports whether directory is encrypted with a key that the
+// kernel lacks. It takes a copy, whose attributes it reads again.
 func IsEncryptionKeyAbsent(directory tree.File) bool {
 	return errors.Is(directory.CheckEncryptionKey(), unix.ENOKEY)
 }
@@ -42,8 +43,8 @@ func executeRename(e *Execution) error {
 	return unix.Renameat2(e.SourceParent.FD, e.Source.Name, e.Parent.FD, e.Entry.Name, uint(e.Mode))
 }
 
-// isRenamed relies on the destination having referred to another file or none.
-// That holds for RENAME_EXCHANGE too, which a second execution would undo.
+// isRenamed reports whether the destination names the intent's file. It relies on the destination having referred to
+// another file or none. That holds for RENAME_EXCHANGE too, which a second execution would undo.
 func isRenamed(e *Execution) (bool, error) {
 	id, err := e.findEntry()
 	return id == e.File, err

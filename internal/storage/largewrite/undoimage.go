@@ -155,7 +155,7 @@ func (w *imageWriter) saveImage(u *UndoRecord, source *tree.File) error {
 	return w.stages.linkUndoRecord(u, w.file.GetPath())
 }
 
-// saveImageInNewFile needs free space for the replaced data.
+// saveImageInNewFile saves u with its image in a new file, which needs free space for the replaced data.
 func (d *Directory) saveImageInNewFile(u *UndoRecord, source *tree.File, writer protocol.Credentials) error {
 	fd, err := unix.Open(d.getStageDirectory(), unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
 	if err != nil {
@@ -222,7 +222,7 @@ func (d *Directory) ReleaseUndoReserve() uint64 {
 	return reserve.Attributes.Size
 }
 
-// GetIdleUndoReserveSize returns zero while the reserve has an image.
+// GetIdleUndoReserveSize returns the size of the undo reserve, or zero while the reserve has an image.
 func (d *Directory) GetIdleUndoReserveSize() uint64 {
 	var status unix.Stat_t
 	if unix.Stat(filepath.Join(d.StateDirectory, undoReserveName), &status) != nil || status.Nlink > 1 {

@@ -37,7 +37,7 @@ type ChangeTracker struct {
 	calls, dataUnits pacer
 }
 
-// pacer is the time, by ReadClock, at which the next unit of work may start.
+// pacer is the time, by Link.Clock, at which the next unit of work may start.
 type pacer time.Duration
 
 // reserve returns the delay before count units. Its debt is bounded, since some calls cannot wait.

@@ -11,7 +11,7 @@ import (
 
 type contentTable map[protocol.FileID]*backing.Content
 
-// add takes finished changes in order.
+// add adds what a finished change did to its file's data. It takes them in order.
 func (t contentTable) add(change loggedChange) {
 	in := change.intent
 	switch {

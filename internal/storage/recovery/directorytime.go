@@ -18,7 +18,7 @@ type directoryTime struct {
 	isUnsynced bool
 }
 
-// add takes the ends of changes in order. in is nil if the log no longer has it.
+// add adds the stamps of end. It takes the ends of changes in order. in is nil if the log no longer has it.
 func (d directoryTimes) add(in *record.Intent, end *record.Record, isUnsynced, isRecovered bool) {
 	if in != nil && in.Change.Mask == protocol.ChangeTimes && in.Change.ModifyTime.Nanoseconds != unix.UTIME_OMIT && end.Outcome.Errno == 0 {
 		delete(d, in.File)

@@ -30,7 +30,8 @@ func (replica *Replica) undoEarlyCreations() error {
 	return nil
 }
 
-// undoCreation relies on the name having been absent, and locked until the crash.
+// undoCreation removes the file of note, and restores its directory's mtime. It relies
+// on the name having been absent, and locked until the crash.
 func (replica *Replica) undoCreation(note *backing.CreationNote) error {
 	parent, err := replica.Tree.OpenFile(note.Entry.Parent, unix.O_PATH)
 	if err != nil {

@@ -91,7 +91,7 @@ func (e *redoExecution) LinkOrphan(file *tree.File) error {
 	return e.replica.Orphans.LinkWithRetry(file, e.replica.Store.RetryWithReserve)
 }
 
-// LinkTemporary needs no pin, since the reaper is not running.
+// LinkTemporary gives the new file its hidden link. It needs no pin, since the reaper is not running.
 func (e *redoExecution) LinkTemporary() error { return e.LinkOrphan(e.Target) }
 
 // reportOpenFailure accepts only a file that was freed after the reply, or that the live call could not open either.

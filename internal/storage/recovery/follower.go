@@ -65,7 +65,7 @@ type Follower struct {
 	noted [3][]tree.Alias
 	// onApplied, unless it is nil, gets each record's position in the primary's log.
 	onApplied func(wal.Position)
-	// undoTasks wait for SaveUndoRecords.
+	// undoTasks wait for TakeUndoTasks.
 	undoTasks     []UndoTask
 	UndoTaskAdded chan struct{}
 }
@@ -206,7 +206,7 @@ func (f *Follower) ApplyBatch(batch ReceivedBatch) error {
 	return err
 }
 
-// applyChange takes a change that the tree lacks, has, or has in part if it is the first beyond the marker.
+// applyChange brings the tree up to a change that the tree lacks, has, or has in part if it is the first beyond the marker.
 func (f *Follower) applyChange(change loggedChange, position, primaryPosition wal.Position) (err error) {
 	replica, in, end := f.replica, change.intent, change.end
 	if end.Effects != nil {

@@ -25,7 +25,7 @@ func (f *Follower) loadUndoRecords() error {
 	return err
 }
 
-// applyPart applies a record that has a ReceivePart.
+// applyPart applies a record that has a StagePart.
 func (f *Follower) applyPart(r *record.Record, primaryPosition wal.Position) error {
 	if r.IsUndoRecord() {
 		return f.startInPlaceWrite(string(r.StagePart.Data), primaryPosition)
@@ -33,7 +33,7 @@ func (f *Follower) applyPart(r *record.Record, primaryPosition wal.Position) err
 	return f.replica.Stages.WriteStagePart(r.ID.Session, r.StagePart, func(write func() error) error { return write() })
 }
 
-// startInPlaceWrite takes the header that largewrite.InPlaceWrite.Ship has made.
+// startInPlaceWrite saves or queues the undo record in the header that largewrite.InPlaceWrite.Ship has made.
 func (f *Follower) startInPlaceWrite(header string, primaryPosition wal.Position) error {
 	name, modeText, _ := strings.Cut(header, " ")
 	u, err := largewrite.ParseUndoRecord(name)

@@ -254,9 +254,8 @@ func (r *Redo) completeAllUnfinished() error {
 	return r.directoryTimes.restore(r.replica)
 }
 
-// completeUnfinished may take any order: they all held their locks at the crash.
-// Those that may have been acknowledged come first, so that a new file without
-// a logged ID cannot take the inode number of one that has.
+// completeUnfinished applies the intents without an outcome, in any order: they all held their locks at the crash. Those that
+// may have been acknowledged come first, so that a new file without a logged ID cannot take the inode number of one that has.
 func (r *Redo) completeUnfinished(mayBeAcknowledged bool) error {
 	var pending []loggedChange
 	for _, change := range r.listUnfinished() {

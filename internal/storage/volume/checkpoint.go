@@ -47,8 +47,8 @@ func (v *Volume) getAliasIndexPath() string {
 	return filepath.Join(v.options.StateDirectory, backing.AliasIndexName)
 }
 
-// takeSnapshot runs beside calls. It syncs the tree last, so that the tree has
-// every change that the snapshot reflects or the log is about to drop.
+// takeSnapshot returns the content of a checkpoint, beside running calls. It syncs the tree last, so that
+// the tree has every change that the snapshot reflects or the log is about to drop.
 func (v *Volume) takeSnapshot() ([]byte, error) {
 	// The index is never needed: without it, the checkpoint has the aliases.
 	indexErr := v.tree.Aliases.CreateIndex(v.getAliasIndexPath(), v.options.MaxAliasChanges)

@@ -112,7 +112,8 @@ func (v *Volume) checkNamespacePath(hello *protocol.Hello) error {
 	return fmt.Errorf("the volume at %q was removed, and %q now names another at %q; unmount the former", hello.NamespacePath, hello.Volume, own)
 }
 
-// StartRecalls follows the replay that a connection's Welcome required. Until then its client reads nothing but the replay's replies.
+// StartRecalls starts sending recalls to peer, after the replay that a connection's Welcome
+// required. Until then its client reads nothing but the replay's replies.
 func (v *Volume) StartRecalls(connection *fscall.Connection, peer Peer) {
 	holder := connection.Session
 	defer v.keys.Unlock(v.lockMount(holder.Host, holder.MountName))

@@ -13,9 +13,8 @@ import (
 	"nelmark.example/nelfs/internal/storage/tree"
 )
 
-// CheckDisk precedes a reply with errno. If that comes from the failure of the
-// whole file system and there is a standby, it stops the volume, so that the
-// standby answers the call instead. Reads alone would never make a flush fail.
+// CheckDisk examines errno before it is sent in a reply. If that comes from the failure of the whole file system and there is a
+// standby, it stops the volume, so that the standby answers the call instead. Reads alone would never make a flush fail.
 func (v *Volume) CheckDisk(errno unix.Errno) {
 	if !backing.IsDiskFailure(errno) {
 		return

@@ -33,7 +33,7 @@ type Statistics struct {
 	DuplicateCount, ExpiryCount, EvictionCount  uint64
 }
 
-// ReadStatistics takes time linear in the number of sessions and orphans.
+// ReadStatistics returns the volume's Statistics, in time linear in the number of sessions and orphans.
 func (v *Volume) ReadStatistics() Statistics {
 	statistics := Statistics{
 		Calls: v.monitor.calls.ReadCounts(), Log: v.log.ReadStatistics(), OrphanCount: len(v.store.Orphans.List()),

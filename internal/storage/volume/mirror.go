@@ -93,7 +93,7 @@ func (v *Volume) Pause(timeout time.Duration) (resume func(mirroring.Mirror), _ 
 	}, nil
 }
 
-// GetPausedState may be called only during a pause.
+// GetPausedState returns the state in memory and the end of the log. It may be called only during a pause.
 func (v *Volume) GetPausedState() PausedState {
 	state := v.state.GetSharedState()
 	return PausedState{codec.Append(nil, &state), v.log.GetDurablePosition()}
@@ -114,8 +114,9 @@ func (v *Volume) shipBatch(batch wal.Batch) (wait func() error) {
 	return (*mirror).Ship(&record.ShippedBatch{Batch: batch, ConfirmedPosition: v.log.GetDurablePosition()})
 }
 
-// waitForStandbyTree precedes the reply to a change, and to its retransmissions. A backup can freeze
-// the standby's file system at any time, and copies its tree without its log. The caller holds no lock.
+// waitForStandbyTree waits until the standby's tree has every change so far, before the reply to a mutation or its
+// retransmission. A backup can freeze the standby's file system at any time, and copies its tree without its log. The caller
+// holds no lock.
 func (v *Volume) waitForStandbyTree() error {
 	mirror := v.link.Mirror.Load()
 	if mirror == nil {
@@ -175,7 +176,7 @@ func (v *Volume) hasLease() bool {
 	return end == NoLease || v.options.Clock() < end
 }
 
-// syncUnloggedFiles runs before each write of the log.
+// syncUnloggedFiles makes the payloads that the log lacks durable on both replicas, before each write of the log.
 func (v *Volume) syncUnloggedFiles() error {
 	v.unlogged.PayloadSize.Store(0)
 	mirror := v.link.Mirror.Load()

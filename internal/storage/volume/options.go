@@ -37,7 +37,7 @@ type Options struct {
 	// OnForeignChange is told of each change that another process makes in the
 	// export directory. If it is nil, there must be none while the volume is open.
 	OnForeignChange func(treewatch.Report)
-	// keepsExtensions is for AcceptRollback; see keepUnloggedExtensions.
+	// keepsExtensions is for AcceptRollback; see recovery.Redo.Run.
 	keepsExtensions bool
 
 	// The remaining fields are for tests.

@@ -81,7 +81,7 @@ func (f *pairingFile) getPath() string {
 	return getDescriptorPath(f.directory) + "/" + backing.PairingName
 }
 
-// load precedes any change to the tree. Without the file, a catch-up only reads more.
+// load reads the file, before any change to the tree. Without the file, a catch-up only reads more.
 func (f *pairingFile) load(directory *os.File, margin time.Duration) error {
 	f.directory, f.margin = directory, margin
 	stored := new(storedPairing)
@@ -152,17 +152,19 @@ func (f *pairingFile) saveLocked(ownID uint64, outlasted Pairing) error {
 	return nil
 }
 
-// checkClock comes before and after each change to the tree. An error stops the volume.
+// checkClock ends the era if the clock was set back. It runs before and after
+// each change to the tree. An error stops the volume.
 func (v *Volume) checkClock() {
 	if err := v.pairing.checkClock(); err != nil {
 		_ = v.lifecycle.Fail(err)
 	}
 }
 
-// GetClockFloor never waits.
+// GetClockFloor returns the replica's latest stored floor. It never waits.
 func (v *Volume) GetClockFloor() ClockFloor { return v.pairing.get(v.replicaID).floor }
 
-// NotePairing never waits. Its write also shows that an idle replica's disk has failed, which stops it.
+// NotePairing stores next in the background, once the pair has outlasted it. It never waits. Its
+// write also shows that an idle replica's disk has failed, which stops it.
 func (v *Volume) NotePairing(next Pairing) {
 	f := &v.pairing
 	if !f.mu.TryLock() {

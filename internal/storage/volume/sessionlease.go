@@ -21,7 +21,7 @@ func (v *Volume) SlowLeases() {
 	v.slowLeaseEnd.Store(int64(v.ReadClock() + leaseSlowdownTime))
 }
 
-// ageLeases runs at each tick, and returns the sessions that have just expired.
+// ageLeases counts one tick against each session's lease, and returns the sessions that have just expired.
 func (v *Volume) ageLeases(tick int) []*session.Session {
 	if tick%leaseSlowdown != 0 && v.ReadClock() < time.Duration(v.slowLeaseEnd.Load()) {
 		return nil

@@ -28,7 +28,7 @@ import (
 type PayloadWriter struct {
 	standby *Standby
 	written deferral.UnloggedFiles
-	// AppliedPosition is in the primary's log. The durable marker has passed every record before it.
+	// appliedPosition is in the primary's log. The durable marker has passed every record before it.
 	appliedPosition wal.Position
 }
 

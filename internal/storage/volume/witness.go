@@ -33,7 +33,7 @@ func (v *Volume) checkWitness(host string, seen protocol.Witness) (lostPosition 
 }
 
 // markRolledBack makes every later start fail before its recovery. Each recovery
-// adds an epoch, and maxEpochCount of them would make every witness unverifiable.
+// adds an epoch, and as many as the history keeps would make every witness unverifiable.
 func (v *Volume) markRolledBack(rollback history.RollbackError) error {
 	err := os.WriteFile(filepath.Join(v.options.StateDirectory, backing.RollbackMarkerName), []byte(rollback.Evidence), 0o600)
 	if backing.IsDiskFull(err) {
