@@ -43,7 +43,7 @@ func prepareCreate(p *plan) error {
 		p.created, err = p.committer.Executor.CreateUnnamed(b.parent, &p.intent)
 		return err
 	}
-	if err = p.prepareNewFile(b.checkCreation, create); p.committer.Store.HasFreedSpace(p.call.Arrival, err) {
+	if err = p.prepareNewFile(b.checkCreation, create); p.committer.HasFreedSpace(p.call.Arrival, err) {
 		err = p.prepareNewFile(b.checkCreation, create)
 	}
 	if err == nil {

@@ -50,7 +50,7 @@ func (e *liveExecution) applyIntent() (*record.Record, error) {
 	}
 	execute := fsop.Operations[e.Op].Execute
 	callErr := e.runLiveCall(execute)
-	if c.Store.HasFreedSpace(e.call.Arrival, callErr) {
+	if c.HasFreedSpace(e.call.Arrival, callErr) {
 		callErr = e.runLiveCall(execute)
 	}
 	if callErr == nil && e.MakesOrphan() { // after a redo, the start reviews every orphan
@@ -77,7 +77,7 @@ func (e *liveExecution) checkWriteback(callErr error) error {
 	_, changesData := e.GetFinalSize()
 	switch {
 	case errors.Is(callErr, unix.EIO): // XFS reports it from a truncation
-		return c.Store.SyncFileSystem()
+		return c.SyncFileSystem()
 	case callErr != nil || !changesData || e.Op == protocol.OpCreate || e.IsSynced() || c.Tree.WatchWriteback(e.File):
 		return nil
 	}
@@ -101,7 +101,7 @@ func (e *liveExecution) RunAsUser(action func() error) error {
 	if e.isExemptFromLimits {
 		return identity.RunWithoutResourceLimits(e.Credentials, action)
 	}
-	return e.committer.Store.RunAllocating(e.Credentials, action)
+	return e.committer.RunAllocating(e.Credentials, action)
 }
 
 func (e *liveExecution) LinkOrphan(file *tree.File) error { return e.committer.Orphans.Link(file) }
@@ -137,6 +137,6 @@ func (e *liveExecution) MayUseReservedBlocks() bool { return e.isExemptFromLimit
 // dropStandbyAfterPartialFailure leaves the file to a catch-up. The caller holds the file's lock.
 func (e *liveExecution) dropStandbyAfterPartialFailure(callErr error) {
 	if mirror := e.committer.Link.Mirror.Load(); mirror != nil && e.MayHaveDiscardedData(callErr) {
-		(*mirror).Drop(fmt.Errorf("a %v of %s failed after a part of its effect: %w", e.Op, e.committer.Store.DescribeFile(e.File), callErr))
+		(*mirror).Drop(fmt.Errorf("a %v of %s failed after a part of its effect: %w", e.Op, e.committer.DescribeFile(e.File), callErr))
 	}
 }

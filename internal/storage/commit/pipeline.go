@@ -47,7 +47,7 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	c.Link.TrackChange(in, end.Effects.NewFile.ID)
 	if in.MakesWhiteout() || p.isShortOfInodes || in.RemovesEncodedName() {
 		end.SyncedPosition = c.Records.GetLastPosition()
-		if err := c.Store.SyncTree(); err != nil {
+		if err := c.SyncTree(); err != nil {
 			return none, err
 		}
 	}

@@ -122,7 +122,7 @@ func (e *liveExecution) repeatReplayedWrite(execute func(*fsop.Execution) error)
 	run := func() error { return e.RunCall(execute) }
 	runWithLoans := func() error {
 		for reserveSize, hasBorrowed := c.Stages.GetIdleUndoReserveSize(), false; ; hasBorrowed = true {
-			err := c.Store.RepeatWithoutQuotas(run, run())
+			err := c.RepeatWithoutQuotas(run, run())
 			if errors.Is(err, unix.ENOSPC) && c.Stages.ShrinkUndoReserve(e.Length+replayLoanMargin) {
 				continue
 			}

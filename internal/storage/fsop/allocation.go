@@ -50,7 +50,7 @@ func (e *Execution) restorePriorAllocation() error {
 	if err := file.Stat(); err != nil || file.Attributes.BlockCount <= prior.blockCount || file.Attributes.Size != e.PriorSize {
 		return err
 	}
-	err := x.Store.SuspendAppendOnly(file, func() error {
+	err := x.SuspendAppendOnly(file, func() error {
 		return x.Orphans.UseSpaceExclusively(func() error {
 			for _, hole := range prior.holes { // it may need a block to split an extent
 				_ = unix.Fallocate(file.FD, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.End-hole.Start))

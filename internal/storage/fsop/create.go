@@ -84,7 +84,7 @@ func settleCreation(e *Execution) (bool, error) {
 		return false, err
 	}
 	unlink := func() error { return unix.Unlinkat(e.Parent.FD, e.Entry.Name, flags) }
-	return false, e.executor.Store.RetryWithoutQuotas(func() error { return e.executor.Store.SuspendAppendOnly(e.Parent, unlink) })
+	return false, e.executor.RetryWithoutQuotas(func() error { return e.executor.SuspendAppendOnly(e.Parent, unlink) })
 }
 
 // listInitialXattrs returns the names of the xattrs that a new file in parent gets.

@@ -172,7 +172,7 @@ func (e *Execution) settleFiles(callErr error) (err error) {
 		x.Tree.Aliases.Assign(e.Target, e.File)
 	}
 	if accessTime, modifyTime := e.GetTimes(); accessTime != record.TimeOmitted || modifyTime != record.TimeOmitted {
-		return x.Store.RestoreTimes(e.Target, accessTime, modifyTime)
+		return x.RestoreTimes(e.Target, accessTime, modifyTime)
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ func isEntryAbsent(e *Execution) (bool, error) {
 	if removed == (protocol.FileID{}) {
 		return false, nil
 	}
-	attributes, err := e.executor.Store.StatIfPresent(removed)
+	attributes, err := e.executor.StatIfPresent(removed)
 	return attributes.LinkCount == 0 || attributes.LinkCount == 1 && e.executor.Orphans.Contains(removed), err
 }
 

@@ -55,7 +55,7 @@ func (e *Execution) writePayload() error {
 	e.count = 0
 	for chunk := range slices.Chunk(e.payload, largewrite.MaxUnsyncedSize) {
 		if e.count > 0 {
-			if err := e.executor.Store.SyncData(e.Target); err != nil {
+			if err := e.executor.SyncData(e.Target); err != nil {
 				return err
 			}
 		}

@@ -64,7 +64,7 @@ func (w *InPlaceWrite) WriteData() error {
 	if err := w.writeParts(); err != nil {
 		return err
 	}
-	return m.Store.SyncData(w.target)
+	return m.SyncData(w.target)
 }
 
 // End keeps or undoes the write. On a stopped volume it leaves that to recovery. An error has stopped the volume.
@@ -117,7 +117,7 @@ func (w *InPlaceWrite) waitToSaveUndoRecord() error {
 	m := w.manager
 	save := func() error { return m.Stages.saveUndoRecord(&w.UndoRecord, w.target, w.credentials) }
 	err := save()
-	if m.Store.HasFreedSpace(w.call.Arrival, err) {
+	if m.HasFreedSpace(w.call.Arrival, err) {
 		err = save()
 	}
 	for errors.Is(err, ErrReserveInUse) {
@@ -189,9 +189,9 @@ func (w *InPlaceWrite) writePart(offset uint64, data []byte, partCount int, back
 		_, err := w.target.WriteAt(data, w.offset+offset)
 		return err
 	}
-	err := m.Store.RunAllocating(w.credentials, write)
-	if m.Store.HasFreedSpace(w.call.Arrival, err) {
-		err = m.Store.RunAllocating(w.credentials, write)
+	err := m.RunAllocating(w.credentials, write)
+	if m.HasFreedSpace(w.call.Arrival, err) {
+		err = m.RunAllocating(w.credentials, write)
 	}
 	if err != nil {
 		return err
@@ -201,7 +201,7 @@ func (w *InPlaceWrite) writePart(offset uint64, data []byte, partCount int, back
 		return m.Lifecycle.Fail(err)
 	}
 	if size := uint64(partCount) * protocol.MaxDataSize; size%(MaxUnsyncedSize/2) == 0 && size < w.length {
-		backgroundSync.Go(func() error { return m.Store.SyncData(w.target) })
+		backgroundSync.Go(func() error { return m.SyncData(w.target) })
 	}
 	return nil
 }

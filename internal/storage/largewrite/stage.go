@@ -106,7 +106,7 @@ func (d *Directory) ClearStages() error {
 		if file, openErr := d.Tree.OpenFile(u.File, unix.O_PATH); openErr == nil {
 			// An append-only file takes only these times. An immutable one got its ctime with that flag, after the parts.
 			if touchErr := file.SetTimes(backing.TimeNow, backing.TimeNow); touchErr != nil && (file.Stat() != nil || !file.IsImmutable) {
-				err = errors.Join(err, fmt.Errorf("set the times of %s: %w", d.Store.DescribeFile(u.File), touchErr))
+				err = errors.Join(err, fmt.Errorf("set the times of %s: %w", d.DescribeFile(u.File), touchErr))
 			}
 			file.Close()
 		}

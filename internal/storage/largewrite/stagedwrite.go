@@ -35,11 +35,11 @@ func (m *Manager) ReceivePart(call *fscall.Call) error {
 	// As the user, who may not use the file system's reserved blocks.
 	writePart := func() error {
 		return m.Stages.WriteStagePart(call.Session.ID, &record.StagePart{StageID: request.StageID, Offset: request.Offset, Data: request.Data}, func(write func() error) error {
-			return m.Store.RunAllocating(call.User.Granted, write)
+			return m.RunAllocating(call.User.Granted, write)
 		})
 	}
 	err := writePart()
-	if m.Store.HasFreedSpace(call.Arrival, err) {
+	if m.HasFreedSpace(call.Arrival, err) {
 		err = writePart()
 	}
 	if err != nil {

@@ -190,7 +190,7 @@ func (d *Directory) undoWrite(u *UndoRecord) error {
 	}
 	defer file.Close()
 	var gaps []tree.Extent
-	err = d.Store.RetryWithReserve(func() (err error) {
+	err = d.RetryWithReserve(func() (err error) {
 		gaps, err = d.restoreReplacedData(u, file)
 		return err
 	})
@@ -200,7 +200,7 @@ func (d *Directory) undoWrite(u *UndoRecord) error {
 	if err := d.restoreGaps(u, file, gaps); err != nil {
 		return err
 	}
-	err = d.Store.RetryWithReserve(func() error {
+	err = d.RetryWithReserve(func() error {
 		return cmp.Or(image.restorePrivileges(file), file.SetTimes(record.TimeOmitted, u.priorModifyTime))
 	})
 	if err == nil && image.IsAppendOnly {
@@ -246,7 +246,7 @@ func (d *Directory) restoreReplacedData(u *UndoRecord, file *tree.File) (gaps []
 func (d *Directory) restoreGaps(u *UndoRecord, file *tree.File, gaps []tree.Extent) error {
 	var missing []tree.Extent
 	hasFreed := false
-	err := d.Store.RunWithReserve(func() error {
+	err := d.RunWithReserve(func() error {
 		if !hasFreed {
 			if err := cmp.Or(freeWrittenBlocks(u, file, gaps), file.Stat()); err != nil {
 				return err

@@ -113,12 +113,12 @@ func (w *imageWriter) Write(data []byte) (count int, err error) {
 	if uint64(len(data)) > w.capacity-w.size {
 		return 0, unix.ENOSPC
 	}
-	err = w.stages.Store.RunAllocating(w.credentials, func() (err error) {
+	err = w.stages.RunAllocating(w.credentials, func() (err error) {
 		count, err = w.file.WriteAt(data, w.size)
 		return err
 	})
 	if err == nil && w.size/MaxUnsyncedSize < (w.size+uint64(count))/MaxUnsyncedSize {
-		err = w.stages.Store.SyncData(w.file)
+		err = w.stages.SyncData(w.file)
 	}
 	w.size += uint64(count)
 	return count, err
@@ -149,7 +149,7 @@ func (w *imageWriter) saveImage(u *UndoRecord, source *tree.File) error {
 		}
 		offset = start + uint64(len(data))
 	}
-	if err := w.stages.Store.SyncData(w.file); err != nil {
+	if err := w.stages.SyncData(w.file); err != nil {
 		return err
 	}
 	return w.stages.linkUndoRecord(u, w.file.GetPath())
@@ -244,7 +244,7 @@ func (d *Directory) ShrinkUndoReserve(size uint64) bool {
 	}
 	defer reserve.Close()
 	d.hasLentReserve.Store(true)
-	return idleSize > 0 && unix.Ftruncate(reserve.FD, int64(idleSize-min(idleSize, size))) == nil && d.Store.SyncData(reserve) == nil
+	return idleSize > 0 && unix.Ftruncate(reserve.FD, int64(idleSize-min(idleSize, size))) == nil && d.SyncData(reserve) == nil
 }
 
 // RefillUndoReserve gives the reserve size bytes, or as many as are free.

@@ -34,5 +34,5 @@ func (t contentTable) add(change loggedChange) {
 }
 
 func (replica *Replica) restoreContents(contents contentTable) error {
-	return backing.RestoreFiles(replica.Store, contents, replica.Store.RestoreContent)
+	return backing.RestoreFiles(replica.Store, contents, replica.RestoreContent)
 }

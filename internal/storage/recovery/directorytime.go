@@ -50,7 +50,7 @@ func (d directoryTimes) restore(replica *Replica) error {
 		directory, err := replica.Tree.OpenFile(id, unix.O_PATH)
 		if err == nil {
 			if err = directory.Stat(); err == nil && directory.Attributes.ModifyTime != expected.modifyTime {
-				err = replica.Store.RestoreTimes(directory, record.TimeOmitted, expected.modifyTime)
+				err = replica.RestoreTimes(directory, record.TimeOmitted, expected.modifyTime)
 			}
 			if errors.Is(err, unix.EPERM) && directory.IsImmutable { // chattr +i followed the change, and fixes the times
 				err = nil

@@ -70,9 +70,9 @@ func (e *redoExecution) checkFailure(callErr error) error {
 // RunAsUser is exempt from quotas if the call may have been acknowledged.
 func (e *redoExecution) RunAsUser(action func() error) error {
 	if !e.mayBeAcknowledged {
-		return e.replica.Store.RunAllocating(e.Credentials, action)
+		return e.replica.RunAllocating(e.Credentials, action)
 	}
-	err := e.replica.Store.RetryWithoutQuotas(func() error {
+	err := e.replica.RetryWithoutQuotas(func() error {
 		e.WriteErr = nil
 		err := identity.RunWithoutResourceLimits(e.Credentials, action)
 		return cmp.Or(err, e.WriteErr)
@@ -88,7 +88,7 @@ func (e *redoExecution) LinkOrphan(file *tree.File) error {
 	if !e.mayBeAcknowledged {
 		return e.replica.Orphans.Link(file)
 	}
-	return e.replica.Orphans.LinkWithRetry(file, e.replica.Store.RetryWithReserve)
+	return e.replica.Orphans.LinkWithRetry(file, e.replica.RetryWithReserve)
 }
 
 // LinkTemporary gives the new file its hidden link. It needs no pin, since the reaper is not running.

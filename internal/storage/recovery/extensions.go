@@ -21,7 +21,7 @@ func (r *Redo) keepUnloggedExtensions(contents contentTable) error {
 		if unfinished[in.File] = true; !in.SetsMark() || in.IsInPlace() {
 			continue
 		}
-		attributes, err := replica.Store.StatIfPresent(in.File)
+		attributes, err := replica.StatIfPresent(in.File)
 		if err != nil {
 			return err
 		}
@@ -35,7 +35,7 @@ func (r *Redo) keepUnloggedExtensions(contents contentTable) error {
 		}
 	}
 	for _, m := range replica.Marks.List() {
-		attributes, err := replica.Store.StatIfPresent(m.File)
+		attributes, err := replica.StatIfPresent(m.File)
 		if err != nil {
 			return err
 		}

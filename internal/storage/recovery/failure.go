@@ -41,9 +41,9 @@ func (replica *Replica) describeChange(in *record.Intent, err error) error {
 	if in == nil {
 		return err
 	}
-	name := replica.Store.DescribeFile(in.File)
+	name := replica.DescribeFile(in.File)
 	if in.Entry.Parent != (protocol.FileID{}) {
-		name = fmt.Sprintf("%q in %s", in.Entry.Name, replica.Store.DescribeFile(in.Entry.Parent))
+		name = fmt.Sprintf("%q in %s", in.Entry.Name, replica.DescribeFile(in.Entry.Parent))
 	}
 	return fmt.Errorf("%v of %s by uid %d and gid %d: %w", in.Op, name, in.Credentials.UID, in.Credentials.GID, err)
 }

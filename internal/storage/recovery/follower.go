@@ -131,7 +131,7 @@ func (f *Follower) Recover(batches []ReceivedBatch) (err error) {
 	if f.noted[0] = f.notes.list(); !f.IsComplete {
 		return nil
 	}
-	if err := replica.Store.SyncFileSystem(); err != nil { // after a kill, what it shows may be in the page cache only
+	if err := replica.SyncFileSystem(); err != nil { // after a kill, what it shows may be in the page cache only
 		return err
 	}
 	if f.survivedPosition, err = replica.Marker.Read(replica.Log.GetDurablePosition()); err != nil {
@@ -227,7 +227,7 @@ func (f *Follower) applyChange(change loggedChange, position, primaryPosition wa
 	case end.StagePart != nil:
 		err = f.applyPart(end, primaryPosition)
 	case in == nil:
-		err = replica.Store.RemoveOrphan(end.FreedOrphan)
+		err = replica.RemoveOrphan(end.FreedOrphan)
 	case change.isUnloggedSuccess():
 		err = f.applyUnloggedWrite(in)
 	case end.Outcome.Errno == 0:
@@ -278,7 +278,7 @@ func (f *Follower) repeatIntent(change loggedChange) error {
 		return err
 	}
 	f.noted[0] = append(f.noted[0], own)
-	return replica.Store.RetryWithoutQuotas(func() error { return f.notes.add(own) })
+	return replica.RetryWithoutQuotas(func() error { return f.notes.add(own) })
 }
 
 // settleSyncedFile copies what the primary's kernel chose for a change that is not
@@ -294,7 +294,7 @@ func (f *Follower) settleSyncedFile(change loggedChange) error {
 		err = unix.Fchmod(file.FD, logged.Mode&^unix.S_IFMT)
 	}
 	if err == nil && file.Attributes.ModifyTime != logged.ModifyTime {
-		err = f.replica.Store.RestoreTimes(file, record.TimeOmitted, logged.ModifyTime)
+		err = f.replica.RestoreTimes(file, record.TimeOmitted, logged.ModifyTime)
 	}
 	return cmp.Or(err, unix.Fsync(file.FD))
 }

@@ -84,7 +84,7 @@ func (r *Redo) Run(keepsExtensions bool) (err error) {
 			return err
 		}
 		// After a kill, what the tree shows may be in the page cache only.
-		if err := replica.Store.SyncFileSystem(); err != nil {
+		if err := replica.SyncFileSystem(); err != nil {
 			return err
 		}
 	}
@@ -156,7 +156,7 @@ func (r *Redo) rollBackMarkedFiles(isSelected func(protocol.FileID) bool) error 
 		}
 	}
 	return backing.RestoreFiles(replica.Store, selected, func(file protocol.FileID, m *record.Mark) error {
-		return replica.Store.RestoreContent(file, &backing.Content{Size: m.Size, ModifyTime: m.ModifyTime})
+		return replica.RestoreContent(file, &backing.Content{Size: m.Size, ModifyTime: m.ModifyTime})
 	})
 }
 
@@ -178,7 +178,7 @@ func (r *Redo) redoMetadata() error {
 			continue
 		}
 		if change.intent == nil {
-			err = replica.Store.RemoveOrphan(change.end.FreedOrphan)
+			err = replica.RemoveOrphan(change.end.FreedOrphan)
 		} else {
 			err = r.redoIntent(change)
 		}
@@ -213,7 +213,7 @@ func (r *Redo) restoreAliases(change loggedChange) {
 func (r *Redo) redoIntent(change loggedChange) error {
 	own, err := r.repeatSuccess(change)
 	if err == nil && own != change.end.Effects.NewFile {
-		return r.replica.Store.RetryWithoutQuotas(func() error { return r.notes.add(own) })
+		return r.replica.RetryWithoutQuotas(func() error { return r.notes.add(own) })
 	}
 	return err
 }

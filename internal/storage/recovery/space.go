@@ -23,7 +23,7 @@ func (r *Redo) lendReserves() error {
 	}
 	replica.Stages.RemoveUnneededStages(neededStages)
 	r.lentUndoSize += replica.Stages.ReleaseUndoReserve()
-	return replica.Store.SyncFileSystem() // freed blocks are usable only after a commit
+	return replica.SyncFileSystem() // freed blocks are usable only after a commit
 }
 
 // refillReserves takes back what lendReserves has lent, as far as the disk has room.
