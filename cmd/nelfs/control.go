@@ -11,7 +11,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/control"
 	"nelmark.example/nelfs/internal/cluster/pki"
-	"nelmark.example/nelfs/internal/cluster/provision"
+	"nelmark.example/nelfs/internal/ops/provision"
 )
 
 // startControl serves a server's control API until ctx ends. It first updates

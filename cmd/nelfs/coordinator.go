@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"nelmark.example/nelfs/internal/cluster/config"
-	"nelmark.example/nelfs/internal/cluster/provision"
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/mirror/replica"
+	"nelmark.example/nelfs/internal/ops/provision"
 )
 
 func init() {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nelmark.example/nelfs/internal/cluster/config"
-	"nelmark.example/nelfs/internal/cluster/provision"
+	"nelmark.example/nelfs/internal/ops/provision"
 )
 
 var volumeCommand = addCommandGroup("volume", "Add, remove and administer volumes")

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nelmark.example/nelfs/internal/cluster/config"
-	"nelmark.example/nelfs/internal/cluster/revocation"
+	"nelmark.example/nelfs/internal/ops/revocation"
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )

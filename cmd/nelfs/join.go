@@ -9,7 +9,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/authority"
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/pki"
-	"nelmark.example/nelfs/internal/cluster/provision"
+	"nelmark.example/nelfs/internal/ops/provision"
 )
 
 func init() { rootCommand.AddCommand(newInitCommand(), newJoinCommand()) }

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"nelmark.example/nelfs/internal/cluster/control"
-	"nelmark.example/nelfs/internal/cluster/provision"
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/mirror/replica"
+	"nelmark.example/nelfs/internal/ops/provision"
 )
 
 // switchTimeout bounds each wait of a command that expects no copying.

@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/locate"
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mirror/failover"
-	"nelmark.example/nelfs/internal/wire/locate"
 	"nelmark.example/nelfs/test/testcluster"
 )
 

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/locate"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/wire/codec"
-	"nelmark.example/nelfs/internal/wire/locate"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

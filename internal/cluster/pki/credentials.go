@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/cluster/config"
-	"nelmark.example/nelfs/internal/dev/netdelay"
+	"nelmark.example/nelfs/internal/sys/netdelay"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/cluster/config"
-	"nelmark.example/nelfs/internal/wire/locate"
+	"nelmark.example/nelfs/internal/cluster/locate"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 

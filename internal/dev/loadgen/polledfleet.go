@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/dev/bench/histogram"
-	"nelmark.example/nelfs/internal/sys/metrics"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/eventloop"
+	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )

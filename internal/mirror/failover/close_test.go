@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/cluster/config"
-	"nelmark.example/nelfs/internal/wire/locate"
+	"nelmark.example/nelfs/internal/cluster/locate"
 )
 
 // unmirroredDisk implements the methods of Storage and Volume that an unmirrored volume uses.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/locate"
 	"nelmark.example/nelfs/internal/mirror/coordinator"
 	"nelmark.example/nelfs/internal/mirror/replica"
-	"nelmark.example/nelfs/internal/wire/locate"
 )
 
 const (

@@ -25,7 +25,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/cluster/config"
-	"nelmark.example/nelfs/internal/wire/locate"
+	"nelmark.example/nelfs/internal/cluster/locate"
 )
 
 // Options configure a Manager.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/state/session"
-	"nelmark.example/nelfs/internal/sys/metrics"
+	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

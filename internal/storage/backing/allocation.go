@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"nelmark.example/nelfs/internal/state/identity"
-	"nelmark.example/nelfs/internal/sys/metrics"
+	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 

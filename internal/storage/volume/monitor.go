@@ -7,7 +7,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/fscall"
-	"nelmark.example/nelfs/internal/sys/metrics"
+	"nelmark.example/nelfs/internal/wire/metrics"
 )
 
 // monitor is what a volume counts as it happens. Everything else is computed when it is asked for.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"nelmark.example/nelfs/internal/sys/metrics"
 	"nelmark.example/nelfs/internal/sys/spin"
+	"nelmark.example/nelfs/internal/wire/metrics"
 )
 
 // MaxRecordSize is the size limit of one record.

@@ -3,7 +3,7 @@ package wal
 import (
 	"time"
 
-	"nelmark.example/nelfs/internal/sys/metrics"
+	"nelmark.example/nelfs/internal/wire/metrics"
 )
 
 // Statistics describe a log since it was opened.

@@ -10,7 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/dev/bench/farm/report"
 	"nelmark.example/nelfs/internal/dev/localcluster"
-	"nelmark.example/nelfs/internal/sys/metrics"
+	"nelmark.example/nelfs/internal/wire/metrics"
 )
 
 // metricsClient uses no proxy from the environment, and leaves no connection open.

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/cluster/config"
-	"nelmark.example/nelfs/internal/cluster/provision"
+	"nelmark.example/nelfs/internal/ops/provision"
 )
 
 func TestChangeOfCoordinatorsKeepsTheRecords(t *testing.T) {
