@@ -61,6 +61,8 @@ func newClusterUpCommand(directory *string) *cobra.Command {
 	flags.StringVar(&settings.GroupFile, "group-file", "", "the servers' group `file` (default /etc/group)")
 	flags.StringVar(&settings.Disk, "disk", settings.Disk, "image (a loop device per server) or directory (DIR's own file system)")
 	flags.StringVar(&settings.FileSystem, "file-system", settings.FileSystem, "file system of the images: ext4 or xfs")
+	flags.BoolVar(&settings.IsHard, "hard", false, "make the mounts' calls wait for as long as a server is away")
+	flags.DurationVar(&settings.Lease.Duration, "lease", 0, "how long a cut-off mount keeps its locks and unlinked files (default 1m)")
 	flags.DurationVar(&settings.Delay.Duration, "delay", 0, "time added to each network round trip, such as 200us")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if settings, err = localcluster.LoadSettings(*directory); err != nil && !errors.Is(err, os.ErrNotExist) {

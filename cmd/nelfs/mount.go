@@ -25,8 +25,9 @@ import (
 type mountArguments struct {
 	configPath                  *string
 	source, mountpoint, options string
-	isInBackground              bool // the parent is mount.nelfs
-	handoffVersion              int  // if not zero, the parent is the predecessor
+	inheritedMode               string // the predecessor's daemon.OutageMode
+	isInBackground              bool   // the parent is mount.nelfs
+	handoffVersion              int    // if not zero, the parent is the predecessor
 }
 
 func init() {
@@ -40,10 +41,11 @@ func init() {
 	arguments := mountArguments{configPath: addConfigFlag(command, "mount.toml")}
 	flags := command.Flags()
 	flags.StringVar(&arguments.source, "source", "nelfs:/", "the `SOURCE`: a directory of the namespace")
-	flags.StringVarP(&arguments.options, "options", "o", "", "comma-separated `OPTIONS`: ro, noexec, sync, nosymfollow")
+	flags.StringVarP(&arguments.options, "options", "o", "", "comma-separated `OPTIONS`: hard, soft, ro, noexec, sync, nosymfollow")
 	flags.BoolVar(&arguments.isInBackground, backgroundFlag, false, "")
 	flags.IntVar(&arguments.handoffVersion, daemon.TakeOverFlag, 0, "")
-	cobra.CheckErr(errors.Join(flags.MarkHidden(backgroundFlag), flags.MarkHidden(daemon.TakeOverFlag)))
+	flags.StringVar(&arguments.inheritedMode, daemon.OutageModeFlag, "", "")
+	cobra.CheckErr(errors.Join(flags.MarkHidden(backgroundFlag), flags.MarkHidden(daemon.OutageModeFlag), flags.MarkHidden(daemon.TakeOverFlag)))
 	command.RunE = func(command *cobra.Command, positional []string) error {
 		if len(positional) > 0 {
 			arguments.mountpoint = positional[0]
@@ -117,6 +119,7 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 		return nil, err
 	}
 	if arguments.handoffVersion != 0 {
+		options.OutageMode = daemon.OutageMode(arguments.inheritedMode)
 		if process, err = daemon.TakeOver(options, parent, arguments.handoffVersion); err != nil {
 			return nil, err
 		}
@@ -150,6 +153,7 @@ func mountAnew(options daemon.Options, arguments mountArguments) (*daemon.Proces
 	if err != nil {
 		return nil, err
 	}
+	options.OutageMode = mountOptions.OutageMode
 	return daemon.Start(options, fusefs.Description{
 		Source: arguments.source, Flags: mountOptions.Flags, UsesHelper: arguments.isInBackground, IsNetworkDevice: mountOptions.IsNetworkDevice,
 	}, arguments.mountpoint)

@@ -52,6 +52,8 @@ It does not wait for servers. The exit status is 32 if the mount fails.
 
 Options, besides the generic ones of mount(8):
 
+    hard                            calls wait for as long as a server is away
+    soft                            calls fail after 25 s of outage; the default, unless the mount file has hard = true
     ro, noexec, sync, nosymfollow   as on a local disk; every mount is nosuid and nodev
     config=FILE                     the mount file; /etc/nelfs/mount.toml by default
     log=FILE                        the log; the journal by default, or else /var/log/nelfs-mount.log
@@ -68,7 +70,7 @@ Lines of /etc/fstab for every volume, and for a part of one:
 		if err != nil || *isFake {
 			return err
 		} else if options.IsRemount {
-			return daemon.Remount(arguments[1], options.Flags)
+			return daemon.Remount(arguments[1], options)
 		}
 		configPath, configErr := filepath.Abs(cmp.Or(options.ConfigFile, config.GetDefaultPath("mount.toml")))
 		mountpoint, err := filepath.Abs(arguments[1])

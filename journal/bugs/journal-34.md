@@ -22,7 +22,7 @@ Each mount advances a counter in the BPF map once a second, and remembers when. 
 
 The cost is four instructions for each system call of the host, and 16 MiB for the map. Reading a clock in the program lost, since it would write the record at every call. Storing a time in place of a counter lost, since mounts can be in different time namespaces.
 
-A mount without BPF still has only the estimate. And a new call still fails early beside one that has reached its limit, because it may hold a lock that the old one needs. The known issues have both.
+A mount without BPF still has only the estimate. And a new call still fails early beside one that is still queued after its limit, because it may hold a lock that the old one needs. The known issues have both.
 
 ## Test
 
@@ -32,4 +32,4 @@ A mount without BPF still has only the estimate. And a new call still fails earl
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Outages and slow links | error or delay | One call has waited through several outages; outages follow each other within seconds on a mount without BPF | Newer calls can fail after 2 s; after 12 s | |
+| Outages and slow links | error or delay | One call is still queued in the kernel after 27.5 s of outages; outages follow each other within seconds on a mount without BPF | Newer calls fail early; after 12 s | |

@@ -259,7 +259,7 @@ func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, c repl
 		require.NoError(t, err)
 		require.NotNil(t, reply.Deferral)
 		if index == 0 {
-			require.NoError(t, file.writer.Sync(file.Node, 0))
+			require.NoError(t, file.writer.Sync(file.Node, 0, 0))
 		}
 	}
 	isOffline.Store(true)
@@ -304,7 +304,7 @@ func checkDeferredWrites(t *testing.T, fileSystem string, mode crashMode, c repl
 	m.CutPower()
 	require.NoError(t, m.Start())
 	isOffline.Store(false)
-	if err := file.writer.Flush(file.Node, 0); isReplayed {
+	if err := file.writer.Flush(file.Node, 0, 0); isReplayed {
 		require.NoError(t, err)
 	} else {
 		require.ErrorIs(t, err, unix.EIO)

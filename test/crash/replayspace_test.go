@@ -39,7 +39,7 @@ func restartWithRetainedAppends(t *testing.T, sizes ...int) (m *machine.Machine,
 		file := retainedFile{machine.GetFile(reply), c.NewWriter()}
 		_, err = file.writer.Write(newDeferrableAppend(file.File, "synced\n"))
 		require.NoError(t, err)
-		require.NoError(t, file.writer.Sync(file.Node, 0))
+		require.NoError(t, file.writer.Sync(file.Node, 0, 0))
 		files = append(files, file)
 	}
 	for index, file := range files {
@@ -80,7 +80,7 @@ func TestReplayUsesTheUndoReserve(t *testing.T) {
 	fillReservedBlocks(t, m, 0)
 	isOffline.Store(false)
 	for _, file := range files {
-		require.NoError(t, file.writer.Flush(file.Node, 0))
+		require.NoError(t, file.writer.Flush(file.Node, 0, 0))
 	}
 	m.CutPower()
 	require.NoError(t, m.Start())
@@ -134,8 +134,8 @@ func TestFailedReplayLosesOnlyItsFile(t *testing.T) {
 	m, files, isOffline := restartWithRetainedAppends(t, 200<<10, 10)
 	removeReplayReserves(t, m, 64<<10)
 	isOffline.Store(false)
-	require.ErrorIs(t, files[0].writer.Flush(files[0].Node, 0), unix.EIO)
-	require.NoError(t, files[1].writer.Flush(files[1].Node, 0))
+	require.ErrorIs(t, files[0].writer.Flush(files[0].Node, 0, 0), unix.EIO)
+	require.NoError(t, files[1].writer.Flush(files[1].Node, 0, 0))
 	m.CutPower()
 	require.NoError(t, m.Start())
 	reader := m.NewClient("reader")
@@ -156,7 +156,7 @@ func TestOtherClientLeavesSpaceForAReplay(t *testing.T) {
 	for allocate.Length = 64 << 10; other.Call(new(*allocate)).Errno == 0; {
 		allocate.Offset += allocate.Length
 	}
-	require.NoError(t, files[0].writer.Flush(files[0].Node, 0))
+	require.NoError(t, files[0].writer.Flush(files[0].Node, 0, 0))
 	require.EqualValues(t, len("synced\n")+size, other.LookUp("0").Attributes.Size)
 }
 
@@ -170,7 +170,7 @@ func TestOtherVolumeLeavesSpaceForAReplay(t *testing.T) {
 	time.AfterFunc(time.Second, func() { isOffline.Store(false) })
 	other.MustCall(allocate)
 	require.False(t, isOffline.Load(), "the allocation did not wait for the replay")
-	require.NoError(t, files[0].writer.Flush(files[0].Node, 0))
+	require.NoError(t, files[0].writer.Flush(files[0].Node, 0, 0))
 }
 
 // Another writer would take it, and the reserve would not last for the following writes.
@@ -179,7 +179,7 @@ func TestReplayLeavesNoneOfTheUndoReserveFree(t *testing.T) {
 	m, files, isOffline := restartWithRetainedAppends(t, 16<<10)
 	fillReservedBlocks(t, m, 0)
 	isOffline.Store(false)
-	require.NoError(t, files[0].writer.Flush(files[0].Node, 0))
+	require.NoError(t, files[0].writer.Flush(files[0].Node, 0, 0))
 	reserve, err := os.Stat(filepath.Join(m.Options.StateDirectory, "undo-reserve"))
 	require.NoError(t, err)
 	require.Greater(t, reserve.Size(), m.Options.LogSize-128<<10)

@@ -227,7 +227,7 @@ func (v *view) runMutation(request protocol.Request, fileIndex int) string {
 
 func (v *view) closeFile(index int) {
 	file := v.files[index]
-	require.NoError(v.t, file.writer.Flush(file.Node, 0))
+	require.NoError(v.t, file.writer.Flush(file.Node, 0, 0))
 	v.client.Release(file.Node.ID, file.holds)
 	v.files = slices.Delete(v.files, index, index+1)
 }

@@ -216,7 +216,7 @@ func TestReplayIsExemptFromQuotas(t *testing.T) {
 			requireContent(t, m, "file", nil)
 
 			isOffline.Store(false)
-			require.NoError(t, writer.Flush(file.Node, 0))
+			require.NoError(t, writer.Flush(file.Node, 0, 0))
 			requireContent(t, m, "file", data)
 			reply, err = client.Call(file.NewAppend(data))
 			require.NoError(t, err)

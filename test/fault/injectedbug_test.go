@@ -78,7 +78,7 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestUnreachableServer/requests-lost": "took effect after it had failed"},
 	},
 	"queued calls wait in turn": {
-		"if !c.waitUntilAvailable(timeout) {", "if false {",
+		"if !c.isAvailable(timeout) {", "if timeout.expiry = time.Now().Add(minTimeout); false {",
 		map[string]string{"TestUnreachableServer/kill": "have not returned"},
 	},
 	"orphans are freed before clients reassert": {

@@ -31,3 +31,25 @@ run_as() {
     shift
     setpriv --reuid "$uid" --regid "$uid" --clear-groups "$@"
 }
+
+# start_outage_cluster DEFAULT_SECONDS [OPTION...] starts a cluster with one client, for run_outage. The environment may set
+# OUTAGE (pause or partition), OUTAGE_SECONDS, and HARD=false. A partition needs a network namespace of its own: see
+# jobs_through_long_partition.sh.
+start_outage_cluster() {
+    outage_seconds=${OUTAGE_SECONDS:-$1}
+    start_cluster --clients 1 --hard="${HARD:-true}" --lease 15m "${@:2}"
+}
+
+# run_outage makes server0 unreachable for outage_seconds. A partition drops every packet of the network namespace.
+run_outage() {
+    if [[ ${OUTAGE:-pause} == partition ]]; then
+        [[ $(readlink /proc/self/ns/net) != "${OUTER_NETWORK_NAMESPACE:?}" ]] || exit 2
+        tc qdisc add dev lo root tbf rate 8bit burst 1 limit 1 || exit 2
+        sleep "$outage_seconds"
+        tc qdisc del dev lo root
+    else
+        kill -STOP "$(cat "$cluster_directory/server0/pid")"
+        sleep "$outage_seconds"
+        kill -CONT "$(cat "$cluster_directory/server0/pid")"
+    fi
+}

@@ -37,7 +37,7 @@ var injectedBugs = []injectedBug{
 	{"deadlines are ignored", "late effect|not linearizable", "g.clock() > call.GetDeadline() || ", ""},
 	{"an abandoned call gets a new deadline", "late effect|not linearizable", "pending.request.Deadline = 0", "pending.request.Deadline = c.serverClock + CallTimeout"},
 	{"calls overtake an overdue mutation", "late effect|not linearizable", "if !isOverdue() {\n\t\treturn\n\t}\n\tg.mu.Lock()", "if true {\n\t\treturn\n\t}\n\tg.mu.Lock()"},
-	{"the wait for a slot restarts the timeout", "timeout: ", "\tisDone := func() bool", "\ttimeout.stop()\n\ttimeout = c.startTimeout(c.newCallStart())\n\tpending.timeout = timeout\n\tisDone := func() bool"},
+	{"the wait for a slot restarts the timeout", "timeout: ", "\tisDone := func() bool", "\ttimeout.stop()\n\ttimeout = c.startTimeout(pending, c.newCallStart())\n\tisDone := func() bool"},
 	{"calls are not retransmitted", "availability: |did not end", "\t\tconnection.enqueueLocked(pending)\n\t}\n\tc.beginReassertionLocked(", "\t}\n\tc.beginReassertionLocked("},
 	{"an abandoned call leaks its slot", "leaked slot", "c.freeSlots <- pending.request.Slot", "if !pending.isAbandoned || pending.request.Slot != 7 { c.freeSlots <- pending.request.Slot }"},
 	{"the log is not synced", wrongEffect + "|lost its session|recovery failed", "}\n\treturn f.ring.Sync()", "}\n\treturn nil"},
@@ -55,7 +55,7 @@ var injectedBugs = []injectedBug{
 	{"a renamed directory stays cached", "mixed path", "c.Resolver.Directories.RemoveName(b.getEntryName())", ""},
 	{"cached attributes never expire", "late effect", "p.committer.Resolver.Directories.ExpireAttributes(p.locks)", ""},
 	{"holds of an old connection stay", "leaked orphan", "a.holder.validFrom = max(a.holder.validFrom, a.number)", ""},
-	{"an abandoned call keeps its holds", "leaked orphan", "c.releaseLocked(reply.GrantedFile, reply.Granted)", ""},
+	{"an abandoned call keeps its holds", "leaked orphan", "c.releaseLocked(reply.GrantedFile, reply.Granted)\n\t\tc.finishLocked", "c.finishLocked"},
 
 	{"mirror: a reply does not wait for the lease", staleAnswer, "return end == NoLease || v.options.Clock() < end", "return end != 1"},
 	{"mirror: the standby does not wait for the lease", staleAnswer, "return f.standby.ReadClock() - time.Duration(f.heardAt.Load())", "return 4 * (f.standby.ReadClock() - time.Duration(f.heardAt.Load()))"},

@@ -134,7 +134,7 @@ func (w *treeWorker) execute(r history.Record) *history.Record {
 	w.records = append(w.records, &r)
 	if r.Call == history.Close {
 		if node := w.file.GetLastEntry().Node; w.writer != nil {
-			w.checkCall(protocol.OpSync, true, func() (*protocol.Reply, error) { return nil, w.writer.Flush(node, 0) })
+			w.checkCall(protocol.OpSync, true, func() (*protocol.Reply, error) { return nil, w.writer.Flush(node, 0, 0) })
 		}
 		w.releaseHolds(w.file.Reply)
 		w.file, w.writer, r.End = nil, nil, int64(w.getTime())

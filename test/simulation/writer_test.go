@@ -59,8 +59,8 @@ func (m *mount) runWriters() {
 
 func (m *mount) writeTokens(f *writtenFile, file *openFile) {
 	writer, node := m.client.NewWriter(), file.GetLastEntry().Node
-	makeDurable := func(method func(protocol.Node, uint32) error) bool {
-		reply := m.checkCall(protocol.OpSync, true, func() (*protocol.Reply, error) { return &protocol.Reply{}, method(node, 0) })
+	makeDurable := func(method func(protocol.Node, uint32, uint32) error) bool {
+		reply := m.checkCall(protocol.OpSync, true, func() (*protocol.Reply, error) { return &protocol.Reply{}, method(node, 0, 0) })
 		if reply.Errno == 0 {
 			f.syncedCount = len(f.writes)
 		}

@@ -47,6 +47,7 @@ type Options struct {
 	WriteCache bool  // CutPower also drops and reorders the writes that the disk has not flushed
 	Delay      time.Duration
 	Lease      time.Duration
+	IsHard     bool
 	RootHosts  []string // hosts whose root is not squashed; nil means all
 	Proxy      bool     // route each client's connections through a Proxy
 	// ServerProxy routes the connections between servers through a Proxy for each Channel.
@@ -117,7 +118,7 @@ func (o Options) buildSettings() localcluster.Settings {
 	settings.FileSystem = cmp.Or(o.FileSystem, settings.FileSystem)
 	settings.ImageSize = cmp.Or(o.ImageSize, settings.ImageSize)
 	settings.Delay.Duration, settings.Lease.Duration = o.Delay, o.Lease
-	settings.WriteCache = o.WriteCache
+	settings.WriteCache, settings.IsHard = o.WriteCache, o.IsHard
 	if o.RootHosts != nil {
 		settings.RootHosts = o.RootHosts
 	}

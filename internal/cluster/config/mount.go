@@ -10,9 +10,11 @@ type Mount struct {
 	ClusterMapFile string `toml:"cluster_map"`
 	// SimulatedDelay is added to every round trip. It is zero by default; set it
 	// to measure the effect of a slower network (journal/local-cluster.md).
-	SimulatedDelay Duration   `toml:"simulated_delay,omitempty"`
-	DisableIOUring bool       `toml:"disable_io_uring,omitempty"`
-	ClusterMap     ClusterMap `toml:"-"`
+	SimulatedDelay Duration `toml:"simulated_delay,omitempty"`
+	DisableIOUring bool     `toml:"disable_io_uring,omitempty"`
+	// IsHard makes calls wait for as long as a server is away. The mount options hard and soft override it.
+	IsHard     bool       `toml:"hard,omitempty"`
+	ClusterMap ClusterMap `toml:"-"`
 }
 
 // LoadMount reads and validates a mount file and the cluster map that it names.

@@ -136,6 +136,7 @@ func (c *Cluster) provisionClient(node Node, process config.Process) error {
 		Mountpoint:     node.GetMountpoint(),
 		ClusterMapFile: node.GetMapPath(),
 		SimulatedDelay: c.Settings.Delay,
+		IsHard:         c.Settings.IsHard,
 	}
 	return errors.Join(os.MkdirAll(mount.Mountpoint, 0o755), config.Write(node.GetConfigPath(), mount))
 }

@@ -29,11 +29,12 @@ type Settings struct {
 	Disk       string          `toml:"disk"`
 	FileSystem string          `toml:"file_system"`
 	Delay      config.Duration `toml:"delay"`
+	Lease      config.Duration `toml:"lease"`
+	IsHard     bool            `toml:"hard,omitempty"`
 
 	// The remaining settings have no flag.
-	ImageSize int64           `toml:"image_size"` // in bytes; applies to new images
-	Lease     config.Duration `toml:"lease"`
-	RootHosts []string        `toml:"root_hosts"`
+	ImageSize int64    `toml:"image_size"` // in bytes; applies to new images
+	RootHosts []string `toml:"root_hosts"`
 	// WriteCache gives the images a volatile write cache; see loopimage.Image.
 	WriteCache bool `toml:"write_cache,omitempty"`
 	// Proxies holds, by node and server name, an address that the node
@@ -68,6 +69,8 @@ func (s *Settings) validate() error {
 		return fmt.Errorf("--file-system: expected ext4 or xfs, got %q", s.FileSystem)
 	case s.Delay.Duration < 0:
 		return fmt.Errorf("--delay: expected a non-negative duration, got %s", s.Delay)
+	case s.Lease.Duration < 0:
+		return fmt.Errorf("--lease: expected a non-negative duration, got %s", s.Lease)
 	}
 	return errors.Join(resolveFile("--passwd-file", &s.PasswdFile), resolveFile("--group-file", &s.GroupFile))
 }

@@ -116,14 +116,34 @@ func IsUninterruptible(id uint32) bool {
 	return bytes.Contains(status, []byte("\nState:\tD"))
 }
 
-// IsKilled reports whether the thread will exit when its system call returns. The kernel
-// turns every fatal signal that dumps no core into a pending SIGKILL (complete_signal).
+// IsKilled reports whether the thread will exit when its system call returns, or is closing its files after a fatal signal.
+// The kernel turns every fatal signal that dumps no core into a pending SIGKILL (complete_signal). The thread
+// takes that before it exits, but the signal itself stays pending for the process.
 func IsKilled(id uint32) bool {
+	const signaledFlag = 0x400 // PF_SIGNALED, which the threads that exit_group ends have too
 	thread := NewThread(id)
 	defer thread.Close()
 	status, _ := thread.readFile(&thread.status)
-	_, rest, _ := bytes.Cut(status, []byte("\nSigPnd:\t"))
-	mask, _, _ := bytes.Cut(rest, []byte("\n"))
-	pendingSignals, _ := strconv.ParseUint(string(mask), 16, 64) // zero after an error
-	return pendingSignals&(1<<(unix.SIGKILL-1)) != 0
+	readSignals := func(label string) uint64 {
+		_, rest, _ := bytes.Cut(status, []byte("\n"+label+":\t"))
+		mask, _, _ := bytes.Cut(rest, []byte("\n"))
+		signals, _ := strconv.ParseUint(string(mask), 16, 64) // zero after an error
+		return signals
+	}
+	if readSignals("SigPnd")&(1<<(unix.SIGKILL-1)) != 0 {
+		return true
+	}
+	return readSignals("ShdPnd")&^(readSignals("SigBlk")|readSignals("SigCgt")) != 0 && readTaskFlags(id)&signaledFlag != 0
+}
+
+// readTaskFlags returns the thread's PF_ flags, or zero after an error.
+func readTaskFlags(id uint32) uint64 {
+	const flagsIndex = 6 // among the fields after the name
+	line, _ := readProcFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", id))
+	fields := bytes.Fields(line[bytes.LastIndexByte(line, ')')+1:])
+	if len(fields) <= flagsIndex {
+		return 0
+	}
+	flags, _ := strconv.ParseUint(string(fields[flagsIndex]), 10, 64)
+	return flags
 }

@@ -90,8 +90,8 @@ func (c *call) hasFailedWriter() bool {
 }
 
 // Call sends request and returns the reply, whose Errno is the result. An
-// error is ETIMEDOUT or EIO, and means that the outcome of a mutation is
-// unknown: it was applied once or never will be.
+// error is ETIMEDOUT or EIO, or EINTR if the waiting thread has been killed. It means
+// that the outcome of a mutation is unknown: it was applied once or never will be.
 //
 // The caller must Release each hold in Reply.Granted except HoldPages. Call
 // keeps no reference to request.
@@ -118,19 +118,18 @@ func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, 
 	if errno := request.CheckLimits(); errno != 0 {
 		return &protocol.Reply{Errno: errno}, nil
 	}
-	timeout := c.startTimeout(start)
+	timeout := c.startTimeout(pending, start)
 	defer timeout.stop()
-	timeout.waitingThread = request.GetWaitingThread()
-	if !c.waitUntilAvailable(timeout) {
+	if !c.isAvailable(timeout) {
 		c.logRefusal(request)
 		return nil, unix.ETIMEDOUT
 	}
-	pending.timeout = timeout
-	if !c.waitForStalePages(request, timeout) || !c.waitForAcknowledgedPages(request, timeout) || !c.waitForResentCalls(timeout) || !c.admitCall(pending, timeout) {
-		if !timeout.isKilled { // which is final after the expiry
+	if !c.waitUntilServerIsHeard(timeout) || !c.waitForAbandonedWrite(request, timeout) || !c.waitForStalePages(request, timeout) ||
+		!c.waitForAcknowledgedPages(request, timeout) || !c.waitForResentCalls(timeout) || !c.admitCall(pending, timeout) {
+		if !timeout.isKilled {
 			c.logUnexecuted(request)
 		}
-		return nil, unix.ETIMEDOUT
+		return nil, timeout.getError()
 	}
 	spin.RecordCall()
 	isDone := func() bool { return isClosed(pending.done) }
@@ -146,14 +145,8 @@ func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, 
 		}
 		defer func() { recordLatency(slowCount, time.Since(start)) }()
 	}
-	if !isDone() {
-		select {
-		case <-pending.done:
-		case <-timeout.getExpired():
-			if c.abandonCall(pending) {
-				return nil, unix.ETIMEDOUT
-			}
-		}
+	if !isDone() && !timeout.waitFor(pending.done) && c.abandonCall(pending) {
+		return nil, timeout.getError()
 	}
 	return pending.reply, pending.err
 }
@@ -289,6 +282,10 @@ func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
 	if !pending.isAbandoned && c.repeatPageReadLocked(pending, reply) {
 		return
 	}
+	if c.outage.hasAbandonedMove && !pending.isBound {
+		c.refreshAfterAbandonedMoveLocked()
+	}
+	c.holds.addProgram(reply)
 	c.holds.add(reply.GrantedFile, reply.Granted)
 	c.retainLocked(pending, reply)
 	if pending.isRetransmitted {
@@ -303,6 +300,8 @@ func (c *Client) acceptReplyLocked(pending *call, reply *protocol.Reply) {
 		c.finishLocked(pending, reply, nil)
 	case reply.Status != protocol.StatusLate, pending.isBound:
 		c.finishLocked(pending, reply, nil)
+	case pending.timeout.isKilled:
+		c.finishLocked(pending, nil, unix.EINTR)
 	case time.Until(pending.timeout.updateExpiryLocked()) > deadlineMargin:
 		c.resendLateLocked(pending)
 	default:

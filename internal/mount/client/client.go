@@ -3,6 +3,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -13,8 +14,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 // Options configure a Client.
@@ -33,6 +36,12 @@ type Options struct {
 	// MaxSecondaryCount bounds the further connections that concurrent calls open,
 	// each of which occupies a thread during a call. It is at most protocol.MaxSecondaryCount.
 	MaxSecondaryCount int
+	// MaxTrafficSize is the bytes in one direction after which a connection is replaced. 0 selects rpc.MaxTrafficSize.
+	MaxTrafficSize uint64
+	// IsHard is the initial value for SetHard.
+	IsHard bool
+	// IsKilled reports whether a request's waiting thread has been killed. nil selects caller.IsKilled.
+	IsKilled func(threadID uint32) bool
 }
 
 // Client is one session with one volume. It is safe for concurrent use.
@@ -44,6 +53,7 @@ type Client struct {
 	cancel    context.CancelFunc
 	lossCount atomic.Uint64
 	isClosing atomic.Bool
+	isHard    atomic.Bool
 	// overdueCount is the unfinished elements of holds.overdueRecalls.
 	overdueCount atomic.Int32
 	// stopConnections returns once runConnections has, which alone uses attempt until then.
@@ -91,6 +101,10 @@ func newClient(options Options) *Client {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
+	if options.IsKilled == nil {
+		options.IsKilled = caller.IsKilled
+	}
+	options.MaxTrafficSize = cmp.Or(options.MaxTrafficSize, rpc.MaxTrafficSize)
 	c := &Client{
 		options:       options,
 		logger:        options.Logger.With("volume", options.Volume),
@@ -110,6 +124,7 @@ func newClient(options Options) *Client {
 	for slot := range uint32(protocol.SlotCount) {
 		c.freeSlots <- slot
 	}
+	c.SetHard(options.IsHard)
 	c.startMonitoring()
 	return c
 }
@@ -122,6 +137,13 @@ func (c *Client) startConnections() {
 		cancel()
 		loop.Wait()
 	}
+}
+
+// getConnection returns nil while the Client is disconnected.
+func (c *Client) getConnection() *connection {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.connection
 }
 
 // goodbyeTimeout bounds Close. If it passes, the session ends with its lease.

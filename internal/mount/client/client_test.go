@@ -54,17 +54,6 @@ func serveScriptWithWelcome(stream *rpc.Conn, welcome protocol.Welcome, answer f
 
 func withholdReply(*protocol.Request) *protocol.Reply { return nil }
 
-func TestCallsFailQuicklyAfterOneTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, start := startClient(t, withholdReply), time.Now()
-		for range 1000 { // as callers that the kernel queued behind one inode lock
-			_, err := c.Call(&protocol.Request{Op: protocol.OpLookup})
-			require.ErrorIs(t, err, unix.ETIMEDOUT)
-		}
-		require.WithinRange(t, time.Now(), start.Add(CallTimeout), start.Add(30*time.Second))
-	})
-}
-
 func TestCloseFailsSentAndQueuedCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, start := startClient(t, withholdReply), time.Now()
@@ -189,13 +178,13 @@ func TestFsyncReportsLostWritesOnOtherDescriptors(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, c.replayWrites(nil, &protocol.Welcome{Session: 1, LostPosition: 50, Replay: protocol.ReplayForfeited}, nil))
 
-		require.NoError(t, c.NewWriter().Sync(otherFile, 0))
-		require.ErrorIs(t, c.NewWriter().Sync(file, 0), unix.EIO, "opened later, before any report")
-		require.NoError(t, c.NewWriter().Sync(file, 0), "opened after a report")
-		require.ErrorIs(t, sibling.Sync(file, 0), unix.EIO)
-		require.NoError(t, sibling.Sync(file, 0), "a loss is reported once")
-		require.ErrorIs(t, writer.Sync(file, 0), unix.EIO)
-		require.ErrorIs(t, writer.Sync(file, 0), unix.EIO, "the writer's own failure is permanent")
+		require.NoError(t, c.NewWriter().Sync(otherFile, 0, 0))
+		require.ErrorIs(t, c.NewWriter().Sync(file, 0, 0), unix.EIO, "opened later, before any report")
+		require.NoError(t, c.NewWriter().Sync(file, 0, 0), "opened after a report")
+		require.ErrorIs(t, sibling.Sync(file, 0, 0), unix.EIO)
+		require.NoError(t, sibling.Sync(file, 0, 0), "a loss is reported once")
+		require.ErrorIs(t, writer.Sync(file, 0, 0), unix.EIO)
+		require.ErrorIs(t, writer.Sync(file, 0, 0), unix.EIO, "the writer's own failure is permanent")
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
@@ -26,17 +27,33 @@ const (
 func (c *Client) runConnections(ctx context.Context) {
 	backoff, lastFailure := minBackoff, ""
 	isRunning := func() bool { return !c.isClosing.Load() && ctx.Err() == nil }
+	var renewed *connection // the previous connection, if it has dialed the next
+	defer func() {
+		if renewed != nil {
+			renewed.renewal.socket.Close()
+		}
+	}()
 	for isRunning() {
 		c.attempt++
-		connection, err := c.connect(ctx, c.attempt)
-		if err == nil {
+		connection, err := c.connect(ctx, c.attempt, renewed)
+		previous := renewed
+		if renewed = nil; err == nil {
 			if lastFailure != "" {
 				c.logger.Info("connected")
 			}
 			stop := context.AfterFunc(ctx, connection.stream.Close)
-			err = c.serveConnection(connection)
+			err = c.serveConnection(connection, previous)
 			stop()
 			backoff, lastFailure = minBackoff, ""
+			if connection.renewal.socket != nil { // which is final after the detachment
+				c.logger.Info("replacing the connection, to renew its TLS keys")
+				renewed = connection
+				continue
+			}
+		} else if previous != nil {
+			c.mu.Lock()
+			c.dropAllPagesLocked()
+			c.mu.Unlock()
 		}
 		if isRunning() && err.Error() != lastFailure {
 			lastFailure = err.Error()
@@ -60,13 +77,17 @@ func (c *Client) runConnections(ctx context.Context) {
 	}
 }
 
-// connect dials the server and exchanges Hello and Welcome.
-func (c *Client) connect(ctx context.Context, attempt uint64) (*connection, error) {
+// connect dials the server, unless renewed has, and exchanges Hello and Welcome.
+func (c *Client) connect(ctx context.Context, attempt uint64, renewed *connection) (*connection, error) {
 	queued := new(progressRun)
 	defer c.endQueueProgress(queued)
 	ctx, timeout := rpc.WithIdleTimeout(rpc.WithNoticeHandler(ctx, func() { c.acceptQueueNotice(queued) }), silenceTimeout)
 	defer timeout.Cancel()
-	socket, err := c.options.Dial(ctx)
+	dial := c.options.Dial
+	if renewed != nil {
+		dial = func(context.Context) (net.Conn, error) { return renewed.renewal.socket, nil }
+	}
+	socket, err := dial(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +99,7 @@ func (c *Client) connect(ctx context.Context, attempt uint64) (*connection, erro
 	hello := protocol.Hello{
 		Version: protocol.Version, Volume: c.options.Volume, NamespacePath: c.options.NamespacePath, MountName: c.options.MountName,
 		Instance: c.instance, Attempt: attempt, Witness: c.witness,
-		HasPages: len(c.holds.pageDrops) > 0 || c.hasReadHoldLocked(), // a write must also wait to learn of readers
+		HasPages: len(c.holds.pages)+len(c.holds.pageDrops) > 0 || c.hasReadHoldLocked(), // a write must also wait to learn of readers
 	}
 	c.mu.Unlock()
 	sentAt := bootclock.Now()
@@ -107,14 +128,21 @@ func readWelcome(stream *rpc.Conn) (welcome protocol.Welcome, err error) {
 
 // attachConnection makes connection current, retransmits the unanswered calls,
 // and returns the holds to reassert and what the end of the reassertion waits for.
-func (c *Client) attachConnection(connection *connection) (awaited []<-chan struct{}, holds []protocol.Hold) {
+// renewed is nil unless that connection has dialed this one.
+func (c *Client) attachConnection(connection, renewed *connection) (awaited []<-chan struct{}, holds []protocol.Hold) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if renewed != nil {
+		c.inheritPagesLocked(connection, renewed)
+	}
 	hasLostSession := c.session != 0 && c.session != connection.welcome.Session
 	if hasLostSession {
 		c.logger.Error("the session has ended; its locks are lost, and so are unlinked files that only it held open",
 			"remedy", "restart the programs that get EIO; the server's log says whether the lease expired or an administrator evicted this mount")
 		c.holds.stalePageDrops = slices.Clone(c.holds.pageDrops)
+		for _, program := range c.holds.programs {
+			program.IsUnprotected = true
+		}
 	}
 	c.connection, c.session, c.witness = connection, connection.welcome.Session, connection.welcome.Witness
 	c.discardRetainedLocked(c.witness.Position)
@@ -150,5 +178,9 @@ func (c *Client) detachConnection(connection *connection) {
 			c.finishLocked(pending, nil, unix.ECONNRESET)
 		}
 	}
-	c.dropAllPagesLocked()
+	if connection.renewal.socket != nil {
+		c.keepPagesLocked(connection)
+	} else {
+		c.dropAllPagesLocked()
+	}
 }

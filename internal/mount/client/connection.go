@@ -48,6 +48,7 @@ type connection struct {
 
 	secondaries secondaryPool
 	bypass      bypassState
+	renewal     renewal
 	// These count stream alone, without the secondary connections.
 	lastFrame   time.Time
 	recallCount uint64
@@ -95,13 +96,16 @@ func (c *connection) stampLocked(pending *call) {
 }
 
 // serveConnection delivers replies until the connection fails.
-func (c *Client) serveConnection(connection *connection) error {
+func (c *Client) serveConnection(connection, renewed *connection) error {
 	defer context.AfterFunc(c.ctx, connection.stream.Close)()
 	connection.receiver = c.newReceiver(connection)
-	pending, holds := c.attachConnection(connection)
+	pending, holds := c.attachConnection(connection, renewed)
 	defer c.detachConnection(connection)
 	go c.monitorConnection(connection)
 	go c.reportHolds(connection, pending, holds)
+	if renewed != nil { // the inherited page lease is short
+		c.startPing(connection)
+	}
 	return fmt.Errorf("connection lost: %w", connection.receiver.Run())
 }
 
@@ -196,7 +200,8 @@ func (c *Client) monitorConnection(connection *connection) {
 		// Replies on secondary connections renew the leases, but show nothing about this one.
 		isBypassed := len(connection.secondaries.busy) > 0 || c.lastHeard.After(connection.lastFrame)
 		connection.secondaries.sampleTrafficLocked()
-		connection.secondaries.closeUnusedLocked()
+		connection.secondaries.closeUnusedLocked(c.hasReachedKeyLimit)
+		c.checkKeyLocked(connection)
 		c.mu.Unlock()
 
 		switch {

@@ -34,6 +34,15 @@ func (c *Client) callFrom(request *protocol.Request, writer *Writer, start callS
 				c.recallFailedCall(pending, reply)
 			}
 			return completed, err
+		case c.mustRepeatAfterTimeout(request, reply):
+			if err := c.waitToRepeat(request, reply, start); err != nil {
+				return nil, err
+			}
+		case request.Op == protocol.OpRead && request.Flags&protocol.FlagPageCache != 0 && reply.Errno == 0:
+			if err := c.checkProgramVersion(request, start); err != nil {
+				return nil, err
+			}
+			return reply, nil
 		default:
 			if reply.Errno == unix.ETIMEDOUT {
 				c.recallFailedCall(pending, reply)
@@ -77,6 +86,10 @@ func (c *Client) resumeCredit(finished *call, start callStart) callStart {
 // awaitRecalls completes the reply to a mutation that other clients may not see yet.
 func (c *Client) awaitRecalls(mutation *protocol.Request, reply *protocol.Reply, start callStart) (*protocol.Reply, error) {
 	request := &protocol.Request{Op: protocol.OpAwaitRecalls, Caller: protocol.Credentials{UID: mutation.Caller.UID}, Target: mutation.Target, Offset: mutation.Sequence}
+	request.SetWaitingThread(mutation.GetWaitingThread())
+	if isRepeated(mutation) {
+		request.MarkRepeated()
+	}
 	end, err := c.callFrom(request, nil, start)
 	if err != nil {
 		c.Release(reply.GrantedFile, reply.Granted)

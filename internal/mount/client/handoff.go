@@ -24,6 +24,7 @@ type SessionState struct {
 	Writers                                        []WriterState
 	AbandonedCalls, RetainedWrites                 []CallState
 	Losses                                         []LossState
+	Programs                                       []ProgramState
 	Writebacks                                     []protocol.Request // the pages that WriteBack has acknowledged, in order
 }
 
@@ -103,6 +104,9 @@ func (c *Client) Export(writers []*Writer) SessionState {
 	for key, counts := range c.holds.counts {
 		state.Holds = append(state.Holds, protocol.Hold{File: key.file, Kind: key.kind, Count: counts.local})
 	}
+	for _, program := range c.holds.programs {
+		state.Programs = append(state.Programs, *program)
+	}
 	for file, loss := range c.losses {
 		state.Losses = append(state.Losses, LossState{file, loss.number, loss.isReported, loss.mustFailClose, loss.errno})
 	}
@@ -132,6 +136,9 @@ func Import(options Options, state *SessionState) (*Client, []*Writer) {
 	c.holds.mayHoldDirectory = len(state.Holds) > 0
 	for _, hold := range state.Holds {
 		c.holds.counts[holdKey{hold.File, hold.Kind}] = holdCounts{local: hold.Count}
+	}
+	for _, program := range state.Programs {
+		c.holds.programs[program.File] = &program
 	}
 	for _, loss := range state.Losses {
 		c.losses[loss.File] = &writeLoss{number: loss.Number, isReported: loss.IsReported, errno: loss.Errno, mustFailClose: loss.MustFailClose}

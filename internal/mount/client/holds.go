@@ -16,8 +16,9 @@ type holdCounts struct {
 // exact counts is what makes a release safe against a grant still in flight.
 // Client.mu guards it.
 type holdTable struct {
-	counts map[holdKey]holdCounts
-	pages  map[protocol.FileID]uint32 // granted counts of HoldPages
+	counts   map[holdKey]holdCounts
+	pages    map[protocol.FileID]uint32 // granted counts of HoldPages
+	programs map[protocol.FileID]*ProgramState
 	// pageDrops are closed when the pages that have left the pages map are gone.
 	pageDrops []<-chan struct{}
 	// stalePageDrops are those of pages from a session that has ended.
@@ -40,6 +41,7 @@ func newHoldTable() holdTable {
 	return holdTable{
 		counts:          map[holdKey]holdCounts{},
 		pages:           map[protocol.FileID]uint32{},
+		programs:        map[protocol.FileID]*ProgramState{},
 		recallQueues:    map[protocol.HoldSet]*recallQueue{},
 		releasesTrigger: make(chan struct{}, 1),
 		recallsTrigger:  make(chan struct{}, 1),
@@ -90,6 +92,10 @@ func (t *holdTable) restartCounts() []protocol.Hold {
 		t.counts[key] = holdCounts{local: counts.local, granted: 1}
 		holds = append(holds, protocol.Hold{File: key.file, Kind: key.kind, Count: 1})
 	}
+	for file := range t.pages { // only a renewed connection leaves any
+		t.pages[file] = 1
+		holds = append(holds, protocol.Hold{File: file, Kind: protocol.HoldPages, Count: 1})
+	}
 	return holds
 }
 
@@ -114,6 +120,9 @@ func (c *Client) releaseLocked(file protocol.FileID, kinds protocol.HoldSet) {
 			c.holds.queueRelease(file, kind, counts.granted)
 			if kind == protocol.HoldReference { // the kernel's inode is gone, and its pages with it
 				c.holds.releasePages(file)
+			}
+			if kind == protocol.HoldExecute {
+				delete(c.holds.programs, file)
 			}
 		default:
 			c.holds.counts[key] = holdCounts{counts.local - 1, counts.granted}

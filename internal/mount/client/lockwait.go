@@ -15,11 +15,9 @@ import (
 func (c *Client) WaitForLock(ctx context.Context, request *protocol.Request) error {
 	wait := *request
 	wait.Op = protocol.OpWaitLock
-	c.mu.Lock()
-	connection := c.connection
-	c.mu.Unlock()
+	connection := c.getConnection()
 	if connection == nil {
-		return nil // the next OpLock waits for a connection
+		return c.waitForConnection(ctx) // or else the next OpLock does
 	}
 	pending := c.startBoundCall(connection, &wait)
 	select {
@@ -32,6 +30,9 @@ func (c *Client) WaitForLock(ctx context.Context, request *protocol.Request) err
 	}
 	if pending.err == nil {
 		return pending.reply.GetError()
+	}
+	if c.IsHard() {
+		return c.waitForConnection(ctx)
 	}
 	// The timeout counts from the server's last sign of life.
 	c.mu.Lock()

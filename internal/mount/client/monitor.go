@@ -37,6 +37,7 @@ type diagnostics struct {
 	server         string // address of the latest dial that named one
 	dialError      error  // of the latest dial
 	nextRefusalLog time.Time
+	nextWaitLog    time.Time
 	refusalCount   int                 // since the last line about a refusal
 	abandoned      map[*call]slog.Attr // descriptions, since the kernel may forget a path before its call is settled
 }
@@ -84,9 +85,18 @@ func (c *Client) logRefusal(request *protocol.Request) {
 	defer c.mu.Unlock()
 	state := &c.diagnostics
 	if state.refusalCount++; time.Now().After(state.nextRefusalLog) {
-		c.logger.Error("call failed at once, since an earlier one is still unanswered", c.describeCallLocked(request),
+		c.logger.Error("call failed at once, since it has no time left and an earlier one is still unanswered", c.describeCallLocked(request),
 			"outcome", "not applied", "failed_call_count", state.refusalCount)
 		state.nextRefusalLog, state.refusalCount = time.Now().Add(time.Second), 0
+	}
+}
+
+// logHardWaitLocked logs, at most once a minute, a call that only a hard mount keeps waiting.
+func (c *Client) logHardWaitLocked(request *protocol.Request, waitTime time.Duration) {
+	if now := time.Now(); now.After(c.diagnostics.nextWaitLog) {
+		c.diagnostics.nextWaitLog = now.Add(time.Minute)
+		c.logger.Warn("call is still waiting, since the mount is hard", c.describeCallLocked(request), "wait_time", waitTime.Round(time.Second),
+			"is_connected", c.connection != nil, "remedy", "run `nelfs doctor` on this host, and `nelfs status`; to fail the waiting calls, remount with -o remount,soft")
 	}
 }
 
@@ -105,7 +115,7 @@ func (c *Client) logUnexecutedLocked(request *protocol.Request) {
 func (c *Client) logAbandonedLocked(pending *call) {
 	description := c.describeCallLocked(&pending.request)
 	c.diagnostics.abandoned[pending] = description
-	c.logger.Error("call timed out; calls to this volume fail until the server answers it", description, c.explainTimeoutLocked())
+	c.logger.Error("call timed out", description, c.explainTimeoutLocked())
 }
 
 // logOutcomeLocked logs what became of an abandoned mutation.

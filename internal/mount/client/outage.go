@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -14,19 +16,19 @@ const (
 	probePauseFactor = 4
 )
 
-// outage is the state in which new calls fail at once. The kernel queues
-// callers behind inode locks, so if each waited for CallTimeout in turn, the
-// later ones would block for minutes. It lasts while any abandoned call is
-// unanswered, which covers a hung disk behind a live connection too.
+// outage lasts while any abandoned call is unanswered, which covers a hung disk behind
+// a live connection too. Meanwhile a call that has no time left fails at once: the kernel queues
+// callers behind inode locks, so even minTimeout for each in turn would add up to minutes.
 type outage struct {
 	abandonedCount int
 	changed        chan struct{} // closed when it ends or a dial fails; nil if no probe waits
 	nextProbe      time.Time
-	lastTimeout    time.Time // when the latest call was abandoned
-	ignoresNotices bool      // see endQueueProgress
-	limit          systemCallLimit
-	progress       atomic.Pointer[Progress] // written under Client.mu
-	barrier        atomic.Pointer[call]     // the ping that follows the latest resent call
+	// hasAbandonedMove: no reply has arrived since a rename or rmdir was abandoned.
+	hasAbandonedMove bool
+	ignoresNotices   bool // see endQueueProgress
+	limit            systemCallLimit
+	progress         atomic.Pointer[Progress] // written under Client.mu
+	barrier          atomic.Pointer[call]     // the ping that follows the latest resent call
 }
 
 func (o *outage) notifyProbe() {
@@ -36,37 +38,27 @@ func (o *outage) notifyProbe() {
 	}
 }
 
-// waitUntilAvailable reports whether a new call may start. A server that makes
-// progress again may need long to reach the abandoned calls, which fails no other.
-func (c *Client) waitUntilAvailable(timeout *callTimeout) bool {
-	for !c.isAvailable() {
-		if !c.isRecovering() {
-			return false
-		}
-		select {
-		case <-time.After(maxProbeDuration):
-		case <-timeout.getExpired():
-			return false
-		}
+// isServerSilentLocked has meaning only while a call is unanswered, since an idle connection carries few pings.
+func (c *Client) isServerSilentLocked() bool { return time.Since(c.lastHeard) > maxFrameGap }
+
+// hasTimeLeftLocked takes minTimeout from a call that starts in an outage, and reports whether it may wait at all.
+// A request without a thread belongs to a background task or follows one that has waited, and does not wait for a silent server.
+func (t *callTimeout) hasTimeLeftLocked() bool {
+	if t.threadID == 0 && !t.isHardLocked() && t.client.isServerSilentLocked() {
+		return false
 	}
-	return true
+	now := time.Now()
+	t.expiry = now
+	return t.updateExpiryLocked().After(now)
 }
 
-// isRecovering reports whether the server has made progress recently, and since the latest timeout.
-func (c *Client) isRecovering() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	progressTime := c.GetProgress().Time
-	return progressTime.After(c.outage.lastTimeout) && time.Since(progressTime) < maxProgressGap && time.Since(c.lastHeard) < maxFrameGap
-}
-
-// isAvailable reports whether a new call may start. During an outage, one
-// caller at a time briefly waits for an immediate attempt to reconnect, so that
+// isAvailable reports whether a new call may start. Of those that have no time
+// left, one at a time briefly waits for an immediate attempt to reconnect, so that
 // the first call after the server's return succeeds.
-func (c *Client) isAvailable() bool {
+func (c *Client) isAvailable(timeout *callTimeout) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.outage.abandonedCount == 0 {
+	if c.outage.abandonedCount == 0 || timeout.hasTimeLeftLocked() {
 		return true
 	}
 	start := time.Now()
@@ -88,6 +80,7 @@ func (c *Client) isAvailable() bool {
 		c.outage.notifyProbe()
 	}
 	c.outage.nextProbe = time.Now().Add(probePauseFactor * time.Since(start))
+	timeout.expiry = time.Now().Add(minTimeout)
 	return c.outage.abandonedCount == 0
 }
 
@@ -100,15 +93,18 @@ func (c *Client) abandonCall(pending *call) bool {
 	}
 	pending.isAbandoned = true
 	switch {
-	case pending.timeout.isKilled:
-		pending.isExcused = true
-	case pending.isBound && time.Since(c.lastHeard) < maxFrameGap: // a wait for another client says nothing about a server that is still heard
+	case pending.timeout.isCanceled:
+		if pending.isExcused = true; pending.sentAt.IsZero() {
+			c.finishLocked(pending, nil, unix.EINTR)
+			return true
+		}
+	case pending.isBound && !c.isServerSilentLocked(): // a wait for another client says nothing about a server that is still heard
 		pending.isExcused = true
 		c.logger.Error("call timed out while it waited for another client", c.describeCallLocked(&pending.request),
 			"remedy", "find the silent client with `nelfs status`")
 	default:
 		c.outage.abandonedCount++
-		c.outage.lastTimeout = time.Now()
+		c.outage.hasAbandonedMove = c.outage.hasAbandonedMove || mayMoveDirectory(&pending.request) && !pending.sentAt.IsZero()
 		c.logAbandonedLocked(pending)
 	}
 	// Keep only what a retransmission needs, in memory that the caller does not own.

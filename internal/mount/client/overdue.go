@@ -94,6 +94,9 @@ func (c *Client) WaitForOverdueRecalls(file protocol.FileID) error {
 		default:
 			// The recall may have waited for the server as long as the call has, as for an absent writer's replay.
 			overdue.waitUntilAge(max(overdueTimeout, repliedAt.Sub(overdue.arrivedAt)+overdueDelay))
+			for c.IsHard() && !isClosed(overdue.done) && !c.HasWaitExpired(overdue.arrivedAt, overdueTimeout) {
+				overdue.waitUntilAge(time.Since(overdue.arrivedAt) + hardPollInterval)
+			}
 			if !isClosed(overdue.done) {
 				return unix.ETIMEDOUT
 			}

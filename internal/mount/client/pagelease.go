@@ -12,7 +12,7 @@ import (
 // pageLeaseTime is the page lease, less the time that monitorConnection may need to notice its end.
 const pageLeaseTime = protocol.PageLease - monitorInterval
 
-// maxLateReplyCount replies that outlive the lease fail a page read. They take about CallTimeout or more.
+// maxLateReplyCount replies that outlive the lease fail a page read, except on a hard mount. They take about CallTimeout or more.
 const maxLateReplyCount = int(CallTimeout / pageLeaseTime)
 
 // renewPageLeaseLocked notes that the server has answered a call.
@@ -64,7 +64,7 @@ func (c *Client) repeatPageReadLocked(answered *call, reply *protocol.Reply) boo
 	if !c.connection.isOverloadedLocked() {
 		late.replyCount++
 	}
-	if late.replyCount == maxLateReplyCount {
+	if late.replyCount >= maxLateReplyCount && !c.IsHard() {
 		c.logger.Error("page read failed, since each reply arrived after the end of the page lease", c.describeCallLocked(&answered.request),
 			"remedy", "map and execute files over a link whose round trip takes less than "+pageLeaseTime.String())
 		c.finishLocked(answered, nil, unix.ETIMEDOUT)

@@ -236,9 +236,7 @@ func (c *Client) delayNewCallsLocked() {
 // waitForResentCalls returns false if timeout expires first.
 func (c *Client) waitForResentCalls(timeout *callTimeout) bool {
 	for ping := c.outage.barrier.Load(); ping != nil && !isClosed(ping.done); ping = c.outage.barrier.Load() {
-		select {
-		case <-ping.done:
-		case <-timeout.getExpired():
+		if !timeout.waitFor(ping.done) {
 			return false
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -62,7 +61,7 @@ func (r *largeRead) fetchAtomically(attempt int) (*protocol.Reply, ReadTail, err
 		case r.request.Length <= protocol.MaxDataSize:
 			r.partSize = r.request.Length
 			r.fetchParts()
-		case attempt > maxStageAttemptCount && time.Since(r.startTime) > CallTimeout:
+		case attempt > maxStageAttemptCount && r.client.HasWaitExpired(r.startTime, CallTimeout):
 			r.parts = []partResult{{err: unix.ETIMEDOUT}}
 		default:
 			r.fetchLockedParts()
@@ -169,7 +168,7 @@ func (r *largeRead) isLast(part partResult) bool {
 // fetchPart also copies the part's share of head, while that is in this CPU's cache.
 func (r *largeRead) fetchPart(offset uint64) partResult {
 	request := r.request
-	if thread := request.GetWaitingThread(); thread != 0 && time.Since(r.startTime) > StallTime && caller.IsKilled(thread) {
+	if time.Since(r.startTime) > killCheckInterval && r.client.isKilled(&request) {
 		return partResult{err: unix.EINTR}
 	}
 	request.Offset, request.Length = request.Offset+offset, min(r.partSize, request.Length-offset)

@@ -197,7 +197,7 @@ func (c *Client) acceptSecondaryFrame(main *connection, s *secondary, reply *pro
 		return false
 	}
 	if isDone = reply.Status != protocol.StatusWaiting; isDone {
-		pool.releaseLocked(s, reply.AllowsSecondary)
+		pool.releaseLocked(s, reply.AllowsSecondary, c.hasReachedKeyLimit(&s.traffic))
 	}
 	c.deliverAfterRecallsLocked(main, reply)
 	return isDone
@@ -212,14 +212,13 @@ func (c *Client) deliverAfterRecallsLocked(main *connection, reply *protocol.Rep
 	}
 }
 
-func (p *secondaryPool) releaseLocked(s *secondary, isKept bool) {
+func (p *secondaryPool) releaseLocked(s *secondary, isAllowed, hasReachedKeyLimit bool) {
 	last := len(p.busy) - 1
 	p.busy[slices.Index(p.busy, s)] = p.busy[last]
 	p.busy = p.busy[:last]
-	if isKept {
+	if p.isAllowed = p.isAllowed && isAllowed; isAllowed && !hasReachedKeyLimit {
 		p.idle = append(p.idle, s)
 	} else {
-		p.isAllowed = false
 		s.stream.Close()
 	}
 }
@@ -272,16 +271,19 @@ func (p *secondaryPool) sampleTrafficLocked() {
 	}
 }
 
-// closeUnusedLocked runs once in each monitorInterval.
-func (p *secondaryPool) closeUnusedLocked() {
+// closeUnusedLocked runs once in each monitorInterval. It also closes the idle connections that have reached their key limit.
+func (p *secondaryPool) closeUnusedLocked(hasReachedKeyLimit func(*rpc.TrafficSample) bool) {
 	p.demandCount = 0
-	for _, s := range p.idle {
-		s.idleTickCount++
-	}
-	for len(p.idle) > 0 && p.idle[0].idleTickCount > maxIdleTickCount {
-		p.idle[0].stream.Close()
-		p.idle = slices.Delete(p.idle, 0, 1)
-	}
+	p.idle = slices.DeleteFunc(p.idle, func(s *secondary) bool {
+		if s.idleTickCount++; s.idleTickCount == 1 {
+			s.stream.SampleTraffic(&s.traffic)
+		}
+		mustClose := s.idleTickCount > maxIdleTickCount || hasReachedKeyLimit(&s.traffic)
+		if mustClose {
+			s.stream.Close()
+		}
+		return mustClose
+	})
 }
 
 // closeAllLocked lets progress after the current one count again for the lost calls, which are retransmitted.

@@ -59,8 +59,8 @@ func (w *largeWrite) sendInPlace() (*protocol.Reply, error) {
 	w.commit.Mode = protocol.WriteInPlace
 	// An unreachable server fails this query, while the outcome is still known.
 	err := w.sendPart(0, nil)
-	if errors.Is(err, unix.ETIMEDOUT) {
-		return &protocol.Reply{Errno: unix.ETIMEDOUT}, nil
+	if errno, _ := errors.AsType[unix.Errno](err); errno == unix.ETIMEDOUT || errno == unix.EINTR {
+		return &protocol.Reply{Errno: errno}, nil
 	}
 	var reply *protocol.Reply
 	done := make(chan struct{})
@@ -102,6 +102,9 @@ func (w *largeWrite) sendParts() error {
 func (w *largeWrite) sendPart(offset int, data []byte) error {
 	part := w.commit
 	part.Op, part.Offset, part.Data = protocol.OpStage, uint64(offset), data
+	if part.Mode == protocol.WriteInPlace && data != nil { // the server waits for it with the file's lock, also after a kill
+		part.SetWaitingThread(0)
+	}
 	reply, err := w.client.callFrom(&part, nil, w.start)
 	if err != nil {
 		return err

@@ -4,8 +4,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"nelmark.example/nelfs/internal/mount/caller"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
+
+// A system call may make several requests, and wait in the kernel behind those of others. So a request expires
+//
+//   - CallTimeout after the start of its own system call, or
+//   - queuedCallTimeout after the start of the oldest one, which may be waiting for this one's kernel locks.
+//
+// On a hard mount it expires only once its thread has been killed. See journal/hard-mounts.md.
 
 const (
 	// StallTime is the age at which an unanswered call counts as stalled.
@@ -13,30 +22,43 @@ const (
 	// minTimeout is what a call gets while a system call is already overdue. A
 	// server that answers within it is slow, and not unreachable.
 	minTimeout = deadlineMargin + time.Second
+	// queuedCallTimeout leaves the oldest system call time to end by its own timeout, and the mount time to notice that.
+	queuedCallTimeout = CallTimeout + 2500*time.Millisecond
+	// killCheckInterval is how often a waiting call asks whether its thread has been killed.
+	killCheckInterval = StallTime / 2
+	// repeatedKillCheckDelay replaces the first interval just after a kill, since the kernel repeats a failed page read.
+	repeatedKillCheckDelay = 5 * time.Millisecond
 )
 
-// systemCallLimit bounds system calls, each of which may make several calls and
-// wait in the kernel for those of others. While the oldest lasts, every call
-// times out CallTimeout after that one's start.
+// CallInspector is a Kernel that knows when its threads' system calls began.
+type CallInspector interface {
+	// FindCallStart returns false unless a stall may have delayed the thread's call. It
+	// runs under the Client's lock, so it must not block or use the Client.
+	FindCallStart(threadID uint32) (start time.Time, isKnown bool)
+}
+
+// systemCallLimit is the state that the timeouts of all calls share.
 type systemCallLimit struct {
 	oldestStart atomic.Pointer[time.Time]
+	lastKill    atomic.Pointer[time.Time] // when a call last found its thread killed
 	// Client.mu guards these.
 	stalledCount int
 	hasStalled   bool // a stalled call has ended since TakeStall
+	lastStallEnd time.Time
 }
 
 // SetOldestStart gives the start of the oldest system call that is waiting for
 // this volume, or nil if none is known.
 func (c *Client) SetOldestStart(start *time.Time) { c.outage.limit.oldestStart.Store(start) }
 
-// TakeStall reports whether a call has been stalled since the previous TakeStall.
+// TakeStall reports whether a call with a timeout has been stalled since the previous TakeStall.
 func (c *Client) TakeStall() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	limit := &c.outage.limit
 	hasStalled := limit.hasStalled || limit.stalledCount > 0
 	limit.hasStalled = false
-	return hasStalled
+	return hasStalled && !c.IsHard()
 }
 
 // callStart is when a call began, and the server's progress until then.
@@ -47,21 +69,24 @@ type callStart struct {
 
 func (c *Client) newCallStart() callStart { return callStart{time.Now(), c.GetProgress()} }
 
-// callTimeout follows one call's expiry, which moves only later, because the
-// server may start a mutation until the deadline that was sent for it.
+// callTimeout follows one call's expiry, which moves only later once a deadline
+// has been sent for it, because the server may start a mutation until then.
 type callTimeout struct {
 	expired chan struct{}
 
-	client *Client
-	start  callStart
-	timer  *time.Timer
-	state  atomic.Int32
-	// waitingThread, if not zero, ends the call by being killed. It is set before the timer starts.
-	waitingThread uint32
-	// Client.mu guards these once the call or the timer has started.
+	client   *Client
+	call     *call
+	threadID uint32 // the request's waiting thread, or zero
+	mayWait  bool   // without a limit, on a hard mount
+	timer    *time.Timer
+	stallAt  time.Time
+	state    atomic.Int32
+	// Client.mu guards these once the call or the timer has started. They are final after the expiry.
+	start      callStart
 	expiry     time.Time
 	hasExpired bool
-	isKilled   bool // it has expired early, since waitingThread was killed
+	isKilled   bool
+	isCanceled bool // it has expired early, since its thread was killed and it can have no effect
 	isDetached bool // the call waits for another client
 }
 
@@ -71,66 +96,153 @@ const (
 	timeoutStopped
 )
 
-// startTimeout returns a timeout that the caller must stop.
-func (c *Client) startTimeout(start callStart) *callTimeout {
-	t := &callTimeout{client: c, start: start}
-	t.expiry = t.getOwnExpiry()
-	if c.outage.limit.oldestStart.Load() != nil {
-		t.expiry = time.Now().Add(min(minTimeout, time.Until(t.expiry)))
-	}
+// startTimeout returns a timeout for pending, which the caller must stop.
+func (c *Client) startTimeout(pending *call, start callStart) *callTimeout {
+	request := &pending.request
+	t := &callTimeout{client: c, call: pending, start: start, threadID: request.GetWaitingThread(), mayWait: !isRepeated(request)}
+	t.expiry = getEarlier(time.Now().Add(minTimeout), t.getRequestExpiry())
+	pending.timeout = t
 	return t
+}
+
+// isRepeated reports whether the sender of request repeats it after a timeout, on a hard mount too.
+func isRepeated(request *protocol.Request) bool { return request.IsRepeated() || isWriteback(request) }
+
+func getEarlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
 }
 
 // getExpired returns a channel that is closed at the expiry. Only a call that
 // sleeps needs the timer, whose start can wake an idle thread.
 func (t *callTimeout) getExpired() <-chan struct{} {
 	if t.timer == nil {
-		t.expired = make(chan struct{})
-		t.timer = time.AfterFunc(StallTime, t.check)
+		delay := StallTime
+		if t.threadID != 0 {
+			delay = killCheckInterval
+			if lastKill := t.client.outage.limit.lastKill.Load(); lastKill != nil && time.Since(*lastKill) < killCheckInterval {
+				delay = repeatedKillCheckDelay
+			}
+		}
+		t.expired, t.stallAt = make(chan struct{}), time.Now().Add(StallTime)
+		t.timer = time.AfterFunc(delay, t.check)
 	}
 	return t.expired
 }
 
-// getOwnExpiry returns the expiry if no system call is older than the call.
-func (t *callTimeout) getOwnExpiry() time.Time {
+// waitFor returns false if the timeout expires before done is closed.
+func (t *callTimeout) waitFor(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	case <-t.getExpired():
+		return false
+	}
+}
+
+// sleep returns false if the timeout expires within duration.
+func (t *callTimeout) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-t.getExpired():
+		return false
+	}
+}
+
+// getError returns the error of a call that has expired. Only a killed thread gets EINTR.
+func (t *callTimeout) getError() error {
+	if t.isKilled {
+		return unix.EINTR
+	}
+	return unix.ETIMEDOUT
+}
+
+// getRequestExpiry returns the expiry if no system call is older than the call.
+func (t *callTimeout) getRequestExpiry() time.Time {
 	return t.client.GetProgress().PostponeStart(t.start.time, t.start.progress).Add(CallTimeout)
 }
 
-// updateExpiryLocked returns the expiry, which is final once the caller has been woken.
-func (t *callTimeout) updateExpiryLocked() time.Time {
-	limit := t.getOwnExpiry()
-	if start := t.client.outage.limit.oldestStart.Load(); start != nil && start.Add(CallTimeout).Before(limit) {
-		limit = start.Add(CallTimeout)
+// getSoftExpiryLocked returns the expiry that the system calls in progress allow.
+func (t *callTimeout) getSoftExpiryLocked() time.Time {
+	expiry := t.getRequestExpiry()
+	if inspector, ok := t.client.kernel.(CallInspector); ok && t.threadID != 0 {
+		if start, isKnown := inspector.FindCallStart(t.threadID); isKnown {
+			expiry = getEarlier(expiry, start.Add(CallTimeout))
+		}
 	}
-	if limit.After(t.expiry) && !t.hasExpired {
+	if start := t.client.outage.limit.oldestStart.Load(); start != nil {
+		expiry = getEarlier(expiry, start.Add(queuedCallTimeout))
+	}
+	return expiry
+}
+
+func (t *callTimeout) isHardLocked() bool { return t.mayWait && !t.isKilled && t.client.IsHard() }
+
+// updateExpiryLocked returns the expiry, which is final once the caller has been woken.
+// On a hard mount it stays CallTimeout ahead, so that each mutation still has a deadline.
+func (t *callTimeout) updateExpiryLocked() time.Time {
+	if t.hasExpired {
+		return t.expiry
+	}
+	var limit time.Time
+	if t.isHardLocked() {
+		limit = time.Now().Add(CallTimeout)
+	} else {
+		limit = t.getSoftExpiryLocked()
+	}
+	if limit.After(t.expiry) {
 		t.expiry = limit
 	}
 	return t.expiry
 }
 
+// noteKillLocked cancels the call, unless the server may still execute it. That one waits for its deadline.
+func (t *callTimeout) noteKillLocked(now time.Time) {
+	if t.isHardLocked() {
+		t.start = t.client.newCallStart()
+	}
+	t.isKilled = true
+	t.client.outage.limit.lastKill.Store(&now)
+	if pending := t.call; !pending.request.Op.IsMutation() || pending.sentAt.IsZero() || pending.isBound {
+		// If it is sent before its caller wakes, its deadline has passed.
+		t.expiry, t.isCanceled, t.hasExpired = now, true, true
+	}
+}
+
 func (t *callTimeout) check() {
-	isKilled := t.waitingThread != 0 && t.state.Load() != timeoutStopped && caller.IsKilled(t.waitingThread)
-	t.client.mu.Lock()
-	defer t.client.mu.Unlock()
+	c := t.client
+	isKilled := t.threadID != 0 && t.state.Load() != timeoutStopped && c.options.IsKilled(t.threadID)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
 	// A wait for another client is no stall, which would make the mount scan the host's threads.
-	isExcused := t.isDetached && time.Since(t.client.lastHeard) < 2*monitorInterval
+	isExcused := now.Before(t.stallAt) || t.isDetached && now.Sub(c.lastHeard) < 2*monitorInterval
 	if !isExcused && t.state.CompareAndSwap(timeoutRunning, timeoutStalled) {
-		t.client.outage.limit.stalledCount++
+		c.outage.limit.stalledCount++
 	} else if t.state.Load() == timeoutStopped {
 		return
 	}
-	if remaining := time.Until(t.updateExpiryLocked()); remaining > 0 && !isKilled {
-		if t.state.Load() == timeoutRunning {
-			remaining = min(remaining, StallTime/4)
-		} else if t.waitingThread != 0 {
-			remaining = min(remaining, StallTime)
-		}
-		time.AfterFunc(remaining, t.check)
-		return
+	if isKilled {
+		t.noteKillLocked(now)
 	}
-	t.isKilled = isKilled
-	t.hasExpired = true
-	close(t.expired)
+	remaining := t.updateExpiryLocked().Sub(now)
+	switch {
+	case remaining <= 0:
+		t.hasExpired = true
+		close(t.expired)
+		return
+	case t.state.Load() == timeoutRunning:
+		remaining = min(remaining, StallTime/4)
+	case t.threadID != 0:
+		remaining = min(remaining, killCheckInterval)
+	}
+	if t.isHardLocked() && now.After(t.getRequestExpiry()) {
+		c.logHardWaitLocked(&t.call.request, now.Sub(t.start.time))
+	}
+	time.AfterFunc(remaining, t.check)
 }
 
 func (t *callTimeout) stop() {
@@ -141,6 +253,6 @@ func (t *callTimeout) stop() {
 		t.client.mu.Lock()
 		defer t.client.mu.Unlock()
 		t.client.outage.limit.stalledCount--
-		t.client.outage.limit.hasStalled = true
+		t.client.outage.limit.hasStalled, t.client.outage.limit.lastStallEnd = true, time.Now()
 	}
 }

@@ -19,6 +19,10 @@ func mayChangeData(request *protocol.Request) bool {
 		request.Op == protocol.OpSetAttributes && (request.Change == nil || request.Change.Mask == protocol.ChangeSize)
 }
 
+func mayMoveDirectory(request *protocol.Request) bool {
+	return request.Op == protocol.OpRename || request.Op == protocol.OpRemoveDirectory
+}
+
 // recallFailedCall follows a call whose outcome is unknown to its caller. reply may be nil.
 func (c *Client) recallFailedCall(failed *call, reply *protocol.Reply) {
 	c.mu.Lock()
@@ -31,8 +35,8 @@ func (c *Client) recallFailedCallLocked(failed *call, reply *protocol.Reply) {
 	if failed.sentAt.IsZero() || c.isClosing.Load() {
 		return
 	}
-	isMove := request.Op == protocol.OpRename || request.Op == protocol.OpRemoveDirectory
-	if isMove && reply != nil && reply.Errno == 0 && c.outage.abandonedCount == 0 { // otherwise the end of the outage does it
+	// The end of an outage refreshes them too.
+	if mayMoveDirectory(request) && reply != nil && reply.Errno == 0 && c.outage.abandonedCount == 0 {
 		c.refreshDirectoriesLocked()
 	}
 	if !mayChangeData(request) {
@@ -52,7 +56,7 @@ func (c *Client) recallFailedCallLocked(failed *call, reply *protocol.Reply) {
 }
 
 // refreshDirectoriesLocked has the kernel locate its directories, and makes WaitForOverdueRecalls wait for that.
-// It must not run during an outage, which fails the calls of a refresh at once.
+// It must not run while the server is silent, which fails the calls of a refresh at once.
 func (c *Client) refreshDirectoriesLocked() {
 	refresher, ok := c.kernel.(Refresher)
 	if !ok || !c.holds.mayHoldDirectory || c.isClosing.Load() {
@@ -67,18 +71,45 @@ func (c *Client) refreshDirectoriesLocked() {
 	}()
 }
 
+// refreshAfterAbandonedMoveLocked precedes the delivery of a reply that may show the move, whose own reply may come much later.
+func (c *Client) refreshAfterAbandonedMoveLocked() {
+	c.outage.hasAbandonedMove = false
+	c.refreshDirectoriesLocked()
+}
+
+// waitForAbandonedWrite precedes request, and returns false if timeout expires first. A deferred
+// change cannot be replayed without the reply to the file's previous one.
+func (c *Client) waitForAbandonedWrite(request *protocol.Request, timeout *callTimeout) bool {
+	if request.Flags&protocol.FlagDeferrable == 0 {
+		return true
+	}
+	for _, done := range c.listAbandonedWrites(request.Target.Base.ID) {
+		if !timeout.waitFor(done) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Client) listAbandonedWrites(file protocol.FileID) (ends []<-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for abandoned := range c.diagnostics.abandoned {
+		if request := &abandoned.request; request.Op == protocol.OpWrite && request.Target.Base.ID == file {
+			ends = append(ends, abandoned.done)
+		}
+	}
+	return ends
+}
+
 // waitForStalePages precedes request, and returns false if timeout expires first.
 func (c *Client) waitForStalePages(request *protocol.Request, timeout *callTimeout) bool {
 	if !c.HasOverdueRecalls() || !mayChangeData(request) {
 		return true
 	}
 	for _, overdue := range c.listOverdueRecalls() {
-		if overdue.precedesChanges && overdue.file == request.Target.Base.ID {
-			select {
-			case <-overdue.done:
-			case <-timeout.getExpired():
-				return false
-			}
+		if overdue.precedesChanges && overdue.file == request.Target.Base.ID && !timeout.waitFor(overdue.done) {
+			return false
 		}
 	}
 	return true

@@ -296,26 +296,23 @@ func (c *Client) waitForAcknowledgedPages(request *protocol.Request, timeout *ca
 		return true
 	}
 	batch := c.findAcknowledgedBatch(request.Target.Base.ID)
-	if batch == nil {
-		return true
-	}
-	select {
-	case <-batch.done:
-		return true
-	case <-timeout.getExpired():
-		return false
-	}
+	return batch == nil || timeout.waitFor(batch.done)
 }
 
-// WaitForWriteback returns once no page of file is left that WriteBack has acknowledged, or gives ETIMEDOUT.
-func (c *Client) WaitForWriteback(file protocol.FileID) error {
+// WaitForWriteback returns once no page of file is left that WriteBack has acknowledged, or gives the
+// error of a call by the thread with threadID. Without a thread, it has a timeout on a hard mount too.
+func (c *Client) WaitForWriteback(file protocol.FileID, threadID uint32) error {
 	if c.findAcknowledgedBatch(file) == nil {
 		return nil
 	}
-	timeout := c.startTimeout(c.newCallStart())
+	wait := &call{request: protocol.Request{Op: protocol.OpSync, Target: protocol.Location{Base: protocol.Node{ID: file}}}}
+	if wait.request.SetWaitingThread(threadID); threadID == 0 {
+		wait.request.MarkRepeated()
+	}
+	timeout := c.startTimeout(wait, c.newCallStart())
 	defer timeout.stop()
-	if !c.waitUntilAvailable(timeout) || !c.waitForAcknowledgedPages(&protocol.Request{Target: protocol.Location{Base: protocol.Node{ID: file}}}, timeout) {
-		return unix.ETIMEDOUT
+	if !c.isAvailable(timeout) || !c.waitForAcknowledgedPages(&wait.request, timeout) {
+		return timeout.getError()
 	}
 	return nil
 }

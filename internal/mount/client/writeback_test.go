@@ -113,8 +113,8 @@ func TestWritebackOutlastsOutage(t *testing.T) {
 		start, writer := time.Now(), c.NewWriter()
 		require.NoError(t, writeBackPage(c, 0, 'a', false))
 		require.NoError(t, writeBackPage(c, 0, 'b', false))
-		require.ErrorIs(t, writer.Sync(mappedFile, 0), unix.ETIMEDOUT)
-		require.ErrorIs(t, c.FlushPages(mappedFile.ID), unix.ETIMEDOUT)
+		require.ErrorIs(t, writer.Sync(mappedFile, 0, 0), unix.ETIMEDOUT)
+		require.ErrorIs(t, c.FlushPages(mappedFile.ID, 0), unix.ETIMEDOUT)
 		require.Less(t, time.Since(start), 30*time.Second)
 
 		time.Sleep(time.Hour)
@@ -122,8 +122,8 @@ func TestWritebackOutlastsOutage(t *testing.T) {
 		reply, err := c.Call(&protocol.Request{Op: protocol.OpRead, Target: protocol.Location{Base: mappedFile}})
 		require.NoError(t, err)
 		require.Equal(t, "b", string(reply.Data), "a read has overtaken the writeback")
-		require.NoError(t, writer.Sync(mappedFile, 0))
-		require.NoError(t, c.FlushPages(mappedFile.ID))
+		require.NoError(t, writer.Sync(mappedFile, 0, 0))
+		require.NoError(t, c.FlushPages(mappedFile.ID, 0))
 	})
 }
 
@@ -194,13 +194,13 @@ func TestLossOfAcknowledgedPagesIsReported(t *testing.T) {
 				loseWrites(s)
 				s.isDown = false
 			})
-			require.ErrorIs(t, c.FlushPages(mappedFile.ID), expected)
-			require.ErrorIs(t, writer.Sync(mappedFile, 0), expected)
+			require.ErrorIs(t, c.FlushPages(mappedFile.ID, 0), expected)
+			require.ErrorIs(t, writer.Sync(mappedFile, 0, 0), expected)
 			s.requireContent(t, map[uint64]byte{})
 
 			s.update(func() { s.writeErrno = 0 })
 			require.NoError(t, writeBackPage(c, 0, 'b', false))
-			require.NoError(t, writer.Sync(mappedFile, 0))
+			require.NoError(t, writer.Sync(mappedFile, 0, 0))
 			s.requireContent(t, map[uint64]byte{0: 'b'})
 		})
 	}
@@ -231,7 +231,7 @@ func TestFirstPageIsWrittenLast(t *testing.T) {
 		for index := range uint64(2 * maxParallelWritebackCount) {
 			require.NoError(t, writeBackPage(c, 2*index, 'a', true))
 		}
-		require.NoError(t, c.WaitForWriteback(mappedFile.ID))
+		require.NoError(t, c.WaitForWriteback(mappedFile.ID, 0))
 		s.update(func() { require.Zero(t, s.writeOffsets[2*maxParallelWritebackCount]) })
 	})
 }

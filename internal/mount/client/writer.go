@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -65,7 +66,8 @@ func (w *Writer) Write(request *protocol.Request) (*protocol.Reply, error) {
 	}
 	reply, err := c.call(&write, w)
 	// With a Count, the write is applied, and it is the wait for other clients' pages that has timed out.
-	if err != nil || reply.Errno == unix.ETIMEDOUT && reply.Count > 0 {
+	// A killed thread repeats nothing, so the other processes that share its descriptor may go on.
+	if err != nil && !errors.Is(err, unix.EINTR) || err == nil && reply.Errno == unix.ETIMEDOUT && reply.Count > 0 {
 		w.RecordUnknownOutcome()
 	}
 	return reply, err
@@ -90,7 +92,9 @@ func (w *Writer) waitForRoom(write *protocol.Request) {
 	isFull := w.retainedCount > 0 && c.retainedSize+size > maxRetainedSize
 	c.mu.Unlock()
 	if isFull { // The write reports any outage.
-		_, _ = c.Call(&protocol.Request{Op: protocol.OpSync, Caller: write.Caller, Target: write.Target})
+		sync := &protocol.Request{Op: protocol.OpSync, Caller: write.Caller, Target: write.Target}
+		sync.SetWaitingThread(write.GetWaitingThread())
+		_, _ = c.Call(sync)
 	}
 }
 
@@ -112,20 +116,22 @@ func (w *Writer) prepareChange(change *protocol.Request) (hasFailed bool) {
 
 // Flush returns once this Writer's writes are durable, as close requires. It
 // makes a call only if some are not.
-func (w *Writer) Flush(file protocol.Node, uid uint32) error {
+func (w *Writer) Flush(file protocol.Node, uid, threadID uint32) error {
 	w.client.mu.Lock()
 	retainedCount := w.retainedCount
 	w.client.mu.Unlock()
 	if retainedCount == 0 {
 		return w.getError()
 	}
-	return w.Sync(file, uid)
+	return w.Sync(file, uid, threadID)
 }
 
 // Sync returns once every client's writes to file are durable, as fsync requires.
-// uid only attributes the call in logs and traces.
-func (w *Writer) Sync(file protocol.Node, uid uint32) error {
-	reply, err := w.client.Call(&protocol.Request{Op: protocol.OpSync, Caller: protocol.Credentials{UID: uid}, Target: protocol.Location{Base: file}})
+// uid only attributes the call in logs and traces. threadID is the waiting thread, or zero.
+func (w *Writer) Sync(file protocol.Node, uid, threadID uint32) error {
+	request := &protocol.Request{Op: protocol.OpSync, Caller: protocol.Credentials{UID: uid}, Target: protocol.Location{Base: file}}
+	request.SetWaitingThread(threadID)
+	reply, err := w.client.Call(request)
 	if err != nil {
 		return err
 	}
@@ -155,8 +161,8 @@ func (c *Client) recordPageLossLocked(file protocol.FileID, cause unix.Errno) {
 }
 
 // FlushPages is WaitForWriteback for a close, and reports the pages that were lost after their acknowledgment.
-func (c *Client) FlushPages(file protocol.FileID) error {
-	if err := c.WaitForWriteback(file); err != nil {
+func (c *Client) FlushPages(file protocol.FileID, threadID uint32) error {
+	if err := c.WaitForWriteback(file, threadID); err != nil {
 		return err
 	}
 	c.mu.Lock()

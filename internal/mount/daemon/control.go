@@ -33,9 +33,10 @@ const (
 )
 
 type controlRequest struct {
-	Operation  string  `json:"operation"`
-	Executable string  `json:"executable,omitempty"` // for upgradeOperation
-	Flags      uintptr `json:"flags,omitempty"`      // for remountOperation
+	Operation  string     `json:"operation"`
+	Executable string     `json:"executable,omitempty"`  // for upgradeOperation
+	Flags      uintptr    `json:"flags,omitempty"`       // for remountOperation
+	OutageMode OutageMode `json:"outage_mode,omitempty"` // for remountOperation; empty keeps it
 
 	connection net.Conn
 }
@@ -50,6 +51,7 @@ type controlReply struct {
 	Error      string        `json:"error,omitempty"`
 	PID        int           `json:"pid,omitempty"`         // of the successor
 	Duration   time.Duration `json:"duration_ns,omitempty"` // of the handoff
+	OutageMode OutageMode    `json:"outage_mode,omitempty"` // of the request, if the process has applied it
 }
 
 type controlSocket struct {
@@ -164,7 +166,10 @@ func (p *Process) handleRequest(ctx context.Context, request controlRequest) (is
 		}
 		isReplaced, err = p.handOver(ctx, request.Executable, &reply)
 	case remountOperation:
-		err = p.namespace.Remount(request.Flags)
+		if err = p.namespace.Remount(request.Flags); err == nil && request.OutageMode != "" {
+			p.setOutageMode(request.OutageMode)
+			reply.OutageMode = request.OutageMode
+		}
 	default:
 		err = fmt.Errorf("the mount process does not know the operation %q; run `nelfs upgrade` first", request.Operation)
 	}

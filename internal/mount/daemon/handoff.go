@@ -35,6 +35,8 @@ const (
 	HandoffVersion = 1
 	// TakeOverFlag is the flag of `nelfs mount` that has the predecessor's HandoffVersion.
 	TakeOverFlag = "take-over"
+	// OutageModeFlag has the predecessor's OutageMode. A version without hard mounts refuses it.
+	OutageModeFlag = "outage-mode"
 
 	stepTimeout = 10 * time.Second
 	// suspendTimeout outlasts a call to a dead server.
@@ -58,6 +60,9 @@ func (p *Process) handOver(ctx context.Context, executable string, reply *contro
 		defer supervisor.Close()
 	}
 	command := exec.Command(executable, "mount", "--config", p.options.ConfigFile, "--"+TakeOverFlag, strconv.Itoa(HandoffVersion), p.mountpoint)
+	if mode := p.options.OutageMode; mode != "" {
+		command.Args = append(command.Args, "--"+OutageModeFlag, string(mode))
+	}
 	command.Stdout, command.Stderr, command.ExtraFiles = os.Stdout, os.Stderr, append([]*os.File{p.control.file}, p.namespace.ListFiles()...)
 	if supervisor != nil { // systemd waits for a main process to stop only if that is its child
 		command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_PARENT}

@@ -80,11 +80,14 @@ func openLog(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o640)
 }
 
-// Remount changes the MS_ flags of a running mount.
-func Remount(mountpoint string, flags uintptr) error {
+// Remount changes the MS_ flags of a running mount, and its OutageMode if options has one.
+func Remount(mountpoint string, options MountOptions) error {
 	processes, errs := selectProcesses([]string{mountpoint})
 	for _, process := range processes {
-		_, err := process.call(controlRequest{Operation: remountOperation, Flags: flags})
+		reply, err := process.call(controlRequest{Operation: remountOperation, Flags: options.Flags, OutageMode: options.OutageMode})
+		if err == nil && reply.OutageMode != options.OutageMode {
+			err = fmt.Errorf("%s: the mount process does not know the option %q; run `nelfs upgrade` first", mountpoint, options.OutageMode)
+		}
 		errs = errors.Join(errs, err, process.Close())
 	}
 	return errs

@@ -13,7 +13,16 @@ type MountOptions struct {
 	Flags                      uintptr // MS_ flags
 	ConfigFile, LogFile        string
 	IsRemount, IsNetworkDevice bool
+	OutageMode                 OutageMode
 }
+
+// OutageMode is the option "hard" or "soft". If it is empty, the configuration file decides.
+type OutageMode string
+
+const (
+	hardMode OutageMode = "hard"
+	softMode OutageMode = "soft"
+)
 
 // flagOptions are the options that set a flag, and those that clear it.
 var flagOptions = []struct {
@@ -42,13 +51,15 @@ func ParseMountOptions(list string, isSloppy bool) (options MountOptions, _ erro
 			options.LogFile = value
 		case option == "remount":
 			options.IsRemount = true
+		case option == string(hardMode), option == string(softMode):
+			options.OutageMode = OutageMode(option)
 		case option == "_netdev":
 			options.IsNetworkDevice = true
 		case isSloppy:
 		case option == "suid", option == "dev":
 			return options, fmt.Errorf("option %q: a nelfs mount is always nosuid and nodev, so that a server grants no privilege here; remove the option", option)
 		default:
-			return options, fmt.Errorf("unknown option %q; use ro, noexec, sync, nosymfollow, config=FILE, log=FILE or a generic option of mount(8)", option)
+			return options, fmt.Errorf("unknown option %q; use hard, soft, ro, noexec, sync, nosymfollow, config=FILE, log=FILE or a generic option of mount(8)", option)
 		}
 	}
 	return options, nil

@@ -24,7 +24,8 @@ const (
 // Options configure a Process.
 type Options struct {
 	Settings   *config.Mount
-	ConfigFile string // of Settings, and absolute
+	ConfigFile string     // of Settings, and absolute
+	OutageMode OutageMode // overrides Settings.IsHard
 	Logger     *slog.Logger
 	Monitor    *client.Monitor
 	NewDialer  func(clusterMap config.ClusterMap, volume string) Dialer
@@ -61,6 +62,19 @@ func newProcess(options Options) *Process {
 
 func (p *Process) getNamespaceOptions() fusefs.Options {
 	return fusefs.Options{Logger: p.options.Logger, DisableIOUring: p.options.Settings.DisableIOUring}
+}
+
+func (p *Process) isHard() bool {
+	return p.options.OutageMode == hardMode || p.options.OutageMode == "" && p.options.Settings.IsHard
+}
+
+// setOutageMode applies to the calls that are waiting too.
+func (p *Process) setOutageMode(mode OutageMode) {
+	p.options.OutageMode = mode
+	for _, volume := range p.namespace.ListVolumes() {
+		volume.Client.SetHard(p.isHard())
+	}
+	p.options.Logger.Info("remounted", "mountpoint", p.mountpoint, "hard", p.isHard())
 }
 
 // Start mounts description.Source, such as "nelfs:/projects", at the canonical

@@ -100,7 +100,7 @@ func (p *Process) getClientOptions(volume, mountedPath string) client.Options {
 	return client.Options{
 		NamespacePath: p.getNamespacePath(mountedPath),
 		Volume:        volume, MountName: p.control.getMountName(p.mountpoint), Logger: p.options.Logger, Monitor: p.options.Monitor,
-		MaxSecondaryCount: protocol.MaxSecondaryCount,
+		MaxSecondaryCount: protocol.MaxSecondaryCount, IsHard: p.isHard(),
 		Dial: func(ctx context.Context) (net.Conn, error) {
 			p.mu.Lock()
 			dial := p.routes[volume].dial

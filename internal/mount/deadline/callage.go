@@ -3,7 +3,7 @@
 // A system call must end within 30 s of outage from its start, which no request shows: the
 // call may have made earlier ones, or waited in the kernel behind others. So
 // while the server stalls, the mount looks for the threads that are
-// blocked on the volume, and gives the client the start of the oldest call.
+// blocked on the volume, and gives the client the start of each one's call.
 // See journal/system-call-deadline.md.
 //
 // Lock order: Tracker.mu, then a shard of Tracker.activeCounts.
@@ -37,6 +37,8 @@ const (
 	maxCallAge = 30 * time.Second
 	// maxRepeatCount is how often one call is assumed to make one kind of request on one node.
 	maxRepeatCount = 8
+	// minRecheckedAge is the age from which a call is inspected again at a READ, which may be for a later page fault.
+	minRecheckedAge = client.CallTimeout / 2
 	// inspectionTimeout bounds the wait for /proc files, which execve can keep locked.
 	inspectionTimeout  = 200 * time.Millisecond
 	maxInspectionCount = 32
@@ -55,7 +57,7 @@ type requestKind struct {
 	nodeID uint64
 }
 
-// slowCall is a system call that a stall has delayed.
+// slowCall is a system call or page fault that a stall has delayed.
 type slowCall struct {
 	start        time.Time
 	invocation   caller.Invocation
@@ -119,6 +121,9 @@ func (t *Tracker) BeginRequest(header fuse.InHeader) {
 	if !t.mayHaveSlowCalls.Load() {
 		return
 	}
+	if header.Opcode == readOpcode {
+		t.recheckCall(header.Pid)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	call := t.slowCalls[header.Pid]
@@ -138,6 +143,38 @@ func (t *Tracker) BeginRequest(header fuse.InHeader) {
 	if call.requestCounts[kind]++; call.requestCounts[kind] > maxRepeatCount { // a loop of identical calls
 		call.restart(time.Now())
 	}
+}
+
+// recheckCall keeps a page fault from inheriting the age of the thread's last system call, whose end only /proc shows.
+func (t *Tracker) recheckCall(id uint32) {
+	t.mu.Lock()
+	call := t.slowCalls[id]
+	isDue := call != nil && !call.isInspecting && !call.invocation.IsFault && time.Since(call.start) >= minRecheckedAge
+	if isDue {
+		call.isInspecting = true
+	}
+	t.mu.Unlock()
+	if isDue {
+		monotime.WaitWithTimeout(func() { t.inspectCall(id, call, time.Now()) }, inspectionTimeout)
+	}
+}
+
+// FindCallStart implements client.CallInspector.
+func (t *Tracker) FindCallStart(threadID uint32) (start time.Time, isKnown bool) {
+	if !t.mayHaveSlowCalls.Load() {
+		return start, false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if call := t.slowCalls[threadID]; call != nil {
+		start = call.start
+	} else if !t.unscannedSince.IsZero() {
+		start = t.getAssumedStartLocked()
+	}
+	if earliest := caller.GetEarliestCallStart(threadID); !start.IsZero() && earliest.After(start) {
+		start = earliest
+	}
+	return start, time.Since(start) <= maxCallAge
 }
 
 // EndRequest implements fusedev.RequestObserver.
@@ -173,7 +210,7 @@ func (t *Tracker) UpdateOldestStart() {
 	if hasStalled && t.noteStallLocked(now) {
 		time.AfterFunc(scanDelay, t.addQueuedCalls)
 	}
-	t.mayHaveSlowCalls.Store(len(t.slowCalls) > 0)
+	t.mayHaveSlowCalls.Store(len(t.slowCalls) > 0 || !t.unscannedSince.IsZero())
 	for id, call := range t.slowCalls {
 		if !call.isInspecting {
 			call.isInspecting = true
@@ -239,9 +276,14 @@ func (t *Tracker) addQueuedCalls() {
 	time.AfterFunc(scanDelay, t.addQueuedCalls)
 }
 
-// addSlowCallsLocked assumes the earliest start for each call that it has not seen.
+// getAssumedStartLocked returns the earliest start of a call that slowCalls lacks.
+func (t *Tracker) getAssumedStartLocked() time.Time {
+	return time.Now().Add(-min(time.Since(t.unscannedSince), maxAssumedAge))
+}
+
+// addSlowCallsLocked adds the queued and active calls that it has not seen.
 func (t *Tracker) addSlowCallsLocked(queued []uint32) {
-	start := time.Now().Add(-min(time.Since(t.unscannedSince), maxAssumedAge))
+	start := t.getAssumedStartLocked()
 	t.mayHaveSlowCalls.Store(true)
 	ids := slices.Clone(queued)
 	t.activeCounts.VisitAll(func(id uint32, _ int) { ids = append(ids, id) })
@@ -278,7 +320,7 @@ func (t *Tracker) inspectCall(id uint32, call *slowCall, now time.Time) {
 	defer t.mu.Unlock()
 	isActive := t.isActive(id)
 	// A thread that is between two requests is running, and has made one since the last inspection.
-	if invocation.IsFault || !isActive && !isQueued && !call.hasNewRequest || now.Sub(call.start) > maxCallAge {
+	if !isActive && !isQueued && !call.hasNewRequest || now.Sub(call.start) > maxCallAge {
 		delete(t.slowCalls, id)
 		return
 	}
@@ -293,12 +335,13 @@ func (t *Tracker) inspectCall(id uint32, call *slowCall, now time.Time) {
 	call.isInspecting, call.hasNewRequest = false, false
 }
 
+// findOldestStart omits page faults: one looks like the next, and each waits only for earlier READs.
 func (t *Tracker) findOldestStart() (oldest *time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, call := range t.slowCalls {
 		// A call's inspection, which removes it, can be blocked by another file system for ever.
-		if start := call.start; call.isOnVolume && time.Since(start) <= maxCallAge && (oldest == nil || start.Before(*oldest)) {
+		if start := call.start; call.isOnVolume && !call.invocation.IsFault && time.Since(start) <= maxCallAge && (oldest == nil || start.Before(*oldest)) {
 			oldest = &start
 		}
 	}

@@ -40,7 +40,7 @@ func (u *Upcall) CheckCoveredFile(name inode.EntryName, entry *protocol.Entry) f
 		return status
 	}
 	for _, covered := range t.listCoveredNames(file) {
-		reply, status := u.tracker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: protocol.Location{Base: covered.Parent.Reference, Path: covered.Name}})
+		reply, status := u.tracker.server.SendForThread(u.Header.Pid, &protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: protocol.Location{Base: covered.Parent.Reference, Path: covered.Name}})
 		if reply == nil {
 			return status
 		}

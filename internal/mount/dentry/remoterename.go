@@ -108,7 +108,7 @@ func (u *Upcall) MustHideRenameTarget(name inode.EntryName, target *protocol.Ent
 // hasSourceChanged reports whether source may have lost sourceName since the caller's lookup.
 func (u *Upcall) hasSourceChanged(sourceName inode.EntryName, source *inode.Node) bool {
 	user, _ := u.ReadCredentials() // the lookup has read them already
-	reply, status := u.tracker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.Parent.Reference, Path: sourceName.Name}})
+	reply, status := u.tracker.server.SendForThread(u.Header.Pid, &protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: sourceName.Parent.Reference, Path: sourceName.Name}})
 	if !status.Ok() {
 		return status == fuse.ENOENT || status == kernel.StatusStale
 	}

@@ -163,7 +163,7 @@ func (u *Upcall) followAttached(attached *inode.Node, name inode.EntryName, isRe
 	if attached.IsDirectory {
 		return u.tracker.vacateName(attached, name, &user, isReplaced, u.IsOwnCall())
 	}
-	reply, status := u.tracker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: attached.Reference}})
+	reply, status := u.tracker.server.SendForThread(u.Header.Pid, &protocol.Request{Op: protocol.OpLookup, Caller: user, Target: protocol.Location{Base: attached.Reference}})
 	if !status.Ok() {
 		return status != kernel.StatusStale
 	}

@@ -202,7 +202,7 @@ func (u *Upcall) FindWatchedAncestor(name string) (*protocol.Reply, fuse.Status)
 	if !status.Ok() {
 		return nil, status
 	}
-	reply, status := u.tracker.server.Send(&protocol.Request{
+	reply, status := u.tracker.server.SendForThread(u.Header.Pid, &protocol.Request{
 		Op: protocol.OpLocate, Caller: user, Name: name,
 		Target: protocol.Location{Base: call.watched.Reference}, Destination: &protocol.Location{Base: u.Node.Reference},
 	})

@@ -194,10 +194,10 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 		return status
 	}
 	// The base is the root, since the caller's directory may have been removed.
-	reply, status := fs.server.Send(&protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(header)})
+	reply, status := fs.server.SendForThread(u.Header.Pid, &protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(header)})
 	if status == fuse.EACCES {
 		status = u.retryAsOpener(func() (status fuse.Status) {
-			reply, status = fs.server.Send(&protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(u.Header)})
+			reply, status = fs.server.SendForThread(u.Header.Pid, &protocol.Request{Op: protocol.OpGetUsage, Caller: inode.GetCaller(u.Header)})
 			return status
 		})
 	}

@@ -45,7 +45,7 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 		}
 	}
 	if copied > 0 { // Unlike a WRITE, the request does not show whether the mount has the option sync.
-		status = fuse.ToStatus(target.Writer.Flush(target.Node.Reference, in.Uid))
+		status = fuse.ToStatus(target.Writer.Flush(target.Node.Reference, in.Uid, in.Pid))
 	}
 	if status.Ok() && copied > 0 && fs.pages.MayDiscardStores(target.Node, in.OffOut, copied) { // it was opened or mapped meanwhile
 		return 0, statusCopyFallback

@@ -40,7 +40,6 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	}
 	request := directory.NewRequest(protocol.OpReadDirectory, &in.InHeader)
 	request.Offset, request.Length, request.OpenFlags = offset, uint64(in.Size), in.Flags&unix.O_NOATIME
-	request.SetWaitingThread(in.Pid)
 	reply, status := fs.server.Send(request)
 	if status == kernel.StatusStale { // it was removed
 		return fuse.ENOENT

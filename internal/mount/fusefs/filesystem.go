@@ -52,8 +52,8 @@ type volumeClient interface {
 	deadline.Client
 	WaitForLock(ctx context.Context, request *protocol.Request) error
 	NewWriter() *client.Writer
-	WaitForWriteback(file protocol.FileID) error
-	FlushPages(file protocol.FileID) error
+	WaitForWriteback(file protocol.FileID, threadID uint32) error
+	FlushPages(file protocol.FileID, threadID uint32) error
 }
 
 // fileSystem serves one volume. It implements fuse.RawFileSystem and
@@ -183,3 +183,8 @@ func (fs *fileSystem) BeginRequest(header fuse.InHeader) { fs.calls.BeginRequest
 
 // EndRequest implements fusedev.RequestObserver.
 func (fs *fileSystem) EndRequest(header fuse.InHeader) { fs.calls.EndRequest(header) }
+
+// FindCallStart implements client.CallInspector.
+func (fs *fileSystem) FindCallStart(threadID uint32) (time.Time, bool) {
+	return fs.calls.FindCallStart(threadID)
+}

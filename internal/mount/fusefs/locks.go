@@ -37,7 +37,7 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) f
 		return fuse.EAGAIN
 	}
 	_, request := fs.newLockRequest(protocol.OpTestLock, in)
-	if status := fs.locks.FlushUnlocks(); !status.Ok() {
+	if status := fs.locks.FlushUnlocksBefore(request); !status.Ok() {
 		return status
 	}
 	reply, status := fs.server.Send(request)

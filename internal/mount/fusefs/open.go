@@ -90,7 +90,7 @@ func (fs *fileSystem) createFile(op protocol.Op, in *fuse.CreateIn, name string,
 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	synced := fs.handles.get(in.Fh)
-	err := synced.Writer.Sync(synced.Node.Reference, in.Uid)
+	err := synced.Writer.Sync(synced.Node.Reference, in.Uid, in.Pid)
 	if session := synced.LockSession.Load(); err == nil && session != 0 && session != fs.client.GetSession() { // its lock is lost
 		return fuse.EIO
 	}
@@ -104,14 +104,14 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		return fuse.OK
 	}
 	closed := fs.handles.getOpen(in.Fh)
-	err := closed.Writer.Flush(closed.Node.Reference, in.Uid)
+	err := closed.Writer.Flush(closed.Node.Reference, in.Uid, in.Pid)
 	if err == nil && closed.Holds&protocol.HoldWrite != 0 {
-		err = fs.client.FlushPages(closed.Node.Reference.ID)
+		err = fs.client.FlushPages(closed.Node.Reference.ID, in.Pid)
 	}
 	closed.async.WaitForDuplicate()
 	fs.pages.WaitForStoreSync(closed.Node)
 	fs.pages.ConfirmTruncatedSize(closed.Handle)
-	fs.locks.UnlockOnClose(closed.Node, locks.Owner{Family: protocol.PosixLock, ID: in.LockOwner})
+	fs.locks.UnlockOnClose(closed.Node, locks.Owner{Family: protocol.PosixLock, ID: in.LockOwner}, in.Pid)
 	return fuse.ToStatus(err)
 }
 
@@ -122,10 +122,10 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	}
 	released := fs.handles.get(in.Fh)
 	if released.Holds&protocol.HoldWrite != 0 { // so that DrainReleases covers the holds of the writeback
-		_ = fs.client.WaitForWriteback(released.Node.Reference.ID) // it continues after a timeout
+		_ = fs.client.WaitForWriteback(released.Node.Reference.ID, 0) // it continues after a timeout
 	}
 	for _, owner := range fs.locks.ListOwners(released) {
-		fs.locks.UnlockOnClose(released.Node, owner)
+		fs.locks.UnlockOnClose(released.Node, owner, 0)
 	}
 	fs.removeHandle(in.Fh)
 }

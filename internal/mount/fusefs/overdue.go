@@ -19,10 +19,7 @@ type recallBarrier struct{ *fileSystem }
 
 // WaitForRecalls returns the status of a request that has been handled, or ETIMEDOUT.
 func (b recallBarrier) WaitForRecalls(header *fuse.InHeader, status fuse.Status) fuse.Status {
-	if status.Ok() { // writes and large reads bypass remote.Volume
-		b.locks.FlushUnlocks()
-	}
-	if status == fuse.Status(unix.ETIMEDOUT) || !b.client.HasOverdueRecalls() {
+	if status == fuse.Status(unix.ETIMEDOUT) || status == fuse.EINTR || !b.client.HasOverdueRecalls() {
 		return status
 	}
 	if b.ownCalls.IsOwnThread(header.Pid) {
@@ -38,6 +35,15 @@ func (b recallBarrier) WaitForRecalls(header *fuse.InHeader, status fuse.Status)
 	return status
 }
 
+// waitForUnlocksAndRecalls is WaitForRecalls for writes, large reads and locks, after which remote.Volume flushes no
+// unlock. A reply that needed no call must not wait for unlocks, which in an outage no signal could end.
+func (b recallBarrier) waitForUnlocksAndRecalls(header *fuse.InHeader, status fuse.Status) fuse.Status {
+	if status.Ok() {
+		b.locks.FlushUnlocks()
+	}
+	return b.WaitForRecalls(header, status)
+}
+
 // HasOverdueRecalls implements library.Host.
 func (b recallBarrier) HasOverdueRecalls() bool { return b.client.HasOverdueRecalls() }
 
@@ -49,7 +55,7 @@ func (b recallBarrier) BeginChannelUpcall(header *fuse.InHeader) *pathwalk.Upcal
 // waitAfterWrite is WaitForRecalls for a request that has written count bytes through
 // the handle with handleID. An error then hides those bytes, so it fails the handle.
 func (b recallBarrier) waitAfterWrite(header *fuse.InHeader, handleID uint64, count uint32, status fuse.Status) fuse.Status {
-	if status = b.WaitForRecalls(header, status); count > 0 && !status.Ok() {
+	if status = b.waitForUnlocksAndRecalls(header, status); count > 0 && !status.Ok() {
 		b.handles.get(handleID).Writer.RecordUnknownOutcome()
 	}
 	return status
@@ -122,7 +128,7 @@ func (b recallBarrier) Read(cancel <-chan struct{}, in *fuse.ReadIn, output []by
 	header, isDirect := in.InHeader, in.ReadFlags&fuse.READ_LOCKOWNER != 0
 	result, status := b.fileSystem.Read(cancel, in, output)
 	if isDirect {
-		status = b.WaitForRecalls(&header, status)
+		status = b.waitForUnlocksAndRecalls(&header, status)
 	}
 	return result, status
 }
@@ -154,10 +160,10 @@ func (b recallBarrier) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.Lk
 
 func (b recallBarrier) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	header := in.InHeader
-	return b.WaitForRecalls(&header, b.fileSystem.SetLk(cancel, in))
+	return b.waitForUnlocksAndRecalls(&header, b.fileSystem.SetLk(cancel, in))
 }
 
 func (b recallBarrier) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	header := in.InHeader
-	return b.WaitForRecalls(&header, b.fileSystem.SetLkw(cancel, in))
+	return b.waitForUnlocksAndRecalls(&header, b.fileSystem.SetLkw(cancel, in))
 }

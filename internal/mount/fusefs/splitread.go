@@ -60,7 +60,6 @@ func (fs *fileSystem) keepsSplitRead(id uint32, thread *upcall.Thread, state *th
 func (fs *fileSystem) readDirectly(source *inode.Handle, header *fuse.InHeader, request *protocol.Request, output []byte) (int, fuse.Status) {
 	u := fs.beginUpcall(header)
 	defer u.End()
-	request.SetWaitingThread(header.Pid)
 	if u.SystemCallID != 0 { // which ends the state with its system call
 		u.SyncState()
 		split := &u.threadState.splitRead

@@ -37,10 +37,12 @@ type Handle struct {
 
 // NewRequest returns a request on the handle, for the caller in header.
 func (h *Handle) NewRequest(op protocol.Op, header *fuse.InHeader) *protocol.Request {
-	return &protocol.Request{
+	request := &protocol.Request{
 		Op: op, Caller: GetCaller(header), Target: protocol.Location{Base: h.Node.Reference},
 		Handle: h.Remote, LockSession: h.LockSession.Load(),
 	}
+	request.SetWaitingThread(header.Pid)
+	return request
 }
 
 // NewOwnRequest returns a request on the handle that no program is waiting for.

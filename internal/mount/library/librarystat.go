@@ -40,7 +40,7 @@ func (c *libraryChannel) statOpenedFile(u *libraryUpcall, target mountedNode) li
 		c.mounts.GetRestrictions(int(target.mountID))&mounttable.Opaque != 0 {
 		return libraryReply{status: pathwalk.StatusDeclined}
 	}
-	reply, status := c.library.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.Header), Target: protocol.Location{Base: file.Reference}})
+	reply, status := c.library.server.SendForThread(u.Header.Pid, &protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.Header), Target: protocol.Location{Base: file.Reference}})
 	if reply != nil {
 		c.library.server.ReleaseHolds(reply)
 	}

@@ -38,7 +38,7 @@ func (t *Table) Change(locker *inode.Handle, request *protocol.Request) fuse.Sta
 	defer releaseToken()
 	defer time.AfterFunc(maxAttemptSlotTime, releaseToken).Stop()
 	// An earlier unlock by the same owner must not arrive after this lock.
-	if status := t.RetryUnlocks(); !status.Ok() {
+	if status := t.FlushUnlocksBefore(request); !status.Ok() {
 		return status
 	}
 	reply, status := t.server.Send(request)
@@ -54,11 +54,14 @@ func (t *Table) Change(locker *inode.Handle, request *protocol.Request) fuse.Sta
 	return status
 }
 
-// UnlockOnClose ends an owner's locks on a node.
-func (t *Table) UnlockOnClose(locked *inode.Node, owner Owner) {
+// UnlockOnClose ends an owner's locks on a node. threadID is the thread that waits for that, or zero.
+func (t *Table) UnlockOnClose(locked *inode.Node, owner Owner, threadID uint32) {
 	defer t.beginChange(locked, owner)()
 	if unlock := t.newUnlockRequest(locked, owner); unlock != nil {
 		t.recordUnlock(locked, unlock.Lock)
+		if unlock.SetWaitingThread(threadID); threadID == 0 {
+			unlock.MarkRepeated()
+		}
 		t.sendUnlock(unlock)
 	}
 }
@@ -69,6 +72,7 @@ func (t *Table) sendUnlock(unlock *protocol.Request) fuse.Status {
 	if reply == nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()
+		unlock.MarkRepeated()
 		t.failed = append(t.failed, unlock)
 		t.isFlushed.Store(false)
 	}
@@ -119,4 +123,25 @@ func (t *Table) FlushUnlocks() fuse.Status {
 		return fuse.OK
 	}
 	return t.RetryUnlocks()
+}
+
+// FlushUnlocksBefore is FlushUnlocks for a lock request, which first waits for the server with its own timeout.
+func (t *Table) FlushUnlocksBefore(request *protocol.Request) fuse.Status {
+	for t.hasFailedUnlocks() {
+		probe := *request
+		probe.Op = protocol.OpTestLock
+		if reply, status := t.server.Send(&probe); reply == nil {
+			return status
+		}
+		if status := t.RetryUnlocks(); status.Ok() || !t.server.IsHard() {
+			return status
+		}
+	}
+	return fuse.OK
+}
+
+func (t *Table) hasFailedUnlocks() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.failed) > 0
 }

@@ -95,7 +95,7 @@ func (s *sizeState) mayBeDiscardingPages() bool {
 func (m *Manager) waitForDiscardedPages(file *inode.Node) fuse.Status {
 	start := time.Now()
 	for backoff := firstSizeBackoff; getSize(file).mayBeDiscardingPages() && m.HasPages(file); backoff = min(2*backoff, maxSizeBackoff) {
-		if time.Since(start) > confirmTimeout {
+		if m.client.HasWaitExpired(start, confirmTimeout) {
 			m.logger.Error("a change of a file timed out, since page reads still block the refresh of its size", "inode", file.Reference.ID.Inode,
 				"remedy", "check the file, and repeat the call")
 			m.recordWithheldSize(file)

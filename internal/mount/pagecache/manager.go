@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -32,6 +33,7 @@ type Client interface {
 	ReadParts(request *protocol.Request, expectedSize uint64, head []byte) (*protocol.Reply, client.ReadTail, error)
 	WriteBack(request *protocol.Request, mayWriteBehind bool) error
 	RecordPageLoss(file protocol.FileID, cause unix.Errno)
+	HasWaitExpired(start time.Time, timeout time.Duration) bool
 	HasOverdueRecalls() bool
 	WaitForOverdueRecalls(file protocol.FileID) error
 }

@@ -34,7 +34,7 @@ type readTimeout struct {
 
 func newReadTimeout(threadID uint32, isFromServer bool) *readTimeout {
 	t, delay := new(readTimeout), maxReadRepeatDelay
-	if isFromServer { // in an outage, the client fails a waiter's call
+	if isFromServer { // in an outage, a waiter's READ has what is left of its own timeout
 		t.waiterEnd = monotime.NewDeadline(ReplyApplyTime)
 	}
 	if t.addFailedCall(threadID) == 0 { // nothing shows the end of that call

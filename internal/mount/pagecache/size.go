@@ -278,7 +278,7 @@ func (m *Manager) confirmSize(file *inode.Node, user protocol.Credentials, obser
 		if !getSize(file).isTruncating.Load() { // the truncation has its own timeout
 			failedCount++
 		}
-		return failedCount > minConfirmAttemptCount && time.Since(start) > confirmTimeout
+		return failedCount > minConfirmAttemptCount && m.client.HasWaitExpired(start, confirmTimeout)
 	})
 	if status == fuse.EAGAIN {
 		return fuse.Status(unix.ETIMEDOUT)
@@ -415,7 +415,7 @@ func (m *Manager) ConfirmReplySize(u *upcall.Request, attributes *protocol.Attri
 // ConfirmLockedSize gives the kernel the current size after the grant of a lock. Its only error is that of an unknown outcome.
 func (m *Manager) ConfirmLockedSize(locker *inode.Handle) fuse.Status {
 	status := statusOwnCallTimeout
-	for start := time.Now(); status == statusOwnCallTimeout && time.Since(start) < confirmTimeout; {
+	for start := time.Now(); status == statusOwnCallTimeout && !m.client.HasWaitExpired(start, confirmTimeout); {
 		status = m.ConfirmCurrentSize(locker.Node, locker.GetOpener())
 	}
 	if status.Ok() || status == statusNoOwnCall {

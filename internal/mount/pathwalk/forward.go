@@ -179,8 +179,7 @@ func (u *Upcall) sendWalks(walks []*walk) fuse.Status {
 	}
 	send := func(w *walk) {
 		w.request.Target.Base, w.request.Caller = u.Node.Reference, credentials
-		w.request.SetWaitingThread(u.Header.Pid)
-		w.reply, w.status = u.walker.server.Send(w.request)
+		w.reply, w.status = u.walker.server.SendForThread(u.Header.Pid, w.request)
 	}
 	var group sync.WaitGroup
 	for _, other := range walks[1:] {

@@ -156,7 +156,7 @@ func (u *Upcall) verifyDirectory(directory *inode.Node, location protocol.Locati
 	if !status.Ok() {
 		return status
 	}
-	reply, status := u.walker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: location})
+	reply, status := u.walker.server.SendForThread(u.Header.Pid, &protocol.Request{Op: protocol.OpLookup, Caller: credentials, Target: location})
 	if reply == nil || status == fuse.EACCES {
 		return status
 	}

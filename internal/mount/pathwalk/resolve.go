@@ -52,7 +52,7 @@ func (u *Upcall) ResolvePath(r *Resolution) fuse.Status {
 		if len(r.Nodes) > 0 {
 			w.request.Target.Base = r.Nodes[len(r.Nodes)-1]
 		}
-		if r.Reply, status = u.walker.server.Send(w.request); r.Reply == nil {
+		if r.Reply, status = u.walker.server.SendForThread(u.Header.Pid, w.request); r.Reply == nil {
 			break
 		}
 		u.KeepReply(r.Reply)

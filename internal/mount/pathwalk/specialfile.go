@@ -26,7 +26,7 @@ func (u *Upcall) checkAccess(entry *protocol.Entry, mask uint32) fuse.Status {
 	if status.Ok() {
 		var reply *protocol.Reply
 		request := &protocol.Request{Op: protocol.OpAccess, Caller: credentials, Target: protocol.Location{Base: entry.Node}, Mode: mask}
-		if reply, status = u.walker.server.Send(request); reply != nil {
+		if reply, status = u.walker.server.SendForThread(u.Header.Pid, request); reply != nil {
 			u.walker.server.ReleaseHolds(reply)
 		}
 	}

@@ -52,7 +52,7 @@ func (u *Upcall) checkStickyDirectory(parent protocol.Node, known, file *protoco
 	}
 	writeBits := getProtectedWriteBits(file.GetType(), isFollowed)
 	if writeBits != 0 && known == nil {
-		reply, status := u.walker.server.Send(&protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.Header), Target: protocol.Location{Base: parent}})
+		reply, status := u.walker.server.SendForThread(u.Header.Pid, &protocol.Request{Op: protocol.OpLookup, Caller: inode.GetCaller(u.Header), Target: protocol.Location{Base: parent}})
 		if !status.Ok() {
 			return status
 		}

@@ -63,7 +63,7 @@ func (v *Volume) callAtRoot(request *protocol.Request) (*protocol.Reply, error) 
 	if v.root.path == "" || !isAtRoot(&request.Target) && !isAtRoot(request.Destination) {
 		return v.client.Call(request)
 	}
-	root, errno, err := v.findRoot()
+	root, errno, err := v.findRoot(request.GetWaitingThread())
 	// Without a root, stat shows a removed directory: the automounter expires no mount
 	// on which it fails. A listing fails, though, and does not come out empty.
 	if errno != 0 && request.Op == protocol.OpLookup && request.Target.Path == "" {
@@ -87,11 +87,13 @@ func (v *Volume) callAtRoot(request *protocol.Request) (*protocol.Reply, error) 
 
 // findRoot looks the subdirectory up as root, until that has succeeded once in the volume's history.
 // Like a bind mount, the mount then follows that directory and not its name.
-func (v *Volume) findRoot() (*protocol.Node, unix.Errno, error) {
+func (v *Volume) findRoot(threadID uint32) (*protocol.Node, unix.Errno, error) {
 	if root := v.root.reference.Load(); root != nil {
 		return root, 0, nil
 	}
-	reply, err := v.client.Call(NewRequest(protocol.OpLookup, v.root.path))
+	request := NewRequest(protocol.OpLookup, v.root.path)
+	request.SetWaitingThread(threadID)
+	reply, err := v.client.Call(request)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -117,7 +119,7 @@ func (v *Volume) CheckRoot() error {
 	result := make(chan error)
 	go func() {
 		var refusal error
-		if _, errno, _ := v.findRoot(); errno != 0 {
+		if _, errno, _ := v.findRoot(0); errno != 0 {
 			refusal = fmt.Errorf("subdirectory %q: %w; it must be a directory, with no symbolic link in its path, "+
 				"and this host's root user, who may be squashed to nobody, needs search permission on its parents", v.root.path, errno)
 		}

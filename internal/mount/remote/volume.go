@@ -19,6 +19,7 @@ import (
 
 // Client is the part of client.Client that a Volume uses.
 type Client interface {
+	IsHard() bool
 	Call(request *protocol.Request) (*protocol.Reply, error)
 	Release(file protocol.FileID, kinds protocol.HoldSet)
 }
@@ -43,6 +44,15 @@ func NewVolume(client Client, device *kernel.Device, nodes *inode.Table, logger 
 func (v *Volume) Send(request *protocol.Request) (*protocol.Reply, fuse.Status) {
 	return ConvertResult(v.call(request))
 }
+
+// SendForThread is Send for a request that only the thread with threadID waits for.
+func (v *Volume) SendForThread(threadID uint32, request *protocol.Request) (*protocol.Reply, fuse.Status) {
+	request.SetWaitingThread(threadID)
+	return v.Send(request)
+}
+
+// IsHard reports whether calls wait for as long as the server is away.
+func (v *Volume) IsHard() bool { return v.client.IsHard() }
 
 // ConvertResult returns the status for the kernel of a call with those results.
 func ConvertResult(reply *protocol.Reply, err error) (*protocol.Reply, fuse.Status) {

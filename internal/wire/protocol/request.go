@@ -53,20 +53,23 @@ type Request struct {
 	Name                            string
 	Data                            []byte
 
-	waitingThread uint32 // not sent
+	// These are not sent.
+	waitingThread uint32
+	isRepeated    bool
 }
 
-// SetWaitingThread names the only thread that needs the reply. If that is killed, the client
-// stops waiting for a stalled request, unless it is a mutation, whose outcome must be fixed first.
+// SetWaitingThread names the only thread that needs the reply. The request's timeout then counts from the start
+// of that thread's system call. If the thread is killed, the client stops waiting as soon as the outcome is fixed.
 func (r *Request) SetWaitingThread(id uint32) { r.waitingThread = id }
 
-// GetWaitingThread returns zero if the request must not be given up.
-func (r *Request) GetWaitingThread() uint32 {
-	if r.Op.IsMutation() {
-		return 0
-	}
-	return r.waitingThread
-}
+// GetWaitingThread returns zero for a request that is tied to no thread.
+func (r *Request) GetWaitingThread() uint32 { return r.waitingThread }
+
+// MarkRepeated says that the sender repeats the request after a timeout, so it has one on a hard mount too.
+func (r *Request) MarkRepeated() { r.waitingThread, r.isRepeated = 0, true }
+
+// IsRepeated reports whether MarkRepeated has been called.
+func (r *Request) IsRepeated() bool { return r.isRepeated }
 
 // ExpectedEntry is the directory that has a name, and the file of that name. A zero ID matches any, and no file too.
 type ExpectedEntry struct{ Parent, Child FileID }

@@ -11,6 +11,13 @@ type TrafficSample struct {
 	hasBacklog                     bool // the send buffer was not empty
 }
 
+// MaxTrafficSize is the bytes in one direction after which a TLS connection is replaced. AES-GCM's limit of 2^24.5 full
+// records (RFC 8446, section 5.5) is one of 2^34.5 blocks. Twice this size is less, also in the smallest records.
+const MaxTrafficSize = 100 << 30
+
+// GetMaxSize returns the bytes that the busier direction has carried, TLS's own included.
+func (s *TrafficSample) GetMaxSize() uint64 { return max(s.receivedSize, s.acknowledgedSize) }
+
 // SampleTraffic replaces previous, and reports whether the connection has transferred data
 // since then, even less than a frame. It never blocks, and returns false without TCP.
 func (c *Conn) SampleTraffic(previous *TrafficSample) (isTransferring bool) {
