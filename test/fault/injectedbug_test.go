@@ -46,11 +46,11 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestPowerLoss": wrongJobResult},
 	},
 	"close does not flush": {
-		"closed.Writer.Flush(closed.Node.Reference, in.Uid)", "error(nil)",
+		"closed.Writer.Flush(closed.Node.Reference, in.Uid, in.Pid)", "error(nil)",
 		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"fsync does not flush": {
-		"synced.Writer.Sync(synced.Node.Reference, in.Uid)", "func(any) error { return nil }(synced)",
+		"synced.Writer.Sync(synced.Node.Reference, in.Uid, in.Pid)", "func(any) error { return nil }(synced)",
 		map[string]string{"TestSyncedWritesSurviveLossOfServerAndClient": lostSyncedWrite},
 	},
 	"O_DSYNC does not flush": {
