@@ -68,6 +68,7 @@ type ring struct {
 }
 
 func newRing(t *testing.T, entryCount, flags uint32) *ring {
+	dirpair.SkipWithoutAnnotation(t)
 	runtime.LockOSThread()
 	r := &ring{t: t}
 	r.parameters[2] = flags

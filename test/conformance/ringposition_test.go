@@ -23,12 +23,13 @@ import (
 func TestRingFilePosition(t *testing.T) {
 	dirpair.Run(t, checkRingTransfersAdvancePosition, checkLinkedRingTransfersAdvancePosition, checkRingAppendsAdvancePosition, checkRingAppendBesideCompletedAppend,
 		checkRingPositionFollowsSeek, checkRingPositionsOfTwoOpens, checkRingReadOutlastsEntry, checkEmptyRingWriteLosesNothing,
-		checkCopyAfterRingWriteOverwritesNothing, checkCopyAfterRingReadRepeatsNothing, checkRingWriteLeavesReusedDescriptor, checkRingWriteWithUnreadablePage)
+		checkCopyAfterRingWriteOverwritesNothing, checkCopyAfterRingReadRepeatsNothing, checkRingWriteLeavesReusedDescriptor, checkRingWriteWithUnreadablePage,
+		checkReusedEntryLendsNoFlag)
 }
 
 // TestRingDifferences asserts the results that differ from a local disk's.
 func TestRingDifferences(t *testing.T) {
-	dirpair.Run(t, checkRegisteredFileAtPositionIsRefused, checkReusedEntryLendsAppendFlag, checkSeekBackAfterRingWriteFails)
+	dirpair.Run(t, checkRegisteredFileAtPositionIsRefused, checkSeekBackAfterRingWriteFails)
 }
 
 // checkRegisteredFileAtPositionIsRefused gives the mount no descriptor through which to correct the position.
@@ -48,9 +49,9 @@ func checkRegisteredFileAtPositionIsRefused(t *testing.T, p pair) {
 	requireContent(t, b, content)
 }
 
-// checkReusedEntryLendsAppendFlag replaces the entry of a pending write by an append of the same data, after another
+// checkReusedEntryLendsNoFlag replaces the entry of a pending write by an append of the same data, after another
 // client has extended the file. The write's offset is then one that the kernel may have chosen for that append.
-func checkReusedEntryLendsAppendFlag(t *testing.T, p pair) {
+func checkReusedEntryLendsNoFlag(t *testing.T, p pair) {
 	a, b := openBoth(t, p, "")
 	write(t, a, "000")
 	require.NoError(t, getError(unix.Pwrite(b, []byte("111222"), 3)))
@@ -59,7 +60,7 @@ func checkReusedEntryLendsAppendFlag(t *testing.T, p pair) {
 	replacement := makeEntry(ringWrite, 0, open(t, p.A+"/file", unix.O_RDONLY), data, 0)
 	replacement.TransferFlags = unix.RWF_APPEND
 	require.ElementsMatch(t, []int{1, 3, 1, -int(unix.EBADF)}, runWithReplacedEntry(t, makeEntry(ringWrite, 0, a, data, 3), replacement))
-	requireContent(t, b, map[bool]string{false: "000xxx222", true: "000111222xxx"}[p.Cluster != nil])
+	requireContent(t, b, "000xxx222")
 }
 
 // makeVectorEntry returns an entry at the file position with one buffer, as libuv submits it.

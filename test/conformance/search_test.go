@@ -80,10 +80,12 @@ func checkDotAfterKnownName(t *testing.T, p pair) {
 	outside := dirpair.MakeDirectory(t, os.TempDir())
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(outside)) })
 	require.NoError(t, errors.Join(unix.Mkdir(outside+"/data", 0o755), unix.Symlink(p.B+"/data/data/../file", outside+"/data/data")))
+	hasAnnotation := dirpair.ProbeKernel(t).AnnotationError == nil
 	runAs(t, alice, func() {
 		assert.Equal(t, unix.EACCES, unix.Truncate(p.B+"/data/link", 0))
-		// This asserts a known issue: the mount cannot see the target of a symlink outside the volume.
-		requireDifference[error](t, p, unix.EACCES, nil, unix.Truncate(outside+"/data/data", 0))
+		if hasAnnotation { // nothing else shows the target of a symlink outside the volume
+			assert.Equal(t, unix.EACCES, unix.Truncate(outside+"/data/data", 0))
+		}
 	})
 	r := newRing(t, 1, 0)
 	for range 3 {

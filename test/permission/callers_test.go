@@ -127,6 +127,7 @@ func TestConfinedRootWithMostGroups(t *testing.T) {
 }
 
 func TestIOURingUsesSubmitterGroups(t *testing.T) {
+	dirpair.SkipWithoutAnnotation(t)
 	t.Parallel()
 	f := startFixture(t, testcluster.Options{}, ann)
 	program := t.TempDir() + "/uring-groups"
@@ -144,5 +145,5 @@ func TestIOURingUsesSubmitterGroups(t *testing.T) {
 		return observe(directory)
 	}))
 	require.Equal(t, strings.Repeat("allowed ", 4), observe(directories[0], "personality"))
-	require.Equal(t, strings.Repeat("unsupported ", 4), observe(directories[1], "personality"))
+	require.Equal(t, strings.Repeat("allowed ", 4), observe(directories[1], "personality"))
 }

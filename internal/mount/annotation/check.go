@@ -182,7 +182,8 @@ func (c *checker) checkSynchronous() {
 
 // ControlBlock is a little-endian struct iocb.
 type ControlBlock struct {
-	_              [4]uint32
+	_              [3]uint32
+	Flags          uint32 // RWF_ flags
 	Opcode, _      uint16
 	Descriptor     int32
 	Address        uint64

@@ -1,9 +1,9 @@
 // Package asyncio executes direct reads and writes as their callers have submitted them. A FUSE
 // request does not show whether it comes from io_uring or Linux AIO, uses the file position,
-// appends, or is a part of a larger transfer, so the package inspects the caller.
-// See journal/asynchronous-io.md.
+// appends, or is a part of a larger transfer, so the package reads the request's annotation.
+// See journal/asynchronous-io.md and journal/request-annotation.md.
 //
-// Invariants: a request whose submission is ambiguous gets an error if a wrong guess could
+// Invariants: a request whose submission is unknown gets an error if a wrong guess could
 // misplace data. A write that the kernel splits reaches the server whole, if it is an append.
 //
 // Lock order: the caller's upcall.Thread, positionState.updateMu, and then ringState.mu.
@@ -52,18 +52,21 @@ func (d *Dispatcher) Write(u *upcall.Request, split *SplitWrite, target *File, r
 	t := d.newTransfer(u, target, caller.Write, request.Offset, uint64(len(request.Data)))
 	u.SyncState()
 	t.split = split
+	if t.origin.IsFirstPart(t.offset) {
+		*split = SplitWrite{}
+	}
 	if !t.resumePositionUpdate() && (!split.isSent || !split.isContinuedBy(target, request)) {
-		flags, status := t.classifyWrite(openFlags, request.Data)
+		flags, status := t.classifyWrite(openFlags)
 		if !status.Ok() {
 			d.pages.RecordExtension(u.Node, 0, false)
-			t.recordFailedWrite(openFlags, t.mayBeContinuation)
+			t.recordFailedWrite()
 			return 0, status
 		}
-		request.Flags, request.IsAtEnd = request.Flags|flags, t.mustBeAtEnd
+		request.Flags |= flags
 	}
 	count, status := t.writeAtPosition(request)
 	if count < t.size {
-		t.recordFailedWrite(openFlags, status != upcall.StatusRefused || t.mayBeContinuation)
+		t.recordFailedWrite()
 	}
 	return uint32(count), status
 }

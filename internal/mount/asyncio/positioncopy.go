@@ -26,7 +26,7 @@ func (f *File) CheckCopyPosition(threadID uint32, operation caller.Operation, of
 	}
 	thread := caller.NewThread(threadID)
 	defer thread.Close()
-	_, call := thread.ReadInterface(new(thread.ReadSystemCall()), 0)
+	call := thread.ReadTransfer(0, func() *caller.SystemCall { return new(thread.ReadSystemCall()) }).Call
 	descriptor, usesPosition := call.GetCopyDescriptor(operation)
 	if !usesPosition {
 		return fuse.OK

@@ -28,7 +28,7 @@ const (
 )
 
 var (
-	errNoDescriptor  = errors.New("no descriptor of the queue entry refers to the request's open file")
+	errNoDescriptor  = errors.New("the file is registered with the ring, or its descriptor has been closed")
 	errPositionInUse = errors.New("another thread is using the file position")
 )
 
@@ -44,10 +44,13 @@ type positionLock struct {
 	closed              chan struct{}   // closed after the duplicates
 }
 
-// newPositionLock finds the one of descriptors that refers to the transfer's handle.
-func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
+// newPositionLock duplicates the submission's descriptor, which must still refer to the transfer's handle.
+func (t *transfer) newPositionLock() (*positionLock, error) {
+	if t.origin.Descriptor < 0 {
+		return nil, errNoDescriptor
+	}
 	// A command has at most three successors before the next wait: see advance and close.
-	l := &positionLock{duplicate: -1, systemCall: unix.SYS_READV, commands: make(chan func(), 8), closed: make(chan struct{})}
+	l := &positionLock{original: t.origin.Descriptor, duplicate: -1, systemCall: unix.SYS_READV, commands: make(chan func(), 8), closed: make(chan struct{})}
 	if t.operation == caller.Write {
 		l.systemCall = unix.SYS_WRITEV
 	}
@@ -59,17 +62,12 @@ func (t *transfer) newPositionLock(descriptors []int32) (*positionLock, error) {
 			ownID, call := uint32(unix.Gettid()), new(handleQuery)
 			defer d.ownCalls.RegisterThread(call)()
 			l.thread = caller.NewThread(ownID)
-			err := errNoDescriptor
-			for _, descriptor := range descriptors {
-				duplicate, duplicateErr := selfcall.DuplicateDescriptor(threadID, int(descriptor))
-				if duplicateErr != nil {
-					err = duplicateErr
-					continue
-				}
+			duplicate, err := selfcall.DuplicateDescriptor(threadID, int(l.original))
+			if err == nil {
 				defer unix.Close(duplicate)
-				if d.ownCalls.IsDescriptorOf(duplicate, target.Node) && call.identifyHandle(duplicate) == target.ID {
-					l.original, l.duplicate, err = descriptor, int32(duplicate), nil
-					break
+				l.duplicate = int32(duplicate)
+				if !d.ownCalls.IsDescriptorOf(duplicate, target.Node) || call.identifyHandle(duplicate) != target.ID {
+					err = errNoDescriptor
 				}
 			}
 			result <- err

@@ -34,8 +34,8 @@ var errSharedBuffer = errors.New("the read's buffer is a shared mapping of a rem
 // errCachedPages refuses an update that CheckCopyPosition could not protect.
 var errCachedPages = errors.New("the file is readable and has cached pages")
 
-// errPossibleLaterPart refuses a request whose matches at the file position may all have completed.
-var errPossibleLaterPart = errors.New("the request may be a later part of one with an explicit offset")
+// errMissedStart refuses a later part whose update has ended.
+var errMissedStart = errors.New("the earlier parts of the transfer have not advanced it")
 
 // positionUpdateCount is the positionUpdates of this process.
 var positionUpdateCount atomic.Int32
@@ -69,12 +69,6 @@ type positionUpdate struct {
 	repliedAt   time.Time
 }
 
-// usesFilePosition reports whether each submission that the request may be is at the position of a descriptor.
-func (t *transfer) usesFilePosition() bool {
-	return len(t.matches) > 0 && !t.hasIncompleteRing &&
-		!slices.ContainsFunc(t.matches, func(s caller.Submission) bool { return !isAtPosition(s) || s.Descriptor < 0 })
-}
-
 func (s *ringState) isStaleOffset(offset uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -82,29 +76,20 @@ func (s *ringState) isStaleOffset(offset uint64) bool {
 }
 
 // beginPositionUpdate sets update. The kernel has chosen the offset of an append, from which it would count the position.
-func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
+func (t *transfer) beginPositionUpdate() fuse.Status {
 	if t.file.Remote.Access&unix.R_OK != 0 && t.dispatcher.pages.HasPages(t.file.Node) {
 		return t.refusePosition(errCachedPages)
 	}
-	if !isAppend && t.mayBeContinuation && len(t.listEnclosingTransfers()) > 0 {
-		return t.refusePosition(errPossibleLaterPart)
+	if t.origin.IsLaterPart(t.offset) {
+		return t.refusePosition(errMissedStart)
 	}
-	var descriptors []int32
-	var mappings []caller.Mapping
-	if t.operation == caller.Read {
-		mappings = t.Thread.ListRemoteMappings()
+	if t.operation == caller.Read && t.overlapsRemoteMapping(t.readSubmittedBuffer().Regions) {
+		return t.refusePosition(errSharedBuffer)
 	}
-	for _, submission := range t.matches {
-		if slices.ContainsFunc(mappings, func(m caller.Mapping) bool { return m.Overlaps(t.Thread.ReadSubmissionBuffer(submission).Regions) }) {
-			return t.refusePosition(errSharedBuffer)
-		}
-		if !slices.Contains(descriptors, submission.Descriptor) {
-			descriptors = append(descriptors, submission.Descriptor)
-		}
-	}
+	isAppend := t.operation == caller.Write && t.origin.IsAppend
 	state := &t.file.ring
 	state.updateMu.Lock()
-	lock, err := t.newPositionLock(descriptors)
+	lock, err := t.newPositionLock()
 	if err != nil {
 		state.updateMu.Unlock()
 		return t.refusePosition(err)
@@ -120,14 +105,13 @@ func (t *transfer) beginPositionUpdate(isAppend bool) fuse.Status {
 		update.end()
 		return t.failLostPosition()
 	}
-	isShiftable := t.offset < position && state.isStaleOffset(t.offset) && !t.mayBeContinuation
+	isShiftable := t.offset < position && state.isStaleOffset(t.offset)
 	if !ok || !isAppend && t.offset != position && !isShiftable {
 		update.end()
 		return t.refusePosition(errPositionInUse)
 	}
 	state.mu.Lock()
 	state.staleOffsets, state.updatedPosition, state.lostPosition = []uint64{t.offset, position}, t.offset, nil
-	state.continuation = writeContinuation{}
 	state.mu.Unlock()
 	t.update = update
 	return fuse.OK
@@ -143,7 +127,7 @@ func (t *transfer) resumePositionUpdate() bool {
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	p := state.waitingUpdate
-	if p == nil || p.threadID != t.Header.Pid || p.operation != t.operation || p.nextOffset != t.offset || p.isStored() {
+	if p == nil || p.threadID != t.Header.Pid || p.operation != t.operation || p.nextOffset != t.offset || t.origin.IsFirstPart(t.offset) || p.isStored() {
 		return false
 	}
 	t.update, state.waitingUpdate = p, nil
@@ -204,7 +188,7 @@ func (p *positionUpdate) tryFinish() bool {
 		return false
 	}
 	p.lock.unlock()
-	if p.position != p.firstOffset && (!hasLeft && !isStored || isStored && (p.isWritable || p.mayHaveEmptySubmission())) {
+	if p.position != p.firstOffset && (!hasLeft && !isStored || isStored && (p.isWritable || caller.NewThread(p.threadID).MayHaveEmptyRingRead(p.lock.original))) {
 		p.state.lostPosition = &p.firstOffset
 	}
 	p.state.waitingUpdate = nil
@@ -218,18 +202,6 @@ func (p *positionUpdate) hasLeftRequest() bool {
 	stack := thread.SampleKernelStack()
 	return stack.IsComplete() && !stack.ContainsAny("io_issue_sqe", "io_wq_submit_work", "io_read", "io_write", "kiocb_done", "fuse_") &&
 		bytes.Equal(stack, thread.SampleKernelStack()) // a thread that starts to run tears the sample
-}
-
-// mayHaveEmptySubmission counts every vector, which the program may have reused.
-func (p *positionUpdate) mayHaveEmptySubmission() bool {
-	thread := caller.NewThread(p.threadID)
-	defer thread.Close()
-	return slices.ContainsFunc(p.state.rings, func(ring caller.Ring) bool {
-		submissions, _ := thread.ReadRing(ring)
-		return slices.ContainsFunc(submissions, func(s caller.Submission) bool {
-			return isAtPosition(s) && s.Descriptor == p.lock.original && s.Size == 0
-		})
-	})
 }
 
 // abort ends an update whose request has transferred count bytes, and for which the kernel stores
@@ -313,11 +285,11 @@ func (t *transfer) writeAtPosition(request *protocol.Request) (uint64, fuse.Stat
 // checkPosition refuses a direct read or write at a position that may be stale. beginPositionUpdate has the check for io_uring.
 func (t *transfer) checkPosition() fuse.Status {
 	state := &t.file.ring
-	if _, usesPosition := t.call.GetCopyDescriptor(t.operation); usesPosition {
+	if _, usesPosition := t.origin.Call.GetCopyDescriptor(t.operation); usesPosition {
 		return t.file.CheckCopyPosition(t.Header.Pid, t.operation, t.offset, true)
 	}
-	if t.origin == caller.Synchronous && t.call.UsesPosition() && state.isLost(t.offset) {
-		if position, _ := t.Thread.ReadPosition(int32(t.call.Arguments[0])); position == t.offset { // an append has another offset
+	if t.origin.Interface == caller.Synchronous && t.origin.Call.UsesPosition() && state.isLost(t.offset) {
+		if position, _ := t.Thread.ReadPosition(int32(t.origin.Call.Arguments[0])); position == t.offset { // an append has another offset
 			return t.failLostPosition()
 		}
 	}

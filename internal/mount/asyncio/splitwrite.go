@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/kernel"
@@ -15,7 +14,7 @@ import (
 // splitAppendReason is why an append is refused whose parts could interleave with another client's.
 const splitAppendReason = "the kernel splits this append, and its whole buffer cannot be read"
 
-// SplitWrite is a write system call or an asynchronous append that the kernel sends in several requests,
+// SplitWrite is a write that the kernel sends in several requests,
 // as it does beyond 256 page fragments. The first request sends the whole buffer
 // from the caller's memory, so that it lands contiguously or not at all; the
 // others only collect their share of the result.
@@ -39,18 +38,6 @@ func (s *SplitWrite) ClearIfComplete() {
 
 func (s *SplitWrite) isContinuedBy(target *File, request *protocol.Request) bool {
 	return s.remaining >= uint64(len(request.Data)) && s.file == target && s.nextOffset == request.Offset
-}
-
-// isAppend reports whether the server must choose the offset of a write with those O_ and RWF_ flags.
-func isAppend(openFlags, flags uint32) bool {
-	return flags&unix.RWF_APPEND != 0 || openFlags&unix.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0
-}
-
-func getAppendFlag(openFlags, flags uint32) protocol.Flags {
-	if isAppend(openFlags, flags) {
-		return protocol.FlagAppend
-	}
-	return 0
 }
 
 // writeFragment handles one WRITE request of a system call.
@@ -79,15 +66,15 @@ func (t *transfer) writeFragment(request *protocol.Request) (count uint64, statu
 // isLaterFragment reports whether request is known to follow another of the same system call, however large it is.
 func (t *transfer) isLaterFragment(request *protocol.Request) bool {
 	split := t.split
-	return split.file == t.file && split.nextOffset == request.Offset && t.origin == caller.Synchronous &&
-		(split.remaining > 0 || t.SystemCallID != 0) && !t.isOutsideCall()
+	return split.file == t.file && split.nextOffset == request.Offset && t.origin.Interface == caller.Synchronous &&
+		(t.origin.IsAnnotated() || (split.remaining > 0 || t.SystemCallID != 0) && !t.isOutsideCall())
 }
 
 // startSplitWrite sends the caller's whole buffer, if first is only a part of it.
 func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	u, target, buffer, firstSize := t.Request, t.file, t.wholeBuffer, t.size
-	if buffer.Size == 0 {
-		if buffer = u.Thread.ReadWriteBuffer(&t.call); buffer.Size > firstSize && t.isOutsideCall() {
+	if t.origin.Interface == caller.Synchronous && !t.origin.IsLaterPart(t.offset) {
+		if buffer = u.Thread.ReadWriteBuffer(&t.origin.Call); buffer.Size > firstSize && t.isOutsideCall() {
 			buffer = caller.Buffer{}
 		}
 	}
@@ -97,7 +84,7 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 		size = min(size, kernel.MaxSystemCallSize, limit-min(limit, first.Offset))
 	}
 	split := t.split
-	isFirstFragment := t.SystemCallID != 0 && split.file == nil
+	isFirstFragment := (t.SystemCallID != 0 || t.origin.IsAnnotated()) && split.file == nil
 	*split = SplitWrite{file: target, remaining: max(size, firstSize)}
 	if size <= firstSize {
 		return fuse.OK
@@ -108,7 +95,7 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	defer recycle()
 	whole := *first
 	whole.Data = u.Thread.Gather(memory, buffer.Regions...)
-	if isFirstFragment && len(whole.Data) >= len(first.Data) && !bytes.HasPrefix(whole.Data, first.Data) && t.isOwnDescriptorWrite() {
+	if isFirstFragment && len(whole.Data) >= len(first.Data) && !bytes.HasPrefix(whole.Data, first.Data) && t.hasCertainBuffer() {
 		copy(whole.Data, first.Data) // another thread or process is changing the buffer
 	}
 	if !bytes.HasPrefix(whole.Data, first.Data) {
@@ -122,9 +109,8 @@ func (t *transfer) startSplitWrite(first *protocol.Request) fuse.Status {
 	split.written, status = t.dispatcher.pages.SendWrite(target.Handle, &whole)
 	split.isSent = true
 	// The kernel stops at an unreadable page too, unless that has become readable. A nonzero remaining keeps
-	// the state for that case, but without an ID an identical later call would be taken for the rest of this one.
-	// Asynchronous writes share the ID of their worker or of the call that submits them.
-	if t.SystemCallID == 0 || t.origin != caller.Synchronous {
+	// the state for that case, but without an ID or annotation an identical later call would be taken for the rest of this one.
+	if t.SystemCallID == 0 && !t.origin.IsAnnotated() {
 		split.remaining = uint64(len(whole.Data))
 	}
 	if split.written > firstSize { // a thread that is killed sends no further request
@@ -143,11 +129,11 @@ func (t *transfer) isOutsideCall() bool {
 }
 
 func (t *transfer) isCallOnOtherFile() bool {
-	return t.Thread.IsOtherFile(int32(t.call.Arguments[0]), t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
+	return t.Thread.IsOtherFile(int32(t.origin.Call.Arguments[0]), t.dispatcher.device.GetNumber(), t.file.Node.Reference.ID.Inode)
 }
 
-// isOwnDescriptorWrite reports whether the WRITE has the buffer of the thread's system call. One that
-// a stacked file system makes has other data, and the buffer of an asynchronous one is only inferred.
-func (t *transfer) isOwnDescriptorWrite() bool {
-	return t.origin == caller.Synchronous && t.wholeBuffer.Size == 0 && !t.isCallOnOtherFile()
+// hasCertainBuffer reports whether the WRITE's data is certainly from the buffer that startSplitWrite reads. One
+// that a stacked file system makes has other data, and the program may have remapped a registered buffer.
+func (t *transfer) hasCertainBuffer() bool {
+	return t.origin.Interface == caller.Ring && !t.origin.HasRegisteredBuffer || t.origin.Interface == caller.Synchronous && !t.isCallOnOtherFile()
 }

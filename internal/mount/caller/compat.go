@@ -33,11 +33,15 @@ var compatNumbers = map[string]map[uint64]uint64{
 	},
 }[runtime.GOARCH]
 
-// makeLowStackCall decodes the registers of a thread whose stack is below 4 GiB.
-func makeLowStackCall(registers Registers) TransferCall {
-	number, isCompat := compatNumbers[registers[0]]
-	if isCompat {
-		registers[0] = number
+// decodeTransferCall returns no system call for a thread that is in none, or that never runs in user space.
+func decodeTransferCall(registers Registers, isCompat bool) TransferCall {
+	number, isKnown := registers[0], int64(registers[0]) >= 0 && registers[stackPointerIndex] != 0
+	if isCompat && number != unix.SYS_IO_URING_ENTER { // which has one number on every architecture
+		nativeNumber, isTransfer := compatNumbers[number]
+		registers[0], isKnown = nativeNumber, isKnown && isTransfer
+	}
+	if !isKnown {
+		return TransferCall{isCompat: isCompat}
 	}
 	return TransferCall{registers.GetSystemCall(), isCompat}
 }

@@ -3,11 +3,17 @@ package caller
 import (
 	"bytes"
 	"errors"
+	"math"
 	"os"
 	"runtime"
 
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/annotation"
 )
+
+// filePosition is the offset -1.
+const filePosition = math.MaxUint64
 
 // ReadDestination returns the buffer of a read, a pread or one of their vector forms, and otherwise an empty one.
 func (t *Thread) ReadDestination(call *TransferCall) Buffer {
@@ -25,7 +31,11 @@ func (t *Thread) ReadDestination(call *TransferCall) Buffer {
 
 // ReadStartOffset returns the file offset of the first byte of a call that has a destination,
 // or false if its descriptor is closed. The kernel advances the file position when the call ends.
-func (t *Thread) ReadStartOffset(call *TransferCall) (offset uint64, ok bool) {
+func (t *Thread) ReadStartOffset(transfer *Transfer) (offset uint64, ok bool) {
+	if transfer.IsAnnotated() {
+		return transfer.StartOffset, true
+	}
+	call := &transfer.Call
 	halves := call.Arguments[3:]
 	if call.isCompat && call.Number == unix.SYS_PREAD64 && runtime.GOARCH == "arm64" { // a register pair starts at an even one
 		halves = halves[1:]
@@ -34,23 +44,15 @@ func (t *Thread) ReadStartOffset(call *TransferCall) (offset uint64, ok bool) {
 	if call.isCompat {
 		offset = uint64(uint32(halves[0])) | halves[1]<<32
 	}
-	if call.Number == unix.SYS_READ || call.Number == unix.SYS_READV || offset == FilePosition {
+	if call.Number == unix.SYS_READ || call.Number == unix.SYS_READV || offset == filePosition {
 		return t.ReadPosition(int32(call.Arguments[0]))
 	}
 	return offset, true
 }
 
 // SliceRegions returns the regions that hold size bytes of b from offset on.
-func (b Buffer) SliceRegions(offset, size uint64) (regions []unix.RemoteIovec) {
-	for _, region := range b.Regions {
-		skipped := min(offset, uint64(region.Len))
-		length := min(size, uint64(region.Len)-skipped)
-		if length > 0 {
-			regions = append(regions, unix.RemoteIovec{Base: region.Base + uintptr(skipped), Len: int(length)})
-		}
-		offset, size = offset-skipped, size-length
-	}
-	return regions
+func (b Buffer) SliceRegions(offset, size uint64) []unix.RemoteIovec {
+	return annotation.SliceRegions(b.Regions, offset, size)
 }
 
 // maxStoreAttemptCount bounds the consecutive stores to one address that are not read back.

@@ -4,6 +4,8 @@ package caller
 // alike: the number, six arguments, and the stack and instruction pointers.
 type Registers [9]uint64
 
+const stackPointerIndex = 7
+
 // GetRegisters returns the call without its Kind.
 func (s *SystemCall) GetRegisters() Registers {
 	registers := Registers{0: s.Number, 7: s.StackPointer, 8: s.InstructionPointer}

@@ -34,6 +34,21 @@ func (t *Thread) FindDescriptor(device, inode uint64) (_ int, isFound bool) {
 	return -1, false
 }
 
+// IsOtherFile reports whether descriptor is open on a file other than the one with that
+// st_dev and st_ino. It causes no FUSE request.
+func (t *Thread) IsOtherFile(descriptor int32, device, inode uint64) bool {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/fd/%d", t.id, descriptor), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
+	return err == nil && (unix.Mkdev(status.Dev_major, status.Dev_minor) != device || status.Ino != inode)
+}
+
+// ReadPosition returns the file position of a descriptor, or false if that is not open.
+func (t *Thread) ReadPosition(descriptor int32) (position uint64, ok bool) {
+	content, _ := readProcFile(fmt.Sprintf("/proc/%d/fdinfo/%d", t.id, descriptor))
+	_, err := fmt.Sscanf(string(content), "pos: %d", &position)
+	return position, err == nil
+}
+
 // ListProcesses returns the main threads of the PID namespace.
 func ListProcesses() (ids []uint32) {
 	names, _ := os.ReadDir("/proc") // the entries before an error are valid

@@ -10,21 +10,17 @@ import (
 
 // threadStatus is a part of /proc/TID/status. It is immutable.
 type threadStatus struct {
-	name, processID                string
-	uids, gids                     [fileSystemIDIndex + 1]uint32
-	groups                         []uint32
-	effective, permitted, bounding uint32 // of protocol.FileCapabilities
+	name, processID      string
+	uids, gids           [fileSystemIDIndex + 1]uint32
+	groups               []uint32
+	effective, permitted uint32 // of protocol.FileCapabilities
 }
 
 // fileSystemIDIndex follows the real, effective and saved IDs.
 const fileSystemIDIndex = 3
 
-// These start the names of io_uring's threads.
-const (
-	ringThreadPrefix = "iou-"
-	pollerPrefix     = ringThreadPrefix + "sqp-"
-	workerPrefix     = ringThreadPrefix + "wrk-" // the submitter's thread ID follows
-)
+// ringThreadPrefix starts the names of io_uring's threads.
+const ringThreadPrefix = "iou-"
 
 // getStatus returns the thread's current status, which is empty after an error.
 func (t *Thread) getStatus() (*threadStatus, error) {
@@ -60,8 +56,6 @@ func parseStatus(content []byte) *threadStatus {
 			status.effective = parseFileCapabilities(value)
 		case "CapPrm":
 			status.permitted = parseFileCapabilities(value)
-		case "CapBnd":
-			status.bounding = parseFileCapabilities(value)
 		}
 	}
 	return status

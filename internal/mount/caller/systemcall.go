@@ -24,7 +24,16 @@ type SystemCall struct {
 const sleepTimeout = 10 * time.Second
 
 // ReadSystemCall returns the system call in which the thread is blocked.
-func (t *Thread) ReadSystemCall() SystemCall { return parseSystemCall(t.readSystemCallLine()) }
+func (t *Thread) ReadSystemCall() SystemCall {
+	a := t.GetAnnotation()
+	if a == nil {
+		return parseSystemCall(t.readSystemCallLine())
+	}
+	if registers, isCompat := a.GetRegisters(); !isCompat {
+		return decodeTransferCall(registers, false).SystemCall
+	}
+	return SystemCall{}
+}
 
 // readSystemCallLine returns /proc/TID/syscall once the thread sleeps, or nil.
 func (t *Thread) readSystemCallLine() []byte {
@@ -48,7 +57,7 @@ func parseSystemCall(line []byte) SystemCall {
 	// An io_uring worker keeps the registers of the call that created it, with
 	// both pointers zero. A stack below 4 GiB indicates a 32-bit process, whose
 	// numbers mean other calls.
-	if registers := parseRegisters(line); registers[7] >= 1<<32 {
+	if registers := parseRegisters(line); registers[stackPointerIndex] >= 1<<32 {
 		return registers.GetSystemCall()
 	}
 	return SystemCall{}
@@ -125,6 +134,12 @@ func (s *SystemCall) GetCopyDescriptor(operation Operation) (descriptor int32, u
 	default:
 		return int32(s.Arguments[0]), isCopy && s.Arguments[1] == 0
 	}
+}
+
+// CountPaths returns how many of the call's arguments ReadPaths reads.
+func (s *SystemCall) CountPaths() int {
+	signature := signatures[s.Number]
+	return min(signature.path, 1) + min(signature.secondPath, 1)
 }
 
 // IsLink reports whether the call is link or linkat.

@@ -1,7 +1,9 @@
 // Package caller inspects a thread that is blocked in a FUSE request, for what
 // the request omits: its groups, its system call and that call's arguments.
+// Between BeginRequest and EndRequest it uses the request's annotation, and /proc only without one.
 //
-// Reading the system call, CPU or memory takes the process's exec_update_lock, which
+// Reading the system call or CPU from /proc, or any memory, takes
+// the process's exec_update_lock, which
 // execve holds while it closes descriptors: never do so for a FLUSH or a writeback.
 // Reading memory takes mmap_lock and may fault: never do so for a page cache request.
 package caller
@@ -23,6 +25,7 @@ type Thread struct {
 	namespaces            [len(namespaceNames)]procFile
 	buffer                []byte
 	cache                 procCache
+	request               currentRequest
 }
 
 // procFile is a file under /proc/TID. It stays open, since that saves a third

@@ -51,10 +51,3 @@ func (t *Thread) ReadWatchedPath(call *SystemCall) string {
 		return ""
 	}
 }
-
-// IsAtLastComponent reports whether the thread's LOOKUP is known to be for the end of its path,
-// or of a final symlink's target. link_path_walk looks up all other components.
-func (t *Thread) IsAtLastComponent() bool {
-	stack := t.ReadKernelStack()
-	return len(stack) > 0 && !stack.IsInnerComponent()
-}

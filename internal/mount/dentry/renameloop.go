@@ -22,10 +22,9 @@ func (u *Upcall) isReplacingRename() bool {
 	return call.Kind == caller.KindRename && call.GetFlags()&(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) == 0
 }
 
-// isAtLastComponent reports whether the kernel stack shows that the caller looks up the last component of a path.
+// isAtLastComponent reports whether the caller is known to look up the last component of a path.
 func (u *Upcall) isAtLastComponent() bool {
-	stack := u.Thread.ReadKernelStack()
-	return stack.IsComplete() && !stack.IsInnerComponent()
+	return u.Thread.ReadComponentPosition(false) == caller.LastComponent
 }
 
 // isBelowAliased reports whether the caller's system call has got an alias of directory, and n is at or below directory.

@@ -47,7 +47,7 @@ func (fs *fileSystem) newUpcall(header *fuse.InHeader) *activeUpcall {
 // beginUpcall is newUpcall for a request from the kernel.
 func (fs *fileSystem) beginUpcall(header *fuse.InHeader) *activeUpcall {
 	u := fs.newUpcall(header)
-	u.Identify(fs.nodes)
+	u.Identify(fs.nodes, fs.device.GetNumber())
 	u.dentries.ConfirmMove()
 	return u
 }

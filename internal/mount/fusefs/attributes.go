@@ -97,7 +97,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	var target *inode.Handle
 	if handleID, ok := in.GetFh(); ok && in.Valid&fuse.FATTR_SIZE != 0 {
 		target = fs.handles.get(handleID)
-		status := fs.transfers.CheckTruncation(u.Request, &fs.handles.getOpen(handleID).async, in.Size)
+		status := fs.transfers.CheckTruncation(u.Request, &fs.handles.getOpen(handleID).async)
 		if !status.Ok() {
 			return status
 		}

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/annotation"
 	"nelmark.example/nelfs/internal/mount/asyncio"
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
@@ -88,6 +89,9 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	logger := options.Logger.With("mountpoint", mountpoint)
 	if err := caller.TrackSystemCalls(); err != nil {
 		logger.Warn("each path component costs a round trip", "error", err, "remedy", caller.TrackingRemedy)
+	}
+	if _, err := kernel.EnableAnnotation(); err != nil {
+		logger.Warn("io_uring gives EOPNOTSUPP, since requests have no annotation", "error", err, "remedy", annotation.Remedy)
 	}
 	device, nodes := new(kernel.Device), inode.NewTable(filepath.Base(mountpoint), pagecache.AllocateNode)
 	fs := &fileSystem{

@@ -37,8 +37,6 @@ type HandleState struct {
 	UpdatedPosition       uint64
 	ProgramDirectory      uint64
 	LostPositions         []uint64 // at most one; gob omits a pointer to zero
-	SplitReads            []asyncio.SplitReadState
-	ReadRetries           []asyncio.ReadRetryState
 	RingWrite             asyncio.RingWriteState
 }
 
@@ -87,7 +85,7 @@ func (h *openHandle) export() HandleState {
 		ID: h.ID, Node: h.Node.ID, LockSession: h.LockSession.Load(), Remote: h.Remote, Holds: h.Holds, DeferralFlag: h.DeferralFlag,
 		UsesPageCache: h.UsesPageCache.Load(), ShortOffsets: h.shortOffsets.export(), ProgramDirectory: h.ProgramDirectory.GetID(),
 		StaleOffsets: ring.StaleOffsets, UpdatedPosition: ring.UpdatedPosition, LostPositions: ring.LostPositions,
-		SplitReads: ring.SplitReads, ReadRetries: ring.ReadRetries, RingWrite: ring.RingWrite,
+		RingWrite: ring.RingWrite,
 	}
 }
 
@@ -133,7 +131,7 @@ func (fs *fileSystem) importHandle(state *HandleState, writer *client.Writer, no
 	h.shortOffsets.add(state.ShortOffsets)
 	h.async.Restore(asyncio.Snapshot{
 		StaleOffsets: state.StaleOffsets, UpdatedPosition: state.UpdatedPosition, LostPositions: state.LostPositions,
-		SplitReads: state.SplitReads, ReadRetries: state.ReadRetries, RingWrite: state.RingWrite,
+		RingWrite: state.RingWrite,
 	})
 	fs.handles.byID[h.ID] = h
 	fs.nodes.AddHandle(h.Handle)

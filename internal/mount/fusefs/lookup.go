@@ -86,7 +86,7 @@ func (u *activeUpcall) lookUp(name inode.EntryName, out *fuse.EntryOut) fuse.Sta
 		u.FinishLookup(directory, entry, out)
 		return fuse.OK
 	case fileType == unix.S_IFIFO, fileType == unix.S_IFSOCK:
-		if status := u.AuthorizeSpecialFile(name.Name, entry); !status.Ok() {
+		if status := u.AuthorizeSpecialFile(entry); !status.Ok() {
 			return u.failLookup(start, status, out)
 		}
 	}

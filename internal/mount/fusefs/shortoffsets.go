@@ -20,7 +20,7 @@ type shortOffsets struct {
 func (fs *fileSystem) detectShortOffsets(directory *openHandle, header *fuse.InHeader) {
 	u := fs.beginUpcall(header)
 	defer u.End()
-	if _, call := u.Thread.ReadInterface(u.GetSystemCall(), 0); call.IsCompat() {
+	if transfer := u.Thread.ReadTransfer(0, u.GetSystemCall); transfer.Call.IsCompat() {
 		directory.shortOffsets.add([]uint64{0})
 	}
 }

@@ -63,7 +63,7 @@ func (fs *fileSystem) readDirectly(source *inode.Handle, header *fuse.InHeader, 
 	if u.SystemCallID != 0 { // which ends the state with its system call
 		u.SyncState()
 		split := &u.threadState.splitRead
-		if split.handle == source && split.nextOffset == request.Offset && split.remaining >= request.Length {
+		if split.handle == source && split.nextOffset == request.Offset && split.remaining >= request.Length && !u.isFirstPart(request) {
 			count := split.tail.MoveTo(output)
 			split.advance(request.Length, count)
 			return count, fuse.OK
@@ -82,15 +82,21 @@ func (fs *fileSystem) readDirectly(source *inode.Handle, header *fuse.InHeader, 
 	return copy(output, reply.Data), fuse.OK
 }
 
+// isFirstPart reports whether request is known to start a read, even if the kernel has skipped the BPF run for that call.
+func (u *activeUpcall) isFirstPart(request *protocol.Request) bool {
+	transfer := u.Thread.ReadTransfer(request.Length, u.GetSystemCall)
+	return transfer.IsFirstPart(request.Offset)
+}
+
 // findSplitReadSize returns the size of the system call that starts with first, or zero if that is all of it.
 func (u *activeUpcall) findSplitReadSize(first *protocol.Request) uint64 {
 	if !caller.MayBeSplit(first.Length, maxSplitReadBufferCount) {
 		return 0
 	}
-	call := u.GetSystemCall()
-	size := min(u.Thread.ReadDestination(&caller.TransferCall{SystemCall: *call}).Size, kernel.MaxSystemCallSize)
-	// The kernel also runs io_uring requests in a thread that is reading another file.
-	if size <= first.Length || u.Thread.IsOtherFile(int32(call.Arguments[0]), u.fs.device.GetNumber(), u.Node.Reference.ID.Inode) {
+	transfer := u.Thread.ReadTransfer(first.Length, u.GetSystemCall)
+	size := min(u.Thread.ReadDestination(&transfer.Call).Size, kernel.MaxSystemCallSize)
+	// The call may be on a stacked file system, or have ended before the kernel ran a request of io_uring in the thread.
+	if size <= first.Length || transfer.IsLaterPart(first.Offset) || u.Thread.IsOtherFile(int32(transfer.Call.Arguments[0]), u.fs.device.GetNumber(), u.Node.Reference.ID.Inode) {
 		return 0
 	}
 	return size

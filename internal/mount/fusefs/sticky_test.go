@@ -162,7 +162,6 @@ func TestProtectedFilesOfIOURing(t *testing.T) {
 		assert.NoError(t, tryRingOpen(t, m.path+"/sticky"+name, unix.O_RDWR), name)
 		assert.NoError(t, tryRingOpen(t, m.path+"/plain"+name, unix.O_RDWR|unix.O_CREAT), name)
 	}
-	// This asserts a known issue: no entry names the file.
 	require.NoError(t, unix.Symlink("sticky/file", m.remote+"/alias"))
-	assert.NoError(t, tryRingOpen(t, m.path+"/alias", unix.O_RDWR|unix.O_CREAT))
+	assert.Equal(t, unix.EACCES, tryRingOpen(t, m.path+"/alias", unix.O_RDWR|unix.O_CREAT))
 }

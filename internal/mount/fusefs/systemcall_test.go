@@ -10,10 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/annotation"
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/kernel"
+	"nelmark.example/nelfs/internal/sys/uring"
+	"nelmark.example/nelfs/test/testring"
 )
 
-// untrackedVariable makes an observed mount fail to load its BPF program, for lack of a descriptor.
+// untrackedVariable makes an observed mount fail to load its BPF programs, for lack of a descriptor.
 const untrackedVariable = "NELFS_TEST_UNTRACKED"
 
 func init() {
@@ -24,8 +28,9 @@ func init() {
 	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
 	err = errors.Join(err, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Max: limit.Max}))
 	trackingErr := caller.TrackSystemCalls()
+	_, annotationErr := kernel.EnableAnnotation()
 	err = errors.Join(err, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit))
-	if err != nil || trackingErr == nil {
+	if err != nil || trackingErr == nil || annotationErr == nil {
 		log.Fatalf("cannot disable the tracking of system calls: %v", err)
 	}
 }
@@ -36,6 +41,42 @@ func TestMountWithoutBPFKeepsNoAnswer(t *testing.T) {
 	t.Run("mode", TestStickyCheckUsesNoModeOfEarlierCall)
 	t.Run("symlink", TestProtectedSymlinks)
 	t.Run("rename", TestFailedRenameLeavesNoStepForItsRepetition)
+}
+
+func TestMountWithoutAnnotation(t *testing.T) {
+	t.Setenv(untrackedVariable, "1")
+	m := startObservedMount(t)
+	writeFile(t, m.remote+"/file", "old")
+	descriptor, buffer := openFile(t, m.path+"/file", unix.O_RDWR), testring.MapBuffer(t, []byte("new"))
+	const ringWrite = 23
+	result := testring.RunEntry(t, uring.Entry{Opcode: ringWrite, FD: int32(descriptor), Address: testring.GetAddress(buffer), Length: 3})
+	require.EqualValues(t, -int(unix.EOPNOTSUPP), result)
+	require.Equal(t, unix.EOPNOTSUPP, tryRingOpen(t, m.path+"/created", unix.O_RDWR|unix.O_CREAT))
+
+	require.EqualValues(t, -int(unix.EOPNOTSUPP), writeWithAIO(t, descriptor, buffer, unix.RWF_APPEND))
+	require.Equal(t, "old", readFile(t, m.remote+"/file"))
+	require.EqualValues(t, 3, writeWithAIO(t, descriptor, buffer, 0))
+	count, err := unix.Pwritev2(descriptor, [][]byte{buffer}, 0, unix.RWF_APPEND)
+	require.NoError(t, err)
+	require.Equal(t, 3, count)
+	require.Equal(t, "newnew", readFile(t, m.remote+"/file"))
+}
+
+// writeWithAIO returns the result of a write of buffer, which is outside Go's heap, at offset zero.
+func writeWithAIO(t *testing.T, descriptor int, buffer []byte, flags uint32) int64 {
+	var context uintptr
+	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&context)), 0)
+	require.Zero(t, errno)
+	defer unix.Syscall(unix.SYS_IO_DESTROY, context, 0, 0) //nolint:errcheck // the context is valid
+	block := (*annotation.ControlBlock)(unsafe.Pointer(&testring.MapBuffer(t, make([]byte, 64))[0]))
+	*block = annotation.ControlBlock{Opcode: 1, Flags: flags, Descriptor: int32(descriptor), Address: testring.GetAddress(buffer), Length: uint64(len(buffer))}
+	_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&block)))
+	require.Zero(t, errno)
+	var event [4]int64
+	for count := uintptr(0); count != 1; { // a signal interrupts the wait
+		count, _, _ = unix.Syscall6(unix.SYS_IO_GETEVENTS, context, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+	}
+	return event[2]
 }
 
 // The first call ends in a covering mount. The second has the same registers and

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/annotation"
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/sys/privatethread"
@@ -17,13 +18,15 @@ import (
 
 // Features is how this kernel's FUSE behaves. Its version does not tell, since distributions backport.
 type Features struct {
-	KeepsDentryAfterError bool // a LOOKUP that fails, other than with ENOENT or ESTALE, leaves its dentry valid
-	HasSharedMappings     bool // MAP_SHARED works with direct I/O, and does not give ENODEV
-	HasBirthTime          bool // statx reaches the file system
-	HasPrune              bool // single unused inodes can be evicted
-	RefusesFileHandles    bool // name_to_handle_at gives EOPNOTSUPP, not a handle that soon is stale
-	ShowsStacks           bool // see caller.KernelStack
-	AdvancesRingPosition  bool // see LosesOffset; without O_DIRECT
+	KeepsDentryAfterError bool  // a LOOKUP that fails, other than with ENOENT or ESTALE, leaves its dentry valid
+	HasSharedMappings     bool  // MAP_SHARED works with direct I/O, and does not give ENODEV
+	HasBirthTime          bool  // statx reaches the file system
+	HasPrune              bool  // single unused inodes can be evicted
+	RefusesFileHandles    bool  // name_to_handle_at gives EOPNOTSUPP, not a handle that soon is stale
+	ShowsStacks           bool  // see caller.KernelStack
+	AdvancesRingPosition  bool  // see LosesOffset; without O_DIRECT
+	IdentifiesRings       bool  // annotations show the submissions of io_uring
+	AnnotationError       error // why requests have no annotation, or nil
 }
 
 // Probe tries each feature, once, on a mount of its own. After an error all are false.
@@ -45,8 +48,17 @@ var Probe = sync.OnceValues(func() (features Features, err error) {
 	})
 	if err == nil {
 		features.HasPrune, features.ShowsStacks, features.AdvancesRingPosition = canPrune, caller.CanReadKernelStacks(), !LosesOffset(0)
+		features.IdentifiesRings, features.AnnotationError = EnableAnnotation()
 	}
 	return features, err
+})
+
+// EnableAnnotation calls annotation.Enable once.
+var EnableAnnotation = sync.OnceValues(func() (identifiesRings bool, _ error) {
+	return annotation.Enable(func(fileSystem fuse.RawFileSystem, probe func(root int) error) error {
+		_, err := runProbe(fileSystem, probe)
+		return err
+	})
 })
 
 // runProbe serves fileSystem on a detached mount, and runs probe with the limits of

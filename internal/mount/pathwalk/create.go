@@ -81,7 +81,7 @@ func (u *Upcall) FindEntry(name inode.EntryName) (reply *protocol.Reply, status 
 		return reply, status
 	}
 	if found := &reply.GetLastEntry().Attributes; !found.IsDirectory() && found.UID != u.Header.Uid {
-		status = u.checkCreateOfExisting(found, u.getOpenFlags(name.Name))
+		status = u.checkCreateOfExisting(found, u.getOpenFlags())
 	}
 	return reply, status
 }

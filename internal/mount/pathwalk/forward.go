@@ -76,8 +76,27 @@ func (u *Upcall) makePlan(name string) (*protocol.Reply, fuse.Status) {
 	return &first.reply, fuse.OK
 }
 
-// chooseWalks locates a lookup of name in the caller's paths.
+// chooseWalks returns the walks that start with the lookup of name.
 func (u *Upcall) chooseWalks(name string) []*walk {
+	exact, isKnown := u.Thread.GetWalk(name)
+	route, pathCount := ParseRoute(exact.Path), u.GetSystemCall().CountPaths()
+	switch {
+	case !isKnown, pathCount == 0, exact.IsComplete && pathCount == 2 && !hasDotAfterName(exact.Path):
+		return u.guessWalks(name)
+	case exact.IsComplete:
+		return []*walk{u.newWalk(route)}
+	}
+	// The path is a symlink's target. Only a plan knows what follows that.
+	if planned, ok := u.getState().plan.rest.findContinuation(route); ok {
+		return []*walk{u.newWalk(planned)}
+	} else if len(route.names) == 1 {
+		return nil
+	}
+	return []*walk{u.newWalk(Route{names: route.names[:len(route.names)-1], ending: endsWithDot})}
+}
+
+// guessWalks locates a lookup of name in the caller's paths.
+func (u *Upcall) guessWalks(name string) []*walk {
 	paths, state := u.GetPaths(), u.getState()
 	parentName := u.walker.nodes.GetName(u.Node)
 	if index := state.plan.rest.find(parentName, name); index >= 0 {

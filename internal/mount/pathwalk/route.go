@@ -48,6 +48,16 @@ func (r Route) find(parentName, name string) int {
 	return slices.Index(r.names, name)
 }
 
+// findContinuation returns the rest of r from where it has the components of start.
+func (r Route) findContinuation(start Route) (Route, bool) {
+	for index := 0; index+len(start.names) <= len(r.names); index++ {
+		if slices.Equal(r.names[index:index+len(start.names)], start.names) {
+			return r.skip(index), true
+		}
+	}
+	return Route{}, false
+}
+
 // skip returns the route from index on.
 func (r Route) skip(index int) Route {
 	r.names = r.names[index:]

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -31,16 +32,21 @@ func (u *Upcall) sendSingleLookup(name string) (*protocol.Reply, fuse.Status) {
 		}
 	}
 	entry := reply.GetLastEntry()
-	if entry.Attributes.IsDirectory() && u.Thread.ReadKernelStack().IsInnerComponent() && !u.isCoveredForCaller(entry.Node.ID) {
+	if entry.Attributes.IsDirectory() && u.Thread.ReadComponentPosition(false) == caller.InnerComponent && !u.isCoveredForCaller(entry.Node.ID) {
 		return nil, fuse.EACCES
 	}
 	reply.Errno = 0
 	return reply, fuse.OK
 }
 
-// mayPrecedeDot returns false if name is in the caller's paths or in the targets of their
-// symlinks, and none of those has "." or ".." after a name.
+// mayPrecedeDot returns false if "." or ".." certainly does not follow name. Without an annotation, that is so if name
+// is in the caller's paths or in the targets of their symlinks, and none of those has a dot after a name.
 func (u *Upcall) mayPrecedeDot(name string) bool {
+	if a := u.Thread.GetAnnotation(); a != nil {
+		walk, _ := a.GetWalk(name)
+		route := ParseRoute(walk.Path)
+		return a.IsInnerComponent() && (len(route.names) < 2 || route.names[1] == "..")
+	}
 	paths := u.GetPaths()
 	if paths[0] == "" { // It cannot be decoded, and followedLinks may be those of an earlier io_uring request.
 		return true

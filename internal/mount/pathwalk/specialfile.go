@@ -12,8 +12,8 @@ import (
 
 // AuthorizeSpecialFile checks a FIFO or socket at its lookup, because the kernel
 // opens or connects to it without another upcall.
-func (u *Upcall) AuthorizeSpecialFile(name string, entry *protocol.Entry) fuse.Status {
-	mask := u.getSpecialFileAccess(name, &entry.Attributes)
+func (u *Upcall) AuthorizeSpecialFile(entry *protocol.Entry) fuse.Status {
+	mask := u.getSpecialFileAccess(&entry.Attributes)
 	if mask == 0 {
 		return fuse.OK
 	}
@@ -34,7 +34,7 @@ func (u *Upcall) checkAccess(entry *protocol.Entry, mask uint32) fuse.Status {
 }
 
 // getSpecialFileAccess returns the access that the caller's system call can gain.
-func (u *Upcall) getSpecialFileAccess(name string, attributes *protocol.Attributes) uint32 {
+func (u *Upcall) getSpecialFileAccess(attributes *protocol.Attributes) uint32 {
 	// A call that cannot be decoded, and a descriptor from O_PATH, can gain any
 	// access. The owner could gain it by chmod anyway.
 	anyAccess := uint32(unix.R_OK | unix.W_OK)
@@ -51,12 +51,12 @@ func (u *Upcall) getSpecialFileAccess(name string, attributes *protocol.Attribut
 		if flags, ok := u.Thread.ReadOpenHowFlags(call); ok && isOwner {
 			return getOpenAccess(flags, anyAccess, isOwner)
 		}
-		return u.findAccessFromStack(name, anyAccess)
+		return u.findAccessFromStack(anyAccess)
 	case caller.KindUnknown, caller.KindWrite, caller.KindWriteVector, caller.KindResize:
 		if isOwner {
 			return 0
 		}
-		return u.findAccessFromStack(name, anyAccess)
+		return u.findAccessFromStack(anyAccess)
 	default:
 		return 0
 	}
@@ -65,13 +65,13 @@ func (u *Upcall) getSpecialFileAccess(name string, attributes *protocol.Attribut
 // findAccessFromStack is getSpecialFileAccess for another user's file, if the registers do not show the access.
 // The stack cannot be forged, but the flags of an open can. So an open needs some access whatever they say:
 // with that, the caller could reopen a FIFO through /proc/self/fd anyway, and a socket cannot be opened.
-func (u *Upcall) findAccessFromStack(name string, anyAccess uint32) (mask uint32) {
+func (u *Upcall) findAccessFromStack(anyAccess uint32) (mask uint32) {
 	switch stack := u.Thread.ReadKernelStack(); {
 	case stack.CannotUseSpecialFile():
 		return 0
 	case stack.IsOpen():
-		for _, flags := range u.Thread.ListOpenFlags(stack, name) {
-			mask |= getOpenAccess(flags, anyAccess, false)
+		if flags, isOpen := u.Thread.ReadOpenFlags(); isOpen {
+			mask = getOpenAccess(flags, anyAccess, false)
 		}
 	}
 	return cmp.Or(mask, anyAccess)

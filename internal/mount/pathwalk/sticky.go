@@ -77,19 +77,17 @@ func (u *Upcall) getWalkedAttributes(directory *inode.Node) *protocol.Attributes
 	return nil
 }
 
-// getOpenFlags returns the O_ flags of the caller's open of name, or zero. Of several candidates, it prefers one with O_CREAT.
-func (u *Upcall) getOpenFlags(name string) (flags uint32) {
+// getOpenFlags returns the O_ flags of the caller's open, or zero.
+func (u *Upcall) getOpenFlags() (flags uint32) {
 	switch call := u.GetSystemCall(); call.Kind { //nolint:exhaustive // The others open nothing.
 	case caller.KindOpen:
 		flags = call.GetFlags()
 	case caller.KindOpenHow:
 		flags, _ = u.Thread.ReadOpenHowFlags(call)
 	case caller.KindUnknown:
-		if stack := u.Thread.ReadKernelStack(); stack.IsOpen() {
-			for _, flags = range u.Thread.ListOpenFlags(stack, name) {
-				if flags&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT {
-					break
-				}
+		if u.Thread.ReadKernelStack().IsOpen() {
+			if openFlags, isOpen := u.Thread.ReadOpenFlags(); isOpen {
+				flags = openFlags
 			}
 		}
 	}
@@ -133,9 +131,9 @@ func (u *Upcall) CheckFollow(target string) fuse.Status {
 	if u.isExemptFromProtection(parent, &attributes) {
 		return fuse.OK
 	}
-	// The paths lack the targets of symlinks outside the volume, so they count only without a stack.
-	if stack := u.Thread.ReadKernelStack(); stack.IsComplete() {
-		isInner = stack.IsInnerComponent() || stack.ContainsAny("readlinkat", "vfs_readlink")
+	// The paths lack the targets of symlinks outside the volume, so they count only if nothing else is known.
+	if position := u.Thread.ReadComponentPosition(true); position != caller.UnknownComponent {
+		isInner = position != caller.LastComponent
 	}
 	if isInner {
 		return fuse.OK

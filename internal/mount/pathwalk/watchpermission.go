@@ -39,7 +39,7 @@ func (u *Upcall) AuthorizeWatch(purpose caller.WalkPurpose, name string, entry *
 // isWatchTarget reports whether the caller's watch ends at the directory name.
 func (u *Upcall) isWatchTarget(name string) bool {
 	watched := path.Clean(u.Thread.ReadWatchedPath(u.GetSystemCall())) // shows the target of "name/."
-	return u.getState().followedLinks.isOnlyLast(name, watched) || u.Thread.IsAtLastComponent()
+	return u.getState().followedLinks.isOnlyLast(name, watched) || u.Thread.ReadComponentPosition(false) == caller.LastComponent
 }
 
 // isOnlyLast reports whether name is the last component of a clean path, and no other.

@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/annotation"
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
@@ -47,13 +48,15 @@ func (u *Request) Begin(header *fuse.InHeader, thread *Thread, server *remote.Vo
 	u.Header, u.Thread, u.server, u.logger, u.owner, u.replies = header, thread, server, logger, owner, u.replyBuffer[:0]
 }
 
-// Identify sets the node and the system call of a request from the kernel.
-func (u *Request) Identify(nodes *inode.Table) {
+// Identify sets the node and the system call of a request from the kernel, for the file system whose st_dev is device.
+func (u *Request) Identify(nodes *inode.Table, device uint64) {
 	if u.Thread.LastNode == nil || u.Thread.LastNode.ID != u.Header.NodeId {
 		u.Thread.LastNode = nodes.Get(u.Header.NodeId)
 	}
 	u.Node, u.SystemCallID = u.Thread.LastNode, u.Thread.GetSystemCallID()
-	u.detectSkippedRun()
+	if isNew := u.Thread.BeginRequest(annotation.NewRequest(u.Header, device)); isNew {
+		u.detectSkippedRun()
+	}
 }
 
 // KeepReply makes end release the holds that are left in reply.
@@ -64,6 +67,7 @@ func (u *Request) End() {
 	for _, reply := range u.replies {
 		u.server.ReleaseHolds(reply)
 	}
+	u.Thread.EndRequest()
 	u.Thread.Release()
 }
 
@@ -75,8 +79,8 @@ func (u *Request) ReadCredentials() (protocol.Credentials, fuse.Status) {
 		return *u.Credentials, fuse.OK
 	}
 	credentials, err := u.Thread.ReadCredentials(u.Header.Uid, u.Header.Gid, fusedev.IsOpen(u.Header), u.GetSystemCall)
-	if errors.Is(err, caller.ErrPersonality) {
-		return credentials, fuse.ENOTSUP
+	if errors.Is(err, caller.ErrUnknownRingCredentials) {
+		return credentials, u.Refuse(err.Error() + "; see `nelfs doctor`")
 	}
 	if caller.IsShortage(err) {
 		u.logger.Error("failed a call, since its caller's groups cannot be read", "uid", credentials.UID, "error", err,

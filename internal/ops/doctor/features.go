@@ -1,6 +1,9 @@
 package doctor
 
-import "nelmark.example/nelfs/internal/mount/kernel"
+import (
+	"nelmark.example/nelfs/internal/mount/annotation"
+	"nelmark.example/nelfs/internal/mount/kernel"
+)
 
 // CheckFUSEFeatures returns the findings about the results of kernel.Probe.
 func CheckFUSEFeatures(features kernel.Features, probeErr error) []Finding {
@@ -21,10 +24,19 @@ func CheckFUSEFeatures(features kernel.Features, probeErr error) []Finding {
 		Warning, "kernel", "/proc/PID/stack shows no functions, so some inotify and fanotify watches need no read permission",
 		"use a kernel with CONFIG_STACKTRACE and CONFIG_KALLSYMS",
 	})
+	if err := features.AnnotationError; err != nil {
+		findings = append(findings, Finding{
+			Warning, "kernel", "FUSE requests have no annotation, so writes and path operations through io_uring give EOPNOTSUPP on a mount: " + err.Error(), annotation.Remedy,
+		})
+	} else {
+		addUnless(features.IdentifiesRings, Finding{
+			Warning, "kernel", "this process may not use io_uring, so reads and writes through io_uring give EOPNOTSUPP on its mounts", "permit io_uring_setup(2) for the mount",
+		})
+	}
 	addUnless(features.KeepsDentryAfterError, newFinding("kernel",
 		"a failed lookup invalidates its dentry, so some calls on a mountpoint or a directory in use give ENOMEM for EACCES or ETIMEDOUT"))
 	addUnless(features.AdvancesRingPosition, newFinding("kernel",
-		"io_uring does not advance the file position, so a mount does that, and gives EOPNOTSUPP for a registered file or a reused queue entry"))
+		"io_uring does not advance the file position, so a mount does that, and gives EOPNOTSUPP for a registered file"))
 	addUnless(features.HasPrune, newFinding("kernel", "FUSE has no NOTIFY_PRUNE, so a mount evicts all its unused inodes to release one"))
 	addUnless(features.HasBirthTime, newFinding("kernel", "statx gives no birth time on a mount"))
 	addUnless(features.RefusesFileHandles, newFinding("kernel", "name_to_handle_at succeeds on a mount, but the handle of an unused file gives ESTALE"))
