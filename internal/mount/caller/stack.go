@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -61,6 +62,8 @@ func (s KernelStack) IsComplete() bool {
 
 // CanReadKernelStacks reports whether stacks show the names of functions to this process.
 func CanReadKernelStacks() bool {
+	runtime.LockOSThread() // the file belongs to the thread that opens it
+	defer runtime.UnlockOSThread()
 	stack, _ := readProcFile("/proc/thread-self/stack")
 	return KernelStack(stack).ContainsAny("proc_pid_stack")
 }
