@@ -2,7 +2,7 @@
 
 State: open
 
-Fixed for a volume that is short of space when the pages are read. Open for a quota, and for space that another file takes between the fault and the writeback: only `msync`, `fsync`, `close` and the mount's log report those.
+Fixed for space that calls through nelfs take. Open for a quota, for other users of the server's disk, and for pages that were read without a reservation.
 
 ## Found by
 
@@ -10,7 +10,7 @@ The real-work tester.
 
 ## Symptom
 
-A link through a shared mapping succeeded with 4 MiB free, and 5,122 of 6,146 pages of its output were wrong.
+A link through a shared mapping succeeded with 4 MiB free, and 5,122 of 6,146 pages of its output were wrong. After a first fix, 10 of 12 concurrent links of 100 MiB into 260 MiB exited with 0 and were corrupt.
 
 ## Cause
 
@@ -18,22 +18,17 @@ A store reserves no space, and the writeback failed after the linker had closed 
 
 ## Attempts
 
-The mount counts the pages of zeros that it reads through a writable handle. If the file's holes exceed the available space, it writes the pages back before that count does, and fails the fault once less than 128 KiB are left. mold now reports the full disk.
+The server now reserves space for the holes that an owner reads; [mapped-space.md](../mapped-space.md) has the design and the options that lost.
 
-Cost: two calls for each 64 MiB of zeros. On a full volume, a load from a hole gives `SIGBUS` too if the process has a writable shared mapping of the file, also for root (mapping-3).
-
-Allocating the blocks at the READ would be exact, but a READ does not tell a load from a store, so reading a sparse file would fill it. A reservation without blocks does not exist on ext4 or XFS.
-
-Repeating a refused writeback until there is space would block every call on that file, a truncation too, for an unbounded time. Writing it into the reserved blocks would take those that redo needs. Neither was built. Nor was a `SIGBUS` for a program that is in `munmap` at the refusal: a writeback names no thread, and a program that exits without that call already has its status. Quotas were not attempted: the test kernel has no quota format.
+On a full volume, a load from a hole gives `SIGBUS` too if the process has a writable shared mapping of the file, also for root (mapping-3). Quotas were not attempted: the test kernel has no quota format.
 
 ## Test
 
-`TestStoreToHoleFaultsOnAFullDisk` failed without the fix.
-
-`other_file_takes_space_of_stores.py` is expected to fail.
+`TestStoreToHoleFaultsOnAFullDisk`, and `mappedspace_test.go` in test/fault. All of the latter but `TestLoadedHolesKeepNoSpace` fail with the servers and mounts of 06d6d31, as do `other_file_takes_space_of_stores.py` and `concurrent_linkers_succeed_on_full_disk.py`. `local_writer_takes_space_of_stores.py` is expected to fail.
 
 ## Known issue
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Shared mappings | lost data | A quota, or another file, takes the space between a store to a hole and its writeback | The store is lost; only `msync`, `fsync` and `close` report it | `fallocate` first |
+| Shared mappings | lost data | Between a store to a hole and its writeback, a quota is reached, or a program on the server or another volume's standby fills the disk | The store is lost; only `msync`, `fsync` and `close` report it | `fallocate` first |
+| Shared mappings | lost data | On a full volume, a process stores to reflinked blocks, or to a hole that a process without a writable mapping has just read, or through a mount of the second release | The store is lost; only `msync`, `fsync` and `close` report it | `fallocate` first; upgrade the mount |

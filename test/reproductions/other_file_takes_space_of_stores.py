@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-# reproduction: bug=realwork-3 set=long expected=lost_size=[1-9]
+# reproduction: bug=realwork-3 set=quick expected=pass
 """realwork-3: stores to holes are lost without an error if another file fills the volume before their writeback."""
+import contextlib
 import ctypes
 import mmap
 import os
@@ -19,7 +20,8 @@ def store_and_fill(path, filler_path, size):
     os.close(descriptor)
     ctypes.memset(address, ord("s"), size)
     usage = os.statvfs(path)
-    os.posix_fallocate(os.open(filler_path, os.O_WRONLY | os.O_CREAT), 0, usage.f_bavail * usage.f_frsize - size // 4)
+    with contextlib.suppress(OSError):  # ENOSPC, as on a local disk
+        os.posix_fallocate(os.open(filler_path, os.O_WRONLY | os.O_CREAT), 0, usage.f_bavail * usage.f_frsize - size // 4)
     return libc.munmap(ctypes.c_void_p(address), ctypes.c_size_t(size))
 
 
@@ -31,8 +33,14 @@ def run_as_user(*arguments):
 
 
 def run_scenario(cluster):
-    size = 16 << 20
-    assert cluster.wait_for_result(cluster.start_child(run_as_user, cluster.get_path(0, "file"), cluster.get_path(1, "filler"), size)) == 0
+    size, filler_path = 16 << 20, cluster.get_path(1, "filler")
+    if os.environ.get("FILLER") == "local":  # on the server's disk, outside the export
+        os.mkdir(local_directory := cluster.directory + "/server0/disk/local")
+        for directory in cluster.directory + "/server0", cluster.directory + "/server0/disk":
+            os.chmod(directory, 0o755)
+        os.chmod(local_directory, 0o777)
+        filler_path = local_directory + "/filler"
+    assert cluster.wait_for_result(cluster.start_child(run_as_user, cluster.get_path(0, "file"), filler_path, size)) == 0
     with open(cluster.get_path(1, "file"), "rb") as stored:
         lost_size = size - stored.read().count(b"s")
     return lost_size > 0, f"lost_size={lost_size}"

@@ -34,7 +34,6 @@ type filePages struct {
 	isOwner      bool
 	isInherited  bool   // it may have a predecessor's stores, and no drop has begun
 	ownerSession uint64 // in which this client last became the owner; zero for inherited pages
-	space        zeroPageBudget
 	ownership    ownershipInterval
 	isClaiming   bool // a READ is trying to make this client the owner
 	drops        dropHistory
@@ -130,16 +129,7 @@ func (m *Manager) readPages(source *inode.Handle, in *fuse.ReadIn, request *prot
 	if writer == nil {
 		return m.readSharedPages(source, c, in, *request, output)
 	}
-	for {
-		reply, status := m.readOwnedPages(source, c, in, request, output)
-		mustReread := false
-		if status.Ok() && canDirtyPages(source) {
-			mustReread, status = m.checkZeroPages(source, c, in, reply.Data)
-		}
-		if !mustReread {
-			return reply, status
-		}
-	}
+	return m.readStorablePages(source, c, in, request, output)
 }
 
 // readOwnedPages takes ownership and reads, for a file that some handle can dirty.
@@ -237,6 +227,11 @@ func (m *Manager) takeOwnershipLocked(source *inode.Handle, c *filePages, reques
 	if c.isOwner {
 		return nil, fuse.OK
 	}
+	return m.claimPagesLocked(source, c, request)
+}
+
+// claimPagesLocked is takeOwnershipLocked when no other READ is claiming the pages.
+func (m *Manager) claimPagesLocked(source *inode.Handle, c *filePages, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	c.isClaiming = true
 	defer c.signalLocked()
 	defer func() { c.isClaiming = false }()
@@ -364,7 +359,7 @@ func (m *Manager) releasePages(c *filePages, cached *inode.Node) {
 
 // releasePagesLocked releases c.mu meanwhile. recallNumber is the highest of the recalls that it is for.
 func (m *Manager) releasePagesLocked(c *filePages, cached *inode.Node, recallNumber uint64) {
-	c.isOwner, c.isInherited, c.space = false, false, zeroPageBudget{credit: c.space.credit}
+	c.isOwner, c.isInherited = false, false
 	c.drops.add(recallNumber)
 	c.activeCount++
 	m.dropAllLocked(c, cached)

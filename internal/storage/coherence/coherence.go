@@ -26,6 +26,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/recordlog"
+	"nelmark.example/nelfs/internal/storage/reservation"
 	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/visibility"
@@ -50,6 +51,7 @@ type Manager struct {
 	StartTime protocol.Timestamp
 
 	resizes resizeTable
+	space   *reservation.Account
 }
 
 // RunSweeper forgets the owners that have released their pages, the uses of programs that have ended, and acknowledged refreshes.
@@ -57,6 +59,9 @@ func (m *Manager) RunSweeper() {
 	for m.Lifecycle.WaitForSignal(nil, time.After(ownerSweepInterval)) {
 		m.pageOwners.forgetEndedSessions()
 		m.SweepRefreshLog()
+		for _, file := range m.space.ListFiles() {
+			m.releaseUnusedSpace(file)
+		}
 		for _, key := range m.programUses.listKeys() {
 			m.endFinishedUses(key.use, key.file)
 		}

@@ -176,5 +176,6 @@ func (m *Manager) RecallStores(call *fscall.Call) {
 
 // endPageOwnership logs that file has no owner. It needs no flush: whatever depends on it comes later in the log.
 func (m *Manager) endPageOwnership(file protocol.FileID) error {
+	m.space.Release(file)
 	return m.Records.ApplyUnflushed(&record.Record{PageOwner: &record.PageOwner{File: file}})
 }

@@ -115,7 +115,7 @@ func (m *Manager) waitForUnknownPages(call *fscall.Call, file protocol.FileID) {
 }
 
 // PreparePageRead takes or waits for the pages that a read into the page cache asks for. The caller runs UnlockPages
-// afterwards, after an error too.
+// and EndAllocation afterwards, after an error too.
 func (m *Manager) PreparePageRead(call *fscall.Call) error {
 	if !call.Session.HasHadPages.Load() {
 		if err := m.Records.Commit(&record.Record{ID: record.RequestID{Session: call.Session.ID}, HasPages: true}); err != nil {
@@ -141,6 +141,7 @@ func (m *Manager) waitForPageOwner(call *fscall.Call, file protocol.FileID) erro
 	if flags&protocol.FlagComplete != 0 {
 		return m.evictPageOwner(call, file)
 	}
+	m.makeRoomForFault(call)
 	return m.grantPageOwnership(call, file)
 }
 

@@ -69,6 +69,9 @@ type Recaller interface {
 	CheckNotExecuted(call *fscall.Call, file protocol.FileID) error
 	CheckOtherClients(call *fscall.Call, in *record.Intent) error
 	LogPossibleWriters(file *tree.File) error
+	AdmitAllocation(call *fscall.Call, size uint64, getExactSize func() uint64) error
+	EndAllocation(call *fscall.Call)
+	ConsumeReservation(file protocol.FileID, written tree.Extent)
 }
 
 // ChangeSet collects what one mutation makes stale in other clients' kernels. *coherence.ChangeSet implements it.
@@ -100,6 +103,8 @@ func (c *Committer) Execute(call *fscall.Call, changes ChangeSet, setResult func
 	p := &plan{committer: c, call: call, changes: changes}
 	result, err := c.mutateTree(p, call.Request.Op)
 	if err == nil {
+		p.consumeReservation(result.Count)
+		c.Recaller.EndAllocation(call)
 		setResult(result)
 	}
 	if call.Request.Op == protocol.OpCreateTemporary {
@@ -127,6 +132,9 @@ func (c *Committer) mutateTree(p *plan, op protocol.Op) (session.Result, error) 
 		p.intent.Open = session.Open{Access: fscall.GetOpenAccess(request), UID: request.Caller.UID}
 	}
 	err := prepare(p)
+	if err == nil && p.unchanged == nil {
+		err = p.admitMetadataAllocation()
+	}
 	if err == nil && p.inPlace == nil {
 		err = p.committer.Recaller.CheckOtherClients(p.call, &p.intent)
 	}

@@ -35,6 +35,8 @@ func prepareWrite(p *plan) error {
 		p.unchanged = &session.Result{Offset: in.Offset}
 	} else if err := p.checkReplaySpace(); err != nil {
 		return err
+	} else if err := p.admitDataAllocation(); err != nil {
+		return err
 	} else if in.StageID != 0 && request.Mode == protocol.WriteInPlace {
 		err = p.committer.Recaller.CheckOtherClients(p.call, &p.intent) // now, since the file changes before the intent
 		if err != nil {
@@ -58,7 +60,10 @@ func prepareAllocate(p *plan) error {
 	if _, err := p.lockOpenTarget(); err != nil || request.Mode&unix.FALLOC_FL_PUNCH_HOLE != 0 {
 		return err
 	}
-	return p.checkReplaySpace()
+	if err := p.checkReplaySpace(); err != nil {
+		return err
+	}
+	return p.admitDataAllocation()
 }
 
 // writeInPlace receives the data of p's write into its locked file. It gives EEXIST if the

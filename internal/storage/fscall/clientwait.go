@@ -29,6 +29,8 @@ type ClientWait struct {
 	PagesLocks     []keylock.Request // at most one
 	// OwnedFile is the file whose pages a truncation has recalled as their owner, without the lock.
 	OwnedFile protocol.FileID
+	// PendingSize is the disk space that the call is about to take, and ReclaimedSize that for which it has recalled pages.
+	PendingSize, ReclaimedSize uint64
 	// WriteBuffer has the data of a large write that has given up its lock. It is from package membuffer.
 	WriteBuffer []byte
 }

@@ -15,6 +15,7 @@ func (r *Reader) ReadFile(call *fscall.Call) error {
 	if call.Request.Flags&protocol.FlagPageCache != 0 && call.RequireHandle(access) == nil {
 		err := r.Coherence.PreparePageRead(call)
 		defer call.UnlockPages(r.Keys)
+		defer r.Coherence.EndAllocation(call)
 		if err != nil {
 			return err
 		}
@@ -31,6 +32,9 @@ func (r *Reader) ReadFile(call *fscall.Call) error {
 	}
 	if err == nil {
 		err = r.Coherence.CheckPagesComplete(call)
+	}
+	if err == nil && call.Request.Flags&protocol.FlagPageCache != 0 {
+		err = r.Coherence.ReservePages(call)
 	}
 	return err
 }

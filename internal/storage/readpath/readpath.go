@@ -53,6 +53,8 @@ type Coherence interface {
 	// These never wait.
 	ReportStores(call *fscall.Call)
 	CheckPagesComplete(call *fscall.Call) error
+	ReservePages(call *fscall.Call) error
+	EndAllocation(call *fscall.Call)
 
 	// These may wait for a client, and so run without name and inode locks.
 	RecallStores(call *fscall.Call)

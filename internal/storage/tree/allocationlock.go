@@ -25,4 +25,7 @@ func (t *Tree) AllocateExclusively(action func() error) error {
 }
 
 // SharesFileSystem reports whether both trees are on one file system.
-func (t *Tree) SharesFileSystem(other *Tree) bool { return t.allocationLock == other.allocationLock }
+func (t *Tree) SharesFileSystem(other *Tree) bool { return t.device == other.device }
+
+// GetDevice returns the device number of the tree's file system.
+func (t *Tree) GetDevice() uint64 { return t.device }

@@ -39,6 +39,7 @@ type Tree struct {
 	rootFD         int
 	fileSystemType int64
 	ext4Device     *os.File // nil on other file systems
+	device         uint64
 	allocationLock *sync.RWMutex
 	writeback      writebackTable
 }
@@ -66,7 +67,7 @@ func (t *Tree) identifyRoot() (err error) {
 	if err := unix.Fstat(t.rootFD, &rootStatus); err != nil {
 		return err
 	}
-	t.allocationLock = getAllocationLock(rootStatus.Dev)
+	t.device, t.allocationLock = rootStatus.Dev, getAllocationLock(rootStatus.Dev)
 	if t.fileSystemType = status.Type; status.Type == unix.EXT4_SUPER_MAGIC {
 		t.ext4Device = openExt4Device(rootStatus.Dev)
 	}

@@ -21,6 +21,7 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 	}
 	call.BeginWork(v.progress)
 	defer call.EndWork()
+	defer v.coherence.EndAllocation(call) // after a postponed attempt that no other follows
 	changes := v.coherence.MakeChangeSet(call)
 	defer changes.ReleaseRefreshRecords()
 	defer changes.EndResize() // after a failure

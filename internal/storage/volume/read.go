@@ -2,6 +2,9 @@ package volume
 
 import (
 	"context"
+	"errors"
+
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -24,7 +27,7 @@ func (v *Volume) Read(call *fscall.Call) {
 	case protocol.OpSync:
 		err = v.view.SyncFile(call, v.resolver.GetBaseID(&call.Request.Target))
 	case protocol.OpStage:
-		err = v.largeWrites.ReceivePart(call)
+		err = v.receivePart(call)
 	case protocol.OpLocate:
 		err = v.reader.LocateDirectory(call)
 	case protocol.OpAwaitRecalls:
@@ -38,6 +41,19 @@ func (v *Volume) Read(call *fscall.Call) {
 		err = v.reader.InspectPath(call)
 	}
 	call.SetError(err)
+}
+
+// receivePart executes an OpStage. A part that goes to a stage needs space of its own.
+func (v *Volume) receivePart(call *fscall.Call) error {
+	if size := uint64(len(call.Request.Data)); call.Request.Mode != protocol.WriteInPlace && call.RequireHandle(unix.W_OK) == nil {
+		defer v.coherence.EndAllocation(call)
+		if errors.Is(v.coherence.AdmitAllocation(call, size, func() uint64 { return size }), fscall.ErrPostponed) {
+			if err := call.RunPostponedWait(); err != nil {
+				return err
+			}
+		}
+	}
+	return v.largeWrites.ReceivePart(call)
 }
 
 // WaitForLock executes an OpWaitLock, until ctx ends at the latest, and fills call.Reply.

@@ -177,6 +177,7 @@ func (v *Volume) start() (err error) {
 	v.state.Marks.AwaitReplays()
 	v.connectParts()
 	v.committer.ReserveReplaySpace()
+	v.coherence.OpenSpaceAccount()
 	v.isServing = true
 	v.lifecycle.Go(v.runTicks)
 	v.lifecycle.Go(v.records.RunFlusher)
@@ -199,6 +200,9 @@ func (v *Volume) Close() (err error) {
 	v.lifecycle.Stop(errClosed)
 	v.lifecycle.WaitForTasks()
 	v.committer.ReleaseReplaySpace()
+	if v.coherence != nil { // a standby has none
+		v.coherence.CloseSpaceAccount()
+	}
 	v.monitor.inspections.Lock()
 	defer v.monitor.inspections.Unlock()
 	if v.isServing && errors.Is(v.lifecycle.Err(), errClosed) {

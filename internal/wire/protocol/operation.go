@@ -21,7 +21,7 @@ const (
 	OpAccess                       // Mode is the access mask
 	OpOpen                         // OpenFlags, FlagExecute: Entries, Handle
 	OpReadLink                     // Data
-	OpRead                         // Handle, Offset, Length, FlagPageCache: Data
+	OpRead                         // Handle, Offset, Length, FlagPageCache, SetStorableLength: Data
 	OpReadDirectory                // Handle, Offset, Length in bytes of getdents: Listing
 	OpSeek                         // Handle, Offset, Mode is SEEK_DATA or SEEK_HOLE: Offset
 	OpGetUsage                     // Usage

@@ -71,6 +71,14 @@ func (r *Request) MarkRepeated() { r.waitingThread, r.isRepeated = 0, true }
 // IsRepeated reports whether MarkRepeated has been called.
 func (r *Request) IsRepeated() bool { return r.isRepeated }
 
+// SetStorableLength says that an OpRead with FlagPageCache is for length bytes of pages to which a program may store. It
+// then gives ENOSPC unless the server can reserve space for the holes that it reads, or for those in length bytes if
+// Length is zero. The value travels in Device, which a server of 06d6d31 ignores in a read.
+func (r *Request) SetStorableLength(length uint64) { r.Device = length }
+
+// GetStorableLength returns zero if the read must not fail for lack of space.
+func (r *Request) GetStorableLength() uint64 { return r.Device }
+
 // ExpectedEntry is the directory that has a name, and the file of that name. A zero ID matches any, and no file too.
 type ExpectedEntry struct{ Parent, Child FileID }
 
