@@ -8,7 +8,7 @@ The kernel's autogroups share the CPUs by session. Each node of a test cluster h
 
 ## Choice
 
-`make test` starts each test binary in its own session at nice −5 (`scripts/isolate-test`). No test's limits or workload changed, and each failure above also has its own fix. `test/scale` runs alone and keeps the default.
+`make test` starts each test binary in its own session at nice −5 (`scripts/isolate-test`, and now [the test runner](test-runner.md)). No test's limits or workload changed, and each failure above also has its own fix. `test/scale` runs alone and keeps the default.
 
 On eight CPUs, with 12 busy sessions and 60 busy threads in the caller's session, `TestReplayUsesTheUndoReserve` under the race detector took 21.0, 17.7 and 18.9 s without the script. It took 2.6, 3.7 and 2.7 s with it, in alternate runs.
 
