@@ -13,8 +13,9 @@ const (
 	minJobCPUs      = 0.2
 	startupCPUs     = 1
 	startupDuration = 2 * time.Second
-	// memoryShare and threadShare are fractions of the usable memory and of kernel.pid_max.
-	memoryShare, threadShare = 0.5, 0.5
+	// memoryShare and threadShare are fractions of the usable memory and of kernel.pid_max. The
+	// claims are peaks, which rarely coincide: the whole machine used 36 GiB while they came to 53.
+	memoryShare, threadShare = 0.75, 0.75
 )
 
 // claim is a job's share of the machine, or a request for it.
