@@ -66,7 +66,7 @@ var injectedBugs = map[string]struct {
 		map[string]string{"TestHistoryWithoutFaults": notLinearizable},
 	},
 	"a larger size does not reach the kernel": {
-		"m.ExtendKernelSize(file, source.observed.attributes.Size)", "true",
+		"m.ExtendKernelSize(file, source.observed.Attributes.Size)", "true",
 		map[string]string{"TestHistoryOfSharedFilesWithSlowClients": `no order explains: .* (lseek|sendfile|copy_file_range|load).*`},
 	},
 	"open checks only read permission": {

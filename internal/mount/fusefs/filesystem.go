@@ -5,7 +5,7 @@
 //	        ├─► asyncio ───► pagecache
 //	        ├─► linkcount ─► pagecache
 //	        └─► locks, deadline
-//	below those: upcall ─► remote ─► inode; selfcall; kernel
+//	below those: isize ─► upcall ─► remote ─► inode; selfcall; kernel
 //
 // Invariants: every entry and attribute timeout is zero, read and write bypass the page cache, and
 // the server makes every permission decision. docs/mount.md lists what the kernel caches even so.

@@ -35,7 +35,7 @@ func TestSizeIsLoweredWhileRootIsLocked(t *testing.T) {
 
 // ConfirmForgottenSize counts the attempts to confirm the size of the only open file, through a node that the kernel lacks.
 func (o *Observer) ConfirmForgottenSize(_ int, attemptCount *int) error {
-	forgotten := pagecache.AllocateNode()
+	forgotten := pagecache.AllocateNode(o.fs.nodes)
 	forgotten.ID, forgotten.Reference = 1<<40, o.findOpenFile().Reference
 	o.fs.pages.RecordResize(forgotten, 0)
 	*attemptCount = 1

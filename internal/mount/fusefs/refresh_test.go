@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/mount/pagecache"
+	"nelmark.example/nelfs/internal/mount/isize"
 )
 
 func TestRefreshAfterAppendNeedsNoLookup(t *testing.T) {
@@ -117,7 +117,7 @@ func TestTruncationWaitsForOverlappingExtension(t *testing.T) {
 		hold := strconv.Itoa(m.control("wait"))
 		go func() { truncated <- unix.Truncate(m.remote+name, truncatedSize) }()
 		waitUntil(t, "the truncation is applied", func() bool { return statFile(t, m.export+name).Size == truncatedSize })
-		time.Sleep(pagecache.ReplyApplyTime / 4) // in which a refresh that does not wait ends
+		time.Sleep(isize.ReplyApplyTime / 4) // in which a refresh that does not wait ends
 		m.control("resume", hold)
 		require.NoError(t, errors.Join(<-allocated, <-truncated))
 		cachedSize = readCachedSize(t, descriptor)

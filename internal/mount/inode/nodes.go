@@ -57,7 +57,7 @@ type EntryName struct {
 //
 // The client calls FindPath under its own lock, so no holder of the lock may use the client.
 type Table struct {
-	allocateNode func() *Node
+	allocateNode func(*Table) *Node
 	nameObserver NameObserver
 
 	stableDirectories sync.Map // see StableDirectory
@@ -99,7 +99,7 @@ var invalidReference = protocol.Node{ID: protocol.FileID{Inode: math.MaxUint64}}
 
 // NewTable returns a table with only the root. allocateNode returns a zero node with its cache.
 // The caller must call SetNameObserver before the first lookup.
-func NewTable(rootName string, allocateNode func() *Node) *Table {
+func NewTable(rootName string, allocateNode func(*Table) *Node) *Table {
 	t := &Table{allocateNode: allocateNode, lastID: fusedev.RootID, byFile: map[protocol.FileID]*Node{}, byName: map[EntryName]*Node{}}
 	root := t.newNode(fusedev.RootID, protocol.Node{}, true)
 	root.Name.Name = rootName
@@ -112,7 +112,7 @@ func NewTable(rootName string, allocateNode func() *Node) *Table {
 func (t *Table) SetNameObserver(observer NameObserver) { t.nameObserver = observer }
 
 func (t *Table) newNode(id uint64, reference protocol.Node, isDirectory bool) *Node {
-	created := t.allocateNode()
+	created := t.allocateNode(t)
 	created.ID, created.Reference, created.IsDirectory = id, reference, isDirectory
 	return created
 }

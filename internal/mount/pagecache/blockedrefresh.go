@@ -8,6 +8,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/isize"
 )
 
 // The kernel applies a lookup's size, discards the pages beyond it (truncate_pagecache), and then drops the
@@ -40,13 +41,11 @@ func (m *Manager) confirmBlockedRefresh(source *refreshSource) bool {
 	if answer == nil || source.needsLinkCount {
 		return false
 	}
-	m.nodes.Lock()
-	getSize(source.node).tail.recordPadding(answer.attributes.Size) // the first step may have zeroed the rest of that page
-	m.nodes.Unlock()
-	return m.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
+	getSize(source.node).RecordPadding(answer.attributes.Size) // the first step may have zeroed the rest of that page
+	return getSize(source.node).RecordConfirmation(&answer.attributes, answer.resetCount, true)
 }
 
-// startRefresh runs refreshOpenFile in the background. Each later sizeObservation has at least clock.
+// startRefresh runs refreshOpenFile in the background. Each later isize.Observation has at least clock.
 func (m *Manager) startRefresh(file *inode.Node) (clock uint64, _ <-chan struct{}) {
 	m.nodes.Lock()
 	clock = m.nodes.AdvanceClockLocked()
@@ -62,7 +61,7 @@ func (m *Manager) startRefresh(file *inode.Node) (clock uint64, _ <-chan struct{
 // acknowledgeBlockedRefresh reports whether the kernel is in the first step, with a size
 // that the file has had since clock. A write of this mount would raise that size by itself.
 func (m *Manager) acknowledgeBlockedRefresh(file *inode.Node, clock uint64) bool {
-	source := getSize(file).replacement.Load()
+	source := getFile(file).replacement.Load()
 	if source == nil || getFile(file).activeWriteCount.Load() > 0 {
 		return false
 	}
@@ -70,7 +69,7 @@ func (m *Manager) acknowledgeBlockedRefresh(file *inode.Node, clock uint64) bool
 	if answer == nil {
 		return false
 	}
-	if source.observed.clock < clock { // an earlier confirmation may already have the size that the recall is for
+	if source.observed.Clock < clock { // an earlier confirmation may already have the size that the recall is for
 		if entry, status := m.fetchEntry(file, source.user); !status.Ok() || entry.Attributes.Size != answer.attributes.Size {
 			return false
 		}
@@ -80,8 +79,8 @@ func (m *Manager) acknowledgeBlockedRefresh(file *inode.Node, clock uint64) bool
 }
 
 // mayBeDiscardingPages reports whether the kernel has the answer to a lookup, and may not have ended its first step.
-func (s *sizeState) mayBeDiscardingPages() bool {
-	source := s.lastChange.Load()
+func (f *FileState) mayBeDiscardingPages() bool {
+	source := f.lastChange.Load()
 	if source == nil {
 		return false
 	}
@@ -94,11 +93,11 @@ func (s *sizeState) mayBeDiscardingPages() bool {
 // which must replace that reply even if the server has made the change. A refresh then gives the kernel the size.
 func (m *Manager) waitForDiscardedPages(file *inode.Node) fuse.Status {
 	start := time.Now()
-	for backoff := firstSizeBackoff; getSize(file).mayBeDiscardingPages() && m.HasPages(file); backoff = min(2*backoff, maxSizeBackoff) {
+	for backoff := isize.FirstBackoff; getFile(file).mayBeDiscardingPages() && m.HasPages(file); backoff = min(2*backoff, isize.MaxBackoff) {
 		if m.client.HasWaitExpired(start, confirmTimeout) {
 			m.logger.Error("a change of a file timed out, since page reads still block the refresh of its size", "inode", file.Reference.ID.Inode,
 				"remedy", "check the file, and repeat the call")
-			m.recordWithheldSize(file)
+			getSize(file).RecordWithheldSize()
 			m.scheduleRefresh(file)
 			return fuse.Status(unix.ETIMEDOUT)
 		}
@@ -107,16 +106,8 @@ func (m *Manager) waitForDiscardedPages(file *inode.Node) fuse.Status {
 	return fuse.OK
 }
 
-// recordWithheldSize records that the kernel does not get a size which the table may already have recorded.
-func (m *Manager) recordWithheldSize(file *inode.Node) {
-	m.RecordResize(file, 0)
-	m.nodes.Lock()
-	defer m.nodes.Unlock()
-	getSize(file).appendOffsets.includeSize(0)
-}
-
 // HasAcknowledgedRefresh reports, for tests, whether a recall of file has been acknowledged whose refresh is still blocked.
 func HasAcknowledgedRefresh(file *inode.Node) bool {
-	source := getSize(file).replacement.Load()
+	source := getFile(file).replacement.Load()
 	return source != nil && source.isAcknowledged.Load()
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/isize"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -14,7 +15,7 @@ import (
 
 // RecordWriter records that ThreadID writes to file, so that the kernel may raise i_size until that thread's next call.
 func (m *Manager) RecordWriter(file *inode.Node, threadID uint32) {
-	getSize(file).lastWriter.Store(threadID)
+	getSize(file).LastWriter.Store(threadID)
 }
 
 // SendWrite sends a write that bypasses the page cache, and returns the number of bytes written.
@@ -45,18 +46,18 @@ func (m *Manager) sendWriteRequest(target *inode.Handle, request *protocol.Reque
 	}
 	reply, status := remote.ConvertResult(target.Writer.Write(request))
 	if request.IsAtEnd && status == upcall.StatusRefused { // nothing has changed, and the kernel's size may be outdated
-		m.RecordExtension(target.Node, 0, false)
+		getSize(target.Node).RecordExtension(0, false)
 		m.scheduleRefresh(target.Node)
-		return reply, upcall.LogRefusal(m.logger, "an io_uring write may be an append, and another client has resized the file", getSize(target.Node).lastWriter.Load(), request.Caller.UID)
+		return reply, upcall.LogRefusal(m.logger, "an io_uring write may be an append, and another client has resized the file", getSize(target.Node).LastWriter.Load(), request.Caller.UID)
 	}
 	var end uint64
 	if status.Ok() {
 		end = max(request.Offset, reply.Offset) + reply.Count
 	}
-	m.EndPendingTruncation(target)
-	m.RecordResize(target.Node, end)
+	getSize(target.Node).EndPendingTruncation(target)
+	getSize(target.Node).RecordResize(end)
 	if status.Ok() && reply.Count > 0 {
-		m.RecordExtension(target.Node, request.Offset+reply.Count, request.IsAtEnd)
+		getSize(target.Node).RecordExtension(request.Offset+reply.Count, request.IsAtEnd)
 	}
 	m.DropOutdatedTail(target.Node)
 	return reply, status
@@ -70,16 +71,16 @@ func (m *Manager) Allocate(target *inode.Handle, in *fuse.FallocateIn) fuse.Stat
 	request := target.NewRequest(protocol.OpAllocate, &in.InHeader)
 	request.Mode, request.Offset, request.Length = in.Mode, in.Offset, in.Length
 	_, status := m.server.Send(request)
-	m.EndPendingTruncation(target)
+	getSize(target.Node).EndPendingTruncation(target)
 	switch { // An unknown size would make each refresh need the root's lock.
 	case !status.Ok():
-		m.RecordResize(target.Node, 0)
+		getSize(target.Node).RecordResize(0)
 	case in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0:
-		m.recordDataChange(target.Node)
+		getSize(target.Node).RecordDataChange()
 	default:
 		m.RecordWriter(target.Node, in.Pid)
-		m.RecordResize(target.Node, in.Offset+in.Length)
-		m.RecordExtension(target.Node, in.Offset+in.Length, false)
+		getSize(target.Node).RecordResize(in.Offset + in.Length)
+		getSize(target.Node).RecordExtension(in.Offset+in.Length, false)
 	}
 	m.DropOutdatedTail(target.Node)
 	return endExclusion(status)
@@ -88,8 +89,8 @@ func (m *Manager) Allocate(target *inode.Handle, in *fuse.FallocateIn) fuse.Stat
 // TruncateFile handles a SETATTR of the size, which send makes. target may be nil.
 // Until its reply the kernel takes no smaller size.
 func (m *Manager) TruncateFile(u *upcall.Request, target *inode.Handle, out *fuse.AttrOut, send func() (*protocol.Entry, fuse.Status)) fuse.Status {
-	getSize(u.Node).isTruncating.Store(true)
-	defer getSize(u.Node).isTruncating.Store(false)
+	getSize(u.Node).IsTruncating.Store(true)
+	defer getSize(u.Node).IsTruncating.Store(false)
 	if status := m.waitForDiscardedPages(u.Node); !status.Ok() {
 		return status
 	}
@@ -98,10 +99,10 @@ func (m *Manager) TruncateFile(u *upcall.Request, target *inode.Handle, out *fus
 		return status
 	}
 	if target != nil {
-		m.EndPendingTruncation(target)
+		getSize(target.Node).EndPendingTruncation(target)
 	}
-	m.RecordResize(u.Node, 0)
-	m.recordTruncation(u.Node, entry.Attributes.Size)
+	getSize(u.Node).RecordResize(0)
+	getSize(u.Node).RecordTruncation(entry.Attributes.Size)
 	m.nodes.SetAttributes(u.Node, &entry.Attributes)
 	out.Attr = inode.ConvertCachedAttributes(u.Node, entry)
 	return fuse.OK
@@ -109,7 +110,7 @@ func (m *Manager) TruncateFile(u *upcall.Request, target *inode.Handle, out *fus
 
 // RecordTruncatingOpen records the successful open with O_TRUNC that has got reply and the handle opened.
 func (m *Manager) RecordTruncatingOpen(u *upcall.Request, opened *inode.Handle, reply *protocol.Reply) {
-	m.recordPendingTruncation(opened, newSizeReset(u))
+	getSize(u.Node).RecordPendingTruncation(opened, isize.NewReset(u))
 	if mayBeResized := m.expectResetByOpen(u, u.Node, reply); mayBeResized || m.hasOtherWriter(opened) {
 		m.scheduleRefreshAfter(u.Node, 0)
 	}
@@ -121,7 +122,7 @@ func (m *Manager) MayDiscardStores(target *inode.Node, offset, length uint64) bo
 	m.nodes.Lock()
 	defer m.nodes.Unlock()
 	pageSize, end := uint64(os.Getpagesize()), offset+length
-	sharesPage := offset%pageSize != 0 || end%pageSize != 0 && end < getSize(target).maximum
+	sharesPage := offset%pageSize != 0 || end%pageSize != 0 && end < getSize(target).GetMaximumLocked()
 	for open := range target.Handles {
 		if open.Remote.Access == unix.R_OK|unix.W_OK && (sharesPage || getFile(target).pages != nil) {
 			return true

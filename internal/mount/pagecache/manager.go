@@ -5,10 +5,10 @@
 //   - Only one client at a time has pages of a file that it can dirty (pages.go).
 //   - An open, a lock, a seek, a stat and a recall end only when i_size is a size that the
 //     file has had during that call (size.go).
-//   - No size reaches the kernel while it has the padding of a READ that ended below that size (tail.go).
+//   - No size reaches the kernel while it has the padding of a READ that ended below that size (readpages.go).
 //   - While a file has pages, only a notification or this mount's own change raises i_size (resizingreply.go).
 //
-// Lock order: sizeState.confirmMu, filePages.mu, and then the node table's or the client's lock.
+// Lock order: FileState.confirmMu, filePages.mu, and then the node table's or the client's lock.
 package pagecache
 
 import (
@@ -21,6 +21,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/isize"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/mount/selfcall"
@@ -69,46 +70,57 @@ type FileState struct {
 	pageRecallNumber  atomic.Uint64                 // see NotePageRecall
 	lastStoreSync     atomic.Pointer[chan struct{}] // see WaitForStoreSync
 
-	size  sizeState
+	confirmMu            sync.Mutex // held during one attempt to confirm the size
+	isRefreshScheduled   atomic.Bool
+	recallCount          atomic.Uint64
+	isTruncationRecalled atomic.Bool // since the start of the latest refresh for a recall
+	// exclusiveReset is the latest reply to a SETATTR or LINK, until it is known to be applied.
+	exclusiveReset atomic.Pointer[isize.Reset]
+	replacement    atomic.Pointer[refreshSource] // during replaceKernelSize
+	lastChange     atomic.Pointer[refreshSource] // the latest confirmation that may have changed i_size, whose lookup can outlast it
+	lastTimeout    atomic.Pointer[readTimeout]
+
+	size  isize.Model
 	pages *filePages // nil until it is used; the node table's lock guards the pointer
 }
 
 // AllocateNode returns a zero node with its FileState, in one allocation.
-func AllocateNode() *inode.Node {
+func AllocateNode(nodes *inode.Table) *inode.Node {
 	allocated := new(struct {
 		node  inode.Node
 		state FileState
 	})
 	allocated.node.Cache = &allocated.state
+	allocated.state.size.Attach(nodes, &allocated.node)
 	return &allocated.node
 }
 
 func getFile(n *inode.Node) *FileState { return n.Cache.(*FileState) }
 
-func getSize(n *inode.Node) *sizeState { return &getFile(n).size }
+func getSize(n *inode.Node) *isize.Model { return &getFile(n).size }
 
 // InitializeLocked implements inode.AttributeCache.
-func (f *FileState) InitializeLocked(attributes *protocol.Attributes) { f.size.initialize(attributes) }
+func (f *FileState) InitializeLocked(attributes *protocol.Attributes) {
+	f.size.InitializeLocked(attributes)
+}
 
 // RecordReplyLocked implements inode.AttributeCache.
 func (f *FileState) RecordReplyLocked(attributes *protocol.Attributes, clock uint64) {
-	f.size.recordReply(attributes)
-	f.size.appendOffsets.recordReply(attributes.Size, clock)
+	f.size.RecordReplyLocked(attributes, clock)
 }
 
 // GetSizeClockLocked implements inode.AttributeCache.
-func (f *FileState) GetSizeClockLocked() uint64 { return max(f.size.lastWriteAt, f.size.confirmedAt) }
+func (f *FileState) GetSizeClockLocked() uint64 { return f.size.GetClockLocked() }
 
 // ExportFileLocked adds the FileState of file to state.
 func ExportFileLocked(file *inode.Node, state *inode.NodeState) {
-	minOffset, maxOffset := getSize(file).appendOffsets.getRange(0)
+	minOffset, maxOffset := getSize(file).GetAppendOffsetsLocked()
 	state.MinAppendOffset, state.AppendOffsetCount, state.HasPages = minOffset, maxOffset-minOffset+1, HasPagesLocked(file)
 }
 
 // ImportFile is the inverse of ExportFileLocked. The size is unknown, and the caller must have the pages dropped.
 func (m *Manager) ImportFile(file *inode.Node, state *inode.NodeState) {
-	getSize(file).markUnknown()
-	getSize(file).appendOffsets.setRange(state.MinAppendOffset, state.MinAppendOffset+state.AppendOffsetCount-1)
+	getSize(file).Restore(state.MinAppendOffset, state.MinAppendOffset+state.AppendOffsetCount-1)
 	if state.HasPages {
 		cache, _, _ := m.getFilePages(file)
 		cache.isInherited, cache.versions.hasReads = true, true // of an unknown version

@@ -87,6 +87,7 @@ func (m *Manager) getFilePages(cached *inode.Node) (cache *filePages, reader, wr
 	defer m.nodes.Unlock()
 	if getFile(cached).pages == nil {
 		getFile(cached).pages = &filePages{waiting: readSet{}, reading: readSet{}, scan: scanState{windows: map[uint64]*aheadWindow{}}}
+		getSize(cached).MarkPagedLocked()
 	}
 	for open := range cached.Handles {
 		if open.UsesPageCache.Load() {
@@ -319,8 +320,8 @@ func (m *Manager) SendWriteback(target *inode.Handle, request *protocol.Request)
 	if err == nil {
 		end = request.Offset + uint64(len(request.Data))
 	}
-	m.EndPendingTruncation(target)
-	m.RecordResize(target.Node, end)
+	getSize(target.Node).EndPendingTruncation(target)
+	getSize(target.Node).RecordResize(end)
 	return fuse.ToStatus(err)
 }
 

@@ -66,7 +66,7 @@ func (m *Manager) advanceScan(file *inode.Node, c *filePages, request *protocol.
 	}
 	ahead := *request
 	ahead.Offset, ahead.Length = request.Offset+WindowSize, AheadWindowCount*WindowSize
-	windowCount := m.EstimateReadSize(file, &ahead) / WindowSize
+	windowCount := getSize(file).EstimateReadSize(&ahead) / WindowSize
 	ahead.Mode, ahead.Length = protocol.ReadAhead, WindowSize
 
 	c.mu.Lock()
@@ -113,17 +113,10 @@ func (m *Manager) SendRead(file *inode.Node, request *protocol.Request, output [
 	if request.Length < client.MinSplitReadSize {
 		return m.server.Send(request)
 	}
-	expectedSize := m.EstimateReadSize(file, request)
+	expectedSize := getSize(file).EstimateReadSize(request)
 	if expectedSize < client.MinSplitReadSize {
 		return m.server.Send(request)
 	}
 	reply, _, err := m.client.ReadParts(request, expectedSize, output)
 	return remote.ConvertResult(reply, err)
-}
-
-// EstimateReadSize returns how many bytes request gets, by the largest size that the kernel may have.
-func (m *Manager) EstimateReadSize(file *inode.Node, request *protocol.Request) uint64 {
-	m.nodes.Lock()
-	defer m.nodes.Unlock()
-	return min(request.Length, getSize(file).maximum-min(getSize(file).maximum, request.Offset))
 }

@@ -9,6 +9,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/isize"
 	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -35,10 +36,10 @@ type readTimeout struct {
 func newReadTimeout(threadID uint32, isFromServer bool) *readTimeout {
 	t, delay := new(readTimeout), maxReadRepeatDelay
 	if isFromServer { // in an outage, a waiter's READ has what is left of its own timeout
-		t.waiterEnd = monotime.NewDeadline(ReplyApplyTime)
+		t.waiterEnd = monotime.NewDeadline(isize.ReplyApplyTime)
 	}
 	if t.addFailedCall(threadID) == 0 { // nothing shows the end of that call
-		delay = ReplyApplyTime
+		delay = isize.ReplyApplyTime
 	}
 	t.end = monotime.NewDeadline(delay)
 	return t
@@ -66,7 +67,7 @@ func (t *readTimeout) failsRead(reader uint32) bool {
 // readPagesOnce is readPages, but fails the READs with which the kernel repeats one that has timed out.
 func (m *Manager) readPagesOnce(source *inode.Handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	const statusTimeout = fuse.Status(unix.ETIMEDOUT)
-	lastTimeout := &getSize(source.Node).tail.lastTimeout
+	lastTimeout := &getFile(source.Node).lastTimeout
 	if latest := lastTimeout.Load(); latest != nil && latest.failsRead(in.Pid) {
 		latest.addFailedCall(in.Pid)
 		return nil, statusTimeout

@@ -11,6 +11,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/isize"
 	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -43,7 +44,7 @@ var hiddenPrefix = rand.Text()
 type refreshSource struct {
 	node            *inode.Node
 	user            protocol.Credentials
-	observed        sizeObservation
+	observed        isize.Observation
 	isSizeOnly      bool          // see confirmSizeUntil
 	isAbandoned     atomic.Bool   // nobody waits for its lookup any more
 	cachedLinkCount atomic.Uint32 // the kernel's, after that lookup
@@ -55,7 +56,7 @@ type refreshSource struct {
 // hiddenAnswer is what a lookup of the hidden name gave the kernel.
 type hiddenAnswer struct {
 	attributes protocol.Attributes
-	resetCount uint64 // of the node's sizeState
+	resetCount uint64 // of the node's isize.Model
 }
 
 // hiddenCall is the state of a system call of the mount on a hidden name, or on a program's descriptor.
@@ -85,7 +86,7 @@ func (m *Manager) RefreshFile(file protocol.FileID) (directory *inode.Node) {
 		} else {
 			m.missedResizes.Delete(file)
 		}
-		getSize(changed).recallCount.Add(1)
+		getFile(changed).recallCount.Add(1)
 		m.refreshRecalledFile(changed)
 	}
 	return nil
@@ -133,14 +134,14 @@ func (m *Manager) refreshIfOpen(file *inode.Node) {
 // this mount's own change of that file, which may itself be waiting for the other
 // client, but refreshes once more afterwards.
 func (m *Manager) refreshOpenFile(file *inode.Node) {
-	getSize(file).waitForReset()
+	getSize(file).WaitForReset()
 	start := time.Now()
-	isResizing := func() bool { return getSize(file).isTruncating.Load() || getFile(file).isAllocating.Load() }
-	mayBeUndone := isResizing() || getFile(file).activeWriteCount.Load() > 0 || getSize(file).hasRecentReset()
+	isResizing := func() bool { return getSize(file).IsTruncating.Load() || getFile(file).isAllocating.Load() }
+	mayBeUndone := isResizing() || getFile(file).activeWriteCount.Load() > 0 || getSize(file).HasRecentReset()
 	status := fuse.OK
 	if isApplied := m.applyRecalledSize(file); !isApplied {
 		for opener := range m.nodes.ListOpeners(file) {
-			status = m.confirmSizeUntil(file, protocol.Credentials{UID: opener.Uid, GID: opener.Gid}, sizeObservation{}, true, func() bool {
+			status = m.confirmSizeUntil(file, protocol.Credentials{UID: opener.Uid, GID: opener.Gid}, isize.Observation{}, true, func() bool {
 				return isResizing() || time.Since(start) > selfcall.RefreshTimeout
 			})
 			if status != fuse.EACCES { // the server has removed that user, but perhaps not the others
@@ -154,14 +155,16 @@ func (m *Manager) refreshOpenFile(file *inode.Node) {
 }
 
 // scheduleRefresh refreshes file after ReplyApplyTime.
-func (m *Manager) scheduleRefresh(file *inode.Node) { m.scheduleRefreshAfter(file, ReplyApplyTime) }
+func (m *Manager) scheduleRefresh(file *inode.Node) {
+	m.scheduleRefreshAfter(file, isize.ReplyApplyTime)
+}
 
 // scheduleRefreshAfter refreshes file after delay. A file has at most one such timer.
 func (m *Manager) scheduleRefreshAfter(file *inode.Node, delay time.Duration) {
-	wasScheduled := getSize(file).isRefreshScheduled.Swap(true)
+	wasScheduled := getFile(file).isRefreshScheduled.Swap(true)
 	if !wasScheduled {
 		time.AfterFunc(delay, func() {
-			getSize(file).isRefreshScheduled.Store(false)
+			getFile(file).isRefreshScheduled.Store(false)
 			m.refreshIfOpen(file)
 		})
 	}
@@ -170,8 +173,8 @@ func (m *Manager) scheduleRefreshAfter(file *inode.Node, delay time.Duration) {
 // replaceKernelSize sets i_size to any value, or returns EAGAIN if the kernel discards it.
 // The timeout ends the wait for a locked page, or for the root's lock if the kernel has evicted the hidden directory.
 func (m *Manager) replaceKernelSize(source *refreshSource) fuse.Status {
-	getSize(source.node).replacement.Store(source)
-	defer getSize(source.node).replacement.CompareAndSwap(source, nil)
+	getFile(source.node).replacement.Store(source)
+	defer getFile(source.node).replacement.CompareAndSwap(source, nil)
 	defer source.isAbandoned.Store(true)
 	result := make(chan fuse.Status, 1)
 	go func() {
@@ -223,7 +226,7 @@ func (m *Manager) applySource(call *hiddenCall, source *refreshSource, stat func
 	}
 	source.cachedLinkCount.Store(cached.Nlink)
 	isConfirmed := cached.Size == answer.attributes.Size && !source.isAbandoned.Load() &&
-		m.recordConfirmation(source.node, &answer.attributes, answer.resetCount, true)
+		getSize(source.node).RecordConfirmation(&answer.attributes, answer.resetCount, true)
 	call.source.Store(nil)
 	if !isConfirmed {
 		return fuse.EAGAIN, true
@@ -264,29 +267,29 @@ func (m *Manager) answerFromSource(call *hiddenCall, fillLocked func(*inode.Node
 	}()
 	nodes.Lock()
 	defer nodes.Unlock()
-	if nodes.GetLocked(file.ID) == nil || source.isAbandoned.Load() || getSize(file).isOutdated(source.observed) {
+	if nodes.GetLocked(file.ID) == nil || source.isAbandoned.Load() || getSize(file).IsOutdatedLocked(source.observed) {
 		return fuse.ENOENT
 	}
-	entry := &protocol.Entry{Node: file.Reference, Attributes: *source.observed.attributes}
-	entry.Attributes.Size = getSize(file).getLimit(source.observed)
-	mayRaise = getFile(file).pages != nil && entry.Attributes.Size > source.observed.attributes.Size
+	entry := &protocol.Entry{Node: file.Reference, Attributes: *source.observed.Attributes}
+	entry.Attributes.Size = getSize(file).GetLimitLocked(source.observed)
+	mayRaise = getFile(file).pages != nil && entry.Attributes.Size > source.observed.Attributes.Size
 	nodes.SetAttributesLocked(file, &entry.Attributes, nodes.GetClock())
-	call.answer.Store(&hiddenAnswer{entry.Attributes, getSize(file).resetCount})
+	call.answer.Store(&hiddenAnswer{entry.Attributes, getSize(file).GetResetCountLocked()})
 	fillLocked(file, entry)
 	return fuse.OK
 }
 
 // RefreshLinkCount gives the kernel the attributes of file until its link count is above one, or the file has no name.
 func (m *Manager) RefreshLinkCount(file *inode.Node, user protocol.Credentials) {
-	getSize(file).confirmMu.Lock() // the lookup sets the size too
-	defer getSize(file).confirmMu.Unlock()
+	getFile(file).confirmMu.Lock() // the lookup sets the size too
+	defer getFile(file).confirmMu.Unlock()
 	for start := time.Now(); time.Since(start) < selfcall.RefreshTimeout; {
-		source, clock := &refreshSource{needsLinkCount: true, node: file, user: user}, m.beginObservation(file)
+		source, clock := &refreshSource{needsLinkCount: true, node: file, user: user}, getSize(file).BeginObservation()
 		entry, status := m.fetchEntry(file, source.user)
 		if !status.Ok() || entry.Attributes.LinkCount == 0 {
 			return
 		}
-		source.observed = sizeObservation{&entry.Attributes, clock}
+		source.observed = isize.Observation{Attributes: &entry.Attributes, Clock: clock}
 		if status = m.replaceKernelSize(source); status == statusNoOwnCall || source.cachedLinkCount.Load() > 1 || m.nodes.Get(file.ID) == nil {
 			return
 		}

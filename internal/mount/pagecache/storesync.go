@@ -112,8 +112,8 @@ func (m *Manager) fillSyncedEntry(file *inode.Node, out *fuse.EntryOut) fuse.Sta
 		return fuse.ENOENT
 	}
 	file.LookupCount++
-	known := getSize(file).permissions // zero after an upgrade, and the kernel sends no FORGET for a reply without a file type
-	attributes := protocol.Attributes{Mode: unix.S_IFREG | known.mode, UID: known.uid, GID: known.gid, LinkCount: known.linkCount, Size: getSize(file).minimum}
+	attributes := getSize(file).GetKnownAttributesLocked()
+	attributes.Mode |= unix.S_IFREG // the kernel sends no FORGET for a reply without a file type
 	inode.FillEntry(out, file, &protocol.Entry{Node: file.Reference, Attributes: attributes})
 	return fuse.OK
 }

@@ -1,4 +1,4 @@
-package pagecache
+package isize
 
 import (
 	"slices"
@@ -28,7 +28,7 @@ type appendOffsets struct {
 
 type truncatingOpen struct {
 	handle *inode.Handle
-	reset  *sizeReset
+	reset  *Reset
 }
 
 func (o truncatingOpen) hasReturned() bool {
@@ -78,7 +78,7 @@ func (a *appendOffsets) setRange(minimum, maximum uint64) {
 }
 
 // narrowAppendOffsets drops the former sizes. The caller knows that no append is in flight.
-func (s *sizeState) narrowAppendOffsets() {
+func (s *Model) narrowAppendOffsets() {
 	a := &s.appendOffsets
 	a.truncatingOpens = slices.DeleteFunc(a.truncatingOpens, truncatingOpen.hasReturned)
 	if len(a.truncatingOpens) > 0 {
@@ -91,42 +91,53 @@ func (s *sizeState) narrowAppendOffsets() {
 	}
 }
 
-// MayBeAppendOffset reports whether the kernel may have chosen offset for an append through target.
-func (m *Manager) MayBeAppendOffset(target *inode.Handle, offset uint64) bool {
-	m.nodes.Lock()
-	defer m.nodes.Unlock()
-	minimum, maximum := getSize(target.Node).appendOffsets.getRange(target.ID)
+// MayBeAppendOffset reports whether the kernel may have chosen offset for an append through the handle with handleID.
+func (s *Model) MayBeAppendOffset(handleID, offset uint64) bool {
+	s.nodes.Lock()
+	defer s.nodes.Unlock()
+	minimum, maximum := s.appendOffsets.getRange(handleID)
 	return minimum <= offset && offset <= maximum
 }
 
-// recordOpenedSize narrows the append offsets if the open that has confirmed the size has the only handle.
-func (m *Manager) recordOpenedSize(file *inode.Node) {
-	m.nodes.Lock()
-	defer m.nodes.Unlock()
-	if len(file.Handles) == 1 {
-		getSize(file).narrowAppendOffsets()
+// GetAppendOffsetsLocked returns the bounds for an append through any handle, which are all that a handoff carries.
+func (s *Model) GetAppendOffsetsLocked() (minimum, maximum uint64) {
+	return s.appendOffsets.getRange(0)
+}
+
+// Restore is the inverse of GetAppendOffsetsLocked for a new model. The size becomes unknown.
+func (s *Model) Restore(minAppendOffset, maxAppendOffset uint64) {
+	s.markUnknown()
+	s.appendOffsets.setRange(minAppendOffset, maxAppendOffset)
+}
+
+// RecordOpenedSize narrows the append offsets if the open that has confirmed the size has the only handle.
+func (s *Model) RecordOpenedSize() {
+	s.nodes.Lock()
+	defer s.nodes.Unlock()
+	if len(s.node.Handles) == 1 {
+		s.narrowAppendOffsets()
 	}
 }
 
-// recordTruncation resets the append offsets for a reply on which the kernel sets i_size to size under the inode lock.
-func (m *Manager) recordTruncation(file *inode.Node, size uint64) {
-	m.nodes.Lock()
-	defer m.nodes.Unlock()
-	m.nodes.AdvanceClockLocked()
-	getSize(file).appendOffsets.truncatedAt = m.nodes.GetClock()
-	getSize(file).appendOffsets.setRange(size, size)
-	getSize(file).narrowAppendOffsets()
+// RecordTruncation resets the append offsets for a reply on which the kernel sets i_size to size under the inode lock.
+func (s *Model) RecordTruncation(size uint64) {
+	s.nodes.Lock()
+	defer s.nodes.Unlock()
+	s.nodes.AdvanceClockLocked()
+	s.appendOffsets.truncatedAt = s.nodes.GetClock()
+	s.appendOffsets.setRange(size, size)
+	s.narrowAppendOffsets()
 }
 
 // RecordExtension updates the append offsets for the reply to a write or fallocate, on which the kernel raises i_size
 // to at least end. If mayContinue is true, the next part of a split append may have the offset end.
-func (m *Manager) RecordExtension(file *inode.Node, end uint64, mayContinue bool) {
-	m.nodes.Lock()
-	defer m.nodes.Unlock()
-	s, a := getSize(file), &getSize(file).appendOffsets
+func (s *Model) RecordExtension(end uint64, mayContinue bool) {
+	s.nodes.Lock()
+	defer s.nodes.Unlock()
+	a := &s.appendOffsets
 	if end > a.minimum {
-		m.nodes.AdvanceClockLocked()
-		a.extendedAt, a.extendedSize = m.nodes.GetClock(), end
+		s.nodes.AdvanceClockLocked()
+		a.extendedAt, a.extendedSize = s.nodes.GetClock(), end
 		a.setRange(end, max(a.maximum, end))
 	}
 	s.narrowAppendOffsets()
@@ -135,19 +146,11 @@ func (m *Manager) RecordExtension(file *inode.Node, end uint64, mayContinue bool
 	}
 }
 
-// notifySize raises i_size to size.
-func (m *Manager) notifySize(file *inode.Node, size uint64) {
-	m.countNotification(file, size, 1)
-	defer m.countNotification(file, size, -1)
-	// If i_size is size already, ExtendSize would let a reply in flight lower it.
-	m.device.InvalidateAttributes(file.ID)
-	m.device.ExtendSize(file.ID, size)
-}
-
-func (m *Manager) countNotification(file *inode.Node, size uint64, delta int) {
-	m.nodes.Lock()
-	defer m.nodes.Unlock()
-	a := &getSize(file).appendOffsets
+// CountNotification adds delta to the notifications in progress, of which one raises i_size to size.
+func (s *Model) CountNotification(size uint64, delta int) {
+	s.nodes.Lock()
+	defer s.nodes.Unlock()
+	a := &s.appendOffsets
 	a.maximum = max(a.maximum, size)
 	a.notificationCount += delta
 }

@@ -1,0 +1,64 @@
+package isize
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A forwarded stat can answer a GETATTR that the kernel sent after the extension, so the kernel takes that size.
+func TestOldReplyDuringExtensionVoidsItsConfirmation(t *testing.T) {
+	s := newTestModel()
+	old, current := &protocol.Attributes{Size: 6000}, &protocol.Attributes{Size: 7500}
+	s.InitializeLocked(old)
+	action, resetCount := s.ChooseAction(Observation{current, s.nodes.GetClock()})
+	require.Equal(t, ExtendSize, action)
+	s.RecordReplyLocked(old, math.MaxUint64)
+	require.False(t, s.RecordConfirmation(current, resetCount, false))
+	action, _ = s.ChooseAction(Observation{current, s.nodes.GetClock()})
+	require.Equal(t, ExtendSize, action)
+}
+
+func TestAppendOffsetsCoverAnOpenWithTruncationUntilItReturns(t *testing.T) {
+	s := newTestModel()
+	appender, truncating := &inode.Handle{ID: 1, Node: s.node}, &inode.Handle{ID: 2, Node: s.node}
+	recordWrite := func(end uint64) {
+		s.RecordResize(end)
+		s.RecordExtension(end, false)
+	}
+	s.InitializeLocked(&protocol.Attributes{Size: 500})
+	s.RecordPendingTruncation(truncating, &Reset{thread: caller.NewThread(0)})
+	require.True(t, s.MayBeAppendOffset(appender.ID, 500), "the append chose its offset before fuse_open zeroed i_size")
+	require.False(t, s.MayBeAppendOffset(truncating.ID, 500))
+	recordWrite(600)
+	require.True(t, s.MayBeAppendOffset(appender.ID, 0), "handle_truncate follows the write")
+	s.EndPendingTruncation(truncating)
+	require.True(t, s.MayBeAppendOffset(appender.ID, 0))
+	recordWrite(100)
+	require.True(t, s.MayBeAppendOffset(appender.ID, 100))
+	require.False(t, s.MayBeAppendOffset(appender.ID, 0))
+}
+
+// The write's handler can wait long for a READ. If the stat's reply raised i_size meanwhile, the kernel would zero the last page beyond it.
+func TestStatExtendsPagedFileBeforeSlowWriteIsApplied(t *testing.T) {
+	s := newTestModel()
+	s.MarkPagedLocked()
+	s.InitializeLocked(&protocol.Attributes{Size: 64})
+	s.LastWriter.Store(1)
+	s.RecordResize(128)
+	s.lastWriteTime -= 2 * ReplyApplyTime
+	action, _ := s.ChooseAction(Observation{&protocol.Attributes{Size: 128}, s.nodes.GetClock()})
+	require.Equal(t, ExtendSize, action)
+}
+
+// newTestModel returns the model of a node in a table of its own.
+func newTestModel() *Model {
+	s := new(Model)
+	s.Attach(new(inode.Table), new(inode.Node))
+	return s
+}
