@@ -58,7 +58,7 @@ func (d *Dispatcher) Write(u *upcall.Request, split *SplitWrite, target *File, r
 	if !t.resumePositionUpdate() && (!split.isSent || !split.isContinuedBy(target, request)) {
 		flags, status := t.classifyWrite(openFlags)
 		if !status.Ok() {
-			d.pages.RecordExtension(u.Node, 0, false)
+			d.pages.RecordExtension(u.Node, 0)
 			t.recordFailedWrite()
 			return 0, status
 		}

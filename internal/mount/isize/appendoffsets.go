@@ -6,10 +6,9 @@ import (
 	"nelmark.example/nelfs/internal/mount/inode"
 )
 
-// appendOffsets bounds the offset of the next WRITE request, if that is an append. The kernel
-// reads i_size for it under the inode lock, and a refresh can change i_size before the mount
-// handles the request. So the range has every i_size since the last resize under that lock.
-// It is a single offset unless another client resizes the file. The node table's lock guards it.
+// appendOffsets is the range of i_size since this mount's last resize under the kernel's inode lock, and so of
+// the offset of the next append. Its minimum remains a lower bound after a truncation, which makes Model.minimum
+// zero. It is a single offset unless another client resizes the file. The node table's lock guards it.
 type appendOffsets struct {
 	minimum, maximum uint64
 	// extendedAt and truncatedAt are inode.Table.clock at this mount's latest such
@@ -21,9 +20,6 @@ type appendOffsets struct {
 	// An open with O_TRUNC zeroes i_size twice: without the inode lock in fuse_open, and
 	// with it in handle_truncate. truncatingOpens has those that may not have returned.
 	truncatingOpens []truncatingOpen
-	// An append in flight may have an offset up to formerMaximum from before the
-	// latest such open, unless it uses that open's handle, truncatingHandleID.
-	formerMaximum, truncatingHandleID uint64
 }
 
 type truncatingOpen struct {
@@ -38,20 +34,8 @@ func (o truncatingOpen) hasReturned() bool {
 // addTruncatingOpen records open before its reply. clock is a new value of inode.Table.clock.
 func (a *appendOffsets) addTruncatingOpen(open truncatingOpen, clock uint64) {
 	a.truncatingOpens = append(slices.DeleteFunc(a.truncatingOpens, truncatingOpen.hasReturned), open)
-	a.formerMaximum, a.truncatingHandleID, a.truncatedAt = max(a.formerMaximum, a.maximum), open.handle.ID, clock
+	a.truncatedAt = clock
 	a.setRange(0, 0)
-}
-
-// getRange returns the bounds for an append through the handle with that ID, or through any if it is zero.
-func (a *appendOffsets) getRange(handleID uint64) (minimum, maximum uint64) {
-	switch a.truncatingHandleID {
-	case 0:
-		return a.minimum, a.maximum
-	case handleID:
-		return 0, a.maximum
-	default:
-		return 0, max(a.maximum, a.formerMaximum)
-	}
 }
 
 func (a *appendOffsets) includeSize(size uint64) {
@@ -61,8 +45,7 @@ func (a *appendOffsets) includeSize(size uint64) {
 // recordReply records the size in the reply to an upcall that began at clock.
 func (a *appendOffsets) recordReply(size, clock uint64) {
 	switch {
-	case clock < a.truncatedAt:
-		a.formerMaximum = max(a.formerMaximum, size)
+	case clock < a.truncatedAt: // the kernel discards it
 	case clock < a.extendedAt:
 		a.includeSize(max(size, a.extendedSize))
 	default:
@@ -85,23 +68,15 @@ func (s *Model) narrowAppendOffsets() {
 		a.minimum = 0
 		return
 	}
-	a.truncatingOpens, a.formerMaximum, a.truncatingHandleID = nil, 0, 0
+	a.truncatingOpens = nil
 	if minimum, maximum := max(a.minimum, s.minimum), min(a.maximum, s.maximum); minimum <= maximum {
 		a.setRange(minimum, maximum)
 	}
 }
 
-// MayBeAppendOffset reports whether the kernel may have chosen offset for an append through the handle with handleID.
-func (s *Model) MayBeAppendOffset(handleID, offset uint64) bool {
-	s.nodes.Lock()
-	defer s.nodes.Unlock()
-	minimum, maximum := s.appendOffsets.getRange(handleID)
-	return minimum <= offset && offset <= maximum
-}
-
-// GetAppendOffsetsLocked returns the bounds for an append through any handle, which are all that a handoff carries.
+// GetAppendOffsetsLocked returns the bounds of appendOffsets, which are all that a handoff carries.
 func (s *Model) GetAppendOffsetsLocked() (minimum, maximum uint64) {
-	return s.appendOffsets.getRange(0)
+	return s.appendOffsets.minimum, s.appendOffsets.maximum
 }
 
 // Restore is the inverse of GetAppendOffsetsLocked for a new model. The size becomes unknown.
@@ -130,8 +105,8 @@ func (s *Model) RecordTruncation(size uint64) {
 }
 
 // RecordExtension updates the append offsets for the reply to a write or fallocate, on which the kernel raises i_size
-// to at least end. If mayContinue is true, the next part of a split append may have the offset end.
-func (s *Model) RecordExtension(end uint64, mayContinue bool) {
+// to at least end.
+func (s *Model) RecordExtension(end uint64) {
 	s.nodes.Lock()
 	defer s.nodes.Unlock()
 	a := &s.appendOffsets
@@ -141,9 +116,6 @@ func (s *Model) RecordExtension(end uint64, mayContinue bool) {
 		a.setRange(end, max(a.maximum, end))
 	}
 	s.narrowAppendOffsets()
-	if mayContinue {
-		a.includeSize(end)
-	}
 }
 
 // CountNotification adds delta to the notifications in progress, of which one raises i_size to size.

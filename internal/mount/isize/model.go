@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - i_size is between Model.minimum and maximum.
-//   - The offset of the next append is within appendOffsets.
+//   - i_size is at least appendOffsets.minimum.
 //   - Every size is announced before it can reach the kernel, so that no padding of a short READ is exposed.
 //
 // Lock order: the lock of inode.Table guards a Model. A method takes it, unless its name ends with Locked.

@@ -26,22 +26,19 @@ func TestOldReplyDuringExtensionVoidsItsConfirmation(t *testing.T) {
 
 func TestAppendOffsetsCoverAnOpenWithTruncationUntilItReturns(t *testing.T) {
 	s := newTestModel()
-	appender, truncating := &inode.Handle{ID: 1, Node: s.node}, &inode.Handle{ID: 2, Node: s.node}
+	truncating := &inode.Handle{ID: 2, Node: s.node}
 	recordWrite := func(end uint64) {
 		s.RecordResize(end)
-		s.RecordExtension(end, false)
+		s.RecordExtension(end)
 	}
 	s.InitializeLocked(&protocol.Attributes{Size: 500})
 	s.RecordPendingTruncation(truncating, &Reset{thread: caller.NewThread(0)})
-	require.True(t, s.MayBeAppendOffset(appender.ID, 500), "the append chose its offset before fuse_open zeroed i_size")
-	require.False(t, s.MayBeAppendOffset(truncating.ID, 500))
 	recordWrite(600)
-	require.True(t, s.MayBeAppendOffset(appender.ID, 0), "handle_truncate follows the write")
+	require.Zero(t, s.appendOffsets.minimum, "handle_truncate follows the write")
 	s.EndPendingTruncation(truncating)
-	require.True(t, s.MayBeAppendOffset(appender.ID, 0))
+	require.Zero(t, s.appendOffsets.minimum)
 	recordWrite(100)
-	require.True(t, s.MayBeAppendOffset(appender.ID, 100))
-	require.False(t, s.MayBeAppendOffset(appender.ID, 0))
+	require.EqualValues(t, 100, s.appendOffsets.minimum)
 }
 
 // The write's handler can wait long for a READ. If the stat's reply raised i_size meanwhile, the kernel would zero the last page beyond it.

@@ -45,11 +45,6 @@ func (m *Manager) sendWriteRequest(target *inode.Handle, request *protocol.Reque
 		request.Flags &^= protocol.FlagDeferrable
 	}
 	reply, status := remote.ConvertResult(target.Writer.Write(request))
-	if request.IsAtEnd && status == upcall.StatusRefused { // nothing has changed, and the kernel's size may be outdated
-		getSize(target.Node).RecordExtension(0, false)
-		m.scheduleRefresh(target.Node)
-		return reply, upcall.LogRefusal(m.logger, "an io_uring write may be an append, and another client has resized the file", getSize(target.Node).LastWriter.Load(), request.Caller.UID)
-	}
 	var end uint64
 	if status.Ok() {
 		end = max(request.Offset, reply.Offset) + reply.Count
@@ -57,7 +52,7 @@ func (m *Manager) sendWriteRequest(target *inode.Handle, request *protocol.Reque
 	getSize(target.Node).EndPendingTruncation(target)
 	getSize(target.Node).RecordResize(end)
 	if status.Ok() && reply.Count > 0 {
-		getSize(target.Node).RecordExtension(request.Offset+reply.Count, request.IsAtEnd)
+		getSize(target.Node).RecordExtension(request.Offset + reply.Count)
 	}
 	m.DropOutdatedTail(target.Node)
 	return reply, status
@@ -80,7 +75,7 @@ func (m *Manager) Allocate(target *inode.Handle, in *fuse.FallocateIn) fuse.Stat
 	default:
 		m.RecordWriter(target.Node, in.Pid)
 		getSize(target.Node).RecordResize(in.Offset + in.Length)
-		getSize(target.Node).RecordExtension(in.Offset+in.Length, false)
+		getSize(target.Node).RecordExtension(in.Offset + in.Length)
 	}
 	m.DropOutdatedTail(target.Node)
 	return endExclusion(status)

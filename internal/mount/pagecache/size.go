@@ -184,8 +184,8 @@ func (m *Manager) RecordResize(file *inode.Node, writeEnd uint64) {
 }
 
 // RecordExtension calls that method of the file's isize.Model.
-func (m *Manager) RecordExtension(file *inode.Node, end uint64, mayContinue bool) {
-	getSize(file).RecordExtension(end, mayContinue)
+func (m *Manager) RecordExtension(file *inode.Node, end uint64) {
+	getSize(file).RecordExtension(end)
 }
 
 // EstimateReadSize calls that method of the file's isize.Model.
@@ -196,9 +196,4 @@ func (m *Manager) EstimateReadSize(file *inode.Node, request *protocol.Request) 
 // EndPendingTruncation calls that method of the file's isize.Model.
 func (m *Manager) EndPendingTruncation(used *inode.Handle) {
 	getSize(used.Node).EndPendingTruncation(used)
-}
-
-// MayBeAppendOffset calls that method of the file's isize.Model.
-func (m *Manager) MayBeAppendOffset(target *inode.Handle, offset uint64) bool {
-	return getSize(target.Node).MayBeAppendOffset(target.ID, offset)
 }
