@@ -39,8 +39,8 @@ RUNNER := go run ./test/runner $(TEST_FLAGS)
 
 # The second command sets a parameter of the fuse module, which would disturb any other test's mount.
 test: prepare-test
-	$(RUNNER) -scripts quick ./...
-	$(RUNNER) -exclusive ./internal/mount/fusedev -- -io-uring
+	$(RUNNER) -scripts quick ./...; status=$$?; \
+		$(RUNNER) -exclusive ./internal/mount/fusedev -- -io-uring && exit $$status
 
 # Rewrites the table by which the runner schedules, from the output of a `make test TEST_FLAGS=-race` that passed.
 update-test-costs:

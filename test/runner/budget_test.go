@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -77,6 +78,25 @@ func TestRunnersShareTheLedgerInOrder(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
+}
+
+func TestExclusiveRunnerKeepsTheMachineBetweenItsJobs(t *testing.T) {
+	directory := t.TempDir()
+	exclusive, exclusiveErr := openLedger(directory, 0, true)
+	other, otherErr := openLedger(directory, 0, false)
+	require.NoError(t, errors.Join(exclusiveErr, otherErr))
+	tryClaim := func(l *ledger) *os.File {
+		file, err := l.tryClaim(resources{})
+		require.NoError(t, err)
+		return file
+	}
+	first := tryClaim(exclusive)
+	require.Nil(t, tryClaim(other))
+	require.Nil(t, tryClaim(exclusive))
+	require.NoError(t, first.Close())
+	require.Nil(t, tryClaim(other))
+	require.NoError(t, tryClaim(exclusive).Close())
+	require.NotNil(t, tryClaim(other))
 }
 
 func TestQueueIsLongestFirstWithCostsOfMovedAndNewTests(t *testing.T) {

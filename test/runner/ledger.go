@@ -29,7 +29,8 @@ type ledger struct {
 	affinity    []int
 	capacity    resources
 	isExclusive bool
-	waiting     *os.File // this runner's claim that is not yet admitted, or nil
+	waiting     *os.File  // this runner's claim that is not yet admitted, or nil
+	queueTime   time.Time // in the name of its latest claim
 }
 
 // openLedger uses the default share of the CPUs if cpuLimit is 0.
@@ -70,7 +71,11 @@ func (l *ledger) tryClaim(amount resources) (*os.File, error) {
 		return nil, os.NewSyscallError("flock", err)
 	}
 	if l.waiting == nil {
-		if l.waiting, err = os.CreateTemp(l.directory, fmt.Sprintf("%020d-", time.Now().UnixNano())); err != nil {
+		// An exclusive runner keeps its age, or it would wait for the machine to drain before each job.
+		if l.queueTime.IsZero() || !l.isExclusive {
+			l.queueTime = time.Now()
+		}
+		if l.waiting, err = os.CreateTemp(l.directory, fmt.Sprintf("%020d-", l.queueTime.UnixNano())); err != nil {
 			return nil, err
 		}
 		if err := unix.Flock(int(l.waiting.Fd()), unix.LOCK_EX); err != nil {

@@ -63,7 +63,7 @@ func TestEveryJobRunsOnceInItsOwnNamespace(t *testing.T) {
 }
 
 func TestPatternSelectsTestsAndSubtests(t *testing.T) {
-	output, err := runRunner(t.Context(), t, "-run", "TestFails|First/passing", "-count", "2", "./testdata/sample")
+	output, err := runRunner(t.Context(), t, "-run", "TestFails|First/passing", "-count", "2", "./testdata/sample", "--", "-sample-flag")
 	require.NoError(t, err)
 	require.Equal(t, []string{"TestFails", "TestFails", "TestPassesFirst", "TestPassesFirst"}, findNames(output, `ok +\S+ (\S+)`))
 	costs, err := parseCosts(findNames(output, `ok +(.*)`)[0])

@@ -2,6 +2,7 @@
 package sample
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"strings"
@@ -22,8 +23,10 @@ func mountOnce(t *testing.T) {
 func TestPassesFirst(t *testing.T)  { mountOnce(t) }
 func TestPassesSecond(t *testing.T) { mountOnce(t) }
 
+var hasFlag = flag.Bool("sample-flag", false, "make a subtest pass")
+
 func TestFails(t *testing.T) {
-	t.Run("passing", func(*testing.T) {})
+	t.Run("passing", func(t *testing.T) { require.True(t, *hasFlag) })
 	t.Run("failing", func(t *testing.T) {
 		require.NoError(t, os.WriteFile(os.TempDir()+"/node.log", []byte("line of a node's log"), 0o600))
 		t.Fatal("message of the failure")
