@@ -64,6 +64,22 @@ wraps, so there it would need all of that. Its applier is in `recovery`.
 **There are five commit modes, not seven.** `selectCommitMode` chooses the order of flushes, execution and reply. A staged
 and an in-place write have their data durable before their intent, and then take the ordinary order.
 
+## Lock classes
+
+Five locks were named as directory entries with a slash, and the stated order had one of them. Each key now has a class,
+which is its rank. With the race detector, `keylock` panics if a goroutine requests a key that does not follow all that it
+holds, so a test finds a wrong order without a deadlock. It found none in the product; two tests, which stood in for another holder, tripped it.
+
+| Who holds a key | Verdict |
+|---|---|
+| The `Call` | The sweeper, the reaper and `Connect` have none, and every lock would take another argument |
+| The goroutine, by its ID from `runtime.Stack` | Walks the stack twice for each lock, in tests with real timeouts |
+| The goroutine, by its ID from `petermattis/goid` | Chosen. Only race builds link it |
+
+Two locks pass to another goroutine, and call `Disown`: that of a large read, and the pages lock of a truncation.
+The held keys are sharded by goroutine, since one mutex would order all calls and hide their races from the detector.
+The session slot, the admission gate and log reservations are not key locks, and their order is not asserted.
+
 ## Groups
 
 | Cycle | Removed by |

@@ -43,6 +43,7 @@ func (m *Manager) lockPagesUnlessOwner(call *fscall.Call, file protocol.FileID) 
 	lock, locked, abandoned := lockorder.MakePagesLock(file), make(chan struct{}), make(chan struct{})
 	go func() {
 		m.Keys.Lock(lock)
+		m.Keys.Disown(lock)
 		select {
 		case locked <- struct{}{}:
 		case <-abandoned:

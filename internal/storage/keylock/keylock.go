@@ -1,6 +1,6 @@
 // Package keylock locks the names and inodes of a volume.
 //
-// Lock order: names before inodes, and each class in the order of LockAll.
+// Lock order: ascending by Class, then Inode, then Name. Builds with the race detector assert it.
 // Conflicting requests are granted first come, first served.
 package keylock
 
@@ -13,10 +13,22 @@ import (
 	"nelmark.example/nelfs/internal/sys/spin"
 )
 
-// Key is a name in the directory Inode or, if Name is empty, the inode itself.
+// Class is a kind of lock, and its rank in the lock order. Package lockorder has those of a volume.
+type Class int8
+
+// InodeClass is the lock on an inode's attributes and data.
+const InodeClass Class = 0
+
+// Key identifies a lock. Name is empty unless its Class has several locks for one Inode.
 type Key struct {
 	Inode uint64
+	Class Class
 	Name  string
+}
+
+// compare orders keys as they must be locked.
+func (k Key) compare(other Key) int {
+	return cmp.Or(cmp.Compare(k.Class, other.Class), cmp.Compare(k.Inode, other.Inode), cmp.Compare(k.Name, other.Name))
 }
 
 // Mode is the purpose of a lock. Two holders of one key must have compatible modes.
@@ -76,7 +88,7 @@ type Table struct {
 var seed = maphash.MakeSeed()
 
 func (t *Table) locateKey(key Key) (_ *shard, version *atomic.Uint64) {
-	hash := key.Inode * 0x9e3779b97f4a7c15 >> 32
+	hash := key.Inode*0x9e3779b97f4a7c15>>32 + uint64(key.Class)
 	if key.Name != "" {
 		hash ^= maphash.String(seed, key.Name)
 	}
@@ -92,6 +104,7 @@ func (s *state) addHolder(mode Mode, version *atomic.Uint64) {
 
 // Lock blocks until request is granted.
 func (t *Table) Lock(request Request) {
+	t.addHeldKey(request.Key)
 	shard, version := t.locateKey(request.Key)
 	shard.mu.Lock()
 	if shard.states == nil {
@@ -124,6 +137,7 @@ func (t *Table) HasWaiters(key Key) bool {
 // Unlock releases requests.
 func (t *Table) Unlock(requests ...Request) {
 	for _, request := range requests {
+		t.removeHeldKey(request.Key)
 		shard, version := t.locateKey(request.Key)
 		shard.mu.Lock()
 		state := shard.states[request.Key]
@@ -146,11 +160,14 @@ func (t *Table) Unlock(requests ...Request) {
 	}
 }
 
-// LockAll locks requests, which are all names or all inodes, and returns what
-// to Unlock. A key that appears twice is locked once, in the higher mode.
+// Disown declares that another goroutine will unlock request, which therefore no longer limits what this one may lock.
+func (t *Table) Disown(request Request) { t.removeHeldKey(request.Key) }
+
+// LockAll locks requests in the lock order, and returns what to Unlock.
+// A key that appears twice is locked once, in the higher mode.
 func (t *Table) LockAll(requests ...Request) []Request {
 	slices.SortFunc(requests, func(a, b Request) int {
-		return cmp.Or(cmp.Compare(a.Key.Inode, b.Key.Inode), cmp.Compare(a.Key.Name, b.Key.Name), cmp.Compare(b.Mode, a.Mode))
+		return cmp.Or(a.Key.compare(b.Key), cmp.Compare(b.Mode, a.Mode))
 	})
 	requests = slices.CompactFunc(requests, func(a, b Request) bool { return a.Key == b.Key })
 	for _, request := range requests {

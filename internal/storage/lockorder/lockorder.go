@@ -5,13 +5,13 @@
 //  2. a file's pages
 //  3. a session slot
 //  4. the admission gate
-//  5. names, in the order of keylock.Table.LockAll
+//  5. names
 //  6. the directory renames
-//  7. inodes, in the order of keylock.Table.LockAll
-//  8. one of a file's byte-range locks, program uses and refresh record
+//  7. inodes
+//  8. a file's byte-range locks, program uses and refresh record
 //  9. a log reservation, whose holder takes no further lock
 //
-// A lock that is neither a name nor an inode has a key with a slash or inode 0, which no directory entry has.
+// All but 3, 4 and 9 are key locks, whose order builds with the race detector assert.
 package lockorder
 
 import (
@@ -21,43 +21,59 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
+// The classes of key locks, in the lock order.
+const (
+	mountClass = keylock.InodeClass - 4 + iota
+	pagesClass
+	nameClass
+	renameClass
+	inodeClass // equal to keylock.InodeClass, with which the reaper locks an orphan
+	rangesClass
+	useClass
+	refreshClass
+)
+
+func makeLock(class keylock.Class, file protocol.FileID, name string, mode keylock.Mode) keylock.Request {
+	return keylock.Request{Key: keylock.Key{Class: class, Inode: file.Inode, Name: name}, Mode: mode}
+}
+
 // MakeMountLock returns the lock that serializes the starts, replays and ends of one mount's sessions.
 func MakeMountLock(host, mountName string) keylock.Request {
-	return MakeNameLock(protocol.FileID{}, host+"\x00"+mountName, keylock.Exclusive)
+	return makeLock(mountClass, protocol.FileID{}, host+"\x00"+mountName, keylock.Exclusive)
 }
 
 // MakePagesLock returns the lock on the ownership of file's pages. Writeback and
 // plain page reads, which a client must finish to drop its pages, never take it.
 func MakePagesLock(file protocol.FileID) keylock.Request {
-	return MakeNameLock(file, "/pages", keylock.Exclusive)
+	return makeLock(pagesClass, file, "", keylock.Exclusive)
 }
 
 // MakeNameLock returns the lock on the entry name in the directory parent.
 func MakeNameLock(parent protocol.FileID, name string, mode keylock.Mode) keylock.Request {
-	return keylock.Request{Key: keylock.Key{Inode: parent.Inode, Name: name}, Mode: mode}
+	return makeLock(nameClass, parent, name, mode)
 }
 
 // MakeRenameLock returns the lock that serializes the renames which give a directory another parent.
 func MakeRenameLock(root protocol.FileID) keylock.Request {
-	return MakeNameLock(root, "/renames", keylock.Exclusive)
+	return makeLock(renameClass, root, "", keylock.Exclusive)
 }
 
 // MakeInodeLock returns the lock on the attributes and data of file.
 func MakeInodeLock(file protocol.FileID, mode keylock.Mode) keylock.Request {
-	return keylock.Request{Key: keylock.Key{Inode: file.Inode}, Mode: mode}
+	return makeLock(inodeClass, file, "", mode)
 }
 
 // MakeRangesLock returns the lock that serializes the changes to the byte-range locks of file.
 func MakeRangesLock(file protocol.FileID) keylock.Request {
-	return MakeNameLock(file, "/locks", keylock.Exclusive)
+	return makeLock(rangesClass, file, "", keylock.Exclusive)
 }
 
 // MakeUseLock returns the lock that orders the log records of session's execution and writing of file.
 func MakeUseLock(file protocol.FileID, session uint64) keylock.Request {
-	return MakeNameLock(file, "/use/"+strconv.FormatUint(session, 16), keylock.Exclusive)
+	return makeLock(useClass, file, strconv.FormatUint(session, 16), keylock.Exclusive)
 }
 
 // MakeRefreshLock returns the lock that orders the starts and ends of file's refresh record.
 func MakeRefreshLock(file protocol.FileID) keylock.Request {
-	return MakeNameLock(file, "/refresh", keylock.Exclusive)
+	return makeLock(refreshClass, file, "", keylock.Exclusive)
 }

@@ -133,6 +133,7 @@ func (r *Reader) beginLockedRead(call *fscall.Call, key readLockKey) error {
 	if err != nil {
 		return err
 	}
+	r.Keys.Disown(inodeLock) // a later call or the expiry unlocks it
 	lock := &readLock{
 		dataVersion: r.getDataVersion(key.file), offset: call.Request.Offset, length: min(call.Request.Length, protocol.MaxWriteSize),
 		transfers: &r.View.Transfers, lockedAt: time.Now(), unlock: func() { r.Keys.Unlock(inodeLock) },

@@ -118,7 +118,7 @@ func (s *directoryShard) removeLocked(name record.EntryName) {
 // ExpireAttributes advances the versions of the inodes in locks. A mutation calls it before it releases those.
 func (c *DirectoryCache) ExpireAttributes(locks []keylock.Request) {
 	for _, lock := range locks {
-		if lock.Key.Name == "" {
+		if lock.Key.Class == keylock.InodeClass {
 			c.getVersion(lock.Key.Inode).Add(1)
 		}
 	}

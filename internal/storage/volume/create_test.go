@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,7 +27,9 @@ func TestTemporaryFileNeedsNoInodeLock(t *testing.T) {
 		err := original.Execute(e)
 		if err == nil {
 			lock := lockorder.MakeInodeLock(e.Target.ID, keylock.Exclusive)
-			v.keys.Lock(lock)
+			var holder sync.WaitGroup // another goroutine, which holds no lock of the creation
+			holder.Go(func() { v.keys.Lock(lock) })
+			holder.Wait()
 			unlockTimer = time.AfterFunc(time.Minute, func() {
 				hasWaited.Store(true)
 				v.keys.Unlock(lock)

@@ -88,6 +88,7 @@ func TestWaitsForALargeWriteTakeFewThreads(t *testing.T) {
 	file := createEmptyFile(t, v)
 	lock := lockorder.MakeInodeLock(file, keylock.Exclusive)
 	v.keys.Lock(lock)
+	v.keys.Disown(lock)
 	v.view.Transfers.Add(file)
 	requireBoundedThreads(t, v, func() {
 		v.view.Transfers.Remove(file)
