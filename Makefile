@@ -49,6 +49,7 @@ update-test-costs:
 
 # Runs a script for each known bug. SET is quick, long, a bug's ID or a script; see test/reproductions/README.md.
 test-reproductions: prepare-test
+	$(if $(filter long,$(SET)),@scripts/prepare-machine test-long-reproductions)
 	$(RUNNER) -scripts "$(SET)"
 
 # Upgrades clusters and mounts of the latest release under load, and opens what they left in a power loss.

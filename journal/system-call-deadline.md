@@ -28,7 +28,7 @@ The first three took 33 to 35 s. The machine's load average was about 200 in the
 
 ## Design
 
-A request that is unanswered for 1 s is a stall. From then on the mount records each thread that has a request in progress, and every 4 s each thread in uninterruptible sleep whose descriptor or path starts on the volume. A new record gets the earliest start that is possible. The client times **every** request out 25 s after the oldest record's start, since a new call may hold the lock that an old one waits for.
+A request that is unanswered for 1 s is a stall. From then on the mount records each thread that has a request in progress, and every 4 s each thread in uninterruptible sleep whose descriptor or path starts on the volume. A new record gets the earliest start that is possible. [hard-mounts.md](hard-mounts.md) has since refined this rule: the client timed **every** request out 25 s after the oldest record's start, since a new call may hold the lock that an old one waits for.
 
 - A mutation's deadline travels with it, so an expiry may move later but never earlier. A request that is sent while a call is overdue gets 2 s.
 - A record ends when the thread's registers or its count of reads and writes (`/proc/TID/io`) change. A loop of identical calls changes neither, so the ninth request of one kind on one node also counts as a new call. A single call that follows more than eight symlinks in one directory between two outages would restart its clock.

@@ -34,10 +34,16 @@ run_as() {
 
 # start_outage_cluster DEFAULT_SECONDS [OPTION...] starts a cluster with one client, for run_outage. The environment may set
 # OUTAGE (pause or partition), OUTAGE_SECONDS, and HARD=false. A partition needs a network namespace of its own: see
-# jobs_through_long_partition.sh.
+# jobs_through_long_partition.sh. With SERVER_BINARY, that release starts the cluster, and the mount is then upgraded.
 start_outage_cluster() {
     outage_seconds=${OUTAGE_SECONDS:-$1}
-    start_cluster --clients 1 --hard="${HARD:-true}" --lease 15m "${@:2}"
+    if [[ -z ${SERVER_BINARY:-} ]]; then
+        start_cluster --clients 1 --hard="${HARD:-true}" --lease 15m "${@:2}"
+        return
+    fi
+    nelfs_binary=$SERVER_BINARY start_cluster --clients 1 "${@:2}"
+    sed -i "1i hard = ${HARD:-true}" "$cluster_directory/client0/config.toml"
+    "$nelfs_binary" upgrade "$cluster_directory/mnt/client0" || exit 2
 }
 
 # run_outage makes server0 unreachable for outage_seconds. A partition drops every packet of the network namespace.

@@ -165,3 +165,24 @@ func TestWriterFailsAfterAppliedWriteTimesOut(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectoriesAreRefreshedBeforeReplyThatOvertakesAbandonedRename(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClient(t, func(request *protocol.Request) *protocol.Reply {
+			if request.Op == protocol.OpRename {
+				return nil
+			}
+			return new(protocol.Reply)
+		})
+		kernel := &locatingKernel{client: c}
+		c.SetKernel(kernel)
+		kernel.RefreshAll()
+		kernel.isLocated.Store(false)
+		_, err := c.Call(&protocol.Request{Op: protocol.OpRename})
+		require.ErrorIs(t, err, unix.ETIMEDOUT)
+		_, err = c.Call(&protocol.Request{Op: protocol.OpLookup})
+		require.NoError(t, err)
+		require.NoError(t, c.WaitForOverdueRecalls(mappedFile.ID))
+		require.True(t, kernel.isLocated.Load())
+	})
+}
