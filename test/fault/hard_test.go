@@ -89,8 +89,9 @@ func TestFatalSignalEndsHardWait(t *testing.T) {
 		"mkdir": {"pass", "os.mkdir(NAME + '.new')"}, "unlink": {"pass", "os.unlink(NAME)"}, "rename": {"pass", "os.rename(NAME, NAME + '.new')"},
 		"append": {open, "os.write(f, b'x')"}, "truncate": {open, "os.ftruncate(f, 0)"}, "chmod": {open, "os.fchmod(f, 0)"},
 		"fsync": {open, "os.fsync(f)"}, "flock": {open, "fcntl.flock(f, fcntl.LOCK_EX)"}, "execve": {"os.chmod(NAME, 0o755)", "os.execv(NAME, [NAME])"},
-		"unlock-at-exit": {open + "; fcntl.lockf(f, fcntl.LOCK_EX)", "os.fstat(f)"},
-		"load":           mappingCalls["load"], "store": mappingCalls["store"], "large": mappingCalls["large"],
+		"unlock-at-exit":     {open + "; fcntl.lockf(f, fcntl.LOCK_EX)", "os.fstat(f)"},
+		"load-beside-writer": {open + "; " + mappingCalls["load"][0], mappingCalls["load"][1]},
+		"load":               mappingCalls["load"], "store": mappingCalls["store"], "large": mappingCalls["large"],
 	}
 	var programs []*pausedProgram
 	for index, launcher := range [][]string{nil, {"env", workload.MustGet(libc.BuildLibrary(t.TempDir()))}} {

@@ -136,7 +136,7 @@ func TestEachCallHasItsOwnTimeout(t *testing.T) {
 		})
 		_, err := f.callAsThread(1, protocol.OpUnlink)
 		require.ErrorIs(t, err, unix.ETIMEDOUT)
-		f.SetOldestStart(nil)
+		time.AfterFunc(2*time.Second, func() { f.SetOldestStart(nil) }) // the mount inspects threads once a second
 		_, err = f.callAsThread(3, protocol.OpUnlink)
 		require.NoError(t, err, "the call that follows the first timeout")
 		calls.Wait()

@@ -241,6 +241,7 @@ func (m *Manager) claimPagesLocked(source *inode.Handle, c *filePages, request p
 		for _, writer := range m.listPageWriters(source.Node) {
 			claim := writer.NewOwnRequest(protocol.OpRead)
 			claim.Flags, claim.Mode, claim.OpenFlags, claim.LockSession = request.Flags, request.Mode, request.OpenFlags, 0
+			claim.SetWaitingThread(request.GetWaitingThread())
 			if _, status := m.sendClaimLocked(c, *claim); status != fuse.EACCES {
 				return nil, status
 			}
