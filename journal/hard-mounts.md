@@ -43,7 +43,8 @@ What the failing at once had been hiding:
 | Repeat the call after each `ETIMEDOUT` | The outcome is unknown, so it needs the abandoned call's reply anyway, and logs and recalls a failure each time |
 | Keep the expiry 25 s ahead while the thread lives | Chosen. Pings, "late" replies and retransmissions already move deadlines, so no server changes |
 
-- **Signals.** A waiting call reads its thread's pending signals twice a second; with io_uring the kernel can lose an INTERRUPT. A read or an unsent mutation ends then. A sent one stops moving its deadline, and ends after it. The kernel repeats a failed page read three times, so just after a kill the first check comes after 5 ms. A dying process closes its files after it has taken its SIGKILL; `PF_SIGNALED` together with the signal in `ShdPnd` tells that from an `exit`, whose `close` must wait.
+- **Signals.** One goroutine reads the pending signals of all waiting threads twice a second; with io_uring the kernel can lose an INTERRUPT. A read or an unsent mutation ends then. A sent one stops moving its deadline, and ends after it. The kernel repeats a failed page read three times, so just after a kill the first check comes after 5 ms. A dying process closes its files after it has taken its SIGKILL; `PF_SIGNALED` together with the signal in `ShdPnd` tells that from an `exit`, whose `close` must wait.
+- **Wrong guess:** at first each call polled from its own timer. With 3,600 blocked threads that is 7,200 goroutines a second, each reading `/proc` and taking the client's lock. `TestThousandsOfBlockedThreadsFailNoCall` then timed out 3,318 calls once, on a saturated machine.
 - **A killed writer does not fail its descriptor.** It repeats nothing, and `make` shares one log descriptor among its jobs.
 - **Writeback and repeated unlocks keep their timeout.** Their senders repeat them anyway, and a page drop or an upgrade waits for their return.
 - **Another client's absence** makes the server give `ETIMEDOUT`. A hard mount repeats the call if the reply shows no effect. Otherwise the first workstation to return from a partition would get `SIGBUS` from the second.

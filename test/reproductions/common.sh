@@ -34,7 +34,7 @@ run_as() {
 
 # start_outage_cluster DEFAULT_SECONDS [OPTION...] starts a cluster with one client, for run_outage. The environment may set
 # OUTAGE (pause or partition), OUTAGE_SECONDS, and HARD=false. A partition needs a network namespace of its own: see
-# jobs_through_long_partition.sh. With SERVER_BINARY, that release starts the cluster, and the mount is then upgraded.
+# jobs_through_long_partition.sh. With SERVER_BINARY, the servers run that release.
 start_outage_cluster() {
     outage_seconds=${OUTAGE_SECONDS:-$1}
     if [[ -z ${SERVER_BINARY:-} ]]; then
@@ -43,7 +43,8 @@ start_outage_cluster() {
     fi
     nelfs_binary=$SERVER_BINARY start_cluster --clients 1 "${@:2}"
     sed -i "1i hard = ${HARD:-true}" "$cluster_directory/client0/config.toml"
-    "$nelfs_binary" upgrade "$cluster_directory/mnt/client0" || exit 2
+    kill "$(cat "$cluster_directory/client0/pid")"
+    "$nelfs_binary" cluster start --dir "$cluster_directory" client0 || exit 2
 }
 
 # run_outage makes server0 unreachable for outage_seconds. A partition drops every packet of the network namespace.

@@ -27,6 +27,7 @@ type outage struct {
 	hasAbandonedMove bool
 	ignoresNotices   bool // see endQueueProgress
 	limit            systemCallLimit
+	kills            killWatch
 	progress         atomic.Pointer[Progress] // written under Client.mu
 	barrier          atomic.Pointer[call]     // the ping that follows the latest resent call
 }

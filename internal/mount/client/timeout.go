@@ -24,10 +24,6 @@ const (
 	minTimeout = deadlineMargin + time.Second
 	// queuedCallTimeout leaves the oldest system call time to end by its own timeout, and the mount time to notice that.
 	queuedCallTimeout = CallTimeout + 2500*time.Millisecond
-	// killCheckInterval is how often a waiting call asks whether its thread has been killed.
-	killCheckInterval = StallTime / 2
-	// repeatedKillCheckDelay replaces the first interval just after a kill, since the kernel repeats a failed page read.
-	repeatedKillCheckDelay = 5 * time.Millisecond
 )
 
 // CallInspector is a Kernel that knows when its threads' system calls began.
@@ -40,7 +36,6 @@ type CallInspector interface {
 // systemCallLimit is the state that the timeouts of all calls share.
 type systemCallLimit struct {
 	oldestStart atomic.Pointer[time.Time]
-	lastKill    atomic.Pointer[time.Time] // when a call last found its thread killed
 	// Client.mu guards these.
 	stalledCount int
 	hasStalled   bool // a stalled call has ended since TakeStall
@@ -119,15 +114,15 @@ func getEarlier(a, b time.Time) time.Time {
 // sleeps needs the timer, whose start can wake an idle thread.
 func (t *callTimeout) getExpired() <-chan struct{} {
 	if t.timer == nil {
-		delay := StallTime
-		if t.threadID != 0 {
-			delay = killCheckInterval
-			if lastKill := t.client.outage.limit.lastKill.Load(); lastKill != nil && time.Since(*lastKill) < killCheckInterval {
-				delay = repeatedKillCheckDelay
-			}
-		}
 		t.expired, t.stallAt = make(chan struct{}), time.Now().Add(StallTime)
-		t.timer = time.AfterFunc(delay, t.check)
+		if t.threadID == 0 {
+			t.timer = time.AfterFunc(StallTime, t.check)
+		} else {
+			t.timer = time.AfterFunc(t.client.outage.kills.getFirstCheckDelay(), func() {
+				t.watchThread()
+				t.check()
+			})
+		}
 	}
 	return t.expired
 }
@@ -199,47 +194,35 @@ func (t *callTimeout) updateExpiryLocked() time.Time {
 	return t.expiry
 }
 
-// noteKillLocked cancels the call, unless the server may still execute it. That one waits for its deadline.
-func (t *callTimeout) noteKillLocked(now time.Time) {
-	if t.isHardLocked() {
-		t.start = t.client.newCallStart()
-	}
-	t.isKilled = true
-	t.client.outage.limit.lastKill.Store(&now)
-	if pending := t.call; !pending.request.Op.IsMutation() || pending.sentAt.IsZero() || pending.isBound {
-		// If it is sent before its caller wakes, its deadline has passed.
-		t.expiry, t.isCanceled, t.hasExpired = now, true, true
-	}
+func (t *callTimeout) hasEndedLocked() bool { return t.hasExpired || t.state.Load() == timeoutStopped }
+
+func (t *callTimeout) expireLocked() {
+	t.hasExpired = true
+	close(t.expired)
 }
 
 func (t *callTimeout) check() {
 	c := t.client
-	isKilled := t.threadID != 0 && t.state.Load() != timeoutStopped && c.options.IsKilled(t.threadID)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if t.hasEndedLocked() {
+		return
+	}
 	now := time.Now()
 	// A wait for another client is no stall, which would make the mount scan the host's threads.
 	isExcused := now.Before(t.stallAt) || t.isDetached && now.Sub(c.lastHeard) < 2*monitorInterval
 	if !isExcused && t.state.CompareAndSwap(timeoutRunning, timeoutStalled) {
 		c.outage.limit.stalledCount++
-	} else if t.state.Load() == timeoutStopped {
-		return
-	}
-	if isKilled {
-		t.noteKillLocked(now)
 	}
 	remaining := t.updateExpiryLocked().Sub(now)
-	switch {
-	case remaining <= 0:
-		t.hasExpired = true
-		close(t.expired)
+	if remaining <= 0 {
+		t.expireLocked()
 		return
-	case t.state.Load() == timeoutRunning:
-		remaining = min(remaining, StallTime/4)
-	case t.threadID != 0:
-		remaining = min(remaining, killCheckInterval)
 	}
-	if t.isHardLocked() && now.After(t.getRequestExpiry()) {
+	if t.state.Load() == timeoutRunning {
+		remaining = min(remaining, max(t.stallAt.Sub(now), StallTime/4))
+	}
+	if t.state.Load() == timeoutStalled && t.isHardLocked() && now.After(t.getRequestExpiry()) {
 		c.logHardWaitLocked(&t.call.request, now.Sub(t.start.time))
 	}
 	time.AfterFunc(remaining, t.check)
