@@ -44,7 +44,7 @@ What the failing at once had been hiding:
 | Keep the expiry 25 s ahead while the thread lives | Chosen. Pings, "late" replies and retransmissions already move deadlines, so no server changes |
 
 - **Signals.** One goroutine reads the pending signals of all waiting threads twice a second; with io_uring the kernel can lose an INTERRUPT. A read or an unsent mutation ends then. A sent one stops moving its deadline, and ends after it. The kernel repeats a failed page read three times, so just after a kill the first check comes after 5 ms. A dying process closes its files after it has taken its SIGKILL; `PF_SIGNALED` together with the signal in `ShdPnd` tells that from an `exit`, whose `close` must wait.
-- **Wrong guess:** at first each call polled from its own timer. With 3,600 blocked threads that is 7,200 goroutines a second, each reading `/proc` and taking the client's lock. `TestThousandsOfBlockedThreadsFailNoCall` then timed out 3,318 calls once, on a saturated machine.
+- **Wrong guess:** at first each call polled from its own timer. With 3,600 blocked threads that is 7,200 goroutines a second, each reading `/proc` and taking the client's lock. `TestThousandsOfBlockedThreadsFailNoCall` then timed out 3,318 calls once, on a saturated machine. Its log shows the timers being served at only 500 to 1,100 a second, which fits a starved receiver. That is not confirmed: on one CPU beside two and seven busy loops, both versions passed.
 - **A killed writer does not fail its descriptor.** It repeats nothing, and `make` shares one log descriptor among its jobs.
 - **Writeback and repeated unlocks keep their timeout.** Their senders repeat them anyway, and a page drop or an upgrade waits for their return.
 - **Another client's absence** makes the server give `ETIMEDOUT`. A hard mount repeats the call if the reply shows no effect. Otherwise the first workstation to return from a partition would get `SIGBUS` from the second.
@@ -84,5 +84,7 @@ An ordinary reconnection drops every page of the volume. So the client dials fir
 |---|---|---|
 | A running program, 35 s pause | `SIGBUS` | Exits with 0 |
 | Python and bash, 35 s pause, with and without `nelfs run` | The wrong module | Right |
+| The same two against a server of 06d6d31 | Not run | Right |
+| A fatal signal to 32 processes in 16 kinds of call, the server down | Not run | The slowest exited after 0.50 s |
 | Blender, 120 s pause | 18 of 28 frames wrong (at 06d6d31) | 0 of 28 |
 | All three, 10 minutes in which every packet is dropped | Not run | Right |
