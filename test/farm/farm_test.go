@@ -44,7 +44,7 @@ type result struct {
 
 func (i installation) runFarm(t *testing.T, arguments ...string) result {
 	command := exec.Command(i.binary, slices.Concat(
-		[]string{"bench", "farm", "--dir", i.runDirectory, "--job-size", "5", "--library-mib", "1", "--probe-duration", "100ms"}, arguments)...)
+		[]string{"bench", "farm", "--dir", i.runDirectory, "--job-size", "5", "--library-mib", "1", "--probe-duration", "20ms"}, arguments)...)
 	command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
 	var stdout, stderr bytes.Buffer
 	command.Stdout, command.Stderr = &stdout, &stderr

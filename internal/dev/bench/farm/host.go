@@ -46,6 +46,7 @@ type host struct {
 	job        *workload.Job
 	workerPath string // on a workstation
 	references map[workload.Phase]report.Reference
+	records    []report.Records // on the first server
 	// report has the hardware on every host, and the rest on the first server.
 	report report.Report
 
@@ -193,6 +194,7 @@ func (h *host) run(ctx context.Context) ([]string, error) {
 		{"running one worker alone", h.measureReferences},
 		{"starting the workers", h.runPhases},
 		{"checking the results", h.checkResults},
+		{"measuring the hardware again", h.finishReport},
 	} {
 		if err := h.member.Wait(); err != nil {
 			return nil, err
@@ -207,6 +209,20 @@ func (h *host) run(ctx context.Context) ([]string, error) {
 	}
 	failures, err := barrier.Exchange(h.member, h.failures)
 	return slices.Concat(failures...), err
+}
+
+// finishReport analyzes the phases, with the better of two measurements of the hardware.
+func (h *host) finishReport(ctx context.Context) error {
+	earlier := h.report.Hardware
+	if err := h.measureHardware(ctx); err != nil {
+		return err
+	}
+	h.report.Hardware.KeepBest(earlier)
+	h.report.Description = h.describeRun()
+	for _, records := range h.records {
+		h.report.AddPhase(records)
+	}
+	return nil
 }
 
 // checkResults reads what the workers have written. Each workstation checks the next one's

@@ -37,7 +37,7 @@ const (
 	maxSize       = 1000
 	minSecretSize = 16
 	// runFormat changes with the sequence of barriers or the values that hosts exchange.
-	runFormat = 1
+	runFormat = 2
 )
 
 // Settings must be equal on all hosts of a run.
@@ -104,8 +104,8 @@ func (o *Options) validate() error {
 	if o.ReplicaCount > 1 && o.ServerCount < config.CoordinatorCount {
 		errs = append(errs, fmt.Errorf("a mirrored show needs %d servers, got %d; pass --replicas 1", config.CoordinatorCount, o.ServerCount))
 	}
-	if o.ProbeDuration <= 0 || o.FaultDuration < 0 {
-		errs = append(errs, fmt.Errorf("expected a positive --probe-duration and no negative --fault-duration, got %v and %v", o.ProbeDuration, o.FaultDuration))
+	if o.ProbeDuration <= 0 || o.PhaseTimeout <= 0 || o.FaultDuration < 0 {
+		errs = append(errs, fmt.Errorf("expected a positive --probe-duration and --phase-timeout, and no negative --fault-duration, got %v, %v and %v", o.ProbeDuration, o.PhaseTimeout, o.FaultDuration))
 	}
 	if o.Fault != "" {
 		errs = append(errs, checkChoice("--fault", o.Fault, FaultKill, FaultPause),

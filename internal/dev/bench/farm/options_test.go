@@ -23,17 +23,17 @@ func TestBadOptionsAreRefusedBeforeAnyChange(t *testing.T) {
 		o.ServerHosts, o.WorkstationHosts, o.Host, o.SecretFile = []string{"127.0.0.2", "127.0.0.3", "127.0.0.4"}, workstations, host, shortSecret
 	}
 	for expected, change := range map[string]func(*Options){
-		"--mounts: expected 1 to":    func(o *Options) { o.MountCount = 0 },
-		"--phases: expected one of":  func(o *Options) { o.Phases = []string{"render"} },
-		"--fault-phase: expected":    func(o *Options) { o.Fault, o.FaultPhase = FaultKill, "publish" },
-		"needs 3 servers, got 2":     func(o *Options) { o.ServerCount = 2 },
-		"--binary: stat":             func(o *Options) { o.Binary = o.Directory + "/absent" },
-		`--host: "c" is in neither`:  func(o *Options) { setHosts(o, "c", "a", "b") },
-		"a host appears twice":       func(o *Options) { setHosts(o, "a", "a", "a") },
-		"at least 16 random charact": func(o *Options) { setHosts(o, "a", "a") },
+		"--mounts: expected 1 to":   func(o *Options) { o.MountCount = 0 },
+		"--phases: expected one of": func(o *Options) { o.Phases = []string{"render"} },
+		"--fault-phase: expected":   func(o *Options) { o.Fault, o.FaultPhase = FaultKill, "publish" },
+		"needs 3 servers, got 2":    func(o *Options) { o.ServerCount = 2 },
+		"--binary: stat":            func(o *Options) { o.Binary = o.Directory + "/absent" },
+		`--host: "c" is in neither`: func(o *Options) { setHosts(o, "c", "a", "b") },
+		"a host appears twice":      func(o *Options) { setHosts(o, "a", "a", "a") },
+		"at least 16 random":        func(o *Options) { setHosts(o, "a", "a") },
 	} {
 		options := Options{Directory: t.TempDir(), Disk: "image", Settings: Settings{
-			Settings: workload.Settings{Size: 1, FrameCount: 1}, ServerCount: 3, MountCount: 1, ReplicaCount: 2,
+			Settings: workload.Settings{Size: 1, FrameCount: 1, PhaseTimeout: time.Hour}, ServerCount: 3, MountCount: 1, ReplicaCount: 2,
 			Phases: []string{"load"}, Interface: InterfaceMount, ProbeDuration: time.Second,
 		}}
 		change(&options)

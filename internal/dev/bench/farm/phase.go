@@ -61,7 +61,6 @@ func (h *host) describeRun() string {
 }
 
 func (h *host) runPhases(ctx context.Context) error {
-	h.report.Description = h.describeRun()
 	workers := make([]*workload.Worker, len(h.listOwnWorkers()))
 	defer func() {
 		for _, worker := range workers {
@@ -86,7 +85,7 @@ func (h *host) runPhases(ctx context.Context) error {
 			return err
 		}
 		if h.index == 0 {
-			h.report.AddPhase(mergeRecords(phase, h.references[phase], all))
+			h.records = append(h.records, mergeRecords(phase, h.references[phase], all))
 		}
 	}
 	return nil
@@ -193,8 +192,9 @@ func (h *host) runPhase(ctx context.Context, phase workload.Phase, workers []*wo
 		group.Go(func() {
 			outcome, err := worker.RunPhase(phase, workerStart, record.recordCall)
 			h.recordFailure(err)
-			record.Workers[index] = h.describeWorker(phase, worker.Index)
-			record.Workers[index].Elapsed, record.Workers[index].CPUTime, times[index] = outcome.Elapsed, outcome.CPUTime, outcome.Elapsed
+			measured := h.describeWorker(phase, worker.Index)
+			measured.Elapsed, measured.CPUTime, measured.HasFailed = outcome.Elapsed, outcome.CPUTime, err != nil
+			record.Workers[index], times[index] = measured, outcome.Elapsed
 		})
 	}
 	group.Wait()

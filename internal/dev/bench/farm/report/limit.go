@@ -13,6 +13,11 @@ func (r Rates) getSeconds(callCount, byteCount float64) float64 {
 	return divide(callCount, r.RequestRate) + divide(byteCount, r.Bandwidth)
 }
 
+// getBest returns the higher of each rate.
+func (r Rates) getBest(other Rates) Rates {
+	return Rates{max(r.RequestRate, other.RequestRate), max(r.Bandwidth, other.Bandwidth)}
+}
+
 // Server is the hardware of a server that has a volume.
 type Server struct {
 	Rates
@@ -29,6 +34,15 @@ type Hardware struct {
 	Replicas map[string][]string `json:"replicas"`
 	// CPUCounts has an element for each host.
 	CPUCounts map[string]int `json:"cpu_counts"`
+}
+
+// KeepBest takes each figure from an earlier measurement of the same hosts if that was better. A
+// limit from one moment at which a hypervisor was busy could exceed the job's time.
+func (h *Hardware) KeepBest(earlier Hardware) {
+	h.RoundTrip, h.AllServers = min(h.RoundTrip, earlier.RoundTrip), h.AllServers.getBest(earlier.AllServers)
+	for name, server := range earlier.Servers {
+		h.Servers[name] = Server{server.getBest(h.Servers[name].Rates), min(server.Flush, h.Servers[name].Flush)}
+	}
 }
 
 // Limit is the least time in which the hardware could make a phase's counted calls.
@@ -48,7 +62,7 @@ func (h Hardware) ComputeLimit(workers []Worker, reference Reference) (limit Lim
 	// Servers that share one machine can be slower together than the best of them.
 	allRates, allSeconds := h.AllServers, 0.0
 	for _, server := range h.Servers {
-		allRates = Rates{max(allRates.RequestRate, server.RequestRate), max(allRates.Bandwidth, server.Bandwidth)}
+		allRates = allRates.getBest(server.Rates)
 	}
 	readingSeconds, changingSeconds := map[string]float64{}, map[string]float64{} // by server
 	for _, worker := range workers {

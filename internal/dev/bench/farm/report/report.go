@@ -66,6 +66,7 @@ type Worker struct {
 	InputVolume      string // the volume that it reads
 	Elapsed, CPUTime time.Duration
 	Calls            Calls
+	HasFailed        bool
 }
 
 // Host is the record of one host in one phase, up to the time when 90% of the workers had finished.
@@ -85,7 +86,7 @@ type Fault struct {
 	Server   string        `json:"server"`
 	Start    time.Duration `json:"start_ns"`
 	Duration time.Duration `json:"duration_ns"`
-	// RunningCount is the workers that had not finished at Start. Analyze sets it.
+	// RunningCount is the workers that had not finished at Start. AddPhase sets it.
 	RunningCount int `json:"running_worker_count"`
 }
 
@@ -109,7 +110,9 @@ type Records struct {
 type Phase struct {
 	Name string `json:"name"`
 	Times
-	Shows map[string]Finishes `json:"shows"`
+	// FailedCount is the workers that had a failed call, a wrong result or a timeout. Their times count too.
+	FailedCount int                 `json:"failed_worker_count"`
+	Shows       map[string]Finishes `json:"shows"`
 	// Calls is the mean of all workers.
 	Calls Calls `json:"calls_per_worker"`
 	// These divide the time of the first 90% of the workers. The rest passed in the mount, the kernel and the run queue.
@@ -186,6 +189,8 @@ func (r *Report) AddPhase(records Records) {
 	for name, latencies := range records.Latencies {
 		phase.Latencies[name] = latencies.Summarize()
 	}
+	failed, _ := splitWorkers(workers, func(worker Worker) bool { return worker.HasFailed })
+	phase.FailedCount = len(failed)
 	if phase.Fault != nil {
 		running, _ := splitWorkers(workers, func(worker Worker) bool { return worker.Elapsed > phase.Fault.Start })
 		phase.Fault.RunningCount = len(running)

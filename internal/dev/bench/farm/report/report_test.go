@@ -63,6 +63,16 @@ func TestLimit(t *testing.T) {
 	}
 }
 
+func TestHardwareKeepsTheBetterFigures(t *testing.T) {
+	later, expected := newHardware(), newHardware()
+	later.RoundTrip, later.AllServers = time.Second, Rates{RequestRate: 1, Bandwidth: 5e6}
+	later.Servers["b"] = Server{Rates{RequestRate: 2000, Bandwidth: 1}, time.Second}
+	later.KeepBest(newHardware())
+	expected.AllServers.Bandwidth = 5e6
+	expected.Servers["b"] = Server{Rates{RequestRate: 2000, Bandwidth: 1e6}, 10 * time.Millisecond}
+	require.Equal(t, expected, later)
+}
+
 func newRecords(change func(index int, worker *Worker)) Records {
 	records := Records{Name: "launch", Workers: newWorkers(Calls{ReadingCount: 100, WaitSeconds: 5})}
 	for index := range records.Workers {
@@ -100,6 +110,7 @@ func TestTailCauses(t *testing.T) {
 
 func TestTableSumsPhases(t *testing.T) {
 	records := newRecords(func(index int, worker *Worker) { worker.Elapsed = time.Duration(index+1) * time.Second })
+	records.Workers[7].HasFailed = true
 	records.Reference = Reference{Local: Worker{Elapsed: time.Second}, Alone: Worker{Elapsed: 3 * time.Second}}
 	// The latencies take the path of a host's record.
 	var sent, received histogram.Histogram
@@ -126,7 +137,7 @@ func TestTableSumsPhases(t *testing.T) {
 		"launch 1.00 3.00 50.0 90.0 100 10.0 2.50 1.10 10.0 40.0 100 ",
 		"total 2.00 6.00 100 180 200 20.0 5.00 2.20 10.0 40.0 100 ",
 		"launch stat 100 50ns 99ns 100ns",
-		"load: the fault.", "kill of b at 25.0 s, for 1s, while 75 workers were running", `FAILED: "a \x1b name"`,
+		"load: the fault.", "FAILED: 1 workers in launch", "kill of b at 25.0 s, for 1s, while 75 workers were running", `FAILED: "a \x1b name"`,
 	} {
 		require.Contains(t, text, expected)
 	}

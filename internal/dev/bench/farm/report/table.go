@@ -32,7 +32,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 func writeRow(table io.Writer, cells ...string) { fmt.Fprintln(table, strings.Join(cells, "\t")) }
 
 func (r *Report) writeHardware(table io.Writer) {
-	fmt.Fprintf(table, "Without nelfs, over TLS. A round trip takes %v.\n", histogram.Round(r.Hardware.RoundTrip))
+	fmt.Fprintf(table, "Without nelfs, over TLS: the better of two measurements, before and after the job. A round trip takes %v.\n", histogram.Round(r.Hardware.RoundTrip))
 	writeRow(table, "SERVER", "VOLUMES", "CPUS", "REQUESTS/S", "MIB/S", "FLUSH")
 	for _, name := range listSortedKeys(r.Hardware.Servers) {
 		var volumes []string
@@ -134,7 +134,13 @@ func (r *Report) writeVerdict(table io.Writer) {
 	if len(r.Failures) == 0 {
 		fmt.Fprintln(table, "Every result was right.")
 	}
-	for _, failure := range r.Failures {
+	for _, phase := range r.Phases {
+		if phase.FailedCount > 0 {
+			fmt.Fprintf(table, "FAILED: %d workers in %s\n", phase.FailedCount, phase.Name)
+		}
+	}
+	const maxFailureCount = 10 // The JSON has the others.
+	for _, failure := range r.Failures[:min(len(r.Failures), maxFailureCount)] {
 		fmt.Fprintf(table, "FAILED: %q\n", failure)
 	}
 }

@@ -93,7 +93,11 @@ func (w *Worker) Stop() {
 // times. Elapsed counts from start, which is from ReadClock, also if there is an error.
 func (w *Worker) RunPhase(phase Phase, start time.Duration, onCall func(name string, latency time.Duration)) (Outcome, error) {
 	steps, expectedOutput := w.listSteps(phase)
+	timeout := time.AfterFunc(w.job.PhaseTimeout, func() { _ = w.command.Cancel() }) // The worker may have just ended.
 	outcome, err := w.runSteps(steps, expectedOutput, start, onCall)
+	if !timeout.Stop() {
+		err = fmt.Errorf("not finished within the timeout of %v", w.job.PhaseTimeout)
+	}
 	if err != nil {
 		return outcome, fmt.Errorf("worker %d in %s: %w", w.Index, phase, err)
 	}

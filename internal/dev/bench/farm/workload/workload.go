@@ -6,6 +6,7 @@ package workload
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Phase is a part of the job that all workers start together.
@@ -49,6 +50,8 @@ type Settings struct {
 	Size       int `json:"size"`
 	LibraryMiB int `json:"library_mib"`
 	FrameCount int `json:"frame_count"` // for each worker
+	// PhaseTimeout ends a worker that has not finished a phase, so that a collapse still gives a table.
+	PhaseTimeout time.Duration `json:"phase_timeout_ns"`
 }
 
 func (s Settings) scaleCount(count int) int { return max(1, count*s.Size/100) }

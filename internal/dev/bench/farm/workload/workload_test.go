@@ -32,7 +32,7 @@ func TestChecksPassAndDetectDamage(t *testing.T) {
 	require.NoError(t, os.Chmod(filepath.Dir(root), 0o755))
 	program, err := BuildWorker(t.Context(), root)
 	require.NoError(t, err)
-	generated, err := Generate(t.Context(), root, Settings{Size: 1, LibraryMiB: 1, FrameCount: 2})
+	generated, err := Generate(t.Context(), root, Settings{Size: 1, LibraryMiB: 1, FrameCount: 2, PhaseTimeout: time.Hour})
 	require.NoError(t, err)
 	runPhase := func(index int, phase Phase) error {
 		worker, err := generated.StartWorker(t.Context(), []string{program}, root, index)
@@ -82,4 +82,8 @@ func TestChecksPassAndDetectDamage(t *testing.T) {
 	require.NoError(t, os.WriteFile(root+"/show0/frames/0.lock", nil, 0o644))
 	require.ErrorIs(t, checkShow(), job.ErrWrongResult)
 	require.ErrorContains(t, runPhase(0, Publish), "0.lock: File exists")
+
+	require.NoError(t, os.WriteFile(root+"/software/main.py", []byte("import time\ntime.sleep(3600)\n"), 0))
+	generated.PhaseTimeout = 100 * time.Millisecond
+	require.ErrorContains(t, runPhase(0, Launch), "not finished within the timeout of 100ms")
 }
