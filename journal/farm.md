@@ -1,5 +1,139 @@
-# The farm job as a benchmark
+# The farm job, and where its time goes with 4,000 mounts
 
 ## The question for a cluster
 
 When 4,000 real mounts of 06d6d31 start one job together, now with a program that maps large libraries, is the time in the workstations, in one server, in shared files or in the tail? And does every result stay right if the largest show's primary is killed at the peak? One machine cannot say: its mounts take the CPUs that the servers need, and all its servers share one memory bus instead of having a link each. The smallest cluster that answers it has 125 machines with 32 mounts each, and five servers.
+
+**The answer.** Workers spend 98 to 100% of their time waiting for one server. The job takes **246 s**, against 6.1 s for one worker alone and 0.044 s on a local disk. In the three reading phases that server is within 1.6 times its link's limit, so only spreading a volume's reads can help. Publishing waits for the log, not for hardware. With 10 MiB of libraries the launch collapses. Every result was right, also after the kill.
+
+## Method
+
+06d6d31, one run of each case. 125 virtual machines with 2 CPUs (AMD EPYC) each ran 32 mounts, with one worker on each, under `nelfs run`, as 200 users. Five servers had 8 CPUs each. Linux 7.3, journaled ext4 on loop devices. **The libraries were 1 MiB**, not the default 50, because [10 MiB did not finish](#libraries-collapse-the-launch). [benchmarks.md](../docs/benchmarks.md#nelfs-bench-farm) describes the phases.
+
+The network is a user-space tunnel with one thread on each machine, and ten or more times slower than a studio's. Hypervisors took 3 to 6% of the median workstation's CPU time, and up to 30% of a server's. Processors differ by up to a factor of 2.
+
+| Without nelfs, over TLS | Volume | Requests/s | MiB/s | Flush | Best of four runs: requests/s; MiB/s |
+|---|---|--:|--:|--:|--:|
+| server0 | `software` | 38,800 | 361 | 0.49 ms | 53,100; 671 |
+| server1 | `show0`, 2,400 workers | 32,000 | 369 | 1.21 ms | 36,000; 476 |
+| server2 | its standby | 51,600 | 442 | 0.56 ms | 51,600; 572 |
+| server3 | `show1`, 1,200 workers | 50,600 | 634 | 0.27 ms | 56,800; 746 |
+| server4 | `show2`, 400 workers | 66,200 | 821 | 0.37 ms | 66,200; 991 |
+| All at once | | 207,000 | 3,594 | | 238,000; 4,038 |
+
+A bare round trip took 2.3 ms in this run, and 1.2 to 5.2 ms in the others.
+
+## The table
+
+Seconds. The limit is the counted calls ÷ the bare request rate, plus their bytes ÷ the bare bandwidth: through each volume's primary, and through all five servers. The figure in parentheses uses the best rates of the four runs on these machines, and is the one to compare with.
+
+| Phase | Local disk | Alone | 50% | 90% | Last | Limit, one server | Limit, five |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Launch | 0.027 | 3.06 | 126 | 129 | 139 | 118 (83) | 20.8 (18) |
+| Compile | 0.015 | 2.50 | 59.2 | 62.8 | 71.2 | 71.8 (53) | 13.6 (12) |
+| Load | 0.0007 | 0.50 | 17.5 | 20.3 | 21.2 | 17.9 (15) | 4.2 (3.7) |
+| Publish | 0.0004 | 0.08 | 11.7 | 12.3 | 13.9 | 2.5 (2.0) | 2.2 (1.8) |
+| Total | 0.044 | 6.14 | 215 | 225 | **246** | 210 (**153**) | 40.8 (**35**) |
+
+| Phase | A worker's calls | Its MiB | Round trip: p50; p99; slowest | System calls: p50; p99 | Worker computes | Waits for a server |
+|---|--:|--:|---|---|--:|--:|
+| Launch | 1,001 | 1.30 | 115 ms; 373 ms; 1.6 s | | 0.2% | 100% |
+| Compile | 703 | 0.007 | 80 ms; 180 ms; 1.1 s | | 0.2% | 99% |
+| Load | 174 | 0.75 | 86 ms; 310 ms; 0.8 s | `stat` 141; 570 ms. `read` 65; 262 ms | 0.1% | 98% |
+| Publish | 11 | 0.125 | 604 ms; 4.0 s; 4.5 s | create 554; 1,780 ms. `write` 1,880; 4,360 ms. Append 604; 1,510 ms | 0.02% | 100% |
+
+Shares of the CPUs' time up to the 90%. "Other" is mostly the tunnel, whose one thread is 12.5% of a server.
+
+| Phase | Host | nelfs | Other | Kernel network | Disk wait | Hypervisor | Idle | MiB/s sent | Disk busy |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Launch | `software`'s server | 33% | 13% | 5% | 0% | 30% | 19% | 51 | 5% |
+| | The four others | 1–3% | 2–7% | 1–3% | 0% | 3–22% | **65–92%** | under 1 | 0–1% |
+| | Median workstation | 24% | 5% | 1% | 0% | 9% | 61% | 0.4 | 0% |
+| Compile | `software`'s server | 35% | 21% | 6% | 0% | 2% | 36% | 24 | 0% |
+| | The four others | 2–5% | 2–5% | 1–2% | 0–1% | 2–12% | **75–93%** | under 1 | 3–9% |
+| | Median workstation | 29% | 6% | 1% | 0% | 9% | 55% | 0.2 | 0% |
+| Load | `show0`'s primary | 34% | 16% | 6% | 0% | 23% | 21% | 92 | 1% |
+| | The four others | 1–13% | 2–8% | 1–3% | 0% | 0–6% | **70–95%** | up to 48 | 0–1% |
+| | Median workstation | 27% | 7% | 1% | 0% | 5% | 59% | 1.3 | 0% |
+| Publish | `show0`'s primary | 23% | 13% | 4% | 1% | 13% | **46%** | 27 | 24% |
+| | Its standby | 8% | 7% | 2% | 2% | 12% | 69% | 25 | 22% |
+| | Median workstation | 29% | 6% | 1% | 0% | 3% | 61% | 0.4 | 0% |
+
+Releases and pings, for which no program waits, were 15% of the busy server's requests in the launch, 14% in the compile, 23% in the load and 63% in the publish.
+
+**Why the last were last.** Launch and compile have no long tail: the last 400 workers took 1.06 and 1.12 times as long as the others, with the same calls. In load and publish all of the last 400 were in `show0`, and waited for its server. The shows ended after 21.2, 8.8 and 4.6 s in the load, and after 13.9, 4.6 and 1.5 s in the publish.
+
+## A kill at the peak
+
+Each worker published three frames. `show0`'s primary was killed after 3.7 s, while 3,611 workers were running, and started again 10 s later. Half had finished after 20.3 s, 90% after 22.4 s and the last after 22.7 s. The slowest call took 6.4 s, and none failed. All 12,000 frames and their 24,000 log lines were there once, and the replicas were equal after the catch-up.
+
+## Libraries collapse the launch
+
+With 10 MiB of libraries, the launch needs about 44 GB, or two minutes of the link. After 11 minutes the server had sent **275 GB**, 1,379 workers had not finished, and the run was ended. 2,039 mounts had logged a call that timed out, and 3,732 had lost their connection. No program had failed yet.
+
+A page fault reads 1 MiB. With thousands of them queued, each takes over the 2 s for which a mount trusts its pages, so it drops all its pages and reads them again. One traced program read the same 1 MiB library three times, at 0.8 to 3.6 s a read, and another sample showed 392 KiB resident. The pings that prevent this need a secondary connection, and a server has only 1,024 of those for 4,000 mounts. This is the open part of [faults-4](bugs/faults-4.md), reached at the design's own size.
+
+| Control: 32 mounts and 10 MiB of libraries on one machine, with the loopback device limited by `tc tbf` | Last | MiB that a worker read |
+|---|--:|--:|
+| 100 Mbit/s (reads take up to 1.4 s) | 30 s | 10.2 |
+| The same, with `maxSecondaryCount = 0` (up to 2.0 s) | 35 s | 11.5 |
+| 40 Mbit/s (up to 4.1 s) | 78 s | 11.0 |
+| The same, with `maxSecondaryCount = 0` (up to 12 s) | **none of 32 within 180 s** | 26.6 by then |
+
+With the default 50 MiB and 500 mounts on the cluster, the launch took 101, 108 and 109 s, with the server's link full at 511 MiB/s. Each worker read **104 MiB**, and 1% of the round trips took over 2 s. Without congestion it reads 60 MiB; the cause of those 10 MiB was not found.
+
+More servers only move the threshold, which is about 2 s × the bandwidth ÷ 1 MiB faults at a time. The lease must be renewable however long the queue of data is, or the server must bound that queue.
+
+## Why a mirrored publish takes 6 times its limit
+
+The primary is half idle because every mutation waits for one serial flush, which takes far longer than the disk and the network need. Two runs have profiles. The large one is a poor sample of time: hypervisors took 46% of the primary and 38% of the standby, and its two frames took 68 s.
+
+| | 96 mounts, servers with 2 CPUs | 4,000 mounts |
+|---|--:|--:|
+| Time in which a flush ran, of about 4 s | 3.97 s | 3.89 s |
+| Mean flush | 12 ms | 90 ms |
+| Bare round trip plus bare flush | 1.7 ms | 1.9 ms |
+| Mutations that finished for each flush | 3.6 | 77 |
+
+1. **Batches do not overlap.** `writeBatch` holds the only flush until the standby has fetched and written the batch. In three goroutine dumps of the large run, all 512 admitted mutations were in `Log.Flush`, and 1,888 connections waited for admission.
+2. **A mirrored mutation waits twice:** in `commitIntent`, and then in `waitForStandbyTree`, which flushes again and waits until the standby has applied it. It keeps its admission token for both. The dumps had 458 in the first and 53 in the second.
+3. **A reader of the shared log flushes with its inode lock held** (`lockInode`, then `flushForReader`), and each worker's `open` is such a reader. In each dump of the small run one call did that, and 32 to 52 waited for an inode lock. So batches were nearly empty, and the median `open` of the log took 302 ms, against 37 ms for a create. In the run with the kill it took 1.4 s, against 0.15 s.
+
+None of these was changed, so their separate shares are not known.
+
+## A mount's memory and CPU time
+
+**The growth from 37 to 113 MiB is garbage, not a leak.** `heapBallast` adds 64 MiB to the live heap, so the first collection is due at 132 MiB, and later ones at about 180. Everything that is allocated until then becomes resident. A heap profile had 21 MiB live beside the ballast, half of it FUSE buffers. 27 MiB of the resident size are the binary's shared pages. With eight mounts that published 100 frames each, a mount had 80 MiB with the ballast and 57 without. The cost in time of removing it was not measured.
+
+**Workstations will be the next limit.** With only three of them, so that the server was 43% idle, 32 mounts on 2 CPUs launched in 38 s, with 10 MiB of libraries: about 1.5 ms of the mount's CPU time and 100 context switches for each round trip. At full size, mounts took 24 to 29% of the CPUs in every phase, even with 11 calls in 14 s. Behind a slow link on one machine, half of a mount's 2% of a CPU was the Go runtime's `sysmon` thread, which woke 800 times a second, and which CPU profiles omit. So on these machines no number of servers can make the launch more than about 3.7 times as fast. That needs a cheaper mount, or more workstations with fewer mounts each.
+
+## Design of the benchmark
+
+| Decision | Why, and what lost |
+|---|---|
+| Every host runs the same command, and they meet at barriers | An agent that takes orders would be a remote shell, as root, on a studio's machines. Hosts exchange only tokens, paths and measurements, over TLS with a shared secret |
+| One machine runs the same hosts as goroutines | One code path, so the small test covers the large run |
+| It deploys with `init`, `join` and `volume add`, and counts calls from the Prometheus metrics | Those are the same in every version, so `--binary` can alternate them. `cluster up` cannot mirror only one volume, or leave servers spare. Its process control and directory layout are reused |
+| Calls are counted at the mounts | A server that is killed loses its counters, and a primary would not see the calls that another server answers |
+| The worker is a C program that lives through all phases | `nelfs run` cannot intercept Go, and starting it costs 15 ms, which is a compile's local time |
+| "All servers" is measured with all at once | A sum of single servers ignores what they share, which on one machine is everything |
+| Round trips are traced on one mount of each workstation | The metrics' buckets go from 25 to 100 to 250 ms, which cannot show a median of 115 ms |
+
+Two wrong guesses changed the tool after this run. One measurement of the hardware was expected to be enough, but the compile ended below its "limit", because the hypervisor was busier during the measurement; it now takes the better of one before and one after the job. And every phase was expected to end; `--phase-timeout` now gives a table for one that does not.
+
+## Repeating it
+
+Build each version with `make build`, from `git archive COMMIT`, and put it at the same path on every host. On each, with `SERVERS` and `WORKSTATIONS` as comma-separated names:
+
+```sh
+run_farm() {
+  new/nelfs bench farm --server-hosts "$SERVERS" --workstation-hosts "$WORKSTATIONS" --secret-file secret \
+    --binary old/nelfs --probe-duration 2s --json "$@"
+}
+run_farm --library-mib 1                                                        # the table: 6 minutes
+run_farm --library-mib 0 --job-size 1 --phases publish --frames 3 --fault kill  # 2 minutes
+run_farm --mounts 4 --phases launch                                             # 50 MiB: 3 minutes
+run_farm --library-mib 10 --phases launch                                       # the collapse: until --phase-timeout
+```
+
+Further names in `SERVERS` are spare servers. The kill and the 50 MiB runs used `--probe-duration 1s`.
