@@ -4,13 +4,13 @@
 
 When 4,000 real mounts of 06d6d31 start one job together, now with a program that maps large libraries, is the time in the workstations, in one server, in shared files or in the tail? And does every result stay right if the largest show's primary is killed at the peak? One machine cannot say: its mounts take the CPUs that the servers need, and all its servers share one memory bus instead of having a link each. The smallest cluster that answers it has 125 machines with 32 mounts each, and five servers.
 
-**The answer.** Workers spend 98 to 100% of their time waiting for one server. The job takes **246 s**, against 6.1 s for one worker alone and 0.044 s on a local disk. In the three reading phases that server is within 1.6 times its link's limit, so only spreading a volume's reads can help. Publishing waits for the log, not for hardware. With 10 MiB of libraries the launch collapses. Every result was right, also after the kill.
+**The answer.** Workers spend 98 to 100% of their time waiting for one server. The job takes **246 s**, against 6.1 s for one worker alone and 0.044 s on a local disk. In the three reading phases that server is within 1.7 times its link's limit, so only spreading a volume's reads can help. Publishing waits for the log, not for hardware. With 10 MiB of libraries the launch collapses. Every result was right, also after the kill.
 
 ## Method
 
 06d6d31, one run of each case. 125 virtual machines with 2 CPUs (AMD EPYC) each ran 32 mounts, with one worker on each, under `nelfs run`, as 200 users. Five servers had 8 CPUs each. Linux 7.3, journaled ext4 on loop devices. **The libraries were 1 MiB**, not the default 50, because [10 MiB did not finish](#libraries-collapse-the-launch). [benchmarks.md](../docs/benchmarks.md#nelfs-bench-farm) describes the phases.
 
-The network is a user-space tunnel with one thread on each machine, and ten or more times slower than a studio's. Hypervisors took 3 to 6% of the median workstation's CPU time, and up to 30% of a server's. Processors differ by up to a factor of 2.
+The network is a user-space tunnel with one thread on each machine, and ten or more times slower than a studio's. Hypervisors took 3 to 9% of the median workstation's CPU time, and up to 30% of a server's. Processors differ by up to a factor of 2.
 
 | Without nelfs, over TLS | Volume | Requests/s | MiB/s | Flush | Best of four runs: requests/s; MiB/s |
 |---|---|--:|--:|--:|--:|
@@ -71,7 +71,7 @@ Each worker published three frames. `show0`'s primary was killed after 3.7 s, wh
 
 With 10 MiB of libraries, the launch needs about 44 GB, or two minutes of the link. After 11 minutes the server had sent **275 GB**, 1,379 workers had not finished, and the run was ended. 2,039 mounts had logged a call that timed out, and 3,732 had lost their connection. No program had failed yet.
 
-A page fault reads 1 MiB. With thousands of them queued, each takes over the 2 s for which a mount trusts its pages, so it drops all its pages and reads them again. One traced program read the same 1 MiB library three times, at 0.8 to 3.6 s a read, and another sample showed 392 KiB resident. The pings that prevent this need a secondary connection, and a server has only 1,024 of those for 4,000 mounts. This is the open part of [faults-4](bugs/faults-4.md), reached at the design's own size.
+A page fault reads 1 MiB. With thousands of them queued, each takes over the 2 s for which a mount trusts its pages, so it drops all its pages and reads them again. One traced program read the same 1 MiB library three times, at 0.8 to 3.6 s a read, and had only 392 KiB of mapped files resident. The pings that prevent this need a secondary connection, and a server has only 1,024 of those for 4,000 mounts. This is the open part of [faults-4](bugs/faults-4.md), reached at the design's own size.
 
 | Control: 32 mounts and 10 MiB of libraries on one machine, with the loopback device limited by `tc tbf` | Last | MiB that a worker read |
 |---|--:|--:|
@@ -105,7 +105,7 @@ None of these was changed, so their separate shares are not known.
 
 **The growth from 37 to 113 MiB is garbage, not a leak.** `heapBallast` adds 64 MiB to the live heap, so the first collection is due at 132 MiB, and later ones at about 180. Everything that is allocated until then becomes resident. A heap profile had 21 MiB live beside the ballast, half of it FUSE buffers. 27 MiB of the resident size are the binary's shared pages. With eight mounts that published 100 frames each, a mount had 80 MiB with the ballast and 57 without. The cost in time of removing it was not measured.
 
-**Workstations will be the next limit.** With only three of them, so that the server was 43% idle, 32 mounts on 2 CPUs launched in 38 s, with 10 MiB of libraries: about 1.5 ms of the mount's CPU time and 100 context switches for each round trip. At full size, mounts took 24 to 29% of the CPUs in every phase, even with 11 calls in 14 s. Behind a slow link on one machine, half of a mount's 2% of a CPU was the Go runtime's `sysmon` thread, which woke 800 times a second, and which CPU profiles omit. So on these machines no number of servers can make the launch more than about 3.7 times as fast. That needs a cheaper mount, or more workstations with fewer mounts each.
+**Workstations will be the next limit.** With only three of them, so that the server was 43% idle, half of the 32 mounts on 2 CPUs had launched after 38 s, with 10 MiB of libraries: about 1.5 ms of the mount's CPU time and 100 context switches for each round trip. At full size, mounts took 24 to 29% of the CPUs in every phase, even with 11 calls in 14 s. Behind a slow link on one machine, half of a mount's 2% of a CPU was the Go runtime's `sysmon` thread, which woke 800 times a second, and which CPU profiles omit. So on these machines no number of servers can make the launch more than about 3.7 times as fast. That needs a cheaper mount, or more workstations with fewer mounts each.
 
 ## Design of the benchmark
 
