@@ -28,7 +28,7 @@ type personality struct {
 	id          uring.Personality
 }
 
-// Checker has the kernel check paths and files as a user, and never waits for a directory's
+// Checker has the kernel look up paths as a user, and never waits for a directory's
 // blocks or lock. It gives EAGAIN instead, and for a user whom it cannot represent cheaply.
 // One goroutine at a time may use it, on a thread with the server's credentials.
 type Checker struct {
@@ -65,22 +65,16 @@ func (c *Checker) OpenPath(user *protocol.Credentials, directoryFD int, path str
 		return -1, unix.EAGAIN
 	}
 	c.path = append(append(c.path[:0], path...), 0)
-	errno = runWithFileIDs(user, func() unix.Errno {
+	fd = -1
+	err := RunCheck(user, func() error {
 		result, _, errno := unix.RawSyscall6(unix.SYS_OPENAT2, uintptr(directoryFD), uintptr(unsafe.Pointer(&c.path[0])), uintptr(unsafe.Pointer(&c.how)), unix.SizeofOpenHow, 0, 0)
 		fd = int(result)
 		return errno
 	})
-	return fd, errno
-}
-
-// CheckAccess is faccessat2 on fd, which io_uring lacks.
-func (c *Checker) CheckAccess(user *protocol.Credentials, fd int, mask uint32) unix.Errno {
-	return runWithFileIDs(user, func() unix.Errno {
-		var emptyPath byte
-		_, _, errno := unix.RawSyscall6(unix.SYS_FACCESSAT2, uintptr(fd), uintptr(unsafe.Pointer(&emptyPath)), uintptr(mask),
-			unix.AT_EACCESS|unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW, 0, 0)
-		return errno
-	})
+	if errno, isErrno := err.(unix.Errno); isErrno { //nolint:errorlint // A wrapped one is not from the open.
+		return fd, errno
+	}
+	return -1, unix.EAGAIN
 }
 
 var personalitySeed = maphash.MakeSeed()
@@ -130,31 +124,27 @@ func (c *Checker) removePersonality(hash uint64) {
 	}
 }
 
-// runWithFileIDs is RunAs for a check of file permissions, with fewer system calls. A file system
-// uid other than 0 drops the capabilities that override those (cap_task_fix_setuid in Linux).
-func runWithFileIDs(user *protocol.Credentials, check func() unix.Errno) (errno unix.Errno) {
+// RunCheck is RunAs for a check of file permissions that io_uring lacks, such as faccessat2. It needs fewer system
+// calls, since a file system uid other than 0 drops the capabilities that override permissions (cap_task_fix_setuid
+// in Linux). It gives EAGAIN for a user whose credentials it cannot set cheaply.
+func RunCheck(user *protocol.Credentials, check func() error) error {
 	if errSetup != nil || len(user.Groups) > maxSwitchedGroupCount {
 		return unix.EAGAIN
 	}
 	if user.UID == 0 {
-		errno = unix.EAGAIN
-		_ = RunAs(*user, func() error {
-			errno = check()
-			return nil
-		})
-		return errno
+		return RunAs(*user, check)
 	}
 	runtime.LockOSThread()
-	errno = unix.EAGAIN
-	_, _, groupsErrno := unix.RawSyscall(unix.SYS_SETGROUPS, uintptr(len(user.Groups)), uintptr(unsafe.Pointer(unsafe.SliceData(user.Groups))), 0)
-	if groupsErrno == 0 && setFileID(unix.SYS_SETFSGID, user.GID) && setFileID(unix.SYS_SETFSUID, user.UID) {
-		errno = check()
+	err := error(unix.EAGAIN)
+	_, _, errno := unix.RawSyscall(unix.SYS_SETGROUPS, uintptr(len(user.Groups)), uintptr(unsafe.Pointer(unsafe.SliceData(user.Groups))), 0)
+	if errno == 0 && setFileID(unix.SYS_SETFSGID, user.GID) && setFileID(unix.SYS_SETFSUID, user.UID) {
+		err = check()
 	}
 	if !setFileID(unix.SYS_SETFSUID, 0) || !setFileID(unix.SYS_SETFSGID, processGID) {
 		requireRestored(errors.New("setfsuid or setfsgid has failed"))
 	}
 	runtime.UnlockOSThread()
-	return errno
+	return err
 }
 
 // setFileID makes a second system call, since these two report no error.

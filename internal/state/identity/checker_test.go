@@ -35,14 +35,11 @@ func runWithCheckers(t *testing.T, test func(t *testing.T, checker *Checker, dir
 
 func checkPath(checker *Checker, user *protocol.Credentials, directoryFD int, path string, mask uint32) error {
 	fd, errno := checker.OpenPath(user, directoryFD, path)
-	if errno == 0 {
-		errno = checker.CheckAccess(user, fd, mask)
-		unix.Close(fd)
-	}
 	if errno != 0 {
 		return errno
 	}
-	return nil
+	defer unix.Close(fd)
+	return RunCheck(user, func() error { return unix.Faccessat2(fd, "", mask, unix.AT_EACCESS|unix.AT_EMPTY_PATH) })
 }
 
 func TestCheckerAgreesWithRunAs(t *testing.T) {

@@ -83,7 +83,7 @@ func (t *Aliases) find(key aliasKey) Alias {
 func (t *Aliases) findLocked(key aliasKey) Alias {
 	alias, ok := t.changes[key]
 	if !ok && t.index != nil {
-		return t.index.find(key)
+		return t.index.findAndCache(key)
 	}
 	return alias
 }
@@ -98,18 +98,58 @@ func (t *Aliases) setLocked(key aliasKey, alias Alias) {
 	t.isUsed.Store(len(t.changes) > 0 || t.index != nil)
 }
 
+// tryFind is find, and returns false instead of waiting for mu or reading the index.
+func (t *Aliases) tryFind(key aliasKey) (_ Alias, isKnown bool) {
+	if !t.isUsed.Load() {
+		return Alias{}, true
+	}
+	if !t.mu.TryRLock() {
+		return Alias{}, false
+	}
+	defer t.mu.RUnlock()
+	if alias, exists := t.changes[key]; exists || t.index == nil {
+		return alias, true
+	}
+	return t.index.findCached(key)
+}
+
 // getKernelID returns false if id cannot name a file here.
 func (t *Aliases) getKernelID(id protocol.FileID) (protocol.FileID, bool) {
+	return findKernelID(id, t.find)
+}
+
+func (t *Aliases) getID(kernelID protocol.FileID) protocol.FileID { return findID(kernelID, t.find) }
+
+// tryGetKernelID also returns false where tryFind does.
+func (t *Aliases) tryGetKernelID(id protocol.FileID) (protocol.FileID, bool) {
+	areAllKnown := true
+	kernelID, exists := findKernelID(id, func(key aliasKey) Alias {
+		alias, isKnown := t.tryFind(key)
+		areAllKnown = areAllKnown && isKnown
+		return alias
+	})
+	return kernelID, exists && areAllKnown
+}
+
+func (t *Aliases) tryGetID(kernelID protocol.FileID) (id protocol.FileID, isKnown bool) {
+	id = findID(kernelID, func(key aliasKey) (alias Alias) {
+		alias, isKnown = t.tryFind(key)
+		return alias
+	})
+	return id, isKnown
+}
+
+func findKernelID(id protocol.FileID, find func(aliasKey) Alias) (protocol.FileID, bool) {
 	for _, key := range getIDKeys(id.Inode) {
-		if alias := t.find(key); alias.ID == id {
+		if alias := find(key); alias.ID == id {
 			return alias.KernelID, true
 		}
 	}
-	return id, id.Inode&syntheticBit == 0 && t.getID(id) == id
+	return id, id.Inode&syntheticBit == 0 && findID(id, find) == id
 }
 
-func (t *Aliases) getID(kernelID protocol.FileID) protocol.FileID {
-	if alias := t.find(aliasKey{true, kernelID.Inode}); alias.KernelID == kernelID {
+func findID(kernelID protocol.FileID, find func(aliasKey) Alias) protocol.FileID {
+	if alias := find(aliasKey{true, kernelID.Inode}); alias.KernelID == kernelID {
 		return alias.ID
 	}
 	return kernelID

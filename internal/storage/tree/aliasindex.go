@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/bbolt"
 
@@ -23,14 +24,45 @@ var aliasBucket = []byte("aliases-1")
 
 // aliasIndex maps keys to aliases on disk, so that memory and start-up time do
 // not grow with the tree.
-type aliasIndex struct{ database *bbolt.DB }
+type aliasIndex struct {
+	database *bbolt.DB
+	// cache is direct-mapped. An element is stored under Aliases.mu while its key has no change
+	// in memory, and cleared when such a change leaves memory. So it is current for every key without one.
+	cache [1 << aliasCacheBits]atomic.Pointer[AliasChange]
+}
+
+const aliasCacheBits = 18
+
+func (i *aliasIndex) getCacheElement(key aliasKey) *atomic.Pointer[AliasChange] {
+	hash := key.inode * 0x9e3779b97f4a7c15
+	if key.isKernel {
+		hash *= 0xbf58476d1ce4e5b9
+	}
+	return &i.cache[hash>>(64-aliasCacheBits)]
+}
+
+func (i *aliasIndex) findCached(key aliasKey) (_ Alias, isCached bool) {
+	if cached := i.getCacheElement(key).Load(); cached != nil && cached.key == key {
+		return cached.alias, true
+	}
+	return Alias{}, false
+}
+
+func (i *aliasIndex) findAndCache(key aliasKey) Alias {
+	alias, isCached := i.findCached(key)
+	if !isCached {
+		alias = i.find(key)
+		i.getCacheElement(key).Store(&AliasChange{key, alias})
+	}
+	return alias
+}
 
 func openAliasIndex(path string) (*aliasIndex, error) {
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{InitialMmapSize: indexMapSize, FreelistType: bbolt.FreelistMapType})
 	if err != nil {
 		return nil, fmt.Errorf("open the index of file IDs %q: %w", path, err)
 	}
-	return &aliasIndex{database}, nil
+	return &aliasIndex{database: database}, nil
 }
 
 func (k aliasKey) encode() []byte {
@@ -149,6 +181,7 @@ func (t *Aliases) MoveToIndex(state AliasState) error {
 	for _, change := range state.Changes {
 		if t.changes[change.key] == change.alias {
 			delete(t.changes, change.key)
+			t.index.getCacheElement(change.key).Store(nil)
 		}
 	}
 	return nil

@@ -64,11 +64,26 @@ func (f *File) GetPath() string {
 	return path
 }
 
+var emptyPath byte
+
+// terminatePath is unix.BytePtrFromString, without an allocation for the empty path.
+func terminatePath(path string) (*byte, error) {
+	if path == "" {
+		return &emptyPath, nil
+	}
+	return unix.BytePtrFromString(path)
+}
+
 // Stat reads the file's attributes.
 func (f *File) Stat() error {
-	var status unix.Statx_t
-	if err := unix.Statx(f.FD, f.Path, unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status); err != nil {
+	path, err := terminatePath(f.Path)
+	if err != nil {
 		return err
+	}
+	var status unix.Statx_t
+	if _, _, errno := unix.Syscall6(unix.SYS_STATX, uintptr(f.FD), uintptr(unsafe.Pointer(path)), unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT,
+		unix.STATX_BASIC_STATS|unix.STATX_BTIME, uintptr(unsafe.Pointer(&status)), 0); errno != 0 {
+		return errno
 	}
 	convert := func(t unix.StatxTimestamp) protocol.Timestamp {
 		return protocol.Timestamp{Seconds: t.Sec, Nanoseconds: t.Nsec}
@@ -121,7 +136,15 @@ func SetInodeFlag(fd int, flag uint32, isSet bool) error {
 
 // CheckAccess asks the kernel whether the thread's effective IDs have the access in mask.
 func (f *File) CheckAccess(mask uint32) error {
-	return unix.Faccessat2(f.FD, f.Path, mask, unix.AT_EACCESS|unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW)
+	path, err := terminatePath(f.Path)
+	if err != nil {
+		return err
+	}
+	if _, _, errno := unix.Syscall6(unix.SYS_FACCESSAT2, uintptr(f.FD), uintptr(unsafe.Pointer(path)), uintptr(mask),
+		unix.AT_EACCESS|unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // CheckRemoval asks the kernel whether the thread may remove child, which is

@@ -61,9 +61,18 @@ func getSharedSlot(id protocol.FileID) *sharedSlot {
 // OpenShared is OpenFile, except that other calls may be using the descriptor.
 // The caller must not depend on its file offset.
 func (t *Tree) OpenShared(id protocol.FileID, flags int) (*File, error) {
-	if file := t.findShared(id, flags); file != nil {
-		return file, nil
+	file := t.findShared(id, flags)
+	var err error
+	if file == nil {
+		file, err = t.openAndShare(id, flags)
 	}
+	if err == nil {
+		markRecent(id)
+	}
+	return file, err
+}
+
+func (t *Tree) openAndShare(id protocol.FileID, flags int) (*File, error) {
 	slot, index := getSharedSlot(id), slices.Index(sharedFlags[:], flags)
 	slot.mu.Lock()
 	removalCount := slot.removalCount
@@ -129,6 +138,7 @@ func (s *sharedSlot) removeDescriptors(isSelected func(descriptor *sharedDescrip
 func (t *Tree) ForgetFile(id protocol.FileID) {
 	if id != (protocol.FileID{}) {
 		getSharedSlot(id).removeDescriptors(func(d *sharedDescriptor, _ int) bool { return d.tree == t && d.id == id })
+		clearRecent(id)
 		t.writeback.removeFile(id)
 		t.Aliases.Remove(id)
 	}

@@ -16,6 +16,7 @@ import (
 	"math"
 	"os"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -38,6 +39,7 @@ type Tree struct {
 	mountID        int
 	rootFD         int
 	fileSystemType int64
+	mountFlags     int64    // from statfs, at Open
 	ext4Device     *os.File // nil on other file systems
 	device         uint64
 	allocationLock *sync.RWMutex
@@ -67,7 +69,7 @@ func (t *Tree) identifyRoot() (err error) {
 	if err := unix.Fstat(t.rootFD, &rootStatus); err != nil {
 		return err
 	}
-	t.device, t.allocationLock = rootStatus.Dev, getAllocationLock(rootStatus.Dev)
+	t.device, t.allocationLock, t.mountFlags = rootStatus.Dev, getAllocationLock(rootStatus.Dev), status.Flags
 	if t.fileSystemType = status.Type; status.Type == unix.EXT4_SUPER_MAGIC {
 		t.ext4Device = openExt4Device(rootStatus.Dev)
 	}
@@ -117,46 +119,65 @@ func (t *Tree) OpenFile(id protocol.FileID, flags int) (*File, error) {
 		return t.borrowRoot(), nil
 	}
 	kernelID, exists := t.Aliases.getKernelID(id)
-	unsalted := kernelID.Generation ^ t.salt
-	// ext4 must not get another replica's inode number. It reads the inode table without
-	// checking its bitmap, and reports corruption if that part is not initialized yet.
-	if !exists || unsalted>>32 != 0 && t.fileSystemType != unix.XFS_SUPER_MAGIC {
+	handle, isValid := t.encodeHandle(kernelID)
+	if !exists || !isValid {
 		return nil, unix.ESTALE
 	}
 	file := &File{ID: id, KernelID: kernelID}
-	id = kernelID
-	order, generation := binary.NativeEndian, uint32(unsalted)
-	handleType, handle := int32(handleInode32), make([]byte, 0, 12)
-	switch t.fileSystemType {
-	case unix.XFS_SUPER_MAGIC:
-		handleType, handle = handleXFSInode64, order.AppendUint32(order.AppendUint64(handle, id.Inode), generation)
-	case unix.TMPFS_MAGIC:
-		handle = order.AppendUint32(order.AppendUint32(order.AppendUint32(handle, generation), uint32(id.Inode)), uint32(id.Inode>>32))
-	default:
-		handle = order.AppendUint32(order.AppendUint32(handle, uint32(id.Inode)), generation)
-	}
-	var fd int
 	var err error
 	identity.RunAsRoot(func() {
-		if fd, err = openByHandle(t.rootFD, unix.NewFileHandle(handleType, handle), flags|unix.O_CLOEXEC); errors.Is(err, unix.ESTALE) {
-			err = t.confirmRemoval(uint32(id.Inode))
+		if file.FD, err = openByHandle(t.rootFD, unix.NewFileHandle(handle.kind, handle.words[:handle.size]), flags|unix.O_CLOEXEC); errors.Is(err, unix.ESTALE) {
+			err = t.confirmRemoval(uint32(kernelID.Inode))
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	file.FD = fd
-	if birth, err := t.readBirth(fd, ""); err != nil || birth != unsalted>>32 {
+	if err := t.checkGeneration(file); err != nil {
 		file.Close()
-		return nil, cmp.Or(err, error(unix.ESTALE))
-	}
-	if generation == 0 { // to ext4, it matches any (ext4_nfs_get_inode)
-		if actual, _, err := t.readKernelID(fd, ""); err != nil || actual != id {
-			file.Close()
-			return nil, cmp.Or(err, error(unix.ESTALE))
-		}
+		return nil, err
 	}
 	return file, nil
+}
+
+// kernelHandle is struct file_handle, with room for MAX_HANDLE_SZ.
+type kernelHandle struct {
+	size  uint32
+	kind  int32
+	words [128]byte
+}
+
+// encodeHandle returns false if no file here can have kernelID.
+func (t *Tree) encodeHandle(kernelID protocol.FileID) (_ kernelHandle, isValid bool) {
+	order, inode, unsalted := binary.NativeEndian, kernelID.Inode, kernelID.Generation^t.salt
+	handle, generation := kernelHandle{kind: handleInode32}, uint32(unsalted)
+	words := handle.words[:0]
+	switch t.fileSystemType {
+	case unix.XFS_SUPER_MAGIC:
+		handle.kind, words = handleXFSInode64, order.AppendUint32(order.AppendUint64(words, inode), generation)
+	case unix.TMPFS_MAGIC:
+		words = order.AppendUint32(order.AppendUint32(order.AppendUint32(words, generation), uint32(inode)), uint32(inode>>32))
+	default:
+		words = order.AppendUint32(order.AppendUint32(words, uint32(inode)), generation)
+	}
+	handle.size = uint32(len(words))
+	// ext4 must not get another replica's inode number. It reads the inode table without
+	// checking its bitmap, and reports corruption if that part is not initialized yet.
+	return handle, unsalted>>32 == 0 || t.fileSystemType == unix.XFS_SUPER_MAGIC
+}
+
+// checkGeneration gives ESTALE if the kernel has opened a later file for the handle of file.KernelID.
+func (t *Tree) checkGeneration(file *File) error {
+	unsalted := file.KernelID.Generation ^ t.salt
+	if birth, err := t.readBirth(file.FD, ""); err != nil || birth != unsalted>>32 {
+		return cmp.Or(err, error(unix.ESTALE))
+	}
+	if uint32(unsalted) == 0 { // to ext4, it matches any (ext4_nfs_get_inode)
+		if actual, _, err := t.readKernelID(file.FD, ""); err != nil || actual != file.KernelID {
+			return cmp.Or(err, error(unix.ESTALE))
+		}
+	}
+	return nil
 }
 
 func (t *Tree) borrowRoot() *File {
@@ -211,15 +232,28 @@ func (t *Tree) FindByPath(base *File, path string) (File, error) {
 	if err == nil && mountID != t.mountID {
 		err = unix.EXDEV
 	}
-	return File{FD: base.FD, Path: path, isBorrowed: true, ID: t.Aliases.getID(id), KernelID: id}, err
+	file := File{FD: base.FD, Path: path, isBorrowed: true, ID: t.Aliases.getID(id), KernelID: id}
+	if err == nil {
+		markRecent(file.ID)
+	}
+	return file, err
 }
 
 func (t *Tree) readKernelID(fd int, path string) (id protocol.FileID, mountID int, err error) {
-	handle, mountID, err := unix.NameToHandleAt(fd, path, unix.AT_EMPTY_PATH)
-	if err == nil {
-		id, err = t.decodeHandle(handle)
-	}
+	terminatedPath, err := terminatePath(path)
 	if err != nil {
+		return id, 0, err
+	}
+	var mount int32
+	var handle kernelHandle
+	handle.size = uint32(len(handle.words))
+	_, _, errno := unix.Syscall6(unix.SYS_NAME_TO_HANDLE_AT, uintptr(fd), uintptr(unsafe.Pointer(terminatedPath)), uintptr(unsafe.Pointer(&handle)),
+		uintptr(unsafe.Pointer(&mount)), unix.AT_EMPTY_PATH, 0)
+	if errno != 0 {
+		return id, 0, errno
+	}
+	mountID = int(mount)
+	if id, err = t.decodeHandle(&handle); err != nil {
 		return id, mountID, err
 	}
 	birth, err := t.readBirth(fd, path)
@@ -238,17 +272,17 @@ func (t *Tree) readBirth(fd int, path string) (uint64, error) {
 	return uint64(uint32(birth.Seconds)*1e9 + birth.Nanoseconds), err
 }
 
-func (t *Tree) decodeHandle(handle unix.FileHandle) (protocol.FileID, error) {
-	order, words := binary.NativeEndian, handle.Bytes()
+func (t *Tree) decodeHandle(handle *kernelHandle) (protocol.FileID, error) {
+	order, words := binary.NativeEndian, handle.words[:handle.size]
 	switch {
 	case t.fileSystemType == unix.TMPFS_MAGIC && len(words) == 12:
 		return protocol.FileID{Inode: uint64(order.Uint32(words[4:])) | uint64(order.Uint32(words[8:]))<<32, Generation: uint64(order.Uint32(words))}, nil
-	case handle.Type() == handleXFSInode64 && len(words) == 12:
+	case handle.kind == handleXFSInode64 && len(words) == 12:
 		return protocol.FileID{Inode: order.Uint64(words), Generation: uint64(order.Uint32(words[8:]))}, nil
-	case handle.Type() == handleInode32 && len(words) == 8:
+	case handle.kind == handleInode32 && len(words) == 8:
 		return protocol.FileID{Inode: uint64(order.Uint32(words)), Generation: uint64(order.Uint32(words[4:]))}, nil
 	}
-	return protocol.FileID{}, fmt.Errorf("unsupported file handle type %#x; use ext4 or XFS", handle.Type())
+	return protocol.FileID{}, fmt.Errorf("unsupported file handle type %#x; use ext4 or XFS", handle.kind)
 }
 
 // ModifiesExchangedDirectories reports whether RENAME_EXCHANGE sets the mtime of

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/countfilter"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -20,8 +21,9 @@ import (
 type writebackTable struct {
 	mu         sync.Mutex // never held across a system call
 	files      map[protocol.FileID]*writtenFile
-	fileCount  atomic.Int64 // spares other reads mu
-	syncNumber uint64       // of the latest Sync that has begun
+	fileCount  atomic.Int64       // spares other reads mu
+	filter     countfilter.Filter // of the inodes of files, until their descriptors are closed
+	syncNumber uint64             // of the latest Sync that has begun
 
 	// The kernel reports a failure once to each descriptor, so these are held from asking until failure is set.
 	syncMu  sync.Mutex
@@ -66,6 +68,7 @@ func (t *Tree) WatchWriteback(id protocol.FileID) bool {
 		w.files = map[protocol.FileID]*writtenFile{}
 	}
 	w.files[id] = &writtenFile{syncNumber: w.syncNumber, file: file}
+	w.filter.Add(id.Inode)
 	w.fileCount.Add(1)
 	writtenFileCount.Add(1)
 	return true
@@ -151,6 +154,7 @@ func (w *writebackTable) removeFile(id protocol.FileID) {
 func (w *writebackTable) closeFile(written *writtenFile) {
 	written.checkMu.Lock()
 	defer written.checkMu.Unlock()
+	w.filter.Remove(written.file.ID.Inode)
 	written.file.Close()
 	written.file = nil
 	w.fileCount.Add(-1)

@@ -116,6 +116,46 @@ func (q *eventQueue) drain() {
 	}
 	q.isDraining.Store(true)
 	defer q.isDraining.Store(false)
+	q.readEventsLocked()
+}
+
+// tryDrain is drain while all events are the server's own. Otherwise it returns false, and a goroutine handles them.
+func (q *eventQueue) tryDrain() bool {
+	hasEvents := q.waitForEvent(0)
+	if !hasEvents && !q.isDraining.Load() {
+		return true
+	}
+	if !q.mu.TryLock() {
+		return false
+	}
+	endDrain := func() {
+		q.isDraining.Store(false)
+		q.mu.Unlock()
+	}
+	if !hasEvents {
+		endDrain()
+		return true
+	}
+	q.isDraining.Store(true)
+	size, err := unix.Read(q.fd, q.buffer)
+	events := q.buffer[:max(size, 0)]
+	if errors.Is(err, unix.EAGAIN) || err == nil && size < bufferSize-maxEventSize && areOwnEvents(events) {
+		endDrain()
+		return true
+	}
+	go q.finishDrain(events)
+	return false
+}
+
+// finishDrain takes over mu from tryDrain.
+func (q *eventQueue) finishDrain(events []byte) {
+	defer q.mu.Unlock()
+	defer q.isDraining.Store(false)
+	q.handleEventsLocked(events)
+	q.readEventsLocked()
+}
+
+func (q *eventQueue) readEventsLocked() {
 	for range maxReadCount {
 		size, err := unix.Read(q.fd, q.buffer)
 		if errors.Is(err, unix.EAGAIN) {
@@ -140,20 +180,34 @@ func (q *eventQueue) assumeChangesLocked() {
 
 var ownPID = int32(unix.Getpid())
 
+// cutEvent returns the process and the information record of the first of events.
+func cutEvent(events []byte) (pid int32, record, rest []byte) {
+	var event unix.FanotifyEventMetadata // events are aligned to only 4 bytes
+	copy(unsafe.Slice((*byte)(unsafe.Pointer(&event)), unsafe.Sizeof(event)), events)
+	return event.Pid, events[event.Metadata_len:event.Event_len], events[event.Event_len:]
+}
+
+func areOwnEvents(events []byte) bool {
+	for len(events) > 0 {
+		pid, record, rest := cutEvent(events)
+		if events = rest; pid != ownPID || len(record) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 func (q *eventQueue) handleEventsLocked(events []byte) {
 	for len(events) > 0 {
-		var event unix.FanotifyEventMetadata // events are aligned to only 4 bytes
-		copy(unsafe.Slice((*byte)(unsafe.Pointer(&event)), unsafe.Sizeof(event)), events)
-		record := events[event.Metadata_len:event.Event_len]
-		events = events[event.Event_len:]
-		switch {
+		pid, record, rest := cutEvent(events)
+		switch events = rest; {
 		case len(record) == 0: // FAN_Q_OVERFLOW
 			q.assumeChangesLocked()
-		case event.Pid != ownPID:
+		case pid != ownPID:
 			handle := record[handleOffset:]
 			size, handleType := binary.NativeEndian.Uint32(handle), binary.NativeEndian.Uint32(handle[4:])
 			for _, w := range q.watches {
-				identity.RunAsRoot(func() { w.handleEvent(event.Pid, unix.NewFileHandle(int32(handleType), handle[8:8+size])) })
+				identity.RunAsRoot(func() { w.handleEvent(pid, unix.NewFileHandle(int32(handleType), handle[8:8+size])) })
 			}
 		}
 	}

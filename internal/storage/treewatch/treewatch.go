@@ -77,6 +77,15 @@ func (w *Watch) Refresh() uint64 {
 	return w.generation.Load()
 }
 
+// TryRefresh is Refresh, and returns false instead of examining another process's change or waiting for a call that does.
+func (w *Watch) TryRefresh() (generation uint64, isCurrent bool) {
+	if w == nil {
+		return 0, true
+	}
+	isCurrent = w.queue != nil && w.queue.tryDrain()
+	return w.generation.Load(), isCurrent
+}
+
 // handleEvent handles a change by process pid in a directory anywhere on the file system.
 func (w *Watch) handleEvent(pid int32, directory unix.FileHandle) {
 	path, err := w.findPath(directory)

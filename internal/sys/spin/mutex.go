@@ -46,11 +46,21 @@ func (m *Mutex) Lock() {
 	}
 }
 
-func (m *Mutex) waitForLock() {
+// TryLock spins briefly, and returns false instead of sleeping.
+func (m *Mutex) TryLock() bool { return m.state.CompareAndSwap(unlocked, locked) || m.spinForLock() }
+
+func (m *Mutex) spinForLock() bool {
 	for start := nanotime(); cpuCount > 1 && nanotime()-start < int64(mutexSpinTime); {
 		if m.state.Load() == unlocked && m.state.CompareAndSwap(unlocked, locked) {
-			return
+			return true
 		}
+	}
+	return false
+}
+
+func (m *Mutex) waitForLock() {
+	if m.spinForLock() {
+		return
 	}
 	for m.state.Swap(lockedWithSleeper) != unlocked {
 		hasThread := sleeperCount.Add(1) <= maxSleeperCount
