@@ -23,8 +23,8 @@ func init() {
 check every answer. It needs root. Each client has its own TLS connection and a user
 with 16 groups. Paths have depth 8 and Zipf popularity.
 
-A phase is a mix: render, build, stat, miss (never-seen names), mutation or ping. Each client
-keeps one call in flight, or DEPTH calls with MIXxDEPTH. MIX/CLIENTS uses only that many clients.
+A phase is a mix: render, build, readonly, stat, access, miss (never-seen names), mutation or ping.
+Each client keeps one call in flight, or DEPTH calls with MIXxDEPTH. MIX/CLIENTS uses only that many clients.
 MIX@RATE starts RATE calls a second whatever the replies, and counts latency from each scheduled start.
 A failed call or a wrong answer ends the command with 1.`,
 		Example: "  nelfs bench server --server-cpus 16 --phases render,render@250000,stat/1",

@@ -66,6 +66,7 @@ func runServer(signalContext context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
+	service.TuneRuntime(ctx)
 	controlServer.Handle(directHostsRoute, control.JSON(func(_ *http.Request, volume string) ([]string, error) { return service.ListDirectHosts(volume), nil }), pki.RoleAdmin)
 	etcd, err := newCoordinator(settings, credentials, logger)
 	if err != nil {

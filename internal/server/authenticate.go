@@ -23,9 +23,10 @@ type signer struct {
 	nodeCipher cipher.Block
 
 	// A sync.Pool of states would miss on most calls with thousands of connections.
-	mu     sync.Mutex
-	mac    hash.Hash
-	buffer []byte
+	mu       sync.Mutex
+	mac      hash.Hash
+	buffer   []byte
+	expected protocol.Node // a local one would be allocated
 }
 
 func newSigner(key []byte) *signer {
@@ -58,9 +59,11 @@ func (s *signer) signHandle(file protocol.FileID, handle *protocol.Handle) proto
 }
 
 func (s *signer) isAuthenticNode(claimed protocol.Node) bool {
-	expected := protocol.Node{ID: claimed.ID}
-	s.signNode(&expected)
-	return hmac.Equal(claimed.Authenticator[:], expected.Authenticator[:])
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.expected.ID = claimed.ID
+	s.signNode(&s.expected)
+	return hmac.Equal(claimed.Authenticator[:], s.expected.Authenticator[:])
 }
 
 func (s *signer) isAuthenticHandle(file protocol.FileID, claimed *protocol.Handle) bool {
@@ -104,20 +107,46 @@ func refuseUnauthentic() (protocol.Status, unix.Errno) {
 	return protocol.StatusUnauthentic, unix.ESTALE
 }
 
-// resolveUser returns whom a request runs as: its caller, or its handle's opener.
-func (c *connection) resolveUser(request *protocol.Request) (volume.User, error) {
-	claimed := request.Caller
+// findClaim returns whom a request claims to run as: its caller, or its handle's opener. If isSquashed, it runs as the anonymous user instead.
+func (c *connection) findClaim(request *protocol.Request) (claimed *protocol.Credentials, isSquashed bool) {
+	claimed = &request.Caller
 	if request.Handle != nil {
-		claimed = request.Handle.Opener
+		claimed = &request.Handle.Opener
 	}
-	isAnonymous := claimed.IsAnonymous()
-	if isAnonymous && request.Handle != nil || claimed.UID == 0 && !c.isRootHost {
-		anonymous := protocol.Credentials{UID: protocol.AnonymousID, GID: protocol.AnonymousID}
-		return volume.User{User: identity.User{Granted: anonymous}, HasShrunk: !isAnonymous}, nil
+	return claimed, claimed.IsAnonymous() && request.Handle != nil || claimed.UID == 0 && !c.isRootHost
+}
+
+func makeSquashedUser(claimed *protocol.Credentials) volume.User {
+	anonymous := protocol.Credentials{UID: protocol.AnonymousID, GID: protocol.AnonymousID}
+	return volume.User{User: identity.User{Granted: anonymous}, HasShrunk: !claimed.IsAnonymous()}
+}
+
+// listedAnonymousGroups grants nothing, but tells a listed user's handles from a squashed root's.
+var listedAnonymousGroups = []uint32{protocol.AnonymousID}
+
+func makeListedUser(user identity.User) volume.User {
+	if user.Granted.IsAnonymous() {
+		user.Granted.Groups = listedAnonymousGroups
 	}
-	user, err := c.server.options.Identity.Resolve(claimed)
-	if granted := &user.Granted; granted.IsAnonymous() {
-		granted.Groups = []uint32{protocol.AnonymousID} // grants nothing, but tells this listed user's handles from a squashed root's
+	return volume.User{User: user, HasShrunk: user.Claimed != nil}
+}
+
+// resolveUser returns whom a request runs as.
+func (c *connection) resolveUser(request *protocol.Request) (volume.User, error) {
+	claimed, isSquashed := c.findClaim(request)
+	if isSquashed {
+		return makeSquashedUser(claimed), nil
 	}
-	return volume.User{User: user, HasShrunk: user.Claimed != nil}, err
+	user, err := c.server.options.Identity.Resolve(*claimed)
+	return makeListedUser(user), err
+}
+
+// tryResolveUser is resolveUser, and returns false instead of blocking or refusing.
+func (c *connection) tryResolveUser(request *protocol.Request, users *identity.Snapshot) (volume.User, bool) {
+	claimed, isSquashed := c.findClaim(request)
+	if isSquashed {
+		return makeSquashedUser(claimed), true
+	}
+	user, isResolved := users.TryResolve(claimed)
+	return makeListedUser(user), isResolved
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/eventloop"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
@@ -22,7 +22,6 @@ import (
 type connection struct {
 	server      *Server
 	stream      *rpc.Conn
-	receiver    *rpc.Receiver
 	host        string
 	isRootHost  bool
 	hasSearched bool // for the primary, so the client knows that the volume is mirrored
@@ -34,12 +33,15 @@ type connection struct {
 	activeCalls sync.WaitGroup
 	lockWaits   lockWaits
 
-	detachedSize atomic.Int64 // of the calls that wait for other clients without a call token
+	hasQueuedTask atomic.Bool  // see tryAdmitTask
+	detachedSize  atomic.Int64 // of the calls that wait for other clients without a call token
 
-	// receivedTask is left by dispatch for the worker that is receiving.
-	receivedTask         atomic.Pointer[task]
-	hasReader, hasPoller atomic.Bool // a worker waits for the socket; a worker polls it
-	pollPolicy           pollPolicy
+	socket *eventloop.Socket // nil unless a loop has the connection
+	// readerMu is held by the loop during the connection's turn, and for ever once the connection has
+	// ended. The loop never waits for it. It orders the loop's use of the volume, and its additions to activeCalls, before that end.
+	readerMu     sync.Mutex
+	cadence      cadence
+	userResolver func(*protocol.Request) (volume.User, error) // resolveUser, allocated once
 
 	lastReport      atomic.Int64 // of progress, by metrics.ReadClock
 	isReaderBlocked atomic.Bool
@@ -58,7 +60,7 @@ type connection struct {
 	volume *servedVolume
 	link   *volume.Connection
 	signer *signer
-	// isReplaying: the Welcome required a replay, and no other request has arrived. dispatch owns it.
+	// isReplaying: the Welcome required a replay, and no other request has arrived. The reader owns it.
 	isReplaying bool
 }
 
@@ -70,6 +72,7 @@ func newConnection(server *Server, socket net.Conn, host string) *connection {
 		callTokens: make(tokens, protocol.MaxCallCount),
 		bulkTokens: make(tokens, maxBulkCount),
 	}
+	c.userResolver = c.resolveUser
 	c.lastReport.Store(int64(metrics.ReadClock()))
 	c.reportTimer = time.AfterFunc(blockedReportInterval, c.reportWhileBlocked)
 	c.reportTimer.Stop()
@@ -118,8 +121,12 @@ func (c *connection) serve(acceptNumber uint64) {
 		}
 		return
 	}
-	c.receiver = c.newReceiver()
-	c.startWorker(nil)
+	if c.socket == nil {
+		c.activeCalls.Go(c.receiveFromStream)
+	} else {
+		c.activeCalls.Add(1)
+		go (&suspension{connection: c}).Run()
+	}
 	select {
 	case <-c.volume.Done():
 		c.cancel()
@@ -128,6 +135,7 @@ func (c *connection) serve(acceptNumber uint64) {
 	if !c.isSecondary() {
 		c.link.Account.Close()
 	}
+	c.readerMu.Lock()
 	c.activeCalls.Wait()
 }
 
@@ -141,6 +149,11 @@ func (c *connection) greet(acceptNumber uint64) error {
 	// Another version's Hello need not decode beyond its first field.
 	if err != nil && (hello.Version == 0 || protocol.IsSupportedVersion(hello.Version)) {
 		return err
+	}
+	if c.stream.CanAttach() {
+		if err := c.attachToLoop(); err != nil {
+			return err
+		}
 	}
 	if err := c.connect(&hello); err != nil {
 		c.logger.Warn("refused a client", "error", err)
@@ -184,31 +197,6 @@ func (c *connection) connect(hello *protocol.Hello) (err error) {
 	}
 	c.link, err = c.volume.Connect(c.host, hello, c)
 	return err
-}
-
-func (c *connection) newReceiver() *rpc.Receiver {
-	resolveUser := c.resolveUser
-	return rpc.NewReceiver(c.stream, func() error {
-		call := volume.NewCall()
-		if err := cmp.Or(c.ctx.Err(), c.stream.Read(call.Request)); err != nil {
-			call.Recycle()
-			return err
-		}
-		if call.Request.Tag == 0 {
-			return fmt.Errorf("%w: a request has tag 0", codec.ErrMalformed)
-		}
-		// dispatch executes these at once, and a secondary connection's thread may have a user's credentials.
-		if op := call.Request.Op; c.isSecondary() && (op == protocol.OpReplay || op == protocol.OpGoodbye) {
-			return fmt.Errorf("%w: %v on a secondary connection", codec.ErrMalformed, op)
-		}
-		call.Connection, call.ResolveUser, call.Reply.Tag, call.Arrival = c.link, resolveUser, call.Request.Tag, metrics.ReadClock()
-		c.link.Session.RenewLease()
-		c.link.Recalls.MarkHeard()
-		c.pollPolicy.noteRequest(call.Arrival)
-		c.enqueueProgressReport(call.Arrival)
-		c.dispatch(call)
-		return nil
-	})
 }
 
 // enqueueReply waits while another replica could be taking over.

@@ -20,7 +20,7 @@ func getDetachedSize(request *protocol.Request) int64 {
 	return int64(size)
 }
 
-// ReserveWait implements volume.Detacher, for the task's last call.
+// ReserveWait implements volume.Detacher.
 func (t *task) ReserveWait(call *volume.Call) bool {
 	c, size := t.connection, getDetachedSize(call.Request)
 	if c.detachedSize.Add(size) > maxDetachedSize {

@@ -7,30 +7,12 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// A connection runs only a few reads with large replies at a time. That bounds
-// the memory of a client that has stopped reading.
-const (
-	maxSmallReplySize = 32 << 10
-	maxBulkCount      = 16
-)
-
-// maxBriefSize is the largest read or deferred write that is not expected to block.
-const maxBriefSize = 128 << 10
-
-// dispatch starts a call, or leaves it in receivedTask. Its calls do not overlap.
-func (c *connection) dispatch(call *volume.Call) {
+// dispatch executes or starts a call, or returns its task for the caller to run. It blocks the
+// connection's reader while the client has too many calls or unread replies.
+func (c *connection) dispatch(call *volume.Call) *task {
 	request := call.Request
-	isSmallRead := !request.Op.IsControl() && !request.Op.IsMutation() && !mayWait(request.Op) && request.Length <= maxSmallReplySize
 	if !request.Op.IsControl() {
 		call.Reply.Status, call.Reply.Errno = c.authenticate(request)
-	}
-	if previous := c.receivedTask.Swap(nil); previous != nil {
-		if isSmallRead && call.Reply.Errno == 0 && previous.isBatch && previous.count < maxBatchSize && c.callTokens.tryAcquire() {
-			previous.add(call)
-			c.receivedTask.Store(previous)
-			return
-		}
-		c.startWorker(previous) // what follows may block
 	}
 	if c.isReplaying && request.Op != protocol.OpReplay {
 		c.isReplaying = false
@@ -38,45 +20,33 @@ func (c *connection) dispatch(call *volume.Call) {
 	}
 	c.stream.WaitForSpace()
 	switch {
-	case request.Op.IsControl():
-		c.dispatchControl(call)
 	case call.Reply.Errno != 0:
 		c.sendReply(call)
+	case isTask(request.Op):
+		return c.admitTask(call)
 	case request.Op == protocol.OpWaitLock:
 		c.startLockWait(call)
 	case request.Op == protocol.OpReplay: // in order, and without a token: the calls that wait for it may hold them all
 		c.volume.Replay(call)
 		c.sendReply(call)
-	case request.Op.IsMutation():
-		isDeferrable := request.Op.IsDeferrable() && request.Flags&protocol.FlagDeferrable != 0
-		c.admitTask(call, &task{volumeTokens: c.volume.mutations, isBrief: isDeferrable && len(request.Data) <= maxBriefSize})
 	default:
-		c.admitTask(call, &task{
-			volumeTokens: c.volume.reads, isBatch: isSmallRead, isBulk: request.Length > maxSmallReplySize,
-			isBrief: !mayWait(request.Op) && request.Length <= maxBriefSize,
-		})
+		c.dispatchControl(call)
 	}
+	return nil
 }
 
-// mayWait reports whether op, which is not a mutation, usually waits for a disk or a lock.
-func mayWait(op protocol.Op) bool {
-	return op == protocol.OpWaitLock || op == protocol.OpStage || op == protocol.OpSync || op == protocol.OpReplay
-}
-
-// admitTask waits for t's tokens, which is the backpressure.
-func (c *connection) admitTask(call *volume.Call, t *task) {
-	if c.acquireAsReader(c.callTokens) && (!t.isBulk || c.acquireAsReader(c.bulkTokens)) && c.acquireAsReader(t.volumeTokens) {
-		t.connection = c
-		t.add(call)
-		c.receivedTask.Store(t)
+// executeBriefControl executes an OpPing or OpRelease, and never blocks.
+func (c *connection) executeBriefControl(call *volume.Call) {
+	if call.Request.Op == protocol.OpRelease {
+		for _, hold := range call.Request.Holds {
+			c.link.Account.Release(hold)
+		}
+		c.link.Recalls.Acknowledge(call.Request.Offset)
+		return
 	}
-}
-
-func (c *connection) execute(call *volume.Call) {
-	if call.Request.Op.IsMutation() {
-		_ = c.volume.Mutate(call) // an error has stopped the volume, which suppresses the reply
-	} else {
-		c.volume.Read(call)
+	c.volume.ExtendDeadlines(call)
+	if c.isSecondary() { // the main connection's reports are queued behind its data
+		c.enqueueProgress()
 	}
 }
 
@@ -85,11 +55,8 @@ func (c *connection) execute(call *volume.Call) {
 func (c *connection) dispatchControl(call *volume.Call) {
 	request, account := call.Request, c.link.Account
 	switch request.Op {
-	case protocol.OpPing:
-		c.volume.ExtendDeadlines(call)
-		if c.isSecondary() { // the main connection's reports are queued behind its data
-			c.enqueueProgress()
-		}
+	case protocol.OpPing, protocol.OpRelease:
+		c.executeBriefControl(call)
 	case protocol.OpReassert:
 		if len(request.Holds) > 0 {
 			c.startReassertion(call)
@@ -101,11 +68,6 @@ func (c *connection) dispatchControl(call *volume.Call) {
 		if request.Flags&protocol.FlagComplete != 0 {
 			account.CompleteReassertion()
 		}
-	case protocol.OpRelease:
-		for _, hold := range request.Holds {
-			account.Release(hold)
-		}
-		c.link.Recalls.Acknowledge(request.Offset)
 	case protocol.OpCancel:
 		c.lockWaits.cancel(request.Offset)
 	case protocol.OpGoodbye:

@@ -12,15 +12,15 @@ import (
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
-// A secondary connection carries one call at a time, and has a thread that reads,
-// executes and answers it. It shares the holds and the fencing of its main
+// A secondary connection carries one call at a time, so that a thread of the client can
+// wait for its own reply. It shares the holds and the fencing of its main
 // connection, and ends with it. Recalls travel on the main connection only.
 //
 // Each reply says whether the server has room for secondary connections. A client
 // dials only while it has, and closes one whose reply says that it has not.
 
 const (
-	// maxSecondaryCount bounds the secondary connections of all clients, and so their threads.
+	// maxSecondaryCount bounds the secondary connections of all clients, and so their memory.
 	maxSecondaryCount = 1024
 	// secondaryPause is how long a sign of overload keeps all calls on main
 	// connections, which batch them and give each client an equal share.
@@ -58,7 +58,7 @@ func (c *connection) allowsSecondary() bool {
 	if c.isSecondary() {
 		return true
 	}
-	// More threads would only cost a server whose CPUs are busy more switches.
+	// A server whose CPUs are busy gains from the batches of main connections.
 	count := c.server.secondaries.count.Load()
 	return count < maxSecondaryCount && !rpc.HasQueuedHandshakes() && (count < protocol.MaxSecondaryCount || !rpc.IsSaturated())
 }
@@ -89,9 +89,6 @@ func (c *connection) joinMain() error {
 	context.AfterFunc(c.ctx, func() { c.server.secondaries.count.Add(-1) })
 	if count > maxSecondaryCount || !c.server.keepsSecondaries() {
 		return errNoRoom
-	}
-	if err := c.stream.MakeDirect(); err != nil {
-		return err
 	}
 	c.main, c.link, c.isRootHost = main, main.link, main.isRootHost
 	set := &main.secondaries

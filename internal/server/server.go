@@ -20,6 +20,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/eventloop"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
@@ -62,10 +63,12 @@ type Server struct {
 	ctx     context.Context  // ends at Close, or once every owned volume has stopped
 	cancel  context.CancelCauseFunc
 
-	acceptCount atomic.Uint64
-	socketCount atomic.Int64 // running calls of serveTLS
-	watchdog    watchdog
-	secondaries secondaryBudget
+	acceptCount     atomic.Uint64
+	socketCount     atomic.Int64 // running calls of serveTLS
+	loops           *eventloop.Group
+	streamExecutors sync.Pool     // see tryAnswerOnStream
+	requestCount    atomic.Uint64 // that the loops have received; see paceCollector
+	secondaries     secondaryBudget
 
 	// mu guards volumes and options.RootHosts, and orders each WaitGroup's Add before its Wait.
 	mu          sync.Mutex
@@ -80,6 +83,7 @@ var errClosed = errors.New("the server is closed")
 func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Server{options: options, volumes: map[string]*servedVolume{}}
+	s.loops = eventloop.NewGroup(loopCount, s.newProcessor)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	var runningCount atomic.Int64
 	runningCount.Store(int64(len(options.Volumes)))
@@ -210,6 +214,7 @@ func (s *Server) Close() (err error) {
 	s.cancel(errClosed)
 	s.mu.Unlock()
 	s.connections.Wait()
+	s.loops.Close()
 	for _, owned := range s.owned {
 		err = errors.Join(err, owned.Close())
 	}

@@ -1,90 +1,139 @@
 package server
 
 import (
-	"sync"
-
-	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/metrics"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// The goroutine that receives a call also executes it, because waking another
-// costs more than most calls (journal/hot-server.md). Meanwhile nobody may be
-// reading the connection. So a task that is likely to block first starts another
-// reader, and the watchdog does that for one that blocks unexpectedly.
+// A connection runs only a few reads with large replies at a time. That bounds
+// the memory of a client that has stopped reading.
+const (
+	maxSmallReplySize = 32 << 10
+	maxBulkCount      = 16
+)
 
-// maxBatchSize small reads that arrive together share a token and a socket write.
-const maxBatchSize = 8
-
-// task is calls that one goroutine executes in order. Each has a call token.
+// task is a call that may block, on a goroutine of its own. It runs with a call token,
+// and counts in connection.activeCalls from its admission.
 type task struct {
 	connection   *connection
+	call         *volume.Call
 	volumeTokens tokens // the task has one of these, unless this is nil
 	isBulk       bool   // it has a bulk token
-	isBatch      bool   // further small reads may join it before it runs
-	isBrief      bool   // it is not expected to block
-	detachedSize int64  // not zero once its last call has given up its call token
-
-	mu           sync.Mutex
-	calls        [maxBatchSize]*volume.Call
-	count        int
-	startedCount int
-	isDone       bool
-
-	// The watchdog owns these.
-	nextWatched   *task
-	observedCount int // startedCount at the last check
-	stalledTicks  int
+	detachedSize int64  // not zero once the call has given up its call token
 }
 
-func (t *task) add(call *volume.Call) {
-	t.calls[t.count] = call
-	t.count++
+// isTask reports whether an authentic request for op becomes a task.
+func isTask(op protocol.Op) bool {
+	return !op.IsControl() && op != protocol.OpWaitLock && op != protocol.OpReplay
 }
 
-// takeCall returns nil once every call has started.
-func (t *task) takeCall() *volume.Call {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.startedCount == t.count {
+// newTask returns a task that has the tokens of its connection, through acquire, or else nil.
+func (c *connection) newTask(call *volume.Call, acquire func(tokens) bool) *task {
+	if !acquire(c.callTokens) {
 		return nil
 	}
-	t.startedCount++
-	return t.calls[t.startedCount-1]
+	t := &task{connection: c, call: call}
+	if !call.Request.Op.IsMutation() && call.Request.Length > maxSmallReplySize {
+		if t.isBulk = acquire(c.bulkTokens); !t.isBulk {
+			t.releaseCall()
+			return nil
+		}
+	}
+	return t
 }
 
-func (t *task) run(thread *identity.Thread) {
-	c := t.connection
-	switch {
-	case c.isSecondary(): // no request follows before the reply
-	case t.isBrief:
-		c.server.watchdog.watch(t)
-	default:
-		c.ensureReader()
+func (t *task) getVolumeTokens() tokens {
+	if t.call.Request.Op.IsMutation() {
+		return t.connection.volume.mutations
 	}
-	beforeClientWait := t.prepareToWait
-	for call := t.takeCall(); call != nil; call = t.takeCall() {
-		call.BeforeClientWait, call.Detacher = beforeClientWait, t
-		call.UseThread(thread)
-		if c.execute(call); call.Request.Op.IsMutation() {
-			t.releaseToken()
-		}
-		if call.IsAnswered() {
-			c.volume.RecordCall(call, call.Arrival)
-		} else {
-			c.signer.signReply(&call.Reply)
-			c.enqueueResult(call)
-		}
-		call.Recycle()
+	return t.connection.volume.reads
+}
+
+// admitTask waits for the tokens of call, which is the backpressure. It returns nil if the connection ends first.
+func (c *connection) admitTask(call *volume.Call) *task {
+	t := c.newTask(call, c.acquireAsReader)
+	if t == nil || !c.acquireAsReader(t.getVolumeTokens()) {
+		return nil
+	}
+	t.volumeTokens = t.getVolumeTokens()
+	c.activeCalls.Add(1)
+	return t
+}
+
+// tryAdmitTask returns nil instead of waiting. One task of the connection may lack the volume's
+// token, and queue for it by itself: the client's calls that need none then pass it.
+func (c *connection) tryAdmitTask(call *volume.Call) *task {
+	t := c.newTask(call, tokens.tryAcquire)
+	switch {
+	case t == nil:
+		return nil
+	case t.getVolumeTokens().tryAcquire():
+		t.volumeTokens = t.getVolumeTokens()
+	case c.hasQueuedTask.Swap(true):
+		t.releaseBulkToken()
 		t.releaseCall()
+		return nil
+	}
+	c.activeCalls.Add(1)
+	return t
+}
+
+// waitForVolume returns false if the connection ends first.
+func (t *task) waitForVolume() bool {
+	c := t.connection
+	defer c.hasQueuedTask.Store(false)
+	c.server.secondaries.startPause()
+	if !c.acquire(t.getVolumeTokens()) {
+		return false
+	}
+	t.volumeTokens = t.getVolumeTokens()
+	return true
+}
+
+// growStack makes a new goroutine's stack large enough for a call, while it has no frames to copy.
+//
+//go:noinline
+func growStack(index uint8) byte {
+	var frame [10 << 10]byte
+	return frame[index]
+}
+
+// Run implements eventloop.Job.
+func (t *task) Run() {
+	c, call := t.connection, t.call
+	defer c.activeCalls.Done()
+	if t.volumeTokens == nil && !t.waitForVolume() {
+		return
+	}
+	growStack(0)
+	if c.socket != nil || !c.tryAnswerOnStream(call) {
+		t.executeWithLocks()
 	}
 	t.releaseToken()
+	call.Recycle()
+	t.releaseCall()
 	c.stream.Flush()
 	t.releaseBulkToken()
-	c.pollPolicy.noteReply(metrics.ReadClock())
-	t.mu.Lock()
-	t.isDone = true
-	t.mu.Unlock()
+	c.cadence.noteReply(metrics.ReadClock())
+}
+
+// executeWithLocks also enqueues the reply.
+func (t *task) executeWithLocks() {
+	c, call := t.connection, t.call
+	call.BeforeClientWait, call.Detacher = t.prepareToWait, t
+	if call.Request.Op.IsMutation() {
+		_ = c.volume.Mutate(call) // an error has stopped the volume, which suppresses the reply
+	} else {
+		c.volume.Read(call)
+	}
+	t.releaseToken()
+	if call.IsAnswered() {
+		c.volume.RecordCall(call, call.Arrival)
+	} else {
+		c.signer.signReply(&call.Reply)
+		c.enqueueResult(call)
+	}
 }
 
 // releaseToken precedes anything that a client can delay.
@@ -106,36 +155,5 @@ func (t *task) releaseBulkToken() {
 func (t *task) prepareToWait() {
 	t.releaseToken()
 	t.releaseBulkToken()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.calls[t.startedCount-1].EndWork()
-	t.detachLocked()
-}
-
-// detachLocked leaves the task only its running call. It never blocks.
-func (t *task) detachLocked() {
-	c := t.connection
-	t.distributeLocked()
-	c.ensureReader()
-	if t.startedCount > 1 {
-		go c.stream.Flush()
-	}
-}
-
-// distributeLocked gives each call that has not started a task of its own.
-func (t *task) distributeLocked() {
-	c, remaining := t.connection, t.calls[t.startedCount:t.count]
-	if t.count = t.startedCount; len(remaining) == 0 {
-		return
-	}
-	c.activeCalls.Go(func() {
-		for _, call := range remaining {
-			if !c.acquire(c.volume.reads) {
-				return
-			}
-			single := &task{connection: c, volumeTokens: c.volume.reads}
-			single.add(call)
-			c.startWorker(single)
-		}
-	})
+	t.call.EndWork()
 }

@@ -33,10 +33,10 @@ var injectedBugs = []injectedBug{
 	{"an old sequence number is executed", wrongEffect, "case sequence < slot.sequence, s.isEnded:", "case s.isEnded:"},
 	{"a duplicate does not wait for the original", wrongEffect, "\ts.waitUntilSettledLocked(slot)\n\tswitch", "\tswitch"},
 	{"checkpoints omit replies", wrongEffect, "slot := &s.slots[index]\n", "slot := &new(Session).slots[index]\n"},
-	{"the lease is not renewed", "lost its session", "c.link.Session.RenewLease()\n\t\tc.link.Recalls.MarkHeard()\n\t\tc.pollPolicy", "\n\t\tc.link.Recalls.MarkHeard()\n\t\tc.pollPolicy"},
+	{"the lease is not renewed", "lost its session", "c.link.Session.RenewLease()\n\tc.link.Recalls.MarkHeard()\n\tc.cadence", "c.link.Recalls.MarkHeard()\n\tc.cadence"},
 	{"deadlines are ignored", "late effect|not linearizable", "g.clock() > call.GetDeadline() || ", ""},
 	{"an abandoned call gets a new deadline", "late effect|not linearizable", "pending.request.Deadline = 0", "pending.request.Deadline = c.serverClock + CallTimeout"},
-	{"calls overtake an overdue mutation", "late effect|not linearizable", "if !isOverdue() {\n\t\treturn\n\t}\n\tg.mu.Lock()", "if true {\n\t\treturn\n\t}\n\tg.mu.Lock()"},
+	{"calls overtake an overdue mutation", "late effect|not linearizable", "return g.earliest.Load() != math.MaxInt64 &&", "return false &&"},
 	{"the wait for a slot restarts the timeout", "timeout: ", "\tisDone := func() bool", "\ttimeout.stop()\n\ttimeout = c.startTimeout(pending, c.newCallStart())\n\tisDone := func() bool"},
 	{"calls are not retransmitted", "availability: |did not end", "\t\tconnection.enqueueLocked(pending)\n\t}\n\tc.beginReassertionLocked(", "\t}\n\tc.beginReassertionLocked("},
 	{"an abandoned call leaks its slot", "leaked slot", "c.freeSlots <- pending.request.Slot", "if !pending.isAbandoned || pending.request.Slot != 7 { c.freeSlots <- pending.request.Slot }"},
@@ -91,5 +91,8 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 func TestInjectedBugsApply(t *testing.T) {
 	for _, bug := range injectedBugs {
 		t.Run(bug.name, injectedbug.Bug{Original: bug.original, Replacement: bug.replacement}.RequireApplicable)
+	}
+	for _, bug := range readPathBugs {
+		t.Run(bug.name, bug.getBug().RequireApplicable)
 	}
 }

@@ -20,8 +20,11 @@ type Mix struct {
 var (
 	BuildMix  = Mix{FailedOpen: 63, Open: 7, Stat: 10, Read: 10}
 	RenderMix = Mix{Stat: 65, Access: 20, Read: 14}
-	// Mixes has both by name, and single operations.
-	Mixes = map[string]Mix{"build": BuildMix, "render": RenderMix, "stat": {Stat: 100}, "ping": {Ping: 100}, "miss": {Miss: 100}, "mutation": {}}
+	// Mixes has both by name, a mix without mutations, and single operations.
+	Mixes = map[string]Mix{
+		"build": BuildMix, "render": RenderMix, "readonly": {Stat: 50, FailedOpen: 30, Open: 5, Read: 15},
+		"stat": {Stat: 100}, "access": {Access: 100}, "ping": {Ping: 100}, "miss": {Miss: 100}, "mutation": {},
+	}
 )
 
 // readsPerFile is the mean number of reads after which a client opens another

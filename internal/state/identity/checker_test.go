@@ -89,6 +89,9 @@ func TestEvictedPersonalityIsNotUsedForItsFormerUser(t *testing.T) {
 		for round := range 3 {
 			for uid := uint32(1); uid < 2*maxPersonalityCount; uid++ {
 				err := checkPath(checker, &protocol.Credentials{UID: uid, GID: 1}, directoryFD, "inner/file", 0)
+				for count := 0; uid == owner && err == unix.EAGAIN && count < 1000; count++ { //nolint:errorlint // Any mount causes it, unwrapped.
+					err = checkPath(checker, &protocol.Credentials{UID: uid, GID: 1}, directoryFD, "inner/file", 0)
+				}
 				require.Equal(t, uid == owner, err == nil, "round %d, uid %d: %v", round, uid, err)
 			}
 		}
@@ -106,7 +109,8 @@ func TestSnapshotReflectsEarlierChanges(t *testing.T) {
 	require.NoError(t, err)
 	grantsAll := func(uid uint32, groups ...uint32) bool {
 		snapshot := resolver.TakeSnapshot()
-		return snapshot.GrantsAll(&protocol.Credentials{UID: uid, GID: 1000, Groups: groups})
+		user, isResolved := snapshot.TryResolve(&protocol.Credentials{UID: uid, GID: 1000, Groups: groups})
+		return isResolved && user.Claimed == nil
 	}
 	require.True(t, grantsAll(1000, 2000))
 	require.False(t, grantsAll(1000, 2001))

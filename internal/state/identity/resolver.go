@@ -75,16 +75,24 @@ func (r *Resolver) Resolve(claimed protocol.Credentials) (User, error) {
 	if account, err = r.removeRevoked(claimed.UID, account); err != nil {
 		return User{}, err
 	}
-	hasGID := account.hasGroup(claimed.GID)
-	if hasGID && account.hasGroups(claimed.Groups) {
-		return User{Granted: claimed}, nil
+	granted, hasDropped := account.selectGranted(&claimed, nil)
+	if hasDropped {
+		return User{Granted: granted, Claimed: new(claimed)}, nil
 	}
-	user := User{Granted: claimed, Claimed: new(claimed)}
+	return User{Granted: granted}, nil
+}
+
+// selectGranted returns the claimed IDs that a has. If it drops any, it appends the remaining groups to storage.
+func (a *account) selectGranted(claimed *protocol.Credentials, storage []uint32) (_ protocol.Credentials, hasDropped bool) {
+	granted, hasGID := *claimed, a.hasGroup(claimed.GID)
+	if hasGID && a.hasGroups(claimed.Groups) {
+		return granted, false
+	}
 	if !hasGID {
-		user.Granted.GID = account.primaryGID
+		granted.GID = a.primaryGID
 	}
-	user.Granted.Groups = slices.DeleteFunc(slices.Clone(claimed.Groups), func(gid uint32) bool { return !account.hasGroup(gid) })
-	return user, nil
+	granted.Groups = slices.DeleteFunc(append(storage, claimed.Groups...), func(gid uint32) bool { return !a.hasGroup(gid) })
+	return granted, true
 }
 
 // Refresh serves `nelfs identity`. It discards the server's copy of

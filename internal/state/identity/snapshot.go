@@ -14,6 +14,7 @@ type Snapshot struct {
 	resolver *Resolver
 	files    *fileSnapshot // nil unless the database is files, and the parsed copy is current
 	time     time.Time     // of bootclock, for a directory
+	groups   [maxSwitchedGroupCount]uint32
 }
 
 // TakeSnapshot never reads the database, and never waits for a call that does. The thread has the server's credentials.
@@ -30,14 +31,14 @@ func (r *Resolver) TakeSnapshot() Snapshot {
 	return snapshot
 }
 
-// GrantsAll reports whether Resolve is known to return claimed unchanged. It never blocks.
-func (s *Snapshot) GrantsAll(claimed *protocol.Credentials) bool {
+// TryResolve is Resolve. It returns false instead of blocking or refusing. The result refers to claimed, and to s until the next call.
+func (s *Snapshot) TryResolve(claimed *protocol.Credentials) (_ User, isResolved bool) {
 	r := s.resolver
 	if claimed.UID == invalidID || claimed.GID == invalidID {
-		return false
+		return User{}, false
 	}
 	if r.source == nil || claimed.UID == 0 {
-		return true
+		return User{Granted: *claimed}, true
 	}
 	var listed *account
 	if source, isDirectory := r.source.(*directorySource); isDirectory {
@@ -46,8 +47,15 @@ func (s *Snapshot) GrantsAll(claimed *protocol.Credentials) bool {
 		listed = s.files.accounts[claimed.UID]
 	}
 	if listed == nil {
-		return false
+		return User{}, false
 	}
 	remaining, err := r.removeRevoked(claimed.UID, listed)
-	return err == nil && remaining.hasGroup(claimed.GID) && remaining.hasGroups(claimed.Groups)
+	if err != nil {
+		return User{}, false
+	}
+	granted, hasDropped := remaining.selectGranted(claimed, s.groups[:0])
+	if hasDropped {
+		return User{Granted: granted, Claimed: claimed}, true
+	}
+	return User{Granted: granted}, true
 }

@@ -15,7 +15,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// Outside RunAs and Thread, every thread has uid 0 and processGID. Its supplementary groups
+// Outside RunAs and RunCheck, every thread has uid 0 and processGID. Its supplementary groups
 // are those of its last user: root's capabilities make them irrelevant.
 var (
 	processGID = uint32(os.Getegid())
@@ -100,6 +100,24 @@ func runWithCapabilities(added, dropped uint32, action func() error) error {
 		}
 	}()
 	return action()
+}
+
+// RunAsRoot calls action with uid 0 and its capabilities, on a thread that may
+// have a user's credentials. action must not call RunAs.
+func RunAsRoot(action func()) {
+	// A thread with another uid is locked already.
+	if uid := uint32(unix.Geteuid()); uid != 0 && errSetup == nil {
+		requireRestored(setEffectiveUID(0))
+		defer func() { requireRestored(setEffectiveUID(uid)) }()
+	}
+	action()
+}
+
+// requireRestored panics with the thread still locked, so that no other goroutine gets it.
+func requireRestored(err error) {
+	if err != nil {
+		panic(fmt.Errorf("restore thread credentials: %w", err))
+	}
 }
 
 func restoreThread(changedUID, changedGID bool, gid uint32) {

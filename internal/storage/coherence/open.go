@@ -1,8 +1,6 @@
 package coherence
 
 import (
-	"golang.org/x/sys/unix"
-
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -12,9 +10,7 @@ import (
 func (m *Manager) IssueHandle(call *fscall.Call, file protocol.FileID, isDirectory bool, opener protocol.Credentials) {
 	access := fscall.GetOpenAccess(call.Request)
 	call.Reply.Handle = &protocol.Handle{Access: access, Opener: opener}
-	if access&unix.R_OK != 0 && !isDirectory {
-		call.GrantHolds(file, protocol.HoldRead)
-	}
+	call.GrantHolds(file, fscall.GetReadHolds(access, isDirectory))
 	// An open that is about to give ETXTBSY must not cause it for others. A mutation has checked already.
 	if use, isUse := getProgramUse(access); isUse && (call.Request.Op.IsMutation() || len(m.findUsers(call, use.getOpposite(), file)) == 0) {
 		call.GrantHolds(file, use.getHoldKind())

@@ -144,6 +144,9 @@ func (m *Manager) mayHaveDirtyPages(owner record.PageOwner) bool {
 	return m.Holds.MayHold(owner.Session, owner.File, protocol.HoldWrite)
 }
 
+// HasPageOwner reports whether a session may have stores to file that it has not written back. It never waits.
+func (m *Manager) HasPageOwner(file protocol.FileID) bool { return m.pageOwners.get(file) != 0 }
+
 // ReportStores sets MayHaveStores in the reply to a lookup. It also gives that entry a block if it has none, in case the
 // stores remain unwritten. Otherwise `tar --sparse` takes the file for one hole, and does not ask with SEEK_DATA.
 func (m *Manager) ReportStores(call *fscall.Call) {

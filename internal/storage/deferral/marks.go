@@ -18,6 +18,7 @@ import (
 
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/sys/countfilter"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -29,8 +30,9 @@ const maxReplayGap = 3 * time.Second
 // changes it is applied under the log's mutex, which is taken before mu. So a
 // write that finds its mark here also finds it after any crash.
 type MarkTable struct {
-	mu    spin.Mutex // an RWMutex, or one held while waiting for the log, forms a convoy
-	files map[protocol.FileID]record.Mark
+	mu     spin.Mutex // an RWMutex, or one held while waiting for the log, forms a convoy
+	files  map[protocol.FileID]record.Mark
+	filter countfilter.Filter // of the inodes of files
 	// replays has the sessions whose marks predate this start. Each channel is
 	// closed when that session has replayed its writes, or has forfeited them.
 	replays   map[uint64]chan struct{}
@@ -45,6 +47,7 @@ type MarkTable struct {
 
 // Reset empties the table. It must precede the first use, and no call may be running.
 func (t *MarkTable) Reset() {
+	t.removeMarksLocked(func(record.Mark) bool { return true })
 	t.files, t.replays = map[protocol.FileID]record.Mark{}, map[uint64]chan struct{}{}
 	t.hasWaiter, t.isEnding = map[uint64]bool{}, map[uint64]bool{}
 	t.lastReplayTime = map[uint64]time.Time{}
@@ -61,19 +64,40 @@ func (t *MarkTable) FindForChange(file protocol.FileID, size uint64) record.Mark
 	return m
 }
 
+// MayContain returns false only if file has no mark. It takes no lock.
+func (t *MarkTable) MayContain(file protocol.FileID) bool { return t.filter.MayContain(file.Inode) }
+
+func (t *MarkTable) removeMarkLocked(file protocol.FileID) {
+	if _, exists := t.files[file]; exists {
+		delete(t.files, file)
+		t.filter.Remove(file.Inode)
+	}
+}
+
+func (t *MarkTable) removeMarksLocked(isSelected func(record.Mark) bool) {
+	for file, m := range t.files {
+		if isSelected(m) {
+			t.removeMarkLocked(file)
+		}
+	}
+}
+
 // applyLocked makes the change that r describes.
 func (t *MarkTable) applyLocked(position wal.Position, r *record.Record) {
 	switch {
 	case r.Mark != nil && r.Mark.Session == 0:
-		delete(t.files, r.Mark.File)
+		t.removeMarkLocked(r.Mark.File)
 	case r.Mark != nil:
 		changed := *r.Mark
 		changed.Position = position
+		if _, exists := t.files[changed.File]; !exists {
+			t.filter.Add(changed.File.Inode)
+		}
 		t.files[changed.File] = changed
 	case r.MarksExpireBefore != 0:
-		maps.DeleteFunc(t.files, func(_ protocol.FileID, m record.Mark) bool { return m.Position < r.MarksExpireBefore })
+		t.removeMarksLocked(func(m record.Mark) bool { return m.Position < r.MarksExpireBefore })
 	default:
-		maps.DeleteFunc(t.files, func(_ protocol.FileID, m record.Mark) bool { return m.Session == r.ID.Session })
+		t.removeMarksLocked(func(m record.Mark) bool { return m.Session == r.ID.Session })
 		delete(t.isEnding, r.ID.Session)
 	}
 }

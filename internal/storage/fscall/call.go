@@ -51,12 +51,10 @@ type Call struct {
 	generation   *progress.Generation // counts the call while it runs
 	resumeTokens chan struct{}        // the call has one of these, unless this is nil
 
-	goroutineThread *identity.Thread // may be nil
-	Thread          *identity.Thread // nil unless the call may leave its user's credentials on the thread
-	User            *User            // from the latest ResolveUser that succeeded
-	RelevantGroups  []uint32         // for SelectGroups, once every file that the call checks is locked
-	LockedFiles     []*tree.File     // those files, for a mutation
-	pass            passState
+	User           *User        // from the latest ResolveUser that succeeded
+	RelevantGroups []uint32     // for SelectGroups, once every file that the call checks is locked
+	LockedFiles    []*tree.File // those files, for a mutation
+	pass           passState
 
 	// These spare most reads every allocation.
 	requestStorage protocol.Request
@@ -90,25 +88,6 @@ func (c *Call) Recycle() {
 	*c = Call{EntryStorage: c.EntryStorage}
 	calls.Put(c)
 }
-
-// UseThread binds the call to thread, which the executing goroutine owns, and restores as much of the server's
-// credentials as the operation needs. It must precede the execution.
-func (c *Call) UseThread(thread *identity.Thread) {
-	c.goroutineThread = thread
-	switch op := c.Request.Op; {
-	case op == protocol.OpLookup, op == protocol.OpAccess, op == protocol.OpOpen, op == protocol.OpReadLink, op == protocol.OpGetXattr, op == protocol.OpRead:
-		// Their checks set the caller's credentials, and their other steps succeed with any or use identity.RunAsRoot.
-		c.Thread = thread
-	case op == protocol.OpPing, op == protocol.OpRelease: // they make no system call on a file
-	case op == protocol.OpReadDirectory, op == protocol.OpSync, op.IsMutation() && c.Request.StageID == 0: // they create no file as root
-		thread.RestoreRootUID()
-	default:
-		thread.Release()
-	}
-}
-
-// ReleaseThread restores the server's credentials, and lets the call's goroutine leave its thread.
-func (c *Call) ReleaseThread() { c.goroutineThread.Release() }
 
 // AllocateData returns size bytes, not zeroed, for Reply.Data. It may be called once.
 func (c *Call) AllocateData(size int) []byte {

@@ -54,9 +54,8 @@ func (c *Call) PrepareClientWait() {
 	}
 }
 
-// PrepareReplayWait gives up the call's thread, tokens and slot.
+// PrepareReplayWait gives up the call's tokens and slot.
 func (c *Call) PrepareReplayWait() {
-	c.goroutineThread.Release()
 	c.BeforeClientWait()
 	c.StartDetachTimer(protocol.CreditedWait) // the outage may have used most of the call's timeout
 }

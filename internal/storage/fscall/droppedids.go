@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -38,12 +39,12 @@ func (c *Call) runBothPasses(action func(isFinal bool) error) (err error) {
 	defer func() { c.pass = passState{} }()
 	for range maxPassRepeatCount {
 		c.pass = passState{isRunning: true}
-		err = c.Thread.RunAs(SelectGroups(*c.User.Claimed, c.RelevantGroups), func() error { return action(false) })
+		err = identity.RunAs(SelectGroups(*c.User.Claimed, c.RelevantGroups), func() error { return action(false) })
 		if errors.Is(err, unix.EACCES) {
 			break
 		}
 		c.pass.isFinal = true
-		err = c.Thread.RunAs(SelectGroups(c.User.Granted, c.RelevantGroups), func() error { return action(true) })
+		err = identity.RunAs(SelectGroups(c.User.Granted, c.RelevantGroups), func() error { return action(true) })
 		if !errors.Is(err, errUncheckedFile) {
 			break
 		}
@@ -85,7 +86,7 @@ func (c *Call) CheckLinkSource(file *tree.File) error {
 	if c.User.Claimed == nil || !c.mayBeDeniedByDroppedIDs(file) {
 		return nil
 	}
-	err := c.Thread.RunAs(SelectGroups(*c.User.Claimed, c.RelevantGroups), func() error { return file.CheckAccess(unix.R_OK | unix.W_OK) })
+	err := identity.RunAs(SelectGroups(*c.User.Claimed, c.RelevantGroups), func() error { return file.CheckAccess(unix.R_OK | unix.W_OK) })
 	if !errors.Is(err, unix.EACCES) {
 		return nil
 	}

@@ -3,6 +3,7 @@ package fscall
 import (
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/tree"
 )
 
@@ -27,7 +28,7 @@ func (c *Call) RunAsUser(action func(isFinal bool) error) error {
 	if c.User.Claimed != nil && c.mayDependOnDroppedIDs() {
 		return c.runBothPasses(action)
 	}
-	return c.Thread.RunAs(SelectGroups(c.User.Granted, c.RelevantGroups), func() error { return action(true) })
+	return identity.RunAs(SelectGroups(c.User.Granted, c.RelevantGroups), func() error { return action(true) })
 }
 
 // CheckAsUser is RunAsUser for a check that has no results.

@@ -23,6 +23,14 @@ func GetOpenAccess(request *protocol.Request) uint32 {
 	return unix.R_OK | unix.W_OK
 }
 
+// GetReadHolds returns the holds that a handle with access has for reading.
+func GetReadHolds(access uint32, isDirectory bool) protocol.HoldSet {
+	if access&unix.R_OK == 0 || isDirectory {
+		return 0
+	}
+	return protocol.HoldRead
+}
+
 // CheckOpen makes the checks of may_open in fs/namei.c, in its order.
 func CheckOpen(request *protocol.Request, file *tree.File) error {
 	access, flags := GetOpenAccess(request), request.OpenFlags

@@ -95,17 +95,13 @@ func (t *Table) locateKey(key Key) (_ *shard, version *atomic.Uint64) {
 	return &t.shards[hash%uint64(len(t.shards))], &t.versions[hash%versionCount]
 }
 
-// addHolder grants mode, and so precedes every change that the lock protects.
-func (s *state) addHolder(mode Mode, version *atomic.Uint64) {
-	if s.held[mode]++; mode == Exclusive {
-		version.Add(grantIncrement)
-	}
-}
-
 // Lock blocks until request is granted.
 func (t *Table) Lock(request Request) {
 	t.addHeldKey(request.Key)
 	shard, version := t.locateKey(request.Key)
+	if request.Mode == Exclusive {
+		version.Add(requestIncrement)
+	}
 	shard.mu.Lock()
 	if shard.states == nil {
 		shard.states = map[Key]state{}
@@ -117,7 +113,7 @@ func (t *Table) Lock(request Request) {
 		state.waiting[request.Mode]++
 		state.waiters = append(state.waiters, waiter{request.Mode, granted})
 	} else {
-		state.addHolder(request.Mode, version)
+		state.held[request.Mode]++
 	}
 	shard.states[request.Key] = state
 	shard.mu.Unlock()
@@ -148,7 +144,7 @@ func (t *Table) Unlock(requests ...Request) {
 			next := state.waiters[0]
 			state.waiters = state.waiters[1:]
 			state.waiting[next.mode]--
-			state.addHolder(next.mode, version)
+			state.held[next.mode]++
 			close(next.granted)
 		}
 		if state.held == (modeCounts{}) {

@@ -9,8 +9,8 @@ import "sync/atomic"
 // versionCount is the number of counters. Keys that share one only cause needless failures.
 const versionCount = 1 << 14
 
-// A counter has the exclusive holders in its low half, and the exclusive grants so far in its high half.
-const holderMask, grantIncrement = 1<<32 - 1, 1<<32 + 1
+// A counter has the exclusive holders and waiters in its low half, and the exclusive requests so far in its high half.
+const holderMask, requestIncrement = 1<<32 - 1, 1<<32 + 1
 
 // Version is the state of a key at one time.
 type Version struct {
@@ -24,5 +24,5 @@ func (t *Table) GetVersion(key Key) Version {
 	return Version{counter, counter.Load()}
 }
 
-// IsCurrent reports whether nobody has held the key exclusively at or since GetVersion.
+// IsCurrent reports whether nobody has held or awaited the key exclusively at or since GetVersion. A Read lock would not have waited then.
 func (v Version) IsCurrent() bool { return v.value&holderMask == 0 && v.counter.Load() == v.value }

@@ -25,16 +25,16 @@ func TestOnlyExclusiveLocksOutdateVersions(t *testing.T) {
 	require.True(t, table.GetVersion(key).IsCurrent())
 }
 
-func TestGrantToWaiterOutdatesVersion(t *testing.T) {
+func TestWaiterOutdatesVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table, key := new(Table), Key{Inode: 1}
 		table.Lock(Request{key, Read})
+		before := table.GetVersion(key)
 		go table.Lock(Request{key, Exclusive})
 		synctest.Wait()
-		version := table.GetVersion(key)
-		require.True(t, version.IsCurrent())
+		require.False(t, before.IsCurrent())
 		table.Unlock(Request{key, Read})
-		require.False(t, version.IsCurrent())
+		require.False(t, table.GetVersion(key).IsCurrent())
 		table.Unlock(Request{key, Exclusive})
 		require.True(t, table.GetVersion(key).IsCurrent())
 	})

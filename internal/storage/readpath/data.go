@@ -9,10 +9,16 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
+// readAccess has the bits of the handles that may read data.
+const readAccess = unix.R_OK | unix.X_OK
+
+func getReadFlags(request *protocol.Request) int {
+	return unix.O_RDONLY | int(request.OpenFlags&unix.O_NOATIME)
+}
+
 // ReadFile executes an OpRead.
 func (r *Reader) ReadFile(call *fscall.Call) error {
-	const access = unix.R_OK | unix.X_OK
-	if call.Request.Flags&protocol.FlagPageCache != 0 && call.RequireHandle(access) == nil {
+	if call.Request.Flags&protocol.FlagPageCache != 0 && call.RequireHandle(readAccess) == nil {
 		err := r.Coherence.PreparePageRead(call)
 		defer call.UnlockPages(r.Keys)
 		defer r.Coherence.EndAllocation(call)
@@ -26,9 +32,9 @@ func (r *Reader) ReadFile(call *fscall.Call) error {
 	}
 	var err error
 	if call.Request.Mode != 0 {
-		err = r.readVersionedFile(call, access)
+		err = r.readVersionedFile(call, readAccess)
 	} else {
-		err = r.readOpenFile(call, access, keylock.Read, readData)
+		err = r.readOpenFile(call, readAccess, keylock.Read, readData)
 	}
 	if err == nil {
 		err = r.Coherence.CheckPagesComplete(call)
@@ -63,7 +69,7 @@ func (r *Reader) readOpenFile(call *fscall.Call, access uint32, mode keylock.Mod
 	if call.Request.Length > protocol.MaxDataSize {
 		return unix.E2BIG
 	}
-	flags := unix.O_RDONLY | int(call.Request.OpenFlags&unix.O_NOATIME)
+	flags := getReadFlags(call.Request)
 	if mode == keylock.List {
 		flags |= unix.O_DIRECTORY // getdents uses the file offset, so this descriptor is not shared
 	}

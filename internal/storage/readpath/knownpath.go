@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
@@ -32,7 +33,7 @@ func (r *Reader) readKnownPath(call *fscall.Call, base *tree.File) error {
 	if fscall.HasManyGroups(&user) { // the last file's groups are known only between the two checks
 		return r.readLastComponent(call, p)
 	}
-	return call.Thread.RunAs(user, func() error { return r.readLastComponent(call, p) })
+	return identity.RunAs(user, func() error { return r.readLastComponent(call, p) })
 }
 
 func (r *Reader) readLastComponent(call *fscall.Call, p *resolve.KnownPath) error {

@@ -93,7 +93,7 @@ func (r *Reader) readLockedPart(call *fscall.Call, lock *readLock) error {
 	if call.Request.Length > protocol.MaxDataSize {
 		return unix.E2BIG
 	}
-	file, err := r.Resolver.OpenBase(&call.Request.Target, unix.O_RDONLY|int(call.Request.OpenFlags&unix.O_NOATIME))
+	file, err := r.Resolver.OpenBase(&call.Request.Target, getReadFlags(call.Request))
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,7 @@
 // Invariants:
 //   - The kernel checks each call with the user's credentials.
 //   - A file is inspected, and its holds are granted, under its shared inode lock. So no call sees
-//     a half-done mutation, and a later mutation sees the holds.
+//     a half-done mutation, and a later mutation sees the holds. TryRead validates versions instead.
 //
 // Lock order: a file's pages, one name, its inode, readLockTable.mu or readLock.sourceMu.
 package readpath
@@ -51,6 +51,7 @@ type Coherence interface {
 	IssueHandle(call *fscall.Call, file protocol.FileID, isDirectory bool, opener protocol.Credentials)
 
 	// These never wait.
+	HasPageOwner(file protocol.FileID) bool
 	ReportStores(call *fscall.Call)
 	CheckPagesComplete(call *fscall.Call) error
 	ReservePages(call *fscall.Call) error

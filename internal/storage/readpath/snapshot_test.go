@@ -38,13 +38,8 @@ func TestReadSnapshotIsMadeOnAThreadWithUserCredentials(t *testing.T) {
 
 	reader := &Reader{Tree: export, Lifecycle: lifecycle.NewState(func(error) {}, nil), Progress: new(progress.Tracker), Logger: slog.New(slog.DiscardHandler)}
 	call := &fscall.Call{Connection: &fscall.Connection{Session: new(session.Session)}, Request: &protocol.Request{Op: protocol.OpRead}}
-	var thread identity.Thread
-	defer thread.Release()
-	require.NoError(t, thread.RunAs(protocol.Credentials{UID: 1000, GID: 1000}, func() error { return nil }))
-	call.UseThread(&thread)
-	require.Equal(t, 1000, unix.Geteuid())
 	lock := &readLock{length: 4, expiry: time.NewTimer(time.Hour), unlock: func() {}}
-	require.NoError(t, reader.replaceLockWithSnapshot(call, file, lock))
+	require.NoError(t, identity.RunAs(protocol.Credentials{UID: 1000, GID: 1000}, func() error { return reader.replaceLockWithSnapshot(call, file, lock) }))
 	defer lock.unlock()
 	require.Equal(t, []byte("data"), lock.snapshot)
 }

@@ -92,7 +92,7 @@ func (l *Log) ApplyUnflushed(r *record.Record) error {
 
 // Flush makes the record at position and all before it durable. An error has stopped the volume.
 func (l *Log) Flush(position wal.Position) error {
-	if position < l.WAL.GetDurablePosition() {
+	if l.IsDurable(position) {
 		return nil
 	}
 	if err := l.WAL.Flush(position); err != nil {
@@ -100,6 +100,9 @@ func (l *Log) Flush(position wal.Position) error {
 	}
 	return nil
 }
+
+// IsDurable reports whether the record at position is durable.
+func (l *Log) IsDurable(position wal.Position) bool { return position < l.WAL.GetDurablePosition() }
 
 // GetLastPosition returns the position of the latest record that is not an intent.
 func (l *Log) GetLastPosition() wal.Position { return l.backlog.lastPosition.Load() }

@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"hash/maphash"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,14 +13,13 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-const (
-	directoryShardCount = 256
-	// maxDirectoriesPerShard bounds the cache to about 40 MB.
-	maxDirectoriesPerShard = 512
-)
+// The cache is set-associative, so that a reader writes no shared memory. A set fills one cache line.
+// All of them bound the cache to about 40 MB.
+const directorySetCount, directorySetSize = 1 << 14, 8
 
 // knownDirectory is a name that refers to a directory.
 type knownDirectory struct {
+	name        record.EntryName
 	id          protocol.FileID
 	generation  uint64      // of the volume's watch, from before the lookup
 	isStale     atomic.Bool // it has left the cache, and the name may have changed
@@ -32,18 +32,16 @@ type directoryDescription struct {
 	groups     []uint32 // from fscall.AppendFileGroups; nil if no call has needed them
 }
 
-type directoryShard struct {
-	mu     sync.RWMutex
-	byName map[record.EntryName]*knownDirectory
-	_      [32]byte // one cache line for each shard
-}
+type directorySet [directorySetSize]atomic.Pointer[knownDirectory]
 
 // DirectoryCache has the IDs and attributes of directories that walks have
 // passed. It is exact: a name is added under its Read lock and removed by whoever
 // locks it exclusively, and another process's change outdates every name. It
 // holds no permission; the kernel still searches the whole path as the user.
 type DirectoryCache struct {
-	shards [directoryShardCount]directoryShard
+	sets [directorySetCount]directorySet
+	// setMutexes each order the changes of the sets whose index they divide.
+	setMutexes [256]sync.Mutex
 	// versions advance after each change to the inodes that hash to them.
 	versions [1 << 14]atomic.Uint64
 	// groupChanges counts the mutations that may change a directory's groups. One
@@ -53,8 +51,9 @@ type DirectoryCache struct {
 
 var directorySeed = maphash.MakeSeed()
 
-func (c *DirectoryCache) getShard(name record.EntryName) *directoryShard {
-	return &c.shards[(maphash.String(directorySeed, name.Name)+name.Parent.Inode)%directoryShardCount]
+func (c *DirectoryCache) locateName(name record.EntryName) (*directorySet, *sync.Mutex) {
+	index := (maphash.String(directorySeed, name.Name) + name.Parent.Inode) % directorySetCount
+	return &c.sets[index], &c.setMutexes[index%uint64(len(c.setMutexes))]
 }
 
 func (c *DirectoryCache) getVersion(inode uint64) *atomic.Uint64 {
@@ -63,13 +62,41 @@ func (c *DirectoryCache) getVersion(inode uint64) *atomic.Uint64 {
 
 // find returns nil for a name that was looked up before generation.
 func (c *DirectoryCache) find(name record.EntryName, generation uint64) *knownDirectory {
-	shard := c.getShard(name)
-	shard.mu.RLock()
-	defer shard.mu.RUnlock()
-	if known := shard.byName[name]; known != nil && known.generation >= generation {
+	set, _ := c.locateName(name)
+	if _, known := set.find(name); known != nil && known.generation >= generation {
 		return known
 	}
 	return nil
+}
+
+func (s *directorySet) find(name record.EntryName) (index int, _ *knownDirectory) {
+	for index := range s {
+		if known := s[index].Load(); known != nil && known.name == name {
+			return index, known
+		}
+	}
+	return -1, nil
+}
+
+// findVictim returns the index of name, or else a free one, or else a random one.
+func (s *directorySet) findVictim(name record.EntryName) int {
+	if index, known := s.find(name); known != nil {
+		return index
+	}
+	for index := range s {
+		if s[index].Load() == nil {
+			return index
+		}
+	}
+	return rand.N(len(s))
+}
+
+// replaceLocked outdates the entry at index, which RemoveName could no longer find.
+func (s *directorySet) replaceLocked(index int, replacement *knownDirectory) {
+	if known := s[index].Load(); known != nil {
+		known.isStale.Store(true)
+	}
+	s[index].Store(replacement)
 }
 
 // add remembers a directory whose name the caller has locked. Its attributes
@@ -79,39 +106,21 @@ func (c *DirectoryCache) add(name record.EntryName, directory *tree.File, genera
 		return known
 	}
 	name.Name = strings.Clone(name.Name) // not the whole request's path
-	shard := c.getShard(name)
-	shard.mu.Lock()
-	defer shard.mu.Unlock()
-	if shard.byName == nil {
-		shard.byName = map[record.EntryName]*knownDirectory{}
-	}
-	if len(shard.byName) >= maxDirectoriesPerShard {
-		for random := range shard.byName {
-			shard.removeLocked(random)
-			break
-		}
-	}
-	shard.removeLocked(name)
-	known := &knownDirectory{id: directory.ID, generation: generation}
-	shard.byName[name] = known
+	known := &knownDirectory{name: name, id: directory.ID, generation: generation}
+	set, mutex := c.locateName(name)
+	mutex.Lock()
+	defer mutex.Unlock()
+	set.replaceLocked(set.findVictim(name), known)
 	return known
 }
 
 // RemoveName forgets a name that the caller has locked exclusively.
 func (c *DirectoryCache) RemoveName(name record.EntryName) {
-	if c.find(name, 0) == nil { // a writer would put the shard's readers to sleep
-		return
-	}
-	shard := c.getShard(name)
-	shard.mu.Lock()
-	defer shard.mu.Unlock()
-	shard.removeLocked(name)
-}
-
-func (s *directoryShard) removeLocked(name record.EntryName) {
-	if known := s.byName[name]; known != nil {
-		known.isStale.Store(true)
-		delete(s.byName, name)
+	set, mutex := c.locateName(name)
+	mutex.Lock()
+	defer mutex.Unlock()
+	if index, known := set.find(name); known != nil {
+		set.replaceLocked(index, nil)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -57,10 +58,32 @@ func (r *Resolver) FindKnownPath(call *fscall.Call, base *tree.File, storage *Pa
 	return p, nil
 }
 
+// TryFindKnownPath is FindKnownPath for a path whose directories are all cached with their attributes, and for a thread
+// that has all of the user's groups. It makes no system call. generation is a current one of the watch. Entries is appended to entries.
+func (r *Resolver) TryFindKnownPath(base *tree.File, path string, generation uint64, storage *PathStorage, entries []protocol.Entry) (KnownPath, bool) {
+	p := KnownPath{cache: &r.Directories, Base: base, path: path, generation: generation, directories: storage[:0], Entries: entries}
+	p.findCachedDirectories()
+	if !p.IsComplete() || CheckName(p.Last.Name) != nil {
+		return p, false
+	}
+	for _, known := range p.directories {
+		described := known.description.Load()
+		if described == nil || described.version != p.cache.ReadVersion(known.id.Inode) {
+			return p, false
+		}
+		p.Entries = append(p.Entries, fscall.MakeEntry(known.id, described.attributes))
+	}
+	return p, true
+}
+
 func (p *KnownPath) findDirectories(watch *treewatch.Watch) {
 	if p.selectsGroups || strings.Contains(p.path, "/") {
 		p.generation = watch.Refresh()
 	}
+	p.findCachedDirectories()
+}
+
+func (p *KnownPath) findCachedDirectories() {
 	p.Last.Parent = p.Base.ID
 	for rest := p.path; ; {
 		var hasMore bool
@@ -136,7 +159,7 @@ func (p *KnownPath) RunAsUser(call *fscall.Call, check func() error) error {
 	case !fscall.HasSameVerdicts(call.User, p.groups):
 		return ErrUnknownPath
 	case fscall.HasManyGroups(&user):
-		return call.Thread.RunAs(fscall.SelectGroups(user, p.groups), check)
+		return identity.RunAs(fscall.SelectGroups(user, p.groups), check)
 	}
 	return check() // the caller has set the credentials
 }

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/sys/metrics"
+	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// The methods here allocate nothing, and return false instead of waiting for the disk.
+// The methods here return false instead of waiting for the disk.
 
 // open_by_handle_at has no flag for that. So it is tried only for a file that a call has used within
 // the last one or two periods, whose inode the kernel evicts that soon only if it is short of memory.
@@ -48,13 +48,15 @@ func clearRecent(id protocol.FileID) {
 	element.Store(0)
 }
 
-// TryOpenFile is OpenFile, on a thread with the server's credentials.
-func (t *Tree) TryOpenFile(id protocol.FileID, flags int) (File, bool) {
-	if id == t.Root && flags == unix.O_PATH {
-		return *t.borrowRoot(), true
+// TryOpenShared is OpenShared, on a thread with the server's credentials. It allocates
+// only to fill an empty slot, which happens once for each slot after a CloseShared.
+func (t *Tree) TryOpenShared(id protocol.FileID, flags int) (File, bool) {
+	shared, miss, isFound := t.findShared(id, flags)
+	if isFound {
+		markRecent(id)
 	}
-	if !isRecent(id) {
-		return File{}, false
+	if isFound || !isRecent(id) {
+		return shared, isFound
 	}
 	kernelID, exists := t.Aliases.tryGetKernelID(id)
 	handle, isValid := t.encodeHandle(kernelID)
@@ -72,6 +74,7 @@ func (t *Tree) TryOpenFile(id protocol.FileID, flags int) (File, bool) {
 		return File{}, false
 	}
 	markRecent(id)
+	t.shareFile(&file, miss, false)
 	return file, true
 }
 
@@ -89,7 +92,7 @@ func (t *Tree) TryAdoptFile(fd int) (_ File, isIdentified bool) {
 }
 
 // TryReadAt fills buffer from a regular file that was opened with flags, and whose attributes are current.
-// It also returns false if the file ends earlier, or if CheckWriteback might give an error.
+// It also returns false if the file ends earlier, or if CheckWriteback gives an error.
 func (t *Tree) TryReadAt(file *File, flags int, buffer []byte, offset uint64) bool {
 	if offset > math.MaxInt64-uint64(len(buffer)) || flags&unix.O_NOATIME == 0 && t.mayUpdateAccessTime(&file.Attributes) {
 		return false
@@ -107,7 +110,7 @@ func (t *Tree) TryReadAt(file *File, flags int, buffer []byte, offset uint64) bo
 			return false
 		}
 	}
-	return !t.writeback.filter.MayContain(file.ID.Inode) && t.writeback.getFailure() == nil
+	return t.CheckWriteback(file.ID) == nil
 }
 
 // mayUpdateAccessTime follows relatime_need_update in Linux. An update may wait for the journal.

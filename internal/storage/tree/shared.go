@@ -61,36 +61,40 @@ func getSharedSlot(id protocol.FileID) *sharedSlot {
 // OpenShared is OpenFile, except that other calls may be using the descriptor.
 // The caller must not depend on its file offset.
 func (t *Tree) OpenShared(id protocol.FileID, flags int) (*File, error) {
-	file := t.findShared(id, flags)
-	var err error
-	if file == nil {
-		file, err = t.openAndShare(id, flags)
+	shared, miss, isFound := t.findShared(id, flags)
+	if isFound {
+		markRecent(id)
+		return new(shared), nil
 	}
+	file, err := t.OpenFile(id, flags)
 	if err == nil {
 		markRecent(id)
+		t.shareFile(file, miss, true)
 	}
 	return file, err
 }
 
-func (t *Tree) openAndShare(id protocol.FileID, flags int) (*File, error) {
-	slot, index := getSharedSlot(id), slices.Index(sharedFlags[:], flags)
-	slot.mu.Lock()
-	removalCount := slot.removalCount
-	slot.mu.Unlock()
-	file, err := t.OpenFile(id, flags)
-	if err != nil || index < 0 || !canShareDescriptors() || !hasLinks(file.FD) {
-		return file, err
+// sharedMiss is the state of a slot before a file is opened.
+type sharedMiss struct {
+	index        int // in sharedFlags, or -1
+	removalCount uint64
+	isOccupied   bool
+}
+
+// shareFile stores a file that was opened after miss. Closing an evicted descriptor may wait for the disk.
+func (t *Tree) shareFile(file *File, miss sharedMiss, mayEvict bool) {
+	if miss.index < 0 || miss.isOccupied && !mayEvict || !canShareDescriptors() || !hasLinks(file.FD) {
+		return
 	}
-	file.shared = &sharedDescriptor{tree: t, id: id, kernelID: file.KernelID, fd: file.FD}
+	file.shared = &sharedDescriptor{tree: t, id: file.ID, kernelID: file.KernelID, fd: file.FD}
 	file.shared.referenceCount.Store(2)
-	evicted := file.shared
+	slot, evicted := getSharedSlot(file.ID), file.shared
 	slot.mu.Lock()
-	if slot.removalCount == removalCount {
-		evicted, slot.descriptors[index] = slot.descriptors[index], file.shared
+	if slot.removalCount == miss.removalCount && (mayEvict || slot.descriptors[miss.index] == nil) {
+		evicted, slot.descriptors[miss.index] = slot.descriptors[miss.index], file.shared
 	}
 	slot.mu.Unlock()
 	evicted.release()
-	return file, nil
 }
 
 func hasLinks(fd int) bool {
@@ -98,24 +102,22 @@ func hasLinks(fd int) bool {
 	return unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &status) == nil && status.Nlink > 0
 }
 
-// findShared returns nil if no descriptor is stored.
-func (t *Tree) findShared(id protocol.FileID, flags int) *File {
+func (t *Tree) findShared(id protocol.FileID, flags int) (_ File, _ sharedMiss, isFound bool) {
 	if id == t.Root && flags == unix.O_PATH {
-		return t.borrowRoot()
+		return *t.borrowRoot(), sharedMiss{}, true
 	}
 	slot, index := getSharedSlot(id), slices.Index(sharedFlags[:], flags)
 	if index < 0 {
-		return nil
+		return File{}, sharedMiss{index: index}, false
 	}
 	slot.mu.Lock()
+	defer slot.mu.Unlock()
 	descriptor := slot.descriptors[index]
 	if descriptor == nil || descriptor.tree != t || descriptor.id != id {
-		slot.mu.Unlock()
-		return nil
+		return File{}, sharedMiss{index, slot.removalCount, descriptor != nil}, false
 	}
 	descriptor.referenceCount.Add(1)
-	slot.mu.Unlock()
-	return &File{FD: descriptor.fd, ID: id, KernelID: descriptor.kernelID, shared: descriptor}
+	return File{FD: descriptor.fd, ID: id, KernelID: descriptor.kernelID, shared: descriptor}, sharedMiss{}, true
 }
 
 // removeDescriptors removes those for which isSelected returns true. Each is closed by its last user.

@@ -21,8 +21,7 @@ import (
 type writebackTable struct {
 	mu         sync.Mutex // never held across a system call
 	files      map[protocol.FileID]*writtenFile
-	fileCount  atomic.Int64       // spares other reads mu
-	filter     countfilter.Filter // of the inodes of files, until their descriptors are closed
+	filter     countfilter.Filter // of the inodes of files, until their descriptors are closed; it spares other reads mu
 	syncNumber uint64             // of the latest Sync that has begun
 
 	// The kernel reports a failure once to each descriptor, so these are held from asking until failure is set.
@@ -69,7 +68,6 @@ func (t *Tree) WatchWriteback(id protocol.FileID) bool {
 	}
 	w.files[id] = &writtenFile{syncNumber: w.syncNumber, file: file}
 	w.filter.Add(id.Inode)
-	w.fileCount.Add(1)
 	writtenFileCount.Add(1)
 	return true
 }
@@ -77,7 +75,7 @@ func (t *Tree) WatchWriteback(id protocol.FileID) bool {
 // CheckWriteback follows a read of the file id. An error means that it may have given outdated data.
 func (t *Tree) CheckWriteback(id protocol.FileID) error {
 	w := &t.writeback
-	if w.fileCount.Load() == 0 {
+	if !w.filter.MayContain(id.Inode) {
 		return w.getFailure()
 	}
 	w.mu.Lock()
@@ -157,6 +155,5 @@ func (w *writebackTable) closeFile(written *writtenFile) {
 	w.filter.Remove(written.file.ID.Inode)
 	written.file.Close()
 	written.file = nil
-	w.fileCount.Add(-1)
 	writtenFileCount.Add(-1)
 }

@@ -73,13 +73,14 @@ func (g *Gate) Leave(call *fscall.Call) {
 	g.hasLeft.Broadcast()
 }
 
+// MayHaveOverdue returns false if WaitForOverdue would return at once.
+func (g *Gate) MayHaveOverdue() bool {
+	return g.earliest.Load() != math.MaxInt64 && int64(g.clock()) > g.earliest.Load() // reading the clock is a system call
+}
+
 // WaitForOverdue blocks while a running mutation is past its deadline.
 func (g *Gate) WaitForOverdue() {
-	if g.earliest.Load() == math.MaxInt64 { // reading the clock is a system call
-		return
-	}
-	isOverdue := func() bool { return int64(g.clock()) > g.earliest.Load() }
-	if !isOverdue() {
+	if !g.MayHaveOverdue() {
 		return
 	}
 	g.mu.Lock()
@@ -89,7 +90,7 @@ func (g *Gate) WaitForOverdue() {
 		for call := range g.admitted {
 			earliest = min(earliest, getOverdueTime(call))
 		}
-		if g.earliest.Store(earliest); !isOverdue() {
+		if g.earliest.Store(earliest); !g.MayHaveOverdue() {
 			return
 		}
 		g.hasLeft.Wait()

@@ -120,16 +120,22 @@ func (o *DirectoryStamps) EndChange(directory *tree.File) {
 
 // Stat is file.Stat, but gives a directory its latest stamp. It locks only if a change overlaps it.
 func (o *DirectoryStamps) Stat(file *tree.File) error {
-	shard := o.getShard(file)
-	startCount, runningCount := shard.startCount.Load(), shard.runningCount.Load()
-	if err := file.Stat(); err != nil || !file.Attributes.IsDirectory() || runningCount == 0 && shard.startCount.Load() == startCount {
+	if isOverlapped, err := o.statWithoutLock(file); !isOverlapped {
 		return err
 	}
-	flushIntent, err := shard.statChanging(file)
+	flushIntent, err := o.getShard(file).statChanging(file)
 	if err != nil || flushIntent == nil {
 		return err
 	}
 	return flushIntent()
+}
+
+// statWithoutLock is file.Stat, and reports whether that may have shown a change to a directory before its stamp.
+func (o *DirectoryStamps) statWithoutLock(file *tree.File) (isOverlapped bool, _ error) {
+	shard := o.getShard(file)
+	startCount, runningCount := shard.startCount.Load(), shard.runningCount.Load()
+	err := file.Stat()
+	return err == nil && file.Attributes.IsDirectory() && (runningCount != 0 || shard.startCount.Load() != startCount), err
 }
 
 // statChanging returns a function if the attributes may show a hiddenChange.

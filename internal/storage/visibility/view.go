@@ -19,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/orphan"
+	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -33,6 +34,8 @@ type View struct {
 	Lifecycle *lifecycle.State
 	// FlushLog makes the log durable up to a position.
 	FlushLog func(position uint64) error
+	// IsLogDurable reports whether FlushLog would return at once.
+	IsLogDurable func(position uint64) bool
 
 	Gate      Gate
 	Stamps    DirectoryStamps
@@ -85,7 +88,6 @@ func (v *View) LockForWalk(call *fscall.Call, file protocol.FileID) (keylock.Req
 		return v.LockForRead(call, file, keylock.Read)
 	}
 	return keylock.Request{}, call.Postpone(func() error {
-		call.ReleaseThread()
 		lock, err := v.LockForRead(call, file, keylock.Read)
 		if err == nil {
 			v.Keys.Unlock(lock)
@@ -104,15 +106,34 @@ func (v *View) Stat(file *tree.File) error {
 	return nil
 }
 
+// TryStat is Stat for a caller that validates the inode's version afterwards. It returns false instead of waiting or failing.
+func (v *View) TryStat(file *tree.File) bool {
+	isOverlapped, err := v.Stamps.statWithoutLock(file)
+	v.Orphans.HideLink(file)
+	return err == nil && !isOverlapped
+}
+
 // IsRemoved reports whether only some descriptor on this server keeps a locked file, whose attributes are current.
 func (v *View) IsRemoved(file *tree.File) bool {
 	return file.Attributes.LinkCount == 0 && !v.Orphans.Contains(file.ID)
 }
 
+// IsDurable reports whether LockForRead would neither flush nor wait for a replay of file.
+func (v *View) IsDurable(file protocol.FileID) bool {
+	if !v.Marks.MayContain(file) {
+		return true
+	}
+	m, replayed := v.Marks.Find(file)
+	return replayed == nil && (isSettled(&m) || v.IsLogDurable(m.Position))
+}
+
+// isSettled reports whether m is absent, or stands for no deferred write.
+func isSettled(m *record.Mark) bool { return m.Session == 0 || m.IsDurable }
+
 // flushForReader makes the writes to file durable, so that no call sees bytes that a crash could remove.
 func (v *View) flushForReader(file protocol.FileID) error {
 	m, _ := v.Marks.Find(file)
-	if m.Session == 0 || m.IsDurable {
+	if isSettled(&m) {
 		return nil
 	}
 	return v.FlushLog(m.Position)

@@ -52,14 +52,11 @@ func BenchmarkOneSession(b *testing.B) {
 	user := fscall.User{User: identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000}}}
 	resolveUser := func(*protocol.Request) (fscall.User, error) { return user, nil }
 	runParallel(b, func(iterations *testing.PB) {
-		var thread identity.Thread
-		defer thread.Release()
 		popularity := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 1, uint64(len(paths)-1))
 		for iterations.Next() {
 			call := fscall.NewCall()
 			call.Connection, call.ResolveUser = connection, resolveUser
 			call.Request.Op, call.Request.Target.Path = protocol.OpLookup, paths[popularity.Uint64()]
-			call.UseThread(&thread)
 			v.Read(call)
 			if call.Reply.Errno != 0 {
 				b.Error(call.Reply.Errno)
@@ -121,17 +118,13 @@ func BenchmarkCreateAndRename(b *testing.B) {
 func BenchmarkSerialCalls(b *testing.B) {
 	var user fscall.User
 	user.Granted = protocol.Credentials{UID: 1000, GID: 1000, Groups: []uint32{1001, 1002, 1003}}
-	b.Run("shared-thread", func(b *testing.B) { measureSerialCalls(b, user, false) })
-	b.Run("own-thread", func(b *testing.B) { measureSerialCalls(b, user, true) })
+	b.Run("granted-groups", func(b *testing.B) { measureSerialCalls(b, user) })
 	user.Claimed = &protocol.Credentials{UID: 1000, GID: 1000, Groups: []uint32{999, 1001, 1002, 1003}}
-	b.Run("dropped-group", func(b *testing.B) { measureSerialCalls(b, user, true) })
+	b.Run("dropped-group", func(b *testing.B) { measureSerialCalls(b, user) })
 }
 
-func measureSerialCalls(b *testing.B, user fscall.User, hasOwnThread bool) {
+func measureSerialCalls(b *testing.B, user fscall.User) {
 	v := openTestVolume(b, enableWatch)
-	if hasOwnThread {
-		v.useThread()
-	}
 	call := v.connectAsUser(user)
 	durations := map[string][]time.Duration{}
 	measureCall := func(name string, expected unix.Errno, request protocol.Request) *protocol.Reply {

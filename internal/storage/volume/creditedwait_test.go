@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -27,7 +26,6 @@ func TestWaitForAReplayIsCredited(t *testing.T) {
 	v.state.Marks.ReplayRecord(math.MaxInt64, &record.Record{Mark: &record.Mark{File: file, Session: writer}})
 	v.state.Marks.AwaitReplays()
 	call := &fscall.Call{Request: &protocol.Request{Op: protocol.OpLookup}, BeforeClientWait: func() {}, Detacher: notices}
-	call.UseThread(new(identity.Thread))
 	call.BeginWork(v.progress)
 	defer call.EndWork()
 	go func() { result <- v.view.WaitForReplay(call, file) }()

@@ -57,7 +57,6 @@ func TestSelectedGroupsGiveTheKernelsVerdict(t *testing.T) {
 				test.change(filepath.Join(export, changed))
 				target := protocol.Location{Path: "outer/inner/file"}
 				v.connectAs(protocol.Credentials{})(protocol.Request{Op: protocol.OpLookup, Target: target}) // fills the directory cache
-				v.useThread()
 				call := v.connect(groups...)
 				require.Equal(t, test.expected, call(protocol.Request{Op: protocol.OpOpen, Target: target}).Errno, "open")
 				require.Equal(t, test.expected, call(protocol.Request{Op: protocol.OpCreate, OpenFlags: unix.O_WRONLY | unix.O_TRUNC, Target: target}).Errno, "truncating open")
@@ -82,7 +81,6 @@ func TestDroppedGroupDeniesOnceTheBaseDirectoryHasIt(t *testing.T) {
 	const droppedGroup = 2001
 	v := openTestVolume(t)
 	require.NoError(t, os.Chmod(v.options.ExportDirectory, 0o705))
-	v.useThread()
 	root := v.connectAs(protocol.Credentials{})
 	user := v.connectAsUser(fscall.User{User: identity.User{
 		Granted: protocol.Credentials{UID: 1001, GID: 1001}, Claimed: &protocol.Credentials{UID: 1001, GID: 1001, Groups: []uint32{droppedGroup}},

@@ -30,7 +30,6 @@ type testVolume struct {
 	*Volume
 	t           testing.TB
 	clientCount atomic.Uint64
-	thread      *identity.Thread // if it is not nil, one goroutine makes all calls
 }
 
 func enableWatch(options *Options) { options.OnForeignChange = func(treewatch.Report) {} }
@@ -64,12 +63,6 @@ func (v *testVolume) connectAs(credentials protocol.Credentials) func(protocol.R
 	return v.connectAsUser(fscall.User{User: identity.User{Granted: credentials}})
 }
 
-// useThread makes calls keep their credentials, as those of a secondary connection do.
-func (v *testVolume) useThread() {
-	v.thread = new(identity.Thread)
-	v.t.Cleanup(v.thread.Release)
-}
-
 func (v *testVolume) connectAsUser(user fscall.User) func(protocol.Request) *protocol.Reply {
 	hello := &protocol.Hello{MountName: fmt.Sprint(v.clientCount.Add(1)), Attempt: 1}
 	connection, err := v.Connect("host", hello, silentPeer{})
@@ -79,7 +72,6 @@ func (v *testVolume) connectAsUser(user fscall.User) func(protocol.Request) *pro
 	return func(request protocol.Request) *protocol.Reply {
 		request.Caller = user.Granted
 		call := &fscall.Call{Connection: connection, Request: &request, ResolveUser: resolveUser, BeforeClientWait: func() {}}
-		call.UseThread(v.thread)
 		if !request.Op.IsMutation() {
 			v.Read(call)
 			return &call.Reply

@@ -158,20 +158,21 @@ func (v *Volume) SetLeaseEnd(end time.Duration) {
 // WaitForLease returns nil once a reply that was computed before the call may be
 // sent: the volume has not stopped, and no other replica has taken over.
 func (v *Volume) WaitForLease() error {
-	for !v.hasLease() && v.lifecycle.Err() == nil {
+	for !v.HasLease() && v.lifecycle.Err() == nil {
 		v.leaseMu.Lock()
 		if v.leaseChanged == nil {
 			v.leaseChanged = make(chan struct{})
 		}
 		changed := v.leaseChanged
-		if v.leaseMu.Unlock(); !v.hasLease() {
+		if v.leaseMu.Unlock(); !v.HasLease() {
 			v.lifecycle.WaitForSignal(changed, nil)
 		}
 	}
 	return v.lifecycle.Err()
 }
 
-func (v *Volume) hasLease() bool {
+// HasLease reports whether WaitForLease would return at once.
+func (v *Volume) HasLease() bool {
 	end := time.Duration(v.leaseEnd.Load())
 	return end == NoLease || v.options.Clock() < end
 }

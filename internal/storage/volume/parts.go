@@ -53,7 +53,7 @@ func newVolume(options Options) *Volume {
 
 // connectParts makes the parts that execute calls. It follows recovery, which replaces the tables that they use.
 func (v *Volume) connectParts() {
-	v.view = &visibility.View{Keys: v.keys, Tree: v.tree, Orphans: v.store.Orphans, Marks: v.state.Marks, Lifecycle: v.lifecycle, FlushLog: v.records.Flush}
+	v.view = &visibility.View{Keys: v.keys, Tree: v.tree, Orphans: v.store.Orphans, Marks: v.state.Marks, Lifecycle: v.lifecycle, FlushLog: v.records.Flush, IsLogDurable: v.records.IsDurable}
 	v.view.Initialize(v.options.Clock)
 	v.resolver = &resolve.Resolver{Tree: v.tree, Keys: v.keys, Watch: v.watch, View: v.view}
 	v.coherence = &coherence.Manager{

@@ -7,8 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/fscall"
+	"nelmark.example/nelfs/internal/storage/readpath"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
+
+// TryRead executes a call without blocking, or returns false and has no effect. See readpath.Reader.TryRead.
+func (v *Volume) TryRead(workspace *readpath.Workspace, call *fscall.Call, user *fscall.User) bool {
+	return v.reader.TryRead(workspace, call, user)
+}
 
 // Read executes a call that is neither a mutation nor a lock wait, and fills call.Reply.
 func (v *Volume) Read(call *fscall.Call) {

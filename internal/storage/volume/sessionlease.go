@@ -9,7 +9,7 @@ import (
 // ReadProgressTime returns the latest time, by ReadClock, at which the volume is
 // known to have made progress. isServing is false while it may send no reply.
 func (v *Volume) ReadProgressTime() (progressTime time.Duration, isServing bool) {
-	return v.progress.ReadProgressTime(v.ReadClock()), v.hasLease()
+	return v.progress.ReadProgressTime(v.ReadClock()), v.HasLease()
 }
 
 // A client that waits for its handshake cannot be heard. Its session is unknown

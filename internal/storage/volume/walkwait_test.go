@@ -51,9 +51,6 @@ func requireBoundedThreads(t *testing.T, v *testVolume, endWait func()) {
 			ResolveUser: resolveUser, BeforeClientWait: sync.OnceFunc(func() { close(isWaiting) }),
 		}
 		group.Go(func() {
-			var thread identity.Thread
-			defer thread.Release()
-			call.UseThread(&thread)
 			v.Read(call)
 			endedCount.Add(1)
 			assert.NoError(t, call.Reply.GetError())

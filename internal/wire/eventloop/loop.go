@@ -50,6 +50,7 @@ type loop struct {
 	standbyFile    *os.File
 	standby        syscall.RawConn
 	arm, disarm    func(uintptr)
+	expectsInput   bool
 	batch          []*Socket   // from isBatchReady
 	checkForEvents func() bool // isBatchReady, allocated once
 }
@@ -101,15 +102,15 @@ func (l *loop) runStandby() {
 
 // run is called by the goroutine that has the loop. It returns once another has it, or none ever will.
 func (l *loop) run() {
-	for expectsInput := false; !l.isStopped.Load(); {
-		if !expectsInput || !spin.Until(SpinTimeout, l.checkForEvents) {
+	for !l.isStopped.Load() {
+		if !l.expectsInput || !spin.Until(SpinTimeout, l.checkForEvents) {
 			l.batch = l.poller.Poll(-1)
 		}
-		if expectsInput = false; len(l.batch) == 0 {
+		if l.expectsInput = false; len(l.batch) == 0 {
 			continue
 		}
 		var job Job
-		job, expectsInput = l.processor.ProcessBatch(l.poller, l.batch)
+		job, l.expectsInput = l.processor.ProcessBatch(l.poller, l.batch)
 		switch {
 		case job == nil:
 		case len(l.poller.requeued) > 0: // no event would wake a successor for those

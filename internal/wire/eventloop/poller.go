@@ -18,7 +18,6 @@ import (
 const MaxEventCount = 32
 
 const (
-	socketEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 	hangUpEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	wakeUpIndex  = -1
 )
@@ -29,7 +28,7 @@ type Poller struct {
 	// sockets is replaced when it grows. An event for an index that has been reused is only spurious.
 	sockets atomic.Pointer[[]atomic.Pointer[Socket]]
 
-	// mu guards these, and the changes of sockets. Poll does not take it.
+	// mu guards these, and orders the changes of sockets and of their events. Poll does not take it.
 	mu          sync.Mutex
 	freeIndexes []int32
 	isClosed    bool
@@ -118,7 +117,7 @@ func (p *Poller) controlSocket(operation int, s *Socket) error {
 		return net.ErrClosed
 	}
 	defer s.releaseDescriptor()
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, operation, s.descriptor, &unix.EpollEvent{Events: socketEvents, Fd: s.index}))
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, operation, s.descriptor, &unix.EpollEvent{Events: s.getEvents(), Fd: s.index}))
 }
 
 // removeSocket does not rely on close(2), since a forked child may have a copy of the descriptor.

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -42,6 +43,16 @@ func (s *Socket) releaseDescriptor() {
 	}
 }
 
+// Control calls use with the descriptor, unless the socket is closed.
+func (s *Socket) Control(use func(descriptor uintptr)) error {
+	if s.isClosed.Load() || !s.acquireDescriptor() {
+		return net.ErrClosed
+	}
+	defer s.releaseDescriptor()
+	use(uintptr(s.descriptor))
+	return nil
+}
+
 // transfer does not tell the scheduler, which would hand the P to another thread during a 20 µs send.
 func (s *Socket) transfer(number uintptr, name string, buffer []byte) (int, error) {
 	if !s.acquireDescriptor() {
@@ -79,15 +90,19 @@ func (s *Socket) Send(data []byte) (int, error) {
 
 // SendUntil calls trySend whenever the socket may have room or has failed, until it returns true.
 func (s *Socket) SendUntil(trySend func() (isDone bool)) error {
+	if trySend() {
+		return nil
+	}
 	s.isSenderWaiting.Store(true)
-	defer s.isSenderWaiting.Store(false)
-	for !trySend() {
+	err := s.updateEvents()
+	for err == nil && !trySend() {
 		if s.isClosed.Load() {
 			return net.ErrClosed
 		}
 		<-s.mayBeWritable
 	}
-	return nil
+	s.isSenderWaiting.Store(false)
+	return cmp.Or(err, s.updateEvents())
 }
 
 func (s *Socket) wakeSender() {
@@ -98,15 +113,32 @@ func (s *Socket) wakeSender() {
 }
 
 // Suspend makes the poller ignore the socket's input. Only the poller's goroutine may call it.
-func (s *Socket) Suspend() { s.isSuspended.Store(true) }
+func (s *Socket) Suspend() {
+	s.isSuspended.Store(true)
+	_ = s.updateEvents() // Resume reports an error
+}
 
 // Resume gives the input to the poller, which reports what the kernel has buffered. The caller has consumed its own buffers.
 func (s *Socket) Resume() error {
 	s.isSuspended.Store(false)
-	return s.poller.controlSocket(unix.EPOLL_CTL_MOD, s)
+	return s.updateEvents()
 }
 
-// Close interrupts SendUntil. It may be called repeatedly.
+func (s *Socket) updateEvents() error { return s.poller.controlSocket(unix.EPOLL_CTL_MOD, s) }
+
+// getEvents selects only what someone waits for, since any event wakes the successor of a vacant loop.
+func (s *Socket) getEvents() uint32 {
+	events := uint32(unix.EPOLLET)
+	if !s.isSuspended.Load() {
+		events |= unix.EPOLLIN | unix.EPOLLRDHUP
+	}
+	if s.isSenderWaiting.Load() {
+		events |= unix.EPOLLOUT
+	}
+	return events
+}
+
+// Close interrupts SendUntil, and calls Owner.OnSocketClose if there is such a method: the poller reports nothing. It may be called repeatedly.
 func (s *Socket) Close() {
 	if s.isClosed.Swap(true) {
 		return
@@ -114,4 +146,7 @@ func (s *Socket) Close() {
 	s.poller.removeSocket(s)
 	s.releaseDescriptor()
 	s.wakeSender()
+	if owner, isInterested := s.Owner.(interface{ OnSocketClose() }); isInterested {
+		owner.OnSocketClose()
+	}
 }

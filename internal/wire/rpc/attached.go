@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -45,6 +46,21 @@ func (c *Conn) Attach(addSocket func(descriptor int, owner any) (*eventloop.Sock
 		return nil, err
 	}
 	return attached, nil
+}
+
+// movableRawConn follows a socket through Attach. Package pki forgets a connection
+// whose Control fails, and would then not close it when its peer is revoked.
+type movableRawConn struct {
+	syscall.RawConn
+	socket *socket
+}
+
+func (m movableRawConn) Control(use func(descriptor uintptr)) error {
+	err := m.RawConn.Control(use)
+	if attached := m.socket.attached.Load(); err != nil && attached != nil {
+		return attached.Control(use)
+	}
+	return err
 }
 
 // BeginReading precedes the reads that follow a report of the poller, or a change of the reading goroutine.

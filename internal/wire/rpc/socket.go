@@ -96,7 +96,10 @@ func findSocket(connection net.Conn) *socket {
 func (s *socket) NetConn() net.Conn { return s.Conn }
 
 // SyscallConn implements syscall.Conn.
-func (s *socket) SyscallConn() (syscall.RawConn, error) { return s.tcp.SyscallConn() }
+func (s *socket) SyscallConn() (syscall.RawConn, error) {
+	raw, err := s.tcp.SyscallConn()
+	return movableRawConn{raw, s}, err
+}
 
 func (s *socket) isDirect() bool { return s.directFile.Load() != nil }
 

@@ -1,0 +1,233 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/storage/readpath"
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/eventloop"
+	"nelmark.example/nelfs/internal/wire/metrics"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
+)
+
+// maxTurnFrameCount requests of one connection join a batch. Its others wait for the next, so each client gets an equal share.
+const maxTurnFrameCount = 16
+
+// processor is the server's part of one event loop. It receives a whole batch, and only then executes it,
+// so that one check of the user database and of foreign changes follows the arrival of every call.
+//
+// A connection for which it would have to wait is suspended: a goroutine is its reader until its input is empty.
+type processor struct {
+	executor *executor
+	turns    []turn
+	frames   [][]byte // parts of input
+	input    []byte
+	lastJob  eventloop.Job // of this batch; it has not started
+
+	// The request in execution borrows its strings from input, and the rest from these.
+	decoder codec.Codec
+	request protocol.Request
+	handle  protocol.Handle
+}
+
+// turn is one connection's part of a batch. The processor holds its readerMu.
+type turn struct {
+	connection *connection
+	frames     [][]byte
+	err        error // ended the reading; nil if more may be buffered
+}
+
+func (s *Server) newProcessor() eventloop.Processor {
+	return &processor{executor: newExecutor(s, readpath.NewWorkspace(identity.NewChecker(), false))}
+}
+
+// Close implements eventloop.Processor.
+func (p *processor) Close() { p.executor.workspace.Close() }
+
+// ProcessBatch implements eventloop.Processor.
+func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.Socket) (job eventloop.Job, expectsInput bool) {
+	// One mount's secondary connections are too few for a long queue.
+	if len(sockets) >= eventloop.MaxEventCount && p.executor.server.socketCount.Load() > 2*protocol.MaxSecondaryCount {
+		rpc.ReportBacklog()
+	}
+	p.turns, p.frames, p.input = p.turns[:0], p.frames[:0], p.input[:0]
+	for _, socket := range sockets {
+		if c, _ := socket.Owner.(*connection); c.readerMu.TryLock() { // otherwise it has ended
+			p.receiveTurn(c)
+		}
+	}
+	p.executor.server.requestCount.Add(uint64(len(p.frames)))
+	arrival := metrics.ReadClock()
+	p.executor.beginBatch()
+	for index := range p.turns {
+		c := p.turns[index].connection
+		p.executeTurn(poller, &p.turns[index], arrival)
+		expectsInput = expectsInput || c.cadence.isSerial()
+		c.readerMu.Unlock()
+	}
+	clear(p.turns)
+	// A busy loop keeps its goroutine, whose successor might wait for a CPU.
+	if (p.lastJob != nil || expectsInput) && rpc.IsSaturated() {
+		expectsInput = false
+		p.addJob(nil)
+	} else if len(sockets) > 1 {
+		p.addJob(nil)
+	}
+	job, p.lastJob = p.lastJob, nil
+	return job, expectsInput
+}
+
+// addJob starts the previous one.
+func (p *processor) addJob(job eventloop.Job) {
+	if p.lastJob != nil {
+		go p.lastJob.Run()
+	}
+	p.lastJob = job
+}
+
+func (p *processor) receiveTurn(c *connection) {
+	first, err := len(p.frames), c.ctx.Err()
+	c.stream.BeginReading()
+	for err == nil && len(p.frames)-first < maxTurnFrameCount {
+		var frame []byte
+		if frame, err = c.stream.ReadSmallFrame(); err == nil {
+			p.input = append(p.input, frame...) // if that moves it, earlier frames keep the old array
+			p.frames = append(p.frames, p.input[len(p.input)-len(frame):])
+		}
+	}
+	p.turns = append(p.turns, turn{c, p.frames[first:], err})
+}
+
+func (p *processor) executeTurn(poller *eventloop.Poller, t *turn, arrival time.Duration) {
+	c, frames := t.connection, t.frames
+	if len(frames) > 0 {
+		c.noteArrival(arrival)
+	}
+	for len(frames) > 0 && p.tryHandleFrame(c, frames[0], arrival) {
+		frames = frames[1:]
+	}
+	c.stream.StartFlush()
+	switch {
+	case len(frames) == 0 && rpc.IsWouldBlock(t.err):
+	case len(frames) == 0 && t.err == nil:
+		poller.Requeue(c.socket)
+	default: // a goroutine also finds any error again
+		suspended := &suspension{connection: c, arrival: arrival}
+		for _, frame := range frames {
+			suspended.frames = append(suspended.frames, bytes.Clone(frame))
+		}
+		c.socket.Suspend()
+		c.activeCalls.Add(1)
+		p.addJob(suspended)
+	}
+}
+
+// tryHandleFrame answers a request or admits its task. Otherwise it has no effect.
+func (p *processor) tryHandleFrame(c *connection, frame []byte, arrival time.Duration) bool {
+	request := &p.request
+	p.handle = protocol.Handle{Opener: protocol.Credentials{Groups: p.handle.Opener.Groups[:0]}}
+	*request = protocol.Request{Caller: protocol.Credentials{Groups: request.Caller.Groups[:0]}, Handle: &p.handle, Holds: request.Holds[:0]}
+	if c.isReplaying || p.decoder.DecodeBorrowed(frame, request) != nil || c.checkRequest(request) != nil {
+		return false
+	}
+	if p.executor.tryAnswer(c, request, arrival) {
+		c.cadence.noteReply(arrival)
+		return true
+	}
+	if !isTask(request.Op) || !c.stream.HasSpace() {
+		return false
+	}
+	if _, errno := c.authenticate(request); errno != 0 {
+		return false
+	}
+	call, _ := c.decodeCall(bytes.Clone(frame), arrival) // it is well-formed
+	t := c.tryAdmitTask(call)
+	if t == nil {
+		call.Recycle()
+		return false
+	}
+	p.addJob(t)
+	return true
+}
+
+// suspension is the reader of a suspended connection. It counts in activeCalls.
+type suspension struct {
+	connection *connection
+	frames     [][]byte // that the loop has read
+	arrival    time.Duration
+}
+
+// Run implements eventloop.Job. It executes the last task itself, once the loop has the connection again.
+func (s *suspension) Run() {
+	c := s.connection
+	defer c.activeCalls.Done()
+	c.stream.BeginReading()
+	var last *task
+	call, err := s.takeCall()
+	for ; err == nil; call, err = s.takeCall() {
+		if last != nil {
+			go last.Run() // dispatch may block
+		}
+		last = c.dispatch(call)
+	}
+	if rpc.IsWouldBlock(err) {
+		err = c.socket.Resume()
+	}
+	if err != nil {
+		c.closeAfterError(err)
+	}
+	if last != nil {
+		last.Run()
+	} else {
+		c.stream.StartFlush() // of a progress report
+	}
+}
+
+func (s *suspension) takeCall() (*volume.Call, error) {
+	if len(s.frames) == 0 {
+		return s.connection.readCall()
+	}
+	frame := s.frames[0]
+	s.frames = s.frames[1:]
+	return s.connection.decodeCall(frame, s.arrival)
+}
+
+// attachToLoop makes a loop the reader of a connection that CanAttach.
+func (c *connection) attachToLoop() (err error) {
+	c.socket, err = c.stream.Attach(c.server.loops.AddSocket, c)
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		c.logger.Error("cannot serve a connection", "error", err, "remedy", "raise the server's LimitNOFILE, or free memory")
+	}
+	return err
+}
+
+// OnSocketClose ends the connection. The revocation of a host closes its sockets below TLS.
+func (c *connection) OnSocketClose() { c.cancel() }
+
+// cadence recognizes a client whose requests closely follow its replies. Only such
+// a client is worth polling for. Its races lose no more than a sample.
+type cadence struct {
+	lastReply atomic.Int64 // by metrics.ReadClock
+	score     atomic.Int32 // recent short gaps, less the long ones
+}
+
+const minSerialScore, maxSerialScore = 2, 16
+
+func (c *cadence) noteReply(now time.Duration) { c.lastReply.Store(int64(now)) }
+
+func (c *cadence) noteRequest(now time.Duration) {
+	change := int32(-1)
+	if now-time.Duration(c.lastReply.Load()) < eventloop.SpinTimeout {
+		change = 1
+	}
+	c.score.Store(min(max(c.score.Load()+change, 0), maxSerialScore))
+}
+
+func (c *cadence) isSerial() bool { return c.score.Load() >= minSerialScore }

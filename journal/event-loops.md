@@ -1,0 +1,95 @@
+# Event loops and the immediate read path
+
+A farm sends nearly all its calls to one or two servers. At 06d6d31 one reached about 160,000 calls/s on 16 cores, with a p99
+of 8 to 19 ms at half load. The aim: 250,000 calls/s with a p99 under 1 ms for calls that change nothing, at most 0.42 of the
+CPU time for each call, and no case slower.
+
+## The study that decided the design
+
+Xeon guest, Linux 7.3, ext4, loopback, 3 server CPUs; 4,000 connections and users with 16 groups each; 100,000 files at depth 8
+with Zipf popularity. The mix was 50% stat, 30% failing open, 5% open and 15% reads of 4 KiB. Differences under 1.5 µs are noise.
+
+| µs per call, saturated | 06d6d31 | Prototype |
+|---|--:|--:|
+| Send and receive | 6.7 | 6.9 |
+| Dispatch, tokens, clocks, metrics | 7.9 | 1.4 |
+| Credentials | 6.4 | in the file calls |
+| File system calls | 6.1 | 3.1 |
+| TLS records | 5.1 | 0.9 |
+| passwd, group and fanotify checks | 4.6 | 0.0 |
+| Directory cache, key locks, holds, authenticators | 3.6 | 3.1 |
+| Allocation, collection, stack growth | 2.9 | 0.0 |
+| Scheduler and poller | 2.3 | 0.0 |
+| Codec | 1.9 | in dispatch |
+| **Total** | **47** | **15.5** |
+
+The limit was 12.3 µs: the same system calls without locks, holds or handles. The CPU time had no single cause. The p99 had
+one: 98.7% of the reads over 5 ms fell into the 5.4% of the time around a collection's mark phase.
+
+| Prototype variant | µs per call |
+|---|--:|
+| epoll, direct AES-GCM, personalities, one change check for each batch | 18.2 |
+| A goroutine for each connection | 21.3 |
+| Credentials switched and restored; set only on a change | 25.8; 22.2 |
+| The change check for each call | 20.2 |
+| `crypto/tls` | 19.3 |
+| io_uring sockets; UDP | 15.5; 13.4 |
+| No key locks and no holds | 13.9 |
+
+On one hot file, `hold` fell from 1.6 to 0.5 million operations a second between 1 and 7 threads, and `keylock` from 5.3 to 0.87.
+`crypto/tls` stays, for 1 µs. io_uring sockets gained nothing below saturation, and UDP would need its own retransmission.
+
+## Invariants, and their tests
+
+`make test-injected-bugs` breaks each of them in several ways (`test/simulation/readpathbug_test.go`).
+
+| Invariant | Tests in `internal/server` |
+|---|---|
+| A loop never waits for a key, token, disk, log or client. `TryRead` completes, or declines without effect | `TestLoopDoesNotWait…`, `TestAlertToStalledClient…`, `TestReadThatNeedsTheDisk…`, `TestUnsettledFile…` |
+| The kernel decides each call. A personality stands for exact credentials, and is chosen after the batch's check of the user database | `TestImmediateRepliesEqualThoseWithLocks`, `TestRevocation…`, `TestDroppedGroup…` |
+| A result counts only if its name's and inode's versions were current until after its holds were published | `TestOverlapping…`, `TestAbsenceDuringMutation…`, `TestUnlinkAfterValidation…` |
+| A connection has one writer at a time, and the lease is checked after a reply is computed | `TestReplyWaitsForLease…`, `TestPipelinedRequests…` |
+| `TryRead` allocates nothing | `TestImmediateCallsAllocateNothing` |
+
+A loop does take mutexes whose holders make no blocking call: a hold shard, a descriptor slot, a connection's output queue.
+`crypto/tls` allocates two small objects for each read.
+
+## Where the product differs from the prototype
+
+- **A loop is a role, and not a thread.** Passing a mutation or a miss to a worker, and its reply back, costs a serial caller two
+  wake-ups. So the loop's goroutine vacates the loop and runs the call. A second epoll instance, armed for one event, wakes a
+  successor only if a request arrives meanwhile. That takes two `epoll_ctl` calls, and replaces the watchdog's 1 to 20 ms.
+- **Workers write their own replies.** A loop that encrypted 1 MiB replies would delay its other connections by 250 µs each.
+- **Backpressure suspends a connection.** A goroutine then reads it with the blocking code, which the simulation uses too.
+- **No write below TLS blocks.** `crypto/tls` answers a damaged record with an alert, under the lock of its writer. A client that
+  reads nothing and then sends garbage would otherwise have stopped the loop.
+- **The user database is still compared with `statx`,** once for each batch. inotify would cost 0.2 µs instead of 2.1, but it
+  misses stores through a mapping, and would have widened journal-28 from tmpfs to every file system.
+- **`access` and `open` switch the thread's file system IDs** and call `faccessat2`, which io_uring lacks. The prototype really
+  opened the file under the personality. Without the name's lock, a rename could put a device there between the check of the type
+  and that open. A clone of the mount with `nodev` would make it safe, but needs a second descriptor for each base directory.
+- **A dropped group costs a second lookup** with the claimed IDs, and a check of the directories' versions. Workstations often have
+  local groups, so declining those users would have left many on the slow path.
+- **Opening by handle has no non-blocking form.** It is tried only for an inode that a call has used in the last 4 to 8 s.
+  `cachestat` precedes a read, since `RWF_NOWAIT` may start readahead, and a read that would update the atime is declined.
+- **Holds have 32 partitions by session,** allocated at first use. A search skips empty shards without their lock.
+- **The heap's headroom follows the request rate,** from 32 MiB to 1 GiB. A fixed `GOGC=800` would multiply the memory of 8 million holds.
+
+Two waits remain possible on a loop, for one block each: an inode that was evicted within seconds of its use, and the first read of
+an ACL that does not fit into its inode.
+
+## What went wrong
+
+- **Revoking a host no longer closed its connections.** `pki` forgets a connection whose descriptor is closed, and moving a socket
+  to a loop closes the original. `TestRevokedHostLosesItsMount` found it. The socket's `RawConn` now follows the move, and a close
+  below TLS ends the connection, since epoll reports none.
+- **The simulation stopped being deterministic.** Whether `TryRead` declines depends on the kernel's caches and on hash seeds, and
+  a declined call was answered later than an immediate one. On a stream, the attempt now runs inside the call's own goroutine. For
+  the same reason a waiting writer outdates a version too: an attempt succeeds only where a `Read` lock would not have waited.
+- **Declining every file that has a mark** made a `stat` of a newly written file slower than before: 120 against 80 µs through
+  the library. Marks outlast their flush by seconds. Only a mark that is not yet durable declines now.
+- **With every path a miss, the rate halved** (70,000 to 77,000 calls/s against 146,000). The read tokens ran out, so each call suspended its
+  connection. One task of a connection may now queue for its token by itself.
+- **A cached lookup gives `EAGAIN` whenever any file system on the machine is mounted meanwhile.** The product only declines, but
+  tests that required an immediate answer failed beside other tests (3 of 15 runs beside a loop of mounts). They repeat such an attempt.
+- **`EPOLLOUT` was always registered.** Each resumption then reported the socket, and woke the successor of a vacant loop for nothing.
