@@ -1,5 +1,7 @@
 # io_uring and Linux AIO
 
+The search of submission queues that this entry chose has been replaced by [an annotation of each request](request-annotation.md). The correction of the file position remains.
+
 ## Problem
 
 On Linux 6.18, two io_uring writes at offset −1 left `456` instead of `123456`, and a read of a 6-byte file returned `123456123456123`.

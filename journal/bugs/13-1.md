@@ -20,18 +20,17 @@ The first change refused every such request with `EOPNOTSUPP`, which broke libuv
 
 What remains:
 
-- A registered file has no descriptor, and an overwritten queue entry does not show its offset (`io_kiocb_update_pos` has replaced the −1). Both still give `EOPNOTSUPP`.
-- An append whose entry has been overwritten has the file's size as its offset, like any extending write. It is served, and leaves the position at its start.
+- A registered file has no descriptor, and still gives `EOPNOTSUPP`. An overwritten queue entry no longer matters, since [each request has an annotation](../request-annotation.md).
 - An empty request sends nothing to the mount, and can store the stale position again. A transfer there gives `EIO`, even after a real seek back, which `checkSeekBackAfterRingWriteFails` asserts.
 - `sendfile`, `splice` and `copy_file_range` can start with the stale position, and then give `EINVAL`: see [callers-1](callers-1.md).
 
 ## Test
 
-`TestRingFilePosition`, `TestAsynchronousIO` and `TestAsynchronousDirectIO` in `test/conformance`. `checkRegisteredFileAtPositionIsRefused` asserts the refusal. `io_uring_reused_append_keeps_position.py` shows the overwritten append, and is expected to fail.
+`TestRingFilePosition`, `TestAsynchronousIO` and `TestAsynchronousDirectIO` in `test/conformance`. `checkRegisteredFileAtPositionIsRefused` asserts the refusal. `io_uring_reused_append_keeps_position.py` passes since then.
 
 ## Known issue
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| io_uring | error or delay | On some kernels, io_uring reads or writes at offset −1 on a registered, closed or mapped file, or from a queue that wraps around pending requests or has a like or enclosing entry with an offset | `EOPNOTSUPP` | Explicit offsets, or `UV_USE_IO_URING=0` |
+| io_uring | error or delay | On some kernels, io_uring reads or writes at offset −1 on a registered, closed or mapped file, or below a stacked file system | `EOPNOTSUPP` | Explicit offsets, or `UV_USE_IO_URING=0` |
 | io_uring | error or delay | On some kernels, an io_uring request at offset −1 is followed by a seek back to its start, an empty request, `sendfile`, `splice` or `copy_file_range` | `EIO` or `EINVAL`; rarely, `lseek` or the source of a `sendfile` uses the old position | Explicit offsets, or `UV_USE_IO_URING=0` |

@@ -20,12 +20,14 @@ Fixed for symlinks in the volume: a target with an inner dot becomes the rest of
 
 The mount never sees the target of a symlink outside the volume. To cover that, it would have to read the caller's kernel stack, or ask for the search permission, at every directory of every path. That was not built, since [journal-26](journal-26.md) leaves a way around this check anyway.
 
+Fixed for all symlinks where there is the request's [annotation](../request-annotation.md), which has the text that the kernel is walking.
+
 ## Test
 
-`checkDotAfterKnownName` in test/conformance asserts both parts; `repeated_name_skips_search_permission.py` passes. `outside_symlink_skips_search_permission.py` shows the symlink outside the volume, and is expected to fail.
+`checkDotAfterKnownName` in test/conformance asserts both parts; `repeated_name_skips_search_permission.py` passes. `outside_symlink_skips_search_permission.py` has the symlink outside the volume, and passes. `outside_symlink_without_annotation.py` runs it on Linux 6.1, and is expected to fail.
 
 ## Known issue
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Permissions and identity | wrong access | A symlink outside the volume has `..` after a name that the path repeats | No search permission is needed there | Protect the files themselves |
+| Permissions and identity | wrong access | Before Linux 6.12 or without BPF, a symlink outside the volume has `..` after a name that the path repeats | No search permission is needed there | Protect the files themselves |

@@ -1,6 +1,6 @@
 # journal-1: `RWF_APPEND` from a caller that is not decoded overwrites other appends
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -22,12 +22,10 @@ One case remains. If a program has reused the queue entry of a pending io_uring 
 
 The kernel rules a fix out: `fuse_write_flags` omits `IOCB_APPEND`, and `io_submit_sqe` copies the entry. The case also needs another client's resize since this mount's last write. Refusing it would refuse every io_uring append to a shared log.
 
+## Fix
+
+The append flag comes from the request's [annotation](../request-annotation.md). Without one, io_uring writes are refused.
+
 ## Test
 
-`TestAppendsOf32BitProcesses` and `TestAsynchronousIO` in `test/conformance`. `checkReusedEntryLendsAppendFlag` asserts the remaining difference. `io_uring_write_takes_other_flags.py` shows the misplaced write, and is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| io_uring | lost data | An io_uring entry is reused while its write is pending, and another client has resized the file | The write takes the append flag of an entry with the same data, or gives `EOPNOTSUPP` | Open with `O_APPEND` |
+`TestAppendsOf32BitProcesses`, `TestAsynchronousIO` and `checkReusedEntryLendsNoFlag` in `test/conformance`, and `io_uring_write_takes_other_flags.py`, which failed before.

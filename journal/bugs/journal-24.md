@@ -1,6 +1,6 @@
 # journal-24: fs.protected_regular and protected_fifos miss some opens
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -20,12 +20,10 @@ Fixed for 32-bit programs, whose `open`, `openat` and `creat` the mount now deco
 
 An entry or path that the program has reused, or a final symlink, leaves the flags unknown: `fuse_send_open` removes `O_CREAT`, and the lookup's stack is the same without it. Refusing all such opens would deny plain reads of other users' files in sticky directories. For another user's FIFO such an open needs both read and write permission.
 
+## Fix
+
+The flags of an io_uring open come from the request's [annotation](../request-annotation.md). Without one, the open is refused.
+
 ## Test
 
-`TestProtectedFilesOf32BitProgram` and `TestProtectedFilesOfIOURing` in internal/mount/fusefs cover the fixed part. The latter also asserts the miss behind a symlink. `io_uring_open_skips_protected_regular.py` shows that miss, and is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Permissions and identity | wrong access | An io_uring open meets a final symlink, or its entry is reused while it is pending | `fs.protected_regular` and `protected_fifos` do not apply; another user's FIFO can give a false `EACCES` | Private directories |
+`TestProtectedFilesOf32BitProgram` and `TestProtectedFilesOfIOURing` in internal/mount/fusefs, and `io_uring_open_skips_protected_regular.py`, which failed before.

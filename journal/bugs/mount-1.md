@@ -2,7 +2,7 @@
 
 State: open
 
-Fixed for `read`, `pread` and their vector forms from a nelfs file, and for io_uring and Linux AIO when the read's submission is unambiguous. Open for a source that the mount does not serve, and for the other asynchronous reads, which [mount.md](../../docs/mount.md#pages) lists.
+Fixed for `read`, `pread` and their vector forms from a nelfs file, and for io_uring and Linux AIO when the read has an [annotation](../request-annotation.md). Open for a source that the mount does not serve, and for the other asynchronous reads, which [mount.md](../../docs/mount.md#pages) lists.
 
 ## Found by
 
@@ -22,7 +22,7 @@ Before it answers a direct read, the mount checks in `/proc` that the buffer is 
 
 The check is one or two reads from `/proc`. Medians of a 4 KiB `pread`, in two alternating runs on a loaded host: 131 and 112 µs before, 134 and 112 µs after. A read into any shared memory also costs a thread and two copies, which was not measured.
 
-For an asynchronous read, the buffer is that of the only submission that can be the request's. The mount looks only if the process has a writable shared mapping of a remote file, which costs each such read a walk over its mappings.
+For an asynchronous read, the buffer comes from the annotation. At first it was that of the only submission that could be the request's. The mount stores to it only if it is a shared mapping of a remote file.
 
 ## Attempts
 
@@ -47,4 +47,4 @@ An `O_DIRECT` read from another file system into a mapping of a nelfs file sends
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Shared mappings | lost data | `O_DIRECT` from another file system, or [some io_uring and AIO reads](../../docs/mount.md#pages), fill a shared mapping of a nelfs file, while that file is opened, mapped or used elsewhere, or its server is away | Pages of the file are silently lost | Read into private memory, and copy |
+| Shared mappings | lost data | `O_DIRECT` from another file system, or [io_uring and AIO reads without the annotation](../../docs/mount.md#pages), fill a shared mapping of a nelfs file, while that file is opened, mapped or used elsewhere, or its server is away | Pages of the file are silently lost | Read into private memory, and copy |

@@ -1,6 +1,6 @@
 # queues-2: an io_uring write is short if its second MiB equals a completed append
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,12 +18,10 @@ From reading: the second part is uncertain and starts the completed append, so i
 
 None; there was no time.
 
+## Fix
+
+The append flag and the first offset come from the request's [annotation](../request-annotation.md), so no other entry matters.
+
 ## Test
 
-`completed_append_shortens_io_uring_write.py` is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| io_uring | lost data | A later MiB of an io_uring write has the data of an append in its queue, and the offset of another write, even completed ones | A short count in the middle of the file | Writes of at most 1 MiB, or separate rings |
+`completed_append_shortens_io_uring_write.py`, which failed before.

@@ -1,6 +1,6 @@
 # queues-3: beside another client's append, an io_uring append fails after a longer write of its data
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,12 +18,10 @@ It may be a later part of the completed write, so it is executed only at the end
 
 None; there was no time.
 
+## Fix
+
+The append flag and the first offset come from the request's [annotation](../request-annotation.md), so no write is conditional on the size.
+
 ## Test
 
-`io_uring_append_fails_after_longer_write.py` is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| io_uring | error or delay | An io_uring append follows a longer write of the same data, while another client appends | `EOPNOTSUPP`, or `EIO` with `O_DIRECT` | Separate rings |
+`io_uring_append_fails_after_longer_write.py`, which failed before.

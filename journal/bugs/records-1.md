@@ -1,6 +1,6 @@
 # records-1: an io_uring append at offset −1 leaves the position at its start
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,12 +18,10 @@ The mount discarded the real entry because the request's offset was not the posi
 
 The loss is now an explicit error: that filter skips appends. Two such entries now give `EOPNOTSUPP`, as other ambiguous requests do. An append whose entry has been overwritten can still leave the position at its start: see [13-1](13-1.md).
 
+## Fix
+
+Whether a request is at the file position comes from the request's [annotation](../request-annotation.md).
+
 ## Test
 
-`checkRingAppendBesideCompletedAppend` in `test/conformance`. `io_uring_append_keeps_position.py` is expected to fail with that error.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| io_uring | lost data | On some kernels, the entry of a pending io_uring append at offset −1 is reused | The file position stays at its start, where the next `write` lands | Open with `O_APPEND` |
+`checkRingAppendBesideCompletedAppend` in `test/conformance`. Linux 6.12 loses the offset only with `O_DIRECT`. With that flag added to its opens there, `io_uring_append_keeps_position.py` fails on 06d6d31 and passes with the fix.

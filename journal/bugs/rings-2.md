@@ -1,6 +1,6 @@
 # rings-2: a later part of an io_uring transfer is taken for a request at the file position
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -20,12 +20,10 @@ The shorter entry at offset 0 makes the second part uncertain, and its only matc
 
 Serving the part needs a way to tell pending entries from completed ones, as in [transfers-5](transfers-5.md).
 
+## Fix
+
+The first offset, and whether a request is at the file position, come from the request's [annotation](../request-annotation.md).
+
 ## Test
 
-`checkUncertainLaterPartIsNotShifted` in `test/conformance` fails without the change. `io_uring_later_part_shifts_to_position.py` shows the short counts, and is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| io_uring | lost data | On some kernels, an io_uring read or write above 1 MiB has a vector or shares its offset with a smaller one, and its queue has one at offset −1, even a completed one | A short count in the middle of the file; after such a write with `O_DIRECT`, later io_uring writes on that descriptor give `EIO` | Requests of at most 1 MiB, or explicit offsets throughout |
+`checkUncertainLaterPartIsNotShifted` in `test/conformance`. Linux 6.12 loses the offset only with `O_DIRECT`. With that flag added to its opens there, `io_uring_later_part_shifts_to_position.py` fails on 06d6d31 and passes with the fix.

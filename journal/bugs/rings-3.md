@@ -1,6 +1,6 @@
 # rings-3: an overlapping io_uring read above 1 MiB is short in the middle of a file
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -18,12 +18,10 @@ It is a wider form of [transfers-5](transfers-5.md). `findMinimumReadEnd` uses t
 
 None beyond those of transfers-5.
 
+## Fix
+
+A read with an explicit offset never gets `EAGAIN`, since the request's [annotation](../request-annotation.md) shows the continuation of a short attempt.
+
 ## Test
 
-`overlapping_async_io_uring_read_is_short.py` is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| io_uring | lost data | On some kernels, an io_uring read above 1 MiB has a vector and overlaps an earlier one | A short count in the middle of the file | Reads of at most 1 MiB |
+Linux 6.12 loses the offset only with `O_DIRECT`. With that flag added to its opens there, `overlapping_async_io_uring_read_is_short.py` fails on 06d6d31 and passes with the fix.

@@ -1,6 +1,6 @@
 # transfers-5: a large io_uring read that overlaps a completed one is short or has wrong data
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -22,12 +22,10 @@ One case remains. The size of the read is uncertain: it has a vector, or its ent
 
 Not built: an unchanged queue with one pending request would prove a later part, but only at a queue depth of one.
 
+## Fix
+
+A read with an explicit offset never gets `EAGAIN`, since the request's [annotation](../request-annotation.md) shows the continuation of a short attempt.
+
 ## Test
 
-`TestRingSplitReads` in `test/conformance`, and `overlapping_io_uring_reads_misplace_data.py`. `overlapping_async_reads_are_short.py` shows the remaining case, and is expected to fail.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| io_uring | lost data | On some kernels, an io_uring read above 1 MiB overlaps earlier ones with `IOSQE_ASYNC`, and has a vector or shares its offset with a smaller one | A short count; a later read at the end of the file can repeat data | Reads of at most 1 MiB, or no `IOSQE_ASYNC` |
+`TestRingSplitReads` in `test/conformance`, and `overlapping_io_uring_reads_misplace_data.py`. Linux 6.12 loses the offset only with `O_DIRECT`. With that flag added to its opens there, `overlapping_async_reads_are_short.py` fails on 06d6d31 and passes with the fix.

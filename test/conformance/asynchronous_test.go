@@ -49,6 +49,7 @@ func TestAsynchronousDirectIO(t *testing.T) {
 
 // openForRing is openBoth, with O_DIRECT on a in TestAsynchronousDirectIO. A local disk would require alignment.
 func openForRing(t *testing.T, p pair, content string) (a, b int) {
+	dirpair.SkipWithoutAnnotation(t)
 	a, b = openBoth(t, p, content)
 	if p.Cluster != nil && strings.HasPrefix(t.Name(), "TestAsynchronousDirectIO/") {
 		require.NoError(t, getError(unix.FcntlInt(uintptr(a), unix.F_SETFL, unix.O_DIRECT)))

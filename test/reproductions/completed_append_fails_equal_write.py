@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=transfers-8 set=long expected=nelfs=.100, -95
+# reproduction: bug=transfers-8 set=long expected=pass
 """transfers-8, B6: an io_uring write at the end of a file gives EOPNOTSUPP while a completed RWF_APPEND entry has the same buffer.
 
 CONTROL=1 uses a local directory.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=queues-2 set=long expected=nelfs=.1.0, 1.0, 1.0, 1.0
+# reproduction: bug=queues-2 set=long expected=pass
 """queues-2, B6: an io_uring write of 2 MiB is short in the middle of a file, if its second MiB equals a completed append.
 
 The queue also has completed writes of 1 MiB at the offsets 0 and 1 MiB. There is one request at a time, none at offset -1, one client,

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=queues-3 set=long expected=O_DIRECT: .-95, -5
+# reproduction: bug=queues-3 set=long expected=pass
 """queues-3, B6, B9: an io_uring append gives EOPNOTSUPP, or EIO with O_DIRECT, if a completed write had its data beyond the file's end.
 
 One queue writes 2 MiB of zeros, truncates the file, writes 1 MiB, and appends 4 KiB of zeros while another client appends.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=records-1 set=long expected=nelfs=.\(.4, -95.*\(.4, -95
+# reproduction: bug=records-1 set=long expected=pass
 """An io_uring append at offset -1 leaves the file position at its start, so the next write overwrites it.
 
 The queue still has a completed append of the same size with an explicit offset. CONTROL=1 gives that one another size.

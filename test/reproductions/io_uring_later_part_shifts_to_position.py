@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=rings-2 set=long expected=nelfs=..read.: .1.0, 2.0, .0\.\.\.\..*.write.: .1.0, 2.0, .a-cd., .a-234567
+# reproduction: bug=rings-2 set=long expected=pass
 """rings-2, B6: an io_uring read or write with an explicit offset is short, if a later part resembles a request at the file position.
 
 A request at offset -1 has completed, as has one of 1 MiB at offset 0. A later MiB of the next one at offset 0 starts where the first did.

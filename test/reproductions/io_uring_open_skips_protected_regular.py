@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=journal-24 set=long expected=open=ok
+# reproduction: bug=journal-24 set=long expected=pass
 """With fs.protected_regular = 1, an io_uring open with O_CREAT reaches another user's file in a sticky directory through a symlink.
 
 The script changes no sysctl: its mount namespace shows the mount a file with the value 1. CONTROL=1 names the file directly.

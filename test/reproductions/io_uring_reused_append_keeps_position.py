@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=13-1 set=long expected=nelfs=AAACCC$
+# reproduction: bug=13-1 set=long expected=pass
 """An io_uring append at offset -1 whose entry has been reused leaves the position at its start, so the next write overwrites it."""
 import os
 

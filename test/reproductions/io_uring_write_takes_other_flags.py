@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=journal-1 set=long expected=nelfs=000111222xxx
+# reproduction: bug=journal-1 set=long expected=pass
 """An io_uring write at offset 3 is appended, because its queue entry has been reused for an append of the same data."""
 import os
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=callers-8 set=long expected=local=EACCES nelfs=ok
+# reproduction: bug=callers-8 set=long expected=pass
 """A symlink outside the volume has ".." after a private directory whose name the path repeats, and needs no search permission."""
 import os
 import tempfile

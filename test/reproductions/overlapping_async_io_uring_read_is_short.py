@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=rings-3 set=long expected=nelfs=..1.0, 1.0, [123].0., .1.0, [123].0
+# reproduction: bug=rings-3 set=long expected=pass
 """rings-3, B6: an io_uring read above 1 MiB with IOSQE_ASYNC is short in the middle of a file, if it overlaps completed reads.
 
 This is what remains of transfers-5: the read is a readv, or the queue has a shorter read at the same offset. There is one request

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=transfers-5 set=long expected=nelfs=.2097152, 1048576, 1048576
+# reproduction: bug=transfers-5 set=long expected=pass
 """transfers-5, B6: an IOSQE_ASYNC read above 1 MiB is short, if completed entries match both its first and its second part.
 
 The entry for its first part has a smaller size. CONTROL=1 uses a local directory.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# reproduction: bug=rings-4 set=long expected=results of appends.*-95
+# reproduction: bug=rings-4 set=long expected=pass
 """rings-4, U2, B9: `nelfs upgrade` fails an io_uring append with EOPNOTSUPP, if another client appends to the same file.
 
 It takes about 100 upgrades, so a run can pass. Each writer has an O_APPEND descriptor and one request at a time.

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/dev/loadgen"
+	"nelmark.example/nelfs/test/dirpair"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -30,11 +32,13 @@ const (
 )
 
 // runAsMember runs action on a new thread, which ends afterwards.
-func runAsMember(action func() error) <-chan error {
+func runAsMember(action func() error) <-chan error { return runWithGroups([]int{memberGID}, action) }
+
+func runWithGroups(groups []int, action func() error) <-chan error {
 	result := make(chan error, 1)
 	go func() {
 		runtime.LockOSThread()
-		if err := unix.Setgroups([]int{memberGID}); err != nil { // package unix changes only this thread
+		if err := unix.Setgroups(groups); err != nil { // package unix changes only this thread
 			result <- err
 		} else if _, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, memberUID, memberUID, 0); errno != 0 {
 			result <- errno
@@ -168,9 +172,14 @@ func TestMountWithoutDescriptorsDeniesNoAccess(t *testing.T) {
 	// Not through the mount, which would keep this thread's files open for the reader.
 	exported := cluster.GetExportPath(0) + "/file"
 	require.NoError(t, errors.Join(os.WriteFile(exported, content, 0o640), os.Chown(exported, 0, memberGID)))
-	readAsMember := func() <-chan error { return runAsMember(func() error { return verifyFile(path, content) }) }
+	readFile := func() error { return verifyFile(path, content) }
+	// An annotation has no room for so many groups, so the mount must open a file in /proc.
+	readAsMember := func() <-chan error { return runWithGroups(slices.Repeat([]int{memberGID}, 5000), readFile) }
 
 	restore := setDescriptorLimit(t, cluster.GetPID(mountNode), 3)
+	if dirpair.ProbeKernel(t).AnnotationError == nil {
+		assert.NoError(t, <-runAsMember(readFile))
+	}
 	assert.ErrorIs(t, <-readAsMember(), unix.ENFILE)
 	result := readAsMember()
 	time.Sleep(100 * time.Millisecond)
