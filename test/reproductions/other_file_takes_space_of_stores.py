@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 # reproduction: bug=realwork-3 set=quick expected=pass
 """realwork-3: stores to holes are lost without an error if another file fills the volume before their writeback."""
-import contextlib
 import ctypes
+import errno
 import mmap
 import os
 import sys
@@ -20,8 +20,11 @@ def store_and_fill(path, filler_path, size):
     os.close(descriptor)
     ctypes.memset(address, ord("s"), size)
     usage = os.statvfs(path)
-    with contextlib.suppress(OSError):  # ENOSPC, as on a local disk
+    try:
         os.posix_fallocate(os.open(filler_path, os.O_WRONLY | os.O_CREAT), 0, usage.f_bavail * usage.f_frsize - size // 4)
+    except OSError as error:
+        if error.errno != errno.ENOSPC:  # which a local disk gives too
+            raise
     return libc.munmap(ctypes.c_void_p(address), ctypes.c_size_t(size))
 
 
