@@ -18,7 +18,7 @@ The copy refused such files, since the flags stop even root from changing them. 
 
 The flags are fixed. A round clears them on each file that it changes, and sets the primary's at its end; `volume compare` checks them. Setting all at the end of the copy would have run while the primary waits for the standby.
 
-Project IDs were left out at first, because project 7 on the standby's disk may be another volume's. `volume move` then reset 42 to 0 without a word. A catch-up now copies the ID and the flags `S`, `A`, `d` and `P`, and `volume compare` checks them.
+Project IDs were left out at first, because project 7 on the standby's disk may be another volume's. `volume move` then reset 42 to 0 without a word. A catch-up now copies the ID and the flags `S`, `A`, `d` and `P`, XFS's own flags and size hints, and `volume compare` checks them.
 
 - **Another volume's ID** is refused. Before it sets an ID that the replica does not have, the copy reads the projects of all directories on that mount, once. `quotactl` would answer at once, but only with accounting on, and it cannot say whose inodes it counts. `XFS_IOC_BULKSTAT` is faster than the walk, but ext4 lacks it. Two copies that start together see each other through a table in the server.
 - **Symlinks and special files** get their project only at their creation. With project 0 in a project's directory, the standby refused a rename that the primary allowed. The copy now removes them when it gives a directory a project, and creates them again.

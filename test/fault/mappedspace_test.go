@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -60,6 +61,45 @@ func (m *sparseMapping) requireStores(t *testing.T, cluster *testcluster.Cluster
 	require.NoError(t, unix.Msync(m.memory, unix.MS_SYNC), m.name)
 	content := workload.MustGet(os.ReadFile(filepath.Join(cluster.GetMountPath(1, 0), m.name)))
 	require.Equal(t, m.accessCount, bytes.Count(content, []byte("A")), "stores in %s", m.name)
+}
+
+// XFS gives each page a whole extent of the hint's size.
+func TestScatteredStoresWithAnExtentSizeHint(t *testing.T) {
+	t.Parallel()
+	const extentSize, size, freeSize = 1 << 20, 100 << 20, 20 << 20
+	cluster := startFullCluster(t, freeSize)
+	output, err := exec.Command("xfs_io", "-c", fmt.Sprint("extsize ", extentSize), cluster.GetExportPath(0)).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	mapping := mapSparseFile(t, cluster.GetMountPath(0, 0), "file", size)
+	require.NoError(t, unix.Madvise(mapping.memory, unix.MADV_RANDOM))
+	storePages := func(limit int) {
+		for mapping.accessCount < limit && workload.CopyInKernel(mapping.memory[mapping.accessCount*extentSize:][:1], []byte("A")) == nil {
+			mapping.accessCount++
+		}
+	}
+	storePages(10)
+	require.ErrorIs(t, repeatOnFile(cluster.GetMountPath(1, 0), func(fd int, index int64) error {
+		return getError(unix.Pwrite(fd, []byte("x"), index*extentSize))
+	}), unix.ENOSPC)
+	mapping.requireStores(t, cluster)
+
+	require.NoError(t, os.Truncate(filepath.Join(cluster.GetMountPath(1, 0), "filler"), 0))
+	storePages(size / extentSize)
+	require.Greater(t, mapping.accessCount, 15)
+	mapping.requireStores(t, cluster)
+}
+
+func TestAbsentOwnerOfALargeSparseFileLeavesSpaceAfterARestart(t *testing.T) {
+	t.Parallel()
+	const freeSize = 100 << 20
+	cluster := startFullCluster(t, freeSize)
+	mapping := mapSparseFile(t, cluster.GetMountPath(0, 0), "file", 10*freeSize)
+	require.NoError(t, workload.CopyInKernel(mapping.memory[:1], []byte("A")))
+	cluster.PauseNode("client0")
+	defer cluster.ResumeNode("client0")
+	cluster.KillNode(server)
+	cluster.StartNode(server)
+	require.NoError(t, os.WriteFile(filepath.Join(cluster.GetMountPath(1, 0), "other"), make([]byte, freeSize/10), 0o600))
 }
 
 func TestConcurrentMappingsShareTheFreeSpace(t *testing.T) {

@@ -55,6 +55,41 @@ func TestCatchUpCopiesInodeFlags(t *testing.T) {
 	})
 }
 
+func runXFSIO(t *testing.T, path string, commands ...string) string {
+	arguments := []string{"-r", path}
+	for _, command := range commands {
+		arguments = append(arguments, "-c", command)
+	}
+	output, err := exec.Command("xfs_io", arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return strings.ReplaceAll(string(output), path, "")
+}
+
+func TestCatchUpCopiesTheFlagsAndHintsOfXFS(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, "xfs")
+	getPath := p.disks[0].GetPath
+	require.NoError(t, errors.Join(os.Mkdir(getPath("frames"), 0o700), os.WriteFile(getPath("frames/older"), []byte("data"), 0o600), os.Symlink("target", getPath("link"))))
+	runXFSIO(t, getPath("frames"), "extsize 1m", "cowextsize 2m", "chattr +fS")
+	require.NoError(t, os.WriteFile(getPath("frames/newer"), []byte("data"), 0o600))
+	runXFSIO(t, getPath("."), "chattr +n")
+	requireEqualSettings := func() {
+		p.catchUp()
+		for _, name := range []string{".", "frames", "frames/older", "frames/newer"} {
+			commands := []string{"lsattr", "extsize", "cowextsize"}
+			ignorePreallocation := strings.NewReplacer("p", "-").Replace
+			require.Equal(t, ignorePreallocation(runXFSIO(t, getPath(name), commands...)), ignorePreallocation(runXFSIO(t, p.disks[1].GetPath(name), commands...)), name)
+		}
+	}
+	requireEqualSettings()
+	require.Contains(t, runXFSIO(t, p.disks[1].GetPath("frames/newer"), "extsize"), "[1048576]")
+
+	runXFSIO(t, getPath("."), "chattr -n")
+	require.NoError(t, os.Symlink("target", getPath("later")))
+	runXFSIO(t, getPath("."), "chattr +n")
+	requireEqualSettings()
+}
+
 func TestCatchUpCopiesProjects(t *testing.T) {
 	t.Parallel()
 	p := newPair(t, "xfs")

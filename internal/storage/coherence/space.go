@@ -23,6 +23,8 @@ const (
 	maxFaultSize = 64 << 10
 	// readaheadSpareSize is the space that readahead leaves to faults.
 	readaheadSpareSize = 1 << 20
+	// maxRoundingSize is the most that XFS's extent size hint can add at the two ends of an allocation.
+	maxRoundingSize = 8 << 30
 )
 
 // OpenSpaceAccount precedes the first call. The pages that the owners got from an
@@ -57,6 +59,8 @@ func (m *Manager) recallReservedPages(file protocol.FileID, deadline time.Time) 
 	m.Keys.Lock(lock)
 	defer m.Keys.Unlock(lock)
 	if unanswered := m.Recalls.Start(recall.DirtyPages, file, m.pageOwners.get(file)).Wait(deadline); len(unanswered) > 0 {
+		m.Logger.Warn("a silent client keeps disk space for its stores to a mapping, so other calls can give ENOSPC",
+			"inode", file.Inode, "session", unanswered[0], "remedy", "free space on the disk, or run `nelfs evict` for that client")
 		return false
 	}
 	m.space.Release(file)
@@ -74,8 +78,12 @@ func (m *Manager) releaseUnusedSpace(file protocol.FileID) bool {
 // makeRoomForFault precedes a fault's claim of the pages. Only such a read may wait for a
 // recall: its client drops the file's other pages without waiting for it.
 func (m *Manager) makeRoomForFault(call *fscall.Call) {
-	size := call.Request.GetStorableLength()
-	if size == 0 || size > maxFaultSize {
+	if length := call.Request.GetStorableLength(); length == 0 || length > maxFaultSize {
+		return
+	}
+	holes, _ := m.listNeededHoles(call) // the read reports an error
+	size := tree.SumSizes(holes)
+	if size == 0 {
 		return
 	}
 	hasWaited := false
@@ -92,26 +100,38 @@ func (m *Manager) makeRoomForFault(call *fscall.Call) {
 	}
 }
 
-// ReservePages follows a read into the page cache. It gives ENOSPC if the client may store to holes that do not fit.
-func (m *Manager) ReservePages(call *fscall.Call) error {
+// listNeededHoles returns the holes that stores to the pages of a read can fill.
+func (m *Manager) listNeededHoles(call *fscall.Call) ([]tree.Extent, error) {
 	request := call.Request
-	id, storableLength := m.Resolver.GetBaseID(&request.Target), request.GetStorableLength()
 	length := request.Length
 	if length == 0 { // the client has fetched the data ahead
-		length = min(storableLength, protocol.MaxDataSize)
+		length = request.GetStorableLength()
 	}
-	if length == 0 || m.pageOwners.get(id) == 0 || m.getOtherPageOwner(call, id) != 0 {
-		return nil
+	if length == 0 {
+		return nil, nil
 	}
-	file, err := m.Tree.OpenFile(id, unix.O_RDONLY|unix.O_NOATIME)
+	file, err := m.Tree.OpenFile(m.Resolver.GetBaseID(&request.Target), unix.O_RDONLY|unix.O_NOATIME)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	if err := file.Stat(); err != nil || request.Offset >= file.Attributes.Size {
+		return nil, err
+	}
+	length = min(length, protocol.MaxDataSize, file.Attributes.Size-request.Offset)
+	return m.Tree.ListNeededHoles(file, tree.Extent{Start: request.Offset, End: request.Offset + length}), nil
+}
+
+// ReservePages follows a read into the page cache. It gives ENOSPC if the client may store to holes that do not fit.
+func (m *Manager) ReservePages(call *fscall.Call) error {
+	id, storableLength := m.Resolver.GetBaseID(&call.Request.Target), call.Request.GetStorableLength()
+	if m.pageOwners.get(id) == 0 || m.getOtherPageOwner(call, id) != 0 {
+		return nil
+	}
+	holes, err := m.listNeededHoles(call)
+	if err != nil {
 		return err
 	}
-	holes, _ := file.ListHoles(tree.Extent{Start: request.Offset, End: request.Offset + min(length, file.Attributes.Size-request.Offset)})
 	spareSize := uint64(0)
 	if storableLength > maxFaultSize {
 		spareSize = readaheadSpareSize
@@ -122,8 +142,8 @@ func (m *Manager) ReservePages(call *fscall.Call) error {
 	return nil
 }
 
-// AdmitAllocation precedes a call's allocation of at most size bytes, which counts until EndAllocation. If that could take the
-// space of reserved pages, it postpones the call until their owners have written them back. getExactSize runs only then.
+// AdmitAllocation precedes a call's allocation of about size bytes, which counts until EndAllocation. If that could take the
+// space of reserved pages, it postpones the call until their owners have written them back. getExactSize runs only on a nearly full disk.
 func (m *Manager) AdmitAllocation(call *fscall.Call, size uint64, getExactSize func() uint64) error {
 	wait := &call.ClientWait
 	setPendingSize := func(size uint64) {
@@ -131,10 +151,10 @@ func (m *Manager) AdmitAllocation(call *fscall.Call, size uint64, getExactSize f
 		m.space.EndAllocation(wait.PendingSize)
 		wait.PendingSize = size
 	}
-	if setPendingSize(size); !m.space.IsShort() {
+	if setPendingSize(size); !m.space.IsShort(maxRoundingSize) {
 		return nil
 	}
-	if setPendingSize(min(size, getExactSize())); wait.PendingSize <= wait.ReclaimedSize || !m.space.IsShort() {
+	if setPendingSize(getExactSize()); wait.PendingSize <= wait.ReclaimedSize || !m.space.IsShort(0) {
 		return nil
 	}
 	return call.Postpone(func() error {

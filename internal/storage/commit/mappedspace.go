@@ -23,7 +23,7 @@ func (p *plan) admitDataAllocation() error {
 	}
 	return c.Recaller.AdmitAllocation(p.call, length+undoSize, func() uint64 {
 		if in.Mode&unix.FALLOC_FL_ZERO_RANGE != 0 { // XFS frees the range, and allocates it again
-			return length
+			return length + c.getUnallocatedSize(in.File, in.Offset, length)
 		}
 		return c.getUnallocatedSize(in.File, in.Offset, length) + undoSize
 	})

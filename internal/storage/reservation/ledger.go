@@ -104,12 +104,13 @@ func (a *Account) Reserve(file protocol.FileID, holes []tree.Extent, spareSize u
 }
 
 // Inherit reserves size bytes until Release, for a file whose owner got its pages from an earlier server process.
+// That is only an upper bound, and the owner may be gone for its whole lease. So it takes at most three quarters of the unreserved space.
 func (a *Account) Inherit(file protocol.FileID, size uint64) {
 	l, key := a.ledger, fileKey{a, file}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.files[key] == nil && size > 0 {
-		l.files[key] = &pageSet{size: int64(min(size, maxSize))}
+	if size = min(size, uint64(max(0, -a.getShortfall(0)))/4*3); l.files[key] == nil && size > 0 {
+		l.files[key] = &pageSet{size: int64(size)}
 		l.reservedSize.Add(l.files[key].size)
 	}
 }
@@ -169,8 +170,10 @@ func (a *Account) BeginAllocation(size uint64) { a.ledger.pendingSize.Add(int64(
 // EndAllocation follows the allocation, or the decision against it.
 func (a *Account) EndAllocation(size uint64) { a.ledger.pendingSize.Add(-int64(min(size, maxSize))) }
 
-// IsShort reports whether the pending allocations could take the space of a reserved page.
-func (a *Account) IsShort() bool { return a.ledger.reservedSize.Load() > 0 && a.getShortfall(0) > 0 }
+// IsShort reports whether the pending allocations, and spareSize bytes more, could take the space of a reserved page.
+func (a *Account) IsShort(spareSize uint64) bool {
+	return a.ledger.reservedSize.Load() > 0 && a.getShortfall(spareSize) > 0
+}
 
 // Reclaim recalls reserved pages, those of the largest reservations first, until the pending allocations
 // fit or each earlier reservation has ended. It reports false if an owner that did not answer prevents both.

@@ -65,7 +65,7 @@ func TestVolumesOnOneDiskShareItsSpace(t *testing.T) {
 func TestPendingAllocationPrecedesLaterReservations(t *testing.T) {
 	account := newDisk().addVolume()
 	account.BeginAllocation(1 << 63)
-	require.False(t, account.IsShort(), "without reservations, the kernel decides")
+	require.False(t, account.IsShort(0), "without reservations, the kernel decides")
 	require.False(t, reserve(account, 1, mebibyte))
 	account.EndAllocation(1 << 63)
 	require.True(t, reserve(account, 1, mebibyte))
@@ -76,10 +76,10 @@ func TestReclaimRecallsTheLargestReservationsUntilTheAllocationFits(t *testing.T
 	first, second := d.addVolume(), d.addVolume()
 	require.True(t, reserve(first, 1, mebibyte) && reserve(second, 2, 5*mebibyte) && reserve(first, 3, 2*mebibyte))
 	first.BeginAllocation(5 * mebibyte)
-	require.True(t, first.IsShort())
+	require.True(t, first.IsShort(0))
 	require.True(t, first.Reclaim(getDeadline()))
 	require.Equal(t, []uint64{2}, d.recalledInodes)
-	require.False(t, first.IsShort())
+	require.False(t, first.IsShort(0))
 }
 
 func TestSilentOwnerKeepsItsSpace(t *testing.T) {

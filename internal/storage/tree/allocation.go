@@ -37,11 +37,7 @@ type fiemapRequest struct {
 	}
 }
 
-const (
-	ioctlFiemap          = 0xc020660b // FS_IOC_FIEMAP
-	ioctlGetXFlags       = 0x801c581f // FS_IOC_FSGETXATTR
-	xfsPreallocationFlag = 0x2        // FS_XFLAG_PREALLOC
-)
+const ioctlFiemap = 0xc020660b // FS_IOC_FIEMAP
 
 // ListExtents returns the parts of limits that have blocks or a delayed allocation, in order. f is not O_PATH.
 func (f *File) ListExtents(limits Extent) (extents []Extent, _ error) {
@@ -89,9 +85,8 @@ func (f *File) MayHavePreallocation() bool {
 	if unix.Fstatfs(f.FD, &status) != nil || status.Type != unix.XFS_SUPER_MAGIC {
 		return true
 	}
-	var attributes [7]uint32 // struct fsxattr
-	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(f.FD), ioctlGetXFlags, uintptr(unsafe.Pointer(&attributes)))
-	return errno != 0 || attributes[0]&xfsPreallocationFlag != 0
+	settings, err := f.ReadSettings()
+	return err != nil || settings.Flags&XFlagPreallocated != 0
 }
 
 // HasPreallocation reports whether fallocate has given f blocks beyond its end. It needs a current Stat.

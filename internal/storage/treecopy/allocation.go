@@ -36,11 +36,11 @@ type extentMap struct {
 func (t *Tree) listAllocated(file *tree.File, within Range) (allocated []Range, _ error) {
 	// XFS speculatively allocates beyond the end of a growing file, and frees that later.
 	if size := file.Attributes.Size; within.End > size && t.GetFileSystemType() == unix.XFS_SUPER_MAGIC {
-		attributes, err := readFileAttributes(file)
+		settings, err := file.ReadSettings()
 		if err != nil {
 			return nil, err
 		}
-		if attributes.flags&preallocatedFlag == 0 {
+		if settings.Flags&tree.XFlagPreallocated == 0 {
 			within.End = size
 		}
 	}

@@ -199,7 +199,7 @@ func (c *Copier) attach(directory *tree.File, entry *Entry) (own protocol.Attrib
 	if settings, err = reopenAndReadSettings(file); err != nil {
 		return own, settings, err
 	}
-	return file.Attributes, settings, c.moveIntoProject(directory, func() error {
+	return file.Attributes, settings, c.addName(directory, func() error {
 		if file.Attributes.IsDirectory() {
 			return c.moveDirectory(file, directory, entry.Name)
 		}
@@ -216,7 +216,7 @@ func (c *Copier) create(directory *tree.File, entry *Entry) (err error) {
 	case unix.S_IFDIR:
 		err = unix.Mkdirat(directory.FD, entry.Name, 0o700)
 	case unix.S_IFLNK:
-		err = unix.Symlinkat(string(entry.LinkTarget), directory.FD, entry.Name)
+		err = c.addName(directory, func() error { return unix.Symlinkat(string(entry.LinkTarget), directory.FD, entry.Name) })
 	default:
 		err = unix.Mknodat(directory.FD, entry.Name, fileType|0o600, int(entry.Attributes.Device))
 	}

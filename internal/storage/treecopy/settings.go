@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -14,51 +13,59 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// From include/uapi/linux/fs.h.
-const (
-	getAttributesRequest = 0x801c581f // FS_IOC_FSGETXATTR
-	setAttributesRequest = 0x401c5820 // FS_IOC_FSSETXATTR
-
-	preallocatedFlag   = 0x2   // FS_XFLAG_PREALLOC
-	synchronousFlag    = 0x20  // FS_XFLAG_SYNC
-	noAccessTimeFlag   = 0x40  // FS_XFLAG_NOATIME
-	noDumpFlag         = 0x80  // FS_XFLAG_NODUMP
-	projectInheritFlag = 0x200 // FS_XFLAG_PROJINHERIT
-
-	// copiedFlags are those that both ext4 and XFS have, without the two of Protection.
-	copiedFlags = synchronousFlag | noAccessTimeFlag | noDumpFlag | projectInheritFlag
-)
-
-// fileAttributes is struct fsxattr.
-type fileAttributes struct {
-	flags, _, _, projectID uint32
-	_                      [3]uint32
+// copiedFlags has the letter that xfs_io shows for each flag that is copied. Protection has two more.
+var copiedFlags = []struct {
+	flag   uint32
+	letter byte
+}{
+	{tree.XFlagSynchronous, 's'}, {tree.XFlagNoAccessTime, 'A'}, {tree.XFlagNoDump, 'd'}, {tree.XFlagProjectInherit, 'P'}, {tree.XFlagNoSymlinks, 'n'},
+	{tree.XFlagExtentSize, 'e'}, {tree.XFlagExtentSizeInherit, 'E'}, {tree.XFlagNoDefragment, 'f'}, {tree.XFlagFileStream, 'S'}, {tree.XFlagCopyExtentSize, 'C'},
 }
 
-// Settings are the project ID and the copiedFlags of a directory or a regular file. A new file
-// inherits them, so the replicas stay equal once a copy has made their directories equal.
+func getCopiedMask() (mask uint32) {
+	for _, copied := range copiedFlags {
+		mask |= copied.flag
+	}
+	return mask
+}
+
+// Settings are the project ID, the copiedFlags and the size hints of a directory or a regular file. A new
+// file inherits them, so the replicas stay equal once a copy has made their directories equal.
 type Settings struct {
-	IsKnown   bool // false for other types of file, and from a primary of 06d6d31
-	ProjectID uint32
-	Flags     uint32
+	IsKnown                    bool // false for other types of file, and from a primary of 06d6d31
+	ProjectID, Flags           uint32
+	ExtentSize, CopyExtentSize uint32
 }
 
 func (s Settings) String() string {
 	var letters []byte
-	for index, flag := range []uint32{synchronousFlag, noAccessTimeFlag, noDumpFlag, projectInheritFlag} {
-		if s.Flags&flag != 0 {
-			letters = append(letters, "SAdP"[index])
+	for _, copied := range copiedFlags {
+		if s.Flags&copied.flag != 0 {
+			letters = append(letters, copied.letter)
 		}
 	}
-	return fmt.Sprintf("project %d with flags %q", s.ProjectID, letters)
+	text := fmt.Sprintf("project %d with flags %q", s.ProjectID, letters)
+	if s.ExtentSize != 0 || s.CopyExtentSize != 0 {
+		text += fmt.Sprintf(", extsize %d, cowextsize %d", s.ExtentSize, s.CopyExtentSize)
+	}
+	return text
+}
+
+// withFileHintOf returns s with the extent size hint that a regular file has in other. XFS refuses
+// to change that hint once the file has blocks, so an existing copy keeps its own, which is not a difference.
+func (s Settings) withFileHintOf(other Settings) Settings {
+	if (s.Flags|other.Flags)&tree.XFlagExtentSize != 0 {
+		s.Flags, s.ExtentSize = s.Flags&^tree.XFlagExtentSize|other.Flags&tree.XFlagExtentSize, other.ExtentSize
+	}
+	return s
 }
 
 // differsFrom reports whether a file with own must change to get s.
-func (s Settings) differsFrom(own Settings) bool { return s.IsKnown && s != own }
+func (s Settings) differsFrom(own Settings) bool { return s.IsKnown && s.withFileHintOf(own) != own }
 
 // getInheritedProjectID returns the project of the files that are created in a directory with s.
 func (s Settings) getInheritedProjectID() uint32 {
-	if s.Flags&projectInheritFlag == 0 {
+	if s.Flags&tree.XFlagProjectInherit == 0 {
 		return 0
 	}
 	return s.ProjectID
@@ -68,16 +75,10 @@ func hasSettings(attributes *protocol.Attributes) bool {
 	return attributes.IsDirectory() || attributes.GetType() == unix.S_IFREG
 }
 
-// readFileAttributes takes a file that is not open with O_PATH.
-func readFileAttributes(file *tree.File) (attributes fileAttributes, _ error) {
-	err := controlFile(file, getAttributesRequest, unsafe.Pointer(&attributes))
-	return attributes, os.NewSyscallError("FS_IOC_FSGETXATTR", err)
-}
-
 // readSettings takes a directory or a regular file that is not open with O_PATH.
 func readSettings(file *tree.File) (Settings, error) {
-	attributes, err := readFileAttributes(file)
-	return Settings{IsKnown: true, ProjectID: attributes.projectID, Flags: attributes.flags & copiedFlags}, err
+	all, err := file.ReadSettings()
+	return Settings{true, all.ProjectID, all.Flags & getCopiedMask(), all.ExtentSize, all.CopyExtentSize}, err
 }
 
 // reopenAndReadSettings takes any file with attributes.
@@ -95,16 +96,16 @@ func reopenAndReadSettings(file *tree.File) (Settings, error) {
 }
 
 func writeSettings(file *tree.File, settings Settings) error {
-	attributes, err := readFileAttributes(file)
+	all, err := file.ReadSettings()
 	if err != nil {
 		return err
 	}
-	attributes.projectID, attributes.flags = settings.ProjectID, attributes.flags&^copiedFlags|settings.Flags
-	err = controlFile(file, setAttributesRequest, unsafe.Pointer(&attributes))
-	if errors.Is(err, unix.EOPNOTSUPP) {
-		return fmt.Errorf("this replica's file system cannot store %v; on ext4, unmount it and run `tune2fs -O project`: %w", settings, err)
+	all.ProjectID, all.Flags = settings.ProjectID, all.Flags&^getCopiedMask()|settings.Flags
+	all.ExtentSize, all.CopyExtentSize = settings.ExtentSize, settings.CopyExtentSize
+	if err = file.WriteSettings(all); errors.Is(err, unix.EOPNOTSUPP) || errors.Is(err, unix.EINVAL) {
+		return fmt.Errorf("this replica's file system cannot store %v; format it like the primary's, or on ext4 run `tune2fs -O project`: %w", settings, err)
 	}
-	return os.NewSyscallError("FS_IOC_FSSETXATTR", err)
+	return err
 }
 
 // updateSettings takes an unprotected file, whose lock in fileLocks is held. c.mu is not.
@@ -113,6 +114,9 @@ func (c *Copier) updateSettings(ctx context.Context, file *tree.File, expected S
 		return nil
 	}
 	own, err := readSettings(file)
+	if file.Attributes.BlockCount > 0 {
+		expected = expected.withFileHintOf(own)
+	}
 	if err != nil || own == expected {
 		return err
 	}
@@ -152,10 +156,16 @@ func (c *Copier) removeSpecialFiles(directory *tree.File) error {
 	return nil
 }
 
-// moveIntoProject runs move, which gives a file a name in directory. A directory with a project refuses
-// other projects' files with EXDEV, although the source's may have some. c.mu is held.
-func (c *Copier) moveIntoProject(directory *tree.File, move func() error) error {
-	if err := move(); !errors.Is(err, unix.EXDEV) {
+// addName runs add, which gives a file a name in directory. A directory with a project refuses other projects' files with
+// EXDEV, and one with XFlagNoSymlinks refuses symlinks with EPERM, although the source's may have some. c.mu is held.
+func (c *Copier) addName(directory *tree.File, add func() error) error {
+	var refusingFlag uint32
+	switch err := add(); {
+	case errors.Is(err, unix.EXDEV):
+		refusingFlag = tree.XFlagProjectInherit
+	case errors.Is(err, unix.EPERM):
+		refusingFlag = tree.XFlagNoSymlinks
+	default:
 		return err
 	}
 	opened, err := c.tree.OpenDirectory(directory.GetPath())
@@ -163,10 +173,16 @@ func (c *Copier) moveIntoProject(directory *tree.File, move func() error) error 
 		return err
 	}
 	defer opened.Close()
-	if err := tree.SetInodeFlag(opened.FD, tree.ProjectInheritFlag, false); err != nil {
+	own, err := readSettings(opened)
+	if err != nil {
 		return err
 	}
-	return cmp.Or(move(), tree.SetInodeFlag(opened.FD, tree.ProjectInheritFlag, true))
+	permissive := own
+	permissive.Flags &^= refusingFlag
+	if err := writeSettings(opened, permissive); err != nil {
+		return err
+	}
+	return cmp.Or(add(), writeSettings(opened, own))
 }
 
 // createDetachedDirectory makes one that takes the files of every project.

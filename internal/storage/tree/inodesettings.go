@@ -1,0 +1,85 @@
+package tree
+
+import (
+	"encoding/binary"
+	"math"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The flags of InodeSettings, from include/uapi/linux/fs.h. Those from XFlagNoSymlinks on are XFS's alone.
+const (
+	XFlagPreallocated      = 0x2
+	XFlagSynchronous       = 0x20
+	XFlagNoAccessTime      = 0x40
+	XFlagNoDump            = 0x80
+	XFlagProjectInherit    = 0x200
+	XFlagNoSymlinks        = 0x400
+	XFlagExtentSize        = 0x800
+	XFlagExtentSizeInherit = 0x1000
+	XFlagNoDefragment      = 0x2000
+	XFlagFileStream        = 0x4000
+	XFlagCopyExtentSize    = 0x10000
+)
+
+const (
+	ioctlGetSettings = 0x801c581f // FS_IOC_FSGETXATTR
+	ioctlSetSettings = 0x401c5820 // FS_IOC_FSSETXATTR
+	// logClusterSizeOffset is that of s_log_cluster_size in ext4's superblock.
+	logClusterSizeOffset = 0x1c
+)
+
+// InodeSettings is struct fsxattr.
+type InodeSettings struct {
+	Flags          uint32
+	ExtentSize     uint32 // XFS allocates aligned extents of this many bytes
+	_              uint32
+	ProjectID      uint32
+	CopyExtentSize uint32 // the same, for copies of shared blocks
+	_              [2]uint32
+}
+
+// ReadSettings takes a directory or a regular file that is not open with O_PATH.
+func (f *File) ReadSettings() (settings InodeSettings, _ error) {
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(f.FD), ioctlGetSettings, uintptr(unsafe.Pointer(&settings))); errno != 0 {
+		return settings, os.NewSyscallError("FS_IOC_FSGETXATTR", errno)
+	}
+	return settings, nil
+}
+
+// WriteSettings takes a changed result of ReadSettings.
+func (f *File) WriteSettings(settings InodeSettings) error {
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(f.FD), ioctlSetSettings, uintptr(unsafe.Pointer(&settings))); errno != 0 {
+		return os.NewSyscallError("FS_IOC_FSSETXATTR", errno)
+	}
+	return nil
+}
+
+// ListNeededHoles returns the holes that a write of limits can fill. The file system allocates whole
+// blocks, ext4's clusters or XFS's extent size hint, so they can reach beyond limits. file is not O_PATH.
+func (t *Tree) ListNeededHoles(file *File, limits Extent) []Extent {
+	if holes, _ := file.ListHoles(limits); len(holes) == 0 {
+		return nil
+	}
+	unit := t.getAllocationUnit(file)
+	end := min(limits.End, math.MaxInt64-unit)
+	holes, _ := file.ListHoles(Extent{limits.Start / unit * unit, (end + unit - 1) / unit * unit})
+	return holes
+}
+
+func (t *Tree) getAllocationUnit(file *File) uint64 {
+	unit := uint64(1)
+	if usage, err := t.GetUsage(); err == nil {
+		unit = max(unit, usage.BlockSize)
+	}
+	if t.ext4Device != nil {
+		var exponent [4]byte
+		if _, err := t.ext4Device.ReadAt(exponent[:], superblockOffset+logClusterSizeOffset); err == nil {
+			return max(unit, 1024<<binary.LittleEndian.Uint32(exponent[:]))
+		}
+	}
+	settings, _ := file.ReadSettings() // tmpfs may have none
+	return max(unit, uint64(settings.ExtentSize))
+}
