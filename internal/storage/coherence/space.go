@@ -31,11 +31,13 @@ const (
 // earlier process are not known, so it reserves all holes of their files.
 func (m *Manager) OpenSpaceAccount() {
 	m.space = reservation.NewAccount(m.Tree.GetDevice(), m.getAvailableSize, m.recallReservedPages)
+	holeSizes := map[protocol.FileID]uint64{}
 	for _, owner := range m.pageOwners.list() {
 		if attributes, exists := m.readAttributes(owner.File); exists && owner.Session != record.PagesLost {
-			m.space.Inherit(owner.File, attributes.Size-min(attributes.Size, 512*attributes.BlockCount))
+			holeSizes[owner.File] = attributes.Size - min(attributes.Size, 512*attributes.BlockCount)
 		}
 	}
+	m.space.Inherit(holeSizes)
 }
 
 // CloseSpaceAccount follows the last call.

@@ -103,15 +103,26 @@ func (a *Account) Reserve(file protocol.FileID, holes []tree.Extent, spareSize u
 	return true
 }
 
-// Inherit reserves size bytes until Release, for a file whose owner got its pages from an earlier server process.
-// That is only an upper bound, and the owner may be gone for its whole lease. So it takes at most three quarters of the unreserved space.
-func (a *Account) Inherit(file protocol.FileID, size uint64) {
-	l, key := a.ledger, fileKey{a, file}
+// Inherit reserves the bytes in sizes until Release, for files whose owners got their pages from an earlier server process.
+// It precedes the account's other calls. The sizes are only upper bounds, and an owner may be gone for its whole
+// lease. So all such reservations on a file system take at most three quarters of its space, the smallest first.
+func (a *Account) Inherit(sizes map[protocol.FileID]uint64) {
+	l := a.ledger
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if size = min(size, uint64(max(0, -a.getShortfall(0)))/4*3); l.files[key] == nil && size > 0 {
-		l.files[key] = &pageSet{size: int64(size)}
-		l.reservedSize.Add(l.files[key].size)
+	var inheritedSize int64
+	for _, pages := range l.files {
+		inheritedSize += pages.inheritedSize
+	}
+	budget := (inheritedSize-a.getShortfall(0))/4*3 - inheritedSize
+	for _, file := range slices.SortedFunc(maps.Keys(sizes), func(a, b protocol.FileID) int {
+		return cmp.Or(cmp.Compare(sizes[a], sizes[b]), cmp.Compare(a.Inode, b.Inode))
+	}) {
+		if size := min(int64(sizes[file]), budget); size > 0 {
+			l.files[fileKey{a, file}] = &pageSet{size: size, inheritedSize: size}
+			l.reservedSize.Add(size)
+			budget -= size
+		}
 	}
 }
 

@@ -93,6 +93,17 @@ func TestSilentOwnerKeepsItsSpace(t *testing.T) {
 	require.False(t, account.Reclaim(getDeadline()))
 }
 
+func TestInheritedReservationsLeaveAQuarterOfTheDisk(t *testing.T) {
+	d := newDisk()
+	var account *Account
+	for range 3 {
+		account = d.addVolume()
+		account.Inherit(map[protocol.FileID]uint64{{Inode: 1}: 1 << 40, {Inode: 2}: mebibyte, {Inode: 3}: 1 << 62})
+	}
+	require.False(t, account.IsShort(2*mebibyte))
+	require.True(t, account.IsShort(3*mebibyte))
+}
+
 func TestPageSetMatchesAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var set pageSet
