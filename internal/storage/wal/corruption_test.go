@@ -162,7 +162,7 @@ func TestRecordBytesCannotPassAsABatch(t *testing.T) {
 
 func TestDamagedNewestCheckpointNeedsItsPredecessorsLog(t *testing.T) {
 	for _, offset := range []int{20, 58} { // in the header, in the snapshot
-		for laterCount := range 13 {
+		for laterCount := range 14 {
 			disk := &memdisk.Disk{}
 			log := createLog(t, makeMemoryOptions(disk))
 			for range 6 {
