@@ -43,7 +43,6 @@ func (a *Annotation) Read(request Request) bool {
 }
 
 func (a *Annotation) readFrom(from *source, request Request) bool {
-	const minorBitCount = 20 // of the kernel's dev_t
 	a.source, a.thread = from, bpfThreadKey{PidNamespace: from.pidNamespace, ThreadId: request.ThreadID}
 	r := &a.record
 	if request.ThreadID == 0 || from.records.Lookup(unsafe.Pointer(&a.thread), unsafe.Pointer(r)) != nil {
@@ -51,8 +50,11 @@ func (a *Annotation) readFrom(from *source, request Request) bool {
 	}
 	// The kernels that record no ID cannot preempt the program, and so skip no run.
 	return (r.RequestId == request.ID || r.RequestId == 0) && r.Opcode == request.Opcode &&
-		r.Device == unix.Major(request.Device)<<minorBitCount|unix.Minor(request.Device)
+		r.Device == encodeKernelDevice(request.Device)
 }
+
+// encodeKernelDevice converts an st_dev to the kernel's dev_t.
+func encodeKernelDevice(device uint64) uint32 { return unix.Major(device)<<20 | unix.Minor(device) }
 
 // readList returns the count elements of one of the thread's lists.
 func readList[Element any](a *Annotation, list bpfList, count uint32) ([]Element, bool) {

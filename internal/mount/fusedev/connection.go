@@ -30,6 +30,8 @@ type Options struct {
 	Protocol           fuse.MountOptions
 	Logger             *slog.Logger
 	DisableIOUring     bool
+	// GetDeviceNumber returns the mount's st_dev, or zero until that is known. A cpuDispatcher needs it. It may be nil.
+	GetDeviceNumber func() uint64
 }
 
 // Connection is one mounted FUSE file system.
@@ -45,6 +47,8 @@ type Connection struct {
 	readers       readerSet
 	brief         briefWorkers
 	followers     followerSet
+	dispatcher    atomic.Pointer[cpuDispatcher] // nil before createDispatcher
+	createOnce    sync.Once
 	receivedCount atomic.Uint64 // requests that were read from /dev/fuse
 	capabilities  chan uint64   // gets the result of INIT
 	done          chan struct{}
@@ -169,7 +173,12 @@ func (c *Connection) close() {
 		c.device.Close()
 		c.pagedNodes.close()
 		close(c.done)
-		go c.readers.closeWhenUnused()
+		go func() {
+			c.readers.closeWhenUnused()
+			if d := c.dispatcher.Load(); d != nil {
+				d.waker.Close()
+			}
+		}()
 	})
 }
 

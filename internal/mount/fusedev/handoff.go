@@ -102,6 +102,7 @@ func (c *Connection) parkReceivedRequests() bool {
 	for overdue := c.followers.takeOverdueRequest(); overdue != nil; overdue = c.followers.takeOverdueRequest() {
 		go c.handleWithoutBuffer(overdue.request)
 	}
+	c.handleOverdueRequests()
 	return len(c.listParkedRequests()) == int(c.unansweredCount.Load())
 }
 

@@ -93,6 +93,10 @@ func (r *readerSet) summonWatcher() {
 // armDevice makes the next request, or one that is queued, wake one reader.
 func (c *Connection) armDevice() {
 	r := &c.readers
+	if c.getEnabledDispatcher() != nil {
+		c.wakeReaderIfReadable() // one signal may stand for several requests
+		return
+	}
 	arm := func(descriptor int) error {
 		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
 		err := unix.EpollCtl(r.epollFD, unix.EPOLL_CTL_MOD, descriptor, &event)

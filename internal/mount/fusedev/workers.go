@@ -42,7 +42,9 @@ func (c *Connection) runWorker() {
 		for err == nil {
 			header := *next.getHeader()
 			next, err = c.handleAndReceive(next, input)
-			if errors.Is(err, unix.EAGAIN) {
+			if usesCPUWorkers {
+				c.startCPUWorker(header.Pid)
+			} else if errors.Is(err, unix.EAGAIN) {
 				c.followCaller(&header, input)
 			}
 		}
@@ -67,7 +69,7 @@ func (c *Connection) handleAndReceive(current request, input *buffer) (next requ
 	}
 	c.handleRequest(current, input)
 	next, err = c.receiveUnfollowed(input)
-	for start := c.brief.noteProgress(); errors.Is(err, unix.EAGAIN) && c.brief.shouldLinger() && time.Since(processStart)-start < lingerTime; {
+	for start := c.brief.noteProgress(); errors.Is(err, unix.EAGAIN) && c.brief.shouldLinger() && c.getEnabledDispatcher() == nil && time.Since(processStart)-start < lingerTime; {
 		next, err = c.receiveUnfollowed(input)
 	}
 	return next, err
@@ -77,7 +79,7 @@ func (c *Connection) handleAndReceive(current request, input *buffer) (next requ
 func (c *Connection) receiveUnfollowed(input *buffer) (request, error) {
 	for {
 		next, err := c.receive(input)
-		isPassed := err == nil && c.followers.passRequest(next, nil)
+		isPassed := err == nil && (c.followers.passRequest(next, nil) || c.getEnabledDispatcher().passRequest(next, -1))
 		if !isPassed {
 			return next, err
 		}
@@ -107,13 +109,16 @@ func (c *Connection) waitForRequest(input *buffer, event *unix.EpollEvent) (next
 	r := &c.readers
 	for hasSlept := false; ; hasSlept = true {
 		err = unix.EAGAIN
-		if r.startWatching() {
+		if !usesCPUWorkers && r.startWatching() {
 			next, err = c.watchDevice(input)
 			if remainingCount := r.watcherCount.Add(-1); remainingCount == 0 {
 				c.armAfterRead(next, err)
 			}
 		} else if hasSlept {
-			next, err = c.receive(input)
+			if d := c.dispatcher.Load(); d != nil {
+				d.waker.ReaderRing.Clear()
+			}
+			next, err = c.receiveUnfollowed(input)
 			c.armAfterRead(next, err)
 		}
 		if !errors.Is(err, unix.EAGAIN) {

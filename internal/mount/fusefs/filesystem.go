@@ -115,7 +115,7 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	fs.library = library.NewServer(nodes, fs.server, device, fs.walker, recallBarrier{fs})
 	return fs, fusedev.Options{
 		Source: options.getSource(path), Mountpoint: mountpoint, Flags: options.Flags | mountFlags, Protocol: kernel.ProtocolOptions, Logger: logger,
-		DisableIOUring: options.DisableIOUring,
+		DisableIOUring: options.DisableIOUring, GetDeviceNumber: device.GetNumber,
 	}
 }
 

@@ -103,6 +103,39 @@ func (t *IdleThread) CallAndPoll(timeout time.Duration, descriptor int, number, 
 	return result
 }
 
+// Call makes a system call that wakes a thread, and lets that run.
+//
+//go:uintptrescapes
+func (t *IdleThread) Call(number, a1, a2, a3 uintptr) error {
+	t.sequence.Add(1)
+	rescuer.start()
+	errno := t.callWithIdlePolicy(number, a1, a2, a3)
+	t.sequence.Add(1)
+	if !load.isSpare.Load() {
+		RestorePolicy()
+	}
+	if t.startDelay > maxStartDelay {
+		ReportContention(t.startDelay)
+	}
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+//go:nosplit
+//go:norace
+func (t *IdleThread) callWithIdlePolicy(number, a1, a2, a3 uintptr) unix.Errno {
+	entersyscall()
+	start := nanotime()
+	setPolicy(0, unix.SCHED_IDLE)
+	t.startDelay = time.Duration(nanotime() - start)
+	_, _, errno := syscall.RawSyscall6(number, a1, a2, a3, 0, 0, 0)
+	setPolicy(0, unix.SCHED_NORMAL)
+	exitsyscall()
+	return errno
+}
+
 //go:nosplit
 //go:norace
 func (t *IdleThread) runWithIdlePolicy(timeout int64, number, a2, a3 uintptr, result *PollResult) {

@@ -4,9 +4,7 @@
 // until the reply, so its record does not change while a mount handles the request.
 
 #include "record.h"
-
-#include <bpf/bpf_core_read.h>
-#include <bpf/bpf_helpers.h>
+#include "request.h"
 
 char program_license[] SEC("license") = "Dual MIT/GPL";
 
@@ -220,18 +218,11 @@ static __always_inline void copy_transfer(struct record *record, const struct ta
     }
 }
 
-static __always_inline const struct fuse_conn *get_connection(const struct fuse_req *request) {
-    if (bpf_core_field_exists(request->chan))
-        return request->chan->conn;
-    return ((const struct fuse_req___6_12 *)request)->fm->fc;
-}
-
 SEC("tp_btf/fuse_request_send")
 int annotate_request(const struct fuse_req *const *arguments) {
     const struct fuse_req *request = arguments[0];
     struct task_struct *task = bpf_get_current_task_btf();
-    // Any thread may send a background request. An exiting thread has had its delete_records.
-    if (request->flags >> bpf_core_enum_value(enum fuse_req_flag, FR_BACKGROUND) & 1 || task->flags & PF_EXITING)
+    if (is_background(request) || task->flags & PF_EXITING) // an exiting thread has had its delete_records
         return 0;
     const struct fuse_conn *connection = get_connection(request);
     struct thread_key thread = {connection->pid_ns->ns.inum, request->in.h.pid};

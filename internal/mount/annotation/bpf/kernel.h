@@ -15,11 +15,18 @@ typedef long long __s64;
 // From the kernel's user-space interface.
 enum {
     BPF_MAP_TYPE_HASH = 1,
+    BPF_MAP_TYPE_ARRAY = 2,
+    BPF_MAP_TYPE_ARRAY_OF_MAPS = 12,
+    BPF_MAP_TYPE_RINGBUF = 27,
     BPF_F_NO_PREALLOC = 1,
+    BPF_F_MMAPABLE = 1 << 10,
+    BPF_RB_FORCE_WAKEUP = 2,
     BPF_ANY = 0,
     FUSE_LOOKUP = 1,
     FUSE_READ = 15,
     FUSE_WRITE = 16,
+    FUSE_RELEASE = 18,
+    FUSE_RELEASEDIR = 29,
     IORING_OP_OPENAT = 18,
     IORING_OP_OPENAT2 = 28,
 };
