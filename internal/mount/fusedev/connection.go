@@ -48,6 +48,7 @@ type Connection struct {
 	brief         briefWorkers
 	followers     followerSet
 	dispatcher    atomic.Pointer[cpuDispatcher] // nil before createDispatcher
+	window        atomic.Pointer[requestWindow]
 	createOnce    sync.Once
 	receivedCount atomic.Uint64 // requests that were read from /dev/fuse
 	capabilities  chan uint64   // gets the result of INIT

@@ -106,7 +106,22 @@ struct nameidata {
     unsigned int flags, depth;
 };
 
+struct cfs_rq {
+    unsigned int h_nr_runnable;
+    struct rq *rq;
+};
+
+struct rq {
+    unsigned int nr_running;
+    struct cfs_rq cfs;
+};
+
+struct sched_entity {
+    struct cfs_rq *cfs_rq;
+};
+
 struct task_struct {
+    struct sched_entity se;
     struct thread_info thread_info;
     unsigned int flags;
     int tgid;

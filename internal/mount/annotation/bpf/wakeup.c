@@ -1,7 +1,8 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0-only
 
 // wake_worker wakes the thread that will serve a request of one FUSE connection: the worker of the caller's
-// CPU if that is free, and otherwise one of the connection's readers. It affects only speed.
+// CPU if that is free and no other thread needs the CPU, and otherwise one of the connection's readers. It affects only
+// speed.
 
 #include "request.h"
 
@@ -60,6 +61,16 @@ static __always_inline void signal_ring(void *ring) {
         bpf_ringbuf_output(ring, &content, sizeof content, BPF_RB_FORCE_WAKEUP);
 }
 
+// count_runnable_threads is for the current CPU. Without CONFIG_FAIR_GROUP_SCHED it counts only the caller.
+static __always_inline __u32 count_runnable_threads(void) {
+    const struct task_struct *task = bpf_get_current_task_btf();
+    if (!bpf_core_field_exists(task->se.cfs_rq))
+        return 1;
+    const struct rq *queue = task->se.cfs_rq->rq;
+    // nr_running includes the threads whose dequeue is delayed.
+    return bpf_core_field_exists(queue->cfs.h_nr_runnable) ? queue->cfs.h_nr_runnable : queue->nr_running;
+}
+
 SEC("tp_btf/fuse_request_send")
 int wake_worker(const struct fuse_req *const *arguments) {
     const struct fuse_req *request = arguments[0];
@@ -77,6 +88,10 @@ int wake_worker(const struct fuse_req *const *arguments) {
     }
     shared->callers[request->in.h.pid % OWNER_COUNT].cpu = cpu;
     __u32 *worker = &shared->workers[cpu].state;
+    if (shared->is_enabled == 2 && count_runnable_threads() > (*worker == WORKER_REPLYING ? 2U : 1U)) {
+        signal_ring(&reader_ring);
+        return 0;
+    }
     if (__sync_val_compare_and_swap(worker, WORKER_REPLYING, WORKER_ASSIGNED) == WORKER_REPLYING)
         return 0;
     if (__sync_val_compare_and_swap(worker, WORKER_SLEEPING, WORKER_ASSIGNED) == WORKER_SLEEPING)
