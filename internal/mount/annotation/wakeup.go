@@ -135,9 +135,6 @@ func (w *Waker) SetEnabled(isEnabled bool) {
 	var value uint32
 	if isEnabled {
 		value = 1
-		if os.Getenv("NELFS_CPU_WORKERS") >= "2" {
-			value = 2
-		}
 	}
 	atomic.StoreUint32(&w.state.IsEnabled, value)
 }

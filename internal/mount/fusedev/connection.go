@@ -14,6 +14,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/spin"
 )
 
 // RootID is the node ID of the root directory in request headers. The kernel
@@ -30,7 +32,9 @@ type Options struct {
 	Protocol           fuse.MountOptions
 	Logger             *slog.Logger
 	DisableIOUring     bool
-	// GetDeviceNumber returns the mount's st_dev, or zero until that is known. A cpuDispatcher needs it. It may be nil.
+	// UseCPUWorkers replaces the followers and watchers by a cpuDispatcher. It needs
+	// GetDeviceNumber, which returns the mount's st_dev, or zero until that is known.
+	UseCPUWorkers   bool
 	GetDeviceNumber func() uint64
 }
 
@@ -48,7 +52,7 @@ type Connection struct {
 	brief         briefWorkers
 	followers     followerSet
 	dispatcher    atomic.Pointer[cpuDispatcher] // nil before createDispatcher
-	window        atomic.Pointer[requestWindow]
+	hasSpareCPUs  func() bool                   // spin.HasSpareCPUs, unless a test has replaced it
 	createOnce    sync.Once
 	receivedCount atomic.Uint64 // requests that were read from /dev/fuse
 	capabilities  chan uint64   // gets the result of INIT
@@ -101,6 +105,7 @@ func newConnection(fileSystem fuse.RawFileSystem, options Options, descriptor in
 		releases:     new(sync.WaitGroup),
 		gate:         newGate(),
 		pagedNodes:   paged,
+		hasSpareCPUs: spin.HasSpareCPUs,
 	}
 	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
 	c.rings.connection = c

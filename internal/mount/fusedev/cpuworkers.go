@@ -16,9 +16,6 @@ import (
 	"nelmark.example/nelfs/internal/sys/spin"
 )
 
-var usesCPUWorkers = os.Getenv("NELFS_CPU_WORKERS") >= "1"
-var byQueue = os.Getenv("NELFS_CPU_WORKERS") >= "2"
-
 const (
 	// pollInterval bounds the wait of a request that has woken nobody, or whose worker cannot run.
 	pollInterval = time.Millisecond
@@ -29,7 +26,7 @@ const (
 )
 
 // cpuDispatcher serves each request on its caller's CPU, while CPUs are spare. An upcall then costs two
-// context switches and no interrupt between CPUs.
+// context switches and no interrupt between CPUs. See journal/cpu-workers.md.
 //
 // While it is enabled the device is disarmed, and an annotation.Waker wakes the pinned worker of the caller's CPU, or else a
 // reader. That worker replies as a spin.IdleThread, so the caller resumes on the same CPU. The kernel has one
@@ -37,10 +34,9 @@ const (
 //
 // Invariant: any worker can serve any request, and pollRequests finds those that are left.
 type cpuDispatcher struct {
-	waker              *annotation.Waker
-	workers            []cpuWorker // by CPU
-	isEnabled          atomic.Bool // pollRequests runs
-	readerRequestCount atomic.Uint64
+	waker     *annotation.Waker
+	workers   []cpuWorker // by CPU
+	isEnabled atomic.Bool // pollRequests runs
 }
 
 type cpuWorker struct {
@@ -78,55 +74,23 @@ func (c *Connection) getEnabledDispatcher() *cpuDispatcher {
 func (c *Connection) startCPUWorker(threadID uint32) {
 	d := c.dispatcher.Load()
 	switch {
-	case !byQueue && !spin.HasSpareCPUs() || byQueue && (d == nil || !d.isEnabled.Load()) && !c.hasFrequentRequests() || !spin.CanUseIdlePolicy() || c.options.GetDeviceNumber == nil || c.options.GetDeviceNumber() == 0:
+	case !c.hasSpareCPUs() || !spin.CanUseIdlePolicy() || c.options.GetDeviceNumber() == 0:
 	case d == nil:
 		c.createOnce.Do(func() { c.readers.workers.Go(c.createDispatcher) })
 	case !d.isEnabled.Swap(true):
 		d.waker.SetEnabled(true)
 		c.readers.workers.Go(func() { c.pollRequests(d) })
 	default:
-		d.readerRequestCount.Add(1)
 		if cpu := d.waker.GetCallerCPU(threadID); spin.UsableCPUs.IsSet(cpu) && !d.workers[cpu].isStarted.Swap(true) {
 			c.readers.workers.Go(func() { c.runCPUWorker(d, cpu) })
 		}
 	}
 }
 
-const (
-	minRequestCount = 64
-	busyBackoff     = 200 * time.Millisecond
-)
-
-type requestWindow struct {
-	start         time.Duration
-	receivedCount uint64
-}
-
-func (c *Connection) hasFrequentRequests() bool {
-	window, now, count := c.window.Load(), time.Since(processStart), c.receivedCount.Load()
-	if window == nil || now-window.start > dispatchTimeout {
-		c.window.Store(&requestWindow{now, count})
-		return false
-	}
-	return now >= window.start && count-window.receivedCount >= minRequestCount
-}
-
 // pollRequests disables d once requests stop or the CPUs are needed.
 func (c *Connection) pollRequests(d *cpuDispatcher) {
 	receivedCount, lastActivity := c.receivedCount.Load(), time.Now()
-	window := requestWindow{time.Since(processStart), receivedCount}
-	readerCount := d.readerRequestCount.Load()
-	for (spin.HasSpareCPUs() || byQueue) && time.Since(lastActivity) < dispatchTimeout {
-		if now := time.Since(processStart); byQueue && now-window.start > dispatchTimeout {
-			count, newReaderCount := receivedCount-window.receivedCount, d.readerRequestCount.Load()
-			if count < minRequestCount/8 {
-				break
-			} else if count >= minRequestCount && newReaderCount-readerCount > count/2 {
-				c.window.Store(&requestWindow{now + busyBackoff, receivedCount})
-				break
-			}
-			window, readerCount = requestWindow{now, receivedCount}, newReaderCount
-		}
+	for c.hasSpareCPUs() && time.Since(lastActivity) < dispatchTimeout {
 		c.disarmDevice()
 		time.Sleep(pollInterval)
 		c.handleOverdueRequests()

@@ -78,16 +78,19 @@ func (fs *testFileSystem) SetLkw(cancel <-chan struct{}, _ *fuse.LkIn) fuse.Stat
 	return fuse.Status(unix.EDOM) // unlike EINTR, this is not restarted
 }
 
-// runOnBothTransports gives test a function that mounts a new file system.
-func runOnBothTransports(t *testing.T, test func(t *testing.T, mount func() *testFileSystem)) {
+// runOnEachTransport gives test a function that mounts a new file system.
+func runOnEachTransport(t *testing.T, test func(t *testing.T, mount func() *testFileSystem)) {
 	for _, usesRings := range []bool{false, true} {
 		t.Run(fmt.Sprint("io_uring=", usesRings), func(t *testing.T) {
 			test(t, func() *testFileSystem { return mountTestFileSystem(t, usesRings) })
 		})
 	}
+	t.Run("CPU workers", func(t *testing.T) {
+		test(t, func() *testFileSystem { return mountWithCPUWorkers(t, func() bool { return true }) })
+	})
 }
 
-func mountTestFileSystem(t *testing.T, usesRings bool) *testFileSystem {
+func mountTestFileSystem(t *testing.T, usesRings bool, configure ...func(*Connection)) *testFileSystem {
 	if usesRings {
 		if !*canEnableRings {
 			t.Skip("needs -io-uring, and no other FUSE mount starting on this machine")
@@ -106,6 +109,9 @@ func mountTestFileSystem(t *testing.T, usesRings bool) *testFileSystem {
 		Protocol: fuse.MountOptions{EnableLocks: true, MaxBackground: 1 << 15},
 	})
 	require.NoError(t, err)
+	for _, change := range configure {
+		change(fs.connection)
+	}
 	require.NoError(t, fs.connection.Mount())
 	t.Cleanup(func() { assert.NoError(t, fs.connection.Unmount()) })
 	// A process that is confined to some of the CPUs uses /dev/fuse.
@@ -134,7 +140,7 @@ func (fs *testFileSystem) checkOpenAndClose(t *testing.T) {
 }
 
 func TestBlockedHandlersStarveNoRequest(t *testing.T) {
-	runOnBothTransports(t, func(t *testing.T, mount func() *testFileSystem) {
+	runOnEachTransport(t, func(t *testing.T, mount func() *testFileSystem) {
 		const callerCount = 300
 		fs := mount()
 		var group sync.WaitGroup
@@ -153,7 +159,7 @@ func TestBlockedHandlersStarveNoRequest(t *testing.T) {
 }
 
 func TestDrainWaitsForEveryRelease(t *testing.T) {
-	runOnBothTransports(t, func(t *testing.T, mount func() *testFileSystem) {
+	runOnEachTransport(t, func(t *testing.T, mount func() *testFileSystem) {
 		fs := mount()
 		var group sync.WaitGroup
 		for index := range 8 {
@@ -169,7 +175,7 @@ func TestDrainWaitsForEveryRelease(t *testing.T) {
 }
 
 func TestLargestTransfer(t *testing.T) {
-	runOnBothTransports(t, func(t *testing.T, mount func() *testFileSystem) {
+	runOnEachTransport(t, func(t *testing.T, mount func() *testFileSystem) {
 		descriptor, err := unix.Open(mount().path+"/file", unix.O_RDWR, 0)
 		require.NoError(t, err)
 		defer unix.Close(descriptor)
@@ -187,7 +193,7 @@ func TestLargestTransfer(t *testing.T) {
 
 // TestEarlySignalInterruptsLockWait sends signals all the time, so that some come before the handler starts.
 func TestEarlySignalInterruptsLockWait(t *testing.T) {
-	runOnBothTransports(t, func(t *testing.T, mount func() *testFileSystem) {
+	runOnEachTransport(t, func(t *testing.T, mount func() *testFileSystem) {
 		descriptor, err := unix.Open(mount().path+"/file", unix.O_RDWR, 0)
 		require.NoError(t, err)
 		defer unix.Close(descriptor)
@@ -211,7 +217,7 @@ func TestManyVolumesShareThreadsAndEndCleanly(t *testing.T) {
 		assert.NoError(t, err)
 		return len(entries)
 	}
-	runOnBothTransports(t, func(t *testing.T, mount func() *testFileSystem) {
+	runOnEachTransport(t, func(t *testing.T, mount func() *testFileSystem) {
 		const volumeCount = 60
 		mount()
 		descriptorCount, threadCount := countEntries("/proc/self/fd"), countEntries("/proc/self/task")

@@ -42,7 +42,7 @@ func (c *Connection) runWorker() {
 		for err == nil {
 			header := *next.getHeader()
 			next, err = c.handleAndReceive(next, input)
-			if usesCPUWorkers {
+			if c.options.UseCPUWorkers {
 				c.startCPUWorker(header.Pid)
 			} else if errors.Is(err, unix.EAGAIN) {
 				c.followCaller(&header, input)
@@ -109,7 +109,7 @@ func (c *Connection) waitForRequest(input *buffer, event *unix.EpollEvent) (next
 	r := &c.readers
 	for hasSlept := false; ; hasSlept = true {
 		err = unix.EAGAIN
-		if !usesCPUWorkers && r.startWatching() {
+		if !c.options.UseCPUWorkers && r.startWatching() {
 			next, err = c.watchDevice(input)
 			if remainingCount := r.watcherCount.Add(-1); remainingCount == 0 {
 				c.armAfterRead(next, err)

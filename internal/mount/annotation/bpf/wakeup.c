@@ -88,7 +88,7 @@ int wake_worker(const struct fuse_req *const *arguments) {
     }
     shared->callers[request->in.h.pid % OWNER_COUNT].cpu = cpu;
     __u32 *worker = &shared->workers[cpu].state;
-    if (shared->is_enabled == 2 && count_runnable_threads() > (*worker == WORKER_REPLYING ? 2U : 1U)) {
+    if (count_runnable_threads() > (*worker == WORKER_REPLYING ? 2U : 1U)) {
         signal_ring(&reader_ring);
         return 0;
     }
