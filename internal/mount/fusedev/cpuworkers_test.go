@@ -24,14 +24,14 @@ func mountWithCPUWorkers(t *testing.T, hasSpareCPUs func() bool) *testFileSystem
 	var root unix.Statx_t
 	require.NoError(t, unix.Statx(unix.AT_FDCWD, fs.path, unix.AT_STATX_DONT_SYNC, 0, &root))
 	device.Store(unix.Mkdev(root.Dev_major, root.Dev_minor))
-	for start := time.Now(); fs.countCPUWorkers() == 0; fs.lookUp(t, "file") {
+	for start := time.Now(); fs.countCPUWorkers() == 0; fs.lookUpFile(t) {
 		require.Less(t, time.Since(start), waitTimeout, "no worker; it needs Linux 6.12, two CPUs, CAP_SYS_NICE and the default scheduling policy")
 	}
 	return fs
 }
 
-func (fs *testFileSystem) lookUp(t *testing.T, name string) {
-	_, err := unix.Readlink(fs.path+"/"+name, make([]byte, 1))
+func (fs *testFileSystem) lookUpFile(t *testing.T) {
+	_, err := unix.Readlink(fs.path+"/file", make([]byte, 1))
 	assert.ErrorIs(t, err, unix.EINVAL)
 }
 
@@ -52,11 +52,11 @@ func TestCPUWorkerServesItsCallerAndEndsWhenIdle(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	// The caller resumes before the worker's reply has returned.
-	for start := time.Now(); d.waker.GetWorkerState(d.waker.GetCallerCPU(uint32(unix.Gettid()))).Load() != annotation.WorkerReplying; fs.lookUp(t, "file") {
+	for start := time.Now(); d.waker.GetWorkerState(d.waker.GetCallerCPU(uint32(unix.Gettid()))).Load() != annotation.WorkerReplying; fs.lookUpFile(t) {
 		require.Less(t, time.Since(start), waitTimeout, "no request was answered on its caller's CPU")
 	}
 	require.Eventually(t, func() bool { return fs.countCPUWorkers() == 0 && !d.isEnabled.Load() }, waitTimeout, waitInterval)
-	fs.lookUp(t, "file")
+	fs.lookUpFile(t)
 }
 
 func TestNoRequestIsMissedWhileCPUWorkersStartStopAndPause(t *testing.T) {
@@ -67,7 +67,7 @@ func TestNoRequestIsMissedWhileCPUWorkersStartStopAndPause(t *testing.T) {
 		for range 1 + round%5 {
 			callers.Go(func() {
 				for range 1 + round%31 {
-					fs.lookUp(t, "file")
+					fs.lookUpFile(t)
 				}
 			})
 		}
@@ -88,6 +88,6 @@ func TestRequestWithoutSignalIsServed(t *testing.T) {
 	fs := mountWithCPUWorkers(t, func() bool { return true })
 	for range 100 {
 		fs.connection.dispatcher.Load().waker.SetEnabled(false)
-		fs.lookUp(t, "file")
+		fs.lookUpFile(t)
 	}
 }

@@ -17,5 +17,5 @@ static __always_inline const struct fuse_conn *get_connection(const struct fuse_
 
 // No thread waits for a background request, and any thread may send it.
 static __always_inline int is_background(const struct fuse_req *request) {
-    return request->flags >> bpf_core_enum_value(enum fuse_req_flag, FR_BACKGROUND) & 1;
+    return (request->flags >> bpf_core_enum_value(enum fuse_req_flag, FR_BACKGROUND) & 1) != 0;
 }
