@@ -27,6 +27,12 @@ func TestAsynchronousReadIntoMappingSurvivesDropOfItsPages(t *testing.T) {
 	readWithRing := func(flags uint8) func([]byte) int {
 		return func(buffer []byte) int { return r.run(makeEntry(ringRead, flags, source, buffer, uint64(offset)))[0] }
 	}
+	readWithVector := func(buffer []byte) int {
+		vector := makeBuffer(t, 32)
+		_, err := binary.Encode(vector, binary.NativeEndian, []uint64{getAddress(buffer), 100, getAddress(buffer[100:]), uint64(len(buffer) - 100)})
+		require.NoError(t, err)
+		return r.run(makeEntry(ringReadVector, 0, source, vector[:2], uint64(offset)))[0]
+	}
 	readWithAIO := func(buffer []byte) int { return runAIO(t, aioRead, source, buffer, uint64(offset), 0) }
 	for _, read := range []struct {
 		name string
@@ -36,6 +42,7 @@ func TestAsynchronousReadIntoMappingSurvivesDropOfItsPages(t *testing.T) {
 		{"io_uring", smallSize, readWithRing(0)},
 		{"io_uring worker", smallSize, readWithRing(entryAsync)},
 		{"split io_uring", splitSize, readWithRing(0)},
+		{"split io_uring vector", splitSize, readWithVector},
 		{"AIO", smallSize, readWithAIO},
 		{"split AIO", splitSize, readWithAIO},
 	} {
