@@ -8,6 +8,7 @@ package testcluster
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"context"
 	"errors"
 	"fmt"
@@ -95,7 +96,7 @@ func Start(t testing.TB, options Options) *Cluster {
 			t.Fail() // package testing does that only after the cleanup
 		}
 		if t.Failed() {
-			c.saveStacksAfterTimeout()
+			c.dumpStacksAfterTimeout()
 		}
 		assert.NoError(t, c.launcher.run("down", ""))
 		c.checkLogs()
@@ -139,23 +140,16 @@ func (c *Cluster) checkLogs() {
 		}
 	}
 	if c.t.Failed() {
+		SaveLog(c.t, "cluster", c.readLogs())
 		for name, log := range logs {
 			c.t.Logf("end of the log of %s:\n%s", name, log[max(0, len(log)-excerptSize/3):])
 		}
 	}
 }
 
-// saveStacksAfterTimeout ends the nodes with SIGQUIT if any call has timed out, and
-// keeps their logs, which then include all goroutines' stacks, in a temporary file.
-func (c *Cluster) saveStacksAfterTimeout() {
-	readLogs := func() (logs []byte) {
-		for _, node := range c.local.ListNodes() {
-			log, _ := os.ReadFile(node.GetLogPath()) // A node that never started has none.
-			logs = fmt.Appendf(logs, "log of %s:\n%s", node.GetName(), log)
-		}
-		return logs
-	}
-	if !bytes.Contains(readLogs(), []byte("call timed out")) {
+// dumpStacksAfterTimeout ends the nodes with SIGQUIT if any call has timed out, so that their logs get all goroutines' stacks.
+func (c *Cluster) dumpStacksAfterTimeout() {
+	if !bytes.Contains(c.readLogs(), []byte("call timed out")) {
 		return
 	}
 	for _, node := range c.local.ListNodes() {
@@ -163,9 +157,21 @@ func (c *Cluster) saveStacksAfterTimeout() {
 			_ = node.WaitForExit(5 * time.Second) // A paused node prints nothing.
 		}
 	}
-	path := c.local.Directory + ".log"
-	assert.NoError(c.t, os.WriteFile(path, readLogs(), 0o600))
-	c.t.Logf("a call timed out; %s has the nodes' logs and stacks", path)
+}
+
+func (c *Cluster) readLogs() (logs []byte) {
+	for _, node := range c.local.ListNodes() {
+		log, _ := os.ReadFile(node.GetLogPath()) // A node that never started has none.
+		logs = fmt.Appendf(logs, "log of %s:\n%s", node.GetName(), log)
+	}
+	return logs
+}
+
+// SaveLog keeps the log of a test that has failed in $TMPDIR, from where the runner copies it.
+func SaveLog(t testing.TB, name string, log []byte) {
+	path := filepath.Join(os.TempDir(), name+"-"+rand.Text()[:8]+".log")
+	assert.NoError(t, os.WriteFile(path, log, 0o600))
+	t.Logf("saved the whole log as %s", path)
 }
 
 func (c *Cluster) findNode(name string) localcluster.Node {

@@ -129,6 +129,7 @@ func (f *fixture) cleanUp() {
 		f.t.Errorf("the mount reported a defect:\n%.6000s", log[match[0]:])
 	}
 	if f.t.Failed() {
+		testcluster.SaveLog(f.t, "mount", []byte(log))
 		f.t.Logf("end of the mount's log:\n%s", log[max(0, len(log)-6000):])
 	}
 }

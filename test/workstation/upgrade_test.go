@@ -229,6 +229,7 @@ func TestFailedUpgradeLeavesTheOldProcessServing(t *testing.T) {
 	for fault, expected := range map[string]string{"exit": "exit status 7", "refuse": "refused 2 volumes", "hang": "did not answer within 10s"} {
 		require.ErrorContains(t, f.upgradeToFaultySuccessor(fault), expected)
 	}
+	require.Contains(t, f.readLog(), "SIGQUIT", "the stacks of the successor that hung")
 	settings := f.readFile(f.configPath)
 	f.writeFile(f.configPath, "mistake = 1\n"+settings)
 	f.requireFailure(1, "mount.toml:1: mistake", f.binary, "upgrade", f.mountpoint)

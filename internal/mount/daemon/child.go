@@ -8,11 +8,15 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/spin"
 )
+
+// stackDumpTimeout is short, because the mount may be suspended meanwhile.
+const stackDumpTimeout = 500 * time.Millisecond
 
 // report is a child's result of one step. Every version must read it.
 type report struct{ Error string }
@@ -68,15 +72,23 @@ func (c *child) receiveReport() error {
 	return nil
 }
 
-// kill returns once the child is dead, with the explanation of the failure cause.
-func (c *child) kill(cause error) error {
-	_ = c.command.Process.Kill() // it may have exited
-	// Wait would not wait for a process that CLONE_PARENT has made a sibling.
+// waitForExit differs from Wait in that it also waits for a process that CLONE_PARENT has made a sibling.
+func (c *child) waitForExit(timeout time.Duration) {
 	_ = c.command.Process.WithHandle(func(pidfd uintptr) {
-		for count := 0; count < 1; {
-			count, _ = unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, -1) // EINTR
+		for start, count := time.Now(), 0; count < 1 && time.Since(start) < timeout; {
+			count, _ = unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, int(exitPollInterval.Milliseconds())) // EINTR
 		}
 	})
+}
+
+// kill returns once the child is dead, with the explanation of the failure cause.
+func (c *child) kill(cause error) error {
+	if errors.Is(cause, os.ErrDeadlineExceeded) {
+		_ = c.command.Process.Signal(unix.SIGQUIT) // it logs its goroutines' stacks, unless it has exited
+		c.waitForExit(stackDumpTimeout)
+	}
+	_ = c.command.Process.Kill() // it may have exited
+	c.waitForExit(math.MaxInt64)
 	status := "exit status unknown"
 	if _ = c.command.Wait(); c.command.ProcessState != nil {
 		status = c.command.ProcessState.String()

@@ -19,7 +19,7 @@ import (
 // A mount process starts its successor with its descriptors, and they exchange:
 //
 //	predecessor                 successor
-//	an empty fusefs.State  ──►  loads its configuration
+//	an empty fusefs.State  ──►  loads its configuration, and probes the kernel
 //	                       ◄──  report
 //	suspends; the State    ──►  adopts it
 //	                       ◄──  report
@@ -144,6 +144,7 @@ func TakeOver(options Options, parent *Parent, version int) (_ *Process, err err
 	if err := parent.Decode(&state); err != nil {
 		return nil, fmt.Errorf("read the format of the running process: %w; unmount and mount again instead", err)
 	}
+	fusefs.ProbeKernel() // before the report, after which programs wait
 	if err := errors.Join(parent.Report(nil), parent.Decode(&state)); err != nil {
 		return nil, fmt.Errorf("read the state of the running process: %w", err)
 	}

@@ -89,9 +89,14 @@ type mountedVolume struct {
 	fs *fileSystem
 }
 
-func newNamespace(options Options) *Namespace {
-	kernel.ProbeFilePositions() // before any request waits for it
+// ProbeKernel runs the probes whose results requests need. Later calls return at once.
+func ProbeKernel() {
+	kernel.ProbeFilePositions()
 	kernel.GetFeatures()
+}
+
+func newNamespace(options Options) *Namespace {
+	ProbeKernel() // before any request waits for it
 	options.Logger, options.Volumes = cmp.Or(options.Logger, slog.Default()), nil
 	return &Namespace{options: options, ended: make(chan struct{}, 1)}
 }
