@@ -8,8 +8,8 @@ package testcluster
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
