@@ -82,7 +82,7 @@ A page fault reads 1 MiB. With thousands of them queued, each takes over the 2 s
 
 With the default 50 MiB and 500 mounts on the cluster, the launch took 101, 108 and 109 s, with the server's link full at 511 MiB/s. Each worker read **104 MiB**, and 1% of the round trips took over 2 s. Without congestion it reads 60 MiB; the cause of those 10 MiB was not found.
 
-More servers only move the threshold, which is about 2 s × the bandwidth ÷ 1 MiB faults at a time. The lease must be renewable however long the queue of data is, or the server must bound that queue.
+More servers only move the threshold, which is about 2 s × the bandwidth ÷ 1 MiB faults at a time. The lease must be renewable however long the queue of data is, or that queue must be bounded. [read-window.md](read-window.md) has the fix.
 
 ## Why a mirrored publish takes 6 times its limit
 

@@ -20,7 +20,7 @@ The client reads TCP's byte counters once a second. While the main connection tr
 
 Crediting every received byte lost: cached reads would hide a hung disk.
 
-Limits: a server that refuses secondary connections gives no bypass. A large write whose parts take over 5 s is sent up to four times, the last time through a stage: 16 MB at 3 Mbit/s took 135 s, against 46 s for a read.
+Limits: a server that refuses secondary connections gives no bypass, which leaves writes exposed; reads have the [read window](../read-window.md). A large write whose parts take over 5 s is sent up to four times, the last time through a stage: 16 MB at 3 Mbit/s took 135 s, against 46 s for a read.
 
 ## Test
 

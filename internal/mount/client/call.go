@@ -41,6 +41,8 @@ type call struct {
 	timeout  *callTimeout // nil if the call started as bound, or was abandoned in another process
 	sentAt   time.Time    // zero if it was never sent
 	sentSize int          // its share of connection.unansweredSize
+	// earlierReceivedSize is readWindow.receivedSize when the call got its tag.
+	earlierReceivedSize uint64
 	// isBound: the call has meaning only on the connection that carried it. It
 	// has no slot or token, and fails when that connection ends.
 	isBound bool
@@ -270,7 +272,7 @@ func (c *Client) startBoundCallLocked(connection *connection, request *protocol.
 // registerLocked gives the call a new tag and sequence number.
 func (c *Client) registerLocked(pending *call) {
 	c.lastTag++
-	pending.request.Tag = c.lastTag
+	pending.request.Tag, pending.earlierReceivedSize = c.lastTag, c.readWindow.receivedSize
 	if pending.request.Op.IsMutation() {
 		pending.request.Sequence = c.lastTag
 	}

@@ -84,6 +84,7 @@ type Client struct {
 	writebacks   writebackTable
 	outage       outage
 	holds        holdTable
+	readWindow   readWindow
 	kernel       Kernel
 	diagnostics  diagnostics
 
@@ -118,6 +119,7 @@ func newClient(options Options) *Client {
 		calls:         map[uint64]*call{},
 		losses:        map[protocol.FileID]*writeLoss{},
 		holds:         newHoldTable(),
+		readWindow:    readWindow{size: initialReadWindow},
 		kernel:        noKernel{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

@@ -45,6 +45,7 @@ type connection struct {
 	unansweredSize int
 	reports        reportHistory
 	ownDelay       schedulingDelay
+	linkClock      linkClock
 
 	secondaries secondaryPool
 	bypass      bypassState
@@ -164,7 +165,9 @@ func (c *Client) deliverReplyLocked(connection *connection, reply *protocol.Repl
 	} else if reply.Status == protocol.StatusWaiting {
 		c.detachLocked(c.calls[reply.Tag], reply)
 	} else if pending := c.calls[reply.Tag]; pending != nil {
-		connection.renewPageLeaseLocked(pending)
+		answeredAt := bootclock.Now()
+		connection.renewPageLeaseLocked(pending, answeredAt)
+		c.noteReplyLocked(connection, pending, reply, answeredAt.Sub(pending.sentAt))
 		connection.unansweredSize -= pending.sentSize
 		if pending.request.Op == protocol.OpLocate {
 			c.holds.mayHoldDirectory = true

@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/sys/bootclock"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -15,9 +14,9 @@ const pageLeaseTime = protocol.PageLease - monitorInterval
 // maxLateReplyCount replies that outlive the lease fail a page read, except on a hard mount. They take about CallTimeout or more.
 const maxLateReplyCount = int(CallTimeout / pageLeaseTime)
 
-// renewPageLeaseLocked notes that the server has answered a call.
-func (c *connection) renewPageLeaseLocked(answered *call) {
-	if now := bootclock.Now(); now.Sub(c.confirmedAt) > pageLeaseTime {
+// renewPageLeaseLocked notes that the server has answered a call. now is a time of bootclock.
+func (c *connection) renewPageLeaseLocked(answered *call, now time.Time) {
+	if now.Sub(c.confirmedAt) > pageLeaseTime {
 		c.leaseExpiredAt = now
 	}
 	if answered.sentAt.After(c.confirmedAt) {

@@ -1,8 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"math/rand/v2"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,12 +13,12 @@ import (
 )
 
 // One core encrypts or decrypts less than a fast network carries, so a large read travels
-// in concurrent parts. It is atomic since they must all have one data version.
+// in concurrent parts. On a congested link it travels in consecutive ones, which fit in the
+// read window. It is atomic since they must all have one version.
 // journal/large-files.md has the measurements behind the constants.
 
 const (
-	// MinSplitReadSize is the size from which ReadParts is faster than Call.
-	MinSplitReadSize     = 2 * minPartSize
+	// minPartSize is the size from which concurrent parts are faster than one call.
 	minPartSize          = 128 << 10
 	maxParallelPartCount = 4
 	partAlignment        = 4096
@@ -36,6 +37,8 @@ func (c *Client) ReadParts(request *protocol.Request, expectedSize uint64, head 
 	read.request.Mode = protocol.ReadPart
 	read.expectedSize = min(expectedSize, request.Length-1) + 1 // one more byte shows the end of the file
 	read.chooseParts()
+	c.readWindow.readCount.Add(1)
+	defer c.readWindow.readCount.Add(-1)
 	defer read.record(startTime)
 	if expectedSize < minLockedReadSize {
 		return read.fetchAtomically(0)
@@ -43,7 +46,7 @@ func (c *Client) ReadParts(request *protocol.Request, expectedSize uint64, head 
 	return read.fetchAtomically(1)
 }
 
-// chooseParts sets parallelCount and partSize.
+// chooseParts sets parallelCount and partSize, which apply unless the read window is smaller.
 func (r *largeRead) chooseParts() {
 	r.parallelCount = maxParallelPartCount
 	if len(r.client.readTokens)+len(r.client.partTokens) >= maxSplittingLoad {
@@ -59,8 +62,7 @@ func (r *largeRead) fetchAtomically(attempt int) (*protocol.Reply, ReadTail, err
 		case attempt == 0:
 			r.fetchParts()
 		case r.request.Length <= protocol.MaxDataSize:
-			r.partSize = r.request.Length
-			r.fetchParts()
+			r.parts = []partResult{r.fetchPart(0, r.request.Length)}
 		case attempt > maxStageAttemptCount && r.client.HasWaitExpired(r.startTime, CallTimeout):
 			r.parts = []partResult{{err: unix.ETIMEDOUT}}
 		default:
@@ -82,7 +84,7 @@ func (r *largeRead) record(startTime time.Duration) {
 		if part.hasFailed() {
 			total = part
 		}
-		if r.isLast(part) {
+		if part.isLast() {
 			break
 		}
 	}
@@ -99,15 +101,24 @@ type largeRead struct {
 	head                   []byte
 	expectedSize, partSize uint64
 	parallelCount          uint64
+
+	// mu guards the fields below during fetchParts.
+	mu sync.Mutex
 	// parts is the result of the latest attempt. It is complete up to its first failed or short element.
-	parts []partResult
+	parts         []partResult
+	requestedSize uint64 // of parts
+	hasEnded      bool   // a part has failed or was short
 }
 
 type partResult struct {
 	reply *protocol.Reply
 	err   error
 	size  uint64 // of the data
+	// isFull: the part has all the data that it asked for.
+	isFull bool
 }
+
+func (p partResult) isLast() bool { return !p.isFull }
 
 func (p partResult) hasFailed() bool { return p.err != nil || p.reply.Errno != 0 }
 
@@ -133,48 +144,64 @@ func (r *largeRead) send(request *protocol.Request) (result partResult) {
 }
 
 func (r *largeRead) fetchParts() {
-	r.parts = make([]partResult, divideUp(r.request.Length, r.partSize))
-	expectedCount := divideUp(r.expectedSize, r.partSize)
-	hasEnded := r.fetchRange(0, expectedCount)
-	if !hasEnded {
-		r.fetchRange(expectedCount, uint64(len(r.parts)))
+	r.parts, r.requestedSize, r.hasEnded = nil, 0, false
+	r.fetchUntil(r.expectedSize)
+	r.fetchUntil(r.request.Length)
+}
+
+// fetchUntil returns once the parts cover the first endSize bytes, or one has failed or was short.
+func (r *largeRead) fetchUntil(endSize uint64) {
+	for !r.hasEnded && r.requestedSize < endSize {
+		partSize, parallelCount := r.fitPartsInWindow()
+		r.client.runInParallel(int(min(divideUp(endSize-r.requestedSize, partSize), parallelCount)), func() {
+			for r.fetchNextPart(partSize, endSize) {
+				if size, count := r.fitPartsInWindow(); size != partSize || count != parallelCount {
+					return
+				}
+			}
+		})
 	}
 }
 
-// fetchRange stops early, and returns true, after a part that failed or was short.
-func (r *largeRead) fetchRange(firstIndex, endIndex uint64) bool {
-	var takenCount atomic.Uint64
-	var hasEnded atomic.Bool
-	fetchRemaining := func() {
-		for !hasEnded.Load() {
-			index := firstIndex + takenCount.Add(1) - 1
-			if index >= endIndex {
-				return
-			}
-			r.parts[index] = r.fetchPart(index * r.partSize)
-			if r.isLast(r.parts[index]) {
-				hasEnded.Store(true)
-			}
-		}
-	}
-	r.client.runInParallel(int(min(endIndex-firstIndex, r.parallelCount)), fetchRemaining)
-	return hasEnded.Load()
+func (r *largeRead) fitPartsInWindow() (partSize, parallelCount uint64) {
+	windowSize := r.client.GetReadWindow()
+	partSize = min(r.partSize, windowSize)
+	return partSize, min(r.parallelCount, windowSize/partSize)
 }
 
-func (r *largeRead) isLast(part partResult) bool {
-	return part.size != r.partSize
+// fetchNextPart returns false if no part was left to fetch.
+func (r *largeRead) fetchNextPart(partSize, endSize uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.hasEnded || r.requestedSize >= endSize {
+		return false
+	}
+	index, offset := len(r.parts), r.requestedSize
+	length := min(partSize, r.partSize-offset%r.partSize, r.request.Length-offset) // later parts stay aligned
+	r.parts, r.requestedSize = append(r.parts, partResult{}), offset+length
+	r.mu.Unlock()
+	part := r.fetchPart(offset, length)
+	if part.size > 0 && partSize < r.partSize && offset+part.size > uint64(len(r.head)) { // a pooled buffer is many times its size
+		data := bytes.Clone(part.reply.Data)
+		part.reply.Recycle()
+		part.reply.Data = data
+	}
+	r.mu.Lock()
+	r.parts[index], r.hasEnded = part, r.hasEnded || part.isLast()
+	return true
 }
 
 // fetchPart also copies the part's share of head, while that is in this CPU's cache.
-func (r *largeRead) fetchPart(offset uint64) partResult {
+func (r *largeRead) fetchPart(offset, length uint64) partResult {
 	request := r.request
 	if time.Since(r.startTime) > killCheckInterval && r.client.isKilled(&request) {
 		return partResult{err: unix.EINTR}
 	}
-	request.Offset, request.Length = request.Offset+offset, min(r.partSize, request.Length-offset)
+	request.Offset, request.Length = request.Offset+offset, length
 	result := r.send(&request)
 	if !result.hasFailed() {
 		result.size = uint64(len(result.reply.Data))
+		result.isFull = result.size == length
 		copy(r.head[min(offset, uint64(len(r.head))):], result.reply.Data)
 	}
 	return result
@@ -183,22 +210,24 @@ func (r *largeRead) fetchPart(offset uint64) partResult {
 // joinParts returns neither a reply nor an error if the file has changed between the parts.
 func (r *largeRead) joinParts() (*protocol.Reply, ReadTail, error) {
 	var tail ReadTail
-	joined, headSize := new(protocol.Reply), 0
+	joined, headSize, hasOneDataVersion := new(protocol.Reply), 0, true
 	for index, part := range r.parts {
 		switch {
 		case part.hasFailed():
 			return part.reply, ReadTail{}, part.err
 		case index == 0:
 			joined.Offset = part.reply.Offset
-		case part.reply.Count != r.parts[0].reply.Count:
-			return nil, ReadTail{}, nil
 		case part.reply.Offset != joined.Offset: // the page version
 			joined.Offset = 0
+		}
+		// Mutations of other files also change the data version, which is likely during a slow read.
+		if hasOneDataVersion = hasOneDataVersion && part.reply.Count == r.parts[0].reply.Count; !hasOneDataVersion && joined.Offset == 0 {
+			return nil, ReadTail{}, nil
 		}
 		copiedSize := min(len(part.reply.Data), len(r.head)-headSize)
 		headSize, part.reply.Data = headSize+copiedSize, part.reply.Data[copiedSize:]
 		tail.parts = append(tail.parts, part.reply)
-		if r.isLast(part) {
+		if part.isLast() {
 			break
 		}
 	}

@@ -26,6 +26,7 @@ func (c *filePages) trackRead(in *fuse.ReadIn) (end func()) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(c.reading, in)
+		c.scan.readEnd = time.Now()
 	}
 }
 

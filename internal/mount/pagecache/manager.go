@@ -31,6 +31,9 @@ import (
 // Client is the part of client.Client that a Manager uses.
 type Client interface {
 	GetSession() uint64
+	GetReadWindow() uint64
+	IsLinkCongested() bool
+	ShouldSplitRead(size uint64) bool
 	ReadParts(request *protocol.Request, expectedSize uint64, head []byte) (*protocol.Reply, client.ReadTail, error)
 	WriteBack(request *protocol.Request, mayWriteBehind bool) error
 	RecordPageLoss(file protocol.FileID, cause unix.Errno)
@@ -47,6 +50,8 @@ type Manager struct {
 	device   *kernel.Device
 	ownCalls *selfcall.Runner
 	logger   *slog.Logger
+
+	pageCopies pageCopies
 
 	// missedResizes has the time of each recent resize of a file that was not
 	// open, by FileID. An open that is in progress may have the earlier size.

@@ -6,7 +6,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
 
-	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/remote"
@@ -20,7 +19,7 @@ import (
 const (
 	WindowSize       = fusedev.MaxDataSize
 	AheadWindowCount = 4
-	// windowLifetime is how long a fetched window waits for its READ.
+	// windowLifetime is how long a fetched window waits for its READ, once no other READ of the file is in progress.
 	windowLifetime = 200 * time.Millisecond
 )
 
@@ -31,6 +30,7 @@ var aheadWindowTokens = semaphore.NewWeighted(16 * AheadWindowCount)
 type scanState struct {
 	nextOffset uint64                  // the end of the latest one
 	windows    map[uint64]*aheadWindow // by offset
+	readEnd    time.Time               // when the latest one ended
 }
 
 type aheadWindow struct {
@@ -67,6 +67,7 @@ func (m *Manager) advanceScan(file *inode.Node, c *filePages, request *protocol.
 	ahead := *request
 	ahead.Offset, ahead.Length = request.Offset+WindowSize, AheadWindowCount*WindowSize
 	windowCount := getSize(file).EstimateReadSize(&ahead) / WindowSize
+	windowCount = min(windowCount, max(m.client.GetReadWindow()/WindowSize, 1)-1) // this READ needs room too
 	ahead.Mode, ahead.Length = protocol.ReadAhead, WindowSize
 
 	c.mu.Lock()
@@ -97,24 +98,39 @@ func (m *Manager) fetchWindow(c *filePages, window *aheadWindow, request protoco
 		window.reply = reply
 	}
 	close(window.fetched)
-	select {
-	case <-window.taken:
-	case <-time.After(windowLifetime):
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.scan.windows[request.Offset] == window {
-			delete(c.scan.windows, request.Offset)
+	for {
+		select {
+		case <-window.taken:
+			return
+		case <-time.After(windowLifetime):
+		}
+		if c.expireWindow(window, request.Offset) {
+			return
 		}
 	}
 }
 
+// expireWindow discards window, and reports true, unless the scan may still reach it: on a slow link, earlier windows take longer than windowLifetime.
+func (c *filePages) expireWindow(window *aheadWindow, offset uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isAhead := offset >= c.scan.nextOffset && offset < c.scan.nextOffset+AheadWindowCount*WindowSize
+	if isAhead && (len(c.reading) > 0 || time.Since(c.scan.readEnd) < windowLifetime) {
+		return false
+	}
+	if c.scan.windows[offset] == window {
+		delete(c.scan.windows, offset)
+	}
+	return true
+}
+
 // SendRead is send for a read that fits in output, where the reply's Data may be.
 func (m *Manager) SendRead(file *inode.Node, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
-	if request.Length < client.MinSplitReadSize {
+	if !m.client.ShouldSplitRead(request.Length) {
 		return m.server.Send(request)
 	}
 	expectedSize := getSize(file).EstimateReadSize(request)
-	if expectedSize < client.MinSplitReadSize {
+	if !m.client.ShouldSplitRead(expectedSize) {
 		return m.server.Send(request)
 	}
 	reply, _, err := m.client.ReadParts(request, expectedSize, output)

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A connection delivers its frames in order, so the data of reads delays every later frame: the replies that renew
+// the page lease, recalls, progress reports and other calls. The read window therefore bounds the bytes that a
+// Client requests at a time to what its share of the link delivers within targetLinkDelay. It only selects the size
+// and number of the parts of each read. No read waits for another, which may itself be waiting for a client or
+// a disk. See journal/read-window.md.
+
+const (
+	// targetLinkDelay leaves the page lease, which must span two consecutive round trips, a margin of half its time.
+	targetLinkDelay = pageLeaseTime / 4
+	// initialReadWindow applies until replies have shown the link's rate, and again after readWindowLifetime without one.
+	initialReadWindow  = minPartSize
+	readWindowLifetime = time.Second
+	// minReadWindow is about what the processing of a request costs a server, in bytes sent.
+	minReadWindow = 16 << 10
+	// maxReadWindowGrowth in each round trip lets an idle Client read protocol.MaxDataSize in two.
+	maxReadWindowGrowth = 8
+	// For congestionMemory after a delay above congestionDelay, the window grows by only a congestedGrowthDivisor-th
+	// in each round trip. On a congested link a small reply may arrive in one burst, which says nothing about a larger one.
+	congestionDelay        = targetLinkDelay / 2
+	congestionMemory       = 10 * time.Second
+	congestedGrowthDivisor = 16
+	// clockDriftDivisor allows for clocks whose rates differ by 0.1%, twice what NTP applies.
+	clockDriftDivisor = 1000
+)
+
+// linkClock measures how much longer than the fastest one a reply took from the server's send queue to this
+// client. Unlike a round trip, that excludes the distance and the server's execution time. Client.mu guards it.
+type linkClock struct {
+	// A reply without delay, stamped with serverClock, would have arrived at arrivalTime.
+	serverClock time.Duration
+	arrivalTime time.Time
+}
+
+// measureDelay returns the delay of a reply that the server stamped with serverClock, and that has arrived at now.
+func (l *linkClock) measureDelay(serverClock time.Duration, now time.Time, roundTrip time.Duration) time.Duration {
+	elapsed := now.Sub(l.arrivalTime)
+	delay := elapsed - elapsed/clockDriftDivisor - (serverClock - l.serverClock)
+	delay = max(0, min(delay, roundTrip))
+	l.serverClock, l.arrivalTime = serverClock, now.Add(-delay)
+	return delay
+}
+
+// readWindow belongs to a Client, since congestion outlasts a connection. Client.mu guards all but readCount.
+type readWindow struct {
+	size        uint64
+	updatedAt   time.Time
+	congestedAt time.Time // the latest delay above congestionDelay
+	// receivedSize is the data of all replies so far.
+	receivedSize uint64
+	// readCount is the ReadParts in progress, which share the window equally.
+	readCount atomic.Int64
+}
+
+func (w *readWindow) getSize(now time.Time) uint64 {
+	if now.Sub(w.updatedAt) > readWindowLifetime {
+		return min(w.size, initialReadWindow)
+	}
+	return w.size
+}
+
+func (w *readWindow) isCongested(now time.Time) bool {
+	return now.Sub(w.congestedAt) < congestionMemory
+}
+
+// update takes a reply's data size and delay, and the bytes that have arrived since its request was sent, its own included.
+func (w *readWindow) update(dataSize, deliveredSize uint64, delay time.Duration, now time.Time) {
+	current := w.getSize(now)
+	size := uint64(float64(deliveredSize) * min(maxReadWindowGrowth, float64(targetLinkDelay)/float64(max(delay, 1))))
+	if w.isCongested(now) {
+		size = min(size, current+dataSize/congestedGrowthDivisor)
+	}
+	// A small read without delay is no evidence against a larger window, until that is about to expire.
+	isRenewal := size >= initialReadWindow && now.Sub(w.updatedAt) > readWindowLifetime/2
+	if size >= current || delay > targetLinkDelay || isRenewal {
+		w.size, w.updatedAt = max(size, minReadWindow), now
+	}
+}
+
+// noteReplyLocked adapts the read window to the reply to answered.
+func (c *Client) noteReplyLocked(connection *connection, answered *call, reply *protocol.Reply, roundTrip time.Duration) {
+	now, window := c.lastHeard, &c.readWindow
+	delay := connection.linkClock.measureDelay(reply.Clock, now, roundTrip)
+	if delay > congestionDelay {
+		window.congestedAt = now
+	}
+	if answered.request.Op == protocol.OpRead && len(reply.Data) > 0 {
+		window.receivedSize += uint64(len(reply.Data))
+		window.update(uint64(len(reply.Data)), window.receivedSize-answered.earlierReceivedSize, delay, now)
+	}
+}
+
+// GetReadWindow returns the bytes that one read may request at a time. The caller must not request more in advance.
+func (c *Client) GetReadWindow() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	share := c.readWindow.getSize(time.Now()) / uint64(max(1, c.readWindow.readCount.Load()))
+	return max(minReadWindow, share-share%partAlignment)
+}
+
+// ShouldSplitRead reports whether a read of size bytes needs ReadParts, for speed or to fit in the read window.
+func (c *Client) ShouldSplitRead(size uint64) bool {
+	if size <= minReadWindow {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return size >= 2*minPartSize || size > c.readWindow.getSize(time.Now())
+}
+
+// IsLinkCongested reports whether replies have recently queued for a noticeable part of the page lease.
+func (c *Client) IsLinkCongested() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.readWindow.isCongested(time.Now())
+}
