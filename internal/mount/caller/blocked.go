@@ -118,32 +118,28 @@ func IsUninterruptible(id uint32) bool {
 
 // IsKilled reports whether the thread will exit when its system call returns, or is closing its files after a fatal signal.
 // The kernel turns every fatal signal that dumps no core into a pending SIGKILL (complete_signal). The thread
-// takes that before it exits, but the signal itself stays pending for the process.
+// takes that before it exits. do_exit then stores the signal in its exit code, and frees its memory before it closes its files.
 func IsKilled(id uint32) bool {
-	const signaledFlag = 0x400 // PF_SIGNALED, which the threads that exit_group ends have too
 	thread := NewThread(id)
 	defer thread.Close()
 	status, _ := thread.readFile(&thread.status)
-	readSignals := func(label string) uint64 {
-		_, rest, _ := bytes.Cut(status, []byte("\n"+label+":\t"))
-		mask, _, _ := bytes.Cut(rest, []byte("\n"))
-		signals, _ := strconv.ParseUint(string(mask), 16, 64) // zero after an error
-		return signals
-	}
-	if readSignals("SigPnd")&(1<<(unix.SIGKILL-1)) != 0 {
+	_, rest, _ := bytes.Cut(status, []byte("\nSigPnd:\t"))
+	mask, _, _ := bytes.Cut(rest, []byte("\n"))
+	pendingSignals, _ := strconv.ParseUint(string(mask), 16, 64) // zero after an error
+	if pendingSignals&(1<<(unix.SIGKILL-1)) != 0 {
 		return true
 	}
-	return readSignals("ShdPnd")&^(readSignals("SigBlk")|readSignals("SigCgt")) != 0 && readTaskFlags(id)&signaledFlag != 0
+	return !bytes.Contains(status, []byte("\nVmSize:")) && readExitCode(id).Signaled()
 }
 
-// readTaskFlags returns the thread's PF_ flags, or zero after an error.
-func readTaskFlags(id uint32) uint64 {
-	const flagsIndex = 6 // among the fields after the name
+// readExitCode returns the wait status with which the thread is exiting, or zero after an error.
+func readExitCode(id uint32) unix.WaitStatus {
+	const exitCodeIndex = 49 // among the fields after the name
 	line, _ := readProcFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", id))
 	fields := bytes.Fields(line[bytes.LastIndexByte(line, ')')+1:])
-	if len(fields) <= flagsIndex {
+	if len(fields) <= exitCodeIndex {
 		return 0
 	}
-	flags, _ := strconv.ParseUint(string(fields[flagsIndex]), 10, 64)
-	return flags
+	code, _ := strconv.ParseUint(string(fields[exitCodeIndex]), 10, 32)
+	return unix.WaitStatus(code)
 }
