@@ -49,6 +49,7 @@ const (
 	forgetOpcode, batchForgetOpcode = 2, 42
 	readOpcode, writeOpcode         = 15, 16
 	releaseOpcode, releaseDirOpcode = 18, 29
+	lockOpcode                      = 32
 	lockWaitOpcode, interruptOpcode = 33, 36
 )
 
@@ -182,6 +183,13 @@ func (t *Tracker) EndRequest(header fuse.InHeader) {
 	if hasTimeLimit(&header) {
 		t.addActiveCount(header.Pid, -1)
 	}
+}
+
+// BeginLockAttempt gives a lock wait's thread a time limit until end is called, so that the requests of one attempt share it.
+func (t *Tracker) BeginLockAttempt(threadID uint32) (end func()) {
+	header := fuse.InHeader{Opcode: lockOpcode, Caller: fuse.Caller{Pid: threadID}}
+	t.BeginRequest(header)
+	return func() { t.EndRequest(header) }
 }
 
 func (t *Tracker) addActiveCount(id uint32, delta int) {

@@ -56,7 +56,9 @@ func (fs *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	locker, request := fs.newLockRequest(protocol.OpLock, in)
 	for {
-		if status := fs.tryLock(locker, request, in.Pid); status != fuse.EAGAIN {
+		endAttempt := fs.calls.BeginLockAttempt(in.Pid)
+		status := fs.tryLock(locker, request, in.Pid)
+		if endAttempt(); status != fuse.EAGAIN {
 			return status
 		}
 		if err := fs.client.WaitForLock(&fuse.Context{Cancel: cancel}, request); err != nil {
