@@ -1,0 +1,25 @@
+# outages-9: a store to a partly allocated XFS extent is lost
+
+State: open
+
+## Found by
+
+The tester of outages, full volumes and projects.
+
+## Symptom
+
+With `extsize 4m` and 2 MiB free, a process stores to the last 128 KiB of an extent whose rest is allocated, and exits with 0. The store is lost. On a local disk it gets `SIGBUS`. Processes that extended a mapped file step by step on a nearly full volume had 25 writebacks refused in 126 runs.
+
+## Cause
+
+The server reserves only the holes of the aligned extent. XFS apparently needs free space for the whole extent, however little of it is a hole.
+
+## Test
+
+`partial_extent_loses_stores.py`.
+
+## Known issue
+
+| Group | Severity | Trigger | Result | To avoid it |
+|---|---|---|---|---|
+| Shared mappings | lost data | A file has an XFS extent size hint, less than that is free, and a process stores to a hole in a partly allocated extent | The store is lost; only `msync`, `fsync` and `close` report it | `fallocate` first |
