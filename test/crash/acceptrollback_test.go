@@ -86,3 +86,23 @@ func TestAcceptRollbackWorksWithoutALog(t *testing.T) {
 	require.NoError(t, m.Start())
 	require.FileExists(t, m.GetPath("file"))
 }
+
+// The log has only the truncation, whose zeros end where the deferred write starts, inside one block.
+func TestDeferredWriteAfterAHoleSurvivesARestoredSnapshot(t *testing.T) {
+	t.Parallel()
+	m, injector := startEmptyVolume(t, "ext4", keepUnsynced)
+	writer := m.NewClient("writer")
+	file := writer.Open("file", 0)
+	writer.MustCall(file.NewAppend([]byte("logged")))
+	truncate := file.NewRequest(protocol.OpSetAttributes)
+	truncate.Change, truncate.Flags = &protocol.AttributeChange{Mask: protocol.ChangeSize, Size: 8}, protocol.FlagDeferrable
+	writer.MustCall(truncate)
+	sendDeferredAppend(t, writer, file, "deferred")
+	injector.finishCrash()
+
+	require.NoError(t, volume.AcceptRollback(m.Options))
+	require.NoError(t, m.Start())
+	content, err := os.ReadFile(m.GetPath("file"))
+	require.NoError(t, err)
+	require.Equal(t, "logged\x00\x00deferred", string(content))
+}
