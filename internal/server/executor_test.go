@@ -1,11 +1,13 @@
 package server
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -179,7 +181,7 @@ func TestUnusualCallsAreDeclined(t *testing.T) {
 	forged.Target.Base.ID = p.callWithLocks(unlisted).GetLastEntry().Node.ID
 	unlisted.Caller.UID = 999
 	requests := []protocol.Request{forged, unlisted}
-	for _, path := range []string{"show/shot/link", "show/../show", "show/shot/", "show//shot", "..", ".", filePath + "/x", filePath + "\x00x", "private/file"} {
+	for _, path := range []string{"show/shot/link", "show/../show", "show/shot/", "show//shot", "/", "/show", "..", "../state", "show/..", ".", filePath + "/x", filePath + "\x00x", "private/file"} {
 		requests = append(requests, makePathRequest(protocol.OpLookup, path))
 	}
 	p.warmUp(asRoot(makePathRequest(protocol.OpLookup, "private/file")))
@@ -197,7 +199,7 @@ func makeRename(source, destination string) protocol.Request {
 }
 
 func TestOverlappingMutationOutdatesLookup(t *testing.T) {
-	allSteps := []string{"path-opened", "inspected", "granted"}
+	allSteps := []string{"path-opened", "type-known", "inspected", "granted"}
 	for name, c := range map[string]struct {
 		mutation protocol.Request
 		steps    []string
@@ -230,6 +232,40 @@ func TestAbsenceDuringMutationIsDeclined(t *testing.T) {
 	require.Nil(t, p.tryCall(request))
 	require.Nil(t, p.tryCall(makePathRequest(protocol.OpLookup, filePath)))
 	p.warmUp(makePathRequest(protocol.OpLookup, "show/shot/other"))
+}
+
+func TestDeviceThatReplacesTheFileIsNotOpened(t *testing.T) {
+	f := startFixture(t, "tmpfs") // whose own mount allows devices
+	devicePath := filepath.Join(f.export, "show/device")
+	require.NoError(t, unix.Mknod(devicePath, unix.S_IFCHR|0o644, int(unix.Mkdev(1, 3)))) // /dev/null
+	events, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(events)
+	for _, path := range []string{devicePath, filepath.Join(f.export, filePath)} {
+		_, err = unix.InotifyAddWatch(events, path, unix.IN_OPEN)
+		require.NoError(t, err)
+	}
+	countOpens := func() (count int) {
+		buffer := make([]byte, 4096)
+		size, _ := unix.Read(events, buffer)
+		for event := range slices.Chunk(buffer[:max(size, 0)], unix.SizeofInotifyEvent) {
+			count += int(min(binary.NativeEndian.Uint32(event[4:])&unix.IN_OPEN, 1))
+		}
+		return count
+	}
+	p, mutator, request := f.newProbe(identity.NewChecker()), f.connectPipe(), makePathRequest(protocol.OpOpen, filePath)
+	for range 10 { // a mount elsewhere sends one attempt to the other check
+		p.warmUp(request)
+	}
+	require.Positive(t, countOpens(), "the check does not open the file")
+
+	hasRun := p.runAtStep("type-known", func() {
+		mutator.requireSuccess(makeRename("show/device", filePath))
+		countOpens()
+	})
+	require.Nil(t, p.tryCall(request))
+	require.True(t, *hasRun)
+	require.Zero(t, countOpens())
 }
 
 func TestUnlinkAfterValidationSeesTheHold(t *testing.T) {

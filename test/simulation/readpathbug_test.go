@@ -28,6 +28,8 @@ var readPathBugs = []readPathBug{
 	{"a dropped group denies no search", "DroppedGroup", "if user.Claimed != nil && !r.maySearchAsClaimed(", "if false && !r.maySearchAsClaimed("},
 	{"a dropped group denies no open", "DroppedGroup", "if user.Claimed != nil && identity.RunCheck(", "if false && identity.RunCheck("},
 	{"permissions may change between two lookups", "DroppedGroup", "p.directoryVersions = w.versions", ""},
+	{"a dropped group denies no reading", "DroppedGroup", "(user.Claimed == nil || canOpen(user.Claimed)) && ", ""},
+	{"a check may open a device", "DeviceThatReplaces", "Attr_set: unix.MOUNT_ATTR_NODEV, ", ""},
 	{"a revoked handle still reads", "Revocation", "if user.HasShrunk && call.Request.Handle != nil {", "if false {"},
 	{"paths are opened as the server", "UnusualCalls", "Personality: uint16(id), ", ""},
 	{"access is checked as the server", "ImmediateReplies", " && setFileID(unix.SYS_SETFSUID, user.UID)", ""},

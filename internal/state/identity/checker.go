@@ -52,12 +52,23 @@ func (c *Checker) Close() {
 	}
 }
 
-// OpenPath returns an O_PATH descriptor for path, which stays below directoryFD, on its mount, and follows no symlink.
-func (c *Checker) OpenPath(user *protocol.Credentials, directoryFD int, path string) (fd int, errno unix.Errno) {
-	c.how = unix.OpenHow{
-		Flags:   unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC,
-		Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV | uring.ResolveCached,
+// confinement lacks RESOLVE_BENEATH, with which each lookup takes the machine's mount lock (path_is_under in Linux).
+const confinement = unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV | uring.ResolveCached
+
+// TryOpenForReading is OpenPath for a check of read permission. That is several times cheaper than
+// RunCheck, and returns false without personalities. The mount of directoryFD must have nodev. The caller closes fd.
+func (c *Checker) TryOpenForReading(user *protocol.Credentials, directoryFD int, path string) (fd int, isOpen bool) {
+	if c.ring == nil {
+		return -1, false
 	}
+	how := unix.OpenHow{Flags: unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: confinement}
+	fd, errno := c.ring.OpenCached(c.findPersonality(user), directoryFD, path, how)
+	return fd, errno == 0
+}
+
+// OpenPath returns an O_PATH descriptor for path, which must be relative and have no "..". It stays on the mount, and follows no symlink.
+func (c *Checker) OpenPath(user *protocol.Credentials, directoryFD int, path string) (fd int, errno unix.Errno) {
+	c.how = unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: confinement}
 	if c.ring != nil {
 		if id := c.findPersonality(user); id != 0 {
 			return c.ring.OpenCached(id, directoryFD, path, c.how)

@@ -71,12 +71,10 @@ func TestCheckerAgreesWithRunAs(t *testing.T) {
 	})
 }
 
-func TestCheckerIsConfinedAndDeclinesUncachedNames(t *testing.T) {
+func TestCheckerFollowsNoSymlinkAndDeclinesUncachedNames(t *testing.T) {
 	runWithCheckers(t, func(t *testing.T, checker *Checker, directory string, directoryFD int) {
 		require.NoError(t, os.Symlink("inner", filepath.Join(directory, "link")))
-		for _, path := range []string{"link/file", "..", "/"} {
-			require.Error(t, checkPath(checker, &protocol.Credentials{UID: 1}, directoryFD, path, 0), path)
-		}
+		require.Error(t, checkPath(checker, &protocol.Credentials{UID: 1}, directoryFD, "link/file", 0))
 		require.Equal(t, unix.EAGAIN, checkPath(checker, &protocol.Credentials{UID: 1}, directoryFD, "inner/unseen", 0))
 	})
 }

@@ -205,11 +205,7 @@ func (r *Reader) maySearchAsClaimed(w *Workspace, user *fscall.User, p *namedPat
 	if errno != 0 {
 		return errno == unix.ENOENT
 	}
-	result := outdated
-	if p.isCurrent() {
-		result = completed
-	}
-	return w.finishAttempt(&tree.File{FD: fd}, result)
+	return w.closeAtPath(fd, p)
 }
 
 func (r *Reader) getInodeVersion(file protocol.FileID) keylock.Version {
@@ -225,7 +221,8 @@ func (r *Reader) isSettled(file *tree.File) bool {
 func (r *Reader) tryInspect(w *Workspace, call *fscall.Call, user *fscall.User, file *tree.File, path *namedPath) outcome {
 	version, reply := r.getInodeVersion(file.ID), &call.Reply
 	isUsable := r.isSettled(file) && r.View.TryStat(file) && file.Attributes.LinkCount > 0 && file.Attributes.GetType() != unix.S_IFLNK
-	if isUsable {
+	w.reportStep("type-known")
+	if isUsable && !r.proveReadAccess(w, call.Request, user, file, path) {
 		reply.Errno, isUsable = checkTarget(call.Request, user, file)
 	}
 	var holds protocol.HoldSet
@@ -253,6 +250,34 @@ func (r *Reader) tryInspect(w *Workspace, call *fscall.Call, user *fscall.User, 
 		reply.Granted, reply.GrantedFile = holds, file.ID
 	}
 	return completed
+}
+
+// proveReadAccess reports whether request needs only read access to a regular file, and the user has opened
+// its path for reading. That spares the most common check a switch of the thread's credentials.
+func (r *Reader) proveReadAccess(w *Workspace, request *protocol.Request, user *fscall.User, file *tree.File, path *namedPath) bool {
+	needsReading := request.Op == protocol.OpOpen && request.OpenFlags&unix.O_DIRECTORY == 0 || request.Op == protocol.OpAccess && request.Mode == unix.R_OK
+	if !needsReading || path == nil || file.Attributes.GetType() != unix.S_IFREG {
+		return false
+	}
+	base, isOpen := r.Tree.TryOpenWithoutDevices(path.Base)
+	if !isOpen {
+		return false
+	}
+	defer base.Close()
+	canOpen := func(credentials *protocol.Credentials) bool {
+		fd, isOpen := w.checker.TryOpenForReading(credentials, base.FD, request.Target.Path)
+		return isOpen && w.closeAtPath(fd, path)
+	}
+	return (user.Claimed == nil || canOpen(user.Claimed)) && canOpen(&user.Granted)
+}
+
+// closeAtPath closes a descriptor that was opened at path, and reports whether that is current.
+func (w *Workspace) closeAtPath(fd int, path *namedPath) bool {
+	result := outdated
+	if path.isCurrent() {
+		result = completed
+	}
+	return w.finishAttempt(&tree.File{FD: fd}, result)
 }
 
 // checkTarget returns the kernel's verdict on an access or open. It leaves every errno except EACCES to the locking methods.

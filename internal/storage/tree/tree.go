@@ -42,6 +42,7 @@ type Tree struct {
 	mountFlags     int64    // from statfs, at Open
 	ext4Device     *os.File // nil on other file systems
 	device         uint64
+	nodev          *nodevMount // may be nil
 	allocationLock *sync.RWMutex
 	writeback      writebackTable
 }
@@ -108,6 +109,7 @@ func (t *Tree) Close() {
 	t.CloseShared()
 	t.writeback.removeFilesBefore(math.MaxUint64)
 	t.Aliases.close()
+	t.nodev.close()
 	_ = t.ext4Device.Close() // it was only read, or is nil
 	_ = unix.Close(t.rootFD)
 }

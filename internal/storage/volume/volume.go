@@ -148,6 +148,10 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 		if v.watch, err = treewatch.Start(options.ExportDirectory, options.Logger, options.OnForeignChange); err != nil {
 			return nil, err
 		}
+		if err := v.tree.CloneWithoutDevices(); err != nil {
+			options.Logger.Warn("opens take more CPU time, since the export's mount cannot be cloned", "error", err,
+				"remedy", "give the server CAP_SYS_ADMIN, and do not make that mount unbindable")
+		}
 	}
 	if v.store.Marker, err = backing.OpenMarker(options.StateDirectory); err != nil {
 		return nil, err
