@@ -65,9 +65,9 @@ A loop does take mutexes whose holders make no blocking call: a hold shard, a de
   reads nothing and then sends garbage would otherwise have stopped the loop.
 - **The user database is still compared with `statx`,** once for each batch. inotify would cost 0.2 µs instead of 2.1, but it
   misses stores through a mapping, and would have widened journal-28 from tmpfs to every file system.
-- **`access` and `open` switch the thread's file system IDs** and call `faccessat2`, which io_uring lacks. The prototype really
-  opened the file under the personality. Without the name's lock, a rename could put a device there between the check of the type
-  and that open. A clone of the mount with `nodev` would make it safe, but needs a second descriptor for each base directory.
+- **A check for reading opens the file** under the personality, since io_uring has no `faccessat`. Without the name's lock, a rename
+  could put a device there between the check of the type and that open. So it goes through a private clone of the mount with `nodev`.
+  Every other check, and each denial, switches the thread's file system IDs and calls `faccessat2`.
 - **A dropped group costs a second lookup** with the claimed IDs, and a check of the directories' versions. Workstations often have
   local groups, so declining those users would have left many on the slow path.
 - **Opening by handle has no non-blocking form.** It is tried only for an inode that a call has used in the last 4 to 8 s.
@@ -75,8 +75,8 @@ A loop does take mutexes whose holders make no blocking call: a hold shard, a de
 - **Holds have 32 partitions by session,** allocated at first use. A search skips empty shards without their lock.
 - **The heap's headroom follows the request rate,** from 32 MiB to 1 GiB. A fixed `GOGC=800` would multiply the memory of 8 million holds.
 
-Two waits remain possible on a loop, for one block each: an inode that was evicted within seconds of its use, and the first read of
-an ACL that does not fit into its inode.
+A loop can still wait for an inode that was evicted within seconds of its use, for the first read of an ACL that does not fit
+into its inode, and for an on-access scanner that intercepts the server's opens.
 
 ## What went wrong
 
@@ -93,3 +93,6 @@ an ACL that does not fit into its inode.
 - **A cached lookup gives `EAGAIN` whenever any file system on the machine is mounted meanwhile.** The product only declines, but
   tests that required an immediate answer failed beside other tests (3 of 15 runs beside a loop of mounts). They repeat such an attempt.
 - **`EPOLLOUT` was always registered.** Each resumption then reported the socket, and woke the successor of a vacant loop for nothing.
+- **The study had 3 loops, and hid what 16 share.** On 16 EPYC cores a `stat` took 44 µs beside 20 for a ping, and an `access` 66.
+  `RESOLVE_BENEATH` takes the machine's mount lock in `path_is_under`, and is redundant for a path whose components are all checked.
+  The five changes of credentials around `faccessat2` cost the further 22 µs, against 5 on one core.

@@ -153,7 +153,11 @@ func (p *processor) tryHandleFrame(c *connection, frame []byte, arrival time.Dur
 		call.Recycle()
 		return false
 	}
-	p.addJob(t)
+	if t.volumeTokens == nil { // it will wait, so vacating the loop would gain nothing
+		go t.Run()
+	} else {
+		p.addJob(t)
+	}
 	return true
 }
 
