@@ -45,7 +45,7 @@ func (c *Client) isServerSilentLocked() bool { return time.Since(c.lastHeard) > 
 // hasTimeLeftLocked takes minTimeout from a call that starts in an outage, and reports whether it may wait at all.
 // A request without a thread belongs to a background task or follows one that has waited, and does not wait for a silent server.
 func (t *callTimeout) hasTimeLeftLocked() bool {
-	if t.threadID == 0 && !t.isHardLocked() && t.client.isServerSilentLocked() {
+	if !t.isHardLocked() && (t.call.request.IsOverdue() || t.threadID == 0 && t.client.isServerSilentLocked()) {
 		return false
 	}
 	now := time.Now()

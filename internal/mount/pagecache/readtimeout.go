@@ -17,13 +17,16 @@ import (
 // The kernel ignores the error of a readahead, and repeats the READ once for a copy (filemap_read_folio) and
 // up to three times for a fault (filemap_fault). So does each thread that has waited for the locked page.
 // After a long wait those READs fail at once, until each of their threads has entered another system call.
-// A waiter looks like a new caller, so it fails only just after the server itself has reported the timeout.
+// A waiter looks like a new caller, so it fails only just after the server itself has reported the timeout. In an outage the waiter
+// that locks the page next may be the newest, and the others cannot wait for its timeout too. So its READ only probes the server.
 
 const (
 	// MinFinalReadTime is the wait after which a second one could exceed the 30 s of a system call.
 	MinFinalReadTime = 5 * time.Second
 	// maxReadRepeatDelay is for a thread that makes no further system call.
 	maxReadRepeatDelay = 2 * time.Second
+	// maxWaiterDelay is the time from the failure of a READ to the start of one by the next thread that has waited for its pages.
+	maxWaiterDelay = 500 * time.Millisecond
 )
 
 // readTimeout is a READ into the page cache that has waited for another client, and failed.
@@ -35,7 +38,7 @@ type readTimeout struct {
 
 func newReadTimeout(threadID uint32, isFromServer bool) *readTimeout {
 	t, delay := new(readTimeout), maxReadRepeatDelay
-	if isFromServer { // in an outage, a waiter's READ has what is left of its own timeout
+	if isFromServer {
 		t.waiterEnd = monotime.NewDeadline(isize.ReplyApplyTime)
 	}
 	if t.addFailedCall(threadID) == 0 { // nothing shows the end of that call
@@ -72,8 +75,14 @@ func (m *Manager) readPagesOnce(source *inode.Handle, in *fuse.ReadIn, request *
 		latest.addFailedCall(in.Pid)
 		return nil, statusTimeout
 	}
-	start := time.Now()
+	start, takeoverEnd := time.Now(), &getFile(source.Node).takeoverEnd
+	if monotime.IsBefore(takeoverEnd.Load()) {
+		request.MarkOverdue()
+	}
 	reply, status := m.readPages(source, in, request, output)
+	if status == statusTimeout && reply == nil {
+		takeoverEnd.Store(monotime.NewDeadline(maxWaiterDelay))
+	}
 	if status == statusTimeout && time.Since(start) >= MinFinalReadTime {
 		lastTimeout.Store(newReadTimeout(in.Pid, reply != nil))
 	}

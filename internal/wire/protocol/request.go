@@ -56,6 +56,7 @@ type Request struct {
 	// These are not sent.
 	waitingThread uint32
 	isRepeated    bool
+	isOverdue     bool
 }
 
 // SetWaitingThread names the only thread that needs the reply. The request's timeout then counts from the start
@@ -70,6 +71,12 @@ func (r *Request) MarkRepeated() { r.waitingThread, r.isRepeated = 0, true }
 
 // IsRepeated reports whether MarkRepeated has been called.
 func (r *Request) IsRepeated() bool { return r.isRepeated }
+
+// MarkOverdue says that threads which have no time left may be waiting for the reply, so the request does not wait in an outage.
+func (r *Request) MarkOverdue() { r.isOverdue = true }
+
+// IsOverdue reports whether MarkOverdue has been called.
+func (r *Request) IsOverdue() bool { return r.isOverdue }
 
 // SetStorableLength says that an OpRead with FlagPageCache is for length bytes of pages to which a program may store. It
 // then gives ENOSPC unless the server can reserve space for the holes that it reads, or for those in length bytes if
