@@ -159,6 +159,7 @@ func (c *Client) deliverReplyLocked(connection *connection, reply *protocol.Repl
 		c.discardRetainedLocked(reply.Position)
 	}
 	if reply.Recall != nil {
+		c.holds.noteRecall(reply.Recall)
 		c.startRecallLocked(connection, reply.Recall)
 	} else if reply.Status == protocol.StatusProgress {
 		c.acceptProgressLocked(connection, reply)
@@ -194,6 +195,7 @@ func (c *Client) monitorConnection(connection *connection) {
 		if unconfirmed > pageLeaseTime {
 			c.dropAllPagesLocked()
 		}
+		c.holds.ageReleases()
 		connection.ownDelay.noteTick(time.Now())
 		hasStalledCall := c.outage.limit.stalledCount > 0
 		isPinging := ping != nil && c.calls[ping.request.Tag] == ping

@@ -1,6 +1,10 @@
 package client
 
-import "nelmark.example/nelfs/internal/wire/protocol"
+import (
+	"time"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
 
 type holdKey struct {
 	file protocol.FileID
@@ -27,12 +31,16 @@ type holdTable struct {
 	overdueRecalls []*overdueRecall
 	// mayHoldDirectory is false if no HoldReference is on a directory.
 	mayHoldDirectory bool
+	// orphans are the files in counts that have lost their last name. The server recalls them again on each connection.
+	orphans          map[protocol.FileID]bool
+	orphanRecalledAt time.Time
 
 	// What the server has not been told yet, and the wake-up of reportHolds.
-	releases        []protocol.Hold
-	recallNumbers   []uint64
-	releasesTrigger chan struct{}
-	recallsTrigger  chan struct{}
+	releases         []protocol.Hold
+	releaseTickCount int // since releases was empty
+	recallNumbers    []uint64
+	releasesTrigger  chan struct{}
+	recallsTrigger   chan struct{}
 }
 
 var callerHoldKinds = [...]protocol.HoldSet{protocol.HoldReference, protocol.HoldWrite, protocol.HoldExecute, protocol.HoldRead}
@@ -41,6 +49,7 @@ func newHoldTable() holdTable {
 	return holdTable{
 		counts:          map[holdKey]holdCounts{},
 		pages:           map[protocol.FileID]uint32{},
+		orphans:         map[protocol.FileID]bool{},
 		programs:        map[protocol.FileID]*ProgramState{},
 		recallQueues:    map[protocol.HoldSet]*recallQueue{},
 		releasesTrigger: make(chan struct{}, 1),
@@ -68,11 +77,6 @@ func (t *holdTable) addLocal(file protocol.FileID, kinds protocol.HoldSet) {
 			t.counts[holdKey{file, kind}] = holdCounts{counts.local + 1, counts.granted}
 		}
 	}
-}
-
-func (t *holdTable) queueRelease(file protocol.FileID, kind protocol.HoldSet, count uint32) {
-	t.releases = append(t.releases, protocol.Hold{File: file, Kind: kind, Count: count})
-	trigger(t.releasesTrigger)
 }
 
 func (t *holdTable) releasePages(file protocol.FileID) {

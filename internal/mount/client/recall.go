@@ -8,12 +8,6 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// releaseDelay batches releases, which no caller waits for.
-const releaseDelay = 20 * time.Millisecond
-
-// reassertBatchSize bounds what a restarted server keeps of each client that waits for its turn.
-const reassertBatchSize = 256
-
 // cleanDropDelay is well within the second by which the server outlasts the page lease.
 const cleanDropDelay = 100 * time.Millisecond
 
@@ -213,63 +207,5 @@ func (c *Client) completeReassertion(connection *connection, pending []<-chan st
 	trigger(c.holds.releasesTrigger)
 	if refresher, ok := c.kernel.(Refresher); ok {
 		go refresher.RefreshAll()
-	}
-}
-
-// reportHolds reasserts holds on a new connection, and then sends releases for
-// as long as it lasts. One goroutine does both, so that a release never
-// overtakes the reassertion that it returns.
-func (c *Client) reportHolds(connection *connection, pending []<-chan struct{}, holds []protocol.Hold) {
-	for batch := range slices.Chunk(holds, reassertBatchSize) {
-		<-c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Holds: batch}).done
-	}
-	c.endReassertion(connection)
-	// Concurrently: a retransmitted call may be queued behind a recall to this client.
-	go c.completeReassertion(connection, pending)
-
-	c.mu.Lock()
-	releasesTrigger, recallsTrigger := c.holds.releasesTrigger, c.holds.recallsTrigger
-	isCurrent := c.connection == connection
-	c.mu.Unlock()
-	for isCurrent {
-		select {
-		case <-connection.closed:
-			return
-		case <-recallsTrigger:
-		case <-releasesTrigger:
-			select {
-			case <-connection.closed:
-			case <-recallsTrigger:
-			case <-time.After(releaseDelay):
-			}
-		}
-		isCurrent = c.sendReleases(connection)
-	}
-}
-
-// sendReleases returns false if connection has ended.
-func (c *Client) sendReleases(connection *connection) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.connection != connection {
-		return false
-	}
-	c.sendReleasesLocked(connection)
-	return true
-}
-
-func (c *Client) sendReleasesLocked(connection *connection) {
-	releases, recallNumbers := c.holds.releases, c.holds.recallNumbers
-	c.holds.releases, c.holds.recallNumbers = nil, nil
-	if !connection.isReasserted { // a release removes the previous connection's hold too
-		isReference := func(hold protocol.Hold) bool { return hold.Kind == protocol.HoldReference }
-		c.holds.releases = slices.DeleteFunc(slices.Clone(releases), func(hold protocol.Hold) bool { return !isReference(hold) })
-		releases = slices.DeleteFunc(releases, isReference)
-	}
-	for batch := range slices.Chunk(releases, protocol.MaxHoldsPerCall) {
-		c.startBoundCallLocked(connection, &protocol.Request{Op: protocol.OpRelease, Holds: batch})
-	}
-	for _, number := range recallNumbers {
-		c.startBoundCallLocked(connection, &protocol.Request{Op: protocol.OpRelease, Offset: number})
 	}
 }

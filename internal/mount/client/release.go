@@ -1,0 +1,124 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// No caller waits for a release, so releases travel in batches. One is prompt if its delay could matter:
+//
+//   - A client that dies keeps its HoldWrite, HoldExecute and HoldPages, which refuse other clients' calls.
+//   - The HoldReference of an unlinked file keeps its space. The server names those files in a recall.
+//
+// The other holds only make the server send a recall, and any recall makes the queued releases prompt. See journal/holds.md.
+
+const (
+	promptReleaseDelay = 20 * time.Millisecond
+	// lazyReleaseTickCount monitorIntervals, or maxLazyReleaseCount releases, end the delay of the others.
+	lazyReleaseTickCount = 3
+	maxLazyReleaseCount  = 256
+	// orphanRecallTime is how long every release is prompt after the recall of an unlinked file. That recall
+	// may have overtaken the grant of the file's hold, and the server repeats it within a second.
+	orphanRecallTime = 2 * time.Second
+)
+
+// reassertBatchSize bounds what a restarted server keeps of each client that waits for its turn.
+const reassertBatchSize = 256
+
+func (t *holdTable) queueRelease(file protocol.FileID, kind protocol.HoldSet, count uint32) {
+	t.releases = append(t.releases, protocol.Hold{File: file, Kind: kind, Count: count})
+	isLazy := kind == protocol.HoldRead || kind == protocol.HoldReference && !t.orphans[file] && time.Since(t.orphanRecalledAt) > orphanRecallTime
+	if kind == protocol.HoldReference {
+		delete(t.orphans, file)
+	}
+	if !isLazy || len(t.releases) >= maxLazyReleaseCount {
+		trigger(t.releasesTrigger)
+	}
+}
+
+// noteRecall makes the releases prompt that recall may be for.
+func (t *holdTable) noteRecall(recall *protocol.Recall) {
+	if recall.Kind == protocol.HoldReference {
+		t.orphanRecalledAt = time.Now()
+		for _, file := range recall.Files {
+			if _, isHeld := t.counts[holdKey{file, protocol.HoldReference}]; isHeld {
+				t.orphans[file] = true
+			}
+		}
+	}
+	if len(t.releases) > 0 {
+		trigger(t.releasesTrigger)
+	}
+}
+
+// ageReleases runs once in each monitorInterval.
+func (t *holdTable) ageReleases() {
+	if len(t.releases) == 0 {
+		return
+	}
+	if t.releaseTickCount++; t.releaseTickCount >= lazyReleaseTickCount {
+		trigger(t.recallsTrigger)
+	}
+}
+
+// reportHolds reasserts holds on a new connection, and then sends releases for
+// as long as it lasts. One goroutine does both, so that a release never
+// overtakes the reassertion that it returns.
+func (c *Client) reportHolds(connection *connection, pending []<-chan struct{}, holds []protocol.Hold) {
+	for batch := range slices.Chunk(holds, reassertBatchSize) {
+		<-c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Holds: batch}).done
+	}
+	c.endReassertion(connection)
+	// Concurrently: a retransmitted call may be queued behind a recall to this client.
+	go c.completeReassertion(connection, pending)
+
+	c.mu.Lock()
+	releasesTrigger, recallsTrigger := c.holds.releasesTrigger, c.holds.recallsTrigger
+	isCurrent := c.connection == connection
+	c.mu.Unlock()
+	for isCurrent {
+		select {
+		case <-connection.closed:
+			return
+		case <-recallsTrigger:
+		case <-releasesTrigger:
+			select {
+			case <-connection.closed:
+			case <-recallsTrigger:
+			case <-time.After(promptReleaseDelay):
+			}
+		}
+		isCurrent = c.sendReleases(connection)
+	}
+}
+
+// sendReleases returns false if connection has ended.
+func (c *Client) sendReleases(connection *connection) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.connection != connection {
+		return false
+	}
+	c.sendReleasesLocked(connection)
+	return true
+}
+
+func (c *Client) sendReleasesLocked(connection *connection) {
+	releases, recallNumbers := c.holds.releases, c.holds.recallNumbers
+	c.holds.releases, c.holds.recallNumbers, c.holds.releaseTickCount = nil, nil, 0
+	if !connection.isReasserted { // a release removes the previous connection's hold too
+		isReference := func(hold protocol.Hold) bool { return hold.Kind == protocol.HoldReference }
+		c.holds.releases = slices.DeleteFunc(slices.Clone(releases), func(hold protocol.Hold) bool { return !isReference(hold) })
+		releases = slices.DeleteFunc(releases, isReference)
+	}
+	for len(releases)+len(recallNumbers) > 0 {
+		count := min(len(releases), protocol.MaxHoldsPerCall)
+		request := &protocol.Request{Op: protocol.OpRelease, Holds: releases[:count]}
+		if releases = releases[count:]; len(releases) == 0 && len(recallNumbers) > 0 { // the server releases Holds first
+			request.Offset, recallNumbers = recallNumbers[0], recallNumbers[1:]
+		}
+		c.startBoundCallLocked(connection, request)
+	}
+}
