@@ -1,6 +1,6 @@
 # outages-5: faults on one page wait for over 30 s
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,12 +14,10 @@ On a default mount, 12 processes faulted on one page at different times of a 100
 
 When a READ fails, any waiter can take the page's lock, and a newer one then holds it for the rest of its own 25 s. `findOldestStart` omits faults, on the assumption that each waits only for earlier READs. `TestFaultsOnOnePageEndInTime` starts its faults together.
 
+## Fix
+
+In an outage, a READ that starts within 0.5 s of a failed one on the same file only probes the server, as in 06d6d31. So all threads that wait for a page fail together, the newest before their own 25 s. Giving it the time of the oldest waiter lost: nothing shows which file a faulting thread waits for.
+
 ## Test
 
 `faults_on_one_page_exceed_timeout.py`.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Outages and slow links | error or delay | Several processes fault on one page at different times of an outage | A fault can wait for over 30 s | |
