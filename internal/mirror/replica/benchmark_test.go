@@ -1,14 +1,20 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
@@ -43,6 +49,70 @@ func BenchmarkMutations(b *testing.B) {
 				require.Equal(b, isMirrored, p.primary.GetStatus().IsInSync)
 			})
 		}
+	}
+}
+
+// newBenchmarkPair has the product's options, and disks of 4 GiB in memory.
+func newBenchmarkPair(b *testing.B, isMirrored bool) *pair {
+	p := newPair(b, "ext4")
+	p.stopPrimary()
+	for _, disk := range p.disks {
+		disk.RemoveWriteCache()
+		require.NoError(b, errors.Join(disk.Image.Unmount(), os.Remove(disk.Image.Path), disk.Image.Format(4<<30), disk.Image.Mount()))
+		disk.Options = volume.Options{ExportDirectory: disk.Options.ExportDirectory, StateDirectory: disk.Options.StateDirectory, Logger: disk.Options.Logger, Lease: time.Hour}
+	}
+	p.disks[0].Initialize()
+	opened, err := volume.Open(p.disks[0].Options)
+	require.NoError(b, errors.Join(err, os.Mkdir(p.disks[1].Options.ExportDirectory, 0o700)))
+	if p.serve(opened); isMirrored {
+		p.startStandby(0)
+		p.waitUntilInSync()
+	}
+	return p
+}
+
+// publishFrame makes the calls of the phase publish of `nelfs bench farm`.
+func (c *caller) publishFrame(b *testing.B, name string, frame []byte) {
+	requireSuccess := func(request *protocol.Request) { assert.Zero(b, c.call(request).Errno) }
+	appendData := func(file machine.File, data []byte) {
+		request := file.NewAppend(data)
+		request.Flags, request.IsNumbered = request.Flags|protocol.FlagDeferrable, true
+		requireSuccess(request)
+	}
+	lock, _ := c.create(name + ".lock")
+	c.connection.Account.Release(protocol.Hold{File: lock.Node.ID, Kind: protocol.HoldReference, Count: 1})
+	file, _ := c.create(name + ".new")
+	appendData(file, frame)
+	rename := machine.NewRequest(protocol.OpRename, name+".new")
+	rename.Destination = &protocol.Location{Path: name}
+	requireSuccess(rename)
+	open := machine.NewRequest(protocol.OpOpen, "log")
+	open.OpenFlags = unix.O_WRONLY
+	log := machine.GetFile(c.call(open))
+	appendData(log, []byte(name))
+	appendData(log, []byte(name))
+	requireSuccess(machine.NewRequest(protocol.OpUnlink, name+".lock"))
+}
+
+// BenchmarkPublish has 2,400 sessions publish a frame of 128 KiB each, at once.
+func BenchmarkPublish(b *testing.B) {
+	for _, isMirrored := range []bool{false, true} {
+		b.Run(fmt.Sprint("mirrored=", isMirrored), func(b *testing.B) {
+			p, callers, frame := newBenchmarkPair(b, isMirrored), make([]*caller, 2400), makeData(128<<10)
+			var group sync.WaitGroup
+			for index := range callers {
+				group.Go(func() { callers[index] = newCaller(b, p.volume, fmt.Sprint(index)) })
+			}
+			group.Wait()
+			callers[0].create("log")
+			for round := 0; b.Loop(); round++ {
+				for index, c := range callers {
+					group.Go(func() { c.publishFrame(b, fmt.Sprint(round, "-", index), frame) })
+				}
+				group.Wait()
+			}
+			require.Equal(b, isMirrored, p.primary.GetStatus().IsInSync)
+		})
 	}
 }
 
