@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"nelmark.example/nelfs/internal/cluster/config"
@@ -162,9 +163,12 @@ type countedConn struct {
 	onEnd func()
 }
 
+// NetConn returns the wrapped connection.
+func (c *countedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *countedConn) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
-	if err != nil {
+	if err != nil && !errors.Is(err, syscall.EAGAIN) { // the log stream is polled
 		c.onEnd()
 	}
 	return size, err

@@ -32,16 +32,17 @@ type attachment struct {
 	paused      volume.PausedState
 
 	isAttached, isReady bool
-	batch               *record.ShippedBatch // the last one
+	sender              *logSender // nil until the standby opens a log stream
+	unflushedParts      []Part     // of the last batch, until the standby has flushed it
 	shippedAt           time.Duration
-	isFlushed           bool // batch, by the standby
-	isWriting           bool // batch, to the primary's own disk
+	isFlushed           bool // the last batch, by the standby
+	isWriting           bool // the last batch, to the primary's own disk
 	payloads            payloadQueues
 	undoWaits           undoWaits
 
-	// The standby's tree has the records up to appliedPosition, and replies wait for those up to awaitedPosition.
-	appliedPosition, awaitedPosition wal.Position
-	progressedAt                     time.Duration // when appliedPosition last grew, or fell behind
+	appliedPosition wal.Position  // the standby's tree has the records up to it
+	appliedWaits    []appliedWait // by ascending position, all above appliedPosition
+	progressedAt    time.Duration // when appliedPosition last grew, or fell behind
 }
 
 func (a *attachment) resumeLocked(mirror volume.Mirror) {
@@ -56,28 +57,37 @@ func (a *attachment) Ship(batch *record.ShippedBatch) (wait func() error) {
 	p := a.primary
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	a.batch, a.shippedAt, a.isFlushed, a.isWriting = batch, p.volume.ReadClock(), false, true
-	p.notifyLocked()
+	a.shippedAt, a.isFlushed, a.isWriting = p.volume.ReadClock(), false, true
+	a.addPartLocked(Part{*batch, true})
 	return func() error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		for a.isWriting = false; !a.isFlushed && p.standby == a && p.volume.Err() == nil; {
-			p.waitLocked(nil)
+			changed, sender := p.changed, a.sender
+			p.mu.Unlock()
+			sender.pollUntil(changed)
+			if p.mu.Lock(); p.changed == changed {
+				p.waitLocked(nil)
+			}
 		}
 		return p.volume.Err()
 	}
 }
 
-// WaitUntilApplied implements volume.Mirror.
-func (a *attachment) WaitUntilApplied(position wal.Position) {
-	p := a.primary
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if a.awaitedPosition <= a.appliedPosition {
-		a.progressedAt = p.volume.ReadClock()
+// addPartLocked may release mu.
+func (a *attachment) addPartLocked(part Part) {
+	if a.unflushedParts = append(a.unflushedParts, part); a.sender != nil {
+		a.primary.sendLocked(a.sender, part)
+	} else {
+		a.primary.notifyLocked() // for Fetch
 	}
-	for a.awaitedPosition = max(a.awaitedPosition, position); a.appliedPosition < position && p.standby == a && p.volume.Err() == nil; {
-		p.waitLocked(nil)
+}
+
+// noteReceivedLocked takes the End of the latest part that the standby has. It has flushed a part that IsLast.
+func (a *attachment) noteReceivedLocked(position wal.Position) {
+	if count := len(a.unflushedParts); count > 0 && a.unflushedParts[count-1].IsLast && a.unflushedParts[count-1].Batch.End == position {
+		a.unflushedParts, a.isFlushed = nil, true
+		a.primary.notifyLocked()
 	}
 }
 
@@ -93,7 +103,7 @@ func (a *attachment) Drop(cause error) {
 
 func (a *attachment) getLagLocked() time.Duration {
 	now := a.primary.volume.ReadClock()
-	if a.batch == nil || a.isFlushed {
+	if a.isFlushed {
 		return a.payloads.getLag(now)
 	}
 	return max(now-a.shippedAt, a.payloads.getLag(now))
@@ -121,7 +131,7 @@ func (a *attachment) findFaultLocked() error {
 		return errors.New("it has closed its connections")
 	case a.getLagLocked() > flushTimeout:
 		return fmt.Errorf("it has not flushed the log within %v; check its disk", flushTimeout)
-	case a.awaitedPosition > a.appliedPosition && now-a.progressedAt > flushTimeout:
+	case len(a.appliedWaits) > 0 && now-a.progressedAt > flushTimeout:
 		return fmt.Errorf("it has applied no change for %v; check its disk", flushTimeout)
 	case a.undoWaits.waiterCount > 0 && now-a.undoWaits.progressedAt > flushTimeout:
 		return fmt.Errorf("it has saved none of the data that a write replaces for %v; check its disk", flushTimeout)

@@ -16,6 +16,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 const (
@@ -38,6 +39,10 @@ type FollowerOptions struct {
 	Dial           func(context.Context) (net.Conn, error) // to the current primary
 	BytesPerSecond int64                                   // 0 selects DefaultBytesPerSecond
 	Logger         *slog.Logger                            // nil selects slog.Default
+
+	// Tests set these.
+	ignoresLogStream bool
+	maxTrafficSize   int64 // of one connection; 0 selects rpc.MaxTrafficSize
 }
 
 // Follower brings a standby up to its primary, and keeps it there.
@@ -71,6 +76,7 @@ type Report = treecopy.Report
 // NewFollower starts in the background. Until Close, nothing else may change s.
 func NewFollower(s *volume.Standby, options FollowerOptions) *Follower {
 	options.BytesPerSecond, options.Logger = cmp.Or(options.BytesPerSecond, DefaultBytesPerSecond), cmp.Or(options.Logger, slog.Default())
+	options.maxTrafficSize = cmp.Or(options.maxTrafficSize, rpc.MaxTrafficSize)
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &Follower{options: options, standby: s, cancel: cancel, done: ctx.Done(), progress: new(treecopy.Progress)}
 	f.heardAt.Store(int64(s.ReadClock())) // an earlier process may have granted a lease just now
@@ -145,9 +151,9 @@ func (f *Follower) run(ctx context.Context) {
 
 // runAttachment always ends with an error. hasCopyFailed tells one that is likely to recur.
 func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ error) {
-	data, leases := newChannel(f.options.Dial), newChannel(f.options.Dial) // bulk data must not delay a lease
-	defer data.disconnect(nil)
-	defer leases.disconnect(nil)
+	data, leases := newChannel(&f.options), newChannel(&f.options) // bulk data must not delay a lease
+	defer data.close()
+	defer leases.close()
 	if _, err := data.getClient(ctx); err != nil { // a dial may wait for a primary
 		return false, err
 	}
@@ -167,18 +173,34 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 	group, ctx := errgroup.WithContext(ctx)
 	primary := &remote{ctx, data, joined.Token}
 	var isReady atomic.Bool
-	group.Go(func() error { return f.grantLeases(primary, leases, joined.Primary.ReplicaID, &isReady) })
+	stream := &logReceiver{standby: f.standby, connector: newConnector(&f.options), progress: acknowledgment{token: joined.Token}}
+	defer stream.connector.close()
+	reconnect := func() {
+		data.disconnect(nil)
+		stream.disconnect()
+	}
+	group.Go(func() error { return f.grantLeases(primary, leases, reconnect, joined.Primary.ReplicaID, &isReady) })
 	group.Go(func() error {
 		position, err := f.catchUp(primary, &joined.Primary, progress)
 		if err != nil {
 			hasCopyFailed = ctx.Err() == nil && err.Error() != errDetached.Error() && callRemote(primary, "GetPausedState", true, new(volume.PausedState)) == nil
 			return err
 		}
-		group.Go(func() error { return f.follow(primary, position) })
-		group.Go(func() error { return forwardReports(primary, "ReportApplied", f.standby.GetAppliedPositions()) })
+		if joined.HasLogStream && !f.options.ignoresLogStream {
+			stream.acknowledge(position, 0)
+			group.Go(func() error { return stream.run(ctx) })
+			group.Go(func() error { return forwardReports(ctx, f.standby.GetAppliedPositions(), stream.reportApplied) })
+		} else {
+			group.Go(func() error { return f.fetchLog(primary, position) })
+			group.Go(func() error {
+				return forwardReports(ctx, f.standby.GetAppliedPositions(), makeReporter[wal.Position](primary, "ReportApplied"))
+			})
+		}
 		undoReports := make(chan volume.UndoReport, 1)
 		group.Go(func() error { return f.standby.SaveUndoRecords(ctx, undoReports) })
-		group.Go(func() error { return forwardReports(primary, "ReportUndo", undoReports) })
+		group.Go(func() error {
+			return forwardReports(ctx, undoReports, makeReporter[volume.UndoReport](primary, "ReportUndo"))
+		})
 		for queue := range joined.PayloadQueueCount {
 			group.Go(func() error { return f.receivePayloads(primary, queue) })
 		}
@@ -197,14 +219,15 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 	return hasCopyFailed, err
 }
 
-func (f *Follower) grantLeases(primary *remote, leases *channel, primaryID uint64, isReady *atomic.Bool) error {
+// grantLeases calls reconnect after each timeout.
+func (f *Follower) grantLeases(primary *remote, leases *channel, reconnect func(), primaryID uint64, isReady *atomic.Bool) error {
 	for renewal := (Renewal{}); ; {
 		timeout := copySilenceTimeout / 3
 		if renewal.StandbyFloor, renewal.IsReady = f.standby.GetClockFloor(), isReady.Load(); renewal.IsReady {
 			timeout = renewTimeout
 		}
 		// A connection that has gone silent may never fail by itself.
-		redial := time.AfterFunc(timeout, func() { primary.channel.disconnect(nil) })
+		redial := time.AfterFunc(timeout, reconnect)
 		ctx, cancel := context.WithTimeout(primary.ctx, timeout)
 		next, err := call[Renewal](ctx, leases, "Renew", &Request[Renewal]{primary.token, renewal})
 		hasTimedOut := ctx.Err() != nil && primary.ctx.Err() == nil
@@ -222,8 +245,8 @@ func (f *Follower) grantLeases(primary *remote, leases *channel, primaryID uint6
 	}
 }
 
-// follow fetches the log from position on. Each Fetch acknowledges what precedes it.
-func (f *Follower) follow(primary *remote, position wal.Position) error {
+// fetchLog follows a primary without a log stream, from position on. Each Fetch acknowledges what precedes it.
+func (f *Follower) fetchLog(primary *remote, position wal.Position) error {
 	for {
 		var part Part
 		if err := callRemote(primary, "Fetch", position, &part); err != nil {

@@ -2,8 +2,9 @@
 // the catch-up, the shipping of the log, and the primary's lease. It decides
 // nothing about roles. docs/replication.md has the argument.
 //
-// The standby makes every call, through net/rpc. Each is idempotent and names
-// its attachment, so it can be repeated on a new connection.
+// The standby opens every connection. The log and its acknowledgments travel on
+// a log stream, and all else as calls through net/rpc. Each message is idempotent
+// and names its attachment, so it can be repeated on a new connection.
 package replica
 
 import (
@@ -13,6 +14,8 @@ import (
 
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -46,6 +49,7 @@ type JoinReply struct {
 	TotalFileCount, TotalByteCount uint64 // used on the primary's file system
 	PayloadQueueCount              uint64
 	AwaitsApplication              bool // always true; a standby refuses a primary that does not set it
+	HasLogStream                   bool // false from a primary that offers only Fetch and ReportApplied
 }
 
 // Request is an argument in an attachment.
@@ -73,8 +77,51 @@ type RoundRequest struct {
 	Pauses        bool // hold mutations back until Attach, the next round, or a timeout
 }
 
-// Part answers a Fetch. Its Batch is zero if there is nothing new.
+// Part is some records of the primary's log. In the answer to a Fetch, its Batch is zero if there is nothing new.
 type Part struct {
 	Batch  record.ShippedBatch
 	IsLast bool // of what the primary is flushing
+}
+
+// getPart returns the records of p from position on: at least one if there is any, and no more than fit in size bytes.
+func (p Part) getPart(position wal.Position, size int) Part {
+	end := p.Batch.End
+	p.Batch.Batch = p.Batch.GetSuffix(position).GetPrefix(size)
+	p.IsLast = p.IsLast && p.Batch.End == end
+	return p
+}
+
+// A log stream is a connection that the standby starts with logStreamMarker, with which no message of net/rpc
+// starts, and an acknowledgment. The primary sends logFrames from the acknowledged position on, and the standby more acknowledgments.
+const (
+	logStreamMarker     = 0
+	maxFramePayloadSize = protocol.MaxDataSize
+)
+
+// logFrame is a Part, or some bytes of one whose only record exceeds maxFramePayloadSize.
+type logFrame struct {
+	Part
+	isContinued bool // the next frame has more of the payload
+}
+
+// Code implements codec.Message.
+func (f *logFrame) Code(c *codec.Codec) {
+	c.Bool(&f.IsLast)
+	c.Bool(&f.isContinued)
+	f.Batch.Code(c)
+}
+
+// acknowledgment is the standby's progress in the primary's log.
+type acknowledgment struct {
+	token uint64
+	// receivedPosition is the End of the latest Part. If that IsLast, the standby has flushed it.
+	receivedPosition wal.Position
+	appliedPosition  wal.Position // the standby's tree has the records up to it
+}
+
+// Code implements codec.Message.
+func (a *acknowledgment) Code(c *codec.Codec) {
+	for _, field := range [...]*uint64{&a.token, &a.receivedPosition, &a.appliedPosition} {
+		codec.Unsigned(c, field)
+	}
 }

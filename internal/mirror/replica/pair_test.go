@@ -44,6 +44,8 @@ type pair struct {
 	standby    *volume.Standby
 	follower   *Follower
 
+	followerOptions FollowerOptions
+
 	lastFollower atomic.Pointer[Follower] // follower, for other goroutines
 	isCut        atomic.Bool              // set under mu
 
@@ -53,6 +55,7 @@ type pair struct {
 
 func newPair(t testing.TB, fileSystem string) *pair {
 	p := &pair{t: t}
+	p.followerOptions = FollowerOptions{Dial: p.dial, Logger: slog.New(slog.DiscardHandler)}
 	p.clock = &faultClock{hasFault: p.hasFault, lastRead: time.Now()}
 	for index := range p.disks {
 		disk := machine.New(t, fileSystem)
@@ -119,7 +122,8 @@ func (p *pair) startStandby(bytesPerSecond int64) {
 	var err error
 	p.standby, err = volume.OpenStandby(p.disks[1].Options)
 	require.NoError(p.t, err)
-	p.follower = NewFollower(p.standby, FollowerOptions{Dial: p.dial, BytesPerSecond: bytesPerSecond, Logger: slog.New(slog.DiscardHandler)})
+	p.followerOptions.BytesPerSecond = bytesPerSecond
+	p.follower = NewFollower(p.standby, p.followerOptions)
 	p.lastFollower.Store(p.follower)
 }
 

@@ -168,8 +168,8 @@ func (s *Service) FetchPayload(request *Request[PayloadRequest], task *PayloadTa
 
 // receivePayloads works through one queue until the attachment ends.
 func (f *Follower) receivePayloads(primary *remote, queue uint64) error {
-	channel := newChannel(f.options.Dial)
-	defer channel.disconnect(nil)
+	channel := newChannel(&f.options)
+	defer channel.close()
 	writer := f.standby.NewPayloadWriter()
 	defer writer.Close()
 	for request := (PayloadRequest{Queue: queue}); ; {

@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/rpc"
 	"sync"
@@ -62,7 +65,7 @@ type Primary struct {
 	reviewMu sync.Mutex // held across changes to the record
 
 	mu              sync.Mutex    // also guards the attachment's fields
-	changed         chan struct{} // closed and replaced when a batch is shipped, flushed or applied, or an attachment ends
+	changed         chan struct{} // closed and replaced when a batch is flushed or can be fetched, or an attachment ends
 	record          recordState
 	standby         *attachment // or nil
 	connectionCount int
@@ -93,10 +96,6 @@ func NewPrimary(v *volume.Volume, membership Membership, logger *slog.Logger) *P
 
 // ServeConnection serves a connection from server, which is the volume's standby, until it ends.
 func (p *Primary) ServeConnection(socket net.Conn, server string) {
-	calls := rpc.NewServer()
-	if err := calls.Register(&Service{p, server}); err != nil {
-		panic(err) // it depends on the type alone
-	}
 	p.mu.Lock()
 	if p.ctx.Err() != nil {
 		p.mu.Unlock()
@@ -108,21 +107,37 @@ func (p *Primary) ServeConnection(socket net.Conn, server string) {
 	p.mu.Unlock()
 	defer p.goroutines.Done()
 	defer context.AfterFunc(p.ctx, func() { _ = socket.Close() })()
-	calls.ServeConn(&watchedSocket{Conn: socket, onEnd: sync.OnceFunc(func() {
+	onEnd := sync.OnceFunc(func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.connectionCount, p.disconnectedAt = p.connectionCount-1, p.volume.ReadClock()
-	})})
+	})
+	defer onEnd()
+	service, firstByte := &Service{p, server}, make([]byte, 1)
+	if _, err := io.ReadFull(socket, firstByte); err != nil {
+		_ = socket.Close()
+		return
+	}
+	if firstByte[0] == logStreamMarker {
+		service.serveLogStream(socket)
+		return
+	}
+	calls := rpc.NewServer()
+	if err := calls.Register(service); err != nil {
+		panic(err) // it depends on the type alone
+	}
+	calls.ServeConn(&watchedSocket{socket, io.MultiReader(bytes.NewReader(firstByte), socket), onEnd})
 }
 
 // watchedSocket reports its end at once; ServeConn first waits for the running calls.
 type watchedSocket struct {
 	net.Conn
+	input io.Reader
 	onEnd func()
 }
 
 func (s *watchedSocket) Read(buffer []byte) (int, error) {
-	count, err := s.Conn.Read(buffer)
+	count, err := s.input.Read(buffer)
 	if err != nil {
 		s.onEnd()
 	}
@@ -253,6 +268,8 @@ func (p *Primary) detachLocked() {
 		p.volume.RemoveMirror()
 		a.tracker.Stop()
 		a.resumeLocked(nil)
+		a.replaceSenderLocked(nil, 0)
+		a.endAppliedWaitsLocked(math.MaxUint64)
 		p.notifyLocked()
 	}
 }

@@ -3,29 +3,30 @@ package replica
 import (
 	"context"
 	"errors"
-	"net"
 	"net/rpc"
 	"sync"
-	"time"
 
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-const redialDelay = 20 * time.Millisecond
-
 // channel makes calls on one connection at a time, and repeats them on the next if it fails.
 type channel struct {
-	dial func(context.Context) (net.Conn, error)
+	connector *connector
 
 	dialing chan struct{} // holds a token during a dial
 	mu      sync.Mutex
-	socket  net.Conn
+	socket  *meteredSocket
 	client  *rpc.Client // nil while there is no connection
 }
 
-func newChannel(dial func(context.Context) (net.Conn, error)) *channel {
-	return &channel{dial: dial, dialing: make(chan struct{}, 1)}
+func newChannel(options *FollowerOptions) *channel {
+	return &channel{connector: newConnector(options), dialing: make(chan struct{}, 1)}
+}
+
+func (c *channel) close() {
+	c.disconnect(nil)
+	c.connector.close()
 }
 
 func (c *channel) getClient(ctx context.Context) (*rpc.Client, error) {
@@ -36,11 +37,12 @@ func (c *channel) getClient(ctx context.Context) (*rpc.Client, error) {
 		return nil, ctx.Err()
 	}
 	c.mu.Lock()
-	client := c.client
-	if c.mu.Unlock(); client != nil {
+	client, socket := c.client, c.socket
+	if c.mu.Unlock(); client != nil && !c.connector.isReplacementDue(socket) {
 		return client, nil
 	}
-	socket, err := c.dial(ctx)
+	c.disconnect(nil) // any other call on it is repeated
+	socket, err := c.connector.connect(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -55,8 +57,7 @@ func (c *channel) disconnect(client *rpc.Client) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.client != nil && (client == nil || client == c.client) {
-		_ = c.socket.SetDeadline(time.Unix(1, 0)) // TLS would wait to send its alert
-		_ = c.client.Close()
+		c.socket.abort()
 		c.client = nil
 	}
 }
@@ -75,10 +76,8 @@ func call[R any](ctx context.Context, c *channel, method string, argument any) (
 			}
 			c.disconnect(client)
 		}
-		select {
-		case <-ctx.Done():
+		if !waitForRedial(ctx) {
 			return reply, errors.Join(context.Cause(ctx), err)
-		case <-time.After(redialDelay):
 		}
 	}
 }

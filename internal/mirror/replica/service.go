@@ -70,8 +70,8 @@ func (s *Service) Join(request *JoinRequest, reply *JoinReply) error {
 		return errDetached
 	}
 	v.Set32BitTimes(request.Has32BitTimes)
-	p.standby = &attachment{primary: p, token: rand.Uint64(), replicaID: request.ReplicaID, server: s.server, heardAt: v.ReadClock(), tracker: v.TrackChanges()}
-	*reply = JoinReply{p.standby.token, v.GetIdentity(), usage.FileCount - usage.FreeFileCount, (usage.BlockCount - usage.FreeBlockCount) * usage.BlockSize, payloadQueueCount, true}
+	p.standby = &attachment{primary: p, token: rand.Uint64(), replicaID: request.ReplicaID, server: s.server, heardAt: v.ReadClock(), isFlushed: true, tracker: v.TrackChanges()}
+	*reply = JoinReply{p.standby.token, v.GetIdentity(), usage.FileCount - usage.FreeFileCount, (usage.BlockCount - usage.FreeBlockCount) * usage.BlockSize, payloadQueueCount, true, true}
 	return nil
 }
 
@@ -168,35 +168,27 @@ func (s *Service) Attach(request *Request[bool], isAttached *bool) error {
 	})
 }
 
-// Fetch returns the log from a position on, or nothing after pollTimeout. Asking
-// for the end of a batch says that the standby has flushed that batch.
+// Fetch serves a standby without a log stream. It returns the log from a position on, or nothing
+// after pollTimeout. Asking for the end of a batch says that the standby has flushed that batch.
 func (s *Service) Fetch(request *Request[wal.Position], part *Part) error {
 	p, position := s.primary, request.Argument
 	timeout := time.NewTimer(pollTimeout)
 	defer timeout.Stop()
-	return s.runLocked(request.Token, func(a *attachment) (err error) {
-		if a.batch != nil && position == a.batch.End && !a.isFlushed {
-			a.isFlushed = true
-			p.notifyLocked()
-		}
-		for a.batch == nil || position >= a.batch.End {
+	return s.runLocked(request.Token, func(a *attachment) error {
+		for a.noteReceivedLocked(position); len(a.unflushedParts) == 0 || position >= a.unflushedParts[0].Batch.End; {
 			if !p.waitLocked(timeout.C) || p.standby != a {
 				return nil
 			}
 		}
-		part.Batch.Batch, err = a.batch.GetPart(position, record.MaxShippedSize)
-		part.Batch.ConfirmedPosition, part.IsLast = a.batch.ConfirmedPosition, part.Batch.End == a.batch.End
-		return err
+		*part = a.unflushedParts[0].getPart(position, record.MaxShippedSize)
+		return nil
 	})
 }
 
-// ReportApplied says that the standby's tree has the records up to a position.
+// ReportApplied serves a standby without a log stream, whose tree has the records up to a position.
 func (s *Service) ReportApplied(request *Request[wal.Position], _ *bool) error {
 	return s.runLocked(request.Token, func(a *attachment) error {
-		if request.Argument > a.appliedPosition {
-			a.appliedPosition, a.progressedAt = request.Argument, s.primary.volume.ReadClock()
-			s.primary.notifyLocked()
-		}
+		a.noteAppliedLocked(request.Argument)
 		return nil
 	})
 }

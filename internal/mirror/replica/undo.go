@@ -50,16 +50,21 @@ func (s *Service) ReportUndo(request *Request[volume.UndoReport], _ *bool) error
 	})
 }
 
-// forwardReports calls method with each report, until the attachment ends.
-func forwardReports[Report any](primary *remote, method string, reports <-chan Report) error {
+// forwardReports calls send with each report, until ctx ends or send fails.
+func forwardReports[Report any](ctx context.Context, reports <-chan Report, send func(Report) error) error {
 	for {
 		select {
-		case <-primary.ctx.Done():
-			return context.Cause(primary.ctx)
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		case report := <-reports:
-			if err := callRemote(primary, method, report, new(bool)); err != nil {
+			if err := send(report); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// makeReporter returns a function that calls method with its argument.
+func makeReporter[Report any](primary *remote, method string) func(Report) error {
+	return func(report Report) error { return callRemote(primary, method, report, new(bool)) }
 }

@@ -47,8 +47,8 @@ func (f *Follower) compareTrees(ctx context.Context, attached *remote) (Report, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(attached.ctx, cancel)()
-	primary := &remote{ctx, newChannel(f.options.Dial), attached.token} // the log must not wait behind these calls
-	defer primary.channel.disconnect(nil)
+	primary := &remote{ctx, newChannel(&f.options), attached.token} // the log must not wait behind these calls
+	defer primary.channel.close()
 	return treecopy.Compare(ctx, primary, f.standby.GetTree(), f.options.BytesPerSecond, func() error {
 		return cmp.Or(callRemote(primary, "Flush", true, new(bool)), f.standby.Settle())
 	})

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"time"
@@ -25,24 +26,23 @@ func (b Batch) ForEachRecord(visit func(position Position, record []byte) error)
 	return err
 }
 
-// GetPart returns the records from position on: at least one, and no more than fit in size bytes.
-func (b Batch) GetPart(position Position, size int) (part Batch, err error) {
-	part = Batch{Start: max(position, b.Start), End: b.End}
-	part.Payload = b.Payload[min(part.Start-b.Start, uint64(len(b.Payload))):]
-	if len(part.Payload) <= size {
-		return part, nil
-	}
+// GetSuffix returns the records from position on, which must not be inside a record.
+func (b Batch) GetSuffix(position Position) Batch {
+	start := max(position, b.Start)
+	return Batch{Start: start, End: b.End, Payload: b.Payload[min(start-b.Start, uint64(len(b.Payload))):]}
+}
+
+// GetPrefix returns the first records: at least one if there is any, and no more than fit in size bytes.
+func (b Batch) GetPrefix(size int) Batch {
 	length := 0
-	err = part.ForEachRecord(func(position Position, record []byte) error {
-		if end := int(position-part.Start) + lengthSize + len(record); end <= size || length == 0 {
-			length = end
+	for len(b.Payload) > size && length+lengthSize <= len(b.Payload) {
+		end := length + lengthSize + int(binary.LittleEndian.Uint32(b.Payload[length:]))
+		if end > size && length > 0 {
+			return Batch{Start: b.Start, End: b.Start + uint64(length), Payload: b.Payload[:length]}
 		}
-		return nil
-	})
-	if length < len(part.Payload) {
-		part.Payload, part.End = part.Payload[:length], part.Start+uint64(length)
+		length = end
 	}
-	return part, err
+	return b
 }
 
 // Pause grants no reservation until resume is called, waits for the release of
