@@ -51,7 +51,7 @@ var logBugs = []injectedBug{
 var callBugs = []injectedBug{
 	{"intent is not flushed", "if mode.flushesIntentFirst() {", "if false {"},
 	{"the device is not flushed", "unix.Fdatasync(int(f.Fd()))", "error(nil)"},
-	{"outcome of a mkdir is not flushed", "|| in.Op == protocol.OpMakeNode ", ""},
+	{"outcome of a mkdir is not flushed", "i.MakesWhiteout() || i.Op == protocol.OpMakeNode ||", "i.MakesWhiteout() ||"},
 	{"unlogged mkdir is kept", "replica.undoEarlyCreations()", "error(nil)"},
 	{"logged mkdir is removed", "|| note.Position < replica.Log.GetDurablePosition()", ""},
 	{"unlogged mkdir leaves its mtime", "parent.SetTimes(record.TimeOmitted, note.ParentModifyTime)", "parent.SetTimes(record.TimeOmitted, record.TimeOmitted)"},

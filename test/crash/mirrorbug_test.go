@@ -10,6 +10,8 @@ import (
 var mirrorBugs = []injectedBug{
 	{"standby acknowledges before its flush", "if flushes {", "if false {"},
 	{"primary does not wait for the standby", "!a.isFlushed && p.standby == a &&", "false &&"},
+	{"standby applies every change before its flush", "!hasDurableIntent || !f.finished[0].followsFromIntent()", "!hasDurableIntent && false"},
+	{"promotion completes intents that are not durable", "f.replica.Log.Flush(math.MaxUint64)", "f.replica.Log.Flush(0)"},
 	{"standby keeps no alias notes", "return f.notes.add(own)", "return nil"},
 	{"standby's checkpoint omits unfinished intents", "state.unfinished = append(state.unfinished, record.Record{ID: change.id, Intent: change.intent})", ""},
 	{"standby trusts the data that survived", "f.contents.add(change)", ""},
@@ -29,7 +31,7 @@ func TestFailoverCheckersDetectInjectedBugs(t *testing.T) {
 	for _, bug := range mirrorBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			failure := injectedbug.Bug{Original: bug.original, Replacement: bug.replacement}.RequireFailure(t, ".", "-run=Failovers?(During|AtEvery)")
+			failure := injectedbug.Bug{Original: bug.original, Replacement: bug.replacement}.RequireFailure(t, ".", "-run=Failovers?(During|AtEvery|AfterAnEarly)")
 			t.Logf("detected by %.300s", strings.Join(strings.Fields(failure), " "))
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/storage/record"
@@ -32,8 +33,9 @@ type attachment struct {
 	paused      volume.PausedState
 
 	isAttached, isReady bool
-	sender              *logSender // nil until the standby opens a log stream
-	unflushedParts      []Part     // of the last batch, until the standby has flushed it
+	hasLogStream        atomic.Bool // set with the first sender
+	sender              *logSender  // nil until the standby opens a log stream
+	unflushedParts      []Part      // of one batch, until the standby has flushed it
 	shippedAt           time.Duration
 	isFlushed           bool // the last batch, by the standby
 	isWriting           bool // the last batch, to the primary's own disk
@@ -72,6 +74,16 @@ func (a *attachment) Ship(batch *record.ShippedBatch) (wait func() error) {
 		}
 		return p.volume.Err()
 	}
+}
+
+// AcceptsEarlyParts implements mirroring.Mirror. A standby that fetches the log would flush each part.
+func (a *attachment) AcceptsEarlyParts() bool { return a.hasLogStream.Load() }
+
+// ShipEarly implements mirroring.Mirror.
+func (a *attachment) ShipEarly(part *record.ShippedBatch) {
+	a.primary.mu.Lock()
+	defer a.primary.mu.Unlock()
+	a.addPartLocked(Part{*part, false})
 }
 
 // addPartLocked may release mu.

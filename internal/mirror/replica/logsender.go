@@ -58,6 +58,7 @@ func (a *attachment) replaceSenderLocked(sender *logSender, position wal.Positio
 	if a.sender = sender; sender == nil {
 		return
 	}
+	a.hasLogStream.Store(true)
 	for _, part := range a.unflushedParts {
 		if position < part.Batch.End {
 			part.Batch.Batch = part.Batch.GetSuffix(position)

@@ -68,7 +68,7 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	// Without the outcome, recovery repeats the intent. That need not give the
 	// same result after a failure, or for an ID or a time that the intent lacks.
 	switch {
-	case end.Outcome.Errno != 0 || e.HasSynced || in.MakesWhiteout() || in.Op == protocol.OpMakeNode || e.isReordered || in.RemovesEncodedName():
+	case end.Outcome.Errno != 0 || e.HasSynced || e.isReordered || in.NeedsOutcome():
 		if err := c.Log.Flush(position); err != nil {
 			return none, err
 		}

@@ -37,11 +37,15 @@ type Mirror interface {
 	// Ship is called for one batch at a time. wait returns once the standby has
 	// flushed it, or can no longer be promoted; an error stops the volume.
 	Ship(batch *record.ShippedBatch) (wait func() error)
+	// AcceptsEarlyParts reports whether ShipEarly may be called. Once it is true, it stays so.
+	AcceptsEarlyParts() bool
+	// ShipEarly sends the next records of a batch whose flush has not begun. Ship later gets the rest of that batch.
+	ShipEarly(part *record.ShippedBatch)
 	// ShipPayload keeps the payload's Data. It blocks while the standby is far behind.
 	ShipPayload(payload Payload)
 	// SyncPayloads has the standby make the shipped payloads durable. wait is as for Ship.
 	SyncPayloads() (wait func() error)
-	// WaitUntilApplied returns once the standby's tree has the flushed record at
+	// WaitUntilApplied returns once the standby's tree has the shipped record at
 	// position, or the standby can no longer be promoted, or the volume has stopped.
 	WaitUntilApplied(position wal.Position)
 	// WaitForUndoRecord is like WaitUntilApplied, for the standby's report that it has saved the large undo

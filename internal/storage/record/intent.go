@@ -70,6 +70,11 @@ func (i *Intent) IsCompletedBy(outcome *session.Result) bool {
 	return outcome.Errno == 0 && (i.Op != protocol.OpWrite || outcome.Count == i.Length)
 }
 
+// NeedsOutcome reports whether recovery cannot repeat even a success of the intent exactly without its outcome.
+func (i *Intent) NeedsOutcome() bool {
+	return i.MakesWhiteout() || i.Op == protocol.OpMakeNode || i.RemovesEncodedName()
+}
+
 // codeMark extends what version 3 has as a boolean.
 func (i *Intent) codeMark(c *codec.Codec) {
 	const unnumbered, numbered = 1, 2

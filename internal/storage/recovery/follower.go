@@ -47,9 +47,11 @@ func (s *FollowerState) Code(c *codec.Codec) {
 	}
 }
 
-// Follower applies a primary's log to a standby's tree: each change once its
-// outcome is durable here, one at a time, advancing the marker after each. That
-// is redo without end, so a crash is handled in the same way. Its user must serialize all uses.
+// Follower applies a primary's log to a standby's tree: each change once it has the outcome, one at a time, advancing
+// the marker after each. That is redo without end, so a crash is handled in the same way. Its user must serialize all uses.
+//
+// Invariant: before the tree has a change, the standby's log durably has its outcome, or an intent from
+// which Finish repeats it exactly. As on a primary, the marker may thus be beyond the end of the log.
 type Follower struct {
 	FollowerState
 	*Redo
@@ -181,19 +183,27 @@ func (b ReceivedBatch) visitRecords(visit func(ownPosition, primaryPosition wal.
 	})
 }
 
-// ApplyBatch applies the records of batch, which is durable in the standby's log.
+// ApplyBatch applies the records of batch, which is appended to the standby's log. It flushes that log if a change needs it.
 func (f *Follower) ApplyBatch(batch ReceivedBatch) error {
 	f.AppliedPosition = batch.Position
 	err := batch.visitRecords(func(position, primaryPosition wal.Position, next *record.Record) error {
 		f.AppliedPosition = position
 		f.finished = f.finished[:0]
+		hasDurableIntent := f.Redo.unfinished[next.ID].position < batch.ConfirmedPosition
 		f.AddRecord(primaryPosition, next)
 		f.replica.ApplyRecord(primaryPosition, next)
 		if next.StagePart != nil {
 			f.finished = append(f.finished, loggedChange{id: next.ID, end: next})
 		}
 		if len(f.finished) > 0 {
+			if !hasDurableIntent || !f.finished[0].followsFromIntent() {
+				if err := f.replica.Log.Flush(batch.Position); err != nil {
+					return err
+				}
+			}
 			if err := f.applyChange(f.finished[0], position, primaryPosition); err != nil {
+				// With the outcome, the next start repeats the failure, and so knows that this replica cannot take over.
+				_ = f.replica.Log.Flush(batch.Position) // its failure is reported by the log
 				return fmt.Errorf("apply the change at position %d of the primary's log: %w", primaryPosition, f.replica.describeChange(f.finished[0].intent, err))
 			}
 		}
@@ -204,6 +214,11 @@ func (f *Follower) ApplyBatch(batch ReceivedBatch) error {
 	})
 	f.ReceivedPosition, f.ConfirmedPosition = batch.End, batch.ConfirmedPosition
 	return err
+}
+
+// followsFromIntent reports whether completing the intent alone has the same effect as the finished change.
+func (c *loggedChange) followsFromIntent() bool {
+	return c.intent != nil && c.intent.IsCompletedBy(c.end.Outcome) && !c.end.Effects.IsSynced && !c.intent.NeedsOutcome()
 }
 
 // applyChange brings the tree up to a change that the tree lacks, has, or has in part if it is the first beyond the marker.
@@ -303,6 +318,9 @@ func (f *Follower) settleSyncedFile(change loggedChange) error {
 func (f *Follower) Finish() error {
 	if f.ApplyErr != nil {
 		return f.ApplyErr
+	}
+	if err := f.replica.Log.Flush(math.MaxUint64); err != nil { // the last part may have intents that are not durable
+		return err
 	}
 	if err := f.settleUndoRecords(); err != nil {
 		return err

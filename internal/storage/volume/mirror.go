@@ -110,21 +110,36 @@ func (v *Volume) shipBatch(batch wal.Batch) (wait func() error) {
 	if mirror == nil {
 		return nil
 	}
+	return (*mirror).Ship(v.makeShippedBatch(batch))
+}
+
+func (v *Volume) shipEarly(part wal.Batch) {
+	if mirror := v.link.Mirror.Load(); mirror != nil {
+		(*mirror).ShipEarly(v.makeShippedBatch(part))
+	}
+}
+
+func (v *Volume) makeShippedBatch(batch wal.Batch) *record.ShippedBatch {
 	batch.Payload = bytes.Clone(batch.Payload)
-	return (*mirror).Ship(&record.ShippedBatch{Batch: batch, ConfirmedPosition: v.log.GetDurablePosition()})
+	return &record.ShippedBatch{Batch: batch, ConfirmedPosition: v.log.GetDurablePosition()}
 }
 
 // waitForStandbyTree waits until the standby's tree has every change so far, before the reply to a mutation or its
-// retransmission. A backup can freeze the standby's file system at any time, and copies its tree without its log. The caller
-// holds no lock.
-func (v *Volume) waitForStandbyTree() error {
+// retransmission. A backup can freeze the standby's file system at any time, and copies its tree without its log.
+// Unless the mutation isDeferred, both logs already have what recovery needs of it. The caller holds no lock.
+func (v *Volume) waitForStandbyTree(isDeferred bool) error {
 	mirror := v.link.Mirror.Load()
 	if mirror == nil {
 		return nil
 	}
-	if position := v.records.GetLastPosition(); v.records.Flush(position) == nil {
-		(*mirror).WaitUntilApplied(position)
+	ship, position := v.log.ShipEarly, v.records.GetLastPosition()
+	if isDeferred || !(*mirror).AcceptsEarlyParts() {
+		ship = v.records.Flush
 	}
+	if err := ship(position); err != nil {
+		return v.lifecycle.Fail(err)
+	}
+	(*mirror).WaitUntilApplied(position)
 	return v.lifecycle.Err()
 }
 

@@ -47,7 +47,7 @@ func (v *Volume) Mutate(call *fscall.Call) error {
 		v.monitor.duplicateCount.Add(1)
 	}
 	if err == nil && request.Op != protocol.OpLock && result.Errno == 0 && !result.IsLate {
-		err = v.waitForStandbyTree()
+		err = v.waitForStandbyTree(result.Deferral != nil)
 	}
 	if err == nil && !isAnswered {
 		v.setResult(call, result, true)

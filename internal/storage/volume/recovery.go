@@ -63,7 +63,7 @@ func (v *Volume) replayLog(r *recovery.Redo) (batches []recovery.ReceivedBatch, 
 	options := v.options.getLogOptions()
 	options.Snapshot = v.takeSnapshot
 	options.BeforeWrite = v.syncUnloggedFiles
-	options.Mirror = v.shipBatch
+	options.Mirror, options.MirrorEarly = v.shipBatch, v.shipEarly
 	options.OnFailure = func(err error) { _ = v.lifecycle.Fail(err) }
 	v.log, err = wal.Open(options, v.restoreSnapshot, func(position wal.Position, data []byte) error {
 		// A record of the other role predates the checkpoint, which reflects it.

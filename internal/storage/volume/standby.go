@@ -169,14 +169,12 @@ func (s *Standby) runApplier() {
 	var checkpoint *time.Timer
 	isDue := make(chan struct{}, 1)
 	for next := range s.queue {
-		err := v.records.Flush(next.Position)
 		v.checkClock()
-		if v.roleMu.Lock(); err == nil && v.lifecycle.Err() == nil {
-			err = v.follower.ApplyBatch(next.ReceivedBatch)
+		if v.roleMu.Lock(); v.lifecycle.Err() == nil {
+			if err := v.follower.ApplyBatch(next.ReceivedBatch); err != nil {
+				_ = v.lifecycle.Fail(err)
+			}
 			v.checkClock()
-		}
-		if err != nil {
-			_ = v.lifecycle.Fail(err)
 		}
 		v.roleMu.Unlock()
 		next.reservation.Release()

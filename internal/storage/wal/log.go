@@ -42,10 +42,12 @@ type Options struct {
 	// BeforeWrite, if set, runs once a batch is complete and before it is
 	// written. An error is a failed flush.
 	BeforeWrite func() error
-	// Mirror, if set, gets each batch before it is written; the payload is valid
-	// only during the call. The batch counts as durable once wait, which runs after
-	// the write and may be nil, has returned. An error is a failed flush.
+	// Mirror, if set, gets each batch before it is written, without the records that MirrorEarly got. The
+	// payload may be empty, and is valid only during the call. The batch counts as durable once
+	// wait, which runs after the write and may be nil, has returned. An error is a failed flush.
 	Mirror func(Batch) (wait func() error)
+	// MirrorEarly gets the records that ShipEarly passes on. BeforeWrite precedes it too. Calls of it and of Mirror do not overlap.
+	MirrorEarly func(Batch)
 	// OnFailure, if set, is called once, in a goroutine of its own, when a
 	// write, flush or checkpoint fails.
 	OnFailure func(error)
@@ -73,6 +75,7 @@ type Log struct {
 	head         Position // Start of the newest durable checkpoint
 	batchStart   Position
 	batch        []byte // empty, or room for a header and the unwritten records
+	shippedSize  int    // the bytes of records in batch that MirrorEarly has got
 	spare        []byte // the previous batch's buffer
 	reservedSize uint64
 	pins         list.List      // of *Reservation, by ascending position
@@ -83,7 +86,7 @@ type Log struct {
 	// its ring is not written. It changes under both mutex and checkpointing.
 	needsMigration bool
 
-	flushing      bool
+	flushing      bool   // held by a flush or by ShipEarly
 	checkpointing bool   // held by a checkpoint or by Close
 	sequence      uint64 // of the newest checkpoint; guarded by checkpointing
 	closed        bool
@@ -229,10 +232,11 @@ func (l *Log) flushLocked(position Position) error {
 			continue
 		}
 		batch, start, end := l.batch, l.batchStart, l.getEndLocked()
-		l.flushing, l.batchStart, l.batch, l.spare = true, end, l.spare, nil
+		unshipped := l.getUnshippedLocked()
+		l.flushing, l.batchStart, l.batch, l.spare, l.shippedSize = true, end, l.spare, nil, 0
 		l.mutex.Unlock()
 		l.flushTimer.Start()
-		err := l.writeBatch(batch, start, end)
+		err := l.writeBatch(batch, start, unshipped)
 		l.flushTimer.Stop()
 		l.mutex.Lock()
 		if err == nil {
@@ -249,15 +253,26 @@ func (l *Log) flushLocked(position Position) error {
 	return l.err
 }
 
-func (l *Log) writeBatch(batch []byte, start, end Position) error {
-	if l.options.BeforeWrite != nil {
-		if err := l.options.BeforeWrite(); err != nil {
-			return err
-		}
+// getUnshippedLocked returns the records of batch that MirrorEarly has not got. It requires that batch is not empty.
+func (l *Log) getUnshippedLocked() Batch {
+	offset := headerSize + l.shippedSize
+	return Batch{Start: l.batchStart + uint64(offset), End: l.getEndLocked(), Payload: l.batch[offset:]}
+}
+
+func (l *Log) runBeforeWrite() error {
+	if l.options.BeforeWrite == nil {
+		return nil
+	}
+	return l.options.BeforeWrite()
+}
+
+func (l *Log) writeBatch(batch []byte, start Position, unshipped Batch) error {
+	if err := l.runBeforeWrite(); err != nil {
+		return err
 	}
 	var wait func() error
 	if l.options.Mirror != nil {
-		wait = l.options.Mirror(Batch{Start: start + headerSize, End: end, Payload: batch[headerSize:]})
+		wait = l.options.Mirror(unshipped)
 	}
 	if err := l.files.writeBatch(batch, start); err != nil || wait == nil {
 		return err

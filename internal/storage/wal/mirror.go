@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 )
@@ -43,6 +44,34 @@ func (b Batch) GetPrefix(size int) Batch {
 		length = end
 	}
 	return b
+}
+
+// ShipEarly passes the record at position and all earlier ones to Options.MirrorEarly, and does not
+// make them durable. It leaves that to a flush that has taken them, and may return before that flush ends.
+func (l *Log) ShipEarly(position Position) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isUnshipped := func() bool { return l.err == nil && len(l.batch) > 0 && position >= l.getUnshippedLocked().Start }
+	for l.flushing && isUnshipped() {
+		l.changed.Wait()
+	}
+	if !isUnshipped() {
+		return l.err
+	}
+	part := l.getUnshippedLocked() // later appends do not change its bytes
+	part.End = part.Start + uint64(len(part.Payload))
+	l.flushing, l.shippedSize = true, l.shippedSize+len(part.Payload)
+	l.mutex.Unlock()
+	err := l.runBeforeWrite()
+	if err == nil {
+		l.options.MirrorEarly(part)
+	}
+	if l.mutex.Lock(); err != nil {
+		l.failLocked(fmt.Errorf("ship the log at position %d: %w", part.Start, err))
+	}
+	l.flushing = false
+	l.changed.Broadcast()
+	return l.err
 }
 
 // Pause grants no reservation until resume is called, waits for the release of
