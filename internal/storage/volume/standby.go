@@ -37,9 +37,10 @@ const (
 // being made, or one that follows a primary. docs/replication.md describes it.
 // One goroutine at a time may call StartCopy, FinishCopy, Receive, Promote and Close.
 type Standby struct {
-	volume  *Volume
-	backlog *semaphore.Weighted
-	queue   chan queuedBatch
+	volume     *Volume
+	backlog    *semaphore.Weighted
+	queue      chan queuedBatch
+	prefetcher *recovery.Prefetcher
 	// appliedPositions holds the latest that GetAppliedPositions has not delivered. Its sender holds roleMu.
 	appliedPositions chan wal.Position
 	// openExportPath leads to the open export directory, wherever that is now.
@@ -50,8 +51,9 @@ type Standby struct {
 
 type queuedBatch struct {
 	recovery.ReceivedBatch
-	reservation *wal.Reservation
-	cost        int64
+	reservation     *wal.Reservation
+	cost            int64
+	waitForPrefetch func()
 }
 
 // OpenStandby recovers a replica in any state. A disk without state gets an incomplete one.
@@ -85,7 +87,7 @@ func OpenStandby(options Options) (*Standby, error) {
 
 func newStandby(v *Volume) *Standby {
 	s := &Standby{volume: v, backlog: semaphore.NewWeighted(maxBacklogCost), queue: make(chan queuedBatch, maxBacklogCost)}
-	s.appliedPositions = make(chan wal.Position, 1)
+	s.appliedPositions, s.prefetcher = make(chan wal.Position, 1), recovery.NewPrefetcher(v.tree)
 	root, _ := v.tree.OpenFile(v.tree.Root, unix.O_PATH) // it borrows the tree's descriptor
 	s.openExportPath = root.GetPath()
 	go s.runApplier()
@@ -155,11 +157,11 @@ func (s *Standby) Receive(ctx context.Context, batch *record.ShippedBatch, flush
 		s.backlog.Release(cost)
 		return v.lifecycle.Fail(err)
 	}
-	position := reservation.Append(data)
+	position, waitForPrefetch := reservation.Append(data), s.prefetcher.Start(batch)
 	if flushes {
 		err = v.records.Flush(position)
 	}
-	s.queue <- queuedBatch{recovery.ReceivedBatch{ShippedBatch: batch, Position: position}, reservation, cost}
+	s.queue <- queuedBatch{recovery.ReceivedBatch{ShippedBatch: batch, Position: position}, reservation, cost, waitForPrefetch}
 	return err
 }
 
@@ -177,6 +179,7 @@ func (s *Standby) runApplier() {
 			v.checkClock()
 		}
 		v.roleMu.Unlock()
+		next.waitForPrefetch() // its descriptors must not keep the space of a file that a later batch frees
 		next.reservation.Release()
 		s.backlog.Release(next.cost)
 		select {
