@@ -102,16 +102,27 @@ func (f *files) getCheckpointFileSize() uint64 {
 func (f *files) writeBatch(frame []byte, start Position) error {
 	size := getBatchSize(len(frame))
 	sealFrame(frame, batchMagic, header{Identity: f.identity, Start: start, End: start + size})
-	if int(size+blockSize) > len(f.writeBuffer) {
-		f.writeBuffer = allocateAligned(int(2 * size))
+	id := writeID{start, f.opening, uint32(size / blockSize)}
+	if bufferSize := int(min(2*size, f.getMaxWriteSize()+blockSize)); bufferSize > len(f.writeBuffer) {
+		f.writeBuffer = allocateAligned(bufferSize)
 	}
-	blocks := f.writeBuffer[:size+blockSize]
-	if len(f.writeBuffer) > maxSpareSize {
-		f.writeBuffer = nil
+	var parity [blockSize]byte
+	for position := start; ; position += f.getMaxWriteSize() {
+		blocks := f.writeBuffer[:min(id.getEnd()-position, f.getMaxWriteSize())]
+		if frame = fillSectors(blocks, parity[:], frame); len(frame) == 0 {
+			blocks = append(blocks, parity[:]...)
+			f.sealSectors(blocks, position, id)
+			return f.writeRingDurably(blocks, position)
+		}
+		f.sealSectors(blocks, position, id)
+		if err := f.writeRing(blocks, position); err != nil {
+			return err
+		}
 	}
-	f.encodeBatch(blocks, frame, writeID{start, f.opening, uint32(size / blockSize)})
-	return f.writeRingDurably(blocks, start)
 }
+
+// getMaxWriteSize bounds writeBuffer, apart from a parity block. It is 4 MiB for the default ring.
+func (f *files) getMaxWriteSize() uint64 { return max(roundUpToBlock(f.ringSize/16), 4*blockSize) }
 
 // writeEndMarker requires that everything below position is durable.
 func (f *files) writeEndMarker(position Position) error {

@@ -17,7 +17,21 @@ import (
 const MaxRecordSize = 2 << 20
 
 // maxSpareSize limits the memory that a burst of appends leaves allocated.
-const maxSpareSize = 16 << 20
+const maxSpareSize = 2 << 20
+
+// largeBuffers has the *[]byte of larger batches, until a garbage collection. Growing
+// a new buffer for each of them would copy it several times, under the log's mutex.
+var largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// growBuffer returns a copy of batch whose capacity is at least size.
+func growBuffer(batch []byte, size int) []byte {
+	if 2*size > maxSpareSize {
+		if pooled := *largeBuffers.Get().(*[]byte); cap(pooled) >= size {
+			return append(pooled[:0], batch...)
+		}
+	}
+	return append(make([]byte, 0, 2*size), batch...)
+}
 
 // ErrClosed is the result of calls on a closed log.
 var ErrClosed = errors.New("log is closed")
@@ -190,7 +204,7 @@ func (r *Reservation) AppendWith(record []byte, onAppend func(Position)) Positio
 
 	offset := max(len(l.batch), headerSize)
 	if size := offset + lengthSize + len(record); size > cap(l.batch) {
-		l.batch = append(make([]byte, 0, 2*size), l.batch...)
+		l.batch = growBuffer(l.batch, size)
 	}
 	l.batch = append(binary.LittleEndian.AppendUint32(l.batch[:offset], uint32(len(record))), record...)
 	position := l.batchStart + uint64(offset)
@@ -246,6 +260,8 @@ func (l *Log) flushLocked(position Position) error {
 		}
 		if cap(batch) <= maxSpareSize {
 			l.spare = batch[:0]
+		} else {
+			largeBuffers.Put(new(batch))
 		}
 		l.flushing = false
 		l.changed.Broadcast()

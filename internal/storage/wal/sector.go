@@ -81,17 +81,15 @@ func (f ringFormat) decodeWriteID(sector []byte, position Position) writeID {
 	return id
 }
 
-// encodeBatch fills blocks, which has id.blockCount + 1 blocks, with the sectors of frame and their parity block.
-func (f ringFormat) encodeBatch(blocks, frame []byte, id writeID) {
-	data, parity := blocks[:len(blocks)-blockSize], blocks[len(blocks)-blockSize:]
-	for sector := range slices.Chunk(data, sectorSize) {
-		count := copy(sector[:sectorDataSize], frame)
-		clear(sector[count:])
-		frame = frame[count:]
+// fillSectors moves the start of frame into the data of blocks, and XORs each block into parity. It returns the rest of frame.
+func fillSectors(blocks, parity, frame []byte) []byte {
+	for block := range slices.Chunk(blocks, blockSize) {
+		for sector := range slices.Chunk(block, sectorSize) {
+			count := copy(sector[:sectorDataSize], frame)
+			clear(sector[count:sectorDataSize])
+			frame = frame[count:]
+		}
+		subtle.XORBytes(parity, parity, block) // sealSectors replaces the trailers
 	}
-	copy(parity, data)
-	for block := range slices.Chunk(data[blockSize:], blockSize) {
-		subtle.XORBytes(parity, parity, block)
-	}
-	f.sealSectors(blocks, id.start, id)
+	return frame
 }
