@@ -59,6 +59,7 @@ type Committer struct {
 	ReplayTimeout time.Duration // how long the awaited replays keep their space
 
 	creationSlots creationSlots
+	payloads      deferral.PayloadLimiter
 	unsettledSize atomic.Int64 // the sum of getUnsettledSize over the running mutations
 }
 

@@ -5,7 +5,6 @@ import (
 	"runtime"
 
 	"nelmark.example/nelfs/internal/state/session"
-	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/codec"
@@ -19,7 +18,13 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	if err := c.completeIntent(p); err != nil {
 		return none, err
 	}
-	data, reservation, err := c.reserveIntent(id, in, p.inPlace)
+	var outcomePosition wal.Position
+	defer func() {
+		if p.isPayloadAdmitted {
+			c.payloads.End(in.Length, outcomePosition)
+		}
+	}()
+	data, reservation, err := c.reserveIntent(p)
 	if err != nil {
 		return none, err
 	}
@@ -57,6 +62,7 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	}
 	c.extendRun(in, end)
 	position = c.Records.AppendReserved(reservation, codec.Append(data[:0], end), end)
+	outcomePosition = position
 	if err := c.Lifecycle.RunFailpoint("outcome-appended"); err != nil {
 		return none, err
 	}
@@ -96,14 +102,21 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 
 // reserveIntent returns the intent's encoding, and room for it and its outcome.
 // A standby needs a stage in the log.
-func (c *Committer) reserveIntent(id record.RequestID, in *record.Intent, inPlace *largewrite.InPlaceWrite) (data []byte, reservation *wal.Reservation, err error) {
+func (c *Committer) reserveIntent(p *plan) (data []byte, reservation *wal.Reservation, err error) {
+	id, in := p.call.GetRequestID(), &p.intent
 	for {
 		mirror := c.Link.Mirror.Load()
 		if err := c.chooseLogging(in, mirror != nil); err != nil {
 			return nil, nil, err
 		}
+		if in.IsUnlogged() && !p.isPayloadAdmitted {
+			if err := c.payloads.Admit(in.Length, c.Log); err != nil {
+				return nil, nil, err
+			}
+			p.isPayloadAdmitted = true
+		}
 		if mirror != nil && in.StageID != 0 {
-			if err := c.LargeWrites.LogStage(id, in, inPlace, *mirror); err != nil {
+			if err := c.LargeWrites.LogStage(id, in, p.inPlace, *mirror); err != nil {
 				return nil, nil, err
 			}
 		}

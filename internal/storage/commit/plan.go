@@ -40,6 +40,7 @@ type plan struct {
 	changes           ChangeSet
 	changesGroups     bool            // see resolve.DirectoryCache.BeginGroupChange
 	unchanged         *session.Result // set if the call succeeds with no change
+	isPayloadAdmitted bool            // by Committer.payloads
 	unflushedPosition uint64          // see finishSharedAppend
 }
 
