@@ -88,3 +88,40 @@ The sectors say nothing about records, so new kinds of record need no further mi
 `version1_test.go` has its own writer of version 1. Once, the packages of 1c02a8f and 06d6d31 were linked into the same test in its place. They
 crashed at every write and sync, and the migration then did too: 44,264 and 77,572 recoveries lost nothing. After a crash of the migration,
 both releases either named the format version or opened the log up to its durable position.
+
+The standby's side is in [log-stream.md](log-stream.md).
+
+## Bulk writers
+
+Every write of the log first syncs the files with unlogged payloads, of which 48 MiB could be waiting. In the prototype, a `chmod` beside one
+sequential writer took 3,244 µs, and 401 µs with that sync moved out of the log write, which cost the writer 21%.
+
+**That move is not built.** The payloads are only bounded, to 8 MiB on a volume. The method is as above, with a simulated disk of 200 MiB/s for the first four rows.
+
+| | Before | With the limit |
+|---|--:|--:|
+| Another mount's create and unlink beside 20 bulk writers, p50 in ms | 417 (414–440) | 98 (98–99) |
+| The same, mirrored, which includes the gains of log-stream.md | 580 (557–647) | 227 (217–236) |
+| Those writers' files of 20 MiB a second | 7.8 (7.8–8.2) | 6.7 (6.7–6.7) |
+| The same, mirrored | 3.3 | 3.3 |
+| One sequential writer, ms for 1 MiB | 2.11 (2.08–2.18) | 2.30 (2.24–2.53) |
+
+The writers lose 8 to 14%, and every other caller of the volume gains four times. The limit is for the volume and not for each user, since
+the delay depends on the sum. No other size was measured. Once the log waits for no file, the limit only has to keep the disk's queue short.
+
+Two designs for that were examined, and neither is small:
+
+| Design | What it has to solve |
+|---|---|
+| Log the outcome at once, and later a record that covers the payloads | Recovery and the standby must drop the intent, the mark and the stored reply of an uncovered write, and of the file's later writes. Otherwise a retransmission gets a success without a deferral for bytes that were cut off. |
+| Hold a session's records back until its payloads are synced | Recovery stays as it is, but a reply has no true log position for the write. |
+
+In both, the log can pass a write's position while the write is not durable. A client discards retained writes below the position of any
+reply, **and below `Welcome.LostPosition` after a restart**, which is the stored start of an epoch. Both must be held back, the second durably.
+Holding them back for the whole volume makes other clients retain, and replay, writes whose marks have ended. So they need a value for each session.
+
+## Large batches
+
+A batch above 16 MiB got new buffers, which `Append` grew under the log's mutex. With 2,400 callers writing 128 KiB each, that was 9% of
+the CPU time. Such buffers are now pooled, and a batch is sealed in pieces of 4 MiB. `BenchmarkPublish` took 1.83 s (1.66–1.92)
+against 1.90 s (1.80–2.87), which is **within the noise**. The change stays because it bounds the buffer for sealing, which was twice the batch.
