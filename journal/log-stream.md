@@ -52,7 +52,7 @@ One round of the new code, in ms from the start:
 | Mirrored | 301 | 680 | 2,588 | 2,677 | 2,970 | 3,190 | 3,238 |
 
 The frames are 60% of the time. Their 300 MiB pass through a ring of 64 MiB on each replica, so both sync their trees about ten times, and each
-sync frees only half of the ring. Each byte is copied eight times before it is in the standby's file, and written to each disk twice. A batch is sent,
+sync frees only half of the ring. Each byte is copied at every layer, and written to each disk twice. A batch is sent,
 logged and applied before its replies go out. What is left to try: keeping such payloads out of the log, a larger ring, and applying in parallel.
 
 ## Decisions

@@ -17,7 +17,7 @@ var logBugs = []injectedBug{
 	{"batch is not synced", "}\n\treturn f.ring.Sync()", "}\n\treturn nil"},
 	{"checkpoint is not synced", "return file.Sync()", "return nil"},
 	{"one checkpoint file", "h.Identity = f.identity", "h.Identity, h.Sequence = f.identity, 2*h.Sequence"},
-	{"no end marker", "return f.writeRingDurably(blocks, position)", "return nil"},
+	{"no end marker", "opening: f.opening})\n\treturn f.writeRingDurably(blocks, position)", "opening: f.opening})\n\treturn nil"},
 	{"recovery does not sync what it read", "errors.Join(f.ring.Sync(), f.checkpoints[newest.Sequence%2].Sync())", "error(nil)"},
 	{"later batches are ignored", "max(durable, id.start)", "durable"},
 	{"identity is ignored", "getChecksumSeed(f.identity)^uint32(", "uint32("},
