@@ -1,6 +1,6 @@
 # outages-9: a store to a partly allocated XFS extent is lost
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,14 +12,12 @@ With `extsize 4m` and 2 MiB free, a process stores to the last 128 KiB of an ext
 
 ## Cause
 
-The server reserves only the holes of the aligned extent. XFS apparently needs free space for the whole extent, however little of it is a hole.
+The server reserved only the holes of the aligned extent. XFS apparently needs free space for the whole extent, however little of it is a hole.
+
+## Fix
+
+A hole counts as the whole aligned extent that it lies in.
 
 ## Test
 
-`partial_extent_loses_stores.py`.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Shared mappings | lost data | A file has an XFS extent size hint, less than that is free, and a process stores to a hole in a partly allocated extent | The store is lost; only `msync`, `fsync` and `close` report it | `fallocate` first |
+`partial_extent_loses_stores.py` failed without the fix.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=outages-9 set=long expected=is_lost=True
+# reproduction: bug=outages-9 set=long expected=pass
 """outages-9: under an XFS extent size hint, a store to the rest of a partly allocated extent is accepted, and lost.
 
 CONTROL=1 stores in a local directory on the server's disk, where the process gets SIGBUS.

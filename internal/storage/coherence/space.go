@@ -121,7 +121,7 @@ func (m *Manager) listNeededHoles(call *fscall.Call) ([]tree.Extent, error) {
 		return nil, err
 	}
 	length = min(length, protocol.MaxDataSize, file.Attributes.Size-request.Offset)
-	return m.Tree.ListNeededHoles(file, tree.Extent{Start: request.Offset, End: request.Offset + length}), nil
+	return m.Tree.ListNeededExtents(file, tree.Extent{Start: request.Offset, End: request.Offset + length}), nil
 }
 
 // ReservePages follows a read into the page cache. It gives ENOSPC if the client may store to holes that do not fit.

@@ -109,7 +109,7 @@ func (c *Committer) getUnallocatedSize(id protocol.FileID, offset, length uint64
 		return length
 	}
 	defer file.Close()
-	return tree.SumSizes(c.Tree.ListNeededHoles(file, tree.Extent{Start: offset, End: offset + min(length, math.MaxUint64-offset)}))
+	return tree.SumSizes(c.Tree.ListNeededExtents(file, tree.Extent{Start: offset, End: offset + min(length, math.MaxUint64-offset)}))
 }
 
 // repeatReplayedWrite repeats a replayed write that found no space. It was acknowledged, so like a redo it is exempt

@@ -57,16 +57,21 @@ func (f *File) WriteSettings(settings InodeSettings) error {
 	return nil
 }
 
-// ListNeededHoles returns the holes that a write of limits can fill. The file system allocates whole
-// blocks, ext4's clusters or XFS's extent size hint, so they can reach beyond limits. file is not O_PATH.
-func (t *Tree) ListNeededHoles(file *File, limits Extent) []Extent {
-	if holes, _ := file.ListHoles(limits); len(holes) == 0 {
+// ListNeededExtents returns the ranges for which a write of limits needs free space, in order. They are its holes, rounded to blocks,
+// ext4's clusters or XFS's extent size hint. XFS needs space for a whole such extent even if it has a part. file is not O_PATH.
+func (t *Tree) ListNeededExtents(file *File, limits Extent) (needed []Extent) {
+	holes, _ := file.ListHoles(limits)
+	if len(holes) == 0 {
 		return nil
 	}
-	unit := t.getAllocationUnit(file)
-	end := min(limits.End, math.MaxInt64-unit)
-	holes, _ := file.ListHoles(Extent{limits.Start / unit * unit, (end + unit - 1) / unit * unit})
-	return holes
+	unit, priorEnd := t.getAllocationUnit(file), uint64(0)
+	for _, hole := range holes {
+		rounded := Extent{max(priorEnd, hole.Start/unit*unit), (min(hole.End, math.MaxInt64) + unit - 1) / unit * unit}
+		if rounded.Start < rounded.End {
+			needed, priorEnd = append(needed, rounded), rounded.End
+		}
+	}
+	return needed
 }
 
 func (t *Tree) getAllocationUnit(file *File) uint64 {
