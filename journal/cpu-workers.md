@@ -44,11 +44,23 @@ An idle 32-vCPU EPYC guest with Linux 6.18; `nelfs bench --job-size 30` through 
 
 An earlier set of runs, with four workers on five CPUs and the switch by idle time, gave 0.76, 0.72 and 0.70 of 06d6d31's times through the mount, and 0.78, 0.89 and 0.85 under `nelfs run`. The same build without workers took 0.98, 1.16 and 0.93 through the mount. In the jobs, CPU workers answered over 90% of the requests, and a tenth of all had been read by another worker first.
 
+The tree's combination was then measured against the same code without workers. In these runs an idle worker ended after 10 s, not 1 s.
+
+| Workers, CPUs | Variant | Build | Import | Render |
+|---|---|---|---|---|
+| 4, 5 | Off | 1.77 (1.58–1.83) | 1.65 (1.49–1.68) | 0.87 (0.85–0.98) |
+| | On | 1.17 (1.16–1.36) | 1.41 (1.10–1.70) | 0.89 (0.79–1.12) |
+| 4, 29 | Off | 1.11 (1.09–1.23) | 1.31 (1.19–1.47) | 0.74 (0.69–0.84) |
+| | On | 1.23 (1.14–1.31) | 1.65 (1.62–1.66) | 0.88 (0.84–0.92) |
+| | On, with every CPU's worker started at once | 1.20 (1.10–1.36) | 1.64 (1.39–1.66) | 0.75 (0.74–0.86) |
+
+The check of the run queue brought the parallel `stat` to 2.4 ms, against 1.9 without workers. It may cost a part of the gain on five CPUs. The commit "Try a switch by the caller's run queue" has both earlier variants.
+
 ## Why the gain is not general
 
 The gain is 1.4 times only where the prototype was measured: with few CPUs, of which none is wholly idle. No follower starts there. With idle CPUs the followers already answer on the caller's CPU, and 06d6d31 is as fast on 29 CPUs as the workers are on five. One caller's `stat` of nine upcalls takes about 400 µs on this guest either way.
 
-So dispatch no longer decides the time. The number of upcalls does: a path call makes four or five, and one of them needs the server. I had expected the workers to gain on many CPUs too, because a follower ends whenever its caller computes for 100 µs.
+So my reading is that the number of upcalls now matters more than their dispatch: a path call makes four or five, and one of them needs the server. Why imports lose on 29 CPUs is not established; starting the workers early does not explain it. I had expected the workers to gain on many CPUs too, because a follower ends whenever its caller computes for 100 µs.
 
 ## Not measured
 

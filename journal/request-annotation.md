@@ -31,7 +31,7 @@ The kernel lets only a program with a GPL-compatible license read its structures
 
 **The key is the thread ID that the mount sees.** The first version used the host's, like the program on `sys_enter`. Two reproductions then showed mounts in a PID namespace of their own, as in a container, which would have lost io_uring.
 
-**One program serves the host.** With one for each mount process, a request's cost would grow with their number. Its name has the object's checksum. In a live upgrade the successor attaches its own before it takes over, and between equal builds the records carry over.
+**One program serves the host.** With one for each mount process, a request's cost would grow with their number. Its name has the object's checksum. In a live upgrade the successor attaches its own [before the mount is suspended](bugs/handoffs-7.md), and between equal builds the records carry over.
 
 **Flags that BTF lacks are measured.** One wrong constant had made the prototype take AIO for io_uring. `LOOKUP_PARENT` and `REQ_F_CUR_POS` are now the one bit in which two calls of the start-up check differ. An `io_kiocb` is recognized by its pointer to a thread of the same process. The check cannot make a 32-bit call, and the registers of arm64 have not been run.
 
@@ -58,7 +58,7 @@ A build compared both at every use, and acted on the guess. It ran the conforman
 
 130 requests had no annotation: 111 in a PID namespace, which the new key has fixed, and 19 that tests simulate.
 
-That kernel advances io_uring's offset, so the comparison covers no read. Linux 6.12 loses it with `O_DIRECT`. With that flag added there, five reproductions failed on 06d6d31 and passed with the annotation. Linux 6.18 loses it always. It passed the start-up check, but has run no test of io_uring.
+That kernel advances io_uring's offset, so the comparison covers no read. Linux 6.12 loses it with `O_DIRECT`. With that flag added there, five reproductions failed on 06d6d31 and passed with the annotation, and `TestRingFilePosition` and the tests of split transfers passed. Linux 6.18 loses it always. It passed the start-up check, but has run no test of io_uring.
 
 ## Result
 

@@ -144,7 +144,7 @@ func TakeOver(options Options, parent *Parent, version int) (_ *Process, err err
 	if err := parent.Decode(&state); err != nil {
 		return nil, fmt.Errorf("read the format of the running process: %w; unmount and mount again instead", err)
 	}
-	fusefs.ProbeKernel() // before the report, after which programs wait
+	fusefs.ProbeKernel() // before the report, after which programs wait, and their requests need annotations
 	if err := errors.Join(parent.Report(nil), parent.Decode(&state)); err != nil {
 		return nil, fmt.Errorf("read the state of the running process: %w", err)
 	}

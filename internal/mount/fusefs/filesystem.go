@@ -82,7 +82,7 @@ type fileSystem struct {
 	readMemory *semaphore.Weighted // bytes of splitReads above 2 MiB
 }
 
-// usesCPUWorkers serves each request on its caller's CPU. Jobs of four workers on five CPUs then take 0.7 of their
+// usesCPUWorkers serves each request on its caller's CPU. Jobs of four workers on five CPUs then take 0.7 to 1.0 of their
 // time. It is off because jobs on a workstation with more CPUs gain nothing or lose. Turn it on, and delete the
 // followers and watchers of fusedev, once they gain too. See journal/cpu-workers.md.
 var usesCPUWorkers = os.Getenv("NELFS_CPU_WORKERS") == "1"
