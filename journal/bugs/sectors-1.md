@@ -1,6 +1,6 @@
 # sectors-1: Invalid sectors beyond the end of the log make a later torn write corrupt
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,14 +14,10 @@ The volume refuses to start with "the last batch ... is damaged", although that 
 
 A write is recognized as torn by a valid sector of an older write. `Open` rewrites only the two blocks of the end marker, so a block that was garbled or damaged further on stays invalid, the rest of a discarded batch included. If a torn write does not reach it, it counts as damage to that write.
 
-`Open` could give every invalid sector outside the replayed batches an older `writeID`, and flush that before the end marker.
+## Fix
+
+`Open` gives every invalid sector beyond the end marker the oldest `writeID`, and flushes that before the marker. It leaves the marker's own blocks alone: an older sector in the parity block would make a batch look torn whose repair is not durable yet.
 
 ## Test
 
-`TestGarbledBlockOfAnEarlierPowerLoss` in internal/storage/wal asserts the refusal.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | error or delay | A power loss tears a write of the log over blocks that an earlier fault has garbled | The volume refuses to start, although no acknowledged call is lost | Create the `discard-batch` file that the error names |
+`TestGarbledBlockOfAnEarlierPowerLoss` and `TestCrashDuringARepairKeepsTheBatch` in internal/storage/wal.

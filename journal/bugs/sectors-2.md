@@ -1,6 +1,6 @@
 # sectors-2: A discard file that outlasts its start drops a second batch
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,14 +12,12 @@ The start that uses `discard-batch-POSITION` fails or loses power after it has w
 
 ## Cause
 
-`Log.recover` removes the file after the end marker, and only if the ring is damaged at its end. It could remove the file before the end marker, or whenever it exists.
+`Log.recover` removes the file after the end marker, and only if the ring is damaged at its end.
+
+## Fix
+
+`Open` durably removes the file before it changes the ring. After an interrupted start, the operator may have to create it again.
 
 ## Test
 
-`TestDiscardFileAfterAnInterruptedStart` in internal/storage/wal asserts the loss.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Backups, restores and failover | lost data | A start with a `discard-batch` file is interrupted, and the next batch of the log is damaged too | That batch is dropped without an error | Delete the file if it remains after the start |
+`TestDiscardFileAfterAnInterruptedStart` in internal/storage/wal.

@@ -32,6 +32,8 @@ var logBugs = []injectedBug{
 	{"end marker has one block", "blocks := allocateAligned(minimumWriteSize)", "blocks := allocateAligned(blockSize)"},
 	{"repair uses a missing sector", "if r.getWriteID(other) != id {", "if false {"},
 	{"repair is not written back", "range contents.repairedBlocks {", "range contents.repairedBlocks[:0] {"},
+	{"invalid sectors are not resealed", "r.resealInvalidSectors(contents.end+minimumWriteSize, start+r.ringSize, &contents.repairedBlocks)", ""},
+	{"parity block is resealed", "r.resealInvalidSectors(contents.end+minimumWriteSize,", "r.resealInvalidSectors(contents.end,"},
 	{"ring is formatted with zeros", "writeID{start: end, opening: 1}", "writeID{}"},
 	{"formatted ring is not synced", "if err := f.ring.Sync(); err != nil {\n\t\treturn err\n\t}\n\tf.opening", "f.opening"},
 	{"migration writes one checkpoint", "l.files.writeCheckpoint(newest, snapshot)", "error(nil)"},

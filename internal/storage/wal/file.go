@@ -71,6 +71,16 @@ func (o *Options) openFile(name string) (File, error) {
 	return o.OpenFile(filepath.Join(o.Directory, name))
 }
 
+// removeFile durably removes the file name, if it exists.
+func (o *Options) removeFile(name string) error {
+	if err := os.Remove(filepath.Join(o.Directory, name)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return syncDirectory(o.Directory)
+}
+
 func (f *files) open(options Options) (err error) {
 	if f.ring, err = options.openFile(logFileName); err != nil {
 		return err
@@ -187,7 +197,7 @@ func Create(options Options) (err error) {
 	if err := f.open(options); err != nil {
 		return err
 	}
-	if err := options.removeCommitFile(); err != nil {
+	if err := options.removeFile(commitFileName); err != nil {
 		return err
 	}
 	return f.format()

@@ -1,12 +1,5 @@
 package wal
 
-import (
-	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
-)
-
 // A batch of version 1 cannot be converted, since sector trailers would move the positions
 // of later records. So the log is migrated at its first checkpoint, when the ring is empty:
 //
@@ -39,18 +32,8 @@ func (f *files) replaceRing(options Options, end Position) error {
 	if err := f.writeFileHeader(ringUnformatted); err != nil {
 		return err
 	}
-	if err := options.removeCommitFile(); err != nil {
+	if err := options.removeFile(commitFileName); err != nil {
 		return err
 	}
 	return f.formatRing(end)
-}
-
-// removeCommitFile durably removes the commit file of version 1, if there is one.
-func (o *Options) removeCommitFile() error {
-	if err := os.Remove(filepath.Join(o.Directory, commitFileName)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return syncDirectory(o.Directory)
 }

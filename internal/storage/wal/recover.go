@@ -84,6 +84,10 @@ func (l *Log) recover(restore func([]byte) error, replay func(Position, []byte) 
 	if err != nil {
 		return fmt.Errorf("%w%s", err, newest.fallbackNote)
 	}
+	// Before the ring changes, so that the file cannot outlast the batch that it names.
+	if err := l.options.removeFile(getDiscardFileName(contents.end)); err != nil {
+		return err
+	}
 	// The sync below precedes the end marker, which replaces the parity block.
 	for _, position := range contents.repairedBlocks {
 		if err := f.writeRing(ring.getRange(position, position+blockSize), position); err != nil {
@@ -98,11 +102,6 @@ func (l *Log) recover(restore func([]byte) error, replay func(Position, []byte) 
 	if !l.needsMigration {
 		f.opening = contents.lastOpening + 1
 		if err := f.writeEndMarker(contents.end); err != nil {
-			return err
-		}
-	}
-	if contents.isDamagedAtEnd {
-		if err := errors.Join(os.Remove(l.options.getDiscardPath(contents.end)), syncDirectory(l.options.Directory)); err != nil {
 			return err
 		}
 	}
@@ -129,18 +128,16 @@ func (l *Log) decodeRing(ring ringImage, newest checkpoint) (ringContents, error
 	if err != nil || !contents.isDamagedAtEnd {
 		return contents, err
 	}
-	path := l.options.getDiscardPath(contents.end)
-	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+	name := getDiscardFileName(contents.end)
+	if _, err = os.Stat(filepath.Join(l.options.Directory, name)); errors.Is(err, fs.ErrNotExist) {
 		err = newCorruptionError("the last batch, at position %d (offset %d of %s), is damaged and may have been durable (creating the file %s drops only that batch, with its acknowledged calls)",
-			contents.end, blockSize+contents.end%ring.ringSize, logFileName, filepath.Base(path))
+			contents.end, blockSize+contents.end%ring.ringSize, logFileName, name)
 	}
 	return contents, err
 }
 
-// getDiscardPath returns the file that permits one Open to drop a damaged last batch at position start.
-func (o *Options) getDiscardPath(start Position) string {
-	return filepath.Join(o.Directory, fmt.Sprint("discard-batch-", start))
-}
+// getDiscardFileName returns the file that permits one Open to drop a damaged last batch at position start.
+func getDiscardFileName(start Position) string { return fmt.Sprint("discard-batch-", start) }
 
 // readBlocks reports a short file as corruption. It reads the last block first,
 // so that a wrong length cannot allocate more than the file's size.

@@ -1,6 +1,7 @@
 package wal_test
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,9 +29,24 @@ func TestGarbledBlockOfAnEarlierPowerLoss(t *testing.T) {
 	mustCommitRecord(t, log, record[:3*blockDataSize-60]) // its parity block is at the garbled one
 	tearWrite(t, disk, before, blockSize, 0xff<<24)
 	replaceSectors(t, disk, blockSize, 0xff<<16, makeZeroSector)
-	_, _, err := openLog(makeMemoryOptions(disk))
-	require.ErrorIs(t, err, wal.ErrCorrupt)
-	t.Log("expected failure (journal/bugs/sectors-1.md):", err)
+	_, result = mustOpenLog(t, makeMemoryOptions(disk))
+	require.Equal(t, [][]byte{[]byte("kept")}, result.records)
+}
+
+// The batch and its parity block are each damaged in one sector, and the power fails during the repair.
+func TestCrashDuringARepairKeepsTheBatch(t *testing.T) {
+	disk, random := &memdisk.Disk{}, rand.New(rand.NewPCG(1, 0))
+	mustCommitRecord(t, createLog(t, makeMemoryOptions(disk)), []byte("acknowledged"))
+	replaceSectors(t, disk, 0, 1|1<<9|1<<20, makeZeroSector)
+	disk = disk.Crash(memdisk.KeepUnsynced, nil)
+	disk.Intercept = func(memdisk.Operation, string) error {
+		for range 50 {
+			_, result := mustOpenLog(t, makeMemoryOptions(disk.Crash(memdisk.TearUnsynced, random)))
+			require.Equal(t, [][]byte{[]byte("acknowledged")}, result.records)
+		}
+		return nil
+	}
+	mustOpenLog(t, makeMemoryOptions(disk))
 }
 
 // The start that uses the discard file fails after it has written the end marker.
@@ -56,7 +72,6 @@ func TestDiscardFileAfterAnInterruptedStart(t *testing.T) {
 	log, _ := mustOpenLog(t, options)
 	mustCommitRecord(t, log, []byte("acknowledged"))
 	replaceSectors(t, disk, 0, 0xffff, makeZeroSector)
-	_, result := mustOpenLog(t, options)
-	require.Empty(t, result.records)
-	t.Log("expected failure (journal/bugs/sectors-2.md): the file has dropped a second batch")
+	_, _, err = openLog(options)
+	require.ErrorIs(t, err, wal.ErrCorrupt)
 }

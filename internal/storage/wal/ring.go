@@ -80,6 +80,8 @@ func (r ringImage) decodeBatches(start, durable Position) (ringContents, error) 
 				return contents, r.newDamagedBatchError(contents.end, durable)
 			}
 			contents.isDamagedAtEnd = state == batchDamaged
+			// The end marker replaces its own blocks. Until then, an older sector in the parity block would make a repaired batch look torn.
+			r.resealInvalidSectors(contents.end+minimumWriteSize, start+r.ringSize, &contents.repairedBlocks)
 			return contents, nil
 		}
 		var err error
@@ -88,6 +90,19 @@ func (r ringImage) decodeBatches(start, durable Position) (ringContents, error) 
 		}
 		contents.end = id.getEnd()
 	}
+}
+
+// resealInvalidSectors gives each invalid sector from position start to end the oldest writeID, in r.data, and appends
+// its block to repairedBlocks. A later torn write that does not reach such a sector would otherwise count as damaged.
+func (r ringImage) resealInvalidSectors(start, end Position, repairedBlocks *[]Position) {
+	var blocks []Position
+	for position := start; position < end; position += sectorSize {
+		if !r.getWriteID(position).isValid() {
+			r.sealSectors(r.getRange(position, position+sectorSize), position, writeID{opening: 1})
+			blocks = append(blocks, position-position%blockSize)
+		}
+	}
+	*repairedBlocks = append(*repairedBlocks, slices.Compact(blocks)...)
 }
 
 // findBatch returns the newest write at start, and batchComplete if that is a batch, which checkBatch must then examine.
