@@ -108,6 +108,9 @@ func (r *Reader) TryRead(w *Workspace, call *fscall.Call, user *fscall.User) boo
 	}
 	request, flags := call.Request, unix.O_PATH
 	if request.Op == protocol.OpRead {
+		if call.RequireHandle(readAccess) != nil { // only a handle shows that the file is no device or FIFO
+			return false
+		}
 		flags = getReadFlags(request)
 	}
 	base := &w.base
@@ -303,7 +306,7 @@ func checkTarget(request *protocol.Request, user *fscall.User, file *tree.File) 
 
 func (r *Reader) tryReadData(w *Workspace, call *fscall.Call, file *tree.File) outcome {
 	request, version := call.Request, r.getInodeVersion(file.ID)
-	isUsable := call.RequireHandle(readAccess) == nil && request.Length <= protocol.MaxDataSize && r.isSettled(file) &&
+	isUsable := request.Length <= protocol.MaxDataSize && r.isSettled(file) &&
 		file.Stat() == nil && file.Attributes.GetType() == unix.S_IFREG && file.Attributes.LinkCount > 0
 	fileSize := file.Attributes.Size
 	size := min(request.Length, fileSize-min(fileSize, request.Offset))
