@@ -29,3 +29,25 @@ Refusing the late writeback would have lost the paused client's stores after 4 s
 ## The reserve on a full disk
 
 The hidden link can need a new directory block, so a 16 MiB file gives up 1 MiB at a time. At first it simply truncated and tried again. A client that kept writing took the rest of each megabyte, and after 16 of those `rm` failed with ENOSPC, at the 1,889th of 2,000 open files. Calls that allocate now wait while the reserve is lent, and it takes back what the link did not use.
+
+## Batching releases
+
+Releases waited 20 ms, so with calls 90 ms apart nearly each was a request of its own. References and read holds now wait for up to 3 s, unless a recall arrives or 256 are queued. A recall's acknowledgement travels in the same request.
+
+Releases and pings as a share of the busy server's requests, in one run each of `nelfs bench farm --mounts 32 --library-mib 0`:
+
+| Phase | Loopback: before | After | At 16 Mbit/s: before | After |
+|---|--:|--:|--:|--:|
+| Launch | 11% | 1% | 11% | 2% |
+| Compile | 9% | 1% | 12% | 3% |
+| Load | 15% | 4% | 22% | 4% |
+| Publish | 36% | 47% | 57% | 49% |
+
+**The publish phase has not gained.** It has only about 200 calls on that server, and its counts vary from run to run. A worker closes three written files in 11 calls, acknowledges the recalls of the shared log, and pings while it waits.
+
+| Option | Why it lost |
+|---|---|
+| Delay every kind | A client that dies within the delay keeps a finished program busy, or its pages owned, for a lease. An unlinked file's space must return within the server's 300 ms wait |
+| Put the releases in the next request's `Holds` | Not built. It would cover write holds too. A server of 06d6d31 ignores that field and has no way to say so, and the server's read path would have to release before it executes |
+
+The cost: for 3 s after a close, another client's resize still sends one recall, and waits up to 3 s for it if this client has just died.

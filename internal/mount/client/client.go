@@ -42,6 +42,8 @@ type Options struct {
 	IsHard bool
 	// IsKilled reports whether a request's waiting thread has been killed. nil selects caller.IsKilled.
 	IsKilled func(threadID uint32) bool
+	// UntilNextTick returns the wait, of at most interval, before the next periodic check. nil selects interval itself.
+	UntilNextTick func(interval time.Duration) time.Duration
 }
 
 // Client is one session with one volume. It is safe for concurrent use.
@@ -104,6 +106,9 @@ func newClient(options Options) *Client {
 	}
 	if options.IsKilled == nil {
 		options.IsKilled = caller.IsKilled
+	}
+	if options.UntilNextTick == nil {
+		options.UntilNextTick = func(interval time.Duration) time.Duration { return interval }
 	}
 	options.MaxTrafficSize = cmp.Or(options.MaxTrafficSize, rpc.MaxTrafficSize)
 	c := &Client{

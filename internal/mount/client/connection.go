@@ -179,14 +179,12 @@ func (c *Client) deliverReplyLocked(connection *connection, reply *protocol.Repl
 
 // monitorConnection renews the session and page leases, and closes a silent connection.
 func (c *Client) monitorConnection(connection *connection) {
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
 	var ping *call
 	for {
 		select {
 		case <-connection.closed:
 			return
-		case <-ticker.C:
+		case <-time.After(c.options.UntilNextTick(monitorInterval)):
 		}
 		c.mu.Lock()
 		unconfirmed := bootclock.Since(connection.confirmedAt)

@@ -13,6 +13,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusefs"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -100,7 +101,7 @@ func (p *Process) getClientOptions(volume, mountedPath string) client.Options {
 	return client.Options{
 		NamespacePath: p.getNamespacePath(mountedPath),
 		Volume:        volume, MountName: p.control.getMountName(p.mountpoint), Logger: p.options.Logger, Monitor: p.options.Monitor,
-		MaxSecondaryCount: protocol.MaxSecondaryCount, IsHard: p.isHard(),
+		MaxSecondaryCount: protocol.MaxSecondaryCount, IsHard: p.isHard(), UntilNextTick: monotime.UntilNextTick,
 		Dial: func(ctx context.Context) (net.Conn, error) {
 			p.mu.Lock()
 			dial := p.routes[volume].dial

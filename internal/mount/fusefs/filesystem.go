@@ -43,6 +43,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/mount/selfcall"
 	"nelmark.example/nelfs/internal/mount/upcall"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -170,11 +171,9 @@ func (fs *fileSystem) startPeriodicTasks() {
 // runPeriodically calls task once a second until the volume is unmounted, and
 // then a last time.
 func (fs *fileSystem) runPeriodically(task func()) {
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-time.After(monotime.UntilNextTick(time.Second)):
 			task()
 		case <-fs.device.Done():
 			task()

@@ -1,9 +1,13 @@
 // Package blocking makes system calls in which a thread is expected to sleep.
 //
 // A thread in an ordinary system call keeps its P until the runtime's monitor
-// takes it, which costs nothing while other Ps are idle. Once sleepers have all
+// takes it, which delays nothing while other Ps are idle. Once sleepers have all
 // Ps, every goroutine waits for the monitor, for up to 10 ms. So sleepers leave
 // half of the Ps, or two for each CPU, and further ones give theirs up first.
+//
+// The monitor wakes about 60 times in those 10 ms. That is most of the CPU time
+// of a process that sleeps rarely, so its sleepers all give up their Ps first.
+// See journal/idle-cost.md.
 package blocking
 
 import (
@@ -16,6 +20,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/monotime"
 	_ "nelmark.example/nelfs/internal/sys/stoptimer" // bounds a stop of the world beside blocked threads
 )
 
@@ -28,11 +33,37 @@ var (
 	})
 )
 
+// Sleeps are frequent from minFrequentCount in a period, until the end of the next period.
+const (
+	period           = 32 * time.Millisecond
+	minFrequentCount = 32
+)
+
+// sleepRate counts the sleeps of the process. Concurrent updates may lose a count.
+type sleepRate struct {
+	periodIndex, count, frequentUntilIndex atomic.Int64
+}
+
+var sleeps sleepRate
+
+// countSleep reports whether sleeps are frequent. It writes nothing more in a period once they are.
+func (r *sleepRate) countSleep(now time.Duration) (isFrequent bool) {
+	index := int64(now / period)
+	if r.periodIndex.Load() != index {
+		r.periodIndex.Store(index)
+		r.count.Store(0)
+	}
+	if r.count.Load() < minFrequentCount && r.count.Add(1) >= minFrequentCount {
+		r.frequentUntilIndex.Store(index + 2)
+	}
+	return index < r.frequentUntilIndex.Load()
+}
+
 // Syscall6 is syscall.Syscall6 for a call that usually sleeps.
 //
 //go:uintptrescapes
 func Syscall6(number, a1, a2, a3, a4, a5, a6 uintptr) (uintptr, unix.Errno) {
-	if holderCount.Add(1) > getMaxHolderCount() {
+	if holderCount.Add(1) > getMaxHolderCount() || !sleeps.countSleep(monotime.Now()) {
 		holderCount.Add(-1)
 		return callWithoutP(number, a1, a2, a3, a4, a5, a6)
 	}
