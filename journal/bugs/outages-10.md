@@ -12,7 +12,11 @@ On a default mount, processes fault on one page at different times of an outage,
 
 ## Cause
 
-Not confirmed. Without an `O_RDWR` descriptor the faults end in time. With one, a READ through a read-only handle first claims the pages with a request of its own (`claimPagesLocked`), which lacks `MarkOverdue`.
+Known only in part. Without an `O_RDWR` descriptor the faults end in time. With one, a READ through a read-only handle first claims the pages with a request of its own (`claimPagesLocked`), which lacks `MarkOverdue`.
+
+## Attempts
+
+With that mark on the claim, the script passed three times of three. In another mix of calls on one file, three faults still took 45 to 49 s, so there is a second cause.
 
 ## Test
 
