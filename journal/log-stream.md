@@ -69,3 +69,8 @@ logged and applied before its replies go out. What is left to try: keeping such 
 
 A standby that failed to apply an early part stopped before its log had the outcome. After a restart it had only the intent, and offered to take over
 (`TestStandbyThatCannotApplyAChangeCatchesUp`). It now flushes its log before it stops.
+
+## Not measured
+
+The publish phase of `nelfs bench farm`, on real mounts or a real network. [farm.md](farm.md) found three causes there. Early parts remove the second, the
+flush of the outcome. Batches still do not overlap, and a reader of a shared file still flushes the log with the inode locked.
