@@ -33,7 +33,7 @@ The first full run had the race detector and a budget of 16 CPUs, beside other b
 | `TestCrashAtEveryStep`, the longest job at 335 s | 1,315 |
 | `TestFaultsUnderLoad`, with 21 GiB | 1,049 |
 | `TestFailoverAtEveryStep` | 629 |
-| `test/fault`, all tests | about 2,000 |
+| `test/fault`, all tests | 2,009 |
 | `test/scale`, all tests | 189 |
 
 So CPU time is the limit, and waits are not: 10,536 s take 439 s on 24 CPUs. A profile of two scenarios of `TestCrashAtEveryStep` was flat. The race detector and system calls dominate it, and nothing could be removed without changing the test.
@@ -52,6 +52,15 @@ With an empty build cache, these steps took the following CPU time, in this orde
 
 The test binaries took 466 s, with a partly warm cache. Only they and `nelfs` precede the first test. The rest runs beside the tests, in the quarter of the CPUs that the budget leaves.
 
+## Results
+
+| Run | Jobs | Time, s | CPU time, s | Failures |
+|---|--:|--:|--:|---|
+| `.ci/run` on 32 CPUs, beside other test runs | 1,276 | 569 | 10,955 | Three from changes to the product. `TestThousandsOfBlockedThreadsFailNoCall`, at a CPU pressure of 78% |
+| Two CPUs, without the race detector, in five parts and without the step with `-io-uring` | 1,264 | about 4,300 | | [ci-29](bugs/ci-29.md) |
+
+Both had a warm build cache for the dependencies.
+
 ## What failed
 
 - Five LDAP tests did not find their cluster. They start servers in a namespace that has only `/`, `/dev` and `/proc`, and now the tmpfs too.
@@ -60,3 +69,4 @@ The test binaries took 466 s, with a partly warm cache. Only they and `nelfs` pr
 - One test crashed in a process without a timer ([ci-28](bugs/ci-28.md)).
 - `-cpus 3` first counted every runner's jobs, and waited for ten minutes without starting one. It now limits only its own.
 - On two CPUs, a start cost of one CPU left room for one or two jobs. It is now at most a quarter of the affinity.
+- The claims could at first take half of the memory. Beside other runs, a job with 21 GiB then blocked the queue for three minutes, with two thirds of the memory free. The limit is now three quarters.
