@@ -75,3 +75,26 @@ func TestDiscardFileAfterAnInterruptedStart(t *testing.T) {
 	_, _, err = openLog(options)
 	require.ErrorIs(t, err, wal.ErrCorrupt)
 }
+
+// The first power loss garbles the parity block of a torn batch. The second garbles the other block of the end marker.
+func TestGarbledBlockDuringTheRecoveryFromAnother(t *testing.T) {
+	disk := &memdisk.Disk{}
+	log := createLog(t, makeMemoryOptions(disk))
+	before := disk.Clone()
+	mustCommitRecord(t, log, []byte("unacknowledged"))
+	tearWrite(t, disk, before, 0, 0xff)
+	replaceSectors(t, disk, 0, 0xff00, makeZeroSector)
+	disk.Intercept = func(operation memdisk.Operation, _ string) error {
+		if operation == memdisk.Write {
+			before = disk.Clone() // the last write is that of the end marker
+		}
+		return nil
+	}
+	_, result := mustOpenLog(t, makeMemoryOptions(disk))
+	require.Empty(t, result.records)
+
+	replaceSectors(t, before, 0, 0xff, makeZeroSector)
+	_, _, err := openLog(makeMemoryOptions(before))
+	require.ErrorIs(t, err, wal.ErrCorrupt)
+	t.Log("expected failure (journal/bugs/sectors-4.md):", err)
+}
