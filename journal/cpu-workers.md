@@ -18,6 +18,7 @@ Pinned workers lost on busy CPUs, at 2,521 ms, so that column has sleeping reade
 - A second program on `fuse_request_send` wakes the pinned worker of the caller's CPU through a ring buffer. It is separate from the [annotation](request-annotation.md), because its rings belong to one connection and must end with its process.
 - The worker replies under `SCHED_IDLE`, so the caller resumes in its place. While it is still runnable, the next request wakes nobody.
 - If that worker is busy, or another thread needs the CPU, the program wakes an ordinary reader. So one worker for each CPU is enough.
+- Workers belong to a connection. With 60 volumes on 32 CPUs they took 1,500 threads, so a process now has at most two for each CPU.
 - A RELEASE, a FORGET and a skipped run wake nobody. One goroutine polls the device each millisecond for them.
 - While the CPUs have no idle time, the program is disabled and the device wakes the readers, as before.
 

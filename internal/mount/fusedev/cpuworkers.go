@@ -8,6 +8,7 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
@@ -46,6 +47,26 @@ type cpuWorker struct {
 	_       cpu.CacheLinePad
 }
 
+// cpuWorkerTokens bounds the cpuWorkers of all connections, since each has a thread and a buffer.
+var cpuWorkerTokens = semaphore.NewWeighted(2 * int64(runtime.NumCPU()))
+
+// reserveThread reports whether the caller must start the worker.
+func (w *cpuWorker) reserveThread() bool {
+	if w.isStarted.Load() || !cpuWorkerTokens.TryAcquire(1) {
+		return false
+	}
+	wasStarted := w.isStarted.Swap(true)
+	if wasStarted {
+		cpuWorkerTokens.Release(1)
+	}
+	return !wasStarted
+}
+
+func (w *cpuWorker) releaseThread() {
+	w.isStarted.Store(false)
+	cpuWorkerTokens.Release(1)
+}
+
 // createDispatcher takes about 0.2 s of CPU time, so it waits for the first frequent calls.
 func (c *Connection) createDispatcher() {
 	waker, err := annotation.NewWaker(c.options.GetDeviceNumber(), spin.UsableCPUs)
@@ -81,7 +102,7 @@ func (c *Connection) startCPUWorker(threadID uint32) {
 		d.waker.SetEnabled(true)
 		c.readers.workers.Go(func() { c.pollRequests(d) })
 	default:
-		if cpu := d.waker.GetCallerCPU(threadID); spin.UsableCPUs.IsSet(cpu) && !d.workers[cpu].isStarted.Swap(true) {
+		if cpu := d.waker.GetCallerCPU(threadID); spin.UsableCPUs.IsSet(cpu) && d.workers[cpu].reserveThread() {
 			c.readers.workers.Go(func() { c.runCPUWorker(d, cpu) })
 		}
 	}
@@ -144,7 +165,7 @@ func (d *cpuDispatcher) passRequest(next request, readerCPU int) bool {
 }
 
 func (c *Connection) runCPUWorker(d *cpuDispatcher, cpu int) {
-	defer d.workers[cpu].isStarted.Store(false)
+	defer d.workers[cpu].releaseThread()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if !pinThread(cpu) {
