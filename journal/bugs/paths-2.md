@@ -1,6 +1,6 @@
 # paths-2: an `execve` from a secondary thread leaks its annotation record
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,12 +16,10 @@ The rest is from reading, since all mounts of a host share that map. It has room
 
 `de_thread` gives the thread its leader's ID. `delete_records` runs at the exit, and deletes the record of that ID only.
 
+## Fix
+
+`delete_records` also runs at `sched_prepare_exec`, which precedes `de_thread`.
+
 ## Test
 
-`TestExecFromSecondaryThreadLeaksItsRecord` in internal/mount/annotation asserts the leak.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| io_uring | error or delay | Secondary threads that have used a FUSE mount call `execve` 65,536 times on one host | New threads have [no annotation](../../docs/kernels.md#without-the-annotation), so their io_uring writes give `EOPNOTSUPP` | Stop all of the host's mounts, and start them again |
+`TestExecFromSecondaryThreadDeletesItsRecord` in internal/mount/annotation. It found one record before the fix.

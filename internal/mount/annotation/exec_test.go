@@ -22,8 +22,8 @@ def run_thread():
 threading.Thread(target=run_thread).start()
 `
 
-// The kernel gives such a thread its leader's ID. This asserts the open bug of journal/bugs/paths-2.md.
-func TestExecFromSecondaryThreadLeaksItsRecord(t *testing.T) {
+// The kernel gives such a thread its leader's ID.
+func TestExecFromSecondaryThreadDeletesItsRecord(t *testing.T) {
 	source := enablePrivateSource(t)
 	var output []byte
 	require.NoError(t, runProbe(fuse.NewDefaultRawFileSystem(), func(root int) error {
@@ -39,5 +39,5 @@ func TestExecFromSecondaryThreadLeaksItsRecord(t *testing.T) {
 	}))
 	threadID, err := strconv.ParseUint(string(output), 10, 32)
 	require.NoError(t, err)
-	require.Equal(t, 1, source.CountElements(uint32(threadID)), "if the record is deleted, expect 0 and close paths-2")
+	require.Zero(t, source.CountElements(uint32(threadID)))
 }

@@ -28,7 +28,7 @@ func (p PrivateSource) getKey(threadID uint32) bpfThreadKey {
 }
 
 // SkipRuns detaches the program that annotates requests.
-func (p PrivateSource) SkipRuns() error { return p.source.programs.Links[1].Close() }
+func (p PrivateSource) SkipRuns() error { return p.source.programs.Links[len(endTracepoints)].Close() }
 
 // CheckFields repeats the check of Enable.
 func (p PrivateSource) CheckFields(runProbe ProbeRunner) error {

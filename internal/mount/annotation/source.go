@@ -19,6 +19,9 @@ const Remedy = "use Linux 6.12 or later with CONFIG_DEBUG_INFO_BTF, and run the 
 // programName differs for each build of the programs. During a live upgrade both builds are attached.
 var programName = fmt.Sprintf("nelfs_%08x", crc32.ChecksumIEEE(_BpfBytes))
 
+// endTracepoints precede the two events that end a thread's use of its ID.
+var endTracepoints = []string{"sched_process_exit", "sched_prepare_exec"}
+
 // source is the attached programs.
 type source struct {
 	programs        *sharedbpf.Set
@@ -57,7 +60,7 @@ func joinSource(name string) (*source, error) {
 		return nil, fmt.Errorf("stat /proc/self/ns/pid: %w", err)
 	}
 	programs, err := sharedbpf.JoinPrograms(sharedbpf.Specification{
-		Name: name, LinkCount: 2, Attach: func() ([]link.Link, error) { return attachPrograms(name) },
+		Name: name, LinkCount: len(endTracepoints) + 1, Attach: func() ([]link.Link, error) { return attachPrograms(name) },
 	})
 	if err != nil {
 		return nil, err
@@ -92,15 +95,19 @@ func attachPrograms(name string) ([]link.Link, error) {
 		return nil, fmt.Errorf("load the BPF program for tracepoint fuse_request_send: %w", err)
 	}
 	defer programs.Close()
-	// This one is first, so that no record outlives its thread.
-	exitLink, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: "sched_process_exit", Program: programs.DeleteRecords})
-	if err != nil {
-		return nil, fmt.Errorf("attach a BPF program to tracepoint sched_process_exit: %w", err)
+	var links []link.Link
+	for _, tracepoint := range endTracepoints { // first, so that no record outlives its thread
+		attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: programs.DeleteRecords})
+		if err != nil {
+			sharedbpf.CloseLinks(links)
+			return nil, fmt.Errorf("attach a BPF program to tracepoint %s: %w", tracepoint, err)
+		}
+		links = append(links, attached)
 	}
 	requestLink, err := link.AttachTracing(link.TracingOptions{Program: programs.AnnotateRequest})
 	if err != nil {
-		exitLink.Close()
+		sharedbpf.CloseLinks(links)
 		return nil, fmt.Errorf("attach a BPF program to tracepoint fuse_request_send: %w", err)
 	}
-	return []link.Link{exitLink, requestLink}, nil
+	return append(links, requestLink), nil
 }

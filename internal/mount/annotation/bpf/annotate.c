@@ -253,6 +253,7 @@ static __always_inline void delete_record(struct thread_key thread) {
     bpf_map_delete_elem(&records, &thread);
 }
 
+// This also runs at sched_prepare_exec, after which a secondary thread takes its leader's ID.
 // A record that a skipped run leaves matches no later request, and serves the next thread with that ID.
 SEC("raw_tp/sched_process_exit")
 int delete_records(void) {
