@@ -141,13 +141,26 @@ func (l *loop) runWhileVacant(job Job) bool {
 	return true
 }
 
-// Group is a bounded number of loops. Each starts with its first socket.
+// stop returns once the loop has released its descriptors. It does not wait for jobs.
+func (l *loop) stop() {
+	l.isStopped.Store(true)
+	l.poller.stopWaiting()
+	<-l.done
+	l.poller.Close()
+}
+
+// sweepInterval is how often a Group looks for loops without sockets.
+const sweepInterval = 5 * time.Second
+
+// Group is a bounded number of loops. Each starts with its first socket, and stops soon after
+// its last, so that a burst of connections leaves no threads, rings and descriptors behind.
 type Group struct {
 	maxLoopCount int
 	newProcessor func() Processor
 
 	mu       sync.Mutex
 	loops    []*loop
+	sweeper  *time.Timer // pending while there are loops
 	isClosed bool
 }
 
@@ -180,9 +193,26 @@ func (g *Group) selectLoopLocked() (*loop, error) {
 	}
 	started, err := startLoop(g.newProcessor)
 	if err == nil {
-		g.loops = append(g.loops, started)
+		if g.loops = append(g.loops, started); len(g.loops) == 1 {
+			g.sweeper = time.AfterFunc(sweepInterval, g.stopEmptyLoops)
+		}
 	}
 	return started, err
+}
+
+func (g *Group) stopEmptyLoops() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.loops = slices.DeleteFunc(g.loops, func(l *loop) bool {
+		isEmpty := l.poller.getSocketCount() == 0
+		if isEmpty {
+			l.stop()
+		}
+		return isEmpty
+	})
+	if len(g.loops) > 0 {
+		g.sweeper.Reset(sweepInterval)
+	}
 }
 
 // Close stops the loops. It does not wait for jobs.
@@ -190,10 +220,10 @@ func (g *Group) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, l := range g.loops {
-		l.isStopped.Store(true)
-		l.poller.stopWaiting()
-		<-l.done
-		l.poller.Close()
+		l.stop()
+	}
+	if g.sweeper != nil {
+		g.sweeper.Stop()
 	}
 	g.loops, g.isClosed = nil, true
 }
