@@ -22,7 +22,7 @@
 | A window from round trips | Not built. A distant server or a slow disk would look congested, and smaller parts make both worse |
 | A window from the delay on the link, set to the measured rate × 0.5 s after each reply | **Failed**: see below |
 | The same, growing by 1/16 in each round trip for 10 s after congestion | Chosen: `client/readwindow.go` |
-| Copies of the pages, used after the server confirms their version | Chosen too: `pagecache/pagecopies.go` |
+| Copies of the pages, used after the server confirms their version | Built in 24f3e0b, and removed in the commit "Keep no copies of pages in the mount". Beside the window it saved 5 to 10% of the bytes, but it was a cache of 64 MiB for each volume, and clients cache nothing |
 
 The delay on the link is a reply's arrival time less the server's clock in it, relative to the fastest reply. So neither part changes the protocol, and both work with servers of 06d6d31.
 
@@ -35,9 +35,9 @@ The delay on the link is a reply's arrival time less the server's clock in it, r
 |---|--:|--:|--:|--:|
 | Before | none of 32 in 180 s; three or more got `SIGBUS` | 2.54 by then | | |
 | The first window | 1 of 32 in 180 s | 2.53 by then | | |
-| The window alone | 74.5 s | 1.05 | 198 s | 1.11 |
+| **The window alone** | 74.5 s | 1.05 | 198 s | 1.11 |
 | The copies alone | 74.6 s | 1.05 | 180 s, and **5 workers failed** | 1.00 |
-| Both | 72.2 s | **1.00** | 181 s | **1.00** |
+| Both | 72.2 s | 1.00 | 181 s | 1.00 |
 
 **The first window gained nothing.** It was expected to settle at the mount's share of the link. But 50 KiB often crossed in one burst, in 65 ms, so the window grew eightfold,
 and the next part lost packets and took 2.5 s. One lost lease in each READ is enough for the second cause. A simulated link with a constant rate does not show this.

@@ -24,7 +24,7 @@ Congestion is fixed:
 
 What stays open: with a round trip of over 2 s no lease is ever valid, so faults now fail after about 25 s. The first release served them, at the risk of stale pages. A longer lease for such clients would have to survive a failover, and would delay every writer after their death.
 
-That left out a mount that gets no secondary connection, and a server has 1,024. So 4,000 mounts that launched one program with 10 MiB of libraries collapsed: 275 GB were sent for 44 GB, and a third had not finished after 11 minutes ([farm.md](../farm.md#libraries-collapse-the-launch)). This is fixed too. A mount bounds the data that it requests at a time, and keeps copies of its pages while the link is congested: see [read-window.md](../read-window.md).
+That left out a mount that gets no secondary connection, and a server has 1,024. So 4,000 mounts that launched one program with 10 MiB of libraries collapsed: 275 GB were sent for 44 GB, and a third had not finished after 11 minutes ([farm.md](../farm.md#libraries-collapse-the-launch)). This is fixed too. A mount bounds the data that it requests at a time: see [read-window.md](../read-window.md).
 
 Renewing the lease whenever bytes arrive lost: a proxy or a deposed primary can deliver old bytes for longer than the server waits.
 
@@ -32,7 +32,7 @@ Cost: a server that hears the bypass waits for the recall behind the queue, and 
 
 ## Test
 
-`page_faults_never_end_on_slow_link.py`, `TestCongestedLinkKeepsPageLease`, `TestDroppedPagesCrossCongestedLinkOnce`, `TestLatePageReadIsConfirmedWithoutItsData` and `TestLatePageReadOfChangedFileIsFetchedAgain` cover the fixed part. `TestPageReadFailsIfEveryReplyIsLate` asserts the remaining failure. `page_fault_fails_on_long_round_trip.py` shows it with a round trip of 2.5 s, and is expected to fail.
+`page_faults_never_end_on_slow_link.py`, `TestCongestedLinkKeepsPageLease`, `TestLatePageReadIsConfirmedWithoutItsData` and `TestLatePageReadOfChangedFileIsFetchedAgain` cover the fixed part. `TestPageReadFailsIfEveryReplyIsLate` asserts the remaining failure. `page_fault_fails_on_long_round_trip.py` shows it with a round trip of 2.5 s, and is expected to fail.
 
 ## Known issue
 

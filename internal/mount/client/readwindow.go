@@ -115,10 +115,3 @@ func (c *Client) ShouldSplitRead(size uint64) bool {
 	defer c.mu.Unlock()
 	return size >= 2*minPartSize || size > c.readWindow.getSize(time.Now())
 }
-
-// IsLinkCongested reports whether replies have recently queued for a noticeable part of the page lease.
-func (c *Client) IsLinkCongested() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.readWindow.isCongested(time.Now())
-}

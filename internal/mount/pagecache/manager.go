@@ -32,7 +32,6 @@ import (
 type Client interface {
 	GetSession() uint64
 	GetReadWindow() uint64
-	IsLinkCongested() bool
 	ShouldSplitRead(size uint64) bool
 	ReadParts(request *protocol.Request, expectedSize uint64, head []byte) (*protocol.Reply, client.ReadTail, error)
 	WriteBack(request *protocol.Request, mayWriteBehind bool) error
@@ -50,8 +49,6 @@ type Manager struct {
 	device   *kernel.Device
 	ownCalls *selfcall.Runner
 	logger   *slog.Logger
-
-	pageCopies pageCopies
 
 	// missedResizes has the time of each recent resize of a file that was not
 	// open, by FileID. An open that is in progress may have the earlier size.

@@ -155,7 +155,7 @@ func (m *Manager) readUncontended(source *inode.Handle, c *filePages, request *p
 // readSharedPages reads a file that no handle can dirty. If another client owns its pages, that one loses them first.
 func (m *Manager) readSharedPages(source *inode.Handle, c *filePages, in *fuse.ReadIn, request protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	request.Flags |= protocol.FlagComplete
-	reply, status := m.readWithCopies(source, c, &request, output)
+	reply, status := m.readUncontended(source, c, &request, output)
 	if status != fuse.EAGAIN {
 		return reply, status
 	}
