@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=outages-10 set=long expected=late_count=[1-9]
+# reproduction: bug=outages-10 set=long expected=pass
 """outages-10: in an outage, faults on one page wait for over 30 s if the file has other calls too. OMIT names kinds of call to leave out."""
 import contextlib
 import mmap

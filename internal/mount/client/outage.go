@@ -39,6 +39,13 @@ func (o *outage) notifyProbe() {
 	}
 }
 
+// IsInOutage reports whether a call has timed out and is still unanswered. It is false on a hard mount.
+func (c *Client) IsInOutage() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.outage.abandonedCount > 0 && !c.IsHard()
+}
+
 // isServerSilentLocked has meaning only while a call is unanswered, since an idle connection carries few pings.
 func (c *Client) isServerSilentLocked() bool { return time.Since(c.lastHeard) > maxFrameGap }
 

@@ -37,6 +37,7 @@ type Client interface {
 	WriteBack(request *protocol.Request, mayWriteBehind bool) error
 	RecordPageLoss(file protocol.FileID, cause unix.Errno)
 	HasWaitExpired(start time.Time, timeout time.Duration) bool
+	IsInOutage() bool
 	HasOverdueRecalls() bool
 	WaitForOverdueRecalls(file protocol.FileID) error
 }

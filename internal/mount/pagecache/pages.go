@@ -137,7 +137,7 @@ func (m *Manager) readPages(source *inode.Handle, in *fuse.ReadIn, request *prot
 func (m *Manager) readOwnedPages(source *inode.Handle, c *filePages, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	c.mu.Lock()
 	for !c.isOwner || getFile(source.Node).activeWriteCount.Load() > 0 {
-		reply, status := c.readAsWaiterLocked(source.Node, in, func() (*protocol.Reply, fuse.Status) { return m.takeOwnershipLocked(source, c, *request) })
+		reply, status := m.readAsWaiterLocked(c, source.Node, in, request, func() (*protocol.Reply, fuse.Status) { return m.takeOwnershipLocked(source, c, *request) })
 		if !status.Ok() || reply != nil {
 			c.mu.Unlock()
 			return reply, status
@@ -162,7 +162,7 @@ func (m *Manager) readSharedPages(source *inode.Handle, c *filePages, in *fuse.R
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for {
-		reply, status = c.readAsWaiterLocked(source.Node, in, func() (*protocol.Reply, fuse.Status) { return m.sendExclusiveReadLocked(c, request) })
+		reply, status = m.readAsWaiterLocked(c, source.Node, in, &request, func() (*protocol.Reply, fuse.Status) { return m.sendExclusiveReadLocked(c, request) })
 		if !status.Ok() || reply != nil {
 			return reply, status
 		}
@@ -170,25 +170,24 @@ func (m *Manager) readSharedPages(source *inode.Handle, c *filePages, in *fuse.R
 }
 
 // readAsWaiterLocked runs readLocked while invalidations skip the pages of in. It returns no reply if the READ must start again.
-func (c *filePages) readAsWaiterLocked(cached *inode.Node, in *fuse.ReadIn, readLocked func() (*protocol.Reply, fuse.Status)) (*protocol.Reply, fuse.Status) {
+func (m *Manager) readAsWaiterLocked(
+	c *filePages, cached *inode.Node, in *fuse.ReadIn, request *protocol.Request, readLocked func() (*protocol.Reply, fuse.Status),
+) (*protocol.Reply, fuse.Status) {
 	c.waiting[in] = struct{}{}
 	defer delete(c.waiting, in)
 	c.signalLocked()
-	writeCount := c.waitForWritesLocked(cached)
+	var writeCount uint64 // startedWriteCount at a time when no write was active
+	if !m.waitForOtherCallsLocked(c, request, func() bool {
+		writeCount = getFile(cached).startedWriteCount.Load()
+		return getFile(cached).activeWriteCount.Load() != 0
+	}) {
+		return nil, fuse.Status(unix.ETIMEDOUT)
+	}
 	reply, status := readLocked()
 	if getFile(cached).startedWriteCount.Load() != writeCount { // That write has skipped this READ, whose data may precede it.
 		return nil, status
 	}
 	return reply, status
-}
-
-// waitForWritesLocked returns the node's startedWriteCount at a time when no write was active.
-func (c *filePages) waitForWritesLocked(cached *inode.Node) uint64 {
-	for ; ; c.waitLocked() {
-		if writeCount := getFile(cached).startedWriteCount.Load(); getFile(cached).activeWriteCount.Load() == 0 {
-			return writeCount
-		}
-	}
 }
 
 // excludePages keeps a byte range, to the end if length is zero, out of the page
@@ -222,8 +221,8 @@ func (m *Manager) excludePages(written *inode.Node, offset, length uint64) (end 
 
 // takeOwnershipLocked makes this client the owner. It returns a reply only if request itself did so.
 func (m *Manager) takeOwnershipLocked(source *inode.Handle, c *filePages, request protocol.Request) (*protocol.Reply, fuse.Status) {
-	for c.isClaiming && !c.isOwner {
-		c.waitLocked()
+	if !m.waitForOtherCallsLocked(c, &request, func() bool { return c.isClaiming && !c.isOwner }) {
+		return nil, fuse.Status(unix.ETIMEDOUT)
 	}
 	if c.isOwner {
 		return nil, fuse.OK
@@ -233,6 +232,14 @@ func (m *Manager) takeOwnershipLocked(source *inode.Handle, c *filePages, reques
 
 // claimPagesLocked is takeOwnershipLocked when no other READ is claiming the pages.
 func (m *Manager) claimPagesLocked(source *inode.Handle, c *filePages, request protocol.Request) (*protocol.Reply, fuse.Status) {
+	sendClaim := func(claim protocol.Request) (*protocol.Reply, fuse.Status) {
+		if markTakeover(source.Node, &claim); request.IsOverdue() {
+			claim.MarkOverdue()
+		}
+		reply, status := m.sendClaimLocked(c, claim)
+		expectTakeover(source.Node, reply, status)
+		return reply, status
+	}
 	c.isClaiming = true
 	defer c.signalLocked()
 	defer func() { c.isClaiming = false }()
@@ -242,12 +249,12 @@ func (m *Manager) claimPagesLocked(source *inode.Handle, c *filePages, request p
 			claim := writer.NewOwnRequest(protocol.OpRead)
 			claim.Flags, claim.Mode, claim.OpenFlags, claim.LockSession = request.Flags, request.Mode, request.OpenFlags, 0
 			claim.SetWaitingThread(request.GetWaitingThread())
-			if _, status := m.sendClaimLocked(c, *claim); status != fuse.EACCES {
+			if _, status := sendClaim(*claim); status != fuse.EACCES {
 				return nil, status
 			}
 		}
 	}
-	return m.sendClaimLocked(c, request)
+	return sendClaim(request)
 }
 
 // sendClaimLocked sets isOwner and ownerSession if request succeeds.
@@ -270,8 +277,8 @@ func (m *Manager) sendExclusiveReadLocked(c *filePages, request protocol.Request
 	request.Flags |= protocol.FlagExclusive
 	c.ownership.hasClaimed = true
 	for backoff, claimStart := time.Duration(0), time.Now(); ; {
-		for c.activeCount > 0 {
-			c.waitLocked()
+		if !m.waitForOtherCallsLocked(c, &request, func() bool { return c.activeCount > 0 }) {
+			return nil, fuse.Status(unix.ETIMEDOUT)
 		}
 		earlierDrops, start := c.drops, time.Now()
 		c.mu.Unlock()

@@ -39,7 +39,7 @@ func (m *Manager) readStorablePages(source *inode.Handle, c *filePages, in *fuse
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for {
-		reply, status = c.readAsWaiterLocked(source.Node, in, func() (*protocol.Reply, fuse.Status) {
+		reply, status = m.readAsWaiterLocked(c, source.Node, in, request, func() (*protocol.Reply, fuse.Status) {
 			for c.isClaiming {
 				c.waitLocked()
 			}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/caller"
+	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/isize"
 	"nelmark.example/nelfs/internal/sys/monotime"
@@ -67,6 +68,38 @@ func (t *readTimeout) failsRead(reader uint32) bool {
 	return false
 }
 
+// expectTakeover follows a READ of file, or a claim of its pages, that other threads may have waited for.
+func expectTakeover(file *inode.Node, reply *protocol.Reply, status fuse.Status) {
+	if status == fuse.Status(unix.ETIMEDOUT) && reply == nil {
+		getFile(file).takeoverEnd.Store(monotime.NewDeadline(maxWaiterDelay))
+	}
+}
+
+// markTakeover keeps request from waiting in an outage, if it may be that of such a thread.
+func markTakeover(file *inode.Node, request *protocol.Request) {
+	if monotime.IsBefore(getFile(file).takeoverEnd.Load()) {
+		request.MarkOverdue()
+	}
+}
+
+// waitForOtherCallsLocked waits while isBlocked, which changes only with c.signalLocked, for the READ of request. In an outage
+// each new write or drop has a timeout of its own, so it returns false once the READ has no time left.
+func (m *Manager) waitForOtherCallsLocked(c *filePages, request *protocol.Request, isBlocked func() bool) bool {
+	for start := time.Now(); isBlocked(); {
+		if (request.IsOverdue() || time.Since(start) >= client.CallTimeout) && m.client.IsInOutage() {
+			return false
+		}
+		changed := c.getChangedLocked()
+		c.mu.Unlock()
+		select {
+		case <-changed:
+		case <-time.After(maxWaiterDelay):
+		}
+		c.mu.Lock()
+	}
+	return true
+}
+
 // readPagesOnce is readPages, but fails the READs with which the kernel repeats one that has timed out.
 func (m *Manager) readPagesOnce(source *inode.Handle, in *fuse.ReadIn, request *protocol.Request, output []byte) (*protocol.Reply, fuse.Status) {
 	const statusTimeout = fuse.Status(unix.ETIMEDOUT)
@@ -75,14 +108,10 @@ func (m *Manager) readPagesOnce(source *inode.Handle, in *fuse.ReadIn, request *
 		latest.addFailedCall(in.Pid)
 		return nil, statusTimeout
 	}
-	start, takeoverEnd := time.Now(), &getFile(source.Node).takeoverEnd
-	if monotime.IsBefore(takeoverEnd.Load()) {
-		request.MarkOverdue()
-	}
+	start := time.Now()
+	markTakeover(source.Node, request)
 	reply, status := m.readPages(source, in, request, output)
-	if status == statusTimeout && reply == nil {
-		takeoverEnd.Store(monotime.NewDeadline(maxWaiterDelay))
-	}
+	expectTakeover(source.Node, reply, status)
 	if status == statusTimeout && time.Since(start) >= MinFinalReadTime {
 		lastTimeout.Store(newReadTimeout(in.Pid, reply != nil))
 	}
