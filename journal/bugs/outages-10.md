@@ -1,4 +1,4 @@
-# outages-10: faults on a file that is open for writing wait for over 30 s
+# outages-10: calls on a mapped file that is open for writing wait for over 30 s
 
 State: open
 
@@ -8,22 +8,24 @@ The tester of outages, full volumes and projects, in a check of the fix of [outa
 
 ## Symptom
 
-On a default mount, processes fault on one page at different times of an outage, while the file is also open with `O_RDWR`. Some wait for 50 to 64 s. With 06d6d31 none waits for over 25 s.
+On a default mount, processes use one mapped file at different times of an outage, while it is also open with `O_RDWR`. Faults waited for 50 to 81 s. With 06d6d31 no call waits for over 25 s.
 
 ## Cause
 
-Known only in part. Without an `O_RDWR` descriptor the faults end in time. With one, a READ through a read-only handle first claims the pages with a request of its own (`claimPagesLocked`), which lacks `MarkOverdue`.
+Since each call has its own 25 s, an older one can wait for one newer call after another. A READ waited in the mount, without a limit, for writes, drops and other READs' claims. Its own claim (`claimPagesLocked`) also lacked `MarkOverdue`.
 
 ## Attempts
 
-With that mark on the claim, the script passed three times of three. In another mix of calls on one file, three faults still took 45 to 49 s, so there is a second cause.
+Faults are fixed: those waits end once the READ has no time left (`waitForOtherCallsLocked`), and claims carry the mark. No fault was late in four random mixes of 12 calls.
+
+What stays open: in two of those mixes, a `write` took 46 s, an `msync` 54 s and a `copy_file_range` 37 s, on a file with dirty pages. They probably wait in the same way for the writebacks and drops of later calls. That is not confirmed.
 
 ## Test
 
-`faults_beside_other_calls_exceed_timeout.py`.
+`faults_beside_other_calls_exceed_timeout.py` covers the fixed part. `dirty_page_calls_exceed_timeout.py` shows an `msync` of 33 s, and is expected to fail.
 
 ## Known issue
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Outages and slow links | error or delay | Several processes fault on one page at different times of an outage, while its file is open with `O_RDWR` | A fault can wait for over 30 s | |
+| Outages and slow links | error or delay | Several processes use a file with dirty mapped pages at different times of an outage | A `write`, `msync` or `copy_file_range` can wait for about a minute, instead of 30 s | |
