@@ -128,7 +128,7 @@ func TestFailoverAfterAnEarlyPartWithAnotherCall(t *testing.T) {
 				calls.Wait()
 
 				if isPromotionCrash {
-					standby.setTrigger(func(step machine.Step) bool { return step.Name == "snapshot-taken" })
+					standby.setTrigger(func(step machine.Step) bool { return step.Name == "write log" })
 					p.SwapDisks()
 					standby.machine = p.Primary
 					require.ErrorIs(t, p.Promote(), errCrashed)
