@@ -13,6 +13,9 @@ and then with one `stat` every 90 ms, which includes the idle cost. They are sin
 - **One tick.** Each volume has seven tasks and a connection monitor that run once a second, at phases of their own. They now wait for the same instant. Its phase is the process's start, since with the wall clock's all workstations would ping together.
 - **Sleepers.** While a thread sleeps in a system call with its P, Go's monitor thread polls for 10 ms, at first every 20 µs. That was 70% of a sparse call's CPU time. Below 1,000 sleeps a second, package `blocking` now releases the P first.
 
+On an otherwise idle machine with 32 CPUs, in three alternating runs with both changes, the read window and batched releases, a sparse call fell from 2.98 ms (2.71 to 3.06) to 1.83 ms (1.76 to 1.94).
+**The idle share did not fall there:** 0.71% (0.65 to 0.76) before, and 0.86% (0.65 to 0.86) after, over 4 s. So the shared tick has no confirmed gain.
+
 What remains:
 
 - The 50 ms timer of [stop-the-world-race.md](stop-the-world-race.md) causes half of the idle switches: with 5 s they were 102 a second, and 0.37% of a CPU. It stays, since it bounds a stall.

@@ -46,7 +46,7 @@ Windows that were fetched ahead also expired after 200 ms while the scan still w
 
 ## Costs and limits
 
-- After a second without reads, a read of over 128 KiB takes two round trips instead of one.
+- After a second without reads, a read of over 128 KiB takes two round trips instead of one. In three alternating runs on loopback, such a read of 1 MiB took a median of 4.6 ms instead of 3.4. Sequential reads (852 against 867 MiB/s), reads of 16 MiB and scans of mappings stayed within their ranges; the scans varied fourfold.
 - A mutation of another file can change the data version between parts, which is likely in a read of many seconds. Parts of a page read now also match by their page version. Any other read of up to 1 MiB is then repeated in one frame.
 - A recall still waits for a READ in progress, and the change that caused it fails after 20 s.
 - Writes, and the reads that claim a file's pages for a writable mapping, have no window, and rely on the bypass.
