@@ -94,5 +94,42 @@ into its inode, and for an on-access scanner that intercepts the server's opens.
   tests that required an immediate answer failed beside other tests (3 of 15 runs beside a loop of mounts). They repeat such an attempt.
 - **`EPOLLOUT` was always registered.** Each resumption then reported the socket, and woke the successor of a vacant loop for nothing.
 - **The study had 3 loops, and hid what 16 share.** On 16 EPYC cores a `stat` took 44 µs beside 20 for a ping, and an `access` 66.
-  `RESOLVE_BENEATH` takes the machine's mount lock in `path_is_under`, and is redundant for a path whose components are all checked.
+  `RESOLVE_BENEATH`, which was suspected, takes the machine's mount lock in `path_is_under`, and is redundant for a path whose components are all checked.
   The five changes of credentials around `faccessat2` cost the further 22 µs, against 5 on one core.
+- **A read without a handle opened its file as root** before the handle was required (paths-1).
+- **Twice as many Ps as CPUs,** so that no goroutine waits for a busy loop, was wrong. With all misses a third of the CPU time stayed
+  idle, presumably behind preempted lock holders. A loop now yields after it has started a job. The last table has both.
+
+## Results
+
+`nelfs bench server --server-cpus 16` on a 32-vCPU EPYC guest with Linux 6.18, where 06d6d31 takes twice as long as in the study.
+Cells list alternating runs. The host was quiet for the first row and the first p99, and often withheld CPUs for the others, so
+compare CPU times. The render mix has 1% mutations at about 350 µs each, and reads of 16 KiB.
+
+| µs per call, saturated | Render | `stat` | `access` | Ping |
+|---|---|---|---|---|
+| 06d6d31 | 103, 99, 101 | 86 (one run) | 85 (one run) | 31 (one run) |
+| First version of the loops | 61, 59, 59 | 49, 48, 44 | 75, 72, 66 | 22, 20, 20 |
+| Without `RESOLVE_BENEATH`, and with the open on the clone | 56, 57, 63 | 46, 44, 48 | 56, 57, 55 | 23, 23, 22 |
+| That without `TryRead` | 177, 117, 111 | | | |
+| That with `setfsuid` for personalities | 89, 73, 73 | | | |
+| That with a check of the user database for each call | 63, 56; one run was stalled | | | |
+| That with one P for each CPU (kept) | 59, 55, 53 | | | |
+
+| Ps for 16 CPUs | Render, 1,000 calls/s | p99 of reads at 180,000/s, ms | All misses, 1,000 calls/s |
+|---|---|---|---|
+| 06d6d31, in the same runs | 113, 14, 53 | over 1,000 | 127, 135, 110 |
+| 32 | 237, 220, 165 | 36, 99, 143 | 31, 77, 83 |
+| 20 | 152, 238, 243 | 2,250, 35, 19 | 75, 78, 82 |
+| 16, and a yield (kept) | 209, 244, 260 | 23, 10, 15 | 137, 89, 146 |
+
+At 100,000 calls/s the first version had a p99 of 3.2, 1.5 and 1.2 ms, against 166, 25 and 25. With the heap's headroom it was 0.98
+against 32, in the one quiet pair of runs. In that pair, with 32 Ps, one caller's median was 41 against 54 µs for a `stat`, 0.66
+against 0.96 ms for a mutation (with that day's changes to the log), and **72 against 57 µs for a miss**. Through a mount of 06d6d31,
+as root, 15 cases took 0.71 to 1.09 of the time. A slow call of another user also lost the credentials that a secondary
+connection's thread had kept, which were worth 11 to 13 µs (server-call-cost.md).
+
+**The targets are missed:** the CPU time is 0.54 of 06d6d31's and not 0.42, and 250,000 calls/s saturate these 16 cores. The
+limit there is about 31 µs: a ping, 4 µs of mutations, and 6 µs of file calls from the study. A `stat` still takes 23 µs more than a
+ping on 16 cores, and no profile shows why. Removing `RESOLVE_BENEATH` gained nothing measurable, so that guess was wrong. The
+suspects are the shared descriptor table and the hot files' dentries. The partitions of `hold` were not measured by themselves.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -25,11 +26,12 @@ const maxTurnFrameCount = 16
 //
 // A connection for which it would have to wait is suspended: a goroutine is its reader until its input is empty.
 type processor struct {
-	executor *executor
-	turns    []turn
-	frames   [][]byte // parts of input
-	input    []byte
-	lastJob  eventloop.Job // of this batch; it has not started
+	executor      *executor
+	turns         []turn
+	frames        [][]byte // parts of input
+	input         []byte
+	lastJob       eventloop.Job // of this batch; it has not started
+	hasStartedJob bool          // in this batch
 
 	// The request in execution borrows its strings from input, and the rest from these.
 	decoder codec.Codec
@@ -80,6 +82,12 @@ func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.
 	} else if len(sockets) > 1 {
 		p.addJob(nil)
 	}
+	// The jobs wait for this P unless another is idle. With further Ps for them, the
+	// kernel would preempt lock holders, which halves the rate of misses (journal/event-loops.md).
+	if p.hasStartedJob {
+		p.hasStartedJob = false
+		runtime.Gosched()
+	}
 	job, p.lastJob = p.lastJob, nil
 	return job, expectsInput
 }
@@ -88,6 +96,7 @@ func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.
 func (p *processor) addJob(job eventloop.Job) {
 	if p.lastJob != nil {
 		go p.lastJob.Run()
+		p.hasStartedJob = true
 	}
 	p.lastJob = job
 }

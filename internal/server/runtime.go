@@ -21,10 +21,8 @@ const (
 	minGCPercent, maxGCPercent = 100, 800
 )
 
-// TuneRuntime adapts Go's scheduler and collector to s, until ctx ends. It is for a process that only serves.
+// TuneRuntime adapts Go's collector to s, until ctx ends. It is for a process that only serves.
 func (s *Server) TuneRuntime(ctx context.Context) {
-	// Each loop gets a P beside those of all other goroutines, which would otherwise wait for a busy loop's time slice.
-	runtime.GOMAXPROCS(2 * loopCount)
 	if os.Getenv("GOGC") == "" {
 		go s.paceCollector(ctx)
 	}
