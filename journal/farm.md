@@ -137,3 +137,8 @@ run_farm --library-mib 10 --phases launch                                       
 ```
 
 Further names in `SERVERS` are spare servers. The kill and the 50 MiB runs used `--probe-duration 1s`.
+
+## After the event loops, the new log and the read window
+
+**The question.** At bb20c46, does the read window end the collapse with 4,000 mounts, and where does the time go now? One machine cannot
+say: the collapse needs more mounts than a server has secondary connections, and 32 mounts already take the CPUs that its servers need.
