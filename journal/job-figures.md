@@ -139,3 +139,30 @@ A speedup is against commit 1c02a8f, in alternating runs. Three figures for a ca
 | Reads of 1 MiB, MiB/s | 820 (722–911) | 911 |
 | Reads of 16 MiB, MiB/s | 1,696 (1,688–1,826) | 885 for each connection |
 | First scan of a mapping, MiB/s | 1,152 (834–1,223) | 898 for each connection |
+
+## bb20c46 against 06d6d31
+
+Milliseconds, by the method of docs/benchmarks.md, on an otherwise idle machine with 32 AMD EPYC vCPUs and Linux 6.18. The versions alternated, three runs each.
+
+| Job | Mount: 06d6d31 | bb20c46 | Ratio | `nelfs run`: 06d6d31 | bb20c46 | Ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| Build | 1,710 (1,470–1,830) | 1,590 (1,510–1,740) | 0.93 | 928 (927–989) | 1,060 (983–1,060) | 1.14 |
+| Import | 1,710 (1,620–1,840) | 1,470 (1,430–1,730) | 0.86 | 1,140 (1,100–1,170) | 1,190 (1,180–1,230) | 1.04 |
+| Render | 857 (853–981) | 884 (882–965) | 1.03 | 672 (660–712) | 637 (589–746) | 0.95 |
+| Git | 1,050 (989–1,110) | 919 (884–943) | 0.88 | 935 (909–941) | 775 (752–817) | 0.83 |
+| Copy | 887 (881–899) | 729 (720–782) | 0.82 | 923 (890–946) | 789 (729–794) | 0.85 |
+| Extract | 663 (658–702) | 475 (461–508) | 0.72 | 730 (694–751) | 548 (529–550) | 0.75 |
+
+Jobs that write gain from the log's single device write. Jobs that read gain nothing beyond the ranges: their time is in the mount's upcalls, which the event loops
+and the annotation do not change. Under `nelfs run`, the build and the imports are 4 to 14% slower. The cause was not measured. A candidate is
+that a call which the loop declines is slower: 72 µs instead of 57 in one pair of runs.
+
+`nelfs bench farm --mounts 32` in the same runs, with all hosts on that machine. Seconds until the last worker; every result was right.
+
+| Phase | 06d6d31 | bb20c46 | Limit, one server |
+|---|--:|--:|--:|
+| Launch | 1.85 (1.75–2.40) | 1.61 (1.59–1.79) | 0.70 |
+| Compile | 1.12 (1.01–1.18) | 0.86 (0.85–0.91) | 0.12 |
+| Load | 0.20 (0.20–0.22) | 0.21 (0.20–0.22) | 0.036 |
+| Publish | 0.137 (0.126–0.146) | 0.084 (0.079–0.096) | 0.004 |
+| Total | 3.21 (3.19–3.94) | 2.79 (2.75–2.95) | 0.86 |

@@ -22,7 +22,7 @@
 | A window from round trips | Not built. A distant server or a slow disk would look congested, and smaller parts make both worse |
 | A window from the delay on the link, set to the measured rate × 0.5 s after each reply | **Failed**: see below |
 | The same, growing by 1/16 in each round trip for 10 s after congestion | Chosen: `client/readwindow.go` |
-| Copies of the pages, used after the server confirms their version | Built in 24f3e0b, and removed in the commit "Keep no copies of pages in the mount". Beside the window it saved 5 to 10% of the bytes, but it was a cache of 64 MiB for each volume, and clients cache nothing |
+| Copies of the pages, used after the server confirms their version | Built in 24f3e0b, and removed in 05621f7. Beside the window it saved 5 to 10% of the bytes, but it was a cache of 64 MiB for each volume, and clients cache nothing |
 
 The delay on the link is a reply's arrival time less the server's clock in it, relative to the fastest reply. So neither part changes the protocol, and both work with servers of 06d6d31.
 
