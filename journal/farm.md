@@ -142,3 +142,36 @@ Further names in `SERVERS` are spare servers. The kill and the 50 MiB runs used 
 
 **The question.** At bb20c46, does the read window end the collapse with 4,000 mounts, and where does the time go now? One machine cannot
 say: the collapse needs more mounts than a server has secondary connections, and 32 mounts already take the CPUs that its servers need.
+
+**The answer.** No: the link no longer carries the same pages six times, but the launch with 10 MiB still fails. The job with 1 MiB still waits for one
+server, at 1.2 to 1.4 times that server's limit, and the mirrored publish is still 11 times its limit.
+
+One run each, with the sizes above, on other machines. Those were slower: the `software` server answered 26,600 bare requests a second, against 38,800 to 53,100,
+and its hypervisor took 22 to 33% of its CPU time. The standby's took 57% during the publish. **So compare the ratios to the limit with the first table, and not the seconds.**
+
+| Seconds | Local disk | Alone | 50% | 90% | Last | Limit, one server | Limit, five | Round trip: p50; p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| Launch | 0.042 | 5.45 | 202 | 220 | over 240 | 172 | 26.0 | 170 ms; 814 ms |
+| Compile | 0.020 | 2.72 | 120 | 127 | 136 | 111 | 17.0 | 153 ms; 461 ms |
+| Load | 0.001 | 0.49 | 13.7 | 16.8 | 17.8 | 15.4 | 5.1 | 74 ms; 201 ms |
+| Publish | 0.001 | 0.08 | 21.4 | 24.0 | 24.3 | 2.2 | 2.0 | 1.1 s; 6.0 s |
+| Total | 0.063 | 8.73 | 357 | 388 | over 419 | 301 | 50.1 | |
+
+`--phase-timeout 4m` was too short for these machines, and ended 23 workers in the launch. Their objects and frames were therefore missing, and the checks reported that.
+
+| Share of CPU time, up to the 90% | nelfs | Other | Network | Disk wait | Taken by the hypervisor | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| Launch: the `software` server | 24% | 14% | 4% | 0% | 33% | 25% |
+| Launch: the median workstation | 20% | 4% | 1% | 0% | 14% | 61% |
+| Load: the largest show's primary | 35% | 18% | 5% | 0% | 14% | 29% |
+| Publish: the same | 14% | 11% | 3% | 1% | 16% | 55% |
+| Publish: its standby | 8% | 3% | 1% | 2% | 57% | 29% |
+
+Workers waited for a server for 98 to 100% of their time. Launch and compile had no long tail. In load and publish, the last 400 were all in the largest show,
+whose median worker published 9 times as slowly as the others.
+
+**The launch with 10 MiB of libraries** (`--job-size 1 --phases launch --phase-timeout 4m`) failed for 3,998 of 4,000 workers. At least half were still running
+after 240 s, where the limit is 128 s, and others had died of `SIGBUS`. The server sent 166 MiB/s, which is half its bare rate, and about what the workers need in all. A worker
+had read 9.4 MiB on average. A round trip took 195 ms at the median and 24.7 s at the 99th percentile, and calls timed out. The median workstation had 5% of its CPU time idle,
+46% in nelfs and 33% in I/O wait. So the bytes are no longer multiplied, but single replies still queue for far longer than the page lease. The one-machine
+reproduction, with 32 mounts, does not show this. Whether the copies of pages that 05621f7 removed would have helped was not tried.

@@ -50,4 +50,4 @@ Windows that were fetched ahead also expired after 200 ms while the scan still w
 - A mutation of another file can change the data version between parts, which is likely in a read of many seconds. Parts of a page read now also match by their page version. Any other read of up to 1 MiB is then repeated in one frame.
 - A recall still waits for a READ in progress, and the change that caused it fails after 20 s.
 - Writes, and the reads that claim a file's pages for a writable mapping, have no window, and rely on the bypass.
-- It has not run with 4,000 mounts yet.
+- **It is not enough with 4,000 mounts:** see the end of [farm.md](farm.md). The options above that were not built come next.

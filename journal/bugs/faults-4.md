@@ -24,7 +24,7 @@ Congestion is fixed:
 
 What stays open: with a round trip of over 2 s no lease is ever valid, so faults now fail after about 25 s. The first release served them, at the risk of stale pages. A longer lease for such clients would have to survive a failover, and would delay every writer after their death.
 
-That left out a mount that gets no secondary connection, and a server has 1,024. So 4,000 mounts that launched one program with 10 MiB of libraries collapsed: 275 GB were sent for 44 GB, and a third had not finished after 11 minutes ([farm.md](../farm.md#libraries-collapse-the-launch)). This is fixed too. A mount bounds the data that it requests at a time: see [read-window.md](../read-window.md).
+That left out a mount that gets no secondary connection, and a server has 1,024. So 4,000 mounts that launched one program with 10 MiB of libraries collapsed: 275 GB were sent for 44 GB, and a third had not finished after 11 minutes ([farm.md](../farm.md#libraries-collapse-the-launch)). A mount now bounds the data that it requests at a time ([read-window.md](../read-window.md)), which fixes that with 32 mounts. **With 4,000 it is still open:** the bytes are no longer multiplied, but round trips reach 25 s and more, and programs die of `SIGBUS` ([farm.md](../farm.md#after-the-event-loops-the-new-log-and-the-read-window)).
 
 Renewing the lease whenever bytes arrive lost: a proxy or a deposed primary can deliver old bytes for longer than the server waits.
 
@@ -39,3 +39,4 @@ Cost: a server that hears the bypass waits for the recall behind the queue, and 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
 | Outages and slow links | error or delay | A round trip takes over 2 s | Page faults give `SIGBUS`, and `execve` and `sendfile` fail | `read` |
+| Outages and slow links | error or delay | Thousands of workstations start a program whose libraries fill one server's link for minutes | Page faults can give `SIGBUS`, and calls can time out | Stagger the starts, or install the program locally |
