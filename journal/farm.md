@@ -168,7 +168,8 @@ and its hypervisor took 22 to 33% of its CPU time. The standby's took 57% during
 | Publish: its standby | 8% | 3% | 1% | 2% | 57% | 29% |
 
 Workers waited for a server for 98 to 100% of their time. Launch and compile had no long tail. In load and publish, the last 400 were all in the largest show,
-whose median worker published 9 times as slowly as the others.
+whose median worker published 9 times as slowly as the others. On the same machines, 06d6d31's publish phase by itself took 18.5 s, with 35% of the standby taken
+by its hypervisor. So the new log has shown no gain at this size, and a loss is not ruled out.
 
 **The launch with 10 MiB of libraries** (`--job-size 1 --phases launch --phase-timeout 4m`) failed for 3,998 of 4,000 workers. At least half were still running
 after 240 s, where the limit is 128 s, and others had died of `SIGBUS`. The server sent 166 MiB/s, which is half its bare rate, and about what the workers need in all. A worker
