@@ -30,7 +30,7 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # docs/architecture.md explains these rules. Tests may import anything.
+      # docs/design/architecture.md explains these rules. Tests may import anything.
       rules:
         # A group imports only those before it: sys, wire, cluster, state, storage, server, mirror, ops, dev.
         # The mount is beside storage and server, and neither side imports the other.

@@ -13,7 +13,7 @@ retry of `open_by_handle_at` and a fix to the cached size of an unlinked file.
         --runs 1 --duration 500ms --sequential-mib 128 --json
 
 Three rounds, each with newly started servers. Within a round, each case runs in
-all six directories in turn. docs/benchmarks.md describes the cases and the peers.
+all six directories in turn. docs/reference/benchmarks.md describes the cases and the peers.
 
 The machine was an otherwise idle virtual machine on a shared host: 32 AMD EPYC
 vCPUs, 125 GiB, Linux 6.18, ext4 on virtio, loopback TCP. nelfs alone uses TLS,

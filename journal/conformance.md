@@ -51,7 +51,7 @@ Each has a check in `test/conformance`.
 
 ## Outside suites
 
-The results are in `docs/local-disk-differences.md`.
+The results are in `docs/reference/local-disk-differences.md`.
 
 - pjdfstest first counted 8,798 cases, against 8,827 on ext4: it checks the ctime after a rename only on file systems that it knows by name.
 - fsx and fsstress call `sync` and drop the machine's caches. Both were changed to leave other file systems alone, and xfstests ran in its own mount and PID namespaces.

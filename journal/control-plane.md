@@ -39,6 +39,6 @@ The price is that enrollment, renewal and changes stop while the authority is do
 
 ## Measurements
 
-[docs/deployment.md](../docs/deployment.md) has the last run. An earlier one, at a load average near 60, had 39 s for the 4,000 joins, and 4.6 s (slowest 8.4 s) for a revocation while all 4,000 followers ran. That figure is mostly the followers' own handshakes and 16,000 flushes on the one machine; it has not been measured on separate ones.
+[docs/guide/deployment.md](../docs/guide/deployment.md) has the last run. An earlier one, at a load average near 60, had 39 s for the 4,000 joins, and 4.6 s (slowest 8.4 s) for a revocation while all 4,000 followers ran. That figure is mostly the followers' own handshakes and 16,000 flushes on the one machine; it has not been measured on separate ones.
 
 The tests' hosts have no systemd, NFS or LVM, so the procedures were also run once in an emulated Debian 12 with Linux 6.1 and all three. These worked: both units, a reload and a package upgrade under an open descriptor, SIGKILL of each service, a reboot with an fstab mount, kernel NFS to nelfs and back, an LVM snapshot and its merge, the refusal before `accept-rollback`, and a purge.

@@ -1,7 +1,7 @@
 # Crash testing
 
 Killing a loaded server at random hits the long steps, mostly the flush, and rarely the microseconds
-between two system calls. [docs/crash-testing.md](../docs/crash-testing.md) describes what was built
+between two system calls. [docs/design/crash-testing.md](../docs/design/crash-testing.md) describes what was built
 instead. This entry has the choices, and the bugs that each method found.
 
 ## Options

@@ -8,7 +8,7 @@ When 4,000 real mounts of 06d6d31 start one job together, now with a program tha
 
 ## Method
 
-06d6d31, one run of each case. 125 virtual machines with 2 CPUs (AMD EPYC) each ran 32 mounts, with one worker on each, under `nelfs run`, as 200 users. Five servers had 8 CPUs each. Linux 7.3, journaled ext4 on loop devices. **The libraries were 1 MiB**, not the default 50, because [10 MiB did not finish](#libraries-collapse-the-launch). [benchmarks.md](../docs/benchmarks.md#nelfs-bench-farm) describes the phases.
+06d6d31, one run of each case. 125 virtual machines with 2 CPUs (AMD EPYC) each ran 32 mounts, with one worker on each, under `nelfs run`, as 200 users. Five servers had 8 CPUs each. Linux 7.3, journaled ext4 on loop devices. **The libraries were 1 MiB**, not the default 50, because [10 MiB did not finish](#libraries-collapse-the-launch). [benchmarks.md](../docs/reference/benchmarks.md#nelfs-bench-farm) describes the phases.
 
 The network is a user-space tunnel with one thread on each machine, and ten or more times slower than a studio's. Hypervisors took 3 to 9% of the median workstation's CPU time, and up to 30% of a server's. Processors differ by up to a factor of 2.
 

@@ -2,7 +2,7 @@
 
 ## Cost
 
-Commit 924b5c3 against d873b26, through the mount, by the method of docs/benchmarks.md: three alternating runs on an idle machine with Linux 6.18. The fixes were not measured one by one. Copy and extract pay for the flushes of [attribute changes](bugs/core-1.md).
+Commit 924b5c3 against d873b26, through the mount, by the method of docs/reference/benchmarks.md: three alternating runs on an idle machine with Linux 6.18. The fixes were not measured one by one. Copy and extract pay for the flushes of [attribute changes](bugs/core-1.md).
 
 | Case | Before | After |
 |---|---|---|
@@ -43,7 +43,7 @@ The rest of this file was measured on the code of d873b26, with the peers and th
 
 Milliseconds with `--job-size 30`, without added delay. The jobs compute little, so they show the file system's cost at its largest.
 
-| Job | Local | Mount (range) | ÷ local | ÷ [roofline](../docs/benchmarks.md#jobs) | `nelfs run` (range) | ÷ local | ÷ roofline |
+| Job | Local | Mount (range) | ÷ local | ÷ [roofline](../docs/reference/benchmarks.md#jobs) | `nelfs run` (range) | ÷ local | ÷ roofline |
 |---|--:|--:|--:|--:|--:|--:|--:|
 | Build | 224 | 1,629 (1,479–1,679) | 7.3 | 4.8 | 881 (865–902) | 3.9 | 2.7 |
 | Import | 95 | 1,283 (1,228–1,425) | 14 | 5.5 | 854 (809–865) | 9.0 | 4.0 |
@@ -142,7 +142,7 @@ A speedup is against commit 1c02a8f, in alternating runs. Three figures for a ca
 
 ## bb20c46 against 06d6d31
 
-Milliseconds, by the method of docs/benchmarks.md, on an otherwise idle machine with 32 AMD EPYC vCPUs and Linux 6.18. The versions alternated, three runs each.
+Milliseconds, by the method of docs/reference/benchmarks.md, on an otherwise idle machine with 32 AMD EPYC vCPUs and Linux 6.18. The versions alternated, three runs each.
 
 | Job | Mount: 06d6d31 | bb20c46 | Ratio | `nelfs run`: 06d6d31 | bb20c46 | Ratio |
 |---|--:|--:|--:|--:|--:|--:|

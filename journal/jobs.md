@@ -1,7 +1,7 @@
 # Jobs against the speed targets
 
 The path-call prototypes reached 42 µs for a depth-8 stat, but nothing had timed the product on real jobs, or under
-`nelfs run` beside the peers. docs/benchmarks.md has the hardware. These are all the runs.
+`nelfs run` beside the peers. docs/reference/benchmarks.md has the hardware. These are all the runs.
 
 ## Commit c852da3, /dev/fuse, no delay
 
@@ -168,7 +168,7 @@ with no allowance for flushes. The 32 threads each have a CPU.
 
 | Miss | Cause |
 |---|---|
-| `stat` | An upcall takes about 30 µs, of which 7 are reading the caller's registers and path, as [forwarding](../docs/mount.md#whole-path-forwarding) requires. A round trip averages 50 to 90 µs, and the library's namespace check 9. |
+| `stat` | An upcall takes about 30 µs, of which 7 are reading the caller's registers and path, as [forwarding](../docs/design/mount.md#whole-path-forwarding) requires. A round trip averages 50 to 90 µs, and the library's namespace check 9. |
 | 32 threads | Each upcall wakes its caller on another CPU. The server executes one connection's small reads on about one core, which limits `nelfs run` to about 40,000 calls/s. |
 | `open` + `close` | Only the kernel makes descriptors: 11 upcalls, also under `nelfs run`. |
 | Generated build | With 8 jobs a round trip takes 140 µs. The assembler alternates reads and overwrites on its output: such a read flushes the log, and a write takes 500 µs. Linking is serial, and takes 0.7 s. |
@@ -178,8 +178,8 @@ with no allowance for flushes. The 32 threads each have a CPU.
 
 ### Method
 
-The machine and the peers are those of [benchmarks.md](../docs/benchmarks.md). nelfs is `nelfs cluster up --servers 1 --clients 1`,
-with TLS, a journaled image and `/dev/fuse`; [transport.md](../docs/transport.md) compares io_uring. Figures are medians of three
+The machine and the peers are those of [benchmarks.md](../docs/reference/benchmarks.md). nelfs is `nelfs cluster up --servers 1 --clients 1`,
+with TLS, a journaled image and `/dev/fuse`; [transport.md](../docs/design/transport.md) compares io_uring. Figures are medians of three
 alternating runs unless marked, and runs differ by up to 50%. [journal/jobs.md](../journal/jobs.md) has every run.
 `TestCallCounts` and `TestRoundTripCounts` assert the round trips. The mutations act on names that the mount has just
 seen, which is the library's one-round-trip case.
@@ -221,7 +221,7 @@ Medians of three runs with `--duration 300ms --sequential-mib 128`. In `TestMuta
 
 ## The new call path: 86a8fb0 against 1c02a8f
 
-docs/benchmarks.md has the method. The newer `nelfs bench` drove both commits. Each cell lists three alternating runs as
+docs/reference/benchmarks.md has the method. The newer `nelfs bench` drove both commits. Each cell lists three alternating runs as
 old → new. The virtual CPUs waited 1.4, 0.7 and 0.4 s for the host's in the old runs, and 7.3, 0.5 and 0.9 s in the new.
 
 | µs | `stat` | Failed `open` | `open` + `close` | With a read |

@@ -71,7 +71,7 @@ A CREATE that meets a new symlink gives `ESTALE`, and the kernel walks again, on
 
 - **Locks on directories.** `fuse_dir_operations` has no lock methods, so there is no request to forward or refuse.
 - **`linkat` of a descriptor** checks `protected_hardlinks` against the cached mode. The error is explicit, and a recall after each `chmod` would slow `chmod -R`.
-- **A forwarded step that a later call takes** (docs/mount.md). `/proc/TID/io` counts only reads and writes, and nothing else that the kernel exports marks the end of a path call.
+- **A forwarded step that a later call takes** (docs/design/mount.md). `/proc/TID/io` counts only reads and writes, and nothing else that the kernel exports marks the end of a path call.
 
 ## An append during an open with `O_TRUNC`
 

@@ -3,7 +3,7 @@
 After [one write for each commit](one-write-commit.md), a mirrored `unlink` still took 2.6 times as long as an unmirrored one. It waited for two flushes on each
 replica, and each of its three exchanges with the standby spent about 200 µs in `net/rpc` and wake-ups. In a farm of 4,000 workstations, 2,400
 published to a mirrored volume in 9.7 s, where the hardware allowed 1.7. With cold directories the standby made one disk read at a time.
-[docs/replication.md](../docs/replication.md) describes the result.
+[docs/design/replication.md](../docs/design/replication.md) describes the result.
 
 ## The changes
 

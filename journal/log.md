@@ -1,7 +1,7 @@
 # The write-ahead log
 
 Every mutation waits for one flush of its intent, so the log's floor is one device flush, shared by
-all callers. [docs/log-format.md](../docs/log-format.md) describes the result.
+all callers. [docs/design/log-format.md](../docs/design/log-format.md) describes the result.
 
 ## How to flush
 

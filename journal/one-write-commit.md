@@ -2,7 +2,7 @@
 
 A durable call needs one round trip and one device write. In 06d6d31 it took two device flushes, and eight when
 mirrored, because a commit record followed each batch ([journal-5](bugs/journal-5.md)).
-[docs/log-format.md](../docs/log-format.md) describes the result.
+[docs/design/log-format.md](../docs/design/log-format.md) describes the result.
 
 ## Where the time went
 

@@ -1,6 +1,6 @@
 # Whole-path forwarding
 
-With zero timeouts the kernel sends one LOOKUP for each component, so a depth-8 `stat` took 9 round trips. docs/mount.md has the mechanism and its rules.
+With zero timeouts the kernel sends one LOOKUP for each component, so a depth-8 `stat` took 9 round trips. docs/design/mount.md has the mechanism and its rules.
 
 ## Gain
 
@@ -48,7 +48,7 @@ The prototype's reproductions were all about a later system call. Reading the ke
 - **A forwarded open that the kernel refuses** left a write hold, and another client got `ETXTBSY`.
 - **`rename("x", "x")` and `rename("a/x", "a")`** that fail would leave the second path's step, which equals the next call's first upcall.
 
-No kernel counter identifies a system call, short of a tracepoint that would slow all of them. Context switch counts advance in the same way within a call and across two. So the rules make a leftover step unreachable and cannot prove it; docs/mount.md states what remains.
+No kernel counter identifies a system call, short of a tracepoint that would slow all of them. Context switch counts advance in the same way within a call and across two. So the rules make a leftover step unreachable and cannot prove it; docs/design/mount.md states what remains.
 
 ## Choices
 

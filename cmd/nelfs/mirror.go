@@ -163,7 +163,7 @@ func (a administrator) compareReplicas(volume string) error {
 		fmt.Println(makePrintable(difference))
 	}
 	if len(report.Differences) > 0 {
-		return fmt.Errorf("the replicas of %s differ; see docs/mirroring.md", volume)
+		return fmt.Errorf("the replicas of %s differ; see docs/guide/mirroring.md", volume)
 	}
 	fmt.Printf("The replicas of %s are identical: %d files and %d bytes.\n", volume, report.FileCount, report.ByteCount)
 	if report.BusyCount > 0 {

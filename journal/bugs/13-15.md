@@ -16,7 +16,7 @@ The kernel invalidates a dentry that a lookup contradicts, and detaches the moun
 
 ## Attempts
 
-The mount confirms such dentries; see [old-kernels.md](../old-kernels.md). Some calls now give ENOMEM instead, and before Linux 7.3 a lookup that stalls for a minute can still detach a mount. docs/kernels.md lists the cases.
+The mount confirms such dentries; see [old-kernels.md](../old-kernels.md). Some calls now give ENOMEM instead, and before Linux 7.3 a lookup that stalls for a minute can still detach a mount. docs/reference/kernels.md lists the cases.
 
 The rest is the kernel's. A LOOKUP from `fuse_dentry_revalidate` does not name the node that it checks, and only ENOMEM and EINTR keep the dentry. So the mount can only list the threads that may hold the old dentry, and that list expires after a minute. The source of Debian's 7.3.11 has the same function as 6.12, so the README's column for 7.3 holds only where `nelfs doctor` reports nothing.
 

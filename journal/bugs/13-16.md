@@ -26,4 +26,4 @@ The first two are fixed; see [old-kernels.md](../old-kernels.md). `fuse_file_mma
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Kernels | error or delay | An older kernel | [Explicit errors](../../docs/kernels.md), such as `ENODEV` for `MAP_SHARED` before Linux 6.6 | Linux 7.3 |
+| Kernels | error or delay | An older kernel | [Explicit errors](../../docs/reference/kernels.md), such as `ENODEV` for `MAP_SHARED` before Linux 6.6 | Linux 7.3 |

@@ -20,7 +20,7 @@ The first walk records each file with its mode and group. If the second reaches 
 
 Repeating after any difference lost: a caller with one workstation-local group could starve beside a loop of renames.
 
-A descriptor that survived `chmod 000` still fails once its opener loses any group, as docs/security.md specifies.
+A descriptor that survived `chmod 000` still fails once its opener loses any group, as docs/reference/security.md specifies.
 
 ## Test
 

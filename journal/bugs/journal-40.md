@@ -32,5 +32,5 @@ So the manual starts with `volume switch NAME SERVER`, which refuses a replica t
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Backups, restores and failover | lost data | A backup archives a replica that is down or catching up | It silently lacks the latest calls | [Switch the volume to that server first](../../docs/deployment.md#back-up-a-mirrored-volume) |
+| Backups, restores and failover | lost data | A backup archives a replica that is down or catching up | It silently lacks the latest calls | [Switch the volume to that server first](../../docs/guide/deployment.md#back-up-a-mirrored-volume) |
 | Backups, restores and failover | lost data | An archive is made of a frozen tree without its log | It can hold part of a large write | Restore the snapshot itself |

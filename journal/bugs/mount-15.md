@@ -34,4 +34,4 @@ Each has its own; the script names them.
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Small differences | error or delay | A write by root to another user's descriptor, `F_GETLK`, unaligned `O_DIRECT`, `epoll`, `pathconf` | [Small differences](../../docs/local-disk-differences.md) | |
+| Small differences | error or delay | A write by root to another user's descriptor, `F_GETLK`, unaligned `O_DIRECT`, `epoll`, `pathconf` | [Small differences](../../docs/reference/local-disk-differences.md) | |

@@ -8,7 +8,7 @@ A tester of the read path, by reading. It was never released.
 
 ## Symptom
 
-A client looked up a device node or FIFO with mode 0, and sent an `OpRead` for that node without a handle. The server opened the file for reading as root, and kept the descriptor in its cache. No data was returned. [security.md](../../docs/security.md#what-is-trusted) says that no client can open a device on the server. A mount sends no such request.
+A client looked up a device node or FIFO with mode 0, and sent an `OpRead` for that node without a handle. The server opened the file for reading as root, and kept the descriptor in its cache. No data was returned. [security.md](../../docs/reference/security.md#what-is-trusted) says that no client can open a device on the server. A mount sends no such request.
 
 ## Cause
 

@@ -34,4 +34,4 @@ The command still confirms during an outage if:
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Permissions and identity | wrong access | `nelfs identity revoke` runs during a directory outage that [no server can detect](../../docs/security.md#directory-users) | It reports success, and access returns with the directory | Revoke again after the outage |
+| Permissions and identity | wrong access | `nelfs identity revoke` runs during a directory outage that [no server can detect](../../docs/reference/security.md#directory-users) | It reports success, and access returns with the directory | Revoke again after the outage |

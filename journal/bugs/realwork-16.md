@@ -16,7 +16,7 @@ The mount reports one more link to the kernel for that time, so that a racing `l
 
 ## Fix
 
-The extra link ends with the last `link` of that file. A lookup also asks the BPF map whether a thread has left a refused `link` or a removal, since such a thread may make no further request. A mount without [that program](../../docs/mount.md#whole-path-forwarding) still misses the event for 25 s after another thread's refused `link`, and for 200 ms after the removal of another name.
+The extra link ends with the last `link` of that file. A lookup also asks the BPF map whether a thread has left a refused `link` or a removal, since such a thread may make no further request. A mount without [that program](../../docs/design/mount.md#whole-path-forwarding) still misses the event for 25 s after another thread's refused `link`, and for 200 ms after the removal of another name.
 
 ## Test
 

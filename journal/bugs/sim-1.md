@@ -12,7 +12,7 @@ State: fixed
 
 ## Cause
 
-The checker was wrong. By docs/guarantees.md that wait does not count toward the timeout (core-3). But the mount had nothing else in flight, and the checker took only replies other than pings for service.
+The checker was wrong. By docs/reference/guarantees.md that wait does not count toward the timeout (core-3). But the mount had nothing else in flight, and the checker took only replies other than pings for service.
 
 ## Fix
 

@@ -41,7 +41,7 @@ func startDaemon(t *testing.T, command, configPath string) {
 	}
 }
 
-// TestManualSetup follows docs/configuration.md.
+// TestManualSetup follows docs/reference/configuration.md.
 func TestManualSetup(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

@@ -12,7 +12,7 @@ import (
 	"nelmark.example/nelfs/test/testcluster"
 )
 
-// TestDifferences asserts both results for the rows of docs/local-disk-differences.md.
+// TestDifferences asserts both results for the rows of docs/reference/local-disk-differences.md.
 // When a kernel or nelfs removes a difference, its check fails: move the check
 // to another file and delete the row.
 func TestDifferences(t *testing.T) {

@@ -3,7 +3,7 @@
 //
 // Each check runs on a local disk and across two mounts (see package dirpair).
 // A check that treats the two differently belongs in differences_test.go, and
-// its subject in docs/local-disk-differences.md.
+// its subject in docs/reference/local-disk-differences.md.
 package conformance
 
 import (

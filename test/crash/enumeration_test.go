@@ -1,6 +1,6 @@
 // Package crash stops a server at every step of every mutation, of
 // checkpointing and of recovery, on real ext4 and XFS images, and checks what
-// recovery makes of it. docs/crash-testing.md describes the method.
+// recovery makes of it. docs/design/crash-testing.md describes the method.
 package crash
 
 import (

@@ -1,4 +1,4 @@
-// Package deploy tests installation, enrollment and the procedures of docs/deployment.md.
+// Package deploy tests installation, enrollment and the procedures of docs/guide/deployment.md.
 package deploy
 
 import (

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// manual runs the commands of docs/deployment.md, one code block at a time.
+// manual runs the commands of docs/guide/deployment.md, one code block at a time.
 type manual struct {
 	t        *testing.T
 	machines map[string]*machine
@@ -96,7 +96,7 @@ func bootStudio(t *testing.T, store2FileSystem string) (_ *manual, store1, store
 // mirrorHeadings are the sections that TestMirroringManual runs.
 var mirrorHeadings = []string{"Mirror a volume", "Back up a mirrored volume", "Replace a server"}
 
-// TestDeploymentManual runs every other command of docs/deployment.md.
+// TestDeploymentManual runs every other command of docs/guide/deployment.md.
 func TestDeploymentManual(t *testing.T) {
 	t.Parallel()
 	manual, store1, store2, _, ws1 := bootStudio(t, "ext4")

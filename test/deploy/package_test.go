@@ -39,7 +39,7 @@ func createSharedDirectory(t *testing.T) string {
 }
 
 func readManual(t *testing.T) string {
-	text, err := os.ReadFile(filepath.Join(checkout, "docs/deployment.md"))
+	text, err := os.ReadFile(filepath.Join(checkout, "docs/guide/deployment.md"))
 	require.NoError(t, err)
 	return string(text)
 }
@@ -87,7 +87,7 @@ func TestPackagesInstallAndRunMainJob(t *testing.T) {
 			require.Equal(t, "nelfs version 1.2.3", m.run("nelfs --version"))
 			require.Empty(t, m.run("systemd-analyze verify --man=no /usr/lib/systemd/system/nelfs-{server,mount}.service"))
 			require.Contains(t, m.run("zcat /usr/share/man/man1/nelfs-volume-add.1.gz"), "STANDBY")
-			m.run("ls /usr/share/man/man1/nelfs{,-server,-mount}.1.gz /usr/share/man/man8/mount.nelfs.8.gz /usr/share/doc/nelfs/docs/deployment.md")
+			m.run("ls /usr/share/man/man1/nelfs{,-server,-mount}.1.gz /usr/share/man/man8/mount.nelfs.8.gz /usr/share/doc/nelfs/docs/guide/deployment.md")
 			require.Empty(t, m.run(listBrokenLinksScript))
 			m.run("ls /usr/share/nelfs/monitoring/*.json /usr/share/nelfs/monitoring/*.y*ml")
 			require.Contains(t, m.run("source /usr/share/bash-completion/completions/nelfs && complete -p nelfs"), "__start_nelfs")

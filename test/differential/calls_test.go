@@ -293,7 +293,7 @@ func (p *process) describePath(directory int, path string, flags int) (any, erro
 }
 
 // refreshAttributes precedes the calls that use the kernel's cached owner or mode. See
-// docs/local-disk-differences.md.
+// docs/reference/local-disk-differences.md.
 func (p *process) refreshAttributes(slot int) { _ = unix.Fstat(p.descriptors[slot], new(unix.Stat_t)) }
 
 // refreshSize precedes the calls that use the kernel's cached size, which misses

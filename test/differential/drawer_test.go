@@ -74,7 +74,7 @@ func (d *drawer) listSlots(isSuitable func(*unix.Stat_t) bool) (slots []int) {
 func isDirectory(s *unix.Stat_t) bool { return s.Mode&unix.S_IFMT == unix.S_IFDIR }
 func isRegular(s *unix.Stat_t) bool   { return s.Mode&unix.S_IFMT == unix.S_IFREG }
 
-// The other predicates steer around rows of docs/local-disk-differences.md.
+// The other predicates steer around rows of docs/reference/local-disk-differences.md.
 func isNotRemovedDirectory(s *unix.Stat_t) bool { return !isDirectory(s) || s.Nlink > 0 }
 func isLinkedDirectory(s *unix.Stat_t) bool     { return isDirectory(s) && s.Nlink > 0 }
 func isSetID(s *unix.Stat_t) bool               { return s.Mode&(unix.S_ISUID|unix.S_ISGID) != 0 }

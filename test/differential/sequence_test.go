@@ -183,7 +183,7 @@ func (p *process) execute(user dirpair.User, run call) result {
 }
 
 // isDocumentedDifference reports whether a call that has two reasons to fail
-// gave the other one. See docs/local-disk-differences.md.
+// gave the other one. See docs/reference/local-disk-differences.md.
 func isDocumentedDifference(name, expected, actual string) bool {
 	return slices.Contains(permutedErrnos[name], expected+" "+actual)
 }

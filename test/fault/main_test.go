@@ -1,5 +1,5 @@
 // Package fault_test injects faults into a real cluster while processes use its
-// mounts. docs/guarantees.md lists what each test establishes.
+// mounts. docs/reference/guarantees.md lists what each test establishes.
 package fault_test
 
 import (

@@ -1,5 +1,5 @@
 // Package mirror_test fails the servers of a mirrored volume over while
-// processes use its mounts. docs/crash-testing.md lists what each test establishes.
+// processes use its mounts. docs/design/crash-testing.md lists what each test establishes.
 package mirror_test
 
 import (

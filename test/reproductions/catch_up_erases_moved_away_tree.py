@@ -2,7 +2,7 @@
 # reproduction: bug=operator-17 set=long expected=pass
 """M31, M19: after a forced promotion, the catch-up erases the lost files from the tree that was moved away to rescue them.
 
-docs/mirroring.md: the returning server "catches up once its tree and state directory have been moved away".
+docs/guide/mirroring.md: the returning server "catches up once its tree and state directory have been moved away".
 The administrator moves both while that server runs. `status` then reports that the export directory is missing,
 so the administrator creates it. CONTROL=1 stops the server before the move.
 """

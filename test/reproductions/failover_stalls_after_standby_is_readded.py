@@ -2,7 +2,7 @@
 # reproduction: bug=operator-19 set=long expected=pass
 """M1, M15, D4: after a standby is moved to another directory of its server, the next switch stalls a mount and drops its appends.
 
-"Move a standby" of docs/mirroring.md (remove-replica, add-replica) restarts the epochs at 1. A mount that sees only the
+"Move a standby" of docs/guide/mirroring.md (remove-replica, add-replica) restarts the epochs at 1. A mount that sees only the
 second of the two maps keeps its old minimum epoch. Here the mount is paused during the two commands; with 4,000
 workstations a map takes 9 s to spread. Later, with no fault, `volume switch` runs while a program appends.
 CONTROL=1 does not pause the mount. FAULT=pause pauses the primary in place of the switch.

@@ -2,7 +2,7 @@
 # reproduction: bug=13-6a set=quick expected=pass
 """`volume remove` succeeds although closing the volume failed, and the tree lacks acknowledged calls.
 
-Follows "Move back to NFS" of docs/deployment.md. The disk fails just before `volume remove`. CONTROL=1 fails it just after.
+Follows "Move back to NFS" of docs/guide/deployment.md. The disk fails just before `volume remove`. CONTROL=1 fails it just after.
 """
 import signal
 

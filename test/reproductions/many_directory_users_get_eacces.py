@@ -150,7 +150,7 @@ def open_as_users(path, uids):
 
 def main():
     with Directory(USERS) as directory, Cluster(1) as cluster:
-        # The delay stands for the SSSD script of docs/security.md, which "takes about 80 ms a run".
+        # The delay stands for the SSSD script of docs/reference/security.md, which "takes about 80 ms a run".
         directory.configure_server(cluster, "server0", directory.prefix + ["sh", "-c", 'sleep 0.075; exec getent "$@"', "sh"])
         path = cluster.get_path(0, "shot")
         write_file(path)

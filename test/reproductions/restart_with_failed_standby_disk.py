@@ -3,7 +3,7 @@
 """M1, M25, M32, O4: status and wait-sync vouch for a standby whose disk has failed, and a planned restart then ends the volume.
 
 The standby's file system shuts down while clients only read. The administrator checks `status` and `wait-sync`,
-and restarts the primary, as in "Upgrade or reboot the servers" of docs/mirroring.md (ACTION=switch runs `volume switch`).
+and restarts the primary, as in "Upgrade or reboot the servers" of docs/guide/mirroring.md (ACTION=switch runs `volume switch`).
 CONTROL=1 leaves the disk failure out.
 """
 import os

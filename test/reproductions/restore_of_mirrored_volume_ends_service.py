@@ -2,7 +2,7 @@
 # reproduction: bug=operator-20 set=long expected=pass
 """R5: the documented restore of a mirrored volume, run as a script, leaves the volume unavailable at its last step.
 
-remove-replica, stop, restore, accept-rollback, start and add-replica, as in "Restore a snapshot" of docs/deployment.md.
+remove-replica, stop, restore, accept-rollback, start and add-replica, as in "Restore a snapshot" of docs/guide/deployment.md.
 CONTROL=1 waits 3 s after remove-replica.
 """
 import os

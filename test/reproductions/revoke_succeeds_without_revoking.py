@@ -142,7 +142,7 @@ def main():
         run_admin("volume", "add", "projects", "store2:" + deployment.create_export("projects"))
         deployment.join_client("ws1")
         shutil.copytree(authority_path, authority_path + ".backup")
-        run_admin("host", "revoke", "ws1")  # "Revoke or reinstall a host" in docs/deployment.md
+        run_admin("host", "revoke", "ws1")  # "Revoke or reinstall a host" in docs/guide/deployment.md
         deployment.join_client("ws1")
         path = deployment.start_mount("ws1", "ws1") + "/projects/file"
         write_file(path)

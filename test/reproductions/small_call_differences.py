@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # reproduction: bug=mount-15 set=quick expected=difference_count=[1-5]$
-"""Single calls whose results differ from the server's own disk, and which docs/local-disk-differences.md does not list.
+"""Single calls whose results differ from the server's own disk, and which docs/reference/local-disk-differences.md does not list.
 
 Each case runs in a directory of the server's file system outside the export, and through the mounts.
 CONTROL=1 runs both sides on the server's file system.

@@ -2,7 +2,7 @@
 # reproduction: bug=operator-2 set=quick expected=pass
 """R1, R3: a restored snapshot lacks appends that had returned before the file system was frozen.
 
-Follows "Back up a volume" and "Restore a snapshot" of docs/deployment.md while a program appends to a log.
+Follows "Back up a volume" and "Restore a snapshot" of docs/guide/deployment.md while a program appends to a log.
 The snapshot's tree has the appends. `volume accept-rollback` then truncates them.
 CONTROL=1 opens the log with O_DSYNC, so that no append is deferred.
 """

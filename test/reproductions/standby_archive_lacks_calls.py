@@ -3,7 +3,7 @@
 """R2: the documented archive of a mirrored volume lacks calls that had returned, once that server is the standby.
 
 The backup job runs on store1, the volume's first server. After a restart of store1 (as in an upgrade) it is the
-standby, since roles do not move back. The job follows "Back up a volume" of docs/deployment.md while programs
+standby, since roles do not move back. The job follows "Back up a volume" of docs/guide/deployment.md while programs
 preallocate and rename files. CONTROL=1 leaves the restart out, so that store1 is the primary.
 """
 import multiprocessing

@@ -2,8 +2,8 @@
 # reproduction: bug=operator-3 set=quick expected=pass
 """R3, R6, B5, C1: after a restore, a subdirectory mount silently shows an empty directory, until it is unmounted.
 
-A workstation mounts nelfs:/projects/assets, as in the fstab and autofs examples of docs/workstations.md. The
-administrator follows "Restore a snapshot" of docs/deployment.md, or "Restore an archive" with PROCEDURE=archive.
+A workstation mounts nelfs:/projects/assets, as in the fstab and autofs examples of docs/guide/workstations.md. The
+administrator follows "Restore a snapshot" of docs/guide/deployment.md, or "Restore an archive" with PROCEDURE=archive.
 CONTROL=1 only restarts the server.
 """
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # reproduction: bug=upgrade-4 set=release expected=pass
-"""docs/mirroring.md: restart one server at a time with wait-sync; "roles do not move back by themselves; use volume switch".
+"""docs/guide/mirroring.md: restart one server at a time with wait-sync; "roles do not move back by themselves; use volume switch".
 After the first server, that switch succeeds and leaves the volume on one copy, and wait-sync does not return.
 
 CONTROL=1 uses the new binary throughout.

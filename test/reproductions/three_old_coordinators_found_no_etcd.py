@@ -2,7 +2,7 @@
 # reproduction: bug=replicas-3 set=long expected=pass
 """If all three coordinators return with old data, they found no new etcd, and the manual's `force-primary` fails.
 
-CONTROL=1 gives them empty directories, the other case of that row in docs/mirroring.md.
+CONTROL=1 gives them empty directories, the other case of that row in docs/guide/mirroring.md.
 """
 import shutil
 import time

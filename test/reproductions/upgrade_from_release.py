@@ -5,7 +5,7 @@ usage: upgrade_from_release.py OLD_BINARY NEW_BINARY [SCENARIO[:FILE_SYSTEM]...]
 
 Each scenario runs on ext4 and on XFS. The first two have three servers, one unmirrored and three mirrored volumes.
   power_loss  All servers of the release lose power, with one workstation, and start with NEW_BINARY.
-  rolling     The servers restart one at a time (docs/mirroring.md), a new mount joins, a server is killed,
+  rolling     The servers restart one at a time (docs/guide/mirroring.md), a new mount joins, a server is killed,
               the release's mounts are upgraded in place, and another server loses power.
   failover    A primary of the release loses power while its standby runs NEW_BINARY.
   mounts      Old and new mounts share files, writable mappings and an SQLite WAL database, and run programs with

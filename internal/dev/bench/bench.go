@@ -1,5 +1,5 @@
 // Package bench times file operations in any directory and checks every answer.
-// docs/benchmarks.md describes the cases and the method.
+// docs/reference/benchmarks.md describes the cases and the method.
 package bench
 
 import (

@@ -1,4 +1,4 @@
-// Command knownissues writes docs/known-issues.md from the open bugs in journal/bugs.
+// Command knownissues writes docs/reference/known-issues.md from the open bugs in journal/bugs.
 package main
 
 //go:generate go run . ../../..
@@ -10,7 +10,7 @@ import (
 )
 
 // pagePath is relative to the repository's root.
-const pagePath = "docs/known-issues.md"
+const pagePath = "docs/reference/known-issues.md"
 
 func main() {
 	if len(os.Args) != 2 {

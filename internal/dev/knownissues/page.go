@@ -12,8 +12,8 @@ const introduction = `# Known issues
 Each of these breaks a [promise](guarantees.md), or differs from a local disk. They are grouped by the feature that triggers them, and the worst of each group come first. In the source tree, journal/bugs/ID.md has each bug's cause and test.
 `
 
-// relativeLinks converts links from journal/bugs to docs.
-var relativeLinks = strings.NewReplacer("](../../docs/", "](", "](../../", "](../")
+// relativeLinks converts links from journal/bugs to docs/reference, which is equally deep.
+var relativeLinks = strings.NewReplacer("](../../docs/reference/", "](", "](../../docs/", "](../")
 
 // formatPage returns the Markdown page, with a table for each group that has issues.
 func formatPage(issues []issue) string {

@@ -25,7 +25,7 @@ func TestPageIsCurrent(t *testing.T) {
 
 func TestPageListsOpenBugsBySeverity(t *testing.T) {
 	issues, err := readIssues(fstest.MapFS{
-		"journal/bugs/a-1.md": {Data: []byte(formatBug("open", "| Kernels | error or delay | [x](../../docs/mount.md) | y | |"))},
+		"journal/bugs/a-1.md": {Data: []byte(formatBug("open", "| Kernels | error or delay | [x](../../docs/design/mount.md) | y | |"))},
 		"journal/bugs/a-2.md": {Data: []byte(strings.ReplaceAll(formatBug("open", "| Kernels | lost data | p | q | r | "), "\n", "\r\n"))},
 		"journal/bugs/a-3.md": {Data: []byte(formatBug("fixed", "| io_uring | lost data | p | q | r |"))},
 	})
@@ -36,7 +36,7 @@ func TestPageListsOpenBugsBySeverity(t *testing.T) {
 | ID | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
 | a-2 | lost data | p | q | r |
-| a-1 | error or delay | [x](mount.md) | y |  |
+| a-1 | error or delay | [x](../design/mount.md) | y |  |
 `, formatPage(issues))
 }
 

@@ -1,5 +1,5 @@
 // Package localcluster runs a whole cluster on one machine: one detached process
-// per node, with real sockets, TLS and disks. docs/local-cluster.md shows the
+// per node, with real sockets, TLS and disks. docs/guide/local-cluster.md shows the
 // directory layout.
 //
 // Up and Down hold an exclusive flock on the cluster directory. StartNode and

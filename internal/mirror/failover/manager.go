@@ -1,5 +1,5 @@
 // Package failover decides what a server does with each of its volumes: serve it
-// unmirrored, be its primary, or follow the primary. docs/mirroring.md describes
+// unmirrored, be its primary, or follow the primary. docs/guide/mirroring.md describes
 // the behaviour, and these rules make it safe:
 //
 //   - A replica serves only after it has swapped the volume's coordinator.Record to

@@ -1,6 +1,6 @@
 // Package replica keeps a standby's copy of a volume in step with its primary:
 // the catch-up, the shipping of the log, and the primary's lease. It decides
-// nothing about roles. docs/replication.md has the argument.
+// nothing about roles. docs/design/replication.md has the argument.
 //
 // The standby opens every connection. The log and its acknowledgments travel on
 // a log stream, and all else as calls through net/rpc. Each message is idempotent

@@ -1,5 +1,5 @@
 // Package daemon is the process that serves one mountpoint, and the commands
-// that start, unmount and replace it. docs/workstations.md is its manual.
+// that start, unmount and replace it. docs/guide/workstations.md is its manual.
 package daemon
 
 import (

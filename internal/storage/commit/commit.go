@@ -1,5 +1,5 @@
 // Package commit takes a mutation through its stages: lock and check (a plan), log the intent,
-// execute it, log the outcome, and unlock. docs/recovery.md argues why each stage is safe.
+// execute it, log the outcome, and unlock. docs/design/recovery.md argues why each stage is safe.
 //
 // Invariants:
 //   - Nothing changes before the intent is durable, unless recovery can undo it without

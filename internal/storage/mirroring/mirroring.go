@@ -1,6 +1,6 @@
 // Package mirroring is what a primary's mutations need of replication: the Mirror that takes
 // their records to an in-sync standby, and the ChangeTracker for a replica that is still copying.
-// Package replica implements the Mirror. docs/replication.md has the argument.
+// Package replica implements the Mirror. docs/design/replication.md has the argument.
 //
 // Invariant: each change is either tracked before its log reservation is released, or shipped with the log.
 //

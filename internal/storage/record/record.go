@@ -1,5 +1,5 @@
 // Package record defines the entries of a volume's log, their encoding, and what follows
-// from an entry alone. It does no I/O. docs/recovery.md describes their use.
+// from an entry alone. It does no I/O. docs/design/recovery.md describes their use.
 package record
 
 import (

@@ -1,5 +1,5 @@
 // Package recovery brings a replica's memory and tree up to a log: its own after a crash (Redo),
-// or continuously that of its primary (Follower). docs/recovery.md argues why each step is safe.
+// or continuously that of its primary (Follower). docs/design/recovery.md argues why each step is safe.
 //
 // Invariants:
 //   - An acknowledged outcome is final: a redo repeats it with the same IDs and times, or fails.

@@ -1,5 +1,5 @@
 // Package treecopy makes one tree equal to another that is in use, file IDs
-// included, and compares two such trees. docs/replication.md has the argument.
+// included, and compares two such trees. docs/design/replication.md has the argument.
 package treecopy
 
 import (

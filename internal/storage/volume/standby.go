@@ -34,7 +34,7 @@ const (
 )
 
 // Standby is a replica that serves no calls: a former primary, a copy that is
-// being made, or one that follows a primary. docs/replication.md describes it.
+// being made, or one that follows a primary. docs/design/replication.md describes it.
 // One goroutine at a time may call StartCopy, FinishCopy, Receive, Promote and Close.
 type Standby struct {
 	volume     *Volume

@@ -8,7 +8,7 @@
 //	recovery    a start after a crash, and a standby's tree
 //
 // No part knows a Volume, and readpath, commit and coherence know each other only through
-// interfaces. Package lockorder states the lock order. docs/recovery.md argues why each step is safe.
+// interfaces. Package lockorder states the lock order. docs/design/recovery.md argues why each step is safe.
 package volume
 
 import (

@@ -1,5 +1,5 @@
 // Package protocol defines the messages that clients and servers exchange.
-// docs/protocol.md describes the conversation; this package has no I/O.
+// docs/design/protocol.md describes the conversation; this package has no I/O.
 package protocol
 
 import "time"

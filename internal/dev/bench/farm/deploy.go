@@ -15,7 +15,7 @@ import (
 	"nelmark.example/nelfs/internal/dev/localcluster"
 )
 
-// This file sets the cluster up with the commands of docs/deployment.md, which
+// This file sets the cluster up with the commands of docs/guide/deployment.md, which
 // every version of nelfs has. Each node has a configuration directory of its own.
 
 // pprofPortOffset is from a node's metrics address, which is a loopback address.

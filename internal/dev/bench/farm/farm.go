@@ -1,5 +1,5 @@
 // Package farm runs the farm job on a temporary cluster of real servers and
-// mounts, and reports where the time goes. docs/benchmarks.md describes the job.
+// mounts, and reports where the time goes. docs/reference/benchmarks.md describes the job.
 //
 // A run has one host for each server and each workstation. A process is one or
 // two of them, or on one machine all, each as a goroutine. Every host executes
