@@ -2,7 +2,7 @@
 
 State: open
 
-Fixed for `read`, `pread` and their vector forms from a nelfs file, and for io_uring and Linux AIO when the read has an [annotation](../request-annotation.md). Open for a source that the mount does not serve, and for the other asynchronous reads, which [mount.md](../../docs/design/mount.md#pages) lists.
+Fixed for `read`, `pread` and their vector forms from a nelfs file, and for io_uring and Linux AIO when the read has an [annotation](../request-annotation.md). Open for a source that the mount does not serve, and for the other asynchronous reads, which [mount.md](../../docs/reference/kernel-state.md#pages) lists.
 
 ## Found by
 
@@ -47,4 +47,4 @@ An `O_DIRECT` read from another file system into a mapping of a nelfs file sends
 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
-| Shared mappings | lost data | `O_DIRECT` from another file system, or [io_uring and AIO reads without the annotation](../../docs/design/mount.md#pages), fill a shared mapping of a nelfs file, while that file is opened, mapped or used elsewhere, or its server is away | Pages of the file are silently lost | Read into private memory, and copy |
+| Shared mappings | lost data | `O_DIRECT` from another file system, or [io_uring and AIO reads without the annotation](../../docs/reference/kernel-state.md#pages), fill a shared mapping of a nelfs file, while that file is opened, mapped or used elsewhere, or its server is away | Pages of the file are silently lost | Read into private memory, and copy |

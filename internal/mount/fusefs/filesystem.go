@@ -8,7 +8,7 @@
 //	below those: isize ─► upcall ─► remote ─► inode; selfcall; kernel
 //
 // Invariants: every entry and attribute timeout is zero, read and write bypass the page cache, and
-// the server makes every permission decision. docs/design/mount.md lists what the kernel caches even so.
+// the server makes every permission decision. docs/reference/kernel-state.md lists what the kernel caches even so.
 //
 // Lock order: the caller's upcall.Thread, the locks of one mechanism in the order that its package
 // states, and then the lock of inode.Table or of handleTable, which are never held during I/O.
