@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/server/auth"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/eventloop"
@@ -59,7 +60,7 @@ type connection struct {
 	main   *connection // nil unless this is a secondary connection
 	volume *servedVolume
 	link   *volume.Connection
-	signer *signer
+	signer *auth.Signer
 	// isReplaying: the Welcome required a replay, and no other request has arrived. The reader owns it.
 	isReplaying bool
 }
@@ -165,7 +166,7 @@ func (c *connection) greet(acceptNumber uint64) error {
 		c.isReplaying = c.link.Replay == protocol.ReplayRequired
 		c.registerMain()
 	}
-	c.signer = newSigner(c.volume.DeriveHostKey(c.host))
+	c.signer = auth.NewSigner(c.volume.DeriveHostKey(c.host))
 	c.stream.Enqueue(&protocol.Welcome{
 		Session: c.link.Session.ID, Lease: c.volume.GetLease(), Clock: c.volume.ReadClock(), Witness: c.volume.GetWitness(),
 		LostPosition: c.link.LostPosition, Replay: c.link.Replay,

@@ -35,7 +35,7 @@ func (t *task) ReserveWait(call *volume.Call) bool {
 // SendNotice implements volume.Detacher.
 func (t *task) SendNotice(notice *protocol.Reply) {
 	c := t.connection
-	c.signer.signReply(notice)
+	c.signer.SignReply(notice)
 	c.enqueueReply(notice)
 	go c.stream.Flush()
 }

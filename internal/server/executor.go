@@ -64,7 +64,7 @@ func (e *executor) tryRead(c *connection, call *volume.Call) bool {
 	if e.user, isResolved = c.tryResolveUser(call.Request, &e.users); !isResolved || !c.volume.TryRead(e.workspace, call, &e.user) {
 		return false
 	}
-	c.signer.signReply(&call.Reply)
+	c.signer.SignReply(&call.Reply)
 	return true
 }
 

@@ -45,7 +45,7 @@ func (p *probe) callWithLocks(request protocol.Request) *protocol.Reply {
 	*call.Request = *p.prepareRequest(request)
 	p.main.prepareCall(call, 0)
 	p.main.volume.Read(call)
-	p.main.signer.signReply(&call.Reply)
+	p.main.signer.SignReply(&call.Reply)
 	go p.main.sendReply(call)
 	return p.readAnswer()
 }

@@ -131,7 +131,7 @@ func (t *task) executeWithLocks() {
 	if call.IsAnswered() {
 		c.volume.RecordCall(call, call.Arrival)
 	} else {
-		c.signer.signReply(&call.Reply)
+		c.signer.SignReply(&call.Reply)
 		c.enqueueResult(call)
 	}
 }

@@ -34,11 +34,8 @@ func (r *Resolver) TakeSnapshot() Snapshot {
 // TryResolve is Resolve. It returns false instead of blocking or refusing. The result refers to claimed, and to s until the next call.
 func (s *Snapshot) TryResolve(claimed *protocol.Credentials) (_ User, isResolved bool) {
 	r := s.resolver
-	if claimed.UID == invalidID || claimed.GID == invalidID {
-		return User{}, false
-	}
 	if r.source == nil || claimed.UID == 0 {
-		return User{Granted: *claimed}, true
+		return Account{}.TryResolve(claimed, nil)
 	}
 	var listed *account
 	if source, isDirectory := r.source.(*directorySource); isDirectory {
@@ -53,9 +50,5 @@ func (s *Snapshot) TryResolve(claimed *protocol.Credentials) (_ User, isResolved
 	if err != nil {
 		return User{}, false
 	}
-	granted, hasDropped := remaining.selectGranted(claimed, s.groups[:0])
-	if hasDropped {
-		return User{Granted: granted, Claimed: claimed}, true
-	}
-	return User{Granted: granted}, true
+	return Account{remaining}.TryResolve(claimed, s.groups[:0])
 }
