@@ -14,7 +14,7 @@ import (
 
 func init() {
 	var options config.VolumeOptions
-	command := addAdminCommand(volumeCommand, "set NAME --lease DURATION", "Change a volume's options while it is in use", 1, func(admin administrator, arguments []string) error {
+	command := addAdminCommand(volumeCommand, "set NAME [--lease DURATION] [--caches auto|none|HOST,...]", "Change a volume's options while it is in use", 1, func(admin administrator, arguments []string) error {
 		return admin.setVolumeOptions(arguments[0], options)
 	})
 	const leaseUsage = "the `DURATION`, such as 15m, for which a cut-off mount keeps its locks and unlinked files; \"default\" selects each server's own"
@@ -22,7 +22,22 @@ func init() {
 		options.Lease, err = parseLease(text)
 		return err
 	})
-	command.MarkFlagsOneRequired("lease")
+	const cachesUsage = "the `SERVERS` that may answer the volume's reads while it is hot, and so are trusted with its data: auto, none, names with commas in between, or default"
+	command.Flags().Func("caches", cachesUsage, func(text string) (err error) {
+		options.Caches, err = parseCaches(text)
+		return err
+	})
+	command.MarkFlagsOneRequired("lease", "caches")
+}
+
+func parseCaches(text string) (*config.CacheSelection, error) {
+	switch text {
+	case "":
+		return nil, errors.New(`expected "auto", "none", names of servers with commas in between, or "default"`)
+	case "default":
+		text = ""
+	}
+	return new(config.CacheSelection(text)), nil
 }
 
 func parseLease(text string) (*config.Duration, error) {
@@ -43,6 +58,9 @@ func (a administrator) setVolumeOptions(volume string, options config.VolumeOpti
 		if !exists {
 			return fmt.Errorf("there is no volume %q; see `nelfs volume list`", volume)
 		}
+		if err := clusterMap.CheckCaches(options.GetCaches()); err != nil {
+			return fmt.Errorf("--caches: %w; see `nelfs host list`", err)
+		}
 		route.VolumeOptions = options
 		clusterMap.Volumes[volume] = route
 		return nil
@@ -51,8 +69,8 @@ func (a administrator) setVolumeOptions(volume string, options config.VolumeOpti
 		return err
 	}
 	route := a.GetMap().Volumes[volume]
-	if route.GetLease() != options.GetLease() {
-		return fmt.Errorf("the authority %s has ignored the lease; upgrade nelfs there, and repeat the command", a.GetMap().Authority)
+	if !options.IsApplied(route.VolumeOptions) {
+		return fmt.Errorf("the authority %s has ignored the option; upgrade nelfs there, and repeat the command", a.GetMap().Authority)
 	}
 	for _, server := range route.Servers {
 		if err := a.callServer(a.ctx, server, volumeOptionsRoute, volume, nil); err != nil {
@@ -65,9 +83,9 @@ func (a administrator) setVolumeOptions(volume string, options config.VolumeOpti
 // volumeOptionsRoute takes a volume's name, and returns the config.VolumeOptions that the server uses.
 const volumeOptionsRoute = "GET /v1/volume-options"
 
-// volumeOptionTable has the options of a server's latest map, which its volumes read while they run.
+// volumeOptionTable has a server's latest map, whose options its volumes and its cache read while they run.
 type volumeOptionTable struct {
-	routes atomic.Pointer[map[string]config.Route]
+	clusterMap atomic.Pointer[config.ClusterMap]
 }
 
 func newVolumeOptionTable(clusterMap config.ClusterMap, controlServer *control.Server) *volumeOptionTable {
@@ -79,9 +97,11 @@ func newVolumeOptionTable(clusterMap config.ClusterMap, controlServer *control.S
 }
 
 func (t *volumeOptionTable) configure(clusterMap config.ClusterMap) {
-	t.routes.Store(&clusterMap.Volumes)
+	t.clusterMap.Store(&clusterMap)
 }
 
+func (t *volumeOptionTable) getMap() config.ClusterMap { return *t.clusterMap.Load() }
+
 func (t *volumeOptionTable) getOptions(volume string) config.VolumeOptions {
-	return (*t.routes.Load())[volume].VolumeOptions
+	return t.getMap().Volumes[volume].VolumeOptions
 }

@@ -64,16 +64,17 @@ func TestVolumeLeaseAppliesAtOnceAndAfterFailover(t *testing.T) {
 	}))
 }
 
-func TestVolumeLeaseWithEarlierRelease(t *testing.T) {
+func TestVolumeOptionsWithEarlierRelease(t *testing.T) {
 	t.Parallel()
 	store1 := startAuthority(t)
 	store1.addVolume("projects", store1)
-	store1.run("volume", "set", "projects", "--lease", "15m")
+	store1.run("volume", "set", "projects", "--lease", "15m", "--caches", "store1")
 
 	var uncommented struct{ Volumes map[string]map[string]any }
 	require.NoError(t, toml.Unmarshal([]byte(store1.readFile("server/map.toml")), &uncommented))
 	require.Contains(t, uncommented.Volumes["projects"], "path")
 	require.NotContains(t, uncommented.Volumes["projects"], "lease", "earlier mounts refuse a map with an unknown key")
+	require.NotContains(t, uncommented.Volumes["projects"], "caches")
 
 	admin, err := control.LoadAdmin(store1.getPath("admin.toml"), discardLogger)
 	require.NoError(t, err)
@@ -84,6 +85,7 @@ func TestVolumeLeaseWithEarlierRelease(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, 15*time.Minute, admin.GetMap().Volumes["projects"].GetLease())
+	require.EqualValues(t, "store1", admin.GetMap().Volumes["projects"].GetCaches())
 }
 
 func TestVolumeSetRefusesBadInput(t *testing.T) {
@@ -92,13 +94,17 @@ func TestVolumeSetRefusesBadInput(t *testing.T) {
 	store1.addVolume("projects", store1)
 	clusterMap := store1.readFile("server/map.toml")
 	for arguments, expected := range map[string]string{
-		"projects":             "[lease] is required",
-		"other --lease 15m":    `there is no volume "other"`,
-		"projects --lease 900": "expected a duration with a unit",
-		"projects --lease 0":   "expected a lease from 30s to 24h, got 0s",
-		"projects --lease -1m": "got -1m0s",
-		"projects --lease 29s": "got 29s",
-		"projects --lease 25h": "got 25h0m0s",
+		"projects":                              "[lease caches] is required",
+		"other --lease 15m":                     `there is no volume "other"`,
+		"projects --lease 900":                  "expected a duration with a unit",
+		"projects --lease 0":                    "expected a lease from 30s to 24h, got 0s",
+		"projects --lease -1m":                  "got -1m0s",
+		"projects --lease 29s":                  "got 29s",
+		"projects --lease 25h":                  "got 25h0m0s",
+		"projects --caches=":                    `expected "auto", "none", names of servers`,
+		"projects --caches store1,store9":       `there is no server "store9"`,
+		"projects --caches auto,store1":         `there is no server "auto"`,
+		"projects --caches store1, --lease 15m": `there is no server ""`,
 	} {
 		store1.requireFailure(expected, append([]string{"volume", "set"}, strings.Fields(arguments)...)...)
 	}

@@ -49,8 +49,11 @@ type Options struct {
 	Delay      time.Duration
 	Lease      time.Duration
 	IsHard     bool
-	RootHosts  []string // hosts whose root is not squashed; nil means all
-	Proxy      bool     // route each client's connections through a Proxy
+	// CacheServers are further servers without a volume.
+	CacheServers int
+	Caches       config.CacheSelection
+	RootHosts    []string // hosts whose root is not squashed; nil means all
+	Proxy        bool     // route each client's connections through a Proxy
 	// ServerProxy routes the connections between servers through a Proxy for each Channel.
 	ServerProxy bool
 }
@@ -120,6 +123,7 @@ func (o Options) buildSettings() localcluster.Settings {
 	settings.ImageSize = cmp.Or(o.ImageSize, settings.ImageSize)
 	settings.Delay.Duration, settings.Lease.Duration = o.Delay, o.Lease
 	settings.WriteCache, settings.IsHard = o.WriteCache, o.IsHard
+	settings.CacheServers, settings.Caches = o.CacheServers, o.Caches
 	if o.RootHosts != nil {
 		settings.RootHosts = o.RootHosts
 	}

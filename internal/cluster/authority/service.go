@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -84,9 +83,11 @@ func serialize[In, Out any](s *Service, handle func(*http.Request, In) (Out, err
 // commit signs and installs clusterMap, a changed clone of the current map.
 func (s *Service) commit(clusterMap config.ClusterMap) ([]byte, error) {
 	// A revoked server stays while it has duties, for a replacement to take over.
-	maps.DeleteFunc(clusterMap.Servers, func(name string, server config.MapServer) bool {
-		return server.IsRevoked && len(server.Volumes) == 0 && !slices.Contains(clusterMap.Coordinators, name)
-	})
+	for name, server := range clusterMap.Servers {
+		if server.IsRevoked && len(server.Volumes) == 0 && !slices.Contains(clusterMap.Coordinators, name) {
+			clusterMap.RemoveServer(name)
+		}
+	}
 	clusterMap.Version++
 	signed, err := control.SignMap(s.issuer, clusterMap)
 	if err != nil {

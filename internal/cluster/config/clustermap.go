@@ -155,6 +155,7 @@ func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 			source.WrapError(key, CheckVolumeName(name)),
 			source.WrapError(key+".path", checkNamespacePath(route.Path)),
 			source.WrapError(key+".servers", m.checkServerNames(route.Servers, MaxReplicaCount)),
+			source.WrapError(key+".caches", m.CheckCaches(route.GetCaches())),
 			route.validate(source, key),
 		)
 		if len(route.Servers) > 1 && len(m.Coordinators)+len(m.EtcdEndpoints) == 0 {

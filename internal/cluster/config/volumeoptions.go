@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"reflect"
 	"regexp"
 	"time"
 )
@@ -17,6 +18,21 @@ const (
 type VolumeOptions struct {
 	// Lease replaces Server.Lease on each of the volume's servers.
 	Lease *Duration `toml:"lease,omitempty" json:",omitempty"`
+	// Caches are the servers that may answer the volume's reads while it is hot.
+	Caches *CacheSelection `toml:"caches,omitempty" json:",omitempty"`
+}
+
+// GetCaches returns DefaultCaches if no selection is set.
+func (o VolumeOptions) GetCaches() CacheSelection {
+	if o.Caches == nil || *o.Caches == "" {
+		return DefaultCaches
+	}
+	return *o.Caches
+}
+
+// IsApplied reports whether current has each option of the request o.
+func (o VolumeOptions) IsApplied(current VolumeOptions) bool {
+	return reflect.DeepEqual(o.ApplyTo(current), current)
 }
 
 // GetLease returns zero if each server's own lease applies.
@@ -34,6 +50,12 @@ func (o VolumeOptions) ApplyTo(current VolumeOptions) VolumeOptions {
 	}
 	if current.GetLease() == 0 {
 		current.Lease = nil
+	}
+	if o.Caches != nil {
+		current.Caches = o.Caches
+	}
+	if current.Caches != nil && *current.Caches == "" {
+		current.Caches = nil
 	}
 	return current
 }
@@ -59,8 +81,8 @@ func (o VolumeOptions) validate(source Source, key string) error {
 // So a signed map has each newer key after "#+ ", which is a comment to them. The signature covers it like any other line.
 // Release 06d6d31 wrote revoked_users and deleted_tokens in that way.
 var (
-	newKeyPattern       = regexp.MustCompile(`(?m)^lease = `)
-	commentedKeyPattern = regexp.MustCompile(`(?m)^#\+ ((lease|revoked_users|deleted_tokens) = )`)
+	newKeyPattern       = regexp.MustCompile(`(?m)^(lease|caches) = `)
+	commentedKeyPattern = regexp.MustCompile(`(?m)^#\+ ((lease|caches|revoked_users|deleted_tokens) = )`)
 )
 
 // CommentNewKeys converts an encoded cluster map to the form that every release reads.

@@ -57,12 +57,13 @@ func (c *Cluster) GetAdminPath() string { return filepath.Join(c.Directory, "adm
 func (c *Cluster) GetMapPath() string { return filepath.Join(c.Directory, "map.toml") }
 
 // ListServers returns the server nodes in index order. Two mirrored servers get a
-// third without a volume, so that etcd survives the loss of either.
+// third without a volume, so that etcd survives the loss of either. The cache servers are last.
 func (c *Cluster) ListServers() []Node {
+	count := c.Settings.Servers
 	if c.Settings.Replicas > 1 {
-		return c.listRole(pki.RoleServer, max(c.Settings.Servers, config.CoordinatorCount))
+		count = max(count, config.CoordinatorCount)
 	}
-	return c.ListFirstPrimaries()
+	return c.listRole(pki.RoleServer, count+c.Settings.CacheServers)
 }
 
 // ListFirstPrimaries returns one server for each volume, which has its index.

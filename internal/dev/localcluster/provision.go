@@ -166,6 +166,9 @@ func (c *Cluster) buildMap(proxies map[string]string) config.ClusterMap {
 	}
 	for _, first := range c.ListFirstPrimaries() {
 		route := config.Route{Path: "/" + first.GetVolumeName()}
+		if c.Settings.Caches != "" {
+			route.Caches = &c.Settings.Caches
+		}
 		for _, server := range c.ListReplicas(first.Index) {
 			route.Servers = append(route.Servers, server.GetName())
 		}

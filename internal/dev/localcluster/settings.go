@@ -31,6 +31,9 @@ type Settings struct {
 	Delay      config.Duration `toml:"delay"`
 	Lease      config.Duration `toml:"lease"`
 	IsHard     bool            `toml:"hard,omitempty"`
+	// CacheServers is the number of further servers, which have no volume.
+	CacheServers int                   `toml:"cache_servers,omitempty"`
+	Caches       config.CacheSelection `toml:"caches,omitempty"`
 
 	// The remaining settings have no flag.
 	ImageSize int64    `toml:"image_size"` // in bytes; applies to new images
@@ -55,6 +58,8 @@ func (s *Settings) validate() error {
 	switch {
 	case s.Servers < 1 || s.Servers > maxNodeCount:
 		return fmt.Errorf("--servers: expected 1 to %d, got %d", maxNodeCount, s.Servers)
+	case s.CacheServers < 0 || s.CacheServers > maxNodeCount:
+		return fmt.Errorf("--cache-servers: expected 0 to %d, got %d", maxNodeCount, s.CacheServers)
 	case s.Clients < 0 || s.Clients > maxNodeCount:
 		return fmt.Errorf("--clients: expected 0 to %d, got %d", maxNodeCount, s.Clients)
 	case s.Replicas < 1 || s.Replicas > config.MaxReplicaCount:
@@ -71,6 +76,9 @@ func (s *Settings) validate() error {
 		return fmt.Errorf("--delay: expected a non-negative duration, got %s", s.Delay)
 	case s.Lease.Duration < 0:
 		return fmt.Errorf("--lease: expected a non-negative duration, got %s", s.Lease)
+	}
+	if err := (&Cluster{Settings: *s}).buildMap(nil).CheckCaches(s.Caches); err != nil {
+		return fmt.Errorf("--caches: %w", err)
 	}
 	return errors.Join(resolveFile("--passwd-file", &s.PasswdFile), resolveFile("--group-file", &s.GroupFile))
 }
