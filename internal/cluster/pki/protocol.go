@@ -17,6 +17,7 @@ import (
 // without one carries a client's calls.
 const (
 	ProtocolPrimary    = "nelfs-primary/1"     // package locate's exchange, then a client's calls
+	ProtocolCache      = "nelfs-cache/1"       // a mount's calls to a cache server
 	ProtocolReplica    = "nelfs-replica/1"     // package locate's exchange, then a standby's stream
 	ProtocolEtcdClient = "nelfs-etcd-client/1" // etcd's gRPC API
 	ProtocolEtcdPeer   = "nelfs-etcd-peer/1"   // etcd's Raft transport
@@ -25,6 +26,7 @@ const (
 
 var protocolRoles = map[string][]Role{
 	ProtocolPrimary:    {RoleClient},
+	ProtocolCache:      {RoleClient},
 	ProtocolReplica:    {RoleServer},
 	ProtocolEtcdClient: {RoleServer, RoleAdmin},
 	ProtocolEtcdPeer:   {RoleServer},

@@ -8,10 +8,12 @@ type Op uint8
 // Calls that manage the connection. They have no Target.
 const (
 	OpPing     Op = iota + 1 // renews the lease and reads the server's clock; Deadline extends that of each earlier mutation
-	OpReassert               // adds Holds; FlagPageCache: earlier connections' pages are gone; FlagComplete ends the reassertion
-	OpRelease                // removes Holds; Offset acknowledges a Recall
+	OpReassert               // adds Holds; FlagPageCache: earlier connections' pages are gone; FlagComplete ends the reassertion, and exchanges Features
+	OpRelease                // removes Holds, and those of CanceledCalls; Offset acknowledges a Recall
 	OpCancel                 // ends the OpWaitLock whose tag is Offset
 	OpGoodbye                // ends the session
+	OpAttach                 // to a cache only; see cache.go
+	OpDetach                 // to a cache only
 )
 
 // Calls that change nothing. A retransmission executes them again. Those marked
@@ -55,6 +57,7 @@ const (
 
 var operationNames = map[Op]string{
 	OpPing: "ping", OpReassert: "reassert", OpRelease: "release", OpCancel: "cancel", OpGoodbye: "goodbye",
+	OpAttach: "attach", OpDetach: "detach",
 	OpLookup: "lookup", OpAccess: "access", OpOpen: "open", OpReadLink: "readlink", OpRead: "read",
 	OpReadDirectory: "readdir", OpSeek: "lseek", OpGetUsage: "statfs", OpGetXattr: "getxattr",
 	OpListXattrs: "listxattr", OpTestLock: "testlock", OpWaitLock: "waitlock", OpStage: "stage",

@@ -33,6 +33,9 @@ const (
 	// StatusUnauthentic: a node or handle of the request was not issued to this host in the volume's
 	// current history, as after a restore. Errno is ESTALE, but the file may well exist; since version 2.
 	StatusUnauthentic
+	// StatusDeclined: a cache does not answer the call, and the mount cancels it and asks the primary.
+	// Errno is ENOTCONN if the attachment is unknown or has ended, and zero otherwise.
+	StatusDeclined
 )
 
 // CreditedWait is the Count of a StatusWaiting whose wait the server ends without the other
@@ -77,8 +80,13 @@ type Reply struct {
 	Position, Seal uint64
 	// AllowsSecondary: the client may open a secondary connection or, on one, keep it; since version 2.
 	AllowsSecondary bool
-	// RecallCount, on a secondary connection, is the recalls on the main one that precede this reply.
+	// RecallCount, on a secondary connection or from a cache, is the recalls on the main connection that precede this reply.
 	RecallCount uint64
+	// Caches is only for a main connection with FeatureCaches. Any frame may have it, also one with tag zero and nothing else.
+	Caches *CacheList
+	// IsPopular, from a cache: the file of this open or read is so much in demand that one cache's link might
+	// not carry its chunks. The mount then reads it from its own caches, so that every cache keeps it.
+	IsPopular bool
 
 	Status Status
 	Errno  unix.Errno
@@ -148,24 +156,32 @@ func (r *Reply) Code(c *codec.Codec) {
 	c.Bytes(&r.Data, MaxDataSize) // last: rpc.Conn.EnqueueReply sends it separately
 }
 
-// codeStatus has AllowsSecondary and RecallCount as flags, which leaves every other reply as in version 1.
+// codeStatus has AllowsSecondary, IsPopular and the presence of RecallCount and Caches as flags, which leaves every other reply as in version 1.
 func (r *Reply) codeStatus(c *codec.Codec) {
-	const secondaryFlag, recallCountFlag Status = 1 << 6, 1 << 5
-	status := r.Status
-	if r.AllowsSecondary {
-		status |= secondaryFlag
-	}
-	if r.RecallCount != 0 {
-		status |= recallCountFlag
-	}
+	const cachesFlag, recallCountFlag, secondaryFlag, popularFlag Status = 1 << 4, 1 << 5, 1 << 6, 1 << 7
+	status := r.Status | selectFlag(r.Caches != nil, cachesFlag) | selectFlag(r.RecallCount != 0, recallCountFlag) |
+		selectFlag(r.AllowsSecondary, secondaryFlag) | selectFlag(r.IsPopular, popularFlag)
 	coded := status
-	codec.Unsigned(c, &coded)
-	if coded != status {
-		r.Status, r.AllowsSecondary = coded&^(secondaryFlag|recallCountFlag), coded&secondaryFlag != 0
+	if codec.Unsigned(c, &coded); coded != status {
+		r.Status, r.AllowsSecondary, r.IsPopular = coded%cachesFlag, coded&secondaryFlag != 0, coded&popularFlag != 0
 	}
 	if coded&recallCountFlag != 0 {
 		codec.Unsigned(c, &r.RecallCount)
 	}
+	if coded&cachesFlag != 0 {
+		if c.IsDecoding() {
+			r.Caches = new(CacheList)
+		}
+		r.Caches.Code(c)
+	}
+}
+
+// selectFlag returns flag if isSet, and otherwise zero.
+func selectFlag[T ~uint8 | ~uint32](isSet bool, flag T) T {
+	if isSet {
+		return flag
+	}
+	return 0
 }
 
 // GetError returns Errno as an error, or nil if it is zero.

@@ -13,15 +13,21 @@ import (
 type Request struct {
 	// The client package sets these four.
 	Tag      uint64        // pairs the reply with this request; never zero
-	Slot     uint32        // mutations: below SlotCount
+	Slot     uint32        // mutations: below SlotCount; calls to a cache: below CacheSlotCount
 	Sequence uint64        // mutations: greater than any earlier one in Slot
 	Deadline time.Duration // mutations: server clock after which it must not start
 	// IsResumed: the mutation repeats one that got StatusWaiting, and has waited for WaitTime.
 	IsResumed bool
 	WaitTime  time.Duration
+	// Attachment is not zero in a request to a cache, and zero in any other.
+	Attachment uint32
+	// CanceledCalls are only for an OpRelease to a server with FeatureCaches.
+	CanceledCalls []CacheCall
 
 	Op    Op
 	Flags Flags
+	// NeedsNoReference: the sender of an OpLookup would release its HoldReference at once. A server may still grant it.
+	NeedsNoReference bool
 	// IsAtEnd: an OpWrite gives EOPNOTSUPP and has no effect unless Offset is the file's size.
 	IsAtEnd bool
 	// IsNumbered: the client replays by Deferral.Number, which shows a gap, and not by the offset.
@@ -142,29 +148,34 @@ func (r *Request) Code(c *codec.Codec) {
 	c.Bytes(&r.Data, MaxDataSize)
 }
 
-// codeFlags has IsResumed, IsAtEnd, IsNumbered and the presence of PageSession and ExpectedEntries as further flags, which leaves every other request as in version 1.
+// codeFlags has the Boolean fields, and the presence of the optional ones, as further flags, which leaves every
+// other request as in version 1. A server ignores a flag that it does not know, unless a field follows.
 func (r *Request) codeFlags(c *codec.Codec) {
-	const resumedFlag, atEndFlag, numberedFlag, pageSessionFlag, expectedFlag = 1 << 8, 1 << 9, 1 << 10, 1 << 11, 1 << 12
-	flags := uint16(r.Flags)
-	if r.IsResumed {
-		flags |= resumedFlag
-	}
-	if r.IsAtEnd {
-		flags |= atEndFlag
-	}
-	if r.IsNumbered {
-		flags |= numberedFlag
-	}
-	if r.PageSession != 0 {
-		flags |= pageSessionFlag
-	}
-	if len(r.ExpectedEntries) > 0 {
-		flags |= expectedFlag
-	}
+	const (
+		resumedFlag uint32 = 1 << (8 + iota)
+		atEndFlag
+		numberedFlag
+		pageSessionFlag
+		expectedFlag // the last that release 06d6d31 knows; it refuses any above the sixteenth bit
+		attachmentFlag
+		noReferenceFlag
+		canceledFlag
+	)
+	flags := uint32(r.Flags) | selectFlag(r.IsResumed, resumedFlag) | selectFlag(r.IsAtEnd, atEndFlag) | selectFlag(r.IsNumbered, numberedFlag) |
+		selectFlag(r.PageSession != 0, pageSessionFlag) | selectFlag(len(r.ExpectedEntries) > 0, expectedFlag) |
+		selectFlag(r.Attachment != 0, attachmentFlag) | selectFlag(r.NeedsNoReference, noReferenceFlag) | selectFlag(len(r.CanceledCalls) > 0, canceledFlag)
 	coded := flags
 	if codec.Unsigned(c, &coded); coded != flags {
 		r.Flags, r.IsResumed, r.IsAtEnd = Flags(coded), coded&resumedFlag != 0, coded&atEndFlag != 0
-		r.IsNumbered = coded&numberedFlag != 0
+		r.IsNumbered, r.NeedsNoReference = coded&numberedFlag != 0, coded&noReferenceFlag != 0
+	}
+	if coded&attachmentFlag != 0 {
+		codec.Unsigned(c, &r.Attachment)
+	}
+	if coded&canceledFlag != 0 {
+		for index := range codec.List(c, &r.CanceledCalls, CacheSlotCount) {
+			r.CanceledCalls[index].Code(c)
+		}
 	}
 	if coded&pageSessionFlag != 0 {
 		codec.Unsigned(c, &r.PageSession)
