@@ -42,6 +42,7 @@ A failed call or a wrong result ends the command with 1, and keeps the logs.`,
 	flags.IntVar(&options.MountCount, "mounts", 32, "mounts on each workstation, with one worker each")
 	flags.IntVar(&options.ServerCount, "servers", 5, "servers on this machine; those after the fifth have no volume")
 	flags.IntVar(&options.ReplicaCount, "replicas", 2, "copies of the largest show: 1, or 2 with failover")
+	flags.StringVar(&options.Caches, "caches", "", "the `servers` that may cache each volume, as for \"nelfs volume set\"")
 	flags.StringSliceVar(&options.ServerHosts, "server-hosts", nil, "comma-separated `HOST[:PORT]` of each server; those after the fifth have no volume")
 	flags.StringSliceVar(&options.WorkstationHosts, "workstation-hosts", nil, "comma-separated `names` of the workstations")
 	flags.StringVar(&options.Host, "host", "", "the `element` of those lists that this process is (default: the host name)")
@@ -54,6 +55,7 @@ A failed call or a wrong result ends the command with 1, and keeps the logs.`,
 	flags.StringVar(&options.Fault, "fault", "", "kill or pause a server at the peak of a phase")
 	flags.StringVar(&options.FaultPhase, "fault-phase", string(workload.Publish), "the `phase` of --fault")
 	flags.StringVar(&options.FaultVolume, "fault-volume", workload.Shows[0], "the `volume` whose primary --fault hits: software, show0, show1 or show2")
+	flags.StringVar(&options.FaultServer, "fault-server", "", "the `server` that --fault hits instead, such as server5, which is only a cache")
 	flags.DurationVar(&options.FaultDuration, "fault-duration", 10*time.Second, "time until the server of --fault is started again or resumed")
 	flags.DurationVar(&options.PhaseTimeout, "phase-timeout", 10*time.Minute, "time after which a worker that has not finished a phase fails")
 	flags.DurationVar(&options.ProbeDuration, "probe-duration", 250*time.Millisecond, "duration of each measurement of the bare network")
@@ -64,6 +66,7 @@ A failed call or a wrong result ends the command with 1, and keeps the logs.`,
 	flags.BoolVar(&options.ServesPprof, "pprof", false, "give each node a pprof_listen address, which its config.toml shows")
 	printsJSON := flags.Bool("json", false, "print JSON, and the table on standard error")
 	command.MarkFlagsRequiredTogether("server-hosts", "workstation-hosts", "secret-file")
+	command.MarkFlagsMutuallyExclusive("fault-volume", "fault-server")
 	command.MarkFlagsMutuallyExclusive("servers", "server-hosts")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.Binary == "" {

@@ -69,7 +69,7 @@ func TestVolumeMovesWhileInUse(t *testing.T) {
 	finish := startAppender(t, store1)
 
 	output := store1.run("volume", "move", "--allow-unsafe-file-system", "projects", store3.createTree("projects"))
-	require.Regexp(t, `store3 is catching-up, at \d+ files and [1-9]\d* MiB`, output)
+	require.Regexp(t, `store3 is catching-up, at \d+ of up to \d+ files and [1-9]\d* of up to \d+ MiB`, output)
 	require.Contains(t, store1.run("volume", "list"), "  store3:")
 	// It is unmirrored again, so it needs neither its former server nor etcd.
 	waitUntil(t, func() error {

@@ -49,7 +49,7 @@ func SignMap(issuer pki.Issuer, clusterMap config.ClusterMap) (SignedMap, error)
 func CheckMap(clusterMap config.ClusterMap) error {
 	body, err := encodeMap(clusterMap)
 	if err == nil {
-		_, err = config.ParseClusterMap(mapOrigin, body)
+		_, err = config.ParseClusterMap("", body) // No file has this text, so errors name only the key.
 	}
 	return err
 }

@@ -181,7 +181,7 @@ func (s Survey) describeReplicas(volume string) string {
 func (s Status) String() string {
 	text := cmp.Or(s.Role, "without the volume")
 	if s.Role == RoleCatchingUp {
-		text += fmt.Sprintf(", at %d files and %d MiB of at most %d and %d", s.FileCount, s.ByteCount>>20, s.TotalFileCount, s.TotalByteCount>>20)
+		text += fmt.Sprintf(", at %d of up to %d files and %d of up to %d MiB", s.FileCount, s.TotalFileCount, s.ByteCount>>20, s.TotalByteCount>>20)
 	}
 	if s.Error != "" {
 		text += " (" + s.Error + ")"

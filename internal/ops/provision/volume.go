@@ -21,6 +21,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/sys/mounttable"
 )
 
 const (
@@ -66,8 +67,7 @@ func getFileSystemType(directory string) (string, error) {
 	if err := unix.Statfs(directory, &status); err != nil {
 		return "", fmt.Errorf("%s: %w; mount its disk or create it", directory, err)
 	}
-	names := map[int64]string{unix.EXT4_SUPER_MAGIC: "ext4", unix.XFS_SUPER_MAGIC: "XFS"}
-	return cmp.Or(names[status.Type], fmt.Sprintf("type %#x", status.Type)), nil
+	return mounttable.FormatType(status.Type), nil
 }
 
 // prepareReplica checks replica against the volumes that this server has, and

@@ -12,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/mounttable"
 )
 
 // ErrUnsafeFileSystem means that a power loss could defeat recovery.
@@ -71,7 +73,7 @@ func CheckFileSystem(directory string) error {
 	case unix.TMPFS_MAGIC:
 		cause = errors.New("tmpfs is not durable; use ext4 or XFS")
 	default:
-		return fmt.Errorf("%q is on a file system of type %#x; use ext4 or XFS", directory, status.Type)
+		return fmt.Errorf("%q is on %s; use ext4 or XFS", directory, mounttable.FormatType(status.Type))
 	}
 	if cause != nil {
 		return fmt.Errorf("%q: %w: %w", directory, ErrUnsafeFileSystem, cause)

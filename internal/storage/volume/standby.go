@@ -22,6 +22,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/recovery"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/wal"
+	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -297,8 +298,8 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 		return nil, err
 	}
 	if own := v.tree.GetFileSystemType(); own != primary.FileSystemType {
-		return nil, fmt.Errorf("export directory %q is on a file system of type %#x, and the primary's on %#x; use the same type, since their limits differ",
-			v.options.ExportDirectory, own, primary.FileSystemType)
+		return nil, fmt.Errorf("export directory %q is on %s, and the primary's on %s; use the same type, since their limits differ",
+			v.options.ExportDirectory, mounttable.FormatType(own), mounttable.FormatType(primary.FileSystemType))
 	}
 	if primary.HasNanoseconds && !v.tree.HasNanoseconds() {
 		return nil, fmt.Errorf("export directory %q is on a file system with 128-byte inodes, which would drop the nanoseconds of the primary's times; format it with mkfs.ext4 -I 256",

@@ -135,6 +135,12 @@ func (h *host) addVolumes(ctx context.Context, dataDirectories []string) error {
 		if _, err := h.runAdminCommand(ctx, append(command, "--allow-unsafe-file-system")...); err != nil {
 			return err
 		}
+		if h.Caches == "" {
+			continue
+		}
+		if _, err := h.runAdminCommand(ctx, "volume", "set", volume, "--caches", h.Caches); err != nil {
+			return err
+		}
 	}
 	if h.ReplicaCount == 1 {
 		return nil

@@ -37,7 +37,7 @@ const (
 	maxSize       = 1000
 	minSecretSize = 16
 	// runFormat changes with the sequence of barriers or the values that hosts exchange.
-	runFormat = 2
+	runFormat = 3
 )
 
 // Settings must be equal on all hosts of a run.
@@ -51,8 +51,10 @@ type Settings struct {
 	Phases                        []string
 	Interface                     string
 	ProbeDuration                 time.Duration
+	Caches                        string // for `nelfs volume set`; empty leaves the default
 
 	Fault, FaultPhase, FaultVolume string
+	FaultServer                    string // if not empty, it replaces FaultVolume's primary
 	FaultDuration                  time.Duration
 }
 
@@ -110,6 +112,10 @@ func (o *Options) validate() error {
 	if o.Fault != "" {
 		errs = append(errs, checkChoice("--fault", o.Fault, FaultKill, FaultPause),
 			checkChoice("--fault-phase", o.FaultPhase, o.Phases...), checkChoice("--fault-volume", o.FaultVolume, workload.Volumes...))
+	}
+	if o.FaultServer != "" {
+		cluster := localcluster.Cluster{Settings: localcluster.Settings{Servers: o.ServerCount}}
+		errs = append(errs, checkChoice("--fault-server", o.FaultServer, localcluster.ListNames(cluster.ListServers())...))
 	}
 	return errors.Join(errs...)
 }

@@ -26,6 +26,7 @@ func TestBadOptionsAreRefusedBeforeAnyChange(t *testing.T) {
 		"--mounts: expected 1 to":   func(o *Options) { o.MountCount = 0 },
 		"--phases: expected one of": func(o *Options) { o.Phases = []string{"render"} },
 		"--fault-phase: expected":   func(o *Options) { o.Fault, o.FaultPhase = FaultKill, "publish" },
+		"--fault-server: expected":  func(o *Options) { o.FaultServer = "server3" },
 		"needs 3 servers, got 2":    func(o *Options) { o.ServerCount = 2 },
 		"--binary: stat":            func(o *Options) { o.Binary = o.Directory + "/absent" },
 		`--host: "c" is in neither`: func(o *Options) { setHosts(o, "c", "a", "b") },
