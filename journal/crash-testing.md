@@ -81,3 +81,31 @@ directory, symlink or device, as an ACL is, and recovery does not inspect it.
 ## A two-minute hang of the scripted client
 
 `TestCrashAtEveryStep -depth 2` twice ended with a call that got no reply. A loop of unlinks beside another client's lookups and releases hung all 24 machines within 100 rounds. The server answers a control call on the reading goroutine, and that flush also wrote a recall. The scripted client was already writing its next request, and `net.Pipe` has no buffer, so both blocked. A mount always reads, so only the tests were affected. The scripted client now writes in the background.
+
+## Long runs before release 06d6d31
+
+Linux 7.3, ext4 and XFS together. None of these runs had a failure.
+
+| Run | Size |
+|---|---|
+| `-depth 2` | 31,700 trials: 3,680 crashed in a checkpoint, and 20,796 again in recovery |
+| `-run Concurrent -rounds 100` | 200 power losses among 12,400 calls |
+| `-run CrashesDuringRandomSequences -crashes 700 -seed 11` | 2,800 crashes among 256,367 calls, 377 of them in recovery |
+| `make test-injected-bugs` | 72 of its bugs, each of which made a test fail |
+
+### Mirrored volumes
+
+| Command | What it runs | Result |
+|---|---|---|
+| `go test ./test/crash -run FailoverAtEveryStep` | Each scenario with a sampled crash of the primary and of the standby, then a promotion, a catch-up and a second promotion, with the checks above. Append-only files are left out, since the test cannot erase a disk that has them | No failure |
+| the same with `-depth 2` | Every step of each of those phases | 11,379 trials, no failure |
+| `go test ./test/crash -run FailoversDuring` | Random sequences while either replica crashes and catches up | No failure |
+| `go test ./test/simulation` | Even seeds mirror the volume, against a model of etcd: one-way partitions, pauses, erased disks, clock rates that differ by 9% | `-seeds 600`: 1,416 failovers, no violation |
+| `go test ./test/mirror` | 21 kinds of fault through real mounts, with locks, an unlinked file, a mapping and a directory stream kept open; stale replicas; the loss of etcd | No failure |
+| `make test-failover` | 560 failovers and 308 other faults under load | No failed call and no violation. In the 280 failovers on XFS, with four clusters on eight vCPUs: p99 2.13 s, slowest 4.09 s |
+| `-inject-bugs` in each of the three packages | 9, 9 and 5 bugs in replication and failover | Each makes a test fail |
+
+[replication.md](replication.md) has the runs on separate machines.
+
+Quotas were checked once on Debian's Linux 6.1, with block and inode limits on ext4 and XFS: appends, creates and mkdir gave
+`EDQUOT` and left nothing behind, and `rm` gave the space back.

@@ -1,5 +1,5 @@
 // Package fault_test injects faults into a real cluster while processes use its
-// mounts. docs/reference/guarantees.md lists what each test establishes.
+// mounts. docs/design/testing.md lists what each test establishes.
 package fault_test
 
 import (

@@ -1,6 +1,6 @@
 // Package history records the system calls that concurrent processes make on
 // one volume and checks that a single, local file system could have given the
-// same results. docs/reference/guarantees.md relates the check to the promises.
+// same results. docs/design/testing.md relates the check to the promises.
 //
 // A history is divided into partitions that share no file, so each is checked
 // alone. A partition is two directories with two names in each: few enough that
