@@ -19,6 +19,7 @@ const (
 	ProtocolPrimary    = "nelfs-primary/1"     // package locate's exchange, then a client's calls
 	ProtocolCache      = "nelfs-cache/1"       // a mount's calls to a cache server
 	ProtocolReplica    = "nelfs-replica/1"     // package locate's exchange, then a standby's stream
+	ProtocolCacheLink  = "nelfs-cache-link/1"  // package cachewire's messages, from a cache to a primary
 	ProtocolEtcdClient = "nelfs-etcd-client/1" // etcd's gRPC API
 	ProtocolEtcdPeer   = "nelfs-etcd-peer/1"   // etcd's Raft transport
 	ProtocolEtcdState  = "nelfs-etcd-state/1"  // what coordinators know of each other's disks
@@ -28,6 +29,7 @@ var protocolRoles = map[string][]Role{
 	ProtocolPrimary:    {RoleClient},
 	ProtocolCache:      {RoleClient},
 	ProtocolReplica:    {RoleServer},
+	ProtocolCacheLink:  {RoleServer},
 	ProtocolEtcdClient: {RoleServer, RoleAdmin},
 	ProtocolEtcdPeer:   {RoleServer},
 	ProtocolEtcdState:  {RoleServer},
