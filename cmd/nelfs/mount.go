@@ -112,6 +112,9 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 			return dial(ctx)
 		}
 	}
+	options.DialCache = func(ctx context.Context, server config.Endpoint) (net.Conn, error) {
+		return credentials.Dial(ctx, server, settings.SimulatedDelay.Duration, pki.ProtocolCache)
+	}
 	listen := func() error { return startProfiler(settings.Source, settings.Process, logger) }
 	if parent != nil {
 		defer func() { go retryListening(listen, logger) }()

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/cacheroute"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -24,10 +24,6 @@ const (
 	maxClockRatePercent = 5
 	// The read tokens, part tokens and slots leave room for control calls within protocol.MaxCallCount.
 	maxReadCount, maxPartCount = 128, 32
-	// maxInlineSize is a total size of requests that fits in a socket's default send buffer.
-	maxInlineSize = 16 << 10
-	// fixedRequestSize bounds an encoded request without its variable parts.
-	fixedRequestSize = 384
 	// spinTimeout is how long a caller polls for its reply before it sleeps,
 	// unless the last maxSlowCount calls of its kind took longer.
 	spinTimeout  = 1500 * time.Microsecond
@@ -57,6 +53,7 @@ type call struct {
 	ownsData        bool // request.Data is a copy; see copyDeferrableDataLocked
 
 	lateRead *lateRead // nil unless a reply has outlived the page lease
+	cached   cachedCall
 
 	tokens chan struct{} // the pool that has its token, unless it is a mutation
 
@@ -70,19 +67,6 @@ func (c *call) copyDeferrableDataLocked() {
 	if c.request.Flags&protocol.FlagDeferrable != 0 && !c.ownsData {
 		c.request.Data, c.ownsData = bytes.Clone(c.request.Data), true
 	}
-}
-
-// estimateSize returns an upper bound for the encoded request.
-func estimateSize(request *protocol.Request) int {
-	size := fixedRequestSize + len(request.Data) + len(request.Name) + len(request.Target.Path) + 4*len(request.Caller.Groups) +
-		int(unsafe.Sizeof(protocol.Hold{}))*len(request.Holds)
-	if request.Destination != nil {
-		size += len(request.Destination.Path)
-	}
-	if request.Handle != nil {
-		size += 4 * len(request.Handle.Opener.Groups)
-	}
-	return size
 }
 
 // hasFailedWriter reports whether the call would write beyond bytes that may be
@@ -135,20 +119,25 @@ func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, 
 	}
 	spin.RecordCall()
 	isDone := func() bool { return isClosed(pending.done) }
-	if connection, direct := c.startCall(pending); connection != nil {
+	if connection, direct, route := c.startCall(pending); connection != nil {
 		start, slowCount, pollTime := time.Now(), connection.getSlowCount(request.Op), time.Duration(0)
 		if slowCount.Load() < maxSlowCount {
 			pollTime = spinTimeout
 		}
-		if direct != nil {
+		switch {
+		case direct != nil:
 			c.exchangeDirectly(connection, direct, pending, pollTime)
-		} else if pollTime > 0 {
+		case route != nil:
+			route.Await(pollTime, pending.done)
+		case pollTime > 0:
 			connection.receiver.PollUntil(pollTime, isDone)
 		}
 		defer func() { recordLatency(slowCount, time.Since(start)) }()
 	}
-	if !isDone() && !timeout.waitFor(pending.done) && c.abandonCall(pending) {
-		return nil, timeout.getError()
+	if !isDone() && !timeout.waitFor(pending.done) {
+		if c.withdrawFromCaches(pending); c.abandonCall(pending) {
+			return nil, timeout.getError()
+		}
 	}
 	return pending.reply, pending.err
 }
@@ -216,8 +205,8 @@ func (c *Client) reserveSlot() {
 }
 
 // startCall returns the connection that carries the call, or nil. If it also
-// returns a secondary connection, the caller must send the request on that.
-func (c *Client) startCall(pending *call) (*connection, *secondary) {
+// returns a secondary connection or a route to a cache, the caller must send the request with that.
+func (c *Client) startCall(pending *call) (*connection, *secondary, *cacheroute.Call) {
 	c.mu.Lock()
 	connection := c.connection
 	c.registerLocked(pending)
@@ -225,29 +214,24 @@ func (c *Client) startCall(pending *call) (*connection, *secondary) {
 	case c.isClosing.Load(), pending.hasFailedWriter(), c.isStaleWritebackLocked(pending):
 		c.finishLocked(pending, nil, unix.EIO)
 	case connection != nil:
+		if route := c.routeToCacheLocked(connection, pending); route != nil {
+			c.mu.Unlock()
+			return connection, nil, route
+		}
 		if direct := c.takeSecondaryLocked(connection, pending); direct != nil {
 			c.mu.Unlock()
-			return connection, direct
+			return connection, direct, nil
 		}
 		connection.enqueueLocked(pending)
 	default:
 		trigger(c.dialTrigger)
 	}
-	isInline := connection != nil && connection.unansweredSize <= maxInlineSize
+	isInline := connection != nil && connection.unansweredSize <= rpc.MaxInlineSize
 	c.mu.Unlock()
 	if connection != nil {
-		flushRequests(connection.stream, isInline)
+		connection.stream.FlushRequests(isInline)
 	}
-	return connection, nil
-}
-
-// flushRequests writes on the calling goroutine only if that cannot block past a call's timeout.
-func flushRequests(stream *rpc.Conn, isInline bool) {
-	if isInline {
-		stream.Flush()
-	} else {
-		go stream.Flush()
-	}
+	return connection, nil, nil
 }
 
 // startBoundCall sends request on connection and no other.

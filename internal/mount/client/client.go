@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/cacheroute"
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -33,6 +34,8 @@ type Options struct {
 	Logger *slog.Logger // nil selects slog.Default
 	// Monitor, if not nil, counts the calls. One process's clients share it.
 	Monitor *Monitor
+	// Caches, if not nil, carries calls to the caches that the primary advertises. One process's clients share it.
+	Caches *cacheroute.Pool
 	// MaxSecondaryCount bounds the further connections that concurrent calls open,
 	// each of which occupies a thread during a call. It is at most protocol.MaxSecondaryCount.
 	MaxSecondaryCount int
@@ -48,14 +51,15 @@ type Options struct {
 
 // Client is one session with one volume. It is safe for concurrent use.
 type Client struct {
-	options   Options
-	logger    *slog.Logger
-	instance  uint64
-	ctx       context.Context // ends at Close
-	cancel    context.CancelFunc
-	lossCount atomic.Uint64
-	isClosing atomic.Bool
-	isHard    atomic.Bool
+	options       Options
+	logger        *slog.Logger
+	instance      uint64
+	ctx           context.Context // ends at Close
+	cancel        context.CancelFunc
+	lossCount     atomic.Uint64
+	isClosing     atomic.Bool
+	isHard        atomic.Bool
+	cacheCounters cacheroute.Counters
 	// overdueCount is the unfinished elements of holds.overdueRecalls.
 	overdueCount atomic.Int32
 	// stopConnections returns once runConnections has, which alone uses attempt until then.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/linkclock"
 	"nelmark.example/nelfs/internal/sys/bootclock"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
@@ -114,7 +115,7 @@ func (c *Client) connect(ctx context.Context, attempt uint64, renewed *connectio
 	stop()
 	return &connection{
 		stream: stream, hello: hello, welcome: welcome, confirmedAt: sentAt, lastFrame: time.Now(),
-		closed: make(chan struct{}), reports: c.endQueueProgress(queued), linkClock: linkClock{welcome.Clock, time.Now()},
+		closed: make(chan struct{}), reports: c.endQueueProgress(queued), linkClock: linkclock.New(welcome.Clock, time.Now()),
 	}, nil
 }
 
@@ -173,6 +174,9 @@ func (c *Client) detachConnection(connection *connection) {
 	c.connection = nil
 	close(connection.closed)
 	connection.secondaries.closeAllLocked(c.GetProgress())
+	if router := connection.caches.router; router != nil {
+		router.Close()
+	}
 	for _, pending := range c.calls {
 		if pending.isBound {
 			c.finishLocked(pending, nil, unix.ECONNRESET)

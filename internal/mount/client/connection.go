@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/mount/linkclock"
 	"nelmark.example/nelfs/internal/sys/bootclock"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
@@ -45,11 +46,13 @@ type connection struct {
 	unansweredSize int
 	reports        reportHistory
 	ownDelay       schedulingDelay
-	linkClock      linkClock
+	linkClock      linkclock.Clock
+	features       protocol.Features // those that both sides have
 
 	secondaries secondaryPool
 	bypass      bypassState
 	renewal     renewal
+	caches      cacheState
 	// These count stream alone, without the secondary connections.
 	lastFrame   time.Time
 	recallCount uint64
@@ -80,7 +83,7 @@ func (c *connection) getDeadlineLocked(pending *call) time.Duration {
 // enqueueLocked stamps and encodes the call.
 func (c *connection) enqueueLocked(pending *call) {
 	c.stampLocked(pending)
-	pending.sentSize = estimateSize(&pending.request)
+	pending.sentSize = pending.request.EstimateSize()
 	c.unansweredSize += pending.sentSize
 	pending.copyDeferrableDataLocked()
 	c.stream.EnqueueRequest(&pending.request, pending.ownsData)
@@ -94,6 +97,7 @@ func (c *connection) stampLocked(pending *call) {
 		pending.request.Deadline = c.getDeadlineLocked(pending)
 	}
 	pending.isRetransmitted, pending.sentAt = !pending.sentAt.IsZero(), bootclock.Now()
+	pending.cached = cachedCall{}
 }
 
 // serveConnection delivers replies until the connection fails.
@@ -126,6 +130,7 @@ func (c *Client) acceptMainFrame(connection *connection, reply *protocol.Reply) 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	connection.secondaries.isAllowed = reply.AllowsSecondary
+	connection.caches.noteFrameLocked(reply, connection.recallCount)
 	isRecall, isReport := reply.Recall != nil, reply.Status == protocol.StatusProgress
 	c.deliverReplyLocked(connection, reply)
 	connection.lastFrame = c.lastHeard
@@ -168,7 +173,7 @@ func (c *Client) deliverReplyLocked(connection *connection, reply *protocol.Repl
 	} else if pending := c.calls[reply.Tag]; pending != nil {
 		answeredAt := bootclock.Now()
 		connection.renewPageLeaseLocked(pending, answeredAt)
-		c.noteReplyLocked(connection, pending, reply, answeredAt.Sub(pending.sentAt))
+		c.readWindow.noteReply(pending, reply, connection.linkClock.MeasureDelay(reply.Clock, now, answeredAt.Sub(pending.sentAt)), now)
 		connection.unansweredSize -= pending.sentSize
 		if pending.request.Op == protocol.OpLocate {
 			c.holds.mayHoldDirectory = true
@@ -194,6 +199,7 @@ func (c *Client) monitorConnection(connection *connection) {
 			c.dropAllPagesLocked()
 		}
 		c.holds.ageReleases()
+		c.forgetRecallsLocked(connection)
 		connection.ownDelay.noteTick(time.Now())
 		hasStalledCall := c.outage.limit.stalledCount > 0
 		isPinging := ping != nil && c.calls[ping.request.Tag] == ping

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"nelmark.example/nelfs/internal/mount/cacheroute"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -15,6 +16,9 @@ type State struct {
 	PendingCount, AbandonedCount int
 	BusySlotCount, HoldCount     int
 	RetainedSize                 int // bytes that were acknowledged and are not yet durable
+	// CacheCount is the caches that the primary advertises.
+	CacheCount    int
+	CacheCounters *cacheroute.Counters
 }
 
 // ListClients returns the state of each open Client, in the order of their volumes.
@@ -29,10 +33,14 @@ func (m *Monitor) ListClients() (states []State) {
 func (c *Client) readState() State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	cacheCount := 0
+	if c.connection != nil {
+		cacheCount = len(c.connection.caches.servers)
+	}
 	return State{
 		Volume: c.options.Volume, Server: c.diagnostics.server, IsConnected: c.connection != nil,
 		PendingCount: len(c.calls), AbandonedCount: c.outage.abandonedCount, BusySlotCount: protocol.SlotCount - len(c.freeSlots) - len(c.reservedSlots),
-		HoldCount: len(c.holds.counts), RetainedSize: c.retainedSize,
+		HoldCount: len(c.holds.counts), RetainedSize: c.retainedSize, CacheCount: cacheCount, CacheCounters: &c.cacheCounters,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/bootclock"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -27,7 +28,14 @@ func (c *connection) renewPageLeaseLocked(answered *call, now time.Time) {
 // hasOutlivedPageLeaseLocked reports whether the lease expired between a read into the page
 // cache and its reply. The server may then have let a write return without waiting for this client.
 func (c *connection) hasOutlivedPageLeaseLocked(answered *call, reply *protocol.Reply) bool {
-	return reply.Granted&protocol.HoldPages != 0 && c.leaseExpiredAt.Sub(answered.sentAt) > pageLeaseTime
+	switch {
+	case reply.Granted&protocol.HoldPages == 0:
+		return false
+	case answered.cached.route != nil: // neither its request nor its reply has renewed the lease
+		return c.leaseExpiredAt.After(answered.sentAt) || bootclock.Since(c.confirmedAt) >= pageLeaseTime
+	default:
+		return c.leaseExpiredAt.Sub(answered.sentAt) > pageLeaseTime
+	}
 }
 
 // lateRead is the state of a page read whose reply has outlived the page lease.

@@ -40,7 +40,7 @@ func (c *Client) ReadParts(request *protocol.Request, expectedSize uint64, head 
 	c.readWindow.readCount.Add(1)
 	defer c.readWindow.readCount.Add(-1)
 	defer read.record(startTime)
-	if expectedSize < minLockedReadSize {
+	if read.usesCaches = c.mayUseCache(request); expectedSize < minLockedReadSize || read.usesCaches { // only the primary can lock
 		return read.fetchAtomically(0)
 	}
 	return read.fetchAtomically(1)
@@ -101,6 +101,7 @@ type largeRead struct {
 	head                   []byte
 	expectedSize, partSize uint64
 	parallelCount          uint64
+	usesCaches             bool
 
 	// mu guards the fields below during fetchParts.
 	mu sync.Mutex
@@ -177,7 +178,11 @@ func (r *largeRead) fetchNextPart(partSize, endSize uint64) bool {
 		return false
 	}
 	index, offset := len(r.parts), r.requestedSize
-	length := min(partSize, r.partSize-offset%r.partSize, r.request.Length-offset) // later parts stay aligned
+	alignedLength := r.partSize - offset%r.partSize // later parts stay aligned
+	if r.usesCaches {                               // so that no cache needs another's chunk
+		alignedLength = protocol.CacheChunkSize - (r.request.Offset+offset)%protocol.CacheChunkSize
+	}
+	length := min(partSize, alignedLength, r.request.Length-offset)
 	r.parts, r.requestedSize = append(r.parts, partResult{}), offset+length
 	r.mu.Unlock()
 	part := r.fetchPart(offset, length)

@@ -28,26 +28,7 @@ const (
 	congestionDelay        = targetLinkDelay / 2
 	congestionMemory       = 10 * time.Second
 	congestedGrowthDivisor = 16
-	// clockDriftDivisor allows for clocks whose rates differ by 0.1%, twice what NTP applies.
-	clockDriftDivisor = 1000
 )
-
-// linkClock measures how much longer than the fastest one a reply took from the server's send queue to this
-// client. Unlike a round trip, that excludes the distance and the server's execution time. Client.mu guards it.
-type linkClock struct {
-	// A reply without delay, stamped with serverClock, would have arrived at arrivalTime.
-	serverClock time.Duration
-	arrivalTime time.Time
-}
-
-// measureDelay returns the delay of a reply that the server stamped with serverClock, and that has arrived at now.
-func (l *linkClock) measureDelay(serverClock time.Duration, now time.Time, roundTrip time.Duration) time.Duration {
-	elapsed := now.Sub(l.arrivalTime)
-	delay := elapsed - elapsed/clockDriftDivisor - (serverClock - l.serverClock)
-	delay = max(0, min(delay, roundTrip))
-	l.serverClock, l.arrivalTime = serverClock, now.Add(-delay)
-	return delay
-}
 
 // readWindow belongs to a Client, since congestion outlasts a connection. Client.mu guards all but readCount.
 type readWindow struct {
@@ -85,16 +66,14 @@ func (w *readWindow) update(dataSize, deliveredSize uint64, delay time.Duration,
 	}
 }
 
-// noteReplyLocked adapts the read window to the reply to answered.
-func (c *Client) noteReplyLocked(connection *connection, answered *call, reply *protocol.Reply, roundTrip time.Duration) {
-	now, window := c.lastHeard, &c.readWindow
-	delay := connection.linkClock.measureDelay(reply.Clock, now, roundTrip)
+// noteReply adapts the window to the reply to answered, which has spent delay in the link's queues.
+func (w *readWindow) noteReply(answered *call, reply *protocol.Reply, delay time.Duration, now time.Time) {
 	if delay > congestionDelay {
-		window.congestedAt = now
+		w.congestedAt = now
 	}
 	if answered.request.Op == protocol.OpRead && len(reply.Data) > 0 {
-		window.receivedSize += uint64(len(reply.Data))
-		window.update(uint64(len(reply.Data)), window.receivedSize-answered.earlierReceivedSize, delay, now)
+		w.receivedSize += uint64(len(reply.Data))
+		w.update(uint64(len(reply.Data)), w.receivedSize-answered.earlierReceivedSize, delay, now)
 	}
 }
 

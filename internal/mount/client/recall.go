@@ -200,7 +200,7 @@ func (c *Client) completeReassertion(connection *connection, pending []<-chan st
 	if !connection.waitForAll(pending) {
 		return
 	}
-	c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Flags: protocol.FlagComplete})
+	go c.enableFeatures(connection, c.startBoundCall(connection, &protocol.Request{Op: protocol.OpReassert, Flags: protocol.FlagComplete, Mode: uint32(c.getFeatures())}))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	connection.isReasserted = true

@@ -203,10 +203,12 @@ func (c *Client) acceptSecondaryFrame(main *connection, s *secondary, reply *pro
 	return isDone
 }
 
-// deliverAfterRecallsLocked delivers a reply from a secondary connection, or keeps it until its recalls have arrived.
+// deliverAfterRecallsLocked delivers a reply from a secondary connection or a cache, or keeps it until its recalls have arrived.
 func (c *Client) deliverAfterRecallsLocked(main *connection, reply *protocol.Reply) {
 	if reply.RecallCount > main.recallCount {
 		main.secondaries.earlyReplies = append(main.secondaries.earlyReplies, reply)
+	} else if pending := c.calls[reply.Tag]; pending != nil && pending.cached.route != nil {
+		c.deliverCachedReplyLocked(main, pending, reply)
 	} else {
 		c.deliverReplyLocked(main, reply)
 	}

@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"os"
 	"sync"
 	"time"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/mount/cacheroute"
 	"nelmark.example/nelfs/internal/mount/client"
 	"nelmark.example/nelfs/internal/mount/fusefs"
 )
@@ -29,6 +32,8 @@ type Options struct {
 	Logger     *slog.Logger
 	Monitor    *client.Monitor
 	NewDialer  func(clusterMap config.ClusterMap, volume string) Dialer
+	// DialCache connects to a cache server. If it is nil, the primaries get all calls.
+	DialCache func(context.Context, config.Endpoint) (net.Conn, error)
 }
 
 // Process serves one mountpoint. Only SetClusterMap is safe for concurrent use.
@@ -45,6 +50,7 @@ type Process struct {
 	unmounted    map[string]bool // volumes that somebody else has unmounted, and that stay so
 	lastProblems string          // of updateVolumes
 	mapChanged   chan struct{}
+	caches       *cacheroute.Pool // may be nil
 
 	mu         sync.Mutex
 	clusterMap config.ClusterMap
@@ -57,6 +63,9 @@ func newProcess(options Options) *Process {
 		mapChanged: make(chan struct{}, 1), routes: map[string]route{},
 	}
 	p.SetClusterMap(options.Settings.ClusterMap)
+	if options.DialCache != nil {
+		p.caches = cacheroute.NewPool(cacheroute.Options{Dial: p.dialCache, Logger: options.Logger, IsRandom: os.Getenv("NELFS_CACHE_ROUTING") == "random"})
+	}
 	return p
 }
 

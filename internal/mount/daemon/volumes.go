@@ -100,7 +100,7 @@ func (p *Process) reconnectChanged() {
 func (p *Process) getClientOptions(volume, mountedPath string) client.Options {
 	return client.Options{
 		NamespacePath: p.getNamespacePath(mountedPath),
-		Volume:        volume, MountName: p.control.getMountName(p.mountpoint), Logger: p.options.Logger, Monitor: p.options.Monitor,
+		Volume:        volume, MountName: p.control.getMountName(p.mountpoint), Logger: p.options.Logger, Monitor: p.options.Monitor, Caches: p.caches,
 		MaxSecondaryCount: protocol.MaxSecondaryCount, IsHard: p.isHard(), UntilNextTick: monotime.UntilNextTick,
 		Dial: func(ctx context.Context) (net.Conn, error) {
 			p.mu.Lock()
@@ -109,6 +109,17 @@ func (p *Process) getClientOptions(volume, mountedPath string) client.Options {
 			return dial(ctx)
 		},
 	}
+}
+
+// dialCache connects to server at its address in the latest map.
+func (p *Process) dialCache(ctx context.Context, server string) (net.Conn, error) {
+	p.mu.Lock()
+	endpoint := p.clusterMap.GetEndpoint(server)
+	p.mu.Unlock()
+	if endpoint.Address == "" {
+		return nil, fmt.Errorf("this host's cluster map has no server %q", server)
+	}
+	return p.options.DialCache(ctx, endpoint)
 }
 
 // getNamespacePath returns the path in the map of the volume at mountedPath, or "" unless the map is signed.

@@ -17,13 +17,13 @@ import (
 //	          can serve the attachment. After a failure, Errno is not zero and Data is the cause.
 //	OpDetach  The cache forgets the attachment, and need not answer its calls. It has no reply.
 //	OpPing    The heartbeat. The cache answers at once, without the primary. Count is the nanoseconds for which
-//	          it has had a request outstanding at the attachment's primary without hearing from it, or zero.
+//	          it has waited for a validation by the attachment's primary, or zero.
 //	A call    One for which IsCacheable is true. The reply is the primary's, or has StatusDeclined. It never
 //	          has StatusWaiting or a Recall.
 //
 // In every reply, Clock is the cache's own monotonic clock when it queued the frame, and Position and Seal
 // are ignored. RecallCount is the main connection's, read after the call was validated or executed.
-// In the reply to a ReadPart, Count and Offset are the primary's data version and page version when it read
+// In the reply to a ReadPart, Count and Offset are the primary's data version and page version of
 // that data, without FlagPageCache too, so that parts from different servers can be compared.
 
 const (

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -186,6 +187,20 @@ func (r *Request) codeFlags(c *codec.Codec) {
 			r.ExpectedEntries[index].Child.Code(c)
 		}
 	}
+}
+
+// EstimateSize returns an upper bound for the encoded request.
+func (r *Request) EstimateSize() int {
+	const fixedSize = 384
+	size := fixedSize + len(r.Data) + len(r.Name) + len(r.Target.Path) + 4*len(r.Caller.Groups) +
+		int(unsafe.Sizeof(Hold{}))*len(r.Holds) + int(unsafe.Sizeof(CacheCall{}))*len(r.CanceledCalls)
+	if r.Destination != nil {
+		size += len(r.Destination.Path)
+	}
+	if r.Handle != nil {
+		size += 4 * len(r.Handle.Opener.Groups)
+	}
+	return size
 }
 
 // CheckLimits returns the error for a request that the server's decoder would

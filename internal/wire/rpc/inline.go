@@ -8,6 +8,19 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
+// MaxInlineSize is a total size of requests that fits in a socket's default send buffer.
+const MaxInlineSize = 16 << 10
+
+// FlushRequests writes on the calling goroutine only if isInline: the unanswered requests are
+// within MaxInlineSize, so that the write cannot block past a call's timeout.
+func (c *Conn) FlushRequests(isInline bool) {
+	if isInline {
+		c.Flush()
+	} else {
+		go c.Flush()
+	}
+}
+
 // SendInline sends the only request of a direct connection from the calling thread. It never
 // blocks, and keeps no reference to request: a goroutine writes what the socket has no room for.
 func (c *Conn) SendInline(request *protocol.Request) {

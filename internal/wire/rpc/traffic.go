@@ -1,6 +1,10 @@
 package rpc
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // minTransferSize bytes between two samples are more than the pings, reports and recalls of a connection.
 const minTransferSize = 4 << 10
@@ -40,4 +44,12 @@ func (c *Conn) SampleTraffic(previous *TrafficSample) (isTransferring bool) {
 		*previous = TrafficSample{info.Bytes_received, info.Bytes_acked, info.Unacked > 0 || info.Notsent_bytes > 0}
 	})
 	return isTransferring
+}
+
+// ReadInputAge returns the time since data last arrived, even if it is unread. It is unknown for a connection that cannot be polled.
+func (c *Conn) ReadInputAge() (age time.Duration, isKnown bool) {
+	if c.socket == nil {
+		return 0, false
+	}
+	return c.socket.readInputAge(), true
 }

@@ -1,0 +1,197 @@
+package cacheroute
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
+)
+
+const (
+	// maxAttemptCount caches get a call before the primary does.
+	maxAttemptCount = 3
+	// A call is hedged after the link's usual round trip, or minHedgeDelay. A link that is slower than
+	// maxHedgeDelay is overloaded, and so are probably the others.
+	minHedgeDelay, maxHedgeDelay = 2 * time.Millisecond, minTimeout
+	// hedgeCost calls earn one hedge, and at most maxHedgeBurst are saved.
+	hedgeCost, maxHedgeBurst = 20, 10
+)
+
+// Call is a request that is with one or more caches.
+type Call struct {
+	router  *Router
+	tag     uint64 // on the main connection
+	request protocol.Request
+	// These are constant, and for Await.
+	firstLink  *link
+	isInline   bool
+	hedgeDelay time.Duration // zero if the call is not to be hedged
+
+	attempts     []*exchange // those that are unanswered and not canceled
+	attemptCount int         // all that were started
+	hasEnded     bool
+}
+
+// Start gives a cacheable request to a cache, or returns nil if the primary must get it. The caller
+// must then run Await. The memory that request refers to must not change until the call has ended.
+func (r *Router) Start(request *protocol.Request) *Call {
+	r.pool.mu.Lock()
+	defer r.pool.mu.Unlock()
+	if r.pool.options.IsRandom && rand.N(2) == 0 {
+		return nil
+	}
+	call := &Call{router: r, tag: request.Tag, request: *request}
+	l := call.addAttemptLocked(time.Now())
+	if l == nil {
+		return nil
+	}
+	call.firstLink, call.isInline = l, l.unansweredSize <= rpc.MaxInlineSize
+	r.hedgeCredit = min(r.hedgeCredit+1, maxHedgeBurst*hedgeCost)
+	// A read is never hedged: it would double the bytes, and make a second cache fetch its chunk.
+	if delay := max(minHedgeDelay, l.roundTrip.getUpperBound()); request.Op != protocol.OpRead && delay <= maxHedgeDelay && r.hedgeCredit >= hedgeCost {
+		call.hedgeDelay = delay
+	}
+	return call
+}
+
+// Await sends the request, and polls for its reply for up to pollTime. It returns once done is closed, or
+// once the call needs no more of its caller: after at most maxHedgeDelay, unless pollTime is longer.
+func (c *Call) Await(pollTime time.Duration, done <-chan struct{}) {
+	start := time.Now()
+	isAnswered := func() bool {
+		select {
+		case <-done:
+			return true
+		default:
+			return false
+		}
+	}
+	if c.firstLink.stream.FlushRequests(c.isInline); pollTime > 0 {
+		c.firstLink.receiver.PollUntil(pollTime, isAnswered)
+	}
+	if c.hedgeDelay == 0 || isAnswered() {
+		return
+	}
+	timer := time.NewTimer(c.hedgeDelay - time.Since(start))
+	defer timer.Stop()
+	select {
+	case <-done:
+	case <-timer.C:
+		c.hedge()
+	}
+}
+
+func (c *Call) hedge() {
+	r := c.router
+	r.pool.mu.Lock()
+	defer r.pool.mu.Unlock()
+	if c.hasEnded || c.attemptCount > 1 || r.hedgeCredit < hedgeCost {
+		return
+	}
+	if l := c.addAttemptLocked(time.Now()); l != nil {
+		r.hedgeCredit -= hedgeCost
+		r.counters.HedgeCount.Add(1)
+		go l.stream.Flush()
+	}
+}
+
+// Withdraw ends the call without a reply. It returns false if the call has already ended.
+func (c *Call) Withdraw() bool {
+	c.router.pool.mu.Lock()
+	defer c.router.pool.mu.Unlock()
+	return c.endLocked()
+}
+
+func (c *Call) hasAttemptLocked(a *attachment) bool {
+	return slices.ContainsFunc(c.attempts, func(e *exchange) bool { return e.attachment == a })
+}
+
+// addAttemptLocked returns the link that has the attempt and needs a flush, or nil if no further cache can take the call.
+func (c *Call) addAttemptLocked(now time.Time) *link {
+	if c.attemptCount == maxAttemptCount {
+		return nil
+	}
+	a := c.router.selectCacheLocked(c, now)
+	if a == nil {
+		return nil
+	}
+	slot, isFree := c.router.slots.take()
+	if !isFree {
+		return nil
+	}
+	c.request.Slot = slot
+	e := a.link.enqueueLocked(&c.request, a, now)
+	e.call, e.slot = c, slot
+	c.attempts = append(c.attempts, e)
+	c.attemptCount++
+	a.link.attemptCount++
+	a.link.noteCallLocked(now)
+	return a.link
+}
+
+// failOverLocked gives the call to another server, unless a usable cache has it. A silent cache keeps its
+// attempt, whose reply is often the first if the silence was congestion.
+func (c *Call) failOverLocked(now time.Time) {
+	if c.hasEnded || slices.ContainsFunc(c.attempts, func(e *exchange) bool { return e.attachment.isUsableLocked() }) {
+		return
+	}
+	if l := c.addAttemptLocked(now); l != nil {
+		go l.stream.Flush()
+	} else {
+		c.moveToPrimaryLocked()
+	}
+}
+
+func (c *Call) moveToPrimaryLocked() {
+	if c.endLocked() && !c.router.isClosed {
+		go c.router.primary.Resend(c.tag)
+	}
+}
+
+// endLocked cancels the remaining attempts. It returns false if the call had already ended.
+func (c *Call) endLocked() bool {
+	if c.hasEnded {
+		return false
+	}
+	for _, e := range c.attempts {
+		e.link.removeLocked(e)
+		c.router.cancelLocked(e)
+	}
+	c.hasEnded, c.attempts = true, nil
+	return true
+}
+
+func (c *Call) removeAttemptLocked(e *exchange) {
+	c.attempts = slices.DeleteFunc(c.attempts, func(other *exchange) bool { return other == e })
+}
+
+// dropAttemptLocked cancels an attempt that its link has removed.
+func (c *Call) dropAttemptLocked(e *exchange) {
+	c.removeAttemptLocked(e)
+	c.router.cancelLocked(e)
+}
+
+// acceptReplyLocked reports whether reply is the call's result. The link has removed e.
+func (c *Call) acceptReplyLocked(e *exchange, reply *protocol.Reply, now time.Time) bool {
+	r := c.router
+	if reply.Status != protocol.StatusDeclined {
+		c.removeAttemptLocked(e)
+		r.slots.free(e.slot)
+		e.attachment.backoff = backoff{}
+		r.notePopularityLocked(&c.request, reply)
+		r.counters.AnswerCount.Add(1)
+		return c.endLocked()
+	}
+	r.counters.DeclineCount.Add(1)
+	if c.dropAttemptLocked(e); reply.Errno == unix.ENOTCONN {
+		e.attachment.failLocked("the cache has ended the attachment", now)
+		c.failOverLocked(now)
+	} else {
+		c.moveToPrimaryLocked()
+	}
+	return false
+}

@@ -1,0 +1,211 @@
+package cacheroute
+
+import (
+	"errors"
+	"time"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// A slow call says nothing about its cache, which may be waiting for the primary, for a disk, or for a congested
+// link. Moving such calls would multiply the load that delays them. So a link with a slow call sends a heartbeat,
+// which the cache answers by itself, and gives its calls up only if not one byte arrives for a timeout after that.
+
+const (
+	// A dead cache adds minHeartbeatDelay and minTimeout to a call, on an idle network.
+	minHeartbeatDelay = 20 * time.Millisecond
+	minTimeout        = 50 * time.Millisecond
+	maxTimeout        = 8 * time.Second
+	// secondTimeout is the least timeout for that long after another link's. Two silent caches are far more
+	// often a sudden congestion than two failures, and the calls of every mount would end up at the primary.
+	secondTimeout = time.Second
+	// closeTimeout of silence replaces a link, before TCP's retransmission backoff can prolong a partition.
+	closeTimeout = 12 * time.Second
+	// minCallTimeout moves a call to the primary although its cache answers heartbeats.
+	minCallTimeout = 10 * time.Second
+	// idleTimeout without a call closes a link.
+	idleTimeout = time.Minute
+	// stallFactor times the primary's own round trip is a wait for a validation that shows a cache to be cut off.
+	stallFactor = 4
+)
+
+var errSilent = errors.New("it has not answered a heartbeat for " + closeTimeout.String())
+
+// monitorState is what a link knows of its cache's health.
+type monitorState struct {
+	timer      *time.Timer
+	checkAt    time.Time // when timer fires
+	lastCallAt time.Time
+	lastHeard  time.Time
+	heartbeat  *exchange // nil unless one is unanswered
+	answeredAt time.Time // of the latest heartbeat
+	// isSilent: the link has timed out, and gets no calls until a frame arrives. The unanswered heartbeat is the probe.
+	isSilent bool
+}
+
+// getTimeoutLocked returns how long a working cache may be silent after a heartbeat.
+func (l *link) getTimeoutLocked(now time.Time) time.Duration {
+	return min(max(minTimeout, 2*l.roundTrip.mean, 2*l.pool.linkDelay.get(now)), maxTimeout)
+}
+
+// getFailoverTimeoutLocked is getTimeoutLocked for giving the link's calls up.
+func (l *link) getFailoverTimeoutLocked(now time.Time) time.Duration {
+	timeout := l.getTimeoutLocked(now)
+	if last := l.pool.lastTimeout; last.link != l && now.Sub(last.time) < secondTimeout {
+		return max(timeout, secondTimeout)
+	}
+	return timeout
+}
+
+func (l *link) getHeartbeatDelayLocked() time.Duration {
+	return min(max(minHeartbeatDelay, l.roundTrip.getUpperBound()), maxTimeout)
+}
+
+// startMonitorLocked sends the first heartbeat, which measures the round trip.
+func (l *link) startMonitorLocked(now time.Time) {
+	l.monitor = monitorState{timer: time.AfterFunc(dialTimeout, l.check), checkAt: now.Add(dialTimeout), lastCallAt: now, lastHeard: now}
+	l.sendHeartbeatLocked(nil, now)
+}
+
+func (l *link) sendHeartbeatLocked(a *attachment, now time.Time) {
+	l.monitor.heartbeat = l.enqueueLocked(&protocol.Request{Op: protocol.OpPing}, a, now)
+	go l.stream.Flush()
+}
+
+// scheduleCheckLocked makes check run after delay or earlier.
+func (l *link) scheduleCheckLocked(delay time.Duration, now time.Time) {
+	if state, checkAt := &l.monitor, now.Add(delay); checkAt.Before(state.checkAt) {
+		state.checkAt = checkAt
+		state.timer.Reset(delay)
+	}
+}
+
+func (l *link) noteCallLocked(now time.Time) {
+	l.monitor.lastCallAt = now
+	l.scheduleCheckLocked(l.getHeartbeatDelayLocked(), now)
+}
+
+func (l *link) noteFrameLocked(now time.Time) {
+	l.monitor.lastHeard, l.monitor.isSilent = now, false
+}
+
+func (l *link) check() {
+	l.pool.mu.Lock()
+	defer l.pool.mu.Unlock()
+	if l.isClosed {
+		return
+	}
+	state, now := &l.monitor, time.Now()
+	l.stream.SampleTraffic(&l.traffic)
+	if l.traffic.GetMaxSize() >= l.pool.options.MaxTrafficSize || l.attemptCount == 0 && now.Sub(state.lastCallAt) >= idleTimeout {
+		l.closeLocked(nil)
+		return
+	}
+	delay := l.checkCallsLocked(now)
+	if state.heartbeat != nil {
+		delay = l.checkSilenceLocked(now)
+	}
+	if !l.isClosed {
+		state.checkAt = now.Add(delay)
+		state.timer.Reset(delay)
+	}
+}
+
+// checkCallsLocked sends a heartbeat if a call is slow, and returns the time until the next one may be.
+func (l *link) checkCallsLocked(now time.Time) time.Duration {
+	state, heartbeatDelay := &l.monitor, l.getHeartbeatDelayLocked()
+	callTimeout, delay := max(minCallTimeout, maxSampleGrowth*l.getTimeoutLocked(now)), idleTimeout
+	for _, e := range l.exchanges { // in random order, so that each attachment gets heartbeats
+		if e.call == nil {
+			continue
+		}
+		waitTime := min(now.Sub(e.sentAt), now.Sub(state.answeredAt))
+		switch {
+		case now.Sub(e.sentAt) >= callTimeout:
+			e.call.router.counters.TimeoutCount.Add(1)
+			e.call.moveToPrimaryLocked()
+		case waitTime < heartbeatDelay:
+			delay = min(delay, heartbeatDelay-waitTime)
+		case state.heartbeat == nil:
+			l.sendHeartbeatLocked(e.attachment, now)
+		}
+	}
+	return delay
+}
+
+// checkSilenceLocked follows an unanswered heartbeat, and returns the time until its next run.
+func (l *link) checkSilenceLocked(now time.Time) time.Duration {
+	state := &l.monitor
+	silence := min(now.Sub(state.heartbeat.sentAt), now.Sub(state.lastHeard))
+	if age, isKnown := l.stream.ReadInputAge(); isKnown { // a part of a large frame, or this process is slow to read
+		silence = min(silence, age)
+	}
+	if silence >= closeTimeout {
+		l.closeLocked(errSilent)
+		return 0
+	}
+	if timeout := l.getFailoverTimeoutLocked(now); !state.isSilent && silence < timeout {
+		return timeout - silence
+	}
+	if !state.isSilent {
+		state.isSilent = true
+		l.noteTimeoutLocked(now)
+		for _, e := range l.exchanges {
+			if e.call != nil {
+				e.call.router.counters.TimeoutCount.Add(1)
+				e.call.failOverLocked(now)
+			}
+		}
+	}
+	return closeTimeout - silence
+}
+
+func (l *link) noteTimeoutLocked(now time.Time) {
+	l.pool.lastTimeout.link, l.pool.lastTimeout.time = l, now
+}
+
+// acceptHeartbeatLocked takes the time for which the cache has waited for a validation by the heartbeat's primary.
+// That cache is cut off if the primary has meanwhile answered this mount. Otherwise the primary is slow or
+// paused, and the calls stay where they are: it could not serve all mounts when it continues.
+func (l *link) acceptHeartbeatLocked(heartbeat *exchange, stallTime time.Duration, now time.Time) {
+	l.monitor.heartbeat, l.monitor.answeredAt = nil, now
+	if l.attemptCount > 0 {
+		l.scheduleCheckLocked(l.getHeartbeatDelayLocked(), now)
+	}
+	if l.pool.backoffs[l.server] != nil {
+		delete(l.pool.backoffs, l.server)
+		l.pool.options.Logger.Info("connected to a cache", "cache", l.server)
+	}
+	a := heartbeat.attachment
+	if a == nil || a.link != l || stallTime < minHeartbeatDelay/2 {
+		return
+	}
+	// The stall began no later than stallTime before now, and lasted at least until the heartbeat was sent.
+	probe := a.router.probe
+	isWithinStall := now.Sub(probe.sentAt) <= stallTime && !probe.answeredAt.IsZero() && probe.answeredAt.Before(heartbeat.sentAt)
+	switch {
+	case !isWithinStall:
+		a.router.startProbeLocked(now)
+	case stallTime >= max(l.getFailoverTimeoutLocked(now), stallFactor*probe.answeredAt.Sub(probe.sentAt)):
+		l.noteTimeoutLocked(now)
+		a.router.counters.TimeoutCount.Add(1)
+		a.failLocked("the cache cannot reach the volume's primary", now)
+	}
+}
+
+// primaryProbe is a ping on the main connection. answeredAt is zero while it is unanswered.
+type primaryProbe struct{ sentAt, answeredAt time.Time }
+
+func (r *Router) startProbeLocked(now time.Time) {
+	if !r.probe.sentAt.IsZero() && r.probe.answeredAt.IsZero() {
+		return
+	}
+	r.probe = primaryProbe{sentAt: now}
+	go func() {
+		if r.primary.Exchange(&protocol.Request{Op: protocol.OpPing}) == nil {
+			r.pool.mu.Lock()
+			defer r.pool.mu.Unlock()
+			r.probe.answeredAt = time.Now()
+		}
+	}()
+}
