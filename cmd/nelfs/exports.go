@@ -39,7 +39,7 @@ func init() {
 
 	addAdminCommand(volumeCommand, "list", "List the volumes and their directories", 0, func(admin administrator, _ []string) error {
 		clusterMap := admin.GetMap()
-		writeTable("NAME\tPATH\tREPLICAS\tLEASE\tCACHES", slices.Sorted(maps.Keys(clusterMap.Volumes)), func(name string) []any {
+		writeTable("NAME\tPATH\tREPLICAS\tLEASE\tCACHES\tREPAIR AFTER", slices.Sorted(maps.Keys(clusterMap.Volumes)), func(name string) []any {
 			var locations []string
 			for _, server := range clusterMap.Volumes[name].Servers {
 				locations = append(locations, strings.TrimSuffix(server+":"+clusterMap.Servers[server].Volumes[name].ExportDirectory, ":"))
@@ -48,7 +48,7 @@ func init() {
 			if duration := clusterMap.Volumes[name].GetLease(); duration != 0 {
 				lease = duration.String()
 			}
-			return []any{name, clusterMap.Volumes[name].Path, strings.Join(locations, " "), lease, clusterMap.Volumes[name].GetCaches()}
+			return []any{name, clusterMap.Volumes[name].Path, strings.Join(locations, " "), lease, clusterMap.Volumes[name].GetCaches(), clusterMap.Volumes[name].GetRepairDelay()}
 		})
 		return nil
 	})

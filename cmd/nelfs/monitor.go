@@ -12,6 +12,7 @@ import (
 	"nelmark.example/nelfs/internal/ops/admin"
 	"nelmark.example/nelfs/internal/ops/doctor"
 	"nelmark.example/nelfs/internal/ops/exporter"
+	"nelmark.example/nelfs/internal/ops/repair"
 	"nelmark.example/nelfs/internal/ops/trace"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/state/identity"
@@ -37,7 +38,12 @@ func startServerMonitoring(ctx context.Context, settings *config.Server, credent
 		}
 		return append(diagnoseServer(settings, credentials.GetName(), clusterMap), doctor.CheckClock(), doctor.CheckCertificate(credentials.GetCertificate(), settings.TLS.Key))
 	}
+	var repairer *repair.Repairer
+	if settings.AuthorityDirectory != "" {
+		repairer = repair.Start(ctx, routes, settings.Source.GetAbsolutePath("admin.toml"), logger)
+	}
 	(&admin.Service{
+		ListRepairFindings: repairer.ListFindings,
 		ListForeignChanges: foreignChanges.List, ListVolumes: service.ListVolumes, GetMirrors: getMirrors, GetCertificate: credentials.GetCertificate, Diagnose: diagnose, ListUserProblems: resolver.ListProblems}).Register(routes)
 	startExporter(ctx, settings.Process, exporter.Server{ListVolumes: service.ListVolumes, GetMirrors: getMirrors}, credentials, logger)
 }

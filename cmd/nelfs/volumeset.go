@@ -14,7 +14,7 @@ import (
 
 func init() {
 	var options config.VolumeOptions
-	command := addAdminCommand(volumeCommand, "set NAME [--lease DURATION] [--caches auto|none|HOST,...]", "Change a volume's options while it is in use", 1, func(admin administrator, arguments []string) error {
+	command := addAdminCommand(volumeCommand, "set NAME [--lease DURATION] [--caches auto|none|HOST,...] [--repair-after DURATION]", "Change a volume's options while it is in use", 1, func(admin administrator, arguments []string) error {
 		return admin.setVolumeOptions(arguments[0], options)
 	})
 	const leaseUsage = "the `DURATION`, such as 15m, for which a cut-off mount keeps its locks and unlinked files; \"default\" selects each server's own"
@@ -27,7 +27,15 @@ func init() {
 		options.Caches, err = parseCaches(text)
 		return err
 	})
-	command.MarkFlagsOneRequired("lease", "caches")
+	const repairUsage = "the `DURATION` for which a replica may be away before it is replaced on an offered disk, \"never\", or \"default\" for 30m"
+	command.Flags().Func("repair-after", repairUsage, func(text string) (err error) {
+		if options.RepairDelay = new(config.RepairDelay); text != "default" {
+			*options.RepairDelay = config.RepairDelay(text)
+			_, err = options.RepairDelay.Parse()
+		}
+		return err
+	})
+	command.MarkFlagsOneRequired("lease", "caches", "repair-after")
 }
 
 func parseCaches(text string) (*config.CacheSelection, error) {
@@ -71,6 +79,9 @@ func (a administrator) setVolumeOptions(volume string, options config.VolumeOpti
 	route := a.GetMap().Volumes[volume]
 	if !options.IsApplied(route.VolumeOptions) {
 		return fmt.Errorf("the authority %s has ignored the option; upgrade nelfs there, and repeat the command", a.GetMap().Authority)
+	}
+	if options.Lease == nil && options.Caches == nil { // Only the authority reads the others, also while a replica is away.
+		return a.reportChange(nil)
 	}
 	for _, server := range route.Servers {
 		if err := a.callServer(a.ctx, server, volumeOptionsRoute, volume, nil); err != nil {

@@ -94,13 +94,15 @@ func TestVolumeSetRefusesBadInput(t *testing.T) {
 	store1.addVolume("projects", store1)
 	clusterMap := store1.readFile("server/map.toml")
 	for arguments, expected := range map[string]string{
-		"projects":                              "[lease caches] is required",
+		"projects":                              "[lease caches repair-after] is required",
 		"other --lease 15m":                     `there is no volume "other"`,
 		"projects --lease 900":                  "expected a duration with a unit",
 		"projects --lease 0":                    "expected a lease from 30s to 24h, got 0s",
 		"projects --lease -1m":                  "got -1m0s",
 		"projects --lease 29s":                  "got 29s",
 		"projects --lease 25h":                  "got 25h0m0s",
+		"projects --repair-after 30":            `expected "never" or a duration of at least 5s`,
+		"projects --repair-after 1s":            `got "1s"`,
 		"projects --caches=":                    `expected "auto", "none", names of servers`,
 		"projects --caches store1,store9":       `there is no server "store9"`,
 		"projects --caches auto,store1":         `there is no server "auto"`,

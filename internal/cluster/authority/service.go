@@ -120,6 +120,12 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 		route.VolumeOptions = route.ApplyTo(current.Volumes[name].VolumeOptions)
 		clusterMap.Volumes[name] = route
 	}
+	for name, server := range clusterMap.Servers {
+		if server.Disks == nil {
+			server.Disks = current.Servers[name].Disks
+			clusterMap.Servers[name] = server
+		}
+	}
 	clusterMap.Authority, clusterMap.RevocationList, clusterMap.DeletedTokens = current.Authority, current.RevocationList, current.DeletedTokens
 	text, err := s.commit(clusterMap)
 	if err == nil {

@@ -47,6 +47,9 @@ type MapServer struct {
 	Address string `toml:"address"` // HOST:PORT
 	// IsRevoked marks a server whose replacement has not joined yet.
 	IsRevoked bool `toml:"revoked,omitempty"`
+	// Disks are directories in which a repair may create replicas. In a request to the
+	// authority nil keeps them, since an older command omits them.
+	Disks []string `toml:"disks,omitempty"`
 	// Volumes are served in addition to those of the server's own file.
 	Volumes map[string]ServerVolume `toml:"volumes,omitempty"`
 }
@@ -86,14 +89,14 @@ func GetControlAddress(address string) string {
 	return net.JoinHostPort(host, strconv.Itoa(number+1))
 }
 
-// Clone returns a copy that shares nothing with m, and whose maps and RevokedUsers are not nil.
+// Clone returns a copy that shares nothing with m, and whose maps, Disks and RevokedUsers are not nil.
 func (m ClusterMap) Clone() ClusterMap {
 	clone := m
 	clone.RootHosts, clone.Coordinators, clone.EtcdEndpoints = slices.Clone(m.RootHosts), slices.Clone(m.Coordinators), slices.Clone(m.EtcdEndpoints)
 	clone.RevokedUsers, clone.DeletedTokens = append([]Revocation{}, m.RevokedUsers...), slices.Clone(m.DeletedTokens)
 	clone.Servers, clone.Volumes = map[string]MapServer{}, map[string]Route{}
 	for name, server := range m.Servers {
-		server.Volumes = maps.Collect(maps.All(server.Volumes))
+		server.Disks, server.Volumes = append([]string{}, server.Disks...), maps.Collect(maps.All(server.Volumes))
 		clone.Servers[name] = server
 	}
 	for name, route := range m.Volumes {

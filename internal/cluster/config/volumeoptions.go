@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -20,6 +21,16 @@ type VolumeOptions struct {
 	Lease *Duration `toml:"lease,omitempty" json:",omitempty"`
 	// Caches are the servers that may answer the volume's reads while it is hot.
 	Caches *CacheSelection `toml:"caches,omitempty" json:",omitempty"`
+	// RepairDelay is the absence after which a replica is replaced, on a disk of MapServer.Disks.
+	RepairDelay *RepairDelay `toml:"repair_after,omitempty" json:",omitempty"`
+}
+
+// GetRepairDelay returns DefaultRepairDelay if none is set.
+func (o VolumeOptions) GetRepairDelay() RepairDelay {
+	if o.RepairDelay == nil || *o.RepairDelay == "" {
+		return DefaultRepairDelay
+	}
+	return *o.RepairDelay
 }
 
 // GetCaches returns DefaultCaches if no selection is set.
@@ -45,19 +56,14 @@ func (o VolumeOptions) GetLease() time.Duration {
 
 // ApplyTo returns the options that the request o makes of current.
 func (o VolumeOptions) ApplyTo(current VolumeOptions) VolumeOptions {
-	if o.Lease != nil {
-		current.Lease = o.Lease
+	return VolumeOptions{applyOption(o.Lease, current.Lease), applyOption(o.Caches, current.Caches), applyOption(o.RepairDelay, current.RepairDelay)}
+}
+
+func applyOption[Value comparable](requested, current *Value) *Value {
+	if result := cmp.Or(requested, current); result != nil && *result != *new(Value) {
+		return result
 	}
-	if current.GetLease() == 0 {
-		current.Lease = nil
-	}
-	if o.Caches != nil {
-		current.Caches = o.Caches
-	}
-	if current.Caches != nil && *current.Caches == "" {
-		current.Caches = nil
-	}
-	return current
+	return nil
 }
 
 // CheckLease reports whether lease is within MinLease and MaxLease.
@@ -69,7 +75,9 @@ func CheckLease(lease time.Duration) error {
 }
 
 func (o VolumeOptions) validate(source Source, key string) error {
-	if o.Lease == nil {
+	if _, err := o.GetRepairDelay().Parse(); err != nil {
+		return source.WrapError(key+".repair_after", err)
+	} else if o.Lease == nil {
 		return nil
 	} else if o.Lease.err != nil || o.Lease.Duration == 0 {
 		return source.CheckDuration(key+".lease", *o.Lease)
@@ -81,8 +89,8 @@ func (o VolumeOptions) validate(source Source, key string) error {
 // So a signed map has each newer key after "#+ ", which is a comment to them. The signature covers it like any other line.
 // Release 06d6d31 wrote revoked_users and deleted_tokens in that way.
 var (
-	newKeyPattern       = regexp.MustCompile(`(?m)^(lease|caches) = `)
-	commentedKeyPattern = regexp.MustCompile(`(?m)^#\+ ((lease|caches|revoked_users|deleted_tokens) = )`)
+	newKeyPattern       = regexp.MustCompile(`(?m)^(lease|caches|repair_after|disks) = `)
+	commentedKeyPattern = regexp.MustCompile(`(?m)^#\+ ((lease|caches|repair_after|disks|revoked_users|deleted_tokens) = )`)
 )
 
 // CommentNewKeys converts an encoded cluster map to the form that every release reads.

@@ -122,7 +122,8 @@ func isAffected(server string, previous, current config.ClusterMap) bool {
 		return true
 	}
 	for name := range current.Servers[server].Volumes {
-		if !slices.Equal(previous.Volumes[name].Servers, current.Volumes[name].Servers) || previous.Volumes[name].GetLease() != current.Volumes[name].GetLease() {
+		before, after := previous.Volumes[name], current.Volumes[name]
+		if !slices.Equal(before.Servers, after.Servers) || before.GetLease() != after.GetLease() || before.GetCaches() != after.GetCaches() {
 			return true
 		}
 	}

@@ -45,6 +45,7 @@ type Service struct {
 	GetCertificate     func() *x509.Certificate
 	ListForeignChanges func() map[string]treewatch.Report
 	Diagnose           func() []doctor.Finding
+	ListRepairFindings func() []doctor.Finding
 	ListUserProblems   func() []identity.Problem
 }
 

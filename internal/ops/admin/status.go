@@ -38,6 +38,7 @@ type serverReport struct {
 	Usages                  map[string]protocol.Usage
 	ForeignChanges          map[string]treewatch.Report
 	UserFindings            []doctor.Finding
+	RepairFindings          []doctor.Finding
 	DiskFailures            map[string]string // by volume
 }
 
@@ -54,7 +55,7 @@ func (s *Service) readStatus(*http.Request, struct{}) (serverReport, error) {
 			usage.BlockCount * usage.BlockSize, usage.AvailableBlockCount * usage.BlockSize, statistics.Log.FlushAge,
 		}
 	}
-	report.UserFindings, report.DiskFailures = s.checkUsers(), s.probeDisks()
+	report.UserFindings, report.RepairFindings, report.DiskFailures = s.checkUsers(), s.ListRepairFindings(), s.probeDisks()
 	report.Time = time.Now()
 	return report, nil
 }
@@ -143,6 +144,7 @@ func (c *Cluster) ReadStatus(ctx context.Context) *Status {
 func (s *Status) describeServer(server *ServerStatus, report *serverReport) {
 	server.IsUp, server.Uptime, server.CertificateExpiry = true, report.Uptime, report.CertificateExpiry
 	s.Problems = append(s.Problems, doctor.CheckClockOffset(server.Name, server.ClockOffset), doctor.CheckExpiry(server.Name, server.CertificateExpiry))
+	s.Problems = append(s.Problems, report.RepairFindings...)
 	for _, finding := range report.UserFindings {
 		s.addProblem(finding.Level, finding.Check, finding.Remedy, "%s: %s", server.Name, finding.Detail)
 	}

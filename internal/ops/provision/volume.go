@@ -29,10 +29,13 @@ const (
 	routeGetFileSystem = "GET /v1/file-system" // a directory to the result of getFileSystemType
 )
 
+// stateSuffix makes the default state directory of an export directory.
+const stateSuffix = ".nelfs"
+
 // Replica is one server's copy of a volume.
 type Replica struct {
 	Server, Volume string
-	// An empty StateDirectory stands for ExportDirectory with ".nelfs" appended.
+	// An empty StateDirectory stands for ExportDirectory with stateSuffix appended.
 	config.ServerVolume
 	// IsStandby requires an empty tree, which the primary then fills.
 	IsStandby bool
@@ -53,11 +56,15 @@ func ParseLocation(location string) (server, directory string, err error) {
 
 // RegisterVolumeRoutes lets administrators prepare replicas on this server.
 func RegisterVolumeRoutes(server *control.Server, settings *config.Server, name string) {
+	listVolumes := func() map[string]config.ServerVolume {
+		return settings.ListVolumes(name, server.Follower.GetMap().ClusterMap)
+	}
+	registerDiskRoutes(server, listVolumes)
 	var mutex sync.Mutex
 	server.Handle(routePrepare, control.JSON(func(_ *http.Request, replica Replica) (config.ServerVolume, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		return prepareReplica(replica, settings.ListVolumes(name, server.Follower.GetMap().ClusterMap))
+		return prepareReplica(replica, listVolumes())
 	}), pki.RoleAdmin)
 	server.Handle(routeGetFileSystem, control.JSON(func(_ *http.Request, directory string) (string, error) { return getFileSystemType(directory) }), pki.RoleAdmin)
 }
@@ -80,7 +87,7 @@ func prepareReplica(replica Replica, volumes map[string]config.ServerVolume) (se
 	if settings.ExportDirectory, err = resolveDirectory(settings.ExportDirectory); err != nil {
 		return settings, err
 	}
-	if settings.StateDirectory, err = resolveDirectory(cmp.Or(settings.StateDirectory, settings.ExportDirectory+".nelfs")); err != nil {
+	if settings.StateDirectory, err = resolveDirectory(cmp.Or(settings.StateDirectory, settings.ExportDirectory+stateSuffix)); err != nil {
 		return settings, err
 	}
 	volumes[replica.Volume] = settings
@@ -166,6 +173,15 @@ func isEmpty(path string) bool {
 // AddReplicas prepares each replica on its server, and then adds them to the map
 // in one change. edit runs first in that change, and creates the volume's route.
 func AddReplicas(ctx context.Context, admin *control.Follower, replicas []Replica, edit func(*config.ClusterMap) error) error {
+	addAll, err := PrepareReplicas(ctx, admin, replicas, edit)
+	if err != nil {
+		return err
+	}
+	return admin.ChangeMap(ctx, addAll)
+}
+
+// PrepareReplicas is AddReplicas, but returns the change of the map instead of making it.
+func PrepareReplicas(ctx context.Context, admin *control.Follower, replicas []Replica, edit func(*config.ClusterMap) error) (func(*config.ClusterMap) error, error) {
 	addAll := func(clusterMap *config.ClusterMap) error {
 		if err := edit(clusterMap); err != nil {
 			return err
@@ -180,26 +196,26 @@ func AddReplicas(ctx context.Context, admin *control.Follower, replicas []Replic
 	// Nothing is created on a server for a change that cannot be signed.
 	preview, err := admin.PreviewChange(addAll)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	client := admin.NewClient()
 	if err := client.CallAuthority(ctx, control.RouteGetMap, nil, nil); err != nil {
-		return err
+		return nil, err
 	}
 	if standby := &replicas[len(replicas)-1]; standby.IsStandby {
 		primary := preview.Volumes[standby.Volume].Servers[0]
 		directory := preview.Servers[primary].Volumes[standby.Volume].ExportDirectory
 		if err := client.Call(ctx, preview.GetEndpoint(primary), routeGetFileSystem, directory, &standby.FileSystemType); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	// A standby's preparation can be repeated, so it comes before the primary's.
 	for index, replica := range slices.Backward(replicas) {
 		if err := client.Call(ctx, client.ClusterMap.GetEndpoint(replica.Server), routePrepare, replica, &replicas[index].ServerVolume); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return admin.ChangeMap(ctx, addAll)
+	return addAll, nil
 }
 
 func addReplica(clusterMap *config.ClusterMap, replica Replica) error {
@@ -217,7 +233,7 @@ func addReplica(clusterMap *config.ClusterMap, replica Replica) error {
 	if len(route.Servers) == config.MaxReplicaCount {
 		return fmt.Errorf("volume %q already has replicas on %q; remove one with `nelfs volume remove-replica` first", replica.Volume, route.Servers)
 	}
-	replica.StateDirectory = cmp.Or(replica.StateDirectory, replica.ExportDirectory+".nelfs")
+	replica.StateDirectory = cmp.Or(replica.StateDirectory, replica.ExportDirectory+stateSuffix)
 	server.Volumes[replica.Volume] = replica.ServerVolume
 	route.Servers = append(route.Servers, replica.Server)
 	clusterMap.Volumes[replica.Volume] = route
