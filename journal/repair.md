@@ -3,7 +3,6 @@
 ## The problem
 
 After the loss of a server, each of its mirrored volumes had one copy until an administrator had run five commands.
-With 60 servers that happens several times a year, and often at night.
 
 ## Decisions
 
