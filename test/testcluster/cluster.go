@@ -49,6 +49,8 @@ type Options struct {
 	Delay      time.Duration
 	Lease      time.Duration
 	IsHard     bool
+	// UsesCaches sends each call at random to the primary or to another server, and adds one if there is none.
+	UsesCaches bool
 	// CacheServers are further servers without a volume.
 	CacheServers int
 	Caches       config.CacheSelection
@@ -75,6 +77,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	serializeGCWithForks()
 	binary := GetBinaryPath(t)
 	settings, parentDirectory := options.buildSettings(), ""
+	environment := options.enableCaches(&settings)
 	if settings.Disk == localcluster.DiskImage { // Images in memory keep one test's writes from delaying another's flushes.
 		parentDirectory = os.Getenv(artifact.MemoryDirectoryVariable)
 	}
@@ -92,7 +95,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.startProxies(c.local.ListServers())
 	}
 	require.NoError(t, config.Write(localcluster.GetSettingsPath(directory), c.local.Settings))
-	c.launcher, err = startLauncher(binary, directory)
+	c.launcher, err = startLauncher(binary, directory, environment)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if bytes.Contains(debug.Stack(), []byte("\npanic(")) {

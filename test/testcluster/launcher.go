@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -63,10 +64,10 @@ type launcher struct {
 	output    *bufio.Reader
 }
 
-func startLauncher(binary, directory string) (*launcher, error) {
+func startLauncher(binary, directory string, environment []string) (*launcher, error) {
 	command := exec.Command("sh", "-c", launcherScript, "sh", binary, directory)
 	// By default a race-enabled binary sleeps for a second before it exits.
-	command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
+	command.Env = append(slices.Concat(os.Environ(), environment), "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	input, inputError := command.StdinPipe()
 	output, outputError := command.StdoutPipe()
