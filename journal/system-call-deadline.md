@@ -34,6 +34,23 @@ A request that is unanswered for 1 s is a stall. From then on the mount records 
 - A record ends when the thread's registers or its count of reads and writes (`/proc/TID/io`) change. A loop of identical calls changes neither, so the ninth request of one kind on one node also counts as a new call. A single call that follows more than eight symlinks in one directory between two outages would restart its clock.
 - Without a stall, the cost is one map update before and after each upcall.
 
+## The invariant
+
+Once each call had its own wait, five bugs in a row let a call exceed 30 s. The first three got a special case each. The last two ([ci-31](bugs/ci-31.md), [outages-10](bugs/outages-10.md)) showed that the rule was right and its input was not. Whatever a call waits for ends with some request, and every request expires 27.5 s after the oldest call's start. So one condition is enough: the oldest start is not after that of any call in progress. It failed in three ways.
+
+| Gap | Now |
+|---|---|
+| A record was removed unless its thread was seen to wait | It is removed on evidence: the thread has exited, sleeps outside FUSE, waits for a file lock, or has spent 20 ms in user space. This alone caused both bugs |
+| A request got its expiry before a scan had found an older call, and an expiry never moves earlier | Calls that are not found or not inspected count, at an age of at most 12 s, which fails nothing. From reading |
+| A queued `msync`, `mmap`, copy or rename did not count unless its first argument named the volume | Each of its descriptors, paths and mappings counts. From reading |
+
+| Option | Why it lost |
+|---|---|
+| Inspect half a second after each tick | It makes the race rare, and a loaded machine brings it back |
+| Remove a record after two inspections without a wait | A process that computes after its timeout would stay the oldest until 28 s, and fail the others |
+| Count every thread in uninterruptible sleep | A thread that hangs on another file system would fail this volume's calls every 30 s |
+| Fail all calls together, every 25 s | It needs no `/proc`, but a call would get 12 s on average |
+
 ## Wrong guesses
 
 - Scanning all threads each second was expected to cost 10 µs a thread. It took 63 to 104 ms for 840 threads. It now runs every 4 s, beside the once-a-second check and not inside it.

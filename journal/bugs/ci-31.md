@@ -1,6 +1,6 @@
 # ci-31: an append took 35 s to fail in an outage
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -12,25 +12,16 @@ In `TestUnreachableServer/requests-lost`, the append that starts 16 s into the o
 
 ## Cause
 
-Not known. It probably comes with the per-call waits ([hard-mounts.md](../hard-mounts.md)), like [outages-10](outages-10.md). The mount's log shows:
+`deadline.Tracker` removed a call's record whenever an inspection found its thread neither in a request nor in uninterruptible sleep. A thread that has just got a kernel lock is neither: it is running, or sleeps in a request that the mount has not read. That takes microseconds, but a timeout counts from a tick, and the inspection runs at each tick. So the lock's handoff and the inspection coincided.
 
-- The `fchmod` of the same wave held the file's inode lock until its own timeout, 25 s after the wave's start.
-- No request on that file was logged as timed out for the next 10 s, although later waves were queued for the lock. So its next holder, probably
-  that append, seems to have waited for 10 s without a request. `caller.sleepTimeout` and `isize.maxReplyApplyTime` are 10 s.
-- The next wave's calls got their full 25 s. `deadline.Tracker` should have ended them 27.5 s after the append's start, so it did not have that call as the oldest.
-- Meanwhile a refresh of that file's size failed once a second.
+The append got the lock at the timeout of its wave's `fchmod`, lost its record, and was taken for a new call. It ended 27.5 s after the start of the next wave's append, which was queued behind it. The 10 s in the log had nothing to do with the mount's two timeouts of that length, which were the first suspects.
 
-## Attempts
+A build that logged each removal showed threads being removed inside `request_wait_answer`.
 
-Six copies of the test at once, with a dump of the mount's stacks at 29 s, overloaded the machine (a load average of 700). Five had such calls, which
-says nothing about this case. Repeat that with one or two copies.
+## Fix
+
+A record is removed only on evidence that its call has ended: see [system-call-deadline.md](../system-call-deadline.md#the-invariant).
 
 ## Test
 
-That test, rarely.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Outages and slow links | error or delay | Calls on one file start at different times of an outage, and wait for each other in the kernel | Rarely, one fails only after 35 s | |
+`TestCallsThatGetALockAtATimeoutEndInTime` in `test/fault` took 43 s for a call in both runs without the fix. `TestCallKeepsItsStartUntilItHasEnded` has each state of a thread.

@@ -12,7 +12,11 @@ On a default mount, both calls returned only with the server, after 84 s. 06d6d3
 
 ## Cause
 
-Not confirmed. `filemap_fault` answers a failed read with `VM_FAULT_RETRY` if it has dropped the address space's lock, and `__mm_populate` probably starts each repetition as a first attempt, so it never sees the error.
+A defect of the kernel since Linux 5.1, which a local disk with a bad sector shows too. On a first attempt, `filemap_fault` drops the address space's lock for the read, and returns `VM_FAULT_RETRY` whatever the result. `__mm_populate` repeats the page without `FOLL_TRIED`, so each attempt is a first one. The patch "mm/gup: make mlock() and MAP_POPULATE handle VM_FAULT_RETRY properly", posted against 7.4-rc3, describes this loop and ends it.
+
+## Attempts
+
+No reply ends the loop. A short READ gives the process zeros. An `i_size` below the page would fail the call, but it discards the file's dirty pages, and gives every other process `SIGBUS`.
 
 ## Test
 

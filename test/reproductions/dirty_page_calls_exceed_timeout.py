@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# reproduction: bug=outages-10 set=long expected=late_count=[1-9]
+# reproduction: bug=outages-10 set=long expected=pass
 """outages-10: in an outage, a write or msync waits for over 30 s behind later ones on a file with dirty mapped pages."""
 import contextlib
 import mmap

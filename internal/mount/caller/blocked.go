@@ -83,9 +83,9 @@ func (i *Invocation) IsCountedTransfer() bool {
 	}
 }
 
-// StartsOn reports whether the descriptor or a path of call starts on the file
+// UsesFileSystem reports whether a descriptor, path or mapping that call names is on the file
 // system that has that st_dev and mountpoint. It causes no request to it.
-func (t *Thread) StartsOn(call *SystemCall, device uint64, mountpoint string) bool {
+func (t *Thread) UsesFileSystem(call *SystemCall, device uint64, mountpoint string) bool {
 	isOnDevice := func(descriptor int32) bool {
 		link := fmt.Sprintf("/proc/%d/fd/%d", t.id, descriptor)
 		if descriptor == unix.AT_FDCWD {
@@ -94,18 +94,81 @@ func (t *Thread) StartsOn(call *SystemCall, device uint64, mountpoint string) bo
 		var status unix.Statx_t
 		return unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, 0, &status) == nil && unix.Mkdev(status.Dev_major, status.Dev_minor) == device
 	}
-	switch position, path := signatures[call.Number].path, t.ReadPaths(call)[0]; {
-	case call.StackPointer == 0:
+	if call.StackPointer == 0 {
 		return false
-	case filepath.IsAbs(path):
-		return strings.HasPrefix(path, mountpoint+"/")
-	case path == "":
-		return isOnDevice(int32(call.Arguments[0]))
-	case position == 1:
-		return isOnDevice(unix.AT_FDCWD)
-	default: // In the *at calls, the directory precedes the path.
-		return isOnDevice(int32(call.getArgument(position - 1)))
 	}
+	switch call.Number {
+	case unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+		source, _ := call.GetCopyDescriptor(Read)
+		target, _ := call.GetCopyDescriptor(Write)
+		return isOnDevice(source) || isOnDevice(target)
+	case unix.SYS_MMAP:
+		return isOnDevice(int32(call.Arguments[4]))
+	case unix.SYS_MSYNC:
+		regions := []unix.RemoteIovec{{Base: uintptr(call.Arguments[0]), Len: int(call.Arguments[1])}}
+		mappings, _ := t.listWritableMappings() // fails only if the thread has exited
+		return slices.ContainsFunc(mappings, func(m Mapping) bool { return m.device == device && m.Overlaps(regions) })
+	}
+	signature, paths := signatures[call.Number], t.ReadPaths(call)
+	startsOnDevice := func(path string, position int) bool {
+		switch {
+		case filepath.IsAbs(path):
+			return strings.HasPrefix(path, mountpoint+"/")
+		case path == "":
+			return isOnDevice(int32(call.Arguments[0]))
+		case signature.path == 1:
+			return isOnDevice(unix.AT_FDCWD)
+		default: // In the *at calls, the directory precedes the path.
+			return isOnDevice(int32(call.getArgument(position - 1)))
+		}
+	}
+	return startsOnDevice(paths[0], signature.path) || paths[1] != "" && startsOnDevice(paths[1], signature.secondPath)
+}
+
+// ThreadState is what a thread is doing.
+type ThreadState uint8
+
+// The values of Activity.State.
+const (
+	Running ThreadState = iota // or about to run, in the kernel or in user space
+	SleepUninterruptible
+	SleepInFUSE // interruptibly, in a request to any FUSE file system
+	SleepOutsideFUSE
+	Exited
+)
+
+// Activity is a thread's state, and the CPU time that it has spent in user space.
+type Activity struct {
+	State    ThreadState
+	UserTime time.Duration
+}
+
+var canReadKernelStacks = sync.OnceValue(CanReadKernelStacks)
+
+// ReadActivity gives Exited after any error.
+func (t *Thread) ReadActivity() Activity {
+	const userTimeIndex, clockTick = 11, 10 * time.Millisecond // of "utime", after the name, and its unit; see proc_pid_stat(5)
+	line, _ := t.readFile(&t.stat)
+	fields := bytes.Fields(line[bytes.LastIndexByte(line, ')')+1:])
+	if len(fields) <= userTimeIndex {
+		return Activity{State: Exited}
+	}
+	tickCount, _ := strconv.ParseInt(string(fields[userTimeIndex]), 10, 64) // the kernel prints a number
+	activity := Activity{UserTime: time.Duration(tickCount) * clockTick}
+	switch fields[0][0] {
+	case 'R':
+	case 'D':
+		activity.State = SleepUninterruptible
+	case 'Z', 'X':
+		activity.State = Exited
+	default: // The stack is incomplete if the thread has been woken meanwhile.
+		if stack := t.SampleKernelStack(); stack.ContainsAny("fuse_") {
+			activity.State = SleepInFUSE
+		} else if stack.IsComplete() || !canReadKernelStacks() {
+			activity.State = SleepOutsideFUSE
+		}
+	}
+	return activity
 }
 
 // IsUninterruptible reports whether the thread is in a sleep that ordinary signals do not end.

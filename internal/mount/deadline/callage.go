@@ -6,6 +6,11 @@
 // blocked on the volume, and gives the client the start of each one's call.
 // See journal/system-call-deadline.md.
 //
+// Whatever a call waits for ends with some request, and the client expires every request soon after the oldest
+// call's timeout. So the bound holds for every kind of wait, given this invariant: the oldest start is not after
+// that of any system call in progress on the volume. A call that no scan has found yet has an assumed
+// start, and a record is removed only on evidence that its call has ended (inspection.go).
+//
 // Lock order: Tracker.mu, then a shard of Tracker.activeCounts.
 package deadline
 
@@ -16,7 +21,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sync/errgroup"
 
 	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/client"
@@ -40,8 +44,7 @@ const (
 	// minRecheckedAge is the age from which a call is inspected again at a READ, which may be for a later page fault.
 	minRecheckedAge = client.CallTimeout / 2
 	// inspectionTimeout bounds the wait for /proc files, which execve can keep locked.
-	inspectionTimeout  = 200 * time.Millisecond
-	maxInspectionCount = 32
+	inspectionTimeout = 200 * time.Millisecond
 )
 
 const (
@@ -67,11 +70,17 @@ type slowCall struct {
 	// its thread may be blocked on something else, which must not fail calls here.
 	isOnVolume                  bool
 	isIdentified                bool // invocation is set
+	isInspected                 bool // isOnVolume and userTime are set
 	isInspecting, hasNewRequest bool
-	requestCounts               map[requestKind]int
+	// mayWaitForLock: an attempt has ended, so the thread may sleep in a request that has no time limit.
+	mayWaitForLock bool
+	userTime       time.Duration // its thread's, when that was last seen to wait
+	requestCounts  map[requestKind]int
 }
 
-func (c *slowCall) restart(start time.Time) { c.start, c.requestCounts = start, map[requestKind]int{} }
+func (c *slowCall) restart(start time.Time) {
+	c.start, c.requestCounts, c.mayWaitForLock = start, map[requestKind]int{}, false
+}
 
 // Tracker has the threads that wait for the volume, by their IDs.
 type Tracker struct {
@@ -189,7 +198,16 @@ func (t *Tracker) EndRequest(header fuse.InHeader) {
 func (t *Tracker) BeginLockAttempt(threadID uint32) (end func()) {
 	header := fuse.InHeader{Opcode: lockOpcode, Caller: fuse.Caller{Pid: threadID}}
 	t.BeginRequest(header)
-	return func() { t.EndRequest(header) }
+	return func() {
+		if t.EndRequest(header); !t.mayHaveSlowCalls.Load() {
+			return
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if call := t.slowCalls[threadID]; call != nil {
+			call.mayWaitForLock = true
+		}
+	}
 }
 
 func (t *Tracker) addActiveCount(id uint32, delta int) {
@@ -285,8 +303,13 @@ func (t *Tracker) addQueuedCalls() {
 }
 
 // getAssumedStartLocked returns the earliest start of a call that slowCalls lacks.
-func (t *Tracker) getAssumedStartLocked() time.Time {
-	return time.Now().Add(-min(time.Since(t.unscannedSince), maxAssumedAge))
+func (t *Tracker) getAssumedStartLocked() time.Time { return limitAssumedAge(t.unscannedSince) }
+
+func limitAssumedAge(start time.Time) time.Time {
+	if earliest := time.Now().Add(-maxAssumedAge); start.Before(earliest) {
+		return earliest
+	}
+	return start
 }
 
 // addSlowCallsLocked adds the queued and active calls that it has not seen.
@@ -303,54 +326,26 @@ func (t *Tracker) addSlowCallsLocked(queued []uint32) {
 	}
 }
 
-// inspectCalls uses several goroutines, since an inspection can block.
-func (t *Tracker) inspectCalls(calls map[uint32]*slowCall, now time.Time) {
-	var group errgroup.Group
-	group.SetLimit(maxInspectionCount)
-	for id, call := range calls {
-		group.Go(func() error {
-			t.inspectCall(id, call, now)
-			return nil
-		})
-	}
-	_ = group.Wait() // none fails
-}
-
-// inspectCall removes a call that has ended, or replaces it by its thread's next.
-func (t *Tracker) inspectCall(id uint32, call *slowCall, now time.Time) {
-	thread := caller.NewThread(id)
-	defer thread.Close()
-	invocation, isAsleep := thread.ReadInvocation()
-	isQueued := caller.IsUninterruptible(id)
-	startsOnVolume := isAsleep && isQueued && thread.StartsOn(&invocation.SystemCall, t.device.GetNumber(), t.device.GetMountpoint())
-
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	isActive := t.isActive(id)
-	// A thread that is between two requests is running, and has made one since the last inspection.
-	if !isActive && !isQueued && !call.hasNewRequest || now.Sub(call.start) > maxCallAge {
-		delete(t.slowCalls, id)
-		return
-	}
-	if isAsleep {
-		if call.isIdentified && invocation != call.invocation {
-			call.restart(now.Add(-time.Second))
-			call.isOnVolume = false
-		}
-		call.invocation, call.isIdentified = invocation, true
-	}
-	call.isOnVolume = call.isOnVolume || isActive || startsOnVolume
-	call.isInspecting, call.hasNewRequest = false, false
-}
-
-// findOldestStart omits page faults: one looks like the next, and each waits only for earlier READs.
+// findOldestStart omits page faults: one looks like the next, and each waits only for earlier READs. Since a
+// request's expiry never moves earlier, it includes the calls that have not been found or inspected, with an age that fails no request.
 func (t *Tracker) findOldestStart() (oldest *time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, call := range t.slowCalls {
-		// A call's inspection, which removes it, can be blocked by another file system for ever.
-		if start := call.start; call.isOnVolume && !call.invocation.IsFault && time.Since(start) <= maxCallAge && (oldest == nil || start.Before(*oldest)) {
+	include := func(start time.Time) {
+		if oldest == nil || start.Before(*oldest) {
 			oldest = &start
+		}
+	}
+	if !t.unscannedSince.IsZero() {
+		include(t.getAssumedStartLocked())
+	}
+	for _, call := range t.slowCalls {
+		switch {
+		case time.Since(call.start) > maxCallAge: // its inspection, which removes it, can be blocked by another file system for ever
+		case call.isOnVolume && !call.invocation.IsFault:
+			include(call.start)
+		case !call.isInspected:
+			include(limitAssumedAge(call.start))
 		}
 	}
 	return oldest

@@ -54,6 +54,7 @@ func TestNewCallIsNotDatedBackToAnEarlierStall(t *testing.T) {
 	calls.unscannedSince = earliestStart.Add(-maxAssumedAge)
 	calls.addActiveCount(threadID, 1)
 	calls.addSlowCallsLocked(nil)
+	calls.unscannedSince = time.Time{}
 	calls.correctStarts()
 	require.WithinRange(t, *calls.findOldestStart(), earliestStart, latestStart)
 }
