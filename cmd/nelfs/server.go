@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -62,7 +63,13 @@ func runServer(signalContext context.Context, configPath string) error {
 	}
 	revocation.Register(controlServer, resolver)
 	ready := make(chan struct{})
-	service, err := server.New(server.Options{Identity: resolver, Logger: logger, Ready: ready})
+	volumeOptions := newVolumeOptionTable(settings.ClusterMap, controlServer)
+	service, err := server.New(server.Options{
+		Identity: resolver, Logger: logger, Ready: ready, IsAlwaysHot: os.Getenv("NELFS_TEST_CACHES") == "hot",
+		ListCaches: func(volume string) []string {
+			return listOtherCaches(volumeOptions.getMap(), volume, credentials.GetName())
+		},
+	})
 	if err != nil {
 		return err
 	}
@@ -72,7 +79,6 @@ func runServer(signalContext context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
-	volumeOptions := newVolumeOptionTable(settings.ClusterMap, controlServer)
 	manager := newManager(settings, credentials, service, etcd, volumeOptions, logger)
 	configure := func(clusterMap config.ClusterMap) {
 		resolver.SetRevocations(clusterMap.RevokedUsers)
@@ -107,6 +113,16 @@ func runServer(signalContext context.Context, configPath string) error {
 	following.Wait()
 	etcd.Close()
 	return errors.Join(err, service.Close())
+}
+
+// listOtherCaches returns the servers, except primary, that may cache volume.
+func listOtherCaches(clusterMap config.ClusterMap, volume, primary string) (names []string) {
+	for _, cache := range clusterMap.ListCaches(volume) {
+		if cache.Name != primary {
+			names = append(names, cache.Name)
+		}
+	}
+	return names
 }
 
 // foreignChanges is what this server reports to `nelfs status` about other writers of its trees.

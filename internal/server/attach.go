@@ -12,6 +12,7 @@ type servedVolume struct {
 	*volume.Volume
 	openErr                     error
 	reads, mutations, reasserts tokens
+	caches                      *cacheHub
 
 	connections     map[*connection]bool          // guarded by Server.mu
 	mainConnections map[connectionKey]*connection // those that a secondary one may join; guarded by Server.mu
@@ -20,10 +21,12 @@ type servedVolume struct {
 
 // Attach serves v under name, until Detach. The caller still owns v.
 func (s *Server) Attach(name string, v *volume.Volume) {
-	s.replaceVolume(name, &servedVolume{
+	served := &servedVolume{
 		Volume: v, connections: map[*connection]bool{}, mainConnections: map[connectionKey]*connection{},
 		reads: make(tokens, maxReadCount), mutations: make(tokens, maxMutationCount), reasserts: make(tokens, maxReassertCount),
-	})
+	}
+	served.caches = newCacheHub(s, name, served)
+	s.replaceVolume(name, served)
 }
 
 // Detach ends the connections of the named volume, and returns once their calls
@@ -50,6 +53,9 @@ func (s *Server) replaceVolume(name string, next *servedVolume) {
 	if previous == nil {
 		s.mu.Unlock()
 		return
+	}
+	if previous.Volume != nil {
+		previous.caches.cancel()
 	}
 	for c := range previous.connections {
 		c.cancel()

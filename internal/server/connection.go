@@ -48,6 +48,8 @@ type connection struct {
 	isReaderBlocked atomic.Bool
 	reportTimer     *time.Timer
 
+	usesCaches  atomic.Bool // see startUsingCaches
+	cachedCalls cachedCalls
 	secondaries secondarySet
 	recallMu    sync.Mutex // makes recallCount follow the order of the stream
 	recallCount atomic.Uint64

@@ -7,6 +7,8 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
+const serverFeatures = protocol.FeatureCaches
+
 // dispatch executes or starts a call, or returns its task for the caller to run. It blocks the
 // connection's reader while the client has too many calls or unread replies.
 func (c *connection) dispatch(call *volume.Call) *task {
@@ -41,6 +43,7 @@ func (c *connection) executeBriefControl(call *volume.Call) {
 		for _, hold := range call.Request.Holds {
 			c.link.Account.Release(hold)
 		}
+		c.cachedCalls.cancelCalls(c.link.Account, call.Request.CanceledCalls)
 		c.link.Recalls.Acknowledge(call.Request.Offset)
 		return
 	}
@@ -67,6 +70,9 @@ func (c *connection) dispatchControl(call *volume.Call) {
 		}
 		if request.Flags&protocol.FlagComplete != 0 {
 			account.CompleteReassertion()
+			if call.Reply.Count = uint64(serverFeatures); protocol.Features(request.Mode)&protocol.FeatureCaches != 0 && !c.isSecondary() {
+				c.startUsingCaches()
+			}
 		}
 	case protocol.OpCancel:
 		c.lockWaits.cancel(request.Offset)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"time"
 
 	"nelmark.example/nelfs/internal/wire/metrics"
@@ -71,14 +72,17 @@ func (t tokens) tryAcquire() bool {
 }
 
 // acquire takes a token, and returns false if the connection ends first.
-func (c *connection) acquire(from tokens) bool {
-	if from.tryAcquire() {
+func (c *connection) acquire(from tokens) bool { return from.acquireUntil(c.ctx) }
+
+// acquireUntil returns false if ctx ends first.
+func (t tokens) acquireUntil(ctx context.Context) bool {
+	if t.tryAcquire() {
 		return true
 	}
 	select {
-	case from <- struct{}{}:
+	case t <- struct{}{}:
 		return true
-	case <-c.ctx.Done():
+	case <-ctx.Done():
 		return false
 	}
 }

@@ -48,6 +48,12 @@ type Options struct {
 	// Ready, if not nil, delays every connection after its TLS handshake until it
 	// is closed. A restart then does thousands of handshakes during its recovery.
 	Ready <-chan struct{}
+	// ListCaches, unless it is nil, returns the other servers that may cache a volume now, in a constant order. It must not block.
+	ListCaches func(volume string) []string
+
+	// These are for tests. With IsAlwaysHot, every volume advertises its caches. OnValidationStep runs between the steps of a validation.
+	IsAlwaysHot      bool
+	OnValidationStep func(step string)
 }
 
 // Handler serves an authenticated connection from the named host, and closes it.

@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 )
 
 // account is one uid's entry in a user database. It is immutable once published.
 type account struct {
 	primaryGID uint32
-	groups     []uint32 // sorted, without duplicates; includes primaryGID
+	groups     []uint32      // sorted, without duplicates; includes primaryGID
+	version    atomic.Uint64 // zero until getVersion
 }
 
 func (a *account) sortGroups() {

@@ -139,7 +139,10 @@ func TestUnusableLineAffectsOnlyItself(t *testing.T) {
 func TestLinesThatGlibcAcceptsAreUsable(t *testing.T) {
 	accounts, problems := parseAccounts(table{text: "a:x:1:1:A:/home/a\nb:x:2:2:Dept: FX:/:/bin/sh\nc:x:3:3\nd:x:4:4:\xe9"}, table{text: "e:x:5\nf:x:6:a\nf:x:6:b\ng:x:7:"})
 	require.Empty(t, problems)
-	require.Equal(t, map[uint32]*account{1: {1, []uint32{1, 6}}, 2: {2, []uint32{2, 6}}, 3: {3, []uint32{3}}, 4: {4, []uint32{4}}}, accounts)
+	require.Equal(t, map[uint32]*account{
+		1: {primaryGID: 1, groups: []uint32{1, 6}}, 2: {primaryGID: 2, groups: []uint32{2, 6}},
+		3: {primaryGID: 3, groups: []uint32{3}}, 4: {primaryGID: 4, groups: []uint32{4}},
+	}, accounts)
 }
 
 func TestMissingFileRefusesUsersUntilRestored(t *testing.T) {

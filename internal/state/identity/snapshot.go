@@ -37,18 +37,22 @@ func (s *Snapshot) TryResolve(claimed *protocol.Credentials) (_ User, isResolved
 	if r.source == nil || claimed.UID == 0 {
 		return Account{}.TryResolve(claimed, nil)
 	}
-	var listed *account
-	if source, isDirectory := r.source.(*directorySource); isDirectory {
-		listed = source.findLeasedAccount(claimed.UID, s.time)
-	} else if s.files != nil {
-		listed = s.files.accounts[claimed.UID]
-	}
-	if listed == nil {
-		return User{}, false
-	}
-	remaining, err := r.removeRevoked(claimed.UID, listed)
-	if err != nil {
+	remaining := s.findAccount(claimed.UID)
+	if remaining == nil {
 		return User{}, false
 	}
 	return Account{remaining}.TryResolve(claimed, s.groups[:0])
+}
+
+// findAccount returns the account of uid without what is revoked. It returns nil instead of blocking or refusing.
+func (s *Snapshot) findAccount(uid uint32) (listed *account) {
+	if source, isDirectory := s.resolver.source.(*directorySource); isDirectory {
+		listed = source.findLeasedAccount(uid, s.time)
+	} else if s.files != nil {
+		listed = s.files.accounts[uid]
+	}
+	if listed != nil {
+		listed, _ = s.resolver.removeRevoked(uid, listed) // nil after an error
+	}
+	return listed
 }

@@ -43,10 +43,16 @@ func (m *Manager) MarkLostPages(ended *session.Session) error {
 	return nil
 }
 
+// HasLostPages reports whether checkLostPages may fail. It never waits.
+func (m *Manager) HasLostPages(file protocol.FileID) bool {
+	_, isLost := m.pageOwners.lostFiles.Load(file)
+	return isLost
+}
+
 // checkLostPages gives EIO while file has lost pages and a lock, and forgets the loss once it has no lock.
 // It precedes each page read and each new lock.
 func (m *Manager) checkLostPages(file protocol.FileID) error {
-	if _, isLost := m.pageOwners.lostFiles.Load(file); !isLost {
+	if !m.HasLostPages(file) {
 		return nil
 	}
 	if len(m.FileLocks.ListFileLocks(file)) > 0 {

@@ -1,6 +1,8 @@
 package fscall
 
 import (
+	"sync/atomic"
+
 	"nelmark.example/nelfs/internal/state/hold"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/state/session"
@@ -18,6 +20,8 @@ type Connection struct {
 	Attempt      uint64
 	// FailedReplays are the files for which an OpReplay of this connection has failed. The mount's lock guards it.
 	FailedReplays []protocol.FileID
+	// ReadPeriod is the latest period of volume.TakeReaderCount in which the connection has counted.
+	ReadPeriod atomic.Uint32
 }
 
 // IsCurrent reports whether no later connection has replaced this one in its session.

@@ -81,6 +81,9 @@ type shard struct {
 
 // Table is a set of locks. The zero Table is ready to use.
 type Table struct {
+	// OnChangeLock, unless it is nil, runs before each Lock in the mode Parent or Exclusive returns. It must not block.
+	OnChangeLock func(Request)
+
 	shards   [256]shard
 	versions [versionCount]atomic.Uint64
 }
@@ -97,6 +100,16 @@ func (t *Table) locateKey(key Key) (_ *shard, version *atomic.Uint64) {
 
 // Lock blocks until request is granted.
 func (t *Table) Lock(request Request) {
+	t.acquire(request, true)
+	if t.OnChangeLock != nil && (request.Mode == Parent || request.Mode == Exclusive) {
+		t.OnChangeLock(request)
+	}
+}
+
+// TryLock is Lock for the modes Read and List. It returns false instead of waiting.
+func (t *Table) TryLock(request Request) bool { return t.acquire(request, false) }
+
+func (t *Table) acquire(request Request, mayWait bool) (isGranted bool) {
 	t.addHeldKey(request.Key)
 	shard, version := t.locateKey(request.Key)
 	if request.Mode == Exclusive {
@@ -109,6 +122,11 @@ func (t *Table) Lock(request Request) {
 	state := shard.states[request.Key]
 	var granted chan struct{}
 	if state.held.conflictsWith(request.Mode) || state.waiting.conflictsWith(request.Mode) {
+		if !mayWait {
+			shard.mu.Unlock()
+			t.removeHeldKey(request.Key)
+			return false
+		}
 		granted = make(chan struct{})
 		state.waiting[request.Mode]++
 		state.waiters = append(state.waiters, waiter{request.Mode, granted})
@@ -120,6 +138,7 @@ func (t *Table) Lock(request Request) {
 	if granted != nil {
 		<-granted
 	}
+	return true
 }
 
 // HasWaiters reports whether a Lock of key is blocked.

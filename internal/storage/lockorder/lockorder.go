@@ -12,6 +12,9 @@
 //  9. a log reservation, whose holder takes no further lock
 //
 // All but 3, 4 and 9 are key locks, whose order builds with the race detector assert.
+//
+// Whatever a reply can show changes only under an Exclusive lock on its name, inode or pages, or a directory's
+// Parent lock. Package changefeed relies on that: it takes the grant of such a lock for the change.
 package lockorder
 
 import (
@@ -36,6 +39,12 @@ const (
 func makeLock(class keylock.Class, file protocol.FileID, name string, mode keylock.Mode) keylock.Request {
 	return keylock.Request{Key: keylock.Key{Class: class, Inode: file.Inode, Name: name}, Mode: mode}
 }
+
+// IsNameLock reports whether lock is from MakeNameLock.
+func IsNameLock(lock keylock.Request) bool { return lock.Key.Class == nameClass }
+
+// IsPagesLock reports whether lock is from MakePagesLock.
+func IsPagesLock(lock keylock.Request) bool { return lock.Key.Class == pagesClass }
 
 // MakeMountLock returns the lock that serializes the starts, replays and ends of one mount's sessions.
 func MakeMountLock(host, mountName string) keylock.Request {

@@ -3,6 +3,7 @@ package readpath
 import (
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/changefeed"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -34,7 +35,7 @@ func (r *Reader) ReadFile(call *fscall.Call) error {
 	if call.Request.Mode != 0 {
 		err = r.readVersionedFile(call, readAccess)
 	} else {
-		err = r.readOpenFile(call, readAccess, keylock.Read, readData)
+		err = r.readOpenFile(call, readAccess, keylock.Read, r.readData)
 	}
 	if err == nil {
 		err = r.Coherence.CheckPagesComplete(call)
@@ -52,6 +53,10 @@ func (r *Reader) ListDirectory(call *fscall.Call) error {
 
 // readDirectory reads a part of the entries of directory, whose List lock is held.
 func (r *Reader) readDirectory(call *fscall.Call, directory *tree.File) (err error) {
+	if err := directory.Stat(); err != nil {
+		return err
+	}
+	defer r.beginRead(call.Request, directory).End()
 	call.Reply.Listing, err = r.Listings.ReadEntries(directory, call.Request.Offset, call.Request.Length)
 	return err
 }
@@ -92,18 +97,26 @@ func (r *Reader) readOpenFile(call *fscall.Call, access uint32, mode keylock.Mod
 	if err := call.CheckOpener(file); err != nil {
 		return err
 	}
-	return r.checkRead(file, read(call, file))
+	return r.CheckRead(file, read(call, file))
 }
 
-// checkRead takes the result of a read of file. It stops the volume if that may have missed a write, whose writeback has failed.
-func (r *Reader) checkRead(file *tree.File, readErr error) error {
+// CheckRead takes the result of a read of file. It stops the volume if that may have missed a write, whose writeback has failed.
+func (r *Reader) CheckRead(file *tree.File, readErr error) error {
 	if err := r.Tree.CheckWriteback(file.ID); err != nil {
 		return r.Lifecycle.Fail(err)
 	}
 	return readErr
 }
 
-func readData(call *fscall.Call, file *tree.File) error {
+// beginRead precedes a system call of request that may update the atime of file, whose attributes are current.
+func (r *Reader) beginRead(request *protocol.Request, file *tree.File) changefeed.Read {
+	if request.OpenFlags&unix.O_NOATIME != 0 {
+		return changefeed.Read{}
+	}
+	return r.Feed.BeginRead(r.Tree, file)
+}
+
+func (r *Reader) readData(call *fscall.Call, file *tree.File) error {
 	request := call.Request
 	if err := file.Stat(); err != nil {
 		return err
@@ -120,6 +133,7 @@ func readData(call *fscall.Call, file *tree.File) error {
 	size := file.Attributes.Size
 	// A read at the end of the file updates the atime too.
 	buffer := call.AllocateData(int(min(request.Length, max(1, size-min(size, request.Offset)))))
+	defer r.beginRead(request, file).End()
 	count, err := file.ReadAt(buffer, request.Offset)
 	if err == nil {
 		call.Reply.Data = buffer[:count]

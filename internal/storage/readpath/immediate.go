@@ -315,7 +315,7 @@ func (r *Reader) tryReadData(w *Workspace, call *fscall.Call, file *tree.File) o
 			w.data = make([]byte, MaxImmediateDataSize)
 		}
 		if call.Reply.Data = w.data[:size]; request.Mode == protocol.ReadPart {
-			call.Reply.Count = r.getDataVersion(file.ID)
+			call.Reply.Count = r.GetDataVersion(file.ID)
 		}
 		w.reportStep("size-known")
 		isUsable = r.Tree.TryReadAt(file, getReadFlags(request), call.Reply.Data, request.Offset)

@@ -27,16 +27,29 @@ const (
 
 var versionSeed = maphash.MakeSeed()
 
-// getDataVersion returns a number that changes with each mutation of a file, which the caller has locked.
-func (r *Reader) getDataVersion(file protocol.FileID) uint64 {
+// GetDataVersion returns a number that changes with each mutation of a file, which the caller has locked.
+func (r *Reader) GetDataVersion(file protocol.FileID) uint64 {
 	return maphash.Comparable(versionSeed, r.StartTime) + r.Resolver.Directories.ReadVersion(file.Inode)
 }
 
-// getPageVersion identifies the content of a file that had attributes after the watch was at
-// generation. Unlike the data version, it does not change with mutations of other files.
-func (r *Reader) getPageVersion(attributes *protocol.Attributes, generation uint64, readTime unix.Timespec) uint64 {
+// VersionClock is the time, and the count of other processes' changes, before a file's attributes are read.
+type VersionClock struct {
+	readTime    unix.Timespec
+	changeCount uint64
+}
+
+// ReadVersionClock returns the present VersionClock.
+func (r *Reader) ReadVersionClock() (clock VersionClock) {
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &clock.readTime) // the zero time gives no version
+	clock.changeCount = r.Watch.RefreshChangeCount()
+	return clock
+}
+
+// GetPageVersion identifies the content of a file that had attributes after
+// clock. Unlike the data version, it does not change with mutations of other files.
+func (r *Reader) GetPageVersion(attributes *protocol.Attributes, clock VersionClock) uint64 {
 	// File systems take the ctime from the coarse clock, and some store only its seconds.
-	earliestChange := protocol.Timestamp{Seconds: readTime.Sec, Nanoseconds: uint32(readTime.Nsec)}
+	earliestChange := protocol.Timestamp{Seconds: clock.readTime.Sec, Nanoseconds: uint32(clock.readTime.Nsec)}
 	if attributes.ChangeTime.Nanoseconds == 0 {
 		earliestChange.Nanoseconds = 0
 	}
@@ -45,8 +58,8 @@ func (r *Reader) getPageVersion(attributes *protocol.Attributes, generation uint
 	}
 	return 1 | maphash.Comparable(versionSeed, struct {
 		startTime, changeTime protocol.Timestamp
-		size, generation      uint64
-	}{r.StartTime, attributes.ChangeTime, attributes.Size, generation})
+		size, changeCount     uint64
+	}{r.StartTime, attributes.ChangeTime, attributes.Size, clock.changeCount})
 }
 
 // readVersionedFile executes an OpRead that has a Mode.
@@ -73,18 +86,16 @@ func (r *Reader) readVersionedFile(call *fscall.Call, access uint32) error {
 }
 
 func (r *Reader) readPart(call *fscall.Call, file *tree.File) error {
-	call.Reply.Count = r.getDataVersion(file.ID)
+	call.Reply.Count = r.GetDataVersion(file.ID)
 	if call.Request.Flags&protocol.FlagPageCache == 0 {
-		return readData(call, file)
+		return r.readData(call, file)
 	}
 	if call.Request.Mode == protocol.ReadAhead {
 		call.Request.Flags &^= protocol.FlagPageCache
 	}
-	var readTime unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &readTime) // the zero time gives no version
-	generation := r.Watch.Refresh()
-	err := readData(call, file)
-	call.Reply.Offset = r.getPageVersion(&file.Attributes, generation, readTime)
+	clock := r.ReadVersionClock()
+	err := r.readData(call, file)
+	call.Reply.Offset = r.GetPageVersion(&file.Attributes, clock)
 	return err
 }
 
@@ -113,10 +124,10 @@ func (r *Reader) readLockedPart(call *fscall.Call, lock *readLock) error {
 		return lock.readSnapshot(call)
 	}
 	start := time.Now()
-	err = readData(call, file)
+	err = r.readData(call, file)
 	lock.diskTime.Add(int64(time.Since(start)))
 	lock.sentSize.Add(uint64(len(call.Reply.Data)))
-	return r.checkRead(file, err)
+	return r.CheckRead(file, err)
 }
 
 func (r *Reader) beginLockedRead(call *fscall.Call, key readLockKey) error {
@@ -135,7 +146,7 @@ func (r *Reader) beginLockedRead(call *fscall.Call, key readLockKey) error {
 	}
 	r.Keys.Disown(inodeLock) // a later call or the expiry unlocks it
 	lock := &readLock{
-		dataVersion: r.getDataVersion(key.file), offset: call.Request.Offset, length: min(call.Request.Length, protocol.MaxWriteSize),
+		dataVersion: r.GetDataVersion(key.file), offset: call.Request.Offset, length: min(call.Request.Length, protocol.MaxWriteSize),
 		transfers: &r.View.Transfers, lockedAt: time.Now(), unlock: func() { r.Keys.Unlock(inodeLock) },
 	}
 	if !r.readLocks.add(key, lock) {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/changefeed"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
@@ -32,6 +33,7 @@ type Reader struct {
 	Tree      *tree.Tree
 	Keys      *keylock.Table
 	Watch     *treewatch.Watch // may be nil
+	Feed      *changefeed.Feed
 	Listings  *readdir.Lister
 	View      *visibility.View
 	Resolver  *resolve.Resolver
@@ -106,7 +108,7 @@ func (r *Reader) readTarget(call *fscall.Call) error {
 			isFollowed := file.Attributes.GetType() == unix.S_IFLNK && (!isLast || request.Flags&protocol.FlagFollow != 0)
 			switch {
 			case isFollowed && isFinal:
-				if reply.Data, err = file.ReadLink(); err != nil {
+				if reply.Data, err = r.Feed.ReadLink(r.Tree, file); err != nil {
 					return err
 				}
 				return fscall.ErrSymlink
@@ -168,7 +170,7 @@ func (r *Reader) inspectTarget(call *fscall.Call, file *tree.File, isFinal bool)
 		if file.Attributes.GetType() != unix.S_IFLNK {
 			return unix.EINVAL
 		}
-		data, err = file.ReadLink()
+		data, err = r.Feed.ReadLink(r.Tree, file)
 	case protocol.OpGetUsage:
 		call.Reply.Usage, err = r.Tree.GetUsage()
 	case protocol.OpGetXattr:

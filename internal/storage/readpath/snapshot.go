@@ -37,9 +37,11 @@ func (r *Reader) replaceLockWithSnapshot(call *fscall.Call, file *tree.File, loc
 		lock.expiry.Reset(visibility.MaxPartGap)
 	}()
 	size := lock.getDataSize(file)
+	read := r.beginRead(call.Request, file)
 	snapshot, err := r.copyRange(file, lock.offset, size)
+	read.End()
 	release := func() { membuffer.Free(snapshot) }
-	if stopErr := r.checkRead(file, r.Lifecycle.Err()); stopErr != nil || err != nil {
+	if stopErr := r.CheckRead(file, r.Lifecycle.Err()); stopErr != nil || err != nil {
 		release()
 		r.Logger.Warn("a slow client's large read delays writers of its file, since its range could not be copied",
 			"host", call.Session.Host, "size", size, "error", err, "remedy", "give the server more memory, or read in smaller calls")

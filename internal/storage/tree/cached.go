@@ -113,11 +113,9 @@ func (t *Tree) TryReadAt(file *File, flags int, buffer []byte, offset uint64) bo
 	return t.CheckWriteback(file.ID) == nil
 }
 
-// mayUpdateAccessTime follows relatime_need_update in Linux. An update may wait for the journal.
+// mayUpdateAccessTime reports whether a read may have to wait for the journal.
 func (t *Tree) mayUpdateAccessTime(a *protocol.Attributes) bool {
-	const maxAge = 24*time.Hour - time.Minute
-	return t.mountFlags&unix.ST_NOATIME == 0 && (t.mountFlags&unix.ST_RELATIME == 0 ||
-		a.AccessTime.Compare(a.ModifyTime) <= 0 || a.AccessTime.Compare(a.ChangeTime) <= 0 || time.Now().Add(-maxAge).Unix() >= a.AccessTime.Seconds)
+	return t.GetAccessTimeValidity(a) < time.Minute
 }
 
 var pageSize = uint64(unix.Getpagesize())

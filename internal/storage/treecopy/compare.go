@@ -87,7 +87,7 @@ func (t *Tree) summarizeFile(id protocol.FileID) (Summary, error) {
 		})
 	case unix.S_IFLNK:
 		var target []byte
-		target, err = file.ReadLink()
+		target, err = t.Feed.ReadLink(t.Tree, file)
 		s.Content = sha256.Sum256(target)
 	}
 	return s, err

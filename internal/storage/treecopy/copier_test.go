@@ -23,7 +23,7 @@ func newTree(t *testing.T, salt uint64) (*Tree, string) {
 	require.NoError(t, err)
 	t.Cleanup(opened.Close)
 	opened.SetSalt(salt)
-	return &Tree{opened, filepath.Join(directory, "orphans")}, directory
+	return &Tree{Tree: opened, OrphanPath: filepath.Join(directory, "orphans")}, directory
 }
 
 func createFile(t *testing.T, source *Tree, path string) *tree.File {

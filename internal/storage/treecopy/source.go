@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/changefeed"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -96,6 +97,7 @@ type Extent struct {
 // Tree is a replica's export and orphans. It is a Source.
 type Tree struct {
 	*tree.Tree
+	Feed       *changefeed.Feed // may be nil
 	OrphanPath string
 }
 
@@ -238,7 +240,7 @@ func (t *Tree) describeEntry(directory *tree.File, name string) (Entry, error) {
 	err = file.Stat()
 	entry.Protection, entry.kernelID = getProtection(file), file.KernelID
 	if entry.ID, entry.Attributes = file.ID, file.Attributes; err == nil && file.Attributes.GetType() == unix.S_IFLNK {
-		entry.LinkTarget, err = file.ReadLink()
+		entry.LinkTarget, err = t.Feed.ReadLink(t.Tree, file)
 	} else if err == nil {
 		entry.Settings, err = reopenAndReadSettings(file)
 	}

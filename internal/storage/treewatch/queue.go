@@ -174,7 +174,7 @@ func (q *eventQueue) readEventsLocked() {
 
 func (q *eventQueue) assumeChangesLocked() {
 	for _, w := range q.watches {
-		w.generation.Add(1)
+		w.countChange()
 	}
 }
 

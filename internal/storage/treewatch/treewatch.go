@@ -6,6 +6,7 @@
 package treewatch
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -27,7 +28,10 @@ type Watch struct {
 	report     func(Report)
 	queue      *eventQueue // nil if the kernel refused it
 	generation atomic.Uint64
-	changeTime time.Time // of the latest change; guarded by queue.mu
+	// changeCount is generation without the events in removed directories, which may have been outside the tree.
+	changeCount atomic.Uint64
+	onRemoval   func(directory unix.FileHandle) // guarded by queue.mu
+	changeTime  time.Time                       // of the latest change; guarded by queue.mu
 }
 
 // Start watches exportDirectory, and passes each change to report. If the kernel
@@ -71,10 +75,36 @@ func (w *Watch) Refresh() uint64 {
 	case w == nil:
 		return 0
 	case w.queue == nil:
-		return w.generation.Add(1)
+		return w.countChange()
 	}
 	w.queue.drain()
 	return w.generation.Load()
+}
+
+// RefreshChangeCount is Refresh for a number that omits the changes which the removal listener gets.
+func (w *Watch) RefreshChangeCount() uint64 {
+	if w.Refresh(); w == nil {
+		return 0
+	}
+	return w.changeCount.Load()
+}
+
+// IsWatching returns false if the kernel has refused the Watch.
+func (w *Watch) IsWatching() bool { return w == nil || w.queue != nil }
+
+// SetRemovalListener has each Refresh pass to listener, unless that is nil, the directories anywhere on the file system
+// that another process has changed and then removed. If one was in the tree, the removal itself counts as a change.
+func (w *Watch) SetRemovalListener(listener func(directory unix.FileHandle)) {
+	if w != nil && w.queue != nil {
+		w.queue.mu.Lock()
+		defer w.queue.mu.Unlock()
+		w.onRemoval = listener
+	}
+}
+
+func (w *Watch) countChange() (generation uint64) {
+	w.changeCount.Add(1)
+	return w.generation.Add(1)
 }
 
 // TryRefresh is Refresh, and returns false instead of examining another process's change or waiting for a call that does.
@@ -92,8 +122,13 @@ func (w *Watch) handleEvent(pid int32, directory unix.FileHandle) {
 	if err == nil && !filepath.IsLocal(path) {
 		return
 	}
-	w.generation.Add(1)
-	if err != nil { // The directory was removed, and the event of its parent reports that.
+	if errors.Is(err, unix.ESTALE) { // The directory was removed, and the event of its parent reports that.
+		if w.generation.Add(1); w.onRemoval != nil {
+			w.onRemoval(directory)
+		}
+		return
+	}
+	if w.countChange(); err != nil {
 		return
 	}
 	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))

@@ -47,7 +47,7 @@ func (v *Volume) GetReplicaID() uint64 { return v.replicaID }
 
 // GetTree returns the export and the orphans, for a copy or a comparison.
 func (v *Volume) GetTree() *treecopy.Tree {
-	return &treecopy.Tree{Tree: v.tree, OrphanPath: filepath.Join(v.options.StateDirectory, backing.OrphanDirectoryName)}
+	return &treecopy.Tree{Tree: v.tree, Feed: v.feed, OrphanPath: filepath.Join(v.options.StateDirectory, backing.OrphanDirectoryName)}
 }
 
 // TrackChanges replaces any earlier ChangeTracker.

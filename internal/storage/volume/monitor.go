@@ -13,6 +13,7 @@ import (
 // monitor is what a volume counts as it happens. Everything else is computed when it is asked for.
 type monitor struct {
 	calls                                      metrics.Monitor[*session.Session]
+	readers                                    readerCounter
 	duplicateCount, expiryCount, evictionCount atomic.Uint64
 	isDiskSuspect                              atomic.Bool  // see ProbeDisk
 	inspections                                sync.RWMutex // shared while an administrator's request uses the tree or the log
@@ -31,5 +32,6 @@ func (v *Volume) runInspection(action func() error) error {
 
 // RecordCall counts an answered call whose request arrived when metrics.ReadClock returned start.
 func (v *Volume) RecordCall(call *fscall.Call, start time.Duration) {
+	v.monitor.readers.recordCall(call)
 	v.monitor.calls.Record(call.Session, call.Request, &call.Reply, start)
 }

@@ -3,9 +3,11 @@ package volume
 import (
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/changefeed"
 	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/commit"
 	"nelmark.example/nelfs/internal/storage/deferral"
+	"nelmark.example/nelfs/internal/storage/fill"
 	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/storage/keylock"
@@ -27,6 +29,8 @@ func newVolume(options Options) *Volume {
 		options: options, progress: new(progress.Tracker), replicaID: history.MakeReplicaID(), state: recovery.NewState(),
 		unlogged: new(deferral.UnloggedFiles), keys: new(keylock.Table), recalls: new(recall.Table),
 	}
+	v.feed = new(changefeed.Feed)
+	v.keys.OnChangeLock = v.feed.ObserveLock
 	// Calls may be waiting for the room in the log that a failed one has reserved.
 	v.lifecycle = lifecycle.NewState(func(cause error) { v.log.Fail(cause) }, options.OnStep)
 	v.store = &backing.Store{
@@ -62,9 +66,11 @@ func (v *Volume) connectParts() {
 	}
 	v.listings = readdir.NewLister(v.tree, v.watch, [16]byte(v.state.History.DeriveKey("directory offsets")), v.options.ListingCapacity)
 	v.reader = &readpath.Reader{
-		Tree: v.tree, Keys: v.keys, Watch: v.watch, Listings: v.listings, View: v.view, Resolver: v.resolver, Coherence: v.coherence,
+		Tree: v.tree, Keys: v.keys, Watch: v.watch, Feed: v.feed, Listings: v.listings, View: v.view, Resolver: v.resolver, Coherence: v.coherence,
 		Lifecycle: v.lifecycle, Progress: v.progress, Logger: v.options.Logger, StartTime: v.startTime,
 	}
+	v.filler = &fill.Filler{Reader: v.reader, Pages: v.coherence}
+	v.filler.Initialize()
 	v.largeWrites = &largewrite.Manager{Store: v.store, Stages: v.stages, Keys: v.keys, Marks: v.state.Marks, View: v.view, Resolver: v.resolver, Records: v.records, Link: v.link}
 	v.committer = &commit.Committer{
 		Store: v.store, Keys: v.keys, View: v.view, Resolver: v.resolver, Listings: v.listings, Recaller: v.coherence,

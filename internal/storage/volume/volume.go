@@ -2,6 +2,7 @@
 // closes a replica, changes its role, keeps its sessions, and gives each call to the part for it:
 //
 //	readpath    calls that change nothing
+//	fill        the entries of caches
 //	commit      mutations, which fsop applies
 //	coherence   what other clients' kernels keep, and file locks
 //	largewrite  the parts of large writes
@@ -24,9 +25,11 @@ import (
 	"nelmark.example/nelfs/internal/state/hold"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/changefeed"
 	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/commit"
 	"nelmark.example/nelfs/internal/storage/deferral"
+	"nelmark.example/nelfs/internal/storage/fill"
 	"nelmark.example/nelfs/internal/storage/fsop"
 	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/storage/keylock"
@@ -77,6 +80,7 @@ type Volume struct {
 	replica   *recovery.Replica
 	witnesses *history.Witnesses
 	keys      *keylock.Table
+	feed      *changefeed.Feed
 	holds     *hold.Table
 	recalls   *recall.Table
 	link      *mirroring.Link
@@ -92,6 +96,7 @@ type Volume struct {
 	resolver    *resolve.Resolver
 	listings    *readdir.Lister
 	reader      *readpath.Reader
+	filler      *fill.Filler
 	coherence   *coherence.Manager
 	largeWrites *largewrite.Manager
 	committer   *commit.Committer
@@ -218,6 +223,7 @@ func (v *Volume) Close() (err error) {
 		err = cmp.Or(err, v.log.Close())
 	}
 	v.unlogged.CloseAll()
+	v.filler.Close()
 	if v.store.Marker != nil {
 		v.store.Marker.Close()
 	}

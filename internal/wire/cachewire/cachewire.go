@@ -3,9 +3,9 @@
 //
 // # Links
 //
-// A cache opens one or more links (ALPN name pki.ProtocolCacheLink, role server), each framed by package rpc. It sends
-// Hello and gets Welcome. After that it sends Requests and gets Responses. Links with the same host and Hello.Instance
-// share their clients, and end together. The cache then discards all that it has of the volume, and picks a new Instance.
+// A cache opens one or more links (ALPN name pki.ProtocolCacheLink, role server), each framed by package rpc. After
+// the primary search it sends Hello and gets Welcome. After that it sends Requests and gets Responses. Links with the same host and Hello.Instance
+// share their clients, and end with the first. The cache then discards all that it has of the volume, and picks a new Instance.
 //
 // The primary answers each Request that has an ID, in any order. It executes the validations of one link in order.
 // An empty validation is the heartbeat. The cache sends one at least every HeartbeatInterval, on any link.
@@ -15,7 +15,7 @@
 //  1. The cache attaches the mount's connection, once, as a client.
 //  2. It computes the reply from its entries, and requests a Fill for each that it lacks.
 //  3. It sends a Validation with one Check for each computed reply.
-//  4. The primary grants the holds of all checks. It then looks for foreign changes, checks the accounts, reads the
+//  4. The primary checks the accounts and grants the holds. It then looks for foreign changes, reads the
 //     change feed, and waits for its lease. The calls take effect at that read of the feed.
 //  5. The cache applies the changes. It sends each reply whose Verdict is valid and whose entries have all survived.
 //
@@ -36,10 +36,8 @@
 //
 // # Holds
 //
-// A mount's call to a cache has a Request.Slot below SlotCount, and a Tag above all earlier ones in that slot. The primary
-// remembers the holds of each slot's latest tag. A further Check or Forward with that tag first takes those back, so the
-// cache may repeat a call or forward it after a validation. If the mount cancels the tag, on its main connection, the
-// primary takes them back too, and refuses that tag from then on.
+// The primary remembers the holds of each call by its slot and tag, as protocol.CacheCall describes. A further Check or
+// Forward of the call first takes those back, so the cache may repeat a call or forward it after a validation.
 package cachewire
 
 import (
@@ -51,8 +49,6 @@ import (
 
 // Limits. A decoder refuses anything larger.
 const (
-	// SlotCount is the number of calls that one main connection may have at all caches together.
-	SlotCount = 256
 	// MaxCheckCount is the number of calls in one Validation.
 	MaxCheckCount = 2048
 	// MaxChangeCount is the number of changes in one ValidationResult.
@@ -105,7 +101,7 @@ type Kind uint8
 const (
 	KindAttach   Kind = iota + 1 // Request.Attach: Response.Client
 	KindDetach                   // Client; no ID. From a cache: it has no further use for the client. From a primary: the main connection has ended
-	KindForward                  // Request.Forward: Response.Forward, after any with StatusWaiting
+	KindForward                  // Request.Forward: Response.Forward
 	KindFill                     // Request.Fill: Response.Fill
 	KindValidate                 // Request.Validation: Response.Validation
 	KindReport                   // Request.Report; no ID

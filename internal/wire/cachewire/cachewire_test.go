@@ -20,17 +20,17 @@ var sampleMessages = []codec.Message{
 	&Request{Kind: KindDetach, Client: 4},
 	&Request{Kind: KindForward, ID: 1, Forward: Forward{4, protocol.Request{Tag: 5, Slot: 6, Op: protocol.OpLookup}}},
 	&Request{Kind: KindFill, ID: 1, Fill: Fill{FillPath, sampleFile, "a/b", 2, 3, 4}},
-	&Request{Kind: KindValidate, ID: 1, Validation: Validation{2, []Check{{3, 4, 5, 6, 7, protocol.HoldRead, sampleFile}, {Client: 8}}}},
+	&Request{Kind: KindValidate, ID: 1, Validation: Validation{2, []Check{{3, 4, 5, 6, 7, protocol.HoldRead, sampleFile, true}, {Client: 8}}}},
 	&Request{Kind: KindReport, Report: Report{1, 2, 3, 4, 5}},
 	&Response{Kind: KindAttach, ID: 1, Client: Client{2, 3, true, []byte("key")}},
 	&Response{Kind: KindDetach, Client: Client{ID: 2}},
 	&Response{Kind: KindForward, ID: 1, Forward: ForwardResult{IsDeclined: true}},
 	&Response{Kind: KindForward, ID: 1, Forward: ForwardResult{Reply: protocol.Reply{Tag: 2, RecallCount: 3, Data: []byte("data")}}},
 	&Response{Kind: KindFill, ID: 1, Fill: FillResult{
-		2, time.Minute, []Inode{{sampleFile, time.Second, protocol.Attributes{Size: 3}, []byte("acl"), 4, true, true, []byte("target"), 5, 6}},
+		2, time.Minute, []Inode{{sampleFile, time.Second, protocol.Attributes{Size: 3}, []byte("acl"), 4, true, true, []byte("target"), 5}},
 		true, []protocol.DirectoryEntry{{Name: "a"}}, Account{7, true, 8, []uint32{9}}, 10, []byte("data"),
 	}},
-	&Response{Kind: KindValidate, ID: 1, Validation: ValidationResult{2, []Key{{KeyName, 3, "a"}}, time.Hour, 4, 5, []CheckResult{{VerdictEnded, 6}}}},
+	&Response{Kind: KindValidate, ID: 1, Validation: ValidationResult{2, []Key{{KeyName, 3, "a"}}, time.Hour, 4, 5, []CheckResult{{VerdictEnded, 6, 7}}}},
 }
 
 func TestMessagesRoundTrip(t *testing.T) {
@@ -49,7 +49,7 @@ func TestLargestResponsesFitInFrame(t *testing.T) {
 		validation.Validation.Changes = append(validation.Validation.Changes, Key{KeyName, largest, strings.Repeat("n", protocol.MaxNameSize)})
 	}
 	for range MaxCheckCount {
-		validation.Validation.Results = append(validation.Validation.Results, CheckResult{VerdictValid, largest})
+		validation.Validation.Results = append(validation.Validation.Results, CheckResult{VerdictValid, largest, largest})
 	}
 	for range MaxPathInodeCount {
 		fill.Fill.Inodes = append(fill.Fill.Inodes, Inode{ACL: make([]byte, MaxACLSize), Target: make([]byte, protocol.MaxPathSize)})

@@ -25,7 +25,7 @@ func (a *Attach) Code(c *codec.Codec) {
 // Client is an attached main connection. Each Attach gives a new one. It ends with that connection, which
 // the primary announces with KindDetach on the link of the Attach, after the Response to that.
 type Client struct {
-	ID         ClientID // zero if the connection has ended, or has yet to reassert its holds or replay its writes
+	ID         ClientID // zero if the connection has ended, or has yet to exchange protocol.FeatureCaches
 	Session    uint64
 	IsRootHost bool   // its root user is not squashed
 	HostKey    []byte // for auth.NewSigner
@@ -39,7 +39,7 @@ func (l *Client) Code(c *codec.Codec) {
 	c.Bytes(&l.HostKey, protocol.MaxNameSize)
 }
 
-// Forward has the primary execute a mount's call, as on a secondary connection. Unlike there, the call renews no lease.
+// Forward has the primary execute a mount's call, as on a secondary connection. Unlike there, the call renews no lease, and never gives StatusWaiting.
 type Forward struct {
 	Client ClientID
 	Call   protocol.Request // as the mount has sent it
@@ -51,20 +51,10 @@ func (f *Forward) Code(c *codec.Codec) {
 	f.Call.Code(c)
 }
 
-// IsForwardable reports whether a primary executes request in a Forward. Any other needs the main connection.
-func IsForwardable(request *protocol.Request) bool {
-	switch request.Op { //nolint:exhaustive // No other is.
-	case protocol.OpLookup, protocol.OpAccess, protocol.OpOpen, protocol.OpReadLink, protocol.OpRead, protocol.OpReadDirectory,
-		protocol.OpSeek, protocol.OpGetUsage, protocol.OpGetXattr, protocol.OpListXattrs, protocol.OpLocate:
-		return request.Tag != 0 && request.Slot < SlotCount && request.Flags&protocol.FlagExclusive == 0
-	}
-	return false
-}
-
-// ForwardResult is for the cache to pass on. One whose Reply has StatusWaiting precedes another.
+// ForwardResult is for the cache to pass on.
 type ForwardResult struct {
 	// IsDeclined: the call has no holds and no Reply, and the mount must use its main connection. It is not
-	// IsForwardable, its tag is cancelled, its client has ended, or the primary has too many calls.
+	// IsCacheable, its tag is cancelled, its client has ended, or the primary has too many calls.
 	IsDeclined bool
 	Reply      protocol.Reply // complete: it is signed, and has the clock, witness and RecallCount
 }

@@ -96,9 +96,9 @@ type Inode struct {
 	// IsReadable: a read, listing or readlink, or a walk through this symlink, would not update the atime. Otherwise
 	// the cache forwards those, which invalidates the Inode. For a directory it counts only while HasContents does.
 	IsReadable bool
-	// If IsReadable, a symlink has its Target, and a regular file the versions of protocol.ReadPart, which are not zero.
-	Target                   []byte
-	DataVersion, PageVersion uint64
+	// If IsReadable, a symlink has its Target, and a regular file the page version of protocol.ReadPart, which is not zero.
+	Target      []byte
+	PageVersion uint64
 }
 
 // Code implements codec.Message.
@@ -111,7 +111,6 @@ func (n *Inode) Code(c *codec.Codec) {
 	c.Bool(&n.HasContents)
 	c.Bool(&n.IsReadable)
 	c.Bytes(&n.Target, protocol.MaxPathSize)
-	codec.Unsigned(c, &n.DataVersion)
 	codec.Unsigned(c, &n.PageVersion)
 }
 

@@ -57,6 +57,8 @@ type Check struct {
 	// Holds and File are the reply's Granted and GrantedFile. Only HoldReference, HoldRead and HoldPages are possible.
 	Holds protocol.HoldSet
 	File  protocol.FileID
+	// NeedsDataVersion: the call is a protocol.ReadPart or ReadAhead of File.
+	NeedsDataVersion bool
 }
 
 // Code implements codec.Message.
@@ -66,7 +68,8 @@ func (k *Check) Code(c *codec.Codec) {
 	codec.Unsigned(c, &k.Tag)
 	codec.Unsigned(c, &k.UID)
 	codec.Unsigned(c, &k.AccountVersion)
-	if codec.Unsigned(c, &k.Holds); k.Holds != 0 {
+	codec.Unsigned(c, &k.Holds)
+	if c.Bool(&k.NeedsDataVersion); k.Holds != 0 || k.NeedsDataVersion {
 		k.File.Code(c)
 	}
 }
@@ -74,7 +77,7 @@ func (k *Check) Code(c *codec.Codec) {
 // Verdict is the primary's part of the decision on a reply.
 type Verdict uint8
 
-// The verdicts. After any but VerdictValid the call has no holds, and the cache forwards it.
+// The verdicts. After any but VerdictValid the cache forwards or declines the call, which takes back any holds.
 const (
 	VerdictValid        Verdict = iota + 1 // the reply may be sent, unless a change has invalidated one of its entries
 	VerdictRefused                         // only the primary can answer this call now
@@ -86,6 +89,7 @@ const (
 type CheckResult struct {
 	Verdict     Verdict
 	RecallCount uint64 // for the reply
+	DataVersion uint64 // for its Count, if NeedsDataVersion
 }
 
 // ValidationResult answers a Validation.
@@ -112,5 +116,6 @@ func (v *ValidationResult) Code(c *codec.Codec) {
 	for index := range codec.List(c, &v.Results, MaxCheckCount) {
 		codec.Unsigned(c, &v.Results[index].Verdict)
 		codec.Unsigned(c, &v.Results[index].RecallCount)
+		codec.Unsigned(c, &v.Results[index].DataVersion)
 	}
 }

@@ -1,0 +1,116 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+
+	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/cachewire"
+	"nelmark.example/nelfs/internal/wire/metrics"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// cacheClient is a main connection that a cache has attached.
+type cacheClient struct {
+	main         *connection
+	stopNotice   func() bool // of the connection's end
+	forwardCount atomic.Int32
+}
+
+// attachClient answers a KindAttach.
+func (l *cacheLink) attachClient(request *cachewire.Request) {
+	defer l.stream.Flush()
+	attach, served := &request.Attach, l.hub.volume
+	response := &cachewire.Response{Kind: cachewire.KindAttach, ID: request.ID}
+	l.hub.server.mu.Lock()
+	main := served.mainConnections[connectionKey{attach.Host, attach.MountName, attach.Instance, attach.Attempt}]
+	l.hub.server.mu.Unlock()
+	// Before its reassertion is complete, taking back a hold could remove that of an earlier connection.
+	if main == nil || !main.usesCaches.Load() || main.ctx.Err() != nil {
+		l.stream.Enqueue(response)
+		return
+	}
+	peer, stream := l.cachePeer, l.stream
+	peer.mu.Lock()
+	defer peer.mu.Unlock()
+	peer.lastClientID++
+	id := peer.lastClientID
+	response.Client = cachewire.Client{ID: id, Session: main.link.Session.ID, IsRootHost: main.isRootHost, HostKey: served.DeriveHostKey(main.host)}
+	stream.Enqueue(response)
+	peer.clients[id] = &cacheClient{main: main, stopNotice: context.AfterFunc(main.ctx, func() {
+		peer.removeClient(id)
+		stream.Send(&cachewire.Response{Kind: cachewire.KindDetach, Client: cachewire.Client{ID: id}})
+	})}
+}
+
+func (p *cachePeer) removeClient(id cachewire.ClientID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if client := p.clients[id]; client != nil {
+		client.stopNotice()
+		delete(p.clients, id)
+	}
+}
+
+func (p *cachePeer) removeAllClients() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, client := range p.clients {
+		client.stopNotice()
+	}
+	clear(p.clients)
+}
+
+// startForward executes a KindForward, or declines it.
+func (l *cacheLink) startForward(request *cachewire.Request) {
+	l.mu.RLock()
+	client := l.clients[request.Forward.Client]
+	l.mu.RUnlock()
+	response, forwarded := &cachewire.Response{Kind: cachewire.KindForward, ID: request.ID}, &request.Forward.Call
+	// Cancelled calls may still be waiting for another client, so the slots do not bound the count.
+	if client != nil && forwarded.IsCacheable() && client.forwardCount.Load() < protocol.CacheSlotCount {
+		call := volume.NewCall()
+		*call.Request = *forwarded
+		client.main.prepareCall(call, metrics.ReadClock())
+		client.forwardCount.Add(1)
+		if l.startJob(forwarded.Length, func(job *linkJob) {
+			response.Forward.IsDeclined = !client.executeForward(call, job)
+			response.Forward.Reply = call.Reply
+			client.forwardCount.Add(-1)
+			l.stream.Enqueue(response)
+			call.Reply.Recycle()
+			call.Recycle()
+		}) {
+			return
+		}
+		client.forwardCount.Add(-1)
+	}
+	response.Forward.IsDeclined = true
+	l.stream.Send(response)
+}
+
+// executeForward completes the reply of call. If it returns false, the call has no holds and no reply may be sent.
+func (client *cacheClient) executeForward(call *volume.Call, job *linkJob) bool {
+	main, reply := client.main, &call.Reply
+	id := protocol.CacheCall{Slot: call.Request.Slot, Tag: call.Request.Tag}
+	if main.ctx.Err() != nil || !main.cachedCalls.grantHolds(main.link.Account, id, protocol.FileID{}, 0) {
+		return false
+	}
+	if reply.Status, reply.Errno = main.authenticate(call.Request); reply.Errno == 0 {
+		call.BeforeClientWait = func() {
+			job.releaseTokens()
+			call.EndWork()
+		}
+		main.volume.Read(call)
+	}
+	job.releaseVolumeToken()
+	main.signer.SignReply(reply)
+	main.volume.RecordCall(call, call.Arrival)
+	main.volume.CheckDisk(reply.Errno)
+	if !main.cachedCalls.adoptHolds(main.link.Account, id, reply.GrantedFile, reply.Granted) || main.volume.WaitForLease() != nil {
+		return false
+	}
+	witness := main.volume.GetWitness()
+	reply.Clock, reply.Position, reply.Seal, reply.RecallCount = main.volume.ReadClock(), witness.Position, witness.Seal, main.recallCount.Load()
+	return main.ctx.Err() == nil
+}

@@ -1,0 +1,218 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"nelmark.example/nelfs/internal/wire/cachewire"
+	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/metrics"
+	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
+)
+
+const (
+	// linkInputSize has room for the largest validation of ordinary checks.
+	linkInputSize = 128 << 10
+	// A link refuses fills and forwards beyond maxLinkJobCount, so that its reader never waits for them.
+	maxLinkJobCount = 16 << 10
+)
+
+// cacheLink is one connection from a cache. Its reader executes attachments and validations, which
+// wait for no token, and starts a goroutine for each fill and forward.
+type cacheLink struct {
+	*cachePeer
+	stream     *rpc.Conn
+	jobTokens  tokens
+	bulkTokens tokens // as in connection
+	jobs       sync.WaitGroup
+
+	// The reader owns these. They spare a validation every allocation.
+	decoder            codec.Codec
+	validation         cachewire.Request
+	result             cachewire.Response
+	checkedConnections []*connection // the main connection of each check, or nil
+}
+
+// ServeCacheLink serves a link from the server host, which is authenticated, until it ends.
+func (s *Server) ServeCacheLink(socket net.Conn, host string) {
+	l := &cacheLink{stream: rpc.NewConnSize(socket, linkInputSize), jobTokens: make(tokens, maxLinkJobCount), bulkTokens: make(tokens, maxBulkCount)}
+	defer l.stream.Close()
+	timeout := time.AfterFunc(handshakeTimeout, l.stream.Close)
+	var hello cachewire.Hello
+	err := l.stream.Read(&hello)
+	if timeout.Stop(); err != nil {
+		return
+	}
+	if err := s.runCacheLink(l, host, &hello); err != nil {
+		s.options.Logger.Warn("refused a cache", "host", host, "error", err)
+		l.stream.Send(&cachewire.Welcome{Refusal: err.Error()})
+	}
+}
+
+// runCacheLink returns an error only before the Welcome.
+func (s *Server) runCacheLink(l *cacheLink, host string, hello *cachewire.Hello) error {
+	served := s.acquireVolumeForCache(hello.Volume)
+	if served == nil {
+		return fmt.Errorf("this server is not the primary of volume %q; check the cluster map", hello.Volume)
+	}
+	defer s.connections.Done()
+	defer served.running.Done()
+	peer, cursor, err := served.caches.addLink(host, hello)
+	if err != nil {
+		return err
+	}
+	defer served.caches.removeLink(peer)
+	l.cachePeer = peer
+	defer context.AfterFunc(peer.ctx, l.stream.Close)()
+	l.stream.Send(&cachewire.Welcome{Root: served.GetBaseID(&protocol.Location{}), Cursor: cursor})
+	for err == nil {
+		err = l.handleNextRequest()
+	}
+	if errors.Is(err, codec.ErrMalformed) {
+		s.options.Logger.Warn("closed a cache's link after a malformed frame", "host", host, "error", err, "remedy", "run the same version of nelfs on both servers")
+	}
+	if l.stream.Close(); hello.IsFirst {
+		peer.cancel()
+	}
+	l.jobs.Wait()
+	return nil
+}
+
+// acquireVolumeForCache returns nil, or a volume for which Detach and Close wait.
+func (s *Server) acquireVolumeForCache(name string) *servedVolume {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	served := s.volumes[name]
+	if served == nil || served.Volume == nil || s.ctx.Err() != nil {
+		return nil
+	}
+	s.connections.Add(1)
+	served.running.Add(1)
+	return served
+}
+
+// readRequest returns l.validation for most validations. Any other result owns its memory.
+func (l *cacheLink) readRequest() (*cachewire.Request, error) {
+	frame, err := l.stream.ReadSmallFrame()
+	if err == nil && len(frame) > 0 && cachewire.Kind(frame[0]) == cachewire.KindValidate {
+		l.validation.Validation.Checks = l.validation.Validation.Checks[:0]
+		return &l.validation, l.decoder.DecodeBorrowed(frame, &l.validation)
+	}
+	request := new(cachewire.Request)
+	if err == nil {
+		err = codec.Decode(bytes.Clone(frame), request)
+	} else if errors.Is(err, rpc.ErrLargeFrame) {
+		err = l.stream.Read(request)
+	}
+	return request, err
+}
+
+func (l *cacheLink) handleNextRequest() error {
+	l.stream.WaitForSpace()
+	request, err := l.readRequest()
+	if err != nil {
+		return err
+	}
+	l.lastHeard.Store(int64(metrics.ReadClock()))
+	switch request.Kind {
+	case cachewire.KindValidate:
+		return l.executeValidation(request)
+	case cachewire.KindAttach:
+		l.attachClient(request)
+	case cachewire.KindDetach:
+		l.removeClient(request.Client)
+	case cachewire.KindForward:
+		l.startForward(request)
+	case cachewire.KindFill:
+		l.startFill(request)
+	case cachewire.KindReport:
+		l.hub.recordReport(l.cachePeer, request.Report)
+	default:
+		return fmt.Errorf("%w: a request has the unknown kind %d", codec.ErrMalformed, request.Kind)
+	}
+	return nil
+}
+
+// linkJob has the tokens of a fill or a forward.
+type linkJob struct {
+	link                         *cacheLink
+	hasVolumeToken, hasBulkToken bool
+}
+
+// startJob runs execute with the tokens for a reply of replySize bytes, and then flushes. It returns false if the link has too many jobs.
+func (l *cacheLink) startJob(replySize uint64, execute func(*linkJob)) bool {
+	if !l.jobTokens.tryAcquire() {
+		return false
+	}
+	l.jobs.Go(func() {
+		defer func() { <-l.jobTokens }()
+		job := &linkJob{link: l}
+		defer job.releaseTokens()
+		if replySize > maxSmallReplySize {
+			if job.hasBulkToken = l.bulkTokens.acquireUntil(l.ctx); !job.hasBulkToken {
+				return
+			}
+		}
+		l.stream.WaitForSpace()
+		if job.hasVolumeToken = l.hub.volume.reads.acquireUntil(l.ctx); job.hasVolumeToken {
+			growStack(0)
+			execute(job)
+			job.releaseVolumeToken()
+			l.stream.Flush()
+		}
+	})
+	return true
+}
+
+// releaseVolumeToken precedes anything that a cache or a client can delay.
+func (j *linkJob) releaseVolumeToken() {
+	if j.hasVolumeToken {
+		<-j.link.hub.volume.reads
+		j.hasVolumeToken = false
+	}
+}
+
+func (j *linkJob) releaseTokens() {
+	if j.releaseVolumeToken(); j.hasBulkToken {
+		<-j.link.bulkTokens
+		j.hasBulkToken = false
+	}
+}
+
+func (l *cacheLink) startFill(request *cachewire.Request) {
+	response, fill := &cachewire.Response{Kind: cachewire.KindFill, ID: request.ID}, &request.Fill
+	isStarted := fill.Length <= protocol.MaxDataSize && l.startJob(fill.Length, func(job *linkJob) {
+		var storage protocol.Reply
+		defer storage.Recycle()
+		switch filler := l.hub.volume.GetFiller(); fill.Kind { //nolint:exhaustive // The others have no data.
+		case cachewire.FillAccount:
+			job.releaseVolumeToken() // a name service may take seconds
+			response.Fill = l.fillAccount(fill.UID)
+		case cachewire.FillData:
+			response.Fill = filler.Fill(fill, storage.Allocate(int(fill.Length)))
+		default:
+			response.Fill = filler.Fill(fill, nil)
+		}
+		l.stream.Enqueue(response)
+	})
+	if !isStarted {
+		l.stream.Send(response)
+	}
+}
+
+// accountLifetime only frees memory, since each validation checks the account.
+const accountLifetime = time.Hour
+
+func (l *cacheLink) fillAccount(uid uint32) cachewire.FillResult {
+	account, err := l.hub.server.options.Identity.ExportAccount(uid)
+	if err != nil || len(account.Groups) > protocol.MaxGroupCount || uid == 0 && !l.hub.volume.GetFiller().MayCheckRoot() {
+		return cachewire.FillResult{}
+	}
+	return cachewire.FillResult{Position: l.hub.volume.GetFiller().Feed.GetPosition(), Lifetime: accountLifetime, Account: account}
+}

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"nelmark.example/nelfs/internal/state/identity"
+	"nelmark.example/nelfs/internal/wire/cachewire"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// validatedHolds are those that need no decision of package coherence.
+const validatedHolds = protocol.HoldReference | protocol.HoldRead | protocol.HoldPages
+
+// executeValidation answers a KindValidate, in the order that package cachewire states. An error ends the link.
+func (l *cacheLink) executeValidation(request *cachewire.Request) error {
+	served, checks, result := l.hub.volume, request.Validation.Checks, &l.result.Validation
+	l.result.Kind, l.result.ID = cachewire.KindValidate, request.ID
+	l.prepareChecks(checks)
+	l.hub.server.reportStep("holds-granted")
+	var isComplete bool
+	result.Changes, result.Cursor, isComplete = served.GetFiller().ReadChanges(request.Validation.Cursor, result.Changes[:0])
+	l.hub.server.reportStep("feed-read")
+	if err := served.WaitForLease(); err != nil {
+		return err
+	}
+	l.finishChecks(isComplete)
+	witness := served.GetWitness()
+	result.Clock, result.Position, result.Seal = served.ReadClock(), witness.Position, witness.Seal
+	l.stream.Send(&l.result)
+	return nil
+}
+
+// prepareChecks does what precedes the read of the feed. It fills checkedConnections and the results.
+func (l *cacheLink) prepareChecks(checks []cachewire.Check) {
+	result := &l.result.Validation
+	result.Results, l.checkedConnections = result.Results[:0], l.checkedConnections[:0]
+	if len(checks) == 0 {
+		return
+	}
+	users := l.hub.server.options.Identity.TakeSnapshot()
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for index := range checks {
+		var main *connection
+		checked := cachewire.CheckResult{Verdict: cachewire.VerdictEnded}
+		if client := l.clients[checks[index].Client]; client != nil {
+			main = client.main
+			checked = main.prepareCheck(&checks[index], &users)
+		}
+		result.Results, l.checkedConnections = append(result.Results, checked), append(l.checkedConnections, main)
+	}
+}
+
+func (c *connection) prepareCheck(check *cachewire.Check, users *identity.Snapshot) cachewire.CheckResult {
+	switch account := c.link.Account; {
+	case check.AccountVersion != 0 && check.AccountVersion != users.GetAccountVersion(check.UID):
+		return cachewire.CheckResult{Verdict: cachewire.VerdictStaleAccount}
+	case check.Holds&^validatedHolds != 0, check.Holds != 0 && account.IsFull(),
+		check.Holds&protocol.HoldPages != 0 && !c.link.Session.HasHadPages.Load(), // the log must show that first
+		!c.cachedCalls.grantHolds(account, protocol.CacheCall{Slot: check.Slot, Tag: check.Tag}, check.File, check.Holds):
+		return cachewire.CheckResult{Verdict: cachewire.VerdictRefused}
+	case check.NeedsDataVersion: // It advances only after the feed has the change.
+		return cachewire.CheckResult{Verdict: cachewire.VerdictValid, DataVersion: c.volume.GetFiller().GetDataVersion(check.File)}
+	}
+	return cachewire.CheckResult{Verdict: cachewire.VerdictValid}
+}
+
+// finishChecks does what follows the read of the feed.
+func (l *cacheLink) finishChecks(isComplete bool) {
+	var validCount uint64
+	for index, main := range l.checkedConnections {
+		switch checked := &l.result.Validation.Results[index]; {
+		case checked.Verdict != cachewire.VerdictValid:
+		case main.ctx.Err() != nil:
+			checked.Verdict = cachewire.VerdictEnded
+		case !isComplete:
+			checked.Verdict = cachewire.VerdictRefused
+		default:
+			checked.RecallCount = main.recallCount.Load()
+			validCount++
+		}
+	}
+	clear(l.checkedConnections)
+	l.hub.validatedCount.Add(validCount)
+}
+
+func (s *Server) reportStep(step string) {
+	if s.options.OnValidationStep != nil {
+		s.options.OnValidationStep(step)
+	}
+}

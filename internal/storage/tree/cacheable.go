@@ -1,0 +1,52 @@
+package tree
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// GetAccessTimeValidity returns for how long no read updates the atime of a file that keeps
+// its attributes. It is not positive if the next read may. See relatime_need_update in Linux.
+func (t *Tree) GetAccessTimeValidity(a *protocol.Attributes) time.Duration {
+	switch {
+	case t.mountFlags&unix.ST_NOATIME != 0, t.mountFlags&unix.ST_NODIRATIME != 0 && a.IsDirectory():
+		return math.MaxInt64
+	case t.mountFlags&unix.ST_RELATIME == 0, a.AccessTime.Compare(a.ModifyTime) <= 0, a.AccessTime.Compare(a.ChangeTime) <= 0:
+		return 0
+	}
+	const maxAgeSeconds, maxValiditySeconds = 24 * 60 * 60, 1 << 32
+	return time.Duration(min(max(a.AccessTime.Seconds-time.Now().Unix(), -maxAgeSeconds), maxValiditySeconds)+maxAgeSeconds-1) * time.Second
+}
+
+// caseFoldFlag is FS_CASEFOLD_FL.
+const caseFoldFlag = 0x40000000
+
+// HasPlainNames reports whether each name in directory, whose attributes are current, has one spelling and needs no key.
+func (t *Tree) HasPlainNames(directory *File) bool {
+	opened, err := t.OpenFile(directory.ID, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return false
+	}
+	defer opened.Close()
+	flags, err := unix.IoctlGetUint32(opened.FD, unix.FS_IOC_GETFLAGS)
+	return (err == nil || errors.Is(err, unix.ENOTTY)) && flags&caseFoldFlag == 0 && !directory.isEncrypted // tmpfs has flags since Linux 6.0
+}
+
+// ListInodeNumbers returns the values that FileID.Inode may have for the file of handle, which need not exist any longer.
+func (t *Tree) ListInodeNumbers(handle unix.FileHandle) []uint64 {
+	encoded := kernelHandle{kind: handle.Type()}
+	encoded.size = uint32(copy(encoded.words[:], handle.Bytes()))
+	kernelID, err := t.decodeHandle(&encoded)
+	if err != nil {
+		return nil
+	}
+	if alias := t.Aliases.find(aliasKey{true, kernelID.Inode}); alias != (Alias{}) {
+		return []uint64{kernelID.Inode, alias.ID.Inode}
+	}
+	return []uint64{kernelID.Inode}
+}
