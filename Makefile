@@ -104,6 +104,7 @@ test-injected-bugs: prepare-test
 	$(LONG_TEST) ./test/fault -run TestInjectedBugsAreDetected -inject-bugs -parallel=4
 	$(LONG_TEST) ./test/crash -run TestFailoverCheckersDetectInjectedBugs -inject-bugs -parallel=2
 	$(LONG_TEST) ./test/mirror -run TestInjectedBugsAreDetected -inject-bugs -parallel=2
+	$(LONG_TEST) ./test/cacheroute -run TestInjectedBugsAreDetected -inject-bugs -parallel=4
 	$(LONG_TEST) ./test/simulation -run TestInjectedReadPathBugsAreDetected -inject-bugs
 
 test-scale: prepare-test

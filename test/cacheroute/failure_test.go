@@ -1,0 +1,276 @@
+package cacheroute_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+// maxFailoverTime is what a failed cache may add to a call.
+const maxFailoverTime = 100 * time.Millisecond
+
+var cacheFaults = map[string]func(f *fixture, name string){
+	"killed": (*fixture).kill,
+	"paused": func(f *fixture, name string) { f.pause(30*time.Second, name) },
+	"cut off from the primary": func(f *fixture, name string) {
+		f.change(func(s *server) { s.cutOffAt = time.Now() }, name)
+	},
+}
+
+// runWithFaults runs test for each fault, with one cache and with three. The mount's first chunk is at owner.
+func runWithFaults(t *testing.T, test func(t *testing.T, m *mount, owner string, startFault func())) {
+	for name, startFault := range cacheFaults {
+		for _, cacheCount := range []int{1, 3} {
+			t.Run(name, func(t *testing.T) {
+				runTest(t, cacheCount, func(t *testing.T, f *fixture) {
+					m := f.startAttachedMount()
+					owner := findOwners(m, 30)[0]
+					test(t, m, owner, func() { startFault(f, owner) })
+				})
+			})
+		}
+	}
+}
+
+func TestFailedCacheDelaysCallsBriefly(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, m *mount, owner string, startFault func()) {
+		var results []<-chan callResult
+		for range 60 {
+			results = append(results, m.startCall(newFirstRead()), m.startCall(newOpen()))
+		}
+		startFault()
+		for _, done := range results {
+			result := <-done
+			require.LessOrEqual(t, result.latency, maxFailoverTime)
+			require.Equal(t, len(m.f.advertised) == 1, result.serverName == primaryName)
+		}
+		for range 200 {
+			serverName, latency := m.measureCall(newFirstRead())
+			require.NotEqual(t, owner, serverName)
+			require.Equal(t, roundTrip, latency, "the cache is not avoided")
+			time.Sleep(100 * time.Millisecond)
+		}
+		m.f.requireNoHolds()
+	})
+}
+
+func TestRecoveredCacheIsUsedAgain(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, m *mount, owner string, startFault func()) {
+		startFault()
+		m.callAndRelease(newFirstRead())
+		time.Sleep(time.Minute)
+		m.f.change(func(s *server) { s.isKilled, s.cutOffAt = false, time.Time{} }, owner)
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, owner, findOwners(m, 30)[0])
+	})
+}
+
+func TestFailedCacheDropsNoPages(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, m *mount, owner string, startFault func()) {
+		kernel := new(recordingKernel)
+		m.SetKernel(kernel)
+		m.callAndRelease(newPageRead())
+		require.Equal(t, owner, getAnswerer(m.callAndRelease(newPageRead())))
+		running := m.startCall(newPageRead())
+		startFault()
+		<-running
+		time.Sleep(time.Minute)
+		require.Zero(t, kernel.dropCount.Load())
+		require.Equal(t, 3, m.f.countHolds())
+		m.f.change(func(s *server) { require.Equal(t, 1, s.dialCount) }, primaryName)
+	})
+}
+
+func TestPausesLeaveTheTimeoutShort(t *testing.T) {
+	runTest(t, 2, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		for range 5 {
+			owner := findOwners(m, 30)[0]
+			f.pause(5*time.Second, owner)
+			serverName, latency := m.measureCall(newFirstRead())
+			require.NotEqual(t, owner, serverName)
+			require.LessOrEqual(t, latency, maxFailoverTime)
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
+func TestPausedPrimaryLeavesCallsWithTheCaches(t *testing.T) {
+	runTest(t, 3, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		findOwners(m, 30)
+		f.pausePrimary(8 * time.Second)
+		var results []<-chan callResult
+		for index := range 50 {
+			results = append(results, m.startCall(newRead(index)), m.startCall(newLookup()))
+		}
+		for _, result := range results {
+			require.NotEqual(t, primaryName, (<-result).serverName)
+		}
+		require.Zero(t, m.getCounters().TimeoutCount.Load())
+		require.LessOrEqual(t, len(f.takeReceived()), 110)
+		f.requireNoHolds()
+	})
+}
+
+func TestSlowFillIsNotRepeated(t *testing.T) {
+	runTest(t, 3, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		findOwners(m, 30)
+		f.change(func(s *server) { s.replyDelay = 5 * time.Second })
+		m.callAndRelease(newFirstRead())
+		require.Len(t, f.takeReceived(), 1)
+	})
+}
+
+// Each reply suddenly takes 800 times as long, heartbeats included.
+func TestSuddenCongestionSendsNothingToThePrimary(t *testing.T) {
+	runTest(t, 8, func(t *testing.T, f *fixture) {
+		const readCount = 100
+		m := f.startAttachedMount()
+		findOwners(m, 100)
+		f.change(func(s *server) { s.linkDelay = 800 * roundTrip })
+		for index := range readCount {
+			m.callAndRelease(newRead(index))
+		}
+		received := f.takeReceived()
+		require.False(t, slices.ContainsFunc(received, func(call receivedCall) bool { return call.server == primaryName }))
+		require.LessOrEqual(t, len(received), readCount*105/100)
+	})
+}
+
+func TestCongestedCachesShrinkTheReadWindow(t *testing.T) {
+	runTest(t, 2, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		initialSize := m.GetReadWindow()
+		f.change(func(s *server) { s.linkDelay = 900 * roundTrip })
+		request := newFirstRead()
+		request.Length = initialSize
+		m.callAndRelease(request)
+		require.Less(t, m.GetReadWindow(), initialSize)
+	})
+}
+
+func TestSlowCallIsHedged(t *testing.T) {
+	runTest(t, 2, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		result := m.startCall(newOpen())
+		slowCache := f.takeReceived()[0].server
+		f.change(func(s *server) { s.replyDelay = 15 * roundTrip }, slowCache)
+		hedged := <-result
+		require.NotEqual(t, slowCache, hedged.serverName)
+		require.Equal(t, 3*roundTrip, hedged.latency)
+		f.requireNoHolds()
+	})
+}
+
+func TestHedgesAreBounded(t *testing.T) {
+	runTest(t, 2, func(t *testing.T, f *fixture) {
+		const callCount = 2000
+		m := f.startAttachedMount()
+		f.change(func(s *server) {
+			callIndex := 0
+			s.changeReply = func(*protocol.Request, *protocol.Reply) {
+				if callIndex, s.replyDelay = callIndex+1, 0; callIndex%8 == 0 {
+					s.replyDelay = 15 * roundTrip
+				}
+			}
+		})
+		for range callCount {
+			m.callAndRelease(newLookup())
+		}
+		require.InDelta(t, callCount/20, len(f.takeReceived())-callCount, 10)
+		f.requireNoHolds()
+	})
+}
+
+// A later call in the slot of a lost one would make the primary forget the holds that the cancellation is for.
+func TestHoldsOfLostRepliesAreCanceled(t *testing.T) {
+	runTest(t, 2, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		f.change(func(s *server) { s.dropsReplies = true })
+		result := m.startCall(newOpen())
+		lostCache := f.takeReceived()[0].server
+		time.Sleep(roundTrip)
+		f.change(func(s *server) { s.dropsReplies = false })
+		f.kill(lostCache)
+		<-result
+		for range 300 {
+			m.callAndRelease(newLookup())
+		}
+		require.Zero(t, m.getCounters().DeclineCount.Load())
+		f.requireNoHolds()
+	})
+}
+
+func TestDeclinedCallGoesToThePrimary(t *testing.T) {
+	for _, errno := range []unix.Errno{0, unix.ENOTCONN} {
+		runTest(t, 1, func(t *testing.T, f *fixture) {
+			m := f.startAttachedMount()
+			f.change(func(s *server) { // after the validation has granted the holds
+				s.changeReply = func(_ *protocol.Request, reply *protocol.Reply) {
+					*reply = protocol.Reply{Tag: reply.Tag, Status: protocol.StatusDeclined, Errno: errno}
+				}
+			})
+			serverName, latency := m.measureCall(newOpen())
+			require.Equal(t, primaryName, serverName)
+			require.Equal(t, 2*roundTrip, latency)
+			f.requireNoHolds()
+		})
+	}
+}
+
+func TestCallThatALiveCacheLosesGoesToThePrimary(t *testing.T) {
+	runTest(t, 2, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		f.change(func(s *server) { s.dropsReplies = true })
+		serverName, latency := m.measureCall(newOpen())
+		require.Equal(t, primaryName, serverName)
+		require.Less(t, latency, 11*time.Second)
+		f.requireNoHolds()
+	})
+}
+
+// The new connection has none of the holds that the cache's reply names.
+func TestReplyForAnEndedMainConnectionIsIgnored(t *testing.T) {
+	runTest(t, 1, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		f.change(func(s *server) { s.replyDelay = 15 * roundTrip })
+		result := m.startCall(newOpen())
+		time.Sleep(roundTrip)
+		f.pause(30*roundTrip, primaryName)
+		f.closeConnections(primaryName)
+		require.Equal(t, primaryName, (<-result).serverName)
+		m.warmUp(newLookup)
+		require.Equal(t, "cache0", getAnswerer(m.callAndRelease(newLookup())))
+		f.requireNoHolds()
+	})
+}
+
+func TestCallsTimeOutInAnOutageOfThePrimaryUnlessTheMountIsHard(t *testing.T) {
+	for _, isHard := range []bool{false, true} {
+		runTest(t, 2, func(t *testing.T, f *fixture) {
+			const outageTime = 2 * time.Minute
+			m, start := f.startAttachedMount(), time.Now()
+			m.SetHard(isHard)
+			f.pausePrimary(outageTime)
+			reply, err := m.Call(newOpen())
+			if isHard {
+				require.NoError(t, err)
+				m.Release(reply.GrantedFile, reply.Granted)
+			} else {
+				require.ErrorIs(t, err, unix.ETIMEDOUT)
+				require.Less(t, time.Since(start), 26*time.Second, "the caches' heartbeats count as progress")
+			}
+			time.Sleep(outageTime)
+			m.warmUp(newLookup)
+			require.NotEqual(t, primaryName, getAnswerer(m.callAndRelease(newLookup())))
+			f.requireNoHolds()
+		})
+	}
+}

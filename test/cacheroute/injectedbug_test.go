@@ -1,0 +1,104 @@
+package cacheroute_test
+
+import (
+	"flag"
+	"testing"
+
+	"nelmark.example/nelfs/test/injectedbug"
+)
+
+var injectBugs = flag.Bool("inject-bugs", false, "run TestInjectedBugsAreDetected")
+
+// injectedBugs has, for each bug, the test that must fail with it.
+var injectedBugs = map[string]struct{ test, original, replacement string }{
+	"pages are accepted after the end of the lease": {
+		"TestPagesOutsideTheLeaseAreConfirmedByThePrimary", " || bootclock.Since(c.confirmedAt) >= pageLeaseTime\n", " || bootclock.Since(c.confirmedAt) < 0\n",
+	},
+	"pages are accepted after a gap in the lease": {
+		"TestPagesOutsideTheLeaseAreConfirmedByThePrimary", "c.leaseExpiredAt.After(answered.sentAt) || ", "",
+	},
+	"a page read does not renew the lease in time": {
+		"TestPagesWithinTheLeaseNeedNoCallToThePrimary", "pending.sentAt.Sub(main.confirmedAt) >= monitorInterval", "false",
+	},
+	"a cache's reply renews the page lease": {
+		"TestCacheRepliesDoNotRenewThePageLease", "\trecallCount, isRecalled := ", "\tmain.renewPageLeaseLocked(pending, bootclock.Now())\n\trecallCount, isRecalled := ",
+	},
+	"a cache's reply sets the server's clock": {
+		"TestCacheRepliesDoNotSetTheServersClock", "\trecallCount, isRecalled := ", "\tmain.observeClockLocked(reply.Clock, time.Now())\n\trecallCount, isRecalled := ",
+	},
+	"a reply overtakes an overdue notice": {
+		"TestReplyWaitsForEarlierOverdueNotice", "c.deliverAfterRecallsLocked(p.main, reply)", "c.deliverCachedReplyLocked(p.main, pending, reply)",
+	},
+	"an old reply follows a recall of its file": {
+		"TestOldReplyIsDiscardedOnlyAfterRecallOfItsFile", "maxOvertakenAge = time.Second", "maxOvertakenAge = time.Hour",
+	},
+	"a recall is forgotten while a cache has an earlier call": {
+		"TestOldReplyIsDiscardedOnlyAfterRecallOfItsFile", "oldestCount = min(oldestCount, pending.cached.earlierRecallCount)", "",
+	},
+	"every old reply is discarded": {
+		"TestOldReplyIsDiscardedOnlyAfterRecallOfItsFile", "if !isOvertaken || ", "if !isOvertaken && false || ",
+	},
+	"a discarded reply keeps its holds": {
+		"TestOldReplyIsDiscardedOnlyAfterRecallOfItsFile", "if c.releaseLocked(reply.GrantedFile, reply.Granted); reply.Granted&", "if reply.Granted&",
+	},
+	"a losing hedge is not canceled": {
+		"TestSlowCallIsHedged", "\t\te.link.removeLocked(e)\n\t\tc.router.cancelLocked(e)", "\t\te.link.removeLocked(e)",
+	},
+	"a lost reply is not canceled": {
+		"TestHoldsOfLostRepliesAreCanceled", "\tc.removeAttemptLocked(e)\n\tc.router.cancelLocked(e)", "\tc.removeAttemptLocked(e)",
+	},
+	"a slot is reused before its cancellation": {
+		"TestHoldsOfLostRepliesAreCanceled", "\tif r.slots.canceled = append(", "\tr.slots.free(attempt.slot)\n\tif r.slots.canceled = append(",
+	},
+	"cancellations wait for a second": {
+		"TestHoldsOfAnUnlinkedFileAreReturnedPromptly", "cancelDelay = 200 * time.Millisecond", "cancelDelay = time.Second",
+	},
+	"an ended main connection stays attached": {
+		"TestVolumesShareOneLinkWhichClosesWhenIdle", "\t\trouter.Close()\n", "\t\t_ = router\n",
+	},
+	"hedges have no bound": {
+		"TestHedgesAreBounded", "r.hedgeCredit -= hedgeCost", "",
+	},
+	"a silent cache gets new calls": {
+		"TestFailedCacheDelaysCallsBriefly", "return a.isAttached && !a.link.monitor.isSilent", "return a.isAttached",
+	},
+	"a cache that is cut off keeps its calls": {
+		"TestFailedCacheDelaysCallsBriefly", "\t\ta.router.startProbeLocked(now)\n", "",
+	},
+	"a paused primary makes mounts leave the caches": {
+		"TestPausedPrimaryLeavesCallsWithTheCaches", "case !isWithinStall:", "case !isWithinStall && false:",
+	},
+	"a pause lengthens the timeout": {
+		"TestPausesLeaveTheTimeoutShort", "roundTrip = min(roundTrip, e.maxSample)", "",
+	},
+	"a second silent cache times out as soon as the first": {
+		"TestSuddenCongestionSendsNothingToThePrimary", "return max(timeout, secondTimeout)", "return timeout",
+	},
+	"the timeout ignores congestion": {
+		"TestSuddenCongestionSendsNothingToThePrimary", "2*l.roundTrip.mean, 2*l.pool.linkDelay.get(now))", "0)",
+	},
+	"caches have no read window": {
+		"TestCongestedCachesShrinkTheReadWindow", "\t\tc.readWindow.noteReply(pending, reply, delay, time.Now())\n", "",
+	},
+	"large reads are locked at once": {
+		"TestLargeReadIsSplitAtChunksAndNotLocked", " || read.usesCaches {", " {",
+	},
+}
+
+func TestInjectedBugsAreDetected(t *testing.T) {
+	if !*injectBugs {
+		t.Skip("takes minutes; run it with -inject-bugs")
+	}
+	for name, entry := range injectedBugs {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			injectedbug.Bug{Original: entry.original, Replacement: entry.replacement}.RequireFailure(t, "-run", entry.test+"$", ".")
+		})
+	}
+}
+
+func TestInjectedBugsApply(t *testing.T) {
+	for name, entry := range injectedBugs {
+		t.Run(name, injectedbug.Bug{Original: entry.original, Replacement: entry.replacement}.RequireApplicable)
+	}
+}
