@@ -38,7 +38,7 @@ func (c *Call) CheckAsUser(check func() error) error {
 
 // RequireHandle checks that the call has a handle with any of the bits in access.
 func (c *Call) RequireHandle(access uint32) error {
-	if handle := c.Request.Handle; handle == nil || handle.Access&access == 0 || c.Request.Target.Path != "" {
+	if !HasHandle(c.Request, access) {
 		return unix.EBADF
 	}
 	return nil

@@ -10,6 +10,14 @@ import (
 // AnyAccess has the bits of every access that a handle can give.
 const AnyAccess = unix.R_OK | unix.W_OK | unix.X_OK
 
+// ReadAccess has the bits of the handles that may read data.
+const ReadAccess = unix.R_OK | unix.X_OK
+
+// HasHandle reports whether the target of request is a handle with any of the bits in access.
+func HasHandle(request *protocol.Request, access uint32) bool {
+	return request.Handle != nil && request.Handle.Access&access != 0 && request.Target.Path == ""
+}
+
 // GetOpenAccess returns the access that the handle of an open request gives.
 func GetOpenAccess(request *protocol.Request) uint32 {
 	switch {
@@ -31,13 +39,17 @@ func GetReadHolds(access uint32, isDirectory bool) protocol.HoldSet {
 	return protocol.HoldRead
 }
 
-// CheckOpen makes the checks of may_open in fs/namei.c, in its order.
-func CheckOpen(request *protocol.Request, file *tree.File) error {
-	access, flags := GetOpenAccess(request), request.OpenFlags
-	if flags&unix.O_TRUNC != 0 {
-		access |= unix.W_OK
+// getCheckedAccess returns the access for which an open request needs permission.
+func getCheckedAccess(request *protocol.Request) uint32 {
+	if request.OpenFlags&unix.O_TRUNC != 0 {
+		return GetOpenAccess(request) | unix.W_OK
 	}
-	switch fileType := file.Attributes.GetType(); {
+	return GetOpenAccess(request)
+}
+
+// CheckOpenType makes those checks of CheckOpen that precede the permission check. fileType has the S_IFMT bits.
+func CheckOpenType(request *protocol.Request, fileType uint32) error {
+	switch access, flags := getCheckedAccess(request), request.OpenFlags; {
 	case flags&unix.O_DIRECTORY != 0 && fileType != unix.S_IFDIR:
 		return unix.ENOTDIR
 	case fileType == unix.S_IFLNK:
@@ -49,6 +61,15 @@ func CheckOpen(request *protocol.Request, file *tree.File) error {
 	case fileType != unix.S_IFREG && fileType != unix.S_IFDIR:
 		return unix.ENXIO // the client's kernel opens FIFOs, sockets and devices
 	}
+	return nil
+}
+
+// CheckOpen makes the checks of may_open in fs/namei.c, in its order.
+func CheckOpen(request *protocol.Request, file *tree.File) error {
+	if err := CheckOpenType(request, file.Attributes.GetType()); err != nil {
+		return err
+	}
+	access, flags := getCheckedAccess(request), request.OpenFlags
 	if err := file.CheckAccess(access); err != nil {
 		return err
 	}

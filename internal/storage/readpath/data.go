@@ -11,7 +11,7 @@ import (
 )
 
 // readAccess has the bits of the handles that may read data.
-const readAccess = unix.R_OK | unix.X_OK
+const readAccess = fscall.ReadAccess
 
 func getReadFlags(request *protocol.Request) int {
 	return unix.O_RDONLY | int(request.OpenFlags&unix.O_NOATIME)

@@ -22,7 +22,7 @@ var totalSize atomic.Int64
 // Allocate returns size zero bytes, which the caller must Free. It fails if all buffers
 // together would exceed half of the available memory, or a quarter of the cgroup's limit.
 func Allocate(size uint64) (buffer []byte, err error) {
-	limit := min(readAvailableSize()/2, ReadMemoryLimit()/4)
+	limit := min(ReadAvailableSize()/2, ReadMemoryLimit()/4)
 	if total := uint64(totalSize.Add(int64(size))); total > limit {
 		err = fmt.Errorf("buffers of %d bytes would exceed the limit of %d: %w", total, limit, unix.ENOMEM)
 	} else {
@@ -49,8 +49,8 @@ func RefuseAllocations() (restore func()) {
 	return func() { totalSize.Add(-excessiveSize) }
 }
 
-// readAvailableSize returns zero if /proc/meminfo cannot be read.
-func readAvailableSize() uint64 {
+// ReadAvailableSize returns the machine's MemAvailable in bytes, or zero if /proc/meminfo cannot be read.
+func ReadAvailableSize() uint64 {
 	data, _ := os.ReadFile("/proc/meminfo")
 	_, rest, _ := bytes.Cut(data, []byte("MemAvailable:"))
 	var kibibytes uint64

@@ -29,6 +29,7 @@ type Store struct {
 	mu               sync.Mutex
 	names            table[Name]
 	inodes           table[Inode]
+	accounts         table[Account]
 	blobs            table[Blob] // data and listings
 	lastSerialNumber uint64
 }
@@ -43,6 +44,7 @@ func New(maxSize int64) (*Store, error) {
 	s.blobs.onRemove = (*Blob).Unpin
 	s.names.resizeLocked(minBucketCount)
 	s.inodes.resizeLocked(minBucketCount)
+	s.accounts.resizeLocked(minBucketCount)
 	s.blobs.resizeLocked(minBucketCount)
 	s.SetSizeLimit(maxSize)
 	return s, nil
@@ -60,20 +62,22 @@ func (s *Store) SetSizeLimit(size int64) {
 	defer s.mu.Unlock()
 	size = min(max(size, MinSize), int64(len(s.arena.memory)))
 	metadataSize := min(size/8, maxMetadataSize)
-	s.names.sizeLimit, s.inodes.sizeLimit, s.blobs.sizeLimit = metadataSize/3, metadataSize/3*2, size-metadataSize
+	s.names.sizeLimit, s.inodes.sizeLimit, s.accounts.sizeLimit = metadataSize/16*5, metadataSize/16*10, metadataSize/16
+	s.blobs.sizeLimit = size - metadataSize
 }
 
 // GetSize returns the bytes that the entries take.
 func (s *Store) GetSize() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.names.size + s.inodes.size + s.blobs.size
+	return s.names.size + s.inodes.size + s.accounts.size + s.blobs.size
 }
 
 // Sweep frees the entries that are invalid, have expired at now, or exceed the limit. It may take long, but delays no other use.
 func (s *Store) Sweep(now time.Duration) {
 	sweepTable(s, &s.names, now)
 	sweepTable(s, &s.inodes, now)
+	sweepTable(s, &s.accounts, now)
 	sweepTable(s, &s.blobs, now)
 	s.arena.releaseFreePages()
 }

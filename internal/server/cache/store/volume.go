@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"nelmark.example/nelfs/internal/server/cache/permission"
+	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -26,6 +27,13 @@ type Inode struct {
 
 	serialNumber     uint64 // keys the listings, which end with this entry
 	hasStaleContents atomic.Bool
+	Popularity       Popularity
+}
+
+// Account is a user's entry in the primary's database.
+type Account struct {
+	identity.Account
+	Version uint64
 }
 
 // HasCurrentContents reports whether the attributes are valid as those of a call's target, and a directory's listings too.
@@ -101,6 +109,12 @@ func (v *Volume) FindInode(file protocol.FileID, now time.Duration) *Entry[Inode
 		return entry
 	}
 	return nil
+}
+
+// FindAccount returns nil unless the store has the account of uid.
+func (v *Volume) FindAccount(uid uint32, now time.Duration) *Entry[Account] {
+	k := v.makeKey(uint64(uid), "", 0, 0)
+	return v.store.accounts.find(&k, now)
 }
 
 // makeDataKey has the page version, so data outlasts the expiry of its Inode, and no change of the file.
@@ -189,6 +203,17 @@ func (n *Inode) isEquivalent(other *cachewire.Inode) bool {
 	return n.Attributes == other.Attributes && n.IsReadable == other.IsReadable && n.PageVersion == other.PageVersion
 }
 
+// AddAccount copies the account of uid. No change affects it, since each validation compares its version.
+func (v *Volume) AddAccount(origin Origin, uid uint32, account *cachewire.Account) {
+	entry := newEntry[Account](v.makeKey(uint64(uid), "", 0, 0), origin, 4*len(account.Groups))
+	if entry.Value.Version = account.Version; !account.IsTrusted {
+		entry.Value.Account = identity.NewAccount(account.PrimaryGID, account.Groups)
+	}
+	v.store.mu.Lock()
+	defer v.store.mu.Unlock()
+	v.store.accounts.addLocked(entry)
+}
+
 // AddData copies the data at offset of a file that had pageVersion. It also returns false if the memory is full of pinned blobs.
 func (v *Volume) AddData(origin Origin, file protocol.FileID, pageVersion, offset uint64, data []byte) (isAdded bool) {
 	return v.addBlob(origin, v.makeDataKey(file, pageVersion, offset), data, func() bool {
@@ -261,10 +286,15 @@ func removeIfOlderLocked[V any](t *table[V], k *key, position uint64) (isRemoved
 }
 
 // RemoveInode discards an entry that is known to be outdated.
-func (v *Volume) RemoveInode(entry *Entry[Inode]) {
-	v.store.mu.Lock()
-	defer v.store.mu.Unlock()
+func (v *Volume) RemoveInode(entry *Entry[Inode]) { removeEntry(v.store, &v.store.inodes, entry) }
+
+// RemoveAccount discards an entry that is known to be outdated.
+func (v *Volume) RemoveAccount(entry *Entry[Account]) { removeEntry(v.store, &v.store.accounts, entry) }
+
+func removeEntry[V any](s *Store, t *table[V], entry *Entry[V]) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if !entry.isInvalid.Load() {
-		v.store.inodes.removeLocked(entry)
+		t.removeLocked(entry)
 	}
 }
