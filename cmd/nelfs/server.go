@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -65,7 +64,7 @@ func runServer(signalContext context.Context, configPath string) error {
 	ready := make(chan struct{})
 	volumeOptions := newVolumeOptionTable(settings.ClusterMap, controlServer)
 	service, err := server.New(server.Options{
-		Identity: resolver, Logger: logger, Ready: ready, IsAlwaysHot: os.Getenv("NELFS_TEST_CACHES") == "hot",
+		Identity: resolver, Logger: logger, Ready: ready, IsAlwaysHot: isTestingCaches(),
 		ListCaches: func(volume string) []string {
 			return listOtherCaches(volumeOptions.getMap(), volume, credentials.GetName())
 		},
@@ -80,18 +79,21 @@ func runServer(signalContext context.Context, configPath string) error {
 		return err
 	}
 	manager := newManager(settings, credentials, service, etcd, volumeOptions, logger)
+	caches := startCache(credentials, volumeOptions, logger)
+	defer caches.close()
 	configure := func(clusterMap config.ClusterMap) {
 		resolver.SetRevocations(clusterMap.RevokedUsers)
 		service.SetRootHosts(settings.ListRootHosts(clusterMap))
 		etcd.Configure(clusterMap)
 		volumeOptions.configure(clusterMap)
+		caches.reconfigure()
 		manager.Configure(settings.ListVolumes(credentials.GetName(), clusterMap), clusterMap)
 	}
 	// Before configure, so that a long recovery does not look like a dead process.
 	startServerMonitoring(ctx, settings, credentials, controlServer, service, resolver, failover.Register(controlServer, manager, etcd), logger)
 	result := make(chan error, 1)
 	go func() {
-		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(manager, etcd))
+		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(manager, etcd, service, caches))
 	}()
 	configure(settings.ClusterMap)
 	close(ready)
@@ -113,16 +115,6 @@ func runServer(signalContext context.Context, configPath string) error {
 	following.Wait()
 	etcd.Close()
 	return errors.Join(err, service.Close())
-}
-
-// listOtherCaches returns the servers, except primary, that may cache volume.
-func listOtherCaches(clusterMap config.ClusterMap, volume, primary string) (names []string) {
-	for _, cache := range clusterMap.ListCaches(volume) {
-		if cache.Name != primary {
-			names = append(names, cache.Name)
-		}
-	}
-	return names
 }
 
 // foreignChanges is what this server reports to `nelfs status` about other writers of its trees.
@@ -171,9 +163,16 @@ func newManager(
 	})
 }
 
-func buildHandlers(manager *failover.Manager, etcd *coordinator.Coordinator) map[string]server.Handler {
+func buildHandlers(manager *failover.Manager, etcd *coordinator.Coordinator, service *server.Server, caches serverCache) map[string]server.Handler {
 	handlers := map[string]server.Handler{
 		pki.ProtocolPrimary: func(socket net.Conn, _ string) bool { return manager.AdmitClient(socket) == nil },
+		pki.ProtocolCache:   caches.serveMount,
+		pki.ProtocolCacheLink: func(socket net.Conn, host string) bool {
+			if manager.AdmitClient(socket) == nil {
+				service.ServeCacheLink(socket, host)
+			}
+			return false
+		},
 		pki.ProtocolReplica: func(socket net.Conn, host string) bool {
 			manager.ServeStandby(socket, host)
 			return false

@@ -210,9 +210,7 @@ func (r *replier) addData(c *call) {
 	request, reply := &c.request, &r.reply
 	reply.Data = r.copyBlobs(&c.answer, int(request.Offset%blockSize))
 	if request.Mode != 0 {
-		if reply.Count = c.dataVersion; request.Flags&protocol.FlagPageCache != 0 {
-			reply.Offset = c.answer.getLastInode().PageVersion
-		}
+		reply.Count, reply.Offset = c.dataVersion, c.answer.getLastInode().PageVersion
 	}
 }
 

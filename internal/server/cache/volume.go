@@ -80,7 +80,7 @@ func (v *volume) run() {
 	}
 	v.abortRequests()
 	if s.ctx.Err() == nil {
-		s.options.Logger.Info("does not cache a volume now", "volume", v.name, "cause", context.Cause(v.ctx))
+		s.options.Logger.Info("does not cache a volume now", "volume", v.name, "cause", context.Cause(v.ctx), "hits", v.hitCount.Load(), "forwards", v.forwardCount.Load())
 	}
 	if err != nil {
 		sleep(s.ctx, redialDelay)
