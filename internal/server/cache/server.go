@@ -57,15 +57,14 @@ type Options struct {
 
 // Server is the cache of one server process.
 type Server struct {
-	options     Options
-	ctx         context.Context // ends at Close
-	cancel      context.CancelFunc
-	store       *store.Store
-	permissions *permission.Table
-	loops       *eventloop.Group
-	loopCount   int
-	// connectionCount numbers the mounts' connections, and requestCount counts their requests.
-	connectionCount, requestCount atomic.Uint64
+	options         Options
+	ctx             context.Context // ends at Close
+	cancel          context.CancelFunc
+	store           *store.Store
+	permissions     *permission.Table
+	loops           *eventloop.Group
+	loopCount       int
+	connectionCount atomic.Uint64 // numbers the mounts' connections
 
 	// mu guards these, and orders each addition to goroutines before Close waits for them.
 	mu      sync.Mutex

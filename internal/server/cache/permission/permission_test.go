@@ -23,8 +23,8 @@ func newTestTable(t testing.TB, maxClassCount int) *Table {
 	return table
 }
 
-func requireClass(t testing.TB, table *Table, mode, uid, gid uint32) *Class {
-	class, err := table.FindClass(&protocol.Attributes{Mode: mode, UID: uid, GID: gid}, nil)
+func requireClass(t testing.TB, table *Table, mode, gid uint32) *Class {
+	class, err := table.FindClass(&protocol.Attributes{Mode: mode, GID: gid}, nil)
 	require.NoError(t, err)
 	return class
 }
@@ -86,7 +86,7 @@ func TestVerdictsEqualThoseOnTheRealFiles(t *testing.T) {
 
 func TestDroppedGroupDeniesAccess(t *testing.T) {
 	table := newTestTable(t, DefaultClassCount)
-	checker, directory := table.NewChecker(identity.NewChecker()), requireClass(t, table, unix.S_IFDIR|0o705, 0, 2000)
+	checker, directory := table.NewChecker(identity.NewChecker()), requireClass(t, table, unix.S_IFDIR|0o705, 2000)
 	user := identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000}}
 	require.True(t, checker.IsPermitted(&user, []*Class{directory}, nil, 0))
 	user.Claimed = &protocol.Credentials{UID: 1000, GID: 1000, Groups: []uint32{2000}}
@@ -96,7 +96,7 @@ func TestDroppedGroupDeniesAccess(t *testing.T) {
 func TestRemovedClassPermitsNothing(t *testing.T) {
 	table := newTestTable(t, 1)
 	checker, user := table.NewChecker(identity.NewChecker()), identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000}}
-	removed, added := requireClass(t, table, unix.S_IFDIR|0o700, 0, 0), requireClass(t, table, unix.S_IFDIR|0o777, 0, 0)
+	removed, added := requireClass(t, table, unix.S_IFDIR|0o700, 0), requireClass(t, table, unix.S_IFDIR|0o777, 0)
 	require.True(t, removed.IsRemoved())
 	require.False(t, checker.IsPermitted(&user, []*Class{removed}, nil, 0))
 	require.True(t, checker.IsPermitted(&user, []*Class{added}, nil, 0))
@@ -107,9 +107,9 @@ func BenchmarkOpenThroughThreeClasses(b *testing.B) {
 	checker, user := table.NewChecker(identity.NewChecker()), identity.User{Granted: protocol.Credentials{UID: 1000, GID: 1000}}
 	var directories []*Class
 	for gid := range uint32(3) {
-		directories = append(directories, requireClass(b, table, unix.S_IFDIR|0o755, 0, gid))
+		directories = append(directories, requireClass(b, table, unix.S_IFDIR|0o755, gid))
 	}
-	file := requireClass(b, table, unix.S_IFREG|0o644, 0, 0)
+	file := requireClass(b, table, unix.S_IFREG|0o644, 0)
 	for _, mask := range []uint32{0, unix.R_OK, unix.X_OK} {
 		b.Run(fmt.Sprint("mask=", mask), func(b *testing.B) {
 			b.ReportAllocs()
