@@ -7,7 +7,7 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-const serverFeatures = protocol.FeatureCaches
+const serverFeatures = protocol.FeatureCaches | protocol.FeatureReleases
 
 // dispatch executes or starts a call, or returns its task for the caller to run. It blocks the
 // connection's reader while the client has too many calls or unread replies.
@@ -20,6 +20,7 @@ func (c *connection) dispatch(call *volume.Call) *task {
 		c.isReplaying = false
 		c.volume.StartRecalls(c.link, c)
 	}
+	c.releaseCarriedHolds(request)
 	c.stream.WaitForSpace()
 	switch {
 	case call.Reply.Errno != 0:
@@ -35,6 +36,15 @@ func (c *connection) dispatch(call *volume.Call) *task {
 		c.dispatchControl(call)
 	}
 	return nil
+}
+
+// releaseCarriedHolds implements FeatureReleases. It runs once for each request, before the reader handles the next.
+func (c *connection) releaseCarriedHolds(request *protocol.Request) {
+	if request.Op != protocol.OpReassert && request.Op != protocol.OpRelease {
+		for _, hold := range request.Holds {
+			c.link.Account.Release(hold)
+		}
+	}
 }
 
 // executeBriefControl executes an OpPing or OpRelease, and never blocks.

@@ -147,6 +147,7 @@ func (p *processor) tryHandleFrame(c *connection, frame []byte, arrival time.Dur
 		return false
 	}
 	if p.executor.tryAnswer(c, request, arrival) {
+		c.releaseCarriedHolds(request)
 		c.cadence.noteReply(arrival)
 		return true
 	}
@@ -162,6 +163,7 @@ func (p *processor) tryHandleFrame(c *connection, frame []byte, arrival time.Dur
 		call.Recycle()
 		return false
 	}
+	c.releaseCarriedHolds(request)
 	if t.volumeTokens == nil { // it will wait, so vacating the loop would gain nothing
 		go t.Run()
 	} else {

@@ -222,7 +222,7 @@ func (c *Client) startCall(pending *call) (*connection, *secondary, *cacheroute.
 			c.mu.Unlock()
 			return connection, direct, nil
 		}
-		connection.enqueueLocked(pending)
+		c.enqueueWithReleasesLocked(connection, pending)
 	default:
 		trigger(c.dialTrigger)
 	}
@@ -248,7 +248,7 @@ func (c *Client) startBoundCallLocked(connection *connection, request *protocol.
 		c.finishLocked(pending, nil, unix.ECONNRESET)
 		return pending
 	}
-	connection.enqueueLocked(pending)
+	c.enqueueWithReleasesLocked(connection, pending)
 	go connection.stream.Flush()
 	return pending
 }
@@ -313,6 +313,7 @@ func (c *Client) releaseAdmissionLocked(pending *call) {
 func (c *Client) finishLocked(pending *call, reply *protocol.Reply, err error) {
 	delete(c.calls, pending.request.Tag)
 	c.releaseAdmissionLocked(pending)
+	c.holds.noteFinishedCall()
 	pending.reply, pending.err = reply, err
 	if pending.isAbandoned && !pending.isExcused {
 		c.settleAbandonedLocked(pending)

@@ -2,11 +2,11 @@ package client
 
 import "nelmark.example/nelfs/internal/wire/protocol"
 
-func (c *Client) getFeatures() (features protocol.Features) {
-	if c.options.Caches != nil {
-		features |= protocol.FeatureCaches
+func (c *Client) getFeatures() protocol.Features {
+	if c.options.Caches == nil {
+		return protocol.FeatureReleases
 	}
-	return features
+	return protocol.FeatureReleases | protocol.FeatureCaches
 }
 
 // enableFeatures waits for the reply to the last reassertion, and uses what both sides support from then on.

@@ -38,6 +38,7 @@ type holdTable struct {
 	// What the server has not been told yet, and the wake-up of reportHolds.
 	releases         []protocol.Hold
 	releaseTickCount int // since releases was empty
+	releaseUrgency   releaseUrgency
 	recallNumbers    []uint64
 	releasesTrigger  chan struct{}
 	recallsTrigger   chan struct{}
@@ -88,7 +89,8 @@ func (t *holdTable) releasePages(file protocol.FileID) {
 
 // restartCounts begins a connection, and returns the holds to reassert on it.
 func (t *holdTable) restartCounts() []protocol.Hold {
-	t.releases, t.recallNumbers = nil, nil
+	t.takeReleases()
+	t.recallNumbers = nil
 	// The previous connection's reportHolds may still be waiting on the old channels.
 	t.releasesTrigger, t.recallsTrigger = make(chan struct{}, 1), make(chan struct{}, 1)
 	holds := make([]protocol.Hold, 0, len(t.counts))

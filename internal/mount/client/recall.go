@@ -204,7 +204,7 @@ func (c *Client) completeReassertion(connection *connection, pending []<-chan st
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	connection.isReasserted = true
-	trigger(c.holds.releasesTrigger)
+	c.holds.raiseUrgency(releaseNow) // sendReleasesLocked has withheld some
 	if refresher, ok := c.kernel.(Refresher); ok {
 		go refresher.RefreshAll()
 	}

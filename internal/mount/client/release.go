@@ -13,12 +13,17 @@ import (
 //   - The HoldReference of an unlinked file keeps its space. The server names those files in a recall.
 //
 // The other holds only make the server send a recall, and any recall makes the queued releases prompt. See journal/holds.md.
+//
+// With FeatureReleases, each call and ping on the main connection carries the queued releases. None travels on a
+// secondary connection, where the acknowledgement of a recall could overtake it.
 
 const (
 	promptReleaseDelay = 20 * time.Millisecond
 	// lazyReleaseTickCount monitorIntervals, or maxLazyReleaseCount releases, end the delay of the others.
 	lazyReleaseTickCount = 3
 	maxLazyReleaseCount  = 256
+	// maxCarriedReleaseCount keeps a call's frame small enough for the server's event loop.
+	maxCarriedReleaseCount = 128
 	// orphanRecallTime is how long every release is prompt after the recall of an unlinked file. That recall
 	// may have overtaken the grant of the file's hold, and the server repeats it within a second.
 	orphanRecallTime = 2 * time.Second
@@ -29,13 +34,66 @@ const reassertBatchSize = 256
 
 func (t *holdTable) queueRelease(file protocol.FileID, kind protocol.HoldSet, count uint32) {
 	t.releases = append(t.releases, protocol.Hold{File: file, Kind: kind, Count: count})
-	isLazy := kind == protocol.HoldRead || kind == protocol.HoldReference && !t.orphans[file] && time.Since(t.orphanRecalledAt) > orphanRecallTime
+	mayBeOrphan := kind == protocol.HoldReference && (t.orphans[file] || time.Since(t.orphanRecalledAt) <= orphanRecallTime)
 	if kind == protocol.HoldReference {
 		delete(t.orphans, file)
 	}
-	if !isLazy || len(t.releases) >= maxLazyReleaseCount {
+	if mayBeOrphan || len(t.releases) >= maxLazyReleaseCount {
+		t.raiseUrgency(releaseNow)
+	} else if kind != protocol.HoldRead && kind != protocol.HoldReference {
+		t.raiseUrgency(releaseAfterCalls)
+	}
+}
+
+// releaseUrgency is when the queued releases need a request of their own.
+type releaseUrgency uint8
+
+const (
+	releaseLazily releaseUrgency = iota
+	// releaseAfterCalls is releaseNow, except that it waits while the primary has a call whose successor could carry them.
+	releaseAfterCalls
+	releaseNow // after promptReleaseDelay
+)
+
+func (t *holdTable) raiseUrgency(urgency releaseUrgency) {
+	t.releaseUrgency = max(t.releaseUrgency, urgency)
+	trigger(t.releasesTrigger)
+}
+
+func (t *holdTable) takeReleases() (releases []protocol.Hold) {
+	releases, t.releases, t.releaseTickCount, t.releaseUrgency = t.releases, nil, 0, releaseLazily
+	return releases
+}
+
+// noteFinishedCall gives the caller's next request promptReleaseDelay to carry the releases that have waited for it.
+func (t *holdTable) noteFinishedCall() {
+	if t.releaseUrgency == releaseAfterCalls {
 		trigger(t.releasesTrigger)
 	}
+}
+
+// enqueueWithReleasesLocked is enqueueLocked for a new call.
+func (c *Client) enqueueWithReleasesLocked(connection *connection, pending *call) {
+	request, count := &pending.request, len(c.holds.releases)
+	mayCarry := connection.features&protocol.FeatureReleases != 0 && (request.Op == protocol.OpPing || !request.Op.IsControl())
+	if mayCarry && count > 0 && count <= maxCarriedReleaseCount {
+		request.Holds = c.holds.takeReleases()
+		defer func() { request.Holds = nil }() // a retransmission must not release them again
+	}
+	connection.enqueueLocked(pending)
+}
+
+// mayDelayReleasesLocked reports whether the queued releases can wait for a further call. The next ping bounds that wait.
+func (c *Client) mayDelayReleasesLocked(connection *connection) bool {
+	if connection.features&protocol.FeatureReleases == 0 || c.holds.releaseUrgency == releaseNow {
+		return false
+	}
+	for _, pending := range c.calls {
+		if pending.sentSize > 0 && !pending.isBound && !pending.isAbandoned { // it is on the main connection
+			return true
+		}
+	}
+	return c.holds.releaseUrgency == releaseLazily // a call has carried those that were prompt
 }
 
 // noteRecall makes the releases prompt that recall may be for.
@@ -49,7 +107,7 @@ func (t *holdTable) noteRecall(recall *protocol.Recall) {
 		}
 	}
 	if len(t.releases) > 0 {
-		trigger(t.releasesTrigger)
+		t.raiseUrgency(releaseNow)
 	}
 }
 
@@ -79,6 +137,7 @@ func (c *Client) reportHolds(connection *connection, pending []<-chan struct{}, 
 	isCurrent := c.connection == connection
 	c.mu.Unlock()
 	for isCurrent {
+		mayDelay := false
 		select {
 		case <-connection.closed:
 			return
@@ -88,26 +147,29 @@ func (c *Client) reportHolds(connection *connection, pending []<-chan struct{}, 
 			case <-connection.closed:
 			case <-recallsTrigger:
 			case <-time.After(promptReleaseDelay):
+				mayDelay = true
 			}
 		}
-		isCurrent = c.sendReleases(connection)
+		isCurrent = c.sendReleases(connection, mayDelay)
 	}
 }
 
 // sendReleases returns false if connection has ended.
-func (c *Client) sendReleases(connection *connection) bool {
+func (c *Client) sendReleases(connection *connection, mayDelay bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.connection != connection {
 		return false
 	}
-	c.sendReleasesLocked(connection)
+	if !mayDelay || !c.mayDelayReleasesLocked(connection) {
+		c.sendReleasesLocked(connection)
+	}
 	return true
 }
 
 func (c *Client) sendReleasesLocked(connection *connection) {
-	releases, recallNumbers := c.holds.releases, c.holds.recallNumbers
-	c.holds.releases, c.holds.recallNumbers, c.holds.releaseTickCount = nil, nil, 0
+	releases, recallNumbers := c.holds.takeReleases(), c.holds.recallNumbers
+	c.holds.recallNumbers = nil
 	if !connection.isReasserted { // a release removes the previous connection's hold too
 		isReference := func(hold protocol.Hold) bool { return hold.Kind == protocol.HoldReference }
 		c.holds.releases = slices.DeleteFunc(slices.Clone(releases), func(hold protocol.Hold) bool { return !isReference(hold) })

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -19,13 +20,17 @@ type releaseFixture struct {
 	*Client
 	t        *testing.T
 	stream   *rpc.Conn
-	releases chan *protocol.Request
+	releases chan *protocol.Request // those with OpRelease
+	carriers chan *protocol.Request // any other with Holds
+	features protocol.Features
 }
 
-func runWithReleases(t *testing.T, test func(*releaseFixture)) {
+func runWithReleases(t *testing.T, test func(*releaseFixture)) { runWithFeatures(t, 0, test) }
+
+func runWithFeatures(t *testing.T, features protocol.Features, test func(*releaseFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		f := &releaseFixture{t: t, stream: rpc.NewConn(far), releases: make(chan *protocol.Request, 1000)}
+		f := &releaseFixture{t: t, stream: rpc.NewConn(far), releases: make(chan *protocol.Request, 1000), carriers: make(chan *protocol.Request, 1000), features: features}
 		go f.serve()
 		f.Client = New(Options{Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context) (net.Conn, error) { return near, nil }})
 		defer f.Close()
@@ -39,11 +44,35 @@ func (f *releaseFixture) serve() {
 	_ = f.stream.Read(new(protocol.Hello)) // the next Read fails too
 	f.stream.Send(&protocol.Welcome{Session: 1, Lease: time.Minute})
 	for request := new(protocol.Request); f.stream.Read(request) == nil; request = new(protocol.Request) {
-		if request.Op == protocol.OpRelease {
+		reply := &protocol.Reply{Tag: request.Tag, Granted: protocol.HoldSet(request.Mode), GrantedFile: request.Target.Base.ID}
+		switch {
+		case request.Op == protocol.OpReassert:
+			reply.Granted, reply.Count = 0, uint64(f.features)
+		case request.Op == protocol.OpRelease:
 			f.releases <- request
+		case len(request.Holds) > 0:
+			f.carriers <- request
 		}
-		f.stream.Send(&protocol.Reply{Tag: request.Tag, Granted: protocol.HoldSet(request.Mode), GrantedFile: request.Target.Base.ID})
+		if request.Op == protocol.OpUnlink { // it takes the time in Offset, and is late if Length is above its sequence number
+			if request.Length > request.Sequence {
+				reply.Status = protocol.StatusLate
+			}
+			time.AfterFunc(time.Duration(request.Offset), func() { f.stream.Send(reply) })
+		} else {
+			f.stream.Send(reply)
+		}
 	}
+}
+
+func (f *releaseFixture) startSlowCall(latency time.Duration) <-chan struct{} {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_, err := f.Call(&protocol.Request{Op: protocol.OpUnlink, Offset: uint64(latency)})
+		assert.NoError(f.t, err)
+	}()
+	synctest.Wait()
+	return done
 }
 
 func (f *releaseFixture) acquire(inode uint64, kinds protocol.HoldSet) (release func()) {
@@ -119,5 +148,53 @@ func TestAcknowledgementCarriesQueuedReleases(t *testing.T) {
 		f.acquire(1, protocol.HoldRead)()
 		f.recall(7, protocol.RecallRefresh, 1)
 		require.EqualValues(f.t, 7, f.requirePromptRelease(1).Offset)
+	})
+}
+
+func TestNextCallCarriesReleasesOnlyIfTheServerTakesThem(t *testing.T) {
+	for features, carrierCount := range map[protocol.Features]int{0: 0, protocol.FeatureReleases: 1} {
+		runWithFeatures(t, features, func(f *releaseFixture) {
+			f.acquire(1, protocol.HoldReference|protocol.HoldWrite)()
+			f.acquire(2, 0)
+			time.Sleep(time.Minute)
+			require.Len(f.t, f.carriers, carrierCount)
+			require.Len(f.t, f.releases, 1-carrierCount)
+		})
+	}
+}
+
+func TestResentCallDoesNotReleaseAgain(t *testing.T) {
+	runWithFeatures(t, protocol.FeatureReleases, func(f *releaseFixture) {
+		f.acquire(1, protocol.HoldWrite)()
+		_, err := f.Call(&protocol.Request{Op: protocol.OpUnlink, Offset: 1, Length: 10})
+		require.NoError(f.t, err)
+		require.Len(f.t, f.carriers, 1)
+	})
+}
+
+func TestWriteHoldWaitsForTheSuccessorOfARunningCall(t *testing.T) {
+	runWithFeatures(t, protocol.FeatureReleases, func(f *releaseFixture) {
+		release, done := f.acquire(1, protocol.HoldWrite), f.startSlowCall(300*time.Millisecond)
+		release()
+		<-done
+		require.Empty(f.t, f.releases)
+		f.requirePromptRelease(1) // it has no successor
+
+		release, done = f.acquire(1, protocol.HoldWrite), f.startSlowCall(10*time.Second)
+		release()
+		time.Sleep(2 * monitorInterval)
+		require.Equal(f.t, protocol.OpPing, (<-f.carriers).Op)
+		<-done
+		require.Empty(f.t, f.releases)
+	})
+}
+
+func TestUnlinkedFileWaitsForNoRunningCall(t *testing.T) {
+	runWithFeatures(t, protocol.FeatureReleases, func(f *releaseFixture) {
+		release, done := f.acquire(1, protocol.HoldReference), f.startSlowCall(300*time.Millisecond)
+		f.recall(0, protocol.HoldReference, 1)
+		release()
+		f.requirePromptRelease(1)
+		<-done
 	})
 }
