@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 
 	"nelmark.example/nelfs/internal/cluster/authority"
 	"nelmark.example/nelfs/internal/cluster/config"
@@ -45,23 +44,6 @@ func startControl(ctx context.Context, settings *config.Server, credentials *pki
 		go admin.Follow(ctx, admin.GetMap().ClusterMap, func(config.ClusterMap) {})
 	}
 	return server, nil
-}
-
-// followServerMap is followClusterMap for a server. After onChange, it closes the
-// connections of each host that gained or lost root, which then reconnects.
-func followServerMap(ctx context.Context, server *control.Server, known config.ClusterMap, credentials *pki.Credentials, onChange func(config.ClusterMap)) {
-	if server.Follower == nil {
-		return
-	}
-	server.Follower.Follow(ctx, known, func(current config.ClusterMap) {
-		onChange(current)
-		for _, name := range slices.Concat(known.RootHosts, current.RootHosts) {
-			if slices.Contains(known.RootHosts, name) != slices.Contains(current.RootHosts, name) {
-				credentials.CloseConnections(pki.Host{Role: pki.RoleClient, Name: name})
-			}
-		}
-		known = current
-	})
 }
 
 // followClusterMap runs control.Follower.Follow for the map in file.

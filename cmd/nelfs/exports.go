@@ -18,18 +18,29 @@ var volumeCommand = addCommandGroup("volume", "Add, remove and administer volume
 func init() {
 	var template provision.Replica
 	var path string
+	var isPrivate bool
 	add := addAdminCommand(volumeCommand, "add NAME SERVER:/DIRECTORY [STANDBY:/DIRECTORY]", "Serve an existing tree in place; with a standby, mirror it", 0, func(admin administrator, arguments []string) error {
 		name := arguments[0]
+		if isPrivate {
+			if err := admin.requireExportSupport(arguments[1:]); err != nil {
+				return err
+			}
+		}
 		return admin.addReplicas(template, name, arguments[1:], func(clusterMap *config.ClusterMap) error {
 			if _, ok := clusterMap.Volumes[name]; ok {
 				return fmt.Errorf("volume %q already exists; see `nelfs volume list`", name)
 			}
-			clusterMap.Volumes[name] = config.Route{Path: cmp.Or(path, "/"+name), ID: clusterMap.Version + 1}
+			route := config.Route{Path: cmp.Or(path, "/"+name), ID: clusterMap.Version + 1}
+			if isPrivate {
+				route.Export = &config.ExportRules{Default: config.AccessNone}
+			}
+			clusterMap.Volumes[name] = route
 			return config.CheckVolumeName(name)
 		})
 	})
 	add.Args = cobra.RangeArgs(2, 1+config.MaxReplicaCount)
 	add.Flags().StringVar(&path, "path", "", "the `PATH` at which it appears below each mountpoint (default /NAME)")
+	add.Flags().BoolVar(&isPrivate, "private", false, "let no host use it until \"nelfs export set\"")
 	add.Flags().BoolVar(&template.KeepsState, "keep-state", false, "continue from the state directory of a removed volume")
 	addReplicaFlags(add, &template)
 

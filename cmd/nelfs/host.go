@@ -28,7 +28,7 @@ func init() {
 		}
 		clusterMap := admin.GetMap().ClusterMap
 		writeTable("NAME\tROLE\tEXPIRES\tDETAILS", hosts, func(host authority.HostRecord) []any {
-			return []any{host.Name, host.Role, host.Expiry.Local().Format(time.DateOnly), describeHost(clusterMap, host.Host)}
+			return []any{host.Name, host.Role, host.Expiry.Local().Format(time.DateOnly), describeHost(clusterMap, host)}
 		})
 		return nil
 	}))
@@ -66,6 +66,13 @@ func init() {
 		})
 	})
 
+	var groups []string
+	setGroups := addAdminCommand(group, "set-groups NAME... --group GROUP,...", "Replace the groups of enrolled clients, which export rules refer to", 0,
+		func(admin administrator, names []string) error { return admin.setHostGroups(names, groups) })
+	setGroups.Args = cobra.MinimumNArgs(1)
+	setGroups.Flags().StringSliceVar(&groups, "group", nil, "the `GROUPS`, with commas in between; empty for none")
+	setGroups.MarkFlagsOneRequired("group")
+
 	addAdminCommand(group, "set-address NAME HOST[:PORT]", "Change the address at which hosts connect to a server", 2, func(admin administrator, arguments []string) error {
 		return admin.changeMap(func(clusterMap *config.ClusterMap) error {
 			return provision.SetAddress(clusterMap, strings.ToLower(arguments[0]), arguments[1])
@@ -82,13 +89,20 @@ func (a administrator) listHosts(role pki.Role) (hosts []authority.HostRecord, e
 	return slices.DeleteFunc(hosts, func(host authority.HostRecord) bool { return role != "" && host.Role != role }), err
 }
 
-func describeHost(clusterMap config.ClusterMap, host pki.Host) string {
-	if host.Role == pki.RoleClient && slices.Contains(clusterMap.RootHosts, host.Name) {
-		return "root"
-	} else if host.Role != pki.RoleServer {
-		return ""
+func describeHost(clusterMap config.ClusterMap, host authority.HostRecord) string {
+	var details []string
+	if host.Role == pki.RoleClient {
+		if slices.Contains(clusterMap.RootHosts, host.Name) {
+			details = append(details, "root")
+		}
+		for _, group := range clusterMap.ListGroups(config.Client{Name: host.Name, Groups: host.Groups}) {
+			details = append(details, config.GroupPrefix+group)
+		}
 	}
-	details := []string{clusterMap.Servers[host.Name].Address}
+	if host.Role != pki.RoleServer {
+		return strings.Join(details, ", ")
+	}
+	details = append(details, clusterMap.Servers[host.Name].Address)
 	if host.Name == clusterMap.Authority {
 		details = append(details, "authority")
 	}

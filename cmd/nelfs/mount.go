@@ -98,6 +98,11 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 			return nil, err
 		}
 	}
+	knownMap := settings.ClusterMap
+	selectVisible := func(clusterMap config.ClusterMap) config.ClusterMap {
+		return clusterMap.SelectVisible(pki.GetClient(credentials.GetCertificate()))
+	}
+	settings.ClusterMap = selectVisible(knownMap)
 	options := daemon.Options{Settings: settings, Logger: logger, Monitor: startMountMonitoring(ctx, arguments.mountpoint, settings.Process, credentials, logger)}
 	if options.ConfigFile, err = filepath.Abs(*arguments.configPath); err != nil {
 		return nil, err
@@ -133,7 +138,9 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 		}
 		notifyReady(logger, "mountpoint", arguments.mountpoint)
 	}
-	go followClusterMap(ctx, settings.ClusterMapFile, settings.ClusterMap, credentials, logger, &dials, process.SetClusterMap)
+	go followClusterMap(ctx, settings.ClusterMapFile, knownMap, credentials, logger, &dials, func(clusterMap config.ClusterMap) {
+		process.SetClusterMap(selectVisible(clusterMap))
+	})
 	return process, nil
 }
 

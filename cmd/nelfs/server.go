@@ -83,7 +83,14 @@ func runServer(signalContext context.Context, configPath string) error {
 	defer caches.close()
 	configure := func(clusterMap config.ClusterMap) {
 		resolver.SetRevocations(clusterMap.RevokedUsers)
-		service.SetRootHosts(settings.ListRootHosts(clusterMap))
+		// A volume that has left the map is served until manager.Configure, and must keep its rules.
+		rules := settings.AddRootHosts(clusterMap.Clone())
+		for name, route := range volumeOptions.getMap().Volumes {
+			if _, exists := rules.Volumes[name]; !exists {
+				rules.Volumes[name] = route
+			}
+		}
+		service.SetRights(rules.FindRights)
 		etcd.Configure(clusterMap)
 		volumeOptions.configure(clusterMap)
 		caches.reconfigure()
@@ -99,7 +106,9 @@ func runServer(signalContext context.Context, configPath string) error {
 	close(ready)
 
 	var following sync.WaitGroup
-	following.Go(func() { followServerMap(ctx, controlServer, settings.ClusterMap, credentials, configure) })
+	if controlServer.Follower != nil {
+		following.Go(func() { controlServer.Follower.Follow(ctx, settings.ClusterMap, configure) })
+	}
 	if len(manager.Failure()) == 0 {
 		notifyReady(logger, "address", listener.Addr())
 	}

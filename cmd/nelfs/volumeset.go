@@ -15,7 +15,7 @@ import (
 func init() {
 	var options config.VolumeOptions
 	command := addAdminCommand(volumeCommand, "set NAME [--lease DURATION] [--caches auto|none|HOST,...] [--repair-after DURATION]", "Change a volume's options while it is in use", 1, func(admin administrator, arguments []string) error {
-		return admin.setVolumeOptions(arguments[0], options)
+		return admin.changeVolumeOptions(arguments[0], func(config.VolumeOptions) config.VolumeOptions { return options })
 	})
 	const leaseUsage = "the `DURATION`, such as 15m, for which a cut-off mount keeps its locks and unlinked files; \"default\" selects each server's own"
 	command.Flags().Func("lease", leaseUsage, func(text string) (err error) {
@@ -59,13 +59,19 @@ func parseLease(text string) (*config.Duration, error) {
 	return &config.Duration{Duration: lease}, config.CheckLease(lease)
 }
 
-// setVolumeOptions returns nil once each of the volume's servers uses options.
-func (a administrator) setVolumeOptions(volume string, options config.VolumeOptions) error {
+// changeVolumeOptions returns nil once each of the volume's servers uses the options that
+// buildRequest sets. buildRequest gets the current ones, and runs again if those change first.
+func (a administrator) changeVolumeOptions(volume string, buildRequest func(current config.VolumeOptions) config.VolumeOptions) error {
+	if err := a.requireCurrentAuthority(); err != nil {
+		return err
+	}
+	var options config.VolumeOptions
 	err := a.ChangeMap(a.ctx, func(clusterMap *config.ClusterMap) error {
 		route, exists := clusterMap.Volumes[volume]
 		if !exists {
 			return fmt.Errorf("there is no volume %q; see `nelfs volume list`", volume)
 		}
+		options = buildRequest(route.VolumeOptions)
 		if err := clusterMap.CheckCaches(options.GetCaches()); err != nil {
 			return fmt.Errorf("--caches: %w; see `nelfs host list`", err)
 		}
@@ -77,10 +83,7 @@ func (a administrator) setVolumeOptions(volume string, options config.VolumeOpti
 		return err
 	}
 	route := a.GetMap().Volumes[volume]
-	if !options.IsApplied(route.VolumeOptions) {
-		return fmt.Errorf("the authority %s has ignored the option; upgrade nelfs there, and repeat the command", a.GetMap().Authority)
-	}
-	if options.Lease == nil && options.Caches == nil { // Only the authority reads the others, also while a replica is away.
+	if options.Lease == nil && options.Caches == nil && options.Export == nil { // Only the authority reads the others, also while a replica is away.
 		return a.reportChange(nil)
 	}
 	for _, server := range route.Servers {

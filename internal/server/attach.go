@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/storage/volume"
 )
 
@@ -90,6 +91,7 @@ func (c *connection) acquireVolume(name string) *servedVolume {
 	served := c.server.volumes[name]
 	if served != nil && served.Volume != nil {
 		served.connections[c] = true
+		c.rights = c.server.findRights(name, config.Client{Name: c.host, Groups: c.hostGroups})
 		served.running.Add(1)
 	}
 	return served

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/metrics"
@@ -26,7 +27,8 @@ func (l *cacheLink) attachClient(request *cachewire.Request) {
 	main := served.mainConnections[connectionKey{attach.Host, attach.MountName, attach.Instance, attach.Attempt}]
 	l.hub.server.mu.Unlock()
 	// Before its reassertion is complete, taking back a hold could remove that of an earlier connection.
-	if main == nil || !main.usesCaches.Load() || main.ctx.Err() != nil {
+	// A cache knows no export rules, and answers only calls that need no write access.
+	if main == nil || !main.usesCaches.Load() || main.rights.Access == config.AccessNone || main.ctx.Err() != nil {
 		l.stream.Enqueue(response)
 		return
 	}
@@ -35,7 +37,7 @@ func (l *cacheLink) attachClient(request *cachewire.Request) {
 	defer peer.mu.Unlock()
 	peer.lastClientID++
 	id := peer.lastClientID
-	response.Client = cachewire.Client{ID: id, Session: main.link.Session.ID, IsRootHost: main.isRootHost, HostKey: served.DeriveHostKey(main.host)}
+	response.Client = cachewire.Client{ID: id, Session: main.link.Session.ID, IsRootHost: main.rights.IsRoot, HostKey: served.DeriveHostKey(main.host)}
 	stream.Enqueue(response)
 	peer.clients[id] = &cacheClient{main: main, stopNotice: context.AfterFunc(main.ctx, func() {
 		peer.removeClient(id)

@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/server/auth"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/codec"
@@ -24,8 +27,8 @@ type connection struct {
 	server      *Server
 	stream      *rpc.Conn
 	host        string
-	isRootHost  bool
-	hasSearched bool // for the primary, so the client knows that the volume is mirrored
+	hostGroups  []string // in its certificate
+	hasSearched bool     // for the primary, so the client knows that the volume is mirrored
 	logger      *slog.Logger
 	ctx         context.Context // ends with the connection
 	cancel      context.CancelFunc
@@ -61,6 +64,7 @@ type connection struct {
 	key    connectionKey
 	main   *connection // nil unless this is a secondary connection
 	volume *servedVolume
+	rights config.Rights // set under Server.mu
 	link   *volume.Connection
 	signer *auth.Signer
 	// isReplaying: the Welcome required a replay, and no other request has arrived. The reader owns it.
@@ -70,7 +74,7 @@ type connection struct {
 func newConnection(server *Server, socket net.Conn, host string) *connection {
 	c := &connection{
 		server: server, stream: rpc.NewConn(socket), host: host,
-		isRootHost: server.isRootHost(host),
+		hostGroups: listPeerGroups(socket),
 		logger:     server.options.Logger.With("host", host),
 		callTokens: make(tokens, protocol.MaxCallCount),
 		bulkTokens: make(tokens, maxBulkCount),
@@ -204,7 +208,9 @@ func (c *connection) connect(hello *protocol.Hello) (err error) {
 
 // enqueueReply waits while another replica could be taking over.
 func (c *connection) enqueueReply(reply *protocol.Reply) {
-	c.volume.CheckDisk(reply.Errno)
+	if reply.Errno != unix.EROFS || c.rights.Access != config.AccessReadOnly {
+		c.volume.CheckDisk(reply.Errno)
+	}
 	if c.volume.WaitForLease() == nil {
 		c.enqueueFrame(reply)
 	}

@@ -90,7 +90,7 @@ func (c *connection) joinMain() error {
 	if count > maxSecondaryCount || !c.server.keepsSecondaries() {
 		return errNoRoom
 	}
-	c.main, c.link, c.isRootHost = main, main.link, main.isRootHost
+	c.main, c.link = main, main.link
 	set := &main.secondaries
 	set.mu.Lock()
 	defer set.mu.Unlock()

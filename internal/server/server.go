@@ -11,13 +11,13 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/eventloop"
@@ -76,9 +76,10 @@ type Server struct {
 	requestCount    atomic.Uint64 // that the loops have received; see paceCollector
 	secondaries     secondaryBudget
 
-	// mu guards volumes and options.RootHosts, and orders each WaitGroup's Add before its Wait.
+	// mu guards volumes and findRights, and orders each WaitGroup's Add before its Wait.
 	mu          sync.Mutex
 	volumes     map[string]*servedVolume
+	findRights  func(volume string, client config.Client) config.Rights
 	connections sync.WaitGroup
 }
 
@@ -88,7 +89,7 @@ var errClosed = errors.New("the server is closed")
 // with the cause, and is an error only if no volume is left.
 func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	s := &Server{options: options, volumes: map[string]*servedVolume{}}
+	s := &Server{options: options, volumes: map[string]*servedVolume{}, findRights: options.findDefaultRights}
 	s.loops = eventloop.NewGroup(loopCount, s.newProcessor)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	var runningCount atomic.Int64
@@ -118,19 +119,6 @@ func New(options Options) (*Server, error) {
 		return nil, errors.Join(context.Cause(s.ctx), s.Close())
 	}
 	return s, nil
-}
-
-// SetRootHosts replaces Options.RootHosts for new connections.
-func (s *Server) SetRootHosts(hosts []string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.options.RootHosts = hosts
-}
-
-func (s *Server) isRootHost(host string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Contains(s.options.RootHosts, host) || slices.Contains(s.options.RootHosts, "*")
 }
 
 // Serve accepts mutual TLS connections. A host's name is its certificate's

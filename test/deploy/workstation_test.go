@@ -23,8 +23,14 @@ type workstation struct {
 
 // startWorkstation enrolls a root host in the cluster that h administers, and mounts source there.
 func (h *host) startWorkstation(name, source string) *workstation {
-	w := &workstation{host: h.enroll(pki.RoleClient, name)}
+	enrolled := h.enroll(pki.RoleClient, name)
 	h.run("host", "grant-root", name)
+	return enrolled.startMount(source)
+}
+
+// startMount mounts source on h, an enrolled client.
+func (h *host) startMount(source string) *workstation {
+	w := &workstation{host: h}
 	log, err := os.Create(w.getPath("log"))
 	require.NoError(h.t, err)
 	defer log.Close()

@@ -38,6 +38,7 @@ type JoinReply struct{ Certificate, ClusterMap []byte }
 type HostRecord struct {
 	pki.Host
 	Expiry time.Time
+	Groups []string // in its certificate
 }
 
 // RevokeRequest names the host to revoke. An empty Role stands for all of its roles.
@@ -61,7 +62,13 @@ func (s *Service) findCertificate(host pki.Host) *x509.Certificate {
 func (s *Service) isNameUsed(name string) bool {
 	current := s.follower.GetMap()
 	_, isServer := current.Servers[name]
-	return isServer || slices.Contains(current.RootHosts, name) || slices.ContainsFunc(pki.Roles, func(role pki.Role) bool {
+	_, hasGroups := current.HostGroups[name]
+	for _, route := range current.Volumes {
+		if slices.Contains(route.Export.ListHosts(), name) {
+			return true
+		}
+	}
+	return isServer || hasGroups || slices.Contains(current.RootHosts, name) || slices.ContainsFunc(pki.Roles, func(role pki.Role) bool {
 		_, err := os.Stat(s.files.GetFiles(role, name).Certificate)
 		return !os.IsNotExist(err) || current.Revocations.WasRevoked(pki.Host{Role: role, Name: name})
 	})
@@ -80,8 +87,8 @@ func parseRequest(encoded []byte) (*x509.CertificateRequest, error) {
 }
 
 // Certify issues a certificate, records it in files, and returns its PEM form.
-func Certify(files pki.Authority, issuer pki.Issuer, current control.SignedMap, host pki.Host, key crypto.PublicKey) ([]byte, error) {
-	certificate, err := issuer.Certify(current.Revocations, host, key, current.CertificateLifetime.Duration)
+func Certify(files pki.Authority, issuer pki.Issuer, current control.SignedMap, host pki.Host, key crypto.PublicKey, groups ...string) ([]byte, error) {
+	certificate, err := issuer.Certify(current.Revocations, host, key, current.CertificateLifetime.Duration, groups...)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +127,7 @@ func (s *Service) join(httpRequest *http.Request, input JoinRequest) (reply Join
 		return reply, fmt.Errorf("--address: %w", err)
 	}
 	// The record comes before the map, so that a repeated request finds its key.
-	if reply.Certificate, err = Certify(s.files, s.issuer, s.follower.GetMap(), host, request.PublicKey); err != nil {
+	if reply.Certificate, err = Certify(s.files, s.issuer, s.follower.GetMap(), host, request.PublicKey, token.Groups...); err != nil {
 		return reply, err
 	}
 	s.logger.Info("enrolled a host", "role", host.Role, "name", host.Name, "token", token.ID, "address", httpRequest.RemoteAddr)
@@ -138,7 +145,8 @@ func (s *Service) renew(httpRequest *http.Request, encoded []byte) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return Certify(s.files, s.issuer, s.follower.GetMap(), control.GetPeer(httpRequest), request.PublicKey)
+	groups := pki.GetClient(httpRequest.TLS.PeerCertificates[0]).Groups
+	return Certify(s.files, s.issuer, s.follower.GetMap(), control.GetPeer(httpRequest), request.PublicKey, groups...)
 }
 
 func (s *Service) listHosts(*http.Request, any) (hosts []HostRecord, err error) {
@@ -150,7 +158,7 @@ func (s *Service) listHosts(*http.Request, any) (hosts []HostRecord, err error) 
 		for _, entry := range entries {
 			host := pki.Host{Role: role, Name: strings.TrimSuffix(entry.Name(), ".crt")}
 			if certificate := s.findCertificate(host); certificate != nil {
-				hosts = append(hosts, HostRecord{host, certificate.NotAfter})
+				hosts = append(hosts, HostRecord{host, certificate.NotAfter, pki.GetClient(certificate).Groups})
 			}
 		}
 	}
@@ -207,6 +215,6 @@ func removeHost(clusterMap *config.ClusterMap, host pki.Host) {
 		server.IsRevoked = true
 		clusterMap.Servers[host.Name] = server
 	} else if host.Role == pki.RoleClient {
-		clusterMap.RootHosts = slices.DeleteFunc(clusterMap.RootHosts, func(name string) bool { return name == host.Name })
+		clusterMap.RemoveClient(host.Name)
 	}
 }

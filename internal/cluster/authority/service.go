@@ -110,12 +110,6 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 	if clusterMap.RevokedUsers == nil { // Signing it would restore every revoked user.
 		return nil, errors.New("the command omits the revoked users, as release 1c02a8f does; upgrade nelfs on that host to release 06d6d31 or later")
 	}
-	// A name that is not enrolled could go to any host with a token. Only here is that check atomic with revoke.
-	for _, name := range clusterMap.RootHosts {
-		if host := (pki.Host{Role: pki.RoleClient, Name: name}); !slices.Contains(current.RootHosts, name) && (host.Check() != nil || s.findCertificate(host) == nil) {
-			return nil, fmt.Errorf("no client named %q is enrolled; run `nelfs join` on it first, and see `nelfs host list`", name)
-		}
-	}
 	for name, route := range clusterMap.Volumes {
 		route.VolumeOptions = route.ApplyTo(current.Volumes[name].VolumeOptions)
 		clusterMap.Volumes[name] = route
@@ -125,6 +119,12 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 			server.Disks = current.Servers[name].Disks
 			clusterMap.Servers[name] = server
 		}
+	}
+	if clusterMap.HostGroups == nil {
+		clusterMap.HostGroups = current.HostGroups
+	}
+	if err := s.checkNewClients(current.ClusterMap, clusterMap); err != nil {
+		return nil, err
 	}
 	clusterMap.Authority, clusterMap.RevocationList, clusterMap.DeletedTokens = current.Authority, current.RevocationList, current.DeletedTokens
 	text, err := s.commit(clusterMap)

@@ -67,6 +67,7 @@ type TokenRecord struct {
 	// Name is the one host that may join. If it is empty, any number of hosts
 	// may, each under a name that no host has had.
 	Name   string    `toml:"name,omitempty"`
+	Groups []string  `toml:"groups,omitempty"` // that each host's certificate gets
 	Expiry time.Time `toml:"expiry"`
 	ID     string    `toml:"-"` // the start of HASH
 
@@ -77,11 +78,13 @@ type TokenRecord struct {
 type TokenRequest struct {
 	pki.Host
 	Lifetime time.Duration
+	Groups   []string
 }
 
 const (
-	tokenFormat = 1
-	tokenIDSize = 12
+	tokenFormat   = 1
+	tokenIDSize   = 12
+	maxGroupCount = 32 // every handshake carries them
 )
 
 func (s *Service) getTokenPath(hash string) string {
@@ -105,10 +108,17 @@ func (s *Service) createToken(request *http.Request, input TokenRequest) (string
 		return "", input.Check()
 	case input.Name != "" && s.findCertificate(input.Host) != nil:
 		return "", newEnrolledError(input.Host)
+	case len(input.Groups) > 0 && input.Role != pki.RoleClient, len(input.Groups) > maxGroupCount:
+		return "", fmt.Errorf("--group: only a client has groups, and at most %d", maxGroupCount)
+	}
+	for _, group := range input.Groups {
+		if err := config.CheckGroupName(group); err != nil {
+			return "", fmt.Errorf("--group: %w", err)
+		}
 	}
 	current := s.follower.GetMap()
 	token := Token{input.Role, current.GetEndpoint(current.Authority), ComputePin(s.issuer.Certificate), rand.Text()[:26]}
-	record, hash := TokenRecord{Format: tokenFormat, Role: input.Role, Name: input.Name, Expiry: time.Now().Add(input.Lifetime).UTC()}, hashSecret(token.Secret)
+	record, hash := TokenRecord{Format: tokenFormat, Role: input.Role, Name: input.Name, Groups: input.Groups, Expiry: time.Now().Add(input.Lifetime).UTC()}, hashSecret(token.Secret)
 	if err := config.Write(s.getTokenPath(hash), record); err != nil {
 		return "", err
 	}

@@ -28,6 +28,9 @@ type ClusterMap struct {
 	CertificateLifetime Duration `toml:"certificate_lifetime,omitempty"`
 	// RootHosts are the clients whose root user no server squashes.
 	RootHosts []string `toml:"root_hosts,omitempty"`
+	// HostGroups replace the groups in the named clients' certificates. In a request to the
+	// authority nil keeps them, since an older command omits them.
+	HostGroups map[string][]string `toml:"host_groups,inline,omitempty"`
 	// RevokedUsers are denied by every server with IdentityServer, whatever its files list.
 	RevokedUsers []Revocation `toml:"revoked_users,omitempty"`
 	// DeletedTokens keep a restored authority from accepting them. Only it reads and changes them.
@@ -94,6 +97,7 @@ func (m ClusterMap) Clone() ClusterMap {
 	clone := m
 	clone.RootHosts, clone.Coordinators, clone.EtcdEndpoints = slices.Clone(m.RootHosts), slices.Clone(m.Coordinators), slices.Clone(m.EtcdEndpoints)
 	clone.RevokedUsers, clone.DeletedTokens = append([]Revocation{}, m.RevokedUsers...), slices.Clone(m.DeletedTokens)
+	clone.HostGroups = maps.Collect(maps.All(m.HostGroups)) // A host's list is replaced whole.
 	clone.Servers, clone.Volumes = map[string]MapServer{}, map[string]Route{}
 	for name, server := range m.Servers {
 		server.Disks, server.Volumes = append([]string{}, server.Disks...), maps.Collect(maps.All(server.Volumes))
@@ -159,6 +163,7 @@ func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 			source.WrapError(key+".path", checkNamespacePath(route.Path)),
 			source.WrapError(key+".servers", m.checkServerNames(route.Servers, MaxReplicaCount)),
 			source.WrapError(key+".caches", m.CheckCaches(route.GetCaches())),
+			source.WrapError(key+".export", route.Export.Check()),
 			route.validate(source, key),
 		)
 		if len(route.Servers) > 1 && len(m.Coordinators)+len(m.EtcdEndpoints) == 0 {
@@ -167,7 +172,7 @@ func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 		route.Name, route.Path, route.Endpoints = name, path.Clean(route.Path), m.getEndpoints(route.Servers)
 		m.Volumes[name], paths[key+".path"] = route, route.Path
 	}
-	if err := errors.Join(append(errs, m.validateServers(source))...); err != nil {
+	if err := errors.Join(append(errs, m.validateServers(source), source.WrapError("host_groups", m.checkHostGroups()))...); err != nil {
 		return m, err
 	}
 	return m, source.checkDisjoint(paths)

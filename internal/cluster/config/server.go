@@ -123,9 +123,10 @@ func (s *Server) ListVolumes(name string, clusterMap ClusterMap) map[string]Serv
 	return volumes
 }
 
-// ListRootHosts returns the root hosts of the server file and of clusterMap.
-func (s *Server) ListRootHosts(clusterMap ClusterMap) []string {
-	return slices.Concat(s.RootHosts, clusterMap.RootHosts)
+// AddRootHosts returns clusterMap with the root hosts of the server file too.
+func (s *Server) AddRootHosts(clusterMap ClusterMap) ClusterMap {
+	clusterMap.RootHosts = slices.Concat(s.RootHosts, clusterMap.RootHosts)
+	return clusterMap
 }
 
 func (s *Server) loadClusterMap() (err error) {

@@ -23,6 +23,8 @@ type VolumeOptions struct {
 	Caches *CacheSelection `toml:"caches,omitempty" json:",omitempty"`
 	// RepairDelay is the absence after which a replica is replaced, on a disk of MapServer.Disks.
 	RepairDelay *RepairDelay `toml:"repair_after,omitempty" json:",omitempty"`
+	// Export is nil if every client may write. It is replaced whole, never changed.
+	Export *ExportRules `toml:"export,inline,omitempty" json:",omitempty"`
 }
 
 // GetRepairDelay returns DefaultRepairDelay if none is set.
@@ -41,11 +43,6 @@ func (o VolumeOptions) GetCaches() CacheSelection {
 	return *o.Caches
 }
 
-// IsApplied reports whether current has each option of the request o.
-func (o VolumeOptions) IsApplied(current VolumeOptions) bool {
-	return reflect.DeepEqual(o.ApplyTo(current), current)
-}
-
 // GetLease returns zero if each server's own lease applies.
 func (o VolumeOptions) GetLease() time.Duration {
 	if o.Lease == nil {
@@ -56,11 +53,13 @@ func (o VolumeOptions) GetLease() time.Duration {
 
 // ApplyTo returns the options that the request o makes of current.
 func (o VolumeOptions) ApplyTo(current VolumeOptions) VolumeOptions {
-	return VolumeOptions{applyOption(o.Lease, current.Lease), applyOption(o.Caches, current.Caches), applyOption(o.RepairDelay, current.RepairDelay)}
+	return VolumeOptions{
+		applyOption(o.Lease, current.Lease), applyOption(o.Caches, current.Caches), applyOption(o.RepairDelay, current.RepairDelay), applyOption(o.Export, current.Export),
+	}
 }
 
-func applyOption[Value comparable](requested, current *Value) *Value {
-	if result := cmp.Or(requested, current); result != nil && *result != *new(Value) {
+func applyOption[Value any](requested, current *Value) *Value {
+	if result := cmp.Or(requested, current); result != nil && !reflect.ValueOf(*result).IsZero() {
 		return result
 	}
 	return nil
@@ -89,8 +88,8 @@ func (o VolumeOptions) validate(source Source, key string) error {
 // So a signed map has each newer key after "#+ ", which is a comment to them. The signature covers it like any other line.
 // Release 06d6d31 wrote revoked_users and deleted_tokens in that way.
 var (
-	newKeyPattern       = regexp.MustCompile(`(?m)^(lease|caches|repair_after|disks) = `)
-	commentedKeyPattern = regexp.MustCompile(`(?m)^#\+ ((lease|caches|repair_after|disks|revoked_users|deleted_tokens) = )`)
+	newKeyPattern       = regexp.MustCompile(`(?m)^(lease|caches|repair_after|disks|export|host_groups) = `)
+	commentedKeyPattern = regexp.MustCompile(`(?m)^#\+ ((lease|caches|repair_after|disks|export|host_groups|revoked_users|deleted_tokens) = )`)
 )
 
 // CommentNewKeys converts an encoded cluster map to the form that every release reads.

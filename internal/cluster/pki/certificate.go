@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+
+	"nelmark.example/nelfs/internal/cluster/config"
 )
 
 // Role is what a certificate permits. It is the subject's organizational unit.
@@ -38,6 +40,11 @@ func (h Host) String() string { return fmt.Sprintf("%s %q", h.Role, h.Name) }
 // GetHost returns the identity in certificate.
 func GetHost(certificate *x509.Certificate) Host {
 	return Host{GetRole(certificate), certificate.Subject.CommonName}
+}
+
+// GetClient returns the name in certificate, and its groups, which are the subject's organizations.
+func GetClient(certificate *x509.Certificate) config.Client {
+	return config.Client{Name: certificate.Subject.CommonName, Groups: certificate.Subject.Organization}
 }
 
 // GetRole returns the role in certificate, which is empty for an authority's own.

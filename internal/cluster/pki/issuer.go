@@ -110,7 +110,7 @@ func (i Issuer) Revoke(list RevocationList, hosts ...Host) ([]byte, error) {
 }
 
 // Certify returns a certificate of host's live enrollment in list.
-func (i Issuer) Certify(list RevocationList, host Host, key crypto.PublicKey, lifetime time.Duration) (*x509.Certificate, error) {
+func (i Issuer) Certify(list RevocationList, host Host, key crypto.PublicKey, lifetime time.Duration, groups ...string) (*x509.Certificate, error) {
 	if err := host.Check(); err != nil {
 		return nil, err
 	}
@@ -120,7 +120,7 @@ func (i Issuer) Certify(list RevocationList, host Host, key crypto.PublicKey, li
 	}
 	template := &x509.Certificate{
 		SerialNumber: random.Or(random, list.findSerialNumber(host)),
-		Subject:      pkix.Name{CommonName: host.Name, OrganizationalUnit: []string{string(host.Role)}},
+		Subject:      pkix.Name{CommonName: host.Name, Organization: groups, OrganizationalUnit: []string{string(host.Role)}},
 		KeyUsage:     x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

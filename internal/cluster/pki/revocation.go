@@ -106,17 +106,6 @@ func (c *Credentials) CloseRevoked(logger *slog.Logger) error {
 	return c.revocations.closeRevoked(logger)
 }
 
-// CloseConnections closes every connection to or from host.
-func (c *Credentials) CloseConnections(host Host) {
-	c.revocations.mutex.Lock()
-	defer c.revocations.mutex.Unlock()
-	for connection, peer := range c.revocations.connections {
-		if peer.host == host {
-			connection.Close()
-		}
-	}
-}
-
 // EnforceRevocations closes each connection whose peer's certificate appears in
 // the revocation list, until ctx ends.
 func (c *Credentials) EnforceRevocations(ctx context.Context, logger *slog.Logger) {

@@ -47,7 +47,7 @@ func selectVolumes(clusterMap config.ClusterMap, namespacePath string) (paths ma
 	}
 	if len(paths) == 0 && namespacePath != "/" {
 		slices.Sort(known)
-		err = fmt.Errorf("no volume is at %q; correct the source to one within %q, or add the volume with `nelfs volume add`", namespacePath, known)
+		err = fmt.Errorf("no volume is at %q; correct the source to one within %q, add the volume with `nelfs volume add`, or allow this host with `nelfs export set`", namespacePath, known)
 	}
 	return paths, "", err
 }

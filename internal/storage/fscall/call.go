@@ -28,6 +28,8 @@ type User struct {
 	identity.User
 	// HasShrunk: the user has lost IDs since the call's handle was opened.
 	HasShrunk bool
+	// IsReadOnly: the export rules let the user's host change nothing.
+	IsReadOnly bool
 }
 
 // Call is a request whose nodes and handle are authentic, and its reply, whose

@@ -5,6 +5,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/tree"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // LoadUser sets User from the user database. Each use of the tree starts with it, so it also calls ResumeWork.
@@ -34,6 +35,19 @@ func (c *Call) RunAsUser(action func(isFinal bool) error) error {
 // CheckAsUser is RunAsUser for a check that has no results.
 func (c *Call) CheckAsUser(check func() error) error {
 	return c.RunAsUser(func(bool) error { return check() })
+}
+
+// AsksForWriting reports whether request is an OpOpen or OpAccess for writing.
+func AsksForWriting(request *protocol.Request) bool {
+	return request.Op == protocol.OpAccess && request.Mode&unix.W_OK != 0 || request.Op == protocol.OpOpen && GetOpenAccess(request)&unix.W_OK != 0
+}
+
+// CheckWritable follows the permission check of an OpOpen or OpAccess. As on a read-only mount, a FIFO, socket or device stays writable.
+func (c *Call) CheckWritable(file *tree.File) error {
+	if fileType := file.Attributes.GetType(); c.User.IsReadOnly && AsksForWriting(c.Request) && (fileType == unix.S_IFREG || fileType == unix.S_IFDIR || fileType == unix.S_IFLNK) {
+		return unix.EROFS
+	}
+	return nil
 }
 
 // RequireHandle checks that the call has a handle with any of the bits in access.

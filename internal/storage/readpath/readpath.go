@@ -10,6 +10,7 @@
 package readpath
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 
@@ -158,12 +159,12 @@ func (r *Reader) inspectTarget(call *fscall.Call, file *tree.File, isFinal bool)
 	switch request.Op {
 	case protocol.OpLookup:
 	case protocol.OpAccess:
-		err = file.CheckAccess(request.Mode)
+		err = cmp.Or(file.CheckAccess(request.Mode), call.CheckWritable(file))
 	case protocol.OpOpen:
 		if request.OpenFlags&(unix.O_CREAT|unix.O_TRUNC) != 0 {
 			return unix.EINVAL
 		}
-		if err = fscall.CheckOpen(request, file); err == nil && isFinal {
+		if err = cmp.Or(fscall.CheckOpen(request, file), call.CheckWritable(file)); err == nil && isFinal {
 			r.Coherence.IssueHandle(call, file.ID, file.Attributes.IsDirectory(), call.User.Granted)
 		}
 	case protocol.OpReadLink:
