@@ -9,8 +9,17 @@ import (
 // validatedHolds are those that need no decision of package coherence.
 const validatedHolds = protocol.HoldReference | protocol.HoldRead | protocol.HoldPages
 
-// executeValidation answers a KindValidate, in the order that package cachewire states. An error ends the link.
+// executeValidation answers a KindValidate. An error ends the link.
 func (l *cacheLink) executeValidation(request *cachewire.Request) error {
+	err := l.computeValidation(request)
+	if err == nil {
+		l.stream.Send(&l.result)
+	}
+	return err
+}
+
+// computeValidation fills l.result, in the order that package cachewire states.
+func (l *cacheLink) computeValidation(request *cachewire.Request) error {
 	served, checks, result := l.hub.volume, request.Validation.Checks, &l.result.Validation
 	l.result.Kind, l.result.ID = cachewire.KindValidate, request.ID
 	l.prepareChecks(checks)
@@ -24,7 +33,6 @@ func (l *cacheLink) executeValidation(request *cachewire.Request) error {
 	l.finishChecks(isComplete)
 	witness := served.GetWitness()
 	result.Clock, result.Position, result.Seal = served.ReadClock(), witness.Position, witness.Seal
-	l.stream.Send(&l.result)
 	return nil
 }
 

@@ -48,7 +48,7 @@ type fixture struct {
 	clientCount       uint64
 }
 
-func startFixture(t *testing.T, fileSystem string) *fixture {
+func startFixture(t *testing.T, fileSystem string, changes ...func(*Options)) *fixture {
 	directory := t.TempDir()
 	disk := filepath.Join(directory, "disk")
 	if fileSystem == "tmpfs" {
@@ -82,7 +82,11 @@ func startFixture(t *testing.T, fileSystem string) *fixture {
 		},
 	}
 	require.NoError(t, volume.Initialize(options))
-	f.server, err = New(Options{Volumes: map[string]volume.Options{"volume": options}, Identity: resolver, RootHosts: []string{"*"}, Logger: options.Logger})
+	serverOptions := Options{Volumes: map[string]volume.Options{"volume": options}, Identity: resolver, RootHosts: []string{"*"}, Logger: options.Logger}
+	for _, change := range changes {
+		change(&serverOptions)
+	}
+	f.server, err = New(serverOptions)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, f.server.Close()) })
 	f.volume = f.server.ListVolumes()["volume"]

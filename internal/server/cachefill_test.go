@@ -1,0 +1,119 @@
+package server
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/fill"
+	"nelmark.example/nelfs/internal/wire/cachewire"
+	"nelmark.example/nelfs/internal/wire/protocol"
+)
+
+func TestFillsEqualReplies(t *testing.T) {
+	f := startCacheFixture(t, "xfs")
+	client := f.connectMount()
+	opened := client.requireSuccess(makePathRequest(protocol.OpOpen, filePath))
+	inodes := f.cache.fillPath(filePath).Inodes
+	require.Len(t, inodes, len(opened.Entries))
+	for index, entry := range opened.Entries {
+		require.Equal(t, entry.Node.ID, inodes[index].ID)
+		require.Equal(t, entry.Attributes, inodes[index].Attributes)
+		require.LessOrEqual(t, inodes[index].Lifetime, fill.EntryLifetime)
+	}
+	read := makeFileRequest(protocol.OpRead, opened)
+	read.Length, read.Mode, read.Flags = protocol.MaxDataSize, protocol.ReadPart, protocol.FlagPageCache
+	pages, data := client.requireSuccess(read), f.cache.fillData(inodes[2].ID)
+	require.Equal(t, pages.Data, data.Data)
+	require.NotZero(t, pages.Offset)
+	require.Equal(t, []uint64{pages.Offset, pages.Offset}, []uint64{data.PageVersion, inodes[2].PageVersion})
+	check := cachewire.Check{Client: f.cache.attachClient(client).ID, File: inodes[2].ID, NeedsDataVersion: true}
+	require.Equal(t, pages.Count, f.cache.validateChecks(check).Results[0].DataVersion)
+
+	listed := client.requireSuccess(makeFileRequest(protocol.OpReadDirectory, client.requireSuccess(makePathRequest(protocol.OpOpen, "show/shot"))))
+	require.Equal(t, listed.Listing, f.cache.fillListing(inodes[1].ID).Listing)
+	require.Equal(t, client.requireSuccess(makePathRequest(protocol.OpReadLink, "show/shot/link")).Data, f.cache.fillPath("show/shot/link").Inodes[2].Target)
+}
+
+func TestFillOpensOnlyRegularFilesAndDirectories(t *testing.T) {
+	f := startCacheFixture(t, "tmpfs")
+	require.NoError(t, unix.Mkfifo(filepath.Join(f.export, "fifo"), 0o666))
+	waitForClockTick()
+	require.Zero(t, f.cache.fillData(f.findFile("fifo")).Lifetime)
+	require.Zero(t, f.cache.fillListing(f.findFile("fifo")).Lifetime)
+	require.Zero(t, f.cache.fillEntry(cachewire.Fill{Kind: cachewire.FillData, File: f.findFile(filePath), Length: protocol.MaxDataSize + 1}).Lifetime)
+}
+
+func TestFillReportsNoexecMount(t *testing.T) {
+	f := startCacheFixture(t, "tmpfs")
+	require.NoError(t, os.Chmod(filepath.Join(f.export, filePath), 0o755))
+	require.EqualValues(t, unix.R_OK|unix.X_OK, f.cache.fillInode(f.findFile(filePath)).PermittedAccess)
+	require.NoError(t, unix.Mount("", filepath.Dir(f.export), "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_NOEXEC, ""))
+	require.EqualValues(t, unix.R_OK, f.cache.fillInode(f.findFile(filePath)).PermittedAccess, "a cache may grant X_OK on a noexec mount")
+}
+
+func TestFillShowsOnlyDurableWrites(t *testing.T) {
+	f := startCacheFixture(t, "ext4")
+	file := f.findFile(filePath)
+	writer, write := f.startWriter()
+	write.Flags, write.Offset = protocol.FlagDeferrable, fileSize
+	writer.requireSuccess(write)
+	write.Offset++
+	deferral := writer.requireSuccess(write).Deferral
+	require.NotNil(t, deferral)
+	require.LessOrEqual(t, f.volume.GetWitness().Position, deferral.Position)
+	require.EqualValues(t, fileSize+2, f.cache.fillInode(file).Attributes.Size)
+	require.GreaterOrEqual(t, f.volume.GetWitness().Position, deferral.Position, "a fill has shown a write that a crash could remove")
+}
+
+func TestFileWithoutPageVersionIsNotReadable(t *testing.T) {
+	f := startCacheFixture(t, "tmpfs")
+	file, path := f.findFile(filePath), filepath.Join(f.export, filePath)
+	for refusalCount := 0; refusalCount < 10; { // most attempts end within the tick of their chmod
+		require.NoError(t, os.Chmod(path, 0o640))
+		inode, data := f.cache.fillInode(file), f.cache.fillData(file)
+		require.Equal(t, inode.PageVersion != 0, inode.IsReadable, "a cache may keep page version 0")
+		require.Equal(t, data.PageVersion != 0, data.Lifetime != 0, "a cache may keep page version 0")
+		if data.PageVersion == 0 {
+			refusalCount++
+		}
+	}
+}
+
+func TestOrphanIsNotFilled(t *testing.T) {
+	f := startCacheFixture(t, "ext4")
+	client, file := f.connectPipe(), f.findFile(filePath)
+	client.requireSuccess(makePathRequest(protocol.OpOpen, filePath))
+	client.requireSuccess(asRoot(makePathRequest(protocol.OpUnlink, filePath)))
+	require.Zero(t, f.cache.fillInode(file).Lifetime)
+	require.Zero(t, f.cache.fillData(file).Lifetime)
+}
+
+func TestPageOwnershipIsChange(t *testing.T) {
+	f := startCacheFixture(t, "ext4")
+	file := f.findFile(filePath)
+	owner, claim := f.startWriter()
+	claim.Op, claim.Flags, claim.Data = protocol.OpRead, protocol.FlagPageCache|protocol.FlagExclusive, nil
+	f.cache.readChanges()
+	owner.requireSuccess(claim)
+	require.Contains(t, f.cache.readChanges(), makeInodeKey(file), "the new owner of the pages is not in the feed")
+	require.Zero(t, f.cache.fillInode(file).Lifetime, "a file with a page owner was filled")
+	require.Zero(t, f.cache.fillData(file).Lifetime, "a file with a page owner was filled")
+}
+
+// The claim has appended its key, and has no ownership until the reader has dropped its pages.
+func TestClaimOfPagesIsPending(t *testing.T) {
+	f := startCacheFixture(t, "ext4")
+	reader, file := f.connectPipe(), f.findFile(filePath)
+	fault := makeFileRequest(protocol.OpRead, reader.requireSuccess(makePathRequest(protocol.OpOpen, filePath)))
+	fault.Flags = protocol.FlagPageCache
+	reader.requireSuccess(fault)
+	owner, claim := f.startWriter()
+	claim.Op, claim.Flags, claim.Data = protocol.OpRead, protocol.FlagPageCache|protocol.FlagExclusive, nil
+	owner.Send(owner.prepareRequest(claim))
+	reader.readRecall()
+	require.Zero(t, f.cache.fillData(file).Lifetime, "a file whose pages are being claimed was filled")
+}
