@@ -37,7 +37,13 @@ func recordAndCheck(t *testing.T, options testcluster.Options, startRecording re
 // Without faults, calls race most often. Stale results (P3) and successes after
 // a revocation (P4) show here first.
 func TestHistoryWithoutFaults(t *testing.T) {
-	recordAndCheck(t, testcluster.Options{}, workload.StartRecording, func(*testcluster.Cluster, int) { time.Sleep(time.Second) })
+	recordAndCheck(t, testcluster.Options{}, startRecordingWithTimes, func(*testcluster.Cluster, int) { time.Sleep(time.Second) })
+}
+
+func startRecordingWithTimes(t *testing.T, mountPaths []string, groupCount int) *workload.Recording {
+	recording := workload.StartRecording(t, mountPaths, groupCount)
+	recording.HasStableTimes = true
+	return recording
 }
 
 func TestHistoryUnderMixedFaults(t *testing.T) { checkMixedFaults(t, workload.StartRecording) }

@@ -205,7 +205,7 @@ func checkPartition(records []*Record, clockError time.Duration) string {
 	}
 	switch porcupine.CheckOperationsTimeout(model.ToModel(), operations, searchTimeout) {
 	case porcupine.Ok:
-		return ""
+		return cmp.Or(checkDirectoryTimes(records, DirectoryX, clockError), checkDirectoryTimes(records, DirectoryY, clockError))
 	case porcupine.Illegal:
 		return fmt.Sprintf("partition %s is not linearizable\n%s", records[0].Partition, s.explainFailure())
 	default:

@@ -34,12 +34,21 @@ func callAs(user User, r Record) Record {
 }
 
 func statFile(path Path, inode, linkCount uint64, blockCount int64) Record {
-	return Record{Call: Stat, Path: path, Attributes: Attributes{inode, unix.S_IFREG | 0o666, User{}, linkCount, blockCount * blockSize, 0}}
+	return Record{Call: Stat, Path: path, Attributes: Attributes{inode, unix.S_IFREG | 0o666, User{}, linkCount, blockCount * blockSize, 0, 0}}
 }
 
 func withModifyTime(modifyTime int64, r Record) Record {
 	r.Attributes.ModifyTime = modifyTime
 	return r
+}
+
+func withChangeTime(changeTime int64, r Record) Record {
+	r.Attributes.ChangeTime = changeTime
+	return r
+}
+
+func statDirectory(modifyTime, changeTime int64) Record {
+	return Record{Call: Stat, Path: DirectoryY, Attributes: Attributes{Inode: 2, Mode: unix.S_IFDIR | 0o777, ModifyTime: modifyTime, ChangeTime: changeTime}}
 }
 
 // checkAfterSetup checks records in a partition where, before time 0, worker A
@@ -99,6 +108,12 @@ func TestCheckRejectsEachKindOfViolation(t *testing.T) {
 			after(withModifyTime(1, statFile(NameXA, 7, 1, 1)), appendTwo, withModifyTime(2, statFile(NameXA, 7, 1, 3))),
 			withModifyTime(2, statFile(NameXA, 7, 1, 3)), withModifyTime(3, statFile(NameXA, 7, 1, 3)),
 		},
+		"P1 changed ctime": {
+			after(withChangeTime(1, statFile(NameXA, 7, 1, 1)), rename, withChangeTime(2, statFile(NameYB, 7, 1, 1))),
+			withChangeTime(2, statFile(NameYB, 7, 1, 1)), withChangeTime(1, statFile(NameYB, 7, 1, 1)),
+		},
+		"P1 changed ctime of a directory":  {after(mkdir, statDirectory(1, 1), unlink), statDirectory(1, 1), statDirectory(1, 2)},
+		"P3 reverted mtime of a directory": {after(statDirectory(2, 2), mkdir), statDirectory(3, 3), statDirectory(1, 3)},
 		"P1 lost synced write": {
 			after(Record{Call: Sync}, appendTwo, failWith(unix.EIO, Record{Call: Close})), read("o"), read(""),
 		},
@@ -183,6 +198,18 @@ func TestCheckRejectsEachKindOfViolation(t *testing.T) {
 			require.Contains(t, violations[0], "is not linearizable")
 		})
 	}
+}
+
+func TestDirectoryTimesMustAdvanceWithItsEntries(t *testing.T) {
+	check := func(changeStart time.Duration, last Record) []string {
+		start := changeStart.Nanoseconds()
+		return checkAfterSetup(0, makeRecord("A", 0, 5, statDirectory(1, 1)),
+			makeRecord("A", start, start+5, Record{Call: Mkdir, Path: NameYA, Mode: 0o777}), makeRecord("B", start+10, start+15, last)).Violations
+	}
+	require.Empty(t, check(clockTick/2, statDirectory(1, 1)))
+	require.Empty(t, check(2*clockTick, statDirectory(2, 2)))
+	require.Len(t, check(2*clockTick, statDirectory(1, 2)), 1)
+	require.Len(t, check(2*clockTick, statDirectory(2, 1)), 1)
 }
 
 func TestClockErrorRelaxesOnlyTheOrderBetweenWorkers(t *testing.T) {

@@ -107,7 +107,7 @@ func (w *Worker) getAttributes(r *Record, path string) (attributes Attributes, e
 	} else {
 		err = libc.Fstatat(unix.AT_FDCWD, path, &stat, unix.AT_SYMLINK_NOFOLLOW)
 	}
-	attributes = Attributes{Inode: stat.Ino, Mode: stat.Mode, Owner: User{stat.Uid, stat.Gid}, ModifyTime: stat.Mtim.Nano()}
+	attributes = Attributes{Inode: stat.Ino, Mode: stat.Mode, Owner: User{stat.Uid, stat.Gid}, ModifyTime: stat.Mtim.Nano(), ChangeTime: stat.Ctim.Nano()}
 	if stat.Mode&unix.S_IFMT != unix.S_IFDIR {
 		attributes.Links = uint64(stat.Nlink) //nolint:unconvert // 32 bits on some architectures
 	}

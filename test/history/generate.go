@@ -11,7 +11,7 @@ import (
 // In these tables, repetition is weight.
 var (
 	pathCalls = []Call{
-		Open, Open, Open, Open, Open, Stat, Stat, Stat, Stat, Access, Access, List, Readlink, Mkdir, Symlink,
+		Open, Open, Open, Open, Open, Stat, Stat, Stat, Stat, Stat, Stat, Access, Access, List, Readlink, Mkdir, Symlink,
 		Link, Link, Rename, Rename, Rename, Rename, Unlink, Unlink, Unlink, Rmdir, Rmdir, Chmod, Chmod, Chown,
 	}
 	readingCalls = []Call{Read, Read, Read, Stat, Chmod, Close, Close}
@@ -76,7 +76,7 @@ func (w *Worker) chooseCall() Record {
 	if w.random.IntN(4) != 0 {
 		r.User = choose(w.random, Users)
 	}
-	if (r.Call == Chmod || r.Call == Chown) && w.random.IntN(4) == 0 {
+	if (r.Call == Chmod || r.Call == Chown || r.Call == Stat) && w.random.IntN(4) == 0 {
 		r.Path, _ = r.Path.getParent()
 	}
 	return r

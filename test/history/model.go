@@ -58,6 +58,8 @@ func getPhases(record *Record) []func(*transition) {
 	case record.Call == Rename && (record.Errno == unix.ENOTDIR || record.Errno == unix.EISDIR):
 		// The client's kernel reports these from two separate lookups.
 		return []func(*transition){(*transition).resolve, (*transition).compareRenameTypes}
+	case record.Call == Rename && record.Errno == 0 && record.changesParent():
+		return append(slices.Clone(all), (*transition).touchParents)
 	}
 	return all
 }
@@ -168,7 +170,7 @@ func (t *transition) read() {
 }
 
 // touch is a phase of its own, because the kernel updates the mtime before the size.
-func (t *transition) touch() { t.getSubject().modifyTime = 0 }
+func (t *transition) touch() { t.getSubject().modifyTime, t.getSubject().changeTime = 0, 0 }
 
 func (t *transition) write() {
 	subject, offset := t.getSubject(), t.Offset
@@ -192,10 +194,16 @@ func (t *transition) stat() {
 	subject := t.getSubject()
 	subject.inode = cmp.Or(subject.inode, t.Attributes.Inode)
 	subject.modifyTime = cmp.Or(subject.modifyTime, t.Attributes.ModifyTime)
+	if t.Path != DirectoryX && t.Path != DirectoryY { // see checkDirectoryTimes
+		subject.changeTime = cmp.Or(subject.changeTime, t.Attributes.ChangeTime)
+	}
 	sharesInode := subject.linkCount > 0 && slices.ContainsFunc(t.files, func(other file) bool {
 		return other.id != subject.id && other.linkCount > 0 && other.inode == subject.inode
 	})
 	expected := subject.getAttributes()
+	if expected.ChangeTime == 0 || t.isOnRemovedDirectory() {
+		expected.ChangeTime = t.Attributes.ChangeTime
+	}
 	if t.isOnRemovedDirectory() {
 		expected.Mode, expected.Owner = unix.S_IFDIR|t.Attributes.Mode&0o777, t.Attributes.Owner
 		expected.ModifyTime = t.Attributes.ModifyTime
@@ -263,11 +271,20 @@ func (t *transition) rename() {
 	}
 }
 
+func (r *Record) changesParent() bool {
+	sourceParent, _ := r.Path.getParent()
+	targetParent, _ := r.Target.getParent()
+	return sourceParent != targetParent
+}
+
+// touchParents is a phase of its own, because a rename updates one directory's mtime after the other's.
+func (t *transition) touchParents() {
+	t.getFile(t.entries[DirectoryX]).modifyTime, t.getFile(t.entries[DirectoryY]).modifyTime = 0, 0
+}
+
 // checkReparenting requires write permission on a directory whose ".." changes.
 func (t *transition) checkReparenting(moved *file) {
-	sourceParent, _ := t.Path.getParent()
-	targetParent, _ := t.Target.getParent()
-	if sourceParent != targetParent && moved.hasType(unix.S_IFDIR) && !t.failIf(!moved.permits(t.User, unix.W_OK), unix.EACCES) {
+	if t.changesParent() && moved.hasType(unix.S_IFDIR) && !t.failIf(!moved.permits(t.User, unix.W_OK), unix.EACCES) {
 		moved.modifyTime = 0 // XFS updates it.
 	}
 }
@@ -297,7 +314,7 @@ func (t *transition) chmod() {
 	t.failIf(t.isOnRemovedDirectory() && t.Errno == unix.ENOENT, unix.ENOENT)
 	t.failIf(subject.hasType(unix.S_IFLNK), unix.ENOENT) // chmod follows it, and its target is absent.
 	if !t.failIf(t.User.UID != 0 && t.User.UID != subject.owner.UID, unix.EPERM) {
-		subject.mode = subject.mode&unix.S_IFMT | t.Mode
+		subject.mode, subject.changeTime = subject.mode&unix.S_IFMT|t.Mode, 0
 	}
 }
 
@@ -306,6 +323,6 @@ func (t *transition) chown() {
 	changesOnlyOwnGroup := t.User.UID == subject.owner.UID && t.Owner.UID == t.User.UID &&
 		(t.Owner.GID == t.User.GID || t.Owner.GID == subject.owner.GID)
 	if !t.failIf(t.User.UID != 0 && !changesOnlyOwnGroup, unix.EPERM) {
-		subject.owner = t.Owner
+		subject.owner, subject.changeTime = t.Owner, 0
 	}
 }

@@ -93,6 +93,8 @@ type Attributes struct {
 	Size  int64  // 0 unless the file is regular
 	// ModifyTime, in nanoseconds, must stay the same until the file changes.
 	ModifyTime int64
+	// ChangeTime must also stay the same until its attributes or names change. It is 0 if it is not checked.
+	ChangeTime int64 `json:",omitzero"`
 }
 
 // Record is one system call with its arguments and result.
@@ -154,8 +156,8 @@ func (r *Record) String() string {
 }
 
 func (a Attributes) String() string {
-	return fmt.Sprintf("inode %d, mode %#o, owner %v, %d links, %d bytes, mtime %d",
-		a.Inode, a.Mode, a.Owner, a.Links, a.Size, a.ModifyTime)
+	return fmt.Sprintf("inode %d, mode %#o, owner %v, %d links, %d bytes, mtime %d, ctime %d",
+		a.Inode, a.Mode, a.Owner, a.Links, a.Size, a.ModifyTime, a.ChangeTime)
 }
 
 // ReadRecords decodes a sequence of JSON records, as a Worker writes them.

@@ -17,6 +17,7 @@ type file struct {
 	id         fileID
 	inode      uint64 // st_ino; 0 until a call has observed it
 	modifyTime int64  // 0 until a call has observed it after the last change
+	changeTime int64  // likewise
 	mode       uint32
 	owner      User
 	linkCount  uint64
@@ -93,9 +94,11 @@ func (s *state) addFile(created file) {
 func (s *state) setEntry(path Path, id fileID) {
 	if previous := s.getFile(s.entries[path]); previous != nil {
 		previous.linkCount--
+		previous.changeTime = 0
 	}
 	if next := s.getFile(id); next != nil {
 		next.linkCount++
+		next.changeTime = 0
 	}
 	s.entries[path] = id
 	if parent, isName := path.getParent(); isName {
@@ -159,7 +162,7 @@ func (f *file) permits(user User, mask uint32) bool {
 }
 
 func (f *file) getAttributes() Attributes {
-	attributes := Attributes{Inode: f.inode, Mode: f.mode, Owner: f.owner, ModifyTime: f.modifyTime}
+	attributes := Attributes{Inode: f.inode, Mode: f.mode, Owner: f.owner, ModifyTime: f.modifyTime, ChangeTime: f.changeTime}
 	if !f.hasType(unix.S_IFDIR) {
 		attributes.Links = f.linkCount
 	}
@@ -172,5 +175,5 @@ func (f *file) getAttributes() Attributes {
 // resize truncates the file or pads it with holes.
 func (f *file) resize(blockCount int) {
 	f.data = (f.data + strings.Repeat(string(holeBlock), max(0, blockCount-len(f.data))))[:blockCount]
-	f.modifyTime = 0
+	f.modifyTime, f.changeTime = 0, 0
 }

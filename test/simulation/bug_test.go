@@ -95,4 +95,7 @@ func TestInjectedBugsApply(t *testing.T) {
 	for _, bug := range readPathBugs {
 		t.Run(bug.name, bug.getBug().RequireApplicable)
 	}
+	for _, bug := range feedBugs {
+		t.Run(bug.name, injectedbug.Bug{Original: bug.original, Replacement: bug.replacement}.RequireApplicable)
+	}
 }

@@ -35,7 +35,9 @@ type Recording struct {
 	Processes     []*Process
 	// HasSilentClients makes Verify accept the errors that protect what a paused or dead client may be using.
 	HasSilentClients bool
-	silences         []history.Silence
+	// HasStableTimes makes Verify check ctimes too. The volume must have had no recovery or failover.
+	HasStableTimes bool
+	silences       []history.Silence
 }
 
 // RecordSilence runs silence, which pauses or cuts off the mount of node. With HasSilentClients,
@@ -139,7 +141,7 @@ func (r *Recording) Verify(t *testing.T) history.Report {
 		require.NoError(t, err, "%s", output)
 	}
 	arguments := []string{"check", fmt.Sprint("--silent-clients=", r.HasSilentClients), fmt.Sprint("--old-kernel=", !dirpair.ProbeKernel(t).KeepsDentryAfterError)}
-	arguments = append(arguments, "--silences="+string(MustGet(json.Marshal(r.silences))))
+	arguments = append(arguments, fmt.Sprint("--stable-times=", r.HasStableTimes), "--silences="+string(MustGet(json.Marshal(r.silences))))
 	check := StartProcess(t, exec.Command(historyProgram, append(arguments, r.recordFiles...)...))
 	<-check.Exited
 	t.Logf("history: %s", &check.stdout)

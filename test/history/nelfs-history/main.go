@@ -88,17 +88,18 @@ func newCheckCommand() *cobra.Command {
 	hasSilentClients := command.Flags().Bool("silent-clients", false, "accept the errors that protect what a paused or dead client may be using")
 	silencesJSON := command.Flags().String("silences", "[]", "for --silent-clients: a JSON list of {WorkerSuffix, Start, End}, the times in which a mount's sizes may be old")
 	hasOldKernel := command.Flags().Bool("old-kernel", false, "check ENOMEM as a denial or timeout, for a kernel that invalidates a dentry after those")
+	hasStableTimes := command.Flags().Bool("stable-times", false, "also check ctimes, for a history without a recovery or failover")
 	command.RunE = func(_ *cobra.Command, paths []string) error {
 		var silences []history.Silence
 		if err := json.Unmarshal([]byte(*silencesJSON), &silences); err != nil {
 			return fmt.Errorf("--silences: %w", err)
 		}
-		return checkFiles(paths, *clockError, silences, *hasSilentClients, *hasOldKernel)
+		return checkFiles(paths, *clockError, silences, *hasSilentClients, *hasOldKernel, *hasStableTimes)
 	}
 	return command
 }
 
-func checkFiles(paths []string, clockError time.Duration, silences []history.Silence, hasSilentClients, hasOldKernel bool) error {
+func checkFiles(paths []string, clockError time.Duration, silences []history.Silence, hasSilentClients, hasOldKernel, hasStableTimes bool) error {
 	var records []*history.Record
 	for _, path := range paths {
 		file, err := os.Open(path)
@@ -110,6 +111,9 @@ func checkFiles(paths []string, clockError time.Duration, silences []history.Sil
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		records = append(records, fileRecords...)
+	}
+	if !hasStableTimes {
+		history.RemoveChangeTimes(records)
 	}
 	if hasOldKernel {
 		records = history.ResolveKeptDentryErrors(records)

@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"nelmark.example/nelfs/test/injectedbug"
+)
+
+// feedBugs are in the primary's side of caches. Each names a test of package server, and a pattern of its failure.
+var feedBugs = []struct{ name, test, expectedFailure, original, replacement string }{
+	{
+		"a change is appended at its unlock", "TestChangeIsInFeedAndPendingBeforeItExecutes", "a running change is not in the feed",
+		"\t\tt.OnChangeLock(request)\n\t}\n}\n",
+		"\t\tgo func() { t.acquire(Request{request.Key, List}, true); t.OnChangeLock(request); t.Unlock(Request{request.Key, List}) }()\n\t}\n}\n",
+	},
+	{"a directory's entries change unannounced", "TestFeedHasEveryChange/tmpfs", "stale entry", "(request.Mode == Parent || request.Mode == Exclusive)", "(request.Mode == Exclusive)"},
+	{"a name changes unannounced", "TestFeedHasEveryChange/tmpfs", "stale entry", "case lockorder.IsNameLock(lock) &&", "case false &&"},
+	{
+		"a pending name is filled", "TestChangeIsInFeedAndPendingBeforeItExecutes", "a pending name was filled",
+		"lock := lockorder.MakeNameLock(directory.ID, name, keylock.Read)\n\tif resolve", "lock := lockorder.MakeNameLock(directory.ID, name+\"/\", keylock.Read)\n\tif resolve",
+	},
+	{
+		"a pending inode is filled", "TestChangeFromBeforeTheFirstCacheIsPending", "a pending inode was filled",
+		"f.View.TryLockForFill(file.ID, mode)", "f.View.TryLockForFill(protocol.FileID{}, mode)",
+	},
+	{"a directory's pending times are filled", "TestChangeIsInFeedAndPendingBeforeItExecutes", "pending times were filled", "f.lockFile(file, keylock.List)", "f.lockFile(file, keylock.Read)"},
+	{
+		"a fill reads the position last", "TestFillPrecedesChangeThatOverlapsIt", "does not invalidate the fill",
+		"return cachewire.FillResult{}\n\t}\n\treturn result", "return cachewire.FillResult{}\n\t}\n\tresult.Position = f.Feed.GetPosition()\n\treturn result",
+	},
+	{
+		"holds are granted after the read of the feed", "TestUnlinkSeesHoldOrValidationSeesUnlink", "has freed an open file",
+		"l.prepareChecks(checks)", "l.prepareChecks(make([]cachewire.Check, len(checks)))\n\tdefer l.prepareChecks(checks)",
+	},
+	{"a validation skips the lease", "TestValidationAndForwardWaitForLease", "without a lease", "if err := served.WaitForLease(); err != nil {", "if err := served.Err(); err != nil {"},
+	{"a forward skips the lease", "TestValidationAndForwardWaitForLease", "without a lease", " || main.volume.WaitForLease() != nil", ""},
+	{"a validation passes an overdue mutation", "TestOverdueMutationRefusesEveryReply", "passed an overdue mutation", "isComplete && !f.View.Gate.MayHaveOverdue()", "isComplete"},
+	{"a validation passes with changes left", "TestOverflowOfFeedInvalidatesAll", "before its cache had all changes", "nextCursor, nextCursor == position", "nextCursor, true"},
+	{"an overflow goes unnoticed", "TestOverflowOfFeedInvalidatesAll", "overwritten changes are lost", "if position-cursor > Capacity {", "if false {"},
+	{"a foreign change goes unnoticed", "TestForeignChangeInvalidatesAll", "not in the feed", "externalState{changeCount: f.Watch.RefreshChangeCount()}", "externalState{}"},
+	{
+		"a removed directory elsewhere empties the caches", "TestRemovedDirectoryOutsideExportInvalidatesOnlyItself", "has emptied the caches",
+		"if w.generation.Add(1); w.onRemoval != nil {", "if w.countChange(); w.onRemoval != nil {",
+	},
+	{"a new security policy goes unnoticed", "TestSecurityPolicyChangeInvalidatesAll", "policy is not in the feed", "state.policyStatus = content", ""},
+	{"a cache decides for root under a security policy", "TestSecurityPolicyChangeInvalidatesAll", "may decide for root", "return f.external.policyStatus == nil", "return true"},
+	{"a noexec mount goes unnoticed", "TestFillReportsNoexecMount", "on a noexec mount", "if file.CheckAccess(bit) == nil {", "if true {"},
+	{"an atime changes unannounced", "TestAccessTimeUpdateIsChange", "update is not in the feed", "\tf.Append(key)\n\treturn read", "\treturn read"},
+	{"a cache reads a file whose atime is due", "TestAccessTimeUpdateIsChange", "without its atime", "isQuiescent && validity > 0;", "isQuiescent && validity > -time.Hour;"},
+	{"a fill updates the atime", "TestAccessTimeUpdateIsChange", "a fill has updated the atime", "opened, err = f.Tree.OpenFile(file.ID, unix.O_RDONLY|unix.O_NOATIME)", "opened, err = f.Tree.OpenFile(file.ID, unix.O_RDONLY)"},
+	{"a pending atime is a flag", "TestAccessTimeUpdateIsPendingUntilLastReadEnds", "a pending atime was filled", "r.pendingCount.Add(-1)", "r.pendingCount.Store(0)"},
+	{"a fill shows deferred writes", "TestFillShowsOnlyDurableWrites", "that a crash could remove", "if v.flushForReader(file) != nil {", "if false {"},
+	{"page version 0 is kept", "TestFileWithoutPageVersionIsNotReadable", "may keep page version 0", "; result.PageVersion == 0 {", "; false {"},
+	{"page ownership changes unannounced", "TestPageOwnershipIsChange", "owner of the pages is not in the feed", " && !lockorder.IsPagesLock(lock):", ":"},
+	{"a file with a page owner is filled", "TestPageOwnershipIsChange", "with a page owner was filled", " || f.Pages.HasPageOwner(file.ID)", ""},
+	{"a file is filled during a claim", "TestClaimOfPagesIsPending", "being claimed was filled", "!f.Keys.GetVersion(lockorder.MakePagesLock(file.ID).Key).IsCurrent() || ", ""},
+	{"pages are granted before the log has them", "TestValidationGrantsPagesOnlyAfterLogHasThem", "would not wait for these pages", "&& !c.link.Session.HasHadPages.Load(),", "&& false,"},
+	{"a reply overtakes a recall", "TestResizeAfterValidationRefreshesReader", "may overtake the recall", "checked.RecallCount = main.recallCount.Load()", ""},
+	{"accounts are not validated", "TestRevocationAppliesToNextValidation", "group file does not apply", "case check.AccountVersion != 0 &&", "case false &&"},
+	{"validations ignore the map's revocations", "TestRevocationAppliesToNextValidation", "revocation does not apply", "listed, _ = s.resolver.removeRevoked(uid, listed)", ""},
+	{"an ended connection is validated", "TestClientEndsWithItsMainConnection", "for an ended connection", "case main.ctx.Err() != nil:", "case false:"},
+	{"a canceled call keeps its holds", "TestCancellationTakesBackHoldsOfItsTag", "has kept its holds", "account.UndoGrant(slot.file, slot.holds)", ""},
+	{"a canceled call is validated later", "TestCancellationTakesBackHoldsOfItsTag", "a canceled call was validated", "slot.isCanceled = true", ""},
+	{"a canceled forward keeps its holds", "TestCancellationDuringForwardTakesBackItsHolds", "has kept its holds", "defer account.UndoGrant(file, holds)", ""},
+	{"any server may cache", "TestOnlyAllowedServersMayCache", "may not cache", "if !slices.Contains(h.listAllowedCaches(), host) {", "if false {"},
+	{"old mounts get advertisements", "TestOnlyMountsWithTheFeatureGetAdvertisements", "got an advertisement", "\t\tif main.usesCaches.Load() {", "\t\tif true {"},
+}
+
+func TestInjectedFeedBugsAreDetected(t *testing.T) {
+	if !*injectAllBugs {
+		t.Skip("takes minutes; run it with -inject-bugs")
+	}
+	for _, bug := range feedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			failure := injectedbug.Bug{Original: bug.original, Replacement: bug.replacement}.RequireFailure(t, "-run", "^"+bug.test+"$", "../../internal/server")
+			require.Regexp(t, bug.expectedFailure, failure)
+		})
+	}
+}
