@@ -203,7 +203,7 @@ func newFirstRead() *protocol.Request { return newRead(0) }
 
 func newPageRead() *protocol.Request {
 	request := newFirstRead()
-	request.Flags, request.Mode = protocol.FlagPageCache, protocol.ReadPart
+	request.Flags, request.Mode = protocol.FlagPageCache|protocol.FlagComplete, protocol.ReadPart
 	return request
 }
 

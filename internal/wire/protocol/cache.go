@@ -90,7 +90,7 @@ func (r *Request) IsCacheable() bool {
 	case OpRead:
 		isUnlocked := r.StageID == 0 && r.Mode != BeginLockedRead && r.Mode != EndLockedRead
 		isReadOnly := r.Handle != nil && r.Handle.Access&unix.W_OK == 0 && r.GetStorableLength() == 0
-		return isUnlocked && isReadOnly && r.Flags&(FlagExclusive|FlagComplete) == 0
+		return isUnlocked && isReadOnly && r.Flags&FlagExclusive == 0 // FlagComplete holds for all that a cache keeps
 	default:
 		return false
 	}
