@@ -24,6 +24,7 @@ A linker such as mold sizes its output with `ftruncate`, maps it, closes the des
 - **Only a claim waits.** A READ has its pages locked, and a recall of that file would wait for it. Two faults that each recalled the other's file would deadlock. So an ordinary read fails at once, and the mount repeats a single page's as a claim, whose pages a drop skips.
 - **Readahead leaves 1 MiB to faults**, and never recalls.
 - **A page can need more than a page.** The first version counted 4 KiB, and a tester's 15 of 44 processes lost stores under XFS's `extsize 1m`. Holes are now rounded to the block, ext4's cluster or that hint. A write computes its exact size only within 8 GiB of a shortage, which is the most that the hint can add.
+- **A write can take more than its size.** XFS allocates beyond an appended file's end. A write that leaves the ledger short therefore frees such blocks at once ([outages-11](bugs/outages-11.md)).
 - **After a restart, a guess must not take the disk.** The first version reserved all holes of each owned file. One dead workstation with a large sparse file then made every write give `ENOSPC` for its whole lease. All inherited reservations of a disk now take at most three quarters of its space; a cap for each file lost to ten such files. Logging the reserved size would be exact, at a new record type and a flush for each doubling.
 - **One ledger for each file system**, since volumes share disks.
 - **A mount of 06d6d31** never gets `ENOSPC` from a read, since it cannot tell the server which processes are exempt. Its reads are counted, except those that it fetches ahead.

@@ -18,7 +18,7 @@ The server reserved only the holes of the aligned extent. XFS apparently needs f
 
 A hole counts as the whole aligned extent that it lies in.
 
-One observation has no explanation. On XFS without a hint, beside writes and allocations that kept filling the volume, 2 of about 1,200 processes had a writeback refused with `ENOSPC`. Each had filled a mapping, punched all of it, and filled it again; neither exited with 0. It did not show in 1,293 runs with an `fsync` before the punch. No script reproduces it.
+The same check saw two writebacks refused on XFS without a hint. That was [outages-11](outages-11.md).
 
 ## Test
 

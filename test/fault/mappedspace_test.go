@@ -207,3 +207,33 @@ func TestStoresKeepTheirSpaceThroughARestart(t *testing.T) {
 	cluster.ResumeNode("client0")
 	mapping.requireStores(t, cluster)
 }
+
+// At an append XFS allocates beyond the file's end, in proportion to its size. Later appends find no hole there.
+func TestAppendsToALargeFileLeaveTheSpaceOfStores(t *testing.T) {
+	t.Parallel()
+	const logSize, size, freeSize = 32 << 20, 39 << 20, 40 << 20
+	for name, extend := range map[string]func(fd int) error{
+		"written":      func(fd int) error { return getError(unix.Write(fd, make([]byte, logSize))) },
+		"preallocated": func(fd int) error { return unix.Fallocate(fd, 0, 0, logSize) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{Servers: 1, Clients: 2, Disk: "image", FileSystem: "xfs", ImageSize: 1 << 30})
+			log := workload.MustGet(os.OpenFile(filepath.Join(cluster.GetMountPath(1, 0), "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+			defer log.Close()
+			require.NoError(t, extend(int(log.Fd())))
+			require.NoError(t, log.Sync())
+			output, err := exec.Command("xfs_spaceman", "-c", "prealloc -s", cluster.GetExportPath(0)).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			limitFreeSpace(t, cluster, 1, freeSize)
+			mapping := mapSparseFile(t, cluster.GetMountPath(0, 0), "file", size)
+			mapping.accessPages(true)
+			require.Equal(t, size, mapping.getAccessedSize())
+			for err == nil {
+				_, err = log.Write(make([]byte, 64<<10))
+			}
+			require.ErrorIs(t, err, unix.ENOSPC)
+			mapping.requireStores(t, cluster)
+		})
+	}
+}

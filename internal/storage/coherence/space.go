@@ -176,6 +176,18 @@ func (m *Manager) EndAllocation(call *fscall.Call) {
 	if wait := &call.ClientWait; wait.PendingSize > 0 {
 		m.space.EndAllocation(wait.PendingSize)
 		wait.PendingSize, wait.ReclaimedSize = 0, 0
+		m.FreeSpeculativeSpace()
+	}
+}
+
+// FreeSpeculativeSpace follows a write, under its file's lock. XFS may have allocated most of the free space beyond that
+// file's end. It would free those blocks for a writeback, but not once a later write or truncation has moved the end.
+func (m *Manager) FreeSpeculativeSpace() {
+	if !m.space.IsShort(0) {
+		return
+	}
+	if err := m.Tree.FreeSpeculativeBlocks(); err != nil {
+		m.Logger.Warn("cannot free the disk space that stores to a mapping may need", "error", err, "remedy", "free space on the disk")
 	}
 }
 

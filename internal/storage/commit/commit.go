@@ -72,6 +72,7 @@ type Recaller interface {
 	LogPossibleWriters(file *tree.File) error
 	AdmitAllocation(call *fscall.Call, size uint64, getExactSize func() uint64) error
 	EndAllocation(call *fscall.Call)
+	FreeSpeculativeSpace()
 	ConsumeReservation(file protocol.FileID, written tree.Extent)
 }
 

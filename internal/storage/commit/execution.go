@@ -53,6 +53,9 @@ func (e *liveExecution) applyIntent() (*record.Record, error) {
 	if c.HasFreedSpace(e.call.Arrival, callErr) {
 		callErr = e.runLiveCall(execute)
 	}
+	if e.Op == protocol.OpWrite && e.IsSynced() { // EndAllocation would follow the sync
+		c.Recaller.FreeSpeculativeSpace()
+	}
 	if callErr == nil && e.MakesOrphan() { // after a redo, the start reviews every orphan
 		c.Reaper.Add(e.Orphan)
 	}

@@ -196,6 +196,7 @@ func (w *InPlaceWrite) writePart(offset uint64, data []byte, partCount int, back
 	if err != nil {
 		return err
 	}
+	m.FreeSpeculativeSpace()
 	m.Progress.RecordStep()
 	if err := m.Lifecycle.RunFailpoint("part-written"); err != nil {
 		return m.Lifecycle.Fail(err)

@@ -52,6 +52,8 @@ type Manager struct {
 	Resolver *resolve.Resolver
 	Records  *recordlog.Log
 	Link     *mirroring.Link
+	// FreeSpeculativeSpace is that method of coherence.Manager.
+	FreeSpeculativeSpace func()
 
 	receivers sync.Map // from StageKey to *partReceiver, while parts are missing
 	// running is held shared by each in-place write, after the file's lock. No log record

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"math"
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -87,6 +88,20 @@ func (f *File) MayHavePreallocation() bool {
 	}
 	settings, err := f.ReadSettings()
 	return err != nil || settings.Flags&XFlagPreallocated != 0
+}
+
+// FreeSpeculativeBlocks frees the blocks that XFS has allocated beyond the ends of appended files, on the whole file system.
+// It changes no time. A file that has had a fallocate keeps those that a sync has reached.
+func (t *Tree) FreeSpeculativeBlocks() error {
+	const ioctlFreeEOFBlocks, version, waitFlag = 0x8080583a, 1, 1 // XFS_IOC_FREE_EOFBLOCKS, XFS_EOFBLOCKS_VERSION, XFS_EOF_FLAGS_SYNC
+	if t.fileSystemType != unix.XFS_SUPER_MAGIC {
+		return nil
+	}
+	request := [32]uint32{version, waitFlag} // struct xfs_fs_eofblocks, without a filter
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(t.rootFD), ioctlFreeEOFBlocks, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		return os.NewSyscallError("XFS_IOC_FREE_EOFBLOCKS", errno)
+	}
+	return nil
 }
 
 // HasPreallocation reports whether fallocate has given f blocks beyond its end. It needs a current Stat.

@@ -71,7 +71,10 @@ func (v *Volume) connectParts() {
 	}
 	v.filler = &fill.Filler{Reader: v.reader, Pages: v.coherence}
 	v.filler.Initialize()
-	v.largeWrites = &largewrite.Manager{Store: v.store, Stages: v.stages, Keys: v.keys, Marks: v.state.Marks, View: v.view, Resolver: v.resolver, Records: v.records, Link: v.link}
+	v.largeWrites = &largewrite.Manager{
+		Store: v.store, Stages: v.stages, Keys: v.keys, Marks: v.state.Marks, View: v.view, Resolver: v.resolver, Records: v.records, Link: v.link,
+		FreeSpeculativeSpace: v.coherence.FreeSpeculativeSpace,
+	}
 	v.committer = &commit.Committer{
 		Store: v.store, Keys: v.keys, View: v.view, Resolver: v.resolver, Listings: v.listings, Recaller: v.coherence,
 		Log: v.log, Records: v.records, Marks: v.state.Marks, Unlogged: v.unlogged, Link: v.link,
