@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/volume"
@@ -221,4 +222,35 @@ func (s sourceWithProject) Read(request *treecopy.ReadRequest, content *treecopy
 	err := s.Source.Read(request, content)
 	content.Settings.ProjectID = 7
 	return err
+}
+
+// XFS lets a special file of project 0 have names in every project's directories.
+func TestCatchUpCopiesTheProjectsOfSpecialFiles(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, "xfs")
+	getPath := p.disks[0].GetPath
+	require.NoError(t, errors.Join(os.Mkdir(getPath("a"), 0o700), os.Mkdir(getPath("b"), 0o700)))
+	require.NoError(t, errors.Join(unix.Mkfifo(getPath("a/shared"), 0o600), os.Link(getPath("a/shared"), getPath("b/shared"))))
+	setProject(t, getPath("a"), "7")
+	setProject(t, getPath("b"), "8")
+	require.NoError(t, errors.Join(unix.Mkfifo(getPath("a/moved"), 0o600), os.Rename(getPath("a/moved"), getPath("moved"))))
+	p.catchUp()
+	require.NoError(t, errors.Join(unix.Mkfifo(getPath("later"), 0o600), unix.Mkfifo(getPath("a/own"), 0o600)))
+	runChattr(t, "-P", getPath("a"))
+	require.NoError(t, os.Rename(getPath("later"), getPath("a/unassigned")))
+	runChattr(t, "+P", getPath("a"))
+	p.catchUp()
+
+	// Only a special file's own project shows in the results of these calls.
+	var results [2][]error
+	for index, disk := range p.disks {
+		for _, name := range []string{"a/shared", "moved", "a/own", "a/unassigned"} {
+			for _, directory := range []string{"a/", "b/"} {
+				results[index] = append(results[index], unix.Link(disk.GetPath(name), disk.GetPath(directory+"link-"+filepath.Base(name))))
+			}
+		}
+	}
+	require.Contains(t, results[0], unix.EXDEV)
+	require.Equal(t, results[0], results[1])
+	p.requireStandbySettings(t, map[string]string{".": "0", "a": "7 P", "b": "8 P"})
 }

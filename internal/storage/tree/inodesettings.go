@@ -49,6 +49,29 @@ func (f *File) ReadSettings() (settings InodeSettings, _ error) {
 	return settings, nil
 }
 
+// ReadProjectID takes a file of any type on XFS. The ioctl of ReadSettings would reach a FIFO or a device, and not its inode.
+func (t *Tree) ReadProjectID(file *File) (uint32, error) {
+	const ioctlBulkStat = 0x8040587f // XFS_IOC_BULKSTAT
+	// struct xfs_bulk_ireq, and one struct xfs_bulkstat
+	var request struct {
+		firstInode            uint64
+		_, capacity, count, _ uint32
+		_                     [5]uint64
+		inode                 uint64
+		_                     [17]uint32
+		projectID             uint32
+		_                     [14]uint64
+	}
+	request.firstInode, request.capacity = file.KernelID.Inode, 1
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(t.rootFD), ioctlBulkStat, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		return 0, os.NewSyscallError("XFS_IOC_BULKSTAT", errno)
+	}
+	if request.count == 0 || request.inode != file.KernelID.Inode { // it has lost its last name
+		return 0, unix.ENOENT
+	}
+	return request.projectID, nil
+}
+
 // WriteSettings takes a changed result of ReadSettings.
 func (f *File) WriteSettings(settings InodeSettings) error {
 	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(f.FD), ioctlSetSettings, uintptr(unsafe.Pointer(&settings))); errno != 0 {

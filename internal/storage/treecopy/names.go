@@ -216,9 +216,15 @@ func (c *Copier) create(directory *tree.File, entry *Entry) (err error) {
 	case unix.S_IFDIR:
 		err = unix.Mkdirat(directory.FD, entry.Name, 0o700)
 	case unix.S_IFLNK:
-		err = c.addName(directory, func() error { return unix.Symlinkat(string(entry.LinkTarget), directory.FD, entry.Name) })
+		err = c.createSpecialFile(directory, entry.Settings, func() error {
+			return c.addName(directory, func() error { return unix.Symlinkat(string(entry.LinkTarget), directory.FD, entry.Name) })
+		})
+	case unix.S_IFREG:
+		err = unix.Mknodat(directory.FD, entry.Name, fileType|0o600, 0)
 	default:
-		err = unix.Mknodat(directory.FD, entry.Name, fileType|0o600, int(entry.Attributes.Device))
+		err = c.createSpecialFile(directory, entry.Settings, func() error {
+			return unix.Mknodat(directory.FD, entry.Name, fileType|0o600, int(entry.Attributes.Device))
+		})
 	}
 	if err != nil {
 		return err

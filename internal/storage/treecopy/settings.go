@@ -32,7 +32,7 @@ func getCopiedMask() (mask uint32) {
 // Settings are the project ID, the copiedFlags and the size hints of a directory or a regular file. A new
 // file inherits them, so the replicas stay equal once a copy has made their directories equal.
 type Settings struct {
-	IsKnown                    bool // false for other types of file, and from a primary of 06d6d31
+	IsKnown                    bool // false for other types of file, except an Entry's on XFS, and from a primary of 06d6d31
 	ProjectID, Flags           uint32
 	ExtentSize, CopyExtentSize uint32
 }
@@ -95,6 +95,15 @@ func reopenAndReadSettings(file *tree.File) (Settings, error) {
 	return readSettings(&opened)
 }
 
+// readSpecialSettings returns the project of a symlink or a special file, which only XFS shows.
+func (t *Tree) readSpecialSettings(file *tree.File) (Settings, error) {
+	if t.GetFileSystemType() != unix.XFS_SUPER_MAGIC {
+		return Settings{}, nil
+	}
+	projectID, err := t.ReadProjectID(file)
+	return Settings{IsKnown: err == nil, ProjectID: projectID}, ignoreGone(err)
+}
+
 func writeSettings(file *tree.File, settings Settings) error {
 	all, err := file.ReadSettings()
 	if err != nil {
@@ -108,12 +117,21 @@ func writeSettings(file *tree.File, settings Settings) error {
 	return err
 }
 
+// readLastingSettings is readSettings that sees no change of runWithSettings. c.mu is not held.
+func (c *Copier) readLastingSettings(file *tree.File) (Settings, error) {
+	if file.Attributes.IsDirectory() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+	}
+	return readSettings(file)
+}
+
 // updateSettings takes an unprotected file, whose lock in fileLocks is held. c.mu is not.
 func (c *Copier) updateSettings(ctx context.Context, file *tree.File, expected Settings) error {
 	if !expected.IsKnown {
 		return nil
 	}
-	own, err := readSettings(file)
+	own, err := c.readLastingSettings(file)
 	if file.Attributes.BlockCount > 0 {
 		expected = expected.withFileHintOf(own)
 	}
@@ -168,6 +186,25 @@ func (c *Copier) addName(directory *tree.File, add func() error) error {
 	default:
 		return err
 	}
+	return c.runWithSettings(directory, func(settings *Settings) { settings.Flags &^= refusingFlag }, add)
+}
+
+// createSpecialFile runs create, which adds a symlink or a special file to directory, so that it inherits the project in expected.
+// The source's may differ from its directory's, and decides in which directories it can get a name. c.mu is held.
+func (c *Copier) createSpecialFile(directory *tree.File, expected Settings, create func() error) error {
+	return c.runWithSettings(directory, func(settings *Settings) {
+		switch {
+		case !expected.IsKnown || expected.ProjectID == settings.getInheritedProjectID():
+		case expected.ProjectID == 0:
+			settings.Flags &^= tree.XFlagProjectInherit
+		default:
+			settings.ProjectID, settings.Flags = expected.ProjectID, settings.Flags|tree.XFlagProjectInherit
+		}
+	}, create)
+}
+
+// runWithSettings runs action while directory has its settings after change. The next copy repairs what a crash leaves. c.mu is held.
+func (c *Copier) runWithSettings(directory *tree.File, change func(*Settings), action func() error) error {
 	opened, err := c.tree.OpenDirectory(directory.GetPath())
 	if err != nil {
 		return err
@@ -177,12 +214,14 @@ func (c *Copier) addName(directory *tree.File, add func() error) error {
 	if err != nil {
 		return err
 	}
-	permissive := own
-	permissive.Flags &^= refusingFlag
-	if err := writeSettings(opened, permissive); err != nil {
+	changed := own
+	if change(&changed); changed == own {
+		return action()
+	}
+	if err := writeSettings(opened, changed); err != nil {
 		return err
 	}
-	return cmp.Or(add(), writeSettings(opened, own))
+	return cmp.Or(action(), writeSettings(opened, own))
 }
 
 // createDetachedDirectory makes one that takes the files of every project.

@@ -241,8 +241,11 @@ func (t *Tree) describeEntry(directory *tree.File, name string) (Entry, error) {
 	entry.Protection, entry.kernelID = getProtection(file), file.KernelID
 	if entry.ID, entry.Attributes = file.ID, file.Attributes; err == nil && file.Attributes.GetType() == unix.S_IFLNK {
 		entry.LinkTarget, err = t.Feed.ReadLink(t.Tree, file)
-	} else if err == nil {
+	}
+	if err == nil && hasSettings(&file.Attributes) {
 		entry.Settings, err = reopenAndReadSettings(file)
+	} else if err == nil {
+		entry.Settings, err = t.readSpecialSettings(file)
 	}
 	return entry, err
 }
