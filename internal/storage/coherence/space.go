@@ -187,7 +187,8 @@ func (m *Manager) FreeSpeculativeSpace() {
 		return
 	}
 	if err := m.Tree.FreeSpeculativeBlocks(); err != nil {
-		m.Logger.Warn("cannot free the disk space that stores to a mapping may need", "error", err, "remedy", "free space on the disk")
+		m.Logger.Warn("cannot free the disk space that stores to a mapping may need", "error", err,
+			"remedy", "free space on the disk, and give the server CAP_SYS_ADMIN")
 	}
 }
 

@@ -95,12 +95,15 @@ func reopenAndReadSettings(file *tree.File) (Settings, error) {
 	return readSettings(&opened)
 }
 
-// readSpecialSettings returns the project of a symlink or a special file, which only XFS shows.
+// readSpecialSettings returns the project of a symlink or a special file, which only XFS shows, to a server with CAP_SYS_ADMIN.
 func (t *Tree) readSpecialSettings(file *tree.File) (Settings, error) {
 	if t.GetFileSystemType() != unix.XFS_SUPER_MAGIC {
 		return Settings{}, nil
 	}
 	projectID, err := t.ReadProjectID(file)
+	if errors.Is(err, unix.EPERM) {
+		return Settings{}, nil
+	}
 	return Settings{IsKnown: err == nil, ProjectID: projectID}, ignoreGone(err)
 }
 
