@@ -15,7 +15,7 @@ DIST ?= dist
 
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build package demo prepare-test test test-crash test-deploy-scale test-differential test-failover test-history test-hot-files test-injected-bugs test-io-uring test-kernels test-power-loss \
+.PHONY: build package demo prepare-test test test-caches test-crash test-deploy-scale test-differential test-failover test-history test-hot-files test-injected-bugs test-io-uring test-kernels test-power-loss \
 	test-release-upgrade test-reproductions test-revocation test-scale test-soak test-upgrade simulate fuzz lint update-test-costs
 
 build:
@@ -59,6 +59,10 @@ test-release-upgrade: prepare-test build $(RELEASE_BINARY)
 
 # The other test-* targets are the long versions of tests that `make test` runs briefly.
 LONG_TEST := go test -count=1 -timeout=3h -v
+
+# Sends each call of these suites at random to a cache or the primary.
+test-caches: prepare-test
+	NELFS_TEST_ALL_CACHES=1 $(RUNNER) ./test/conformance ./test/differential ./test/fault ./test/mirror ./test/permission ./test/preload ./test/programs
 
 test-crash: prepare-test
 	$(LONG_TEST) ./test/crash -depth 2 -rounds 100 -crashes 1000

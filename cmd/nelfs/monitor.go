@@ -15,6 +15,7 @@ import (
 	"nelmark.example/nelfs/internal/ops/repair"
 	"nelmark.example/nelfs/internal/ops/trace"
 	"nelmark.example/nelfs/internal/server"
+	"nelmark.example/nelfs/internal/server/cache"
 	"nelmark.example/nelfs/internal/state/identity"
 )
 
@@ -30,7 +31,7 @@ func startMountMonitoring(ctx context.Context, mountpoint string, process config
 }
 
 // startServerMonitoring serves metrics and the administrators' requests until ctx ends.
-func startServerMonitoring(ctx context.Context, settings *config.Server, credentials *pki.Credentials, routes *control.Server, service *server.Server, resolver *identity.Resolver, getMirrors func() failover.ServerStatus, logger *slog.Logger) {
+func startServerMonitoring(ctx context.Context, settings *config.Server, credentials *pki.Credentials, routes *control.Server, service *server.Server, caches *cache.Server, resolver *identity.Resolver, getMirrors func() failover.ServerStatus, logger *slog.Logger) {
 	diagnose := func() []doctor.Finding {
 		var clusterMap config.ClusterMap
 		if routes.Follower != nil {
@@ -43,9 +44,9 @@ func startServerMonitoring(ctx context.Context, settings *config.Server, credent
 		repairer = repair.Start(ctx, routes, settings.Source.GetAbsolutePath("admin.toml"), logger)
 	}
 	(&admin.Service{
-		ListRepairFindings: repairer.ListFindings,
+		ListRepairFindings: repairer.ListFindings, ReadCaching: service.ReadCacheStatistics, Cache: caches,
 		ListForeignChanges: foreignChanges.List, ListVolumes: service.ListVolumes, GetMirrors: getMirrors, GetCertificate: credentials.GetCertificate, Diagnose: diagnose, ListUserProblems: resolver.ListProblems}).Register(routes)
-	startExporter(ctx, settings.Process, exporter.Server{ListVolumes: service.ListVolumes, GetMirrors: getMirrors}, credentials, logger)
+	startExporter(ctx, settings.Process, exporter.Server{ListVolumes: service.ListVolumes, GetMirrors: getMirrors, ReadCaching: service.ReadCacheStatistics, Cache: caches}, credentials, logger)
 }
 
 func startExporter(ctx context.Context, process config.Process, source exporter.Source, credentials *pki.Credentials, logger *slog.Logger) {

@@ -97,7 +97,7 @@ func runServer(signalContext context.Context, configPath string) error {
 		manager.Configure(settings.ListVolumes(credentials.GetName(), clusterMap), clusterMap)
 	}
 	// Before configure, so that a long recovery does not look like a dead process.
-	startServerMonitoring(ctx, settings, credentials, controlServer, service, resolver, failover.Register(controlServer, manager, etcd), logger)
+	startServerMonitoring(ctx, settings, credentials, controlServer, service, caches.Server, resolver, failover.Register(controlServer, manager, etcd), logger)
 	result := make(chan error, 1)
 	go func() {
 		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(manager, etcd, service, caches))

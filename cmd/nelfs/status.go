@@ -77,6 +77,36 @@ func writeStatus(status *admin.Status) {
 		}
 	})
 	fmt.Println()
+	writeCacheStatus(status.Volumes)
 	writeFindings(status.Problems)
 	fmt.Printf("%d of %d servers are up, and %d of %d volumes are ok\n", upCount, len(status.Servers), okCount, len(status.Volumes))
+}
+
+// writeCacheStatus prints nothing unless a volume has used caches.
+func writeCacheStatus(volumes []admin.VolumeStatus) {
+	var rows [][]any
+	for _, volume := range volumes {
+		for _, cache := range volume.Caches {
+			state := map[bool]string{true: "in use", false: "idle"}[volume.IsHot]
+			if !cache.IsConnected {
+				state = "disconnected"
+			}
+			rows = append(rows, []any{
+				volume.Name, formatShare(volume.ExecutedCount, volume.CachedCount), cache.Server, state, cache.MountCount,
+				formatShare(cache.HitCount, cache.ForwardCount), formatSize(float64(cache.MemorySize)),
+			})
+		}
+	}
+	if len(rows) > 0 {
+		writeTable("VOLUME\tBY PRIMARY\tCACHE\tSTATE\tMOUNTS\tHIT RATE\tMEMORY", rows, func(row []any) []any { return row })
+		fmt.Println()
+	}
+}
+
+// formatShare returns count as a percentage of count plus otherCount.
+func formatShare(count, otherCount uint64) string {
+	if count+otherCount == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f%%", 100*float64(count)/float64(count+otherCount))
 }

@@ -93,4 +93,13 @@ func writeTop(top *admin.Top) {
 		})
 		fmt.Println()
 	}
+	if len(top.Caches) > 0 {
+		writeTable("HITS/S\tHIT RATE\tCACHE\tVOLUME\tBY PRIMARY", top.Caches, func(row admin.CacheRow) []any {
+			return []any{
+				strconv.FormatFloat(getRate(row.HitCount), 'f', 0, 64), formatShare(row.HitCount, row.ForwardCount), row.Server, row.Volume,
+				fmt.Sprintf("%.1f%%", 100*top.PrimaryShares[row.Volume]),
+			}
+		})
+		fmt.Println()
+	}
 }

@@ -67,6 +67,13 @@ func TestAgainstLocalDisk(t *testing.T) {
 	})
 }
 
+// TestAgainstLocalDiskThroughCaches sends each call at random to the primary or to the second server's cache.
+func TestAgainstLocalDiskThroughCaches(t *testing.T) {
+	cluster := dirpair.StartCluster(t, testcluster.Options{Servers: 2, UsesCaches: true})
+	cluster.RequireHitRate(0.25)
+	runSequences(t, filepath.Dir(cluster.GetExportPath(1)), view{cluster.GetMountPath(0, 0), cluster.GetMountPath(1, 0), cluster.GetExportPath(0)}, nil)
+}
+
 // TestAcrossCrashes expects that programs cannot tell a server that crashes
 // between their calls from a local disk that does not.
 func TestAcrossCrashes(t *testing.T) {

@@ -23,6 +23,9 @@ func recordAndCheck(t *testing.T, options testcluster.Options, startRecording re
 	t.Parallel()
 	options.Clients = mountCount
 	cluster := workload.StartCluster(t, options)
+	if options.UsesCaches {
+		cluster.RequireHitRate(minHitRate)
+	}
 	recording := startRecording(t, getMountPaths(cluster, mountCount), groupCount)
 	for index, start := 0, time.Now(); time.Since(start) < *historyDuration; index++ {
 		disturb(cluster, index)

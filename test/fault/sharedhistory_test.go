@@ -26,10 +26,11 @@ type sharedHistory struct {
 // process has loaded is still lost if their mount dies before msync returns.
 const killedClient = 2
 
-func startSharedHistory(t *testing.T) *sharedHistory {
+func startSharedHistory(t *testing.T, options testcluster.Options) *sharedHistory {
 	const groupCount = 3
 	t.Parallel()
-	cluster := workload.StartCluster(t, testcluster.Options{Clients: mountCount, Proxy: true, Delay: time.Millisecond})
+	options.Clients, options.Proxy, options.Delay = mountCount, true, time.Millisecond
+	cluster := workload.StartCluster(t, options)
 	h := &sharedHistory{t: t, cluster: cluster, recording: workload.NewSharedFileRecording(t, cluster.GetMountPath(0, 0), groupCount)}
 	for _, client := range []int{0, 1, 1, killedClient} { // Two workers on one mount race for its kernel's state.
 		h.startWorkers(client)
@@ -88,13 +89,18 @@ func (h *sharedHistory) killClient(duration time.Duration) {
 	h.startWorkers(killedClient)
 }
 
-// Clients that are only slow cause no error, so each refusal must be exact too.
 func TestHistoryOfSharedFilesWithSlowClients(t *testing.T) {
-	h := startSharedHistory(t)
+	startSharedHistory(t, testcluster.Options{}).checkWithSlowClients(func(int) {})
+}
+
+// checkWithSlowClients calls disturb after each delay. Clients that are only slow cause no error, so each refusal must be exact too.
+func (h *sharedHistory) checkWithSlowClients(disturb func(index int)) {
+	t := h.t
 	faults := []func(time.Duration){h.pauseClient, h.delayReplies, h.delayReplies}
 	report := h.recordAndCheck(func(index int) {
 		time.Sleep(rand.N(100 * time.Millisecond))
 		faults[index%len(faults)](rand.N(40 * time.Millisecond))
+		disturb(index)
 	})
 	require.Zero(t, report.UnknownOutcomes)
 	require.Positive(t, report.Conflicts[history.Lock])
@@ -107,7 +113,7 @@ func TestHistoryOfSharedFilesWithSilentClients(t *testing.T) {
 		"paused": (*sharedHistory).pauseClient, "cut off": (*sharedHistory).delayReplies, "dead": (*sharedHistory).killClient,
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := startSharedHistory(t)
+			h := startSharedHistory(t, testcluster.Options{})
 			h.recording.HasSilentClients = true
 			h.recordAndCheck(func(int) {
 				time.Sleep(time.Second + rand.N(2*time.Second))

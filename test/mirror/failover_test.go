@@ -98,6 +98,14 @@ func TestFaultsUnderLoad(t *testing.T) {
 	}
 }
 
+// The standby and the third server are caches, so each failover also ends one cache, and makes another the primary.
+func TestFailoversThroughCaches(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, layout{serverCount: 3, usesCaches: true}, "ext4", 0)
+	p.RequireHitRate(0.1)
+	p.runFaults(shuffleFaults(slices.Clone(failovers))[:4], &report{tallies: map[string]*tally{}})
+}
+
 func shuffleFaults(faults []fault) []fault {
 	rand.Shuffle(len(faults), func(a, b int) { faults[a], faults[b] = faults[b], faults[a] })
 	return faults

@@ -24,13 +24,16 @@ const (
 func TestMain(m *testing.M) { workload.RunMain(m) }
 
 // layout places a volume in a cluster whose first three servers run etcd.
-type layout struct{ serverCount, volume int }
+type layout struct {
+	serverCount, volume int
+	usesCaches          bool
+}
 
 var (
 	// With embeddedLayout, a fault of a replica is also one of an etcd member.
-	embeddedLayout = layout{3, 0}
+	embeddedLayout = layout{serverCount: 3}
 	// With separateLayout, etcd outlives both replicas, and the other way round.
-	separateLayout = layout{5, 3}
+	separateLayout = layout{serverCount: 5, volume: 3}
 )
 
 // pair is one mirrored volume of a cluster.
@@ -46,6 +49,7 @@ type pair struct {
 func startPair(t *testing.T, l layout, fileSystem string, lease time.Duration) *pair {
 	p := &pair{layout: l, t: t, Cluster: workload.StartCluster(t, testcluster.Options{
 		Servers: l.serverCount, Replicas: 2, Clients: mountCount, Disk: "image", FileSystem: fileSystem, WriteCache: true, Proxy: true, ServerProxy: true, Lease: lease,
+		UsesCaches: l.usesCaches,
 	})}
 	p.waitForSync()
 	return p

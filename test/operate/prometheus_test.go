@@ -99,7 +99,7 @@ func readDashboardQueries(t *testing.T) (queries []string) {
 }
 
 func TestEveryDashboardQueryHasData(t *testing.T) {
-	c := startCluster(t, testcluster.Options{Servers: 3, Replicas: 2})
+	c := startCluster(t, testcluster.Options{Servers: 3, Replicas: 2, UsesCaches: true})
 	c.WaitForSync()
 	p := c.startPrometheus([]string{"server0", "server1", "server2"}, []string{"client0", "client1"})
 	startProcess(t, newShell(t, `cd "$1"; echo ready; while :; do echo data >file; cat file >/dev/null; rm file; sleep 0.05; done`, c.GetMountPath(0, 0)), "ready")

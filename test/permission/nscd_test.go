@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -22,7 +23,7 @@ func TestRevocationBypassesNSCDCache(t *testing.T) {
 	startDaemon(t, 0, nscd[0], nscd[1:]...)
 	waitForSuccess(t, f.buildPrefix(0, "nscd", "--statistics")...)
 	f.redirectCommands(t, "getent", "nscd")
-	f.Cluster = testcluster.Start(t, testcluster.Options{RootHosts: []string{"client0"}})
+	f.Cluster = testcluster.Start(t, testcluster.Options{RootHosts: []string{"client0"}, Caches: config.CachesNone}) // A further server would lack the directory.
 	f.useDirectory(t, 0, nil)
 	f.expectAccess(t, ann, nil)
 

@@ -87,9 +87,18 @@ func (f fixture) createScenarios(t *testing.T) map[string]scenario {
 	}
 }
 
-// All scenarios run at once, so each is the others' load.
 func TestRevocationUnderLoad(t *testing.T) {
-	f := startFixture(t, testcluster.Options{})
+	startFixture(t, testcluster.Options{}).checkRevocations(t)
+}
+
+func TestRevocationUnderLoadThroughCaches(t *testing.T) {
+	f := startFixture(t, testcluster.Options{UsesCaches: true})
+	f.RequireHitRate(0.1)
+	f.checkRevocations(t)
+}
+
+// checkRevocations runs all scenarios at once, so each is the others' load.
+func (f fixture) checkRevocations(t *testing.T) {
 	var callCount atomic.Int64
 	var scenarios sync.WaitGroup
 	for name, scenario := range f.createScenarios(t) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/test/testcluster"
 )
 
@@ -37,7 +38,7 @@ func TestRevocationBypassesSSSDCache(t *testing.T) {
 	f.daemons = []*os.Process{startDaemon(t, unix.CLONE_NEWNS, "sh", "-c", sssdScript, "sh", f.uri)}
 	waitForSuccess(t, f.buildPrefix(0, "getent", "passwd", "ann")...)
 	f.redirectCommands(t, "getent", "sss_cache", "sssctl")
-	f.Cluster = testcluster.Start(t, testcluster.Options{RootHosts: []string{"client0"}})
+	f.Cluster = testcluster.Start(t, testcluster.Options{RootHosts: []string{"client0"}, Caches: config.CachesNone}) // A further server would lack the directory.
 	f.useDirectory(t, 0, nil)
 	f.expectAccess(t, ann, nil)
 

@@ -19,6 +19,8 @@ import (
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/ops/doctor"
+	"nelmark.example/nelfs/internal/server"
+	"nelmark.example/nelfs/internal/server/cache"
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/treewatch"
@@ -31,6 +33,7 @@ const (
 	routeTime     = "GET /v1/time"
 	routeStatus   = "GET /v1/status"
 	routeTop      = "POST /v1/top"
+	routePaths    = "POST /v1/top/paths"
 	routeClients  = "POST /v1/clients"
 	routeEvict    = "POST /v1/evict"
 	routeHolders  = "POST /v1/holders"
@@ -40,7 +43,9 @@ const (
 
 // Service is a server's end.
 type Service struct {
-	ListVolumes        func() map[string]*volume.Volume // those whose calls it answers now
+	ListVolumes        func() map[string]*volume.Volume         // those whose calls it answers now
+	ReadCaching        func() map[string]server.CacheStatistics // of those volumes
+	Cache              *cache.Server                            // of other servers' volumes; may be nil
 	GetMirrors         func() failover.ServerStatus
 	GetCertificate     func() *x509.Certificate
 	ListForeignChanges func() map[string]treewatch.Report
@@ -54,6 +59,7 @@ func (s *Service) Register(routes *control.Server) {
 	routes.Handle(routeTime, control.JSON(readTime), pki.RoleAdmin, pki.RoleServer, pki.RoleClient)
 	routes.Handle(routeStatus, control.JSON(s.readStatus), pki.RoleAdmin)
 	routes.Handle(routeTop, control.JSON(s.sampleCalls), pki.RoleAdmin)
+	routes.Handle(routePaths, control.JSON(s.findPaths), pki.RoleAdmin)
 	routes.Handle(routeClients, control.JSON(s.listClients), pki.RoleAdmin)
 	routes.Handle(routeEvict, control.JSON(s.evictClients), pki.RoleAdmin)
 	routes.Handle(routeHolders, control.JSON(s.findHolders), pki.RoleAdmin)

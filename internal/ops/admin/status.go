@@ -27,6 +27,7 @@ type Activity struct {
 	Size           uint64        `json:"size_bytes"`
 	AvailableSize  uint64        `json:"available_bytes"`
 	FlushAge       time.Duration `json:"flush_age_ns"`
+	Caching
 }
 
 // serverReport is one server's answer.
@@ -47,12 +48,13 @@ func (s *Service) readStatus(*http.Request, struct{}) (serverReport, error) {
 		CertificateExpiry: s.GetCertificate().NotAfter, Uptime: metrics.ReadClock(), Mirrors: s.GetMirrors(),
 		Activities: map[string]*Activity{}, Usages: map[string]protocol.Usage{}, ForeignChanges: s.ListForeignChanges(),
 	}
+	caching := s.ReadCaching()
 	for name, served := range s.ListVolumes() {
 		statistics := served.ReadStatistics()
 		usage := statistics.Usage
 		report.Usages[name], report.Activities[name] = usage, &Activity{
 			statistics.SessionCount, statistics.ConnectedCount, statistics.HoldCount, statistics.LockCount, statistics.OrphanCount,
-			usage.BlockCount * usage.BlockSize, usage.AvailableBlockCount * usage.BlockSize, statistics.Log.FlushAge,
+			usage.BlockCount * usage.BlockSize, usage.AvailableBlockCount * usage.BlockSize, statistics.Log.FlushAge, describeCaching(caching[name]),
 		}
 	}
 	report.UserFindings, report.RepairFindings, report.DiskFailures = s.checkUsers(), s.ListRepairFindings(), s.probeDisks()

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"nelmark.example/nelfs/internal/server/cache"
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -25,7 +27,7 @@ const (
 	// come early, and the rest are counted as otherName.
 	maxKeyCount = 1 << 16
 	otherName   = "<other>"
-	// minRowCount is the hosts and users that each server reports, so that one
+	// minRowCount is the hosts, users and paths that each server reports, so that one
 	// whose load is spread over many servers still has its sum.
 	minRowCount = 200
 )
@@ -80,6 +82,17 @@ type Top struct {
 	Hosts    []Row         `json:"hosts"`
 	Users    []Row         `json:"users"` // by uid
 	Paths    []Row         `json:"paths"`
+	// Caches has each cache that was in use. The other rows include their calls.
+	Caches []CacheRow `json:"caches,omitempty"`
+	// PrimaryShares is, for each volume in Caches, the part of the selected calls that its primary executed.
+	PrimaryShares map[string]float64 `json:"primary_shares,omitempty"`
+}
+
+// serverSample is one server's Top for one volume. Its paths are relative to the volume.
+type serverSample struct {
+	Top
+	// Locations are a cache's, which has no Paths.
+	Locations []cachedLocation `json:",omitempty"`
 }
 
 // tally is loads by key.
@@ -145,19 +158,22 @@ type volumeSample struct {
 
 const otherUID = -1
 
-// watchCalls tallies the selected calls until ctx ends.
-func watchCalls(ctx context.Context, served servedVolume, query *TopQuery) *volumeSample {
+// recordFunction takes a call of host. Calls with different sourceNumber rarely share a lock.
+type recordFunction func(host string, sourceNumber uint64, call metrics.Call)
+
+// watchCalls tallies the selected calls that startWatch reports, until ctx ends.
+func watchCalls(ctx context.Context, volume string, query *TopQuery, startWatch func(recordFunction) (stop func())) *volumeSample {
 	var buffers [callBufferCount]callBuffer
-	defer served.Volume.WatchCalls(func(source *session.Session, call metrics.Call) {
+	defer startWatch(func(host string, sourceNumber uint64, call metrics.Call) {
 		request := &call.Request
-		if metrics.Classify(request.Op) == metrics.ClassCount || cmp.Or(query.Host, source.Host) != source.Host || query.UID != nil && *query.UID != request.Caller.UID {
+		if metrics.Classify(request.Op) == metrics.ClassCount || cmp.Or(query.Host, host) != host || query.UID != nil && *query.UID != request.Caller.UID {
 			return
 		}
 		sampled := sampledCall{
-			source.Host, request.Caller.UID, sampledLocation{request.Target.Base.ID, strings.Clone(request.Target.Path)},
+			host, request.Caller.UID, sampledLocation{request.Target.Base.ID, strings.Clone(request.Target.Path)},
 			Load{1, min(uint64(call.Errno), 1), call.Size, call.Duration},
 		}
-		buffer := &buffers[source.ID>>1%callBufferCount] // IDs are odd
+		buffer := &buffers[sourceNumber%callBufferCount]
 		buffer.mu.Lock()
 		defer buffer.mu.Unlock()
 		buffer.calls = append(buffer.calls, sampled)
@@ -176,7 +192,7 @@ func watchCalls(ctx context.Context, served servedVolume, query *TopQuery) *volu
 			calls, buffer.calls = buffer.calls, calls[:0]
 			buffer.mu.Unlock()
 			for _, call := range calls {
-				sample.total.add(served.Name, call.load)
+				sample.total.add(volume, call.load)
 				sample.hosts.add(call.host, call.load)
 				sample.users.addBounded(int64(call.uid), otherUID, call.load)
 				sample.locations.addBounded(call.location, sampledLocation{path: otherName}, call.load)
@@ -186,52 +202,71 @@ func watchCalls(ctx context.Context, served servedVolume, query *TopQuery) *volu
 	return sample
 }
 
-// sampleVolume returns a Top whose paths are relative to the volume.
-func sampleVolume(ctx context.Context, served servedVolume, query *TopQuery) Top {
-	sample := watchCalls(ctx, served, query)
-	users, paths, findPath := tally[string]{}, tally[string]{}, served.Volume.NewPathFinder()
-	for uid, load := range sample.users {
+// selectRows returns a Top without paths.
+func (s *volumeSample) selectRows(query *TopQuery) Top {
+	users := tally[string]{}
+	for uid, load := range s.users {
 		if uid == otherUID {
 			users.add(otherName, load)
 		} else {
 			users.add(strconv.FormatInt(uid, 10), load)
 		}
 	}
-	for location, load := range sample.locations {
+	rowCount := max(query.RowCount, minRowCount)
+	return Top{Volumes: selectRows(s.total, query.SortKey, 1), Hosts: escapeNames(selectRows(s.hosts, query.SortKey, rowCount)), Users: selectRows(users, query.SortKey, rowCount)}
+}
+
+func selectPaths(locations tally[sampledLocation], findPath func(protocol.FileID) string, query *TopQuery) []Row {
+	paths := tally[string]{}
+	for location, load := range locations {
 		name := path.Join(findPath(location.base), location.path)
 		if components := strings.SplitN(name, "/", query.Depth+1); query.Depth > 0 && len(components) > query.Depth {
 			name = path.Join(components[:query.Depth]...)
 		}
 		paths.add(name, load)
 	}
-	rowCount := max(query.RowCount, minRowCount)
-	top := Top{
-		Volumes: selectRows(sample.total, query.SortKey, 1), Hosts: selectRows(sample.hosts, query.SortKey, rowCount),
-		Users: selectRows(users, query.SortKey, rowCount), Paths: selectRows(paths, query.SortKey, query.RowCount),
-	}
-	for _, rows := range [...][]Row{top.Hosts, top.Paths} {
-		for index := range rows {
-			rows[index].Name = metrics.EscapeName(rows[index].Name)
-		}
-	}
-	return top
+	return escapeNames(selectRows(paths, query.SortKey, max(query.RowCount, minRowCount)))
 }
 
-// sampleCalls returns one Top for each volume.
-func (s *Service) sampleCalls(request *http.Request, query TopQuery) ([]Top, error) {
+func escapeNames(rows []Row) []Row {
+	for index := range rows {
+		rows[index].Name = metrics.EscapeName(rows[index].Name)
+	}
+	return rows
+}
+
+func sampleVolume(ctx context.Context, served servedVolume, query *TopQuery) serverSample {
+	sample := watchCalls(ctx, served.Name, query, func(record recordFunction) (stop func()) {
+		return served.Volume.WatchCalls(func(source *session.Session, call metrics.Call) { record(source.Host, source.ID>>1, call) }) // IDs are odd
+	})
+	top := sample.selectRows(query)
+	top.Paths = selectPaths(sample.locations, served.Volume.NewPathFinder(), query)
+	return serverSample{Top: top}
+}
+
+// sampleCalls returns a sample for each volume that this server serves, and for each that mounts read from its cache.
+func (s *Service) sampleCalls(request *http.Request, query TopQuery) ([]serverSample, error) {
 	if err := query.validate(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), query.Duration)
 	defer cancel()
-	volumes := s.listServedVolumes(query.Volume)
-	tops := make([]Top, len(volumes))
-	var samples sync.WaitGroup
-	for index, served := range volumes {
-		samples.Go(func() { tops[index] = sampleVolume(ctx, served, &query) })
+	volumes, cached := s.listServedVolumes(query.Volume), []cache.VolumeStatistics(nil)
+	if s.Cache != nil {
+		cached = slices.DeleteFunc(s.Cache.ReadStatistics(), func(v cache.VolumeStatistics) bool {
+			return v.MountCount == 0 || cmp.Or(query.Volume, v.Volume) != v.Volume
+		})
 	}
-	samples.Wait()
-	return tops, nil
+	samples := make([]serverSample, len(volumes)+len(cached))
+	var group sync.WaitGroup
+	for index, served := range volumes {
+		group.Go(func() { samples[index] = sampleVolume(ctx, served, &query) })
+	}
+	for index, statistics := range cached {
+		group.Go(func() { samples[len(volumes)+index] = s.sampleCache(ctx, statistics, &query) })
+	}
+	group.Wait()
+	return samples, nil
 }
 
 // SampleCalls watches the servers' calls for query.Duration. With an error, the result is partial or nil.
@@ -239,21 +274,49 @@ func (c *Cluster) SampleCalls(ctx context.Context, query TopQuery) (*Top, error)
 	if err := cmp.Or(query.validate(), c.checkVolume(query.Volume)); err != nil {
 		return nil, err
 	}
-	lists, err := collectValues(askServers[[]Top](ctx, c, query.Volume, routeTop, query, query.Duration))
-	volumes, hosts, users, paths := tally[string]{}, tally[string]{}, tally[string]{}, tally[string]{}
+	askedVolume := query.Volume
+	if len(c.Client.ClusterMap.ListCaches(query.Volume)) > 0 {
+		askedVolume = ""
+	}
+	answers := askServers[[]serverSample](ctx, c, askedVolume, routeTop, query, query.Duration)
+	_, err := collectValues(answers)
+	result := &Top{Duration: query.Duration, PrimaryShares: map[string]float64{}}
+	volumes, hosts, users, paths, cachedVolumes := tally[string]{}, tally[string]{}, tally[string]{}, tally[string]{}, tally[string]{}
 	addRows := func(loads tally[string], rows []Row) {
 		for _, row := range rows {
 			loads.add(row.Name, row.Load)
 		}
 	}
-	for _, top := range slices.Concat(lists...) {
-		addRows(volumes, top.Volumes)
-		addRows(hosts, top.Hosts)
-		addRows(users, top.Users)
-		for _, row := range top.Paths { // a volume with paths has its own row
-			paths.add(c.joinPath(top.Volumes[0].Name, row.Name), row.Load)
+	addPaths := func(volume string, rows []Row) {
+		for _, row := range rows {
+			paths.add(c.joinPath(volume, row.Name), row.Load)
 		}
 	}
+	locations := map[string][]cachedLocation{} // by volume
+	for _, answer := range answers {
+		for _, sample := range answer.value {
+			addRows(volumes, sample.Volumes)
+			addRows(hosts, sample.Hosts)
+			addRows(users, sample.Users)
+			if len(sample.Paths) > 0 { // a volume with paths has its own row
+				addPaths(sample.Volumes[0].Name, sample.Paths)
+			}
+			for _, row := range sample.Caches {
+				row.Server, locations[row.Volume] = answer.server.Name, append(locations[row.Volume], sample.Locations...)
+				result.Caches = append(result.Caches, row)
+				addRows(cachedVolumes, sample.Volumes)
+			}
+		}
+	}
+	for volume, samples := range locations {
+		rows, pathErr := c.findCachedPaths(ctx, volume, query, samples)
+		addPaths(volume, rows)
+		if err = errors.Join(err, pathErr); volumes[volume].CallCount > 0 {
+			result.PrimaryShares[volume] = 1 - float64(cachedVolumes[volume].CallCount)/float64(volumes[volume].CallCount)
+		}
+	}
+	slices.SortStableFunc(result.Caches, func(a, b CacheRow) int { return cmp.Compare(a.Volume, b.Volume) })
 	sort := func(loads tally[string]) []Row { return selectRows(loads, query.SortKey, query.RowCount) }
-	return &Top{query.Duration, sort(volumes), sort(hosts), sort(users), sort(paths)}, err
+	result.Volumes, result.Hosts, result.Users, result.Paths = sort(volumes), sort(hosts), sort(users), sort(paths)
+	return result, err
 }

@@ -22,7 +22,12 @@ func (m Mount) collect(out *samples) {
 	var sum client.State
 	// Two clients can have the same volume name, and a duplicate series would fail the scrape.
 	states, unavailable := m.ListClients(), map[string]bool{}
+	var answerCount, declineCount, hedgeCount, timeoutCount uint64
 	for _, state := range states {
+		answerCount += state.CacheCounters.AnswerCount.Load()
+		declineCount += state.CacheCounters.DeclineCount.Load()
+		hedgeCount += state.CacheCounters.HedgeCount.Load()
+		timeoutCount += state.CacheCounters.TimeoutCount.Load()
 		sum.PendingCount += state.PendingCount
 		sum.AbandonedCount += state.AbandonedCount
 		sum.HoldCount += state.HoldCount
@@ -35,6 +40,10 @@ func (m Mount) collect(out *samples) {
 	for name := range unavailable {
 		out.withLabel("volume", name).addGauge("volume_unavailable", "Present while the volume has no connection, or a timed-out call.", 1)
 	}
+	out.addCounter("cache_answers_total", "Calls that a cache has answered.", answerCount)
+	out.addCounter("cache_declines_total", "Calls that a cache has declined.", declineCount)
+	out.addCounter("cache_hedges_total", "Calls that were sent to a second cache too, since they were slow.", hedgeCount)
+	out.addCounter("cache_timeouts_total", "Calls that were sent elsewhere, since their cache was silent.", timeoutCount)
 	out.addGauge("volumes", "Volumes in the namespace.", float64(len(states)))
 	out.addGauge("unavailable_volumes", "Volumes that have no connection, or a timed-out call.", float64(len(unavailable)))
 	out.addGauge("pending_calls", "Calls that wait for an answer.", float64(sum.PendingCount))

@@ -3,12 +3,16 @@ package exporter
 import (
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/ops/doctor"
+	"nelmark.example/nelfs/internal/server"
+	"nelmark.example/nelfs/internal/server/cache"
 	"nelmark.example/nelfs/internal/storage/volume"
 )
 
 // Server is the Source for a server.
 type Server struct {
-	ListVolumes func() map[string]*volume.Volume // those whose calls it answers now
+	ListVolumes func() map[string]*volume.Volume         // those whose calls it answers now
+	ReadCaching func() map[string]server.CacheStatistics // of those volumes
+	Cache       *cache.Server                            // of other servers' volumes; may be nil
 	GetMirrors  func() failover.ServerStatus
 }
 
@@ -29,7 +33,16 @@ func (s Server) listProblems() (problems []string) {
 }
 
 func (s Server) collect(out *samples) {
+	if s.Cache != nil {
+		out.withPrefix("cache_").addCache(s.Cache)
+	}
 	out = out.withPrefix("server_")
+	for name, caching := range s.ReadCaching() {
+		labeled := out.withLabel("volume", name)
+		labeled.addGauge("caches", "Caches that mounts use now; zero unless the volume is hot.", float64(len(caching.Advertised)))
+		labeled.addCounter("executed_calls_total", "File calls that this primary has executed, forwarded ones included.", caching.ExecutedCount)
+		labeled.addCounter("cached_calls_total", "Calls that caches have answered, after this primary's validation.", caching.ValidatedCount)
+	}
 	for name, served := range s.ListVolumes() {
 		out.withLabel("volume", name).addVolume(served.ReadStatistics())
 	}
@@ -39,6 +52,20 @@ func (s Server) collect(out *samples) {
 	}
 	if member := mirrors.Coordinator; member != nil {
 		out.addFlag("coordinator_has_leader", "Whether this server's etcd member knows a leader.", member.HasLeader)
+	}
+}
+
+func (s *samples) addCache(caches *cache.Server) {
+	s.addCalls(caches.Hits.ReadCounts())
+	for _, statistics := range caches.ReadStatistics() {
+		labeled := s.withLabel("volume", statistics.Volume)
+		labeled.addCounter("hits_total", "Calls that this cache has answered from its entries.", statistics.HitCount)
+		labeled.addCounter("forwards_total", "Calls that it has passed to the primary.", statistics.ForwardCount)
+		labeled.addCounter("declines_total", "Calls that it has told the mount to send to the primary.", statistics.DeclineCount)
+		labeled.addCounter("fills_total", "Requests to the primary for entries.", statistics.FillCount)
+		labeled.addCounter("validations_total", "Batches of replies that it has had the primary validate.", statistics.ValidationCount)
+		labeled.addGauge("memory_bytes", "Size of its entries.", float64(statistics.MemorySize))
+		labeled.addGauge("mounts", "Mounts that are attached.", float64(statistics.MountCount))
 	}
 }
 

@@ -2,9 +2,11 @@ package cache
 
 import (
 	"sync"
+	"time"
 
 	"nelmark.example/nelfs/internal/server/cache/store"
 	"nelmark.example/nelfs/internal/wire/codec"
+	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -12,6 +14,7 @@ import (
 type call struct {
 	connection *mountConnection
 	attachment *attachment
+	arrival    time.Duration // by metrics.ReadClock
 	frame      []byte
 	request    protocol.Request // borrows from frame and handle
 	handle     protocol.Handle
@@ -85,7 +88,7 @@ var calls = sync.Pool{New: func() any { return new(call) }}
 // decodeCall returns a call with a copy of frame. The caller frees it, after an error too.
 func decodeCall(decoder *codec.Codec, connection *mountConnection, frame []byte) (*call, error) {
 	c, _ := calls.Get().(*call)
-	c.connection, c.frame = connection, append(c.frame[:0], frame...)
+	c.connection, c.arrival, c.frame = connection, metrics.ReadClock(), append(c.frame[:0], frame...)
 	c.handle = protocol.Handle{Opener: protocol.Credentials{Groups: c.handle.Opener.Groups[:0]}}
 	c.request = protocol.Request{Caller: protocol.Credentials{Groups: c.request.Caller.Groups[:0]}, Handle: &c.handle}
 	connection.callCount.Add(1)

@@ -159,6 +159,8 @@ func (r *replier) buildReply(c *call) *protocol.Reply {
 	a, request, reply := &c.answer, &c.request, &r.reply
 	last := a.getLastInode()
 	*reply = protocol.Reply{RecallCount: c.recallCount, IsPopular: a.isPopular}
+	m := c.connection
+	defer m.server.Hits.Record(Caller{c.getVolume().name, m.host, m.number}, request, reply, c.arrival)
 	if a.holds != 0 {
 		reply.Granted, reply.GrantedFile = a.holds, last.ID
 	}

@@ -34,6 +34,7 @@ import (
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/eventloop"
+	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
@@ -55,8 +56,17 @@ type Options struct {
 	maxTrafficSize uint64 // zero selects rpc.MaxTrafficSize
 }
 
+// Caller is the source of a call.
+type Caller struct {
+	Volume, Host     string
+	ConnectionNumber uint64
+}
+
 // Server is the cache of one server process.
 type Server struct {
+	// Hits counts the calls that the cache answers from its entries. The primary counts the others.
+	Hits metrics.Monitor[Caller]
+
 	options         Options
 	ctx             context.Context // ends at Close
 	cancel          context.CancelFunc

@@ -55,7 +55,7 @@ func readCounters(ctx context.Context, address string) (counted counters, _ erro
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
-	for _, prefix := range []string{"nelfs_mount_", "nelfs_server_"} {
+	for _, prefix := range []string{"nelfs_mount_", "nelfs_server_", "nelfs_cache_"} {
 		sumCounters := func(name string) (sum float64) {
 			for _, metric := range families[prefix+name].GetMetric() {
 				sum += metric.GetCounter().GetValue()
