@@ -85,14 +85,20 @@ func (a *answer) reset() {
 
 var calls = sync.Pool{New: func() any { return new(call) }}
 
-// decodeCall returns a call with a copy of frame. The caller frees it, after an error too.
-func decodeCall(decoder *codec.Codec, connection *mountConnection, frame []byte) (*call, error) {
+// newCall returns an empty call, which the caller must free or pass on.
+func (m *mountConnection) newCall() *call {
 	c, _ := calls.Get().(*call)
-	c.connection, c.arrival, c.frame = connection, metrics.ReadClock(), append(c.frame[:0], frame...)
+	c.connection, c.arrival = m, metrics.ReadClock()
+	m.callCount.Add(1)
+	return c
+}
+
+// decodeFrame sets the request from a copy of frame.
+func (c *call) decodeFrame(decoder *codec.Codec, frame []byte) error {
+	c.frame = append(c.frame[:0], frame...)
 	c.handle = protocol.Handle{Opener: protocol.Credentials{Groups: c.handle.Opener.Groups[:0]}}
 	c.request = protocol.Request{Caller: protocol.Credentials{Groups: c.request.Caller.Groups[:0]}, Handle: &c.handle}
-	connection.callCount.Add(1)
-	return c, decoder.DecodeBorrowed(c.frame, &c.request)
+	return decoder.DecodeBorrowed(c.frame, &c.request)
 }
 
 // free ends all use of c.

@@ -12,13 +12,13 @@ import (
 func (w *worker) forwardCall(c *call) {
 	v := c.getVolume()
 	c.answer.reset()
+	v.forwardCount.Add(1)
 	w.request.Kind, w.request.Forward = cachewire.KindForward, cachewire.Forward{Client: c.attachment.clientID, Call: c.request}
 	stream := v.startRequest(&w.request, c.request.Op == protocol.OpRead || c.request.Op == protocol.OpReadDirectory, c)
 	if stream == nil {
 		c.abort(&w.replier)
 		return
 	}
-	v.forwardCount.Add(1)
 	w.addUnflushed(stream)
 }
 

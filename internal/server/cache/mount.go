@@ -102,8 +102,8 @@ func (m *mountConnection) receiveFrame(w *worker) (size int, err error) {
 	} else if m.backlogRequestCount > maxBacklogRequestCount {
 		return 0, errUnreadReplies
 	}
-	c, err := decodeCall(&w.decoder, m, frame)
-	if err == nil && c.request.Tag == 0 && c.request.Op != protocol.OpDetach {
+	c := m.newCall()
+	if err = c.decodeFrame(&w.decoder, frame); err == nil && c.request.Tag == 0 && c.request.Op != protocol.OpDetach {
 		err = fmt.Errorf("%w: a request has tag 0", codec.ErrMalformed)
 	}
 	if err != nil {
