@@ -111,6 +111,7 @@ test-injected-bugs: prepare-test
 	$(LONG_TEST) ./test/cacheroute -run TestInjectedBugsAreDetected -inject-bugs -parallel=4
 	$(LONG_TEST) ./test/simulation -run TestInjectedReadPathBugsAreDetected -inject-bugs
 	$(LONG_TEST) ./test/simulation -run TestInjectedFeedBugsAreDetected -inject-bugs -parallel=4
+	$(LONG_TEST) ./test/simulation -run TestInjectedCacheServerBugsAreDetected -inject-bugs
 
 test-scale: prepare-test
 	$(LONG_TEST) ./test/scale -full

@@ -3,6 +3,7 @@ package simulation
 import (
 	"flag"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -92,7 +93,7 @@ func TestInjectedBugsApply(t *testing.T) {
 	for _, bug := range injectedBugs {
 		t.Run(bug.name, injectedbug.Bug{Original: bug.original, Replacement: bug.replacement}.RequireApplicable)
 	}
-	for _, bug := range readPathBugs {
+	for _, bug := range slices.Concat(readPathBugs, cacheServerBugs) {
 		t.Run(bug.name, bug.getBug().RequireApplicable)
 	}
 	for _, bug := range feedBugs {

@@ -88,7 +88,7 @@ func chooseFileRequest(random *rand.Rand, opened *protocol.Reply) protocol.Reque
 	}
 	offset := chooseOne[uint64](random, 0, 0, 1, 4096, blockSize-1, blockSize, 2*protocol.MaxDataSize, 1<<63-2, 1<<64-1)
 	request := makeFileRequest(protocol.OpRead, opened, offset, chooseOne[uint64](random, 0, 1, 4096, minBulkSize, blockSize+2, protocol.MaxDataSize, protocol.MaxDataSize+1))
-	request.Mode, request.Flags = chooseOne(random, 0, protocol.ReadPart, protocol.ReadAhead, 99), chooseOne(random, 0, protocol.FlagPageCache)
+	request.Mode, request.Flags = chooseOne(random, 0, protocol.ReadPart, protocol.ReadAhead, 99), chooseOne(random, 0, protocol.FlagPageCache, protocol.FlagPageCache|protocol.FlagComplete)
 	return request
 }
 

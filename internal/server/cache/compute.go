@@ -73,7 +73,7 @@ func (p *computation) computeAnswer() result {
 	request, attached := p.request, p.call.attachment
 	knownFlags := protocol.FlagFollow | protocol.FlagDeferrable
 	if request.Op == protocol.OpRead {
-		knownFlags |= protocol.FlagPageCache
+		knownFlags |= protocol.FlagPageCache | protocol.FlagComplete // no file in the store has a page owner
 	}
 	if _, errno := attached.signer.Authenticate(request, attached.volume.root, attached.sessionID); errno != 0 || request.Flags&^knownFlags != 0 {
 		return resultUnanswerable

@@ -81,9 +81,13 @@ func (f *fixture) evictAllEntries() { f.cache.store.Sweep(math.MaxInt64) }
 func TestNextCallSeesReturnedChange(t *testing.T) {
 	runScenarios(t, func(m *testMount, request protocol.Request, change func()) {
 		change()
-		for range 3 { // a validation finds the change, a fill replaces the entry, and that is used
-			m.requireSameOutcome(request, m.callCache(request))
+		reply := m.callCache(request)
+		if m.requireSameOutcome(request, reply); reply.Errno != unix.EACCES {
+			reply = m.warmUp(request)
+		} else {
+			reply = m.callCache(request)
 		}
+		m.requireSameOutcome(request, reply)
 	})
 }
 
@@ -208,6 +212,22 @@ func TestOpenFileSurvivesUnlink(t *testing.T) {
 	require.Equal(t, 1, f.primary.ListVolumes()[volumeName].ReadStatistics().OrphanCount)
 }
 
+func TestPagesOfAnOwnerAreNotServed(t *testing.T) {
+	f := startFixture(t)
+	reader, owner := f.startMount("host"), f.startMount("root-host")
+	read := reader.makeRead(filePath, 0, 4096)
+	read.Mode, read.Flags = protocol.ReadAhead, protocol.FlagPageCache|protocol.FlagComplete
+	reader.warmUp(read)
+	open := makePathRequest(protocol.OpOpen, filePath)
+	open.OpenFlags = unix.O_RDWR
+	claim := makeFileRequest(protocol.OpRead, owner.mutate(open), 0, 4096)
+	claim.Flags = protocol.FlagPageCache | protocol.FlagExclusive
+	owner.mutate(claim)
+	for range 3 {
+		require.Equal(t, unix.EAGAIN, reader.callCache(read).Errno)
+	}
+}
+
 func TestVerdictOfOneUserServesNoOther(t *testing.T) {
 	m := startFixture(t).startMount("host")
 	open := makePathRequest(protocol.OpOpen, filePath)
@@ -280,4 +300,19 @@ func TestDataOfAnotherPageVersionIsDiscarded(t *testing.T) {
 		return m.callPrimary(versioned).Offset != 0
 	})
 	require.Equal(t, "across-twoblocks", string(m.callCache(second).Data))
+}
+
+func TestLateListingDoesNotJoinNextEntryOfItsDirectory(t *testing.T) {
+	m := startFixture(t).startMount("root-host")
+	listing := m.makeRead("show/shot", 0, 4096)
+	m.warmUp(listing)
+	listing.Length++
+	fill := delayNext(m.fixture, func(response *cachewire.Response) bool { return len(response.Fill.Listing) > 0 })
+	tag := m.startCall(listing)
+	fill.waitForMessage()
+	m.mutate(makeMkdir("show/shot/new"))
+	m.warmUp(m.makeRead("show/shot", 0, 4096))
+	fill.open()
+	m.waitForReply(tag)
+	m.requireCurrent(listing, m.warmUp(listing))
 }
