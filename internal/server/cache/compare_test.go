@@ -72,7 +72,8 @@ func (m *testMount) choosePathRequest(random *rand.Rand, paths []string) protoco
 	request.Caller, request.Flags = chooseCaller(random), chooseOne(random, 0, protocol.FlagFollow)
 	if request.Op == protocol.OpAccess {
 		request.Mode = chooseOne[uint32](random, unix.F_OK, unix.R_OK, unix.X_OK, unix.R_OK|unix.X_OK, 8)
-	} else if request.Op == protocol.OpOpen {
+	}
+	if request.Op == protocol.OpOpen {
 		request.OpenFlags = chooseOne[uint32](random, 0, 0, 0, 0, unix.O_DIRECTORY, unix.O_NONBLOCK|unix.O_NOFOLLOW, unix.O_TRUNC, unix.O_CREAT)
 	}
 	if found := m.callPrimary(protocol.Request{Op: protocol.OpLookup, Caller: request.Caller, Target: request.Target}).Entries; len(found) > 0 && random.IntN(3) == 0 {

@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,8 +31,7 @@ func (m *testMount) newHit(request protocol.Request) func() {
 	c := &call{connection: &mountConnection{}, request: request}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for _, c.attachment = range v.attachments {
-	}
+	c.attachment = slices.Collect(maps.Values(v.attachments))[0]
 	frame, output := codec.Append(nil, &request), []byte(nil)
 	return func() {
 		_ = c.decodeFrame(&w.decoder, frame)
