@@ -28,7 +28,7 @@ func (m *testMount) newHit(request protocol.Request) func() {
 	m.warmUp(request)
 	v, w := m.getVolume(), m.fixture.cache.newWorker(identity.NewChecker())
 	m.t.Cleanup(w.Close)
-	c := &call{connection: &mountConnection{}, request: request}
+	c := &call{connection: &mountConnection{server: m.fixture.cache}, request: request}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	c.attachment = slices.Collect(maps.Values(v.attachments))[0]
