@@ -26,10 +26,28 @@ func (f *fixture) listReadLengths() (lengths []uint64) {
 	return lengths
 }
 
+// mapAndUnmap makes the session one that has had pages, and leaves it none.
+func (m *mount) mapAndUnmap() {
+	m.callAndRelease(newPageRead())
+	m.callAndRelease(newLookup())
+	m.f.takeReceived()
+}
+
+func TestFirstPagesOfASessionAreAnnouncedWithoutData(t *testing.T) {
+	runTest(t, 1, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		for range 3 {
+			require.Equal(t, "cache0", getAnswerer(m.callAndRelease(newPageRead())))
+		}
+		require.Equal(t, []uint64{0}, f.listReadLengths())
+	})
+}
+
 func TestPagesWithinTheLeaseNeedNoCallToThePrimary(t *testing.T) {
 	runTest(t, 1, func(t *testing.T, f *fixture) {
 		m, kernel := f.startAttachedMount(), new(recordingKernel)
 		m.SetKernel(kernel)
+		m.mapAndUnmap()
 		time.Sleep(5300 * time.Millisecond) // after the releases, which renew the lease
 		m.callAndRelease(&protocol.Request{Op: protocol.OpGetUsage})
 		f.takeReceived()
@@ -50,6 +68,7 @@ func TestPagesOutsideTheLeaseAreConfirmedByThePrimary(t *testing.T) {
 		for _, version := range []uint64{pageVersion, pageVersion + 1} {
 			runTest(t, 1, func(t *testing.T, f *fixture) {
 				m := f.startAttachedMount()
+				m.mapAndUnmap()
 				time.Sleep(5 * time.Second)
 				m.warmUp(newFirstRead)
 				f.change(func(s *server) { s.replyDelay = 10 * roundTrip })

@@ -81,7 +81,7 @@ func TestFailedCacheDropsNoPages(t *testing.T) {
 		<-running
 		time.Sleep(time.Minute)
 		require.Zero(t, kernel.dropCount.Load())
-		require.Equal(t, 3, m.f.countHolds())
+		require.Equal(t, 4, m.f.countHolds(), "one for each read, and for the announcement")
 		m.f.change(func(s *server) { require.Equal(t, 1, s.dialCount) }, primaryName)
 	})
 }

@@ -20,6 +20,9 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 	"a page read does not renew the lease in time": {
 		"TestPagesWithinTheLeaseNeedNoCallToThePrimary", "pending.sentAt.Sub(main.confirmedAt) >= monitorInterval", "false",
 	},
+	"the primary sends a session's first pages": {
+		"TestFirstPagesOfASessionAreAnnouncedWithoutData", "\tempty.Length = 0\n", "",
+	},
 	"a cache's reply renews the page lease": {
 		"TestCacheRepliesDoNotRenewThePageLease", "\trecallCount, isRecalled := ", "\tmain.renewPageLeaseLocked(pending, bootclock.Now())\n\trecallCount, isRecalled := ",
 	},

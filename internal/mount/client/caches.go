@@ -29,6 +29,7 @@ type cacheState struct {
 	// recalledFiles has connection.recallCount just before each file's latest recall, while a cache may have a call from before that.
 	recalledFiles map[protocol.FileID]uint64
 	leasePing     *call
+	hasHadPages   bool // see announcePages
 }
 
 // cachedCall is the state of a call while a cache has it, or its reply is being delivered.
@@ -85,19 +86,43 @@ func (c *Client) mayUseCache(request *protocol.Request) bool {
 	return c.mayUseCacheLocked(c.connection, request)
 }
 
-// routeToCacheLocked returns nil if the primary must get pending.
-func (c *Client) routeToCacheLocked(main *connection, pending *call) *cacheroute.Call {
-	if !c.mayUseCacheLocked(main, &pending.request) {
+func asksForPages(request *protocol.Request) bool {
+	return request.Op == protocol.OpRead && request.Flags&protocol.FlagPageCache != 0 && request.Mode != protocol.ReadAhead
+}
+
+// announcePages precedes a read. The primary lets no cache grant pages to a session before it has logged that the session
+// has some, so it would send the first pages of every mount itself. An empty read makes it log that.
+func (c *Client) announcePages(read *protocol.Request, start callStart) error {
+	if !asksForPages(read) || read.Length == 0 {
 		return nil
 	}
-	route := main.caches.router.Start(&pending.request)
+	c.mu.Lock()
+	main := c.connection
+	isDue := c.mayUseCacheLocked(main, read) && !main.caches.hasHadPages
+	c.mu.Unlock()
+	if !isDue {
+		return nil
+	}
+	empty := *read
+	empty.Length = 0
+	_, err := c.callFrom(&empty, nil, start) // after an errno, read gets that too
+	return err
+}
+
+// routeToCacheLocked returns nil if the primary must get pending.
+func (c *Client) routeToCacheLocked(main *connection, pending *call) *cacheroute.Call {
+	request := &pending.request
+	if !c.mayUseCacheLocked(main, request) || asksForPages(request) && !main.caches.hasHadPages {
+		return nil
+	}
+	route := main.caches.router.Start(request)
 	if route == nil {
 		return nil
 	}
 	main.stampLocked(pending)
 	pending.cached = cachedCall{route, main.recallCount}
 	// monitorConnection pings only while it sees calls or pages, which may be too late for the lease of these.
-	if ping := main.caches.leasePing; pending.request.Flags&protocol.FlagPageCache != 0 &&
+	if ping := main.caches.leasePing; asksForPages(request) &&
 		pending.sentAt.Sub(main.confirmedAt) >= monitorInterval && (ping == nil || isClosed(ping.done)) {
 		main.caches.leasePing = c.startBoundCallLocked(main, &protocol.Request{Op: protocol.OpPing})
 	}

@@ -175,6 +175,9 @@ func (c *Client) deliverReplyLocked(connection *connection, reply *protocol.Repl
 		connection.renewPageLeaseLocked(pending, answeredAt)
 		c.readWindow.noteReply(pending, reply, connection.linkClock.MeasureDelay(reply.Clock, now, answeredAt.Sub(pending.sentAt)), now)
 		connection.unansweredSize -= pending.sentSize
+		if reply.Granted&protocol.HoldPages != 0 {
+			connection.caches.hasHadPages = true
+		}
 		if pending.request.Op == protocol.OpLocate {
 			c.holds.mayHoldDirectory = true
 		}

@@ -12,6 +12,9 @@ import (
 // callFrom makes one request of a call whose timeout counts from start. While it
 // waits for another client, it has neither a slot nor a read token.
 func (c *Client) callFrom(request *protocol.Request, writer *Writer, start callStart) (*protocol.Reply, error) {
+	if err := c.announcePages(request, start); err != nil {
+		return nil, err
+	}
 	for {
 		pending := &call{request: *request, writer: writer, done: make(chan struct{})}
 		reply, err := c.transmitCall(pending, start)
