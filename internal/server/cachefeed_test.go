@@ -197,6 +197,20 @@ func (o observedPageOwners) HasPageOwner(file protocol.FileID) bool {
 	return o.PageOwners.HasPageOwner(file)
 }
 
+func TestMkdirOfExistingNameIsNoChange(t *testing.T) {
+	f := startCacheFixture(t, "tmpfs")
+	client := f.connectPipe()
+	for path, expected := range map[string]unix.Errno{"show": unix.EEXIST, "show/shot": unix.EEXIST, filePath: unix.EEXIST, "private/file": unix.EACCES} {
+		mkdir := makePathRequest(protocol.OpMakeNode, path)
+		mkdir.Mode = unix.S_IFDIR | 0o755
+		require.Equal(t, expected, client.makeCall(mkdir).Errno)
+		require.Empty(t, f.cache.readChanges(), "a mkdir without an effect has invalidated entries")
+	}
+	mkdir := makePathRequest(protocol.OpMakeNode, "show")
+	mkdir.Mode, mkdir.ExpectedEntries = unix.S_IFDIR|0o755, []protocol.ExpectedEntry{{Parent: f.findFile("private")}}
+	require.Equal(t, unix.ESTALE, client.makeCall(mkdir).Errno)
+}
+
 func TestOverflowOfFeedInvalidatesAll(t *testing.T) {
 	f := startCacheFixture(t, "tmpfs")
 	feed, client := f.volume.GetFiller().Feed, f.cache.attachClient(f.connectMount())

@@ -65,8 +65,10 @@ func TestFillShowsOnlyDurableWrites(t *testing.T) {
 	deferral := writer.requireSuccess(write).Deferral
 	require.NotNil(t, deferral)
 	require.LessOrEqual(t, f.volume.GetWitness().Position, deferral.Position)
+	require.Zero(t, f.cache.fillInode(file).Lifetime, "a fill has shown a write that a crash could remove")
+	require.Zero(t, f.cache.fillData(file).Lifetime)
+	f.cache.forwardCall(f.cache.attachClient(f.connectMount()), 0, 1, makePathRequest(protocol.OpLookup, filePath))
 	require.EqualValues(t, fileSize+2, f.cache.fillInode(file).Attributes.Size)
-	require.GreaterOrEqual(t, f.volume.GetWitness().Position, deferral.Position, "a fill has shown a write that a crash could remove")
 }
 
 func TestFileWithoutPageVersionIsNotReadable(t *testing.T) {

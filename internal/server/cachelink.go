@@ -120,6 +120,7 @@ func (l *cacheLink) handleNextRequest() error {
 		return err
 	}
 	l.lastHeard.Store(int64(metrics.ReadClock()))
+	l.hub.server.requestCount.Add(1)
 	switch request.Kind {
 	case cachewire.KindValidate:
 		return l.executeValidation(request)

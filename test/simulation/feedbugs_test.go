@@ -51,7 +51,7 @@ var feedBugs = []struct{ name, test, expectedFailure, original, replacement stri
 	{"a cache reads a file whose atime is due", "TestAccessTimeUpdateIsChange", "without its atime", "isQuiescent && validity > 0;", "isQuiescent && validity > -time.Hour;"},
 	{"a fill updates the atime", "TestAccessTimeUpdateIsChange", "a fill has updated the atime", "opened, err = f.Tree.OpenFile(file.ID, unix.O_RDONLY|unix.O_NOATIME)", "opened, err = f.Tree.OpenFile(file.ID, unix.O_RDONLY)"},
 	{"a pending atime is a flag", "TestAccessTimeUpdateIsPendingUntilLastReadEnds", "a pending atime was filled", "r.pendingCount.Add(-1)", "r.pendingCount.Store(0)"},
-	{"a fill shows deferred writes", "TestFillShowsOnlyDurableWrites", "that a crash could remove", "if v.flushForReader(file) != nil {", "if false {"},
+	{"a fill shows deferred writes", "TestFillShowsOnlyDurableWrites", "that a crash could remove", "if !v.IsDurable(file) {", "if false {"},
 	{"page version 0 is kept", "TestFileWithoutPageVersionIsNotReadable", "may keep page version 0", "; result.PageVersion == 0 {", "; false {"},
 	{"page ownership changes unannounced", "TestPageOwnershipIsChange", "owner of the pages is not in the feed", " && !lockorder.IsPagesLock(lock):", ":"},
 	{"a file with a page owner is filled", "TestPageOwnershipIsChange", "with a page owner was filled", " || f.Pages.HasPageOwner(file.ID)", ""},
@@ -64,6 +64,7 @@ var feedBugs = []struct{ name, test, expectedFailure, original, replacement stri
 	{"a canceled call keeps its holds", "TestCancellationTakesBackHoldsOfItsTag", "has kept its holds", "account.UndoGrant(slot.file, slot.holds)", ""},
 	{"a canceled call is validated later", "TestCancellationTakesBackHoldsOfItsTag", "a canceled call was validated", "slot.isCanceled = true", ""},
 	{"a canceled forward keeps its holds", "TestCancellationDuringForwardTakesBackItsHolds", "has kept its holds", "defer account.UndoGrant(file, holds)", ""},
+	{"a failing mkdir invalidates its directory", "TestMkdirOfExistingNameIsNoChange", "has invalidated", "p.rejectExistingName(b)", "error(nil)"},
 	{"any server may cache", "TestOnlyAllowedServersMayCache", "may not cache", "if !slices.Contains(h.listAllowedCaches(), host) {", "if false {"},
 	{"old mounts get advertisements", "TestOnlyMountsWithTheFeatureGetAdvertisements", "got an advertisement", "\t\tif main.usesCaches.Load() {", "\t\tif true {"},
 }

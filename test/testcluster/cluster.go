@@ -27,6 +27,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/cluster/locate"
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/dev/localcluster"
 	"nelmark.example/nelfs/internal/dev/loopimage"
@@ -335,6 +336,19 @@ func (c *Cluster) NewVolumeDialer(host string, volume int) func(context.Context)
 	clusterMap, err := config.LoadClusterMap(c.local.GetMapPath())
 	require.NoError(c.t, err)
 	return c.loadCredentials(host).NewDialer(clusterMap.Volumes[c.getVolumeName(volume)], c.local.Settings.Delay.Duration)
+}
+
+// NewCacheDialer returns a function that opens a link to the volume's primary, as the cache of the server with the index cache would.
+func (c *Cluster) NewCacheDialer(cache, volume int) func(context.Context) (net.Conn, error) {
+	c.t.Helper()
+	clusterMap, err := config.LoadClusterMap(c.local.GetMapPath())
+	require.NoError(c.t, err)
+	credentials, err := pki.LoadCredentials(config.Source{}, c.GetAuthority().GetFiles(pki.RoleServer, fmt.Sprint("server", cache)), pki.RoleServer)
+	require.NoError(c.t, err)
+	route := clusterMap.Volumes[c.getVolumeName(volume)]
+	return locate.Search{Volume: route.Name, Servers: route.Endpoints, Dial: func(ctx context.Context, server config.Endpoint) (net.Conn, error) {
+		return credentials.DialProtocol(ctx, server, 0, pki.ProtocolCacheLink)
+	}}.NewDialer()
 }
 
 func (c *Cluster) getVolumeName(volume int) string {

@@ -116,12 +116,41 @@ func prepareCreateTemporary(p *plan) error {
 }
 
 func prepareMakeNode(p *plan) error {
-	b, err := p.lockName()
+	b, err := p.resolveName(&p.call.Request.Target)
+	if err == nil {
+		err = p.rejectExistingName(b)
+	}
+	if err == nil {
+		err = p.lock(nil, b)
+	}
 	if err != nil {
 		return err
 	}
-	p.intent.Device, p.intent.Data = p.call.Request.Device, p.call.Request.Data
+	p.intent.Entry, p.intent.Device, p.intent.Data = b.getEntryName(), p.call.Request.Device, p.call.Request.Data
 	return p.prepareNewFile(b.checkCreation, nil)
+}
+
+// rejectExistingName fails a creation under shared locks, if its name exists. `mkdir -p` tries each ancestor, whose
+// exclusive lock would delay every walk through it, and invalidate those paths in every cache.
+func (p *plan) rejectExistingName(b *binding) error {
+	c, existing := p.committer, *b
+	nameLock, parentLock := lockorder.MakeNameLock(b.parent.ID, b.name, keylock.Read), lockorder.MakeInodeLock(b.parent.ID, keylock.Read)
+	c.Keys.Lock(nameLock)
+	defer c.Keys.Unlock(nameLock)
+	existing.child, _ = c.Tree.OpenChild(b.parent, b.name) // the exclusive lookup reports any error
+	defer existing.child.Close()
+	if expected := p.call.Request.ExpectedEntries; existing.child == nil || len(expected) > 0 && !existing.matches(expected[0]) {
+		return nil
+	}
+	c.Keys.Lock(parentLock)
+	defer c.Keys.Unlock(parentLock)
+	if err := c.View.Stat(b.parent); err != nil {
+		return err
+	}
+	if err := p.findRelevantGroups([]*tree.File{b.parent}); err != nil {
+		return err
+	}
+	return p.call.CheckAsUser(existing.checkCreation)
 }
 
 func prepareLink(p *plan) error {

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - A fill reads the feed's position before anything else. It then takes the shared locks that a call would, but never
-//     waits for one: it refuses instead. So each change either has ended before the fill, or has a later position.
+//     waits for one, or for the log: it refuses instead. So each change either has ended before the fill, or has a later position.
 //   - A fill shows only what a call on the primary could see at that time, so only durable writes.
 //   - A fill changes nothing, not even an atime.
 //
@@ -52,7 +52,7 @@ type PageOwners interface {
 // errRefused ends a fill of something that no cache may have now.
 var errRefused = errors.New("the key has a pending change, or the file cannot be cached")
 
-// Fill executes any fill except FillAccount. buffer has room for the data of a FillData. It may wait for the disk and the log.
+// Fill executes any fill except FillAccount. buffer has room for the data of a FillData. It may wait for the disk.
 func (f *Filler) Fill(request *cachewire.Fill, buffer []byte) cachewire.FillResult {
 	defer f.Progress.AddCall().RemoveCall()
 	result := cachewire.FillResult{Position: f.Feed.GetPosition(), Lifetime: EntryLifetime}

@@ -70,13 +70,13 @@ func (v *View) LockForRead(call *fscall.Call, file protocol.FileID, mode keylock
 	return lock, err
 }
 
-// TryLockForFill is LockForRead for a cache's fill. It returns false instead of waiting for a lock or a replay.
+// TryLockForFill is LockForRead for a cache's fill. It returns false instead of waiting for a lock, a replay or the log.
 func (v *View) TryLockForFill(file protocol.FileID, mode keylock.Mode) (_ keylock.Request, isLocked bool) {
 	lock := lockorder.MakeInodeLock(file, mode)
-	if _, replayed := v.Marks.Find(file); replayed != nil || !v.Keys.TryLock(lock) {
+	if !v.Keys.TryLock(lock) {
 		return lock, false
 	}
-	if v.flushForReader(file) != nil {
+	if !v.IsDurable(file) {
 		v.Keys.Unlock(lock)
 		return lock, false
 	}
