@@ -29,7 +29,9 @@ type mappingQuery struct {
 	start, end, flags         uint64
 	_, _, inode               uint64
 	deviceMajor, deviceMinor  uint32
-	_                         [3]uint64
+	nameSize, _               uint32
+	name                      *byte
+	_                         uint64
 }
 
 // PROCMAP_QUERY and its flags.
@@ -43,7 +45,11 @@ const (
 // queryMapping finds the mapping at address in an open /proc/TID/maps. A recent kernel locks only that
 // mapping, and not the address space, which another thread's mmap may hold while it waits for a server.
 func queryMapping(descriptor int, address, queryFlags uint64) (mappingQuery, error) {
-	query := mappingQuery{size: uint64(unsafe.Sizeof(mappingQuery{})), queryFlags: queryFlags, address: address}
+	return sendMappingQuery(descriptor, mappingQuery{queryFlags: queryFlags, address: address})
+}
+
+func sendMappingQuery(descriptor int, query mappingQuery) (mappingQuery, error) {
+	query.size = uint64(unsafe.Sizeof(query))
 	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), queryMappingCommand, uintptr(unsafe.Pointer(&query))); errno != 0 {
 		return query, errno
 	}

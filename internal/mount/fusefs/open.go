@@ -44,7 +44,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		fs.removeHandle(out.Fh)
 		return status
 	}
-	out.OpenFlags = fs.pages.ChooseOpenFlags(opened)
+	out.OpenFlags = fs.pages.ChooseOpenFlags(u.Request, opened)
 	return fuse.OK
 }
 

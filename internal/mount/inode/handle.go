@@ -30,7 +30,7 @@ type Handle struct {
 	ProgramDirectory *Node
 
 	LockSession          atomic.Uint64 // the session of its locks, or zero
-	UsesPageCache        atomic.Bool   // it has had a READ into the page cache
+	UsesPageCache        atomic.Bool   // it has had a READ into the page cache, or has kept the pages for its mappings
 	HasPendingTruncation atomic.Bool   // opened with O_TRUNC; the kernel may still set i_size to 0
 	UserThreadID         atomic.Uint32 // the last to open it or to read its pages
 }

@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/inode"
+	"nelmark.example/nelfs/internal/mount/upcall"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -55,24 +56,31 @@ func (m *Manager) dropAllLocked(c *filePages, cached *inode.Node) {
 	c.versions.dropCount--
 }
 
-// ChooseOpenFlags returns the FOPEN_ flags for an open without O_TRUNC.
-func (m *Manager) ChooseOpenFlags(opened *inode.Handle) uint32 {
-	switch {
-	case !m.HasPages(opened.Node) || !m.validatePages(opened):
+// ChooseOpenFlags returns the FOPEN_ flags for u, an open without O_TRUNC. With direct I/O each mmap drops the pages, so an open
+// for execve or by the dynamic loader omits it. No program reads through those descriptors. See journal/shared-libraries.md.
+func (m *Manager) ChooseOpenFlags(u *upcall.Request, opened *inode.Handle) uint32 {
+	if !m.HasPages(opened.Node) {
 		return fuse.FOPEN_DIRECT_IO
-	case opened.Remote.Access == unix.X_OK: // With direct I/O, each mmap drops the pages.
+	}
+	access := opened.Remote.Access
+	isForMapping := access == unix.X_OK || access == unix.R_OK && u.Thread.IsLoaderOpen(u.GetSystemCall())
+	switch {
+	case !m.validatePages(opened, isForMapping):
+		return fuse.FOPEN_DIRECT_IO
+	case isForMapping:
+		opened.UsesPageCache.Store(true)
 		return fuse.FOPEN_KEEP_CACHE
 	default:
 		return fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE
 	}
 }
 
-// validatePages reports whether the pages of an opened file are current, and of use to
-// a mapping or to an execution. If they are not, it drops them.
-func (m *Manager) validatePages(opened *inode.Handle) bool {
+// validatePages reports whether the pages of an opened file are current, and of use to an
+// existing mapping, or to opened itself if isForMapping. If they are not, it drops them.
+func (m *Manager) validatePages(opened *inode.Handle, isForMapping bool) bool {
 	c, reader, _ := m.getFilePages(opened.Node)
 	var length uint64
-	if opened.Remote.Access == unix.X_OK {
+	if isForMapping {
 		reader, length = opened, 1 // which sets the atime
 	}
 	c.mu.Lock()
