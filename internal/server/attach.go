@@ -11,9 +11,10 @@ import (
 // servedVolume is a volume and its limits, or the reason why it is not served.
 type servedVolume struct {
 	*volume.Volume
-	openErr                     error
-	reads, mutations, reasserts tokens
-	caches                      *cacheHub
+	openErr          error
+	reads, mutations callQueue
+	reasserts        tokens
+	caches           *cacheHub
 
 	connections     map[*connection]bool          // guarded by Server.mu
 	mainConnections map[connectionKey]*connection // those that a secondary one may join; guarded by Server.mu
@@ -24,7 +25,7 @@ type servedVolume struct {
 func (s *Server) Attach(name string, v *volume.Volume) {
 	served := &servedVolume{
 		Volume: v, connections: map[*connection]bool{}, mainConnections: map[connectionKey]*connection{},
-		reads: make(tokens, maxReadCount), mutations: make(tokens, maxMutationCount), reasserts: make(tokens, maxReassertCount),
+		reads: callQueue{capacity: maxReadCount}, mutations: callQueue{capacity: maxMutationCount}, reasserts: make(tokens, maxReassertCount),
 	}
 	served.caches = newCacheHub(s, name, served)
 	s.replaceVolume(name, served)

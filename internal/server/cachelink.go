@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"time"
 
+	"nelmark.example/nelfs/internal/server/fairqueue"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/metrics"
@@ -142,18 +144,20 @@ func (l *cacheLink) handleNextRequest() error {
 
 // linkJob has the tokens of a fill or a forward.
 type linkJob struct {
-	link                         *cacheLink
-	hasVolumeToken, hasBulkToken bool
+	link *cacheLink
+	// releaseVolumeToken precedes anything that a cache or a client can delay. It may be called repeatedly.
+	releaseVolumeToken func()
+	hasBulkToken       bool
 }
 
 // startJob runs execute with the tokens for a reply of replySize bytes, and then flushes. It returns false if the link has too many jobs.
-func (l *cacheLink) startJob(replySize uint64, execute func(*linkJob)) bool {
+func (l *cacheLink) startJob(owner fairqueue.Owner, replySize uint64, execute func(*linkJob)) bool {
 	if !l.jobTokens.tryAcquire() {
 		return false
 	}
 	l.jobs.Go(func() {
 		defer func() { <-l.jobTokens }()
-		job := &linkJob{link: l}
+		job := &linkJob{link: l, releaseVolumeToken: func() {}}
 		defer job.releaseTokens()
 		if replySize > maxSmallReplySize {
 			if job.hasBulkToken = l.bulkTokens.acquireUntil(l.ctx); !job.hasBulkToken {
@@ -161,7 +165,8 @@ func (l *cacheLink) startJob(replySize uint64, execute func(*linkJob)) bool {
 			}
 		}
 		l.stream.WaitForSpace()
-		if job.hasVolumeToken = l.hub.volume.reads.acquireUntil(l.ctx); job.hasVolumeToken {
+		if release, hasToken := l.hub.volume.reads.acquire(l.ctx, owner); hasToken {
+			job.releaseVolumeToken = release
 			growStack(0)
 			execute(job)
 			job.releaseVolumeToken()
@@ -171,14 +176,6 @@ func (l *cacheLink) startJob(replySize uint64, execute func(*linkJob)) bool {
 	return true
 }
 
-// releaseVolumeToken precedes anything that a cache or a client can delay.
-func (j *linkJob) releaseVolumeToken() {
-	if j.hasVolumeToken {
-		<-j.link.hub.volume.reads
-		j.hasVolumeToken = false
-	}
-}
-
 func (j *linkJob) releaseTokens() {
 	if j.releaseVolumeToken(); j.hasBulkToken {
 		<-j.link.bulkTokens
@@ -186,9 +183,12 @@ func (j *linkJob) releaseTokens() {
 	}
 }
 
+// fillOwner is no user, since a fill serves all of them.
+var fillOwner = fairqueue.Owner{UID: math.MaxUint32}
+
 func (l *cacheLink) startFill(request *cachewire.Request) {
 	response, fill := &cachewire.Response{Kind: cachewire.KindFill, ID: request.ID}, &request.Fill
-	isStarted := fill.Length <= protocol.MaxDataSize && l.startJob(fill.Length, func(job *linkJob) {
+	isStarted := fill.Length <= protocol.MaxDataSize && l.startJob(fillOwner, fill.Length, func(job *linkJob) {
 		var storage protocol.Reply
 		defer storage.Recycle()
 		switch filler := l.hub.volume.GetFiller(); fill.Kind { //nolint:exhaustive // The others have no data.

@@ -9,11 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/server/auth"
+	"nelmark.example/nelfs/internal/server/fairqueue"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/eventloop"
@@ -27,6 +29,7 @@ type connection struct {
 	server      *Server
 	stream      *rpc.Conn
 	host        string
+	hostKey     unique.Handle[string]
 	hostGroups  []string // in its certificate
 	hasSearched bool     // for the primary, so the client knows that the volume is mirrored
 	logger      *slog.Logger
@@ -37,8 +40,8 @@ type connection struct {
 	activeCalls sync.WaitGroup
 	lockWaits   lockWaits
 
-	hasQueuedTask atomic.Bool  // see tryAdmitTask
-	detachedSize  atomic.Int64 // of the calls that wait for other clients without a call token
+	backlog      backlog
+	detachedSize atomic.Int64 // of the calls that wait for other clients without a call token
 
 	socket *eventloop.Socket // nil unless a loop has the connection
 	// readerMu is held by the loop during the connection's turn, and for ever once the connection has
@@ -46,6 +49,10 @@ type connection struct {
 	readerMu     sync.Mutex
 	cadence      cadence
 	userResolver func(*protocol.Request) (volume.User, error) // resolveUser, allocated once
+
+	// The loop owns these. latestUID made the latest call that it has read.
+	readyItem fairqueue.Item[*connection]
+	latestUID uint32
 
 	lastReport      atomic.Int64 // of progress, by metrics.ReadClock
 	isReaderBlocked atomic.Bool
@@ -73,12 +80,13 @@ type connection struct {
 
 func newConnection(server *Server, socket net.Conn, host string) *connection {
 	c := &connection{
-		server: server, stream: rpc.NewConn(socket), host: host,
+		server: server, stream: rpc.NewConn(socket), host: host, hostKey: unique.Make(host),
 		hostGroups: listPeerGroups(socket),
 		logger:     server.options.Logger.With("host", host),
 		callTokens: make(tokens, protocol.MaxCallCount),
 		bulkTokens: make(tokens, maxBulkCount),
 	}
+	c.backlog.hasShrunk, c.readyItem.Value = make(chan struct{}, 1), c
 	c.userResolver = c.resolveUser
 	c.lastReport.Store(int64(metrics.ReadClock()))
 	c.reportTimer = time.AfterFunc(blockedReportInterval, c.reportWhileBlocked)
@@ -143,6 +151,7 @@ func (c *connection) serve(acceptNumber uint64) {
 		c.link.Account.Close()
 	}
 	c.readerMu.Lock()
+	c.cancelBacklog()
 	c.activeCalls.Wait()
 }
 

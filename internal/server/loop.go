@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/server/fairqueue"
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/storage/readpath"
 	"nelmark.example/nelfs/internal/storage/volume"
@@ -18,8 +19,12 @@ import (
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
-// maxTurnFrameCount requests of one connection join a batch. Its others wait for the next, so each client gets an equal share.
-const maxTurnFrameCount = 16
+const (
+	// maxTurnFrameCount requests of one connection join a batch. Its others wait for its next turn.
+	maxTurnFrameCount = 16
+	// minFullBatchSize requests end a batch. A call of a user who has no other waits for about one batch.
+	minFullBatchSize = 16
+)
 
 // processor is the server's part of one event loop. It receives a whole batch, and only then executes it,
 // so that one check of the user database and of foreign changes follows the arrival of every call.
@@ -27,6 +32,7 @@ const maxTurnFrameCount = 16
 // A connection for which it would have to wait is suspended: a goroutine is its reader until its input is empty.
 type processor struct {
 	executor      *executor
+	ready         fairqueue.Queue[*connection] // those with input that wait for a turn
 	turns         []turn
 	frames        [][]byte // parts of input
 	input         []byte
@@ -55,31 +61,26 @@ func (p *processor) Close() { p.executor.workspace.Close() }
 
 // ProcessBatch implements eventloop.Processor.
 func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.Socket) (job eventloop.Job, expectsInput bool) {
-	// One mount's secondary connections are too few for a long queue.
-	if len(sockets) >= eventloop.MaxEventCount && p.executor.server.socketCount.Load() > 2*protocol.MaxSecondaryCount {
-		rpc.ReportBacklog()
-	}
-	p.turns, p.frames, p.input = p.turns[:0], p.frames[:0], p.input[:0]
-	for _, socket := range sockets {
-		if c, _ := socket.Owner.(*connection); c.readerMu.TryLock() { // otherwise it has ended
-			p.receiveTurn(c)
-		}
-	}
+	p.receiveBatch(sockets)
 	p.executor.server.requestCount.Add(uint64(len(p.frames)))
 	arrival := metrics.ReadClock()
 	p.executor.beginBatch()
 	for index := range p.turns {
 		c := p.turns[index].connection
-		p.executeTurn(poller, &p.turns[index], arrival)
+		p.executeTurn(&p.turns[index], arrival)
 		expectsInput = expectsInput || c.cadence.isSerial()
 		c.readerMu.Unlock()
 	}
+	isAlone := len(p.turns) == 1
 	clear(p.turns)
+	if waiting := p.ready.FindWaiting(); waiting != nil { // the poller must not sleep
+		poller.Requeue(waiting.Value.socket)
+	}
 	// A busy loop keeps its goroutine, whose successor might wait for a CPU.
 	if (p.lastJob != nil || expectsInput) && rpc.IsSaturated() {
 		expectsInput = false
 		p.addJob(nil)
-	} else if len(sockets) > 1 {
+	} else if !isAlone {
 		p.addJob(nil)
 	}
 	// The jobs wait for this P unless another is idle. With further Ps for them, the
@@ -101,7 +102,36 @@ func (p *processor) addJob(job eventloop.Job) {
 	p.lastJob = job
 }
 
+// receiveBatch takes sockets in their order while no connection waits for a turn, and otherwise in that of the fair queue.
+func (p *processor) receiveBatch(sockets []*eventloop.Socket) {
+	p.turns, p.frames, p.input = p.turns[:0], p.frames[:0], p.input[:0]
+	for _, socket := range sockets {
+		if c, _ := socket.Owner.(*connection); len(p.frames) < minFullBatchSize && p.ready.FindWaiting() == nil {
+			p.receiveTurn(c)
+		} else {
+			p.addReady(c)
+		}
+	}
+	for len(p.frames) < minFullBatchSize && p.ready.FindWaiting() != nil {
+		p.receiveTurn(p.ready.Take().Value)
+	}
+	// One mount's secondary connections are too few for a long queue.
+	if readyCount, _ := p.ready.GetCounts(); readyCount >= eventloop.MaxEventCount && p.executor.server.socketCount.Load() > 2*protocol.MaxSecondaryCount {
+		rpc.ReportBacklog()
+	}
+}
+
+// addReady assumes that the connection's next call has the same user as its latest.
+func (p *processor) addReady(c *connection) {
+	if !c.readyItem.IsWaiting() {
+		p.ready.Add(&c.readyItem, fairqueue.Owner{UID: c.latestUID, Host: c.hostKey})
+	}
+}
+
 func (p *processor) receiveTurn(c *connection) {
+	if !c.readerMu.TryLock() { // it has ended
+		return
+	}
 	first, err := len(p.frames), c.ctx.Err()
 	c.stream.BeginReading()
 	for err == nil && len(p.frames)-first < maxTurnFrameCount {
@@ -114,7 +144,7 @@ func (p *processor) receiveTurn(c *connection) {
 	p.turns = append(p.turns, turn{c, p.frames[first:], err})
 }
 
-func (p *processor) executeTurn(poller *eventloop.Poller, t *turn, arrival time.Duration) {
+func (p *processor) executeTurn(t *turn, arrival time.Duration) {
 	c, frames := t.connection, t.frames
 	if len(frames) > 0 {
 		c.noteArrival(arrival)
@@ -126,7 +156,7 @@ func (p *processor) executeTurn(poller *eventloop.Poller, t *turn, arrival time.
 	switch {
 	case len(frames) == 0 && rpc.IsWouldBlock(t.err):
 	case len(frames) == 0 && t.err == nil:
-		poller.Requeue(c.socket)
+		p.addReady(c)
 	default: // a goroutine also finds any error again
 		suspended := &suspension{connection: c, arrival: arrival}
 		for _, frame := range frames {
@@ -146,6 +176,9 @@ func (p *processor) tryHandleFrame(c *connection, frame []byte, arrival time.Dur
 	if c.isReplaying || p.decoder.DecodeBorrowed(frame, request) != nil || c.checkRequest(request) != nil {
 		return false
 	}
+	if !request.Op.IsControl() {
+		c.latestUID = c.getOwner(request).UID
+	}
 	if p.executor.tryAnswer(c, request, arrival) {
 		c.releaseCarriedHolds(request)
 		c.cadence.noteReply(arrival)
@@ -157,19 +190,11 @@ func (p *processor) tryHandleFrame(c *connection, frame []byte, arrival time.Dur
 	if _, errno := c.authenticate(request); errno != 0 {
 		return false
 	}
-	call, _ := c.decodeCall(bytes.Clone(frame), arrival) // it is well-formed
-	t := c.tryAdmitTask(call)
-	if t == nil {
-		call.Recycle()
-		return false
-	}
-	c.releaseCarriedHolds(request)
-	if t.volumeTokens == nil { // it will wait, so vacating the loop would gain nothing
-		go t.Run()
-	} else {
+	t, isAdmitted := c.tryAdmitTask(request, frame, arrival)
+	if t != nil {
 		p.addJob(t)
 	}
-	return true
+	return isAdmitted
 }
 
 // suspension is the reader of a suspended connection. It counts in activeCalls.

@@ -87,20 +87,23 @@ func (t tokens) acquireUntil(ctx context.Context) bool {
 	}
 }
 
-// acquireAsReader is acquire for the connection's reader. The reports come from
-// a timer, since a sender that leaves its select loses its place in the queue.
+// acquireAsReader is acquire for the connection's reader.
 func (c *connection) acquireAsReader(from tokens) bool {
 	if from.tryAcquire() {
 		return true
 	}
-	if from == c.volume.reads || from == c.volume.mutations {
-		c.server.secondaries.startPause()
-	}
+	defer c.startBlockedReports()()
+	return c.acquire(from)
+}
+
+// startBlockedReports precedes a wait of the connection's reader.
+func (c *connection) startBlockedReports() (stop func()) {
 	c.isReaderBlocked.Store(true)
 	c.reportTimer.Reset(blockedReportInterval)
-	defer c.reportTimer.Stop()
-	defer c.isReaderBlocked.Store(false)
-	return c.acquire(from)
+	return func() {
+		c.isReaderBlocked.Store(false)
+		c.reportTimer.Stop()
+	}
 }
 
 // reportWhileBlocked is the function of reportTimer.

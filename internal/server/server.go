@@ -24,13 +24,8 @@ import (
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
-// Limits on what one volume executes at a time. Connections queue for them in
-// order, each with one call, so a flooding client gets an equal share and its
-// backlog stays in its own socket. They also bound descriptors and threads.
 const (
-	maxReadCount      = 256
-	maxMutationCount  = 512
-	maxReassertCount  = 2
+	maxReassertCount  = 2 // that one volume executes at a time
 	handshakeTimeout  = rpc.HandshakeTimeout
 	acceptRetryPeriod = 50 * time.Millisecond
 )

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"bytes"
+	"time"
+
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -13,14 +16,24 @@ const (
 	maxBulkCount      = 16
 )
 
-// task is a call that may block, on a goroutine of its own. It runs with a call token,
-// and counts in connection.activeCalls from its admission.
+// The memory of a waiting task, without its frame or its data.
+const encodedTaskSize, decodedTaskSize = 256, 4 << 10
+
+// task is a call that may block, on a goroutine of its own. It runs with a call token and a token of
+// its volume, and counts in connection.activeCalls from its admission.
 type task struct {
-	connection   *connection
-	call         *volume.Call
-	volumeTokens tokens // the task has one of these, unless this is nil
-	isBulk       bool   // it has a bulk token
-	detachedSize int64  // not zero once the call has given up its call token
+	connection *connection
+	call       *volume.Call
+	// frame is the request until the task runs, if a loop has admitted it.
+	frame   []byte
+	arrival time.Duration
+	size    int // in a backlog
+
+	queue        *callQueue
+	ticket       ticket
+	hasLeftQueue bool
+	isBulk       bool  // it has a bulk token
+	detachedSize int64 // not zero once the call has given up its call token
 }
 
 // isTask reports whether an authentic request for op becomes a task.
@@ -29,12 +42,14 @@ func isTask(op protocol.Op) bool {
 }
 
 // newTask returns a task that has the tokens of its connection, through acquire, or else nil.
-func (c *connection) newTask(call *volume.Call, acquire func(tokens) bool) *task {
+func (c *connection) newTask(request *protocol.Request, acquire func(tokens) bool) *task {
 	if !acquire(c.callTokens) {
 		return nil
 	}
-	t := &task{connection: c, call: call}
-	if !call.Request.Op.IsMutation() && call.Request.Length > maxSmallReplySize {
+	t := &task{connection: c, queue: &c.volume.reads}
+	if request.Op.IsMutation() {
+		t.queue = &c.volume.mutations
+	} else if request.Length > maxSmallReplySize {
 		if t.isBulk = acquire(c.bulkTokens); !t.isBulk {
 			t.releaseCall()
 			return nil
@@ -43,52 +58,36 @@ func (c *connection) newTask(call *volume.Call, acquire func(tokens) bool) *task
 	return t
 }
 
-func (t *task) getVolumeTokens() tokens {
-	if t.call.Request.Op.IsMutation() {
-		return t.connection.volume.mutations
-	}
-	return t.connection.volume.reads
-}
-
-// admitTask waits for the tokens of call, which is the backpressure. It returns nil if the connection ends first.
+// admitTask waits for the connection's tokens and backlog, which is the backpressure. Unless it returns nil, the caller runs the task.
 func (c *connection) admitTask(call *volume.Call) *task {
-	t := c.newTask(call, c.acquireAsReader)
-	if t == nil || !c.acquireAsReader(t.getVolumeTokens()) {
+	t := c.newTask(call.Request, c.acquireAsReader)
+	if t == nil {
 		return nil
 	}
-	t.volumeTokens = t.getVolumeTokens()
-	c.activeCalls.Add(1)
-	return t
+	t.call, t.size = call, decodedTaskSize+len(call.Request.Data)
+	if t.enterQueue(c.getOwner(call.Request)) {
+		return t
+	}
+	c.waitForBacklog()
+	return nil
 }
 
-// tryAdmitTask returns nil instead of waiting. One task of the connection may lack the volume's
-// token, and queue for it by itself: the client's calls that need none then pass it.
-func (c *connection) tryAdmitTask(call *volume.Call) *task {
-	t := c.newTask(call, tokens.tryAcquire)
-	switch {
-	case t == nil:
-		return nil
-	case t.getVolumeTokens().tryAcquire():
-		t.volumeTokens = t.getVolumeTokens()
-	case c.hasQueuedTask.Swap(true):
-		t.releaseBulkToken()
-		t.releaseCall()
-		return nil
+// tryAdmitTask is admitTask for the request that frame encodes, and has no effect instead of waiting. It keeps no part of either.
+func (c *connection) tryAdmitTask(request *protocol.Request, frame []byte, arrival time.Duration) (_ *task, isAdmitted bool) {
+	size := encodedTaskSize + len(frame)
+	if !c.backlog.hasSpace(size) {
+		return nil, false
 	}
-	c.activeCalls.Add(1)
-	return t
-}
-
-// waitForVolume returns false if the connection ends first.
-func (t *task) waitForVolume() bool {
-	c := t.connection
-	defer c.hasQueuedTask.Store(false)
-	c.server.secondaries.startPause()
-	if !c.acquire(t.getVolumeTokens()) {
-		return false
+	t := c.newTask(request, tokens.tryAcquire)
+	if t == nil {
+		return nil, false
 	}
-	t.volumeTokens = t.getVolumeTokens()
-	return true
+	c.releaseCarriedHolds(request)
+	t.frame, t.arrival, t.size = bytes.Clone(frame), arrival, size
+	if t.enterQueue(c.getOwner(request)) {
+		return t, true
+	}
+	return nil, true
 }
 
 // growStack makes a new goroutine's stack large enough for a call, while it has no frames to copy.
@@ -101,12 +100,13 @@ func growStack(index uint8) byte {
 
 // Run implements eventloop.Job.
 func (t *task) Run() {
-	c, call := t.connection, t.call
+	c := t.connection
 	defer c.activeCalls.Done()
-	if t.volumeTokens == nil && !t.waitForVolume() {
-		return
-	}
 	growStack(0)
+	if t.call == nil {
+		t.call, _ = c.decodeCall(t.frame, t.arrival) // the loop has found it well-formed
+	}
+	call := t.call
 	if c.socket != nil || !c.tryAnswerOnStream(call) {
 		t.executeWithLocks()
 	}
@@ -138,9 +138,9 @@ func (t *task) executeWithLocks() {
 
 // releaseToken precedes anything that a client can delay.
 func (t *task) releaseToken() {
-	if t.volumeTokens != nil {
-		<-t.volumeTokens
-		t.volumeTokens = nil
+	if !t.hasLeftQueue {
+		t.queue.leave(&t.ticket)
+		t.hasLeftQueue = true
 	}
 }
 

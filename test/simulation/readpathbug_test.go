@@ -36,10 +36,10 @@ var readPathBugs = []readPathBug{
 	{"a lookup may read the disk", "UnusualCalls", "r.how.Resolve |= ResolveCached", "r.how.Resolve &^= ResolveCached"},
 	{"a read may update the atime", "ReadThatNeedsTheDisk", "&& t.mayUpdateAccessTime(&file.Attributes)", "&& false"},
 	{"the lease is checked only before the call", "ReplyWaitsForLease", "if c.volume.HasLease() { //", "if true { //"},
-	{"a loop waits for a token", "LoopDoesNotWaitForALock", "t := c.tryAdmitTask(call)", "t := c.admitTask(call)"},
+	{"a loop waits for a token", "LoopDoesNotWaitForALock", "c.newTask(request, tokens.tryAcquire)", "c.newTask(request, c.acquireAsReader)"},
 	{"a loop waits for a client", "LoopDoesNotWaitForAClient", "\tc.stream.StartFlush()\n\tswitch {", "\tc.stream.Flush()\n\tswitch {"},
 	{"a vacant loop gets no successor", "LoopDoesNotWaitForALock", "_ = l.standby.Control(l.arm)", ""},
-	{"buffered requests are forgotten", "PipelinedRequests", "poller.Requeue(c.socket)", ""},
+	{"buffered requests are forgotten", "PipelinedRequests", "poller.Requeue(waiting.Value.socket)", ""},
 }
 
 func (b readPathBug) getBug() injectedbug.Bug {
