@@ -203,12 +203,13 @@ func (c *Client) monitorConnection(connection *connection) {
 		}
 		c.holds.ageReleases()
 		c.forgetRecallsLocked(connection)
-		connection.ownDelay.noteTick(time.Now())
+		c.noteTickLocked(connection, time.Now())
 		hasStalledCall := c.outage.limit.stalledCount > 0
 		isPinging := ping != nil && c.calls[ping.request.Tag] == ping
 		c.checkCongestionLocked(connection, isPinging)
 		silenceLength := min(time.Since(connection.lastFrame), time.Since(connection.bypass.confirmedAt))
-		isSilent := isPinging && min(bootclock.Since(ping.sentAt), silenceLength) >= connection.reports.getSilenceTimeout(connection.lastFrame)
+		isSilent := isPinging && !c.isRunningLateLocked(time.Now()) &&
+			min(bootclock.Since(ping.sentAt), silenceLength) >= connection.reports.getSilenceTimeout(connection.lastFrame)
 		// Replies on secondary connections renew the leases, but show nothing about this one.
 		isBypassed := len(connection.secondaries.busy) > 0 || c.lastHeard.After(connection.lastFrame)
 		connection.secondaries.sampleTrafficLocked()

@@ -49,6 +49,19 @@ func (d *schedulingDelay) get(now time.Time) time.Duration {
 	return max(d.lastDelay, d.getOverdueTime(now))
 }
 
+// noteTickLocked runs at each tick of monitorConnection.
+func (c *Client) noteTickLocked(connection *connection, now time.Time) {
+	if connection.ownDelay.noteTick(now); connection.ownDelay.lastDelay > maxFrameGap {
+		c.outage.lateTickTime = now
+	}
+}
+
+// isRunningLateLocked reports whether this process is, or just was, stopped or without CPU time for longer than maxFrameGap.
+// Replies may then be unread and requests unsent, so a silence shows nothing about the server.
+func (c *Client) isRunningLateLocked(now time.Time) bool {
+	return now.Sub(c.outage.lateTickTime) < maxFrameGap || c.connection != nil && c.connection.ownDelay.getOverdueTime(now) > maxFrameGap
+}
+
 // Progress is what the server's progress reports have shown so far.
 type Progress struct {
 	// Credit is the total time that timeouts do not count.

@@ -131,3 +131,48 @@ func TestRecallsHideNoOneWayPartition(t *testing.T) {
 		require.LessOrEqual(t, time.Since(start), partitionStart+CallTimeout)
 	})
 }
+
+// The monitor's late tick and the late reply stand for a process that has no CPU time. See journal/bugs/loops-1.md.
+func TestCallOutlastsTheClientsOwnDelay(t *testing.T) {
+	const delay = CallTimeout + 10*time.Second
+	for _, isAnswered := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var tickCount, dialCount atomic.Int32
+			start := time.Now()
+			serve := func(stream *rpc.Conn) {
+				err := stream.Read(new(protocol.Hello))
+				stream.Send(&protocol.Welcome{Session: 1, Lease: time.Minute})
+				for err == nil {
+					var request protocol.Request
+					if err = stream.Read(&request); isAnswered {
+						time.AfterFunc(time.Until(start.Add(delay+2*time.Second)), func() { stream.Send(&protocol.Reply{Tag: request.Tag}) })
+					}
+				}
+			}
+			c := New(Options{
+				Logger: slog.New(slog.DiscardHandler),
+				Dial: func(context.Context) (net.Conn, error) {
+					dialCount.Add(1)
+					near, far := net.Pipe()
+					go serve(rpc.NewConn(far))
+					return near, nil
+				},
+				UntilNextTick: func(interval time.Duration) time.Duration {
+					if tickCount.Add(1) == 2 {
+						return delay
+					}
+					return interval
+				},
+			})
+			defer c.Close()
+			_, err := c.Call(&protocol.Request{Op: protocol.OpLookup})
+			if isAnswered {
+				require.NoError(t, err)
+				require.EqualValues(t, 1, dialCount.Load())
+			} else {
+				require.ErrorIs(t, err, unix.ETIMEDOUT)
+				require.LessOrEqual(t, time.Since(start), monitorInterval+delay+maxFrameGap+minTimeout)
+			}
+		})
+	}
+}

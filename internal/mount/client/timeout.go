@@ -214,7 +214,10 @@ func (t *callTimeout) check() {
 	if !isExcused && t.state.CompareAndSwap(timeoutRunning, timeoutStalled) {
 		c.outage.limit.stalledCount++
 	}
-	remaining := t.updateExpiryLocked().Sub(now)
+	if !t.updateExpiryLocked().After(now) && !t.isKilled && c.isRunningLateLocked(now) {
+		t.expiry = now.Add(minTimeout)
+	}
+	remaining := t.expiry.Sub(now)
 	if remaining <= 0 {
 		t.expireLocked()
 		return
