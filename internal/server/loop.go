@@ -22,6 +22,9 @@ import (
 const (
 	// maxTurnFrameCount requests of one connection join a batch. Its others wait for its next turn.
 	maxTurnFrameCount = 16
+	// maxRoundFrameCount is shared by the turns of all waiting connections. A client gets its reports of progress in its
+	// turn, and 4,000 full turns took 12 s on a third of a CPU (journal/bugs/loops-1.md).
+	maxRoundFrameCount = 4096
 	// minFullBatchSize requests end a batch. A call of a user who has no other waits for about one batch.
 	minFullBatchSize = 16
 )
@@ -37,7 +40,8 @@ type processor struct {
 	frames        [][]byte // parts of input
 	input         []byte
 	lastJob       eventloop.Job // of this batch; it has not started
-	hasStartedJob bool          // in this batch
+	hasStartedJob bool          // since the latest yield
+	nextYieldTime time.Duration
 
 	// The request in execution borrows its strings from input, and the rest from these.
 	decoder codec.Codec
@@ -62,6 +66,10 @@ func (p *processor) Close() { p.executor.workspace.Close() }
 // ProcessBatch implements eventloop.Processor.
 func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.Socket) (job eventloop.Job, expectsInput bool) {
 	p.receiveBatch(sockets)
+	return p.executeBatch(poller)
+}
+
+func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, expectsInput bool) {
 	p.executor.server.requestCount.Add(uint64(len(p.frames)))
 	arrival := metrics.ReadClock()
 	p.executor.beginBatch()
@@ -83,14 +91,25 @@ func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.
 	} else if !isAlone {
 		p.addJob(nil)
 	}
-	// The jobs wait for this P unless another is idle. With further Ps for them, the
-	// kernel would preempt lock holders, which halves the rate of misses (journal/event-loops.md).
-	if p.hasStartedJob {
-		p.hasStartedJob = false
-		runtime.Gosched()
-	}
+	p.yieldToJobs()
 	job, p.lastJob = p.lastJob, nil
 	return job, expectsInput
+}
+
+// yieldToJobs lets started jobs run, which wait for this P unless another is idle. With further Ps for them, the kernel
+// would preempt lock holders, which halves the rate of misses (journal/event-loops.md). A yield also lets every other
+// goroutine run, so while connections wait, the loop keeps its P for as long as the latest yield has taken.
+func (p *processor) yieldToJobs() {
+	if !p.hasStartedJob {
+		return
+	}
+	start := metrics.ReadClock()
+	if start < p.nextYieldTime && p.ready.FindWaiting() != nil {
+		return
+	}
+	runtime.Gosched()
+	end := metrics.ReadClock()
+	p.hasStartedJob, p.nextYieldTime = false, end+(end-start)
 }
 
 // addJob starts the previous one.
@@ -132,9 +151,10 @@ func (p *processor) receiveTurn(c *connection) {
 	if !c.readerMu.TryLock() { // it has ended
 		return
 	}
-	first, err := len(p.frames), c.ctx.Err()
+	readyCount, _ := p.ready.GetCounts()
+	first, frameCount, err := len(p.frames), min(max(maxRoundFrameCount/(readyCount+1), 1), maxTurnFrameCount), c.ctx.Err()
 	c.stream.BeginReading()
-	for err == nil && len(p.frames)-first < maxTurnFrameCount {
+	for err == nil && len(p.frames)-first < frameCount {
 		var frame []byte
 		if frame, err = c.stream.ReadSmallFrame(); err == nil {
 			p.input = append(p.input, frame...) // if that moves it, earlier frames keep the old array

@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -163,4 +164,61 @@ func TestLoopEndsConnectionAtItsEndOrAMalformedFrame(t *testing.T) {
 		end(c, socket)
 		require.Eventually(t, func() bool { return c.main.ctx.Err() != nil }, testTimeout, time.Millisecond)
 	}
+}
+
+// pausedProcessor holds its first batch until resume is closed, and then reports the turns of each batch.
+type pausedProcessor struct {
+	*processor
+	resume chan struct{}
+	onTurn func(turn)
+}
+
+func (p pausedProcessor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.Socket) (eventloop.Job, bool) {
+	<-p.resume
+	p.receiveBatch(sockets)
+	for _, received := range p.turns {
+		p.onTurn(received)
+	}
+	return p.executeBatch(poller)
+}
+
+// listTurns returns the first turnCount turns of one loop, after each of uids has sent callCount lookups on a connection of its own.
+func listTurns(t *testing.T, uids []uint32, callCount, turnCount int) (turnUIDs []uint32, frameCounts []int) {
+	f, resume, done := startFixture(t, "tmpfs"), make(chan struct{}), make(chan struct{})
+	f.server.loops = eventloop.NewGroup(1, func() eventloop.Processor {
+		return pausedProcessor{f.server.newProcessor().(*processor), resume, func(received turn) {
+			if len(turnUIDs) < turnCount {
+				turnUIDs, frameCounts = append(turnUIDs, received.connection.latestUID), append(frameCounts, len(received.frames))
+				if len(turnUIDs) == turnCount {
+					close(done)
+				}
+			}
+		}}
+	})
+	for _, uid := range uids {
+		c, _ := f.connectTLS()
+		require.Eventually(t, func() bool { return !c.main.socket.IsSuspended() }, testTimeout, time.Millisecond)
+		c.main.latestUID = uid
+		for range callCount {
+			c.Enqueue(c.prepareRequest(protocol.Request{Op: protocol.OpPing}))
+		}
+		c.Flush()
+	}
+	close(resume)
+	<-done
+	return turnUIDs, frameCounts
+}
+
+func TestUserWithManyConnectionsGetsOneShareOfALoop(t *testing.T) {
+	const floodUID, otherUID, turnCount = 1, 2, 20
+	uids, _ := listTurns(t, append(slices.Repeat([]uint32{floodUID}, 30), otherUID), turnCount*maxTurnFrameCount, turnCount)
+	require.GreaterOrEqual(t, len(slices.DeleteFunc(uids, func(uid uint32) bool { return uid != otherUID })), turnCount/2-2)
+}
+
+// See journal/bugs/loops-1.md.
+func TestTurnsAreShortWhileManyConnectionsWait(t *testing.T) {
+	const clientCount = 2 * maxRoundFrameCount / maxTurnFrameCount
+	_, frameCounts := listTurns(t, make([]uint32, clientCount), 4*maxTurnFrameCount, clientCount)
+	require.Equal(t, maxTurnFrameCount, frameCounts[0])
+	require.Equal(t, maxTurnFrameCount/2, frameCounts[clientCount-1])
 }

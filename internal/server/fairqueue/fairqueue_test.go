@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	_ "nelmark.example/nelfs/internal/sys/stoptimer"
 )
 
 func makeOwner(uid uint32, host int) Owner { return Owner{uid, unique.Make(fmt.Sprint("host", host))} }
@@ -18,8 +20,10 @@ func addItems(q *Queue[Owner], owner Owner, count int) {
 	}
 }
 
-func startAll(q *Queue[Owner], capacity int) (started []*Item[Owner]) {
-	for item := q.Start(capacity); item != nil; item = q.Start(capacity) {
+const testCapacity = 256
+
+func startAll(q *Queue[Owner]) (started []*Item[Owner]) {
+	for item := q.Start(testCapacity); item != nil; item = q.Start(testCapacity) {
 		started = append(started, item)
 	}
 	return started
@@ -49,20 +53,19 @@ func TestNewOwnerPrecedesTheLatestOne(t *testing.T) {
 }
 
 func TestItemsThatNeverFinishLeaveCapacityToOthers(t *testing.T) {
-	const capacity = 256
 	var q Queue[Owner]
 	addItems(&q, makeOwner(1, 0), 1000)
-	require.Len(t, startAll(&q, capacity), capacity*2/3+1)
+	require.Len(t, startAll(&q), testCapacity*2/3+1)
 	addItems(&q, makeOwner(1, 1), 1)
-	require.Len(t, startAll(&q, capacity), 1, "the user's other host")
+	require.Len(t, startAll(&q), 1, "the user's other host")
 	for host := range 4000 {
 		addItems(&q, makeOwner(1, host), 1)
 	}
-	startAll(&q, capacity)
+	startAll(&q)
 	_, runningCount := q.GetCounts()
-	require.Equal(t, capacity*4/5+1, runningCount)
+	require.Equal(t, testCapacity*4/5+1, runningCount)
 	addItems(&q, makeOwner(2, 0), 10)
-	require.Len(t, startAll(&q, capacity), 10, "another user")
+	require.Len(t, startAll(&q), 10, "another user")
 }
 
 func TestQueueKeepsItsInvariants(t *testing.T) {

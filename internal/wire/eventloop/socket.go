@@ -124,6 +124,9 @@ func (s *Socket) Resume() error {
 	return s.updateEvents()
 }
 
+// IsSuspended reports whether the poller ignores the input.
+func (s *Socket) IsSuspended() bool { return s.isSuspended.Load() }
+
 func (s *Socket) updateEvents() error { return s.poller.controlSocket(unix.EPOLL_CTL_MOD, s) }
 
 // getEvents selects only what someone waits for, since any event wakes the successor of a vacant loop.
