@@ -26,6 +26,7 @@ type attachment struct {
 
 	// The catch-up.
 	tracker     *volume.ChangeTracker
+	offer       atomic.Pointer[journalOffer]
 	roundMu     sync.Mutex // held by a round, before Primary.mu
 	roundNumber uint64
 	round       treecopy.Changes

@@ -24,12 +24,11 @@ const (
 )
 
 // catchUp copies the primary's tree and state, and returns the position from which it ships its log.
-func (f *Follower) catchUp(primary *remote, identity *volume.Identity, progress *treecopy.Progress) (wal.Position, error) {
-	copier, err := f.standby.StartCopy(identity, treecopy.Options{Source: primary, BytesPerSecond: f.options.BytesPerSecond, Progress: progress})
+func (f *Follower) catchUp(primary *remote, joined *JoinReply, progress *treecopy.Progress) (wal.Position, error) {
+	copier, err := f.startCopy(primary, joined, progress)
 	if err != nil {
 		return 0, err
 	}
-	f.options.Logger.Info("the standby is catching up")
 	request := RoundRequest{MutationLimit: rate.Inf}
 	lastCheckpoint, lastPause, isSynced := time.Now(), time.Now(), false
 	for previousStart, previousDuration := time.Now(), time.Hour; ; {
@@ -73,6 +72,24 @@ func (f *Follower) catchUp(primary *remote, identity *volume.Identity, progress 
 	}
 }
 
+func (f *Follower) startCopy(primary *remote, joined *JoinReply, progress *treecopy.Progress) (*treecopy.Copier, error) {
+	differences, err := f.findDifferences(primary, joined)
+	if err != nil {
+		return nil, err
+	}
+	f.mu.Lock()
+	if f.status.IsIncremental = differences != nil; f.status.IsIncremental {
+		f.status.TotalFileCount, f.status.TotalByteCount = uint64(len(differences.Files)+len(differences.Unexplained)), 0
+	}
+	fileCount := f.status.TotalFileCount
+	f.mu.Unlock()
+	copier, err := f.standby.StartCopy(&joined.Primary, treecopy.Options{Source: primary, Differences: differences, BytesPerSecond: f.options.BytesPerSecond, Progress: progress})
+	if err == nil {
+		f.options.Logger.Info("the standby is catching up", "scans", differences == nil, "files", fileCount)
+	}
+	return copier, err
+}
+
 // runLastRound attaches the standby only if the primary has stayed paused throughout.
 func (f *Follower) runLastRound(primary *remote, copier *treecopy.Copier, changes *treecopy.Changes) (_ wal.Position, isAttached bool, _ error) {
 	var paused volume.PausedState
@@ -85,5 +102,6 @@ func (f *Follower) runLastRound(primary *remote, copier *treecopy.Copier, change
 	if err := copier.Finish(); err != nil {
 		return 0, false, err
 	}
+	f.standby.GetJournal().Establish(primary.token, paused.Position)
 	return paused.Position, true, f.standby.FinishCopy(&paused)
 }

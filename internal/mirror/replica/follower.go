@@ -61,10 +61,11 @@ type Follower struct {
 	verifications sync.WaitGroup // they end with primary's context
 }
 
-// FollowerStatus is the progress of a catch-up. The totals are those of the primary's whole
-// file system, or the counts once repeated copies of changing files have exceeded those.
+// FollowerStatus is the progress of a catch-up. The totals are those of the primary's whole file system
+// or of the changes, or the counts once repeated copies of changing files have exceeded those.
 type FollowerStatus struct {
 	IsFollowing                    bool
+	IsIncremental                  bool // the latest catch-up has needed no scan
 	FileCount, ByteCount           uint64
 	TotalFileCount, TotalByteCount uint64
 	Error                          string // why the last attachment ended, until one follows
@@ -158,7 +159,7 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 		return false, err
 	}
 	joinCtx, cancel := context.WithTimeout(ctx, joinTimeout)
-	joined, err := call[JoinReply](joinCtx, data, "Join", &JoinRequest{version, f.standby.GetReplicaID(), f.standby.GetWitness(), record.FormatVersion, f.standby.GetTree().Has32BitTimes()})
+	joined, err := call[JoinReply](joinCtx, data, "Join", &JoinRequest{version, f.standby.GetReplicaID(), f.standby.GetWitness(), record.FormatVersion, f.standby.GetTree().Has32BitTimes(), f.standby.GetJournal().IsEnabled()})
 	if cancel(); err != nil {
 		return false, err
 	}
@@ -181,7 +182,7 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 	}
 	group.Go(func() error { return f.grantLeases(primary, leases, reconnect, joined.Primary.ReplicaID, &isReady) })
 	group.Go(func() error {
-		position, err := f.catchUp(primary, &joined.Primary, progress)
+		position, err := f.catchUp(primary, &joined, progress)
 		if err != nil {
 			hasCopyFailed = ctx.Err() == nil && err.Error() != errDetached.Error() && callRemote(primary, "GetPausedState", true, new(volume.PausedState)) == nil
 			return err
@@ -209,6 +210,7 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 				return err
 			}
 		}
+		f.standby.GetJournal().EndCopy()
 		isReady.Store(true)
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -226,6 +228,7 @@ func (f *Follower) grantLeases(primary *remote, leases *channel, reconnect func(
 		if renewal.StandbyFloor, renewal.IsReady = f.standby.GetClockFloor(), isReady.Load(); renewal.IsReady {
 			timeout = renewTimeout
 		}
+		renewal.Baseline = f.standby.GetJournal().GetSavedBaseline()
 		// A connection that has gone silent may never fail by itself.
 		redial := time.AfterFunc(timeout, reconnect)
 		ctx, cancel := context.WithTimeout(primary.ctx, timeout)
@@ -238,7 +241,7 @@ func (f *Follower) grantLeases(primary *remote, leases *channel, reconnect func(
 			return err
 		}
 		f.heardAt.Store(int64(f.standby.ReadClock()))
-		if next.IsPaired {
+		if f.standby.GetJournal().NotePeerBaseline(next.Baseline); next.IsPaired {
 			f.standby.NotePairing(volume.Pairing{PeerID: primaryID, PeerFloor: next.PrimaryFloor, OwnFloor: renewal.StandbyFloor})
 		}
 		renewal = next

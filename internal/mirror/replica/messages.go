@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"nelmark.example/nelfs/internal/storage/changejournal"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -40,6 +41,7 @@ type JoinRequest struct {
 	// FormatVersion is the latest whose records the standby can read.
 	FormatVersion int
 	Has32BitTimes bool // in the standby's file system
+	HasJournal    bool // the standby keeps a changejournal.Journal
 }
 
 // JoinReply also proves that the replica is not in the in-sync set.
@@ -48,8 +50,10 @@ type JoinReply struct {
 	Primary                        volume.Identity
 	TotalFileCount, TotalByteCount uint64 // used on the primary's file system
 	PayloadQueueCount              uint64
-	AwaitsApplication              bool // always true; a standby refuses a primary that does not set it
-	HasLogStream                   bool // false from a primary that offers only Fetch and ReportApplied
+	AwaitsApplication              bool   // always true; a standby refuses a primary that does not set it
+	HasLogStream                   bool   // false from a primary that offers only Fetch and ReportApplied
+	HasJournal                     bool   // the primary offers ListSegments
+	EpochNonce                     uint64 // of its log
 }
 
 // Request is an argument in an attachment.
@@ -63,7 +67,8 @@ type Renewal struct {
 	PrimaryClock time.Duration // the lease counts from here
 	PrimaryTime  time.Time
 	PrimaryFloor volume.ClockFloor
-	IsPaired     bool // the standby is in sync, and no batch is overdue
+	IsPaired     bool                   // the standby is in sync, and no batch is overdue
+	Baseline     changejournal.Baseline // the latest that the sender has stored
 
 	// The standby adds these.
 	StandbyFloor volume.ClockFloor

@@ -53,7 +53,8 @@ type pair struct {
 	sockets []net.Conn
 }
 
-func newPair(t testing.TB, fileSystem string) *pair {
+// newPair applies configure to the options of each disk.
+func newPair(t testing.TB, fileSystem string, configure ...func(*volume.Options)) *pair {
 	p := &pair{t: t}
 	p.followerOptions = FollowerOptions{Dial: p.dial, Logger: slog.New(slog.DiscardHandler)}
 	p.clock = &faultClock{hasFault: p.hasFault, lastRead: time.Now()}
@@ -62,6 +63,9 @@ func newPair(t testing.TB, fileSystem string) *pair {
 		disk.Options.KeepsIdleMarks = false
 		disk.Options.FlushDelay, disk.Options.SyncInterval, disk.Options.LogSize = 0, 300*time.Millisecond, 16<<20
 		disk.Options.MaxAliasChanges, disk.Options.PairingMargin, disk.Options.Clock = 32, time.Millisecond, p.clock.read
+		for _, change := range configure {
+			change(&disk.Options)
+		}
 		p.disks[index] = disk
 	}
 	p.disks[0].Initialize()

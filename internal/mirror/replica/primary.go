@@ -63,6 +63,7 @@ type Primary struct {
 	goroutines sync.WaitGroup
 
 	reviewMu sync.Mutex // held across changes to the record
+	offerMu  sync.Mutex // held by ListSegments, before mu
 
 	mu              sync.Mutex    // also guards the attachment's fields
 	changed         chan struct{} // closed and replaced when a batch is flushed or can be fetched, or an attachment ends

@@ -15,11 +15,12 @@ import (
 )
 
 const (
-	// A catch-up's last round waits up to drainTimeout for the running mutations,
-	// and then holds others back for up to pauseTimeout.
+	// A catch-up's last round holds mutations back for up to pauseTimeout. Of that, it waits up to drainTimeout for the running ones.
 	drainTimeout = 500 * time.Millisecond
-	pauseTimeout = 2 * time.Second
-	pollTimeout  = time.Second
+	pauseTimeout = 1100 * time.Millisecond
+	// comparisonDrainTimeout is drainTimeout for a comparison.
+	comparisonDrainTimeout = 2 * time.Second
+	pollTimeout            = time.Second
 )
 
 var errDetached = errors.New("the primary has dropped this standby, or has restarted")
@@ -69,9 +70,11 @@ func (s *Service) Join(request *JoinRequest, reply *JoinReply) error {
 	if p.ctx.Err() != nil {
 		return errDetached
 	}
-	v.Set32BitTimes(request.Has32BitTimes)
+	if v.Set32BitTimes(request.Has32BitTimes); !request.HasJournal {
+		v.GetJournal().Discard(errors.New("the standby keeps no journal of changes"))
+	}
 	p.standby = &attachment{primary: p, token: rand.Uint64(), replicaID: request.ReplicaID, server: s.server, heardAt: v.ReadClock(), isFlushed: true, tracker: v.TrackChanges()}
-	*reply = JoinReply{p.standby.token, v.GetIdentity(), usage.FileCount - usage.FreeFileCount, (usage.BlockCount - usage.FreeBlockCount) * usage.BlockSize, payloadQueueCount, true, true}
+	*reply = JoinReply{p.standby.token, v.GetIdentity(), usage.FileCount - usage.FreeFileCount, (usage.BlockCount - usage.FreeBlockCount) * usage.BlockSize, payloadQueueCount, true, true, v.GetJournal().IsEnabled(), v.GetEpochNonce()}
 	return nil
 }
 
@@ -83,7 +86,7 @@ func (s *Service) Renew(request *Request[Renewal], reply *Renewal) error {
 			a.leaseEnd, a.isReady = max(a.leaseEnd, granted.PrimaryClock+primaryLease), a.isReady || granted.IsReady && a.isAttached
 			p.updateLeaseLocked()
 		}
-		if granted.IsPaired {
+		if v.GetJournal().NotePeerBaseline(granted.Baseline); granted.IsPaired {
 			v.NotePairing(volume.Pairing{PeerID: a.replicaID, PeerFloor: granted.StandbyFloor, OwnFloor: granted.PrimaryFloor})
 		}
 		return nil
@@ -93,6 +96,7 @@ func (s *Service) Renew(request *Request[Renewal], reply *Renewal) error {
 	}
 	return s.runLocked(request.Token, func(a *attachment) error {
 		*reply = Renewal{PrimaryClock: v.ReadClock(), PrimaryTime: time.Now(), PrimaryFloor: v.GetClockFloor(), IsPaired: p.record == recordsStandby && a.getLagLocked() < time.Second}
+		reply.Baseline = v.GetJournal().GetSavedBaseline()
 		return nil
 	})
 }
@@ -104,6 +108,7 @@ func (s *Service) StartRound(request *Request[RoundRequest], changes *treecopy.C
 	if err := s.runLocked(request.Token, func(found *attachment) error { a = found; return nil }); err != nil {
 		return err
 	}
+	a.offer.Store(new(journalOffer)) // the standby has read it
 	a.roundMu.Lock()
 	defer a.roundMu.Unlock()
 	if round.Number > a.roundNumber {
@@ -120,6 +125,7 @@ func (s *Service) StartRound(request *Request[RoundRequest], changes *treecopy.C
 
 // pause may fail, which the standby learns from GetPausedState.
 func (s *Service) pause(a *attachment, v *volume.Volume) {
+	start := time.Now()
 	resume, err := v.Pause(drainTimeout)
 	if err != nil {
 		return
@@ -133,7 +139,7 @@ func (s *Service) pause(a *attachment, v *volume.Volume) {
 			hasResumed = true
 			resume(mirror)
 		}
-		timer = time.AfterFunc(pauseTimeout, func() {
+		timer = time.AfterFunc(pauseTimeout-min(time.Since(start), drainTimeout), func() {
 			s.primary.mu.Lock()
 			defer s.primary.mu.Unlock()
 			if !hasResumed {
@@ -159,6 +165,7 @@ func (s *Service) Attach(request *Request[bool], isAttached *bool) error {
 	return s.runLocked(request.Token, func(a *attachment) error {
 		if a.resume != nil {
 			a.tracker.Stop()
+			s.primary.volume.GetJournal().Establish(a.token, a.paused.Position)
 			a.appliedPosition = a.paused.Position // the position of no record
 			a.resumeLocked(a)
 			a.isAttached = true
@@ -195,7 +202,7 @@ func (s *Service) ReportApplied(request *Request[wal.Position], _ *bool) error {
 
 // Flush returns once the standby has flushed the outcome of every mutation that has begun.
 func (s *Service) Flush(request *Request[bool], _ *bool) error {
-	resume, err := s.primary.volume.Pause(pauseTimeout)
+	resume, err := s.primary.volume.Pause(comparisonDrainTimeout)
 	if err == nil {
 		resume(nil)
 	}

@@ -9,6 +9,7 @@ const (
 	AliasIndexName         = "alias-index"
 	DetachedDirectoryName  = "detached"
 	PairingName            = "pairing"
+	ChangeJournalName      = "changes"
 	RollbackMarkerName     = "rolled-back"
 	AcceptedRollbackName   = "rollback-accepted"
 )

@@ -49,7 +49,6 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	if err != nil {
 		return none, err
 	}
-	c.Link.TrackChange(in, end.Effects.NewFile.ID)
 	if in.MakesWhiteout() || p.isShortOfInodes || in.RemovesEncodedName() {
 		end.SyncedPosition = c.Records.GetLastPosition()
 		if err := c.SyncTree(); err != nil {
@@ -63,6 +62,7 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	c.extendRun(in, end)
 	position = c.Records.AppendReserved(reservation, codec.Append(data[:0], end), end)
 	outcomePosition = position
+	c.Link.TrackChange(in, end.Effects.NewFile.ID, position)
 	if err := c.Lifecycle.RunFailpoint("outcome-appended"); err != nil {
 		return none, err
 	}

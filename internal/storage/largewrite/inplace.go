@@ -77,7 +77,7 @@ func (w *InPlaceWrite) End(hasSucceeded bool) error {
 		return err
 	}
 	if !hasSucceeded { // a copy may have read the parts
-		defer m.Link.TrackChange(w.intent, protocol.FileID{})
+		defer m.Link.TrackChange(w.intent, protocol.FileID{}, m.Records.GetLastPosition())
 	}
 	return m.Stages.SettleUndoRecord(&w.UndoRecord, hasSucceeded)
 }

@@ -44,6 +44,11 @@ type UndoRecord struct {
 // GetStageKey returns the key of u's write.
 func (u *UndoRecord) GetStageKey() StageKey { return StageKey{u.ID.Session, u.stageID} }
 
+// MakeIntent returns an intent with the file and range of u's write.
+func (u *UndoRecord) MakeIntent() *record.Intent {
+	return &record.Intent{Op: protocol.OpWrite, File: u.File, Offset: u.offset, Length: u.length, PriorSize: u.priorSize}
+}
+
 // getReplacedEnd returns the end of the write's range inside the prior size, or offset if there is none.
 func (u *UndoRecord) getReplacedEnd() uint64 {
 	return max(u.offset, min(u.offset+u.length, u.priorSize))

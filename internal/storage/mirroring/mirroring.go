@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/storage/changejournal"
 	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/wal"
@@ -23,6 +24,7 @@ type Link struct {
 	Clock     func() time.Duration // that deadlines refer to
 	// CheckClock runs before and after each change to the tree, to notice a system clock that was set back.
 	CheckClock func()
+	Journal    *changejournal.Journal
 
 	// Mirror is set only while the log is paused, so it is constant for the holder of a reservation, or becomes nil.
 	Mirror atomic.Pointer[Mirror]

@@ -4,13 +4,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"nelmark.example/nelfs/internal/storage/fscall"
-	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
+	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -18,8 +17,9 @@ const (
 	// dataUnitSize is how much of a write counts as one mutation against the limit.
 	dataUnitSize = 256 << 10
 	// A mutation waits for a copy for at most maxCopyDelay, and only while its
-	// deadline is more than minRemainingTime away. So the limit fails no call.
-	maxCopyDelay     = 10 * time.Second
+	// deadline is more than minRemainingTime away. So the limit fails no call. With the pause
+	// of the last round, the delay stays under 2 s.
+	maxCopyDelay     = 700 * time.Millisecond
 	minRemainingTime = 15 * time.Second
 )
 
@@ -111,45 +111,20 @@ func (l *Link) WaitForCopy(call *fscall.Call) {
 	}
 }
 
-// TrackChange adds an intent that has been executed, even if it failed, to the ChangeTracker. created is its new file,
-// or zero.
-func (l *Link) TrackChange(in *record.Intent, created protocol.FileID) {
+// TrackChange adds an intent that has been executed, even if it failed, to the Journal and the ChangeTracker.
+// created is its new file, or zero. position is that of its outcome.
+func (l *Link) TrackChange(in *record.Intent, created protocol.FileID, position wal.Position) {
 	l.CheckClock()
+	l.Journal.AddIntent(in, created, position)
 	t := l.tracker.Load()
 	if t == nil {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c := &t.changes
-	if c.Count++; in.Op == protocol.OpWrite {
-		c.Count += int(in.Length / dataUnitSize)
+	if t.changes.AddIntent(in, created); in.Op == protocol.OpWrite {
+		t.changes.Count += int(in.Length / dataUnitSize)
 	}
-	for _, name := range [...]record.EntryName{in.Entry, in.Source} {
-		if name.Name != "" {
-			c.AddName(name.Parent, name.Name)
-		}
-	}
-	if in.Orphan != (protocol.FileID{}) {
-		c.AddName(treecopy.OrphanDirectory, orphan.FormatName(in.Orphan))
-	}
-	for _, directory := range in.MovedDirectories {
-		c.AddFile(directory, treecopy.Range{})
-	}
-	c.AddFile(created, treecopy.Range{}) // the copy may have read a new directory before its mtime was set
-	var data treecopy.Range
-	switch { // from the old end on, since a hole must replace whatever the copy has there
-	case in.Op == protocol.OpWrite, in.Op == protocol.OpAllocate:
-		start := min(in.Offset, treecopy.EndOfFile)
-		data = treecopy.Range{Offset: min(start, in.PriorSize), End: start + min(in.Length, treecopy.EndOfFile-start)}
-		if in.Op == protocol.OpAllocate && in.Mode&^unix.FALLOC_FL_KEEP_SIZE == 0 { // it changes no existing data
-			c.AddAllocation(in.File, treecopy.Range{Offset: start, End: data.End})
-			data = treecopy.Range{Offset: in.PriorSize, End: max(data.End, in.PriorSize)}
-		}
-	case in.Change.Mask == protocol.ChangeSize:
-		data = treecopy.Range{Offset: min(in.Change.Size, in.PriorSize), End: treecopy.EndOfFile}
-	}
-	c.AddFile(in.File, data)
 }
 
 // IsTracking reports whether a replica is copying the tree.

@@ -26,9 +26,9 @@ func newTimedCall(request protocol.Request, deadline time.Duration) *fscall.Call
 }
 
 func TestMutationLimitSlowsLargeWritesAlone(t *testing.T) {
-	tracker, write := newLimitedTracker(), protocol.Request{Op: protocol.OpWrite, StageID: 1, Length: 50 << 20}
+	tracker, write := newLimitedTracker(), protocol.Request{Op: protocol.OpWrite, StageID: 1, Length: 10 << 20}
 	require.Zero(t, tracker.reserveDelay(newTimedCall(write, callTimeout)))
-	require.Equal(t, 2*time.Second, tracker.reserveDelay(newTimedCall(write, callTimeout)))
+	require.Equal(t, 400*time.Millisecond, tracker.reserveDelay(newTimedCall(write, callTimeout)))
 	require.Equal(t, 20*time.Millisecond, tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpUnlink}, callTimeout)))
 }
 
@@ -37,6 +37,6 @@ func TestMutationLimitKeepsCallsFarFromTheirDeadlines(t *testing.T) {
 	for range 4000 {
 		require.LessOrEqual(t, tracker.reserveDelay(newTimedCall(unlink, time.Hour)), maxCopyDelay)
 	}
-	require.Equal(t, time.Second, tracker.reserveDelay(newTimedCall(unlink, minRemainingTime+time.Second)))
+	require.Equal(t, maxCopyDelay/2, tracker.reserveDelay(newTimedCall(unlink, minRemainingTime+maxCopyDelay/2)))
 	require.Negative(t, tracker.reserveDelay(newTimedCall(unlink, time.Second)))
 }

@@ -67,6 +67,8 @@ type Follower struct {
 	noted [3][]tree.Alias
 	// onApplied, unless it is nil, gets each record's position in the primary's log.
 	onApplied func(wal.Position)
+	// onChange, unless it is nil, gets each change before it is applied.
+	onChange ChangeVisitor
 	// undoTasks wait for TakeUndoTasks.
 	undoTasks     []UndoTask
 	UndoTaskAdded chan struct{}
@@ -84,10 +86,11 @@ func NewFollower(replica *Replica, state *FollowerState) *Follower {
 	return f
 }
 
-// Start prepares a follower that no recovery has made. onApplied gets each later record's position in the primary's log.
-func (f *Follower) Start(onApplied func(wal.Position)) (err error) {
+// Start prepares a follower that no recovery has made. onApplied gets each later record's position
+// in the primary's log, and onChange each change.
+func (f *Follower) Start(onApplied func(wal.Position), onChange ChangeVisitor) (err error) {
 	replica := f.replica
-	f.onApplied = onApplied
+	f.onApplied, f.onChange = onApplied, onChange
 	if f.notes, err = readAliasNotes(replica.StateDirectory, replica.Marker.Path); err != nil {
 		return err
 	}
@@ -200,6 +203,9 @@ func (f *Follower) ApplyBatch(batch ReceivedBatch) error {
 				if err := f.replica.Log.Flush(batch.Position); err != nil {
 					return err
 				}
+			}
+			if f.onChange != nil {
+				f.onChange.visitChange(&f.finished[0])
 			}
 			if err := f.applyChange(f.finished[0], position, primaryPosition); err != nil {
 				// With the outcome, the next start repeats the failure, and so knows that this replica cannot take over.

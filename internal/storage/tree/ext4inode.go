@@ -110,6 +110,19 @@ func (s *ext4Superblock) getDescriptorSize() int64 {
 	return int64(binary.LittleEndian.Uint16(s[descriptorSizeOffset:]))
 }
 
+func (s *ext4Superblock) getInodeSize() int64 {
+	return int64(binary.LittleEndian.Uint16(s[inodeSizeOffset:]))
+}
+
+// ext4Descriptor describes a block group. Its second half is zero without feature64Bit.
+type ext4Descriptor [2 * shortDescriptorSize]byte
+
+func (d *ext4Descriptor) isUnused() bool { return d[groupFlagsOffset]&flagInodesUnused != 0 }
+
+func (d *ext4Descriptor) getBlock(lowOffset, highOffset int) int64 {
+	return int64(binary.LittleEndian.Uint32(d[highOffset:]))<<32 | int64(binary.LittleEndian.Uint32(d[lowOffset:]))
+}
+
 // findDescriptor returns the offset of a block group's descriptor in the device.
 func (s *ext4Superblock) findDescriptor(group int64) int64 {
 	blockSize := s.getBlockSize()
@@ -133,25 +146,21 @@ func (s *ext4Superblock) isFileAllocated(device *os.File, inode uint32) (bool, e
 		return false, nil
 	}
 	group, index := int64(inode-1)/s.getField(inodesPerGroupOffset), int64(inode-1)%s.getField(inodesPerGroupOffset)
-	var descriptor [2 * shortDescriptorSize]byte
+	var descriptor ext4Descriptor
 	if _, err := device.ReadAt(descriptor[:min(s.getDescriptorSize(), int64(len(descriptor)))], s.findDescriptor(group)); err != nil {
 		return false, err
 	}
-	if descriptor[groupFlagsOffset]&flagInodesUnused != 0 {
+	if descriptor.isUnused() {
 		return false, nil
 	}
-	order := binary.LittleEndian
-	getBlockOffset := func(lowOffset, highOffset int) int64 {
-		return (int64(order.Uint32(descriptor[highOffset:]))<<32 | int64(order.Uint32(descriptor[lowOffset:]))) * s.getBlockSize()
-	}
 	var bits [1]byte
-	if _, err := device.ReadAt(bits[:], getBlockOffset(inodeBitmapLowOffset, inodeBitmapHighOffset)+index/8); err != nil || bits[0]>>(index%8)&1 == 0 {
+	if _, err := device.ReadAt(bits[:], descriptor.getBlock(inodeBitmapLowOffset, inodeBitmapHighOffset)*s.getBlockSize()+index/8); err != nil || bits[0]>>(index%8)&1 == 0 {
 		return false, err
 	}
 	if s.getField(incompatibleFeaturesOffset)&featureXattrInodes == 0 {
 		return true, nil
 	}
 	var flags [4]byte
-	_, err := device.ReadAt(flags[:], getBlockOffset(inodeTableLowOffset, inodeTableHighOffset)+index*int64(order.Uint16(s[inodeSizeOffset:]))+inodeFlagsOffset)
-	return order.Uint32(flags[:])&flagXattrInode == 0, err
+	_, err := device.ReadAt(flags[:], descriptor.getBlock(inodeTableLowOffset, inodeTableHighOffset)*s.getBlockSize()+index*s.getInodeSize()+inodeFlagsOffset)
+	return binary.LittleEndian.Uint32(flags[:])&flagXattrInode == 0, err
 }

@@ -38,7 +38,9 @@ const (
 
 // xfsGeometry is struct xfs_fsop_geom_v1 of fs/xfs/libxfs/xfs_fs.h.
 type xfsGeometry struct {
-	_                  [5]uint64
+	_                  [3]uint32
+	groupCount         uint32
+	_                  [3]uint64
 	realtimeBlockCount uint64
 	_                  [11]uint32
 	flags              uint32

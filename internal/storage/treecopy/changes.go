@@ -5,6 +5,10 @@ import (
 	"math"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/orphan"
+	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -21,6 +25,8 @@ type Changes struct {
 	Files map[protocol.FileID][]Range         // their attributes, and these ranges
 	// Allocations are ranges that may have been preallocated, and whose data is as before.
 	Allocations map[protocol.FileID][]Range
+	// Unexplained has files and directories that may have changed in any way. Some may be outside the tree.
+	Unexplained []protocol.FileID
 	Count       int // of mutations; a large write counts several times
 }
 
@@ -68,15 +74,32 @@ func appendRange(ranges []Range, added Range) []Range {
 	return ranges
 }
 
-// merge adds other, and leaves no ranges of its files that overlap.
-func (c *Changes) merge(other *Changes) {
+// Append adds other, and may leave ranges that overlap.
+func (c *Changes) Append(other *Changes) {
+	c.addNamesAndUnexplained(other)
+	for _, pair := range [...][2]*map[protocol.FileID][]Range{{&c.Files, &other.Files}, {&c.Allocations, &other.Allocations}} {
+		for file, ranges := range *pair[1] {
+			for _, added := range ranges {
+				addRange(pair[0], file, added)
+			}
+		}
+	}
+}
+
+// Merge adds other, and leaves no ranges of its files that overlap.
+func (c *Changes) Merge(other *Changes) {
+	c.addNamesAndUnexplained(other)
+	mergeRanges(&c.Files, other.Files)
+	mergeRanges(&c.Allocations, other.Allocations)
+}
+
+func (c *Changes) addNamesAndUnexplained(other *Changes) {
+	c.Unexplained = append(c.Unexplained, other.Unexplained...)
 	for directory, names := range other.Names {
 		for name := range names {
 			c.AddName(directory, name)
 		}
 	}
-	mergeRanges(&c.Files, other.Files)
-	mergeRanges(&c.Allocations, other.Allocations)
 }
 
 func mergeRanges(table *map[protocol.FileID][]Range, other map[protocol.FileID][]Range) {
@@ -90,4 +113,37 @@ func mergeRanges(table *map[protocol.FileID][]Range, other map[protocol.FileID][
 	}
 }
 
-func (c *Changes) isEmpty() bool { return len(c.Names)+len(c.Files)+len(c.Allocations) == 0 }
+// IsEmpty reports whether c names nothing.
+func (c *Changes) IsEmpty() bool {
+	return len(c.Names)+len(c.Files)+len(c.Allocations)+len(c.Unexplained) == 0
+}
+
+// AddIntent notes what an intent may have changed, even if it has failed. created is its new file, or zero.
+func (c *Changes) AddIntent(in *record.Intent, created protocol.FileID) {
+	c.Count++
+	for _, name := range [...]record.EntryName{in.Entry, in.Source} {
+		if name.Name != "" {
+			c.AddName(name.Parent, name.Name)
+		}
+	}
+	if in.Orphan != (protocol.FileID{}) {
+		c.AddName(OrphanDirectory, orphan.FormatName(in.Orphan))
+	}
+	for _, directory := range in.MovedDirectories {
+		c.AddFile(directory, Range{})
+	}
+	c.AddFile(created, Range{}) // the copy may have read a new directory before its mtime was set
+	var data Range
+	switch { // from the old end on, since a hole must replace whatever the copy has there
+	case in.Op == protocol.OpWrite, in.Op == protocol.OpAllocate:
+		start := min(in.Offset, EndOfFile)
+		data = Range{Offset: min(start, in.PriorSize), End: start + min(in.Length, EndOfFile-start)}
+		if in.Op == protocol.OpAllocate && in.Mode&^unix.FALLOC_FL_KEEP_SIZE == 0 { // it changes no existing data
+			c.AddAllocation(in.File, Range{Offset: start, End: data.End})
+			data = Range{Offset: in.PriorSize, End: max(data.End, in.PriorSize)}
+		}
+	case in.Change.Mask == protocol.ChangeSize:
+		data = Range{Offset: min(in.Change.Size, in.PriorSize), End: EndOfFile}
+	}
+	c.AddFile(in.File, data)
+}

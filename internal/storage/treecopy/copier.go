@@ -8,9 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
@@ -19,10 +17,6 @@ import (
 )
 
 const (
-	workerCount = 32
-	// queueTimeout is how long a round works on each queue. The source keeps its
-	// changes in memory for that long.
-	queueTimeout     = 3 * time.Second
 	maxNamesPerBatch = 1024
 	// entryCost is what one file counts against the rate limit, beside its data.
 	entryCost = 1024
@@ -37,6 +31,8 @@ type Options struct {
 	// their name here, and may yet turn up under another.
 	DetachedPath   string
 	BytesPerSecond int64
+	// Differences, unless it is nil, includes all that differs between the trees, and replaces the scan.
+	Differences *Changes
 	// The trees were equal but for the files that have changed since these times,
 	// each by its own machine's clock. They are zero if that is not known.
 	SourceTime, OwnTime protocol.Timestamp
@@ -54,9 +50,11 @@ type Progress struct{ FileCount, ByteCount atomic.Uint64 }
 // Invariant: between rounds, each name, attribute and block in a directory that
 // has been visited is equal to the source's, is in a queue, or has changed since
 // the round began. So one round on a source that stands still completes the copy.
+// With Options.Differences, every file that the tree has counts as visited.
 type Copier struct {
 	Options
-	tree *Tree
+	tree          *Tree
+	isIncremental bool
 	// The scan is limited in rate. Changes are not, or they could outrun the copy.
 	scan, changes queue
 	sweep         queue         // see reviewShortage; nothing else runs until it is empty
@@ -83,56 +81,6 @@ type entryKey struct {
 	file      protocol.FileID
 }
 
-// task carries no result of the source, which a later round could have outdated.
-type task func(ctx context.Context, q *queue) error
-
-// queue is last in, first out, which keeps it short.
-type queue struct {
-	limiter *rate.Limiter
-	mu      sync.Mutex
-	tasks   []task
-}
-
-func (q *queue) push(next task) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.tasks = append(q.tasks, next)
-}
-
-func (q *queue) pop() (next task) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if last := len(q.tasks) - 1; last >= 0 {
-		next = q.tasks[last]
-		q.tasks = slices.Delete(q.tasks, last, last+1)
-	}
-	return next
-}
-
-// run returns, with no task running, once the queue is empty or queueTimeout has passed.
-func (q *queue) run(ctx context.Context) error {
-	deadline := time.Now().Add(queueTimeout)
-	group, taskCtx := errgroup.WithContext(ctx)
-	finished := make(chan struct{}, workerCount)
-	for runningCount := 0; taskCtx.Err() == nil && time.Now().Before(deadline); runningCount-- {
-		for ; runningCount < workerCount; runningCount++ {
-			next := q.pop()
-			if next == nil {
-				break
-			}
-			group.Go(func() error {
-				defer func() { finished <- struct{}{} }()
-				return next(taskCtx, q)
-			})
-		}
-		if runningCount == 0 {
-			break
-		}
-		<-finished
-	}
-	return cmp.Or(group.Wait(), ctx.Err())
-}
-
 // NewCopier starts a copy into t, whose root has the source's root ID. t must be synced.
 func NewCopier(t *Tree, options Options) (*Copier, error) {
 	c := &Copier{
@@ -140,11 +88,16 @@ func NewCopier(t *Tree, options Options) (*Copier, error) {
 		touched: map[protocol.FileID]bool{}, compared: map[protocol.FileID]bool{},
 	}
 	c.scan.limiter, c.changes.limiter = rate.NewLimiter(rate.Limit(options.BytesPerSecond), maxReadSize), rate.NewLimiter(rate.Inf, 0)
-	for _, root := range []protocol.FileID{OrphanDirectory, t.Root} {
-		c.directoryTimes[root] = protocol.Timestamp{}
-		c.pushScan(&c.scan, root)
+	c.directoryTimes[OrphanDirectory] = protocol.Timestamp{}
+	c.pushScan(&c.scan, OrphanDirectory) // always, since an orphan is freed before that is logged
+	if c.isIncremental = options.Differences != nil; c.isIncremental {
+		c.pushChanges(&c.scan, options.Differences)
+		c.Differences = nil
+	} else {
+		c.directoryTimes[t.Root] = protocol.Timestamp{}
+		c.pushScan(&c.scan, t.Root)
+		c.pushUpdate(&c.scan, t.Root, Range{})
 	}
-	c.pushUpdate(&c.scan, t.Root, Range{})
 	if err := c.createDetachedDirectory(); !c.noteShortage(err) {
 		return c, err
 	}
@@ -155,20 +108,21 @@ func NewCopier(t *Tree, options Options) (*Copier, error) {
 // RunRound reads changes again, and continues the scan. The source must have
 // taken changes after the previous round ended.
 func (c *Copier) RunRound(ctx context.Context, changes *Changes) error {
-	c.backlog.merge(changes)
+	c.backlog.Merge(changes)
 	if err := c.sweep.run(ctx); err != nil || len(c.sweep.tasks) > 0 {
 		return err
 	}
 	if err := c.createDetachedDirectory(); err != nil { // NewCopier may have found no space
 		return err
 	}
-	c.backlog.merge(&c.postponed)
+	c.backlog.Merge(&c.postponed)
 	c.postponed = Changes{}
 	if err := c.changes.run(ctx); err != nil {
 		return err
 	}
 	if len(c.changes.tasks) == 0 {
-		c.pushBacklog()
+		c.pushChanges(&c.changes, &c.backlog)
+		c.backlog = Changes{}
 		if err := c.changes.run(ctx); err != nil {
 			return err
 		}
@@ -182,21 +136,49 @@ func (c *Copier) RunRound(ctx context.Context, changes *Changes) error {
 	return cmp.Or(c.restoreDirectoryTimes(), c.restoreProtections(), c.reviewShortage(), c.OnStep("round-copied"))
 }
 
-func (c *Copier) pushBacklog() {
-	for directory, names := range c.backlog.Names {
-		c.pushNames(&c.changes, directory, names)
+// pushChanges schedules the names last. An update of a file that is still absent then costs nothing, and its creation copies it whole.
+func (c *Copier) pushChanges(q *queue, changes *Changes) {
+	for directory, names := range changes.Names {
+		c.pushNames(q, directory, names)
 	}
-	for file, ranges := range c.backlog.Files {
+	slices.SortFunc(changes.Unexplained, func(a, b protocol.FileID) int {
+		return cmp.Or(cmp.Compare(a.Inode, b.Inode), cmp.Compare(a.Generation, b.Generation))
+	})
+	for batch := range slices.Chunk(slices.Compact(changes.Unexplained), maxNamesPerBatch) {
+		c.pushUnexplained(q, batch)
+	}
+	for file, ranges := range changes.Files {
 		for _, data := range ranges {
-			c.pushUpdate(&c.changes, file, data)
+			c.pushUpdate(q, file, data)
 		}
 	}
-	for file, ranges := range c.backlog.Allocations {
+	for file, ranges := range changes.Allocations {
 		for _, allocated := range ranges {
-			c.pushAllocation(&c.changes, file, allocated)
+			c.pushAllocation(q, file, allocated)
 		}
 	}
-	c.backlog = Changes{}
+}
+
+// pushUnexplained compares the whole of each file, and all names in each directory. It touches only
+// those that both replicas have, since any other may be outside the tree.
+func (c *Copier) pushUnexplained(q *queue, files []protocol.FileID) {
+	q.push(func(_ context.Context, q *queue) error {
+		var isLive []bool
+		err := c.Source.FindLive(files, &isLive)
+		for index, id := range files {
+			if index < len(isLive) && isLive[index] {
+				c.pushScan(q, id)
+				c.pushUpdate(q, id, Range{End: EndOfFile})
+			}
+		}
+		return err
+	})
+}
+
+// isVisitedLocked reports whether changes to a directory are copied. If not, its scan is still to come, or it is gone.
+func (c *Copier) isVisitedLocked(directory protocol.FileID) bool {
+	_, isVisited := c.directoryTimes[directory]
+	return isVisited || c.isIncremental
 }
 
 // IsScanning reports whether some of the tree has not been visited yet, or has found no space.
@@ -204,7 +186,7 @@ func (c *Copier) IsScanning() bool { return len(c.scan.tasks) > 0 || c.shortageC
 
 // IsBehind reports whether the last round lacked the time for some of its changes.
 func (c *Copier) IsBehind() bool {
-	return len(c.sweep.tasks) == 0 && (len(c.changes.tasks) > 0 || !c.backlog.isEmpty())
+	return len(c.sweep.tasks) == 0 && (len(c.changes.tasks) > 0 || !c.backlog.IsEmpty())
 }
 
 // RunLastRound completes the copy, if the source has stood still from the taking
@@ -217,7 +199,7 @@ func (c *Copier) RunLastRound(ctx context.Context, changes *Changes) error {
 		if err := c.RunRound(ctx, changes); err != nil {
 			return err
 		}
-		isDone = !c.IsScanning() && !c.IsBehind() && c.postponed.isEmpty()
+		isDone = !c.IsScanning() && !c.IsBehind() && c.postponed.IsEmpty()
 	}
 	return nil
 }

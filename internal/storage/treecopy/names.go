@@ -14,11 +14,13 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// pushScan makes a whole directory equal to the source's.
+// pushScan makes a whole directory equal to the source's. It ignores any other file.
 func (c *Copier) pushScan(q *queue, id protocol.FileID) {
 	q.push(func(_ context.Context, q *queue) error {
-		directory, err := c.tree.open(id, unix.O_RDONLY|unix.O_NOATIME)
-		if err != nil {
+		directory, err := c.tree.open(id, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOATIME)
+		if errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
+			return nil
+		} else if err != nil {
 			return ignoreGone(err)
 		}
 		defer directory.Close()
@@ -46,11 +48,15 @@ func (c *Copier) pushNames(q *queue, directory protocol.FileID, names map[string
 func (c *Copier) pushListing(q *queue, request ListRequest, unlisted map[string]bool) {
 	q.push(func(ctx context.Context, q *queue) error {
 		c.mu.Lock()
-		_, isVisited := c.directoryTimes[request.Directory]
-		c.mu.Unlock()
-		if !isVisited { // its scan is still to come, or it is gone
+		isVisited := c.isVisitedLocked(request.Directory)
+		if c.mu.Unlock(); !isVisited {
 			return nil
 		}
+		directory, err := c.tree.open(request.Directory, unix.O_PATH)
+		if err != nil {
+			return ignoreGone(err)
+		}
+		defer directory.Close()
 		var listing Listing
 		if err := c.Source.List(&request, &listing); err != nil {
 			return err
@@ -63,11 +69,6 @@ func (c *Copier) pushListing(q *queue, request ListRequest, unlisted map[string]
 		} else {
 			c.pushNames(q, request.Directory, unlisted)
 		}
-		directory, err := c.tree.open(request.Directory, unix.O_PATH)
-		if err != nil {
-			return ignoreGone(err)
-		}
-		defer directory.Close()
 		for _, entry := range listing.Entries {
 			if err := c.copyOrPostponeEntry(q, request.Directory, directory, &entry); err != nil {
 				return err
@@ -79,8 +80,19 @@ func (c *Copier) pushListing(q *queue, request ListRequest, unlisted map[string]
 
 // copyOrPostponeEntry leaves a name for the next round if other names have to change first.
 func (c *Copier) copyOrPostponeEntry(q *queue, directoryID protocol.FileID, directory *tree.File, entry *Entry) error {
+	// The disk is read without the lock. A name that is equal then needs no more, and any other finds warm caches.
+	present, describeErr := c.tree.describeEntry(directory, entry.Name)
+	isEqual := describeErr == nil && present.ID == entry.ID
+	if isEqual && entry.ID == (protocol.FileID{}) {
+		return nil
+	}
+	isEqual = isEqual && c.tree.Aliases.IsBound(tree.Alias{ID: entry.ID, KernelID: present.kernelID})
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if isEqual {
+		c.visit(q, entry, &present.Attributes, present.Settings)
+		return nil
+	}
 	cause := c.RetryWithoutQuotas(func() error { return c.copyEntry(q, directoryID, directory, entry) })
 	if cause == nil {
 		return nil
@@ -146,9 +158,14 @@ func (c *Copier) visit(q *queue, entry *Entry, own *protocol.Attributes, ownSett
 		return
 	}
 	c.Progress.FileCount.Add(1)
+	if source.IsDirectory() { // a move may have changed its mtime
+		c.directoryTimes[entry.ID], c.touched[entry.ID] = source.ModifyTime, true
+	}
+	if c.isIncremental && !isNew {
+		return
+	}
 	data := Range{End: EndOfFile}
 	if source.IsDirectory() {
-		c.directoryTimes[entry.ID], c.touched[entry.ID] = source.ModifyTime, true
 		c.pushScan(q, entry.ID)
 	}
 	if source.GetType() == unix.S_IFREG {

@@ -16,7 +16,7 @@ func TestMergedChangesReadEachBlockOnce(t *testing.T) {
 		round.AddFile(file, Range{8 * blockSize, 9 * blockSize})
 		round.AddFile(file, Range{0, 2 * blockSize})
 		round.AddFile(file, Range{8*blockSize + 1, 10 * blockSize})
-		backlog.merge(&round)
+		backlog.Merge(&round)
 	}
 	require.Equal(t, []Range{{0, 2 * blockSize}, {8 * blockSize, 10 * blockSize}}, backlog.Files[file])
 }

@@ -29,7 +29,12 @@ func (c *Copier) pushUpdate(q *queue, id protocol.FileID, data Range) {
 		}
 		if content.Attributes.GetType() == unix.S_IFREG {
 			end := min(data.End, content.Attributes.Size)
-			c.Progress.ByteCount.Add(min(content.NextOffset, end) - min(data.Offset, end))
+			size := min(content.NextOffset, end) - min(data.Offset, end)
+			if c.Progress.ByteCount.Add(size); data.End == EndOfFile { // its size was not known before
+				if err := q.limiter.WaitN(ctx, int(min(size, maxReadSize))); err != nil {
+					return err
+				}
+			}
 			if content.NextOffset < end {
 				c.pushUpdate(q, id, Range{content.NextOffset, data.End})
 			}
@@ -96,7 +101,7 @@ func (c *Copier) updateFile(ctx context.Context, request ReadRequest) (content C
 	}
 	if content.Attributes.IsDirectory() {
 		c.mu.Lock()
-		if _, isVisited := c.directoryTimes[id]; isVisited {
+		if c.isVisitedLocked(id) {
 			c.directoryTimes[id], c.touched[id] = content.Attributes.ModifyTime, true
 		}
 		c.mu.Unlock()

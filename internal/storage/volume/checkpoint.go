@@ -56,6 +56,10 @@ func (v *Volume) takeSnapshot() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	// After the snapshot, so that the journal has each change that a recovery from it skips.
+	if err := v.journal.Save(); err != nil {
+		return nil, err
+	}
 	if err := v.store.SyncTree(); err != nil {
 		return nil, err
 	}
@@ -85,6 +89,7 @@ func (v *Volume) encodeSnapshot() (data []byte, aliases tree.AliasState, err err
 			return nil, aliases, err
 		}
 	}
+	v.noteProgress()
 	data = codec.Append(nil, &state)
 	if err := v.lifecycle.RunFailpoint("snapshot-taken"); err != nil {
 		return nil, aliases, err

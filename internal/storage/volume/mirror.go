@@ -42,6 +42,9 @@ func (v *Volume) GetIdentity() Identity {
 	return Identity{v.replicaID, v.tree.GetFileSystemType(), codec.Append(nil, &v.state.History), v.GetClockFloor().Era, v.tree.HasNanoseconds()}
 }
 
+// GetEpochNonce names the log that the volume's positions refer to.
+func (v *Volume) GetEpochNonce() uint64 { return v.state.History.GetEpochNonce() }
+
 // GetReplicaID returns a random number that names the state directory. A replaced disk has another.
 func (v *Volume) GetReplicaID() uint64 { return v.replicaID }
 

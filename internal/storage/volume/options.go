@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/changejournal"
 	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/recordlog"
 	"nelmark.example/nelfs/internal/storage/treewatch"
@@ -44,6 +45,7 @@ type Options struct {
 	Clock              func() time.Duration
 	MaxSessionsPerHost int
 	MaxAliasChanges    int
+	MaxJournalSize     int
 	PairingMargin      time.Duration
 	// FlushDelay and SyncInterval pace the background flush of the log and sync of the tree.
 	FlushDelay, SyncInterval time.Duration
@@ -64,6 +66,7 @@ func (o *Options) setDefaults() {
 	o.MaxSessionsPerHost = cmp.Or(o.MaxSessionsPerHost, 8192)
 	o.FlushDelay, o.SyncInterval = cmp.Or(o.FlushDelay, recordlog.DefaultFlushDelay), cmp.Or(o.SyncInterval, recordlog.DefaultSyncInterval)
 	o.MaxAliasChanges, o.PairingMargin = cmp.Or(o.MaxAliasChanges, defaultMaxAliasChanges), cmp.Or(o.PairingMargin, defaultPairingMargin)
+	o.MaxJournalSize = cmp.Or(o.MaxJournalSize, changejournal.DefaultMaxSize)
 	o.ListingCapacity = cmp.Or(o.ListingCapacity, readdir.DefaultCapacity)
 	o.ReplayTimeout = cmp.Or(o.ReplayTimeout, visibility.DefaultReplayTimeout)
 	if o.Clock == nil {

@@ -28,7 +28,7 @@ func (v *Volume) freeOrphan(file protocol.FileID) error {
 		return err
 	}
 	return v.records.Append(&record.Record{FreedOrphan: file, Mark: &record.Mark{File: file}}, func(position uint64) error {
-		v.link.TrackChange(&record.Intent{Orphan: file}, protocol.FileID{})
+		v.link.TrackChange(&record.Intent{Orphan: file}, protocol.FileID{}, position)
 		return v.store.Marker.Advance(position)
 	})
 }

@@ -155,6 +155,10 @@ func (f *pairingFile) saveLocked(ownID uint64, outlasted Pairing) error {
 // checkClock ends the era if the clock was set back. It runs before and after
 // each change to the tree. An error stops the volume.
 func (v *Volume) checkClock() {
+	if !v.pairing.isClockBehind() {
+		return
+	}
+	v.journal.Discard(errors.New("the clock was set back"))
 	if err := v.pairing.checkClock(); err != nil {
 		_ = v.lifecycle.Fail(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/changefeed"
+	"nelmark.example/nelfs/internal/storage/changejournal"
 	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/commit"
 	"nelmark.example/nelfs/internal/storage/deferral"
@@ -27,7 +28,7 @@ import (
 func newVolume(options Options) *Volume {
 	v := &Volume{
 		options: options, progress: new(progress.Tracker), replicaID: history.MakeReplicaID(), state: recovery.NewState(),
-		unlogged: new(deferral.UnloggedFiles), keys: new(keylock.Table), recalls: new(recall.Table),
+		unlogged: new(deferral.UnloggedFiles), keys: new(keylock.Table), recalls: new(recall.Table), journal: new(changejournal.Journal),
 	}
 	v.feed = new(changefeed.Feed)
 	v.keys.OnChangeLock = v.feed.ObserveLock
@@ -50,7 +51,7 @@ func newVolume(options Options) *Volume {
 		WitnessPath: options.WitnessPath, StateDirectory: options.StateDirectory, Lifecycle: v.lifecycle, Logger: options.Logger,
 	}
 	v.witnesses.Initialize()
-	v.link = &mirroring.Link{Lifecycle: v.lifecycle, Clock: options.Clock, CheckClock: v.checkClock}
+	v.link = &mirroring.Link{Lifecycle: v.lifecycle, Clock: options.Clock, CheckClock: v.checkClock, Journal: v.journal}
 	v.leaseEnd.Store(int64(NoLease))
 	return v
 }

@@ -38,7 +38,14 @@ func (v *Volume) recover() (err error) {
 		return fmt.Errorf("export directory %q is not the directory that state directory %q belongs to; %s",
 			v.options.ExportDirectory, v.options.StateDirectory, history.RollbackRemedy)
 	}
-	if err := errors.Join(v.store.RestoreQuotas(), v.store.RestoreProtectionFlags()); err != nil {
+	logged := r
+	if v.follower != nil {
+		logged, err = v.follower.ScanBatches(batches)
+	}
+	if err == nil {
+		err = v.journalLoggedChanges(logged)
+	}
+	if err := errors.Join(err, v.store.RestoreQuotas(), v.store.RestoreProtectionFlags()); err != nil {
 		return fmt.Errorf("recover export directory %q: %w", v.options.ExportDirectory, err)
 	}
 	if v.follower != nil {
@@ -47,6 +54,7 @@ func (v *Volume) recover() (err error) {
 			v.options.Logger.Error("the standby cannot apply its log, and cannot take over", "error", err,
 				"remedy", "none, if its primary is running, from which it will catch up; otherwise repair the cause and restart the server")
 			v.follower.ApplyErr = err
+			v.journal.Discard(err)
 			return nil
 		}
 	} else if err = r.Run(v.options.keepsExtensions); err == nil {

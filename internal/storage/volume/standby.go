@@ -76,6 +76,7 @@ func OpenStandby(options Options) (*Standby, error) {
 		v.options.Logger.Warn("this replica is stale", "error", rollbackErr, "remedy", "none, if the other replica serves; otherwise see `nelfs status`")
 	}
 	if _, err := os.Stat(marker); err == nil || rollbackErr != nil { // only a catch-up can make it current
+		v.journal.Discard(errors.New("the disk has gone back in time"))
 		if err := cmp.Or(s.markIncomplete(&v.state.History), v.lifecycle.Err()); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
@@ -252,7 +253,7 @@ func (s *Standby) finishFollowing() error {
 	case !f.IsComplete:
 		err = errors.New("its copy is incomplete")
 	default:
-		if err = f.Finish(); err != nil {
+		if err = cmp.Or(v.journalUnfinishedChanges(), f.Finish()); err != nil {
 			err = v.lifecycle.Fail(err)
 			break
 		}
@@ -318,7 +319,10 @@ func (s *Standby) StartCopy(primary *Identity, options treecopy.Options) (*treec
 		return nil, err
 	}
 	options.DetachedPath = filepath.Join(v.options.StateDirectory, backing.DetachedDirectoryName)
-	options.OnStep = func(step string) error { return cmp.Or(v.pairing.checkClock(), v.lifecycle.RunFailpoint(step)) }
+	options.OnStep = func(step string) error {
+		v.checkClock()
+		return cmp.Or(v.lifecycle.Err(), v.lifecycle.RunFailpoint(step))
+	}
 	options.RetryWithoutQuotas = v.store.RetryWithoutQuotas
 	options.SourceTime, options.OwnTime = v.getPairedTimes(primary)
 	return treecopy.NewCopier(v.GetTree(), options)
@@ -359,6 +363,7 @@ func (s *Standby) MarkForced() error {
 	v.roleMu.Lock()
 	v.state.History.MarkForced()
 	v.roleMu.Unlock()
+	v.journal.Discard(errors.New("the replica was forced"))
 	return cmp.Or(s.Checkpoint(), s.Checkpoint()) // the log falls back to the older one
 }
 
@@ -390,7 +395,7 @@ func (s *Standby) setState(shared *recovery.SharedState, state recovery.Follower
 		v.tree.AssignRoot(v.state.History.GetRoot())
 		v.follower = recovery.NewFollower(v.replica, &state)
 		s.replaceAppliedPosition(0) // an earlier one may be of another primary's log
-		err = v.follower.Start(s.replaceAppliedPosition)
+		err = v.follower.Start(s.replaceAppliedPosition, v.journal.AddIntent)
 	}
 	if err != nil {
 		err = v.lifecycle.Fail(err)

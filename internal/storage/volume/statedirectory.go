@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/backing"
+	"nelmark.example/nelfs/internal/storage/changejournal"
 	"nelmark.example/nelfs/internal/storage/history"
 	"nelmark.example/nelfs/internal/storage/orphan"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -96,7 +97,7 @@ func createState(options Options, isStandby bool, finish func(*Volume) error) er
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(createLog(options), lock.Close()); err != nil {
+	if err := errors.Join(changejournal.Remove(options.StateDirectory), createLog(options), lock.Close()); err != nil {
 		return err
 	}
 	v, err := load(options, isStandby)

@@ -26,6 +26,7 @@ import (
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/changefeed"
+	"nelmark.example/nelfs/internal/storage/changejournal"
 	"nelmark.example/nelfs/internal/storage/coherence"
 	"nelmark.example/nelfs/internal/storage/commit"
 	"nelmark.example/nelfs/internal/storage/deferral"
@@ -84,6 +85,9 @@ type Volume struct {
 	holds     *hold.Table
 	recalls   *recall.Table
 	link      *mirroring.Link
+	journal   *changejournal.Journal
+
+	isRecovered bool // load has succeeded, and Close has not run
 
 	// roleMu orders snapshots with changes of role, and guards follower, which is nil on a primary.
 	roleMu   sync.Mutex
@@ -119,6 +123,7 @@ func Open(options Options) (*Volume, error) {
 		err = fmt.Errorf("state directory %q is a standby's, which may be out of date; serve it as a mirrored volume or, to accept the loss, run `nelfs volume accept-rollback`",
 			options.StateDirectory)
 	} else if err = cmp.Or(v.witnesses.CheckStored(v.getHistoryEnd()), v.witnesses.CheckSuperseded()); err == nil {
+		v.journal.Discard(errors.New("the volume is not mirrored"))
 		err = v.start()
 	}
 	if err == nil {
@@ -169,11 +174,22 @@ func load(options Options, isNewStandby bool) (_ *Volume, err error) {
 		v.follower = recovery.NewFollower(v.replica, &recovery.FollowerState{})
 	}
 	v.tree.SetSalt(history.GetSalt(v.replicaID)) // a checkpoint replaces both
-	return v, v.recover()
+	if err := v.openJournal(); err != nil {
+		return nil, err
+	}
+	if err := v.recover(); err != nil {
+		return nil, err
+	}
+	if v.journal.IsEnabled() {
+		v.lifecycle.Go(v.runJournalSaver)
+	}
+	v.isRecovered = true
+	return v, nil
 }
 
 // start makes a recovered primary serve.
 func (v *Volume) start() (err error) {
+	v.lockAndNoteProgress()
 	// After recovery: a file that it creates again is not new.
 	if v.startTime, err = v.clock.Read(); err != nil {
 		return err
@@ -221,6 +237,10 @@ func (v *Volume) Close() (err error) {
 	}
 	if v.log != nil {
 		err = cmp.Or(err, v.log.Close())
+	}
+	if v.isRecovered {
+		v.isRecovered = false
+		_ = v.journal.Close() // after a failure, the next start takes the stop for a crash
 	}
 	v.unlogged.CloseAll()
 	v.filler.Close()

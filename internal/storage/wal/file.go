@@ -18,7 +18,7 @@ const (
 	defaultRingSize = 64 << 20
 	minimumRingSize = 8 * blockSize
 
-	logFileName = "log"
+	LogFileName = "log"
 )
 
 var checkpointFileNames = [2]string{"checkpoint.0", "checkpoint.1"}
@@ -82,7 +82,7 @@ func (o *Options) removeFile(name string) error {
 }
 
 func (f *files) open(options Options) (err error) {
-	if f.ring, err = options.openFile(logFileName); err != nil {
+	if f.ring, err = options.openFile(LogFileName); err != nil {
 		return err
 	}
 	for index, name := range checkpointFileNames {
@@ -208,9 +208,9 @@ func (f *files) allocate(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	for _, name := range []string{logFileName, checkpointFileNames[0], checkpointFileNames[1]} {
+	for _, name := range []string{LogFileName, checkpointFileNames[0], checkpointFileNames[1]} {
 		size := f.getCheckpointFileSize()
-		if name == logFileName {
+		if name == LogFileName {
 			size = blockSize + f.ringSize
 		}
 		file, err := os.OpenFile(filepath.Join(directory, name), os.O_WRONLY|os.O_CREATE, 0o600)

@@ -49,7 +49,7 @@ func (l *Log) recover(restore func([]byte) error, replay func(Position, []byte) 
 	}
 	l.needsMigration = fileHeader.Version == 1
 	// The last block comes first, so that a wrong ringSize cannot allocate more than the file's size.
-	if _, err := readBlocks(f.ring, logFileName, f.ringSize, blockSize); err != nil {
+	if _, err := readBlocks(f.ring, LogFileName, f.ringSize, blockSize); err != nil {
 		return err
 	}
 	if fileHeader.Sequence == ringUnformatted {
@@ -64,7 +64,7 @@ func (l *Log) recover(restore func([]byte) error, replay func(Position, []byte) 
 	// On the heap, the copy of a ring that is mostly unused would stay resident until a garbage collection.
 	data, err := unix.Mmap(-1, 0, int(f.ringSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
-		return fmt.Errorf("allocate %d bytes to read %s: %w", f.ringSize, logFileName, err)
+		return fmt.Errorf("allocate %d bytes to read %s: %w", f.ringSize, LogFileName, err)
 	}
 	defer func() { _ = unix.Munmap(data) }() // fails only for invalid arguments
 	var (
@@ -72,7 +72,7 @@ func (l *Log) recover(restore func([]byte) error, replay func(Position, []byte) 
 		newest checkpoint
 		group  errgroup.Group
 	)
-	group.Go(func() error { return readFull(f.ring, logFileName, blockSize, data) })
+	group.Go(func() error { return readFull(f.ring, LogFileName, blockSize, data) })
 	group.Go(func() (err error) {
 		newest, err = f.readCheckpoint()
 		return err
@@ -131,7 +131,7 @@ func (l *Log) decodeRing(ring ringImage, newest checkpoint) (ringContents, error
 	name := getDiscardFileName(contents.end)
 	if _, err = os.Stat(filepath.Join(l.options.Directory, name)); errors.Is(err, fs.ErrNotExist) {
 		err = newCorruptionError("the last batch, at position %d (offset %d of %s), is damaged and may have been durable (creating the file %s drops only that batch, with its acknowledged calls)",
-			contents.end, blockSize+contents.end%ring.ringSize, logFileName, name)
+			contents.end, blockSize+contents.end%ring.ringSize, LogFileName, name)
 	}
 	return contents, err
 }
@@ -169,7 +169,7 @@ func readFull(file File, name string, offset uint64, data []byte) error {
 
 // readFileHeader also sets f.ringFormat.
 func (f *files) readFileHeader() (header, error) {
-	block, err := readBlocks(f.ring, logFileName, 0, blockSize)
+	block, err := readBlocks(f.ring, LogFileName, 0, blockSize)
 	if err != nil {
 		return header{}, err
 	}
@@ -178,7 +178,7 @@ func (f *files) readFileHeader() (header, error) {
 	case ok && h.Version != 1 && h.Version != formatVersion:
 		return h, fmt.Errorf("log has format version %d, and this program reads versions 1 to %d; run the version of nelfs that wrote it", h.Version, formatVersion)
 	case !ok || h.End < minimumRingSize || h.End%blockSize != 0 || h.Version == 1 && h.Sequence != ringFormatted:
-		return h, newCorruptionError("the file header of %s is damaged", logFileName)
+		return h, newCorruptionError("the file header of %s is damaged", LogFileName)
 	}
 	f.ringFormat = ringFormat{h.Identity, h.End}
 	return h, nil

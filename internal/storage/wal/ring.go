@@ -31,7 +31,7 @@ func (r ringImage) getWriteID(position Position) writeID {
 
 func (r ringImage) newDamagedBatchError(start, durable Position) error {
 	return newCorruptionError("the batch at position %d (offset %d of %s) is damaged or overwritten, although the log was durable up to position %d",
-		start, blockSize+start%r.ringSize, logFileName, durable)
+		start, blockSize+start%r.ringSize, LogFileName, durable)
 }
 
 func newOversizedBatchError(start, end, ringStart Position) error {
@@ -65,7 +65,7 @@ func (r ringImage) decodeBatches(start, durable Position) (ringContents, error) 
 		durable, contents.lastOpening = max(durable, id.start), max(contents.lastOpening, id.opening)
 	}
 	if contents.lastOpening == math.MaxUint32 {
-		return contents, newCorruptionError("a sector of %s has opening %d, which has no successor", logFileName, contents.lastOpening)
+		return contents, newCorruptionError("a sector of %s has opening %d, which has no successor", LogFileName, contents.lastOpening)
 	}
 	for {
 		id, state := r.findBatch(contents.end)

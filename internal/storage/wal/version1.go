@@ -84,7 +84,7 @@ func (r version1Ring) checkCommitRecord(options Options, end Position) error {
 	}
 	switch h, ok := decodeHeader(block, commitMagic); {
 	case !ok && !r.isLastBatchEnd(end):
-		return newCorruptionError("%s is damaged, and so is the batch at position %d of %s, which may have been durable", commitFileName, end, logFileName)
+		return newCorruptionError("%s is damaged, and so is the batch at position %d of %s, which may have been durable", commitFileName, end, LogFileName)
 	case ok && h.Identity == r.identity && end < h.End: // the first release leaves the file when it replaces the log
 		return fmt.Errorf("%w (deleting the file %s drops only that batch, with its acknowledged calls)", r.newDamagedBatchError(end, h.End), commitFileName)
 	}
