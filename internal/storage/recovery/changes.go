@@ -43,6 +43,23 @@ func (r *Redo) VisitUnfinishedChanges(visit ChangeVisitor) error {
 	return err
 }
 
+// ListUnsyncedFiles returns the files whose creation a power loss may have lost. They must not be
+// opened before the redo: ext4 reports corruption for an inode in a part of its table that was never written.
+func (r *Redo) ListUnsyncedFiles() map[protocol.FileID]bool {
+	files := map[protocol.FileID]bool{}
+	for _, change := range r.finished {
+		if change.position > r.syncedPosition && change.end.Effects != nil {
+			files[change.end.Effects.NewFile.ID] = true
+		}
+	}
+	for _, change := range r.unfinished {
+		if change.intent.IsCreation() {
+			files[change.intent.File] = true
+		}
+	}
+	return files
+}
+
 // ScanBatches returns a Redo, which must not be run, with the changes in the standby's own log.
 func (f *Follower) ScanBatches(batches []ReceivedBatch) (*Redo, error) {
 	scan := NewRedo(f.replica)

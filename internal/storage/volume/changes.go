@@ -50,6 +50,9 @@ func (v *Volume) journalLoggedChanges(logged *recovery.Redo) error {
 		v.journal.AddIntent(in, created, position)
 		all.AddIntent(in, created)
 	})
+	for id := range logged.ListUnsyncedFiles() {
+		delete(all.Files, id)
+	}
 	v.journal.ExplainCrash(all.Files)
 	return err
 }
