@@ -59,10 +59,11 @@ type tokens chan struct{}
 
 // Server serves volumes.
 type Server struct {
-	options Options
-	owned   []*volume.Volume // those of Options.Volumes
-	ctx     context.Context  // ends at Close, or once every owned volume has stopped
-	cancel  context.CancelCauseFunc
+	recovery recoveryState
+	options  Options
+	owned    []*volume.Volume // those of Options.Volumes
+	ctx      context.Context  // ends at Close, or once every owned volume has stopped
+	cancel   context.CancelCauseFunc
 
 	acceptCount     atomic.Uint64
 	socketCount     atomic.Int64 // running calls of serveTLS
@@ -147,13 +148,14 @@ func (s *Server) serveTLS(socket *tls.Conn, acceptNumber uint64, handlers map[st
 	defer s.socketCount.Add(-1)
 	// A deadline, since rpc.AdmitHandshake suspends it in the queue. Setting one fails only after Close.
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	err := socket.HandshakeContext(rpc.WithProgressCheck(s.ctx, s.noteQueuedClient))
+	takesNotices := false // the handshake calls the check only for such a client
+	err := socket.HandshakeContext(rpc.WithHoldCheck(rpc.WithProgressCheck(s.ctx, s.noteQueuedClient), func() (isHeld, isProgressing bool) {
+		takesNotices = true
+		return s.checkRecovery()
+	}))
 	_ = socket.SetDeadline(time.Time{})
-	if err == nil && s.options.Ready != nil {
-		select {
-		case <-s.options.Ready:
-		case <-s.ctx.Done():
-		}
+	if err == nil && !s.waitUntilReady(takesNotices) {
+		err = io.EOF
 	}
 	state := socket.ConnectionState()
 	switch {

@@ -27,6 +27,7 @@ type Disk struct {
 
 // Open implements Storage.
 func (d Disk) Open() (Volume, error) {
+	defer d.reportRecovery()()
 	opened, err := openChecked(d, func() (*volume.Volume, error) { return volume.Open(d.Options) })
 	return diskVolume{opened, d}, err
 }
@@ -36,8 +37,15 @@ func (d Disk) OpenStandby() (Standby, error) {
 	if err := os.MkdirAll(d.Options.ExportDirectory, 0o700); err != nil {
 		return nil, err
 	}
+	defer d.reportRecovery()()
 	opened, err := openChecked(d, func() (*volume.Standby, error) { return volume.OpenStandby(d.Options) })
 	return diskStandby{opened, d}, err
+}
+
+// reportRecovery lets the server show waiting clients the progress of the next opening, until end is called.
+func (d *Disk) reportRecovery() (end func()) {
+	d.Options.OnRecoveryStep, end = d.Server.BeginRecovery()
+	return end
 }
 
 // AcceptRollback implements Storage. The disk may date from before the volume was removed and added again.

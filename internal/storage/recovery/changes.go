@@ -73,5 +73,6 @@ func (f *Follower) ScanBatches(batches []ReceivedBatch) (*Redo, error) {
 			return nil, err
 		}
 	}
+	scan.syncedPosition = 0 // that was of the primary's tree
 	return scan, nil
 }

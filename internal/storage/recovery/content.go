@@ -34,5 +34,8 @@ func (t contentTable) add(change loggedChange) {
 }
 
 func (replica *Replica) restoreContents(contents contentTable) error {
-	return backing.RestoreFiles(replica.Store, contents, replica.RestoreContent)
+	return backing.RestoreFiles(replica.Store, contents, func(file protocol.FileID, expected *backing.Content) error {
+		replica.OnProgress()
+		return replica.RestoreContent(file, expected)
+	})
 }

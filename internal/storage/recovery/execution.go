@@ -33,6 +33,7 @@ func (r *Redo) applyIntent(change loggedChange, newID protocol.FileID, mayBeAckn
 	if change.intent.Op == protocol.OpWrite {
 		operation.Execute = fsop.RepeatWrite
 	}
+	r.replica.OnProgress()
 	e := &redoExecution{replica: r.replica, mayBeAcknowledged: mayBeAcknowledged}
 	e.Execution = r.replica.Executor.MakeExecution(e, change.id, change.intent)
 	e.NewID = newID

@@ -3,6 +3,7 @@ package recovery
 import (
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/record"
@@ -12,19 +13,20 @@ import (
 )
 
 // maxPrefetchCount bounds the threads that wait for the disk.
-const maxPrefetchCount = 32
+const maxPrefetchCount = 64
 
-// Prefetcher reads the inodes and directory entries that a standby's intents name, in parallel and while their outcomes are
-// on the way. No read reaches a standby, so its caches are cold, and the Follower would wait for one miss at a time.
+// Prefetcher reads the inodes and directory entries that intents name, in parallel. A Follower and a Redo apply one change at a
+// time, and would wait for one cache miss at a time: no read reaches a standby, and a power loss empties every cache.
 // It changes nothing, and may run beside the Follower.
 type Prefetcher struct {
-	tree   *tree.Tree
-	tokens chan struct{}
+	tree        *tree.Tree
+	tokens      chan struct{}
+	directories directoryNames
 }
 
-// NewPrefetcher returns the Prefetcher of a standby's tree.
+// NewPrefetcher returns a Prefetcher for t.
 func NewPrefetcher(t *tree.Tree) *Prefetcher {
-	return &Prefetcher{t, make(chan struct{}, maxPrefetchCount)}
+	return &Prefetcher{tree: t, tokens: make(chan struct{}, maxPrefetchCount), directories: directoryNames{tree: t}}
 }
 
 // Start prefetches for the intents of batch. wait returns once that has ended, and has closed its descriptors.
@@ -34,33 +36,73 @@ func (p *Prefetcher) Start(batch *record.ShippedBatch) (wait func()) {
 	_ = batch.ForEachRecord(func(position wal.Position, data []byte) error {
 		next, err := record.Decode(position, data)
 		if err == nil && next.Intent != nil {
-			group.Go(func() { p.prefetchIntent(next.Intent) })
+			group.Go(func() {
+				p.tokens <- struct{}{}
+				defer func() { <-p.tokens }()
+				for _, entry := range listEntries(next.Intent) {
+					p.prefetchEntry(entry)
+				}
+			})
 		}
 		return err
 	})
 	return group.Wait
 }
 
-func (p *Prefetcher) prefetchIntent(in *record.Intent) {
-	p.tokens <- struct{}{}
-	defer func() { <-p.tokens }()
-	p.prefetchEntry(in.Entry)
-	if p.prefetchEntry(in.Source); !in.IsCreation() {
-		p.prefetchEntry(record.EntryName{Parent: in.File})
+// Prefetch reads what a recovery with r's records needs. It precedes that recovery.
+func (r *Redo) Prefetch() {
+	p, isSkipped, isSeen := NewPrefetcher(r.replica.Tree), r.ListUnsyncedFiles(), map[record.EntryName]bool{}
+	var group errgroup.Group
+	group.SetLimit(maxPrefetchCount)
+	prefetch := func(in *record.Intent) {
+		for _, entry := range listEntries(in) {
+			if !isSkipped[entry.Parent] && !isSeen[entry] {
+				isSeen[entry] = true
+				group.Go(func() error {
+					p.prefetchEntry(entry)
+					r.replica.OnProgress()
+					return nil
+				})
+			}
+		}
 	}
+	for _, change := range r.finished {
+		if change.intent != nil && change.position > r.syncedPosition {
+			prefetch(change.intent)
+		}
+	}
+	for _, change := range r.unfinished {
+		prefetch(change.intent)
+	}
+	_ = group.Wait() // the recovery reports any error that a prefetch meets
 }
 
-// prefetchEntry reads only the inode of entry.Parent if entry.Name is empty.
+// listEntries returns what applying in reads. An entry without a name stands for the inode of its Parent, which may be zero.
+func listEntries(in *record.Intent) [3]record.EntryName {
+	entries := [3]record.EntryName{in.Entry, in.Source}
+	if !in.IsCreation() {
+		entries[2].Parent = in.File
+	}
+	return entries
+}
+
 func (p *Prefetcher) prefetchEntry(entry record.EntryName) {
 	if entry.Parent == (protocol.FileID{}) {
 		return
 	}
-	file, err := p.tree.OpenFile(entry.Parent, unix.O_PATH)
-	if err != nil {
+	if entry.Name == "" {
+		file, _ := p.tree.OpenFile(entry.Parent, unix.O_PATH)
+		file.Close()
 		return
 	}
-	defer file.Close()
-	if entry.Name != "" {
-		_ = unix.Fstatat(file.FD, entry.Name, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW)
+	directory, err := p.directories.openDirectory(entry.Parent)
+	if err == nil {
+		lookUp(directory, entry.Name)
+		directory.Close()
 	}
+}
+
+// lookUp brings the entry name, or its absence, into the kernel's caches.
+func lookUp(directory *tree.File, name string) {
+	_ = unix.Fstatat(directory.FD, name, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW)
 }

@@ -23,4 +23,6 @@ type Replica struct {
 	Log      *wal.Log // nil until its records have been read
 	Stages   *largewrite.Directory
 	Executor *fsop.Executor
+	// OnProgress is called for each step of a recovery, from several goroutines.
+	OnProgress func()
 }

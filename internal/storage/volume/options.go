@@ -38,6 +38,8 @@ type Options struct {
 	// OnForeignChange is told of each change that another process makes in the
 	// export directory. If it is nil, there must be none while the volume is open.
 	OnForeignChange func(treewatch.Report)
+	// OnRecoveryStep, unless it is nil, is called while a recovery makes progress, and for each change that a standby applies. It must not block.
+	OnRecoveryStep func()
 	// keepsExtensions is for AcceptRollback; see recovery.Redo.Run.
 	keepsExtensions bool
 
@@ -69,6 +71,9 @@ func (o *Options) setDefaults() {
 	o.MaxJournalSize = cmp.Or(o.MaxJournalSize, changejournal.DefaultMaxSize)
 	o.ListingCapacity = cmp.Or(o.ListingCapacity, readdir.DefaultCapacity)
 	o.ReplayTimeout = cmp.Or(o.ReplayTimeout, visibility.DefaultReplayTimeout)
+	if o.OnRecoveryStep == nil {
+		o.OnRecoveryStep = func() {}
+	}
 	if o.Clock == nil {
 		o.Clock = readBootClock
 	}

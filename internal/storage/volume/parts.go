@@ -45,7 +45,7 @@ func newVolume(options Options) *Volume {
 		FlushDelay: options.FlushDelay, SyncInterval: options.SyncInterval,
 	}
 	v.records.Initialize()
-	v.replica = &recovery.Replica{Store: v.store, State: v.state, Stages: v.stages, Executor: v.executor}
+	v.replica = &recovery.Replica{Store: v.store, State: v.state, Stages: v.stages, Executor: v.executor, OnProgress: options.OnRecoveryStep}
 	v.witnesses = &history.Witnesses{
 		History: &v.state.History, GetDurablePosition: func() uint64 { return v.log.GetDurablePosition() },
 		WitnessPath: options.WitnessPath, StateDirectory: options.StateDirectory, Lifecycle: v.lifecycle, Logger: options.Logger,

@@ -43,6 +43,7 @@ func (v *Volume) recover() (err error) {
 		logged, err = v.follower.ScanBatches(batches)
 	}
 	if err == nil {
+		logged.Prefetch()
 		err = v.journalLoggedChanges(logged)
 	}
 	if err := errors.Join(err, v.store.RestoreQuotas(), v.store.RestoreProtectionFlags()); err != nil {

@@ -112,9 +112,14 @@ func AdmitHandshake(hello *tls.ClientHelloInfo) error {
 	if s == nil {
 		return nil
 	}
+	_ = s.SetDeadline(time.Time{}) // fails only after Close
+	if takesNotices(hello) {
+		if err := s.sendNoticesWhileHeld(hello.Context()); err != nil {
+			return err
+		}
+	}
 	admitted, leave := handshakes.enter()
 	context.AfterFunc(hello.Context(), leave)
-	_ = s.SetDeadline(time.Time{}) // fails only after Close
 	var err error
 	if takesNotices(hello) {
 		err = s.sendNoticesUntil(hello.Context(), admitted)

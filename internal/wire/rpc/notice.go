@@ -31,12 +31,47 @@ const (
 type (
 	progressCheckKey struct{}
 	noticeHandlerKey struct{}
+	holdCheckKey     struct{}
 )
 
 // WithProgressCheck returns the context for a server's handshake. A queue notice
 // is sent only if isProgressing, which is called whenever one is due, returns true.
 func WithProgressCheck(ctx context.Context, isProgressing func() bool) context.Context {
 	return context.WithValue(ctx, progressCheckKey{}, isProgressing)
+}
+
+// HoldCheck reports whether a handshake must wait before it enters the queue, and whether the server is making progress meanwhile.
+type HoldCheck func() (isHeld, isProgressing bool)
+
+// WithHoldCheck returns the context for a server's handshake. check applies only to a client that takes queue notices.
+func WithHoldCheck(ctx context.Context, check HoldCheck) context.Context {
+	return context.WithValue(ctx, holdCheckKey{}, check)
+}
+
+// sendNoticesWhileHeld returns at once without a HoldCheck.
+func (s *socket) sendNoticesWhileHeld(ctx context.Context) error {
+	check, _ := ctx.Value(holdCheckKey{}).(HoldCheck)
+	for lastNotice := (time.Time{}); check != nil; {
+		isHeld, isProgressing := check()
+		if !isHeld {
+			break
+		}
+		if time.Since(lastNotice) >= NoticeInterval {
+			if lastNotice = time.Now(); s.hasPeerClosed() {
+				return errPeerClosed
+			} else if isProgressing {
+				if _, err := s.Write([]byte(notice)); err != nil {
+					return errPeerClosed
+				}
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(firstNoticeDelay):
+		}
+	}
+	return nil
 }
 
 func takesNotices(hello *tls.ClientHelloInfo) bool {
