@@ -78,6 +78,8 @@ test-differential: prepare-test
 # At least 500 failovers under load. Each round is a cluster that suffers every fault. The check of their delay needs an idle machine.
 test-failover: prepare-test
 	$(LONG_TEST) ./test/mirror -run TestFaultsUnderLoad -rounds 28 -parallel 4 -check-delay
+	$(LONG_TEST) ./test/mirror -run 'SlowReplica|ReadLoad'
+	$(LONG_TEST) ./internal/mirror/replica -run Incremental -absence-rounds 20
 	$(LONG_TEST) ./test/deploy -run Repair
 
 # Compares latencies, so it needs an idle machine.

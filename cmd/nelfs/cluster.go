@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nelmark.example/nelfs/internal/dev/localcluster"
+	"nelmark.example/nelfs/internal/dev/loopimage"
 )
 
 func init() {
@@ -41,6 +42,13 @@ func init() {
 		func(_ *cobra.Command, cluster *localcluster.Cluster, arguments []string) error {
 			return cluster.CutPower(arguments[0])
 		})
+	var latency loopimage.Latency
+	flags := addCommand("slow-disk --dir DIR NODE", "Slow a server's disk down or, without options, restore its speed", 1,
+		func(_ *cobra.Command, cluster *localcluster.Cluster, arguments []string) error {
+			return cluster.SetDiskLatency(arguments[0], latency)
+		}).Flags()
+	flags.DurationVar(&latency.Read, "read", 0, "time of each read from the device, such as 5ms")
+	flags.DurationVar(&latency.Flush, "flush", 0, "time of each flush of the device, such as 400ms")
 	addCommand("down --dir DIR", "Unmount and stop everything, and keep the data", 0,
 		func(_ *cobra.Command, cluster *localcluster.Cluster, _ []string) error { return cluster.Down() })
 }
@@ -63,6 +71,7 @@ func newClusterUpCommand(directory *string) *cobra.Command {
 	flags.StringVar(&settings.GroupFile, "group-file", "", "the servers' group `file` (default /etc/group)")
 	flags.StringVar(&settings.Disk, "disk", settings.Disk, "image (a loop device per server) or directory (DIR's own file system)")
 	flags.StringVar(&settings.FileSystem, "file-system", settings.FileSystem, "file system of the images: ext4 or xfs")
+	flags.BoolVar(&settings.WriteCache, "write-cache", false, "simulate the images' devices, so that they can be slow, and lose unflushed writes")
 	flags.BoolVar(&settings.IsHard, "hard", false, "make the mounts' calls wait for as long as a server is away")
 	flags.DurationVar(&settings.Lease.Duration, "lease", 0, "how long a cut-off mount keeps its locks and unlinked files (default 1m)")
 	flags.DurationVar(&settings.Delay.Duration, "delay", 0, "time added to each network round trip, such as 200us")

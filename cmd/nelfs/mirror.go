@@ -49,6 +49,9 @@ func init() {
 	addAdminCommand(volumeCommand, "compare NAME", "Verify that a volume's two replicas are identical, while it is in use", 1,
 		func(admin administrator, arguments []string) error { return admin.compareReplicas(arguments[0]) })
 
+	addAdminCommand(volumeCommand, "rescan NAME", "Make a volume's standby catch up by a scan of every file, as after chattr on the primary's tree", 1,
+		func(admin administrator, arguments []string) error { return admin.rescanVolume(arguments[0]) })
+
 	var acceptsLoss bool
 	addAdminCommand(volumeCommand, "force-primary NAME SERVER", "Serve a volume from a stale replica, or after etcd has lost its record", 2,
 		func(admin administrator, arguments []string) error {
@@ -145,6 +148,22 @@ func (a administrator) switchPrimary(volume, target string) error {
 }
 
 func getOther(pair []string, server string) string { return pair[1-slices.Index(pair, server)] }
+
+// rescanVolume returns once the standby is in sync again.
+func (a administrator) rescanVolume(volume string) error {
+	servers, err := a.listReplicas(volume, "")
+	if err != nil {
+		return err
+	}
+	primary, _, err := failover.TakeSurvey(a.ctx, a.NewClient(), servers).FindPrimary(volume)
+	if err == nil {
+		err = a.callServer(a.ctx, primary, failover.RescanRoute, volume, nil)
+	}
+	if err == nil {
+		_, err = a.waitForSync(a.ctx, volume)
+	}
+	return err
+}
 
 func (a administrator) compareReplicas(volume string) error {
 	ctx, cancel := context.WithTimeout(a.ctx, switchTimeout)

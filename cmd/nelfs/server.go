@@ -17,6 +17,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/mirror/coordinator"
 	"nelmark.example/nelfs/internal/mirror/failover"
+	"nelmark.example/nelfs/internal/mirror/health"
 	"nelmark.example/nelfs/internal/ops/revocation"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/state/identity"
@@ -167,7 +168,7 @@ func newManager(
 			options.GetLease = func() time.Duration { return volumeOptions.getOptions(name).GetLease() }
 			options.WitnessPath = settings.GetWitnessPath(credentials.GetName(), name)
 			options.OnForeignChange = func(report treewatch.Report) { foreignChanges.Store(name, report) }
-			return failover.Disk{Name: name, ID: serverVolume.ID, Options: options, Server: service, CatchUpRate: settings.CatchUpRate}
+			return failover.Disk{Name: name, ID: serverVolume.ID, Options: options, Server: service, CatchUpRate: settings.CatchUpRate, Monitor: health.NewMonitor(options.StateDirectory)}
 		},
 	})
 }

@@ -36,4 +36,4 @@ In `internal/mirror/replica`: `TestCatchUpCopiesAppendOnlyAndImmutableFiles`, an
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
 | Backups, restores and failover | error or delay | A failover or `volume move` | Quota limits end, since they belong to the disk | Set them on both servers |
-| Backups, restores and failover | wrong answer | A project ID or inode flag is changed on the primary's tree, and the volume fails over before the standby's next catch-up | Both replicas have the old value | [Restart the standby's server](../../docs/guide/mirroring.md#projects) after the change |
+| Backups, restores and failover | wrong answer | A project ID or inode flag is changed on the primary's tree, and the volume fails over before the standby's next catch-up | Both replicas have the old value | [Run `nelfs volume rescan`](../../docs/guide/mirroring.md#projects) after the change |

@@ -13,7 +13,12 @@ import (
 
 var injectBugs = flag.Bool("inject-bugs", false, "run the tests against each injected bug")
 
-// Each bug has the arguments of a run that must fail, and a pattern of its output.
+const (
+	replicaTests = "../../internal/mirror/replica "
+	differs      = "Should be empty, but was"
+)
+
+// Each bug has the arguments of a `go test` that must fail, and a pattern of its output.
 var injectedBugs = map[string]struct {
 	injectedbug.Bug
 	arguments, symptom string
@@ -50,6 +55,38 @@ var injectedBugs = map[string]struct {
 		injectedbug.Bug{Original: `DeriveKey("directory offsets")`, Replacement: "DeriveKey(v.options.StateDirectory)"},
 		"-run=UnderLoad -rounds=1 -faults=switch", "offset changed its meaning|stream repeated",
 	},
+	"a catch-up ignores the standby's own journal": {
+		injectedbug.Bug{Original: "append(segments, ownSegments...)", Replacement: "append(segments, ownSegments[:0]...)"},
+		replicaTests + "-run=Incremental -absence-rounds=3", differs,
+	},
+	"a catch-up starts at the later replica's position": {
+		injectedbug.Bug{Original: "position := min(a.End, b.End);", Replacement: "position := max(a.End, b.End);"},
+		replicaTests + "-run=Snapshot", differs,
+	},
+	"a restart trusts the tree": {
+		injectedbug.Bug{Original: "options.Watch.GetGeneration(), hasGap: true}", Replacement: "options.Watch.GetGeneration()}"},
+		replicaTests + "-run=FindsForeign", differs,
+	},
+	"a running replica ignores foreign changes": {
+		injectedbug.Bug{Original: "if generation != j.generation {", Replacement: "if generation != j.generation && false {"},
+		replicaTests + "-run=FindsForeign", differs,
+	},
+	"the log explains any ctime": {
+		injectedbug.Bug{Original: "attributes.ChangeTime.Compare(crashTime) <= 0", Replacement: "crashTime.Seconds >= 0"},
+		replicaTests + "-run=FindsForeign", differs,
+	},
+	"a recovery does not journal the log": {
+		injectedbug.Bug{Original: "v.journal.AddIntent(in, created, position)", Replacement: ""},
+		replicaTests + "-run=UnsavedChanges", differs,
+	},
+	"an interrupted copy is trusted": {
+		injectedbug.Bug{Original: "j.surveyCount = epochNonce, false, isCopying, 0", Replacement: "j.surveyCount = epochNonce, false, isCopying && false, 0"},
+		replicaTests + "-run=InterruptedCatchUp", differs,
+	},
+	"load counts as a slow disk": {
+		injectedbug.Bug{Original: "own.ServiceTime >= minServiceRatio*other.ServiceTime", Replacement: "true"},
+		"-run=ReadLoad", "disk is slow",
+	},
 }
 
 func TestInjectedBugsAreDetected(t *testing.T) {
@@ -59,7 +96,7 @@ func TestInjectedBugsAreDetected(t *testing.T) {
 	for name, entry := range injectedBugs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			failure := entry.RequireFailure(t, append([]string{"."}, strings.Fields(entry.arguments)...)...)
+			failure := entry.RequireFailure(t, strings.Fields(entry.arguments)...)
 			require.Regexp(t, entry.symptom, failure)
 			t.Log(regexp.MustCompile("(" + entry.symptom + ").*").FindString(failure))
 		})

@@ -308,6 +308,12 @@ func (c *Cluster) CutPower(node string) {
 	require.NoError(c.t, c.launcher.run("power-loss", node))
 }
 
+// SetDiskLatency runs `nelfs cluster slow-disk`. It requires Options.WriteCache.
+func (c *Cluster) SetDiskLatency(node string, readTime, flushTime time.Duration) {
+	c.t.Helper()
+	require.NoError(c.t, c.launcher.run("slow-disk", fmt.Sprintf("--read=%v --flush=%v %s", readTime, flushTime, node)))
+}
+
 // Down runs `nelfs cluster down`.
 func (c *Cluster) Down() {
 	c.t.Helper()

@@ -291,6 +291,21 @@ func (c *Cluster) mountDisk(node Node) error {
 	return image.Mount()
 }
 
+// SetDiskLatency slows the disk of the named server down, until the next call, power loss or Down.
+func (c *Cluster) SetDiskLatency(name string, latency loopimage.Latency) error {
+	return c.changeNode(name, func(node Node) error {
+		switch {
+		case node.Role != pki.RoleServer:
+			return fmt.Errorf("%s is not a server", name)
+		case c.Settings.Disk != DiskImage || !c.Settings.WriteCache:
+			return errors.New("a slow disk needs `cluster up --disk image --write-cache`; run `cluster down` first")
+		case latency.Read < 0 || latency.Flush < 0:
+			return fmt.Errorf("--read and --flush: expected non-negative durations, got %v and %v", latency.Read, latency.Flush)
+		}
+		return c.GetImage(node).SetLatency(latency)
+	})
+}
+
 // GetImage returns the disk that a server has with DiskImage.
 func (c *Cluster) GetImage(server Node) loopimage.Image {
 	return loopimage.Image{Path: server.getPath("disk.img"), Mountpoint: server.getPath("disk"), FileSystem: c.Settings.FileSystem, HasWriteCache: c.Settings.WriteCache}

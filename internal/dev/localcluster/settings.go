@@ -34,12 +34,12 @@ type Settings struct {
 	// CacheServers is the number of further servers, which have no volume.
 	CacheServers int                   `toml:"cache_servers,omitempty"`
 	Caches       config.CacheSelection `toml:"caches,omitempty"`
+	// WriteCache gives the images a volatile write cache; see loopimage.Image.
+	WriteCache bool `toml:"write_cache,omitempty"`
 
 	// The remaining settings have no flag.
 	ImageSize int64    `toml:"image_size"` // in bytes; applies to new images
 	RootHosts []string `toml:"root_hosts"`
-	// WriteCache gives the images a volatile write cache; see loopimage.Image.
-	WriteCache bool `toml:"write_cache,omitempty"`
 	// Proxies holds, by node and server name, an address that the node
 	// connects to instead of the server's own.
 	Proxies map[string]map[string]string `toml:"proxies,omitempty"`

@@ -207,6 +207,14 @@ func (i Image) FailReads() (endErrors func() error, _ error) {
 	return func() error { return setErrors("") }, setErrors("1")
 }
 
+// Latency is the time that a device takes for a request. It serves one request at a time.
+type Latency struct{ Read, Flush time.Duration }
+
+// SetLatency slows the device down until the next call or Unmount. It requires HasWriteCache.
+func (i Image) SetLatency(latency Latency) error {
+	return os.NewSyscallError("set the latency of "+i.Path, unix.Setxattr(i.getBackingPath(), latencyAttribute, fmt.Appendf(nil, "%d %d", latency.Read, latency.Flush), 0))
+}
+
 // Unmount returns once the image's mount and loop device are gone.
 func (i Image) Unmount() error {
 	if err := removeMountpoint(i.Mountpoint); err != nil {

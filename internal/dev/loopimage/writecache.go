@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -23,6 +24,8 @@ const (
 	powerLossAttribute = "user.power-loss"
 	// While readErrorAttribute has a value that is not empty, every read fails.
 	readErrorAttribute = "user.read-error"
+	// latencyAttribute has the nanoseconds that each read and each flush take, as two numbers.
+	latencyAttribute = "user.latency"
 	// atomicBlockSize is the unit that the simulated disk never tears.
 	atomicBlockSize = 4096
 	// maxUnflushedSize is the capacity of the cache. A full cache flushes itself.
@@ -55,6 +58,7 @@ type writeCache struct {
 	unflushedSize int
 	hasLostPower  bool
 	failsReads    bool
+	latency       Latency
 }
 
 // mountWriteCache mounts a writeCache for image at path, and opens it. Its process
@@ -114,7 +118,7 @@ func (*writeCache) Open(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fu
 
 func (c *writeCache) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	return fuse.ReadResultData(buffer[:in.Size]), c.runRequest(func() error {
-		if c.failsReads {
+		if time.Sleep(c.latency.Read); c.failsReads {
 			return unix.EIO
 		}
 		_, err := c.image.ReadAt(buffer[:in.Size], int64(in.Offset))
@@ -144,6 +148,7 @@ func (c *writeCache) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (ui
 
 func (c *writeCache) Fsync(<-chan struct{}, *fuse.FsyncIn) fuse.Status {
 	return c.runRequest(func() error {
+		time.Sleep(c.latency.Flush)
 		c.flushLocked()
 		return nil
 	})
@@ -151,13 +156,19 @@ func (c *writeCache) Fsync(<-chan struct{}, *fuse.FsyncIn) fuse.Status {
 
 func (c *writeCache) flushLocked() { c.versions, c.unflushedSize = map[int64][][]byte{}, 0 }
 
-// SetXAttr switches read errors, or cuts the power. The share of blocks that revert varies between power
+// SetXAttr switches read errors, sets the latency, or cuts the power. The share of blocks that revert varies between power
 // losses, since some faults need a large write to survive whole, and others to vanish.
 func (c *writeCache) SetXAttr(_ <-chan struct{}, _ *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	if name == readErrorAttribute {
 		return c.runRequest(func() error {
 			c.failsReads = len(value) > 0
 			return nil
+		})
+	}
+	if name == latencyAttribute {
+		return c.runRequest(func() error {
+			_, err := fmt.Sscan(string(value), &c.latency.Read, &c.latency.Flush)
+			return err
 		})
 	}
 	if name != powerLossAttribute {

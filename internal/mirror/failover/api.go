@@ -17,6 +17,7 @@ const (
 	RetireRoute       = "POST /v1/mirrors/retire-standby"
 	ForceRoute        = "POST /v1/mirrors/force"
 	CompareRoute      = "POST /v1/mirrors/compare"
+	RescanRoute       = "POST /v1/mirrors/rescan"
 	ConfirmCloseRoute = "POST /v1/mirrors/confirm-close"
 	RecoverRoute      = "POST /v1/coordinator/recover"
 )
@@ -38,6 +39,7 @@ func Register(routes *control.Server, m *Manager, c *coordinator.Coordinator) fu
 		RetireRoute:       control.JSON(func(r *http.Request, name string) (any, error) { return nil, m.RetireStandby(r.Context(), name) }),
 		ForceRoute:        control.JSON(func(r *http.Request, name string) (any, error) { return nil, m.Force(r.Context(), name) }),
 		CompareRoute:      control.JSON(func(r *http.Request, name string) (replica.Report, error) { return m.Compare(r.Context(), name) }),
+		RescanRoute:       control.JSON(func(_ *http.Request, name string) (any, error) { return nil, m.Rescan(name) }),
 		ConfirmCloseRoute: control.JSON(func(_ *http.Request, name string) (any, error) { return nil, m.ConfirmClose(name) }),
 		RecoverRoute:      control.JSON(func(*http.Request, any) (any, error) { return nil, c.ForceMembership() }),
 	} {

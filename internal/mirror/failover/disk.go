@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/mirror/health"
 	"nelmark.example/nelfs/internal/mirror/replica"
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/storage/volume"
@@ -23,6 +24,8 @@ type Disk struct {
 	Server  *server.Server
 	// CatchUpRate is in bytes per second; zero selects the default.
 	CatchUpRate int64
+	// Monitor outlasts the changes of role. Without it, a slow replica stays in service.
+	Monitor *health.Monitor
 }
 
 // Open implements Storage.
@@ -83,7 +86,9 @@ type diskVolume struct {
 func (v diskVolume) Attach() { v.disk.Server.Attach(v.disk.Name, v.Volume) }
 
 func (v diskVolume) NewPrimary(membership replica.Membership) Primary {
-	return replica.NewPrimary(v.Volume, membership, v.disk.Options.Logger)
+	primary := replica.NewPrimary(v.Volume, membership, v.disk.Options.Logger)
+	primary.SetMonitor(v.disk.Monitor)
+	return primary
 }
 
 type diskStandby struct {
@@ -97,5 +102,5 @@ func (s diskStandby) Promote() (Volume, error) {
 }
 
 func (s diskStandby) NewFollower(dial func(context.Context) (net.Conn, error)) Follower {
-	return replica.NewFollower(s.Standby, replica.FollowerOptions{Dial: dial, BytesPerSecond: s.disk.CatchUpRate, Logger: s.disk.Options.Logger})
+	return replica.NewFollower(s.Standby, replica.FollowerOptions{Dial: dial, BytesPerSecond: s.disk.CatchUpRate, Logger: s.disk.Options.Logger, Monitor: s.disk.Monitor})
 }

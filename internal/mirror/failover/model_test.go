@@ -341,6 +341,8 @@ func (r *modelReplica) shipLog(ctx context.Context, membership replica.Membershi
 
 func (p modelPrimary) Close() { p.stopShipping() }
 
+func (modelPrimary) Rescan() error { return nil }
+
 func (p modelPrimary) GetStatus() replica.PrimaryStatus {
 	defer p.lock()()
 	return replica.PrimaryStatus{IsInSync: p.isInSync}

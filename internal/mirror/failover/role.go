@@ -10,6 +10,7 @@ import (
 
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/mirror/coordinator"
+	"nelmark.example/nelfs/internal/mirror/health"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -52,6 +53,8 @@ type role struct {
 	// displaced is the latest claim, until this replica serves or is forced.
 	displaced displacement
 	lastEpoch uint64 // in which this process has served
+	// slownessSwitches limits how often this replica hands the volume over because it is slow.
+	slownessSwitches health.Backoff
 
 	mu         sync.Mutex
 	assignment assignment

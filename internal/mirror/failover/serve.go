@@ -52,6 +52,10 @@ func (s *service) run(ctx context.Context) error {
 		} else if ctx.Err() == nil {
 			s.publishState(err)
 		}
+		if s.prepareSlownessSwitch(ctx) {
+			s.flushBeforeHandover()
+			return errNotPrimary
+		}
 		var timer <-chan time.Time
 		if s.term != nil || err != nil {
 			timer = time.After(floorInterval)
@@ -72,6 +76,21 @@ func (s *service) run(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// prepareSlownessSwitch reports whether the standby is to take over, since it is much faster than this replica.
+func (s *service) prepareSlownessSwitch(ctx context.Context) bool {
+	const minSwitchInterval = time.Minute
+	if s.term == nil {
+		return false
+	}
+	cause := s.term.primary.GetStatus().Slowness
+	if cause == nil || !s.slownessSwitches.HasElapsed(time.Now()) || s.prepareCommand(ctx, false) != nil {
+		return false
+	}
+	s.slownessSwitches.Increase(time.Now(), minSwitchInterval)
+	s.logger.Warn("handing the volume over to the standby", "cause", cause, "remedy", "repair this server, and see `nelfs status`")
+	return true
 }
 
 // flushBeforeHandover keeps a planned stop from being a crash for deferred writes. It

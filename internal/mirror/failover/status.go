@@ -51,6 +51,9 @@ func (m *Manager) GetStatus() map[string]Status {
 		if current.term != nil {
 			primary := current.term.primary.GetStatus()
 			status.IsInSync, status.Lag, status.HasLease = primary.IsInSync, primary.Lag, primary.HasLease
+			if primary.Slowness != nil {
+				status.Error = cmp.Or(status.Error, primary.Slowness.Error())
+			}
 		} else if current.follower != nil {
 			follower := current.follower.GetStatus()
 			status.FileCount, status.TotalFileCount = follower.FileCount, follower.TotalFileCount
@@ -100,6 +103,19 @@ func (m *Manager) Compare(ctx context.Context, name string) (replica.Report, err
 		return follower.Verify(ctx)
 	}
 	return replica.Report{}, errors.New("this server is not the volume's standby")
+}
+
+// Rescan makes the standby of the named volume, whose primary this server is, catch up by a scan.
+func (m *Manager) Rescan(name string) error {
+	r, err := m.findMirrored(name)
+	if err != nil {
+		return err
+	}
+	current := r.getState().term
+	if current == nil {
+		return errNotPrimary
+	}
+	return current.primary.Rescan()
 }
 
 func (m *Manager) findMirrored(name string) (*role, error) {

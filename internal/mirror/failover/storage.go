@@ -62,6 +62,7 @@ type Standby interface {
 type Primary interface {
 	ServeConnection(socket net.Conn, server string)
 	GetStatus() replica.PrimaryStatus
+	Rescan() error
 	Close()
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nelmark.example/nelfs/internal/mirror/health"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/volume"
@@ -23,6 +24,7 @@ type attachment struct {
 	heardAt          time.Duration
 	leaseEnd         time.Duration
 	dropCause        error
+	health           health.Report
 
 	// The catch-up.
 	tracker     *volume.ChangeTracker

@@ -62,6 +62,20 @@ func (s *Service) ListSegments(request *Request[SegmentRequest], page *SegmentPa
 	return nil
 }
 
+// Rescan drops the standby, and makes its next catch-up scan the tree.
+func (p *Primary) Rescan() error {
+	cause := errors.New("an administrator has asked for a scan")
+	p.reviewMu.Lock()
+	defer p.reviewMu.Unlock()
+	if p.dropStandby(cause); p.GetStatus().Standby != "" {
+		return errors.New("the primary cannot record that the standby is out of sync; check etcd")
+	}
+	p.offerMu.Lock()
+	defer p.offerMu.Unlock()
+	p.volume.GetJournal().Discard(cause)
+	return p.volume.GetJournal().Save()
+}
+
 // findDifferences returns all that may differ between the two trees, or nil if the catch-up must scan.
 func (f *Follower) findDifferences(primary *remote, joined *JoinReply) (*treecopy.Changes, error) {
 	journal := f.standby.GetJournal()

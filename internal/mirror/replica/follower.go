@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"nelmark.example/nelfs/internal/mirror/health"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/volume"
@@ -39,6 +40,7 @@ type FollowerOptions struct {
 	Dial           func(context.Context) (net.Conn, error) // to the current primary
 	BytesPerSecond int64                                   // 0 selects DefaultBytesPerSecond
 	Logger         *slog.Logger                            // nil selects slog.Default
+	Monitor        *health.Monitor                         // may be nil
 
 	// Tests set these.
 	ignoresLogStream bool
@@ -139,7 +141,9 @@ func (f *Follower) run(ctx context.Context) {
 			f.options.Logger.Warn("the standby is not following its primary; retrying", "error", err)
 		}
 		f.verifications.Wait()
-		if delay = min(2*delay, maxRetryDelay); !hasCopyFailed {
+		if delay = min(2*delay, maxRetryDelay); isExclusion(err) {
+			delay = exclusionRetryDelay
+		} else if !hasCopyFailed {
 			delay = minRetryDelay
 		}
 		select {
@@ -159,7 +163,7 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 		return false, err
 	}
 	joinCtx, cancel := context.WithTimeout(ctx, joinTimeout)
-	joined, err := call[JoinReply](joinCtx, data, "Join", &JoinRequest{version, f.standby.GetReplicaID(), f.standby.GetWitness(), record.FormatVersion, f.standby.GetTree().Has32BitTimes(), f.standby.GetJournal().IsEnabled()})
+	joined, err := call[JoinReply](joinCtx, data, "Join", &JoinRequest{version, f.standby.GetReplicaID(), f.standby.GetWitness(), record.FormatVersion, f.standby.GetTree().Has32BitTimes(), f.standby.GetJournal().IsEnabled(), f.options.Monitor.ReadReport()})
 	if cancel(); err != nil {
 		return false, err
 	}
@@ -228,7 +232,7 @@ func (f *Follower) grantLeases(primary *remote, leases *channel, reconnect func(
 		if renewal.StandbyFloor, renewal.IsReady = f.standby.GetClockFloor(), isReady.Load(); renewal.IsReady {
 			timeout = renewTimeout
 		}
-		renewal.Baseline = f.standby.GetJournal().GetSavedBaseline()
+		renewal.Baseline, renewal.Health = f.standby.GetJournal().GetSavedBaseline(), f.options.Monitor.ReadReport()
 		// A connection that has gone silent may never fail by itself.
 		redial := time.AfterFunc(timeout, reconnect)
 		ctx, cancel := context.WithTimeout(primary.ctx, timeout)

@@ -377,6 +377,7 @@ func TestCatchUpScansWithoutACompleteJournal(t *testing.T) {
 		"empty disk": func() {
 			require.NoError(t, errors.Join(os.RemoveAll(disk.Options.StateDirectory), os.RemoveAll(disk.Options.ExportDirectory), os.Mkdir(disk.Options.ExportDirectory, 0o700)))
 		},
+		"rescan":          func() { require.NoError(t, p.primary.Rescan()) },
 		"removed journal": func() { require.NoError(t, os.Remove(journalPath)) },
 		"damaged journal": func() {
 			file := openFile(t, journalPath, os.O_WRONLY)
@@ -426,4 +427,46 @@ func TestCatchUpScansASnapshotOfAFollowingStandby(t *testing.T) {
 	p.waitUntilInSync()
 	require.Empty(t, p.verify().Differences)
 	require.False(t, p.follower.GetStatus().IsIncremental)
+}
+
+// Only the log has these changes, and a large file's ctime does not make the catch-up compare all of it.
+func TestCatchUpCopiesUnsavedChangesAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	p := newJournaledPair(t, "ext4")
+	p.stopStandby()
+	p.disks[0].Options.SyncInterval = time.Hour
+	p.restartPrimary(p.stopPrimary)
+	require.NoError(t, errors.Join(p.volume.GetJournal().Survey(t.Context()), p.volume.GetJournal().Save()))
+	c := newCaller(t, p.volume, "caller")
+	file, _ := c.create("large")
+	write := file.NewRequest(protocol.OpWrite)
+	write.Offset, write.Data = largeFileSize/2, makeData(100)
+	require.Zero(t, c.call(write).Errno)
+	require.NoError(t, p.volume.EndSession(c.connection.Session))
+	p.disks[0].Options.SyncInterval = p.disks[1].Options.SyncInterval
+	p.restartPrimary(func() { p.cutPower(p.disks[0], p.stopPrimary) })
+	p.returnStandby()
+	status := p.requireCatchUp(true)
+	require.Empty(t, p.verify().Differences)
+	require.Less(t, status.ByteCount, uint64(largeFileSize/10))
+}
+
+// Neither journal names the data of a file that only the former primary has removed.
+func TestInterruptedCatchUpCompletesTheFilesThatItHasCreated(t *testing.T) {
+	t.Parallel()
+	p := newJournaledPair(t, "ext4")
+	p.disconnectStandby()
+	c := newCaller(t, p.volume, "caller")
+	require.Zero(t, c.call(machine.NewRequest(protocol.OpUnlink, "large")).Errno)
+	require.NoError(t, p.volume.EndSession(c.connection.Session))
+	p.waitUntil("the file is freed", func() bool { return p.disks[0].CountOrphans() == 0 })
+	p.promoteStandby()
+
+	p.resetConnections(false)
+	p.startStandby(2 << 20)
+	p.waitUntil("a part of the file is copied", func() bool { return p.follower.GetStatus().ByteCount >= 4<<20 })
+	p.stopStandby()
+	p.returnStandby()
+	p.requireCatchUp(true)
+	require.Empty(t, p.verify().Differences)
 }

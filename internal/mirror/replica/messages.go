@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"nelmark.example/nelfs/internal/mirror/health"
 	"nelmark.example/nelfs/internal/storage/changejournal"
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/volume"
@@ -42,6 +43,7 @@ type JoinRequest struct {
 	FormatVersion int
 	Has32BitTimes bool // in the standby's file system
 	HasJournal    bool // the standby keeps a changejournal.Journal
+	Health        health.Report
 }
 
 // JoinReply also proves that the replica is not in the in-sync set.
@@ -73,6 +75,7 @@ type Renewal struct {
 	// The standby adds these.
 	StandbyFloor volume.ClockFloor
 	IsReady      bool // its copy is complete and durable
+	Health       health.Report
 }
 
 // RoundRequest asks for the changes since the previous round.

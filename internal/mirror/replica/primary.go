@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"nelmark.example/nelfs/internal/mirror/health"
 	"nelmark.example/nelfs/internal/storage/volume"
 )
 
@@ -53,7 +54,7 @@ const (
 // Primary serves one standby at a time.
 //
 // Invariant: unless the record is known to have no standby, every flush waits for
-// the standby's, and every reply for its lease. Lock order: reviewMu, mu.
+// the standby's, and every reply for its lease. Lock order: reviewMu, offerMu, mu.
 type Primary struct {
 	volume     *volume.Volume
 	membership Membership
@@ -71,6 +72,8 @@ type Primary struct {
 	standby         *attachment // or nil
 	connectionCount int
 	disconnectedAt  time.Duration
+	monitor         *health.Monitor // may be nil
+	judge           health.Judge
 }
 
 // NewPrimary requires that the record has no standby. v may be serving calls.
@@ -156,6 +159,7 @@ type PrimaryStatus struct {
 	IsInSync bool
 	HasLease bool          // no other replica can have taken over
 	Lag      time.Duration // the age of the batch that it has yet to flush
+	Slowness error         // why the standby should take over, or nil
 }
 
 // GetStatus never waits for the network or a disk.
@@ -165,6 +169,7 @@ func (p *Primary) GetStatus() (status PrimaryStatus) {
 	if a := p.standby; a != nil {
 		status = PrimaryStatus{Standby: a.server, IsInSync: p.record == recordsStandby && a.dropCause == nil, Lag: a.getLagLocked()}
 	}
+	status.Slowness = p.judge.GetPrimarySlowness()
 	status.HasLease = p.record == recordsNone || p.standby != nil && p.volume.ReadClock() < p.standby.leaseEnd
 	return status
 }
@@ -208,6 +213,7 @@ func (p *Primary) Close() {
 func (p *Primary) review() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.reviewHealthLocked()
 	a := p.standby
 	if a == nil || p.ctx.Err() != nil {
 		return

@@ -61,6 +61,9 @@ func (s *Service) Join(request *JoinRequest, reply *JoinReply) error {
 	if p.dropStandby(errors.New("it has started again")); p.GetStatus().Standby != "" {
 		return errors.New("the primary cannot record that the standby is out of sync; check etcd")
 	}
+	if err := p.checkHealth(request.Health); err != nil {
+		return err
+	}
 	usage, err := v.GetTree().GetUsage()
 	if err := cmp.Or(err, p.setStandby("", 0)); err != nil {
 		return fmt.Errorf("the primary cannot confirm its role: %w", err)
@@ -82,7 +85,7 @@ func (s *Service) Join(request *JoinRequest, reply *JoinReply) error {
 func (s *Service) Renew(request *Request[Renewal], reply *Renewal) error {
 	p, v, granted := s.primary, s.primary.volume, &request.Argument
 	err := s.runLocked(request.Token, func(a *attachment) error {
-		if a.heardAt = v.ReadClock(); !granted.PrimaryTime.IsZero() {
+		if a.heardAt, a.health = v.ReadClock(), granted.Health; !granted.PrimaryTime.IsZero() {
 			a.leaseEnd, a.isReady = max(a.leaseEnd, granted.PrimaryClock+primaryLease), a.isReady || granted.IsReady && a.isAttached
 			p.updateLeaseLocked()
 		}

@@ -10,6 +10,7 @@ const (
 	DetachedDirectoryName  = "detached"
 	PairingName            = "pairing"
 	ChangeJournalName      = "changes"
+	ProbeName              = "probe"
 	RollbackMarkerName     = "rolled-back"
 	AcceptedRollbackName   = "rollback-accepted"
 )
