@@ -1,6 +1,7 @@
 package fault_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,6 +35,8 @@ func TestCallWaitsForARedoThatMakesProgress(t *testing.T) {
 	require.NoError(t, group.Wait())
 
 	cluster.CutPower("server0")
+	image := cluster.GetImage(0) // the replay of the file system's journal has cached the directories
+	require.NoError(t, errors.Join(image.Unmount(), image.Mount()))
 	cluster.SetDiskLatency("server0", readTime, 0)
 	start := time.Now()
 	group.Go(func() error { return os.Mkdir(filepath.Join(root, "new"), 0o755) })

@@ -107,14 +107,14 @@ func TestVolumeLeavesASlowReplica(t *testing.T) {
 	}
 }
 
-// Both disks are equal. Reads queue on the primary's, and would on the other after a switch.
+// All disks are equal. Reads queue on the primary's, and would on the other after a switch.
 func TestReadLoadCausesNoSwitch(t *testing.T) {
 	t.Parallel()
 	const readerCount, observationTime = 16, 25 * time.Second
 	p := startPair(t, separateLayout, "ext4", 0)
 	path := filepath.Join(filepath.Dir(p.GetReplicaPath(p.primary, p.volume)), "cold")
 	require.NoError(t, os.WriteFile(path, make([]byte, 4096), 0o600))
-	for _, server := range []int{p.primary, p.standby} {
+	for server := range p.serverCount {
 		p.SetDiskLatency(getNodeName(server), 5*time.Millisecond, 5*time.Millisecond)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
