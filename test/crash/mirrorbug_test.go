@@ -21,7 +21,7 @@ var mirrorBugs = []injectedBug{
 	{"standby cuts off synced payloads", "range f.syncedAhead", "range f.syncedAhead[:0]"},
 	{"standby does not sync payloads", "err = writer.Sync()", "writer.Close()"},
 	{"catch-up is not checkpointed", "for range 2 { // the log falls back", "for range 0 { // the log falls back"},
-	{"catch-up misses changes", "c.Link.TrackChange(in, end.Effects.NewFile.ID)", ""},
+	{"catch-up misses changes", "c.Link.TrackChange(in, end.Effects.NewFile.ID, position)", ""},
 }
 
 func TestFailoverCheckersDetectInjectedBugs(t *testing.T) {

@@ -65,7 +65,7 @@ var injectedBugs = []injectedBug{
 	{"mirror: the standby acknowledges before its flush", lostEffect, "if flushes {", "if false {"},
 	{"mirror: the primary goes on alone without the record", lostEffect, `p.changeRecordLocked("", 0, recordsNone)):`, `p.changeRecordLocked("", 0, recordsNone) || true):`},
 	{"mirror: a stale replica is promoted", lostEffect, "case record.Standby == c.self && c.follower != nil:", "case c.follower != nil:"},
-	{"mirror: a catch-up misses changes", lostEffect + "|replicas differ|no catch-up", "c.Link.TrackChange(in, end.Effects.NewFile.ID)", ""},
+	{"mirror: a catch-up misses changes", lostEffect + "|replicas differ|no catch-up", "c.Link.TrackChange(in, end.Effects.NewFile.ID, position)", ""},
 	{"mirror: a catch-up omits the locks", "two lock holders|lock fencing", "return s.setState(&state, recovery.FollowerState{", "state.Locks = nil\nreturn s.setState(&state, recovery.FollowerState{"},
 }
 
