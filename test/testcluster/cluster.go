@@ -59,6 +59,7 @@ type Options struct {
 	Proxy        bool     // route each client's connections through a Proxy
 	// ServerProxy routes the connections between servers through a Proxy for each Channel.
 	ServerProxy bool
+	ServerDelay time.Duration // which each such Proxy adds to a round trip
 }
 
 // NoClients is the value of Options.Clients for a cluster without mounts.
@@ -90,10 +91,10 @@ func Start(t testing.TB, options Options) *Cluster {
 	c := &Cluster{t: t, local: &localcluster.Cluster{Directory: directory, Settings: settings}}
 	c.proxies, c.local.Settings.Proxies = map[proxyKey]*Proxy{}, map[string]map[string]string{}
 	if options.Proxy {
-		c.startProxies(c.local.ListClients())
+		c.startProxies(c.local.ListClients(), 0)
 	}
 	if options.ServerProxy {
-		c.startProxies(c.local.ListServers())
+		c.startProxies(c.local.ListServers(), options.ServerDelay)
 	}
 	require.NoError(t, config.Write(localcluster.GetSettingsPath(directory), c.local.Settings))
 	c.launcher, err = startLauncher(binary, directory, environment)

@@ -5,16 +5,19 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"nelmark.example/nelfs/internal/dev/localcluster"
+	"nelmark.example/nelfs/internal/sys/netdelay"
 )
 
 // Proxy relays the TCP connections from one node to one server, and injects
 // network faults into them. It runs in the test process; see serializeGCWithForks.
 type Proxy struct {
 	target string
+	delay  time.Duration // added to each round trip
 
 	mutex   sync.Mutex
 	changed sync.Cond // signals a change of blocked or links
@@ -43,7 +46,7 @@ type proxyKey struct {
 	channel Channel
 }
 
-func (c *Cluster) startProxies(sources []localcluster.Node) {
+func (c *Cluster) startProxies(sources []localcluster.Node, delay time.Duration) {
 	for _, source := range sources {
 		addresses := map[string]string{}
 		for _, server := range c.local.ListServers() {
@@ -51,7 +54,7 @@ func (c *Cluster) startProxies(sources []localcluster.Node) {
 			require.NoError(c.t, err)
 			var channels [2]*Proxy
 			for channel := range channels {
-				proxy := &Proxy{target: server.GetEndpoint().Address, links: map[*link]bool{}}
+				proxy := &Proxy{target: server.GetEndpoint().Address, delay: delay, links: map[*link]bool{}}
 				proxy.changed.L = &proxy.mutex
 				c.t.Cleanup(proxy.ResetConnections)
 				channels[channel], c.proxies[proxyKey{source.GetName(), server.Index, Channel(channel)}] = proxy, proxy
@@ -168,7 +171,8 @@ func (p *Proxy) relayConnection(client *net.TCPConn, received []byte) {
 	if err != nil {
 		return
 	}
-	defer server.Close()
+	delayedServer := netdelay.Wrap(server, p.delay)
+	defer delayedServer.Close()
 	sockets := &link{directionToServer: client, directionToClient: server.(*net.TCPConn)}
 	p.mutex.Lock()
 	p.links[sockets] = true
@@ -176,17 +180,16 @@ func (p *Proxy) relayConnection(client *net.TCPConn, received []byte) {
 
 	var group sync.WaitGroup
 	group.Go(func() {
-		p.relayDirection(sockets, directionToServer, io.MultiReader(bytes.NewReader(received), client))
+		p.relayDirection(sockets, directionToServer, io.MultiReader(bytes.NewReader(received), client), delayedServer)
 	})
-	p.relayDirection(sockets, directionToClient, server)
+	p.relayDirection(sockets, directionToClient, delayedServer, client)
 	group.Wait()
 	p.mutex.Lock()
 	delete(p.links, sockets)
 	p.mutex.Unlock()
 }
 
-func (p *Proxy) relayDirection(sockets *link, direction int, source io.Reader) {
-	destination := sockets[1-direction]
+func (p *Proxy) relayDirection(sockets *link, direction int, source io.Reader, destination io.Writer) {
 	buffer := make([]byte, 64<<10)
 	for {
 		count, readError := source.Read(buffer)
@@ -196,7 +199,7 @@ func (p *Proxy) relayDirection(sockets *link, direction int, source io.Reader) {
 		}
 		p.mutex.Unlock()
 		if readError != nil {
-			_ = destination.CloseWrite() // The destination may be gone too.
+			_ = sockets[1-direction].CloseWrite() // The destination may be gone too.
 			return
 		}
 		// After a failed write the source is still drained: the opposite
