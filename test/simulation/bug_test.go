@@ -47,7 +47,7 @@ var injectedBugs = []injectedBug{
 	{"a lost lock goes unnoticed", "lock fencing", "request.LockSession != 0 &&", "false &&"},
 	{"orphans are reaped before reassertion", "early reap", "return t.unknownCount == 0", "return true"},
 	{"a write does not wait for page recalls", "stale pages", "unanswered := call.WaitForRecalls(batch)", "unanswered := call.WaitForRecalls(nil)"},
-	{"other clients see deferred writes", "lost write", "err := v.flushForReader(file)", "var err error"},
+	{"other clients see deferred writes", "lost write", "err := v.flushForReader(call, file)", "var err error"},
 	{"readers do not wait for a replay", "stale read|not linearizable", "if !v.Marks.MayAwaitReplays() ||", "if true ||"},
 	{"a forfeit is not reported", "lost write", "write.writer.hasFailed, write.writer.hasLostWrites = true, true", ""},
 	{"close does not flush", "lost write", "if retainedCount == 0 {", "if retainedCount >= 0 {"},

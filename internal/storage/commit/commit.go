@@ -103,6 +103,7 @@ var preparations = map[protocol.Op]func(*plan) error{
 // has stopped the volume.
 func (c *Committer) Execute(call *fscall.Call, changes ChangeSet, setResult func(session.Result)) (session.Result, error) {
 	p := &plan{committer: c, call: call, changes: changes}
+	call.DelaysFlushes = call.Request.Op != protocol.OpWrite // an in-place write changes its file in the preparation
 	result, err := c.mutateTree(p, call.Request.Op)
 	if err == nil {
 		p.consumeReservation(result.Count)
@@ -114,7 +115,7 @@ func (c *Committer) Execute(call *fscall.Call, changes ChangeSet, setResult func
 	}
 	p.unlock()
 	if err == nil {
-		err = c.finishSharedAppend(p)
+		err = c.flushAfterUnlock(p)
 	}
 	return result, err
 }
@@ -157,6 +158,9 @@ func (c *Committer) mutateTree(p *plan, op protocol.Op) (session.Result, error) 
 		return session.Result{Errno: fscall.GetErrno(err)}, nil
 	case p.unchanged != nil:
 		return *p.unchanged, nil
+	}
+	if err := c.View.FlushSeenWrites(p.call); err != nil {
+		return session.Result{}, err
 	}
 	defer c.View.Gate.Leave(p.call)
 	if !c.View.Gate.Admit(p.call) {

@@ -131,13 +131,12 @@ func (c *Committer) reserveIntent(p *plan) (data []byte, reservation *wal.Reserv
 	}
 }
 
-// finishSharedAppend makes p durable if it is such an append. The caller has
+// flushAfterUnlock makes durable what the reply to p depends on. The caller has
 // released p's locks and still holds its slot, so a retransmission waits too.
-func (c *Committer) finishSharedAppend(p *plan) error {
-	if p.unflushedPosition == 0 {
-		return nil
+func (c *Committer) flushAfterUnlock(p *plan) error {
+	if p.unflushedPosition != 0 || len(p.call.SeenPositions) > 0 {
+		// The next holder of the inode lock is queued on this P. It now runs without waiting for a thread to wake.
+		runtime.Gosched()
 	}
-	// The next holder of the inode lock is queued on this P. It now runs without waiting for a thread to wake.
-	runtime.Gosched()
-	return c.Records.Flush(p.unflushedPosition)
+	return cmp.Or(c.View.FlushSeenWrites(p.call), c.Records.Flush(p.unflushedPosition))
 }

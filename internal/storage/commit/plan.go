@@ -41,7 +41,7 @@ type plan struct {
 	changesGroups     bool            // see resolve.DirectoryCache.BeginGroupChange
 	unchanged         *session.Result // set if the call succeeds with no change
 	isPayloadAdmitted bool            // by Committer.payloads
-	unflushedPosition uint64          // see finishSharedAppend
+	unflushedPosition uint64          // see flushAfterUnlock
 }
 
 // binding is a locked name and the file that it refers to.
@@ -193,7 +193,7 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 	for _, locked := range files {
 		var flushErr error
 		if !deferral.MayShareFlush(p.call.Request) {
-			flushErr = c.View.FlushWrites(locked.ID, p.call.Session.ID)
+			flushErr = c.View.FlushWrites(p.call, locked.ID, p.call.Session.ID)
 		}
 		if err := cmp.Or(flushErr, c.View.Stat(locked)); err != nil {
 			return err

@@ -49,6 +49,11 @@ type Call struct {
 	ClientWait       ClientWait
 	detach           detachState
 
+	// While DelaysFlushes is true, the call sees writes that are not durable, and adds their log positions
+	// to SeenPositions. visibility.View.FlushSeenWrites must then precede its reply, and any change.
+	DelaysFlushes bool
+	SeenPositions []uint64
+
 	tracker      *progress.Tracker
 	generation   *progress.Generation // counts the call while it runs
 	resumeTokens chan struct{}        // the call has one of these, unless this is nil

@@ -94,7 +94,7 @@ func (w *InPlaceWrite) openTarget() (err error) {
 	if w.target, err = m.Tree.OpenFile(w.File, flags); err != nil {
 		return err
 	}
-	if err := m.View.FlushWrites(w.File, 0); err != nil { // so that priorSize holds after a crash
+	if err := m.View.FlushWrites(w.call, w.File, 0); err != nil { // so that priorSize holds after a crash
 		return err
 	}
 	if err := w.waitToSaveUndoRecord(); err != nil || !w.intent.IsAppendOnly {

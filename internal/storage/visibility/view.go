@@ -1,7 +1,7 @@
 // Package visibility decides what a call may see of a volume's pending changes, and when it must wait for them.
 //
 // Invariants:
-//   - No call sees data or a name that a crash could remove, except its own session's deferred writes.
+//   - No call sees data or a name that a crash could remove, except its own session's deferred writes. What counts is its reply.
 //   - No call uses a file that lacks acknowledged writes, until their replay has ended.
 //   - No call passes a mutation that its client may have reported as failed (Gate).
 //   - A directory shows only mtimes that the log has, and a file no hidden link.
@@ -54,8 +54,8 @@ func (v *View) Initialize(clock func() time.Duration) {
 	v.ResumeTokens = make(chan struct{}, maxResumedCallCount)
 }
 
-// LockForRead locks file in mode, and returns once all of its visible changes are durable. Without an error, the
-// caller must unlock the result.
+// LockForRead locks file in mode. Unless call.DelaysFlushes, it returns once all of the file's visible changes are
+// durable. Without an error, the caller must unlock the result.
 func (v *View) LockForRead(call *fscall.Call, file protocol.FileID, mode keylock.Mode) (keylock.Request, error) {
 	lock := lockorder.MakeInodeLock(file, mode)
 	v.Transfers.PrepareToLock(call, file)
@@ -63,7 +63,7 @@ func (v *View) LockForRead(call *fscall.Call, file protocol.FileID, mode keylock
 		return lock, err
 	}
 	v.Keys.Lock(lock)
-	err := v.flushForReader(file)
+	err := v.flushForReader(call, file)
 	if err != nil {
 		v.Keys.Unlock(lock)
 	}
@@ -144,18 +144,42 @@ func (v *View) IsDurable(file protocol.FileID) bool {
 func isSettled(m *record.Mark) bool { return m.Session == 0 || m.IsDurable }
 
 // flushForReader makes the writes to file durable, so that no call sees bytes that a crash could remove.
-func (v *View) flushForReader(file protocol.FileID) error {
+func (v *View) flushForReader(call *fscall.Call, file protocol.FileID) error {
 	m, _ := v.Marks.Find(file)
 	if isSettled(&m) {
 		return nil
 	}
-	return v.FlushLog(m.Position)
+	return v.flushOrDelay(call, m.Position)
 }
 
-// FlushWrites makes the deferred writes to file durable, unless they are of exceptSession.
-func (v *View) FlushWrites(file protocol.FileID, exceptSession uint64) error {
+// flushOrDelay makes the write at position durable, now or in FlushSeenWrites. A flush under the inode lock of
+// a shared log would stop its appends, so that each flush covered only a few; see journal/publish.md.
+func (v *View) flushOrDelay(call *fscall.Call, position uint64) error {
+	if !call.DelaysFlushes {
+		return v.FlushLog(position)
+	}
+	if !v.IsLogDurable(position) {
+		call.SeenPositions = append(call.SeenPositions, position)
+	}
+	return nil
+}
+
+// FlushSeenWrites makes the writes at call.SeenPositions durable, and clears call.DelaysFlushes. An error has stopped the volume.
+func (v *View) FlushSeenWrites(call *fscall.Call) error {
+	positions := call.SeenPositions
+	call.DelaysFlushes, call.SeenPositions = false, nil
+	for _, position := range positions {
+		if err := v.FlushLog(position); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FlushWrites makes the deferred writes to file durable, unless they are of exceptSession. It honors call.DelaysFlushes.
+func (v *View) FlushWrites(call *fscall.Call, file protocol.FileID, exceptSession uint64) error {
 	if m, _ := v.Marks.Find(file); m.Session != 0 && m.Session != exceptSession {
-		return v.FlushLog(m.Position)
+		return v.flushOrDelay(call, m.Position)
 	}
 	return nil
 }
@@ -167,5 +191,5 @@ func (v *View) SyncFile(call *fscall.Call, file protocol.FileID) error {
 	if err := v.WaitForReplay(call, file); err != nil {
 		return err
 	}
-	return v.FlushWrites(file, 0)
+	return v.FlushWrites(call, file, 0)
 }

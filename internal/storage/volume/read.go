@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -25,12 +26,14 @@ func (v *Volume) Read(call *fscall.Call) {
 	var err error
 	switch call.Request.Op {
 	case protocol.OpRead:
+		call.DelaysFlushes = call.Request.Mode == 0 // the parts of a large read share one lock, and only the first flushes
 		err = v.reader.ReadFile(call)
 	case protocol.OpReadDirectory:
 		err = v.reader.ListDirectory(call)
 	case protocol.OpSeek:
 		err = v.reader.SeekFile(call)
 	case protocol.OpSync:
+		call.DelaysFlushes = true
 		err = v.view.SyncFile(call, v.resolver.GetBaseID(&call.Request.Target))
 	case protocol.OpStage:
 		err = v.receivePart(call)
@@ -44,9 +47,10 @@ func (v *Volume) Read(call *fscall.Call) {
 		v.store.Reaper.WaitForRecentOrphans(call.BeforeClientWait)
 		fallthrough
 	default:
+		call.DelaysFlushes = true
 		err = v.reader.InspectPath(call)
 	}
-	call.SetError(err)
+	call.SetError(cmp.Or(v.view.FlushSeenWrites(call), err))
 }
 
 // receivePart executes an OpStage. A part that goes to a stage needs space of its own.
