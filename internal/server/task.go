@@ -121,7 +121,7 @@ func (t *task) Run() {
 // executeWithLocks also enqueues the reply.
 func (t *task) executeWithLocks() {
 	c, call := t.connection, t.call
-	call.BeforeClientWait, call.Detacher = t.prepareToWait, t
+	call.BeforeClientWait, call.BeforeLogWait, call.Detacher = t.prepareToWait, t.releaseToken, t
 	if call.Request.Op.IsMutation() {
 		_ = c.volume.Mutate(call) // an error has stopped the volume, which suppresses the reply
 	} else {

@@ -74,16 +74,14 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	// Without the outcome, recovery repeats the intent. That need not give the
 	// same result after a failure, or for an ID or a time that the intent lacks.
 	switch {
-	case end.Outcome.Errno != 0 || e.HasSynced || e.isReordered || in.NeedsOutcome():
+	case end.Outcome.Errno != 0 || e.HasSynced || in.NeedsOutcome():
 		if err := c.Log.Flush(position); err != nil {
 			return none, err
 		}
-	case mode == modeSharedAppend:
+	case mode == modeSharedAppend || e.isReordered: // other calls see a directory's mtime whether or not this one has unlocked
 		p.unflushedPosition = position
 	case mode == modeDeferred || mode == modeUnlogged:
-		if err := c.Records.WaitForDeferralWindow(position, in.Length); err != nil {
-			return none, err
-		}
+		p.unflushedPosition = c.Records.AddDeferredWrite(position, in.Length)
 		end.Outcome.Deferral = &protocol.Deferral{Position: position, Time: in.Time}
 		if request.IsNumbered {
 			end.Outcome.Deferral.Number = in.ChangeNumber
@@ -134,7 +132,7 @@ func (c *Committer) reserveIntent(p *plan) (data []byte, reservation *wal.Reserv
 // flushAfterUnlock makes durable what the reply to p depends on. The caller has
 // released p's locks and still holds its slot, so a retransmission waits too.
 func (c *Committer) flushAfterUnlock(p *plan) error {
-	if p.unflushedPosition != 0 || len(p.call.SeenPositions) > 0 {
+	if p.call.PrepareLogWait(); p.unflushedPosition != 0 || len(p.call.SeenPositions) > 0 {
 		// The next holder of the inode lock is queued on this P. It now runs without waiting for a thread to wake.
 		runtime.Gosched()
 	}

@@ -45,9 +45,11 @@ type Call struct {
 	// BeforeClientWait runs before the call waits for another client, whose
 	// answer may need the resources that this call holds. It may run repeatedly.
 	BeforeClientWait func()
-	Detacher         Detacher // nil if the call has no connection
-	ClientWait       ClientWait
-	detach           detachState
+	// BeforeLogWait, unless it is nil, runs once the call has no lock or descriptor left, and may still wait for the log or the standby.
+	BeforeLogWait func()
+	Detacher      Detacher // nil if the call has no connection
+	ClientWait    ClientWait
+	detach        detachState
 
 	// While DelaysFlushes is true, the call sees writes that are not durable, and adds their log positions
 	// to SeenPositions. visibility.View.FlushSeenWrites must then precede its reply, and any change.
@@ -103,6 +105,13 @@ func (c *Call) AllocateData(size int) []byte {
 	}
 	c.dataStorage, _ = dataBuffers.Get().(*[maxPooledDataSize]byte)
 	return c.dataStorage[:size]
+}
+
+// PrepareLogWait runs BeforeLogWait.
+func (c *Call) PrepareLogWait() {
+	if c.BeforeLogWait != nil {
+		c.BeforeLogWait()
+	}
 }
 
 // GetRequestID returns the ID under which the log and the session have a mutation.

@@ -7,12 +7,9 @@ import (
 	"nelmark.example/nelfs/internal/storage/wal"
 )
 
-// WaitForDeferralWindow blocks until the deferred write of size bytes at position may be acknowledged.
-func (l *Log) WaitForDeferralWindow(position wal.Position, size uint64) error {
-	if overduePosition := l.backlog.deferrals.Add(position, l.WAL.GetDurablePosition(), size, l.FlushDelay); overduePosition != 0 {
-		return l.WAL.Flush(overduePosition)
-	}
-	return nil
+// AddDeferredWrite returns the position that must be durable before the deferred write of size bytes at position is acknowledged, or zero.
+func (l *Log) AddDeferredWrite(position wal.Position, size uint64) (overduePosition wal.Position) {
+	return l.backlog.deferrals.Add(position, l.WAL.GetDurablePosition(), size, l.FlushDelay)
 }
 
 // EndDeferral makes every write that has been or will be acknowledged durable, on the standby too. It prepares a

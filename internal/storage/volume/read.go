@@ -50,6 +50,7 @@ func (v *Volume) Read(call *fscall.Call) {
 		call.DelaysFlushes = true
 		err = v.reader.InspectPath(call)
 	}
+	call.PrepareLogWait()
 	call.SetError(cmp.Or(v.view.FlushSeenWrites(call), err))
 }
 
