@@ -9,7 +9,8 @@ import (
 
 var mirrorBugs = []injectedBug{
 	{"standby acknowledges before its flush", "if flushes {", "if false {"},
-	{"primary does not wait for the standby", "!a.isFlushed && p.standby == a &&", "false &&"},
+	{"standby acknowledges overlapping batches before their flush", "r.standby.Flush()", "error(nil)"},
+	{"primary does not wait for the standby", "a.unlockAndWait(&a.flushed, isFlushed)", "_ = isFlushed\na.unlockAndWait(&a.flushed, nil)"},
 	{"standby applies every change before its flush", "!hasDurableIntent || !f.finished[0].followsFromIntent()", "!hasDurableIntent && false"},
 	{"promotion completes intents that are not durable", "f.replica.Log.Flush(math.MaxUint64)", "f.replica.Log.Flush(0)"},
 	{"standby keeps no alias notes", "return f.notes.add(own)", "return nil"},

@@ -61,7 +61,7 @@ var injectedBugs = []injectedBug{
 	{"mirror: a reply does not wait for the lease", staleAnswer, "return end == NoLease || v.options.Clock() < end", "return end != 1"},
 	{"mirror: the standby does not wait for the lease", staleAnswer, "return f.standby.ReadClock() - time.Duration(f.heardAt.Load())", "return 4 * (f.standby.ReadClock() - time.Duration(f.heardAt.Load()))"},
 	{"mirror: the lease has no margin", staleAnswer, "LeaseDuration * 85 / 100", "LeaseDuration * 150 / 100"},
-	{"mirror: a flush does not wait for the standby", lostEffect, "!a.isFlushed && p.standby == a &&", "false &&"},
+	{"mirror: a flush does not wait for the standby", lostEffect, "a.unlockAndWait(&a.flushed, isFlushed)", "_ = isFlushed\na.unlockAndWait(&a.flushed, nil)"},
 	{"mirror: the standby acknowledges before its flush", lostEffect, "if flushes {", "if false {"},
 	{"mirror: the primary goes on alone without the record", lostEffect, `p.changeRecordLocked("", 0, recordsNone)):`, `p.changeRecordLocked("", 0, recordsNone) || true):`},
 	{"mirror: a stale replica is promoted", lostEffect, "case record.Standby == c.self && c.follower != nil:", "case c.follower != nil:"},

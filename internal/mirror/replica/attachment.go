@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,16 +39,14 @@ type attachment struct {
 	isAttached, isReady bool
 	hasLogStream        atomic.Bool // set with the first sender
 	sender              *logSender  // nil until the standby opens a log stream
-	unflushedParts      []Part      // of one batch, until the standby has flushed it
-	shippedAt           time.Duration
-	isFlushed           bool // the last batch, by the standby
-	isWriting           bool // the last batch, to the primary's own disk
+	unflushedParts      []Part      // in the order of the log, until the standby has flushed them
 	payloads            payloadQueues
 	undoWaits           undoWaits
 
-	appliedPosition wal.Position  // the standby's tree has the records up to it
-	appliedWaits    []appliedWait // by ascending position, all above appliedPosition
-	progressedAt    time.Duration // when appliedPosition last grew, or fell behind
+	flushed, applied standbyProgress // of its log, by the End of a batch, and of its tree
+
+	writingEnd wal.Position  // of the batch that the primary is writing to its own disk, or zero
+	writeStart time.Duration // of that batch
 }
 
 func (a *attachment) resumeLocked(mirror volume.Mirror) {
@@ -62,19 +61,16 @@ func (a *attachment) Ship(batch *record.ShippedBatch) (wait func() error) {
 	p := a.primary
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	a.shippedAt, a.isFlushed, a.isWriting = p.volume.ReadClock(), false, true
+	end := batch.End
+	a.writingEnd, a.writeStart = end, p.volume.ReadClock()
+	isFlushed := a.addWaitLocked(&a.flushed, end)
 	a.addPartLocked(Part{*batch, true})
 	return func() error {
 		p.mu.Lock()
-		defer p.mu.Unlock()
-		for a.isWriting = false; !a.isFlushed && p.standby == a && p.volume.Err() == nil; {
-			changed, sender := p.changed, a.sender
-			p.mu.Unlock()
-			sender.pollUntil(changed)
-			if p.mu.Lock(); p.changed == changed {
-				p.waitLocked(nil)
-			}
+		if a.writingEnd == end {
+			a.writingEnd = 0
 		}
+		a.unlockAndWait(&a.flushed, isFlushed)
 		return p.volume.Err()
 	}
 }
@@ -98,12 +94,10 @@ func (a *attachment) addPartLocked(part Part) {
 	}
 }
 
-// noteReceivedLocked takes the End of the latest part that the standby has. It has flushed a part that IsLast.
-func (a *attachment) noteReceivedLocked(position wal.Position) {
-	if count := len(a.unflushedParts); count > 0 && a.unflushedParts[count-1].IsLast && a.unflushedParts[count-1].Batch.End == position {
-		a.unflushedParts, a.isFlushed = nil, true
-		a.primary.notifyLocked()
-	}
+// noteFlushedLocked records that the standby has flushed the batches that end at or before position.
+func (a *attachment) noteFlushedLocked(position wal.Position) {
+	a.unflushedParts = slices.DeleteFunc(a.unflushedParts, func(part Part) bool { return part.Batch.End <= position })
+	a.flushed.advance(position, a.primary.volume.ReadClock())
 }
 
 // Drop implements volume.Mirror.
@@ -118,15 +112,12 @@ func (a *attachment) Drop(cause error) {
 
 func (a *attachment) getLagLocked() time.Duration {
 	now := a.primary.volume.ReadClock()
-	if a.isFlushed {
-		return a.payloads.getLag(now)
-	}
-	return max(now-a.shippedAt, a.payloads.getLag(now))
+	return max(a.flushed.getLag(now), a.payloads.getLag(now))
 }
 
 func (a *attachment) isOwnWriteOverdueLocked() bool {
 	now := a.primary.volume.ReadClock()
-	return a.isWriting && a.isFlushed && now-a.shippedAt > flushTimeout || a.payloads.isPrimarySyncOverdue(now)
+	return a.writingEnd != 0 && a.flushed.position >= a.writingEnd && now-a.writeStart > flushTimeout || a.payloads.isPrimarySyncOverdue(now)
 }
 
 // findFaultLocked returns why calls should no longer wait for the standby, or nil.
@@ -146,7 +137,7 @@ func (a *attachment) findFaultLocked() error {
 		return errors.New("it has closed its connections")
 	case a.getLagLocked() > flushTimeout:
 		return fmt.Errorf("it has not flushed the log within %v; check its disk", flushTimeout)
-	case len(a.appliedWaits) > 0 && now-a.progressedAt > flushTimeout:
+	case a.applied.getLag(now) > flushTimeout:
 		return fmt.Errorf("it has applied no change for %v; check its disk", flushTimeout)
 	case a.undoWaits.waiterCount > 0 && now-a.undoWaits.progressedAt > flushTimeout:
 		return fmt.Errorf("it has saved none of the data that a write replaces for %v; check its disk", flushTimeout)

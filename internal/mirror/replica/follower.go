@@ -192,9 +192,7 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 			return err
 		}
 		if joined.HasLogStream && !f.options.ignoresLogStream {
-			stream.acknowledge(position, 0)
-			group.Go(func() error { return stream.run(ctx) })
-			group.Go(func() error { return forwardReports(ctx, f.standby.GetAppliedPositions(), stream.reportApplied) })
+			group.Go(func() error { return stream.run(ctx, position) })
 		} else {
 			group.Go(func() error { return f.fetchLog(primary, position) })
 			group.Go(func() error {

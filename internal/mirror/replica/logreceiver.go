@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
+	"nelmark.example/nelfs/internal/storage/lifecycle"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/rpc"
@@ -19,14 +23,26 @@ type logReceiver struct {
 	standby   *volume.Standby
 	connector *connector
 
+	batchEnd     atomic.Uint64 // the End of the latest whole batch that the standby has got
+	hasUnflushed chan struct{} // wakes runFlusher
+
 	mu       sync.Mutex // never held during I/O
 	progress acknowledgment
 	socket   *meteredSocket // nil while there is no connection
 	conn     *rpc.Conn      // set once the first acknowledgment is enqueued
 }
 
-// run passes the log from the acknowledged position on to the standby, until ctx ends or the standby fails.
-func (r *logReceiver) run(ctx context.Context) error {
+// run passes the log from position on to the standby, and reports its progress, until ctx ends or the standby fails.
+func (r *logReceiver) run(ctx context.Context, position wal.Position) error {
+	r.progress.receivedPosition, r.hasUnflushed = position, make(chan struct{}, 1)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.runFlusher(ctx) })
+	group.Go(func() error { return forwardReports(ctx, r.standby.GetAppliedPositions(), r.reportApplied) })
+	group.Go(func() error { return r.runConnections(ctx) })
+	return group.Wait()
+}
+
+func (r *logReceiver) runConnections(ctx context.Context) error {
 	for {
 		socket, err := r.connector.connect(ctx)
 		if err == nil {
@@ -94,23 +110,44 @@ func (r *logReceiver) receivePart(ctx context.Context, part *Part, position wal.
 	if part.Batch.Start < position {
 		return fmt.Errorf("the primary has sent position %d of its log after position %d", part.Batch.Start, position)
 	}
-	if err := r.standby.Receive(ctx, &part.Batch, part.IsLast); err != nil {
+	// A serial caller's flush needs no wake-up. Batches that overlap share flushes, or a slow disk would fall ever further behind.
+	flushesNow := part.IsLast && part.Batch.ConfirmedPosition >= r.batchEnd.Load()
+	if err := r.standby.Receive(ctx, &part.Batch, flushesNow); err != nil {
 		return err
 	}
-	if part.IsLast {
-		r.acknowledge(part.Batch.End, 0)
-		return nil
-	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.progress.receivedPosition = part.Batch.End
+	if r.mu.Unlock(); part.IsLast {
+		r.batchEnd.Store(part.Batch.End)
+	}
+	if flushesNow {
+		r.acknowledge(part.Batch.End, 0)
+	} else if part.IsLast {
+		lifecycle.SendSignal(r.hasUnflushed)
+	}
 	return nil
 }
 
+// runFlusher flushes the batches that receivePart has left to it, until ctx ends or the standby fails.
+func (r *logReceiver) runFlusher(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-r.hasUnflushed:
+		}
+		end := r.batchEnd.Load()
+		if err := r.standby.Flush(); err != nil {
+			return err
+		}
+		r.acknowledge(end, 0)
+	}
+}
+
 // acknowledge raises both positions, and sends them if there is a connection.
-func (r *logReceiver) acknowledge(receivedPosition, appliedPosition wal.Position) {
+func (r *logReceiver) acknowledge(flushedPosition, appliedPosition wal.Position) {
 	r.mu.Lock()
-	r.progress.receivedPosition = max(r.progress.receivedPosition, receivedPosition)
+	r.progress.flushedPosition = max(r.progress.flushedPosition, flushedPosition)
 	r.progress.appliedPosition = max(r.progress.appliedPosition, appliedPosition)
 	conn := r.conn
 	if conn != nil {

@@ -39,7 +39,7 @@ func (s *Service) serveLogStream(socket net.Conn) {
 			return err
 		}
 		return s.runLocked(message.token, func(a *attachment) error {
-			a.noteReceivedLocked(message.receivedPosition)
+			a.noteFlushedLocked(message.flushedPosition)
 			if a.noteAppliedLocked(message.appliedPosition); isFirst {
 				isFirst = false
 				a.replaceSenderLocked(sender, message.receivedPosition)

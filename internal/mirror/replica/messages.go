@@ -121,15 +121,15 @@ func (f *logFrame) Code(c *codec.Codec) {
 
 // acknowledgment is the standby's progress in the primary's log.
 type acknowledgment struct {
-	token uint64
-	// receivedPosition is the End of the latest Part. If that IsLast, the standby has flushed it.
-	receivedPosition wal.Position
+	token            uint64
+	receivedPosition wal.Position // the End of the latest Part
+	flushedPosition  wal.Position // the End of the latest batch that the standby's log durably has
 	appliedPosition  wal.Position // the standby's tree has the records up to it
 }
 
 // Code implements codec.Message.
 func (a *acknowledgment) Code(c *codec.Codec) {
-	for _, field := range [...]*uint64{&a.token, &a.receivedPosition, &a.appliedPosition} {
+	for _, field := range [...]*uint64{&a.token, &a.receivedPosition, &a.flushedPosition, &a.appliedPosition} {
 		codec.Unsigned(c, field)
 	}
 }

@@ -67,7 +67,7 @@ type Primary struct {
 	offerMu  sync.Mutex // held by ListSegments, before mu
 
 	mu              sync.Mutex    // also guards the attachment's fields
-	changed         chan struct{} // closed and replaced when a batch is flushed or can be fetched, or an attachment ends
+	changed         chan struct{} // closed and replaced when a batch can be fetched, payloads are synced, or an attachment ends
 	record          recordState
 	standby         *attachment // or nil
 	connectionCount int
@@ -276,7 +276,8 @@ func (p *Primary) detachLocked() {
 		a.tracker.Stop()
 		a.resumeLocked(nil)
 		a.replaceSenderLocked(nil, 0)
-		a.endAppliedWaitsLocked(math.MaxUint64)
+		a.noteFlushedLocked(math.MaxUint64)
+		a.noteAppliedLocked(math.MaxUint64)
 		p.notifyLocked()
 	}
 }

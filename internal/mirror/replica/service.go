@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"nelmark.example/nelfs/internal/storage/record"
@@ -76,7 +77,7 @@ func (s *Service) Join(request *JoinRequest, reply *JoinReply) error {
 	if v.Set32BitTimes(request.Has32BitTimes); !request.HasJournal {
 		v.GetJournal().Discard(errors.New("the standby keeps no journal of changes"))
 	}
-	p.standby = &attachment{primary: p, token: rand.Uint64(), replicaID: request.ReplicaID, server: s.server, heardAt: v.ReadClock(), isFlushed: true, tracker: v.TrackChanges()}
+	p.standby = &attachment{primary: p, token: rand.Uint64(), replicaID: request.ReplicaID, server: s.server, heardAt: v.ReadClock(), tracker: v.TrackChanges()}
 	*reply = JoinReply{p.standby.token, v.GetIdentity(), usage.FileCount - usage.FreeFileCount, (usage.BlockCount - usage.FreeBlockCount) * usage.BlockSize, payloadQueueCount, true, true, v.GetJournal().IsEnabled(), v.GetEpochNonce()}
 	return nil
 }
@@ -169,7 +170,7 @@ func (s *Service) Attach(request *Request[bool], isAttached *bool) error {
 		if a.resume != nil {
 			a.tracker.Stop()
 			s.primary.volume.GetJournal().Establish(a.token, a.paused.Position)
-			a.appliedPosition = a.paused.Position // the position of no record
+			a.applied.position = a.paused.Position // the position of no record
 			a.resumeLocked(a)
 			a.isAttached = true
 		}
@@ -185,7 +186,10 @@ func (s *Service) Fetch(request *Request[wal.Position], part *Part) error {
 	timeout := time.NewTimer(pollTimeout)
 	defer timeout.Stop()
 	return s.runLocked(request.Token, func(a *attachment) error {
-		for a.noteReceivedLocked(position); len(a.unflushedParts) == 0 || position >= a.unflushedParts[0].Batch.End; {
+		if slices.ContainsFunc(a.unflushedParts, func(part Part) bool { return part.Batch.End == position }) {
+			a.noteFlushedLocked(position)
+		}
+		for len(a.unflushedParts) == 0 || position >= a.unflushedParts[0].Batch.End {
 			if !p.waitLocked(timeout.C) || p.standby != a {
 				return nil
 			}

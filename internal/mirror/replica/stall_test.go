@@ -34,7 +34,7 @@ func TestPrimaryWithAHungCallKeepsWritingItsLog(t *testing.T) {
 	advanceClock := func() {
 		p.primary.mu.Lock()
 		defer p.primary.mu.Unlock()
-		if a := p.primary.standby; a.isFlushed && !a.isWriting && p.volume.ReadClock()-a.heardAt < silenceTimeout/2 {
+		if a := p.primary.standby; len(a.flushed.waits) == 0 && a.writingEnd == 0 && p.volume.ReadClock()-a.heardAt < silenceTimeout/2 {
 			elapsed.Add(int64(20 * time.Millisecond))
 		}
 	}

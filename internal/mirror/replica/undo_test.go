@@ -106,7 +106,7 @@ func TestStandbyIsKeptWhileItsUndoImageAdvances(t *testing.T) {
 		<-w.steps
 		w.waitForAttachment("the primary has heard of the previous step", func(a *attachment) bool {
 			now := w.clock.read()
-			return a.heardAt == now && a.undoWaits.progressedAt == now && !a.isWriting && a.isFlushed
+			return a.heardAt == now && a.undoWaits.progressedAt == now && a.writingEnd == 0 && len(a.flushed.waits) == 0
 		})
 		w.clock.advance(stepDuration)
 		w.resume <- struct{}{}

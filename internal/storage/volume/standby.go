@@ -167,6 +167,9 @@ func (s *Standby) Receive(ctx context.Context, batch *record.ShippedBatch, flush
 	return err
 }
 
+// Flush makes the parts that Receive has logged durable. It may run beside Receive.
+func (s *Standby) Flush() error { return s.volume.records.Flush(math.MaxUint64) }
+
 // runApplier also checkpoints, which bounds the data that a promotion must sync.
 func (s *Standby) runApplier() {
 	v := s.volume

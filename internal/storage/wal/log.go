@@ -58,7 +58,8 @@ type Options struct {
 	BeforeWrite func() error
 	// Mirror, if set, gets each batch before it is written, without the records that MirrorEarly got. The
 	// payload may be empty, and is valid only during the call. The batch counts as durable once
-	// wait, which runs after the write and may be nil, has returned. An error is a failed flush.
+	// wait, which runs after the write and may be nil, has returned, and all earlier batches are
+	// durable. Later batches are written meanwhile. An error is a failed flush.
 	Mirror func(Batch) (wait func() error)
 	// MirrorEarly gets the records that ShipEarly passes on. BeforeWrite precedes it too. Calls of it and of Mirror do not overlap.
 	MirrorEarly func(Batch)
@@ -70,14 +71,15 @@ type Options struct {
 // Log is an open write-ahead log. It is safe for concurrent use.
 //
 // The goroutine that needs a flush and finds none running does the I/O itself,
-// and records appended meanwhile form the next batch. The log has no goroutine
-// of its own except during a background checkpoint.
+// and records appended meanwhile form the next batch; see flush.go. The log has no
+// goroutine of its own except during a background checkpoint.
 type Log struct {
 	options Options
 	files   files
 	durable atomic.Uint64 // End of the last durable batch; written under mutex
 
-	flushTimer, checkpointTimer metrics.Timer
+	flushTimes      metrics.Histogram
+	checkpointTimer metrics.Timer
 
 	// mutex guards the fields below, and is never held across I/O, or a callback other than onAppend.
 	mutex   spin.Mutex
@@ -100,7 +102,10 @@ type Log struct {
 	// its ring is not written. It changes under both mutex and checkpointing.
 	needsMigration bool
 
-	flushing      bool   // held by a flush or by ShipEarly
+	flushes       []*batchFlush // in the order of the log, all above durable
+	hasShipWaiter bool          // a ShipEarly waits for flushing
+
+	flushing      bool   // held by a flush until its write has ended, or by ShipEarly
 	checkpointing bool   // held by a checkpoint or by Close
 	sequence      uint64 // of the newest checkpoint; guarded by checkpointing
 	closed        bool
@@ -229,73 +234,6 @@ func (r *Reservation) Release() {
 	l.makeRoomLocked()
 }
 
-// Flush returns once the record at position and all earlier ones are durable.
-// A position beyond the end of the log stands for all records appended so far.
-func (l *Log) Flush(position Position) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.flushLocked(position)
-}
-
-// flushLocked releases the mutex while it waits or writes.
-func (l *Log) flushLocked(position Position) error {
-	position = min(position, l.getEndLocked())
-	for l.err == nil && l.durable.Load() < position {
-		if l.flushing {
-			l.changed.Wait()
-			continue
-		}
-		batch, start, end := l.batch, l.batchStart, l.getEndLocked()
-		unshipped := l.getUnshippedLocked()
-		l.flushing, l.batchStart, l.batch, l.spare, l.shippedSize = true, end, l.spare, nil, 0
-		l.mutex.Unlock()
-		l.flushTimer.Start()
-		err := l.writeBatch(batch, start, unshipped)
-		l.flushTimer.Stop()
-		l.mutex.Lock()
-		if err == nil {
-			l.durable.Store(end)
-		} else {
-			l.failLocked(fmt.Errorf("flush the log at position %d: %w", start, err))
-		}
-		if cap(batch) <= maxSpareSize {
-			l.spare = batch[:0]
-		} else {
-			largeBuffers.Put(new(batch))
-		}
-		l.flushing = false
-		l.changed.Broadcast()
-	}
-	return l.err
-}
-
-// getUnshippedLocked returns the records of batch that MirrorEarly has not got. It requires that batch is not empty.
-func (l *Log) getUnshippedLocked() Batch {
-	offset := headerSize + l.shippedSize
-	return Batch{Start: l.batchStart + uint64(offset), End: l.getEndLocked(), Payload: l.batch[offset:]}
-}
-
-func (l *Log) runBeforeWrite() error {
-	if l.options.BeforeWrite == nil {
-		return nil
-	}
-	return l.options.BeforeWrite()
-}
-
-func (l *Log) writeBatch(batch []byte, start Position, unshipped Batch) error {
-	if err := l.runBeforeWrite(); err != nil {
-		return err
-	}
-	var wait func() error
-	if l.options.Mirror != nil {
-		wait = l.options.Mirror(unshipped)
-	}
-	if err := l.files.writeBatch(batch, start); err != nil || wait == nil {
-		return err
-	}
-	return wait()
-}
-
 // GetDurablePosition returns a position above every durable record and below
 // every other one. It never decreases, not even across a crash.
 func (l *Log) GetDurablePosition() Position {
@@ -323,7 +261,7 @@ func (l *Log) runCheckpoint() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// Replay starts at a batch boundary, so the current batch is ended first.
-	if l.flushLocked(math.MaxUint64) == nil {
+	if l.flushAllLocked() == nil {
 		start := l.getOldestPinLocked(l.batchStart)
 		l.mutex.Unlock()
 		err := l.persistSnapshot(start)
@@ -377,7 +315,10 @@ func (l *Log) failLocked(err error) {
 	for _, r := range l.waiters {
 		r.ready <- err
 	}
-	l.waiters = nil
+	for _, flush := range l.flushes {
+		flush.wakeWaiters()
+	}
+	l.waiters, l.flushes = nil, nil
 	l.changed.Broadcast()
 	if l.options.OnFailure != nil && !errors.Is(err, ErrClosed) {
 		go l.options.OnFailure(err)
@@ -394,7 +335,7 @@ func (l *Log) Close() error {
 	}
 	l.closed = true
 	l.acquireCheckpointingLocked()
-	_ = l.flushLocked(math.MaxUint64) // a failure is in l.err
+	_ = l.flushAllLocked() // a failure is in l.err
 	for l.flushing {
 		l.changed.Wait()
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 )
 
@@ -47,15 +46,18 @@ func (b Batch) GetPrefix(size int) Batch {
 }
 
 // ShipEarly passes the record at position and all earlier ones to Options.MirrorEarly, and does not
-// make them durable. It leaves that to a flush that has taken them, and may return before that flush ends.
+// make them durable. It leaves that to another call that is about to pass them on, and may return before that one has.
 func (l *Log) ShipEarly(position Position) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isUnshipped := func() bool { return l.err == nil && len(l.batch) > 0 && position >= l.getUnshippedLocked().Start }
-	for l.flushing && isUnshipped() {
+	mustShip := func() bool { return l.err == nil && len(l.batch) > 0 && !l.hasOpenFlushLocked() }
+	if l.hasShipWaiter || !mustShip() || position < l.getUnshippedLocked().Start {
+		return l.err
+	}
+	for l.hasShipWaiter = true; l.flushing && l.err == nil; { // later callers rely on this one
 		l.changed.Wait()
 	}
-	if !isUnshipped() {
+	if l.hasShipWaiter = false; !mustShip() {
 		return l.err
 	}
 	part := l.getUnshippedLocked() // later appends do not change its bytes
@@ -96,7 +98,7 @@ func (l *Log) Pause(timeout time.Duration) (resume func(), err error) {
 		l.changed.Wait()
 	}
 	if err = ErrPauseTimeout; l.pins.Len() == 0 || l.err != nil {
-		err = l.flushLocked(math.MaxUint64)
+		err = l.flushAllLocked()
 	}
 	if err != nil {
 		resumeLocked()

@@ -21,9 +21,9 @@ func (l *Log) ReadStatistics() Statistics {
 	defer l.mutex.Unlock()
 	statistics := Statistics{
 		UsedSize: l.getEndLocked() - l.head, Size: l.files.ringSize, Position: l.durable.Load(),
-		WaiterCount: len(l.waiters), FlushAge: l.flushTimer.GetAge(),
+		WaiterCount: len(l.waiters), FlushAge: l.getFlushAgeLocked(),
 	}
-	statistics.Flushes.Add(&l.flushTimer.Histogram)
+	statistics.Flushes.Add(&l.flushTimes)
 	statistics.Checkpoints.Add(&l.checkpointTimer.Histogram)
 	return statistics
 }
