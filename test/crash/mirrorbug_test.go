@@ -32,7 +32,7 @@ func TestFailoverCheckersDetectInjectedBugs(t *testing.T) {
 	for _, bug := range mirrorBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			failure := injectedbug.Bug{Original: bug.original, Replacement: bug.replacement}.RequireFailure(t, ".", "-run=Failovers?(During|AtEvery|AfterAnEarly)")
+			failure := injectedbug.Bug{Original: bug.original, Replacement: bug.replacement}.RequireFailure(t, ".", "-run=Failovers?(During|AtEvery|AfterAnEarly)|OverlappingBatches")
 			t.Logf("detected by %.300s", strings.Join(strings.Fields(failure), " "))
 		})
 	}

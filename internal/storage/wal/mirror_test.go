@@ -1,10 +1,13 @@
 package wal_test
 
 import (
+	"errors"
+	"io"
 	"math"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -58,4 +61,46 @@ func TestMirrorGetsEachRecordOnceAndInOrder(t *testing.T) {
 	require.Len(t, result.records, 801)
 	require.Equal(t, result.positions, mirrored.positions)
 	require.Equal(t, result.records, mirrored.records)
+}
+
+// startMirroredFlushes starts count flushes of one record each, and returns once all are written. Each waits for its mirrorResult.
+func startMirroredFlushes(t *testing.T, count int) (_ *wal.Log, mirrorResults, flushResults []chan error) {
+	waiting := make(chan chan error)
+	log := createLog(t, wal.Options{OpenFile: new(memdisk.Disk).OpenFile, Size: 1 << 20, Mirror: func(wal.Batch) func() error {
+		return func() error {
+			result := make(chan error)
+			waiting <- result
+			return <-result
+		}
+	}})
+	for range count {
+		position, result := mustReserve(t, log, 0, 1).Append(nil), make(chan error, 2)
+		for range cap(result) { // one runs the flush, and the other waits for it
+			go func() { result <- log.Flush(position) }()
+		}
+		mirrorResults, flushResults = append(mirrorResults, <-waiting), append(flushResults, result)
+	}
+	return log, mirrorResults, flushResults
+}
+
+func TestBatchesOverlapAndBecomeDurableInOrder(t *testing.T) {
+	log, mirrorResults, flushResults := startMirroredFlushes(t, 3)
+	mirrorResults[2] <- nil
+	mirrorResults[0] <- nil
+	require.NoError(t, errors.Join(<-flushResults[0], <-flushResults[0]))
+	firstEnd := log.GetDurablePosition()
+	require.Never(t, func() bool { return len(flushResults[1])+len(flushResults[2]) > 0 }, 50*time.Millisecond, time.Millisecond)
+	mirrorResults[1] <- nil
+	require.NoError(t, errors.Join(<-flushResults[1], <-flushResults[1], <-flushResults[2], <-flushResults[2]))
+	require.Equal(t, 3*firstEnd, log.GetDurablePosition())
+}
+
+func TestFailureOfTheMirrorFailsTheLaterBatches(t *testing.T) {
+	log, mirrorResults, flushResults := startMirroredFlushes(t, 2)
+	mirrorResults[1] <- nil
+	mirrorResults[0] <- io.ErrClosedPipe
+	for _, result := range slices.Concat(flushResults, flushResults) {
+		require.ErrorIs(t, <-result, io.ErrClosedPipe)
+	}
+	require.Zero(t, log.GetDurablePosition())
 }
