@@ -127,7 +127,9 @@ func (p *publisher) writeFile(op protocol.Op, path string, openFlags uint32, chu
 	p.session.Release(node.ID, opened.Granted)
 }
 
-func makeFrame(name string) []byte { return bytes.Repeat([]byte(name), frameSize/len(name)+1)[:frameSize] }
+func makeFrame(name string) []byte {
+	return bytes.Repeat([]byte(name), frameSize/len(name)+1)[:frameSize]
+}
 
 func makeLogLines(name string) [][]byte {
 	return [][]byte{[]byte(name + " part 0\n"), []byte(name + " part 1\n")}
