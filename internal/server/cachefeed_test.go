@@ -254,7 +254,7 @@ func TestRemovedDirectoryOutsideExportInvalidatesOnlyItself(t *testing.T) {
 	file := f.findFile(filePath)
 	version := f.cache.fillInode(file).PageVersion
 	const script = `import os, sys
-for _ in range(20):  # the server may read some events before the removal
+for _ in range(1000):  # some events are read while the inode is being reused
     os.mkdir(sys.argv[1]); open(sys.argv[1] + "/file", "w").close(); os.unlink(sys.argv[1] + "/file"); os.rmdir(sys.argv[1])`
 	require.NoError(t, exec.CommandContext(t.Context(), "python3", "-c", script, filepath.Join(f.export, "../temporary")).Run())
 	changes := f.cache.readChanges()

@@ -17,7 +17,7 @@ const maxReadAttemptCount = 4
 // blocks that show an inode to be free, but never a block whose read has failed. So an
 // ESTALE is true if it needed no read from the disk, and the file system has not shut down.
 func openByHandle(mountFD int, handle unix.FileHandle, flags int) (int, error) {
-	fd, err := openSettledInode(mountFD, handle, flags)
+	fd, err := OpenSettledInode(mountFD, handle, flags)
 	if !errors.Is(err, unix.ESTALE) {
 		return fd, err
 	}
@@ -25,7 +25,7 @@ func openByHandle(mountFD int, handle unix.FileHandle, flags int) (int, error) {
 	defer runtime.UnlockOSThread()
 	for range maxReadAttemptCount {
 		blockCount := countThreadReads()
-		if fd, err = openSettledInode(mountFD, handle, flags); !errors.Is(err, unix.ESTALE) {
+		if fd, err = OpenSettledInode(mountFD, handle, flags); !errors.Is(err, unix.ESTALE) {
 			return fd, err
 		}
 		if countThreadReads() != blockCount {
@@ -46,9 +46,9 @@ func countThreadReads() int64 {
 	return usage.Inblock
 }
 
-// openSettledInode retries ENOMEM, which ext4 gives instead of ESTALE while a create
+// OpenSettledInode is open_by_handle_at. It retries ENOMEM, which ext4 gives instead of ESTALE while a create
 // is reusing the inode number (I_CREATING in find_inode_fast, fs/inode.c).
-func openSettledInode(mountFD int, handle unix.FileHandle, flags int) (int, error) {
+func OpenSettledInode(mountFD int, handle unix.FileHandle, flags int) (int, error) {
 	const maxDelay = 4 * time.Second
 	for delay := 50 * time.Microsecond; ; delay *= 2 {
 		fd, err := unix.OpenByHandleAt(mountFD, handle, flags)

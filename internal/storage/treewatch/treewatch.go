@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/storage/tree"
 )
 
 // logInterval is how long a tree must go without a foreign change before the next one is logged.
@@ -144,7 +146,7 @@ func (w *Watch) handleEvent(pid int32, directory unix.FileHandle) {
 
 // findPath returns the path of directory relative to the export directory.
 func (w *Watch) findPath(directory unix.FileHandle) (string, error) {
-	fd, err := unix.OpenByHandleAt(w.rootFD, directory, unix.O_PATH|unix.O_CLOEXEC)
+	fd, err := tree.OpenSettledInode(w.rootFD, directory, unix.O_PATH|unix.O_CLOEXEC)
 	if err != nil {
 		return "", err
 	}
