@@ -176,3 +176,9 @@ after 240 s, where the limit is 128 s, and others had died of `SIGBUS`. The serv
 had read 9.4 MiB on average. A round trip took 195 ms at the median and 24.7 s at the 99th percentile, and calls timed out. The median workstation had 5% of its CPU time idle,
 46% in nelfs and 33% in I/O wait. So the bytes are no longer multiplied, but single replies still queue for far longer than the page lease. The one-machine
 reproduction, with 32 mounts, does not show this. Whether the copies of pages that 05621f7 removed would have helped was not tried.
+
+## With caches
+
+**The question.** When 4,000 mounts launch together, do twelve caches share the `software` volume's load evenly, how soon, and what is the limit then: the workstations,
+the caches' links, or the primary's validations? And does the launch with 10 MiB of libraries end? One machine cannot say: its servers share one link and the mounts' CPUs,
+and 48,000 TLS handshakes at the onset need 4,000 mounts. The cluster has 13 servers, and 125 workstations with 4 CPUs, since 2 CPUs alone need 38 s for a launch.
