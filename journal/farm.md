@@ -182,3 +182,24 @@ reproduction, with 32 mounts, does not show this. Whether the copies of pages th
 **The question.** When 4,000 mounts launch together, do twelve caches share the `software` volume's load evenly, how soon, and what is the limit then: the workstations,
 the caches' links, or the primary's validations? And does the launch with 10 MiB of libraries end? One machine cannot say: its servers share one link and the mounts' CPUs,
 and 48,000 TLS handshakes at the onset need 4,000 mounts. The cluster has 13 servers, and 125 workstations with 4 CPUs, since 2 CPUs alone need 38 s for a launch.
+
+### The first run
+
+70d2a30, one run of each case. Bare TLS gave a round trip of 1.2 ms, 45,000 to 64,000 requests/s and 490 to 640 MiB/s from one server, and 397,000 requests/s from all 13. Hypervisors took 0 to 2% of nearly every host.
+
+| Seconds, 1 MiB of libraries | Alone | 50% | 90% | Last | Limit, one server | Limit, 13 | Round trip: p50; p99 |
+|---|--:|--:|--:|--:|--:|--:|---|
+| Launch | 1.74 | 24.8 | 27.8 | 29.9 | 97.9 | 11.1 | 16 ms; 132 ms |
+| Compile | 1.19 | 14.4 | 15.2 | 15.9 | 63.2 | 7.5 | 15 ms; 115 ms |
+| Load | 0.30 | 4.05 | 4.27 | 4.62 | 11.3 | 2.1 | 18 ms; 151 ms |
+| Publish | 0.06 | 9.8 | 10.5 | 10.6 | 1.7 | 1.6 | 495 ms; 3.9 s |
+| Total | 3.28 | 53.0 | 57.8 | 61.0 | 174 | 22.2 | |
+
+Every result was right. The primary advertised its caches within 2 s, and executed 2% of the launch's calls. The twelve caches answered 320,000 to 399,000 requests each, and were about 70% idle.
+Together they reached 210,000 calls/s. Each made about 160 validations a second, of 120 calls, so a validation took five times the bare round trip: it waits behind the previous batch's replies in its host's one queue.
+
+**With 10 MiB the launch collapsed again:** 3,993 workers had not finished after 180 s, and the slowest round trip took 64 s. It was expected to spread like the metadata, but page data still passed through the primary:
+
+1. A session's first page read needs `HasHadPages`, and each needs a page lease, and both sent the whole MiB to the primary. Even with 1 MiB of libraries it sent 4.2 GB.
+2. That filled its link. Validations fell to 10 to 60 a second for each cache, and leases ended, which sent further page reads to the primary. After the first 20 s the caches together answered about 300 calls a second.
+3. Mounts then pinged and cancelled more: 4.1 million control requests in 180 s, which is half of what that link carries.
