@@ -18,3 +18,25 @@ The mount asks only if the file has pages, so other opens cost nothing more. It 
 The rest is as for a program: the server confirms the page version at each such open, and recalls the pages before a change. The open takes no hold against writers, and needs no permission to execute.
 
 The first load still uses direct I/O. Its faults follow its last `mmap`, so their pages remain.
+
+## Result
+
+`rustc -vV` (1.95, with glibc 2.36) from a volume, over loopback on an idle machine with 32 cores. Each figure is the median of 59 starts after the first, in three alternating runs. The second pair of rows sets `LD_LIBRARY_PATH` to the toolchain's directory, as `rustup` does.
+
+| Build | ms | Times the local disk | Bytes that the server reads |
+|---|---|---|---|
+| 06d6d31 | 198, 166, 173 | 7.9, 15.5, 14.8 | 79,405,089 |
+| a62c559 | 48, 53, 53 | 3.9, 3.9, 4.5 | 3, one for each file's atime |
+| 06d6d31, with the variable | 175, 165, 186 | 13.3, 15.9, 14.0 | 79,405,089 |
+| a62c559, with the variable | 36, 44, 41 | 3.6, 3.5, 3.3 | 3 |
+
+The local start took 10 to 14 ms, except 25 in the first run of 06d6d31. Other changes lie between the two commits. On a busy machine this one alone took a start from 238 to 75 ms.
+
+The target of twice the local time is missed. What remains is the loader's search, at about 0.1 ms for each of 373 round trips:
+
+- This glibc tries about 19 subdirectories of each search directory, with an `open` and a `stat` each. That makes about 120 calls with a path.
+- Each `..` costs a round trip, since the server refuses it and the kernel resolves it without a request. The last directory is `bin/../lib/../lib/../lib`.
+
+Sending `lib/../lib` as `lib` would save about a third of the round trips. One round trip for each call needs a request that carries several paths, in order, on the primary and on the caches. Sending them at the same time would let a call see a later component's state from before an earlier one's. Neither was built.
+
+The kernel forgets a file within 10 s of its last use, and its pages with it. Keeping it longer would keep the server's holds and the page lease too.
