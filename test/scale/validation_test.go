@@ -53,8 +53,8 @@ type cacheFarm struct {
 	lastTag        uint64 // of all closed caches
 }
 
-func startCacheFarm(t *testing.T) *cacheFarm {
-	f := &cacheFarm{harness: startHarnessWith(t, testcluster.Options{CacheServers: 1, Caches: config.CachesAuto})}
+func startCacheFarm(t *testing.T, trees ...*loadgen.Tree) *cacheFarm {
+	f := &cacheFarm{harness: startHarnessWith(t, testcluster.Options{CacheServers: 1, Caches: config.CachesAuto}, trees...)}
 	f.StopNode("server1") // the simulated caches have its certificate
 	for index := range getClientCount() {
 		host := fmt.Sprint("mounts", index/sessionsPerHost)
@@ -147,7 +147,10 @@ type validationMix struct {
 }
 
 // validationCounts are those of all caches.
-type validationCounts struct{ callCount, changeCount atomic.Int64 }
+type validationCounts struct {
+	callCount, changeCount atomic.Int64
+	latencies              histogram.Histogram
+}
 
 // runCache keeps one validation in flight until ctx ends.
 func (f *cacheFarm) runCache(ctx context.Context, c *simulatedCache, mix validationMix, counts *validationCounts) error {
@@ -162,10 +165,12 @@ func (f *cacheFarm) runCache(ctx context.Context, c *simulatedCache, mix validat
 				checks[index].Holds, checks[index].File = protocol.HoldReference|protocol.HoldRead, protocol.FileID{Inode: 1<<40 + uint64(rand.N(mix.fileCount))}
 			}
 		}
+		start := time.Now()
 		response, err := c.makeRequest(&cachewire.Request{Kind: cachewire.KindValidate, Validation: cachewire.Validation{Cursor: c.cursor, Checks: checks}})
 		if err != nil {
 			return err
 		}
+		counts.latencies.Record(time.Since(start))
 		result := &response.Validation
 		c.cursor = result.Cursor
 		for index, checked := range result.Results {
@@ -232,13 +237,33 @@ func TestValidationRate(t *testing.T) {
 			elapsed, callCount := time.Since(start), counts.callCount.Load()-initialCount
 			cpuTime = f.readCPUTime(f.GetPID(serverNode)) - cpuTime
 			stop()
-			t.Logf("batches of %d, %d%% opens of %d files: %.0f calls/s on %.1f CPUs; %v for each call", batchSize, mix.openPercent, mix.fileCount,
-				float64(callCount)/elapsed.Seconds(), cpuTime.Seconds()/elapsed.Seconds(), histogram.Round(cpuTime/time.Duration(callCount)))
+			t.Logf("batches of %d, %d%% opens of %d files: %.0f calls/s on %.1f CPUs; %v for each call; p99 %v", batchSize, mix.openPercent, mix.fileCount,
+				float64(callCount)/elapsed.Seconds(), cpuTime.Seconds()/elapsed.Seconds(), histogram.Round(cpuTime/time.Duration(callCount)), histogram.Round(counts.latencies.Summarize().P99))
 		}
 	}
 }
 
-// TestMutationRateWithCaches alternates between no cache, and caches that together validate 500,000 calls a second at full size.
+// pacedMix is 500,000 calls a second at full size.
+var pacedMix = validationMix{batchSize: 32, openPercent: 15, fileCount: 10_000, interval: time.Millisecond}
+
+// TestValidationLatency measures validations while mounts without caches saturate the primary.
+func TestValidationLatency(t *testing.T) {
+	tree := newWorkingSet()
+	f := startCacheFarm(t, tree)
+	fleet := f.connectFleet(tree, selectSize(4, min(getClientCount(), 1000)), nil)
+	f.connectCaches()
+	defer f.closeCaches()
+	for _, name := range []string{"stats", "render", "mutations"} {
+		direct := f.startClosedLoop(fleet, map[string]loadgen.Mix{"stats": {Stat: 100}, "render": loadgen.Mixes["render"]}[name], 4)
+		counts, stop := f.startValidations(pacedMix)
+		f.measureLoad(name, fleet, direct)
+		f.waitUntil("a call is validated", func() bool { return counts.callCount.Load() > 0 })
+		stop()
+		t.Log("validations:", counts.latencies.Summarize())
+	}
+}
+
+// TestMutationRateWithCaches alternates between no cache, and caches that validate pacedMix.
 func TestMutationRateWithCaches(t *testing.T) {
 	f := startCacheFarm(t)
 	for _, callerCount := range []int{1, selectSize(4, 64)} {
@@ -246,7 +271,7 @@ func TestMutationRateWithCaches(t *testing.T) {
 		for range selectSize(1, 2) {
 			f.measureLoad(fmt.Sprint(callerCount, " callers, no cache"), fleet, f.startClosedLoop(fleet, loadgen.Mix{}, 1))
 			f.connectCaches()
-			counts, stop := f.startValidations(validationMix{batchSize: 32, openPercent: 15, fileCount: 10_000, interval: time.Millisecond})
+			counts, stop := f.startValidations(pacedMix)
 			f.measureLoad(fmt.Sprint(callerCount, " callers, with caches"), fleet, f.startClosedLoop(fleet, loadgen.Mix{}, 1))
 			f.waitUntil("a cache has got a change", func() bool { return counts.changeCount.Load() > 0 })
 			stop()
