@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"nelmark.example/nelfs/internal/cluster/config"
+	"nelmark.example/nelfs/internal/storage/readpath"
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/metrics"
@@ -20,7 +21,6 @@ type cacheClient struct {
 
 // attachClient answers a KindAttach.
 func (l *cacheLink) attachClient(request *cachewire.Request) {
-	defer l.stream.Flush()
 	attach, served := &request.Attach, l.hub.volume
 	response := &cachewire.Response{Kind: cachewire.KindAttach, ID: request.ID}
 	l.hub.server.mu.Lock()
@@ -63,14 +63,18 @@ func (p *cachePeer) removeAllClients() {
 	clear(p.clients)
 }
 
-// startForward executes a KindForward, or declines it.
-func (l *cacheLink) startForward(request *cachewire.Request) {
+// startForward executes, starts or declines a KindForward. e may be nil.
+func (l *cacheLink) startForward(request *cachewire.Request, e *executor) {
 	l.mu.RLock()
 	client := l.clients[request.Forward.Client]
 	l.mu.RUnlock()
 	response, forwarded := &cachewire.Response{Kind: cachewire.KindForward, ID: request.ID}, &request.Forward.Call
 	// Cancelled calls may still be waiting for another client, so the slots do not bound the count.
 	if client != nil && forwarded.IsCacheable() && client.forwardCount.Load() < protocol.CacheSlotCount {
+		if e != nil && client.tryForward(e, forwarded, &response.Forward) {
+			l.stream.Enqueue(response)
+			return
+		}
 		call := volume.NewCall()
 		*call.Request = *forwarded
 		client.main.prepareCall(call, metrics.ReadClock())
@@ -88,18 +92,30 @@ func (l *cacheLink) startForward(request *cachewire.Request) {
 		client.forwardCount.Add(-1)
 	}
 	response.Forward.IsDeclined = true
-	l.stream.Send(response)
+	l.stream.Enqueue(response)
 }
 
-// executeForward completes the reply of call. If it returns false, the call has no holds and no reply may be sent.
+// tryForward is executeForward on a loop. It returns false instead of waiting. result refers to e.
+func (client *cacheClient) tryForward(e *executor, request *protocol.Request, result *cachewire.ForwardResult) bool {
+	main, call := client.main, &e.call
+	call.Connection, call.Request, call.Reply, call.Arrival = main.link, request, protocol.Reply{Tag: request.Tag}, metrics.ReadClock()
+	e.beginBatch()
+	if !readpath.IsImmediate(request) || !main.volume.HasLease() || !client.beginForward(request) || !e.tryRead(main, call) {
+		return false
+	}
+	result.IsDeclined = !client.finishForward(call, main.volume.HasLease)
+	result.Reply = call.Reply
+	return true
+}
+
+// executeForward completes the reply of call, and reports whether that may be sent.
 func (client *cacheClient) executeForward(call *volume.Call, job *linkJob) bool {
 	main, reply := client.main, &call.Reply
-	id := protocol.CacheCall{Slot: call.Request.Slot, Tag: call.Request.Tag}
-	if main.ctx.Err() != nil || !main.cachedCalls.grantHolds(main.link.Account, id, protocol.FileID{}, 0) {
+	if !client.beginForward(call.Request) {
 		return false
 	}
 	if reply.Status, reply.Errno = main.authenticate(call.Request); reply.Errno == 0 {
-		call.BeforeClientWait = func() {
+		call.BeforeLogWait, call.BeforeClientWait = job.releaseVolumeToken, func() {
 			job.releaseTokens()
 			call.EndWork()
 		}
@@ -107,12 +123,24 @@ func (client *cacheClient) executeForward(call *volume.Call, job *linkJob) bool 
 	}
 	job.releaseVolumeToken()
 	main.signer.SignReply(reply)
-	main.volume.RecordCall(call, call.Arrival)
 	main.volume.CheckDisk(reply.Errno)
-	if !main.cachedCalls.adoptHolds(main.link.Account, id, reply.GrantedFile, reply.Granted) || main.volume.WaitForLease() != nil {
+	return client.finishForward(call, func() bool { return main.volume.WaitForLease() == nil })
+}
+
+// beginForward takes back the holds that a validation has granted to request. It returns false if that is canceled.
+func (client *cacheClient) beginForward(request *protocol.Request) bool {
+	main := client.main
+	return main.ctx.Err() == nil && main.cachedCalls.grantHolds(main.link.Account, protocol.CacheCall{Slot: request.Slot, Tag: request.Tag}, protocol.FileID{}, 0)
+}
+
+// finishForward follows the execution of call, and reports whether its reply may be sent.
+func (client *cacheClient) finishForward(call *volume.Call, hasLease func() bool) bool {
+	main, reply, id := client.main, &call.Reply, protocol.CacheCall{Slot: call.Request.Slot, Tag: call.Request.Tag}
+	main.volume.RecordCall(call, call.Arrival)
+	if !main.cachedCalls.adoptHolds(main.link.Account, id, reply.GrantedFile, reply.Granted) || !hasLease() {
 		return false
 	}
 	witness := main.volume.GetWitness()
 	reply.Clock, reply.Position, reply.Seal, reply.RecallCount = main.volume.ReadClock(), witness.Position, witness.Seal, main.recallCount.Load()
-	return main.ctx.Err() == nil
+	return main.ctx.Err() == nil && main.volume.Err() == nil
 }

@@ -174,12 +174,15 @@ func TestChangeFromBeforeTheFirstCacheIsPending(t *testing.T) {
 // A path's fill releases the locks of each component before it reads the next.
 func TestFillPrecedesChangeThatOverlapsIt(t *testing.T) {
 	f := startCacheFixture(t, "tmpfs")
-	filler, mutator, directory, file := f.volume.GetFiller(), f.connectPipe(), f.findFile("show"), f.findFile(filePath)
+	filler, mutator := f.volume.GetFiller(), f.connectPipe()
+	entries := mutator.requireSuccess(makePathRequest(protocol.OpLookup, filePath)).Entries
+	directory, file := entries[0].Node.ID, entries[2].Node.ID
 	filler.Pages = observedPageOwners{filler.Pages, func(inspected protocol.FileID) {
 		if inspected == file {
 			mutator.requireSuccess(makeChmod("show", 0o700))
 		}
 	}}
+	f.cache = f.connectCache() // its goroutines follow that assignment
 	result := f.cache.fillPath(filePath)
 	require.EqualValues(t, 0o755, result.Inodes[0].Attributes.Mode&0o777)
 	require.Equal(t, []cachewire.Key{makeInodeKey(directory)}, f.cache.readChanges())

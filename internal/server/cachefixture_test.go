@@ -120,7 +120,7 @@ type scriptedCache struct {
 
 func (f *cacheFixture) dialCache(host string, hello cachewire.Hello) (_ *scriptedCache, refusal string) {
 	near, far := connectLoopback(f.t) // a pipe has no room for a notice while the test sends
-	go f.server.ServeCacheLink(far, host)
+	go f.server.ServeCacheLink(rpc.WrapSocket(far), host)
 	require.NoError(f.t, near.SetDeadline(time.Now().Add(testTimeout)))
 	return greetPrimary(f.t, near, hello)
 }

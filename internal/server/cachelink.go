@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,14 +12,14 @@ import (
 	"nelmark.example/nelfs/internal/server/fairqueue"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/codec"
-	"nelmark.example/nelfs/internal/wire/metrics"
+	"nelmark.example/nelfs/internal/wire/eventloop"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 const (
 	// linkInputSize has room for the largest validation of ordinary checks.
-	linkInputSize = 128 << 10
+	linkInputSize = 64 << 10
 	// A link refuses fills and forwards beyond maxLinkJobCount, so that its reader never waits for them.
 	maxLinkJobCount = 16 << 10
 )
@@ -31,10 +30,18 @@ type cacheLink struct {
 	*cachePeer
 	stream     *rpc.Conn
 	jobTokens  tokens
-	bulkTokens tokens // as in connection
-	jobs       sync.WaitGroup
+	bulkTokens tokens         // as in connection
+	jobs       sync.WaitGroup // also counts a goroutine that is the reader
+	end        context.CancelCauseFunc
 
-	// The reader owns these. They spare a validation every allocation.
+	socket   *eventloop.Socket // nil unless a loop has the link
+	readerMu sync.Mutex        // as in connection
+
+	// The reader owns the rest.
+	request        *cachewire.Request // read and not handled yet, or nil
+	postponedCount int                // the loop's turns that have not handled request
+	hasStartedJob  bool
+	// These spare a validation every allocation.
 	decoder            codec.Codec
 	validation         cachewire.Request
 	result             cachewire.Response
@@ -70,18 +77,28 @@ func (s *Server) runCacheLink(l *cacheLink, host string, hello *cachewire.Hello)
 		return err
 	}
 	defer served.caches.removeLink(peer)
-	l.cachePeer = peer
-	defer context.AfterFunc(peer.ctx, l.stream.Close)()
-	l.stream.Send(&cachewire.Welcome{Root: served.GetBaseID(&protocol.Location{}), Cursor: cursor})
-	for err == nil {
-		err = l.handleNextRequest()
+	ctx, end := context.WithCancelCause(peer.ctx)
+	l.cachePeer, l.end = peer, end
+	if hello.IsFirst && l.stream.CanAttach() { // the others carry data, which would delay a loop's connections
+		if l.socket, err = l.stream.Attach(s.loops.AddSocketInTurn, l); err != nil {
+			end(err)
+		}
 	}
-	if errors.Is(err, codec.ErrMalformed) {
+	l.stream.Enqueue(&cachewire.Welcome{Root: served.GetBaseID(&protocol.Location{}), Cursor: cursor})
+	if err == nil {
+		l.jobs.Go(func() {
+			l.stream.Flush()
+			l.receiveUntilEmpty()
+		})
+	}
+	<-ctx.Done()
+	if err := context.Cause(ctx); errors.Is(err, codec.ErrMalformed) {
 		s.options.Logger.Warn("closed a cache's link after a malformed frame", "host", host, "error", err, "remedy", "run the same version of nelfs on both servers")
 	}
 	if l.stream.Close(); hello.IsFirst {
 		peer.cancel()
 	}
+	l.readerMu.Lock()
 	l.jobs.Wait()
 	return nil
 }
@@ -99,49 +116,6 @@ func (s *Server) acquireVolumeForCache(name string) *servedVolume {
 	return served
 }
 
-// readRequest returns l.validation for most validations. Any other result owns its memory.
-func (l *cacheLink) readRequest() (*cachewire.Request, error) {
-	frame, err := l.stream.ReadSmallFrame()
-	if err == nil && len(frame) > 0 && cachewire.Kind(frame[0]) == cachewire.KindValidate {
-		l.validation.Validation.Checks = l.validation.Validation.Checks[:0]
-		return &l.validation, l.decoder.DecodeBorrowed(frame, &l.validation)
-	}
-	request := new(cachewire.Request)
-	if err == nil {
-		err = codec.Decode(bytes.Clone(frame), request)
-	} else if errors.Is(err, rpc.ErrLargeFrame) {
-		err = l.stream.Read(request)
-	}
-	return request, err
-}
-
-func (l *cacheLink) handleNextRequest() error {
-	l.stream.WaitForSpace()
-	request, err := l.readRequest()
-	if err != nil {
-		return err
-	}
-	l.lastHeard.Store(int64(metrics.ReadClock()))
-	l.hub.server.requestCount.Add(1)
-	switch request.Kind {
-	case cachewire.KindValidate:
-		return l.executeValidation(request)
-	case cachewire.KindAttach:
-		l.attachClient(request)
-	case cachewire.KindDetach:
-		l.removeClient(request.Client)
-	case cachewire.KindForward:
-		l.startForward(request)
-	case cachewire.KindFill:
-		l.startFill(request)
-	case cachewire.KindReport:
-		l.hub.recordReport(l.cachePeer, request.Report)
-	default:
-		return fmt.Errorf("%w: a request has the unknown kind %d", codec.ErrMalformed, request.Kind)
-	}
-	return nil
-}
-
 // linkJob has the tokens of a fill or a forward.
 type linkJob struct {
 	link *cacheLink
@@ -155,6 +129,7 @@ func (l *cacheLink) startJob(owner fairqueue.Owner, replySize uint64, execute fu
 	if !l.jobTokens.tryAcquire() {
 		return false
 	}
+	l.hasStartedJob = true
 	l.jobs.Go(func() {
 		defer func() { <-l.jobTokens }()
 		job := &linkJob{link: l, releaseVolumeToken: func() {}}
@@ -203,7 +178,7 @@ func (l *cacheLink) startFill(request *cachewire.Request) {
 		l.stream.Enqueue(response)
 	})
 	if !isStarted {
-		l.stream.Send(response)
+		l.stream.Enqueue(response)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/wire/cachewire"
+	"nelmark.example/nelfs/internal/wire/eventloop"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -139,4 +140,40 @@ func TestLoadAndStatisticsIncludeCaches(t *testing.T) {
 	require.Equal(t, CacheStatistics{Advertised: []string{"cache"}, ExecutedCount: 3, ValidatedCount: 2, Caches: []CacheState{{
 		Server: "cache", Report: cachewire.Report{HitCount: 4, ForwardCount: 2, HitSize: 10 * bytesPerLoadUnit, MemorySize: 14}, IsConnected: true, MountCount: 1,
 	}}}, f.server.ReadCacheStatistics()["volume"])
+}
+
+func TestLinkDoesNotBlockItsLoop(t *testing.T) {
+	f := startCacheFixture(t, "ext4")
+	t.Cleanup(f.server.loops.Close)
+	f.server.loops = eventloop.NewGroup(1, f.server.newProcessor)
+	cache, mount := f.connectCache(), f.connectMount()
+	neighbor, _ := f.connectTLS()
+	client, checks := cache.attachClient(mount), make([]cachewire.Check, cachewire.MaxCheckCount)
+	for index := range checks { // the frame exceeds the link's buffer
+		checks[index] = cachewire.Check{Client: client.ID, Tag: 1 << 63, AccountVersion: 1 << 63, NeedsDataVersion: true, File: protocol.FileID{Inode: 1 << 63, Generation: 1 << 63}, UID: 1 << 31}
+	}
+	require.Equal(t, cachewire.VerdictStaleAccount, cache.validateChecks(checks...).Results[len(checks)-1].Verdict)
+
+	finish := f.pauseMutation(f.connectPipe(), makeChmod("private/file", 0o600))
+	cache.sendRequest(makeForward(client, 0, 1, asRoot(makePathRequest(protocol.OpLookup, "private/file"))))
+	neighbor.requireService()
+	finish()
+	require.Zero(t, cache.readResponse().Forward.Reply.Errno)
+
+	const requestCount = 4000 // their responses exceed the socket's buffers and the link's backlog
+	read := makeFileRequest(protocol.OpRead, mount.requireSuccess(makePathRequest(protocol.OpOpen, filePath)))
+	read.Length = fileSize
+	for tag := range uint64(requestCount) {
+		cache.Enqueue(new(makeForward(client, 1, tag+1, read)))
+	}
+	go cache.Flush()
+	neighbor.requireService()
+	answeredCount := 0
+	for range requestCount {
+		if result := cache.readResponse().Forward; !result.IsDeclined {
+			require.Len(t, result.Reply.Data, fileSize)
+			answeredCount++
+		}
+	}
+	require.Positive(t, answeredCount)
 }

@@ -9,31 +9,50 @@ import (
 // validatedHolds are those that need no decision of package coherence.
 const validatedHolds = protocol.HoldReference | protocol.HoldRead | protocol.HoldPages
 
-// executeValidation answers a KindValidate. An error ends the link.
-func (l *cacheLink) executeValidation(request *cachewire.Request) error {
-	err := l.computeValidation(request)
-	if err == nil {
-		l.stream.Send(&l.result)
-	}
-	return err
-}
-
-// computeValidation fills l.result, in the order that package cachewire states.
-func (l *cacheLink) computeValidation(request *cachewire.Request) error {
-	served, checks, result := l.hub.volume, request.Validation.Checks, &l.result.Validation
-	l.result.Kind, l.result.ID = cachewire.KindValidate, request.ID
-	l.prepareChecks(checks)
-	l.hub.server.reportStep("holds-granted")
-	var isComplete bool
-	result.Changes, result.Cursor, isComplete = served.GetFiller().ReadChanges(request.Validation.Cursor, result.Changes[:0])
-	l.hub.server.reportStep("feed-read")
+// executeValidation answers l.request, which is a KindValidate. An error ends the link.
+func (l *cacheLink) executeValidation() error {
+	served := l.hub.volume
+	served.GetFiller().RecordExternalChanges()
+	isComplete := l.beginValidation()
 	if err := served.WaitForLease(); err != nil {
 		return err
 	}
-	l.finishChecks(isComplete)
-	witness := served.GetWitness()
-	result.Clock, result.Position, result.Seal = served.ReadClock(), witness.Position, witness.Seal
+	l.finishValidation(isComplete)
+	l.request = nil
 	return nil
+}
+
+// tryValidation is executeValidation, and returns false instead of waiting. Repeating a validation changes nothing.
+func (l *cacheLink) tryValidation() bool {
+	served := l.hub.volume
+	if !served.HasLease() || !served.GetFiller().AreExternalChangesRecorded() {
+		return false
+	}
+	isComplete := l.beginValidation()
+	if !served.HasLease() || served.Err() != nil {
+		return false
+	}
+	l.finishValidation(isComplete)
+	return true
+}
+
+// beginValidation ends with the read of the feed, and reports whether that lets replies pass.
+func (l *cacheLink) beginValidation() (isComplete bool) {
+	checks, result := l.request.Validation.Checks, &l.result.Validation
+	l.prepareChecks(checks)
+	l.hub.server.reportStep("holds-granted")
+	result.Changes, result.Cursor, isComplete = l.hub.volume.GetFiller().ReadChanges(l.request.Validation.Cursor, result.Changes[:0])
+	l.hub.server.reportStep("feed-read")
+	return isComplete
+}
+
+// finishValidation enqueues the response. The primary has had its lease after beginValidation.
+func (l *cacheLink) finishValidation(isComplete bool) {
+	l.finishChecks(isComplete)
+	result, witness := &l.result.Validation, l.hub.volume.GetWitness()
+	l.result.Kind, l.result.ID = cachewire.KindValidate, l.request.ID
+	result.Clock, result.Position, result.Seal = l.hub.volume.ReadClock(), witness.Position, witness.Seal
+	l.stream.Enqueue(&l.result)
 }
 
 // prepareChecks does what precedes the read of the feed. It fills checkedConnections and the results.

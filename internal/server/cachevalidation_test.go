@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/protocol"
+	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
 func TestUnlinkSeesHoldOrValidationSeesUnlink(t *testing.T) {
@@ -204,9 +206,9 @@ func TestValidationAllocatesNothing(t *testing.T) {
 	check.UID, check.AccountVersion, check.NeedsDataVersion = artist.UID, f.cache.fillAccount(artist.UID).Account.Version, true
 	hub := f.server.volumes["volume"].caches
 	hub.mu.Lock()
-	link := &cacheLink{cachePeer: hub.peers[cachePeerKey{"cache", 1}]}
+	link := &cacheLink{cachePeer: hub.peers[cachePeerKey{"cache", 1}], stream: rpc.NewConn(new(net.TCPConn)), request: new(f.cache.makeValidation(check, check))}
 	hub.mu.Unlock()
-	request := f.cache.makeValidation(check, check)
-	require.Zero(t, testing.AllocsPerRun(100, func() { _ = link.computeValidation(&request) }))
+	link.stream.Close() // the race detector empties the pool of its buffers
+	require.Zero(t, testing.AllocsPerRun(100, func() { link.tryValidation() }))
 	require.Equal(t, cachewire.VerdictValid, link.result.Validation.Results[1].Verdict)
 }

@@ -65,7 +65,7 @@ func (p *processor) Close() { p.executor.workspace.Close() }
 
 // ProcessBatch implements eventloop.Processor.
 func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.Socket) (job eventloop.Job, expectsInput bool) {
-	p.receiveBatch(sockets)
+	p.receiveBatch(poller, sockets)
 	return p.executeBatch(poller)
 }
 
@@ -122,10 +122,12 @@ func (p *processor) addJob(job eventloop.Job) {
 }
 
 // receiveBatch takes sockets in their order while no connection waits for a turn, and otherwise in that of the fair queue.
-func (p *processor) receiveBatch(sockets []*eventloop.Socket) {
+func (p *processor) receiveBatch(poller *eventloop.Poller, sockets []*eventloop.Socket) {
 	p.turns, p.frames, p.input = p.turns[:0], p.frames[:0], p.input[:0]
 	for _, socket := range sockets {
-		if c, _ := socket.Owner.(*connection); len(p.frames) < minFullBatchSize && p.ready.FindWaiting() == nil {
+		if link, isLink := socket.Owner.(*cacheLink); isLink {
+			p.serveLink(poller, link)
+		} else if c, _ := socket.Owner.(*connection); len(p.frames) < minFullBatchSize && p.ready.FindWaiting() == nil {
 			p.receiveTurn(c)
 		} else {
 			p.addReady(c)

@@ -175,7 +175,7 @@ type pausedProcessor struct {
 
 func (p pausedProcessor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.Socket) (eventloop.Job, bool) {
 	<-p.resume
-	p.receiveBatch(sockets)
+	p.receiveBatch(nil, sockets)
 	for _, received := range p.turns {
 		p.onTurn(received)
 	}

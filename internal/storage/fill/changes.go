@@ -51,7 +51,7 @@ func (f *Filler) CanTrackChanges() bool { return f.Watch.IsWatching() }
 func (f *Filler) MayCheckRoot() bool { return f.external.policyStatus == nil }
 
 func (f *Filler) readExternalState() externalState {
-	state := externalState{changeCount: f.Watch.RefreshChangeCount()}
+	state := externalState{changeCount: f.Watch.GetChangeCount()}
 	if status := f.external.policyStatus; status != nil {
 		var content [len(state.policyStatus)]byte
 		_, _ = status.ReadAt(content[:], 0) // after an error it differs
@@ -60,21 +60,25 @@ func (f *Filler) readExternalState() externalState {
 	return state
 }
 
-// ReadChanges is changefeed.Feed.ReadChanges, and includes each change by another process that has returned.
-// isComplete is also false while a mutation is overdue, since every call must wait for that.
-func (f *Filler) ReadChanges(cursor uint64, changes []cachewire.Key) (_ []cachewire.Key, nextCursor uint64, isComplete bool) {
-	if f.readExternalState() != *f.external.recorded.Load() {
-		f.recordExternalChange()
-	}
-	changes, nextCursor, isComplete = f.Feed.ReadChanges(cursor, changes)
-	return changes, nextCursor, isComplete && !f.View.Gate.MayHaveOverdue()
-}
-
-func (f *Filler) recordExternalChange() {
+// RecordExternalChanges returns once the feed has each change by another process that has returned.
+func (f *Filler) RecordExternalChanges() {
+	f.Watch.Refresh()
 	f.external.mu.Lock()
 	defer f.external.mu.Unlock()
 	if state := f.readExternalState(); state != *f.external.recorded.Load() {
 		f.Feed.Append(cachewire.Key{Kind: cachewire.KeyAll})
-		f.external.recorded.Store(&state)
+		f.external.recorded.Store(new(state))
 	}
+}
+
+// AreExternalChangesRecorded returns true only if RecordExternalChanges would do nothing. It never waits.
+func (f *Filler) AreExternalChangesRecorded() bool {
+	_, isCurrent := f.Watch.TryRefresh()
+	return isCurrent && f.readExternalState() == *f.external.recorded.Load()
+}
+
+// ReadChanges is changefeed.Feed.ReadChanges. isComplete is also false while a mutation is overdue, since every call must wait for that.
+func (f *Filler) ReadChanges(cursor uint64, changes []cachewire.Key) (_ []cachewire.Key, nextCursor uint64, isComplete bool) {
+	changes, nextCursor, isComplete = f.Feed.ReadChanges(cursor, changes)
+	return changes, nextCursor, isComplete && !f.View.Gate.MayHaveOverdue()
 }

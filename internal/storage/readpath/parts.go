@@ -41,7 +41,8 @@ type VersionClock struct {
 // ReadVersionClock returns the present VersionClock.
 func (r *Reader) ReadVersionClock() (clock VersionClock) {
 	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &clock.readTime) // the zero time gives no version
-	clock.changeCount = r.Watch.RefreshChangeCount()
+	r.Watch.Refresh()
+	clock.changeCount = r.Watch.GetChangeCount()
 	return clock
 }
 

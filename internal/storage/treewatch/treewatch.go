@@ -83,9 +83,9 @@ func (w *Watch) Refresh() uint64 {
 	return w.generation.Load()
 }
 
-// RefreshChangeCount is Refresh for a number that omits the changes which the removal listener gets.
-func (w *Watch) RefreshChangeCount() uint64 {
-	if w.Refresh(); w == nil {
+// GetChangeCount is GetGeneration for a number that omits the changes which the removal listener gets.
+func (w *Watch) GetChangeCount() uint64 {
+	if w == nil {
 		return 0
 	}
 	return w.changeCount.Load()

@@ -15,7 +15,7 @@
 //  1. The cache attaches the mount's connection, once, as a client.
 //  2. It computes the reply from its entries, and requests a Fill for each that it lacks.
 //  3. It sends a Validation with one Check for each computed reply.
-//  4. The primary checks the accounts and grants the holds. It then looks for foreign changes, reads the
+//  4. The primary looks for foreign changes, checks the accounts and grants the holds. It then reads the
 //     change feed, and waits for its lease. The calls take effect at that read of the feed.
 //  5. The cache applies the changes. It sends each reply whose Verdict is valid and whose entries have all survived.
 //

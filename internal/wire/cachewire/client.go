@@ -53,7 +53,7 @@ func (f *Forward) Code(c *codec.Codec) {
 
 // ForwardResult is for the cache to pass on.
 type ForwardResult struct {
-	// IsDeclined: the call has no holds and no Reply, and the mount must use its main connection. It is not
+	// IsDeclined: the call has no Reply, and the mount must cancel it and use its main connection. It is not
 	// IsCacheable, its tag is cancelled, its client has ended, or the primary has too many calls.
 	IsDeclined bool
 	Reply      protocol.Reply // complete: it is signed, and has the clock, witness and RecallCount

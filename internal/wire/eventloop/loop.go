@@ -158,10 +158,11 @@ type Group struct {
 	maxLoopCount int
 	newProcessor func() Processor
 
-	mu       sync.Mutex
-	loops    []*loop
-	sweeper  *time.Timer // pending while there are loops
-	isClosed bool
+	mu        sync.Mutex
+	loops     []*loop
+	sweeper   *time.Timer // pending while there are loops
+	isClosed  bool
+	turnCount int // of AddSocketInTurn
 }
 
 // NewGroup returns a Group whose loops each get a result of newProcessor.
@@ -171,12 +172,25 @@ func NewGroup(maxLoopCount int, newProcessor func() Processor) *Group {
 
 // AddSocket is Poller.AddSocket on the loop that has the fewest sockets.
 func (g *Group) AddSocket(descriptor int, owner any) (*Socket, error) {
+	return g.addSocket(descriptor, owner, false)
+}
+
+// AddSocketInTurn is AddSocket for a socket with the load of many. Once all loops run, they get such sockets in turn.
+func (g *Group) AddSocketInTurn(descriptor int, owner any) (*Socket, error) {
+	return g.addSocket(descriptor, owner, true)
+}
+
+func (g *Group) addSocket(descriptor int, owner any, isInTurn bool) (*Socket, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	selected, err := g.selectLoopLocked()
 	if err != nil {
 		unix.Close(descriptor)
 		return nil, err
+	}
+	if isInTurn && len(g.loops) == g.maxLoopCount {
+		g.turnCount++
+		selected = g.loops[g.turnCount%len(g.loops)]
 	}
 	return selected.poller.AddSocket(descriptor, owner)
 }
