@@ -15,7 +15,7 @@ DIST ?= dist
 
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build package demo prepare-test test test-caches test-crash test-deploy-scale test-differential test-failover test-history test-hot-files test-injected-bugs test-io-uring test-kernels test-power-loss \
+.PHONY: build package demo prepare-test test test-caches test-crash test-deploy-scale test-differential test-failover test-history test-hot-files test-injected-bugs test-kernels test-power-loss \
 	test-release-upgrade test-reproductions test-revocation test-scale test-soak test-upgrade simulate fuzz lint update-test-costs
 
 build:
@@ -37,10 +37,8 @@ prepare-test:
 
 RUNNER := go run ./test/runner $(TEST_FLAGS)
 
-# The second command sets a parameter of the fuse module, which would disturb any other test's mount.
 test: prepare-test
-	$(RUNNER) -scripts quick ./...; status=$$?; \
-		$(RUNNER) -exclusive ./internal/mount/fusedev -- -io-uring && exit $$status
+	$(RUNNER) -scripts quick ./...
 
 # Rewrites the table by which the runner schedules, from the output of a `make test TEST_FLAGS=-race` that passed.
 update-test-costs:
@@ -88,11 +86,6 @@ test-hot-files: prepare-test
 
 test-history: prepare-test
 	$(LONG_TEST) ./test/fault -run TestHistory -history-duration=10m
-
-# Switches FUSE over io_uring on for the whole machine while it runs.
-test-io-uring: prepare-test
-	scripts/with-io-uring $(RUNNER) ./internal/mount/fusefs \
-		./test/conformance ./test/differential ./test/fault ./test/permission ./test/preload ./test/programs ./test/workstation
 
 # Boots Debian's kernels in an emulator. TEST_FLAGS goes to the test binaries: -test.v, not -v.
 test-kernels: prepare-test

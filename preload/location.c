@@ -14,8 +14,6 @@
 // bounds the cost for relative paths elsewhere; a stale hint costs only time.
 #define SKIP_COUNT 64
 #define HINT_COUNT 256
-#define HANDLE_FID_FLAG 0x200 // AT_HANDLE_FID
-#define FUSE_HANDLE_TYPE 0x81
 
 static atomic_uchar skip_counts[HINT_COUNT];
 
@@ -85,39 +83,24 @@ const char *format_base(const struct location *location, char buffer[BASE_BUFFER
     return buffer;
 }
 
-// Returns the FUSE node ID of a file on the mount with that ID, or zero.
-static uint64_t read_node_id(int directory_fd, const char *path, int expected_mount_id) {
-    struct {
-        uint32_t size, type, words[3];
-    } handle = {.size = sizeof handle.words};
-    int mount_id = -1, flags = AT_SYMLINK_FOLLOW | AT_EMPTY_PATH;
-    long result = syscall(SYS_name_to_handle_at, directory_fd, path, &handle, &mount_id, flags | HANDLE_FID_FLAG);
-    if (result != 0 && errno == EINVAL) // before Linux 6.5
-        result = syscall(SYS_name_to_handle_at, directory_fd, path, &handle, &mount_id, flags);
-    bool is_valid = result == 0 && handle.type == FUSE_HANDLE_TYPE && mount_id == expected_mount_id;
-    return is_valid ? (uint64_t)handle.words[0] << 32 | handle.words[1] : 0;
-}
-
-static bool identify_file(int directory_fd, const char *path, unsigned type, struct base_id *id, struct statx *cached) {
+static bool read_cached_status(int directory_fd, const char *path, unsigned type, struct statx *cached) {
     int flags = AT_STATX_DONT_SYNC | AT_EMPTY_PATH;
-    if (syscall(SYS_statx, directory_fd, path, flags, STATX_BASIC_STATS | STATX_MNT_ID, cached) != 0 ||
-        cached->stx_dev_major != 0 || (cached->stx_mode & S_IFMT) != type)
-        return false;
-    int mount_id = (int)cached->stx_mnt_id;
-    *id = (struct base_id){cached->stx_dev_minor, mount_id, read_node_id(directory_fd, path, mount_id)};
-    return true;
+    return syscall(SYS_statx, directory_fd, path, flags, STATX_BASIC_STATS | STATX_MNT_ID, cached) == 0 &&
+           cached->stx_dev_major == 0 && (cached->stx_mode & S_IFMT) == type;
 }
 
 bool identify_base(struct location *location) {
     char buffer[BASE_BUFFER_SIZE];
     struct statx cached;
-    return identify_file(location->directory_fd, format_base(location, buffer), S_IFDIR, &location->base_id, &cached);
+    if (!read_cached_status(location->directory_fd, format_base(location, buffer), S_IFDIR, &cached))
+        return false;
+    location->base_id = (struct base_id){cached.stx_dev_minor, (int32_t)cached.stx_mnt_id};
+    return true;
 }
 
-bool locate_file(int fd, struct location *location, struct statx *cached) {
-    *location = (struct location){.directory_fd = fd, .base = "", .rest = ""};
+bool is_fuse_file(int fd, struct statx *cached) {
     int saved_errno = errno;
-    bool is_found = is_enabled() && identify_file(fd, "", S_IFREG, &location->base_id, cached);
+    bool is_found = is_enabled() && read_cached_status(fd, "", S_IFREG, cached);
     errno = saved_errno;
     return is_found;
 }

@@ -14,7 +14,6 @@
 struct base_id {
     uint32_t device; // the minor number, which is never zero
     int32_t mount_id;
-    uint64_t node_id; // zero if it is unknown
 };
 
 // A path split into a directory, which the kernel resolves, and the rest. Any
@@ -34,9 +33,8 @@ bool locate_path(int directory_fd, const char *path, struct location *location);
 // Sets location->base_id, without an upcall. Returns false if the base cannot be on a FUSE mount.
 bool identify_base(struct location *location);
 
-// Makes the regular file that fd refers to the base, and fills cached with what the
-// kernel knows of it, without an upcall. Returns false if it cannot be on a FUSE mount.
-bool locate_file(int fd, struct location *location, struct statx *cached);
+// Returns whether fd is a regular file that may be on a FUSE mount, and fills cached with what the kernel knows of it, without an upcall.
+bool is_fuse_file(int fd, struct statx *cached);
 
 // Notes that the location's base is outside the volumes.
 void skip_base(const struct location *location);

@@ -2,9 +2,7 @@
 // checks and events; an upcall before it saves the round trip of its lookups.
 #include <sys/syscall.h>
 
-#include "channel.h"
 #include "next.h"
-#include "sandbox.h"
 #include "upcall.h"
 
 // Returns the ticket, or zero.
@@ -77,12 +75,3 @@ EXPORT int fchdir(int fd) {
     reset_hints();
     return get_next()->fchdir(fd);
 }
-
-// The mount's descriptors for split opens last as long as the channels that have used them.
-EXPORT int umount2(const char *path, int flags) {
-    if (is_enabled())
-        close_channels();
-    return get_next()->umount2(path, flags);
-}
-
-EXPORT int umount(const char *path) { return umount2(path, 0); }

@@ -2,7 +2,6 @@
 
 #include <dlfcn.h>
 
-#include "channel.h"
 #include "sandbox.h"
 #include "volumes.h"
 
@@ -23,6 +22,5 @@ const struct next_functions *get_next(void) {
 __attribute__((constructor)) static void initialize_library(void) {
     get_next();
     load_volumes();
-    initialize_channels();
     inspect_sandbox();
 }

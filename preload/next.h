@@ -5,7 +5,6 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <stdio.h>
-#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -21,8 +20,8 @@ _Noreturn void __chk_fail(void);
 #define FOR_EACH_NEXT(apply) \
     apply(access) apply(chdir) apply(faccessat) apply(fchdir) apply(fopen) apply(fstatat) apply(mkdir) apply(mkdirat) \
     apply(openat) apply(opendir) apply(readlink) apply(readlinkat) apply(rename) apply(renameat2) apply(statx) \
-    apply(isatty) apply(prctl) apply(fstat) apply(umount2) apply(unlink) apply(unlinkat) apply(__openat_2) apply(__realpath_chk) \
-    apply(open) apply(_exit) apply(execve) apply(execvp)
+    apply(isatty) apply(prctl) apply(unlink) apply(unlinkat) apply(__openat_2) apply(__realpath_chk) \
+    apply(open)
 // clang-format on
 
 #define DECLARE_NEXT(name) __typeof__(name) *name;

@@ -9,6 +9,5 @@ int forward_open(int directory_fd, const char *path, int flags, mode_t mode);
 
 // A hint for each descriptor number: whether forward_open has opened it for reading only.
 bool has_reader_hint(int fd);
-void set_reader_hint(int fd, bool is_set);
 
 #endif

@@ -7,7 +7,6 @@
 #include <string.h>
 #include <sys/syscall.h>
 
-#include "channel.h"
 #include "next.h"
 
 #define FILTER_COUNT_LABEL "\nSeccomp_filters:"
@@ -47,7 +46,7 @@ EXPORT int prctl(int option, ...) {
     for (size_t index = 0; index < 4; index++)
         values[index] = va_arg(arguments, unsigned long);
     va_end(arguments);
-    if ((option == PR_SET_NO_NEW_PRIVS || option == PR_SET_SECCOMP) && atomic_exchange(&is_tolerated, false))
-        close_channels();
+    if (option == PR_SET_NO_NEW_PRIVS || option == PR_SET_SECCOMP)
+        is_tolerated = false;
     return get_next()->prctl(option, values[0], values[1], values[2], values[3]);
 }

@@ -66,42 +66,10 @@ EXPORT int lstat(const char *path, struct stat *output) {
 }
 EXPORT_ALIAS(lstat64, lstat);
 
-static bool locate_reader(int fd, struct location *location, struct statx *cached) {
-    if (!has_reader_hint(fd))
-        return false;
-    bool is_found = locate_file(fd, location, cached);
-    set_reader_hint(fd, is_found);
-    return is_found;
-}
-
-// The kernel's own fstat would update the size and mode that it uses for the file.
-static bool is_cache_current(const struct statx *cached, const struct statx *found) {
-    return cached->stx_ino == found->stx_ino && cached->stx_size == found->stx_size &&
-           cached->stx_ctime.tv_sec == found->stx_ctime.tv_sec && cached->stx_ctime.tv_nsec == found->stx_ctime.tv_nsec;
-}
-
-EXPORT int fstat(int fd, struct stat *output) {
-    struct location location;
-    struct statx cached;
-    if (output == NULL || !locate_reader(fd, &location, &cached))
-        return get_next()->fstat(fd, output);
-    struct request request = {.operation = OP_STAT_FILE, .needs_channel = true};
-    struct stat_reply reply = {0};
-    if (send_request(&location, request, &reply.header, sizeof reply) <= 0 ||
-        !is_cache_current(&cached, &reply.attributes)) {
-        set_reader_hint(fd, false);
-        return get_next()->fstat(fd, output);
-    }
-    *output = convert_attributes(&reply.attributes);
-    return 0;
-}
-EXPORT_ALIAS(fstat64, fstat);
-
 // Interpreters ask this of each file that they open, and the kernel would make an upcall.
 EXPORT int isatty(int fd) {
-    struct location location;
     struct statx cached;
-    if (!locate_reader(fd, &location, &cached) || (fcntl(fd, F_GETFL) & O_PATH) != 0)
+    if (!has_reader_hint(fd) || !is_fuse_file(fd, &cached) || (fcntl(fd, F_GETFL) & O_PATH) != 0)
         return get_next()->isatty(fd);
     errno = ENOTTY;
     return 0;
@@ -163,7 +131,7 @@ static int forward_access(int directory_fd, const char *path, int mode, int flag
     if ((mode & ~(R_OK | W_OK | X_OK)) != 0 || (flags & ~(AT_EACCESS | AT_SYMLINK_NOFOLLOW)) != 0 ||
         !locate_path(directory_fd, path, &location))
         return DECLINED;
-    struct request request = {OP_ACCESS, (uint32_t)flags, (uint32_t)mode, false};
+    struct request request = {OP_ACCESS, (uint32_t)flags, (uint32_t)mode};
     return send_request(&location, request, &reply, sizeof reply);
 }
 

@@ -36,9 +36,8 @@ static void *close_on_failure(void *stream, int fd) {
 
 // Returns stream, after giving it the buffer that glibc allocates for a regular file with a large st_blksize.
 static FILE *allocate_buffer(FILE *stream) {
-    struct location location;
     struct statx cached;
-    if (stream == NULL || !locate_file(fileno(stream), &location, &cached) || cached.stx_blksize < BUFSIZ)
+    if (stream == NULL || !is_fuse_file(fileno(stream), &cached) || cached.stx_blksize < BUFSIZ)
         return stream;
     int saved_errno = errno;
     char *buffer = malloc(BUFSIZ);

@@ -6,8 +6,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "channel.h"
-
 #define NAME_PREFIX "system.nelfs.1.v3."
 #define REPLY_MAGIC 0x6e656c31
 
@@ -44,13 +42,10 @@ size_t make_upcall(const struct location *location, struct request request, cons
 int send_request(struct location *location, struct request request, struct reply_header *reply, size_t reply_size) {
     int saved_errno = errno;
     size_t size = 0;
-    if (location->base_id.device == 0 && !identify_base(location)) {
+    if (location->base_id.device == 0 && !identify_base(location))
         skip_base(location);
-    } else {
-        size = send_on_channel(location, request, reply, reply_size);
-        if (size == 0 && !request.needs_channel)
-            size = make_upcall(location, request, location->rest, reply, reply_size);
-    }
+    else
+        size = make_upcall(location, request, location->rest, reply, reply_size);
     errno = saved_errno;
     if (size == 0 || reply->error == DECLINED)
         return DECLINED;

@@ -1,7 +1,6 @@
-// The library's requests, which internal/mount/library/library.go answers. One goes
-// through the thread's channel or else as an upcall: a getxattr on a directory of the
-// mount, whose name holds the request. Neither way waits for a lock or calls malloc,
-// so both work after fork and in signal handlers.
+// The library's requests, which internal/mount/library/library.go answers. Each is one upcall: a
+// getxattr on a directory of the mount, whose name holds the request. That neither waits for a lock
+// nor calls malloc, so it works after fork and in signal handlers.
 #ifndef NELFS_UPCALL_H
 #define NELFS_UPCALL_H
 
@@ -25,19 +24,12 @@ enum operation {
     OP_UNLINK,
     OP_RENAME_SOURCE,
     OP_RENAME_TARGET,
-    OP_OPEN_CHANNEL, // with a memfd
-    // These exist only on a channel.
-    OP_CLOSE_CHANNEL,
-    OP_ATTEST_BASE,  // with a descriptor of a base
-    OP_ENTER_PARENT, // see open.c
-    OP_STAT_FILE,    // fstat of a file that OP_OPEN has recently found
 };
 
 struct request {
     enum operation operation;
-    uint32_t flags;     // O_ flags for OP_OPEN, otherwise AT_ flags
-    uint32_t mode;      // OP_ACCESS: the access mode; from OP_OPEN_CHANNEL on, a descriptor
-    bool needs_channel; // an upcall would gain nothing
+    uint32_t flags; // O_ flags for OP_OPEN, otherwise AT_ flags
+    uint32_t mode;  // the access mode of OP_ACCESS
 };
 
 // The start of every reply. The operation's data follows it.

@@ -74,7 +74,7 @@ func countFailures(findings []doctor.Finding) error {
 
 func diagnoseHost(ctx context.Context, paths []string) (findings []doctor.Finding) {
 	if len(paths) == 0 {
-		return slices.Concat(checkKernelForMount(false), doctor.Kernel{}.CheckForServer(), []doctor.Finding{doctor.CheckClock(), {
+		return slices.Concat(checkKernelForMount(), doctor.Kernel{}.CheckForServer(), []doctor.Finding{doctor.CheckClock(), {
 			Level: doctor.Warning, Check: "config", Detail: config.GetDefaultPath("") + " has no configuration", Remedy: "run `nelfs init` or `nelfs join TOKEN`, or pass --config",
 		}})
 	}
@@ -127,7 +127,7 @@ func diagnoseFile(ctx context.Context, path string) (findings []doctor.Finding, 
 		if err != nil {
 			return nil, err
 		}
-		findings = append(checkKernelForMount(settings.DisableIOUring), diagnoseMountProcess(ctx, settings.Mountpoint)...)
+		findings = append(checkKernelForMount(), diagnoseMountProcess(ctx, settings.Mountpoint)...)
 		credentials, cluster, err := connect(settings.TLS, settings.ClusterMap)
 		if err != nil {
 			return findings, err
@@ -177,6 +177,6 @@ func diagnoseMountProcess(ctx context.Context, mountpoint string) (findings []do
 	return doctor.CheckClients(states)
 }
 
-func checkKernelForMount(isIOUringDisabled bool) []doctor.Finding {
-	return append(doctor.Kernel{}.CheckForMount(isIOUringDisabled), doctor.CheckFUSEFeatures(kernel.Probe())...)
+func checkKernelForMount() []doctor.Finding {
+	return append(doctor.Kernel{}.CheckForMount(), doctor.CheckFUSEFeatures(kernel.Probe())...)
 }

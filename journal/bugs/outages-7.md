@@ -1,6 +1,6 @@
 # outages-7: a killed process's library call blocks `nelfs upgrade` on a hard mount
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -14,16 +14,10 @@ A process under `nelfs run` is killed while its `stat` waits for a paused server
 
 The process waits on its channel, not in the kernel, so it exits before the mount has seen its signal. `IsKilled` is false for a thread that is gone, so the request waits on, and its channel stays open.
 
-## Attempts
+## Fix
 
-None was built. To count every missing thread as killed would fail the AIO requests of a thread that has exited. The request should end with its channel's exit watcher.
+The channel is gone ([library-channel.md](../library-channel.md)). Each request of the library is an upcall, in which a killed thread stays until the mount has seen its signal.
 
 ## Test
 
 `killed_library_call_blocks_upgrade.py`.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Outages and slow links | error or delay | On a hard mount, a process under `nelfs run` is killed during an outage | `nelfs upgrade` fails until that server returns | Upgrade after the outage |

@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 )
 
-// BuildLibrary builds a libnelfs.so in outputDirectory that opens a channel at its first
-// request, and returns the environment entry that loads it. It is for a package in test/.
+// BuildLibrary builds a libnelfs.so in outputDirectory,
+// and returns the environment entry that loads it. It is for a package in test/.
 func BuildLibrary(outputDirectory string) (string, error) {
 	path := filepath.Join(outputDirectory, "libnelfs.so")
-	if output, err := exec.Command("make", "-C", "../../preload", "OUTPUT="+path, "CFLAGS=-O2 -DOPEN_COST=0").CombinedOutput(); err != nil {
+	if output, err := exec.Command("make", "-C", "../../preload", "OUTPUT="+path).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", path, err, output)
 	}
 	return "LD_PRELOAD=" + path, nil

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-# reproduction: bug=outages-7 set=long expected=libnelfs.so
-"""outages-7: on a hard mount, the channel request of a killed process keeps `nelfs upgrade` from succeeding until its server returns.
+# reproduction: bug=outages-7 set=long expected=pass
+"""outages-7: on a hard mount, the library call of a killed process keeps `nelfs upgrade` from succeeding until its server returns.
 
 CONTROL=1 runs the process without the library.
 """

@@ -59,7 +59,7 @@ func StartRecording(t *testing.T, mountPaths []string, groupCount int) *Recordin
 	return startRecording(t, mountPaths, groupCount, nil)
 }
 
-// StartLibraryRecording is StartRecording with workers that use libnelfs.so, on paths that are deep enough for it to split opens.
+// StartLibraryRecording is StartRecording with workers that use libnelfs.so, on paths of several components.
 func StartLibraryRecording(t *testing.T, mountPaths []string, groupCount int) *Recording {
 	outputDirectory := t.TempDir()
 	program := filepath.Join(outputDirectory, "nelfs-history")
@@ -71,8 +71,8 @@ func StartLibraryRecording(t *testing.T, mountPaths []string, groupCount int) *R
 	}
 	require.NoError(t, os.MkdirAll(deepPaths[0], 0o755))
 	r := startRecording(t, deepPaths, groupCount, []string{"env", MustGet(libc.BuildLibrary(outputDirectory)), program})
-	WaitUntil(t, time.Minute, "a worker has a channel", func() bool {
-		return bytes.Contains(MustGet(os.ReadFile(fmt.Sprintf("/proc/%d/maps", r.Processes[0].command.Process.Pid))), []byte("memfd:nelfs"))
+	WaitUntil(t, time.Minute, "a worker has the library", func() bool {
+		return bytes.Contains(MustGet(os.ReadFile(fmt.Sprintf("/proc/%d/maps", r.Processes[0].command.Process.Pid))), []byte("libnelfs.so"))
 	})
 	return r
 }

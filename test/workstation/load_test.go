@@ -212,7 +212,6 @@ func TestUpgradesUnderLoad(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, deviceCount, 2*2)
-	t.Log("io_uring:", strings.Contains(f.readLog(), "using FUSE over io_uring"))
 }
 
 // BenchmarkUpgradePause reports the longest fstat of a loop that runs through each upgrade.

@@ -11,7 +11,8 @@ type Mount struct {
 	// SimulatedDelay is added to every round trip. It is zero by default; set it
 	// to measure the effect of a slower network (journal/local-cluster.md).
 	SimulatedDelay Duration `toml:"simulated_delay,omitempty"`
-	DisableIOUring bool     `toml:"disable_io_uring,omitempty"`
+	// DisableIOUring has no effect. Files that were written for an earlier release may have it.
+	DisableIOUring bool `toml:"disable_io_uring,omitempty"`
 	// IsHard makes calls wait for as long as a server is away. The mount options hard and soft override it.
 	IsHard     bool       `toml:"hard,omitempty"`
 	ClusterMap ClusterMap `toml:"-"`

@@ -13,22 +13,34 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The values of Waker.GetWorkerState.
+// The values of Worker.State.
 const (
 	WorkerBusy     = uint32(wakeupWorkerStateWORKER_BUSY)     // or absent
 	WorkerSleeping = uint32(wakeupWorkerStateWORKER_SLEEPING) // on its ring
-	WorkerReplying = uint32(wakeupWorkerStateWORKER_REPLYING) // it runs again as soon as its caller sleeps
+	WorkerYielding = uint32(wakeupWorkerStateWORKER_YIELDING) // it has replied, and runs again as soon as nothing else can
 	WorkerAssigned = uint32(wakeupWorkerStateWORKER_ASSIGNED) // a request has changed one of the previous two states to this
 )
 
-// Waker is a BPF program that signals each request of one FUSE connection to the worker of its caller's CPU, or else
-// to ReaderRing. It signals no RELEASE, FORGET or INTERRUPT, and the kernel may skip it, so its user must also poll.
-type Waker struct {
-	ReaderRing  *WakeupRing
-	WorkerRings []*WakeupRing // by CPU; nil for one that has no worker
+// The limits of a Waker.
+const (
+	WorkersPerCPU   = int(wakeupWakeupLimitWORKERS_PER_CPU)
+	ConnectionCount = int(wakeupWakeupLimitCONNECTION_COUNT)
+)
 
+// Waker is a BPF program that assigns each request of up to ConnectionCount FUSE connections to a worker of its
+// caller's CPU, or else signals the connection's reader ring. It signals no RELEASE, FORGET or INTERRUPT, and the
+// kernel may skip it, so its user must also poll. It stays attached until the process exits.
+type Waker struct {
 	state   *wakeupDispatchState
+	rings   map[int]*WakeupRing // by key in the program's map
 	closers []io.Closer
+}
+
+// Worker is the memory that a worker shares with the program. The program writes the other fields after
+// State, so they can describe an earlier request until the assigned one is queued.
+type Worker struct {
+	State, ThreadID, ConnectionIndex atomic.Uint32
+	IsCPUShared                      atomic.Uint32 // nonzero if another thread was waiting for the caller's CPU
 }
 
 // WakeupRing has a descriptor that is readable from a signal until Clear.
@@ -40,23 +52,27 @@ type WakeupRing struct {
 // Clear discards the signals.
 func (r *WakeupRing) Clear() { r.consumerPosition.Store(r.producerPosition.Load()) }
 
-// NewWaker returns a disabled Waker for the file system whose st_dev is device, with a ring for each of cpus.
-func NewWaker(device uint64, cpus *unix.CPUSet) (*Waker, error) {
-	w := new(Waker)
-	if err := w.attachProgram(device, cpus); err != nil {
-		return nil, errors.Join(fmt.Errorf("attach a BPF program that wakes workers: %w", err), w.Close())
+// NewWaker returns a Waker without connections, which has rings for the workers of cpus.
+func NewWaker(cpus *unix.CPUSet) (*Waker, error) {
+	w := &Waker{rings: map[int]*WakeupRing{}}
+	err := w.attachProgram(cpus)
+	if err == nil {
+		return w, nil
 	}
-	return w, nil
+	for _, closer := range w.closers {
+		_ = closer.Close() // err says more
+	}
+	return nil, fmt.Errorf("attach a BPF program that wakes workers: %w", err)
 }
 
-func (w *Waker) attachProgram(device uint64, cpus *unix.CPUSet) error {
+func (w *Waker) attachProgram(cpus *unix.CPUSet) error {
 	specification, err := loadWakeup()
 	if err != nil {
 		return err
 	}
 	pageSize := uint32(os.Getpagesize())
-	ringSpecification := specification.Maps[wakeupMapReaderRing]
-	ringSpecification.MaxEntries, specification.Maps[wakeupMapWorkerRings].InnerMap.MaxEntries = pageSize, pageSize
+	ringSpecification := specification.Maps[wakeupMapUnusedRing]
+	ringSpecification.MaxEntries, specification.Maps[wakeupMapRings].InnerMap.MaxEntries = pageSize, pageSize
 	objects := new(wakeupObjects)
 	if err := specification.LoadAndAssign(objects, nil); err != nil {
 		return err
@@ -67,11 +83,7 @@ func (w *Waker) attachProgram(device uint64, cpus *unix.CPUSet) error {
 		return err
 	}
 	w.state = (*wakeupDispatchState)(address)
-	w.state.Device = encodeKernelDevice(device)
-	if w.ReaderRing, err = w.mapRing(objects.ReaderRing); err != nil {
-		return err
-	}
-	if err := w.addWorkerRings(objects.WorkerRings, ringSpecification, cpus); err != nil {
+	if err := w.addRings(objects.Rings, ringSpecification, cpus); err != nil {
 		return err
 	}
 	attached, err := link.AttachTracing(link.TracingOptions{Program: objects.WakeWorker})
@@ -81,11 +93,10 @@ func (w *Waker) attachProgram(device uint64, cpus *unix.CPUSet) error {
 	return err
 }
 
-func (w *Waker) addWorkerRings(rings *ebpf.Map, specification *ebpf.MapSpec, cpus *unix.CPUSet) error {
+func (w *Waker) addRings(rings *ebpf.Map, specification *ebpf.MapSpec, cpus *unix.CPUSet) error {
 	var keys, descriptors []uint32
-	for cpu := 0; len(keys) < cpus.Count(); cpu++ {
-		w.WorkerRings = append(w.WorkerRings, nil)
-		if !cpus.IsSet(cpu) {
+	for key := range int(rings.MaxEntries()) {
+		if key >= ConnectionCount && !cpus.IsSet((key-ConnectionCount)/WorkersPerCPU) {
 			continue
 		}
 		ring, err := ebpf.NewMap(specification)
@@ -93,10 +104,10 @@ func (w *Waker) addWorkerRings(rings *ebpf.Map, specification *ebpf.MapSpec, cpu
 			return err
 		}
 		w.closers = append(w.closers, ring)
-		if w.WorkerRings[cpu], err = w.mapRing(ring); err != nil {
+		if w.rings[key], err = w.mapRing(ring); err != nil {
 			return err
 		}
-		keys, descriptors = append(keys, uint32(cpu)), append(descriptors, uint32(ring.FD()))
+		keys, descriptors = append(keys, uint32(key)), append(descriptors, uint32(ring.FD()))
 	}
 	_, err := rings.BatchUpdate(keys, descriptors, nil) // each separate update would wait for an RCU grace period
 	return err
@@ -122,29 +133,20 @@ func (w *Waker) mapMemory(source *ebpf.Map, offset, size, protection int) (unsaf
 	return unsafe.Pointer(&memory[0]), nil
 }
 
-// Close follows every other use of w and of its rings.
-func (w *Waker) Close() (err error) {
-	for _, closer := range w.closers {
-		err = errors.Join(err, closer.Close())
-	}
-	return err
+// SetConnection starts the signals for the file system whose st_dev is device, or stops them if that is zero.
+func (w *Waker) SetConnection(connectionIndex int, device uint64) {
+	atomic.StoreUint32(&w.state.Devices[connectionIndex], encodeKernelDevice(device))
 }
 
-// SetEnabled starts or stops the signals.
-func (w *Waker) SetEnabled(isEnabled bool) {
-	var value uint32
-	if isEnabled {
-		value = 1
-	}
-	atomic.StoreUint32(&w.state.IsEnabled, value)
-}
+// GetReaderRing returns the ring for a connection's requests that find no free worker.
+func (w *Waker) GetReaderRing(connectionIndex int) *WakeupRing { return w.rings[connectionIndex] }
 
-// GetWorkerState returns the word that the worker of cpu shares with the program.
-func (w *Waker) GetWorkerState(cpu int) *atomic.Uint32 {
-	return (*atomic.Uint32)(unsafe.Pointer(&w.state.Workers[cpu].State))
+// GetWorker returns the memory and the ring of a worker of cpu. The ring is nil for a CPU that NewWaker was not given.
+func (w *Waker) GetWorker(cpu, index int) (*Worker, *WakeupRing) {
+	return (*Worker)(unsafe.Pointer(&w.state.Cpus[cpu].Workers[index])), w.rings[ConnectionCount+cpu*WorkersPerCPU+index]
 }
 
 // GetCallerCPU returns the CPU of the latest signaled request of a thread, or of another with a similar ID.
 func (w *Waker) GetCallerCPU(threadID uint32) int {
-	return int(atomic.LoadUint32(&w.state.Callers[int(threadID)%len(w.state.Callers)].Cpu))
+	return int(w.state.CallerCpus[int(threadID)%len(w.state.CallerCpus)])
 }

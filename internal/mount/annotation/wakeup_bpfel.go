@@ -14,28 +14,37 @@ import (
 )
 
 type wakeupDispatchState struct {
-	_         structs.HostLayout
-	Device    uint32
-	IsEnabled uint32
-	Padding   [14]uint32
-	Workers   [1024]struct {
+	_       structs.HostLayout
+	Devices [16]uint32
+	Cpus    [1024]struct {
 		_       structs.HostLayout
-		State   uint32
-		Padding [15]uint32
+		Workers [3]struct {
+			_               structs.HostLayout
+			State           uint32
+			ThreadId        uint32
+			ConnectionIndex uint32
+			IsCpuShared     uint32
+		}
+		Padding [4]uint32
 	}
-	Callers [1024]struct {
-		_       structs.HostLayout
-		Cpu     uint32
-		Padding [15]uint32
-	}
+	CallerCpus [1024]uint16
 }
+
+type wakeupWakeupLimit uint32
+
+const (
+	wakeupWakeupLimitMAX_CPU_COUNT    wakeupWakeupLimit = 1024
+	wakeupWakeupLimitWORKERS_PER_CPU  wakeupWakeupLimit = 3
+	wakeupWakeupLimitCONNECTION_COUNT wakeupWakeupLimit = 16
+	wakeupWakeupLimitCALLER_COUNT     wakeupWakeupLimit = 1024
+)
 
 type wakeupWorkerState uint32
 
 const (
 	wakeupWorkerStateWORKER_BUSY     wakeupWorkerState = 0
 	wakeupWorkerStateWORKER_SLEEPING wakeupWorkerState = 1
-	wakeupWorkerStateWORKER_REPLYING wakeupWorkerState = 2
+	wakeupWorkerStateWORKER_YIELDING wakeupWorkerState = 2
 	wakeupWorkerStateWORKER_ASSIGNED wakeupWorkerState = 3
 )
 
@@ -43,10 +52,11 @@ const (
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
-	wakeupMapReaderRing        = "reader_ring"
+	wakeupMapRings             = "rings"
 	wakeupMapState             = "state"
-	wakeupMapWorkerRings       = "worker_rings"
+	wakeupMapUnusedRing        = "unused_ring"
 	wakeupProgWakeWorker       = "wake_worker"
+	wakeupVarUnusedLimit       = "unused_limit"
 	wakeupVarUnusedWorkerState = "unused_worker_state"
 )
 
@@ -99,15 +109,16 @@ type wakeupProgramSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type wakeupMapSpecs struct {
-	ReaderRing  *ebpf.MapSpec `ebpf:"reader_ring"`
-	State       *ebpf.MapSpec `ebpf:"state"`
-	WorkerRings *ebpf.MapSpec `ebpf:"worker_rings"`
+	Rings      *ebpf.MapSpec `ebpf:"rings"`
+	State      *ebpf.MapSpec `ebpf:"state"`
+	UnusedRing *ebpf.MapSpec `ebpf:"unused_ring"`
 }
 
 // wakeupVariableSpecs contains global variables before they are loaded into the kernel.
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type wakeupVariableSpecs struct {
+	UnusedLimit       *ebpf.VariableSpec `ebpf:"unused_limit"`
 	UnusedWorkerState *ebpf.VariableSpec `ebpf:"unused_worker_state"`
 }
 
@@ -131,16 +142,16 @@ func (o *wakeupObjects) Close() error {
 //
 // It can be passed to loadWakeupObjects or ebpf.CollectionSpec.LoadAndAssign.
 type wakeupMaps struct {
-	ReaderRing  *ebpf.Map `ebpf:"reader_ring"`
-	State       *ebpf.Map `ebpf:"state"`
-	WorkerRings *ebpf.Map `ebpf:"worker_rings"`
+	Rings      *ebpf.Map `ebpf:"rings"`
+	State      *ebpf.Map `ebpf:"state"`
+	UnusedRing *ebpf.Map `ebpf:"unused_ring"`
 }
 
 func (m *wakeupMaps) Close() error {
 	return _WakeupClose(
-		m.ReaderRing,
+		m.Rings,
 		m.State,
-		m.WorkerRings,
+		m.UnusedRing,
 	)
 }
 
@@ -148,6 +159,7 @@ func (m *wakeupMaps) Close() error {
 //
 // It can be passed to loadWakeupObjects or ebpf.CollectionSpec.LoadAndAssign.
 type wakeupVariables struct {
+	UnusedLimit       *ebpf.Variable `ebpf:"unused_limit"`
 	UnusedWorkerState *ebpf.Variable `ebpf:"unused_worker_state"`
 }
 

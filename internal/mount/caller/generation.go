@@ -105,7 +105,8 @@ type procCache struct {
 	generation CredentialGeneration
 	createdAt  time.Time
 
-	status *threadStatus
+	status      *threadStatus
+	foreignView View // zero in this process's namespaces
 	// False is read again: it may come from an error, or from an ID map that is not written yet.
 	sharesNamespaces, mapsAllIDs bool
 	hasAddressSpace              bool // Thread.addressSpace is closed, or was opened in this generation
@@ -113,8 +114,13 @@ type procCache struct {
 
 // getCache returns the thread's cache, which it empties unless that is certainly current.
 func (t *Thread) getCache() *procCache {
+	if t.request.isActive && t.request.hasCurrentCache { // a blocked thread cannot change its credentials
+		return &t.cache
+	}
 	generation := t.GetCredentialGeneration()
+	t.request.hasCurrentCache = t.request.isActive && generation != 0
 	if generation == 0 || generation != t.cache.generation || time.Since(t.cache.createdAt) > maxCacheAge {
+		t.cache.foreignView.close()
 		t.cache = procCache{generation: generation, createdAt: time.Now()}
 	}
 	return &t.cache

@@ -15,14 +15,6 @@ func (t *Thread) CompareIDs(uid, gid uint32) (areOwn, areReal bool) {
 	return areOwn, areOwn && status.uids[0] == uid && status.gids[0] == gid
 }
 
-// ReadProcessID returns the ID of the thread's process, or zero.
-func (t *Thread) ReadProcessID() (id int) {
-	if status, err := t.getStatus(); err == nil {
-		id, _ = strconv.Atoi(status.processID)
-	}
-	return id
-}
-
 // IDMap translates this process's uids or gids to those of another user namespace. A nil map changes no ID.
 type IDMap struct {
 	ranges   []idRange
@@ -31,9 +23,9 @@ type IDMap struct {
 
 type idRange struct{ inner, outer, count uint32 }
 
-// ReadIDMap reads the map of the thread's user namespace for kind, which is "uid" or "gid".
+// readIDMap reads the map of the thread's user namespace for kind, which is "uid" or "gid".
 // A map never changes once it is written. Until then this is an error.
-func (t *Thread) ReadIDMap(kind string) (*IDMap, error) {
+func (t *Thread) readIDMap(kind string) (*IDMap, error) {
 	// For a reader in the thread's own namespace, the file shows the parent namespace's IDs.
 	if own, err := readProcFile("/proc/self/" + kind + "_map"); err != nil || !bytes.HasSuffix(own, []byte(" 4294967295\n")) {
 		return nil, fmt.Errorf("the %s_map of this process is not that of the initial user namespace", kind)

@@ -7,6 +7,7 @@ type currentRequest struct {
 	annotation.Request
 	isActive            bool
 	isRead, isAnnotated bool
+	hasCurrentCache     bool                   // Thread.cache has been checked since BeginRequest
 	annotation          *annotation.Annotation // reused by later requests
 }
 
@@ -16,6 +17,7 @@ func (t *Thread) BeginRequest(request annotation.Request) (isNew bool) {
 	current := &t.request
 	isNew = current.Request != request || request.ID == 0
 	current.Request, current.isActive, current.isRead = request, true, current.isRead && !isNew
+	current.hasCurrentCache = false
 	return isNew
 }
 

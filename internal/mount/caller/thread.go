@@ -2,17 +2,15 @@
 // the request omits: its groups, its system call and that call's arguments.
 // Between BeginRequest and EndRequest it uses the request's annotation, and /proc only without one.
 //
-// Reading the system call or CPU from /proc, or any memory, takes
+// Reading the system call from /proc, or any memory, takes
 // the process's exec_update_lock, which
 // execve holds while it closes descriptors: never do so for a FLUSH or a writeback.
 // Reading memory takes mmap_lock and may fault: never do so for a page cache request.
 package caller
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,6 +48,7 @@ func (t *Thread) Close() {
 	t.status.close()
 	t.syscall.close()
 	t.stat.close()
+	t.cache.foreignView.close()
 	t.addressSpace.close()
 	for index := range t.namespaces {
 		t.namespaces[index].close()
@@ -113,18 +112,4 @@ func (t *Thread) readFile(file *procFile) ([]byte, error) {
 			return t.buffer[:size], nil
 		}
 	}
-}
-
-// ReadCPU returns the CPU on which the thread last ran.
-func (t *Thread) ReadCPU() (int, error) {
-	const fieldIndex = 36 // of "processor", after the name; see proc_pid_stat(5)
-	stat, err := t.readFile(&t.stat)
-	if err != nil {
-		return 0, err
-	}
-	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-	if len(fields) <= fieldIndex {
-		return 0, fmt.Errorf("/proc/%d/stat has only %d fields after the name", t.id, len(fields))
-	}
-	return strconv.Atoi(string(fields[fieldIndex]))
 }

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/cacheroute"
-	"nelmark.example/nelfs/internal/sys/spin"
 	"nelmark.example/nelfs/internal/wire/metrics"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/internal/wire/rpc"
@@ -117,7 +116,6 @@ func (c *Client) transmitCall(pending *call, start callStart) (*protocol.Reply, 
 		}
 		return nil, timeout.getError()
 	}
-	spin.RecordCall()
 	isDone := func() bool { return isClosed(pending.done) }
 	if connection, direct, route := c.startCall(pending); connection != nil {
 		start, slowCount, pollTime := time.Now(), connection.getSlowCount(request.Op), time.Duration(0)

@@ -9,11 +9,9 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"nelmark.example/nelfs/internal/mount/channel"
 	"nelmark.example/nelfs/internal/mount/fusedev"
 	"nelmark.example/nelfs/internal/mount/fusefs"
 	"nelmark.example/nelfs/internal/sys/mounttable"
@@ -105,7 +103,7 @@ func Unmount(mountpoint string, flags int) error {
 	mounts := append(table.ListDescendants(root), root)
 	for _, mount := range mounts {
 		// A working directory in the tmpfs holds nothing.
-		if flags == 0 && (mount.Type == fusedev.FileSystemType && !waitUntilUnused(mount.Path) || !strings.HasPrefix(mount.Source, fusefs.SourcePrefix)) {
+		if flags == 0 && (mount.Type == fusedev.FileSystemType && isBusy(mount.Path) || !strings.HasPrefix(mount.Source, fusefs.SourcePrefix)) {
 			return fmt.Errorf("%s is busy; end the processes that `fuser -vm %[1]s` lists and unmount what is below it, or use `umount --lazy`", mount.Path)
 		}
 	}
@@ -120,17 +118,6 @@ func Unmount(mountpoint string, flags int) error {
 		err = errors.Join(err, mounttable.SetUserOptions(mount.Source, mount.Path, ""))
 	}
 	return err
-}
-
-// waitUntilUnused returns false if the mount at path stays busy. The mount
-// process has descriptors there until the channels of libnelfs.so have closed.
-func waitUntilUnused(path string) bool {
-	for deadline := time.Now().Add(3 * channel.IdleTimeout); isBusy(path); time.Sleep(channel.IdleTimeout / 10) {
-		if time.Now().After(deadline) {
-			return false
-		}
-	}
-	return true
 }
 
 // isBusy uses MNT_EXPIRE, which only marks an idle mount. Any use removes the mark.

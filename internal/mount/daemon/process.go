@@ -70,7 +70,7 @@ func newProcess(options Options) *Process {
 }
 
 func (p *Process) getNamespaceOptions() fusefs.Options {
-	return fusefs.Options{Logger: p.options.Logger, DisableIOUring: p.options.Settings.DisableIOUring}
+	return fusefs.Options{Logger: p.options.Logger}
 }
 
 func (p *Process) isHard() bool {

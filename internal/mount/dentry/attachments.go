@@ -66,7 +66,7 @@ func (t *Tracker) isAttachedLocked(n *inode.Node) bool {
 func (u *Upcall) RecordMountHint() {
 	call := u.GetSystemCall()
 	if (call.Kind == caller.KindUnknown || call.Kind == caller.KindOpenHow || call.Kind == caller.KindOpen && call.GetFlags()&unix.O_PATH != 0) &&
-		!u.IsOwnCall() && !u.IsParentWalk() {
+		!u.IsOwnCall() {
 		u.tracker.dueScanCount.Store(scansAfterHint)
 	}
 }

@@ -44,7 +44,7 @@ func (b *briefWorkers) noteProgress() (now time.Duration) {
 // armAfterRead arms the device, or defers that if the read has returned a brief request.
 func (c *Connection) armAfterRead(next request, err error) {
 	b := &c.brief
-	if err != nil || !isBrief(next) || c.getEnabledDispatcher() != nil || int64(time.Since(processStart)) < b.pauseEnd.Load() {
+	if err != nil || !isBrief(next) || c.dispatch.isActive() || int64(time.Since(processStart)) < b.pauseEnd.Load() {
 		c.armDevice()
 		return
 	}

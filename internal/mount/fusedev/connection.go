@@ -1,7 +1,6 @@
-// Package fusedev connects a fuse.RawFileSystem to the kernel through
-// io_uring or /dev/fuse. go-fuse decodes and dispatches the requests. The loops
-// are here because go-fuse's own has no io_uring, reserves a name in the root
-// directory, and cannot tell when the kernel holds no more RELEASE requests.
+// Package fusedev connects a fuse.RawFileSystem to the kernel through /dev/fuse. go-fuse decodes and
+// dispatches the requests. The loops are here because go-fuse's own cannot serve a request on its caller's
+// CPU, reserves a name in the root directory, and cannot tell when the kernel holds no more RELEASE requests.
 package fusedev
 
 import (
@@ -14,8 +13,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-
-	"nelmark.example/nelfs/internal/sys/spin"
 )
 
 // RootID is the node ID of the root directory in request headers. The kernel
@@ -31,10 +28,7 @@ type Options struct {
 	Flags              uintptr // MS_ flags
 	Protocol           fuse.MountOptions
 	Logger             *slog.Logger
-	DisableIOUring     bool
-	// UseCPUWorkers replaces the followers and watchers by a cpuDispatcher. It needs
-	// GetDeviceNumber, which returns the mount's st_dev, or zero until that is known.
-	UseCPUWorkers   bool
+	// GetDeviceNumber returns the mount's st_dev, or zero until that is known. Without it, only readers serve the mount.
 	GetDeviceNumber func() uint64
 }
 
@@ -43,19 +37,15 @@ type Connection struct {
 	options Options
 	device  *os.File
 	raw     syscall.RawConn // keeps the descriptor from being closed during a call
-	rings   ringSet
 	server  *serverShards
 
 	observer RequestObserver // may be nil
 
 	readers       readerSet
 	brief         briefWorkers
-	followers     followerSet
-	dispatcher    atomic.Pointer[cpuDispatcher] // nil before createDispatcher
-	hasSpareCPUs  func() bool                   // spin.HasSpareCPUs, unless a test has replaced it
-	createOnce    sync.Once
+	dispatch      dispatchState
 	receivedCount atomic.Uint64 // requests that were read from /dev/fuse
-	capabilities  chan uint64   // gets the result of INIT
+	initialized   chan struct{} // closed after the reply to INIT
 	done          chan struct{}
 	closeOnce     sync.Once
 
@@ -80,9 +70,6 @@ func New(fileSystem fuse.RawFileSystem, options Options) (*Connection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/fuse: %w", err)
 	}
-	if canUseRings(&options) {
-		options.Protocol.ExtraCapabilities |= fuse.CAP_OVER_IO_URING
-	}
 	return newConnection(fileSystem, options, descriptor)
 }
 
@@ -97,18 +84,16 @@ func newConnection(fileSystem fuse.RawFileSystem, options Options, descriptor in
 	options.Protocol.PanicHandler = func(value any) fuse.Status { panic(value) }
 	options.Protocol.Logger = slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn)
 	c := &Connection{
-		options:      options,
-		device:       os.NewFile(uintptr(descriptor), "/dev/fuse"),
-		capabilities: make(chan uint64, 1),
-		server:       newServerShards(fileSystem, &options.Protocol),
-		done:         make(chan struct{}),
-		releases:     new(sync.WaitGroup),
-		gate:         newGate(),
-		pagedNodes:   paged,
-		hasSpareCPUs: spin.HasSpareCPUs,
+		options:     options,
+		device:      os.NewFile(uintptr(descriptor), "/dev/fuse"),
+		initialized: make(chan struct{}),
+		server:      newServerShards(fileSystem, &options.Protocol),
+		done:        make(chan struct{}),
+		releases:    new(sync.WaitGroup),
+		gate:        newGate(),
+		pagedNodes:  paged,
 	}
 	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
-	c.rings.connection = c
 	c.observer, _ = fileSystem.(RequestObserver)
 	if err := c.readers.open(); err != nil {
 		c.device.Close()
@@ -141,16 +126,12 @@ func (c *Connection) Mount() error {
 }
 
 func (c *Connection) startServing() error {
-	c.startWorker()
+	c.startReader()
 	select {
 	case <-c.done:
 		return unix.ENODEV
-	case capabilities := <-c.capabilities:
-		if capabilities&fuse.CAP_OVER_IO_URING == 0 {
-			return nil
-		}
-		c.options.Logger.Info("using FUSE over io_uring")
-		return c.rings.start()
+	case <-c.initialized:
+		return nil
 	}
 }
 
@@ -179,12 +160,7 @@ func (c *Connection) close() {
 		c.device.Close()
 		c.pagedNodes.close()
 		close(c.done)
-		go func() {
-			c.readers.closeWhenUnused()
-			if d := c.dispatcher.Load(); d != nil {
-				d.waker.Close()
-			}
-		}()
+		go c.readers.closeWhenUnused()
 	})
 }
 

@@ -2,14 +2,10 @@ package fusedev
 
 import (
 	"bytes"
-	"os"
-	"runtime"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/cpu"
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/annotation"
@@ -18,213 +14,157 @@ import (
 )
 
 const (
-	// pollInterval bounds the wait of a request that has woken nobody, or whose worker cannot run.
-	pollInterval = time.Millisecond
-	// cpuWorkerTimeout without a request ends a cpuWorker, and dispatchTimeout arms the device again.
-	cpuWorkerTimeout, dispatchTimeout = time.Second, 20 * time.Millisecond
-	// assignmentTimeout is how long a cpuWorker waits for a request that another worker may have read.
-	assignmentTimeout = 20 * time.Microsecond
+	// assignmentTimeout is how long a cpuWorker waits for a request that another thread may have read.
+	assignmentTimeout = 100 * time.Microsecond
+	// mailboxTime is how long it watches only its mailbox after an empty read, which takes the lock of the kernel's queue.
+	mailboxTime = 15 * time.Microsecond
+	// maxPassedSize bounds the copy for a mailbox.
+	maxPassedSize = 16 << 10
 )
 
-// cpuDispatcher serves each request on its caller's CPU, while CPUs are spare. An upcall then costs two
-// context switches and no interrupt between CPUs. See journal/cpu-workers.md.
+// cpuWorker is a thread on one CPU, which serves the requests that are assigned to it: it reads one, calls the
+// server and replies. It starts when a request has found no free worker there, and lasts as long as the process.
 //
-// While it is enabled the device is disarmed, and an annotation.Waker wakes the pinned worker of the caller's CPU, or else a
-// reader. That worker replies as a spin.IdleThread, so the caller resumes on the same CPU. The kernel has one
-// queue, so whoever reads a request passes it to the worker that is assigned to it.
-//
-// Invariant: any worker can serve any request, and pollRequests finds those that are left.
-type cpuDispatcher struct {
-	waker     *annotation.Waker
-	workers   []cpuWorker // by CPU
-	isEnabled atomic.Bool // pollRequests runs
-}
-
+// The kernel has one queue for each connection, so whoever reads a request passes it to the worker that has its assignment.
 type cpuWorker struct {
+	*annotation.Worker
+	ring       *annotation.WakeupRing
+	dispatcher *dispatcher
+	cpu        int
+
 	isStarted atomic.Bool
+	thread    atomic.Pointer[spin.PinnedThread] // nil until it has started
 	// mailbox is filled only while the worker is annotation.WorkerAssigned, and emptied after each end of that state.
 	mailbox atomic.Pointer[passedRequest]
-	_       cpu.CacheLinePad
 }
 
-// cpuWorkerTokens bounds the cpuWorkers of all connections, since each has a thread and a buffer.
-var cpuWorkerTokens = semaphore.NewWeighted(2 * int64(runtime.NumCPU()))
+// passedRequest owns its message.
+type passedRequest struct {
+	request
+	connection *Connection
+	time       time.Duration // since processStart
+}
 
-// reserveThread reports whether the caller must start the worker.
-func (w *cpuWorker) reserveThread() bool {
-	if w.isStarted.Load() || !cpuWorkerTokens.TryAcquire(1) {
+// startWorkerUnlessFree starts a further one of a CPU's workers if each has a request.
+func startWorkerUnlessFree(workers []*cpuWorker) {
+	for _, w := range workers {
+		switch {
+		case w.isStarted.CompareAndSwap(false, true):
+			go w.run()
+			return
+		case w.thread.Load() == nil, w.State.Load() == annotation.WorkerSleeping:
+			return
+		}
+	}
+}
+
+// passRequest reports whether the worker that has the assignment of next has taken it.
+func (c *Connection) passRequest(next request) bool {
+	header := next.getHeader()
+	if !c.dispatch.isActive() || header.Pid == 0 || isUnsignaled(header) || len(next.message) > maxPassedSize {
 		return false
 	}
-	wasStarted := w.isStarted.Swap(true)
-	if wasStarted {
-		cpuWorkerTokens.Release(1)
+	for _, w := range processDispatcher.Load().getWorkers(header.Pid) {
+		if w.State.Load() != annotation.WorkerAssigned || w.ThreadID.Load() != header.Pid {
+			continue
+		}
+		next.message = bytes.Clone(next.message)
+		passed := &passedRequest{next, c, time.Since(processStart)}
+		return w.mailbox.CompareAndSwap(nil, passed) && (w.State.Load() == annotation.WorkerAssigned || !w.mailbox.CompareAndSwap(passed, nil))
 	}
-	return !wasStarted
+	return false
 }
 
-func (w *cpuWorker) releaseThread() {
-	w.isStarted.Store(false)
-	cpuWorkerTokens.Release(1)
-}
-
-// createDispatcher takes about 0.2 s of CPU time, so it waits for the first frequent calls.
-func (c *Connection) createDispatcher() {
-	waker, err := annotation.NewWaker(c.options.GetDeviceNumber(), spin.UsableCPUs)
-	if err != nil {
-		c.options.Logger.Info("requests are not served on their callers' CPUs", "error", err)
+func (w *cpuWorker) run() {
+	thread, err := spin.PinThread(w.cpu, &w.dispatcher.isSupervised)
+	if err != nil { // the CPU has gone offline, and readers serve whoever runs there later
 		return
 	}
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}
-	if err := unix.EpollCtl(c.readers.epollFD, unix.EPOLL_CTL_ADD, waker.ReaderRing.Descriptor, &event); err != nil {
-		c.options.Logger.Info("requests are not served on their callers' CPUs", "error", os.NewSyscallError("epoll_ctl", err))
-		waker.Close()
-		return
-	}
-	c.dispatcher.Store(&cpuDispatcher{waker: waker, workers: make([]cpuWorker, len(waker.WorkerRings))})
-}
-
-// getEnabledDispatcher returns nil while the device wakes the readers.
-func (c *Connection) getEnabledDispatcher() *cpuDispatcher {
-	if d := c.dispatcher.Load(); d != nil && d.isEnabled.Load() {
-		return d
-	}
-	return nil
-}
-
-// startCPUWorker follows a reader's reply to a thread, so that its next request finds a worker.
-func (c *Connection) startCPUWorker(threadID uint32) {
-	d := c.dispatcher.Load()
-	switch {
-	case !c.hasSpareCPUs() || !spin.CanUseIdlePolicy() || c.options.GetDeviceNumber() == 0:
-	case d == nil:
-		c.createOnce.Do(func() { c.readers.workers.Go(c.createDispatcher) })
-	case !d.isEnabled.Swap(true):
-		d.waker.SetEnabled(true)
-		c.readers.workers.Go(func() { c.pollRequests(d) })
-	default:
-		if cpu := d.waker.GetCallerCPU(threadID); spin.UsableCPUs.IsSet(cpu) && d.workers[cpu].reserveThread() {
-			c.readers.workers.Go(func() { c.runCPUWorker(d, cpu) })
-		}
-	}
-}
-
-// pollRequests disables d once requests stop or the CPUs are needed.
-func (c *Connection) pollRequests(d *cpuDispatcher) {
-	receivedCount, lastActivity := c.receivedCount.Load(), time.Now()
-	for c.hasSpareCPUs() && time.Since(lastActivity) < dispatchTimeout {
-		c.disarmDevice()
-		time.Sleep(pollInterval)
-		c.handleOverdueRequests()
-		c.wakeReaderIfReadable()
-		if count := c.receivedCount.Load(); count != receivedCount {
-			receivedCount, lastActivity = count, time.Now()
-		}
-	}
-	d.waker.SetEnabled(false)
-	d.isEnabled.Store(false)
-	c.armDevice()
-	c.handleOverdueRequests()
-}
-
-func (c *Connection) wakeReaderIfReadable() {
-	_ = c.useDevice(func(descriptor int) error { // after close, the readers have ended
-		if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0); count > 0 {
-			signalEvent(c.readers.wakeFD)
-		}
-		return nil
-	})
-}
-
-// handleOverdueRequests empties the mailboxes of the workers that have not resumed.
-func (c *Connection) handleOverdueRequests() {
-	d := c.dispatcher.Load()
-	if d == nil {
-		return
-	}
-	for cpu := range d.workers {
-		mailbox := &d.workers[cpu].mailbox
-		if passed := mailbox.Load(); passed != nil && time.Since(processStart)-passed.time > overdueTime && mailbox.CompareAndSwap(passed, nil) {
-			go c.handleWithoutBuffer(passed.request)
-		}
-	}
-}
-
-// passRequest reports whether the worker of the caller's CPU, unless that is readerCPU, has taken next. d may be nil.
-func (d *cpuDispatcher) passRequest(next request, readerCPU int) bool {
-	if d == nil || !isAwaited(next.getHeader()) || len(next.message) > maxPassedSize {
-		return false
-	}
-	cpu := d.waker.GetCallerCPU(next.getHeader().Pid)
-	state := d.waker.GetWorkerState(cpu)
-	if cpu == readerCPU || state.Load() != annotation.WorkerAssigned {
-		return false
-	}
-	next.message = bytes.Clone(next.message)
-	mailbox, passed := &d.workers[cpu].mailbox, &passedRequest{next, time.Since(processStart)}
-	return mailbox.CompareAndSwap(nil, passed) && (state.Load() == annotation.WorkerAssigned || !mailbox.CompareAndSwap(passed, nil))
-}
-
-func (c *Connection) runCPUWorker(d *cpuDispatcher, cpu int) {
-	defer d.workers[cpu].releaseThread()
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if !pinThread(cpu) {
-		return
-	}
-	defer unix.SchedSetaffinity(0, spin.UsableCPUs) //nolint:errcheck // the kernel widens a mask that has no online CPU
-	thread, input := spin.NewIdleThread(-1), bufferPool.Get().(*buffer)
-	defer thread.Close()
-	defer bufferPool.Put(input)
-	state, ring := d.waker.GetWorkerState(cpu), d.waker.WorkerRings[cpu]
+	w.thread.Store(thread)
+	input := new(buffer)
+	var c *Connection
 	reply := func(message []byte) error {
-		state.Store(annotation.WorkerReplying)
+		if w.IsCPUShared.Load() != 0 { // the caller may preempt this thread, and send its next request
+			w.State.Store(annotation.WorkerSleeping)
+		}
 		return c.useDevice(func(descriptor int) error {
-			return thread.Call(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(message))), uintptr(len(message)))
+			return thread.WriteAndYield(descriptor, message, &w.State, annotation.WorkerYielding)
 		})
 	}
 	for {
-		ring.Clear()
-		if current := state.Load(); current != annotation.WorkerAssigned && state.CompareAndSwap(current, annotation.WorkerSleeping) {
-			start := time.Now()
-			for state.Load() == annotation.WorkerSleeping && time.Since(start) < cpuWorkerTimeout {
-				blocking.Poll(unix.PollFd{Fd: int32(ring.Descriptor), Events: unix.POLLIN}, cpuWorkerTimeout)
-				ring.Clear()
-			}
-			if state.CompareAndSwap(annotation.WorkerSleeping, annotation.WorkerBusy) {
-				return
-			}
+		w.waitForAssignment()
+		var next request
+		if c, next = w.takeAssignedRequest(input); c != nil {
+			thread.SetShared(w.IsCPUShared.Load() != 0)
+			c.handleRequestWith(next, input[:], reply)
 		}
-		c.serveAssignedRequest(d, cpu, input, reply)
 	}
 }
 
-// serveAssignedRequest ends the state annotation.WorkerAssigned. It leaves any error of the device to the readers.
-func (c *Connection) serveAssignedRequest(d *cpuDispatcher, cpu int, input *buffer, reply func([]byte) error) {
-	mailbox, state := &d.workers[cpu].mailbox, d.waker.GetWorkerState(cpu)
-	var next request
-	hasRequest := false
-	for start := time.Now(); !hasRequest && mailbox.Load() == nil && time.Since(start) < assignmentTimeout; {
-		var err error
-		switch next, err = c.receive(input); {
-		case err != nil:
-			spin.Yield() // the caller may not have queued it yet
-		case !isAwaited(next.getHeader()): // if it waits for the assigned request, pollRequests finds that
-			c.handleRequest(next, input)
-			start = time.Now()
-		default:
-			hasRequest = !d.passRequest(next, cpu)
+func (w *cpuWorker) waitForAssignment() {
+	for state := w.State.Load(); state != annotation.WorkerAssigned; state = w.State.Load() {
+		w.ring.Clear()
+		if w.State.CompareAndSwap(state, annotation.WorkerSleeping) {
+			blocking.Poll(unix.PollFd{Fd: int32(w.ring.Descriptor), Events: unix.POLLIN}, -1)
 		}
 	}
-	state.Store(annotation.WorkerBusy)
-	switch passed := mailbox.Swap(nil); {
-	case passed != nil && hasRequest:
-		go c.handleWithoutBuffer(passed.request)
-	case passed != nil:
-		next, hasRequest = passed.request, true
-	case hasRequest && d.waker.GetCallerCPU(next.getHeader().Pid) != cpu: // the assigned request may still be queued
-		c.wakeReaderIfReadable()
+}
+
+// takeAssignedRequest ends the state annotation.WorkerAssigned. It returns a nil connection if another thread serves the request.
+func (w *cpuWorker) takeAssignedRequest(input *buffer) (*Connection, request) {
+	c, next := w.receiveAssignedRequest(input)
+	w.State.Store(annotation.WorkerBusy)
+	switch passed := w.mailbox.Swap(nil); {
+	case passed == nil:
+	case c == nil:
+		return passed.connection, passed.request
+	default:
+		go passed.connection.handleWithoutBuffer(passed.request)
 	}
-	if hasRequest {
-		c.handleRequestWith(next, input[:], reply)
+	return c, next
+}
+
+// receiveAssignedRequest returns a nil connection once the mailbox has a request, or after assignmentTimeout.
+// It leaves any error of the device to the readers.
+func (w *cpuWorker) receiveAssignedRequest(input *buffer) (*Connection, request) {
+	var firstFailure time.Duration
+	for w.mailbox.Load() == nil {
+		c := w.dispatcher.connections[w.ConnectionIndex.Load()].Load()
+		if c == nil {
+			break
+		}
+		next, err := c.receive(input)
+		switch {
+		case err != nil:
+			now := time.Since(processStart)
+			if firstFailure == 0 {
+				firstFailure = now
+			} else if now-firstFailure > assignmentTimeout {
+				return nil, request{}
+			}
+			for w.mailbox.Load() == nil && time.Since(processStart)-now < mailboxTime {
+				spin.Yield() // the caller may not have queued it yet, or its reader may need this CPU
+			}
+		case isUnsignaled(next.getHeader()):
+			c.handleRequest(next, input) // if it waits for the assigned request, the supervisor finds that
+		case next.getHeader().Pid == w.ThreadID.Load():
+			return c, next
+		case c.passRequest(next):
+		case len(next.message) > maxPassedSize: // its own worker finds the assigned one
+			return c, next
+		default:
+			next.message = bytes.Clone(next.message)
+			go c.handleWithoutBuffer(next)
+		}
 	}
+	return nil, request{}
+}
+
+// isUnsignaled reports whether annotation.Waker wakes no thread for the request. No caller waits for such a request.
+func isUnsignaled(header *fuse.InHeader) bool {
+	switch header.Opcode {
+	case releaseOpcode, releaseDirectoryOpcode, forgetOpcode, batchForgetOpcode, interruptOpcode:
+		return true
+	}
+	return false
 }

@@ -16,7 +16,6 @@ func ServeDetached(fileSystem fuse.RawFileSystem, options Options, use func(conn
 		return os.NewSyscallError("fsopen", err)
 	}
 	defer unix.Close(context)
-	options.DisableIOUring = true
 	c, err := New(fileSystem, options)
 	if err != nil {
 		return err

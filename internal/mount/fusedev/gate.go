@@ -6,10 +6,13 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/caller"
 )
 
 const (
@@ -31,20 +34,20 @@ const (
 // request for which no running handler may be waiting, so that the count
 // reaches zero and then stays there.
 type gate struct {
-	mu     sync.Mutex    // taken after queue.mu
+	mu     sync.Mutex
 	opened chan struct{} // nil while the gate is open
 	// activeCounts has closedBit in that of ordinaryLevel, whose requests pass an open gate without mu.
 	activeCounts    [levelCount]atomic.Int64
 	generation      atomic.Pointer[atomic.Int64] // the running handlers that began since the gate last opened
 	firstGeneration atomic.Int64
-	parked          map[*fuse.InHeader][][]byte // each request's input
-	lockWaits       map[uint64]bool             // by request ID: whether the gate has interrupted it
+	parked          map[*fuse.InHeader][]byte // each request's message
+	lockWaits       map[uint64]bool           // by request ID: whether the gate has interrupted it
 }
 
 const closedBit = 1 << 62
 
 func newGate() gate {
-	return gate{parked: map[*fuse.InHeader][][]byte{}, lockWaits: map[uint64]bool{}}
+	return gate{parked: map[*fuse.InHeader][]byte{}, lockWaits: map[uint64]bool{}}
 }
 
 // joinGeneration counts a handler, and returns the count to decrement at its end.
@@ -54,14 +57,10 @@ func (g *gate) joinGeneration() *atomic.Int64 {
 	return generation
 }
 
-// getLevel reads a request from /dev/fuse, which has one part, or from io_uring.
-func getLevel(header *fuse.InHeader, input [][]byte) level {
+func getLevel(next request) level {
+	header := next.getHeader()
 	getFlags := func() uint32 { // READ and WRITE have the same layout
-		operation := input[0][inHeaderSize:]
-		if len(operation) == 0 {
-			operation = input[1]
-		}
-		return *(*uint32)(unsafe.Pointer(&operation[unsafe.Offsetof(fuse.ReadIn{}.ReadFlags)-uintptr(inHeaderSize)]))
+		return (*fuse.ReadIn)(unsafe.Pointer(header)).ReadFlags
 	}
 	switch {
 	case header.Opcode == releaseOpcode, header.Opcode == writeOpcode && getFlags()&fuse.WRITE_CACHE != 0:
@@ -87,7 +86,8 @@ func (g *gate) isAwaitedOwnCallLocked(header *fuse.InHeader) bool {
 }
 
 // enter blocks while the request is parked.
-func (g *gate) enter(header *fuse.InHeader, input [][]byte, level level) (generation *atomic.Int64) {
+func (g *gate) enter(next request, level level) (generation *atomic.Int64) {
+	header := next.getHeader()
 	if active := &g.activeCounts[level]; level == ordinaryLevel && header.Opcode != lockWaitOpcode {
 		for count := active.Load(); count&closedBit == 0; count = active.Load() {
 			if active.CompareAndSwap(count, count+1) {
@@ -99,7 +99,7 @@ func (g *gate) enter(header *fuse.InHeader, input [][]byte, level level) (genera
 	defer g.mu.Unlock()
 	for g.opened != nil && !g.hasActiveLocked(level) && !g.isAwaitedOwnCallLocked(header) {
 		opened := g.opened
-		g.parked[header] = input
+		g.parked[header] = next.message
 		g.mu.Unlock()
 		<-opened
 		g.mu.Lock()
@@ -144,20 +144,21 @@ func (g *gate) open() (haveEnded func() bool) {
 }
 
 // passGate runs the request's handler once the gate admits it, and returns the size of the reply.
-func (c *Connection) passGate(header *fuse.InHeader, input, output [][]byte) int {
-	original, level := *header, getLevel(header, input) // the reply overwrites the header
+func (c *Connection) passGate(next request, output []byte) int {
+	header := next.getHeader()
+	original, level := *header, getLevel(next) // the reply overwrites the header
 	if original.Opcode == initOpcode {
-		c.initRequest = bytes.Clone(input[0])
+		c.initRequest = bytes.Clone(next.message)
 	}
-	generation := c.gate.enter(header, input, level)
-	size, _ := c.server.HandleRequest(input, output)
-	if !c.gate.leave(&original, level, generation) || (*fuse.OutHeader)(unsafe.Pointer(&output[0][0])).Status != -int32(unix.EINTR) {
+	generation := c.gate.enter(next, level)
+	size, _ := c.server.HandleRequest([][]byte{next.message}, [][]byte{output})
+	if !c.gate.leave(&original, level, generation) || (*fuse.OutHeader)(unsafe.Pointer(&output[0])).Status != -int32(unix.EINTR) {
 		return size
 	}
 	// The wait has taken no lock, and starts again. The gate's interrupt may have hidden the kernel's.
 	*header = original
 	defer c.watchForInterrupt(original)()
-	return c.passGate(header, input, output)
+	return c.passGate(next, output)
 }
 
 // drainHandlers interrupts the lock waits, and reports whether no handler runs. The gate is closed.
@@ -177,4 +178,23 @@ func (c *Connection) interruptHandler(id uint64) {
 	interrupt := fuse.InterruptIn{InHeader: fuse.InHeader{Opcode: interruptOpcode}, Unique: id}
 	message := unsafe.Slice((*byte)(unsafe.Pointer(&interrupt)), unsafe.Sizeof(interrupt))
 	c.server.HandleRequest([][]byte{message}, [][]byte{make([]byte, outHeaderSize)})
+}
+
+// watchForInterrupt interrupts the lock wait in header if its caller has had a signal, until stop
+// is called. The kernel sends only one INTERRUPT, after which the caller's wait is uninterruptible.
+func (c *Connection) watchForInterrupt(header fuse.InHeader) (stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		for delay := 5 * time.Millisecond; ; delay = min(2*delay, time.Second) {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(delay):
+			}
+			if caller.IsUninterruptible(header.Pid) {
+				c.interruptHandler(header.Unique)
+			}
+		}
+	}()
+	return func() { close(stopped) }
 }

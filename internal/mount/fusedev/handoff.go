@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -34,8 +35,7 @@ type State struct {
 	InitRequest  []byte
 	Capabilities uint64 // of the reply to InitRequest
 	MaxDataSize  int
-	Requests     [][]byte   // read from /dev/fuse, and not handled
-	Rings        *RingState // nil without io_uring
+	Requests     [][]byte // read from /dev/fuse, and not handled
 }
 
 // Pause returns nil once no connection runs a handler or receives a request. If
@@ -79,14 +79,10 @@ func waitForEach(ctx context.Context, connections []*Connection, isReady func(*C
 func stopReceiving(ctx context.Context, connections []*Connection) error {
 	ctx, cancel := context.WithTimeout(ctx, maxDrainTimeout)
 	defer cancel()
-	// The rings come first, since their dispatchers take receiveMu.
-	busy := waitForEach(ctx, connections, func(c *Connection) bool { return c.rings.collectEntries() })
 	for _, c := range connections {
 		c.receiveMu.Lock() // until Resume
 	}
-	if busy == nil {
-		busy = waitForEach(ctx, connections, (*Connection).parkReceivedRequests)
-	}
+	busy := waitForEach(ctx, connections, (*Connection).parkReceivedRequests)
 	if busy == nil {
 		return nil
 	}
@@ -97,38 +93,30 @@ func stopReceiving(ctx context.Context, connections []*Connection) error {
 }
 
 // parkReceivedRequests reports whether each unanswered request is parked. The caller holds
-// receiveMu, which may block a follower and every watcher, so this empties the mailboxes for them.
+// receiveMu, which may block a cpuWorker, so this empties the mailboxes for them.
 func (c *Connection) parkReceivedRequests() bool {
-	for overdue := c.followers.takeOverdueRequest(); overdue != nil; overdue = c.followers.takeOverdueRequest() {
-		go c.handleWithoutBuffer(overdue.request)
+	if d := processDispatcher.Load(); d != nil {
+		d.handleOverdueRequests()
 	}
-	c.handleOverdueRequests()
 	return len(c.listParkedRequests()) == int(c.unansweredCount.Load())
 }
 
-// listParkedRequests returns those that came from /dev/fuse.
-func (c *Connection) listParkedRequests() (messages [][]byte) {
+func (c *Connection) listParkedRequests() [][]byte {
 	c.gate.mu.Lock()
 	defer c.gate.mu.Unlock()
-	for _, input := range c.gate.parked {
-		if len(input) == 1 {
-			messages = append(messages, input[0])
-		}
-	}
-	return messages
+	return slices.Collect(maps.Values(c.gate.parked))
 }
 
 // Resume undoes Pause.
 func (c *Connection) Resume() {
 	_ = c.useDevice(func(descriptor int) error { return unix.SetNonblock(descriptor, true) }) // Adopt may have died halfway
 	c.receiveMu.Unlock()
-	c.rings.releaseEntries()
 	c.gate.open()
 }
 
-// GetFiles returns the files that a successor must inherit. An element may be nil.
+// GetFiles returns the files that a successor must inherit. The second is unused, and keeps the descriptor numbers of format 1.
 func (c *Connection) GetFiles() [FileCount]*os.File {
-	return [...]*os.File{c.device, c.rings.getWatchList()}
+	return [...]*os.File{c.device, nil}
 }
 
 // Export returns the state of a paused connection.
@@ -136,7 +124,7 @@ func (c *Connection) Export() State {
 	scratch := newServerShards(fuse.NewDefaultRawFileSystem(), &c.options.Protocol) // c.server may be reading its settings
 	return State{
 		InitRequest: c.initRequest, Capabilities: c.negotiate(scratch), MaxDataSize: MaxDataSize,
-		Requests: c.listParkedRequests(), Rings: c.rings.export(),
+		Requests: c.listParkedRequests(),
 	}
 }
 
@@ -153,7 +141,9 @@ func (c *Connection) negotiate(server *serverShards) uint64 {
 // Adopt returns the connection of a paused process, whose GetFiles are open from
 // firstDescriptor on. It takes no request, and start cannot fail.
 func Adopt(fileSystem fuse.RawFileSystem, options Options, state *State, firstDescriptor int) (c *Connection, start func(), err error) {
-	options.Protocol.ExtraCapabilities |= state.Capabilities & fuse.CAP_OVER_IO_URING
+	if state.Capabilities&fuse.CAP_OVER_IO_URING != 0 {
+		return nil, nil, fmt.Errorf("%s uses FUSE over io_uring, which this version does not have; unmount it and mount it again", options.Mountpoint)
+	}
 	// As in New, the descriptor is blocking at first.
 	err = unix.SetNonblock(firstDescriptor, false)
 	c, connectionErr := newConnection(fileSystem, options, firstDescriptor)
@@ -165,12 +155,7 @@ func Adopt(fileSystem fuse.RawFileSystem, options Options, state *State, firstDe
 		return nil, nil, fmt.Errorf("%s has the FUSE capabilities %#x and a request size of %d, and this version needs %#x and %d; unmount it and mount it again",
 			options.Mountpoint, state.Capabilities, state.MaxDataSize, capabilities, MaxDataSize)
 	}
-	startRings, err := c.rings.adopt(state.Rings, firstDescriptor+1)
-	if err != nil {
-		return nil, nil, fmt.Errorf("take over the io_uring entries of %s: %w", options.Mountpoint, err)
-	}
 	return c, func() {
-		startRings()
 		c.receiveMu.Lock()
 		for _, message := range state.Requests {
 			next := request{message: message}
@@ -180,7 +165,7 @@ func Adopt(fileSystem fuse.RawFileSystem, options Options, state *State, firstDe
 			go c.handleInheritedRequest(next)
 		}
 		c.receiveMu.Unlock()
-		c.startWorker()
+		c.startReader()
 	}, nil
 }
 

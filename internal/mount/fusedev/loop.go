@@ -16,13 +16,13 @@ const (
 	inHeaderSize  = uint32(unsafe.Sizeof(fuse.InHeader{}))
 	outHeaderSize = uint32(unsafe.Sizeof(fuse.OutHeader{}))
 
-	lookupOpcode      = 1
-	releaseOpcode     = 18
-	flushOpcode       = 25
-	initOpcode        = 26
-	lockWaitOpcode    = 33
-	interruptOpcode   = 36
-	notifyReplyOpcode = 41
+	lookupOpcode           = 1
+	releaseOpcode          = 18
+	flushOpcode            = 25
+	releaseDirectoryOpcode = 29
+	initOpcode             = 26
+	lockWaitOpcode         = 33
+	interruptOpcode        = 36
 )
 
 type buffer [MaxDataSize + 4096]byte
@@ -67,8 +67,8 @@ func (c *Connection) countReleaseLocked(next *request) {
 	}
 }
 
-// dispatchRequest calls the file system, and returns the size of its reply. next.message starts input.
-func (c *Connection) dispatchRequest(next request, input, output [][]byte) int {
+// dispatchRequest calls the file system, and returns the size of its reply.
+func (c *Connection) dispatchRequest(next request, output []byte) int {
 	if next.releases != nil {
 		defer next.releases.Done()
 	}
@@ -82,7 +82,7 @@ func (c *Connection) dispatchRequest(next request, input, output [][]byte) int {
 		c.observer.BeginRequest(*next.getHeader())
 		defer c.observer.EndRequest(*next.getHeader())
 	}
-	return c.passGate(next.getHeader(), input, output)
+	return c.passGate(next, output)
 }
 
 // handleRequest answers a request from /dev/fuse. output may be the request's
@@ -94,7 +94,7 @@ func (c *Connection) handleRequest(next request, output *buffer) {
 func (c *Connection) handleRequestWith(next request, output []byte, write func(reply []byte) error) {
 	defer c.unansweredCount.Add(-1)
 	opcode := next.getHeader().Opcode
-	size := c.dispatchRequest(next, [][]byte{next.message}, [][]byte{output})
+	size := c.dispatchRequest(next, output)
 	if size == 0 {
 		return
 	}
@@ -103,7 +103,7 @@ func (c *Connection) handleRequestWith(next request, output []byte, write func(r
 		c.options.Logger.Error("the kernel refused a reply", "opcode", opcode, "error", err)
 	}
 	if opcode == initOpcode {
-		c.capabilities <- (*fuse.InitOut)(unsafe.Pointer(&output[outHeaderSize])).Flags64()
+		close(c.initialized)
 	}
 }
 
@@ -123,7 +123,6 @@ func (c *Connection) DrainReleases() {
 // receiveQueuedRequests starts a handler for each request that the kernel has
 // queued. It calls onEmpty, with receiveMu held, once it has received them all.
 func (c *Connection) receiveQueuedRequests(onEmpty func()) {
-	c.rings.drainQueues()
 	input := bufferPool.Get().(*buffer)
 	defer bufferPool.Put(input)
 	// The queue empties, since its callers get no reply before it has.

@@ -15,7 +15,7 @@ import (
 
 func TestBlockedHandlersOwnNoLargeBuffers(t *testing.T) {
 	const callerCount = 16 * maxBufferCount
-	fs := mountTestFileSystem(t, false)
+	fs := mountTestFileSystem(t, nil)
 	file, err := unix.Open(fs.path+"/file", os.O_RDWR|unix.O_CLOEXEC, 0)
 	require.NoError(t, err)
 	defer unix.Close(file)

@@ -10,29 +10,21 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/blocking"
-	"nelmark.example/nelfs/internal/sys/spin"
 )
 
 var processStart = time.Now()
 
-// readerSet is the workers that wait for a request from /dev/fuse.
+// readerSet is the threads that serve the requests which no cpuWorker takes. They run on any CPU.
 //
-// They sleep in one epoll instance, which wakes the latest for each request. While
-// CPUs are spare, one or two are watchers instead, and the device is disarmed, so
-// that a request wakes no thread. The last watcher arms it again, as does any other
-// reader that takes its event; briefWorkers may defer that.
+// They sleep in one epoll instance, which wakes the latest for each event. The device is
+// armed for one event at a time, unless the dispatcher has the connection, or briefWorkers defers it.
 type readerSet struct {
-	count        atomic.Int32
-	workerCount  atomic.Int32 // readers or not
-	watcherCount atomic.Int32
-	isReading    atomic.Bool // spinning watchers take turns, since a read locks the kernel's queue
-	isArmed      atomic.Bool // a hint for the watchers
-	isSummoned   atomic.Bool // wakeFD has an event that no reader has taken
+	waitingCount atomic.Int32
+	totalCount   atomic.Int32
 
 	epollFD int
-	// wakeFD is an eventfd. No sleeper returns for a request that a follower has taken.
-	wakeFD  int
-	workers sync.WaitGroup // the users of both descriptors
+	wakeFD  int            // an eventfd
+	users   sync.WaitGroup // of both descriptors
 }
 
 func (r *readerSet) open() error {
@@ -49,22 +41,16 @@ func (r *readerSet) open() error {
 
 func (r *readerSet) closeWhenUnused() {
 	signalEvent(r.wakeFD) // each reader that ends wakes the next
-	r.workers.Wait()
+	r.users.Wait()
 	unix.Close(r.wakeFD)
 	unix.Close(r.epollFD)
 }
 
-// startWatching reports whether the calling reader becomes a watcher. A second
-// one lets the first take a request without waking a successor.
-func (r *readerSet) startWatching() bool {
-	return spin.IsAllowed() && (r.watcherCount.CompareAndSwap(0, 1) || spin.HasIdleCPU() && r.watcherCount.CompareAndSwap(1, 2))
-}
-
 // retire removes a reader, if enough others remain.
 func (r *readerSet) retire() bool {
-	count := r.count.Load()
-	for count > minReaderCount && !r.count.CompareAndSwap(count, count-1) {
-		count = r.count.Load()
+	count := r.waitingCount.Load()
+	for count > minReaderCount && !r.waitingCount.CompareAndSwap(count, count-1) {
+		count = r.waitingCount.Load()
 	}
 	return count > minReaderCount
 }
@@ -72,28 +58,17 @@ func (r *readerSet) retire() bool {
 // sleep waits for a request or for wakeFD. It returns false if the reader has been surplus for surplusTimeout.
 func (r *readerSet) sleep(event *unix.EpollEvent) bool {
 	timeout := -1
-	if r.workerCount.Load() > minReaderCount {
+	if r.totalCount.Load() > minReaderCount {
 		timeout = int(surplusTimeout / time.Millisecond)
 	}
 	count, _ := blocking.Syscall6(unix.SYS_EPOLL_PWAIT, uintptr(r.epollFD), uintptr(unsafe.Pointer(event)), 1, uintptr(timeout), 0, 0)
-	if r.isSummoned.Load() {
-		r.isSummoned.Store(false)
-	}
 	return count != 0
-}
-
-// summonWatcher wakes a reader, unless there is a watcher.
-func (r *readerSet) summonWatcher() {
-	if r.watcherCount.Load() == 0 && !r.isSummoned.Load() {
-		r.isSummoned.Store(true)
-		signalEvent(r.wakeFD)
-	}
 }
 
 // armDevice makes the next request, or one that is queued, wake one reader.
 func (c *Connection) armDevice() {
 	r := &c.readers
-	if c.getEnabledDispatcher() != nil {
+	if c.dispatch.isActive() {
 		c.wakeReaderIfReadable() // one signal may stand for several requests
 		return
 	}
@@ -109,16 +84,21 @@ func (c *Connection) armDevice() {
 	for err := c.useDevice(arm); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.ENOSPC); err = c.useDevice(arm) {
 		time.Sleep(time.Millisecond)
 	}
-	if !r.isArmed.Load() {
-		r.isArmed.Store(true)
-	}
 }
 
 func (c *Connection) disarmDevice() {
-	if r := &c.readers; r.isArmed.Load() {
-		r.isArmed.Store(false)
-		_ = c.useDevice(func(descriptor int) error { return unix.EpollCtl(r.epollFD, unix.EPOLL_CTL_DEL, descriptor, nil) }) // a failure costs only time
-	}
+	_ = c.useDevice(func(descriptor int) error {
+		return unix.EpollCtl(c.readers.epollFD, unix.EPOLL_CTL_DEL, descriptor, nil)
+	}) // a failure costs only time
+}
+
+func (c *Connection) wakeReaderIfReadable() {
+	_ = c.useDevice(func(descriptor int) error { // after close, the readers have ended
+		if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0); count > 0 {
+			signalEvent(c.readers.wakeFD)
+		}
+		return nil
+	})
 }
 
 func signalEvent(eventFD int) {

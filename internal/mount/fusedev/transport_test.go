@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
-	"flag"
 	"fmt"
 	"log/slog"
 	"os"
@@ -19,13 +18,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/mount/annotation"
 )
 
 const waitTimeout, waitInterval = time.Minute, 5 * time.Millisecond
-
-// The setting is machine-wide, and another package's mount fails if it is reset
-// during that mount's start. So `make test` passes this flag in a separate run.
-var canEnableRings = flag.Bool("io-uring", false, "also test io_uring, by setting the fuse module's enable_uring during each mount")
 
 // testFileSystem has one file under every name. A lookup of "block…" waits for unblocked.
 type testFileSystem struct {
@@ -37,9 +34,13 @@ type testFileSystem struct {
 	lastHandle   atomic.Uint64
 	openHandles  sync.Map
 	data         atomic.Pointer[[]byte]
+	handlerCPUs  atomic.Pointer[unix.CPUSet] // the affinity of the latest LOOKUP's thread
 }
 
 func (fs *testFileSystem) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	cpus := new(unix.CPUSet)
+	_ = unix.SchedGetaffinity(0, cpus) // an empty set fails its test
+	fs.handlerCPUs.Store(cpus)
 	if strings.HasPrefix(name, "block") {
 		fs.blockedCount.Add(1)
 		<-fs.unblocked
@@ -80,52 +81,33 @@ func (fs *testFileSystem) SetLkw(cancel <-chan struct{}, _ *fuse.LkIn) fuse.Stat
 
 // runOnEachTransport gives test a function that mounts a new file system.
 func runOnEachTransport(t *testing.T, test func(t *testing.T, mount func() *testFileSystem)) {
-	for _, usesRings := range []bool{false, true} {
-		t.Run(fmt.Sprint("io_uring=", usesRings), func(t *testing.T) {
-			test(t, func() *testFileSystem { return mountTestFileSystem(t, usesRings) })
-		})
-	}
+	t.Run("readers", func(t *testing.T) {
+		test(t, func() *testFileSystem { return mountTestFileSystem(t, nil) })
+	})
 	t.Run("CPU workers", func(t *testing.T) {
-		test(t, func() *testFileSystem { return mountWithCPUWorkers(t, func() bool { return true }) })
+		test(t, func() *testFileSystem { return mountWithCPUWorkers(t) })
 	})
 }
 
-func mountTestFileSystem(t *testing.T, usesRings bool, configure ...func(*Connection)) *testFileSystem {
-	if usesRings {
-		if !*canEnableRings {
-			t.Skip("needs -io-uring, and no other FUSE mount starting on this machine")
-		}
-		previous, err := os.ReadFile(ringSettingPath)
-		if errors.Is(err, os.ErrNotExist) {
-			t.Skipf("this kernel has no FUSE over io_uring: %v", err)
-		}
-		require.NoError(t, os.WriteFile(ringSettingPath, []byte("Y"), 0))
-		defer func() { require.NoError(t, os.WriteFile(ringSettingPath, previous, 0)) }()
-	}
+func mountTestFileSystem(t *testing.T, getDeviceNumber func() uint64) *testFileSystem {
 	fs := &testFileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), path: t.TempDir(), unblocked: make(chan struct{})}
 	var err error
 	fs.connection, err = New(fs, Options{
-		Source: "test", Mountpoint: fs.path, Logger: slog.New(slog.DiscardHandler), DisableIOUring: !usesRings,
+		Source: "test", Mountpoint: fs.path, Logger: slog.New(slog.DiscardHandler), GetDeviceNumber: getDeviceNumber,
 		Protocol: fuse.MountOptions{EnableLocks: true, MaxBackground: 1 << 15},
 	})
 	require.NoError(t, err)
-	for _, change := range configure {
-		change(fs.connection)
-	}
 	require.NoError(t, fs.connection.Mount())
 	t.Cleanup(func() { assert.NoError(t, fs.connection.Unmount()) })
-	// A process that is confined to some of the CPUs uses /dev/fuse.
-	if _, err := startProcessors(); usesRings && err != nil {
-		t.Skipf("io_uring is unavailable: %v", err)
-	}
-	require.Equal(t, usesRings, fs.connection.rings.isActive.Load())
 	return fs
 }
 
 // pinToCPU ends the goroutine's thread with it. It leaves the thread unpinned if the CPU is not allowed.
 func pinToCPU(cpu int) {
 	runtime.LockOSThread()
-	pinThread(cpu)
+	var only unix.CPUSet
+	only.Set(cpu)
+	_ = unix.SchedSetaffinity(0, &only)
 }
 
 // checkOpenAndClose requires that the RELEASE has been handled after a drain.
@@ -236,7 +218,7 @@ func TestManyVolumesShareThreadsAndEndCleanly(t *testing.T) {
 			})
 		}
 		group.Wait()
-		assert.Less(t, countEntries("/proc/self/task")-threadCount, (minReaderCount+1)*volumeCount+(maxWorkerCount+4)*runtime.NumCPU())
+		assert.Less(t, countEntries("/proc/self/task")-threadCount, (minReaderCount+1)*volumeCount+(annotation.WorkersPerCPU+4)*runtime.NumCPU())
 		for _, fs := range volumes {
 			require.NoError(t, fs.connection.Unmount())
 		}

@@ -33,20 +33,14 @@ type activeUpcall struct {
 	request     upcall.Request
 }
 
-// newUpcall locks the thread of header until the end of the result.
-func (fs *fileSystem) newUpcall(header *fuse.InHeader) *activeUpcall {
+// beginUpcall locks the thread of header until the end of the result.
+func (fs *fileSystem) beginUpcall(header *fuse.InHeader) *activeUpcall {
 	thread, state := fs.threads.Acquire(header.Pid)
 	u := &activeUpcall{fs: fs, threadState: state}
 	u.request.Begin(header, thread, fs.server, fs.logger, u)
 	u.Upcall = fs.walker.Bind(&u.request, &state.walk)
 	u.dentries = fs.dentries.Bind(&u.Upcall, &state.dentries)
 	u.links = fs.links.Bind(&u.request, &state.links)
-	return u
-}
-
-// beginUpcall is newUpcall for a request from the kernel.
-func (fs *fileSystem) beginUpcall(header *fuse.InHeader) *activeUpcall {
-	u := fs.newUpcall(header)
 	u.Identify(fs.nodes, fs.device.GetNumber())
 	u.dentries.ConfirmMove()
 	return u
@@ -83,7 +77,6 @@ func (fs *fileSystem) releaseThreadState(state *threadState) (isNeeded bool) {
 
 // closeIdleThreads releases the descriptors and the state of idle callers. It runs once a second.
 func (fs *fileSystem) closeIdleThreads() {
-	fs.library.CloseUnusedParents()
 	fs.threads.CloseIdle(fs.keepsSplitRead, fs.releaseThreadState)
 }
 

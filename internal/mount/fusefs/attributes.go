@@ -187,7 +187,6 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 }
 
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	fs.library.CloseAllParents()
 	u := fs.beginUpcall(header)
 	defer u.End()
 	if status := u.GetDeferredFailure(u.Node.Reference); !status.Ok() {

@@ -83,11 +83,6 @@ type fileSystem struct {
 	readMemory *semaphore.Weighted // bytes of splitReads above 2 MiB
 }
 
-// usesCPUWorkers serves each request on its caller's CPU. Jobs of four workers on five CPUs then take 0.7 to 1.0 of their
-// time. It is off because jobs on a workstation with more CPUs gain nothing or lose. Turn it on, and delete the
-// followers and watchers of fusedev, once they gain too. See journal/cpu-workers.md.
-var usesCPUWorkers = os.Getenv("NELFS_CPU_WORKERS") == "1"
-
 // newFileSystem returns the file system for the volume at path within
 // options.Mountpoint, and the options for its connection.
 func newFileSystem(client volumeClient, path string, options Options) (*fileSystem, fusedev.Options) {
@@ -118,10 +113,10 @@ func newFileSystem(client volumeClient, path string, options Options) (*fileSyst
 	fs.links = linkcount.NewTable(nodes, fs.pages)
 	fs.walker = pathwalk.NewWalker(nodes, fs.server, device, fs.ownCalls, fs.dentries.IsCovered, !options.DisableForwarding)
 	fs.transfers = asyncio.NewDispatcher(fs.pages, device, fs.ownCalls, logger, func(header *fuse.InHeader) *upcall.Request { return fs.beginUpcall(header).Request })
-	fs.library = library.NewServer(nodes, fs.server, device, fs.walker, recallBarrier{fs})
+	fs.library = library.NewServer(device, fs.walker)
 	return fs, fusedev.Options{
 		Source: options.getSource(path), Mountpoint: mountpoint, Flags: options.Flags | mountFlags, Protocol: kernel.ProtocolOptions, Logger: logger,
-		DisableIOUring: options.DisableIOUring, UseCPUWorkers: usesCPUWorkers, GetDeviceNumber: device.GetNumber,
+		GetDeviceNumber: device.GetNumber,
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"nelmark.example/nelfs/internal/mount/asyncio"
 	"nelmark.example/nelfs/internal/mount/client"
@@ -59,19 +58,13 @@ func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), e
 	for _, volume := range n.volumes {
 		devices = append(devices, volume.fs.device.Connection)
 	}
-	// A channel's request may wait for upcalls, so the channels end first.
-	if err = n.suspendChannels(ctx); err == nil {
-		err = fusedev.Pause(ctx, devices)
-	}
-	if err != nil {
-		n.allowChannels(true)
+	if err = fusedev.Pause(ctx, devices); err != nil {
 		return nil, nil, err
 	}
 	if err = asyncio.WaitForPositionUpdates(); err != nil {
 		for _, device := range devices {
 			device.Resume()
 		}
-		n.allowChannels(true)
 		return nil, nil, err
 	}
 	state = &State{Description: n.options.Description, Mountpoint: n.options.Mountpoint, HasRoot: n.root != nil, Volumes: make([]VolumeState, len(n.volumes))}
@@ -86,7 +79,6 @@ func (n *Namespace) Suspend(ctx context.Context) (state *State, resume func(), e
 			volume.fs.locks.Resume()
 			volume.fs.device.Resume()
 		}
-		n.allowChannels(true)
 	}, nil
 }
 
@@ -172,25 +164,4 @@ func (n *Namespace) adoptVolume(state *VolumeState, firstDescriptor int, clientO
 		session.Resume()
 		fs.startPeriodicTasks()
 	}, nil
-}
-
-// AllowChannels sets whether library channels may open, and make further requests.
-func (n *Namespace) allowChannels(isAllowed bool) {
-	for _, volume := range n.volumes {
-		volume.fs.library.AllowChannels(isAllowed)
-	}
-}
-
-// suspendChannels waits for all channels to close. None opens until AllowChannels.
-func (n *Namespace) suspendChannels(ctx context.Context) error {
-	n.allowChannels(false)
-	for _, volume := range n.volumes {
-		for volume.fs.library.HasChannels() {
-			if ctx.Err() != nil {
-				return fmt.Errorf("wait for the calls of libnelfs.so on %s: %w", volume.Path, context.Cause(ctx))
-			}
-			time.Sleep(time.Millisecond)
-		}
-	}
-	return nil
 }

@@ -82,7 +82,6 @@ func (fs *fileSystem) removeName(header *fuse.InHeader, op protocol.Op, name str
 	defer u.links.BeginRemoval(inode.EntryName{Parent: u.Node, Name: name})()
 	if op == protocol.OpRemoveDirectory {
 		defer fs.dentries.BeginMove()()
-		fs.library.CloseParent(inode.EntryName{Parent: u.Node, Name: name})
 	}
 	_, status := u.Send(remote.NewRequest(op, name))
 	if status.Ok() {
@@ -100,7 +99,6 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newN
 	if in.Flags&unix.RENAME_EXCHANGE != 0 && (fs.dentries.MayExchangeDetachMounts(inode.EntryName{Parent: u.Node, Name: oldName}) || fs.dentries.MayExchangeDetachMounts(inode.EntryName{Parent: newParent, Name: newName})) {
 		return fuse.EBUSY
 	}
-	fs.library.CloseParent(inode.EntryName{Parent: newParent, Name: newName})
 	defer u.links.BeginRemoval(inode.EntryName{Parent: newParent, Name: newName})()
 	defer fs.dentries.BeginMove()()
 	request := remote.NewRequest(protocol.OpRename, oldName)

@@ -55,9 +55,6 @@ type Options struct {
 	// DisableForwarding makes each path component cost a round trip. It gains
 	// nothing; it is for comparisons (journal/whole-path-forwarding.md).
 	DisableForwarding bool
-	// DisableIOUring selects /dev/fuse even where the kernel offers io_uring. It
-	// saves a thread per CPU, and an upcall takes longer (journal/upcall-transport.md).
-	DisableIOUring bool
 }
 
 // getSource returns the source of the mount at path. That of the mountpoint is

@@ -5,7 +5,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/mount/fusedev"
-	"nelmark.example/nelfs/internal/mount/pathwalk"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -42,14 +41,6 @@ func (b recallBarrier) waitForUnlocksAndRecalls(header *fuse.InHeader, status fu
 		b.locks.FlushUnlocks()
 	}
 	return b.WaitForRecalls(header, status)
-}
-
-// HasOverdueRecalls implements library.Host.
-func (b recallBarrier) HasOverdueRecalls() bool { return b.client.HasOverdueRecalls() }
-
-// BeginChannelUpcall implements library.Host.
-func (b recallBarrier) BeginChannelUpcall(header *fuse.InHeader) *pathwalk.Upcall {
-	return &b.newUpcall(header).Upcall
 }
 
 // waitAfterWrite is WaitForRecalls for a request that has written count bytes through

@@ -48,20 +48,6 @@ func (t *Table) FindKnownParent(child *Node) *Node {
 	return t.byID[child.Name.Parent.GetID()]
 }
 
-// FindDirectory returns the last of the directories that the server has found
-// under names, from base on, if the kernel's dentries form that same path.
-func (t *Table) FindDirectory(base *Node, names []string, found []protocol.Node) *Node {
-	t.Lock()
-	defer t.Unlock()
-	for index, name := range names {
-		base = t.byName[EntryName{base, name}]
-		if base == nil || base.Reference != found[index] || base.IsMovePending.Load() || t.byFile[base.Reference.ID] != base {
-			return nil
-		}
-	}
-	return base
-}
-
 // FindPath returns the path of file below the root, from the names that the kernel was last given.
 func (t *Table) FindPath(file protocol.FileID) (_ string, isFound bool) {
 	t.Lock()

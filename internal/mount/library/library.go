@@ -3,21 +3,19 @@
 // libnelfs.so makes its upcall as a GETXATTR on the directory where a path
 // starts, so the kernel attests the thread, its IDs and that directory. Any
 // program can do the same: nothing here trusts the library. preload/upcall.h
-// defines the messages. librarychannel.go receives the same ones without an upcall.
-//
-// Lock order: the caller's upcall.Thread, parentTable.closeMu, and then parentTable.mu or channelCounts.mu.
+// defines the messages.
 package library
 
 import (
 	"encoding/binary"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/caller"
 	"nelmark.example/nelfs/internal/mount/inode"
 	"nelmark.example/nelfs/internal/mount/kernel"
 	"nelmark.example/nelfs/internal/mount/pathwalk"
@@ -45,12 +43,6 @@ const (
 	libraryUnlink
 	libraryRenameSource
 	libraryRenameTarget
-	libraryOpenChannel
-	// The rest exist only on a channel.
-	libraryCloseChannel
-	libraryAttestBase
-	libraryEnterParent
-	libraryStatFile
 )
 
 var predictedMutations = map[libraryOp]pathwalk.Mutation{
@@ -61,7 +53,7 @@ var predictedMutations = map[libraryOp]pathwalk.Mutation{
 type libraryRequest struct {
 	op          libraryOp
 	flags, mode uint32
-	deviceMinor uint32 // of the base, in an upcall
+	deviceMinor uint32 // of the base
 	route       pathwalk.Route
 	hasRealIDs  bool  // the caller's real IDs equal its effective ones
 	mountID     int32 // of the base
@@ -108,38 +100,34 @@ func getBytes[T any](value *T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }
 
-// Host is what a channel needs of the FUSE handlers, since its requests do not pass through them.
-type Host interface {
-	// BeginChannelUpcall locks the thread of header, and returns an upcall without a node or a system call.
-	BeginChannelUpcall(header *fuse.InHeader) *pathwalk.Upcall
-	// WaitForRecalls returns status once the kernel has handled the overdue recalls, or else ETIMEDOUT.
-	WaitForRecalls(header *fuse.InHeader, status fuse.Status) fuse.Status
-	HasOverdueRecalls() bool
+// isAffectedBy reports whether the kernel's result on a mount with restrictions can differ from the server's.
+func (r *libraryRequest) isAffectedBy(restrictions mounttable.Restrictions) bool {
+	var relevant mounttable.Restrictions
+	if r.op == libraryAccess && r.mode&unix.X_OK != 0 {
+		relevant |= mounttable.NoExecution
+	}
+	if r.op == libraryAccess && r.mode&unix.W_OK != 0 || r.op == libraryOpen && r.flags&(unix.O_ACCMODE|unix.O_TRUNC) != 0 || r.op > libraryOpen {
+		relevant |= mounttable.ReadOnly
+	}
+	return restrictions&relevant != 0
 }
 
 // Server answers the library for one volume.
 type Server struct {
-	nodes  *inode.Table
-	server *remote.Volume
 	device *kernel.Device
 	walker *pathwalk.Walker
-	host   Host
-
-	count       atomic.Int32 // of open channels
-	isSuspended atomic.Bool  // see AllowChannels
-	parents     parentTable
 }
 
-// NewServer returns a server without channels.
-func NewServer(nodes *inode.Table, server *remote.Volume, device *kernel.Device, walker *pathwalk.Walker, host Host) *Server {
-	return &Server{nodes: nodes, server: server, device: device, walker: walker, host: host}
+// NewServer returns the server for the volume on device.
+func NewServer(device *kernel.Device, walker *pathwalk.Walker) *Server {
+	return &Server{device: device, walker: walker}
 }
 
 // libraryUpcall is one request of the library.
 type libraryUpcall struct {
 	*pathwalk.Upcall
 	library *Server
-	channel *libraryChannel // nil if the request came from the kernel
+	view    caller.View
 }
 
 // AnswerUpcall fills output with the reply to a GETXATTR of pathwalk.LibraryPrefix and text. It refuses
@@ -153,16 +141,20 @@ func (s *Server) AnswerUpcall(walk *pathwalk.Upcall, text string, output []byte)
 	if !ok || !u.Node.IsDirectory || !hasOwnIDs || request.deviceMinor != unix.Minor(u.library.device.GetNumber()) {
 		return 0, fuse.ENOTSUP
 	}
+	restrictions := mounttable.Opaque
+	if u.view, ok = u.Thread.GetView(); ok {
+		restrictions = u.view.GetRestrictions(s.device.GetNumber(), int(request.mountID))
+	}
+	if restrictions&mounttable.Opaque != 0 {
+		return 0, fuse.ENOTSUP
+	}
 	u.ResetState()
 	request.hasRealIDs = hasRealIDs
 	reply := libraryReply{status: pathwalk.StatusDeclined}
-	switch {
-	case request.op == libraryOpenChannel:
-		reply.status = u.openChannel(&request)
-	case u.Thread.SharesNamespaces() && mounttable.IsPlain(u.library.device.GetNumber()) && mounttable.HasMount(int(request.mountID)):
+	if request.isAffectedBy(restrictions) {
+		u.CancelAnnouncement()
+	} else {
 		reply = u.executeLibraryRequest(&request)
-	case u.SystemCallID == 0: // A channel, which knows the base's mount, cannot serve this caller either.
-		return 0, fuse.ENOTSUP
 	}
 	if size := reply.encode(output); size > 0 {
 		return uint32(size), fuse.OK
@@ -229,7 +221,7 @@ func (u *libraryUpcall) isConfinedRoot() bool {
 }
 
 // prepareOpen reports a failed walk, or makes a plan for the openat that follows.
-func (u *libraryUpcall) prepareOpen(request *libraryRequest) (reply libraryReply) {
+func (u *libraryUpcall) prepareOpen(request *libraryRequest) libraryReply {
 	result := pathwalk.Resolution{Route: request.route, Final: remote.NewRequest(protocol.OpLookup, ""), KeepsSteps: true}
 	if pathwalk.IsForwardableOpen(request.flags) {
 		result.Final = remote.NewOpenRequest("", request.flags&^remote.ExecuteFlag)
@@ -242,12 +234,15 @@ func (u *libraryUpcall) prepareOpen(request *libraryRequest) (reply libraryReply
 		u.library.walker.DiscardSteps(&result.Plan)
 		return libraryReply{status: status}
 	}
-	if status.Ok() && u.channel != nil {
-		if result.Reply.Handle != nil {
-			u.channel.opened.add(result.Reply.GetLastEntry().Node.ID)
-		}
-		reply.data = u.channel.splitPlan(u.Node, request.mountID, &result)
-	}
-	reply.ticket = u.AnnounceOpen(result.Plan)
-	return reply
+	return libraryReply{ticket: u.AnnounceOpen(result.Plan)}
+}
+
+// encodeStatx returns the struct statx that the caller must see for entry.
+func (u *libraryUpcall) encodeStatx(entry *protocol.Entry) []byte {
+	// The first fields of FUSE's structure have the layout of the system call's.
+	result, attributes, device := new(unix.Statx_t), inode.ConvertStatx(entry), u.library.device.GetNumber()
+	copy(getBytes(result), getBytes(&attributes))
+	result.Dev_major, result.Dev_minor = unix.Major(device), unix.Minor(device)
+	result.Uid, result.Gid = u.view.UIDMap.TranslateID(result.Uid), u.view.GIDMap.TranslateID(result.Gid)
+	return getBytes(result)
 }

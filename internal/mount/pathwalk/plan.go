@@ -1,8 +1,6 @@
 package pathwalk
 
 import (
-	"slices"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"nelmark.example/nelfs/internal/mount/caller"
@@ -17,8 +15,6 @@ type Plan struct {
 	clock uint64     // inode.Table.clock before the server was asked
 	steps []step
 	rest  Route // where the walk continues after the steps
-	// IsParentWalk marks the first half of a splitOpen. The server has searched each of its directories.
-	isParentWalk bool
 }
 
 // step is a request that an upcall is expected to make, and its reply.
@@ -64,21 +60,5 @@ func (w *Walker) DiscardSteps(p *Plan) {
 	for index := range p.steps {
 		w.server.ReleaseHolds(&p.steps[index].reply)
 	}
-	p.steps, p.rest, p.isParentWalk = nil, Route{}, false
-}
-
-// IsEmpty reports whether p has no steps.
-func (p *Plan) IsEmpty() bool { return len(p.steps) == 0 }
-
-// EndsWithOpen reports whether the last step of p is a successful OPEN.
-func (p *Plan) EndsWithOpen() bool {
-	return len(p.steps) > 0 && p.steps[len(p.steps)-1].key.op == protocol.OpOpen && p.steps[len(p.steps)-1].reply.Errno == 0
-}
-
-// SplitOffOpen removes and returns the LOOKUP and the OPEN that end p. The rest becomes the walk to the parent.
-func (p *Plan) SplitOffOpen() (open Plan) {
-	count := len(p.steps) - 2
-	open = *p
-	open.steps, p.steps, p.isParentWalk = p.steps[count:], slices.Clip(p.steps[:count]), true
-	return open
+	p.steps, p.rest = nil, Route{}
 }

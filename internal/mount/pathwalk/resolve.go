@@ -106,8 +106,3 @@ func (r *Resolution) newWalk() *walk {
 	request.Target.Path = strings.Join(r.Route.names[:w.count], "/")
 	return w
 }
-
-// EndsWithPlainName reports whether the last component of the path is a name, and not a symlink.
-func (r *Resolution) EndsWithPlainName() bool {
-	return !r.endsWithSymlink && r.Route.ending == endsWithName
-}

@@ -86,9 +86,6 @@ func (u *Upcall) getState() *callState {
 // IsOwnCall reports whether the caller is the mount itself.
 func (u *Upcall) IsOwnCall() bool { return u.walker.ownCalls.IsOwnThread(u.Header.Pid) }
 
-// IsParentWalk reports whether the caller's system call opens a parent directory for the library.
-func (u *Upcall) IsParentWalk() bool { return u.getState().plan.isParentWalk }
-
 func (u *Upcall) isCoveredForCaller(file protocol.FileID) bool {
 	return u.walker.isCovered(u.Header.Pid, file)
 }

@@ -62,9 +62,6 @@ func (u *Upcall) canGainAccess(entry *protocol.Entry) bool {
 }
 
 func (u *Upcall) checkSearchOrRead(directory *protocol.Entry) fuse.Status {
-	if u.getState().plan.isParentWalk {
-		return fuse.OK
-	}
 	if steps := u.getState().plan.steps; len(steps) > 0 {
 		if next := &steps[0]; next.key.base == directory.Node.ID && next.key.path != "" && remote.GetStatus(&next.reply).Ok() {
 			return fuse.OK // the server has searched it for this system call

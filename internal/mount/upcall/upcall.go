@@ -27,9 +27,7 @@ type Request struct {
 	Header       *fuse.InHeader
 	Node         *inode.Node
 	Thread       *Thread
-	SystemCallID caller.SystemCallID // zero if the call has none, or the request has not come from the kernel
-	// Credentials are set if the request came through a library channel, and not from the kernel.
-	Credentials *protocol.Credentials
+	SystemCallID caller.SystemCallID // zero if the call has none
 
 	server *remote.Volume
 	logger *slog.Logger
@@ -75,9 +73,6 @@ func (u *Request) End() {
 // grant access (mode 0604), so only uid 0 may, and then without capabilities: a
 // caller outside the mount's PID namespace has thread ID zero.
 func (u *Request) ReadCredentials() (protocol.Credentials, fuse.Status) {
-	if u.Credentials != nil {
-		return *u.Credentials, fuse.OK
-	}
 	credentials, err := u.Thread.ReadCredentials(u.Header.Uid, u.Header.Gid, fusedev.IsOpen(u.Header), u.GetSystemCall)
 	if errors.Is(err, caller.ErrUnknownRingCredentials) {
 		return credentials, u.Refuse(err.Error() + "; see `nelfs doctor`")

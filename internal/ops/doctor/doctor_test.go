@@ -23,7 +23,6 @@ var soundKernel = map[string]string{
 	"proc/sys/kernel/threads-max":                "100000",
 	"proc/sys/net/core/somaxconn":                "4096",
 	"proc/sys/net/ipv4/neigh/default/gc_thresh3": "8192",
-	"sys/module/fuse/parameters/enable_uring":    "Y",
 }
 
 // findKernelProblems examines soundKernel with one file changed, or removed if content is empty.
@@ -36,7 +35,7 @@ func findKernelProblems(t *testing.T, changedPath, content string) []Finding {
 			require.NoError(t, os.WriteFile(path, []byte(content+"\n"), 0o644))
 		}
 	}
-	return SelectProblems(append(kernel.CheckForMount(false), kernel.CheckForServer()...))
+	return SelectProblems(append(kernel.CheckForMount(), kernel.CheckForServer()...))
 }
 
 func TestEachKernelProblemHasItsRemedy(t *testing.T) {
@@ -56,9 +55,6 @@ func TestEachKernelProblemHasItsRemedy(t *testing.T) {
 		{"proc/sys/fs/fuse/max_pages_limit", "8", Failure, fmt.Sprint("fs.fuse.max_pages_limit=", 1<<20/os.Getpagesize())},
 		{"dev/fuse", "", Failure, "modprobe fuse"},
 		{"proc/filesystems", "ext4", Failure, "CONFIG_FUSE_FS"},
-		{"sys/module/fuse/parameters/enable_uring", "", Warning, "6.14"},
-		{"sys/module/fuse/parameters/enable_uring", "N", Warning, "fuse.enable_uring=1"},
-		{"proc/sys/kernel/io_uring_disabled", "2", Warning, "set it to 1"},
 		{"proc/sys/kernel/yama/ptrace_scope", "3", Failure, "set it to 2"},
 		{"proc/self/syscall", "", Failure, "TRACEHOOK"},
 		{"proc/self/status", "Name:\tnelfs\nCapEff:\t000001fffff7ffff", Failure, "--cap-add SYS_PTRACE"},

@@ -68,9 +68,9 @@ func (k Kernel) CheckForServer() []Finding {
 }
 
 // CheckForMount returns the findings about a host that runs `nelfs mount`.
-func (k Kernel) CheckForMount(isIOUringDisabled bool) []Finding {
+func (k Kernel) CheckForMount() []Finding {
 	findings := []Finding{
-		k.checkRelease(), k.checkFUSE(), k.checkIOUring(isIOUringDisabled), k.checkForwarding(),
+		k.checkRelease(), k.checkFUSE(), k.checkForwarding(),
 		k.checkDescriptorLimit(20_000, "each thread that uses the mount takes descriptors in it"),
 	}
 	for _, problem := range kernel.CheckSysctls(k.Root) { // after checkFUSE, which loads the module
@@ -89,23 +89,6 @@ func (k Kernel) checkFUSE() Finding {
 		return Finding{Failure, "FUSE", "the kernel has no fusectl file system", "use a kernel with CONFIG_FUSE_FS"}
 	}
 	return newFinding("FUSE", "/dev/fuse opens")
-}
-
-func (k Kernel) checkIOUring(isDisabled bool) Finding {
-	warn := func(cause, remedy string) Finding {
-		return Finding{Warning, "io_uring", cause + ", so mounts use /dev/fuse, which is slower", remedy}
-	}
-	switch setting := k.readSetting("/sys/module/fuse/parameters/enable_uring"); {
-	case isDisabled:
-		return warn("the mount file has disable_io_uring", "remove that key and restart the mount")
-	case setting == "":
-		return warn("the kernel has no FUSE over io_uring", "upgrade to Linux 6.14 or later, with CONFIG_FUSE_IO_URING")
-	case k.readSysctl("kernel.io_uring_disabled") == "2":
-		return warn("kernel.io_uring_disabled is 2", "set it to 1, which admits only privileged processes")
-	case setting != "Y":
-		return warn("the fuse module has enable_uring=N", "add fuse.enable_uring=1 to the kernel's command line, or run `echo Y >/sys/module/fuse/parameters/enable_uring` before mounting")
-	}
-	return newFinding("io_uring", "FUSE over io_uring is enabled")
 }
 
 func (k Kernel) checkForwarding() Finding {

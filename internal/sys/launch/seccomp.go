@@ -16,8 +16,7 @@ const (
 
 // librarySystemCalls are those that the library makes although the program may not.
 var librarySystemCalls = []uintptr{
-	unix.SYS_STATX, unix.SYS_STATFS, unix.SYS_READLINKAT, unix.SYS_NAME_TO_HANDLE_AT, unix.SYS_GETXATTR, unix.SYS_FGETXATTR,
-	unix.SYS_GET_ROBUST_LIST, unix.SYS_MEMFD_CREATE, unix.SYS_SOCKETPAIR, unix.SYS_GETSOCKOPT, unix.SYS_RECVMSG, unix.SYS_DUP3,
+	unix.SYS_STATX, unix.SYS_STATFS, unix.SYS_READLINKAT, unix.SYS_GETXATTR, unix.SYS_FGETXATTR, unix.SYS_DUP3,
 }
 
 // probeSystemCalls makes each of librarySystemCalls, with arguments for which it fails, and exits.

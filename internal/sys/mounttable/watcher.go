@@ -23,7 +23,7 @@ var optionRestrictions = map[string]Restrictions{"ro": ReadOnly, "noexec": NoExe
 
 // summary has the restrictions of one version of a table. It is immutable.
 type summary struct {
-	byMount  map[int]Restrictions
+	hasMount map[int]bool
 	byDevice map[uint64]Restrictions // the union over its mounts
 }
 
@@ -32,7 +32,7 @@ func summarizeTable(mounts Table, err error) summary {
 	if err != nil {
 		return summary{}
 	}
-	s, isCovered := summary{map[int]Restrictions{}, map[uint64]Restrictions{}}, map[int]bool{}
+	s, isCovered := summary{map[int]bool{}, map[uint64]Restrictions{}}, map[int]bool{}
 	for _, mount := range mounts {
 		isCovered[mount.ParentID] = true
 	}
@@ -44,7 +44,7 @@ func summarizeTable(mounts Table, err error) summary {
 		for _, option := range mount.Options {
 			restrictions |= optionRestrictions[option]
 		}
-		s.byMount[mount.ID] = restrictions
+		s.hasMount[mount.ID] = true
 		s.byDevice[mount.Device] |= restrictions
 	}
 	return s
@@ -53,39 +53,38 @@ func summarizeTable(mounts Table, err error) summary {
 // Watcher keeps the summary of a mount table current. It is not safe for concurrent use.
 type Watcher struct {
 	table   [1]unix.PollFd
-	read    func() summary
+	path    string
 	current summary
 }
 
-func openWatcher(path string, read func() summary) (*Watcher, error) {
+func openWatcher(path string) (*Watcher, error) {
 	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
-	return &Watcher{table: [1]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLPRI}}, read: read}, nil
+	return &Watcher{table: [1]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLPRI}}, path: path}, nil
 }
-
-// Watch returns a Watcher for the mounts of this process. All such watchers share one read of each change.
-func Watch() (*Watcher, error) { return openWatcher(tablePath, getOwnSummary) }
 
 // WatchThread returns a Watcher for the mounts of the thread with that ID, while it stays in its mount namespace.
 func WatchThread(id int) (*Watcher, error) {
-	return openWatcher(getThreadTablePath(id), func() summary { return summarizeTable(ReadThread(id)) })
+	return openWatcher(getThreadTablePath(id))
 }
 
 // Close releases the watcher's reference to its mount namespace.
 func (w *Watcher) Close() { unix.Close(int(w.table[0].Fd)) }
 
 func (w *Watcher) getSummary() summary {
-	if count, err := unix.Poll(w.table[:], 0); count != 0 || err != nil || w.current.byMount == nil {
-		w.current = w.read()
+	if count, err := unix.Poll(w.table[:], 0); count != 0 || err != nil || w.current.hasMount == nil {
+		w.current = summarizeTable(readTable(w.path))
 	}
 	return w.current
 }
 
-// GetRestrictions returns the restrictions that the mount with that ID has now.
-func (w *Watcher) GetRestrictions(mountID int) Restrictions {
-	if restrictions, exists := w.getSummary().byMount[mountID]; exists {
+// GetRestrictions returns the union of the restrictions that the mounts of device have now, since no FUSE request
+// shows its mount. It is Opaque unless the table has a mount with mountID: a detached one is in no table.
+func (w *Watcher) GetRestrictions(device uint64, mountID int) Restrictions {
+	current := w.getSummary()
+	if restrictions, exists := current.byDevice[device]; exists && current.hasMount[mountID] {
 		return restrictions
 	}
 	return Opaque
@@ -96,26 +95,15 @@ var own struct {
 	watcher *Watcher
 }
 
-func getOwnSummary() summary {
+// GetOwnRestrictions is Watcher.GetRestrictions for the mounts of this process.
+func GetOwnRestrictions(device uint64, mountID int) Restrictions {
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	if own.watcher == nil {
 		var err error
-		if own.watcher, err = openWatcher(tablePath, func() summary { return summarizeTable(Read()) }); err != nil {
-			return summary{}
+		if own.watcher, err = openWatcher(tablePath); err != nil {
+			return Opaque
 		}
 	}
-	return own.watcher.getSummary()
-}
-
-// IsPlain reports whether this process has mounts of a device now, and none has a restriction.
-func IsPlain(device uint64) bool {
-	restrictions, exists := getOwnSummary().byDevice[device]
-	return exists && restrictions == 0
-}
-
-// HasMount reports whether the mount with that ID is in this process's table now. A detached mount is not.
-func HasMount(mountID int) bool {
-	_, exists := getOwnSummary().byMount[mountID]
-	return exists
+	return own.watcher.GetRestrictions(device, mountID)
 }

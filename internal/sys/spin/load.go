@@ -25,8 +25,6 @@ const (
 	minProbeInterval, maxProbeInterval = 40 * time.Millisecond, time.Second
 	// monitorTimeout is how long the monitor outlasts the last wait.
 	monitorTimeout = 250 * time.Millisecond
-	// Calls are infrequent unless callWindow holds more than minCallCount: 250 calls/s.
-	minCallCount, callWindow = 16, 64 * time.Millisecond
 	// statTick is the unit of /proc/stat.
 	statTick = 10 * time.Millisecond
 )
@@ -36,10 +34,6 @@ type loadMonitor struct {
 	isSpare, hasIdleCPU atomic.Bool
 	isRunning, isUsed   atomic.Bool
 	lostTime            atomic.Int64 // by contention; each sample halves it
-
-	hasInfrequentCalls atomic.Bool
-	callCount          atomic.Uint32
-	callTimes          [minCallCount]atomic.Int64 // a ring buffer, indexed by callCount
 
 	// mu orders the changes of isSpare. The times count from processStart.
 	mu                              sync.Mutex
@@ -61,10 +55,6 @@ func HasSpareCPUs() bool {
 	return load.isSpare.Load()
 }
 
-// RecordCall counts a call to a server. While calls are infrequent, the process neither polls nor
-// samples the load: that would save it little, and many such processes would occupy every CPU.
-func RecordCall() { load.recordCall(time.Since(processStart)) }
-
 // HasIdleCPU reports whether a whole CPU has recently been idle, in spite of any polling.
 func HasIdleCPU() bool { return load.hasIdleCPU.Load() }
 
@@ -76,18 +66,8 @@ func ReportContention(delay time.Duration) {
 	}
 }
 
-func (m *loadMonitor) recordCall(now time.Duration) {
-	oldestTime := time.Duration(m.callTimes[m.callCount.Add(1)%minCallCount].Swap(int64(now)))
-	if isInfrequent := now-oldestTime > callWindow; isInfrequent != m.hasInfrequentCalls.Load() {
-		m.hasInfrequentCalls.Store(isInfrequent)
-	}
-}
-
-// requestSamples keeps the monitor running for monitorTimeout, unless calls are infrequent.
+// requestSamples keeps the monitor running for monitorTimeout.
 func (m *loadMonitor) requestSamples() {
-	if m.hasInfrequentCalls.Load() {
-		return
-	}
 	if !m.isUsed.Load() {
 		m.isUsed.Store(true)
 	}
@@ -136,8 +116,6 @@ func (m *loadMonitor) setSpare(isSpare bool, now time.Duration) {
 		return
 	}
 	m.spareStart = now
-	m.isSpare.Store(false) // no thread polls while it has priority
-	setPriority(!isSpare)
 	m.isSpare.Store(isSpare)
 }
 
@@ -153,7 +131,6 @@ func (m *loadMonitor) startBackoff(now time.Duration) {
 	}
 	m.backoffEnd = now + m.backoff
 	m.isSpare.Store(false)
-	setPriority(true)
 }
 
 // readRunnableCount returns the machine's threads that are running or ready to run.

@@ -1,7 +1,6 @@
-// Package spin decides how a process waits. Waking a thread on an idle CPU costs as
-// much as a whole call over a fast network, so threads poll while CPUs are spare.
-// Otherwise they sleep, and a process that has called EnablePriority runs ahead of
-// other programs (journal/run-to-completion.md).
+// Package spin decides how a process waits. Waking a thread on an idle CPU costs as much as a whole call
+// over a fast network. So a server's threads poll while CPUs are spare (journal/run-to-completion.md). A
+// mount's poll only on the CPU of the caller that they work for, and otherwise sleep (journal/cpu-workers.md).
 package spin
 
 import (
@@ -20,6 +19,7 @@ var (
 	// GOMAXPROCS starts from the process's affinity and CPU quota.
 	cpuCount                      = min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	spinnerCount, maxSpinnerCount atomic.Int32
+	pollsOnlyOnOwnCPU             atomic.Bool
 )
 
 func init() { maxSpinnerCount.Store(int32(cpuCount * 3 / 4)) } // each has a P
@@ -30,6 +30,9 @@ func IsAllowed() bool { return HasSpareCPUs() && spinnerCount.Load() < maxSpinne
 // Until calls isDone until it returns true or timeout has passed, and returns
 // its last result. Without a spare CPU it returns false and calls nothing.
 func Until(timeout time.Duration, isDone func() bool) bool {
+	if pollsOnlyOnOwnCPU.Load() {
+		return ownsCPU() && pollOnOwnCPU(timeout, isDone)
+	}
 	if !IsAllowed() {
 		return false
 	}

@@ -7,9 +7,9 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -32,25 +32,6 @@ func TestBackoffGrowsOnlyWhileItRepeats(t *testing.T) {
 	assert.False(t, monitor.isSpare.Load())
 }
 
-func TestOnlyFrequentCallsKeepTheMonitorRunning(t *testing.T) {
-	var monitor loadMonitor
-	monitor.isRunning.Store(true) // no goroutine starts, so only the test resets isUsed
-	now := time.Hour
-	isUsedAfterCalls := func(callCount int, interval time.Duration) bool {
-		for range callCount {
-			now += interval
-			monitor.recordCall(now)
-		}
-		monitor.requestSamples()
-		return monitor.isUsed.Swap(false)
-	}
-	assert.False(t, isUsedAfterCalls(minCallCount, time.Millisecond))
-	assert.True(t, isUsedAfterCalls(1, time.Millisecond))
-	assert.False(t, isUsedAfterCalls(100, 5*time.Millisecond))
-	assert.True(t, isUsedAfterCalls(100, 3*time.Millisecond))
-	assert.False(t, isUsedAfterCalls(1, time.Second))
-}
-
 // setLoad replaces the monitor's verdict.
 func setLoad(isSpare bool) {
 	load.isRunning.Store(true)
@@ -68,11 +49,11 @@ func getAttributes(t *testing.T, threadID int) *unix.SchedAttr {
 	return attributes
 }
 
-func TestThreadsHavePriorityExactlyWhileTheyDoNotPoll(t *testing.T) {
+func TestOnlyThreadThatOwnsItsCPUPollsAndLacksPriority(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	defer maxSpinnerCount.Store(maxSpinnerCount.Load())
 	defer usesPriority.Store(false)
-	setLoad(false)
+	defer pollsOnlyOnOwnCPU.Store(false)
+	setLoad(true)
 	require.NoError(t, EnablePriority())
 	assert.EqualValues(t, raisedNice, getAttributes(t, os.Getpid()).Nice)
 	require.NoError(t, StartWithoutPriority(func() error {
@@ -80,30 +61,53 @@ func TestThreadsHavePriorityExactlyWhileTheyDoNotPoll(t *testing.T) {
 		assert.Equal(t, fmt.Sprintln(originalNice), string(output))
 		return err
 	}))
-	setLoad(true)
-	assert.Equal(t, originalNice, getAttributes(t, os.Getpid()).Nice)
+	isPolling := func() bool { return Until(time.Hour, func() bool { return true }) }
+	assert.False(t, isPolling())
+
+	thread, err := PinThread(findUsableCPU(), new(atomic.Bool))
+	require.NoError(t, err)
+	thread.SetShared(false)
+	assert.True(t, isPolling())
 	assert.Equal(t, originalNice, getAttributes(t, 0).Nice)
+	thread.SetShared(true)
+	assert.False(t, isPolling())
+	assert.EqualValues(t, raisedNice, getAttributes(t, 0).Nice)
 }
 
-func TestThreadThatCannotRunLosesTheIdlePolicy(t *testing.T) {
-	require.True(t, CanUseIdlePolicy(), "the test needs two CPUs, CAP_SYS_NICE and the default scheduling policy")
-	var pipe [2]int
-	require.NoError(t, unix.Pipe(pipe[:]))
-	defer unix.Close(pipe[1]) // ends the read
-	started := make(chan *IdleThread)
-	go func() {
-		runtime.LockOSThread()
-		thread, input := NewIdleThread(-1), new(byte)
-		defer unix.Close(pipe[0])
-		defer thread.Close()
-		started <- thread
-		thread.CallAndPoll(0, pipe[0], unix.SYS_READ, uintptr(unsafe.Pointer(input)), 1)
-	}()
-	thread := <-started
-	require.Eventually(t, func() bool {
-		call, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/syscall", thread.id))
-		return strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_READ, " ")) && getAttributes(t, thread.id).Policy == unix.SCHED_NORMAL
-	}, time.Minute, time.Millisecond)
+func findUsableCPU() (cpu int) {
+	for !UsableCPUs.IsSet(cpu) {
+		cpu++
+	}
+	return cpu
+}
+
+func TestStalledThreadHasIdlePolicyOnlyUntilItsRescue(t *testing.T) {
+	require.True(t, canUseIdlePolicy(), "the test needs CAP_SYS_NICE and the default scheduling policy")
+	for _, isSupervised := range []bool{true, false} {
+		var pipe [2]int
+		require.NoError(t, unix.Pipe(pipe[:]))
+		started := make(chan *PinnedThread)
+		go func() {
+			defer unix.Close(pipe[1])
+			var supervision atomic.Bool
+			supervision.Store(isSupervised)
+			thread, err := PinThread(findUsableCPU(), &supervision)
+			assert.NoError(t, err)
+			thread.SetShared(false)
+			started <- thread
+			_ = thread.WriteAndYield(pipe[1], make([]byte, 4<<20), new(atomic.Uint32), 1) // the pipe fills
+		}()
+		thread := <-started
+		require.Eventually(t, func() bool {
+			call, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/syscall", thread.id))
+			return strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_WRITE, " "))
+		}, time.Minute, time.Millisecond)
+		thread.RescueIfStalled()
+		assert.Equal(t, isSupervised, getAttributes(t, thread.id).Policy == unix.SCHED_IDLE)
+		thread.RescueIfStalled()
+		assert.EqualValues(t, unix.SCHED_NORMAL, getAttributes(t, thread.id).Policy)
+		unix.Close(pipe[0])
+	}
 }
 
 func TestSpinnersLeaveAQuarterOfTheCPUs(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/blocking"
-	"nelmark.example/nelfs/internal/sys/spin"
 )
 
 // The values of Submission.Opcode.
@@ -140,11 +139,6 @@ func (r *Ring) Submit() {
 	for r.getQueuedCount() > 0 { // the kernel takes fewer only while it lacks memory
 		r.enter(0, 0)
 	}
-}
-
-// SubmitAndPoll starts the queued submissions as thread, and polls for up to timeout. Wait must follow.
-func (r *Ring) SubmitAndPoll(thread *spin.IdleThread, timeout time.Duration) {
-	thread.CallAndPoll(timeout, r.descriptor, unix.SYS_IO_URING_ENTER, uintptr(r.getQueuedCount()), 0)
 }
 
 // Wait starts the queued submissions and waits for a completion. It returns

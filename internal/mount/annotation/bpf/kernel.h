@@ -107,12 +107,15 @@ struct nameidata {
 };
 
 struct cfs_rq {
-    unsigned int h_nr_runnable;
+    unsigned int h_nr_runnable, h_nr_idle;
     struct rq *rq;
 };
 
+struct cfs_rq___6_12 {
+    unsigned int h_nr_running, idle_h_nr_running, h_nr_delayed;
+};
+
 struct rq {
-    unsigned int nr_running;
     struct cfs_rq cfs;
 };
 

@@ -1,35 +1,37 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0-only
 
-// wake_worker wakes the thread that will serve a request of one FUSE connection: the worker of the caller's
-// CPU if that is free and no other thread needs the CPU, and otherwise one of the connection's readers. It affects only
-// speed.
+// wake_worker assigns each request of one process's busy FUSE connections to a free worker of the caller's
+// CPU, and otherwise wakes one of the connection's readers. It affects only speed.
 
 #include "request.h"
 
 char program_license[] SEC("license") = "Dual MIT/GPL";
 
-enum { MAX_CPU_COUNT = 1024, OWNER_COUNT = 1024, RING_SIZE = 4096 };
+enum wakeup_limit { MAX_CPU_COUNT = 1024, WORKERS_PER_CPU = 3, CONNECTION_COUNT = 16, CALLER_COUNT = 1024 };
 
 enum worker_state {
     WORKER_BUSY,     // or absent
     WORKER_SLEEPING, // on its ring
-    WORKER_REPLYING, // it runs again as soon as its caller sleeps
+    WORKER_YIELDING, // it has replied, and runs again as soon as nothing else can
     WORKER_ASSIGNED, // a request has changed one of the previous two states to this
 };
 
+// The program writes the other fields after state, in the caller. They are complete once the request is queued.
+struct worker {
+    __u32 state; // enum worker_state
+    __u32 thread_id;
+    __u32 connection_index;
+    __u32 is_cpu_shared; // a thread other than the caller was runnable, and had no idle policy
+};
+
 struct dispatch_state {
-    __u32 device;
-    __u32 is_enabled;
-    __u32 padding[14];
+    __u32 devices[CONNECTION_COUNT]; // zero for an unused index
     struct {
-        __u32 state; // enum worker_state
-        __u32 padding[15];
-    } workers[MAX_CPU_COUNT];
-    // The CPU of each thread's latest request, by thread ID modulo OWNER_COUNT.
-    struct {
-        __u32 cpu;
-        __u32 padding[15];
-    } callers[OWNER_COUNT];
+        struct worker workers[WORKERS_PER_CPU];
+        __u32 padding[4];
+    } cpus[MAX_CPU_COUNT];
+    // The CPU of each thread's latest request, by thread ID modulo CALLER_COUNT.
+    __u16 caller_cpus[CALLER_COUNT];
 };
 
 struct {
@@ -43,60 +45,90 @@ struct {
 // The records of these rings have no content. A ring is the only way for a program to wake a thread.
 struct ring {
     __uint(type, BPF_MAP_TYPE_RINGBUF);
-    __uint(max_entries, RING_SIZE);
-} reader_ring SEC(".maps");
+    __uint(max_entries, 4096);
+};
 
+// The rings of the connections' readers precede those of the workers.
 struct {
     __uint(type, BPF_MAP_TYPE_ARRAY_OF_MAPS);
-    __uint(max_entries, MAX_CPU_COUNT);
+    __uint(max_entries, CONNECTION_COUNT + MAX_CPU_COUNT * WORKERS_PER_CPU);
     __type(key, __u32);
     __array(values, struct ring);
-} worker_rings SEC(".maps");
+} rings SEC(".maps");
 
-enum worker_state unused_worker_state; // for bpf2go
+// These put the types into the object's BTF, for bpf2go and for the inner maps.
+enum wakeup_limit unused_limit;
+enum worker_state unused_worker_state;
+struct ring unused_ring SEC(".maps");
 
-static __always_inline void signal_ring(void *ring) {
+// signal_ring sends an interrupt to the current CPU, which costs as much as a whole upcall in a virtual machine.
+static __always_inline void signal_ring(__u32 index) {
     __u64 content = 0;
+    void *ring = bpf_map_lookup_elem(&rings, &index);
     if (ring)
         bpf_ringbuf_output(ring, &content, sizeof content, BPF_RB_FORCE_WAKEUP);
 }
 
-// count_runnable_threads is for the current CPU. Without CONFIG_FAIR_GROUP_SCHED it counts only the caller.
-static __always_inline __u32 count_runnable_threads(void) {
+// is_cpu_shared is for the current CPU. Without CONFIG_FAIR_GROUP_SCHED it cannot reach the run queue.
+static __always_inline __u32 is_cpu_shared(void) {
     const struct task_struct *task = bpf_get_current_task_btf();
     if (!bpf_core_field_exists(task->se.cfs_rq))
         return 1;
-    const struct rq *queue = task->se.cfs_rq->rq;
-    // nr_running includes the threads whose dequeue is delayed.
-    return bpf_core_field_exists(queue->cfs.h_nr_runnable) ? queue->cfs.h_nr_runnable : queue->nr_running;
+    const struct cfs_rq *queue = &task->se.cfs_rq->rq->cfs;
+    if (bpf_core_field_exists(queue->h_nr_runnable))
+        return queue->h_nr_runnable > queue->h_nr_idle + 1;
+    const struct cfs_rq___6_12 *old_queue = (const void *)queue;
+    __u32 delayed_count = bpf_core_field_exists(old_queue->h_nr_delayed) ? old_queue->h_nr_delayed : 0;
+    return old_queue->h_nr_running > old_queue->idle_h_nr_running + delayed_count + 1;
+}
+
+// claim_worker returns the index of a worker that had expected_state, or WORKERS_PER_CPU.
+static __always_inline __u32 claim_worker(struct worker *workers, __u32 expected_state) {
+    __u32 index = 0;
+#pragma unroll
+    for (; index < WORKERS_PER_CPU; index++) {
+        if (workers[index].state == expected_state &&
+            __sync_val_compare_and_swap(&workers[index].state, expected_state, WORKER_ASSIGNED) == expected_state)
+            break;
+    }
+    return index;
 }
 
 SEC("tp_btf/fuse_request_send")
 int wake_worker(const struct fuse_req *const *arguments) {
     const struct fuse_req *request = arguments[0];
-    __u32 zero = 0;
+    __u32 zero = 0, device = get_connection(request)->dev, opcode = request->in.h.opcode;
     struct dispatch_state *shared = bpf_map_lookup_elem(&state, &zero);
-    if (!shared || !shared->is_enabled || shared->device != get_connection(request)->dev)
+    if (!shared || opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR) // it is read with the next request
         return 0;
-    __u32 opcode = request->in.h.opcode;
-    if (opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR) // it is read with its caller's next request
+    __u32 connection_index = 0;
+    while (connection_index < CONNECTION_COUNT && shared->devices[connection_index] != device)
+        connection_index++;
+    if (connection_index == CONNECTION_COUNT)
         return 0;
-    __u32 cpu = bpf_get_smp_processor_id();
-    if (cpu >= MAX_CPU_COUNT || is_background(request)) {
-        signal_ring(&reader_ring);
-        return 0;
-    }
-    shared->callers[request->in.h.pid % OWNER_COUNT].cpu = cpu;
-    __u32 *worker = &shared->workers[cpu].state;
-    if (count_runnable_threads() > (*worker == WORKER_REPLYING ? 2U : 1U)) {
-        signal_ring(&reader_ring);
+    __u32 cpu = bpf_get_smp_processor_id(), thread_id = request->in.h.pid;
+    if (cpu >= MAX_CPU_COUNT || thread_id == 0 || is_background(request)) {
+        signal_ring(connection_index);
         return 0;
     }
-    if (__sync_val_compare_and_swap(worker, WORKER_REPLYING, WORKER_ASSIGNED) == WORKER_REPLYING)
+    if (shared->caller_cpus[thread_id % CALLER_COUNT] != cpu) // callers share its cache lines
+        shared->caller_cpus[thread_id % CALLER_COUNT] = (__u16)cpu;
+
+    struct worker *workers = shared->cpus[cpu].workers;
+    __u32 is_shared = is_cpu_shared();
+    // A yielding worker has the idle policy, and would wait for the other thread.
+    __u32 index = is_shared ? WORKERS_PER_CPU : claim_worker(workers, WORKER_YIELDING);
+    int is_sleeping = index == WORKERS_PER_CPU;
+    if (is_sleeping)
+        index = claim_worker(workers, WORKER_SLEEPING);
+    if (index >= WORKERS_PER_CPU) {
+        signal_ring(connection_index);
         return 0;
-    if (__sync_val_compare_and_swap(worker, WORKER_SLEEPING, WORKER_ASSIGNED) == WORKER_SLEEPING)
-        signal_ring(bpf_map_lookup_elem(&worker_rings, &cpu));
-    else
-        signal_ring(&reader_ring);
+    }
+    workers[index].thread_id = thread_id;
+    workers[index].connection_index = connection_index;
+    workers[index].is_cpu_shared = is_shared;
+    if (is_sleeping)
+        signal_ring(CONNECTION_COUNT + cpu * WORKERS_PER_CPU + index);
     return 0;
 }

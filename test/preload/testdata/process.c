@@ -1,5 +1,5 @@
-// Runs the case argv[2] under libnelfs.so, as root, in the directory argv[1]. Each case makes its
-// calls while a channel is open. a/b/c/file has 4 bytes, and only group 77 may search a/group.
+// Runs the case argv[2] under libnelfs.so, as root, in the directory argv[1].
+// a/b/c/file has 4 bytes, and only group 77 may search a/group.
 #define _GNU_SOURCE
 #include <assert.h>
 #include <errno.h>
@@ -9,7 +9,6 @@
 #include <linux/seccomp.h>
 #include <pthread.h>
 #include <sched.h>
-#include <stdbool.h>
 #include <stddef.h>
 #include <stdio.h>
 #include <stdio_ext.h>
@@ -20,7 +19,6 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -31,19 +29,10 @@ static struct stat status;
 static const char *argument;
 static unsigned forbidden_action = SECCOMP_RET_ERRNO | EPERM;
 
-static bool maps_channel(void) {
-    static char maps[1 << 16];
-    int fd = (int)syscall(SYS_openat, AT_FDCWD, "/proc/self/maps", O_RDONLY);
-    size_t size = 0;
-    for (ssize_t count; (count = read(fd, maps + size, sizeof maps - size)) > 0;)
-        size += (size_t)count;
-    close(fd);
-    return memmem(maps, size, "memfd:nelfs", 11) != NULL;
-}
-
-static void open_channel(void) {
-    for (int count = 0; count < 8 || !maps_channel(); count++)
-        assert(count < 200 && stat("a/b/c/file", &status) == 0 && status.st_size == 4);
+// The mount then has what it keeps about the thread's credentials and namespaces.
+static void make_requests(void) {
+    for (int count = 0; count < 8; count++)
+        assert(stat("a/b/c/file", &status) == 0 && status.st_size == 4);
 }
 
 // Makes a system call fail with EPERM if the argument at index is at least minimum, and the first at least first_minimum.
@@ -62,13 +51,10 @@ static void forbid_call(unsigned number, unsigned first_minimum, unsigned index,
     assert(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &(struct sock_fprog){sizeof filter / sizeof *filter, filter}) == 0);
 }
 
-// After this, only a channel can answer stat. The upcall that opens one has a 16-byte reply.
-static void forbid_stat_upcalls(void) {
-    forbid_call(SYS_newfstatat, 0, 0, 0);
-    forbid_call(SYS_getxattr, 0, 3, 17);
-}
+// After this, only the library can answer stat.
+static void forbid_kernel_stat(void) { forbid_call(SYS_newfstatat, 0, 0, 0); }
 
-// Repeats a call while it is forbidden, since a channel opens lazily and closes when idle.
+// Repeats a call while it is forbidden, since the library finds a volume by sampling, and skips a base that has refused.
 #define REPEAT(call) \
     ({ \
         int result, attempt_count = 0; \
@@ -84,7 +70,7 @@ static void run_command(const char *format) {
 }
 
 static void *drop_group_in_thread(void *unused) {
-    open_channel();
+    make_requests();
     assert(syscall(SYS_setresuid, 0, 0, 0) == 0 && syscall(SYS_setgroups, 0, NULL) == 0 && syscall(SYS_setresuid, 1000, 1000, 0) == 0);
     for (int count = 0; count < 16; count++)
         assert(FAILS(stat("a/group/file", &status), EACCES) && FAILS(open("a/group/file", O_RDONLY), EACCES));
@@ -92,20 +78,19 @@ static void *drop_group_in_thread(void *unused) {
 }
 
 static void check_credentials(void) {
-    open_channel();
+    make_requests();
     assert(setgroups(0, NULL) == 0 && setgid(1000) == 0 && setresuid(1000, 1000, 0) == 0);
     assert(FAILS(stat("a/group/file", &status), EACCES));
 
     assert(seteuid(0) == 0 && setgroups(1, &(gid_t){77}) == 0 && seteuid(1000) == 0);
-    open_channel();
+    make_requests();
     assert(close(open("a/group/file", O_RDONLY)) == 0);
     pthread_t thread;
     assert(pthread_create(&thread, NULL, drop_group_in_thread, NULL) == 0 && pthread_join(thread, NULL) == 0);
     for (int round = 0; round < 2; round++) {
-        open_channel();
+        make_requests();
         pid_t child = round == 0 ? fork() : vfork();
         if (child == 0) {
-            assert(round == 1 || !maps_channel());
             assert(syscall(SYS_setresuid, 0, 0, 0) == 0 && syscall(SYS_setgroups, 0, NULL) == 0 && syscall(SYS_setuid, 1000) == 0);
             _exit(FAILS(stat("a/group/file", &status), EACCES) ? 0 : 1);
         }
@@ -122,7 +107,7 @@ static void check_process_state(void) {
     assert(setrlimit(RLIMIT_FSIZE, &(struct rlimit){0, 0}) == 0);
     for (rlim_t free_count = 5; free_count > 0; free_count--) {
         assert(setrlimit(RLIMIT_NOFILE, &(struct rlimit){lowest_fd + free_count, 100}) == 0);
-        open_channel();
+        make_requests();
         errno = EDOM;
         assert(open("a/b/c/file", O_RDONLY) == lowest_fd && close(lowest_fd) == 0 && errno == EDOM);
         for (int fd = lowest_fd; fd < lowest_fd + 5; fd++)
@@ -135,30 +120,29 @@ static void check_long_path(void) {
     char path[5000] = "a/";
     memset(path + 2, '/', 4085);
     strcat(path, "b/c/file");
-    forbid_stat_upcalls();
-    assert(strlen(path) == 4095 && REPEAT(stat(path, &status)) == 0 && status.st_size == 4);
+    assert(strlen(path) == 4095 && stat(path, &status) == 0 && status.st_size == 4);
     assert(FAILS(access(strcat(path, "/"), F_OK), ENAMETOOLONG));
 }
 
 // The argument is a path of the file, from outside the volume.
 static void check_entry(void) {
-    forbid_stat_upcalls();
+    forbid_kernel_stat();
     assert(REPEAT(stat(argument, &status)) == 0 && status.st_size == 4);
 }
 
 static void check_own_sandbox(void) {
-    open_channel();
+    make_requests();
     assert(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
     forbid_call(SYS_newfstatat, 0, 0, 0);
     assert(FAILS(stat("a/b/c/file", &status), EPERM));
     forbidden_action = SECCOMP_RET_KILL_PROCESS;
-    forbid_call(SYS_futex, 0, 0, 0);
-    forbid_call(SYS_munmap, 0, 0, 0);
+    forbid_call(SYS_getxattr, 0, 0, 0);
+    assert(FAILS(stat("a/b/c/file", &status), EPERM));
 }
 
 // These two run the command in the argument under a filter.
 static void check_refusing_filter(void) {
-    forbid_call(SYS_socketpair, 0, 0, 0);
+    forbid_call(SYS_fgetxattr, 0, 0, 0);
     run_command("%s");
 }
 
@@ -167,11 +151,12 @@ static void check_killing_filter(void) {
     check_refusing_filter();
 }
 
-// Prints whether there is a channel.
+// Prints what answers a stat.
 static void check_opens(void) {
-    for (int count = 0; count < 16 || (count < 200 && !maps_channel()); count++)
+    for (int count = 0; count < 16; count++)
         assert(close(open("a/b/c/file", O_RDONLY)) == 0);
-    puts(maps_channel() ? "channel" : "none");
+    forbid_kernel_stat();
+    puts(stat("a/b/c/file", &status) == 0 ? "library" : "kernel");
 }
 
 // The argument is the working directory, a bind mount.
@@ -207,15 +192,13 @@ static void check_unmount_after_child(void) {
         assert(child >= 0);
         if (child == 0) {
             assert(prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && chdir(argument) == 0);
-            open_channel();
+            make_requests();
             assert(close(open("a/b/c/file", O_RDONLY)) == 0 && chdir("/") == 0);
             end_process(ending);
         }
         int child_status;
         assert(waitpid(child, &child_status, WUNTRACED) == child);
         assert(child_status == (ending == BY_STOP ? W_STOPCODE(SIGSTOP) : ending == BY_KILL ? SIGKILL : 0));
-        if (ending >= BY_KILL) // as umount(8) does
-            assert(statfs(argument, &(struct statfs){0}) == 0);
         assert(syscall(SYS_umount2, argument, 0) == 0);
         if (ending == BY_STOP)
             assert(kill(child, SIGKILL) == 0 && waitpid(child, NULL, 0) == child);
@@ -233,16 +216,13 @@ static void check_fstat(void) {
     char other[4096];
     snprintf(other, sizeof other, "%s/a/owned", argument);
     int writer = (int)syscall(SYS_openat, AT_FDCWD, other, O_WRONLY);
-    open_channel();
+    make_requests();
     int fd = open("a/owned", O_RDONLY);
     struct stat expected = {0};
     assert(fstat(fd, &status) == 0 && syscall(SYS_fstat, fd, &expected) == 0 && memcmp(&status, &expected, sizeof status) == 0);
     assert(!isatty(fd) && errno == ENOTTY);
     assert(fchmod(writer, 0700) == 0 && fstat(fd, &status) == 0 && status.st_mode == (S_IFREG | 0700));
     assert(close(fd) == 0 && FAILS(fstat(fd, &status), EBADF));
-    forbid_stat_upcalls();
-    forbid_call(SYS_fstat, 0, 0, 0);
-    assert(REPEAT(fstat(open("a/b/c/file", O_RDONLY), &status)) == 0 && status.st_size == 4);
 }
 
 static void check_link(const char *path) {
@@ -253,20 +233,12 @@ static void check_link(const char *path) {
     assert(strcmp(target + strlen(target) - strlen(path), path) == 0);
 }
 
-static void *open_repeatedly(void *path) {
-    for (;; usleep(2000))
-        close(open(path, O_RDONLY));
-    return NULL;
-}
-
 // The argument is the same directory on another mount.
-static void check_split_open(void) {
-    pthread_t thread;
-    open_channel();
-    assert(pthread_create(&thread, NULL, open_repeatedly, "a/group/file") == 0); // parents close with their last user
+static void check_moved_directory(void) {
+    make_requests();
     check_link("a/b/c/file");
     run_command("cd %s/a && mv b moved && mkdir -p b/c && printf DATA >b/c/file");
-    open_channel();
+    make_requests();
     check_link("a/moved/c/file");
     char data[5] = "";
     int fd = open("a/b/c/file", O_RDONLY);
@@ -278,17 +250,6 @@ static void check_split_open(void) {
     assert(read(watch_fd, &event, sizeof event) == sizeof event && event.mask == IN_DELETE_SELF);
 }
 
-static void check_received_parent(void) {
-    pthread_t thread;
-    assert(pthread_create(&thread, NULL, open_repeatedly, "a/b/c/file") == 0);
-    // This thread can open neither the whole path nor the parent, so it needs the other's descriptor.
-    forbid_call(SYS_openat, (unsigned)AT_FDCWD, 2, O_PATH | O_CLOEXEC | 1);
-    forbid_call(SYS_fcntl, 0, 1, F_DUPFD_CLOEXEC);
-    const int ignored_flag = 1 << 30;
-    assert(close(REPEAT((usleep(5000), open("a/b/c/file", O_RDONLY | ignored_flag)))) == 0);
-    assert(pthread_cancel(thread) == 0 && pthread_join(thread, NULL) == 0);
-}
-
 static void write_file(const char *path, const char *text) {
     int fd = open(path, O_WRONLY);
     assert(write(fd, text, strlen(text)) > 0 && close(fd) == 0);
@@ -297,14 +258,14 @@ static void write_file(const char *path, const char *text) {
 // The argument is an empty local directory.
 static void check_container(void) {
     assert(setgroups(0, NULL) == 0 && setgid(1000) == 0 && setuid(1000) == 0 && prctl(PR_SET_DUMPABLE, 1) == 0);
-    open_channel();
+    make_requests();
     assert(unshare(CLONE_NEWUSER | CLONE_NEWNS) == 0);
     assert(stat("a/owned", &status) == 0 && status.st_uid == 65534);
     write_file("/proc/self/setgroups", "deny");
     write_file("/proc/self/uid_map", "5 1000 1");
     write_file("/proc/self/gid_map", "6 1000 1");
     assert(mount(".", argument, NULL, MS_BIND, NULL) == 0 && chdir(argument) == 0);
-    forbid_stat_upcalls();
+    forbid_kernel_stat();
     assert(REPEAT(stat("a/owned", &status)) == 0 && status.st_uid == 5 && status.st_gid == 6);
     assert(access("a/owned", W_OK | X_OK) == 0);
     assert(mount(NULL, ".", NULL, MS_REMOUNT | MS_BIND | MS_RDONLY | MS_NOEXEC | MS_NOSUID | MS_NODEV, NULL) == 0);
@@ -314,9 +275,9 @@ static void check_container(void) {
     assert(FAILS(access("a/b/c/file", F_OK), ENOENT) && access("a/b/bin", F_OK) == 0);
 }
 
-// Prints a line when its channel is open, and then the first error.
+// Prints a line after its first requests, and then the first error.
 static void check_until_error(void) {
-    open_channel();
+    make_requests();
     assert(write(1, "open\n", 5) == 5);
     while (stat("a/b/c/file", &status) == 0)
         assert(status.st_size == 4);
@@ -341,9 +302,8 @@ int main(int argument_count, char **arguments) {
     RUN_CASE(terminal);
     RUN_CASE(fstat);
     RUN_CASE(own_sandbox);
-    RUN_CASE(split_open);
+    RUN_CASE(moved_directory);
     RUN_CASE(container);
     RUN_CASE(until_error);
-    RUN_CASE(received_parent);
     return 2;
 }

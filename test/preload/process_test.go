@@ -13,17 +13,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startChannelFixture makes the tree of testdata/channel.c.
-func startChannelFixture(t *testing.T) *fixture {
+// startProcessFixture makes the tree of testdata/process.c.
+func startProcessFixture(t *testing.T) *fixture {
 	f := startFixture(t)
 	f.runRemotely(`mkdir -p a/b/c a/group; printf data >a/b/c/file; echo >a/group/file; chown :77 a/group; chmod 710 a/group
 		install -o 1000 -g 1000 /dev/null a/owned`)
 	return f
 }
 
-// getCaseCommand returns the arguments of env that run a case of testdata/channel.c.
+// getCaseCommand returns the arguments of env that run a case of testdata/process.c.
 func (f *fixture) getCaseCommand(root string, arguments ...string) []string {
-	return append([]string{"LD_PRELOAD=" + f.library, f.compileProgram("channel"), root}, arguments...)
+	return append([]string{"LD_PRELOAD=" + f.library, f.compileProgram("process"), root}, arguments...)
 }
 
 func (f *fixture) makeLocalDirectory(name string) string {
@@ -32,18 +32,18 @@ func (f *fixture) makeLocalDirectory(name string) string {
 	return path
 }
 
-func TestChannel(t *testing.T) {
-	f := startChannelFixture(t)
+func TestLibraryFollowsProcessState(t *testing.T) {
+	f := startProcessFixture(t)
 	for _, arguments := range [][]string{
 		{"credentials"}, {"process_state"}, {"long_path"}, {"own_sandbox"}, {"terminal"}, {"container", f.makeLocalDirectory("container")},
-		{"fstat", f.remote}, {"split_open", f.remote},
+		{"fstat", f.remote}, {"moved_directory", f.remote},
 	} {
 		t.Run(arguments[0], func(t *testing.T) { runCommand(t, "env", f.getCaseCommand(f.local, arguments...)...) })
 	}
 }
 
 func TestLibraryFindsWherePathsEnterVolume(t *testing.T) {
-	f := startChannelFixture(t)
+	f := startProcessFixture(t)
 	local := f.makeLocalDirectory("local")
 	require.NoError(t, errors.Join(os.Symlink(f.local+"/a", local+"/absolute"), os.Symlink("../counted", local+"/above"), os.Symlink("absolute/b", local+"/chain")))
 	for _, path := range []string{f.local + "/a/b", "../counted/vol0/a/b", local + "/absolute/b", local + "/above/vol0/a/b", "chain"} {
@@ -53,39 +53,31 @@ func TestLibraryFindsWherePathsEnterVolume(t *testing.T) {
 	// The overlay is read-only, and exists only in the new mount namespace.
 	require.NoError(t, os.WriteFile(local+"/ld.so.preload", []byte(f.library+"\n"), 0o644))
 	runCommand(t, "unshare", "--mount", "--propagation", "private", "sh", "-ec", `mount -t overlay -o "lowerdir=$0:/etc" none /etc; env -i "$@"`,
-		local, f.compileProgram("channel"), "/", "entry", f.local+"/a/b/c/file")
-}
-
-func TestOpenStartsFromReceivedParentAndLeavesMountUnused(t *testing.T) {
-	f := startChannelFixture(t)
-	bound := f.makeLocalDirectory("bound")
-	runCommand(t, "mount", "--bind", f.local, bound)
-	defer runCommand(t, "umount", "--internal-only", "--no-canonicalize", bound)
-	runCommand(t, "env", f.getCaseCommand(bound, "received_parent")...)
+		local, f.compileProgram("process"), "/", "entry", f.local+"/a/b/c/file")
 }
 
 func TestProgramCanUnmountAfterItsOpens(t *testing.T) {
-	f := startChannelFixture(t)
+	f := startProcessFixture(t)
 	bound := f.makeLocalDirectory("bound")
 	runCommand(t, "unshare", append([]string{"--mount", "sh", "-ec", `mount --bind "$0" "$3"; exec env "$@"`, f.local}, f.getCaseCommand(bound, "unmount", bound)...)...)
 }
 
 func TestUnmountSucceedsDirectlyAfterAnotherProcessOpens(t *testing.T) {
-	f := startChannelFixture(t)
+	f := startProcessFixture(t)
 	bound := f.makeLocalDirectory("bound")
 	t.Cleanup(func() { _ = unix.Unmount(bound, unix.MNT_DETACH) }) // it is mounted only after a failure
 	runCommand(t, "env", f.getCaseCommand(f.remote, "unmount_after_child", bound)...)
 }
 
 func TestRunUsesLibraryOnlyUnderTolerantSeccompFilter(t *testing.T) {
-	f := startChannelFixture(t)
-	command := strings.Join([]string{f.cluster.GetDirectory() + "/nelfs", "run", f.compileProgram("channel"), f.local, "opens"}, " ")
-	assert.Equal(t, "channel\n", runCommand(t, f.compileProgram("channel"), "/", "refusing_filter", command))
-	assert.Equal(t, "none\n", runCommand(t, f.compileProgram("channel"), "/", "killing_filter", command))
+	f := startProcessFixture(t)
+	command := strings.Join([]string{f.cluster.GetDirectory() + "/nelfs", "run", f.compileProgram("process"), f.local, "opens"}, " ")
+	assert.Equal(t, "library\n", runCommand(t, f.compileProgram("process"), "/", "refusing_filter", command))
+	assert.Equal(t, "kernel\n", runCommand(t, f.compileProgram("process"), "/", "killing_filter", command))
 }
 
-func TestChannelOfDeadMountGivesError(t *testing.T) {
-	f := startChannelFixture(t)
+func TestRequestToDeadMountGivesError(t *testing.T) {
+	f := startProcessFixture(t)
 	command := exec.Command("env", f.getCaseCommand(f.remote, "until_error")...)
 	command.Stderr = os.Stderr
 	output, err := command.StdoutPipe()
@@ -101,7 +93,7 @@ func TestChannelOfDeadMountGivesError(t *testing.T) {
 
 // TestOverlayAboveVolumeGivesIdenticalResults covers a file system that passes getxattr down.
 func TestOverlayAboveVolumeGivesIdenticalResults(t *testing.T) {
-	f := startChannelFixture(t)
+	f := startProcessFixture(t)
 	top, merged := f.makeLocalDirectory("top"), f.makeLocalDirectory("merged")
 	require.NoError(t, os.MkdirAll(top+"/a/b/local", 0o755))
 	runCommand(t, "mount", "-t", "overlay", "-o", "lowerdir="+f.remote+":"+top, "none", merged)
