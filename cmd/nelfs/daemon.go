@@ -44,7 +44,11 @@ func prepareDaemon(ctx context.Context, source config.Source, process config.Pro
 	if err != nil {
 		return nil, nil, err
 	}
-	go credentials.EnforceRevocations(ctx, logger)
+	interval := pki.ServerRevocationInterval
+	if role == pki.RoleClient {
+		interval = pki.ClientRevocationInterval
+	}
+	go credentials.EnforceRevocations(ctx, interval, logger)
 	return logger, credentials, nil
 }
 

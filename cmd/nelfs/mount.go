@@ -19,6 +19,7 @@ import (
 	"nelmark.example/nelfs/internal/mount/fusefs"
 	"nelmark.example/nelfs/internal/sys/mounttable"
 	"nelmark.example/nelfs/internal/sys/spin"
+	"nelmark.example/nelfs/internal/sys/stoptimer"
 	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
@@ -86,6 +87,7 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 	if err != nil {
 		return nil, err
 	}
+	stoptimer.AllowIdling()
 	if err := spin.EnablePriority(); err != nil {
 		logger.Warn("the mount cannot raise its priority, so its calls are slow while all CPUs are busy", "error", err,
 			"remedy", "give it CAP_SYS_NICE")

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
 const (
@@ -29,7 +31,7 @@ func (f *Follower) RefreshWhileDialing(ctx context.Context, watch *DialWatch) {
 	var settledCount uint64
 	for checkCount, nextRefresh := 0, 2; ; {
 		select {
-		case <-time.After(dialCheckInterval):
+		case <-time.After(monotime.UntilNextTick(dialCheckInterval)):
 		case <-ctx.Done():
 			return
 		}

@@ -13,6 +13,7 @@ import (
 
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
 const (
@@ -43,6 +44,9 @@ func (f *Follower) repeat(ctx context.Context, action string, interval time.Dura
 	for failureCount, nextWarning := 0, warningFailureCount; ctx.Err() == nil; {
 		delay := interval
 		if err := step(ctx, failureCount); err == nil {
+			if interval > 0 {
+				delay = monotime.UntilNextTick(interval)
+			}
 			failureCount, nextWarning = 0, warningFailureCount
 		} else if ctx.Err() == nil {
 			if failureCount++; failureCount == nextWarning {

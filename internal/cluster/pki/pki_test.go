@@ -34,7 +34,7 @@ func startEchoServer(t *testing.T, credentials *Credentials) config.Endpoint {
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", credentials.NewServerConfig())
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	go credentials.EnforceRevocations(t.Context(), slog.New(slog.DiscardHandler))
+	go credentials.EnforceRevocations(t.Context(), ServerRevocationInterval, slog.New(slog.DiscardHandler))
 	go func() {
 		for {
 			connection, err := listener.Accept()

@@ -11,10 +11,15 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
-// revocationInterval bounds how long a connection outlives its revocation.
-const revocationInterval = 250 * time.Millisecond
+// These bound how long a connection outlives its revocation. A workstation's checks share the tick of its other periodic tasks.
+const (
+	ServerRevocationInterval = 250 * time.Millisecond
+	ClientRevocationInterval = time.Second
+)
 
 // revocationChecker applies the revocation list file to handshakes and to the
 // connections that it admitted. While the file is unreadable or invalid, it
@@ -108,15 +113,13 @@ func (c *Credentials) CloseRevoked(logger *slog.Logger) error {
 
 // EnforceRevocations closes each connection whose peer's certificate appears in
 // the revocation list, until ctx ends.
-func (c *Credentials) EnforceRevocations(ctx context.Context, logger *slog.Logger) {
-	ticker := time.NewTicker(revocationInterval)
-	defer ticker.Stop()
+func (c *Credentials) EnforceRevocations(ctx context.Context, interval time.Duration, logger *slog.Logger) {
 	var previous error
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(monotime.UntilNextTick(interval)):
 		}
 		err := c.revocations.closeRevoked(logger)
 		if err != nil && previous == nil {

@@ -42,7 +42,6 @@ type Connection struct {
 	observer RequestObserver // may be nil
 
 	readers       readerSet
-	brief         briefWorkers
 	dispatch      dispatchState
 	receivedCount atomic.Uint64 // requests that were read from /dev/fuse
 	initialized   chan struct{} // closed after the reply to INIT

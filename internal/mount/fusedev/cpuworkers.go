@@ -76,12 +76,16 @@ func (c *Connection) passRequest(next request) bool {
 }
 
 func (w *cpuWorker) run() {
+	// After either error, readers serve the callers on this CPU.
 	thread, err := spin.PinThread(w.cpu, &w.dispatcher.isSupervised)
-	if err != nil { // the CPU has gone offline, and readers serve whoever runs there later
+	if err != nil {
+		return
+	}
+	input, err := mapBuffer()
+	if err != nil {
 		return
 	}
 	w.thread.Store(thread)
-	input := new(buffer)
 	var c *Connection
 	reply := func(message []byte) error {
 		if w.IsCPUShared.Load() != 0 { // the caller may preempt this thread, and send its next request

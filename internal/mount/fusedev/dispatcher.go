@@ -117,9 +117,9 @@ func (d *dispatcher) visitWorkers(visit func(*cpuWorker, *spin.PinnedThread)) {
 
 // prepareCPUWorker follows a reader's reply to a thread, so that a later request of that thread finds a worker.
 func (c *Connection) prepareCPUWorker(threadID uint32) {
-	d := processDispatcher.Load()
-	switch {
-	case c.dispatch.isActive():
+	isActive := c.dispatch.isActive() // first, since it implies a dispatcher
+	switch d := processDispatcher.Load(); {
+	case isActive:
 		if threadID != 0 {
 			startWorkerUnlessFree(d.getWorkers(threadID))
 		}

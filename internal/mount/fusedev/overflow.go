@@ -48,12 +48,20 @@ func (c *Connection) handleWithoutBuffer(next request) {
 		c.handleRequestWith(next, make([]byte, maxFixedReplySize), c.write)
 		return
 	}
-	// A mapping takes no memory while the handler waits.
-	output, err := unix.Mmap(-1, 0, len(buffer{}), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	output, err := mapBuffer()
 	if err != nil {
 		c.handleRequest(next, new(buffer))
 		return
 	}
-	c.handleRequestWith(next, output, c.write)
-	_ = unix.Munmap(output) // it is a whole mapping
+	c.handleRequest(next, output)
+	_ = unix.Munmap(output[:]) // it is a whole mapping
+}
+
+// mapBuffer returns a buffer that takes only the memory that is used, and does not raise the garbage collector's target.
+func mapBuffer() (*buffer, error) {
+	memory, err := unix.Mmap(-1, 0, len(buffer{}), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, err
+	}
+	return (*buffer)(memory), nil
 }

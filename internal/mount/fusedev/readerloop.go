@@ -10,13 +10,13 @@ import (
 const (
 	// minReaderCount lets one reader take a request without starting another.
 	minReaderCount = 2
-	// maxBufferCount bounds the workers of /dev/fuse, each of which owns a buffer.
+	// maxBufferCount bounds the readers, each of which owns a buffer.
 	maxBufferCount = 64
 	// surplusTimeout is how long a reader beyond minReaderCount stays unneeded before it ends.
 	surplusTimeout = time.Second
 )
 
-var errSurplus = errors.New("enough other workers are reading")
+var errSurplus = errors.New("enough other readers are waiting")
 
 // runReader handles requests on the goroutine that read them. There is always
 // another reader meanwhile, because a handler may wait
@@ -30,15 +30,15 @@ func (c *Connection) runReader() {
 		if errors.Is(err, errSurplus) {
 			return
 		} else if err == nil && !c.leaveReaders() {
-			c.armIfDeferred()
 			c.startOverflowHandler(next)
 			continue
 		}
-		// Under load a worker goes from one request to the next without a handoff.
+		// Under load a reader goes from one request to the next without a handoff.
 		for err == nil {
 			callerID := next.getHeader().Pid
-			next, err = c.handleAndReceive(next, input)
+			c.handleRequest(next, input)
 			c.prepareCPUWorker(callerID)
+			next, err = c.receiveUnassigned(input)
 		}
 		if !errors.Is(err, unix.EAGAIN) {
 			if !errors.Is(err, unix.ENODEV) {
@@ -53,20 +53,6 @@ func (c *Connection) runReader() {
 	}
 }
 
-// handleAndReceive answers current, and returns the next request or EAGAIN.
-func (c *Connection) handleAndReceive(current request, input *buffer) (next request, err error) {
-	if isBrief(current) {
-		c.brief.count.Add(1)
-		defer func() { c.endBriefWork(err == nil && isBrief(next)) }()
-	}
-	c.handleRequest(current, input)
-	next, err = c.receiveUnassigned(input)
-	for start := c.brief.noteProgress(); errors.Is(err, unix.EAGAIN) && c.brief.shouldLinger() && !c.dispatch.isActive() && time.Since(processStart)-start < lingerTime; {
-		next, err = c.receiveUnassigned(input)
-	}
-	return next, err
-}
-
 // receiveUnassigned returns the first request that no cpuWorker takes.
 func (c *Connection) receiveUnassigned(input *buffer) (request, error) {
 	for {
@@ -77,7 +63,7 @@ func (c *Connection) receiveUnassigned(input *buffer) (request, error) {
 	}
 }
 
-// leaveReaders returns false if the calling worker must remain a reader, since no other can start.
+// leaveReaders returns false if the calling reader must keep waiting, since no other can start.
 func (c *Connection) leaveReaders() bool {
 	switch remainingCount := c.readers.waitingCount.Add(-1); {
 	case remainingCount > 0:
@@ -103,7 +89,7 @@ func (c *Connection) waitForRequest(input *buffer, event *unix.EpollEvent) (next
 		if hasSlept {
 			c.dispatch.clearSignals()
 			next, err = c.receiveUnassigned(input)
-			c.armAfterRead(next, err)
+			c.armDevice()
 		}
 		if !errors.Is(err, unix.EAGAIN) {
 			return next, err

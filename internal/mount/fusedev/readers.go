@@ -17,7 +17,7 @@ var processStart = time.Now()
 // readerSet is the threads that serve the requests which no cpuWorker takes. They run on any CPU.
 //
 // They sleep in one epoll instance, which wakes the latest for each event. The device is
-// armed for one event at a time, unless the dispatcher has the connection, or briefWorkers defers it.
+// armed for one event at a time, unless the dispatcher has the connection.
 type readerSet struct {
 	waitingCount atomic.Int32
 	totalCount   atomic.Int32

@@ -26,8 +26,6 @@ type subdirectory struct {
 // call is Call for a request whose zero references stand for the mount's root. Its
 // ESTALE means that a file is gone, so a reference from before a restore gives EIO.
 func (v *Volume) call(request *protocol.Request) (*protocol.Reply, error) {
-	v.device.BeginWait()
-	defer v.device.EndWait()
 	root := v.root.reference.Load()
 	reply, err := v.callAtRoot(request)
 	if isUnauthentic(reply) && root != nil && v.forgetUnauthenticRoot(root) {

@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/monotime"
-	_ "nelmark.example/nelfs/internal/sys/stoptimer" // bounds a stop of the world beside blocked threads
+	"nelmark.example/nelfs/internal/sys/stoptimer"
 )
 
 var (
@@ -55,6 +55,7 @@ func (r *sleepRate) countSleep(now time.Duration) (isFrequent bool) {
 	}
 	if r.count.Load() < minFrequentCount && r.count.Add(1) >= minFrequentCount {
 		r.frequentUntilIndex.Store(index + 2)
+		stoptimer.RecordActivity() // a stop of the world can miss only a sleeper that keeps its P
 	}
 	return index < r.frequentUntilIndex.Load()
 }

@@ -6,16 +6,53 @@
 // See journal/stop-the-world-race.md.
 package stoptimer
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
 
-// maxStopTime is far below every lease and timeout.
-const maxStopTime = 50 * time.Millisecond
+	"nelmark.example/nelfs/internal/sys/monotime"
+)
+
+const (
+	// maxStopTime is far below every lease and timeout.
+	maxStopTime = 50 * time.Millisecond
+	// maxIdleStopTime applies after AllowIdling, from activeTickCount ticks after the last RecordActivity.
+	maxIdleStopTime = time.Second
+	activeTickCount = 4
+)
+
+var (
+	mayIdle  atomic.Bool
+	activity = make(chan struct{}, 1)
+)
 
 func init() { go keepTimerPending() }
 
-// keepTimerPending must receive the ticks: the runtime ignores a ticker without a receiver.
+// AllowIdling saves the 20 wake-ups a second, which are half of an idle mount's CPU time. It is for a process
+// that calls RecordActivity while its threads frequently enter system calls that may block.
+func AllowIdling() { mayIdle.Store(true) }
+
+// RecordActivity makes maxStopTime apply for the next 200 ms or more.
+func RecordActivity() {
+	if mayIdle.Load() {
+		select {
+		case activity <- struct{}{}:
+		default:
+		}
+	}
+}
+
 func keepTimerPending() {
-	for ticks := time.Tick(maxStopTime); ; {
-		<-ticks
+	for {
+		for range activeTickCount {
+			time.Sleep(maxStopTime)
+		}
+		for isActive := !mayIdle.Load(); !isActive; {
+			select {
+			case <-activity:
+				isActive = true
+			case <-time.After(monotime.UntilNextTick(maxIdleStopTime)):
+			}
+		}
 	}
 }
