@@ -99,6 +99,9 @@ func newConnection(fileSystem fuse.RawFileSystem, options Options, descriptor in
 		paged.close()
 		return nil, fmt.Errorf("create the epoll instance for /dev/fuse: %w", err)
 	}
+	if options.GetDeviceNumber != nil {
+		createOnce.Do(func() { go createDispatcher(options.Logger) })
+	}
 	return c, nil
 }
 

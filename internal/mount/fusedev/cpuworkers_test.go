@@ -95,8 +95,8 @@ func TestNoRequestIsMissedWhileDispatchStartsStopsAndPauses(t *testing.T) {
 			fs.connection.Resume()
 		}
 		callers.Wait()
-		if round%3 == 0 {
-			time.Sleep(busyWindow + time.Duration(round%8)*superviseInterval/2)
+		if round%8 == 0 {
+			time.Sleep(idleWindow + time.Duration(round%7-3)*superviseInterval/2)
 		}
 	}
 }

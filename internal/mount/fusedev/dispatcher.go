@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A connection is busy from minBusyCount requests within busyWindow, until it has had none for that long.
-	minBusyCount, busyWindow = 32, 20 * time.Millisecond
+	// A connection is busy from minBusyCount requests within busyWindow, until a whole idleWindow has had fewer.
+	minBusyCount, busyWindow, idleWindow = 32, 20 * time.Millisecond, 100 * time.Millisecond
 	// superviseInterval, doubled, bounds the wait of a request that has woken nobody, or whose worker cannot run.
 	superviseInterval = time.Millisecond
 	// overdueTime is how long a request may stay in a mailbox.
@@ -46,12 +46,12 @@ type dispatchState struct {
 	windowStart, windowCount atomic.Int64
 
 	// Only the supervisor uses these.
-	observedCount uint64 // of Connection.receivedCount
-	lastActivity  time.Duration
+	observedCount, busyCount uint64 // Connection.receivedCount at its last check, and at busyTime
+	busyTime                 time.Duration
 }
 
 var (
-	processDispatcher atomic.Pointer[dispatcher] // nil until a connection has been busy, and without BPF
+	processDispatcher atomic.Pointer[dispatcher] // nil until createDispatcher has succeeded
 	createOnce        sync.Once
 )
 
@@ -72,7 +72,7 @@ func (s *dispatchState) countRequest(now time.Duration) bool {
 	return s.windowCount.Add(1) == minBusyCount
 }
 
-// createDispatcher loads a BPF program, which a mount with only sparse calls never needs.
+// createDispatcher takes about 50 ms, during which readers serve every request.
 func createDispatcher(logger *slog.Logger) {
 	waker, err := annotation.NewWaker(spin.UsableCPUs)
 	if err != nil {
@@ -117,16 +117,13 @@ func (d *dispatcher) visitWorkers(visit func(*cpuWorker, *spin.PinnedThread)) {
 
 // prepareCPUWorker follows a reader's reply to a thread, so that a later request of that thread finds a worker.
 func (c *Connection) prepareCPUWorker(threadID uint32) {
-	isActive := c.dispatch.isActive() // first, since it implies a dispatcher
 	switch d := processDispatcher.Load(); {
-	case isActive:
+	case d == nil, c.options.GetDeviceNumber == nil:
+	case c.dispatch.isActive():
 		if threadID != 0 {
 			startWorkerUnlessFree(d.getWorkers(threadID))
 		}
-	case c.options.GetDeviceNumber == nil || !c.dispatch.countRequest(time.Since(processStart)):
-	case d == nil:
-		createOnce.Do(func() { go createDispatcher(c.options.Logger) })
-	default:
+	case c.dispatch.countRequest(time.Since(processStart)):
 		d.addConnection(c)
 	}
 }
@@ -148,7 +145,7 @@ func (d *dispatcher) addConnection(c *Connection) {
 		return
 	}
 	c.readers.users.Add(1)
-	c.dispatch.lastActivity = time.Since(processStart)
+	c.dispatch.busyCount, c.dispatch.busyTime = c.receivedCount.Load(), time.Since(processStart)
 	c.dispatch.readerRing.Store(ring)
 	d.connections[index].Store(c)
 	d.waker.SetConnection(index, device)
@@ -188,13 +185,15 @@ func (d *dispatcher) supervise() {
 
 // checkConnection wakes a reader for a request that has stayed queued. While others arrive, their workers read it first.
 func (d *dispatcher) checkConnection(index int, c *Connection) {
-	s, now := &c.dispatch, time.Since(processStart)
-	switch count := c.receivedCount.Load(); {
-	case count != s.observedCount:
-		s.observedCount, s.lastActivity = count, now
-	case now-s.lastActivity > busyWindow:
+	s, now, count := &c.dispatch, time.Since(processStart), c.receivedCount.Load()
+	hasProgress := count != s.observedCount
+	s.observedCount = count
+	switch {
+	case count-s.busyCount >= minBusyCount:
+		s.busyCount, s.busyTime = count, now
+	case now-s.busyTime > idleWindow:
 		d.removeConnection(index, c)
-	default:
+	case !hasProgress:
 		c.wakeReaderIfReadable()
 	}
 }
