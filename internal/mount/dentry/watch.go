@@ -143,8 +143,10 @@ func (t *Tracker) repairDentry(directory *inode.Node, onAttempt func()) {
 		if !isStale {
 			break
 		}
-		if location == "" { // A failed lookup of the old name makes getcwd give ENOENT.
-			_ = t.walkAs(watcher, t.getKnownLocation(directory), repairCall{})
+		if location == "" {
+			if !t.evictIfUnused(directory) { // A failed lookup of the old name makes getcwd give ENOENT.
+				_ = t.walkAs(watcher, t.getKnownLocation(directory), repairCall{})
+			}
 			return
 		}
 		if err := t.lookUpWatched(directory, watcher, location); !isMoveRace(err) {
@@ -156,6 +158,16 @@ func (t *Tracker) repairDentry(directory *inode.Node, onAttempt func()) {
 		time.Sleep(firstMoveBackoff << attempt)
 	}
 	t.watchParent(directory)
+}
+
+// evictIfUnused reports whether it has made the kernel drop a directory's inode, which no program can then be using.
+// That saves a walk from the root and a scan of all mount namespaces.
+func (t *Tracker) evictIfUnused(directory *inode.Node) bool {
+	if !kernel.GetFeatures().HasPrune || !t.device.HasInode(directory.ID) { // a LOOKUP may be about to create it
+		return false
+	}
+	t.device.Prune([]uint64{directory.ID})
+	return !t.device.HasInode(directory.ID)
 }
 
 // isMoveRace reports whether a further lookUpAs may succeed. ESTALE: the kernel only tries the locks that moving a dentry needs.

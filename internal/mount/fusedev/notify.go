@@ -26,6 +26,11 @@ func (c *Connection) InvalidateAttributes(nodeID uint64) {
 	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1})
 }
 
+// HasInode is InvalidateAttributes, and reports whether the kernel has the node's inode.
+func (c *Connection) HasInode(nodeID uint64) bool {
+	return c.write(encodeNotification(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1})) == nil
+}
+
 // InvalidateEntry unhashes a name, so that its node is forgotten when its last
 // user goes. It waits for the lock of the parent directory.
 func (c *Connection) InvalidateEntry(parentID uint64, name string) {

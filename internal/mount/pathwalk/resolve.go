@@ -27,8 +27,6 @@ type Resolution struct {
 	Nodes []protocol.Node // of names
 	Plan  Plan            // if KeepsSteps; the caller must announce or discard it
 	Reply *protocol.Reply // the last one, or nil if it did not arrive
-
-	endsWithSymlink bool
 }
 
 // ResolvePath makes one call, and another after each symlink and "..". It
@@ -75,7 +73,6 @@ func (u *Upcall) ResolvePath(r *Resolution) fuse.Status {
 			if symlinkCount++; symlinkCount > maxSymlinkCount || strings.HasPrefix(string(r.Reply.Data), "/") || !u.mayFollow(w.request.Target.Base, r.Reply) {
 				return StatusDeclined
 			}
-			r.endsWithSymlink = r.endsWithSymlink || len(r.Route.names) == 1
 			r.Route, status = r.Route.follow(string(r.Reply.Data)), fuse.OK
 		case foundCount < w.count:
 			r.Names = append(r.Names, r.Route.names[0])
