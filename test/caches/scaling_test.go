@@ -172,11 +172,16 @@ func startPinnedCluster(b *testing.B, cacheCount, serverCPUCount int) *pinnedClu
 	return c
 }
 
-func (c *pinnedCluster) readCPUTimes(b *testing.B) (primaryTime, cacheTime time.Duration) {
+// readCPUTimes returns the total of each kind of process.
+func (c *pinnedCluster) readCPUTimes(b *testing.B) map[string]time.Duration {
+	times := map[string]time.Duration{"primary": readCPUTime(b, c.GetPID("server0")), "caller": readCPUTime(b, os.Getpid())}
 	for server := range c.cacheCount {
-		cacheTime += readCPUTime(b, c.GetPID(fmt.Sprint("server", 1+server)))
+		times["cache"] += readCPUTime(b, c.GetPID(fmt.Sprint("server", 1+server)))
 	}
-	return readCPUTime(b, c.GetPID("server0")), cacheTime
+	for mount := range *mountCount {
+		times["mount"] += readCPUTime(b, c.GetPID(fmt.Sprint("client", mount)))
+	}
+	return times
 }
 
 func (c *pinnedCluster) measureWorkload(b *testing.B, runOperation func(*caller) error) {
@@ -206,14 +211,14 @@ func (c *pinnedCluster) measureWorkload(b *testing.B, runOperation func(*caller)
 	}
 	time.Sleep(*phaseDuration)
 	start, startCount := time.Now(), operationCount.Load()
-	primaryStart, cacheStart := c.readCPUTimes(b)
+	startTimes := c.readCPUTimes(b)
 	time.Sleep(*phaseDuration)
 	count, duration := float64(operationCount.Load()-startCount), time.Since(start)
-	primaryEnd, cacheEnd := c.readCPUTimes(b)
+	for kind, endTime := range c.readCPUTimes(b) {
+		b.ReportMetric(float64((endTime-startTimes[kind]).Microseconds())/count, kind+"-µs/op")
+	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(count/duration.Seconds(), "op/s")
-	b.ReportMetric(float64((primaryEnd-primaryStart).Microseconds())/count, "primary-µs/op")
-	b.ReportMetric(float64((cacheEnd-cacheStart).Microseconds())/count, "cache-µs/op")
 }
 
 func BenchmarkScaling(b *testing.B) {
