@@ -358,6 +358,15 @@ func (c *Cluster) NewCacheDialer(cache, volume int) func(context.Context) (net.C
 	}}.NewDialer()
 }
 
+// NewMountCacheDialer returns a function that connects to the cache of the named server, as a mount on host would.
+func (c *Cluster) NewMountCacheDialer(host string) func(ctx context.Context, server string) (net.Conn, error) {
+	c.t.Helper()
+	credentials, servers := c.loadCredentials(host), c.local.ListServers()
+	return func(ctx context.Context, server string) (net.Conn, error) {
+		return credentials.DialProtocol(ctx, servers[slices.Index(localcluster.ListNames(servers), server)].GetEndpoint(), 0, pki.ProtocolCache)
+	}
+}
+
 func (c *Cluster) getVolumeName(volume int) string {
 	return c.local.ListServers()[volume].GetVolumeName()
 }
