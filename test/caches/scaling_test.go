@@ -19,13 +19,15 @@ import (
 	"nelmark.example/nelfs/test/testcluster"
 )
 
-// The benchmarks run a primary and caches that have one CPU each. They set no test switch: the volume gets hot by itself.
+// The benchmarks run a primary and caches on CPUs of their own. They set no test switch: the volume gets hot by itself.
 // Pass -benchtime 1x.
 
 var (
-	cacheCounts    = flag.String("caches", "0,1,2,4", "the numbers of caches to compare")
-	phaseDuration  = flag.Duration("duration", 3*time.Second, "of each measurement, and of its warm-up")
-	profileAddress = flag.String("cache-pprof", "", "loopback `address` on which the first cache serves profiles")
+	cacheCounts     = flag.String("caches", "0,1,2,4", "the numbers of caches to compare")
+	cacheCPUCount   = flag.Int("cache-cpus", 1, "CPUs of each cache")
+	primaryCPUCount = flag.Int("primary-cpus", 1, "CPUs of the primary")
+	phaseDuration   = flag.Duration("duration", 3*time.Second, "of each measurement, and of its warm-up")
+	profileAddress  = flag.String("cache-pprof", "", "loopback `address` on which the first cache serves profiles")
 )
 
 func readCPUTime(b *testing.B, pid int) time.Duration {
@@ -45,7 +47,7 @@ func listCPUs(b *testing.B) (cpus []int) {
 	return cpus
 }
 
-// pinnedCluster has one CPU for each server. The clients have clientCPUs.
+// pinnedCluster has separate CPUs for each server. The clients have clientCPUs.
 type pinnedCluster struct {
 	*testcluster.Cluster
 	cacheCount, mountCount int
@@ -61,8 +63,8 @@ func runForEachCacheCount(b *testing.B, mountCount int, createFiles func(export 
 		require.NoError(b, err, "-caches")
 		counts = append(counts, count)
 	}
-	cpus := listCPUs(b)
-	require.Greater(b, len(cpus), 1+slices.Max(counts), "no CPU is left for the clients")
+	cpus, serverCPUCount := listCPUs(b), *primaryCPUCount+slices.Max(counts)**cacheCPUCount
+	require.Greater(b, len(cpus), serverCPUCount, "no CPU is left for the clients")
 	passwd := []byte("nobody:x:65534:65534::/:\n")
 	for uid := firstUID; uid < firstUID+userCount; uid++ {
 		passwd = fmt.Appendf(passwd, "user%d:x:%[1]d:%[1]d::/:\n", uid)
@@ -71,11 +73,11 @@ func runForEachCacheCount(b *testing.B, mountCount int, createFiles func(export 
 	require.NoError(b, os.WriteFile(options.PasswdFile, passwd, 0o644))
 	for _, options.CacheServers = range counts {
 		b.Run(fmt.Sprint("caches=", options.CacheServers), func(b *testing.B) {
-			c := &pinnedCluster{testcluster.Start(b, options), options.CacheServers, mountCount, cpus[1+slices.Max(counts):]}
+			c := &pinnedCluster{testcluster.Start(b, options), options.CacheServers, mountCount, cpus[serverCPUCount:]}
 			c.StopNode("server0")
 			createFiles(c.GetExportPath(0))
-			c.StartNodeOnCPUs("server0", cpus[0])
-			c.pinCachesAndMounts(b, cpus[1:])
+			c.StartNodeOnCPUs("server0", cpus[:*primaryCPUCount]...)
+			c.pinCachesAndMounts(b, cpus[*primaryCPUCount:])
 			run(b, c)
 		})
 	}
@@ -89,7 +91,7 @@ func (c *pinnedCluster) pinCachesAndMounts(b *testing.B, cacheCPUs []int) {
 			require.NoError(b, err)
 			require.NoError(b, os.WriteFile(c.GetConfigPath(node), fmt.Appendf(nil, "pprof_listen = %q\n%s", *profileAddress, configuration), 0o600))
 		}
-		c.StartNodeOnCPUs(node, cacheCPUs[index])
+		c.StartNodeOnCPUs(node, cacheCPUs[index**cacheCPUCount:][:*cacheCPUCount]...)
 	}
 	for mount := range c.mountCount {
 		c.StopNode(fmt.Sprint("client", mount))

@@ -74,3 +74,8 @@ func readCacheCounters(server localcluster.Node) map[string]float64 {
 	}
 	return sums
 }
+
+// ReadHitCount returns the calls that a running server's cache has answered itself.
+func (c *Cluster) ReadHitCount(server int) int {
+	return int(readCacheCounters(c.local.ListServers()[server])["hits"])
+}

@@ -176,6 +176,9 @@ func (p *computation) walkPath() result {
 func (p *computation) inspectPath(user *identity.User) result {
 	a, request := p.answer, p.request
 	if result := p.walkPath(); result != resultComputed {
+		if result == resultMissing && !p.isPermitted(user, nil, 0) { // or else the reply's delay would show which names others use
+			return resultUnanswerable
+		}
 		return result
 	}
 	last := a.getLastInode()

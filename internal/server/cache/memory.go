@@ -31,11 +31,15 @@ func computeSizeLimit(usedSize, availableSize, machineSize int64) int64 {
 	return usedSize + availableSize - machineSize/reserveDivisor
 }
 
+func (s *Server) updateSizeLimit() {
+	s.store.SetSizeLimit(computeSizeLimit(s.store.GetSize(), int64(membuffer.ReadAvailableSize()), readMachineMemorySize()))
+}
+
 func (s *Server) manageMemory() {
 	for hadEntries := false; sleep(s.ctx, monotime.UntilNextTick(sweepInterval)); {
 		usedSize := s.store.GetSize()
 		if usedSize > 0 || hadEntries {
-			s.store.SetSizeLimit(computeSizeLimit(usedSize, int64(membuffer.ReadAvailableSize()), readMachineMemorySize()))
+			s.updateSizeLimit()
 			s.store.Sweep(monotime.Now())
 		}
 		hadEntries = usedSize > 0

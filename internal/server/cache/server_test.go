@@ -72,6 +72,15 @@ func TestCreationInAncestorCausesNoMiss(t *testing.T) {
 	require.Equal(t, before.FillCount, m.readStatistics().FillCount)
 }
 
+func TestDeniedSearchCausesNoFill(t *testing.T) {
+	m := startFixture(t).startMount("root-host")
+	m.mutate(makeChmod("show", 0o700))
+	m.warmUp(makeLookup("show"))
+	fillCount := m.readStatistics().FillCount
+	require.Equal(t, unix.EACCES, m.callCache(makeLookup(filePath)).Errno)
+	require.Equal(t, fillCount, m.readStatistics().FillCount)
+}
+
 func TestContendedKeyIsForwarded(t *testing.T) {
 	m := startFixture(t, func(options *Options) { options.RefillsContendedKeys = false }).startMount("root-host")
 	lookup := makeLookup(filePath)

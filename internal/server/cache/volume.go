@@ -70,6 +70,7 @@ func newVolume(s *Server, name string) *volume {
 func (v *volume) hasEnded() bool { return v.isOpen.Load() && v.ctx.Err() != nil }
 
 func (v *volume) run() {
+	v.server.updateSizeLimit()
 	s, err := v.server, v.connect()
 	if err != nil {
 		v.cancel(err)

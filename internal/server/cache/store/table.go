@@ -42,6 +42,9 @@ func (e *Entry[V]) IsValid() bool { return !e.isInvalid.Load() && !e.key.generat
 
 const minBucketCount = 1 << 8
 
+// maxEntryCount bounds the garbage collector's work if a large memory is full of small files.
+const maxEntryCount = 1 << 21
+
 // table is a hash table whose readers take no lock, and write only the first access of an entry after
 // each pass of the clock hand. A reader that overlaps a resize may miss an entry. Store.mu guards all changes.
 type table[V any] struct {
@@ -84,6 +87,9 @@ func (t *table[V]) find(k *key, now time.Duration) *Entry[V] {
 func (t *table[V]) addLocked(entry *Entry[V]) {
 	t.removeLocked(t.findAny(&entry.key))
 	t.evictLocked(t.sizeLimit - entry.size)
+	if t.entryCount >= maxEntryCount {
+		t.evictLocked(t.size - 1)
+	}
 	if bucketCount := len(*t.buckets.Load()); t.entryCount >= bucketCount {
 		t.resizeLocked(2 * bucketCount)
 	}
