@@ -9,9 +9,10 @@ var cacheServerBugs = []readPathBug{
 		"if now >= entry.expiry {\ndefer entry.isInvalid.Store(false)",
 	},
 	{
-		"a call joins the validation in flight", "DoesNotJoin", "r.cursor, r.isRunning = result.Cursor, false",
-		"r.cursor, r.isRunning = result.Cursor, false\nfor _, c := range r.queued { w.sendOrQueueAnswer(c) }\nr.queued = nil",
+		"a call joins the validation in flight", "DoesNotJoin", "w.validated = r.finishLocked(w.validated[:0])",
+		"w.validated = r.finishLocked(w.validated[:0])\nfor _, c := range r.queued { w.sendOrQueueAnswer(c) }\nr.queued = nil",
 	},
+	{"the wrong changes count as repeated", "OverlappingValidations", "result.Changes[len(result.Changes)-newCount:]", "result.Changes[:newCount]"},
 	{"a fill outlasts an earlier invalidation", "FillThatArrives", "*v.getChangeEnd(change) = position + 1", ""},
 	{"a fill outlasts an earlier reset", "FillThatArrives", "v.resetEnd = position + 1", ""},
 	{

@@ -101,6 +101,9 @@ func startFixture(t testing.TB, configure ...func(*Options)) *fixture {
 	return f
 }
 
+// serializeValidations keeps calls in the queue while a test delays one validation.
+func serializeValidations(options *Options) { options.maxValidationCount = 1 }
+
 func makeContent(size int, seed byte) []byte {
 	content := make([]byte, size)
 	for index := range content {
@@ -236,7 +239,7 @@ func (f *fixture) applyChanges() {
 	f.waitUntil("the validation has ended", func() bool {
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		return !v.validator.isRunning
+		return len(v.validator.running) == 0
 	})
 }
 

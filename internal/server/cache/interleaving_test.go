@@ -51,10 +51,10 @@ var scenarios = []scenario{
 }
 
 // runScenarios gives test a request whose atime updates have happened.
-func runScenarios(t *testing.T, test func(m *testMount, request protocol.Request, change func())) {
+func runScenarios(t *testing.T, test func(m *testMount, request protocol.Request, change func()), configure ...func(*Options)) {
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
-			m := startFixture(t).startMount("root-host")
+			m := startFixture(t, configure...).startMount("root-host")
 			request := s.makeRequest(m)
 			m.warmUp(request)
 			test(m, request, func() { s.change(m) })
@@ -102,6 +102,24 @@ func TestCallDoesNotJoinValidationInFlight(t *testing.T) {
 		m.callCache(protocol.Request{Op: protocol.OpPing}) // and has finished that batch
 		validation.open()
 		m.requireSameOutcome(request, m.waitForReply(tag))
+	}, serializeValidations)
+}
+
+func TestOverlappingValidationsApplyEachChange(t *testing.T) {
+	runScenarios(t, func(m *testMount, request protocol.Request, change func()) {
+		// Each response repeats the changes of those before it.
+		var responses []*gate
+		var tag uint64
+		for _, changeBeforeCall := range []func(){func() { m.mutate(makeMkdir("unrelated")) }, change} {
+			response := delayNext(m.fixture, isValidationResponse)
+			changeBeforeCall()
+			tag, responses = m.startCall(request), append(responses, response)
+			response.waitForMessage() // at the next heartbeat, if the interval has not passed
+		}
+		for _, response := range responses {
+			response.open()
+		}
+		m.requireSameOutcome(request, m.waitForReply(tag))
 	})
 }
 
@@ -147,7 +165,7 @@ func TestReplyDependsOnEntriesAndNotOnKeys(t *testing.T) {
 		})
 		second.open()
 		m.requireSameOutcome(request, m.waitForReply(tag))
-	})
+	}, serializeValidations)
 }
 
 func TestEvictionInvalidatesComputedReply(t *testing.T) {
@@ -161,7 +179,7 @@ func TestEvictionInvalidatesComputedReply(t *testing.T) {
 		m.evictAllEntries() // so the change finds none
 		earlier.open()
 		m.requireSameOutcome(request, m.waitForReply(tag))
-	})
+	}, serializeValidations)
 }
 
 func (f *fixture) countHolds() (count int64) {

@@ -53,7 +53,8 @@ type Options struct {
 	RefillsContendedKeys bool
 	Logger               *slog.Logger // nil selects slog.Default
 
-	maxTrafficSize uint64 // zero selects rpc.MaxTrafficSize
+	maxTrafficSize     uint64 // zero selects rpc.MaxTrafficSize
+	maxValidationCount int    // in flight for one volume; zero selects defaultMaxValidationCount
 }
 
 // Caller is the source of a call.
@@ -89,6 +90,7 @@ func New(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MemoryLimit = max(cmp.Or(options.MemoryLimit, readDefaultMemoryLimit()), store.MinSize)
 	options.maxTrafficSize = cmp.Or(options.maxTrafficSize, rpc.MaxTrafficSize)
+	options.maxValidationCount = cmp.Or(options.maxValidationCount, defaultMaxValidationCount)
 	permissions, err := permission.NewTable(permission.DefaultClassCount)
 	if err != nil {
 		return nil, fmt.Errorf("create the private tmpfs for permission checks: %w", err)

@@ -36,7 +36,7 @@ func TestCallsShareOneFill(t *testing.T) {
 }
 
 func TestCallsShareOneValidation(t *testing.T) {
-	f, lookup := startFixture(t), makeLookup(filePath)
+	f, lookup := startFixture(t, serializeValidations), makeLookup(filePath)
 	var mounts []*testMount
 	for index := range 8 {
 		mounts = append(mounts, f.startMount(fmt.Sprint("host", index)))
@@ -141,7 +141,7 @@ func requireDeclined(t *testing.T, reply *protocol.Reply, errno unix.Errno) {
 
 func TestLostLinkDeclinesCallsAndEmptiesCache(t *testing.T) {
 	for linkIndex := range 2 {
-		m := startFixture(t).startMount("root-host")
+		m := startFixture(t, serializeValidations).startMount("root-host")
 		lookup, denied := makeLookup(filePath), makePathRequest(protocol.OpOpen, filePath)
 		denied.Caller = outsider
 		m.warmUp(lookup)

@@ -10,19 +10,34 @@ import (
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
-	"nelmark.example/nelfs/internal/wire/rpc"
 )
 
-// validator has one validation of a volume in flight at a time, so the batches grow with the round trip and
-// with the primary's load. A call never joins that one, whose read of the feed may precede its arrival. volume.mu guards it.
+// A call never joins a validation in flight, whose read of the feed may precede its arrival. It waits for the next. That
+// starts at once if none is in flight, and otherwise after a quarter of the round trip, so that a queue in the network
+// stays full. So the batches grow with the load on either server and on their links. See journal/caches.md.
+const (
+	defaultMaxValidationCount = 4
+	minValidationInterval     = 250 * time.Microsecond
+)
+
+// validator has the validations of a volume. volume.mu guards it.
 type validator struct {
 	volume *volume
-	cursor uint64 // the store has all changes before this position
-	// isRunning lasts from a request until its changes are applied. needsAnother is for a validation without calls.
-	isRunning, needsAnother bool
-	startTime               time.Duration // of the running one
-	running, queued         []*call
-	request                 cachewire.Request
+	// cursor: the store has all changes before this position. Only the first link's reader changes it.
+	cursor        uint64
+	queued        []*call
+	needsAnother  bool          // even without calls
+	running, idle []*validation // running is in the order of their starts
+	lastStartTime time.Duration
+	roundTripTime time.Duration // a moving average
+	request       cachewire.Request
+}
+
+// validation runs from its request until its changes are applied.
+type validation struct {
+	*validator
+	calls     []*call
+	startTime time.Duration
 }
 
 // queueComputedCalls hands the calls that the batch has computed to their volumes.
@@ -48,11 +63,11 @@ func (v *volume) requestValidation() {
 	v.validator.startAndUnlock()
 }
 
-// probePrimary returns for how long the running validation, which a primary answers at once, has been waiting. Without one, it starts one.
+// probePrimary returns for how long the oldest validation, which a primary answers at once, has been waiting. Without one, it starts one.
 func (v *volume) probePrimary() (waitTime time.Duration) {
 	v.mu.Lock()
-	if v.validator.isRunning {
-		waitTime = monotime.Now() - v.validator.startTime
+	if running := v.validator.running; len(running) > 0 {
+		waitTime = monotime.Now() - running[0].startTime
 	} else {
 		v.validator.needsAnother = true
 	}
@@ -60,35 +75,58 @@ func (v *volume) probePrimary() (waitTime time.Duration) {
 	return waitTime
 }
 
-// startAndUnlock sends the next validation if one is due, and releases volume.mu.
-func (r *validator) startAndUnlock() {
-	isDue := !r.isRunning && (len(r.queued) > 0 || r.needsAnother)
-	var stream *rpc.Conn
-	if isDue {
-		stream = r.startLocked()
+// isDueLocked needs no timer: the end of a running validation asks again.
+func (r *validator) isDueLocked() bool {
+	maxCount := r.volume.server.options.maxValidationCount
+	if len(r.queued) == 0 && !r.needsAnother || len(r.running) == maxCount {
+		return false
 	}
-	r.volume.mu.Unlock()
-	if stream != nil {
-		stream.StartFlush()
-	} else if isDue {
-		var declined replier
-		r.abort(&declined)
-		declined.flushStreams()
-	}
+	return len(r.running) == 0 || monotime.Now()-r.lastStartTime >= max(minValidationInterval, r.roundTripTime/time.Duration(maxCount))
 }
 
-// startLocked returns nil if the volume has ended.
-func (r *validator) startLocked() *rpc.Conn {
+// startAndUnlock sends the next validation if one is due, and releases volume.mu.
+func (r *validator) startAndUnlock() {
+	if !r.isDueLocked() {
+		r.volume.mu.Unlock()
+		return
+	}
+	started := r.takeBatchLocked()
+	stream := r.volume.startRequestLocked(&r.request, false, started)
+	if r.volume.mu.Unlock(); stream != nil {
+		stream.StartFlush()
+		return
+	}
+	var declined replier
+	started.abort(&declined)
+	declined.flushStreams()
+}
+
+// takeBatchLocked moves queued calls to a running validation, and sets request.
+func (r *validator) takeBatchLocked() (started *validation) {
+	if last := len(r.idle) - 1; last >= 0 {
+		started, r.idle = r.idle[last], r.idle[:last]
+	} else {
+		started = &validation{validator: r}
+	}
 	count := min(len(r.queued), cachewire.MaxCheckCount)
-	r.running, r.queued = append(r.running, r.queued[:count]...), slices.Delete(r.queued, 0, count)
-	r.isRunning, r.needsAnother, r.startTime = true, false, monotime.Now()
+	started.calls, started.startTime = append(started.calls, r.queued[:count]...), monotime.Now()
+	r.queued, r.running = slices.Delete(r.queued, 0, count), append(r.running, started)
+	r.needsAnother, r.lastStartTime = false, started.startTime
 	checks := r.request.Validation.Checks[:0]
-	for _, c := range r.running {
+	for _, c := range started.calls {
 		checks = append(checks, c.makeCheck())
 	}
 	r.request.Kind, r.request.Validation = cachewire.KindValidate, cachewire.Validation{Cursor: r.cursor, Checks: checks}
 	r.volume.validationCount.Add(1)
-	return r.volume.startRequestLocked(&r.request, false, r)
+	return started
+}
+
+// finishLocked exchanges the validation's calls for the empty slice storage.
+func (r *validation) finishLocked(storage []*call) (calls []*call) {
+	index := slices.Index(r.running, r)
+	r.running, r.idle = slices.Delete(r.running, index, index+1), append(r.idle, r)
+	calls, r.calls = r.calls, storage
+	return calls
 }
 
 func (c *call) makeCheck() cachewire.Check {
@@ -104,22 +142,26 @@ func (c *call) makeCheck() cachewire.Check {
 }
 
 // complete implements pendingRequest.
-func (r *validator) complete(w *worker, response *cachewire.Response, _ []byte) {
+func (r *validation) complete(w *worker, response *cachewire.Response, _ []byte) {
 	v, result := r.volume, &response.Validation
-	if len(result.Results) != len(r.running) { // which nothing changes while isRunning
-		v.cancel(fmt.Errorf("%w: a validation of %d calls has %d results", codec.ErrMalformed, len(r.running), len(result.Results)))
+	if len(result.Results) != len(r.calls) {
+		v.cancel(fmt.Errorf("%w: a validation of %d calls has %d results", codec.ErrMalformed, len(r.calls), len(result.Results)))
 		r.abort(&w.replier)
 		return
 	}
-	w.changes = v.entries.ApplyChanges(result.Changes, result.Cursor, w.changes[:0])
+	// A validation that overlapped this one has brought the first changes.
+	cursor := max(r.cursor, result.Cursor)
+	newCount := int(min(cursor-r.cursor, uint64(len(result.Changes))))
+	w.changes = v.entries.ApplyChanges(result.Changes[len(result.Changes)-newCount:], cursor, w.changes[:0])
+	now := monotime.Now()
 	v.mu.Lock()
 	for _, change := range w.changes {
-		v.contention.addInvalidation(store.HashChange(change), monotime.Now())
+		v.contention.addInvalidation(store.HashChange(change), now)
 	}
-	w.validated, r.running = r.running, w.validated[:0]
-	r.cursor, r.isRunning = result.Cursor, false
+	r.cursor, r.roundTripTime = cursor, (7*r.roundTripTime+now-r.startTime)/8
 	r.needsAnother = r.needsAnother || len(result.Changes) == cachewire.MaxChangeCount
-	r.startAndUnlock()
+	w.validated = r.finishLocked(w.validated[:0])
+	r.startAndUnlock() // before the replies, which would delay it in the network
 
 	passed, totalSize := w.validated[:0], 0
 	for index, c := range w.validated {
@@ -145,10 +187,10 @@ func (c *call) acceptResult(result *cachewire.CheckResult) bool {
 }
 
 // abort implements pendingRequest.
-func (r *validator) abort(declined *replier) {
+func (r *validation) abort(declined *replier) {
 	r.volume.mu.Lock()
-	aborted := slices.Concat(r.running, r.queued)
-	r.running, r.queued, r.isRunning = nil, nil, false
+	aborted := append(r.finishLocked(nil), r.queued...)
+	r.queued = nil
 	r.volume.mu.Unlock()
 	for _, c := range aborted {
 		c.abort(declined)
