@@ -49,11 +49,11 @@ func (c *connection) releaseCarriedHolds(request *protocol.Request) {
 
 // executeBriefControl executes an OpPing or OpRelease, and never blocks.
 func (c *connection) executeBriefControl(call *volume.Call) {
+	c.cachedCalls.cancelCalls(c.link.Account, call.Request.CanceledCalls)
 	if call.Request.Op == protocol.OpRelease {
 		for _, hold := range call.Request.Holds {
 			c.link.Account.Release(hold)
 		}
-		c.cachedCalls.cancelCalls(c.link.Account, call.Request.CanceledCalls)
 		c.link.Recalls.Acknowledge(call.Request.Offset)
 		return
 	}

@@ -165,6 +165,7 @@ func TestHoldsOfAnUnlinkedFileAreReturnedPromptly(t *testing.T) {
 		opened, err := m.Call(newOpen())
 		require.NoError(t, err)
 		require.EqualValues(t, 1, m.getCounters().HedgeCount.Load())
+		time.Sleep(roundTrip)
 		f.sendRecall(protocol.HoldReference, testFile, 0)
 		time.Sleep(releaseLatency)
 		require.Equal(t, 2, f.countHolds(), "the hedge's holds remain")

@@ -1,7 +1,6 @@
 package cacheroute_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -118,6 +117,63 @@ func TestPausedPrimaryLeavesCallsWithTheCaches(t *testing.T) {
 	})
 }
 
+func (f *fixture) takeControlCount(names ...string) (count int) {
+	f.change(func(s *server) { count, s.controlCount = count+s.controlCount, 0 }, names...)
+	return count
+}
+
+// The caches' validations wait behind the primary's data, while the mount's own pings get through.
+func TestSlowValidationsSendNoDataToThePrimary(t *testing.T) {
+	for _, cacheCount := range []int{2, 8} {
+		runTest(t, cacheCount, func(t *testing.T, f *fixture) {
+			const readCount = 40
+			m := f.startAttachedMount()
+			findOwners(m, 100)
+			for index := range readCount {
+				f.change(func(s *server) {
+					s.cutOffAt, s.reconnectAt = time.Now(), time.Now().Add(time.Duration(1+index%4*index)*200*time.Millisecond)
+				})
+				m.callAndRelease(newRead(index))
+			}
+			counts := f.takeCallCounts()
+			require.Zero(t, counts[primaryName])
+			require.LessOrEqual(t, m.getCounters().TimeoutCount.Load(), uint64(readCount))
+		})
+	}
+}
+
+func TestHeartbeatsBackOff(t *testing.T) {
+	runTest(t, 2, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		f.takeControlCount(append(f.advertised, primaryName)...)
+		f.pausePrimary(8 * time.Second)
+		m.callAndRelease(newFirstRead())
+		require.LessOrEqual(t, f.takeControlCount(), 12)
+		require.LessOrEqual(t, f.takeControlCount(primaryName), 3)
+	})
+}
+
+func TestBusyMountSendsThePrimaryFewRequests(t *testing.T) {
+	runTest(t, 2, func(t *testing.T, f *fixture) {
+		const duration = 30 * time.Second
+		m, callIndex := f.startAttachedMount(), 0
+		f.change(func(s *server) {
+			s.changeReply = func(*protocol.Request, *protocol.Reply) {
+				if callIndex, s.replyDelay = callIndex+1, 10*roundTrip; callIndex%50 == 0 {
+					s.replyDelay = 18 * roundTrip
+				}
+			}
+		})
+		f.takeControlCount(primaryName)
+		for start := time.Now(); time.Since(start) < duration; {
+			m.callAndRelease(newLookup())
+		}
+		require.Greater(t, m.getCounters().HedgeCount.Load(), uint64(30))
+		require.LessOrEqual(t, f.takeControlCount(primaryName), int(duration/time.Second)/2)
+		f.requireNoHolds()
+	})
+}
+
 func TestSlowFillIsNotRepeated(t *testing.T) {
 	runTest(t, 3, func(t *testing.T, f *fixture) {
 		m := f.startAttachedMount()
@@ -130,17 +186,49 @@ func TestSlowFillIsNotRepeated(t *testing.T) {
 
 // Each reply suddenly takes 800 times as long, heartbeats included.
 func TestSuddenCongestionSendsNothingToThePrimary(t *testing.T) {
-	runTest(t, 8, func(t *testing.T, f *fixture) {
-		const readCount = 100
+	for _, newRequest := range []func(index int) *protocol.Request{newRead, func(int) *protocol.Request { return newLookup() }} {
+		runTest(t, 8, func(t *testing.T, f *fixture) {
+			const callCount = 100
+			m := f.startAttachedMount()
+			findOwners(m, 100)
+			f.change(func(s *server) { s.linkDelay = 800 * roundTrip })
+			for index := range callCount {
+				m.callAndRelease(newRequest(index))
+			}
+			require.Zero(t, f.takeCallCounts()[primaryName])
+			require.LessOrEqual(t, m.getCounters().TimeoutCount.Load(), uint64(callCount/20))
+		})
+	}
+}
+
+func TestReadsWaitWhileSeveralCachesAreSilent(t *testing.T) {
+	runTest(t, 2, func(t *testing.T, f *fixture) {
 		m := f.startAttachedMount()
-		findOwners(m, 100)
-		f.change(func(s *server) { s.linkDelay = 800 * roundTrip })
-		for index := range readCount {
-			m.callAndRelease(newRead(index))
+		f.pause(5 * time.Second)
+		first := m.startCall(newFirstRead())
+		time.Sleep(2 * time.Second)
+		second := m.startCall(newFirstRead())
+		require.Equal(t, primaryName, getAnswerer(m.callAndRelease(newLookup())))
+		require.NotEqual(t, primaryName, (<-first).serverName)
+		require.NotEqual(t, primaryName, (<-second).serverName)
+
+		f.pause(time.Minute)
+		serverName, latency := m.measureCall(newFirstRead())
+		require.Equal(t, primaryName, serverName)
+		require.Less(t, latency, 15*time.Second)
+	})
+}
+
+func TestThirdCacheReplacesTwoThatAreSilent(t *testing.T) {
+	runTest(t, 3, func(t *testing.T, f *fixture) {
+		m := f.startAttachedMount()
+		for range 40 {
+			m.callAndRelease(newLookup())
 		}
-		received := f.takeReceived()
-		require.False(t, slices.ContainsFunc(received, func(call receivedCall) bool { return call.server == primaryName }))
-		require.LessOrEqual(t, len(received), readCount*105/100)
+		f.pause(time.Minute, listKeys(f.takeCallCounts())...)
+		serverName, latency := m.measureCall(newFirstRead())
+		require.NotEqual(t, primaryName, serverName)
+		require.Less(t, latency, 4*time.Second)
 	})
 }
 
@@ -231,7 +319,7 @@ func TestCallThatALiveCacheLosesGoesToThePrimary(t *testing.T) {
 		f.change(func(s *server) { s.dropsReplies = true })
 		serverName, latency := m.measureCall(newOpen())
 		require.Equal(t, primaryName, serverName)
-		require.Less(t, latency, 11*time.Second)
+		require.Less(t, latency, 23*time.Second)
 		f.requireNoHolds()
 	})
 }

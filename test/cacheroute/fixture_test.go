@@ -59,9 +59,11 @@ type receivedCall struct {
 type server struct {
 	streams      []*rpc.Conn
 	dialCount    int
+	controlCount int // requests
 	isKilled     bool
 	pausedUntil  time.Time     // it executes nothing before then
 	cutOffAt     time.Time     // if not zero, a cache cannot reach the primary since then, or the primary is paused
+	reconnectAt  time.Time     // if not zero, that ends then, and the cache's calls go on
 	replyDelay   time.Duration // from the execution of a call to the stamping of its reply
 	linkDelay    time.Duration // from the stamping of any reply to its arrival
 	changeReply  func(request *protocol.Request, reply *protocol.Reply)
@@ -90,7 +92,7 @@ func runTest(t *testing.T, cacheCount int, test func(t *testing.T, f *fixture)) 
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{
 			t: t, start: time.Now(), servers: map[string]*server{primaryName: {}},
-			features: protocol.FeatureCaches, sessions: map[sessionKey]*session{},
+			features: protocol.FeatureCaches | protocol.FeatureReleases, sessions: map[sessionKey]*session{},
 		}
 		for index := range cacheCount {
 			name := fmt.Sprint("cache", index)
@@ -333,6 +335,8 @@ func (f *fixture) serve(name string, stream *rpc.Conn) {
 		f.change(func(s *server) {
 			if s.attachments = attachments; !request.Op.IsControl() {
 				f.received = append(f.received, receivedCall{name, *request})
+			} else {
+				s.controlCount++
 			}
 		}, name)
 		go f.answer(name, stream, request, main, attachments)
@@ -363,9 +367,10 @@ func (f *fixture) answer(name string, stream *rpc.Conn, request *protocol.Reques
 		f.executeAtPrimaryLocked(main, request, reply)
 	case request.Op == protocol.OpPing:
 		reply.Count = uint64(f.getStallTimeLocked(s))
-	case !s.cutOffAt.IsZero():
+	case !s.cutOffAt.IsZero() && s.reconnectAt.IsZero():
 		return
 	default:
+		f.sleepLocked(time.Until(s.reconnectAt))
 		f.sleepLocked(time.Until(f.servers[primaryName].pausedUntil))
 		f.executeAtCacheLocked(attachments, request, reply)
 	}
@@ -391,7 +396,7 @@ func (f *fixture) answer(name string, stream *rpc.Conn, request *protocol.Reques
 func (f *fixture) getStallTimeLocked(s *server) time.Duration {
 	if primary := f.servers[primaryName]; time.Now().Before(primary.pausedUntil) {
 		return time.Since(primary.cutOffAt)
-	} else if !s.cutOffAt.IsZero() {
+	} else if !s.cutOffAt.IsZero() && (s.reconnectAt.IsZero() || time.Now().Before(s.reconnectAt)) {
 		return time.Since(s.cutOffAt)
 	}
 	return 0
@@ -425,6 +430,11 @@ func (s *session) grantHolds(request *protocol.Request, reply *protocol.Reply) {
 
 func (f *fixture) executeAtPrimaryLocked(main *session, request *protocol.Request, reply *protocol.Reply) {
 	assert.Zero(f.t, request.Attachment)
+	for _, hold := range request.Holds {
+		if request.Op != protocol.OpReassert {
+			main.addHolds(hold.Kind, -int(hold.Count))
+		}
+	}
 	switch {
 	case request.Op == protocol.OpReassert:
 		for _, hold := range request.Holds {
@@ -436,10 +446,7 @@ func (f *fixture) executeAtPrimaryLocked(main *session, request *protocol.Reques
 		if main.features&protocol.FeatureCaches != 0 {
 			reply.Caches = &protocol.CacheList{Servers: f.advertised}
 		}
-	case request.Op == protocol.OpRelease:
-		for _, hold := range request.Holds {
-			main.addHolds(hold.Kind, -int(hold.Count))
-		}
+	case request.Op == protocol.OpRelease, request.Op == protocol.OpPing:
 		for _, canceled := range request.CanceledCalls {
 			latest := main.slots[canceled.Slot]
 			if latest != nil && latest.tag == canceled.Tag {

@@ -21,7 +21,7 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestPagesWithinTheLeaseNeedNoCallToThePrimary", "pending.sentAt.Sub(main.confirmedAt) >= monitorInterval", "false",
 	},
 	"the primary sends a session's first pages": {
-		"TestFirstPagesOfASessionAreAnnouncedWithoutData", "\tempty.Length = 0\n", "",
+		"TestFirstPagesOfASessionAreAnnouncedWithoutData", "c.mayUseCacheLocked(main, read) && !main.caches.hasHadPages", "main == nil && false",
 	},
 	"a cache's reply renews the page lease": {
 		"TestCacheRepliesDoNotRenewThePageLease", "\trecallCount, isRecalled := ", "\tmain.renewPageLeaseLocked(pending, bootclock.Now())\n\trecallCount, isRecalled := ",
@@ -51,10 +51,10 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestHoldsOfLostRepliesAreCanceled", "\tc.removeAttemptLocked(e)\n\tc.router.cancelLocked(e)", "\tc.removeAttemptLocked(e)",
 	},
 	"a slot is reused before its cancellation": {
-		"TestHoldsOfLostRepliesAreCanceled", "\tif r.slots.canceled = append(", "\tr.slots.free(attempt.slot)\n\tif r.slots.canceled = append(",
+		"TestHoldsOfLostRepliesAreCanceled", "\t\tgo r.primary.Cancel(", "\t\tr.slots.free(attempt.slot)\n\t\tgo r.primary.Cancel(",
 	},
-	"cancellations wait for a second": {
-		"TestHoldsOfAnUnlinkedFileAreReturnedPromptly", "cancelDelay = 200 * time.Millisecond", "cancelDelay = time.Second",
+	"cancellations wait after a recall": {
+		"TestHoldsOfAnUnlinkedFileAreReturnedPromptly", "if t.hasQueuedReleases() {\n\t\tt.raiseUrgency", "if len(t.releases) > 0 {\n\t\tt.raiseUrgency",
 	},
 	"an ended main connection stays attached": {
 		"TestVolumesShareOneLinkWhichClosesWhenIdle", "\t\trouter.Close()\n", "\t\t_ = router\n",
@@ -63,13 +63,25 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestHedgesAreBounded", "r.hedgeCredit -= hedgeCost", "",
 	},
 	"a silent cache gets new calls": {
-		"TestFailedCacheDelaysCallsBriefly", "return a.isAttached && !a.link.monitor.isSilent", "return a.isAttached",
+		"TestFailedCacheDelaysCallsBriefly", "} else if a.isAttached && !call.hasAttemptLocked(a) {", "}\nif a.isAttached && !call.hasAttemptLocked(a) {",
 	},
 	"a cache that is cut off keeps its calls": {
 		"TestFailedCacheDelaysCallsBriefly", "\t\ta.router.startProbeLocked(now)\n", "",
 	},
 	"a paused primary makes mounts leave the caches": {
 		"TestPausedPrimaryLeavesCallsWithTheCaches", "case !isWithinStall:", "case !isWithinStall && false:",
+	},
+	"slow validations make every cache a suspect": {
+		"TestSlowValidationsSendNoDataToThePrimary", "{ return other.isCutOff }", "{ return false }",
+	},
+	"silent caches send data to the primary": {
+		"TestReadsWaitWhileSeveralCachesAreSilent", "(suspectCount > 1 ||", "(suspectCount > 100 ||",
+	},
+	"a slow primary times calls out": {
+		"TestSlowValidationsSendNoDataToThePrimary", " && now.Sub(e.attachment.stallSeenAt) > stallMemory", "",
+	},
+	"heartbeats do not back off": {
+		"TestHeartbeatsBackOff", "max(firstDelay, min(age, maxHeartbeatDelay))", "firstDelay",
 	},
 	"a pause lengthens the timeout": {
 		"TestPausesLeaveTheTimeoutShort", "roundTrip = min(roundTrip, e.maxSample)", "",

@@ -133,17 +133,20 @@ func (c *Call) addAttemptLocked(now time.Time) *link {
 	return a.link
 }
 
-// failOverLocked gives the call to another server, unless a usable cache has it. A silent cache keeps its
-// attempt, whose reply is often the first if the silence was congestion.
-func (c *Call) failOverLocked(now time.Time) {
+// failOverLocked reports whether it has given the call to another server, which it does not if a usable cache has it.
+// A suspect cache keeps its attempt, whose reply is often the first if the cause was congestion.
+func (c *Call) failOverLocked(now time.Time) bool {
 	if c.hasEnded || slices.ContainsFunc(c.attempts, func(e *exchange) bool { return e.attachment.isUsableLocked() }) {
-		return
+		return false
 	}
 	if l := c.addAttemptLocked(now); l != nil {
 		go l.stream.Flush()
+	} else if len(c.attempts) > 0 && c.router.mustSparePrimaryLocked(c) {
+		return false
 	} else {
 		c.moveToPrimaryLocked()
 	}
+	return true
 }
 
 func (c *Call) moveToPrimaryLocked() {
@@ -181,7 +184,7 @@ func (c *Call) acceptReplyLocked(e *exchange, reply *protocol.Reply, now time.Ti
 	if reply.Status != protocol.StatusDeclined {
 		c.removeAttemptLocked(e)
 		r.slots.free(e.slot)
-		e.attachment.backoff = backoff{}
+		e.attachment.backoff, e.attachment.isCutOff = backoff{}, false
 		r.notePopularityLocked(&c.request, reply)
 		r.counters.AnswerCount.Add(1)
 		return c.endLocked()

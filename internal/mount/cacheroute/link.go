@@ -45,7 +45,8 @@ type exchange struct {
 	tag        uint64
 	size       int
 	sentAt     time.Time
-	maxSample  time.Duration
+	// maxSample bounds the samples for the link's timeout, and maxStallSample that for its stall timeout.
+	maxSample, maxStallSample time.Duration
 
 	call *Call  // only of an attempt
 	slot uint32 // only of an attempt
@@ -106,7 +107,7 @@ func (l *link) enqueueLocked(request *protocol.Request, a *attachment, now time.
 	}
 	e := &exchange{
 		link: l, attachment: a, op: request.Op, tag: request.Tag, size: request.EstimateSize(),
-		sentAt: now, maxSample: maxSampleGrowth * l.getTimeoutLocked(now),
+		sentAt: now, maxSample: maxSampleGrowth * l.getTimeoutLocked(now), maxStallSample: maxSampleGrowth * l.getStallTimeoutLocked(now),
 	}
 	l.exchanges[e.tag] = e
 	l.unansweredSize += e.size
@@ -149,6 +150,7 @@ func (l *link) acceptFrameLocked(reply *protocol.Reply, now time.Time) (answered
 		e.attachment.acceptAttachReplyLocked(reply, now)
 		return nil, 0
 	}
+	l.pool.roundTrip.addSample(min(roundTrip, e.maxStallSample), now)
 	if l.roundTrip.hasSample {
 		roundTrip = min(roundTrip, e.maxSample)
 	}

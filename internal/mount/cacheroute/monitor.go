@@ -21,12 +21,13 @@ const (
 	secondTimeout = time.Second
 	// closeTimeout of silence replaces a link, before TCP's retransmission backoff can prolong a partition.
 	closeTimeout = 12 * time.Second
-	// minCallTimeout moves a call to the primary although its cache answers heartbeats.
-	minCallTimeout = 10 * time.Second
+	// callTimeout moves a call to the primary although its cache answers heartbeats, unless those
+	// have shown a slow primary within stallMemory.
+	callTimeout, stallMemory = 20 * time.Second, 5 * time.Second
+	// maxHeartbeatDelay ends the backoff of the heartbeats for one call.
+	maxHeartbeatDelay = 2 * time.Second
 	// idleTimeout without a call closes a link.
 	idleTimeout = time.Minute
-	// stallFactor times the primary's own round trip is a wait for a validation that shows a cache to be cut off.
-	stallFactor = 4
 )
 
 var errSilent = errors.New("it has not answered a heartbeat for " + closeTimeout.String())
@@ -41,6 +42,7 @@ type monitorState struct {
 	answeredAt time.Time // of the latest heartbeat
 	// isSilent: the link has timed out, and gets no calls until a frame arrives. The unanswered heartbeat is the probe.
 	isSilent bool
+	silentAt time.Time // when isSilent was set
 }
 
 // getTimeoutLocked returns how long a working cache may be silent after a heartbeat.
@@ -48,9 +50,8 @@ func (l *link) getTimeoutLocked(now time.Time) time.Duration {
 	return min(max(minTimeout, 2*l.roundTrip.mean, 2*l.pool.linkDelay.get(now)), maxTimeout)
 }
 
-// getFailoverTimeoutLocked is getTimeoutLocked for giving the link's calls up.
-func (l *link) getFailoverTimeoutLocked(now time.Time) time.Duration {
-	timeout := l.getTimeoutLocked(now)
+// extendTimeoutLocked returns the time after which the link's calls are given up, if it alone would take timeout.
+func (l *link) extendTimeoutLocked(timeout time.Duration, now time.Time) time.Duration {
 	if last := l.pool.lastTimeout; last.link != l && now.Sub(last.time) < secondTimeout {
 		return max(timeout, secondTimeout)
 	}
@@ -113,19 +114,21 @@ func (l *link) check() {
 
 // checkCallsLocked sends a heartbeat if a call is slow, and returns the time until the next one may be.
 func (l *link) checkCallsLocked(now time.Time) time.Duration {
-	state, heartbeatDelay := &l.monitor, l.getHeartbeatDelayLocked()
-	callTimeout, delay := max(minCallTimeout, maxSampleGrowth*l.getTimeoutLocked(now)), idleTimeout
+	state, firstDelay, delay := &l.monitor, l.getHeartbeatDelayLocked(), idleTimeout
 	for _, e := range l.exchanges { // in random order, so that each attachment gets heartbeats
 		if e.call == nil {
 			continue
 		}
-		waitTime := min(now.Sub(e.sentAt), now.Sub(state.answeredAt))
+		heartbeatAt := e.sentAt.Add(firstDelay)
+		if age := state.answeredAt.Sub(e.sentAt); age > 0 { // each doubles the age
+			heartbeatAt = state.answeredAt.Add(max(firstDelay, min(age, maxHeartbeatDelay)))
+		}
 		switch {
-		case now.Sub(e.sentAt) >= callTimeout:
+		case now.Sub(e.sentAt) >= callTimeout && now.Sub(e.attachment.stallSeenAt) > stallMemory:
 			e.call.router.counters.TimeoutCount.Add(1)
 			e.call.moveToPrimaryLocked()
-		case waitTime < heartbeatDelay:
-			delay = min(delay, heartbeatDelay-waitTime)
+		case now.Before(heartbeatAt):
+			delay = min(delay, heartbeatAt.Sub(now))
 		case state.heartbeat == nil:
 			l.sendHeartbeatLocked(e.attachment, now)
 		}
@@ -144,20 +147,17 @@ func (l *link) checkSilenceLocked(now time.Time) time.Duration {
 		l.closeLocked(errSilent)
 		return 0
 	}
-	if timeout := l.getFailoverTimeoutLocked(now); !state.isSilent && silence < timeout {
+	if timeout := l.extendTimeoutLocked(l.getTimeoutLocked(now), now); !state.isSilent && silence < timeout {
 		return timeout - silence
 	}
 	if !state.isSilent {
-		state.isSilent = true
+		state.isSilent, state.silentAt = true, now
 		l.noteTimeoutLocked(now)
-		for _, e := range l.exchanges {
-			if e.call != nil {
-				e.call.router.counters.TimeoutCount.Add(1)
-				e.call.failOverLocked(now)
-			}
-		}
 	}
-	return closeTimeout - silence
+	for _, a := range l.attachments { // repeatedly, since another cache may have become usable
+		a.failOverCallsLocked(now)
+	}
+	return min(secondTimeout, closeTimeout-silence)
 }
 
 func (l *link) noteTimeoutLocked(now time.Time) {
@@ -165,8 +165,6 @@ func (l *link) noteTimeoutLocked(now time.Time) {
 }
 
 // acceptHeartbeatLocked takes the time for which the cache has waited for a validation by the heartbeat's primary.
-// That cache is cut off if the primary has meanwhile answered this mount. Otherwise the primary is slow or
-// paused, and the calls stay where they are: it could not serve all mounts when it continues.
 func (l *link) acceptHeartbeatLocked(heartbeat *exchange, stallTime time.Duration, now time.Time) {
 	l.monitor.heartbeat, l.monitor.answeredAt = nil, now
 	if l.attemptCount > 0 {
@@ -176,36 +174,7 @@ func (l *link) acceptHeartbeatLocked(heartbeat *exchange, stallTime time.Duratio
 		delete(l.pool.backoffs, l.server)
 		l.pool.options.Logger.Info("connected to a cache", "cache", l.server)
 	}
-	a := heartbeat.attachment
-	if a == nil || a.link != l || stallTime < minHeartbeatDelay/2 {
-		return
+	if a := heartbeat.attachment; a != nil && a.link == l {
+		a.checkStallLocked(stallTime, heartbeat.sentAt, now)
 	}
-	// The stall began no later than stallTime before now, and lasted at least until the heartbeat was sent.
-	probe := a.router.probe
-	isWithinStall := now.Sub(probe.sentAt) <= stallTime && !probe.answeredAt.IsZero() && probe.answeredAt.Before(heartbeat.sentAt)
-	switch {
-	case !isWithinStall:
-		a.router.startProbeLocked(now)
-	case stallTime >= max(l.getFailoverTimeoutLocked(now), stallFactor*probe.answeredAt.Sub(probe.sentAt)):
-		l.noteTimeoutLocked(now)
-		a.router.counters.TimeoutCount.Add(1)
-		a.failLocked("the cache cannot reach the volume's primary", now)
-	}
-}
-
-// primaryProbe is a ping on the main connection. answeredAt is zero while it is unanswered.
-type primaryProbe struct{ sentAt, answeredAt time.Time }
-
-func (r *Router) startProbeLocked(now time.Time) {
-	if !r.probe.sentAt.IsZero() && r.probe.answeredAt.IsZero() {
-		return
-	}
-	r.probe = primaryProbe{sentAt: now}
-	go func() {
-		if r.primary.Exchange(&protocol.Request{Op: protocol.OpPing}) == nil {
-			r.pool.mu.Lock()
-			defer r.pool.mu.Unlock()
-			r.probe.answeredAt = time.Now()
-		}
-	}()
 }

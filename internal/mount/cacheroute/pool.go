@@ -54,6 +54,8 @@ type Pool struct {
 	lastTag uint64
 	// linkDelay is that of all links, since a farm congests them all at once, and so does this host's own link.
 	linkDelay decayingPeak
+	// roundTrip is that of all links. It shows how slow the primaries' validations can be.
+	roundTrip decayingPeak
 	// lastTimeout is the latest link or attachment that was given up for its silence.
 	lastTimeout struct {
 		link *link

@@ -14,8 +14,10 @@ type Primary interface {
 	AcceptReply(reply *protocol.Reply, delay time.Duration)
 	// Resend ends the call with that tag, which must now be sent to the primary.
 	Resend(tag uint64)
-	// Exchange sends a control request, and returns once it is answered or, with an error, once the connection has ended.
-	Exchange(request *protocol.Request) error
+	// Ping returns once the primary has answered a ping or, with an error, once the connection has ended.
+	Ping() error
+	// Cancel has call sent in CanceledCalls, and then given to Router.FreeSlots. age is the time since it was sent to its cache.
+	Cancel(call protocol.CacheCall, age time.Duration)
 }
 
 // Counters count a volume's calls to caches.
@@ -91,13 +93,33 @@ type attachment struct {
 	number     uint32 // on link
 	isAttached bool
 	backoff    backoff
+	// isCutOff: the cache cannot reach the primary, until a heartbeat shows no stall.
+	isCutOff    bool
+	stallSeenAt time.Time
 }
 
-func (a *attachment) isUsableLocked() bool { return a.isAttached && !a.link.monitor.isSilent }
+// isSuspectLocked reports whether the cache has timed out, which congestion can cause too.
+func (a *attachment) isSuspectLocked() bool {
+	return a.isAttached && (a.link.monitor.isSilent || a.isCutOff)
+}
+
+func (a *attachment) isUsableLocked() bool { return a.isAttached && !a.isSuspectLocked() }
 
 // hasFailedLocked reports whether another cache should be attached instead.
-func (a *attachment) hasFailedLocked() bool {
-	return !a.isAttached && (a.backoff.hasFailed() || a.router.pool.backoffs[a.server].hasFailed())
+func (a *attachment) hasFailedLocked(now time.Time) bool {
+	if a.isAttached {
+		return a.isCutOff || a.link.monitor.isSilent && now.Sub(a.link.monitor.silentAt) >= secondTimeout
+	}
+	return a.backoff.hasFailed() || a.router.pool.backoffs[a.server].hasFailed()
+}
+
+// failOverCallsLocked follows a timeout.
+func (a *attachment) failOverCallsLocked(now time.Time) {
+	for _, e := range a.link.exchanges {
+		if e.call != nil && e.attachment == a && e.call.failOverLocked(now) {
+			a.router.counters.TimeoutCount.Add(1)
+		}
+	}
 }
 
 // attachLocked starts to attach, unless that is done or a failure is recent.
@@ -142,7 +164,7 @@ func (a *attachment) detachLocked(now time.Time) {
 	if l == nil {
 		return
 	}
-	a.link, a.isAttached = nil, false
+	a.link, a.isAttached, a.isCutOff = nil, false, false
 	delete(l.attachments, a.number)
 	for _, e := range l.exchanges {
 		if e.attachment != a || e.op == protocol.OpPing {

@@ -53,7 +53,20 @@ func (t *topTwo) add(a *attachment, score uint64) {
 	}
 }
 
-// selectCacheLocked returns a usable cache that does not have call yet, or nil. It starts to attach those that it would prefer.
+// mustSparePrimaryLocked reports whether call must rather wait for a suspect cache. Several suspects are a sign of congestion,
+// and so is a stall while another cache waits to attach. The data of all mounts would fill the primary's link. That would delay every validation, and make more suspects.
+func (r *Router) mustSparePrimaryLocked(call *Call) bool {
+	suspectCount, hasStall, isAttaching := 0, false, false
+	for _, a := range r.advertised {
+		if a.isSuspectLocked() {
+			suspectCount++
+		}
+		hasStall, isAttaching = hasStall || a.isCutOff, isAttaching || a.link != nil && !a.isAttached
+	}
+	return call.request.Op == protocol.OpRead && (suspectCount > 1 || hasStall && isAttaching)
+}
+
+// selectCacheLocked returns a cache that does not have call yet, or nil. It starts to attach those that it would prefer.
 func (r *Router) selectCacheLocked(call *Call, now time.Time) *attachment {
 	request, key, preferredCount := &call.request, r.pool.mountKey, 2
 	if r.pool.options.IsRandom {
@@ -61,15 +74,18 @@ func (r *Router) selectCacheLocked(call *Call, now time.Time) *attachment {
 	} else if request.Op == protocol.OpRead && !r.popularFiles[request.Target.Base.ID] {
 		key, preferredCount = hashChunk(request.Target.Base.ID, request.Offset), 1
 	}
-	var preferred, usable topTwo
+	var preferred, usable, suspects topTwo
 	for _, a := range r.advertised {
 		score := mixBits(key ^ a.serverKey)
-		if a.hasFailedLocked() {
+		if a.hasFailedLocked(now) {
 			a.attachLocked(now)
 		} else {
 			preferred.add(a, score)
 		}
-		if a.isUsableLocked() && !call.hasAttemptLocked(a) {
+		if a.isSuspectLocked() {
+			suspects.add(a, score)
+			a.probeCutOffLocked(now)
+		} else if a.isAttached && !call.hasAttemptLocked(a) {
 			usable.add(a, score)
 		}
 	}
@@ -79,6 +95,9 @@ func (r *Router) selectCacheLocked(call *Call, now time.Time) *attachment {
 		}
 	}
 	first, second := usable.attachments[0], usable.attachments[1]
+	if first == nil && len(call.attempts) == 0 && r.mustSparePrimaryLocked(call) {
+		return suspects.attachments[0]
+	}
 	if preferredCount == 1 || second == nil {
 		return first
 	}

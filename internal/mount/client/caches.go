@@ -75,6 +75,16 @@ func (c *Client) forgetRecallsLocked(main *connection) {
 	maps.DeleteFunc(main.caches.recalledFiles, func(_ protocol.FileID, count uint64) bool { return count < oldestCount })
 }
 
+// hasCallForPrimaryLocked reports whether a call needs the primary's progress reports. One that a cache has just got does not.
+func (c *Client) hasCallForPrimaryLocked() bool {
+	for _, pending := range c.calls {
+		if pending.cached.route == nil || bootclock.Since(pending.sentAt) >= monitorInterval/2 {
+			return true
+		}
+	}
+	return false
+}
+
 // mayUseCacheLocked is false during an outage, whose end only the primary can show. main may be nil.
 func (c *Client) mayUseCacheLocked(main *connection, request *protocol.Request) bool {
 	return main != nil && main.caches.router != nil && len(main.caches.servers) > 0 && c.outage.abandonedCount == 0 && request.IsCacheable()
@@ -121,9 +131,9 @@ func (c *Client) routeToCacheLocked(main *connection, pending *call) *cacheroute
 	}
 	main.stampLocked(pending)
 	pending.cached = cachedCall{route, main.recallCount}
-	// monitorConnection pings only while it sees calls or pages, which may be too late for the lease of these.
+	// monitorConnection pings only once it sees pages, which may be too late for the lease of the first.
 	if ping := main.caches.leasePing; asksForPages(request) &&
-		pending.sentAt.Sub(main.confirmedAt) >= monitorInterval && (ping == nil || isClosed(ping.done)) {
+		len(c.holds.pages) == 0 && pending.sentAt.Sub(main.confirmedAt) >= monitorInterval && (ping == nil || isClosed(ping.done)) {
 		main.caches.leasePing = c.startBoundCallLocked(main, &protocol.Request{Op: protocol.OpPing})
 	}
 	return route
@@ -186,8 +196,16 @@ func (p cachePrimary) Resend(tag uint64) {
 	}
 }
 
-func (p cachePrimary) Exchange(request *protocol.Request) error {
-	pending := p.client.startBoundCall(p.main, request)
-	<-pending.done
-	return pending.err
+func (p cachePrimary) Ping() error {
+	ping := p.client.startPing(p.main)
+	<-ping.done
+	return ping.err
+}
+
+func (p cachePrimary) Cancel(canceled protocol.CacheCall, age time.Duration) {
+	p.client.mu.Lock()
+	defer p.client.mu.Unlock()
+	if p.client.connection == p.main {
+		p.client.holds.queueCancellation(canceled, age)
+	}
 }

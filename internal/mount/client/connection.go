@@ -178,6 +178,9 @@ func (c *Client) deliverReplyLocked(connection *connection, reply *protocol.Repl
 		if reply.Granted&protocol.HoldPages != 0 {
 			connection.caches.hasHadPages = true
 		}
+		if canceled := pending.request.CanceledCalls; len(canceled) > 0 {
+			connection.caches.router.FreeSlots(canceled)
+		}
 		if pending.request.Op == protocol.OpLocate {
 			c.holds.mayHoldDirectory = true
 		}
@@ -197,7 +200,7 @@ func (c *Client) monitorConnection(connection *connection) {
 		c.mu.Lock()
 		unconfirmed := bootclock.Since(connection.confirmedAt)
 		c.holds.pageDrops = slices.DeleteFunc(c.holds.pageDrops, isClosed)
-		isBusy := len(c.calls)+len(c.retained) > 0 || len(c.holds.pages)+len(c.holds.pageDrops) > 0
+		isBusy := len(c.retained)+len(c.holds.pages)+len(c.holds.pageDrops) > 0 || c.hasCallForPrimaryLocked()
 		if unconfirmed > pageLeaseTime {
 			c.dropAllPagesLocked()
 		}

@@ -37,6 +37,7 @@ type holdTable struct {
 
 	// What the server has not been told yet, and the wake-up of reportHolds.
 	releases         []protocol.Hold
+	cancellations    []protocol.CacheCall
 	releaseTickCount int // since releases was empty
 	releaseUrgency   releaseUrgency
 	recallNumbers    []uint64
@@ -89,8 +90,8 @@ func (t *holdTable) releasePages(file protocol.FileID) {
 
 // restartCounts begins a connection, and returns the holds to reassert on it.
 func (t *holdTable) restartCounts() []protocol.Hold {
+	t.recallNumbers, t.cancellations = nil, nil
 	t.takeReleases()
-	t.recallNumbers = nil
 	// The previous connection's reportHolds may still be waiting on the old channels.
 	t.releasesTrigger, t.recallsTrigger = make(chan struct{}, 1), make(chan struct{}, 1)
 	holds := make([]protocol.Hold, 0, len(t.counts))

@@ -45,6 +45,16 @@ func (t *holdTable) queueRelease(file protocol.FileID, kind protocol.HoldSet, co
 	}
 }
 
+// queueCancellation takes a call that was sent to a cache age ago, and whose holds may be of any file that was recalled since.
+func (t *holdTable) queueCancellation(canceled protocol.CacheCall, age time.Duration) {
+	t.cancellations = append(t.cancellations, canceled)
+	if time.Since(t.orphanRecalledAt) <= age+orphanRecallTime || len(t.cancellations) >= maxCarriedReleaseCount {
+		t.raiseUrgency(releaseNow)
+	}
+}
+
+func (t *holdTable) hasQueuedReleases() bool { return len(t.releases)+len(t.cancellations) > 0 }
+
 // releaseUrgency is when the queued releases need a request of their own.
 type releaseUrgency uint8
 
@@ -61,7 +71,9 @@ func (t *holdTable) raiseUrgency(urgency releaseUrgency) {
 }
 
 func (t *holdTable) takeReleases() (releases []protocol.Hold) {
-	releases, t.releases, t.releaseTickCount, t.releaseUrgency = t.releases, nil, 0, releaseLazily
+	if releases, t.releases = t.releases, nil; len(t.cancellations) == 0 {
+		t.releaseTickCount, t.releaseUrgency = 0, releaseLazily
+	}
 	return releases
 }
 
@@ -76,7 +88,10 @@ func (t *holdTable) noteFinishedCall() {
 func (c *Client) enqueueWithReleasesLocked(connection *connection, pending *call) {
 	request, count := &pending.request, len(c.holds.releases)
 	mayCarry := connection.features&protocol.FeatureReleases != 0 && (request.Op == protocol.OpPing || !request.Op.IsControl())
-	if mayCarry && count > 0 && count <= maxCarriedReleaseCount {
+	if mayCarry && count <= maxCarriedReleaseCount && c.holds.hasQueuedReleases() {
+		if request.Op == protocol.OpPing {
+			request.CanceledCalls, c.holds.cancellations = c.holds.cancellations, nil
+		}
 		request.Holds = c.holds.takeReleases()
 		defer func() { request.Holds = nil }() // a retransmission must not release them again
 	}
@@ -106,14 +121,14 @@ func (t *holdTable) noteRecall(recall *protocol.Recall) {
 			}
 		}
 	}
-	if len(t.releases) > 0 {
+	if t.hasQueuedReleases() {
 		t.raiseUrgency(releaseNow)
 	}
 }
 
 // ageReleases runs once in each monitorInterval.
 func (t *holdTable) ageReleases() {
-	if len(t.releases) == 0 {
+	if !t.hasQueuedReleases() {
 		return
 	}
 	if t.releaseTickCount++; t.releaseTickCount >= lazyReleaseTickCount {
@@ -168,6 +183,8 @@ func (c *Client) sendReleases(connection *connection, mayDelay bool) bool {
 }
 
 func (c *Client) sendReleasesLocked(connection *connection) {
+	canceled := c.holds.cancellations
+	c.holds.cancellations = nil
 	releases, recallNumbers := c.holds.takeReleases(), c.holds.recallNumbers
 	c.holds.recallNumbers = nil
 	if !connection.isReasserted { // a release removes the previous connection's hold too
@@ -175,9 +192,10 @@ func (c *Client) sendReleasesLocked(connection *connection) {
 		c.holds.releases = slices.DeleteFunc(slices.Clone(releases), func(hold protocol.Hold) bool { return !isReference(hold) })
 		releases = slices.DeleteFunc(releases, isReference)
 	}
-	for len(releases)+len(recallNumbers) > 0 {
+	for len(releases)+len(recallNumbers)+len(canceled) > 0 {
 		count := min(len(releases), protocol.MaxHoldsPerCall)
-		request := &protocol.Request{Op: protocol.OpRelease, Holds: releases[:count]}
+		request := &protocol.Request{Op: protocol.OpRelease, Holds: releases[:count], CanceledCalls: canceled}
+		canceled = nil
 		if releases = releases[count:]; len(releases) == 0 && len(recallNumbers) > 0 { // the server releases Holds first
 			request.Offset, recallNumbers = recallNumbers[0], recallNumbers[1:]
 		}

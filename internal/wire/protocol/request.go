@@ -22,7 +22,7 @@ type Request struct {
 	WaitTime  time.Duration
 	// Attachment is not zero in a request to a cache, and zero in any other.
 	Attachment uint32
-	// CanceledCalls are only for an OpRelease to a server with FeatureCaches.
+	// CanceledCalls are only for an OpRelease or OpPing to a server with FeatureCaches.
 	CanceledCalls []CacheCall
 
 	Op    Op
