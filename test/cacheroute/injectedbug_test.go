@@ -78,7 +78,7 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestReadsWaitWhileSeveralCachesAreSilent", "(suspectCount > 1 ||", "(suspectCount > 100 ||",
 	},
 	"a slow primary times calls out": {
-		"TestSlowValidationsSendNoDataToThePrimary", " && now.Sub(e.attachment.stallSeenAt) > stallMemory", "",
+		"TestSlowValidationsSendNoDataToThePrimary", " && state.answeredAt.Sub(e.attachment.stallSeenAt) > stallMemory", "",
 	},
 	"heartbeats do not back off": {
 		"TestHeartbeatsBackOff", "max(firstDelay, min(age, maxHeartbeatDelay))", "firstDelay",

@@ -124,7 +124,7 @@ func (l *link) checkCallsLocked(now time.Time) time.Duration {
 			heartbeatAt = state.answeredAt.Add(max(firstDelay, min(age, maxHeartbeatDelay)))
 		}
 		switch {
-		case now.Sub(e.sentAt) >= callTimeout && now.Sub(e.attachment.stallSeenAt) > stallMemory:
+		case now.Sub(e.sentAt) >= callTimeout && state.answeredAt.Sub(e.attachment.stallSeenAt) > stallMemory:
 			e.call.router.counters.TimeoutCount.Add(1)
 			e.call.moveToPrimaryLocked()
 		case now.Before(heartbeatAt):
