@@ -79,7 +79,7 @@ func (l *cacheLink) startForward(request *cachewire.Request, e *executor) {
 		*call.Request = *forwarded
 		client.main.prepareCall(call, metrics.ReadClock())
 		client.forwardCount.Add(1)
-		if l.startJob(client.main.getOwner(call.Request), forwarded.Length, func(job *linkJob) {
+		if l.startJob(client.main.getOwner(call.Request), l.forwardTokens, forwarded.Length, func(job *linkJob) {
 			response.Forward.IsDeclined = !client.executeForward(call, job)
 			response.Forward.Reply = call.Reply
 			client.forwardCount.Add(-1)

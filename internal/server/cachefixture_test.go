@@ -27,6 +27,13 @@ type cacheFixture struct {
 }
 
 func startCacheFixture(t *testing.T, fileSystem string) *cacheFixture {
+	f := startHotPrimary(t, fileSystem)
+	f.cache = f.connectCache()
+	return f
+}
+
+// startHotPrimary leaves cache nil.
+func startHotPrimary(t *testing.T, fileSystem string) *cacheFixture {
 	f := new(cacheFixture)
 	f.allowedCaches.Store(&[]string{"cache"})
 	f.fixture = startFixture(t, fileSystem, func(options *Options) {
@@ -37,7 +44,6 @@ func startCacheFixture(t *testing.T, fileSystem string) *cacheFixture {
 			}
 		}
 	})
-	f.cache = f.connectCache()
 	waitForClockTick()
 	return f
 }

@@ -28,11 +28,13 @@ const (
 // wait for no token, and starts a goroutine for each fill and forward.
 type cacheLink struct {
 	*cachePeer
-	stream     *rpc.Conn
-	jobTokens  tokens
-	bulkTokens tokens         // as in connection
-	jobs       sync.WaitGroup // also counts a goroutine that is the reader
-	end        context.CancelCauseFunc
+	stream    *rpc.Conn
+	jobTokens tokens
+	// Those for large replies are separate, so that the fills, which serve many calls each, wait behind few forwards.
+	fillTokens, forwardTokens tokens
+	sendLimiter               *rpc.SendLimiter // nil on the first link
+	jobs                      sync.WaitGroup   // also counts a goroutine that is the reader
+	end                       context.CancelCauseFunc
 
 	socket   *eventloop.Socket // nil unless a loop has the link
 	readerMu sync.Mutex        // as in connection
@@ -50,7 +52,7 @@ type cacheLink struct {
 
 // ServeCacheLink serves a link from the server host, which is authenticated, until it ends.
 func (s *Server) ServeCacheLink(socket net.Conn, host string) {
-	l := &cacheLink{stream: rpc.NewConnSize(socket, linkInputSize), jobTokens: make(tokens, maxLinkJobCount), bulkTokens: make(tokens, maxBulkCount)}
+	l := &cacheLink{stream: rpc.NewConnSize(socket, linkInputSize), jobTokens: make(tokens, maxLinkJobCount), fillTokens: make(tokens, maxBulkCount), forwardTokens: make(tokens, maxBulkCount/4)}
 	defer l.stream.Close()
 	timeout := time.AfterFunc(handshakeTimeout, l.stream.Close)
 	var hello cachewire.Hello
@@ -79,7 +81,9 @@ func (s *Server) runCacheLink(l *cacheLink, host string, hello *cachewire.Hello)
 	defer served.caches.removeLink(peer)
 	ctx, end := context.WithCancelCause(peer.ctx)
 	l.cachePeer, l.end = peer, end
-	if hello.IsFirst && l.stream.CanAttach() { // the others carry data, which would delay a loop's connections
+	if !hello.IsFirst { // it carries data, which would delay a loop's connections
+		l.sendLimiter = rpc.NewSendLimiter(l.stream)
+	} else if l.stream.CanAttach() {
 		if l.socket, err = l.stream.Attach(s.loops.AddSocketInTurn, l); err != nil {
 			end(err)
 		}
@@ -118,26 +122,29 @@ func (s *Server) acquireVolumeForCache(name string) *servedVolume {
 
 // linkJob has the tokens of a fill or a forward.
 type linkJob struct {
-	link *cacheLink
 	// releaseVolumeToken precedes anything that a cache or a client can delay. It may be called repeatedly.
 	releaseVolumeToken func()
-	hasBulkToken       bool
+	bulkTokens         tokens // the job has one of these, unless this is nil
 }
 
 // startJob runs execute with the tokens for a reply of replySize bytes, and then flushes. It returns false if the link has too many jobs.
-func (l *cacheLink) startJob(owner fairqueue.Owner, replySize uint64, execute func(*linkJob)) bool {
+func (l *cacheLink) startJob(owner fairqueue.Owner, bulkTokens tokens, replySize uint64, execute func(*linkJob)) bool {
 	if !l.jobTokens.tryAcquire() {
 		return false
 	}
 	l.hasStartedJob = true
 	l.jobs.Go(func() {
 		defer func() { <-l.jobTokens }()
-		job := &linkJob{link: l, releaseVolumeToken: func() {}}
+		job := &linkJob{releaseVolumeToken: func() {}}
 		defer job.releaseTokens()
 		if replySize > maxSmallReplySize {
-			if job.hasBulkToken = l.bulkTokens.acquireUntil(l.ctx); !job.hasBulkToken {
+			if !bulkTokens.acquireUntil(l.ctx) {
 				return
 			}
+			job.bulkTokens = bulkTokens
+		}
+		if l.sendLimiter != nil {
+			l.sendLimiter.NoteOutput()
 		}
 		l.stream.WaitForSpace()
 		if release, hasToken := l.hub.volume.reads.acquire(l.ctx, owner); hasToken {
@@ -152,9 +159,9 @@ func (l *cacheLink) startJob(owner fairqueue.Owner, replySize uint64, execute fu
 }
 
 func (j *linkJob) releaseTokens() {
-	if j.releaseVolumeToken(); j.hasBulkToken {
-		<-j.link.bulkTokens
-		j.hasBulkToken = false
+	if j.releaseVolumeToken(); j.bulkTokens != nil {
+		<-j.bulkTokens
+		j.bulkTokens = nil
 	}
 }
 
@@ -163,7 +170,7 @@ var fillOwner = fairqueue.Owner{UID: math.MaxUint32}
 
 func (l *cacheLink) startFill(request *cachewire.Request) {
 	response, fill := &cachewire.Response{Kind: cachewire.KindFill, ID: request.ID}, &request.Fill
-	isStarted := fill.Length <= protocol.MaxDataSize && l.startJob(fillOwner, fill.Length, func(job *linkJob) {
+	isStarted := fill.Length <= protocol.MaxDataSize && l.startJob(fillOwner, l.fillTokens, fill.Length, func(job *linkJob) {
 		var storage protocol.Reply
 		defer storage.Recycle()
 		switch filler := l.hub.volume.GetFiller(); fill.Kind { //nolint:exhaustive // The others have no data.

@@ -143,8 +143,7 @@ func TestLoadAndStatisticsIncludeCaches(t *testing.T) {
 }
 
 func TestLinkDoesNotBlockItsLoop(t *testing.T) {
-	f := startCacheFixture(t, "ext4")
-	t.Cleanup(f.server.loops.Close)
+	f := startHotPrimary(t, "ext4")
 	f.server.loops = eventloop.NewGroup(1, f.server.newProcessor)
 	cache, mount := f.connectCache(), f.connectMount()
 	neighbor, _ := f.connectTLS()

@@ -25,16 +25,8 @@ func (s *TrafficSample) GetMaxSize() uint64 { return max(s.receivedSize, s.ackno
 // SampleTraffic replaces previous, and reports whether the connection has transferred data
 // since then, even less than a frame. It never blocks, and returns false without TCP.
 func (c *Conn) SampleTraffic(previous *TrafficSample) (isTransferring bool) {
-	s := findLayer[*socket](c.stream)
-	if s == nil {
-		return false
-	}
-	raw, _ := s.SyscallConn() // fails only for a nil connection
-	if file := s.directFile.Load(); file != nil {
-		raw, _ = file.SyscallConn()
-	}
-	_ = raw.Control(func(descriptor uintptr) { // fails only after Close
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	c.controlSocket(func(descriptor int) {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err != nil {
 			return
 		}
@@ -44,6 +36,19 @@ func (c *Conn) SampleTraffic(previous *TrafficSample) (isTransferring bool) {
 		*previous = TrafficSample{info.Bytes_received, info.Bytes_acked, info.Unacked > 0 || info.Notsent_bytes > 0}
 	})
 	return isTransferring
+}
+
+// controlSocket calls use with the TCP socket, unless there is none or it is closed.
+func (c *Conn) controlSocket(use func(descriptor int)) {
+	s := findLayer[*socket](c.stream)
+	if s == nil {
+		return
+	}
+	raw, _ := s.SyscallConn() // fails only for a nil connection
+	if file := s.directFile.Load(); file != nil {
+		raw, _ = file.SyscallConn()
+	}
+	_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) }) // fails only after Close
 }
 
 // ReadInputAge returns the time since data last arrived, even if it is unread. It is unknown for a connection that cannot be polled.
