@@ -76,6 +76,8 @@ type connection struct {
 	signer *auth.Signer
 	// isReplaying: the Welcome required a replay, and no other request has arrived. The reader owns it.
 	isReplaying bool
+	// lastCarrierTag keeps a duplicate of a mutation from releasing its carried holds again. The reader owns it.
+	lastCarrierTag uint64
 }
 
 func newConnection(server *Server, socket net.Conn, host string) *connection {

@@ -40,7 +40,8 @@ func (c *connection) dispatch(call *volume.Call) *task {
 
 // releaseCarriedHolds implements FeatureReleases. It runs once for each request, before the reader handles the next.
 func (c *connection) releaseCarriedHolds(request *protocol.Request) {
-	if request.Op != protocol.OpReassert && request.Op != protocol.OpRelease {
+	if len(request.Holds) > 0 && request.Op != protocol.OpReassert && request.Op != protocol.OpRelease && request.Tag > c.lastCarrierTag {
+		c.lastCarrierTag = request.Tag
 		for _, hold := range request.Holds {
 			c.link.Account.Release(hold)
 		}

@@ -25,6 +25,8 @@ func TestCarriedHoldsAreReleasedOnce(t *testing.T) {
 		carrier.Holds = []protocol.Hold{{File: file, Kind: protocol.HoldRead, Count: 1}}
 		for _, holderCount := range []int{1, 0} {
 			holder.makeCall(carrier)
+			holder.lastTag--
+			holder.makeCall(carrier) // a duplicate
 			holder.requireSuccess(protocol.Request{Op: protocol.OpPing})
 			require.Len(t, observer.main.link.Account.FindOthers(file, protocol.HoldRead), holderCount, carrier.Op)
 		}

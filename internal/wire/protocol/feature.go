@@ -10,5 +10,6 @@ const (
 	// FeatureCaches: the client takes Reply.Caches, and the server takes Request.CanceledCalls.
 	FeatureCaches Features = 1 << iota
 	// FeatureReleases: the server releases the Holds of any request except an OpReassert, when it reads the request.
+	// The tags of such requests must increase.
 	FeatureReleases
 )
