@@ -44,7 +44,7 @@ func (e *executor) tryAnswer(c *connection, request *protocol.Request, arrival t
 	} else if !e.tryRead(c, call) {
 		return false
 	}
-	c.volume.RecordCall(call, arrival)
+	c.volume.RecordImmediateCall(call, arrival)
 	if c.volume.HasLease() { // after the reply was computed
 		c.enqueueFrame(&call.Reply)
 	} else {

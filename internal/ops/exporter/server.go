@@ -6,6 +6,7 @@ import (
 	"nelmark.example/nelfs/internal/server"
 	"nelmark.example/nelfs/internal/server/cache"
 	"nelmark.example/nelfs/internal/storage/volume"
+	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 // Server is the Source for a server.
@@ -84,6 +85,11 @@ func (s *samples) addReplica(replica failover.Status) {
 
 func (s *samples) addVolume(statistics volume.Statistics) {
 	s.addCalls(statistics.Calls)
+	for op, count := range statistics.Calls.ImmediateCalls {
+		if count > 0 || protocol.Op(op) == protocol.OpLookup {
+			s.withLabel("op", protocol.Op(op).String()).addCounter("immediate_calls_total", "Those of calls_total that an event loop has answered from memory, without a lock.", count)
+		}
+	}
 	s.addCounter("duplicate_calls_total", "Retransmitted mutations that were answered from the reply table.", statistics.DuplicateCount)
 	s.addGauge("busy_slots", "Session slots whose mutation is running.", float64(statistics.BusySlotCount))
 	s.addGauge("sessions", "Sessions, connected or not.", float64(statistics.SessionCount))

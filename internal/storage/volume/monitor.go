@@ -35,3 +35,9 @@ func (v *Volume) RecordCall(call *fscall.Call, start time.Duration) {
 	v.monitor.readers.recordCall(call)
 	v.monitor.calls.Record(call.Session, call.Request, &call.Reply, start)
 }
+
+// RecordImmediateCall is RecordCall for a call that needed no goroutine.
+func (v *Volume) RecordImmediateCall(call *fscall.Call, start time.Duration) {
+	v.RecordCall(call, start)
+	v.monitor.calls.CountImmediate(call.Request.Op)
+}

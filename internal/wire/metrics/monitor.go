@@ -61,7 +61,7 @@ type shard struct {
 	_                     cpu.CacheLinePad
 	durations             [ClassCount]Histogram
 	readSize, writtenSize atomic.Uint64
-	calls                 [opCount]atomic.Uint64
+	calls, immediateCalls [opCount]atomic.Uint64
 	errors                [errnoCount]atomic.Uint64
 	_                     cpu.CacheLinePad
 }
@@ -119,6 +119,11 @@ func (m *Monitor[Source]) Record(source Source, request *protocol.Request, reply
 	return duration
 }
 
+// CountImmediate notes that an event loop has answered a call itself. Record counts that call too.
+func (m *Monitor[Source]) CountImmediate(op protocol.Op) {
+	m.getShard().immediateCalls[min(op, opCount-1)].Add(1)
+}
+
 func (m *Monitor[Source]) getShard() *shard {
 	index := shardIndexes.Get()
 	shardIndexes.Put(index)
@@ -156,7 +161,7 @@ func (m *Monitor[Source]) changeWatchers(change func([]*func(Source, Call)) []*f
 
 // Counts is the sum of a Monitor's shards.
 type Counts struct {
-	Calls                 [opCount]uint64    // by protocol.Op
+	Calls, ImmediateCalls [opCount]uint64    // by protocol.Op
 	Errors                [errnoCount]uint64 // by unix.Errno
 	Durations             [ClassCount]Distribution
 	ReadSize, WrittenSize uint64
@@ -171,6 +176,7 @@ func (m *Monitor[Source]) ReadCounts() *Counts {
 			continue
 		}
 		for op := range sum.Calls {
+			sum.ImmediateCalls[op] += counts.immediateCalls[op].Load() // first, since it is counted last
 			sum.Calls[op] += counts.calls[op].Load()
 		}
 		for errno := range sum.Errors {
