@@ -206,7 +206,7 @@ func (c *Client) monitorConnection(connection *connection) {
 		}
 		c.holds.ageReleases()
 		c.forgetRecallsLocked(connection)
-		c.noteTickLocked(connection, time.Now())
+		connection.ownDelay.noteTick(time.Now())
 		hasStalledCall := c.outage.limit.stalledCount > 0
 		isPinging := ping != nil && c.calls[ping.request.Tag] == ping
 		c.checkCongestionLocked(connection, isPinging)

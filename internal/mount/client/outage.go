@@ -25,8 +25,7 @@ type outage struct {
 	nextProbe      time.Time
 	// hasAbandonedMove: no reply has arrived since a rename or rmdir was abandoned.
 	hasAbandonedMove bool
-	ignoresNotices   bool      // see endQueueProgress
-	lateTickTime     time.Time // see isRunningLateLocked
+	ignoresNotices   bool // see endQueueProgress
 	limit            systemCallLimit
 	kills            killWatch
 	progress         atomic.Pointer[Progress] // written under Client.mu

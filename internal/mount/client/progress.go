@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"time"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -34,8 +35,14 @@ type schedulingDelay struct {
 	lastDelay time.Duration
 }
 
+// lateTickTime is the latest tick of any Client that was more than maxFrameGap late. Go's
+// scheduler is not fair, so one Client's ticks can be on time while its replies stay unread.
+var lateTickTime atomic.Pointer[time.Time]
+
 func (d *schedulingDelay) noteTick(now time.Time) {
-	d.lastTick, d.lastDelay = now, d.getOverdueTime(now)
+	if d.lastTick, d.lastDelay = now, d.getOverdueTime(now); d.lastDelay > maxFrameGap {
+		lateTickTime.Store(new(now))
+	}
 }
 
 func (d *schedulingDelay) getOverdueTime(now time.Time) time.Duration {
@@ -49,17 +56,13 @@ func (d *schedulingDelay) get(now time.Time) time.Duration {
 	return max(d.lastDelay, d.getOverdueTime(now))
 }
 
-// noteTickLocked runs at each tick of monitorConnection.
-func (c *Client) noteTickLocked(connection *connection, now time.Time) {
-	if connection.ownDelay.noteTick(now); connection.ownDelay.lastDelay > maxFrameGap {
-		c.outage.lateTickTime = now
-	}
-}
-
 // isRunningLateLocked reports whether this process is, or just was, stopped or without CPU time for longer than maxFrameGap.
 // Replies may then be unread and requests unsent, so a silence shows nothing about the server.
 func (c *Client) isRunningLateLocked(now time.Time) bool {
-	return now.Sub(c.outage.lateTickTime) < maxFrameGap || c.connection != nil && c.connection.ownDelay.getOverdueTime(now) > maxFrameGap
+	if late := lateTickTime.Load(); late != nil && now.Sub(*late).Abs() < maxFrameGap {
+		return true
+	}
+	return c.connection != nil && c.connection.ownDelay.getOverdueTime(now) > maxFrameGap
 }
 
 // Progress is what the server's progress reports have shown so far.

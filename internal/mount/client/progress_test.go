@@ -137,6 +137,7 @@ func TestCallOutlastsTheClientsOwnDelay(t *testing.T) {
 	const delay = CallTimeout + 10*time.Second
 	for _, isAnswered := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
+			defer lateTickTime.Store(nil)
 			var tickCount, dialCount atomic.Int32
 			start := time.Now()
 			serve := func(stream *rpc.Conn) {
