@@ -19,6 +19,7 @@ import (
 
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/storage/lockorder"
+	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/readpath"
 	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
@@ -159,7 +160,8 @@ func (f *Filler) fillListing(file *tree.File, request *cachewire.Fill, result *c
 		return err
 	}
 	defer release()
-	result.Listing, err = f.Listings.ReadEntries(directory, request.Offset, request.Length)
+	directory.Attributes = file.Attributes
+	result.Listing, err = f.Listings.ReadEntries(directory, &readdir.Request{Offset: request.Offset, Size: request.Length}) // the forwarded call scans
 	return err
 }
 

@@ -3,90 +3,46 @@ package readdir
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/google/btree"
+	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/sys/membuffer"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
 const (
-	// DefaultCapacity has room for two directories of a million names.
-	DefaultCapacity    = 256 << 20
-	listedNameSize     = 80  // bytes in the tree, besides the name
-	emptyWindowSize    = 512 // bytes
 	listingIdleTimeout = 5 * time.Minute
 	// idleScanRatio: a window that was not read for this many times the duration
 	// of its scan may be evicted. Repeating the scan then adds at most 5%.
 	idleScanRatio = 20
 )
 
-// largeScans bounds the scans of all volumes that may each hold half the capacity until they end.
-var largeScans = make(chan struct{}, 4)
-
-// listingWindow has every name of a directory whose offset is in [low, high).
-type listingWindow struct {
-	low, high uint64
-	names     *btree.BTreeG[listedName]
-	size      int64  // bytes of names
-	cursor    uint64 // where the latest read began, or high if it reached the end
-	usedAt    time.Time
-	scanTime  time.Duration
-}
-
-func (w *listingWindow) contains(offset uint64) bool { return w.low <= offset && offset < w.high }
-
-// put returns how much the window has grown.
-func (w *listingWindow) put(listed listedName) (growth int64) {
-	if _, isReplaced := w.names.ReplaceOrInsert(listed); !isReplaced {
-		growth = listedNameSize + int64(len(listed.name))
-	}
-	w.size += growth
-	return growth
-}
-
-func (w *listingWindow) remove(listed listedName) {
-	w.names.Delete(listed)
-	w.size -= listedNameSize + int64(len(listed.name))
-}
-
-// shrink narrows the range to the names that will be read next: first it drops those before the cursor.
-func (w *listingWindow) shrink(size int64) {
-	for w.size > size {
-		first, _ := w.names.Min()
-		last, _ := w.names.Max()
-		switch {
-		case first.offset < w.cursor:
-			w.remove(first)
-			w.low = first.offset + 1
-		case last.offset > first.offset:
-			w.remove(last)
-			w.high = last.offset
-		default:
-			return
-		}
-	}
-}
+// GetDefaultCapacity returns a sixteenth of the memory, and at least 256 MiB. A directory is scanned once
+// if its names fit in half of that, which on a server with 64 GiB is 30 million of 30 bytes.
+var GetDefaultCapacity = sync.OnceValue(func() int64 {
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // fails only for an invalid address
+	return int64(max(min(machine.Totalram*uint64(machine.Unit), membuffer.ReadMemoryLimit())/16, 256<<20))
+})
 
 // directoryListing is what the cache has of one directory.
-// Lock order: the directory's inode, scanMu, cache.trimMu, mu.
+// Lock order: the directory's inode, cache.trimMu, mu.
 type directoryListing struct {
-	scanMu     sync.Mutex // held by a reader, so that concurrent ones share a scan
 	mu         sync.Mutex
 	windows    []*listingWindow // they do not overlap
 	generation uint64           // of the volume's watch; no window is older
+	scan       *runningScan     // nil if there is none
 }
 
-// expireWindows drops the windows that may have been scanned before generation.
-func (l *directoryListing) expireWindows(generation uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.generation < generation {
-		l.windows, l.generation = nil, generation
+// findUsableWindow returns the window from which request continues, or nil.
+func (l *directoryListing) findUsableWindow(request *Request) *listingWindow {
+	if l.generation < request.generation {
+		return nil
 	}
+	return l.findWindow(request.nameOffset)
 }
 
 func (l *directoryListing) findWindow(offset uint64) *listingWindow {
@@ -100,17 +56,16 @@ func (l *directoryListing) findWindow(offset uint64) *listingWindow {
 func (l *directoryListing) findGapEnd(offset uint64) uint64 {
 	end := uint64(endOffset)
 	for _, w := range l.windows {
-		if w.low > offset {
-			end = min(end, w.low)
+		if w.getLow() > offset {
+			end = min(end, w.getLow())
 		}
 	}
 	return end
 }
 
 // cache has the sorted names of directories that do not fit in one reply.
-// It is exact: a window is scanned
-// and read under the directory's List lock, and a mutation marks its names as
-// stale under the Parent lock, which excludes that. expireWindows covers other processes' changes.
+// It is exact: a window is read under the directory's List lock, and a mutation marks its names as stale under the
+// Parent lock, which excludes that. Generations cover other processes' changes.
 //
 // Listings that need more than the capacity share it equally. Each then scans
 // its directory once for every share of names, not once for every reply.
@@ -159,10 +114,13 @@ func (l *Lister) ExpireName(directory protocol.FileID, name string) {
 	if listing == nil || name == "" {
 		return
 	}
-	listed := listedName{offset: l.newNameHasher().getOffset(name), name: strings.Clone(name), isStale: true}
+	listed := listedName{offset: l.newNameHasher().getOffset(name), name: name, isStale: true}
 	listing.mu.Lock()
 	if window := listing.findWindow(listed.offset); window != nil {
 		l.size.Add(window.put(listed))
+	}
+	if listing.scan != nil {
+		listing.scan.window.put(listed)
 	}
 	listing.mu.Unlock()
 	l.limitSize()
@@ -199,12 +157,11 @@ func (c *cache) trim(target int64) {
 		listing.mu.Lock()
 		for _, w := range listing.windows {
 			idleTime := time.Since(w.usedAt)
-			candidates = append(candidates, candidate{listing, w, emptyWindowSize + w.size, idleTime, w.cursor < w.high && idleTime <= idleScanRatio*w.scanTime})
+			candidates = append(candidates, candidate{listing, w, emptyWindowSize + w.size, idleTime, !w.isRead || w.cursor < w.high && idleTime <= idleScanRatio*w.scanTime})
 			total += emptyWindowSize + w.size
 		}
-		if len(listing.windows) == 0 && listing.scanMu.TryLock() {
-			c.directories.Delete(directory)
-			listing.scanMu.Unlock()
+		if len(listing.windows) == 0 && listing.scan == nil {
+			c.directories.CompareAndDelete(directory, listing)
 		}
 		listing.mu.Unlock()
 	}

@@ -14,9 +14,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/btree"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/progress"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/storage/treewatch"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -31,22 +31,22 @@ const (
 	endOffset       = math.MaxInt64 // follows the last entry
 
 	smallDirectorySize = 4096 // one block of ext4 or XFS
-	scanBufferSize     = 32 << 10
-	maxDirentSize      = 280 // a getdents record with the longest name
+	maxDirentSize      = 280  // a getdents record with the longest name
 )
 
 // Lister lists the directories of one tree.
 type Lister struct {
 	cache
-	tree   *tree.Tree
-	watch  *treewatch.Watch
-	cipher cipher.Block // of nameHasher
+	tree     *tree.Tree
+	watch    *treewatch.Watch
+	progress *progress.Tracker
+	cipher   cipher.Block // of nameHasher
 }
 
 // NewLister returns a Lister that caches at most capacity bytes. Every replica of a volume must use the same offsetKey.
-func NewLister(listedTree *tree.Tree, watch *treewatch.Watch, offsetKey [16]byte, capacity int64) *Lister {
+func NewLister(listedTree *tree.Tree, watch *treewatch.Watch, tracker *progress.Tracker, offsetKey [16]byte, capacity int64) *Lister {
 	block, _ := aes.NewCipher(offsetKey[:]) // the key's size is valid
-	return &Lister{cache: cache{capacity: capacity}, tree: listedTree, watch: watch, cipher: block}
+	return &Lister{cache: cache{capacity: capacity}, tree: listedTree, watch: watch, progress: tracker, cipher: block}
 }
 
 // nameHasher computes CBC-MAC with AES, over the name's length and bytes. A hash
@@ -111,22 +111,33 @@ func (r *listingReply) setNextOffset(offset uint64) {
 	}
 }
 
-// ReadEntries returns the entries from offset on that fit in size bytes. The
-// caller holds the directory's List lock, and shares its descriptor with nobody.
-func (l *Lister) ReadEntries(directory *tree.File, offset, size uint64) ([]protocol.DirectoryEntry, error) {
-	if offset >= endOffset {
+// Request asks for the entries from Offset on that fit in Size bytes. All attempts of one call use the same.
+type Request struct {
+	Offset, Size uint64
+
+	nameOffset    uint64 // no name from Offset on is below it; zero before the first attempt
+	generation    uint64 // of the volume's watch, which the windows must have reached
+	directorySize uint64
+}
+
+// ErrNeedsScan means that the caller must release the directory's lock, call ScanDirectory, and try again.
+var ErrNeedsScan = errors.New("the directory's names are not in the cache")
+
+// ReadEntries is one attempt of request. The caller holds the directory's List lock, has read its attributes,
+// and shares its descriptor with nobody.
+func (l *Lister) ReadEntries(directory *tree.File, request *Request) ([]protocol.DirectoryEntry, error) {
+	if request.Offset >= endOffset {
 		return nil, nil
 	}
-	if err := directory.Stat(); err != nil {
-		return nil, err
-	}
+	var err error
+	reply := listingReply{room: int(request.Size)}
 	// An entry takes about twice as many bytes in a reply as in the directory.
-	list := l.listLargeDirectory
-	if directory.Attributes.Size <= max(size/2, smallDirectorySize) {
-		list = l.listSmallDirectory
+	if request.directorySize = directory.Attributes.Size; request.directorySize <= max(request.Size/2, smallDirectorySize) {
+		err = l.listSmallDirectory(directory, request.Offset, &reply)
+	} else {
+		err = l.listLargeDirectory(directory, request, &reply)
 	}
-	reply := listingReply{room: int(size)}
-	if err := list(directory, offset, &reply); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return reply.entries, nil
@@ -136,7 +147,7 @@ func (l *Lister) ReadEntries(directory *tree.File, offset, size uint64) ([]proto
 func (l *Lister) listSmallDirectory(directory *tree.File, offset uint64, reply *listingReply) error {
 	var names []listedName
 	hasher := l.newNameHasher()
-	err := l.scanDirectory(directory, 2*int(directory.Attributes.Size)+2*maxDirentSize, func(batch []protocol.DirectoryEntry) {
+	err := l.readBackingEntries(directory, 0, math.MaxInt64, 2*int(directory.Attributes.Size)+2*maxDirentSize, func(batch []protocol.DirectoryEntry) {
 		names = slices.Grow(names, len(batch))
 		for _, entry := range batch {
 			names = append(names, l.makeListedName(hasher, directory, entry))
@@ -167,62 +178,33 @@ func (l *Lister) makeListedName(hasher *nameHasher, directory *tree.File, entry 
 	return listed
 }
 
-// scanDirectory passes all entries to visit, in the file system's order.
-func (l *Lister) scanDirectory(directory *tree.File, bufferSize int, visit func([]protocol.DirectoryEntry)) error {
-	for offset, size := uint64(0), bufferSize; ; {
-		batch, err := directory.ReadDirectory(offset, uint64(size))
-		if len(batch) == 0 {
+// listLargeDirectory answers from the cached windows.
+func (l *Lister) listLargeDirectory(directory *tree.File, request *Request, reply *listingReply) error {
+	if request.Offset < firstNameOffset {
+		if isFull, err := l.listDots(directory, request.Offset, reply); isFull || err != nil {
 			return err
-		}
-		l.tree.Aliases.TranslateListing(batch)
-		visit(batch)
-		// A short batch is the last, unless a signal interrupted it.
-		if offset = batch[len(batch)-1].NextOffset; offset == math.MaxInt64 { // ext4's end
-			return nil
-		} else if len(batch)*maxDirentSize < size {
-			size = 2 * maxDirentSize
-		} else {
-			size = bufferSize
 		}
 	}
-}
-
-// listLargeDirectory answers from the cached window that contains offset, and scans if there is none.
-func (l *Lister) listLargeDirectory(directory *tree.File, offset uint64, reply *listingReply) error {
-	if offset < firstNameOffset {
-		if isFull, err := l.listDots(directory, offset, reply); isFull || err != nil {
-			return err
+	if request.nameOffset == 0 {
+		request.nameOffset = max(request.Offset, firstNameOffset)
+		if request.Offset < firstNameOffset { // a listing that has begun need not show later changes
+			request.generation = l.watch.Refresh()
 		}
 	}
 	listing := l.add(directory.ID)
 	defer l.limitSize()
-	listing.scanMu.Lock()
-	defer listing.scanMu.Unlock()
-	if offset < firstNameOffset { // a listing that has begun need not show later changes
-		listing.expireWindows(l.watch.Refresh())
-	}
-	dotCount := len(reply.entries)
-	for offset = max(offset, firstNameOffset); offset < endOffset && len(reply.entries) == dotCount; {
-		listing.mu.Lock()
-		window := listing.findWindow(offset)
+	listing.mu.Lock()
+	defer listing.mu.Unlock()
+	for dotCount := len(reply.entries); request.nameOffset < endOffset && len(reply.entries) == dotCount; {
+		window := listing.findUsableWindow(request)
 		if window == nil {
-			high := listing.findGapEnd(offset)
-			listing.mu.Unlock()
-			var err error
-			if window, err = l.scanWindow(directory, offset, high); err != nil {
-				return err
-			}
-			listing.mu.Lock()
-			listing.windows = append(listing.windows, window)
-			l.size.Add(emptyWindowSize + window.size)
+			return ErrNeedsScan
 		}
-		isFull, err := l.readWindow(directory, window, offset, reply)
-		offset = window.high
-		listing.mu.Unlock()
-		if isFull || err != nil {
+		if isFull, err := l.readWindow(directory, window, request.nameOffset, reply); isFull || err != nil {
 			return err
 		}
-		reply.setNextOffset(offset)
+		request.nameOffset = window.high
+		reply.setNextOffset(window.high)
 	}
 	return nil
 }
@@ -251,36 +233,12 @@ func (l *Lister) lookUpName(directory *tree.File, listed *listedName) error {
 	return err
 }
 
-// scanWindow reads the whole directory, and keeps the names from low on, below high, that a window has room for.
-func (l *Lister) scanWindow(directory *tree.File, low, high uint64) (*listingWindow, error) {
-	w := &listingWindow{low: low, high: high, names: btree.NewG(32, func(a, b listedName) bool { return compareListedNames(a, b) < 0 })}
-	hasher, start, hasSlot := l.newNameHasher(), time.Now(), false
-	err := l.scanDirectory(directory, scanBufferSize, func(batch []protocol.DirectoryEntry) {
-		for _, entry := range batch {
-			if listed := l.makeListedName(hasher, directory, entry); w.contains(listed.offset) {
-				w.put(listed)
-			}
-		}
-		w.shrink(l.capacity / 2)
-		if !hasSlot && w.size > l.capacity/256 {
-			largeScans <- struct{}{}
-			hasSlot = true
-		}
-	})
-	if hasSlot {
-		<-largeScans
-	}
-	w.scanTime = time.Since(start)
-	l.scanCount.Add(1)
-	return w, err
-}
-
 // readWindow adds the window's names from offset on, and looks the stale ones up again.
 func (l *Lister) readWindow(directory *tree.File, w *listingWindow, offset uint64, reply *listingReply) (isFull bool, err error) {
 	var found, absent []listedName
-	w.cursor, w.usedAt = offset, time.Now()
-	reply.entries = slices.Grow(reply.entries, min(w.names.Len(), max(reply.room, 0)/32))
-	w.names.AscendGreaterOrEqual(listedName{offset: offset}, func(listed listedName) bool {
+	w.cursor, w.usedAt, w.isRead = offset, time.Now(), true
+	reply.entries = slices.Grow(reply.entries, min(int(w.size), max(reply.room, 0))/listedNameSize)
+	w.listNames(offset, func(listed listedName) bool {
 		if listed.isStale {
 			if err = l.lookUpName(directory, &listed); errors.Is(err, unix.ENOENT) {
 				absent, err = append(absent, listed), nil

@@ -1,11 +1,14 @@
 package readpath
 
 import (
+	"errors"
+
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/storage/changefeed"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -48,17 +51,30 @@ func (r *Reader) ReadFile(call *fscall.Call) error {
 
 // ListDirectory executes an OpReadDirectory.
 func (r *Reader) ListDirectory(call *fscall.Call) error {
-	return r.readOpenFile(call, unix.R_OK, keylock.List, r.readDirectory)
-}
-
-// readDirectory reads a part of the entries of directory, whose List lock is held.
-func (r *Reader) readDirectory(call *fscall.Call, directory *tree.File) (err error) {
-	if err := directory.Stat(); err != nil {
+	request := readdir.Request{Offset: call.Request.Offset, Size: call.Request.Length}
+	readEntries := func(call *fscall.Call, directory *tree.File) (err error) {
+		if err := directory.Stat(); err != nil {
+			return err
+		}
+		defer r.beginRead(call.Request, directory).End()
+		call.Reply.Listing, err = r.Listings.ReadEntries(directory, &request)
 		return err
 	}
-	defer r.beginRead(call.Request, directory).End()
-	call.Reply.Listing, err = r.Listings.ReadEntries(directory, call.Request.Offset, call.Request.Length)
-	return err
+	waitForScan := func(done <-chan struct{}) { // which reports the progress
+		call.PrepareReplayWait()
+		<-done
+		call.AcquireResumeToken(r.View.ResumeTokens)
+		call.ResumeWork()
+	}
+	for {
+		err := r.readOpenFile(call, unix.R_OK, keylock.List, readEntries)
+		if !errors.Is(err, readdir.ErrNeedsScan) {
+			return err
+		}
+		if err := r.Listings.ScanDirectory(r.Resolver.GetBaseID(&call.Request.Target), &request, waitForScan); err != nil {
+			return err
+		}
+	}
 }
 
 // SeekFile executes an OpSeek.

@@ -244,7 +244,7 @@ func TestConcurrentListingsShareTheCache(t *testing.T) { synctest.Test(t, checkC
 
 func checkCacheSharing(t *testing.T) {
 	const directoryCount, entryCount = 8, 5000
-	const cachedNameSize = 80 + len("frame-0000000.exr")
+	const cachedNameSize = 40 + len("frame-0000000.exr")
 	const capacity = int64(directoryCount * entryCount * cachedNameSize / 4)
 	v := openTestVolume(t, func(options *Options) { options.ListingCapacity = capacity })
 	var directories [directoryCount]*openDirectory

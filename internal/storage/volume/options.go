@@ -69,7 +69,7 @@ func (o *Options) setDefaults() {
 	o.FlushDelay, o.SyncInterval = cmp.Or(o.FlushDelay, recordlog.DefaultFlushDelay), cmp.Or(o.SyncInterval, recordlog.DefaultSyncInterval)
 	o.MaxAliasChanges, o.PairingMargin = cmp.Or(o.MaxAliasChanges, defaultMaxAliasChanges), cmp.Or(o.PairingMargin, defaultPairingMargin)
 	o.MaxJournalSize = cmp.Or(o.MaxJournalSize, changejournal.DefaultMaxSize)
-	o.ListingCapacity = cmp.Or(o.ListingCapacity, readdir.DefaultCapacity)
+	o.ListingCapacity = cmp.Or(o.ListingCapacity, readdir.GetDefaultCapacity())
 	o.ReplayTimeout = cmp.Or(o.ReplayTimeout, visibility.DefaultReplayTimeout)
 	if o.OnRecoveryStep == nil {
 		o.OnRecoveryStep = func() {}

@@ -65,7 +65,7 @@ func (v *Volume) connectParts() {
 		Tables: v.state.Coherence, Sessions: v.state.Sessions, Holds: v.holds, Recalls: v.recalls, FileLocks: v.state.FileLocks, Keys: v.keys, Tree: v.tree,
 		View: v.view, Resolver: v.resolver, Records: v.records, Lifecycle: v.lifecycle, Logger: v.options.Logger, StartTime: v.startTime,
 	}
-	v.listings = readdir.NewLister(v.tree, v.watch, [16]byte(v.state.History.DeriveKey("directory offsets")), v.options.ListingCapacity)
+	v.listings = readdir.NewLister(v.tree, v.watch, v.progress, [16]byte(v.state.History.DeriveKey("directory offsets")), v.options.ListingCapacity)
 	v.reader = &readpath.Reader{
 		Tree: v.tree, Keys: v.keys, Watch: v.watch, Feed: v.feed, Listings: v.listings, View: v.view, Resolver: v.resolver, Coherence: v.coherence,
 		Lifecycle: v.lifecycle, Progress: v.progress, Logger: v.options.Logger, StartTime: v.startTime,
