@@ -35,13 +35,14 @@ type schedulingDelay struct {
 	lastDelay time.Duration
 }
 
-// lateTickTime is the latest tick of any Client that was more than maxFrameGap late. Go's
-// scheduler is not fair, so one Client's ticks can be on time while its replies stay unread.
-var lateTickTime atomic.Pointer[time.Time]
+// lateRunEnd follows each tick of any Client that was more than maxFrameGap late, by that delay or CallTimeout.
+// Go's scheduler is not fair, so one Client's ticks can be on time while its replies stay unread.
+var lateRunEnd atomic.Pointer[time.Time]
 
 func (d *schedulingDelay) noteTick(now time.Time) {
-	if d.lastTick, d.lastDelay = now, d.getOverdueTime(now); d.lastDelay > maxFrameGap {
-		lateTickTime.Store(new(now))
+	d.lastTick, d.lastDelay = now, d.getOverdueTime(now)
+	if end, previous := now.Add(min(d.lastDelay, CallTimeout)), lateRunEnd.Load(); d.lastDelay > maxFrameGap && (previous == nil || end.After(*previous)) {
+		lateRunEnd.Store(new(end))
 	}
 }
 
@@ -59,7 +60,7 @@ func (d *schedulingDelay) get(now time.Time) time.Duration {
 // isRunningLateLocked reports whether this process is, or just was, stopped or without CPU time for longer than maxFrameGap.
 // Replies may then be unread and requests unsent, so a silence shows nothing about the server.
 func (c *Client) isRunningLateLocked(now time.Time) bool {
-	if late := lateTickTime.Load(); late != nil && now.Sub(*late).Abs() < maxFrameGap {
+	if end := lateRunEnd.Load(); end != nil && now.Before(*end) && end.Sub(now) <= CallTimeout {
 		return true
 	}
 	return c.connection != nil && c.connection.ownDelay.getOverdueTime(now) > maxFrameGap

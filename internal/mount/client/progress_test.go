@@ -137,7 +137,8 @@ func TestCallOutlastsTheClientsOwnDelay(t *testing.T) {
 	const delay = CallTimeout + 10*time.Second
 	for _, isAnswered := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			defer lateTickTime.Store(nil)
+			defer lateRunEnd.Store(nil)
+			lateRunEnd.Store(nil)
 			var tickCount, dialCount atomic.Int32
 			start := time.Now()
 			serve := func(stream *rpc.Conn) {
@@ -172,7 +173,7 @@ func TestCallOutlastsTheClientsOwnDelay(t *testing.T) {
 				require.EqualValues(t, 1, dialCount.Load())
 			} else {
 				require.ErrorIs(t, err, unix.ETIMEDOUT)
-				require.LessOrEqual(t, time.Since(start), monitorInterval+delay+maxFrameGap+minTimeout)
+				require.LessOrEqual(t, time.Since(start), monitorInterval+delay+CallTimeout+minTimeout)
 			}
 		})
 	}
