@@ -108,13 +108,20 @@ func listImmediateRequests(p *probe, fileSystem string) (requests []protocol.Req
 	directory, file := protocol.Location{Base: opened.Entries[1].Node, Path: "file"}, protocol.Location{Base: opened.GetLastEntry().Node}
 	targets := []protocol.Location{{Path: filePath}, {Path: "show/shot"}, {Path: "show"}, {}, directory, file, {Base: directory.Base}}
 	if fileSystem != "tmpfs" { // it caches no absent names
-		targets = append(targets, protocol.Location{Path: "show/shot/absent"}, protocol.Location{Path: "absent"})
+		targets = append(targets, protocol.Location{Path: "show/shot/absent"}, protocol.Location{Path: "absent"}, protocol.Location{Path: "show/absent/file"})
+	}
+	link := protocol.Location{Base: p.callWithLocks(makePathRequest(protocol.OpLookup, "show/latest")).GetLastEntry().Node}
+	requests = append(requests, protocol.Request{Op: protocol.OpReadLink, Caller: artist, Target: link}, protocol.Request{Op: protocol.OpLookup, Caller: artist, Target: link})
+	for _, path := range []string{"show/shot/link", "show/latest", "show/latest/", "show/latest/../shot/file"} {
+		targets = append(targets, protocol.Location{Path: path})
+		requests = append(requests, makePathRequest(protocol.OpLookup, path), makePathRequest(protocol.OpAccess, path))
 	}
 	for _, user := range []protocol.Credentials{artist, outsider, {}, {MissingCapabilities: protocol.FileCapabilities}} {
 		for _, target := range targets {
 			for _, op := range []protocol.Op{protocol.OpLookup, protocol.OpOpen} {
 				requests = append(requests, protocol.Request{Op: op, Caller: user, Target: target, Flags: protocol.FlagFollow})
 			}
+			requests = append(requests, protocol.Request{Op: protocol.OpReadLink, Caller: user, Target: target})
 			for _, mask := range []uint32{unix.F_OK, unix.R_OK, unix.W_OK, unix.X_OK} {
 				requests = append(requests, protocol.Request{Op: protocol.OpAccess, Caller: user, Target: target, Mode: mask})
 			}
@@ -122,7 +129,7 @@ func listImmediateRequests(p *probe, fileSystem string) (requests []protocol.Req
 	}
 	for _, target := range targets {
 		for _, op := range []protocol.Op{protocol.OpLookup, protocol.OpOpen} {
-			requests = append(requests, protocol.Request{Op: op, Caller: impostor, Target: target})
+			requests = append(requests, protocol.Request{Op: op, Caller: impostor, Target: target, Flags: protocol.FlagFollow})
 		}
 	}
 	for _, offset := range []uint64{0, 4095, fileSize - 1, fileSize, 2 * fileSize} {
@@ -181,7 +188,7 @@ func TestUnusualCallsAreDeclined(t *testing.T) {
 	forged.Target.Base.ID = p.callWithLocks(unlisted).GetLastEntry().Node.ID
 	unlisted.Caller.UID = 999
 	requests := []protocol.Request{forged, unlisted}
-	for _, path := range []string{"show/shot/link", "show/../show", "show/shot/", "show//shot", "/", "/show", "..", "../state", "show/..", ".", filePath + "/x", filePath + "\x00x", "private/file"} {
+	for _, path := range []string{"show/../show", "show/shot/", "show//shot", "/", "/show", "..", "../state", "show/..", ".", filePath + "/x", filePath + "\x00x", "private/file"} {
 		requests = append(requests, makePathRequest(protocol.OpLookup, path))
 	}
 	p.warmUp(asRoot(makePathRequest(protocol.OpLookup, "private/file")))
@@ -192,6 +199,18 @@ func TestUnusualCallsAreDeclined(t *testing.T) {
 		}
 	}
 	require.Nil(t, p.tryCall(makePathRequest(protocol.OpLookup, "show/shot/unseen")), "the name needs a read of its directory")
+}
+
+func TestSymlinkThatNeedsTheDiskIsDeclined(t *testing.T) {
+	f := startFixture(t, "ext4")
+	p := f.newProbe(identity.NewChecker())
+	p.warmUp(makePathRequest(protocol.OpLookup, "show/latest"))
+	request := makePathRequest(protocol.OpReadLink, "show/latest")
+	require.Nil(t, p.tryCall(request), "no call has read the target's block")
+	p.warmUp(request)
+	require.NoError(t, unix.Lutimes(f.export+"/show/latest", []unix.Timeval{{}, {}}))
+	p.warmUp(makePathRequest(protocol.OpLookup, "show/latest"))
+	require.Nil(t, p.tryCall(request), "the atime is due")
 }
 
 func makeRename(source, destination string) protocol.Request {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -99,7 +100,11 @@ func (f *fixture) createTree() {
 		content[index] = byte(index % 251)
 	}
 	require.NoError(t, os.MkdirAll(filepath.Join(f.export, "show/shot"), 0o755))
-	require.NoError(t, os.Symlink("file", filepath.Join(f.export, "show/shot/link")))
+	for name, target := range map[string]string{"show/shot/link": "file", "show/latest": strings.Repeat("./", 300) + "shot"} {
+		path := filepath.Join(f.export, name)
+		require.NoError(t, os.Symlink(target, path))
+		require.NoError(t, unix.Lutimes(path, []unix.Timeval{{Sec: time.Now().Add(time.Hour).Unix()}, {}}))
+	}
 	require.NoError(t, os.Mkdir(filepath.Join(f.export, "private"), 0o700))
 	for _, name := range []string{filePath, "show/shot/other", "private/file"} {
 		path := filepath.Join(f.export, name)

@@ -46,7 +46,7 @@ func (f *fixture) connectTLS() (*testClient, net.Conn) {
 func (c *testClient) requireService() {
 	for range 3 {
 		c.requireSuccess(makePathRequest(protocol.OpLookup, "show/shot/other"))
-		c.requireSuccess(makePathRequest(protocol.OpReadLink, "show/shot/link"))
+		c.requireSuccess(makePathRequest(protocol.OpListXattrs, "show/shot/link"))
 		c.requireSuccess(protocol.Request{Op: protocol.OpCancel})
 	}
 }

@@ -66,6 +66,13 @@ func (w *Workspace) refreshWatch(watch *treewatch.Watch) (generation uint64, isC
 	return w.generation, w.isWatchCurrent
 }
 
+func (w *Workspace) getDataBuffer() []byte {
+	if w.data == nil {
+		w.data = make([]byte, MaxImmediateDataSize)
+	}
+	return w.data
+}
+
 func (w *Workspace) reportStep(step string) {
 	if w.OnStep != nil {
 		w.OnStep(step)
@@ -87,7 +94,7 @@ func IsImmediate(request *protocol.Request) bool {
 		return false
 	}
 	switch request.Op { //nolint:exhaustive // No other is.
-	case protocol.OpLookup, protocol.OpAccess:
+	case protocol.OpLookup, protocol.OpAccess, protocol.OpReadLink:
 		return true
 	case protocol.OpOpen:
 		return request.OpenFlags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) == unix.O_RDONLY
@@ -171,6 +178,7 @@ func (r *Reader) tryLookUp(w *Workspace, call *fscall.Call, user *fscall.User, b
 	if !isWatchCurrent || !isKnown {
 		return declined
 	}
+	path = known.GetPathToLast() // a longer one ends there, unless that is a directory which the cache lacks
 	p := namedPath{KnownPath: known, nameVersion: r.Keys.GetVersion(lockorder.MakeNameLock(known.Last.Parent, known.Last.Name, keylock.Read).Key)}
 	if user.Claimed != nil && !r.maySearchAsClaimed(w, user, &p, path) {
 		return declined
@@ -220,12 +228,24 @@ func (r *Reader) isSettled(file *tree.File) bool {
 	return r.View.IsDurable(file.ID) && !r.Coherence.HasPageOwner(file.ID)
 }
 
-// tryInspect completes a lookup, access or open of file, which was found at path, or is the base if that is nil.
+// tryInspect completes a lookup, access, open or readlink of file, which was found at path, or is the base if that is nil.
 func (r *Reader) tryInspect(w *Workspace, call *fscall.Call, user *fscall.User, file *tree.File, path *namedPath) outcome {
 	version, reply := r.getInodeVersion(file.ID), &call.Reply
-	isUsable := r.isSettled(file) && r.View.TryStat(file) && file.Attributes.LinkCount > 0 && file.Attributes.GetType() != unix.S_IFLNK
+	isUsable := r.isSettled(file) && r.View.TryStat(file) && file.Attributes.LinkCount > 0
+	isLink, isLast := file.Attributes.GetType() == unix.S_IFLNK, path == nil || path.IsComplete()
 	w.reportStep("type-known")
-	if isUsable && !r.proveReadAccess(w, call.Request, user, file, path) {
+	switch {
+	case !isUsable:
+	case isLink && path != nil && (!isLast || call.Request.Flags&protocol.FlagFollow != 0):
+		reply.Data, isUsable = r.Tree.TryReadLink(file, w.getDataBuffer())
+		call.SetError(fscall.ErrSymlink)
+	case !isLast:
+		isUsable = false
+	case call.Request.Op == protocol.OpReadLink && isLink:
+		reply.Data, isUsable = r.Tree.TryReadLink(file, w.getDataBuffer())
+	case call.Request.Op == protocol.OpReadLink:
+		reply.Errno = unix.EINVAL
+	case !r.proveReadAccess(w, call.Request, user, file, path):
 		reply.Errno, isUsable = checkTarget(call.Request, user, file)
 	}
 	var holds protocol.HoldSet
@@ -311,10 +331,7 @@ func (r *Reader) tryReadData(w *Workspace, call *fscall.Call, file *tree.File) o
 	fileSize := file.Attributes.Size
 	size := min(request.Length, fileSize-min(fileSize, request.Offset))
 	if isUsable = isUsable && size <= MaxImmediateDataSize; isUsable {
-		if w.data == nil {
-			w.data = make([]byte, MaxImmediateDataSize)
-		}
-		if call.Reply.Data = w.data[:size]; request.Mode == protocol.ReadPart {
+		if call.Reply.Data = w.getDataBuffer()[:size]; request.Mode == protocol.ReadPart {
 			call.Reply.Count = r.GetDataVersion(file.ID)
 		}
 		w.reportStep("size-known")

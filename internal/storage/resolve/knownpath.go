@@ -58,12 +58,12 @@ func (r *Resolver) FindKnownPath(call *fscall.Call, base *tree.File, storage *Pa
 	return p, nil
 }
 
-// TryFindKnownPath is FindKnownPath for a path whose directories are all cached with their attributes, and for a thread
+// TryFindKnownPath is FindKnownPath for a path whose cached directories have their attributes, and for a thread
 // that has all of the user's groups. It makes no system call. generation is a current one of the watch. Entries is appended to entries.
 func (r *Resolver) TryFindKnownPath(base *tree.File, path string, generation uint64, storage *PathStorage, entries []protocol.Entry) (KnownPath, bool) {
 	p := KnownPath{cache: &r.Directories, Base: base, path: path, generation: generation, directories: storage[:0], Entries: entries}
 	p.findCachedDirectories()
-	if !p.IsComplete() || CheckName(p.Last.Name) != nil {
+	if CheckName(p.Last.Name) != nil {
 		return p, false
 	}
 	for _, known := range p.directories {

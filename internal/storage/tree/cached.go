@@ -91,6 +91,20 @@ func (t *Tree) TryAdoptFile(fd int) (_ File, isIdentified bool) {
 	return file, isIdentified
 }
 
+// getTargetID returns the key in recentFiles for the block that has the target of the symlink id.
+func getTargetID(id protocol.FileID) protocol.FileID {
+	return protocol.FileID{Inode: id.Inode, Generation: ^id.Generation}
+}
+
+// TryReadLink reads the target of a symlink, whose attributes are current, into buffer, which has room for PathMax bytes.
+func (t *Tree) TryReadLink(file *File, buffer []byte) (target []byte, isRead bool) {
+	if t.mayUpdateAccessTime(&file.Attributes) || file.Attributes.BlockCount != 0 && !isRecent(getTargetID(file.ID)) {
+		return nil, false
+	}
+	target, err := file.readLinkInto(buffer)
+	return target, err == nil
+}
+
 // TryReadAt fills buffer from a regular file that was opened with flags, and whose attributes are current.
 // It also returns false if the file ends earlier, or if CheckWriteback gives an error.
 func (t *Tree) TryReadAt(file *File, flags int, buffer []byte, offset uint64) bool {

@@ -180,10 +180,15 @@ func (f *File) LinkWithPrivilege(directoryFD int, name string) error {
 }
 
 // ReadLink returns a symlink's target.
-func (f *File) ReadLink() ([]byte, error) {
-	target := make([]byte, unix.PathMax)
-	size, err := unix.Readlinkat(f.FD, "", target)
-	return target[:max(size, 0)], err
+func (f *File) ReadLink() ([]byte, error) { return f.readLinkInto(make([]byte, unix.PathMax)) }
+
+func (f *File) readLinkInto(buffer []byte) ([]byte, error) {
+	size, _, errno := unix.Syscall6(unix.SYS_READLINKAT, uintptr(f.FD), uintptr(unsafe.Pointer(&emptyPath)), uintptr(unsafe.Pointer(&buffer[0])), unix.PathMax, 0, 0)
+	if errno != 0 {
+		return nil, errno
+	}
+	markRecent(getTargetID(f.ID))
+	return buffer[:size], nil
 }
 
 // ReadAt fills buffer, and returns fewer bytes only at the end of the file.
