@@ -40,9 +40,12 @@ type schedulingDelay struct {
 var lateRunEnd atomic.Pointer[time.Time]
 
 func (d *schedulingDelay) noteTick(now time.Time) {
-	d.lastTick, d.lastDelay = now, d.getOverdueTime(now)
-	if end, previous := now.Add(min(d.lastDelay, CallTimeout)), lateRunEnd.Load(); d.lastDelay > maxFrameGap && (previous == nil || end.After(*previous)) {
-		lateRunEnd.Store(new(end))
+	if d.lastTick, d.lastDelay = now, d.getOverdueTime(now); d.lastDelay <= maxFrameGap {
+		return
+	}
+	end := new(now.Add(min(d.lastDelay, CallTimeout)))
+	for previous := lateRunEnd.Load(); previous == nil || end.After(*previous); previous = lateRunEnd.Load() {
+		lateRunEnd.CompareAndSwap(previous, end) // this goroutine may itself run late
 	}
 }
 
@@ -60,7 +63,7 @@ func (d *schedulingDelay) get(now time.Time) time.Duration {
 // isRunningLateLocked reports whether this process is, or just was, stopped or without CPU time for longer than maxFrameGap.
 // Replies may then be unread and requests unsent, so a silence shows nothing about the server.
 func (c *Client) isRunningLateLocked(now time.Time) bool {
-	if end := lateRunEnd.Load(); end != nil && now.Before(*end) && end.Sub(now) <= CallTimeout {
+	if end := lateRunEnd.Load(); end != nil && now.Before(*end) && time.Until(*end) <= CallTimeout {
 		return true
 	}
 	return c.connection != nil && c.connection.ownDelay.getOverdueTime(now) > maxFrameGap
