@@ -77,18 +77,19 @@ func (h *cacheHub) listAllowedCaches() []string {
 // run ends the caches that are silent or no longer allowed, and advertises the others while the volume is hot.
 func (h *cacheHub) run() {
 	defer h.cancel()
-	ticker := time.NewTicker(hotnessInterval)
-	defer ticker.Stop()
 	var meter hotnessMeter
 	for {
-		allowed := h.listAllowedCaches()
+		allowed, interval := h.listAllowedCaches(), hotnessInterval
+		if len(allowed) == 0 {
+			interval = time.Second
+		}
 		h.endUnusablePeers(allowed)
 		if len(allowed) > 0 && !h.server.options.IsAlwaysHot && !meter.addSample(h.takeLoadSample()) {
 			allowed = nil
 		}
 		h.advertise(allowed)
 		select {
-		case <-ticker.C:
+		case <-time.After(interval):
 		case <-h.volume.Done():
 			return
 		case <-h.ctx.Done():

@@ -61,6 +61,20 @@ func TestLeaseRunsOutDuringSuspend(t *testing.T) {
 	})
 }
 
+func TestAccountVersionEndsWithTheLease(t *testing.T) {
+	runDirectoryTest(t, func(t *testing.T, directory *fakeDirectory, resolver *Resolver) {
+		getVersion := func() uint64 { return new(resolver.TakeSnapshot()).GetAccountVersion(renderMember.UID) }
+		exported, err := resolver.ExportAccount(renderMember.UID)
+		require.NoError(t, err)
+		require.Equal(t, exported.Version, getVersion())
+		directory.isMember.Store(false)
+		bootclock.SimulateSuspend(DirectoryLease)
+		require.Zero(t, getVersion(), "an expired account passes a validation")
+		require.False(t, isMember(resolver))
+		require.NotContains(t, []uint64{0, exported.Version}, getVersion())
+	})
+}
+
 func TestActiveUserNeverWaitsForRenewal(t *testing.T) {
 	runDirectoryTest(t, func(t *testing.T, directory *fakeDirectory, resolver *Resolver) {
 		for range 100 {

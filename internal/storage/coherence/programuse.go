@@ -67,25 +67,34 @@ type programUseKey struct {
 
 // programUseTable is the sessions that the log shows as using each program.
 type programUseTable struct {
-	mu       sync.RWMutex // never held while blocking
-	sessions map[programUseKey][]uint64
+	mu       sync.RWMutex                          // never held while blocking
+	sessions map[programUseKey]map[uint64]struct{} // a farm's program has thousands
 }
 
 func (t *programUseTable) apply(held filelock.Held) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.sessions == nil {
-		t.sessions = map[programUseKey][]uint64{}
+		t.sessions = map[programUseKey]map[uint64]struct{}{}
 	}
 	key := programUseKey{programUse(held.Lock.Family - firstUseFamily), held.File}
-	sessions := slices.DeleteFunc(t.sessions[key], func(id uint64) bool { return id == held.Session })
-	if held.Lock.Type != protocol.Unlock {
-		sessions = append(sessions, held.Session)
+	switch sessions := t.sessions[key]; {
+	case held.Lock.Type == protocol.Unlock:
+		if delete(sessions, held.Session); len(sessions) == 0 {
+			delete(t.sessions, key)
+		}
+	case sessions == nil:
+		t.sessions[key] = map[uint64]struct{}{held.Session: {}}
+	default:
+		sessions[held.Session] = struct{}{}
 	}
-	t.sessions[key] = sessions
-	if len(sessions) == 0 {
-		delete(t.sessions, key)
-	}
+}
+
+func (t *programUseTable) contains(use programUse, file protocol.FileID, session uint64) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	_, exists := t.sessions[programUseKey{use, file}][session]
+	return exists
 }
 
 func (t *programUseTable) clear() {
@@ -97,7 +106,7 @@ func (t *programUseTable) clear() {
 func (t *programUseTable) listSessions(use programUse, file protocol.FileID) []uint64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return slices.Clone(t.sessions[programUseKey{use, file}])
+	return slices.Sorted(maps.Keys(t.sessions[programUseKey{use, file}]))
 }
 
 func (t *programUseTable) listKeys() []programUseKey {
@@ -130,7 +139,7 @@ func (m *Manager) lockUse(file protocol.FileID, session uint64) keylock.Request 
 // logUse gives write the record of a use, unless the log already shows that use.
 func (m *Manager) logUse(use programUse, file protocol.FileID, session uint64, write func(*record.Record) error) error {
 	defer m.Keys.Unlock(m.lockUse(file, session))
-	if slices.Contains(m.programUses.listSessions(use, file), session) {
+	if m.programUses.contains(use, file, session) {
 		return nil
 	}
 	return write(&record.Record{Lock: use.makeLock(file, session, protocol.ReadLock)})
