@@ -52,7 +52,7 @@ func init() {
 		clusterMap := admin.GetMap()
 		writeTable("NAME\tPATH\tREPLICAS\tLEASE\tCACHES\tREPAIR AFTER", slices.Sorted(maps.Keys(clusterMap.Volumes)), func(name string) []any {
 			var locations []string
-			for _, server := range clusterMap.Volumes[name].Servers {
+			for _, server := range clusterMap.Volumes[name].ListMembers() {
 				locations = append(locations, strings.TrimSuffix(server+":"+clusterMap.Servers[server].Volumes[name].ExportDirectory, ":"))
 			}
 			lease := "default"

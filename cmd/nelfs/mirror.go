@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -229,8 +230,12 @@ func (a administrator) forcePrimary(volume, server string, acceptsLoss bool) err
 
 // retireReplica removes the replica on server once the other one is the primary.
 func (a administrator) retireReplica(volume, server string) error {
+	route := a.GetMap().Volumes[volume]
+	if _, successor := route.GetReplacement(); successor == server {
+		return a.cancelReplacement(volume, successor)
+	}
 	servers, err := a.listReplicas(volume, server)
-	if err != nil {
+	if err := cmp.Or(err, provision.CheckNoReplacement(volume, route)); err != nil {
 		return err
 	}
 	kept := getOther(servers, server)
@@ -262,7 +267,7 @@ func (a administrator) moveVolume(template provision.Replica, volume, location s
 	if servers := a.GetMap().Volumes[volume].Servers; len(servers) < 2 {
 		err = a.addStandby(template, volume, location)
 	} else if servers[1] != target || a.GetMap().Servers[target].Volumes[volume].ExportDirectory != directory {
-		err = fmt.Errorf("volume %q is mirrored; move a replica with `nelfs volume remove-replica` and `add-replica`, or continue a move with the second location in `nelfs volume list`", volume)
+		err = fmt.Errorf("volume %q is mirrored; move a replica with `nelfs volume replace-replica`, or continue a move with the second location in `nelfs volume list`", volume)
 	}
 	if err != nil {
 		return err

@@ -28,6 +28,7 @@ func init() {
 	command := &cobra.Command{Use: "server", Short: "Serve volumes until SIGTERM", Args: cobra.NoArgs}
 	configPath := addConfigFlag(command, "server.toml")
 	command.RunE = func(command *cobra.Command, _ []string) error { return runServer(command.Context(), *configPath) }
+	addDrainCommand(command)
 	rootCommand.AddCommand(command, &cobra.Command{
 		Use: coordinator.ProcessCommand, Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error { return coordinator.RunProcess(arguments[0]) },

@@ -112,6 +112,9 @@ func (s *Service) changeMap(request *http.Request, clusterMap config.ClusterMap)
 	}
 	for name, route := range clusterMap.Volumes {
 		route.VolumeOptions = route.ApplyTo(current.Volumes[name].VolumeOptions)
+		if route.Replacement == nil {
+			route.Replacement = current.Volumes[name].Replacement
+		}
 		clusterMap.Volumes[name] = route
 	}
 	for name, server := range clusterMap.Servers {

@@ -65,11 +65,38 @@ type Route struct {
 	ID uint64 `toml:"id,omitempty"`
 	// Servers hold a replica each. The first is the volume's first primary.
 	Servers []string `toml:"servers,omitempty"`
+	// Replacement is empty, or has one of Servers and the server that is catching up to take its position.
+	// In a request to the authority nil keeps it, since an older command omits it.
+	Replacement []string `toml:"replacement,omitempty"`
 	VolumeOptions
 
 	// ParseClusterMap derives these from the route's key and from Servers.
 	Name      string     `toml:"-" json:"-"`
 	Endpoints []Endpoint `toml:"-" json:"-"`
+}
+
+// GetReplacement returns the two servers of Replacement, or empty names.
+func (r Route) GetReplacement() (outgoing, successor string) {
+	if len(r.Replacement) != 2 {
+		return "", ""
+	}
+	return r.Replacement[0], r.Replacement[1]
+}
+
+// ListMembers returns Servers, and then the successor of Replacement.
+func (r Route) ListMembers() []string {
+	if _, successor := r.GetReplacement(); successor != "" {
+		return append(slices.Clone(r.Servers), successor)
+	}
+	return r.Servers
+}
+
+func (m ClusterMap) checkReplacement(route Route) error {
+	outgoing, successor := route.GetReplacement()
+	if len(route.Replacement) > 0 && (len(route.Servers) < MaxReplicaCount || !slices.Contains(route.Servers, outgoing) || slices.Contains(route.Servers, successor)) {
+		return fmt.Errorf("expected one of a mirrored volume's servers %q and a third server, got %q", route.Servers, route.Replacement)
+	}
+	return m.checkServerNames(route.Replacement, 2)
 }
 
 const (
@@ -92,7 +119,7 @@ func GetControlAddress(address string) string {
 	return net.JoinHostPort(host, strconv.Itoa(number+1))
 }
 
-// Clone returns a copy that shares nothing with m, and whose maps, Disks and RevokedUsers are not nil.
+// Clone returns a copy that shares nothing with m, and whose maps, Disks, Replacement and RevokedUsers are not nil.
 func (m ClusterMap) Clone() ClusterMap {
 	clone := m
 	clone.RootHosts, clone.Coordinators, clone.EtcdEndpoints = slices.Clone(m.RootHosts), slices.Clone(m.Coordinators), slices.Clone(m.EtcdEndpoints)
@@ -104,7 +131,7 @@ func (m ClusterMap) Clone() ClusterMap {
 		clone.Servers[name] = server
 	}
 	for name, route := range m.Volumes {
-		route.Servers, route.Endpoints = slices.Clone(route.Servers), slices.Clone(route.Endpoints)
+		route.Servers, route.Endpoints, route.Replacement = slices.Clone(route.Servers), slices.Clone(route.Endpoints), append([]string{}, route.Replacement...)
 		clone.Volumes[name] = route
 	}
 	return clone
@@ -122,7 +149,7 @@ func (m ClusterMap) ListServers() []Endpoint {
 
 // ListEndpoints returns the servers that may be the named volume's primary.
 func (m ClusterMap) ListEndpoints(volume string) []Endpoint {
-	return m.getEndpoints(m.Volumes[volume].Servers)
+	return m.getEndpoints(m.Volumes[volume].ListMembers())
 }
 
 func (m ClusterMap) getEndpoints(servers []string) (endpoints []Endpoint) {
@@ -162,6 +189,7 @@ func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 			source.WrapError(key, CheckVolumeName(name)),
 			source.WrapError(key+".path", checkNamespacePath(route.Path)),
 			source.WrapError(key+".servers", m.checkServerNames(route.Servers, MaxReplicaCount)),
+			source.WrapError(key+".replacement", m.checkReplacement(route)),
 			source.WrapError(key+".caches", m.CheckCaches(route.GetCaches())),
 			source.WrapError(key+".export", route.Export.Check()),
 			route.validate(source, key),
@@ -169,7 +197,7 @@ func ParseClusterMap(origin string, text []byte) (ClusterMap, error) {
 		if len(route.Servers) > 1 && len(m.Coordinators)+len(m.EtcdEndpoints) == 0 {
 			errs = append(errs, source.WrapError(key+".servers", errors.New("a mirrored volume needs coordinators or etcd_endpoints")))
 		}
-		route.Name, route.Path, route.Endpoints = name, path.Clean(route.Path), m.getEndpoints(route.Servers)
+		route.Name, route.Path, route.Endpoints = name, path.Clean(route.Path), m.getEndpoints(route.ListMembers())
 		m.Volumes[name], paths[key+".path"] = route, route.Path
 	}
 	if err := errors.Join(append(errs, m.validateServers(source), source.WrapError("host_groups", m.checkHostGroups()))...); err != nil {

@@ -125,7 +125,7 @@ func isAffected(server string, previous, current config.ClusterMap) bool {
 	}
 	for name := range current.Servers[server].Volumes {
 		before, after := previous.Volumes[name], current.Volumes[name]
-		if !slices.Equal(before.Servers, after.Servers) || before.GetLease() != after.GetLease() || before.GetCaches() != after.GetCaches() ||
+		if !slices.Equal(before.ListMembers(), after.ListMembers()) || before.GetLease() != after.GetLease() || before.GetCaches() != after.GetCaches() ||
 			!reflect.DeepEqual(before.Export, after.Export) || after.Export != nil && !maps.EqualFunc(previous.HostGroups, current.HostGroups, slices.Equal) {
 			return true
 		}

@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/locate"
 	"nelmark.example/nelfs/internal/mirror/coordinator"
 	"nelmark.example/nelfs/internal/mirror/replica"
@@ -142,11 +141,11 @@ func (c *candidate) dialPrimary(ctx context.Context) (net.Conn, error) {
 	// The timeout lets a change of the map or of minEpoch take effect.
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	peer := c.getAssignment().peer
-	if peer.Name == "" {
+	a := c.getAssignment()
+	if a.peer.Name == "" {
 		return nil, errors.New("the volume has no other server")
 	}
-	socket, err := locate.Search{Volume: c.name, Servers: []config.Endpoint{peer}, Dial: c.manager.options.Dial}.Connect(ctx, c.minEpoch.Load())
+	socket, err := locate.Search{Volume: c.name, Servers: a.listPossiblePrimaries(), Dial: c.manager.options.Dial}.Connect(ctx, c.minEpoch.Load())
 	if err != nil {
 		return nil, err
 	}
@@ -224,7 +223,7 @@ func (c *candidate) publishState(record coordinator.Record, err error) {
 	case err != nil:
 		next.Epoch, next.IsInSync, next.Error = previous.Epoch, previous.IsInSync, err.Error()
 	case record.Retired == c.self.Server:
-		next.Error = "this replica is being removed, and does not take over; if that was interrupted, repeat `nelfs volume remove-replica` or `move`"
+		next.Error = "this replica is being removed, and does not take over; if that was interrupted, repeat the command that began it"
 		c.setState(next)
 		return
 	case c.isInSync(record):

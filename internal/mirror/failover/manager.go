@@ -94,15 +94,23 @@ type assignment struct {
 	key     string          // in etcd; empty if the map does not give the volume to this server
 	peer    config.Endpoint // zero unless the volume is mirrored
 	isFirst bool            // its copy is the original
+	replacement
 }
 
 func (m *Manager) findAssignment(name string, clusterMap config.ClusterMap) (a assignment) {
 	route := clusterMap.Volumes[name]
-	if index := slices.Index(route.Servers, m.options.Name); index >= 0 {
-		a.key, a.isFirst = fmt.Sprintf("%s@%d", name, route.ID), index == 0
-		if len(route.Servers) > 1 {
-			a.peer = clusterMap.GetEndpoint(route.Servers[1-index])
+	index := slices.Index(route.ListMembers(), m.options.Name)
+	if index < 0 {
+		return a
+	}
+	a.key, a.isFirst = fmt.Sprintf("%s@%d", name, route.ID), index == 0
+	if outgoing, successor := route.GetReplacement(); outgoing != "" {
+		if a.replacement = (replacement{outgoing, clusterMap.GetEndpoint(successor)}); successor == m.options.Name {
+			index = slices.Index(route.Servers, outgoing)
 		}
+	}
+	if len(route.Servers) > 1 {
+		a.peer = clusterMap.GetEndpoint(route.Servers[1-index])
 	}
 	return a
 }
@@ -234,7 +242,9 @@ func (m *Manager) AdmitClient(socket net.Conn) error {
 func (m *Manager) ServeStandby(socket net.Conn, server string) {
 	var current state
 	if locate.Answer(socket, func(ctx context.Context, name string, minEpoch uint64) (_ uint64, err error) {
-		current, err = m.waitForState(ctx, name, func(s state) bool { return s.term != nil && !s.isStopping && s.Epoch >= minEpoch && s.Peer == server })
+		current, err = m.waitForState(ctx, name, func(s state) bool {
+			return s.term != nil && !s.isStopping && s.Epoch >= minEpoch && (s.Peer == server || s.successor == server)
+		})
 		return current.Epoch, err
 	}) == nil {
 		current.term.serveStandby(socket, server)

@@ -341,7 +341,9 @@ func (r *modelReplica) shipLog(ctx context.Context, membership replica.Membershi
 
 func (p modelPrimary) Close() { p.stopShipping() }
 
-func (modelPrimary) Rescan() error { return nil }
+func (modelPrimary) Rescan() error                             { return errors.ErrUnsupported }
+func (modelPrimary) SetPeers(replica.PeerFunc)                 {}
+func (modelPrimary) SwapStandby(context.Context, string) error { return errors.ErrUnsupported }
 
 func (p modelPrimary) GetStatus() replica.PrimaryStatus {
 	defer p.lock()()

@@ -58,14 +58,16 @@ type role struct {
 
 	mu         sync.Mutex
 	assignment assignment
+	retired    string // the outgoing server of assignment, once a record has shown that it is replaced
 	state      state
 }
 
 // state is what other goroutines see of a role.
 type state struct {
 	Status
-	term     *term    // set while it is the primary
-	follower Follower // set while it follows
+	term      *term    // set while it is the primary
+	follower  Follower // set while it follows
+	successor string   // as from assignment.getSuccessor
 	// isStopping: it admits clients until the large writes are undone, but no standby.
 	isStopping bool
 }
@@ -229,7 +231,11 @@ func (r *role) markCopyForced() (self coordinator.Replica, err error) {
 func (r *role) updateRecord(ctx context.Context, change func(*coordinator.Record) error) (coordinator.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	return r.manager.options.Store.UpdateRecord(ctx, r.getAssignment().key, change)
+	record, err := r.manager.options.Store.UpdateRecord(ctx, r.getAssignment().key, change)
+	if err == nil {
+		r.noteRecord(&record)
+	}
+	return record, err
 }
 
 func (r *role) identify(opened Replica) coordinator.Replica {
@@ -239,12 +245,15 @@ func (r *role) identify(opened Replica) coordinator.Replica {
 func (r *role) getAssignment() assignment {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.assignment
+	return r.assignment.applyRetirement(r.retired)
 }
 
 func (r *role) setAssignment(a assignment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if a.outgoing != r.assignment.outgoing || a.successor.Name != r.assignment.successor.Name {
+		r.retired = ""
+	}
 	if a != r.assignment {
 		r.assignment = a
 		r.wakeUp()
@@ -267,8 +276,8 @@ func (r *role) getState() state {
 // setState adds next.TakeoverCount to the total.
 func (r *role) setState(next state) {
 	r.mu.Lock()
-	previous := r.state
-	next.Peer, next.TakeoverCount = r.assignment.peer.Name, next.TakeoverCount+previous.TakeoverCount
+	previous, a := r.state, r.assignment.applyRetirement(r.retired)
+	next.Peer, next.successor, next.TakeoverCount = a.peer.Name, a.getSuccessor(), next.TakeoverCount+previous.TakeoverCount
 	r.state = next
 	r.mu.Unlock()
 	if next.Error != previous.Error && next.Error != "" && next.Role != RoleFailed {
@@ -277,7 +286,7 @@ func (r *role) setState(next state) {
 	if next.Role != previous.Role && next.Epoch != 0 {
 		r.logger.Info("role changed", "role", next.Role, "epoch", next.Epoch)
 	}
-	if (next.Role == RoleUnmirrored) != (previous.Role == RoleUnmirrored) || next.term != previous.term || next.Peer != previous.Peer {
+	if (next.Role == RoleUnmirrored) != (previous.Role == RoleUnmirrored) || next.term != previous.term || next.Peer != previous.Peer || next.successor != previous.successor {
 		r.manager.notifyWaiters()
 	}
 }

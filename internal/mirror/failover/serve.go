@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"nelmark.example/nelfs/internal/mirror/coordinator"
@@ -122,7 +123,7 @@ func (s *service) reconcile(ctx context.Context) error {
 	case s.term == nil:
 		return s.startMirroring(ctx, a)
 	}
-	s.term.setPeer(a.peer.Name)
+	s.term.setPeers(a.peer.Name, a.getSuccessor())
 	if a.peer.Name == "" && s.term.closeIfAlone() {
 		return s.stopMirroring(ctx)
 	}
@@ -130,10 +131,11 @@ func (s *service) reconcile(ctx context.Context) error {
 }
 
 func (s *service) recordFloor(ctx context.Context) error {
-	floor, peer := s.volume.GetWitness(), s.getAssignment().peer.Name
+	floor := s.volume.GetWitness()
 	return s.term.updateRecord(ctx, func(record *coordinator.Record) {
 		record.Floor, record.MayHaveLease = floor, false
-		if record.Retired != peer && record.Retired != record.Standby.Server { // It has left the map, and the in-sync set.
+		a := s.getAssignment()                                                                                            // after the record was read, so that it has any replacement that the record reflects
+		if !slices.Contains([]string{a.peer.Name, a.outgoing, a.successor.Name, record.Standby.Server}, record.Retired) { // It has left the map, and the in-sync set.
 			record.Retired = ""
 		}
 	})
@@ -286,8 +288,13 @@ func (s *service) release(isFinal bool) (wait func()) {
 
 func (s *service) startTerm(epoch uint64) {
 	s.lastEpoch = epoch
-	s.term = &term{role: s.role, epoch: epoch, self: s.identify(s.volume), peer: s.getAssignment().peer.Name, sockets: map[net.Conn]bool{}}
+	s.term = &term{role: s.role, epoch: epoch, self: s.identify(s.volume), peer: s.getAssignment().peer.Name, sockets: map[net.Conn]string{}}
 	s.term.primary = s.volume.NewPrimary(s.term)
+	s.term.setPeers(s.term.peer, s.getAssignment().getSuccessor())
+	s.term.primary.SetPeers(func() (standby, successor string) {
+		a := s.getAssignment()
+		return a.peer.Name, a.getSuccessor()
+	})
 }
 
 func (s *service) publishState(err error) {

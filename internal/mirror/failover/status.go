@@ -81,6 +81,8 @@ func (m *Manager) RetireStandby(ctx context.Context, name string) error {
 	current, peer := r.getState().term, r.getAssignment().peer.Name
 	if current == nil {
 		return errNotPrimary
+	} else if r.getAssignment().outgoing != "" {
+		return errors.New("a replica of the volume is being replaced")
 	} else if peer == "" { // An earlier command has removed it.
 		return nil
 	}

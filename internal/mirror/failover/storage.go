@@ -63,6 +63,8 @@ type Primary interface {
 	ServeConnection(socket net.Conn, server string)
 	GetStatus() replica.PrimaryStatus
 	Rescan() error
+	SetPeers(replica.PeerFunc)
+	SwapStandby(ctx context.Context, server string) error
 	Close()
 }
 

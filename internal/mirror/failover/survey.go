@@ -83,7 +83,7 @@ func WaitForSurvey(ctx context.Context, admin *control.Client, servers []string,
 // FindPrimary returns the server that serves the named volume in the latest epoch.
 func (s Survey) FindPrimary(volume string) (primary string, status Status, err error) {
 	latestEpoch := uint64(0)
-	for _, server := range s.clusterMap.Volumes[volume].Servers {
+	for _, server := range s.clusterMap.Volumes[volume].ListMembers() {
 		current := s.Servers[server].Volumes[volume]
 		if (current.Role == RolePrimary || current.Role == RoleUnmirrored) && current.Epoch >= status.Epoch {
 			primary, status = server, current
@@ -169,13 +169,17 @@ func (s Survey) CheckAll() (err error) {
 func (s Survey) describeReplicas(volume string) string {
 	var parts []string
 	for _, server := range s.clusterMap.Volumes[volume].Servers {
-		if err := s.Errors[server]; err != nil {
-			parts = append(parts, err.Error())
-		} else {
-			parts = append(parts, server+" is "+s.Servers[server].Volumes[volume].String())
-		}
+		parts = append(parts, s.DescribeReplica(volume, server))
 	}
 	return strings.Join(parts, "; ")
+}
+
+// DescribeReplica returns the state of the named volume on server, which was asked, as a clause.
+func (s Survey) DescribeReplica(volume, server string) string {
+	if err := s.Errors[server]; err != nil {
+		return err.Error()
+	}
+	return server + " is " + s.Servers[server].Volumes[volume].String()
 }
 
 func (s Status) String() string {

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,11 +21,11 @@ type term struct {
 	self    coordinator.Replica
 	primary Primary
 
-	mu             sync.Mutex
-	peer           string
-	sockets        map[net.Conn]bool // from peer
-	mayHaveStandby bool              // the record has one, or a write that adds one may land
-	isClosed       bool              // no standby is added until the peer changes
+	mu              sync.Mutex
+	peer, successor string
+	sockets         map[net.Conn]string // with their servers
+	mayHaveStandby  bool                // the record has one, or a write that adds one may land
+	isClosed        bool                // no standby is added until the peer changes
 }
 
 // updateRecord changes the record only while this epoch is current.
@@ -51,16 +52,16 @@ func (t *term) SetStandby(ctx context.Context, server string, replicaID uint64) 
 	if isRefused {
 		return fmt.Errorf("server %s: %w", server, replica.ErrStandbyRefused)
 	}
+	var refusal error
 	err := t.updateRecord(ctx, func(record *coordinator.Record) {
-		record.Standby, record.MayHaveLease = coordinator.Replica{Server: server, ID: replicaID}, false
-		record.WriteCount++
+		refusal = t.role.getAssignment().recordStandby(record, coordinator.Replica{Server: server, ID: replicaID})
 	})
 	if err == nil && server == "" {
 		t.mu.Lock()
 		t.mayHaveStandby = false
 		t.mu.Unlock()
 	}
-	return err
+	return cmp.Or(err, refusal)
 }
 
 // closeIfAlone reports whether the record certainly has no standby, and keeps it so.
@@ -71,13 +72,15 @@ func (t *term) closeIfAlone() bool {
 	return t.isClosed
 }
 
-// setPeer disconnects a former peer, which makes the Primary drop it.
-func (t *term) setPeer(peer string) {
+// setPeers disconnects any other server, which makes the Primary drop it.
+func (t *term) setPeers(peer, successor string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if peer != t.peer {
-		t.peer, t.isClosed = peer, false
-		for socket := range t.sockets {
+	t.isClosed = t.isClosed && peer == t.peer
+	t.peer, t.successor = peer, successor
+	for socket, server := range t.sockets {
+		if server != peer && server != successor {
+			delete(t.sockets, socket)
 			go socket.Close()
 		}
 	}
@@ -86,8 +89,8 @@ func (t *term) setPeer(peer string) {
 func (t *term) serveStandby(socket net.Conn, server string) {
 	defer socket.Close()
 	t.mu.Lock()
-	isPeer := server == t.peer
-	t.sockets[socket] = true
+	isPeer := server == t.peer || server == t.successor
+	t.sockets[socket] = server
 	t.mu.Unlock()
 	if isPeer {
 		t.primary.ServeConnection(socket, server)

@@ -30,8 +30,8 @@ type Report struct {
 	StallShare  float64 // of the time, in which the process was not allowed to run
 }
 
-// findSlowness returns why the replica with own, whose role is named, is much slower than the other, or nil.
-func findSlowness(role string, own, other Report) error {
+// FindSlowness returns why the replica with own, whose role is named, is much slower than the other, or nil.
+func FindSlowness(role string, own, other Report) error {
 	switch {
 	case !own.IsKnown || !other.IsKnown:
 		return nil
@@ -96,8 +96,8 @@ func (s *streak) add(now time.Time, cause error) {
 
 // Review takes the reports of a pair that is in sync, or a zero standby. It returns why the standby must be dropped, or nil.
 func (j *Judge) Review(now time.Time, primary, standby Report) error {
-	j.primary.add(now, findSlowness("primary", primary, standby))
-	j.standby.add(now, findSlowness("standby", standby, primary))
+	j.primary.add(now, FindSlowness("primary", primary, standby))
+	j.standby.add(now, FindSlowness("standby", standby, primary))
 	cause := j.standby.cause
 	if cause != nil {
 		j.exclusion, j.standby = cause, streak{}
@@ -111,7 +111,7 @@ func (j *Judge) GetPrimarySlowness() error { return j.primary.cause }
 
 // CheckJoin returns why a standby may not join yet, or nil.
 func (j *Judge) CheckJoin(now time.Time, primary, standby Report) error {
-	if cause := findSlowness("standby", standby, primary); cause != nil {
+	if cause := FindSlowness("standby", standby, primary); cause != nil {
 		if j.rejoin.last = now; j.exclusion == nil {
 			j.exclusion = cause
 		}

@@ -22,6 +22,8 @@ type attachment struct {
 	primary          *Primary
 	token, replicaID uint64
 	server           string
+	isSuccessor      bool // when it joined
+	has32BitTimes    bool
 	heardAt          time.Duration
 	leaseEnd         time.Duration
 	dropCause        error
@@ -35,6 +37,7 @@ type attachment struct {
 	round       treecopy.Changes
 	resume      func(volume.Mirror) // set while the volume is paused
 	paused      volume.PausedState
+	pauseTimer  *time.Timer // of the latest pause
 
 	isAttached, isReady bool
 	hasLogStream        atomic.Bool // set with the first sender
@@ -54,6 +57,14 @@ func (a *attachment) resumeLocked(mirror volume.Mirror) {
 		a.resume(mirror)
 		a.resume, a.paused = nil, volume.PausedState{}
 	}
+}
+
+// attachLocked ends the pause at position, and ships the log from there on.
+func (a *attachment) attachLocked(position wal.Position) {
+	a.tracker.Stop()
+	a.applied.position = position // the position of no record
+	a.resumeLocked(a)
+	a.isAttached = true
 }
 
 // Ship implements volume.Mirror.
@@ -133,7 +144,7 @@ func (a *attachment) findFaultLocked() error {
 		return a.dropCause
 	case now-a.heardAt > timeout:
 		return fmt.Errorf("it was silent for %v", timeout)
-	case a.isAttached && p.connectionCount == 0 && now-p.disconnectedAt > disconnectionTimeout:
+	case a.isAttached && p.connectionCounts[a.server] == 0 && now-p.disconnectedAt > disconnectionTimeout:
 		return errors.New("it has closed its connections")
 	case a.getLagLocked() > flushTimeout:
 		return fmt.Errorf("it has not flushed the log within %v; check its disk", flushTimeout)

@@ -29,6 +29,10 @@ func (f *Follower) catchUp(primary *remote, joined *JoinReply, progress *treecop
 	if err != nil {
 		return 0, err
 	}
+	runLastRound := f.runLastRound
+	if joined.IsSuccessor {
+		runLastRound = f.runSuccessorsLastRound
+	}
 	request := RoundRequest{MutationLimit: rate.Inf}
 	lastCheckpoint, lastPause, isSynced := time.Now(), time.Now(), false
 	for previousStart, previousDuration := time.Now(), time.Hour; ; {
@@ -39,7 +43,7 @@ func (f *Follower) catchUp(primary *remote, joined *JoinReply, progress *treecop
 			return 0, err
 		}
 		if request.Pauses {
-			if position, isAttached, err := f.runLastRound(primary, copier, &changes); err != nil || isAttached {
+			if position, isAttached, err := runLastRound(primary, copier, &changes); err != nil || isAttached {
 				return position, err
 			}
 		} else if err := copier.RunRound(primary.ctx, &changes); err != nil {
@@ -99,9 +103,24 @@ func (f *Follower) runLastRound(primary *remote, copier *treecopy.Copier, change
 	if err := callRemote(primary, "Attach", true, &isAttached); err != nil || !isAttached {
 		return 0, false, err
 	}
+	return paused.Position, true, f.finishCopy(primary, copier, &paused)
+}
+
+func (f *Follower) finishCopy(primary *remote, copier *treecopy.Copier, paused *volume.PausedState) error {
 	if err := copier.Finish(); err != nil {
-		return 0, false, err
+		return err
 	}
 	f.standby.GetJournal().Establish(primary.token, paused.Position)
-	return paused.Position, true, f.standby.FinishCopy(&paused)
+	return f.standby.FinishCopy(paused)
+}
+
+// makeCopyDurable follows finishCopy.
+func (f *Follower) makeCopyDurable() error {
+	for range 2 { // the log falls back to the older checkpoint if the newer is damaged
+		if err := f.standby.Checkpoint(); err != nil {
+			return err
+		}
+	}
+	f.standby.GetJournal().EndCopy()
+	return nil
 }

@@ -112,7 +112,7 @@ func TestCallsDoNotWaitForAReplacementConnection(t *testing.T) {
 		p.waitUntil("every connection is open", func() bool {
 			p.primary.mu.Lock()
 			defer p.primary.mu.Unlock()
-			return p.primary.connectionCount == 2+payloadQueueCount+map[bool]int{false: 1}[p.followerOptions.ignoresLogStream]
+			return p.primary.connectionCounts["standby"] == 2+payloadQueueCount+map[bool]int{false: 1}[p.followerOptions.ignoresLogStream]
 		})
 		isDialBlocked.Store(true)
 		rewriteFile(t, c, 3*limit/2)

@@ -44,9 +44,16 @@ func (s *Service) ListSegments(request *Request[SegmentRequest], page *SegmentPa
 	}
 	offer := a.offer.Load()
 	if offer == nil {
-		point, segments, err := s.primary.volume.BeginCatchUp(s.primary.ctx, a.token, request.Argument.Baselines)
+		v := s.primary.volume
+		point, segments, err := v.ListChanges(s.primary.ctx, request.Argument.Baselines)
 		if err != nil {
 			return err
+		}
+		if !a.isSuccessor { // whose period begins in HoldPause, since the journal serves the standby until then
+			if point == (changejournal.Point{}) {
+				v.GetJournal().Discard(errors.New("the standby's disk has no state that the journal of changes reaches back to"))
+			}
+			v.GetJournal().BeginCatchUp(a.token, v.GetEpochNonce(), false)
 		}
 		offer = &journalOffer{point, segments}
 		a.offer.Store(offer)

@@ -207,12 +207,9 @@ func (f *Follower) runAttachment(ctx context.Context) (hasCopyFailed bool, _ err
 		for queue := range joined.PayloadQueueCount {
 			group.Go(func() error { return f.receivePayloads(primary, queue) })
 		}
-		for range 2 { // the log falls back to the older checkpoint if the newer is damaged
-			if err := f.standby.Checkpoint(); err != nil {
-				return err
-			}
+		if err := f.makeCopyDurable(); err != nil {
+			return err
 		}
-		f.standby.GetJournal().EndCopy()
 		isReady.Store(true)
 		f.mu.Lock()
 		defer f.mu.Unlock()

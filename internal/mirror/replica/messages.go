@@ -56,6 +56,7 @@ type JoinReply struct {
 	HasLogStream                   bool   // false from a primary that offers only Fetch and ReportApplied
 	HasJournal                     bool   // the primary offers ListSegments
 	EpochNonce                     uint64 // of its log
+	IsSuccessor                    bool   // the replica is to replace another standby, by HoldPause and Swap instead of Attach
 }
 
 // Request is an argument in an attachment.

@@ -31,7 +31,8 @@ const (
 // ErrDeposed is the result of SetStandby once another epoch has begun.
 var ErrDeposed = errors.New("another replica has become the primary")
 
-// ErrStandbyRefused is a result of SetStandby: the record has no standby, and no earlier call can still add one.
+// ErrStandbyRefused is a result of SetStandby: the record does not name that server, and no earlier call can still add it.
+// Unless that is the successor, the record has no standby.
 var ErrStandbyRefused = errors.New("it is no longer a standby")
 
 // Membership is the record of which replicas are in sync.
@@ -51,7 +52,7 @@ const (
 	recordsStandby
 )
 
-// Primary serves one standby at a time.
+// Primary serves one standby at a time, and one successor of it.
 //
 // Invariant: unless the record is known to have no standby, every flush waits for
 // the standby's, and every reply for its lease. Lock order: reviewMu, offerMu, mu.
@@ -66,19 +67,20 @@ type Primary struct {
 	reviewMu sync.Mutex // held across changes to the record
 	offerMu  sync.Mutex // held by ListSegments, before mu
 
-	mu              sync.Mutex    // also guards the attachment's fields
-	changed         chan struct{} // closed and replaced when a batch can be fetched, payloads are synced, or an attachment ends
-	record          recordState
-	standby         *attachment // or nil
-	connectionCount int
-	disconnectedAt  time.Duration
-	monitor         *health.Monitor // may be nil
-	judge           health.Judge
+	mu               sync.Mutex    // also guards the attachment's fields
+	changed          chan struct{} // closed and replaced when a batch can be fetched, payloads are synced, or an attachment ends
+	record           recordState
+	standby          *attachment // or nil
+	successor        succession
+	connectionCounts map[string]int // by server
+	disconnectedAt   time.Duration
+	monitor          *health.Monitor // may be nil
+	judge            health.Judge
 }
 
 // NewPrimary requires that the record has no standby. v may be serving calls.
 func NewPrimary(v *volume.Volume, membership Membership, logger *slog.Logger) *Primary {
-	p := &Primary{volume: v, membership: membership, logger: logger, changed: make(chan struct{})}
+	p := &Primary{volume: v, membership: membership, logger: logger, changed: make(chan struct{}), connectionCounts: map[string]int{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.goroutines.Go(func() {
 		defer p.cancel()
@@ -98,7 +100,7 @@ func NewPrimary(v *volume.Volume, membership Membership, logger *slog.Logger) *P
 	return p
 }
 
-// ServeConnection serves a connection from server, which is the volume's standby, until it ends.
+// ServeConnection serves a connection from server, which is the volume's standby or its successor, until it ends.
 func (p *Primary) ServeConnection(socket net.Conn, server string) {
 	p.mu.Lock()
 	if p.ctx.Err() != nil {
@@ -106,7 +108,7 @@ func (p *Primary) ServeConnection(socket net.Conn, server string) {
 		_ = socket.Close()
 		return
 	}
-	p.connectionCount++
+	p.connectionCounts[server]++
 	p.goroutines.Add(1)
 	p.mu.Unlock()
 	defer p.goroutines.Done()
@@ -114,7 +116,7 @@ func (p *Primary) ServeConnection(socket net.Conn, server string) {
 	onEnd := sync.OnceFunc(func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.connectionCount, p.disconnectedAt = p.connectionCount-1, p.volume.ReadClock()
+		p.connectionCounts[server], p.disconnectedAt = p.connectionCounts[server]-1, p.volume.ReadClock()
 	})
 	defer onEnd()
 	service, firstByte := &Service{p, server}, make([]byte, 1)
@@ -170,7 +172,7 @@ func (p *Primary) GetStatus() (status PrimaryStatus) {
 		status = PrimaryStatus{Standby: a.server, IsInSync: p.record == recordsStandby && a.dropCause == nil, Lag: a.getLagLocked()}
 	}
 	status.Slowness = p.judge.GetPrimarySlowness()
-	status.HasLease = p.record == recordsNone || p.standby != nil && p.volume.ReadClock() < p.standby.leaseEnd
+	status.HasLease = p.volume.HasLease() && (p.record == recordsNone || p.standby != nil)
 	return status
 }
 
@@ -202,6 +204,7 @@ func (p *Primary) Close() {
 		_ = p.volume.Fail(errors.New("it is no longer the primary"))
 	}
 	p.detachLocked()
+	p.detachSuccessorLocked()
 	p.volume.Set32BitTimes(false)
 	p.mu.Unlock()
 	p.reviewMu.Unlock()
@@ -214,6 +217,7 @@ func (p *Primary) review() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.reviewHealthLocked()
+	p.reviewSuccessorLocked()
 	a := p.standby
 	if a == nil || p.ctx.Err() != nil {
 		return
@@ -261,11 +265,16 @@ func (p *Primary) setStandby(server string, replicaID uint64) error {
 }
 
 func (p *Primary) updateLeaseLocked() {
-	if p.record == recordsNone {
-		p.volume.SetLeaseEnd(volume.NoLease)
-	} else if p.standby != nil {
-		p.volume.SetLeaseEnd(p.standby.leaseEnd)
+	end := volume.NoLease
+	if p.record != recordsNone && p.standby == nil { // the volume has stopped
+		return
+	} else if p.record != recordsNone {
+		end = p.standby.leaseEnd
 	}
+	if p.successor.isSwapping {
+		end = min(end, p.successor.attachment.leaseEnd)
+	}
+	p.volume.SetLeaseEnd(end)
 }
 
 // detachLocked requires that the record has no standby, or that the volume has stopped.

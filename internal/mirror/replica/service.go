@@ -37,8 +37,10 @@ func (s *Service) runLocked(token uint64, action func(*attachment) error) error 
 	p := s.primary
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if a := p.standby; a != nil && a.token == token && a.server == s.server && p.volume.Err() == nil {
-		return action(a)
+	for _, a := range [...]*attachment{p.standby, p.successor.attachment} {
+		if a != nil && a.token == token && a.server == s.server && p.volume.Err() == nil {
+			return action(a)
+		}
 	}
 	return errDetached
 }
@@ -59,26 +61,54 @@ func (s *Service) Join(request *JoinRequest, reply *JoinReply) error {
 	if err := v.CheckStandby(s.server, request.Witness); err != nil {
 		return err
 	}
-	if p.dropStandby(errors.New("it has started again")); p.GetStatus().Standby != "" {
-		return errors.New("the primary cannot record that the standby is out of sync; check etcd")
-	}
-	if err := p.checkHealth(request.Health); err != nil {
+	isSuccessor, err := p.checkPeer(s.server)
+	if err != nil {
 		return err
+	} else if isSuccessor && !v.HasLease() {
+		return errors.New("the primary cannot confirm its role")
+	} else if !isSuccessor {
+		if err := p.prepareJoin(request); err != nil {
+			return err
+		}
 	}
 	usage, err := v.GetTree().GetUsage()
-	if err := cmp.Or(err, p.setStandby("", 0)); err != nil {
-		return fmt.Errorf("the primary cannot confirm its role: %w", err)
+	if err != nil {
+		return err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.ctx.Err() != nil {
 		return errDetached
 	}
-	if v.Set32BitTimes(request.Has32BitTimes); !request.HasJournal {
+	a := &attachment{
+		primary: p, token: rand.Uint64(), replicaID: request.ReplicaID, server: s.server, isSuccessor: isSuccessor, has32BitTimes: request.Has32BitTimes,
+		heardAt: v.ReadClock(), tracker: v.TrackChanges(),
+	}
+	if isSuccessor {
+		p.detachSuccessorLocked()
+		p.successor.attachment = a
+	} else if p.standby = a; !request.HasJournal {
 		v.GetJournal().Discard(errors.New("the standby keeps no journal of changes"))
 	}
-	p.standby = &attachment{primary: p, token: rand.Uint64(), replicaID: request.ReplicaID, server: s.server, heardAt: v.ReadClock(), tracker: v.TrackChanges()}
-	*reply = JoinReply{p.standby.token, v.GetIdentity(), usage.FileCount - usage.FreeFileCount, (usage.BlockCount - usage.FreeBlockCount) * usage.BlockSize, payloadQueueCount, true, true, v.GetJournal().IsEnabled(), v.GetEpochNonce()}
+	v.Set32BitTimes(p.standby != nil && p.standby.has32BitTimes || p.successor.attachment != nil && p.successor.attachment.has32BitTimes)
+	*reply = JoinReply{
+		Token: a.token, Primary: v.GetIdentity(), TotalFileCount: usage.FileCount - usage.FreeFileCount, TotalByteCount: (usage.BlockCount - usage.FreeBlockCount) * usage.BlockSize,
+		PayloadQueueCount: payloadQueueCount, AwaitsApplication: true, HasLogStream: true, HasJournal: v.GetJournal().IsEnabled(), EpochNonce: v.GetEpochNonce(), IsSuccessor: isSuccessor,
+	}
+	return nil
+}
+
+// prepareJoin returns nil once the record has no standby, and the one that sent request may join. It requires reviewMu.
+func (p *Primary) prepareJoin(request *JoinRequest) error {
+	if p.dropStandby(errors.New("it has started again")); p.GetStatus().Standby != "" {
+		return errors.New("the primary cannot record that the standby is out of sync; check etcd")
+	}
+	if err := p.checkHealth(request.Health); err != nil {
+		return err
+	}
+	if err := p.setStandby("", 0); err != nil {
+		return fmt.Errorf("the primary cannot confirm its role: %w", err)
+	}
 	return nil
 }
 
@@ -90,6 +120,9 @@ func (s *Service) Renew(request *Request[Renewal], reply *Renewal) error {
 			a.leaseEnd, a.isReady = max(a.leaseEnd, granted.PrimaryClock+primaryLease), a.isReady || granted.IsReady && a.isAttached
 			p.updateLeaseLocked()
 		}
+		if a != p.standby {
+			return nil
+		}
 		if v.GetJournal().NotePeerBaseline(granted.Baseline); granted.IsPaired {
 			v.NotePairing(volume.Pairing{PeerID: a.replicaID, PeerFloor: granted.StandbyFloor, OwnFloor: granted.PrimaryFloor})
 		}
@@ -99,7 +132,7 @@ func (s *Service) Renew(request *Request[Renewal], reply *Renewal) error {
 		time.Sleep(renewInterval)
 	}
 	return s.runLocked(request.Token, func(a *attachment) error {
-		*reply = Renewal{PrimaryClock: v.ReadClock(), PrimaryTime: time.Now(), PrimaryFloor: v.GetClockFloor(), IsPaired: p.record == recordsStandby && a.getLagLocked() < time.Second}
+		*reply = Renewal{PrimaryClock: v.ReadClock(), PrimaryTime: time.Now(), PrimaryFloor: v.GetClockFloor(), IsPaired: a == p.standby && p.record == recordsStandby && a.getLagLocked() < time.Second}
 		reply.Baseline = v.GetJournal().GetSavedBaseline()
 		return nil
 	})
@@ -118,8 +151,10 @@ func (s *Service) StartRound(request *Request[RoundRequest], changes *treecopy.C
 	if round.Number > a.roundNumber {
 		_ = s.runLocked(request.Token, func(*attachment) error { a.resumeLocked(nil); return nil })
 		a.tracker.LimitMutations(round.MutationLimit)
-		if round.Pauses {
+		if round.Pauses && s.primary.mayPause(a) {
 			s.pause(a, v)
+		} else if round.Pauses { // a successor waits for SwapStandby
+			time.Sleep(shortRound / 2)
 		}
 		a.roundNumber, a.round = round.Number, a.tracker.Take()
 	}
@@ -136,14 +171,13 @@ func (s *Service) pause(a *attachment, v *volume.Volume) {
 	}
 	state := v.GetPausedState()
 	if s.runLocked(a.token, func(*attachment) error {
-		var timer *time.Timer
 		hasResumed := false
 		a.paused, a.resume = state, func(mirror volume.Mirror) {
-			timer.Stop()
+			a.pauseTimer.Stop()
 			hasResumed = true
 			resume(mirror)
 		}
-		timer = time.AfterFunc(pauseTimeout-min(time.Since(start), drainTimeout), func() {
+		a.pauseTimer = time.AfterFunc(pauseTimeout-min(time.Since(start), drainTimeout), func() {
 			s.primary.mu.Lock()
 			defer s.primary.mu.Unlock()
 			if !hasResumed {
@@ -167,12 +201,9 @@ func (s *Service) GetPausedState(request *Request[bool], state *volume.PausedSta
 // Attach ends the pause, and ships the log from there on. It reports false if the pause had timed out.
 func (s *Service) Attach(request *Request[bool], isAttached *bool) error {
 	return s.runLocked(request.Token, func(a *attachment) error {
-		if a.resume != nil {
-			a.tracker.Stop()
+		if a.resume != nil && a == s.primary.standby {
 			s.primary.volume.GetJournal().Establish(a.token, a.paused.Position)
-			a.applied.position = a.paused.Position // the position of no record
-			a.resumeLocked(a)
-			a.isAttached = true
+			a.attachLocked(a.paused.Position)
 		}
 		*isAttached = a.isAttached
 		return nil

@@ -136,7 +136,7 @@ func (c *Cluster) ReadStatus(ctx context.Context) *Status {
 	routes := c.Client.ClusterMap.Volumes
 	for _, name := range slices.Sorted(maps.Keys(routes)) {
 		volume := VolumeStatus{Name: name, Path: c.joinPath(name, "")}
-		status.describeVolume(&volume, routes[name].Servers, reports, survey)
+		status.describeVolume(&volume, routes[name].ListMembers(), reports, survey)
 		status.Volumes = append(status.Volumes, volume)
 	}
 	status.Problems = doctor.SelectProblems(status.Problems)

@@ -34,6 +34,8 @@ const stateSuffix = ".nelfs"
 
 // Replica is one server's copy of a volume.
 type Replica struct {
+	// Replaces, unless it is empty, is the server whose replica this standby is to replace.
+	Replaces       string `json:"-"`
 	Server, Volume string
 	// An empty StateDirectory stands for ExportDirectory with stateSuffix appended.
 	config.ServerVolume
@@ -203,7 +205,11 @@ func PrepareReplicas(ctx context.Context, admin *control.Follower, replicas []Re
 		return nil, err
 	}
 	if standby := &replicas[len(replicas)-1]; standby.IsStandby {
-		primary := preview.Volumes[standby.Volume].Servers[0]
+		servers := preview.Volumes[standby.Volume].Servers
+		primary := servers[0]
+		if primary == standby.Replaces { // it may be down
+			primary = servers[1]
+		}
 		directory := preview.Servers[primary].Volumes[standby.Volume].ExportDirectory
 		if err := client.Call(ctx, preview.GetEndpoint(primary), routeGetFileSystem, directory, &standby.FileSystemType); err != nil {
 			return nil, err
@@ -230,12 +236,19 @@ func addReplica(clusterMap *config.ClusterMap, replica Replica) error {
 	if slices.Contains(route.Servers, replica.Server) {
 		return fmt.Errorf("server %q already has a replica of volume %q; choose another server", replica.Server, replica.Volume)
 	}
-	if len(route.Servers) == config.MaxReplicaCount {
-		return fmt.Errorf("volume %q already has replicas on %q; remove one with `nelfs volume remove-replica` first", replica.Volume, route.Servers)
+	if err := CheckNoReplacement(replica.Volume, route); err != nil {
+		return err
+	}
+	if len(route.Servers) == config.MaxReplicaCount && replica.Replaces == "" {
+		return fmt.Errorf("volume %q already has replicas on %q; move one with `nelfs volume replace-replica`, or remove one with `nelfs volume remove-replica` first", replica.Volume, route.Servers)
 	}
 	replica.StateDirectory = cmp.Or(replica.StateDirectory, replica.ExportDirectory+stateSuffix)
 	server.Volumes[replica.Volume] = replica.ServerVolume
-	route.Servers = append(route.Servers, replica.Server)
+	if replica.Replaces != "" {
+		route.Replacement = []string{replica.Replaces, replica.Server}
+	} else {
+		route.Servers = append(route.Servers, replica.Server)
+	}
 	clusterMap.Volumes[replica.Volume] = route
 	if len(route.Servers) > 1 && len(clusterMap.Coordinators)+len(clusterMap.EtcdEndpoints) == 0 {
 		return chooseCoordinators(clusterMap)
@@ -251,11 +264,14 @@ func RemoveReplicas(clusterMap *config.ClusterMap, name string, servers ...strin
 		return err
 	}
 	if len(servers) == 0 {
-		for _, server := range route.Servers {
+		for _, server := range route.ListMembers() {
 			delete(clusterMap.Servers[server].Volumes, name)
 		}
 		delete(clusterMap.Volumes, name)
 		return nil
+	}
+	if err := CheckNoReplacement(name, route); err != nil {
+		return err
 	}
 	for _, server := range servers {
 		index := slices.Index(route.Servers, server)

@@ -8,6 +8,7 @@
 package mirroring
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +32,8 @@ type Link struct {
 	// Has32BitTimes: the latest standby to join stores no time after 2038, so calls set none.
 	Has32BitTimes atomic.Bool
 
-	tracker atomic.Pointer[ChangeTracker]
+	trackersMu sync.Mutex // held while trackers is replaced
+	trackers   atomic.Pointer[[]*ChangeTracker]
 }
 
 // Mirror takes a primary's log to its standby.

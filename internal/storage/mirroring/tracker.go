@@ -1,6 +1,7 @@
 package mirroring
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -51,17 +52,29 @@ func (p *pacer) reserve(now time.Duration, count uint64, limit rate.Limit) time.
 	return start - now
 }
 
-// TrackChanges replaces any earlier ChangeTracker.
+// TrackChanges starts a ChangeTracker. A standby and its successor each have one.
 func (l *Link) TrackChanges() *ChangeTracker {
 	t := &ChangeTracker{link: l, limit: rate.Inf, stopped: make(chan struct{})}
 	t.stop = sync.OnceFunc(func() { close(t.stopped) })
-	l.tracker.Store(t)
+	l.trackersMu.Lock()
+	defer l.trackersMu.Unlock()
+	l.trackers.Store(new(append(slices.Clone(l.listTrackers()), t)))
 	return t
+}
+
+func (l *Link) listTrackers() []*ChangeTracker {
+	if trackers := l.trackers.Load(); trackers != nil {
+		return *trackers
+	}
+	return nil
 }
 
 // Stop ends the tracking, and the limit on mutations.
 func (t *ChangeTracker) Stop() {
-	t.link.tracker.CompareAndSwap(t, nil)
+	l := t.link
+	l.trackersMu.Lock()
+	defer l.trackersMu.Unlock()
+	l.trackers.Store(new(slices.DeleteFunc(slices.Clone(l.listTrackers()), func(other *ChangeTracker) bool { return other == t })))
 	t.stop()
 }
 
@@ -96,36 +109,37 @@ func (t *ChangeTracker) reserveDelay(call *fscall.Call) time.Duration {
 // WaitForCopy delays a mutation, before it takes any lock, as ChangeTracker.LimitMutations asks.
 func (l *Link) WaitForCopy(call *fscall.Call) {
 	defer l.CheckClock()
-	t := l.tracker.Load()
-	if t == nil {
-		return
+	var slowest *ChangeTracker
+	var delay time.Duration
+	for _, t := range l.listTrackers() {
+		if reserved := t.reserveDelay(call); reserved > delay {
+			slowest, delay = t, reserved
+		}
 	}
-	if delay := t.reserveDelay(call); delay > 0 {
+	if slowest != nil {
 		call.BeforeClientWait()
 		defer call.ResumeWork()
 		select {
 		case <-time.After(delay):
-		case <-t.stopped:
+		case <-slowest.stopped:
 		case <-l.Lifecycle.Done():
 		}
 	}
 }
 
-// TrackChange adds an intent that has been executed, even if it failed, to the Journal and the ChangeTracker.
+// TrackChange adds an intent that has been executed, even if it failed, to the Journal and each ChangeTracker.
 // created is its new file, or zero. position is that of its outcome.
 func (l *Link) TrackChange(in *record.Intent, created protocol.FileID, position wal.Position) {
 	l.CheckClock()
 	l.Journal.AddIntent(in, created, position)
-	t := l.tracker.Load()
-	if t == nil {
-		return
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.changes.AddIntent(in, created); in.Op == protocol.OpWrite {
-		t.changes.Count += int(in.Length / dataUnitSize)
+	for _, t := range l.listTrackers() {
+		t.mu.Lock()
+		if t.changes.AddIntent(in, created); in.Op == protocol.OpWrite {
+			t.changes.Count += int(in.Length / dataUnitSize)
+		}
+		t.mu.Unlock()
 	}
 }
 
 // IsTracking reports whether a replica is copying the tree.
-func (l *Link) IsTracking() bool { return l.tracker.Load() != nil }
+func (l *Link) IsTracking() bool { return len(l.listTrackers()) > 0 }

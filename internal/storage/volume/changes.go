@@ -3,7 +3,6 @@ package volume
 import (
 	"cmp"
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"time"
@@ -103,21 +102,18 @@ func (v *Volume) GetJournal() *changejournal.Journal { return v.journal }
 // GetJournal is as for a Volume.
 func (s *Standby) GetJournal() *changejournal.Journal { return s.volume.journal }
 
-// BeginCatchUp returns the latest state that both replicas have had, and the primary's changes since, for the attachment
-// token. The Point is zero if the standby must scan. A ChangeTracker must already be collecting the later changes.
-func (v *Volume) BeginCatchUp(ctx context.Context, token uint64, standby []changejournal.Baseline) (changejournal.Point, [][]byte, error) {
+// ListChanges returns the latest state that both replicas have had, and the primary's changes since.
+// The Point is zero if the standby must scan. A ChangeTracker must already be collecting the later changes.
+func (v *Volume) ListChanges(ctx context.Context, standby []changejournal.Baseline) (changejournal.Point, [][]byte, error) {
 	if err := v.journal.Survey(ctx); err != nil {
 		return changejournal.Point{}, nil, err
 	}
 	v.lockAndNoteProgress()
 	point := changejournal.FindCommonPoint(v.journal.ListBaselines(), standby)
-	segments, isComplete := v.journal.ListSegments(point)
-	if !isComplete {
-		point = changejournal.Point{}
-		v.journal.Discard(errors.New("the standby's disk has no state that the journal of changes reaches back to"))
+	if segments, isComplete := v.journal.ListSegments(point); isComplete {
+		return point, segments, nil
 	}
-	v.journal.BeginCatchUp(token, v.state.History.GetEpochNonce(), false)
-	return point, segments, nil
+	return changejournal.Point{}, nil, nil
 }
 
 // ListBaselines completes the journal before a catch-up, and returns the states from which that can continue.

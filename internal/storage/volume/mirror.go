@@ -53,7 +53,7 @@ func (v *Volume) GetTree() *treecopy.Tree {
 	return &treecopy.Tree{Tree: v.tree, Feed: v.feed, OrphanPath: filepath.Join(v.options.StateDirectory, backing.OrphanDirectoryName)}
 }
 
-// TrackChanges replaces any earlier ChangeTracker.
+// TrackChanges starts a ChangeTracker.
 func (v *Volume) TrackChanges() *mirroring.ChangeTracker { return v.link.TrackChanges() }
 
 // Fail stops the volume at once, and returns why it has stopped.
