@@ -223,7 +223,7 @@ func (c *candidate) publishState(record coordinator.Record, err error) {
 	case err != nil:
 		next.Epoch, next.IsInSync, next.Error = previous.Epoch, previous.IsInSync, err.Error()
 	case record.Retired == c.self.Server:
-		next.Error = "this replica is being removed, and does not take over; if that was interrupted, repeat the command that began it"
+		next.Error = "this replica is being removed, and does not take over; if that was interrupted, repeat `nelfs volume remove-replica`, `replace-replica` or `move`"
 		c.setState(next)
 		return
 	case c.isInSync(record):
