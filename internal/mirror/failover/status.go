@@ -79,11 +79,12 @@ func (m *Manager) RetireStandby(ctx context.Context, name string) error {
 		return err
 	}
 	current, peer := r.getState().term, r.getAssignment().peer.Name
-	if current == nil {
+	switch {
+	case current == nil:
 		return errNotPrimary
-	} else if r.getAssignment().outgoing != "" {
+	case r.getAssignment().outgoing != "":
 		return errors.New("a replica of the volume is being replaced")
-	} else if peer == "" { // An earlier command has removed it.
+	case peer == "": // An earlier command has removed it.
 		return nil
 	}
 	return current.updateRecord(ctx, func(record *coordinator.Record) { record.Retired = peer })

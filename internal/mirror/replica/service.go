@@ -62,14 +62,13 @@ func (s *Service) Join(request *JoinRequest, reply *JoinReply) error {
 		return err
 	}
 	isSuccessor, err := p.checkPeer(s.server)
+	if err == nil && !isSuccessor {
+		err = p.prepareJoin(request)
+	} else if err == nil && !v.HasLease() {
+		err = errors.New("the primary cannot confirm its role")
+	}
 	if err != nil {
 		return err
-	} else if isSuccessor && !v.HasLease() {
-		return errors.New("the primary cannot confirm its role")
-	} else if !isSuccessor {
-		if err := p.prepareJoin(request); err != nil {
-			return err
-		}
 	}
 	usage, err := v.GetTree().GetUsage()
 	if err != nil {
