@@ -211,7 +211,7 @@ func (c *Client) monitorConnection(connection *connection) {
 		isPinging := ping != nil && c.calls[ping.request.Tag] == ping
 		c.checkCongestionLocked(connection, isPinging)
 		silenceLength := min(time.Since(connection.lastFrame), time.Since(connection.bypass.confirmedAt))
-		isSilent := isPinging && !c.isRunningLateLocked(time.Now()) &&
+		isSilent := isPinging && time.Now().After(c.getLateRunEndLocked()) &&
 			min(bootclock.Since(ping.sentAt), silenceLength) >= connection.reports.getSilenceTimeout(connection.lastFrame)
 		// Replies on secondary connections renew the leases, but show nothing about this one.
 		isBypassed := len(connection.secondaries.busy) > 0 || c.lastHeard.After(connection.lastFrame)

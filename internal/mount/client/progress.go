@@ -60,13 +60,17 @@ func (d *schedulingDelay) get(now time.Time) time.Duration {
 	return max(d.lastDelay, d.getOverdueTime(now))
 }
 
-// isRunningLateLocked reports whether this process is, or just was, stopped or without CPU time for longer than maxFrameGap.
-// Replies may then be unread and requests unsent, so a silence shows nothing about the server.
-func (c *Client) isRunningLateLocked(now time.Time) bool {
-	if end := lateRunEnd.Load(); end != nil && now.Before(*end) && time.Until(*end) <= CallTimeout {
-		return true
+// getLateRunEndLocked returns a future time if this process is, or just was, stopped or without CPU time for longer than
+// maxFrameGap. Replies may then be unread and requests unsent, so until that time a silence shows nothing about the server.
+func (c *Client) getLateRunEndLocked() (end time.Time) {
+	now := time.Now()
+	if c.connection != nil && c.connection.ownDelay.getOverdueTime(now) > maxFrameGap {
+		end = now.Add(minTimeout)
 	}
-	return c.connection != nil && c.connection.ownDelay.getOverdueTime(now) > maxFrameGap
+	if shared := lateRunEnd.Load(); shared != nil && shared.After(end) && time.Until(*shared) <= CallTimeout { // or else it is of a test's clock
+		end = *shared
+	}
+	return end
 }
 
 // Progress is what the server's progress reports have shown so far.

@@ -147,7 +147,13 @@ func TestCallOutlastsTheClientsOwnDelay(t *testing.T) {
 				for err == nil {
 					var request protocol.Request
 					if err = stream.Read(&request); isAnswered {
-						time.AfterFunc(time.Until(start.Add(delay+2*time.Second)), func() { stream.Send(&protocol.Reply{Tag: request.Tag}) })
+						time.AfterFunc(time.Until(start.Add(delay+2*time.Second)), func() {
+							reply := protocol.Reply{Tag: request.Tag, Clock: time.Since(start)}
+							if request.Op.IsMutation() && request.Deadline < reply.Clock {
+								reply.Status = protocol.StatusLate
+							}
+							stream.Send(&reply)
+						})
 					}
 				}
 			}
@@ -167,7 +173,7 @@ func TestCallOutlastsTheClientsOwnDelay(t *testing.T) {
 				},
 			})
 			defer c.Close()
-			_, err := c.Call(&protocol.Request{Op: protocol.OpLookup})
+			_, err := c.Call(&protocol.Request{Op: protocol.OpUnlink})
 			if isAnswered {
 				require.NoError(t, err)
 				require.EqualValues(t, 1, dialCount.Load())

@@ -188,6 +188,9 @@ func (t *callTimeout) updateExpiryLocked() time.Time {
 	} else {
 		limit = t.getSoftExpiryLocked()
 	}
+	if end := t.client.getLateRunEndLocked(); end.After(limit) && !t.isKilled {
+		limit = end
+	}
 	if limit.After(t.expiry) {
 		t.expiry = limit
 	}
@@ -214,10 +217,7 @@ func (t *callTimeout) check() {
 	if !isExcused && t.state.CompareAndSwap(timeoutRunning, timeoutStalled) {
 		c.outage.limit.stalledCount++
 	}
-	if !t.updateExpiryLocked().After(now) && !t.isKilled && c.isRunningLateLocked(now) {
-		t.expiry = now.Add(minTimeout)
-	}
-	remaining := t.expiry.Sub(now)
+	remaining := t.updateExpiryLocked().Sub(now)
 	if remaining <= 0 {
 		t.expireLocked()
 		return
