@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -40,7 +41,8 @@ type journaledPair struct {
 }
 
 func newJournaledPair(t *testing.T, fileSystem string, configure ...func(*volume.Options)) *journaledPair {
-	p := &journaledPair{newPair(t, fileSystem, append(configure, enableJournal)...), map[*machine.Machine]*atomic.Int64{}}
+	logCauses := func(options *volume.Options) { options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)) }
+	p := &journaledPair{newPair(t, fileSystem, append(configure, enableJournal, logCauses)...), map[*machine.Machine]*atomic.Int64{}}
 	for _, disk := range p.disks {
 		countdown := new(atomic.Int64)
 		p.crashCountdown[disk], disk.Options.OnStep = countdown, func(string) error {
@@ -104,7 +106,8 @@ func (p *journaledPair) requireCatchUp(isIncremental bool) FollowerStatus {
 	require.Equal(p.t, isIncremental, status.IsIncremental, "whether the catch-up needed no scan")
 	p.waitUntil("both replicas have stored the baseline", func() bool {
 		baselines := p.volume.GetJournal().ListBaselines()
-		return len(baselines) == 1 && p.standby.GetJournal().GetSavedBaseline().Token == baselines[0].Token
+		return len(baselines) == 1 && p.standby.GetJournal().GetSavedBaseline().Token == baselines[0].Token &&
+			p.volume.GetJournal().GetSavedBaseline().Token == baselines[0].Token
 	})
 	return status
 }
@@ -344,6 +347,7 @@ func TestCatchUpFindsForeignChanges(t *testing.T) {
 				p.stopStandby()
 			},
 		} {
+			t.Log(name)
 			appends := p.startAppends() // so that the logs name the large file
 			p.waitUntil("a byte is appended", func() bool { return appends.callCount.Load() > 0 })
 			appends.stop()

@@ -15,6 +15,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"nelmark.example/nelfs/internal/storage/backing"
 	"nelmark.example/nelfs/internal/storage/record"
@@ -77,7 +78,8 @@ type Options struct {
 type Journal struct {
 	options Options
 
-	surveyMu sync.Mutex // held while the inode table is read
+	surveyMu   sync.Mutex // held while the inode table is read
+	surveyedAt time.Time  // in the background; guarded by surveyMu
 
 	saveMu sync.Mutex // guards file and segments
 	file   journalFile

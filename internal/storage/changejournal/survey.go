@@ -24,8 +24,9 @@ import (
 const (
 	maxSurveyedCount   = 1_000_000
 	segmentSurveyCount = 8192
-	// maxSurveyCount limits the surveys between two catch-ups, since a foreign writer would cause one after another.
-	maxSurveyCount = 4
+	// These limit the surveys between two catch-ups, since a foreign writer would cause one after another.
+	maxSurveyCount    = 4
+	minSurveyInterval = time.Minute
 	// maxUnloggedTime is how long after its last write to the log a server may have changed a file.
 	maxUnloggedTime = 100 * time.Millisecond
 	// minExplainedSize is the size up to which a file or directory is compared whole, even if its ctime precedes the crash.
@@ -122,6 +123,7 @@ func (j *Journal) survey(ctx context.Context, isForCatchUp bool) error {
 	j.checkWatch()
 	j.mu.Lock()
 	isDue := len(j.periods) > 0 && (j.isCopying && isForCatchUp || j.hasGap && !j.isCopying)
+	isDue = isDue && (isForCatchUp || time.Since(j.surveyedAt) >= minSurveyInterval)
 	if isDue && !isForCatchUp {
 		if j.surveyCount++; j.surveyCount > maxSurveyCount {
 			j.discardLocked(errors.New("other processes keep changing the export directory or its file system"))
@@ -133,6 +135,9 @@ func (j *Journal) survey(ctx context.Context, isForCatchUp bool) error {
 	}
 
 	start := time.Now()
+	if !isForCatchUp {
+		j.surveyedAt = start
+	}
 	now, generation := j.readWatch()
 	syncErr := j.options.Store.SyncFileSystem()
 	files, err := j.options.Store.Tree.ListChangedFiles(ctx, since, maxSurveyedCount)
