@@ -48,6 +48,10 @@ func extendAt(offset uint64, size int) scriptedChange {
 	return scriptedChange{writeAt(offset, size).request, true}
 }
 
+func hasUnloggedPayload(change scriptedChange) bool {
+	return change.isDeferred && len(change.request.Data) >= largeSize
+}
+
 // changeScript is the calls between an open and its close.
 type changeScript struct {
 	name, file string
@@ -212,6 +216,9 @@ func runScriptTrial(r *scriptRun, changes []scriptedChange, states [][]string, r
 	for index, change := range changes {
 		if index == flushedCount {
 			r.flushLog(hasCheckpoint)
+			if slices.ContainsFunc(changes[:index], hasUnloggedPayload) { // for which no flush of the log waits
+				r.observer.MustCall(newSync(r.file))
+			}
 		}
 		if index == len(changes)-1 {
 			r.injector.setTrigger(triggerAt(crashStep))

@@ -91,6 +91,15 @@ var sequenceBugs = []injectedBug{
 // interleavingBugs each have a test of their own.
 var interleavingBugs = []injectedBug{
 	{"shared append is not flushed", "c.Records.Flush(p.unflushedPosition)", "c.Records.Flush(0)"},
+	{"replies cover a pending outcome", "min(durablePosition, q.oldestFloor.Load())", "durablePosition"},
+	{"lost position covers a pending outcome", "min(end, r.FindFirstCutWrite())", "end"},
+	{"change numbers start again", "return t.highestNumber + 2", "return 1"},
+	{"last unfinished write gives the mark", "cmp.Compare(b.position, a.position)", "cmp.Compare(a.position, b.position)"},
+	{"change precedes a pending outcome", "c.Records.AppendPendingOutcome(m.Position)", "c.Records.AppendPendingOutcome(0*m.Position)"},
+	{"session ends before its pending outcomes", "l.appendOutcomesOf(r.ID.Session)", "error(nil)"},
+	{"checkpoint precedes a pending outcome", "err := v.records.AppendPendingOutcome(math.MaxUint64)", "err := error(nil)"},
+	{"flush ignores a pending outcome", "case w == nil:", "case w == nil || true:"},
+	{"outcome of a replay is pending", " && request.Op != protocol.OpReplay\n", "\n"},
 	{"mark of an ending session is used", "t.isEnding[r.ID.Session] = true", ""},
 	{"orphans are freed before the reassertion", "AddSession(recovered.ID, true", "AddSession(recovered.ID, false"},
 	{"mknod is completed before create", "change.intent.IsSynced() || change.intent.Op == protocol.OpMakeNode", "change.intent.IsSynced()"},

@@ -4,7 +4,8 @@
 // Invariants:
 //   - Nothing changes before the intent is durable, unless recovery can undo it without
 //     the intent: by a mark, a creation note or an undo record.
-//   - A plan holds its locks until its outcome is in the log and the marker has passed it.
+//   - A plan holds its locks until its outcome is in the log and the marker has passed it. Only a deferred write
+//     without a logged payload leaves its outcome pending, and the file's next other change waits for that.
 //   - After an error the volume stops, and the reservation stays, so no checkpoint drops the intent.
 //
 // Lock order: that of package lockorder. A plan resolves its paths before it takes any lock.
@@ -44,11 +45,10 @@ type Committer struct {
 	Listings *readdir.Lister
 	Recaller Recaller
 
-	Log      *wal.Log
-	Records  *recordlog.Log
-	Marks    *deferral.MarkTable
-	Unlogged *deferral.UnloggedFiles
-	Link     *mirroring.Link
+	Log     *wal.Log
+	Records *recordlog.Log
+	Marks   *deferral.MarkTable
+	Link    *mirroring.Link
 
 	Executor    *fsop.Executor
 	Stages      *largewrite.Directory
@@ -59,7 +59,6 @@ type Committer struct {
 	ReplayTimeout time.Duration // how long the awaited replays keep their space
 
 	creationSlots creationSlots
-	payloads      deferral.PayloadLimiter
 	unsettledSize atomic.Int64 // the sum of getUnsettledSize over the running mutations
 }
 
@@ -204,7 +203,7 @@ func (p *plan) prepareMark() error {
 		return nil
 	}
 	if _, changesData := in.GetFinalSize(); in.Op == protocol.OpCreate || changesData && in.IsOpen {
-		in.ChangeNumber = p.committer.Marks.FindForChange(in.File, in.PriorSize).ChangeNumber + 1
+		in.ChangeNumber = p.committer.Marks.GetNextChangeNumber(in.File, in.PriorSize)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/recordlog"
 	"nelmark.example/nelfs/internal/storage/wal"
 	"nelmark.example/nelfs/internal/wire/codec"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -18,15 +19,14 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	if err := c.completeIntent(p); err != nil {
 		return none, err
 	}
-	var outcomePosition wal.Position
-	defer func() {
-		if p.isPayloadAdmitted {
-			c.payloads.End(in.Length, outcomePosition)
-		}
-	}()
 	data, reservation, err := c.reserveIntent(p)
 	if err != nil {
 		return none, err
+	}
+	// No standby attaches before the reservation is released. A session's replays all have one ID, by which recovery finds an intent.
+	mayDeferOutcome := in.IsUnlogged() && c.Link.Mirror.Load() == nil && request.Op != protocol.OpReplay
+	if mayDeferOutcome {
+		c.Records.AllowDeferral(p.unlogged)
 	}
 	position, markOwner := c.Marks.AppendIntent(reservation, data, in)
 	mode := selectCommitMode(modeInputs{request: request, intent: in, session: id.Session, markOwner: markOwner, mayUndoCreation: p.mayUndoCreation()})
@@ -60,8 +60,14 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 		end.Mark.IsDurable = mode.isDurableAtUnlock()
 	}
 	c.extendRun(in, end)
-	position = c.Records.AppendReserved(reservation, codec.Append(data[:0], end), end)
-	outcomePosition = position
+	data = codec.Append(data[:0], end)
+	if mayDeferOutcome && mode == modeDeferred && in.IsCompletedBy(end.Outcome) && !e.HasSynced {
+		return c.deferOutcome(p, recordlog.PendingOutcome{IntentPosition: position, Reservation: reservation, Record: end, Data: data})
+	}
+	if err := c.syncPayload(p); err != nil {
+		return none, err
+	}
+	position = c.Records.AppendReserved(reservation, data, end)
 	c.Link.TrackChange(in, end.Effects.NewFile.ID, position)
 	if err := c.Lifecycle.RunFailpoint("outcome-appended"); err != nil {
 		return none, err
@@ -82,10 +88,7 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 		p.unflushedPosition = position
 	case mode == modeDeferred || mode == modeUnlogged:
 		p.unflushedPosition = c.Records.AddDeferredWrite(position, in.Length)
-		end.Outcome.Deferral = &protocol.Deferral{Position: position, Time: in.Time}
-		if request.IsNumbered {
-			end.Outcome.Deferral.Number = in.ChangeNumber
-		}
+		end.Outcome.Deferral = p.makeDeferral(position)
 	}
 	c.endEarlyCreation(early)
 	// While the undo record exists, recovery needs the outcome, which the reservation keeps in the log.
@@ -98,20 +101,26 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	return *end.Outcome, nil
 }
 
+// makeDeferral returns what the client needs to retain p's write, which is durable once the covered position is beyond position.
+func (p *plan) makeDeferral(position wal.Position) *protocol.Deferral {
+	deferral := &protocol.Deferral{Position: position, Time: p.intent.Time}
+	if p.call.Request.IsNumbered {
+		deferral.Number = p.intent.ChangeNumber
+	}
+	return deferral
+}
+
 // reserveIntent returns the intent's encoding, and room for it and its outcome.
 // A standby needs a stage in the log.
 func (c *Committer) reserveIntent(p *plan) (data []byte, reservation *wal.Reservation, err error) {
 	id, in := p.call.GetRequestID(), &p.intent
 	for {
 		mirror := c.Link.Mirror.Load()
-		if err := c.chooseLogging(in, mirror != nil); err != nil {
+		if err := c.chooseLogging(in, id.Session, mirror != nil); err != nil {
 			return nil, nil, err
 		}
-		if in.IsUnlogged() && !p.isPayloadAdmitted {
-			if err := c.payloads.Admit(in.Length, c.Log); err != nil {
-				return nil, nil, err
-			}
-			p.isPayloadAdmitted = true
+		if err := c.admitIntent(p); err != nil {
+			return nil, nil, err
 		}
 		if mirror != nil && in.StageID != 0 {
 			if err := c.LargeWrites.LogStage(id, in, p.inPlace, *mirror); err != nil {

@@ -17,6 +17,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/largewrite"
 	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/record"
+	"nelmark.example/nelfs/internal/storage/recordlog"
 	"nelmark.example/nelfs/internal/storage/resolve"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -38,10 +39,10 @@ type plan struct {
 	hasSideEffects    bool
 	isShortOfInodes   bool // see minRedoInodeCount
 	changes           ChangeSet
-	changesGroups     bool            // see resolve.DirectoryCache.BeginGroupChange
-	unchanged         *session.Result // set if the call succeeds with no change
-	isPayloadAdmitted bool            // by Committer.payloads
-	unflushedPosition uint64          // see flushAfterUnlock
+	changesGroups     bool                     // see resolve.DirectoryCache.BeginGroupChange
+	unchanged         *session.Result          // set if the call succeeds with no change
+	unlogged          *recordlog.UnloggedWrite // set once a write whose payload the log lacks is admitted
+	unflushedPosition uint64                   // see flushAfterUnlock
 }
 
 // binding is a locked name and the file that it refers to.

@@ -3,7 +3,8 @@
 // log shows. After a crash, recovery cuts the file back to its mark, and the writer replays the rest.
 //
 // Invariants:
-//   - The marks change in the order of the log.
+//   - The marks change in the order of the log, except that a write whose outcome is pending changes its mark at once.
+//   - Within an epoch, a file's change numbers only grow, so a replay of a durable write changes nothing.
 //   - No other session sees a deferred write before it is durable, or its file before a replay has ended.
 //   - A durable outcome implies durable data, also for a payload that the log lacks.
 //
@@ -41,6 +42,8 @@ type MarkTable struct {
 	// lastReplayTime is when each session in replays last had a change applied.
 	lastReplayTime map[uint64]time.Time
 	awaitedSince   time.Time
+	// highestNumber is at least the ChangeNumber of every mark of this epoch.
+	highestNumber uint64
 
 	hasReplays atomic.Bool // false once no mark predates this start; it spares readers mu
 }
@@ -53,15 +56,14 @@ func (t *MarkTable) Reset() {
 	t.lastReplayTime = map[uint64]time.Time{}
 }
 
-// FindForChange returns the mark of a locked file with the given size, or a zero mark.
-func (t *MarkTable) FindForChange(file protocol.FileID, size uint64) record.Mark {
+// GetNextChangeNumber returns the number of the next change to a locked file with the given size.
+func (t *MarkTable) GetNextChangeNumber(file protocol.FileID, size uint64) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	m := t.files[file]
-	if m.Size != size { // another process has changed the file, so the mark is void
-		m = record.Mark{}
+	if m, exists := t.files[file]; exists && m.Size == size { // or else another process has changed the file, so the mark is void
+		return m.ChangeNumber + 1
 	}
-	return m
+	return t.highestNumber + 2 // which continues no mark
 }
 
 // MayContain returns false only if file has no mark. It takes no lock.
@@ -93,7 +95,7 @@ func (t *MarkTable) applyLocked(position wal.Position, r *record.Record) {
 		if _, exists := t.files[changed.File]; !exists {
 			t.filter.Add(changed.File.Inode)
 		}
-		t.files[changed.File] = changed
+		t.files[changed.File], t.highestNumber = changed, max(t.highestNumber, changed.ChangeNumber)
 	case r.MarksExpireBefore != 0:
 		t.removeMarksLocked(func(m record.Mark) bool { return m.Position < r.MarksExpireBefore })
 	default:
@@ -127,6 +129,18 @@ func (t *MarkTable) AppendRecord(reservation *wal.Reservation, data []byte, r *r
 	default:
 		return reservation.Append(data)
 	}
+}
+
+// AppendPendingOutcome appends data, which encodes an outcome whose mark of file ReplayRecord has applied at intentPosition.
+func (t *MarkTable) AppendPendingOutcome(reservation *wal.Reservation, data []byte, file protocol.FileID, intentPosition wal.Position) wal.Position {
+	return reservation.AppendWith(data, func(position wal.Position) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if m := t.files[file]; m.Position == intentPosition { // so that it expires here when it does in a recovery
+			m.Position = position
+			t.files[file] = m
+		}
+	})
 }
 
 // AppendIntent appends data, which is the encoding of in. If in is an extension, which recovery

@@ -1,81 +1,76 @@
 package deferral
 
 import (
-	"slices"
+	"context"
 	"sync"
 
-	"nelmark.example/nelfs/internal/storage/wal"
+	"golang.org/x/sync/semaphore"
 )
 
-// MaxUnsyncedSize bounds a volume's unlogged payloads that are not durable. Every write of the log first
-// syncs them, so this bounds how long bulk writers delay other mutations. See journal/one-write-commit.md.
-const MaxUnsyncedSize = 8 << 20
+// MaxUnsyncedSize bounds a volume's unlogged payloads that are not durable, and MaxUserUnsyncedSize those of one
+// user. A reader of such a file, and its writer's close, may wait for all of them. See journal/unlogged-payloads.md.
+const (
+	MaxUnsyncedSize     = 32 << 20
+	MaxUserUnsyncedSize = MaxUnsyncedSize / 2
+)
 
-// PayloadLimiter admits unlogged writes, in order of arrival, while their payloads fit MaxUnsyncedSize.
-//
-// Lock order: key locks, admissionMu, mu. An admitted write waits only for the log and the disk.
+// PayloadLimiter admits unlogged writes in order of arrival. A write first waits for its user's
+// limit, so one user's writers never take all of the volume's, however many they are.
 type PayloadLimiter struct {
-	admissionMu sync.Mutex // held by the write that is next, also while it flushes
+	volume *semaphore.Weighted
 
-	mu          sync.Mutex
-	runningSize uint64 // of the admitted writes that have no outcome yet
-	unsynced    []unsyncedPayload
-	hasEnded    chan struct{} // closed by the next End; nil if nothing waits
+	mu    sync.Mutex
+	users map[uint32]*userPayloads // by UID
 }
 
-type unsyncedPayload struct {
-	position wal.Position // of the outcome
-	size     uint64
+type userPayloads struct {
+	limit      *semaphore.Weighted
+	writeCount int // admitted or waiting; PayloadLimiter.mu guards it
 }
 
-// Admit blocks until a write of size bytes may run, and flushes log if that makes room. The caller
-// must hold no reservation. Unless Admit fails, it must call End, after an error too.
-func (l *PayloadLimiter) Admit(size uint64, log *wal.Log) error {
-	l.admissionMu.Lock()
-	defer l.admissionMu.Unlock()
-	for {
-		switch oldestPosition, hasEnded := l.tryAdmit(size, log.GetDurablePosition()); {
-		case oldestPosition != 0:
-			if err := log.Flush(oldestPosition); err != nil {
-				return err
-			}
-		case hasEnded != nil:
-			<-hasEnded
-		default:
+// NewPayloadLimiter returns a limiter without admitted writes.
+func NewPayloadLimiter() *PayloadLimiter {
+	return &PayloadLimiter{volume: semaphore.NewWeighted(MaxUnsyncedSize), users: map[uint32]*userPayloads{}}
+}
+
+// Admit blocks until user uid may write size bytes, or ctx ends. It calls beforeWait before
+// it blocks. The caller must hold no reservation. Unless Admit fails, release must follow once.
+func (l *PayloadLimiter) Admit(ctx context.Context, uid uint32, size int64, beforeWait func()) (release func(), _ error) {
+	acquire := func(limit *semaphore.Weighted) error {
+		if limit.TryAcquire(size) {
 			return nil
 		}
+		beforeWait()
+		return limit.Acquire(ctx, size)
 	}
+	user := l.addWrites(uid, 1)
+	err := acquire(user.limit)
+	if err == nil {
+		if err = acquire(l.volume); err != nil {
+			user.limit.Release(size)
+		}
+	}
+	if err != nil {
+		l.addWrites(uid, -1)
+		return nil, err
+	}
+	return func() {
+		l.volume.Release(size)
+		user.limit.Release(size)
+		l.addWrites(uid, -1)
+	}, nil
 }
 
-// tryAdmit returns zero values if it has admitted the write, and otherwise what to wait for.
-func (l *PayloadLimiter) tryAdmit(size uint64, durablePosition wal.Position) (oldestPosition wal.Position, hasEnded <-chan struct{}) {
+func (l *PayloadLimiter) addWrites(uid uint32, count int) *userPayloads {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.unsynced = slices.DeleteFunc(l.unsynced, func(payload unsyncedPayload) bool { return payload.position < durablePosition })
-	totalSize := l.runningSize
-	for _, payload := range l.unsynced {
-		totalSize += payload.size
+	user := l.users[uid]
+	if user == nil {
+		user = &userPayloads{limit: semaphore.NewWeighted(MaxUserUnsyncedSize)}
+		l.users[uid] = user
 	}
-	switch {
-	case totalSize == 0 || totalSize+size <= MaxUnsyncedSize:
-		l.runningSize += size
-		return 0, nil
-	case len(l.unsynced) > 0:
-		return l.unsynced[0].position, nil
+	if user.writeCount += count; user.writeCount == 0 {
+		delete(l.users, uid)
 	}
-	l.hasEnded = make(chan struct{})
-	return 0, l.hasEnded
-}
-
-// End takes the position of an admitted write's outcome, or zero if it has none.
-func (l *PayloadLimiter) End(size uint64, position wal.Position) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.runningSize -= size; position != 0 {
-		l.unsynced = append(l.unsynced, unsyncedPayload{position, size})
-	}
-	if l.hasEnded != nil {
-		close(l.hasEnded)
-		l.hasEnded = nil
-	}
+	return user
 }

@@ -2,8 +2,8 @@ package deferral
 
 import (
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -20,49 +20,65 @@ import (
 const MinUnloggedSize = 256 << 10
 
 // UnloggedFiles are the files with payloads that the log lacks. Each is synced
-// before the log writes the outcome of such a write, so that a durable outcome
+// before the outcome of such a write is appended, so that a durable outcome
 // still means durable data. Without the outcome, recovery cuts the write off.
 type UnloggedFiles struct {
-	PayloadSize atomic.Uint64 // of a primary's payloads
+	pacer writebackPacer
 
-	mu   sync.Mutex
-	byID map[protocol.FileID]*tree.File // own descriptors: a flush may run as a user
+	mu    sync.Mutex
+	byID  map[protocol.FileID]*tree.File // own descriptors: a sync may run as a user
+	dirty []filePiece                    // of those, in the order of the writes
 }
 
-// Add keeps a descriptor of file until the next SyncAll. It must precede the append of the write's outcome.
-func (u *UnloggedFiles) Add(file *tree.File) (err error) {
+// Add keeps a descriptor of file, which has a payload in written, until the next SyncAll.
+func (u *UnloggedFiles) Add(file *tree.File, written tree.Extent) (err error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.byID == nil {
 		u.byID = map[protocol.FileID]*tree.File{}
 	}
-	if u.byID[file.ID] == nil {
-		if file, err = file.Duplicate(); err == nil {
-			u.byID[file.ID] = file
+	own := u.byID[file.ID]
+	if own == nil {
+		if own, err = file.Duplicate(); err != nil {
+			return err
+		}
+		u.byID[file.ID] = own
+	}
+	for index, earlier := range slices.Backward(u.dirty) {
+		if earlier.file == own && earlier.End == written.Start {
+			u.dirty[index].End = written.End
+			return nil
 		}
 	}
-	return err
+	u.dirty = append(u.dirty, filePiece{own, written})
+	return nil
 }
 
-func (u *UnloggedFiles) takeAll() map[protocol.FileID]*tree.File {
+func (u *UnloggedFiles) takeAll() (files map[protocol.FileID]*tree.File, dirty []filePiece) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	files := u.byID
-	u.byID = nil
-	return files
+	files, dirty = u.byID, u.dirty
+	u.byID, u.dirty = nil, nil
+	return files, dirty
 }
 
-// SyncAll fsyncs and closes the files, and then runs the failpoint "payloads-synced" of state.
+// SyncAll fsyncs and closes the files. It runs the failpoints "payloads-written-back" and "payloads-synced" of state. Calls must not overlap.
 func (u *UnloggedFiles) SyncAll(state *lifecycle.State) error {
-	files := u.takeAll()
+	files, dirty := u.takeAll()
 	if len(files) == 0 {
 		return nil
+	}
+	defer closeFiles(files)
+	if err := u.pacer.writeBack(dirty); err != nil {
+		return fmt.Errorf("write back a written file: %w", err)
+	}
+	if err := state.RunFailpoint("payloads-written-back"); err != nil {
+		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(backing.MaxParallelFileCount)
 	for _, file := range files {
 		group.Go(func() error {
-			defer file.Close()
 			return unix.Fsync(file.FD)
 		})
 	}
@@ -74,7 +90,12 @@ func (u *UnloggedFiles) SyncAll(state *lifecycle.State) error {
 
 // CloseAll closes the files without a sync.
 func (u *UnloggedFiles) CloseAll() {
-	for _, file := range u.takeAll() {
+	files, _ := u.takeAll()
+	closeFiles(files)
+}
+
+func closeFiles(files map[protocol.FileID]*tree.File) {
+	for _, file := range files {
 		file.Close()
 	}
 }

@@ -9,9 +9,9 @@ import (
 	"nelmark.example/nelfs/internal/sys/spin"
 )
 
-// windowFactor times Options.FlushDelay is the longest time that the
+// WindowFactor times Options.FlushDelay is the longest time that the
 // acknowledged writes which are not durable may span.
-const windowFactor = 10
+const WindowFactor = 10
 
 // maxDeferredSize bounds the disk space of those writes, so that their replays fit the undo reserve, on a standby too.
 const maxDeferredSize = backing.DefaultUndoReserveSize * 3 / 4
@@ -31,7 +31,8 @@ type windowGroup struct {
 }
 
 // Add notes a deferred write of size bytes. It returns the position that must be durable before that write is acknowledged.
-func (w *Window) Add(position, durablePosition wal.Position, size uint64, flushDelay time.Duration) (overduePosition wal.Position) {
+// pendingSize is that of the writes which the log does not make durable.
+func (w *Window) Add(position, durablePosition wal.Position, size, pendingSize uint64, flushDelay time.Duration) (overduePosition wal.Position) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.isClosed {
@@ -47,9 +48,9 @@ func (w *Window) Add(position, durablePosition wal.Position, size uint64, flushD
 	latest := &w.groups[len(w.groups)-1]
 	latest.lastPosition = max(latest.lastPosition, position)
 	latest.size += size + backing.PageSize // it may begin a block
-	totalSize := uint64(0)
+	totalSize := pendingSize
 	for _, group := range slices.Backward(w.groups) {
-		if totalSize += group.size; totalSize > maxDeferredSize || now.Sub(group.startTime) > windowFactor*flushDelay {
+		if totalSize += group.size; totalSize > maxDeferredSize || now.Sub(group.startTime) > WindowFactor*flushDelay {
 			overduePosition = max(overduePosition, group.lastPosition)
 		}
 	}

@@ -238,7 +238,7 @@ func (e *Execution) finish(callErr error) (*record.Record, error) {
 	isPartial := e.IsOpen && (callErr != nil || e.Op == protocol.OpWrite && e.count != e.Length)
 	e.HasSynced = e.IsSynced() && (callErr == nil || e.IsOpen) || isPartial
 	end.Effects.IsSynced = e.HasSynced || e.IsUnlogged()
-	if !e.HasSynced && e.IsUnlogged() && x.Unlogged.Add(e.Target) != nil { // no descriptor is free
+	if !e.HasSynced && e.IsUnlogged() && x.Unlogged.Add(e.Target, tree.Extent{Start: e.Offset, End: e.Offset + e.Length}) != nil { // no descriptor is free
 		e.HasSynced = true
 	}
 	if !e.HasSynced {

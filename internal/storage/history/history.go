@@ -29,7 +29,8 @@ type History struct {
 	secret [32]byte // keys every authenticator
 	root   protocol.FileID
 	// epochs are consecutive. Each Position is where that epoch's log ended,
-	// except in the last, which is the running one. Seal is zero or forcedSeal.
+	// except in the last, which is the running one. Each Seal has the bit forcedSeal, and
+	// above it how far before Position the epoch's first lost write was.
 	epochs []protocol.Witness
 }
 
@@ -51,8 +52,8 @@ func (h *History) BelongsTo(root protocol.FileID) bool { return len(h.epochs) ==
 // HasSameSecret reports whether h and other descend from one first epoch.
 func (h *History) HasSameSecret(other *History) bool { return h.secret == other.secret }
 
-// StartEpoch ends the last epoch, if there is one, at position.
-func (h *History) StartEpoch(root protocol.FileID, position uint64) {
+// StartEpoch ends the last epoch, if there is one, at position. Its deferred writes from lostPosition on may be lost.
+func (h *History) StartEpoch(root protocol.FileID, position, lostPosition uint64) {
 	number, nonce := uint64(1), MakeRandomID()
 	if len(h.epochs) == 0 {
 		_, _ = rand.Read(h.secret[:])
@@ -60,6 +61,7 @@ func (h *History) StartEpoch(root protocol.FileID, position uint64) {
 	} else {
 		last := &h.epochs[len(h.epochs)-1]
 		last.Position, number = position, last.Epoch+1
+		last.Seal |= (position - lostPosition) << lossShift
 		nonce = h.assignBranch(nonce)
 	}
 	h.epochs = append(h.epochs, protocol.Witness{Epoch: number, Nonce: nonce})
@@ -69,8 +71,12 @@ func (h *History) StartEpoch(root protocol.FileID, position uint64) {
 // forcedSeal marks an epoch after which the volume went on without proof that it was in sync.
 const forcedSeal = 1
 
+const lossShift = 1
+
+func isForced(epoch protocol.Witness) bool { return epoch.Seal&forcedSeal != 0 }
+
 // MarkForced notes that the volume continues after the last epoch without proof that it was in sync.
-func (h *History) MarkForced() { h.epochs[len(h.epochs)-1].Seal = forcedSeal }
+func (h *History) MarkForced() { h.epochs[len(h.epochs)-1].Seal |= forcedSeal }
 
 // All epochs since the latest forcedSeal share the bits of branchMask in their nonces. They tell a witness of the
 // calls that the force has discarded from one of a later rollback, which may have the same epoch number. A branch
@@ -84,17 +90,17 @@ const (
 )
 
 func hasForcedEpoch(epochs []protocol.Witness) bool {
-	return slices.ContainsFunc(epochs, func(epoch protocol.Witness) bool { return epoch.Seal == forcedSeal })
+	return slices.ContainsFunc(epochs, isForced)
 }
 
 // assignBranch returns the nonce of the epoch that follows the last, from a random number.
 func (h *History) assignBranch(random uint64) uint64 {
 	last, wasForcedEarlier := h.epochs[len(h.epochs)-1], hasForcedEpoch(h.epochs[:len(h.epochs)-1])
 	switch {
-	case last.Seal == forcedSeal && wasForcedEarlier:
+	case isForced(last) && wasForcedEarlier:
 		count := min(last.Nonce&forceCountMask+forceCountStep, forceCountMask)
 		return random&^(firstForceMask|forceCountMask) | last.Nonce&firstForceMask | count
-	case last.Seal == forcedSeal:
+	case isForced(last):
 		return random &^ forceCountMask
 	case wasForcedEarlier:
 		return random&^branchMask | last.Nonce&branchMask
@@ -113,10 +119,10 @@ func (h *History) IsDiscardedByForce(seen protocol.Witness, lastPosition uint64)
 // shares with other. Only then can other have acknowledged calls that h lacks.
 func (h *History) WasForcedSince(other *History) bool {
 	for _, epoch := range slices.Backward(h.epochs) {
-		if epoch.Seal == forcedSeal {
+		if isForced(epoch) {
 			return true
 		}
-		if _, isShared := other.FindEnd(protocol.Witness{Epoch: epoch.Epoch, Nonce: epoch.Nonce}, 0); isShared {
+		if _, isShared := other.FindLostPosition(protocol.Witness{Epoch: epoch.Epoch, Nonce: epoch.Nonce}, 0); isShared {
 			break
 		}
 	}
@@ -147,7 +153,7 @@ func (h *History) IsVerifiable(seen protocol.Witness) bool {
 
 // isContradictedBy reports whether seen proves that the history, whose last epoch has reached lastPosition, lacks calls.
 func (h *History) isContradictedBy(seen protocol.Witness, lastPosition uint64) bool {
-	_, isContained := h.FindEnd(seen, lastPosition)
+	_, isContained := h.FindLostPosition(seen, lastPosition)
 	return !isContained && h.IsVerifiable(seen)
 }
 
@@ -159,16 +165,17 @@ func (h *History) MakeWitness(position uint64) protocol.Witness {
 	return witness
 }
 
-// FindEnd reports whether the history, whose last epoch has reached lastPosition,
-// contains seen. end is where the epoch of seen ended, or zero if it is the last.
-func (h *History) FindEnd(seen protocol.Witness, lastPosition uint64) (end uint64, isContained bool) {
+// FindLostPosition reports whether the history, whose last epoch has reached lastPosition,
+// contains seen. lostPosition is as StartEpoch got it for the epoch of seen, or zero if that is the last.
+func (h *History) FindLostPosition(seen protocol.Witness, lastPosition uint64) (lostPosition uint64, isContained bool) {
 	switch index := slices.IndexFunc(h.epochs, func(epoch protocol.Witness) bool { return epoch.Epoch == seen.Epoch && epoch.Nonce == seen.Nonce }); index {
 	case -1:
 		return 0, false
 	case len(h.epochs) - 1:
 		return 0, seen.Position <= lastPosition
 	default:
-		return h.epochs[index].Position, seen.Position <= h.epochs[index].Position
+		ended := h.epochs[index]
+		return ended.Position - ended.Seal>>lossShift, seen.Position <= ended.Position
 	}
 }
 

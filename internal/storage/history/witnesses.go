@@ -21,7 +21,7 @@ import (
 // Witnesses makes the witnesses of one replica, and stores the latest outside its disk. Initialize must precede its first use.
 type Witnesses struct {
 	History            *History
-	GetDurablePosition func() uint64
+	GetCoveredPosition func() uint64
 	WitnessPath        string // empty if none is stored
 	StateDirectory     string
 	Lifecycle          *lifecycle.State
@@ -36,7 +36,7 @@ func (w *Witnesses) Initialize() { w.hasNewWitness = make(chan struct{}, 1) }
 
 // GetWitness returns the present point in the volume's history.
 func (w *Witnesses) GetWitness() protocol.Witness {
-	position := w.GetDurablePosition()
+	position := w.GetCoveredPosition()
 	if cached := w.latest.Load(); cached != nil && cached.Position == position {
 		return *cached
 	}

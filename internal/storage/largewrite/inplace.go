@@ -230,7 +230,10 @@ func (w *InPlaceWrite) Ship(mirror mirroring.Mirror) error {
 			m.Progress.RecordStep()
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return m.Records.SyncPayloads() // the intent follows all of its data
 }
 
 // ExcludeWrites ends the running writes, and holds later ones back until readmit is called.

@@ -8,7 +8,7 @@ const (
 	DurableByRedo Durability = iota
 	// DurableBySync: redo cannot repeat the intent, so its file is synced before the outcome is appended.
 	DurableBySync
-	// DurableByBatchSync: the intent omits its payload, so its file is synced before the outcome is written. See unloggedFiles.
+	// DurableByBatchSync: the intent omits its payload, so its file is synced, with others, before the outcome is appended. See package recordlog.
 	DurableByBatchSync
 )
 

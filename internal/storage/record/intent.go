@@ -85,7 +85,7 @@ func (i *Intent) codeMark(c *codec.Codec) {
 	codec.Unsigned(c, &kind)
 	switch kind {
 	case unnumbered:
-		i.ChangeNumber = FirstChangeNumber
+		i.ChangeNumber = unnumberedChange
 	case numbered:
 		codec.Unsigned(c, &i.ChangeNumber)
 	}

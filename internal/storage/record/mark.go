@@ -14,8 +14,8 @@ type Mark struct {
 	Session    uint64 // zero in a record that removes the file's mark
 	Size       uint64
 	ModifyTime protocol.Timestamp
-	Position   wal.Position // of the file's latest record; zero inside that record
-	// ChangeNumber counts the file's changes since it last had no mark.
+	Position   wal.Position // of the file's latest record, which may be the intent of a pending outcome; zero inside that record
+	// ChangeNumber grows by one with each change while the file has a mark.
 	ChangeNumber uint64
 
 	// These are not stored, and their zero values cost only a flush.
@@ -23,8 +23,8 @@ type Mark struct {
 	IsDurable bool // the latest change survives a crash even if the record at position does not
 }
 
-// FirstChangeNumber is that of the change that starts a mark.
-const FirstChangeNumber = 1
+// unnumberedChange is the ChangeNumber of an intent of version 3 that sets a mark.
+const unnumberedChange = 1
 
 // Code starts with the zero file ID, which distinguishes it from version 3.
 func (m *Mark) Code(c *codec.Codec) {

@@ -16,7 +16,10 @@ import (
 // FormatVersion covers the checkpoint and the records after it. Every start
 // writes a checkpoint, so a log has no record of a later version. The encoding
 // of each version from OldestFormatVersion on is valid in the next.
-const FormatVersion = 4
+const FormatVersion = 5
+
+// PendingOutcomeVersion is the first FormatVersion in which a write can be acknowledged before its outcome is appended.
+const PendingOutcomeVersion = 5
 
 // OldestFormatVersion is that of the first release.
 const OldestFormatVersion = 3

@@ -26,20 +26,20 @@ type backlog struct {
 	changeCount  atomic.Int64  // since the last sync
 	deferrals    deferral.Window
 
-	hasRecords, hasChanges, isLarge, hasPayloads chan struct{}
+	hasRecords, hasChanges, isLarge chan struct{}
 }
 
 // Initialize prepares the background flush and sync.
 func (l *Log) Initialize() {
 	b := &l.backlog
-	b.hasPayloads = make(chan struct{}, 1)
+	l.payloads.initialize()
 	b.hasRecords, b.hasChanges, b.isLarge = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 }
 
 // RunFlusher flushes each record within FlushDelay, until the volume stops.
 func (l *Log) RunFlusher() {
 	for l.Lifecycle.WaitForSignal(l.backlog.hasRecords, nil) {
-		if position := l.backlog.lastPosition.Load(); l.Lifecycle.WaitForSignal(l.backlog.hasPayloads, time.After(l.FlushDelay)) {
+		if position := l.backlog.lastPosition.Load(); l.Lifecycle.WaitForSignal(nil, time.After(l.FlushDelay)) {
 			_ = l.Flush(position) // an error has stopped the volume
 		}
 	}
@@ -59,9 +59,6 @@ func (l *Log) RunSyncer() {
 		_ = l.Append(&record.Record{SyncedPosition: position}, nil) // an error has stopped the volume
 	}
 }
-
-// RequestFlush starts the background flush before FlushDelay has passed.
-func (l *Log) RequestFlush() { lifecycle.SendSignal(l.backlog.hasPayloads) }
 
 // RequestTreeSync starts the background sync before SyncInterval has passed.
 func (l *Log) RequestTreeSync() { lifecycle.SendSignal(l.backlog.isLarge) }

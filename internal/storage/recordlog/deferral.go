@@ -9,7 +9,7 @@ import (
 
 // AddDeferredWrite returns the position that must be durable before the deferred write of size bytes at position is acknowledged, or zero.
 func (l *Log) AddDeferredWrite(position wal.Position, size uint64) (overduePosition wal.Position) {
-	return l.backlog.deferrals.Add(position, l.WAL.GetDurablePosition(), size, l.FlushDelay)
+	return l.backlog.deferrals.Add(position, l.WAL.GetDurablePosition(), size, uint64(l.payloads.deferrableSize.Load()), l.FlushDelay)
 }
 
 // EndDeferral makes every write that has been or will be acknowledged durable, on the standby too. It prepares a
@@ -19,7 +19,7 @@ func (l *Log) EndDeferral() error {
 	return l.Flush(math.MaxUint64)
 }
 
-// ExpireMarks removes the marks that have been idle since the durable position
+// ExpireMarks removes the marks that have been idle since the covered position
 // before, so that a crash blocks only the files that were being written.
 func (l *Log) ExpireMarks(before uint64) {
 	if l.Marks.CanExpire() {

@@ -1,5 +1,5 @@
 // Package recordlog appends typed records to a volume's write-ahead log, and keeps the
-// state in memory in step with them. It flushes the log and syncs the tree in the background.
+// state in memory in step with them. It flushes the log, and syncs payloads and the tree, in the background.
 //
 // Invariants:
 //   - A record is applied before its reservation is released, so no checkpoint drops one that its snapshot lacks.
@@ -27,17 +27,26 @@ type Log struct {
 	Store     *backing.Store
 	Lifecycle *lifecycle.State
 	// Apply applies a record to the state in memory, other than the marks.
-	Apply                    func(*record.Record)
+	Apply func(*record.Record)
+	// SyncFiles makes the unlogged payloads durable. Its calls do not overlap.
+	SyncFiles                func() error
 	FlushDelay, SyncInterval time.Duration
 
-	backlog backlog
+	backlog  backlog
+	payloads payloadQueue
 }
 
 // AppendReserved appends a record that is not an intent. It becomes durable soon,
 // and is applied to the marks at once.
 func (l *Log) AppendReserved(reservation *wal.Reservation, data []byte, r *record.Record) wal.Position {
-	b := &l.backlog
 	position := l.Marks.AppendRecord(reservation, data, r)
+	l.addToBacklog(position, r)
+	return position
+}
+
+// addToBacklog has the background flush and sync cover r, which is appended at position.
+func (l *Log) addToBacklog(position wal.Position, r *record.Record) {
+	b := &l.backlog
 	for last := b.lastPosition.Load(); last < position && !b.lastPosition.CompareAndSwap(last, position); {
 		last = b.lastPosition.Load()
 	}
@@ -50,7 +59,6 @@ func (l *Log) AppendReserved(reservation *wal.Reservation, data []byte, r *recor
 			lifecycle.SendSignal(b.isLarge)
 		}
 	}
-	return position
 }
 
 // Append appends a record by itself, and calls finish, if it is not nil,
@@ -72,6 +80,11 @@ func (l *Log) Append(r *record.Record, finish func(wal.Position) error) error {
 
 // Commit makes a record that has no effect on the tree durable, and applies it.
 func (l *Log) Commit(r *record.Record) error {
+	if r.ChangesMarks() { // a later outcome would set a mark of that session again
+		if err := l.appendOutcomesOf(r.ID.Session); err != nil {
+			return err
+		}
+	}
 	return l.Append(r, func(position wal.Position) error {
 		err := l.WAL.Flush(position)
 		if err == nil {
@@ -90,19 +103,27 @@ func (l *Log) ApplyUnflushed(r *record.Record) error {
 	})
 }
 
-// Flush makes the record at position and all before it durable. An error has stopped the volume.
+// Flush makes the record at position and all before it durable, with the outcome if position is that of
+// an intent whose outcome is pending. math.MaxUint64 stands for all of those too. An error has stopped the volume.
 func (l *Log) Flush(position wal.Position) error {
 	if l.IsDurable(position) {
 		return nil
 	}
+	if err := l.AppendPendingOutcome(position); err != nil {
+		return err
+	}
+	position, _ = l.payloads.findOutcome(position)
 	if err := l.WAL.Flush(position); err != nil {
 		return l.Lifecycle.Fail(err)
 	}
 	return nil
 }
 
-// IsDurable reports whether the record at position is durable.
-func (l *Log) IsDurable(position wal.Position) bool { return position < l.WAL.GetDurablePosition() }
+// IsDurable reports whether Flush has nothing to do for position.
+func (l *Log) IsDurable(position wal.Position) bool {
+	position, roundNumber := l.payloads.findOutcome(position)
+	return roundNumber == 0 && position < l.WAL.GetDurablePosition()
+}
 
 // GetLastPosition returns the position of the latest record that is not an intent.
 func (l *Log) GetLastPosition() wal.Position { return l.backlog.lastPosition.Load() }

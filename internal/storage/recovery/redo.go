@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"nelmark.example/nelfs/internal/storage/backing"
@@ -127,7 +128,8 @@ func (r *Redo) Run(keepsExtensions bool) (err error) {
 // completes the unfinished ones. Each of those must find its file as it did when it ran.
 func (r *Redo) rollBackAndComplete() error {
 	unfinished := map[protocol.FileID]*record.Intent{}
-	for _, change := range r.unfinished {
+	// A file can have several unlogged writes, of which the first gives its mark.
+	for _, change := range slices.SortedFunc(maps.Values(r.unfinished), func(a, b loggedChange) int { return cmp.Compare(b.position, a.position) }) {
 		in := change.intent
 		unfinished[in.File] = in
 		if in.HasPriorMark() {
@@ -145,6 +147,17 @@ func (r *Redo) rollBackAndComplete() error {
 	}
 	// An unfinished create has given its file a mark only now.
 	return r.rollBackMarkedFiles(func(file protocol.FileID) bool { return unfinished[file] != nil })
+}
+
+// FindFirstCutWrite returns the position of the first intent that Run has rolled back for lack of its outcome, or math.MaxUint64.
+func (r *Redo) FindFirstCutWrite() wal.Position {
+	var position wal.Position = math.MaxUint64
+	for _, change := range r.unfinished {
+		if change.intent.IsUnlogged() {
+			position = min(position, change.position)
+		}
+	}
+	return position
 }
 
 // rollBackMarkedFiles cuts off the deferred writes that were executed and never logged.

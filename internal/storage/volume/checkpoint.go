@@ -56,6 +56,10 @@ func (v *Volume) takeSnapshot() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The snapshot may have their marks and replies. The log flushes them before it stores that.
+	if err := v.records.AppendPendingOutcome(math.MaxUint64); err != nil {
+		return nil, err
+	}
 	// After the snapshot, so that the journal has each change that a recovery from it skips.
 	if err := v.journal.Save(); err != nil {
 		return nil, err
@@ -115,7 +119,7 @@ func (v *Volume) restoreSnapshot(data []byte) error {
 	if err != nil || v.state.SetSharedState(&state.SharedState) != nil {
 		return fmt.Errorf("%w: the checkpoint is invalid", wal.ErrCorrupt)
 	}
-	if v.replicaID = state.replicaID; state.follower != nil {
+	if v.replicaID, v.storedVersion = state.replicaID, state.version; state.follower != nil {
 		v.follower = recovery.NewFollower(v.replica, state.follower)
 	}
 	if err := v.tree.Aliases.Restore(state.aliases, v.getAliasIndexPath()); err != nil {

@@ -62,7 +62,7 @@ func (v *Volume) ReadStatistics() Statistics {
 // GetFlushAge returns how long the log's running flush has taken, or zero. An early
 // creation counts as one, since a hung disk blocks it before its flush starts.
 func (v *Volume) GetFlushAge() time.Duration {
-	return max(v.log.ReadStatistics().FlushAge, v.committer.GetOldestCreationAge())
+	return max(v.log.ReadStatistics().FlushAge, v.records.GetRoundAge(), v.committer.GetOldestCreationAge())
 }
 
 // WatchCalls passes each answered call to watcher, which must not block, until stop is called.

@@ -195,9 +195,8 @@ func (v *Volume) HasLease() bool {
 	return end == NoLease || v.options.Clock() < end
 }
 
-// syncUnloggedFiles makes the payloads that the log lacks durable on both replicas, before each write of the log.
+// syncUnloggedFiles makes the payloads that the log lacks durable on both replicas.
 func (v *Volume) syncUnloggedFiles() error {
-	v.unlogged.PayloadSize.Store(0)
 	mirror := v.link.Mirror.Load()
 	if mirror == nil {
 		return v.unlogged.SyncAll(v.lifecycle)

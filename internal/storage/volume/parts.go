@@ -41,13 +41,13 @@ func newVolume(options Options) *Volume {
 	v.stages = &largewrite.Directory{Store: v.store, LogSize: options.LogSize}
 	v.executor = &fsop.Executor{Store: v.store, Stages: v.stages, Unlogged: v.unlogged}
 	v.records = &recordlog.Log{
-		Marks: v.state.Marks, Store: v.store, Lifecycle: v.lifecycle, Apply: v.state.ApplyToSessions,
+		Marks: v.state.Marks, Store: v.store, Lifecycle: v.lifecycle, Apply: v.state.ApplyToSessions, SyncFiles: v.syncUnloggedFiles,
 		FlushDelay: options.FlushDelay, SyncInterval: options.SyncInterval,
 	}
 	v.records.Initialize()
 	v.replica = &recovery.Replica{Store: v.store, State: v.state, Stages: v.stages, Executor: v.executor, OnProgress: options.OnRecoveryStep}
 	v.witnesses = &history.Witnesses{
-		History: &v.state.History, GetDurablePosition: func() uint64 { return v.log.GetDurablePosition() },
+		History: &v.state.History, GetCoveredPosition: v.records.GetCoveredPosition,
 		WitnessPath: options.WitnessPath, StateDirectory: options.StateDirectory, Lifecycle: v.lifecycle, Logger: options.Logger,
 	}
 	v.witnesses.Initialize()
@@ -78,7 +78,7 @@ func (v *Volume) connectParts() {
 	}
 	v.committer = &commit.Committer{
 		Store: v.store, Keys: v.keys, View: v.view, Resolver: v.resolver, Listings: v.listings, Recaller: v.coherence,
-		Log: v.log, Records: v.records, Marks: v.state.Marks, Unlogged: v.unlogged, Link: v.link,
+		Log: v.log, Records: v.records, Marks: v.state.Marks, Link: v.link,
 		Executor: v.executor, Stages: v.stages, LargeWrites: v.largeWrites,
 		Clock: v.clock, EpochNonce: v.state.History.GetEpochNonce(), ReplayTimeout: v.options.ReplayTimeout,
 	}

@@ -59,7 +59,7 @@ func (v *Volume) recover() (err error) {
 			return nil
 		}
 	} else if err = r.Run(v.options.keepsExtensions); err == nil {
-		v.state.History.StartEpoch(v.tree.Root, v.log.GetDurablePosition())
+		v.startEpochAfterRedo(r)
 	}
 	if err != nil {
 		return fmt.Errorf("recover export directory %q: %w", v.options.ExportDirectory, err)
@@ -67,11 +67,21 @@ func (v *Volume) recover() (err error) {
 	return r.End()
 }
 
+// startEpochAfterRedo ends the last epoch where the log ends. Its writes count as lost from the first that r has cut off.
+func (v *Volume) startEpochAfterRedo(r *recovery.Redo) {
+	end := v.log.GetDurablePosition()
+	lostPosition := end
+	if v.storedVersion >= record.PendingOutcomeVersion { // earlier ones reuse change numbers, so a durable write must not be replayed
+		lostPosition = min(end, r.FindFirstCutWrite())
+	}
+	v.state.History.StartEpoch(v.tree.Root, end, lostPosition)
+}
+
 // replayLog gives a primary's records to r, and returns a standby's.
 func (v *Volume) replayLog(r *recovery.Redo) (batches []recovery.ReceivedBatch, err error) {
 	options := v.options.getLogOptions()
 	options.Snapshot = v.takeSnapshot
-	options.BeforeWrite = v.syncUnloggedFiles
+	options.OnReleaseWait = v.records.RequestRound
 	options.Mirror, options.MirrorEarly = v.shipBatch, v.shipEarly
 	options.OnFailure = func(err error) { _ = v.lifecycle.Fail(err) }
 	v.log, err = wal.Open(options, v.restoreSnapshot, func(position wal.Position, data []byte) error {

@@ -51,7 +51,7 @@ func (w *PayloadWriter) Write(payload *mirroring.Payload) error {
 		return err
 	})
 	if err == nil {
-		err = cmp.Or(w.written.Add(file), v.lifecycle.RunFailpoint("payload-written"))
+		err = cmp.Or(w.written.Add(file, tree.Extent{Start: payload.Offset, End: payload.Offset + uint64(len(payload.Data))}), v.lifecycle.RunFailpoint("payload-written"))
 	}
 	if err != nil {
 		return v.lifecycle.Fail(err)

@@ -129,7 +129,7 @@ func (s *Standby) CanServe(floor protocol.Witness) bool {
 	if !isComplete || v.follower != nil && v.follower.ApplyErr != nil {
 		return false
 	}
-	_, isContained := v.state.History.FindEnd(floor, end)
+	_, isContained := v.state.History.FindLostPosition(floor, end)
 	return isContained || floor.Epoch == 0
 }
 
@@ -261,7 +261,7 @@ func (s *Standby) finishFollowing() error {
 			break
 		}
 		v.follower = nil
-		v.state.History.StartEpoch(v.tree.Root, f.ReceivedPosition)
+		v.state.History.StartEpoch(v.tree.Root, f.ReceivedPosition, f.ReceivedPosition) // a mirrored volume has no pending outcomes
 	}
 	v.roleMu.Unlock()
 	if err != nil || f == nil {

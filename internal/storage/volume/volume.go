@@ -87,7 +87,8 @@ type Volume struct {
 	link      *mirroring.Link
 	journal   *changejournal.Journal
 
-	isRecovered bool // load has succeeded, and Close has not run
+	storedVersion uint32 // the record.FormatVersion of the checkpoint that it was loaded from
+	isRecovered   bool   // load has succeeded, and Close has not run
 
 	// roleMu orders snapshots with changes of role, and guards follower, which is nil on a primary.
 	roleMu   sync.Mutex
@@ -207,6 +208,7 @@ func (v *Volume) start() (err error) {
 	v.lifecycle.Go(v.runTicks)
 	v.lifecycle.Go(v.records.RunFlusher)
 	v.lifecycle.Go(v.records.RunSyncer)
+	v.lifecycle.Go(v.records.RunPayloadSyncer)
 	v.lifecycle.Go(v.coherence.RunSweeper)
 	if v.options.WitnessPath != "" {
 		v.witnesses.StartWriter(v.replicaID)
@@ -232,8 +234,10 @@ func (v *Volume) Close() (err error) {
 	defer v.monitor.inspections.Unlock()
 	if v.isServing && errors.Is(v.lifecycle.Err(), errClosed) {
 		v.isServing = false
-		v.records.ExpireMarks(math.MaxUint64)
-		err = v.log.Checkpoint()
+		if err = v.records.AppendPendingOutcome(math.MaxUint64); err == nil {
+			v.records.ExpireMarks(math.MaxUint64)
+			err = v.log.Checkpoint()
+		}
 	}
 	if v.log != nil {
 		err = cmp.Or(err, v.log.Close())
@@ -288,7 +292,7 @@ func (v *Volume) GetLease() time.Duration { return min(v.options.getSessionLease
 func (v *Volume) runTicks() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	previousPosition := v.log.GetDurablePosition()
+	previousPosition := v.records.GetCoveredPosition()
 	for tick := 1; ; tick++ {
 		select {
 		case <-v.lifecycle.Done():
@@ -312,7 +316,7 @@ func (v *Volume) runTicks() {
 		if time.Duration(tick)*tickInterval >= v.options.ReplayTimeout {
 			v.abortBlockingReplays()
 		}
-		position := v.log.GetDurablePosition()
+		position := v.records.GetCoveredPosition()
 		if !v.options.KeepsIdleMarks {
 			v.records.ExpireMarks(previousPosition)
 		}

@@ -24,8 +24,8 @@ func (v *Volume) checkWitness(host string, seen protocol.Witness) (lostPosition 
 	if !v.state.History.IsVerifiable(seen) {
 		return 1, nil
 	}
-	if end, isContained := v.state.History.FindEnd(seen, v.log.GetDurablePosition()); isContained {
-		return end, nil
+	if lostPosition, isContained := v.state.History.FindLostPosition(seen, v.log.GetDurablePosition()); isContained {
+		return lostPosition, nil
 	}
 	rollback := history.RollbackError{Evidence: fmt.Sprintf("host %q has seen epoch %d at log position %d, which this disk's log does not contain", host, seen.Epoch, seen.Position)}
 	v.lifecycle.Stop(rollback)

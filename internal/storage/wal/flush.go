@@ -136,17 +136,7 @@ func (l *Log) getUnshippedLocked() Batch {
 	return Batch{Start: l.batchStart + uint64(offset), End: l.getEndLocked(), Payload: l.batch[offset:]}
 }
 
-func (l *Log) runBeforeWrite() error {
-	if l.options.BeforeWrite == nil {
-		return nil
-	}
-	return l.options.BeforeWrite()
-}
-
 func (l *Log) writeBatch(batch []byte, start Position, unshipped Batch) (waitForMirror func() error, _ error) {
-	if err := l.runBeforeWrite(); err != nil {
-		return nil, err
-	}
 	if l.options.Mirror != nil {
 		waitForMirror = l.options.Mirror(unshipped)
 	}

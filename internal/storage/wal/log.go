@@ -53,15 +53,15 @@ type Options struct {
 	// was replayed, or whose reservation was released, before the call began.
 	// It must not wait for a goroutine that is blocked in Reserve.
 	Snapshot func() ([]byte, error)
-	// BeforeWrite, if set, runs once a batch is complete and before it is
-	// written. An error is a failed flush.
-	BeforeWrite func() error
+	// OnReleaseWait, if set, runs when Reserve or Pause begins to wait for the release
+	// of reservations. It runs under the log's mutex: it must be brief, and must not use the log.
+	OnReleaseWait func()
 	// Mirror, if set, gets each batch before it is written, without the records that MirrorEarly got. The
 	// payload may be empty, and is valid only during the call. The batch counts as durable once
 	// wait, which runs after the write and may be nil, has returned, and all earlier batches are
 	// durable. Later batches are written meanwhile. An error is a failed flush.
 	Mirror func(Batch) (wait func() error)
-	// MirrorEarly gets the records that ShipEarly passes on. BeforeWrite precedes it too. Calls of it and of Mirror do not overlap.
+	// MirrorEarly gets the records that ShipEarly passes on. Calls of it and of Mirror do not overlap.
 	MirrorEarly func(Batch)
 	// OnFailure, if set, is called once, in a goroutine of its own, when a
 	// write, flush or checkpoint fails.
@@ -141,6 +141,7 @@ func (l *Log) Reserve(byteCount, recordCount int) (*Reservation, error) {
 	if err == nil && (len(l.waiters) > 0 || !l.grantLocked(r)) {
 		r.ready = make(chan error, 1)
 		l.waiters = append(l.waiters, r)
+		l.notifyReleaseWaitLocked()
 		l.makeRoomLocked()
 	}
 	l.mutex.Unlock()
@@ -151,6 +152,19 @@ func (l *Log) Reserve(byteCount, recordCount int) (*Reservation, error) {
 		return nil, err
 	}
 	return r, nil
+}
+
+func (l *Log) notifyReleaseWaitLocked() {
+	if l.options.OnReleaseWait != nil {
+		l.options.OnReleaseWait()
+	}
+}
+
+// IsAwaitingRelease reports whether Reserve or Pause may be waiting for the release of reservations.
+func (l *Log) IsAwaitingRelease() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.waiters) > 0 || l.pauseCount > 0
 }
 
 func (l *Log) getEndLocked() Position {

@@ -3,7 +3,6 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"time"
 )
 
@@ -64,13 +63,8 @@ func (l *Log) ShipEarly(position Position) error {
 	part.End = part.Start + uint64(len(part.Payload))
 	l.flushing, l.shippedSize = true, l.shippedSize+len(part.Payload)
 	l.mutex.Unlock()
-	err := l.runBeforeWrite()
-	if err == nil {
-		l.options.MirrorEarly(part)
-	}
-	if l.mutex.Lock(); err != nil {
-		l.failLocked(fmt.Errorf("ship the log at position %d: %w", part.Start, err))
-	}
+	l.options.MirrorEarly(part)
+	l.mutex.Lock()
 	l.flushing = false
 	l.changed.Broadcast()
 	return l.err
@@ -82,6 +76,7 @@ func (l *Log) Pause(timeout time.Duration) (resume func(), err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.pauseCount++
+	l.notifyReleaseWaitLocked()
 	resumeLocked := func() {
 		l.pauseCount--
 		l.makeRoomLocked()

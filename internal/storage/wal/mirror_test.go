@@ -20,10 +20,7 @@ import (
 func TestMirrorGetsEachRecordOnceAndInOrder(t *testing.T) {
 	var mirrored recovered
 	var end wal.Position
-	hookCount, partCount := 0, 0
 	addPart := func(whole wal.Batch) {
-		partCount++
-		assert.Equal(t, partCount, hookCount, "BeforeWrite precedes each part")
 		assert.GreaterOrEqual(t, whole.Start, end)
 		for end = whole.Start; end < whole.End; {
 			part := whole.GetSuffix(end).GetPrefix(300)
@@ -36,7 +33,6 @@ func TestMirrorGetsEachRecordOnceAndInOrder(t *testing.T) {
 	}
 	options := wal.Options{Size: 16 << 20, OpenFile: new(memdisk.Disk).OpenFile, MirrorEarly: addPart}
 	options.Mirror = func(batch wal.Batch) func() error { addPart(batch); return nil }
-	options.BeforeWrite = func() error { hookCount++; return nil }
 	log := createLog(t, options)
 
 	reservation := mustReserve(t, log, 5, 1)

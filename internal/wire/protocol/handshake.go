@@ -88,8 +88,8 @@ type Welcome struct {
 	Lease   time.Duration
 	Clock   time.Duration // the server's clock, meaningful on this connection only
 	Witness Witness
-	// LostPosition is where the log of Hello.Witness's epoch ended, or zero if
-	// that epoch is still running. Deferred writes from there on were lost.
+	// LostPosition is zero if the epoch of Hello.Witness is still running. Otherwise that
+	// epoch's deferred writes before it are durable, and those from it on may be lost.
 	LostPosition uint64
 	Replay       ReplayState
 }

@@ -30,7 +30,8 @@ var User = protocol.Credentials{UID: 1000, GID: 1000}
 type Client struct {
 	detachedTag uint64 // of the latest call that got StatusWaiting
 
-	Session uint64
+	Session      uint64
+	LostPosition uint64 // of the latest Welcome
 
 	machine *Machine
 	hello   protocol.Hello
@@ -62,9 +63,15 @@ func (c *Client) Connect() (err error) {
 	if welcome.Refusal != "" {
 		return errors.New(welcome.Refusal)
 	}
-	c.Session, c.hello.Witness = welcome.Session, welcome.Witness
+	c.Session, c.LostPosition, c.hello.Witness = welcome.Session, welcome.LostPosition, welcome.Witness
 	return nil
 }
+
+// GetWitness returns the witness for the next Hello.
+func (c *Client) GetWitness() protocol.Witness { return c.hello.Witness }
+
+// SetWitness replaces the witness for the next Hello.
+func (c *Client) SetWitness(witness protocol.Witness) { c.hello.Witness = witness }
 
 // Resume connects to a restarted server, which must still have the session.
 func (c *Client) Resume() {
