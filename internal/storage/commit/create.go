@@ -25,13 +25,14 @@ func prepareCreate(p *plan) error {
 		}
 		return p.prepareOpen(file, func() error { return nil })
 	}
-	b, err := p.lockName()
+	const exclusive = unix.O_CREAT | unix.O_EXCL
+	isExclusive := request.OpenFlags&exclusive == exclusive
+	b, err := p.lockName(isExclusive)
 	if err != nil {
 		return err
 	}
-	const exclusive = unix.O_CREAT | unix.O_EXCL
 	switch {
-	case b.child != nil && request.OpenFlags&exclusive != exclusive:
+	case b.child != nil && !isExclusive:
 		p.intent.Entry = record.EntryName{}
 		p.setFile(b.child)
 		return p.prepareOpen(b.child, b.checkSearch)
@@ -116,22 +117,17 @@ func prepareCreateTemporary(p *plan) error {
 }
 
 func prepareMakeNode(p *plan) error {
-	b, err := p.resolveName(&p.call.Request.Target)
-	if err == nil {
-		err = p.rejectExistingName(b)
-	}
-	if err == nil {
-		err = p.lock(nil, b)
-	}
+	b, err := p.lockName(true)
 	if err != nil {
 		return err
 	}
-	p.intent.Entry, p.intent.Device, p.intent.Data = b.getEntryName(), p.call.Request.Device, p.call.Request.Data
+	p.intent.Device, p.intent.Data = p.call.Request.Device, p.call.Request.Data
 	return p.prepareNewFile(b.checkCreation, nil)
 }
 
 // rejectExistingName fails a creation under shared locks, if its name exists. `mkdir -p` tries each ancestor, whose
-// exclusive lock would delay every walk through it, and invalidate those paths in every cache.
+// exclusive lock would delay every walk through it, and invalidate those paths in every cache. Programs
+// that poll a lock file with O_EXCL would delay its removal.
 func (p *plan) rejectExistingName(b *binding) error {
 	c, existing := p.committer, *b
 	nameLock, parentLock := lockorder.MakeNameLock(b.parent.ID, b.name, keylock.Read), lockorder.MakeInodeLock(b.parent.ID, keylock.Read)

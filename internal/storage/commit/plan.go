@@ -209,9 +209,12 @@ func movesDirectory(bindings []*binding) bool {
 	})
 }
 
-// lockName resolves and locks the name that the call creates or removes.
-func (p *plan) lockName() (*binding, error) {
+// lockName resolves and locks the name that the call creates or removes. If mustBeAbsent is true, it may fail as checkCreation does.
+func (p *plan) lockName(mustBeAbsent bool) (*binding, error) {
 	b, err := p.resolveName(&p.call.Request.Target)
+	if err == nil && mustBeAbsent {
+		err = p.rejectExistingName(b)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func (p *plan) planRemoval(b *binding) {
 }
 
 func prepareRemove(p *plan) error {
-	b, err := p.lockName()
+	b, err := p.lockName(false)
 	if err != nil {
 		return err
 	}
