@@ -72,7 +72,7 @@ func (f *Feed) ObserveLock(lock keylock.Request) {
 	switch {
 	case lockorder.IsNameLock(lock) && len(lock.Key.Name) <= protocol.MaxNameSize: // a longer one is never filled
 		key.Kind, key.Name = cachewire.KeyName, strings.Clone(lock.Key.Name) // not the whole request's path
-	case lock.Mode == keylock.Parent:
+	case lock.Mode == keylock.Parent && lock.Key.Class == keylock.InodeClass:
 		key.Kind = cachewire.KeyContents
 	case lock.Key.Class != keylock.InodeClass && !lockorder.IsPagesLock(lock):
 		return

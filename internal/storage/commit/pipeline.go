@@ -44,6 +44,7 @@ func (c *Committer) commitIntent(p *plan) (none session.Result, err error) {
 	if err := c.Lifecycle.RunFailpoint("intent-logged"); err != nil {
 		return none, err
 	}
+	p.lockEntries()
 	e := newLiveExecution(p, early != nil)
 	end, err := e.applyIntent()
 	if err != nil {

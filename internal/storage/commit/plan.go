@@ -28,12 +28,12 @@ import (
 // their directories, so its checks stay true until the outcome.
 type plan struct {
 	fsop.FileSet
-	committer *Committer
-	call      *fscall.Call
-	locks     []keylock.Request
-	intent    record.Intent
-	created   *tree.File // the file of an OpCreate, which has no name yet
-	inPlace   *largewrite.InPlaceWrite
+	committer           *Committer
+	call                *fscall.Call
+	locks, entriesLocks []keylock.Request
+	intent              record.Intent
+	created             *tree.File // the file of an OpCreate, which has no name yet
+	inPlace             *largewrite.InPlaceWrite
 	// hasSideEffects: redo could not repeat a change to the data of the intent's
 	// file, which is append-only or would lose a mode bit.
 	hasSideEffects    bool
@@ -106,6 +106,7 @@ func (p *plan) unlock() {
 	if p.changesGroups {
 		p.committer.Resolver.Directories.EndGroupChange()
 	}
+	p.committer.Keys.Unlock(p.entriesLocks...)
 	p.committer.Keys.Unlock(p.locks...)
 }
 
@@ -201,6 +202,16 @@ func (p *plan) lock(file *tree.File, bindings ...*binding) error {
 		}
 	}
 	return p.findRelevantGroups(files)
+}
+
+// lockEntries excludes the listings of the directories whose entries the intent changes, until unlock. It follows the intent's flush.
+func (p *plan) lockEntries() {
+	for _, name := range [...]record.EntryName{p.intent.Entry, p.intent.Source} {
+		if name.Name != "" {
+			p.entriesLocks = append(p.entriesLocks, lockorder.MakeEntriesLock(name.Parent, keylock.Parent))
+		}
+	}
+	p.entriesLocks = p.committer.Keys.LockAll(p.entriesLocks...)
 }
 
 func movesDirectory(bindings []*binding) bool {

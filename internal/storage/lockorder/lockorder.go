@@ -9,7 +9,8 @@
 //  6. the directory renames
 //  7. inodes
 //  8. a file's byte-range locks, program uses and refresh record
-//  9. a log reservation, whose holder takes no further lock
+//  9. a log reservation
+//  10. a directory's entries, whose holder takes no further lock
 //
 // All but 3, 4 and 9 are key locks, whose order builds with the race detector assert.
 //
@@ -34,6 +35,7 @@ const (
 	rangesClass
 	useClass
 	refreshClass
+	entriesClass
 )
 
 func makeLock(class keylock.Class, file protocol.FileID, name string, mode keylock.Mode) keylock.Request {
@@ -70,6 +72,12 @@ func MakeRenameLock(root protocol.FileID) keylock.Request {
 // MakeInodeLock returns the lock on the attributes and data of file.
 func MakeInodeLock(file protocol.FileID, mode keylock.Mode) keylock.Request {
 	return makeLock(inodeClass, file, "", mode)
+}
+
+// MakeEntriesLock returns the lock that a listing of directory takes in mode List, and a mutation in mode Parent
+// while it changes the entries. The inode's Parent lock also covers the flush, which a listing must not interrupt.
+func MakeEntriesLock(directory protocol.FileID, mode keylock.Mode) keylock.Request {
+	return makeLock(entriesClass, directory, "", mode)
 }
 
 // MakeRangesLock returns the lock that serializes the changes to the byte-range locks of file.

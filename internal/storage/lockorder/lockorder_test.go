@@ -15,7 +15,7 @@ func TestLocksOfOneFileAreDistinctAndInTheDocumentedOrder(t *testing.T) {
 	expected := []keylock.Request{
 		MakeMountLock("host", "mount"), MakeMountLock("host", protocol.NewSiblingName("mount", 1)), MakePagesLock(file),
 		MakeNameLock(file, "name", keylock.Exclusive), MakeRenameLock(file), MakeInodeLock(file, keylock.Exclusive),
-		MakeRangesLock(file), MakeUseLock(file, 1), MakeRefreshLock(file),
+		MakeRangesLock(file), MakeUseLock(file, 1), MakeRefreshLock(file), MakeEntriesLock(file, keylock.List),
 	}
 	reversed := slices.Clone(expected)
 	slices.Reverse(reversed)

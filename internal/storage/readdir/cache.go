@@ -64,8 +64,8 @@ func (l *directoryListing) findGapEnd(offset uint64) uint64 {
 }
 
 // cache has the sorted names of directories that do not fit in one reply.
-// It is exact: a window is read under the directory's List lock, and a mutation marks its names as stale under the
-// Parent lock, which excludes that. Generations cover other processes' changes.
+// It is exact: a window is read under a List lock of the directory's inode or entries, and a mutation marks its names
+// as stale under both Parent locks, which excludes that. Generations cover other processes' changes.
 //
 // Listings that need more than the capacity share it equally. Each then scans
 // its directory once for every share of names, not once for every reply.

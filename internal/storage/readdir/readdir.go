@@ -123,7 +123,7 @@ type Request struct {
 // ErrNeedsScan means that the caller must release the directory's lock, call ScanDirectory, and try again.
 var ErrNeedsScan = errors.New("the directory's names are not in the cache")
 
-// ReadEntries is one attempt of request. The caller holds the directory's List lock, has read its attributes,
+// ReadEntries is one attempt of request. The caller holds a List lock of the directory, has read its attributes,
 // and shares its descriptor with nobody.
 func (l *Lister) ReadEntries(directory *tree.File, request *Request) ([]protocol.DirectoryEntry, error) {
 	if request.Offset >= endOffset {

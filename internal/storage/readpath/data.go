@@ -8,6 +8,7 @@ import (
 	"nelmark.example/nelfs/internal/storage/changefeed"
 	"nelmark.example/nelfs/internal/storage/fscall"
 	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/storage/readdir"
 	"nelmark.example/nelfs/internal/storage/tree"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -38,7 +39,7 @@ func (r *Reader) ReadFile(call *fscall.Call) error {
 	if call.Request.Mode != 0 {
 		err = r.readVersionedFile(call, readAccess)
 	} else {
-		err = r.readOpenFile(call, readAccess, keylock.Read, r.readData)
+		err = r.readOpenFile(call, readAccess, 0, r.readData)
 	}
 	if err == nil {
 		err = r.Coherence.CheckPagesComplete(call)
@@ -57,6 +58,9 @@ func (r *Reader) ListDirectory(call *fscall.Call) error {
 			return err
 		}
 		defer r.beginRead(call.Request, directory).End()
+		lock := lockorder.MakeEntriesLock(directory.ID, keylock.List)
+		r.Keys.Lock(lock)
+		defer r.Keys.Unlock(lock)
 		call.Reply.Listing, err = r.Listings.ReadEntries(directory, &request)
 		return err
 	}
@@ -67,7 +71,7 @@ func (r *Reader) ListDirectory(call *fscall.Call) error {
 		call.ResumeWork()
 	}
 	for {
-		err := r.readOpenFile(call, unix.R_OK, keylock.List, readEntries)
+		err := r.readOpenFile(call, unix.R_OK, unix.O_DIRECTORY, readEntries) // getdents uses the file offset, so that descriptor is not shared
 		if !errors.Is(err, readdir.ErrNeedsScan) {
 			return err
 		}
@@ -79,33 +83,29 @@ func (r *Reader) ListDirectory(call *fscall.Call) error {
 
 // SeekFile executes an OpSeek.
 func (r *Reader) SeekFile(call *fscall.Call) error {
-	return r.readOpenFile(call, fscall.AnyAccess, keylock.Read, seekData)
+	return r.readOpenFile(call, fscall.AnyAccess, 0, seekData)
 }
 
 // readOpenFile runs read on the file of a handle that has any of the bits in access.
-func (r *Reader) readOpenFile(call *fscall.Call, access uint32, mode keylock.Mode, read func(*fscall.Call, *tree.File) error) error {
+func (r *Reader) readOpenFile(call *fscall.Call, access uint32, openFlags int, read func(*fscall.Call, *tree.File) error) error {
 	if err := call.RequireHandle(access); err != nil {
 		return err
 	}
 	if call.Request.Length > protocol.MaxDataSize {
 		return unix.E2BIG
 	}
-	flags := getReadFlags(call.Request)
-	if mode == keylock.List {
-		flags |= unix.O_DIRECTORY // getdents uses the file offset, so this descriptor is not shared
-	}
-	file, err := r.Resolver.OpenBase(&call.Request.Target, flags)
+	file, err := r.Resolver.OpenBase(&call.Request.Target, getReadFlags(call.Request)|openFlags)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if mode == keylock.Read && call.Request.Flags&protocol.FlagPageCache == 0 {
+	if openFlags&unix.O_DIRECTORY == 0 && call.Request.Flags&protocol.FlagPageCache == 0 {
 		err = r.Coherence.WriteBackPages(call, file.ID)
 	}
 	if err != nil {
 		return err
 	}
-	lock, err := r.View.LockForRead(call, file.ID, mode)
+	lock, err := r.View.LockForRead(call, file.ID, keylock.Read)
 	if err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func (r *Reader) readVersionedFile(call *fscall.Call, access uint32) error {
 			defer lock.parts.Done()
 			return r.readLockedPart(call, lock)
 		}
-		return r.readOpenFile(call, access, keylock.Read, r.readPart)
+		return r.readOpenFile(call, access, 0, r.readPart)
 	}
 	return unix.EINVAL
 }

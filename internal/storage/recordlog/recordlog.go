@@ -5,7 +5,7 @@
 //   - A record is applied before its reservation is released, so no checkpoint drops one that its snapshot lacks.
 //   - Every error of the log stops the volume.
 //
-// Lock order: a reservation comes after all key locks, and its holder takes no further one.
+// Lock order: that of package lockorder, which has the reservation.
 package recordlog
 
 import (
