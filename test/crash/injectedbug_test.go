@@ -100,6 +100,10 @@ var interleavingBugs = []injectedBug{
 	{"checkpoint precedes a pending outcome", "err := v.records.AppendPendingOutcome(math.MaxUint64)", "err := error(nil)"},
 	{"flush ignores a pending outcome", "case w == nil:", "case w == nil || true:"},
 	{"outcome of a replay is pending", " && request.Op != protocol.OpReplay\n", "\n"},
+	{"lock change is not flushed", "m.lockPositions.raisePosition(request.File, position)", "m.lockPositions.raisePosition(request.File, 0)"},
+	{"test of a lock shows one that is not durable", "return m.flushLockChanges(call, request.File)", "return nil"},
+	{"listing shows an unlogged mkdir", "p.lockEntries()\n", "\n"},
+	{"reader does not flush after its unlock", "cmp.Or(v.view.FlushSeenWrites(call), err)", "cmp.Or(err)"},
 	{"mark of an ending session is used", "t.isEnding[r.ID.Session] = true", ""},
 	{"orphans are freed before the reassertion", "AddSession(recovered.ID, true", "AddSession(recovered.ID, false"},
 	{"mknod is completed before create", "change.intent.IsSynced() || change.intent.Op == protocol.OpMakeNode", "change.intent.IsSynced()"},
@@ -139,7 +143,7 @@ func TestCheckersDetectInjectedBugs(t *testing.T) {
 		"../../internal/storage/wal":                                              logBugs,
 		". -run=Concurrent|AtEveryStep$":                                          callBugs,
 		". -run=CrashesDuringRandomSequences -crashes=400":                        sequenceBugs,
-		". -run=^Test(Orphan|Unfinished|Whiteout|Writeback|Failed|Deferred|Redo)": interleavingBugs,
+		". -run=^Test(Orphan|Unfinished|Whiteout|Writeback|Failed|Deferred|Redo|Hot)": interleavingBugs,
 		"../diskfault": diskFaultBugs,
 	} {
 		for _, bug := range bugs {

@@ -1,6 +1,6 @@
 // Package filelock is an in-memory table of flock, POSIX and open file
 // description locks with the semantics of Linux's fs/locks.c. It does no I/O:
-// the server logs each change before it applies it.
+// the server logs each change before it applies it, and flushes it before any reply shows it.
 package filelock
 
 import (
@@ -60,12 +60,13 @@ type Table struct {
 	waiters      map[listKey][]*waiter
 	posixWaiters map[ownerKey][]*waiter
 	wakeTimers   map[listKey]*time.Timer
+	successors   map[listKey]*Successor // each conflicts with a lock in its list
 }
 
 // NewTable returns an empty table.
 func NewTable() *Table {
 	return &Table{
-		lists: map[listKey][]Held{}, counts: map[uint64]int{},
+		lists: map[listKey][]Held{}, counts: map[uint64]int{}, successors: map[listKey]*Successor{},
 		waiters: map[listKey][]*waiter{}, posixWaiters: map[ownerKey][]*waiter{}, wakeTimers: map[listKey]*time.Timer{},
 	}
 }
@@ -85,7 +86,7 @@ func (t *Table) FindOwnLock(request Held) (Held, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, held := range t.lists[request.getListKey()] {
-		if held.getOwnerKey() == request.getOwnerKey() && held.overlaps(request) {
+		if held.getOwnerKey() == request.getOwnerKey() && (held.Lock.Family == protocol.FlockLock || held.overlaps(request)) {
 			return held, true
 		}
 	}
@@ -93,9 +94,13 @@ func (t *Table) FindOwnLock(request Held) (Held, bool) {
 }
 
 func (t *Table) findConflictLocked(request Held) (Held, bool) {
-	for _, held := range t.lists[request.getListKey()] {
-		if held.conflictsWith(request) {
-			return held, true
+	return findConflict(t.lists[request.getListKey()], request)
+}
+
+func findConflict(list []Held, request Held) (Held, bool) {
+	for index := range list {
+		if list[index].conflictsWith(request) {
+			return list[index], true
 		}
 	}
 	return Held{}, false

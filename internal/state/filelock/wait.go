@@ -11,11 +11,12 @@ import (
 )
 
 type waiter struct {
-	request   Held
-	unblocked chan struct{} // closed once no lock conflicts with request
+	request     Held
+	unblocked   chan struct{} // closed once no lock conflicts with request, or it is the Successor
+	isPostponed bool          // no lock conflicts with request, but the waiter that was woken instead does
 }
 
-// Wait returns nil once no lock conflicts with request. It does not acquire the
+// Wait returns nil once no lock conflicts with request, or it is the Successor. It does not acquire the
 // lock: the caller retries, and waits again if another owner was faster. It
 // returns unix.EDEADLK if a POSIX request would complete a cycle of POSIX waits,
 // and ctx's error if ctx ends first.
@@ -49,7 +50,13 @@ func (t *Table) addWaiter(request Held) (*waiter, error) {
 		}
 		t.posixWaiters[owner] = append(t.posixWaiters[owner], added)
 	}
-	t.waiters[request.getListKey()] = append(t.waiters[request.getListKey()], added)
+	key := request.getListKey()
+	index := len(t.waiters[key])
+	if s := t.findSuccessorLocked(request); s != nil { // it keeps its rank
+		t.removeSuccessorLocked(s)
+		index = 0
+	}
+	t.waiters[key] = slices.Insert(t.waiters[key], index, added)
 	return added, nil
 }
 
@@ -107,17 +114,32 @@ func (t *Table) wakeWaitersLocked(key listKey) {
 		timer.Stop()
 		delete(t.wakeTimers, key)
 	}
-	var woken *waiter
-	hasPostponed := false
+	var woken *Held
+	list, hasPostponed := t.lists[key], false
+	if s := t.successors[key]; s != nil {
+		if _, conflict := findConflict(list, s.request); !conflict {
+			t.removeSuccessorLocked(s)
+			woken = &s.request
+			close(s.isFree)
+		}
+	}
+	needsSuccessor := woken == nil && t.successors[key] == nil
 	t.removeWaitersLocked(key, func(w *waiter) bool {
-		if _, conflict := t.findConflictLocked(w.request); conflict {
+		wasPostponed := w.isPostponed
+		w.isPostponed = false
+		if _, conflict := findConflict(list, w.request); conflict {
+			if !wasPostponed || !needsSuccessor {
+				return false
+			}
+			needsSuccessor = false
+			t.wakeSuccessorLocked(w)
+			return true
+		}
+		if woken != nil && woken.conflictsWith(w.request) {
+			w.isPostponed, hasPostponed = true, true
 			return false
 		}
-		if woken != nil && woken.request.conflictsWith(w.request) {
-			hasPostponed = true
-			return false
-		}
-		woken = w
+		woken = &w.request
 		close(w.unblocked)
 		return true
 	})

@@ -107,14 +107,53 @@ func TestUnlockWakesConflictingWaitersOneAtATime(t *testing.T) {
 		otherReader := startWait(t.Context(), table, newRequest(protocol.FlockLock, protocol.ReadLock, 5, 1))
 		countWoken := func() []int { return []int{len(first), len(silent), len(reader), len(otherReader)} }
 		setLock(protocol.Unlock, 1)
-		setLock(protocol.WriteLock, 2)
-		time.Sleep(2 * retryTimeout)
 		require.Equal(t, []int{1, 0, 0, 0}, countWoken())
+		setLock(protocol.WriteLock, 2)
+		time.Sleep(retryTimeout / 2)
+		require.Equal(t, []int{1, 1, 0, 0}, countWoken(), "only the successor follows a grant")
 		setLock(protocol.Unlock, 2)
 		require.Equal(t, []int{1, 1, 0, 0}, countWoken())
 		time.Sleep(retryTimeout) // Session 3 never takes the lock.
 		synctest.Wait()
 		require.Equal(t, []int{1, 1, 1, 1}, countWoken())
+		require.Equal(t, NewTable(), table, "the table retains state")
+	})
+}
+
+func TestSuccessorIsParkedOnceAndKeepsItsRank(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable()
+		makeRequest := func(session uint64) Held { return newRequest(protocol.PosixLock, protocol.WriteLock, session, 1) }
+		unlock := func(session uint64) { table.Apply(newRequest(protocol.PosixLock, protocol.Unlock, session, 1)) }
+		table.Apply(makeRequest(1))
+		var results [5]<-chan error
+		for session := 2; session < len(results); session++ {
+			results[session] = startWait(t.Context(), table, makeRequest(uint64(session)))
+		}
+		table.Apply(makeRequest(1))
+		synctest.Wait()
+		require.Empty(t, results[2], "a waiter was woken although its blocker has not changed")
+		unlock(1)
+		table.Apply(makeRequest(2))
+		require.NoError(t, <-results[3])
+
+		require.Nil(t, table.Park(makeRequest(4)))
+		successor, start := table.Park(makeRequest(3)), time.Now()
+		require.Same(t, successor, table.FindParked(makeRequest(2)))
+		table.WaitUntilFree(successor)
+		require.Equal(t, parkTimeout, time.Since(start))
+		require.Nil(t, table.Park(makeRequest(3)))
+		require.Nil(t, table.FindParked(makeRequest(2)))
+
+		results[3] = startWait(t.Context(), table, makeRequest(3))
+		unlock(2)
+		synctest.Wait()
+		require.Equal(t, []int{1, 0}, []int{len(results[3]), len(results[4])})
+		table.Apply(makeRequest(3))
+		successor, start = table.Park(makeRequest(4)), time.Now()
+		unlock(3)
+		table.WaitUntilFree(successor)
+		require.Zero(t, time.Since(start))
 		require.Equal(t, NewTable(), table, "the table retains state")
 	})
 }

@@ -50,8 +50,9 @@ type Manager struct {
 	// StartTime is when this process or primary began to serve, by the clock of the files' times.
 	StartTime protocol.Timestamp
 
-	resizes resizeTable
-	space   *reservation.Account
+	resizes       resizeTable
+	lockPositions lockPositions
+	space         *reservation.Account
 }
 
 // RunSweeper forgets the owners that have released their pages, the uses of programs that have ended, and acknowledged refreshes.

@@ -1,6 +1,7 @@
 package coherence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,10 +11,7 @@ import (
 
 	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/recall"
-	"nelmark.example/nelfs/internal/state/session"
 	"nelmark.example/nelfs/internal/storage/fscall"
-	"nelmark.example/nelfs/internal/storage/lockorder"
-	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -82,7 +80,7 @@ func (m *Manager) TestLock(call *fscall.Call) error {
 		}
 		call.Reply.Lock = &conflict.Lock
 	}
-	return nil
+	return m.flushLockChanges(call, request.File)
 }
 
 // WaitForLock executes an OpWaitLock, until ctx ends at the latest, and fills call.Reply.
@@ -114,47 +112,8 @@ func (m *Manager) waitForUnlock(ctx context.Context, request filelock.Held) erro
 		confirmedSessions := batch.WaitForAnswers(intervalContext)
 		cancel()
 		if m.FileLocks.HasCycle(request, confirmedSessions) {
-			return unix.EDEADLK
+			return cmp.Or(m.Records.Flush(m.Records.GetLastPosition()), error(unix.EDEADLK)) // the cycle has locks of any files
 		}
 	}
 	return ctx.Err()
-}
-
-// ChangeLock executes an OpLock. One record is both its intent and its outcome.
-func (m *Manager) ChangeLock(call *fscall.Call) (session.Result, error) {
-	request, err := m.checkLockRequest(call)
-	if err != nil {
-		return session.Result{Errno: fscall.GetErrno(err)}, nil
-	}
-	if call.ClientWait.DrainedSessions == nil && len(m.findUndrainedHolder(call, request)) > 0 {
-		return session.Result{}, call.Postpone(func() error {
-			m.drainConflicts(call, request)
-			return nil
-		})
-	}
-	key := lockorder.MakeRangesLock(request.File)
-	m.Keys.Lock(key)
-	defer m.Keys.Unlock(key)
-
-	_ = m.checkLostPages(request.File) // which fails no lock; any other error has stopped the volume
-	result := session.Result{Count: call.Session.ID}
-	lockCount := m.FileLocks.CountLocks(request.Session)
-	if _, exists := m.FileLocks.FindConflict(request); exists {
-		// A failed flock conversion drops the old lock, as in the kernel.
-		result, request.Lock.Type = session.Result{Errno: unix.EAGAIN}, protocol.Unlock
-		if request.Lock.Family != protocol.FlockLock {
-			return result, nil
-		}
-	}
-	switch {
-	case request.Lock.Type == protocol.Unlock && lockCount == 0:
-		return result, nil
-	case lockCount >= MaxLockCount && (request.Lock.Type != protocol.Unlock || m.FileLocks.WouldSplit(request)):
-		return session.Result{Errno: unix.ENOLCK}, nil
-	}
-	defer m.View.Gate.Leave(call)
-	if !m.View.Gate.Admit(call) {
-		return session.Result{IsLate: true}, nil
-	}
-	return result, m.Records.Commit(&record.Record{ID: call.GetRequestID(), Lock: &request, Outcome: &result})
 }

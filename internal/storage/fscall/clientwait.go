@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"nelmark.example/nelfs/internal/state/filelock"
 	"nelmark.example/nelfs/internal/state/recall"
 	"nelmark.example/nelfs/internal/storage/keylock"
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -31,6 +32,8 @@ type ClientWait struct {
 	OwnedFile protocol.FileID
 	// PendingSize is the disk space that the call is about to take, and ReclaimedSize that for which it has recalled pages.
 	PendingSize, ReclaimedSize uint64
+	// Successor is set while a lock request is parked, and until its next attempt is logged.
+	Successor *filelock.Successor
 	// WriteBuffer has the data of a large write that has given up its lock. It is from package membuffer.
 	WriteBuffer []byte
 }

@@ -88,6 +88,9 @@ func (m *Machine) Start() (err error) {
 	return err
 }
 
+// GetVolume returns the volume of a server that Start has started.
+func (m *Machine) GetVolume() *volume.Volume { return m.server.ListVolumes()[volumeName] }
+
 // Stop closes the server, if it is running. After an injected failure that
 // writes nothing more, like the end of a killed process.
 func (m *Machine) Stop() {
