@@ -98,7 +98,7 @@ var interleavingBugs = []injectedBug{
 	{"change precedes a pending outcome", "c.Records.AppendPendingOutcome(m.Position)", "c.Records.AppendPendingOutcome(0*m.Position)"},
 	{"session ends before its pending outcomes", "l.appendOutcomesOf(r.ID.Session)", "error(nil)"},
 	{"checkpoint precedes a pending outcome", "err := v.records.AppendPendingOutcome(math.MaxUint64)", "err := error(nil)"},
-	{"flush ignores a pending outcome", "case w == nil:", "case w == nil || true:"},
+	{"flush ignores a pending outcome", "switch w := q.byIntent[position]; {", "switch w := q.byIntent[0]; {"},
 	{"outcome of a replay is pending", " && request.Op != protocol.OpReplay\n", "\n"},
 	{"lock change is not flushed", "m.lockPositions.raisePosition(request.File, position)", "m.lockPositions.raisePosition(request.File, 0)"},
 	{"test of a lock shows one that is not durable", "return m.flushLockChanges(call, request.File)", "return nil"},
@@ -140,9 +140,9 @@ func TestCheckersDetectInjectedBugs(t *testing.T) {
 		t.Skip("takes minutes; run it with -inject-bugs")
 	}
 	for arguments, bugs := range map[string][]injectedBug{
-		"../../internal/storage/wal":                                              logBugs,
-		". -run=Concurrent|AtEveryStep$":                                          callBugs,
-		". -run=CrashesDuringRandomSequences -crashes=400":                        sequenceBugs,
+		"../../internal/storage/wal":                                                  logBugs,
+		". -run=Concurrent|AtEveryStep$":                                              callBugs,
+		". -run=CrashesDuringRandomSequences -crashes=400":                            sequenceBugs,
 		". -run=^Test(Orphan|Unfinished|Whiteout|Writeback|Failed|Deferred|Redo|Hot)": interleavingBugs,
 		"../diskfault": diskFaultBugs,
 	} {
