@@ -51,3 +51,21 @@ Releases and pings as a share of the busy server's requests, in one run each of 
 | Put the releases in the next request's `Holds` | Not built. It would cover write holds too. A server of 06d6d31 ignores that field and has no way to say so, and the server's read path would have to release before it executes |
 
 The cost: for 3 s after a close, another client's resize still sends one recall, and waits up to 3 s for it if this client has just died.
+
+## Releases in the next request
+
+That option was built once the last reassertion exchanged feature bits. Each call and ping on the main connection carries the queued releases, and the server's
+reader applies them. A write hold waits for the reply to a running call, since the caller's next request usually follows at once. None travels on a secondary
+connection, where the acknowledgement of a recall could overtake it and give a false `ETXTBSY`.
+
+Control requests as a share of a server's requests, in one run each of `nelfs bench farm --mounts 16 --library-mib 0 --job-size 1 --phases publish --frames 5` on loopback:
+
+| Show | Before | After |
+|---|--:|--:|
+| Largest | 34% | 33% |
+| Second | 26% | 24% |
+| Smallest | 18% | 10% |
+
+**The gain is small where many workers share a log.** The share grows with the workers of one show, as the recalls of its shared log do, and an acknowledgement cannot wait for a further call.
+
+The simulation duplicates mutations on one connection, and found a leaked orphan: the duplicate released its holds again, and the count wrapped. The server now takes carried holds only with a rising tag.

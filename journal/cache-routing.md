@@ -1,0 +1,69 @@
+# The mount's side of caches
+
+## The problem
+
+A mount must spread its reads over the caches, leave a dead one within 100 ms, and do neither harm nor extra work when every link is full. The last two
+conflict: with 4,000 mounts a round trip is 1.5 ms when idle and seconds in a launch, so a slow call looks like a dead cache. One server already collapsed
+in that launch ([faults-4](bugs/faults-4.md)). [caches.md](../docs/design/caches.md#the-mount) describes the result.
+
+## Decisions
+
+| Question | Chosen | What lost, and why |
+|---|---|---|
+| Messages | Plain `Request` and `Reply`, with an attachment number | A wrapper would need its own paths through the event loops and the pooled buffers |
+| Negotiation | Feature bits in the last reassertion | A new field in `Hello` or `Welcome` is refused by 06d6d31, whose decoder takes no trailing bytes |
+| Lost holds | A slot and a tag for each call; the primary keeps one grant for each slot | "The latest grants" of a session need a bound that a paused cache can exceed. Replacing the main connection drops every mapped page |
+| Heartbeats | The mount asks, only for a slow call | Pushed ones are 400,000 frames/s for 4,000 waiting mounts at 10 ms, exactly when links are full |
+| A slow call | Stays, unless its heartbeat is unanswered | The first design sent it to the primary after 50 ms, which in a launch is every call |
+| A late reply | Discarded only if its own file was recalled meanwhile | The first design discarded every reply after 1 s. Below, the slowest 1% take 2 to 6 s |
+| Pages outside the lease | The data is kept, and an empty read confirms it | Reading from the primary instead moves data to it just when it is slow |
+| Small hot files | The cache marks them, and mounts read them from their own two caches | One owner for each chunk puts 10 MiB of libraries on a few links, one after the other. Spreading whenever a link is slow would defeat the owners for a large working set |
+| Hedges | Metadata only, 5% | A hedged read doubles its bytes, and makes a second cache fetch the chunk |
+
+The options that lost were not built, so they have no figures.
+
+## Slow links on one machine
+
+`NELFS_TEST_CACHES=hot scripts/with-slow-links RATE 5 bin/nelfs --mounts N --library-mib M --job-size 1 --phases launch --replicas 1 --disk directory --caches auto`:
+one primary and four caches, each behind its own `tc tbf` link, with BBR and real mounts. One run each, on four CPUs of a busy machine; the links decide the time.
+The limits are the benchmark's. "All" counts the primary's link too, which carries no data, so 1.25 is the best ratio. Every result was right.
+
+| Link, queue | Mounts × MiB | Last worker | Limit: one link; all | Ratio to all | MiB read | Calls sent again after a timeout |
+|---|---|--:|--:|--:|--:|--:|
+| 100 Mbit/s, 100 ms | 32 × 10 | 9.4 s | 29; 5.8 | 1.63 | 10.2 | not counted |
+| 16 Mbit/s, 100 ms | 32 × 10 | 51 s | 201; 40 | 1.29 | 10.2 | not counted |
+| 16 Mbit/s, 5 ms | 64 × 3 | 31 s | 121; 23 | 1.36 | 3.15 | 97 of 15,512 |
+| 16 Mbit/s, 2 s | 64 × 3 | 33 s | 130; 23 | 1.45 | 3.15 | 51 of 12,245 |
+| 4 Mbit/s, 100 ms | 96 × 1 | 72 s | 376; 55 | 1.31 | 1.15 | 124 of 22,725 |
+| 16 Mbit/s, one cache paused for 10 s | 64 × 3 | 35 s | 131; 23 | 1.53 | 3.15 | 107 of 18,607 |
+| After the next section: 16 Mbit/s, 100 ms | 32 × 10 | 53 s | 201; 40 | 1.35 | 10.2 | 42 of 10,932 |
+| The same: 16 Mbit/s, 5 ms | 64 × 3 | 33 s | 121; 23 | 1.41 | 3.15 | 102 of 21,914 |
+
+In the three runs whose logs were checked for it, mounts dropped their pages only when the servers stopped at the end. Half of the mounts' CPU time
+was package `deadline`'s scan of `/proc`, which any call of over a second started.
+
+**The first two runs gained nothing.** Every ordinary page read has `FlagComplete`, which first the mount and then the cache took for a claim of pages.
+Tests with requests that were written by hand, on both sides, had passed.
+
+## 4,000 mounts collapsed all the same
+
+The first full-size run, with 12 caches and 10 MiB of libraries, left 3,993 workers unfinished after 180 s. Its counters and the code show three causes.
+
+1. **The trigger.** That build's caches still forwarded every read with `FlagComplete`. Without that they would have forwarded each mount's first: a cache cannot
+   grant pages before the primary has logged that the session has some. Even that is 128 KiB to 1 MiB for each of 4,000 mounts, so an empty read now comes first.
+2. **The feedback.** Validations queued behind that data, while some of the mounts' own pings got through. That is the sign of a cache that is cut off from the primary,
+   so mounts detached, and sent their reads to the primary. A limit of 10 s for any call did the same. The primary's link then stayed full.
+   Now a stall must exceed twice the recent round trips, only one cache can be cut off, reads wait while two are suspect, and the limit does not run during a stall.
+3. **Control requests.** A heartbeat every 20 ms for each slow call, each followed by a ping of the primary, and a request for each batch of cancellations,
+   made 23,000 requests/s at the primary. Heartbeats now double their interval, and cancellations travel with releases.
+
+The wrong guess was that a mount's own ping measures what a cache's validation should take. Under congestion one connection's delay says little about another's.
+These changes were made together, so their separate shares are not known. `TestSlowValidationsSendNoDataToThePrimary` scripts the second.
+
+## Costs and limits
+
+- Two caches that are silent at once delay calls by a second, and reads by up to 12 s if there is no third.
+- A cache that dies while a call has already waited long is noticed after as long again, at most 2 s.
+- Until a mount is attached, its calls go to the primary, within the read window. That follows each advertisement and each failover.
+- The primary takes no share of the reads. With one cache, a hot volume gains only the primary's relief.
+- A mount has one connection to each cache, so one core decrypts all that it reads from there.
