@@ -60,6 +60,37 @@ func TestEachKindOfCallSeesEachChange(t *testing.T) {
 	}
 }
 
+func TestReplacedSymlinkLeadsToCurrentVersion(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{UsesCaches: true})
+	writer := cluster.GetMountPath(0, 0)
+	publishVersion := func(version int64) {
+		directory := fmt.Sprint("v", version)
+		require.NoError(t, os.Mkdir(filepath.Join(writer, directory), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(writer, directory, "file"), make([]byte, version), 0o644))
+		require.NoError(t, os.Symlink(directory, filepath.Join(writer, "next")))
+		require.NoError(t, os.Rename(filepath.Join(writer, "next"), filepath.Join(writer, "current")))
+	}
+	publishVersion(0)
+	ctx, stop := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	var publishedVersion atomic.Int64
+	defer readers.Wait()
+	defer stop()
+	for index := range 4 {
+		readers.Go(func() {
+			for isCorrect := true; isCorrect && ctx.Err() == nil; {
+				minVersion := publishedVersion.Load()
+				content, err := os.ReadFile(filepath.Join(cluster.GetMountPath(index%2, 0), "current/file"))
+				isCorrect = assert.NoError(t, err) && assert.GreaterOrEqual(t, int64(len(content)), minVersion)
+			}
+		})
+	}
+	for publishedVersion.Load() < 100 {
+		publishVersion(publishedVersion.Load() + 1)
+		publishedVersion.Add(1)
+	}
+}
+
 func TestPagesFromCacheAreRecalled(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{UsesCaches: true})
 	const pageCount = 64

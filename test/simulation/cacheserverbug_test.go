@@ -42,6 +42,7 @@ var cacheServerBugs = []readPathBug{
 	{"blocks of two versions are joined", "AnotherPageVersion", "if result.PageVersion != f.inode.Value.PageVersion || uint64(len(result.Data)) != f.length {",
 		"if result.PageVersion = f.inode.Value.PageVersion; uint64(len(result.Data)) != f.length {"},
 	{"data outlasts its page version", "NextCallSees", "pageVersion^file.Generation, offset)", "file.Generation, offset)"},
+	{"a followed symlink keeps its hold", "FollowedSymlink", "call.Account.UndoGrant(earlier.GrantedFile, earlier.Granted)", ""},
 	{"each call has a fill of its own", "ShareOneFill", "v.fills[started.fillKey] = started", ""},
 }
 

@@ -39,6 +39,8 @@ func TestCallCounts(t *testing.T) {
 	writeFile(t, m.remote+deep+"/file", "")
 	installProgram(t, "/bin/true", m.remote+deep+"/program")
 	require.NoError(t, os.Symlink("b/c", m.remote+"/a/link"))
+	require.NoError(t, os.Symlink("../../../../../link/d/e/f/g/file", m.remote+"/a/b/c/d/e/f/up"))
+	require.NoError(t, os.Symlink("b/../b/c", m.remote+"/a/detour"))
 	directory, root := m.path+deep, openFile(t, m.path, unix.O_PATH)
 	stat := func(path string) error { return unix.Stat(path, new(unix.Stat_t)) }
 	open := func(path string, flags int) error { return closeOnSuccess(unix.Open(path, flags, 0o644)) }
@@ -77,7 +79,10 @@ func TestCallCounts(t *testing.T) {
 		{"getxattr", 1, nil, func() error { return checkXattrs("value", unix.Getxattr, "user.name") }},
 		{"lgetxattr of a missing attribute", 1, unix.ENODATA, func() error { return checkXattrs("", unix.Lgetxattr, "user.missing") }},
 		{"listxattr", 1, nil, func() error { return checkXattrs("user.name\x00", listXattrs, "") }},
-		{"symlink on the way", 2, nil, func() error { return stat(m.path + "/a/link/d/e/f") }},
+		{"symlink on the way", 1, nil, func() error { return stat(m.path + "/a/link/d/e/f") }},
+		{"open through three symlinks", 1, nil, func() error { return open(m.path+"/a/link/d/e/f/up", unix.O_RDONLY) }},
+		{"missing name after a symlink", 1, unix.ENOENT, func() error { return stat(m.path + "/a/link/missing") }},
+		{"symlink with dot-dot after a name", 3, nil, func() error { return stat(m.path + "/a/detour/d") }},
 		{"dot-dot on the way", 2, nil, func() error { return stat(directory + "/../../f/g/file") }},
 		{"create", 2, nil, func() error { return open(directory+"/new", unix.O_CREAT|unix.O_EXCL) }},
 		{"truncating open", 2, nil, func() error { return open(directory+"/new", unix.O_WRONLY|unix.O_TRUNC) }},

@@ -84,7 +84,10 @@ func (u *Upcall) chooseWalks(name string) []*walk {
 	case !isKnown, pathCount == 0, exact.IsComplete && pathCount == 2 && !hasDotAfterName(exact.Path):
 		return u.guessWalks(name)
 	case exact.IsComplete:
-		return []*walk{u.newWalk(route)}
+		// Only here is it certain that the kernel follows the same symlinks, and so needs no hold on them.
+		w := u.newWalk(route)
+		w.request.SetSymlinkLimit(maxSymlinkCount)
+		return []*walk{w}
 	}
 	// The path is a symlink's target. Only a plan knows what follows that.
 	if planned, ok := u.getState().plan.rest.findContinuation(route); ok {
@@ -219,8 +222,28 @@ func (u *Upcall) sendWalks(walks []*walk) fuse.Status {
 // makeSteps splits w's reply into the upcalls that the kernel will make, which
 // take over its holds, and returns where the kernel goes on from there.
 func (w *walk) makeSteps(base protocol.FileID) (steps []step, rest Route) {
+	steps = w.stepBuffer[:0]
+	segment, directories := *w, []protocol.FileID{base}
+	for segment.reply = w.reply.CutSegment(); segment.reply != nil; segment.reply = w.reply.CutSegment() {
+		steps, rest = segment.appendSteps(steps, directories[len(directories)-1])
+		entries := segment.reply.Entries
+		for index := range len(entries) - 1 {
+			directories = append(directories, entries[index].Node.ID)
+		}
+		for len(directories) > 1 && len(rest.names) > 0 && rest.names[0] == ".." {
+			directories, rest = directories[:len(directories)-1], rest.skip(1)
+		}
+		// The components after those of the request have not changed.
+		segment.route, segment.count = rest, len(rest.names)-(len(segment.route.names)-segment.count)
+	}
+	segment.reply = w.reply
+	return segment.appendSteps(steps, directories[len(directories)-1])
+}
+
+// appendSteps is makeSteps for a reply with one segment.
+func (w *walk) appendSteps(earlier []step, base protocol.FileID) (steps []step, rest Route) {
 	reply, entries := w.reply, w.reply.Entries
-	steps = slices.Grow(w.stepBuffer[:0], len(entries)+2)
+	steps = slices.Grow(earlier, len(entries)+2)
 	add := func(request *protocol.Request, result protocol.Reply, kinds protocol.HoldSet) {
 		if len(result.Entries) > 0 && result.Entries[0].Node.ID == reply.GrantedFile {
 			result.GrantedFile, result.Granted = reply.GrantedFile, inode.TakeHolds(reply, kinds)

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/mount/remote"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
@@ -29,12 +30,13 @@ type Resolution struct {
 	Reply *protocol.Reply // the last one, or nil if it did not arrive
 }
 
-// ResolvePath makes one call, and another after each symlink and "..". It
+// ResolvePath makes one call, and another after each ".." and each symlink that the server has not followed. It
 // returns the walk's status, not the final operation's, and declines whatever
 // leaves the upcall's node or is rare.
 func (u *Upcall) ResolvePath(r *Resolution) fuse.Status {
 	r.Reply, r.Plan = &protocol.Reply{}, Plan{owner: u.Header.Owner, clock: u.walker.nodes.GetClock()}
 	credentials, status := u.ReadCredentials()
+	var unused *protocol.Reply // the segments of the latest reply that the walk has yet to reach
 	for symlinkCount := 0; status.Ok(); {
 		if len(r.Route.names) > 0 && r.Route.names[0] == ".." && u.Thread.MayHaveRootOn(u.walker.device.GetNumber()) {
 			return StatusDeclined // ".." stays at the caller's root
@@ -50,11 +52,18 @@ func (u *Upcall) ResolvePath(r *Resolution) fuse.Status {
 		if len(r.Nodes) > 0 {
 			w.request.Target.Base = r.Nodes[len(r.Nodes)-1]
 		}
-		if r.Reply, status = u.walker.server.SendForThread(u.Header.Pid, w.request); r.Reply == nil {
-			break
+		if unused == nil {
+			w.request.SetSymlinkLimit(maxSymlinkCount - symlinkCount)
+			if unused, status = u.walker.server.SendForThread(u.Header.Pid, w.request); unused == nil {
+				r.Reply = nil
+				break
+			}
+			u.KeepReply(unused)
 		}
-		u.KeepReply(r.Reply)
-		w.reply = r.Reply
+		if r.Reply = unused.CutSegment(); r.Reply == nil {
+			r.Reply, unused = unused, nil
+		}
+		w.reply, status = r.Reply, remote.GetStatus(r.Reply)
 		if r.KeepsSteps {
 			steps, _ := w.makeSteps(w.request.Target.Base.ID)
 			r.Plan.steps = append(r.Plan.steps, steps...)

@@ -36,11 +36,11 @@ type answer struct {
 	opener  protocol.Credentials        // whom the call runs as; may borrow from groups
 	groups  []uint32
 
-	names  []*store.Entry[store.Name]
-	inodes []*store.Entry[store.Inode] // the base, and then each component that was found
-	blobs  []*store.Blob               // pinned: the listing, or the blocks of the data
+	names    []*store.Entry[store.Name]
+	inodes   []*store.Entry[store.Inode] // the base, and then each component that was found
+	symlinks protocol.SymlinkExpander
+	blobs    []*store.Blob // pinned: the listing, or the blocks of the data
 
-	// outcome describes the last of inodes.
 	outcome   outcome
 	holds     protocol.HoldSet
 	size      int // of the data or listing
@@ -80,7 +80,7 @@ func (a *answer) reset() {
 	clear(a.names)
 	clear(a.inodes)
 	clear(a.blobs)
-	*a = answer{groups: a.groups[:0], names: a.names[:0], inodes: a.inodes[:0], blobs: a.blobs[:0]}
+	*a = answer{groups: a.groups[:0], names: a.names[:0], inodes: a.inodes[:0], symlinks: a.symlinks, blobs: a.blobs[:0]}
 }
 
 var calls = sync.Pool{New: func() any { return new(call) }}

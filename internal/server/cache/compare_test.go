@@ -30,7 +30,7 @@ func (f *fixture) createRandomTree(random *rand.Rand, directory string, depth in
 			require.NoError(f.t, os.Mkdir(path, 0o755))
 			paths = append(paths, f.createRandomTree(random, name, depth-1)...)
 		case index == 4:
-			require.NoError(f.t, os.Symlink(chooseOne(random, "n0", "n2", "../n1", "/absolute", "absent", "n4"), path))
+			require.NoError(f.t, os.Symlink(chooseOne(random, "n0", "n2", "../n1", "/absolute", "absent", "n4", "n0/n4", "./n1//n0/", "../n4", "..", ".", "n0/../n2", "../../n0/n2"), path))
 			continue
 		case index == 5 && random.IntN(2) == 0:
 			require.NoError(f.t, unix.Mkfifo(path, 0o644))
@@ -67,9 +67,10 @@ func chooseCaller(random *rand.Rand) protocol.Credentials {
 }
 
 func (m *testMount) choosePathRequest(random *rand.Rand, paths []string) protocol.Request {
-	path := chooseOne(random, paths...) + chooseOne(random, "", "", "", "", "", "", "/absent", "/absent/more", "/n2", "/", "/..", "/"+strings.Repeat("x", 256))
+	path := chooseOne(random, paths...) + chooseOne(random, "", "", "", "", "", "", "/absent", "/absent/more", "/n2", "/n4", "/n4/n2", "/", "/..", "/"+strings.Repeat("x", 256))
 	request := makePathRequest(chooseOne(random, protocol.OpLookup, protocol.OpAccess, protocol.OpOpen, protocol.OpOpen, protocol.OpReadLink), path)
 	request.Caller, request.Flags = chooseCaller(random), chooseOne(random, 0, protocol.FlagFollow)
+	request.SetSymlinkLimit(chooseOne(random, 0, 1, protocol.MaxFollowCount, 1000))
 	if request.Op == protocol.OpAccess {
 		request.Mode = chooseOne[uint32](random, unix.F_OK, unix.R_OK, unix.X_OK, unix.R_OK|unix.X_OK, 8)
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -143,10 +144,30 @@ func (p *computation) isReadable(fileType uint32) bool {
 
 // walkPath adds the components of the path to the answer, and the classes of the directories that it searches to the worker's.
 func (p *computation) walkPath() result {
+	a := p.answer
+	p.worker.directories = p.worker.directories[:0]
+	a.symlinks.Reset(p.request)
+	for base, path := a.inodes[0], p.request.Target.Path; ; {
+		earlierCount := len(a.inodes)
+		if result := p.walkSegment(&base.Value, path); result != resultComputed || a.outcome != outcomeSymlink {
+			return result
+		}
+		if !p.isReadable(unix.S_IFLNK) {
+			return resultUnanswerable
+		}
+		baseIndex, nextPath, isFollowed := a.symlinks.Follow(path, len(a.inodes)-earlierCount, a.getLastInode().Target)
+		if !isFollowed {
+			return resultComputed
+		}
+		base, path, a.outcome = a.inodes[1+baseIndex], unsafe.String(&nextPath[0], len(nextPath)), outcomeFound
+	}
+}
+
+// walkSegment is walkPath up to the first symlink.
+func (p *computation) walkSegment(directory *store.Inode, remaining string) result {
 	a, w := p.answer, p.worker
-	w.directories = w.directories[:0]
-	for remaining, hasMore := p.request.Target.Path, p.request.Target.Path != ""; hasMore; {
-		directory, path := a.getLastInode(), remaining
+	for hasMore := remaining != ""; hasMore; directory = a.getLastInode() {
+		path := remaining
 		var component string
 		component, remaining, hasMore = strings.Cut(path, "/")
 		if !directory.Attributes.IsDirectory() || directory.PermittedAccess&unix.X_OK == 0 || resolve.CheckName(component) != nil || len(component) > protocol.MaxNameSize {
@@ -182,17 +203,11 @@ func (p *computation) inspectPath(user *identity.User) result {
 		return result
 	}
 	last := a.getLastInode()
-	if request.Target.Path != "" && !last.Attributes.IsDirectory() && (request.Op != protocol.OpLookup || !request.NeedsNoReference) {
+	if request.Target.Path != "" && a.outcome != outcomeAbsent && !last.Attributes.IsDirectory() && (request.Op != protocol.OpLookup || !request.NeedsNoReference) {
 		a.holds = protocol.HoldReference
 	}
 	var mask uint32
-	switch a.outcome {
-	case outcomeAbsent:
-	case outcomeSymlink:
-		if !p.isReadable(unix.S_IFLNK) {
-			return resultUnanswerable
-		}
-	case outcomeFound:
+	if a.outcome == outcomeFound {
 		if result := p.requireContents(); result != resultComputed {
 			return result
 		}

@@ -17,8 +17,11 @@ import (
 func (m *testMount) listHits() map[string]protocol.Request {
 	access := makePathRequest(protocol.OpAccess, filePath)
 	access.Mode = unix.R_OK
+	followed := makeLookup("show/current/file")
+	followed.SetSymlinkLimit(1)
 	return map[string]protocol.Request{
-		"stat": makeLookup(filePath), "absent": makeLookup("show/shot/absent"), "symlink": makeLookup("show/current/file"), "access": access,
+		"followed": followed,
+		"stat":     makeLookup(filePath), "absent": makeLookup("show/shot/absent"), "symlink": makeLookup("show/current/file"), "access": access,
 		"open": makePathRequest(protocol.OpOpen, filePath), "listing": m.makeRead("show", 0, 4096), "read": m.makeRead(filePath, 0, 4096),
 	}
 }

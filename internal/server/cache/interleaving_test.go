@@ -25,6 +25,12 @@ func lookUp(path string) func(*testMount) protocol.Request {
 	return func(*testMount) protocol.Request { return makeLookup(path) }
 }
 
+func lookUpThroughSymlink(*testMount) protocol.Request {
+	request := makeLookup("show/current/file")
+	request.SetSymlinkLimit(1)
+	return request
+}
+
 func runMutation(request protocol.Request) func(*testMount) {
 	return func(m *testMount) { m.mutate(request) }
 }
@@ -43,6 +49,8 @@ var scenarios = []scenario{
 	{"mode of an ancestor", lookUp(filePath), runMutation(makeChmod("show", 0o700))},
 	{"times of a directory", lookUp("show/shot"), runMutation(makeMkdir("show/shot/new"))},
 	{"symlink", lookUp("show/current/file"), runMutation(makePathRequest(protocol.OpUnlink, "show/current"))},
+	{"followed symlink", lookUpThroughSymlink, runMutation(makePathRequest(protocol.OpUnlink, "show/current"))},
+	{"target of a symlink", lookUpThroughSymlink, runMutation(makeRename("show/shot", "show/moved"))},
 	{"listing", func(m *testMount) protocol.Request { return m.makeRead("show/shot", 0, 4096) }, runMutation(makeMkdir("show/shot/new"))},
 	{"data", func(m *testMount) protocol.Request { return m.makeRead(filePath, 0, 16) }, func(m *testMount) { m.overwriteFile([]byte("changed")) }},
 	{"foreign change", lookUp(filePath), func(m *testMount) {
@@ -218,6 +226,18 @@ func TestHoldsAreGrantedOnceForEachReply(t *testing.T) {
 	lookup.NeedsNoReference = true
 	require.Zero(t, m.warmUp(lookup).Granted)
 	require.Zero(t, m.countHolds())
+}
+
+func TestFollowedSymlinkHasNoHold(t *testing.T) {
+	m, request := startFixture(t).startMount("host"), makeLookup("show/current/absent")
+	request.SetSymlinkLimit(1)
+	m.waitUntil("the cache has answered after the primary", func() bool {
+		reply, isHit := m.tryHit(request)
+		require.Equal(t, []any{unix.ENOENT, [][]byte{[]byte("shot")}}, []any{reply.Errno, reply.FollowedTargets})
+		require.Zero(t, m.countHolds())
+		return isHit
+	})
+	require.NotZero(t, m.readStatistics().ForwardCount)
 }
 
 func TestOpenFileSurvivesUnlink(t *testing.T) {

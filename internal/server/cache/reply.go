@@ -188,7 +188,7 @@ func (r *replier) buildReply(c *call) *protocol.Reply {
 	for _, inode := range described {
 		r.entries = append(r.entries, fscall.MakeEntry(inode.Value.ID, inode.Value.Attributes))
 	}
-	reply.Entries = r.entries
+	reply.Entries, reply.FollowedTargets = r.entries, a.symlinks.Targets
 	c.attachment.signer.SignReply(reply)
 	return reply
 }

@@ -71,16 +71,25 @@ type Coherence interface {
 // read of xattrs.
 func (r *Reader) InspectPath(call *fscall.Call) error {
 	r.Coherence.RecallStores(call)
+	err := r.readSegment(call)
+	if errors.Is(err, fscall.ErrSymlink) {
+		err = r.followSymlinks(call)
+	}
+	r.Coherence.ReportStores(call)
+	if err == nil && call.Reply.Handle != nil {
+		err = r.Coherence.CheckTextBusy(call)
+	}
+	return err
+}
+
+// readSegment repeats readTarget after each wait for another client.
+func (r *Reader) readSegment(call *fscall.Call) error {
 	err := r.readTarget(call)
 	for errors.Is(err, fscall.ErrPostponed) { // see visibility.View.LockForWalk
 		call.Reply.Entries = nil
 		if err = call.RunPostponedWait(); err == nil {
 			err = r.readTarget(call)
 		}
-	}
-	r.Coherence.ReportStores(call)
-	if err == nil && call.Reply.Handle != nil {
-		err = r.Coherence.CheckTextBusy(call)
 	}
 	return err
 }

@@ -94,6 +94,8 @@ type Reply struct {
 	// found, after a failure too. An empty path yields the base's entry. After a
 	// mutation that returns Entries, the last is the new or changed file.
 	Entries []Entry
+	// FollowedTargets is only for a request with SetSymlinkLimit; see symlink.go.
+	FollowedTargets [][]byte
 	// Granted are the holds on GrantedFile that came with this reply: a
 	// HoldReference if Entries ends in a file other than a directory or the
 	// base, and those that an open or read implies.
@@ -156,14 +158,19 @@ func (r *Reply) Code(c *codec.Codec) {
 	c.Bytes(&r.Data, MaxDataSize) // last: rpc.Conn.EnqueueReply sends it separately
 }
 
-// codeStatus has AllowsSecondary, IsPopular and the presence of RecallCount and Caches as flags, which leaves every other reply as in version 1.
+// codeStatus has AllowsSecondary, IsPopular and the presence of FollowedTargets, RecallCount and Caches as flags, which leaves every other reply as in version 1.
 func (r *Reply) codeStatus(c *codec.Codec) {
-	const cachesFlag, recallCountFlag, secondaryFlag, popularFlag Status = 1 << 4, 1 << 5, 1 << 6, 1 << 7
-	status := r.Status | selectFlag(r.Caches != nil, cachesFlag) | selectFlag(r.RecallCount != 0, recallCountFlag) |
-		selectFlag(r.AllowsSecondary, secondaryFlag) | selectFlag(r.IsPopular, popularFlag)
+	const cachesFlag, recallCountFlag, secondaryFlag, popularFlag, targetsFlag uint32 = 1 << 4, 1 << 5, 1 << 6, 1 << 7, 1 << 8
+	status := uint32(r.Status) | selectFlag(r.Caches != nil, cachesFlag) | selectFlag(r.RecallCount != 0, recallCountFlag) |
+		selectFlag(r.AllowsSecondary, secondaryFlag) | selectFlag(r.IsPopular, popularFlag) | selectFlag(len(r.FollowedTargets) > 0, targetsFlag)
 	coded := status
 	if codec.Unsigned(c, &coded); coded != status {
-		r.Status, r.AllowsSecondary, r.IsPopular = coded%cachesFlag, coded&secondaryFlag != 0, coded&popularFlag != 0
+		r.Status, r.AllowsSecondary, r.IsPopular = Status(coded%cachesFlag), coded&secondaryFlag != 0, coded&popularFlag != 0
+	}
+	if coded&targetsFlag != 0 {
+		for index := range codec.List(c, &r.FollowedTargets, MaxFollowCount) {
+			c.Bytes(&r.FollowedTargets[index], MaxPathSize)
+		}
 	}
 	if coded&recallCountFlag != 0 {
 		codec.Unsigned(c, &r.RecallCount)
