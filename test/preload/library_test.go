@@ -45,7 +45,7 @@ func TestRoundTripCounts(t *testing.T) {
 		{confined, "stat 0 b/c/d", "ok", 1},
 		{confined, "lstat 0 ../a/link", "ok", 1},
 		{confined, "fstatat 0 a/b/c", "ok", 1},
-		{confined, "stat 0 link/d/e", "ok", 2},
+		{confined, "stat 0 link/d/e", "ok", 1},
 		{confined, "stat 0 b/c/../c/d", "ok", 2},
 		{confined, "faccessat 4 DEEP/file 0", "ok", 1},
 		{confined, "readlinkat 99 a/link", "ok", 1},
