@@ -58,7 +58,7 @@ func (m *testMount) readVersions(ctx context.Context, files []*versionedFile) er
 			continue
 		}
 		if uint64(len(reply.Data)) != read.Length {
-			return fmt.Errorf("a read of %d bytes gave %d, and errno %d", read.Length, len(reply.Data), reply.Errno)
+			return fmt.Errorf("a read of %d bytes gave %d, and error %w", read.Length, len(reply.Data), reply.GetError())
 		}
 		if version := binary.LittleEndian.Uint64(reply.Data); version < minVersion || !bytes.Equal(reply.Data[8:], reply.Data[:read.Length-8]) {
 			return fmt.Errorf("a read of %s after version %d starts with version %d, or has several", files[index].path, minVersion, version)
