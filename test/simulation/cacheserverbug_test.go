@@ -32,7 +32,7 @@ var cacheServerBugs = []readPathBug{
 	{"an account's version is not checked", "RevocationApplies", "check.AccountVersion = a.account.Value.Version", ""},
 	{"a revoked handle reads from a cache", "RevocationApplies", "if user.HasShrunk || request.Length", "if request.Length"},
 	{"a cache checks no permission", "VerdictOfOneUser", "return p.worker.checker.IsPermitted(user, p.worker.directories, target, mask)", "return true"},
-	{"a cache checks no search", "RepliesEqual", "w.directories = append(w.directories, directory.Class)", ""},
+	{"a cache checks no search", "RepliesEqual", "w.directories = append(w.directories, directory.Class)", "_ = w"},
 	{"a cache ignores dropped groups", "RepliesEqual", "(user.Claimed == nil || c.checkPath(user.Claimed, mask)) && ", ""},
 	{"a proxy inode has no ACL", "RepliesEqual", `if expected.acl != "" {`, "if false {"},
 	{"a cache does not squash root", "VerdictOfOneUser", "auth.FindClaim(p.request, p.call.attachment.isRootHost)", "auth.FindClaim(p.request, true)"},
