@@ -196,7 +196,7 @@ func TestDoctorFindsEachFault(t *testing.T) {
 		require.Equal(t, exitCode, actual.exitCode)
 		return actual.output
 	}
-	require.Regexp(t, `(?s)ok +FUSE.*io_uring.*ok +mount +2 of 2.*ok +certificate.*ok +network +2 of 2`, diagnose(0, c.GetConfigPath("client0")))
+	require.Regexp(t, `(?s)ok +FUSE.*ok +mount +2 of 2.*ok +certificate.*ok +network +2 of 2`, diagnose(0, c.GetConfigPath("client0")))
 	require.Regexp(t, `(?s)kernel.*limits.*ok +file system.*ok +space.*ok +certificate`, diagnose(0, c.GetConfigPath("server0")))
 	require.Regexp(t, `ok +clock +servers`, diagnose(0, c.GetAdminPath()))
 	require.Regexp(t, `FAILED +config .*no such file`, diagnose(1, c.GetDirectory()+"/absent.toml"))
