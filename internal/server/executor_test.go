@@ -116,6 +116,13 @@ func listImmediateRequests(p *probe, fileSystem string) (requests []protocol.Req
 		targets = append(targets, protocol.Location{Path: path})
 		requests = append(requests, makePathRequest(protocol.OpLookup, path), makePathRequest(protocol.OpAccess, path))
 	}
+	for _, path := range []string{"show/shot/link", "show/latest", "show/latest/file", "show/latest/link"} {
+		for _, op := range []protocol.Op{protocol.OpLookup, protocol.OpOpen} {
+			followed := protocol.Request{Op: op, Caller: artist, Target: protocol.Location{Path: path}, Flags: protocol.FlagFollow}
+			followed.SetSymlinkLimit(protocol.MaxFollowCount)
+			requests = append(requests, followed)
+		}
+	}
 	for _, user := range []protocol.Credentials{artist, outsider, {}, {MissingCapabilities: protocol.FileCapabilities}} {
 		for _, target := range targets {
 			for _, op := range []protocol.Op{protocol.OpLookup, protocol.OpOpen} {

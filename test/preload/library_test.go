@@ -57,7 +57,7 @@ func TestRoundTripCounts(t *testing.T) {
 		{ordinary, "realpath 0 DEEP/file", "ok", 1},
 		{ordinary, "realpath 0 b/c/missing", "ENOENT", 1},
 		{ordinary, "open 0 DEEP/file", "ok", 1},
-		{ordinary, "open 0 link/d/e", "ok", 2},
+		{ordinary, "open 0 link/d/e", "ok", 1},
 		{ordinary, "fopen 0 DEEP/file r", "ok", 1},
 		{ordinary, "opendir 0 DEEP", "ok", 1},
 		{ordinary, "fgetc 0 DEEP/file", "ok", 2},

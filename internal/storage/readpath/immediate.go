@@ -39,6 +39,7 @@ type Workspace struct {
 	entries     []protocol.Entry
 	versions    []keylock.Version
 	handle      protocol.Handle
+	symlinks    symlinkWalk
 	data        []byte
 
 	// The latest refresh in this batch; watch is nil if there was none.
@@ -113,6 +114,11 @@ func (r *Reader) TryRead(w *Workspace, call *fscall.Call, user *fscall.User) boo
 	if user.HasShrunk && call.Request.Handle != nil { // the open must be checked again
 		return false
 	}
+	return r.tryReadSegment(w, call, user) && (call.Reply.Status != protocol.StatusSymlink || r.tryReadAfterSymlink(w, call, user))
+}
+
+// tryReadSegment is TryRead up to the first symlink.
+func (r *Reader) tryReadSegment(w *Workspace, call *fscall.Call, user *fscall.User) bool {
 	request, flags := call.Request, unix.O_PATH
 	if request.Op == protocol.OpRead {
 		if call.RequireHandle(readAccess) != nil { // only a handle shows that the file is no device or FIFO

@@ -73,7 +73,7 @@ func (r *Reader) InspectPath(call *fscall.Call) error {
 	r.Coherence.RecallStores(call)
 	err := r.readSegment(call)
 	if errors.Is(err, fscall.ErrSymlink) {
-		err = r.followSymlinks(call)
+		err = r.readAfterSymlink(call)
 	}
 	r.Coherence.ReportStores(call)
 	if err == nil && call.Reply.Handle != nil {

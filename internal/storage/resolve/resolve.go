@@ -1,7 +1,7 @@
 // Package resolve walks paths with the user's credentials, and caches the directories on them.
 //
 // Invariants:
-//   - A walk stays inside the export: it refuses "." and "..", and follows no symlink.
+//   - A walk stays inside the export: it refuses "." and "..", and stops at a symlink.
 //   - The kernel checks each search. The cache has names and attributes, and no permissions.
 //   - The cache is exact: whoever locks a name exclusively removes it.
 //
