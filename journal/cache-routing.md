@@ -62,7 +62,8 @@ These changes were made together, so their separate shares are not known. `TestS
 
 ## Costs and limits
 
-- Two caches that are silent at once delay calls by a second, and reads by up to 12 s if there is no third.
+- Two caches that fail at once delay calls by 1 to 4 s. With the rule above alone, two that were cut off from a healthy primary blocked every call for 30 s, which a tester found.
+  So reads may go to the primary while four pings in a row show it to be idle. That limits itself: the reads that slow it down end it.
 - A cache that dies while a call has already waited long is noticed after as long again, at most 2 s.
 - Until a mount is attached, its calls go to the primary, within the read window. That follows each advertisement and each failover.
 - The primary takes no share of the reads. With one cache, a hot volume gains only the primary's relief.

@@ -122,13 +122,19 @@ func (f *fixture) takeControlCount(names ...string) (count int) {
 	return count
 }
 
-// The caches' validations wait behind the primary's data, while the mount's own pings get through.
+// congestPrimary delays every second request to the primary by half a second.
+func (f *fixture) congestPrimary() {
+	f.change(func(s *server) { s.alternateDelay = 500 * time.Millisecond }, primaryName)
+}
+
+// The caches' validations wait behind the primary's data, while some of the mount's own pings get through.
 func TestSlowValidationsSendNoDataToThePrimary(t *testing.T) {
 	for _, cacheCount := range []int{2, 8} {
 		runTest(t, cacheCount, func(t *testing.T, f *fixture) {
 			const readCount = 40
 			m := f.startAttachedMount()
 			findOwners(m, 100)
+			f.congestPrimary()
 			for index := range readCount {
 				f.change(func(s *server) {
 					s.cutOffAt, s.reconnectAt = time.Now(), time.Now().Add(time.Duration(1+index%4*index)*200*time.Millisecond)
@@ -201,9 +207,30 @@ func TestSuddenCongestionSendsNothingToThePrimary(t *testing.T) {
 	}
 }
 
+func TestIdlePrimaryReplacesSeveralFailedCaches(t *testing.T) {
+	for name, startFault := range cacheFaults {
+		for _, cacheCount := range []int{2, 4} {
+			runTest(t, cacheCount, func(t *testing.T, f *fixture) {
+				m := f.startAttachedMount()
+				for _, cache := range f.advertised {
+					startFault(f, cache)
+				}
+				for _, done := range []<-chan callResult{m.startCall(newFirstRead()), m.startCall(newLookup())} {
+					result := <-done
+					require.Equal(t, primaryName, result.serverName, name)
+					require.Less(t, result.latency, 5*time.Second, name)
+				}
+				_, latency := m.measureCall(newFirstRead())
+				require.Equal(t, roundTrip, latency, name)
+			})
+		}
+	}
+}
+
 func TestReadsWaitWhileSeveralCachesAreSilent(t *testing.T) {
 	runTest(t, 2, func(t *testing.T, f *fixture) {
 		m := f.startAttachedMount()
+		f.congestPrimary()
 		f.pause(5 * time.Second)
 		first := m.startCall(newFirstRead())
 		time.Sleep(2 * time.Second)
@@ -225,6 +252,7 @@ func TestThirdCacheReplacesTwoThatAreSilent(t *testing.T) {
 		for range 40 {
 			m.callAndRelease(newLookup())
 		}
+		f.congestPrimary()
 		f.pause(time.Minute, listKeys(f.takeCallCounts())...)
 		serverName, latency := m.measureCall(newFirstRead())
 		require.NotEqual(t, primaryName, serverName)

@@ -57,18 +57,20 @@ type receivedCall struct {
 
 // server is the primary or a cache.
 type server struct {
-	streams      []*rpc.Conn
-	dialCount    int
-	controlCount int // requests
-	isKilled     bool
-	pausedUntil  time.Time     // it executes nothing before then
-	cutOffAt     time.Time     // if not zero, a cache cannot reach the primary since then, or the primary is paused
-	reconnectAt  time.Time     // if not zero, that ends then, and the cache's calls go on
-	replyDelay   time.Duration // from the execution of a call to the stamping of its reply
-	linkDelay    time.Duration // from the stamping of any reply to its arrival
-	changeReply  func(request *protocol.Request, reply *protocol.Reply)
-	attachments  map[uint32]*session
-	dropsReplies bool // to calls
+	streams        []*rpc.Conn
+	dialCount      int
+	controlCount   int // requests
+	isKilled       bool
+	pausedUntil    time.Time     // it executes nothing before then
+	cutOffAt       time.Time     // if not zero, a cache cannot reach the primary since then, or the primary is paused
+	reconnectAt    time.Time     // if not zero, that ends then, and the cache's calls go on
+	replyDelay     time.Duration // from the execution of a call to the stamping of its reply
+	linkDelay      time.Duration // from the stamping of any reply to its arrival
+	alternateDelay time.Duration // is added to linkDelay for every second request
+	replyCount     int
+	changeReply    func(request *protocol.Request, reply *protocol.Reply)
+	attachments    map[uint32]*session
+	dropsReplies   bool // to calls
 }
 
 // session is a main connection, as the primary sees it.
@@ -388,7 +390,8 @@ func (f *fixture) answer(name string, stream *rpc.Conn, request *protocol.Reques
 		f.sleepLocked(s.replyDelay)
 	}
 	reply.Clock = time.Since(f.start)
-	f.sleepLocked(roundTrip/2 + s.linkDelay)
+	s.replyCount++
+	f.sleepLocked(roundTrip/2 + s.linkDelay + time.Duration(s.replyCount%2)*s.alternateDelay)
 	go stream.Send(reply)
 }
 

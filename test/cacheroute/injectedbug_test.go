@@ -66,22 +66,28 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 		"TestFailedCacheDelaysCallsBriefly", "} else if a.isAttached && !call.hasAttemptLocked(a) {", "}\nif a.isAttached && !call.hasAttemptLocked(a) {",
 	},
 	"a cache that is cut off keeps its calls": {
-		"TestFailedCacheDelaysCallsBriefly", "\t\ta.router.startProbeLocked(now)\n", "",
+		"TestFailedCacheDelaysCallsBriefly", "for a verdict\n\t\tr.startProbeLocked(now)\n", "for a verdict\n",
 	},
 	"a paused primary makes mounts leave the caches": {
-		"TestPausedPrimaryLeavesCallsWithTheCaches", "case !isWithinStall:", "case !isWithinStall && false:",
+		"TestPausedPrimaryLeavesCallsWithTheCaches", "isOnlyStall && isWithinStall && ", "(isOnlyStall || isWithinStall) && ",
 	},
 	"slow validations make every cache a suspect": {
 		"TestSlowValidationsSendNoDataToThePrimary", "{ return other.isCutOff }", "{ return false }",
 	},
 	"silent caches send data to the primary": {
-		"TestReadsWaitWhileSeveralCachesAreSilent", "(suspectCount > 1 ||", "(suspectCount > 100 ||",
+		"TestReadsWaitWhileSeveralCachesAreSilent", "isCongested := suspectCount > 1 ||", "isCongested := suspectCount > 100 ||",
 	},
 	"a slow primary times calls out": {
 		"TestSlowValidationsSendNoDataToThePrimary", " && state.answeredAt.Sub(e.attachment.stallSeenAt) > stallMemory", "",
 	},
 	"heartbeats do not back off": {
 		"TestHeartbeatsBackOff", "max(firstDelay, min(age, maxHeartbeatDelay))", "firstDelay",
+	},
+	"two caches that are cut off block their calls": {
+		"TestIdlePrimaryReplacesSeveralFailedCaches", "case r.probes.showsIdlePrimary(stallStart, now),", "case false,",
+	},
+	"one fast probe shows an idle primary": {
+		"TestReadsWaitWhileSeveralCachesAreSilent", "slices.ContainsFunc(h.answered[:], isAgainst)", "slices.ContainsFunc(h.answered[:1], isAgainst)",
 	},
 	"a pause lengthens the timeout": {
 		"TestPausesLeaveTheTimeoutShort", "roundTrip = min(roundTrip, e.maxSample)", "",

@@ -141,7 +141,7 @@ func (c *Call) failOverLocked(now time.Time) bool {
 	}
 	if l := c.addAttemptLocked(now); l != nil {
 		go l.stream.Flush()
-	} else if len(c.attempts) > 0 && c.router.mustSparePrimaryLocked(c) {
+	} else if len(c.attempts) > 0 && c.router.mustSparePrimaryLocked(c, now) {
 		return false
 	} else {
 		c.moveToPrimaryLocked()

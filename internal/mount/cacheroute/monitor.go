@@ -157,7 +157,7 @@ func (l *link) checkSilenceLocked(now time.Time) time.Duration {
 	for _, a := range l.attachments { // repeatedly, since another cache may have become usable
 		a.failOverCallsLocked(now)
 	}
-	return min(secondTimeout, closeTimeout-silence)
+	return min(minOutageTime/idleProbeCount, closeTimeout-silence)
 }
 
 func (l *link) noteTimeoutLocked(now time.Time) {

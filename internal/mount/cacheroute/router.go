@@ -14,8 +14,8 @@ type Primary interface {
 	AcceptReply(reply *protocol.Reply, delay time.Duration)
 	// Resend ends the call with that tag, which must now be sent to the primary.
 	Resend(tag uint64)
-	// Ping returns once the primary has answered a ping or, with an error, once the connection has ended.
-	Ping() error
+	// Ping returns once the primary has answered a ping, or the connection has ended.
+	Ping()
 	// Cancel has call sent in CanceledCalls, and then given to Router.FreeSlots. age is the time since it was sent to its cache.
 	Cancel(call protocol.CacheCall, age time.Duration)
 }
@@ -46,7 +46,7 @@ type Router struct {
 	popularFiles map[protocol.FileID]bool
 	hedgeCredit  int
 	slots        slotTable
-	probe        primaryProbe
+	probes       probeHistory
 }
 
 // NewRouter returns the Router of the main connection with that hello, whose Witness must be that of its Welcome.
@@ -95,12 +95,20 @@ type attachment struct {
 	backoff    backoff
 	// isCutOff: the cache cannot reach the primary, until a heartbeat shows no stall.
 	isCutOff    bool
+	cutOffAt    time.Time // the start of that stall
 	stallSeenAt time.Time
 }
 
 // isSuspectLocked reports whether the cache has timed out, which congestion can cause too.
 func (a *attachment) isSuspectLocked() bool {
 	return a.isAttached && (a.link.monitor.isSilent || a.isCutOff)
+}
+
+func (a *attachment) getSuspicionStartLocked() time.Time {
+	if a.isCutOff {
+		return a.cutOffAt
+	}
+	return a.link.monitor.silentAt
 }
 
 func (a *attachment) isUsableLocked() bool { return a.isAttached && !a.isSuspectLocked() }

@@ -55,15 +55,24 @@ func (t *topTwo) add(a *attachment, score uint64) {
 
 // mustSparePrimaryLocked reports whether call must rather wait for a suspect cache. Several suspects are a sign of congestion,
 // and so is a stall while another cache waits to attach. The data of all mounts would fill the primary's link. That would delay every validation, and make more suspects.
-func (r *Router) mustSparePrimaryLocked(call *Call) bool {
+// It starts a probe of the primary unless call needs none.
+func (r *Router) mustSparePrimaryLocked(call *Call, now time.Time) bool {
 	suspectCount, hasStall, isAttaching := 0, false, false
+	var outageStart time.Time // of the latest suspect
 	for _, a := range r.advertised {
 		if a.isSuspectLocked() {
 			suspectCount++
+			if start := a.getSuspicionStartLocked(); start.After(outageStart) {
+				outageStart = start
+			}
 		}
 		hasStall, isAttaching = hasStall || a.isCutOff, isAttaching || a.link != nil && !a.isAttached
 	}
-	return call.request.Op == protocol.OpRead && (suspectCount > 1 || hasStall && isAttaching)
+	if isCongested := suspectCount > 1 || hasStall && isAttaching; !isCongested || call.request.Op != protocol.OpRead {
+		return false
+	}
+	r.startProbeLocked(now)
+	return !r.probes.showsIdlePrimary(outageStart, now)
 }
 
 // selectCacheLocked returns a cache that does not have call yet, or nil. It starts to attach those that it would prefer.
@@ -95,7 +104,7 @@ func (r *Router) selectCacheLocked(call *Call, now time.Time) *attachment {
 		}
 	}
 	first, second := usable.attachments[0], usable.attachments[1]
-	if first == nil && len(call.attempts) == 0 && r.mustSparePrimaryLocked(call) {
+	if first == nil && len(call.attempts) == 0 && r.mustSparePrimaryLocked(call, now) {
 		return suspects.attachments[0]
 	}
 	if preferredCount == 1 || second == nil {

@@ -28,18 +28,20 @@ func (a *attachment) checkStallLocked(stallTime time.Duration, heartbeatSentAt, 
 		return
 	}
 	a.stallSeenAt = now
-	probe, timeout := a.router.probe, a.link.extendTimeoutLocked(a.link.getStallTimeoutLocked(now), now)
-	isWithinStall := now.Sub(probe.sentAt) <= stallTime && !probe.answeredAt.IsZero() && probe.answeredAt.Before(heartbeatSentAt)
+	r, stallStart := a.router, now.Add(-stallTime)
+	probe, timeout := r.probes.answered[0], a.link.extendTimeoutLocked(a.link.getStallTimeoutLocked(now), now)
+	isWithinStall := !probe.sentAt.Before(stallStart) && probe.answeredAt.Before(heartbeatSentAt)
+	isOnlyStall := !slices.ContainsFunc(r.advertised, func(other *attachment) bool { return other.isCutOff }) // two are usually the primary's
 	switch {
 	case a.isCutOff:
-		a.failOverCallsLocked(now)
-	case stallTime < timeout/3: // the next heartbeat comes too early for a verdict
-	case slices.ContainsFunc(a.router.advertised, func(other *attachment) bool { return other.isCutOff }): // two stalls are the primary's
-	case !isWithinStall:
-		a.router.startProbeLocked(now)
-	case stallTime >= max(timeout, stallFactor*probe.answeredAt.Sub(probe.sentAt)):
-		a.isCutOff = true
+	case r.probes.showsIdlePrimary(stallStart, now),
+		isOnlyStall && isWithinStall && stallTime >= max(timeout, stallFactor*probe.getRoundTrip()):
+		a.isCutOff, a.cutOffAt = true, stallStart
 		a.link.noteTimeoutLocked(now)
+	case stallTime >= min(timeout, minOutageTime)/3: // otherwise the next heartbeat comes too early for a verdict
+		r.startProbeLocked(now)
+	}
+	if a.isCutOff {
 		a.failOverCallsLocked(now)
 	}
 }
@@ -50,22 +52,4 @@ func (a *attachment) probeCutOffLocked(now time.Time) {
 		a.link.sendHeartbeatLocked(a, now)
 		a.link.scheduleCheckLocked(minTimeout, now)
 	}
-}
-
-// primaryProbe is a ping on the main connection. answeredAt is zero while it is unanswered.
-type primaryProbe struct{ sentAt, answeredAt time.Time }
-
-// startProbeLocked keeps probes to a stallFactor-th of the time, so a slow primary gets few.
-func (r *Router) startProbeLocked(now time.Time) {
-	if last := r.probe; !last.sentAt.IsZero() && (last.answeredAt.IsZero() || now.Sub(last.sentAt) < stallFactor*last.answeredAt.Sub(last.sentAt)) {
-		return
-	}
-	r.probe = primaryProbe{sentAt: now}
-	go func() {
-		if r.primary.Ping() == nil {
-			r.pool.mu.Lock()
-			defer r.pool.mu.Unlock()
-			r.probe.answeredAt = time.Now()
-		}
-	}()
 }

@@ -61,6 +61,15 @@ func (s *cacheState) noteFrameLocked(frame *protocol.Reply, recallCount uint64) 
 	}
 }
 
+// noteReplyLocked follows the primary's reply to request.
+func (s *cacheState) noteReplyLocked(request *protocol.Request, reply *protocol.Reply, roundTrip time.Duration) {
+	s.hasHadPages = s.hasHadPages || reply.Granted&protocol.HoldPages != 0
+	if s.router != nil && (request.Op == protocol.OpPing || request.Op == protocol.OpRelease) {
+		s.router.FreeSlots(request.CanceledCalls)
+		s.router.NoteRoundTrip(roundTrip)
+	}
+}
+
 // forgetRecallsLocked runs once in each monitorInterval.
 func (c *Client) forgetRecallsLocked(main *connection) {
 	if len(main.caches.recalledFiles) == 0 {
@@ -196,11 +205,7 @@ func (p cachePrimary) Resend(tag uint64) {
 	}
 }
 
-func (p cachePrimary) Ping() error {
-	ping := p.client.startPing(p.main)
-	<-ping.done
-	return ping.err
-}
+func (p cachePrimary) Ping() { <-p.client.startPing(p.main).done }
 
 func (p cachePrimary) Cancel(canceled protocol.CacheCall, age time.Duration) {
 	p.client.mu.Lock()

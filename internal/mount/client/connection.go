@@ -175,12 +175,7 @@ func (c *Client) deliverReplyLocked(connection *connection, reply *protocol.Repl
 		connection.renewPageLeaseLocked(pending, answeredAt)
 		c.readWindow.noteReply(pending, reply, connection.linkClock.MeasureDelay(reply.Clock, now, answeredAt.Sub(pending.sentAt)), now)
 		connection.unansweredSize -= pending.sentSize
-		if reply.Granted&protocol.HoldPages != 0 {
-			connection.caches.hasHadPages = true
-		}
-		if canceled := pending.request.CanceledCalls; len(canceled) > 0 {
-			connection.caches.router.FreeSlots(canceled)
-		}
+		connection.caches.noteReplyLocked(&pending.request, reply, answeredAt.Sub(pending.sentAt))
 		if pending.request.Op == protocol.OpLocate {
 			c.holds.mayHoldDirectory = true
 		}
