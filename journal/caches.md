@@ -1,0 +1,92 @@
+# The cache server
+
+With 4,000 mounts a launch took 83 s instead of 2.8, behind one server's link, while four others were over 80% idle. So every
+server now answers the reads of other servers' hot volumes, and validates each batch of replies with the primary.
+[docs/design/caches.md](../docs/design/caches.md) has the design. This entry has the decisions inside the cache itself.
+
+## What was known
+
+A prototype with one pinned CPU for each server reached 68,000 `stat` calls/s on one cache, 260,000 on four and 821,000 on
+twelve, against 87,000 on the primary alone (Xeon guest, 4,000 clients, 20,000 files at depth 8, Zipf). So a cached call costs
+more than a direct one: caches add machines, not efficiency. None of 14.9 million replies was stale, and each of three injected
+shortcuts gave about 200 stale replies in 92,000.
+
+Rejected before that: read replicas (a copy of 33 TB each, and their own ctimes), caches with leases (writers wait for a dead
+cache), and a proxy alone (every byte still crosses the primary's link).
+
+## Decisions
+
+### Permissions: one lookup through flat proxy inodes
+
+| Option | Cost for each call | |
+|---|--:|---|
+| Set the thread's IDs, and `faccessat2` on each class | 13.0 µs for the whole call | prototype |
+| One `openat2` of nested proxies, under an io_uring personality | 9.2 µs for the whole call | prototype; it needs an inode for each *sequence* of classes |
+| **One `openat2` of `a/../b/../c`, under a personality** | 1.1 µs for three directories, 1.3 with an open | one inode for each class |
+| The same path with `faccessat2`, after setting the IDs | 6.3 µs | kept for `X_OK`, and without io_uring |
+
+The last two are `BenchmarkOpenThroughThreeClasses` on a busy machine. Ending the path in `file/.` would prove the searches by
+`ENOTDIR` and spare the `close`, but `RESOLVE_CACHED` gives `EAGAIN` there (from reading `link_path_walk`; not tried).
+
+A miss checks the searches so far before it requests a fill. The first version did not, so a user could make the cache read a
+directory that they may not search, and could tell from the delay which names others had used there.
+
+### The store
+
+- **A chained hash table with atomic pointers.** A `stat` at depth 8 makes 18 lookups. With sharded reader locks, each would
+  write a shared cache line, and the top directories' lines would be those of every call.
+- **A fill that arrives after its invalidation** is recognized by 16,384 positions, indexed by the key's hash. Cancelling fills
+  by key does not suffice, since the fill of a path learns its inodes only from the response. A collision costs one forward.
+- **Data is keyed by page version, not by its inode's entry.** Otherwise the expiry of an inode, once a minute, would make the
+  cache fetch its whole working set again. A block whose version differs from its inode's discards that inode.
+- **Data is in 4 KiB pages outside the heap**, which need not be adjacent. Size classes would strand memory when the mix of
+  file sizes changes. The price is one copy for each reply.
+- **Fills have no timeout.** The first design forwarded after 5 ms. That sends a herd to the primary just when its disk is slow.
+
+### Validations in flight
+
+The first version had one in flight, and no minimum interval. In the farm job with 4,000 mounts and 11 caches, each cache then
+answered 17,000 calls/s over a link that carries 30,000, with 70% of its CPU time idle. It sent 160 validations/s of 120 calls.
+A call spent 12 ms in the cache, although a bare round trip took 1.2: each validation queued behind the previous batch's replies.
+
+Now up to four are in flight, a quarter of the round trip apart. Without a queue that is still one at a time. Each response
+repeats the changes that the earlier ones have; the primary could omit those, if mutations ever make that matter.
+
+`scripts/with-slow-links 10mbit 3 ... --mounts 48 --library-mib 0 --job-size 20 --phases launch` shows no gain: 7.3 s with one
+and 8.0 s with four, in one run each, on a busy machine. There both versions fill the caches' links, which limit bytes and not packets.
+
+The prototype's fixed interval of 250 µs added 45 to 110 µs to the median, and cut the validations to a fifth. It is not used: a
+busy primary answers later, which has the same effect only when it is needed.
+
+### A failed link empties the cache
+
+A restart and a failover both end the links. The cache then drops the volume, and the next attachment searches for the primary.
+Keeping the entries would need a proof that the new primary has the same ctimes, which it has not. Only the link for data is
+replaced in place, since it passes TLS's key limit of 100 GiB within minutes.
+
+### Symlinks
+
+A path through a symlink took two round trips, and farms reach nearly everything through `current` or `latest`.
+
+| Option | |
+|---|---|
+| The mount guesses the target from earlier calls, and sends both at once | Still two calls. The second can be executed before the first, and then shows a state from before the link was replaced |
+| The server resolves the whole path | The mount must apply its own `protected_symlinks`, mounts and root, and its kernel needs each component |
+| **The server makes the mount's next call, and joins the replies** | The mount splits the reply, and handles each segment as before |
+
+A reply names holds on one file only, so a followed symlink gets none. If it is replaced and the mount has also discarded its
+plan, the kernel's `READLINK` gives `ESTALE`, and the kernel walks again. A mount asks for this only where it knows the path
+exactly: after a wrong guess, an `O_PATH` descriptor could be left on a symlink without a hold.
+
+## Wrong guesses
+
+- Every ordinary page fault has `FlagComplete`. The mount did not route those to caches, and the cache then forwarded them as an
+  unknown flag. The first farm run found that; no test of replies could, since forwarding is always right. Tests now assert hits.
+- The primary's own replies have stale atimes for inner directories. The comparison of replies ignores those.
+- Real mounts cannot show the caches' scaling for metadata on one machine. See below.
+
+## Limits
+
+- Each inode is filled again once a minute by each cache that uses it. With a million files in use and 16 caches, that could
+  reach 270,000 fills/s. Routing metadata by directory, or longer lifetimes for settled files, would remove it.
+- A large reply is copied once more than on the primary.
