@@ -58,6 +58,14 @@ and 8.0 s with four, in one run each, on a busy machine. There both versions fil
 The prototype's fixed interval of 250 µs added 45 to 110 µs to the median, and cut the validations to a fifth. It is not used: a
 busy primary answers later, which has the same effect only when it is needed.
 
+### The first reads of a file
+
+On a `relatime` export the first read after a change, and one each day, must reach the primary. The first version forwarded every
+read until the cache had learned of the new atime. That invalidation and one refused fill then made the key contended, so all reads
+were forwarded for a further second. In a launch of newly published software, that is every mount's copy of every library. The farm
+job hides it, since one worker runs alone first. Now one large read leads, and the others wait for it: 1 forward of 20 in
+`TestOnlyOneLargeReadUpdatesTheAccessTime`. The wait has a timeout, since the leader may be recalling pages from a follower's mount.
+
 ### A failed link empties the cache
 
 A restart and a failover both end the links. The cache then drops the volume, and the next attachment searches for the primary.
@@ -81,7 +89,7 @@ exactly: after a wrong guess, an `O_PATH` descriptor could be left on a symlink 
 ## Wrong guesses
 
 - Every ordinary page fault has `FlagComplete`. The mount did not route those to caches, and the cache then forwarded them as an
-  unknown flag. The first farm run found that; no test of replies could, since forwarding is always right. Tests now assert hits.
+  unknown flag. No comparison of replies could find that, since forwarding is always right. Tests now assert hits.
 - The primary's own replies have stale atimes for inner directories. The comparison of replies ignores those.
 - Real mounts cannot show the caches' scaling for metadata on one machine. See below.
 

@@ -43,6 +43,7 @@ var cacheServerBugs = []readPathBug{
 		"if result.PageVersion = f.inode.Value.PageVersion; uint64(len(result.Data)) != f.length {"},
 	{"data outlasts its page version", "NextCallSees", "pageVersion^file.Generation, offset)", "file.Generation, offset)"},
 	{"a followed symlink keeps its hold", "FollowedSymlink", "call.Account.UndoGrant(earlier.GrantedFile, earlier.Granted)", ""},
+	{"each first read is forwarded", "OnlyOneLargeRead", "existing := v.herds[file]; existing != nil {", "existing := v.herds[file]; false {"},
 	{"each call has a fill of its own", "ShareOneFill", "v.fills[started.fillKey] = started", ""},
 }
 

@@ -18,7 +18,9 @@ type call struct {
 	frame      []byte
 	request    protocol.Request // borrows from frame and handle
 	handle     protocol.Handle
-	fillCount  int // that it has waited for
+	// These count what it has waited for.
+	fillCount, leaderWaitCount int
+	herd                       *herd // that it leads, or nil
 
 	answer answer
 	// These are from the validation.
@@ -106,6 +108,7 @@ func (c *call) free() {
 	c.connection.callCount.Add(-1)
 	c.answer.reset()
 	c.connection, c.attachment, c.fillCount, c.forwardedReply, c.outdatesEntry = nil, nil, 0, nil, false
+	c.leaderWaitCount, c.herd = 0, nil
 	if len(c.frame) <= maxCallSize {
 		calls.Put(c)
 	}

@@ -53,6 +53,7 @@ type computation struct {
 // computeCall passes c on: to the next validation, to a fill, or to the primary.
 func (w *worker) computeCall(c *call) {
 	c.answer.reset()
+	c.outdatesEntry = false
 	attempt := computation{worker: w, call: c, request: &c.request, answer: &c.answer, entries: c.getVolume().entries, now: monotime.Now()}
 	switch attempt.computeAnswer() {
 	case resultComputed:
@@ -61,7 +62,11 @@ func (w *worker) computeCall(c *call) {
 		c.answer.reset()
 		w.waitForFill(c, &attempt.missing)
 	case resultUnanswerable:
-		w.forwardCall(c)
+		if c.outdatesEntry {
+			w.forwardOrFollow(c)
+		} else {
+			w.forwardCall(c)
+		}
 	}
 }
 
@@ -274,7 +279,7 @@ func (p *computation) readFile() result {
 			continue
 		}
 		if result == resultMissing { // the call waits for the last, and all run at once
-			p.worker.prefetchBlock(p.call.getVolume(), &p.missing)
+			p.worker.prefetchBlock(p.call, &p.missing)
 		}
 		result = p.reportMissing(makeDataFill(file, offset))
 	}

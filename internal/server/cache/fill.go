@@ -11,8 +11,9 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-// maxFillCount fills suffice for the account, the inode and each block of the largest read. A call that needs more is forwarded.
-const maxFillCount = 4 + protocol.MaxDataSize/blockSize
+// maxFillCount fills suffice for the account, the inode before and after each wait for a leader, and each block of
+// the largest read. A call that needs more is forwarded.
+const maxFillCount = 4 + maxLeaderWaitCount + protocol.MaxDataSize/blockSize
 
 // accountKey is a key kind of this package, for the contention of an account.
 const accountKey cachewire.KeyKind = 0
@@ -72,7 +73,7 @@ func (w *worker) waitForFill(c *call, missing *fillRequest) {
 	var running *fill
 	if c.fillCount++; c.fillCount <= maxFillCount {
 		v.mu.Lock()
-		if running = w.findFillLocked(v, missing); running != nil {
+		if running = w.findFillLocked(c, missing); running != nil {
 			running.waiters = append(running.waiters, c)
 		}
 		v.mu.Unlock()
@@ -82,19 +83,21 @@ func (w *worker) waitForFill(c *call, missing *fillRequest) {
 	}
 }
 
-func (w *worker) prefetchBlock(v *volume, missing *fillRequest) {
+func (w *worker) prefetchBlock(c *call, missing *fillRequest) {
+	v := c.getVolume()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	w.findFillLocked(v, missing)
+	w.findFillLocked(c, missing)
 }
 
 // findFillLocked starts the fill unless it is running. It returns nil if its key is contended, or the volume has ended.
-func (w *worker) findFillLocked(v *volume, missing *fillRequest) *fill {
+func (w *worker) findFillLocked(c *call, missing *fillRequest) *fill {
+	v := c.getVolume()
 	if running := v.fills[missing.fillKey]; running != nil {
 		return running
 	}
 	now := monotime.Now()
-	if v.contention.isContended(store.HashChange(missing.change), now) && !v.server.options.RefillsContendedKeys {
+	if v.contention.isContended(store.HashChange(missing.change), c.isLargeRead(), now) && !v.server.options.RefillsContendedKeys {
 		return nil
 	}
 	started := &fill{fillRequest: *missing, volume: v, sentAt: now}
@@ -133,7 +136,7 @@ func (f *fill) complete(w *worker, response *cachewire.Response, _ []byte) {
 		if isAdded {
 			w.computeCall(c)
 		} else {
-			w.forwardCall(c)
+			w.forwardOrFollow(c)
 		}
 	}
 	if !isAdded { // the entries that have led to the fill may be outdated

@@ -27,6 +27,7 @@ func (c *call) complete(w *worker, response *cachewire.Response, frame []byte) {
 	if c.outdatesEntry { // without a validation, the next reads would be forwarded too
 		c.getVolume().requestValidation()
 	}
+	w.computeFollowers(c.herd)
 	switch {
 	case response.Forward.IsDeclined:
 		w.declineCall(c, 0)
@@ -43,4 +44,9 @@ func (c *call) complete(w *worker, response *cachewire.Response, frame []byte) {
 }
 
 // abort implements pendingRequest.
-func (c *call) abort(r *replier) { r.declineCall(c, unix.ENOTCONN) }
+func (c *call) abort(r *replier) {
+	for _, follower := range c.herd.takeFollowers() {
+		follower.abort(r)
+	}
+	r.declineCall(c, unix.ENOTCONN)
+}

@@ -8,9 +8,10 @@
 //	validate.go  asks the primary about all computed replies at once
 //	reply.go     signs and sends the replies that have passed
 //	forward.go   has the primary execute any other call
+//	herd.go      forwards only one of many large reads, if that makes the others hits
 //
 // Invariants:
-//   - A call has one owner at a time: a worker, a fill, a volume's queue, or a connection's bulk queue.
+//   - A call has one owner at a time: a worker, a fill, a herd, a volume's queue, or a connection's bulk queue.
 //   - A worker never waits for a peer, since it may be an event loop.
 //
 // Lock order: Server.mu, volume.mu, then mountConnection.mu or the locks of the store and of rpc.Conn.
@@ -53,8 +54,9 @@ type Options struct {
 	RefillsContendedKeys bool
 	Logger               *slog.Logger // nil selects slog.Default
 
-	maxTrafficSize     uint64 // zero selects rpc.MaxTrafficSize
-	maxValidationCount int    // in flight for one volume; zero selects defaultMaxValidationCount
+	maxTrafficSize     uint64        // zero selects rpc.MaxTrafficSize
+	leaderTimeout      time.Duration // zero selects defaultLeaderTimeout
+	maxValidationCount int           // in flight for one volume; zero selects defaultMaxValidationCount
 }
 
 // Caller is the source of a call.
@@ -91,6 +93,7 @@ func New(options Options) (*Server, error) {
 	options.MemoryLimit = max(cmp.Or(options.MemoryLimit, readDefaultMemoryLimit()), store.MinSize)
 	options.maxTrafficSize = cmp.Or(options.maxTrafficSize, rpc.MaxTrafficSize)
 	options.maxValidationCount = cmp.Or(options.maxValidationCount, defaultMaxValidationCount)
+	options.leaderTimeout = cmp.Or(options.leaderTimeout, defaultLeaderTimeout)
 	permissions, err := permission.NewTable(permission.DefaultClassCount)
 	if err != nil {
 		return nil, fmt.Errorf("create the private tmpfs for permission checks: %w", err)

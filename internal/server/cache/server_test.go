@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/server/cache/store"
+	"nelmark.example/nelfs/internal/sys/monotime"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -33,6 +34,49 @@ func TestCallsShareOneFill(t *testing.T) {
 		require.Equal(t, makeContent(fileSize, 0)[blockSize:3*blockSize], m.waitForReply(tag).Data)
 	}
 	require.Equal(t, fillCount+2, m.readStatistics().FillCount, "expected one fill for each block")
+}
+
+func isForwardRequest(request *cachewire.Request) bool { return request.Kind == cachewire.KindForward }
+
+// startHerd returns once count reads of a file whose atime is due have arrived, and the first is at leader.
+func (m *testMount) startHerd(count int) (leader *gate, tags []uint64) {
+	read := m.makeRead(filePath, 0, fileSize)
+	m.waitUntil("the file has a page version", func() bool {
+		m.warmUp(makeLookup(filePath))
+		inode := m.getVolume().entries.FindInode(read.Target.Base.ID, monotime.Now())
+		return inode != nil && inode.Value.PageVersion != 0
+	})
+	leader = delayNext(m.fixture, isForwardRequest)
+	for range count {
+		tags = append(tags, m.startCall(read))
+	}
+	m.callCache(protocol.Request{Op: protocol.OpPing})
+	return leader, tags
+}
+
+func TestOnlyOneLargeReadUpdatesTheAccessTime(t *testing.T) {
+	m := startFixture(t, func(options *Options) { options.RefillsContendedKeys, options.leaderTimeout = false, testTimeout }).startMount("host")
+	leader, tags := m.startHerd(20)
+	leader.open()
+	for _, tag := range tags {
+		require.True(t, slices.Equal(makeContent(fileSize, 0), m.waitForReply(tag).Data))
+	}
+	require.EqualValues(t, 1, m.readStatistics().ForwardCount)
+}
+
+func TestFollowersOutlastBlockedLeader(t *testing.T) {
+	m := startFixture(t).startMount("host")
+	_, tags := m.startHerd(3)
+	require.Len(t, m.waitForReply(tags[2]).Data, fileSize)
+}
+
+func TestFollowersEndWithTheLink(t *testing.T) {
+	m := startFixture(t, func(options *Options) { options.leaderTimeout = testTimeout }).startMount("host")
+	_, tags := m.startHerd(3)
+	m.getVolume().cancel(errIdle)
+	for _, tag := range tags {
+		requireDeclined(t, m.waitForReply(tag), unix.ENOTCONN)
+	}
 }
 
 func TestCallsShareOneValidation(t *testing.T) {
@@ -306,9 +350,10 @@ func TestContentionNeedsTwoInvalidationsWithinItsTime(t *testing.T) {
 	var table contentionTable
 	table.addInvalidation(1, time.Second)
 	table.addInvalidation(1, 2*time.Second)
-	require.False(t, table.isContended(1, 2*time.Second))
+	require.False(t, table.isContended(1, false, 2*time.Second))
 	table.addInvalidation(1, 2500*time.Millisecond)
-	require.True(t, table.isContended(1, 3*time.Second))
-	require.False(t, table.isContended(1+uint64(len(table)), 3*time.Second))
-	require.False(t, table.isContended(1, 3500*time.Millisecond))
+	require.True(t, table.isContended(1, false, 3*time.Second))
+	require.False(t, table.isContended(1, true, 3*time.Second))
+	require.False(t, table.isContended(1+uint64(len(table)), false, 3*time.Second))
+	require.False(t, table.isContended(1, false, 3500*time.Millisecond))
 }

@@ -53,13 +53,14 @@ type volume struct {
 	attachments         map[cachewire.ClientID]*attachment
 	validator           validator
 	fills               map[fillKey]*fill
+	herds               map[protocol.FileID]*herd
 	contention          contentionTable
 }
 
 func newVolume(s *Server, name string) *volume {
 	v := &volume{
 		server: s, name: name, instance: rand.Uint64(), dial: s.options.NewDialer(name), entries: s.store.NewVolume(),
-		connected: make(chan struct{}), attachments: map[cachewire.ClientID]*attachment{}, fills: map[fillKey]*fill{},
+		connected: make(chan struct{}), attachments: map[cachewire.ClientID]*attachment{}, fills: map[fillKey]*fill{}, herds: map[protocol.FileID]*herd{},
 	}
 	v.validator.volume = v
 	v.ctx, v.cancel = context.WithCancelCause(s.ctx)
