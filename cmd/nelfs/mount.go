@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +17,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/control"
 	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/cluster/relay"
 	"nelmark.example/nelfs/internal/mount/daemon"
 	"nelmark.example/nelfs/internal/mount/fusefs"
 	"nelmark.example/nelfs/internal/sys/mounttable"
@@ -110,8 +113,11 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 		return nil, err
 	}
 	var dials control.DialWatch
+	var servers atomic.Pointer[[]config.Endpoint]
+	servers.Store(new(settings.ClusterMap.ListServers()))
+	relays := newRelayDialer(ctx, credentials, func() []config.Endpoint { return slices.Clone(*servers.Load()) }, logger)
 	options.NewDialer = func(clusterMap config.ClusterMap, volume string) daemon.Dialer {
-		dial := credentials.NewDialer(clusterMap.Volumes[volume], settings.SimulatedDelay.Duration)
+		dial := credentials.NewWrappedDialer(clusterMap.Volumes[volume], settings.SimulatedDelay.Duration, relays.Wrap)
 		return func(ctx context.Context) (net.Conn, error) {
 			if !rpc.IsSecondaryDial(ctx) {
 				defer dials.Begin()()
@@ -141,9 +147,22 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 		notifyReady(logger, "mountpoint", arguments.mountpoint)
 	}
 	go followClusterMap(ctx, settings.ClusterMapFile, knownMap, credentials, logger, &dials, func(clusterMap config.ClusterMap) {
+		servers.Store(new(clusterMap.ListServers()))
 		process.SetClusterMap(selectVisible(clusterMap))
 	})
 	return process, nil
+}
+
+func newRelayDialer(ctx context.Context, credentials *pki.Credentials, listServers func() []config.Endpoint, logger *slog.Logger) *relay.Dialer {
+	return relay.NewDialer(ctx, relay.Options{
+		ListServers: listServers, Logger: logger,
+		DialRelay: func(ctx context.Context, server config.Endpoint) (net.Conn, error) {
+			return credentials.Dial(ctx, server, 0, pki.ProtocolRelay)
+		},
+		Probe: func(ctx context.Context, server config.Endpoint) (net.Conn, error) {
+			return credentials.Dial(ctx, server, 0)
+		},
+	})
 }
 
 // resolveMountpoint returns the canonical path of argument or, without one, of the configured mountpoint.

@@ -15,6 +15,7 @@ import (
 	"nelmark.example/nelfs/internal/cluster/config"
 	"nelmark.example/nelfs/internal/cluster/control"
 	"nelmark.example/nelfs/internal/cluster/pki"
+	"nelmark.example/nelfs/internal/cluster/relay"
 	"nelmark.example/nelfs/internal/mirror/coordinator"
 	"nelmark.example/nelfs/internal/mirror/failover"
 	"nelmark.example/nelfs/internal/mirror/health"
@@ -102,7 +103,7 @@ func runServer(signalContext context.Context, configPath string) error {
 	startServerMonitoring(ctx, settings, credentials, controlServer, service, caches.Server, resolver, failover.Register(controlServer, manager, etcd), logger)
 	result := make(chan error, 1)
 	go func() {
-		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(manager, etcd, service, caches))
+		result <- service.Serve(listener, credentials.NewListenerConfig(), buildHandlers(ctx, manager, etcd, service, caches, &relay.Server{GetMap: volumeOptions.getMap}))
 	}()
 	configure(settings.ClusterMap)
 	close(ready)
@@ -174,7 +175,9 @@ func newManager(
 	})
 }
 
-func buildHandlers(manager *failover.Manager, etcd *coordinator.Coordinator, service *server.Server, caches serverCache) map[string]server.Handler {
+func buildHandlers(
+	ctx context.Context, manager *failover.Manager, etcd *coordinator.Coordinator, service *server.Server, caches serverCache, relays *relay.Server,
+) map[string]server.Handler {
 	handlers := map[string]server.Handler{
 		pki.ProtocolPrimary: func(socket net.Conn, _ string) bool { return manager.AdmitClient(socket) == nil },
 		pki.ProtocolCache:   caches.serveMount,
@@ -182,6 +185,10 @@ func buildHandlers(manager *failover.Manager, etcd *coordinator.Coordinator, ser
 			if manager.AdmitClient(socket) == nil {
 				service.ServeCacheLink(socket, host)
 			}
+			return false
+		},
+		pki.ProtocolRelay: func(socket net.Conn, _ string) bool {
+			relays.Serve(ctx, socket)
 			return false
 		},
 		pki.ProtocolReplica: func(socket net.Conn, host string) bool {

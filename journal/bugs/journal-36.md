@@ -1,6 +1,6 @@
 # journal-36: a partial partition causes no failover
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -16,14 +16,10 @@ Only the servers decide on a failover.
 
 ## Attempts
 
-No code was tried. A failover at a workstation's request would let one faulty link move a volume away from all others, and back again if those cannot reach the standby. The standby could relay calls instead, which is a new feature. Without a majority of etcd, a replica cannot tell its peer's restart from a partition in which the peer takes over.
+A failover at a workstation's request would let one faulty link move a volume away from all others, and back again if those cannot reach the standby. So another server relays that workstation's connection instead ([relay.md](../relay.md)).
+
+The second symptom stays, as a limit of the design that the manual states ([mirroring.md](../../docs/guide/mirroring.md)). Without a majority of etcd, a replica cannot tell its peer's restart from a partition in which the peer takes over.
 
 ## Test
 
-`partial_partition_has_no_failover.py`.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Outages and slow links | error or delay | Some workstations cannot reach the primary; a replica restarts while etcd has no majority | No failover, and calls time out | `nelfs volume switch` |
+`partial_partition_has_no_failover.py` and `TestWorkstationReachesPrimaryThroughAnotherServer`.

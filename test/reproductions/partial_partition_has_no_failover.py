@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# reproduction: bug=journal-36 set=long expected=the read gave ETIMEDOUT
-"""A workstation that reaches the standby and not the primary gets a timeout.
+# reproduction: bug=journal-36 set=long expected=pass
+"""A workstation that reaches the standby and not the primary must reach that through another server.
 
 The mount runs with a distinct gid, by which nftables tells its sockets from the servers'. CONTROL=1 blocks the standby instead.
 """

@@ -57,6 +57,8 @@ type Options struct {
 	Caches       config.CacheSelection
 	RootHosts    []string // hosts whose root is not squashed; nil means all
 	Proxy        bool     // route each client's connections through a Proxy
+	// Relays lets a client with Proxy reach a server through another. Otherwise blocking that Proxy cuts every path.
+	Relays bool
 	// ServerProxy routes the connections between servers through a Proxy for each Channel.
 	ServerProxy bool
 	ServerDelay time.Duration // which each such Proxy adds to a round trip
@@ -67,10 +69,11 @@ const NoClients = -1
 
 // Cluster is a running local cluster. Its methods are safe for concurrent use.
 type Cluster struct {
-	t        testing.TB
-	local    *localcluster.Cluster
-	launcher *launcher
-	proxies  map[proxyKey]*Proxy
+	t            testing.TB
+	local        *localcluster.Cluster
+	launcher     *launcher
+	proxies      map[proxyKey]*Proxy
+	allowsRelays bool
 }
 
 // Start returns once every mount works.
@@ -88,7 +91,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	require.NoError(t, err)
 	directory, err = filepath.EvalSymlinks(directory)
 	require.NoError(t, err)
-	c := &Cluster{t: t, local: &localcluster.Cluster{Directory: directory, Settings: settings}}
+	c := &Cluster{t: t, allowsRelays: options.Relays, local: &localcluster.Cluster{Directory: directory, Settings: settings}}
 	c.proxies, c.local.Settings.Proxies = map[proxyKey]*Proxy{}, map[string]map[string]string{}
 	if options.Proxy {
 		c.startProxies(c.local.ListClients(), 0)

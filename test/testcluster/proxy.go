@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"nelmark.example/nelfs/internal/cluster/pki"
 	"nelmark.example/nelfs/internal/dev/localcluster"
 	"nelmark.example/nelfs/internal/sys/netdelay"
 )
@@ -60,7 +61,7 @@ func (c *Cluster) startProxies(sources []localcluster.Node, delay time.Duration)
 				channels[channel], c.proxies[proxyKey{source.GetName(), server.Index, Channel(channel)}] = proxy, proxy
 			}
 			c.t.Cleanup(func() { listener.Close() })
-			go acceptConnections(listener, channels)
+			go acceptConnections(listener, channels, c.allowsRelays)
 			addresses[server.GetName()] = listener.Addr().String()
 		}
 		c.local.Settings.Proxies[source.GetName()] = addresses
@@ -68,7 +69,7 @@ func (c *Cluster) startProxies(sources []localcluster.Node, delay time.Duration)
 }
 
 // acceptConnections tells the channel from the ClientHello, whose ALPN is not encrypted.
-func acceptConnections(listener net.Listener, channels [2]*Proxy) {
+func acceptConnections(listener net.Listener, channels [2]*Proxy, allowsRelays bool) {
 	for {
 		source, err := listener.Accept()
 		if err != nil {
@@ -77,6 +78,10 @@ func acceptConnections(listener net.Listener, channels [2]*Proxy) {
 		go func() {
 			hello := make([]byte, 16<<10)
 			size, _ := source.Read(hello) // The relay's next read fails too.
+			if !allowsRelays && bytes.Contains(hello[:size], []byte(pki.ProtocolRelay)) {
+				source.Close()
+				return
+			}
 			channel := ChannelReplication
 			if bytes.Contains(hello[:size], []byte("nelfs-etcd")) {
 				channel = ChannelEtcd

@@ -15,7 +15,30 @@ import (
 // net.Dialer.Timeout, it applies to each address and not to name resolution.
 const connectTimeout = time.Second
 
+type socketKey struct{}
+
+// WithSocket returns the context for one Dial that takes socket over, instead of connecting to the server's address.
+func WithSocket(ctx context.Context, socket net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, socket)
+}
+
+// ConnectWatched opens a TCP connection, without TLS, that ends soon after its peer's machine does.
+func ConnectWatched(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := connectTCP(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	if err := configureSocket(socket, false); err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
 func connectTCP(ctx context.Context, address string) (net.Conn, error) {
+	if socket, isGiven := ctx.Value(socketKey{}).(net.Conn); isGiven {
+		return socket, nil
+	}
 	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error { return setUserTimeout(raw, connectTimeout) }}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 const (
 	ProtocolPrimary    = "nelfs-primary/1"     // package locate's exchange, then a client's calls
 	ProtocolCache      = "nelfs-cache/1"       // a mount's calls to a cache server
+	ProtocolRelay      = "nelfs-relay/1"       // package relay's exchange, then a client's TLS with another server
 	ProtocolReplica    = "nelfs-replica/1"     // package locate's exchange, then a standby's stream
 	ProtocolCacheLink  = "nelfs-cache-link/1"  // package cachewire's messages, from a cache to a primary
 	ProtocolEtcdClient = "nelfs-etcd-client/1" // etcd's gRPC API
@@ -28,6 +29,7 @@ const (
 var protocolRoles = map[string][]Role{
 	ProtocolPrimary:    {RoleClient},
 	ProtocolCache:      {RoleClient},
+	ProtocolRelay:      {RoleClient},
 	ProtocolReplica:    {RoleServer},
 	ProtocolCacheLink:  {RoleServer},
 	ProtocolEtcdClient: {RoleServer, RoleAdmin},
@@ -97,13 +99,22 @@ func configureSocket(connection net.Conn, isEtcd bool) error {
 	}
 }
 
+// DialFunc connects to a server, and completes the handshake.
+type DialFunc = func(context.Context, config.Endpoint) (net.Conn, error)
+
 // NewDialer returns a function that connects to the server of route. If
 // there are two, the connection goes to the primary and ends when that changes.
 func (c *Credentials) NewDialer(route config.Route, delay time.Duration) func(context.Context) (net.Conn, error) {
+	return c.NewWrappedDialer(route, delay, func(dial DialFunc) DialFunc { return dial })
+}
+
+// NewWrappedDialer is NewDialer, and connects to each server with the result of wrap.
+func (c *Credentials) NewWrappedDialer(route config.Route, delay time.Duration, wrap func(DialFunc) DialFunc) func(context.Context) (net.Conn, error) {
 	if len(route.Endpoints) == 1 {
-		return func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, route.Endpoints[0], delay) }
+		dial := wrap(func(ctx context.Context, server config.Endpoint) (net.Conn, error) { return c.Dial(ctx, server, delay) })
+		return func(ctx context.Context) (net.Conn, error) { return dial(ctx, route.Endpoints[0]) }
 	}
-	return locate.Search{Volume: route.Name, Servers: route.Endpoints, Dial: func(ctx context.Context, server config.Endpoint) (net.Conn, error) {
+	return locate.Search{Volume: route.Name, Servers: route.Endpoints, Dial: wrap(func(ctx context.Context, server config.Endpoint) (net.Conn, error) {
 		return c.DialProtocol(ctx, server, delay, ProtocolPrimary)
-	}}.NewDialer()
+	})}.NewDialer()
 }

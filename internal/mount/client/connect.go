@@ -47,7 +47,7 @@ func (c *Client) runConnections(ctx context.Context) {
 			stop()
 			backoff, lastFailure = minBackoff, ""
 			if connection.renewal.socket != nil { // which is final after the detachment
-				c.logger.Info("replacing the connection, to renew its TLS keys")
+				c.logger.Info("replacing the connection, to renew its TLS keys or to leave its relay")
 				renewed = connection
 				continue
 			}

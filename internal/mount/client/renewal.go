@@ -13,6 +13,7 @@ import (
 // Go never changes a TLS connection's keys, so the client replaces one that has carried Options.MaxTrafficSize.
 // A secondary connection is closed between two calls. For the main one, the client first completes the successor's
 // TLS handshake, and then continues as after a lost connection, except that the kernel keeps its pages.
+// A main connection that no longer needs its relay is replaced in the same way.
 //
 // Invariant: pages outlast a connection only within its page lease, and only if the next one reaches the same session
 // in the same start of the volume. That server still counts the earlier holds, and sends the unacknowledged recalls again.
@@ -33,7 +34,7 @@ func (c *Client) hasReachedKeyLimit(traffic *rpc.TrafficSample) bool {
 
 // checkKeyLocked runs once in each monitorInterval, after the traffic has been sampled.
 func (c *Client) checkKeyLocked(main *connection) {
-	if state := &main.renewal; c.hasReachedKeyLimit(&main.bypass.traffic) && !state.isRunning && time.Now().After(state.nextDial) {
+	if state := &main.renewal; (c.hasReachedKeyLimit(&main.bypass.traffic) || main.stream.IsSuperseded()) && !state.isRunning && time.Now().After(state.nextDial) {
 		state.isRunning = true
 		go c.renewConnection(main)
 	}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -57,4 +58,16 @@ func (c *Conn) ReadInputAge() (age time.Duration, isKnown bool) {
 		return 0, false
 	}
 	return c.socket.readInputAge(), true
+}
+
+// supersedable is a layer of a connection that may learn of a better path to its peer.
+type supersedable interface {
+	net.Conn
+	IsSuperseded() bool
+}
+
+// IsSuperseded reports whether a new connection would take a better path.
+func (c *Conn) IsSuperseded() bool {
+	layer := findLayer[supersedable](c.stream)
+	return layer != nil && layer.IsSuperseded()
 }
