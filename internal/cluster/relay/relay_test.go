@@ -64,8 +64,10 @@ func runWithDownServer(t *testing.T, duration time.Duration, dial func(context.C
 	var handshakeCount atomic.Int32
 	synctest.Test(t, func(t *testing.T) {
 		d := NewDialer(t.Context(), Options{
-			Logger:      slog.New(slog.DiscardHandler),
-			ListServers: func() []config.Endpoint { return []config.Endpoint{{Name: "down"}, {Name: "a"}, {Name: "b"}, {Name: "c"}} },
+			Logger: slog.New(slog.DiscardHandler),
+			ListServers: func() []config.Endpoint {
+				return []config.Endpoint{{Name: "down"}, {Name: "a"}, {Name: "b"}, {Name: "c"}}
+			},
 			DialRelay: func(context.Context, config.Endpoint) (net.Conn, error) {
 				handshakeCount.Add(1)
 				near, far := net.Pipe()
