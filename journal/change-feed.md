@@ -1,0 +1,86 @@
+# The change feed, and the primary's side of caches
+
+## Problem
+
+With 4,000 mounts, a launch took 83 s instead of 2.8, waiting for one server whose link was full while four others were 82 to 93% idle (`farm.md`). Other servers must answer for that volume, and no promise may weaken. `docs/design/caches.md` describes the result.
+
+## Options
+
+| Option | Gain | Why not |
+|---|---|---|
+| Read replicas with invalidation | N times, from N copies | Each copy takes 33 TB and 44 hours. Mutations wait for the slowest. A replica's ctime is its own |
+| Caches with recall leases | N times, and no added latency | Writers wait out a dead cache's lease, and a failover every lease. An edited group file applies late |
+| Splitting the tree | Scales mutations too | One hot directory gains nothing, and `rename` begins to give `EXDEV` |
+| A multiplexing proxy alone | 686,000 to 952,000 calls/s on 8 CPUs, in a prototype | Every byte still crosses the primary's link |
+| **Caches that validate each batch** | In a prototype, 68,000 calls/s with one single-CPU cache and 821,000 with 12, at 0.4 to 1.1 µs of the primary's time each | Chosen. It adds a round trip |
+
+The prototype also showed that the hold table had to be partitioned first: with opens of one file, it stopped at 1,625,000 calls/s on 11.2 cores, against 2,000,000 on 2.4.
+
+## Where a change is announced
+
+The plan was a `BeginChange` and `EndChange` in each mutation, with a table of pending keys. There are many such places: the commit pipeline, in-place writes and their undo, replays, the reaper, and three ways to take a file's pages. The pipeline was being rebuilt at the same time.
+
+Every one of them already takes a lock, and a fill must exclude them anyway. So the lock table reports each grant of an exclusive or parent lock, and "pending" means "locked". No mutation has a hook, none can be forgotten, and a cache that attaches in the middle of a mutation needs no special case. `TestFeedHasEveryChange` fills a whole tree around each kind of call, and requires that what the feed left valid is unchanged.
+
+@LOCKS@
+
+The price is that a mutation which fails, or changes nothing, still invalidates. That matters for one call: under the library, `mkdir -p` reaches the server for each ancestor, and would make every path below them uncacheable. A `mkdir` of an existing name now fails under shared locks. It was found by reading, and no job was measured with and without it.
+
+Only atime updates needed hooks, since they happen under shared locks. A copy's and a comparison's `readlink` are among them.
+
+**Not built:** appending only the keys that some cache has filled. A filter of those could never forget a key, and the measurements below leave nothing to gain.
+
+## Cancelling a call
+
+The plan was to keep each session's latest grants by tag. Any bound on their number or age makes a late cancellation leak a hold, and 10 s of them would take about 300 MB at 2,000,000 calls/s. Slots make it exact without a timer: a mount reuses a slot only once it has the reply or the answer to its cancellation, so the primary needs one record for each.
+
+## Data versions
+
+The parts of a large read come from different caches, and the mount compares their data versions. A version stored with the data would not do, since it is a counter that 1 in 16,384 files share: at 5,000 mutations/s, two caches would disagree within seconds. Deriving it from the ctime would have changed reads without caches too. So each validation returns the current version, read before the feed.
+
+## Validation belongs on the event loops
+
+Wrong guess: that one goroutine for each link is enough, since there are few links. A busy loop never yields, so Go's poller runs only from the runtime's monitor, every 10 ms. A volume turns hot exactly when its primary is that busy.
+
+`TestValidationLatency`, on a shared machine, one run each: the server had one CPU, which 200 mounts saturated, while 16 caches tried to validate once a millisecond.
+
+| Direct load | Goroutine: p50, p99 | Event loop: p50, p99 |
+|---|---|---|
+| stat | 16 ms, 35 ms | 0.35 ms, 3.9 ms |
+| The render mix | 11 ms, 44 ms | 0.67 ms, 13 ms |
+| Mutations | 0.57 ms, 331 ms | 0.64 ms, 208 ms |
+
+The last row remains: a loop that has started goroutines yields to all of them. A direct `stat` waits just as long.
+
+## Data in flight
+
+In a run with 4,000 mounts, data from the primary filled its host's one queue, and each cache's validations fell to between 10 and 60 a second. The causes of that data were in the mount and the cache, but any burst of fills does the same.
+
+A window with acknowledgements from the caches would need a new message, and a paused cache would keep its share of it. The send buffer bounds exactly the bytes that are in the network. `rpc.SendLimiter` sizes it from TCP's round trip.
+
+Twelve connections sent without pause through a bridge with a token bucket and a queue of 1 s, beside one that pinged. One run each, on a shared machine; the throughput was the bucket's in every case.
+
+| Median ping | 4,800 Mbit/s: unlimited | Limited | 1,000 Mbit/s: unlimited | Limited |
+|---|--:|--:|--:|--:|
+| CUBIC | 67 ms | 3.2 ms | 129 ms | 13 ms |
+| BBR | 5.3 ms | 3.3 ms | 7.7 ms | 13 ms |
+
+The 13 ms are the floor of 2 MiB for all links together. Without a floor, the limiter would yield to any other traffic that fills the queue, such as a catch-up, and fills would starve. Under BBR on a slow link, that floor is worse than no limiter.
+
+## Foreign changes
+
+fanotify reports every directory on the file system. An event in one that has since been removed cannot be placed, and used to count as a change of the export. For caches it now invalidates only that inode. If the directory was inside the export, the event of its parent empties the caches. That event follows within the same `rmdir`, and until then an `fstat` of a file that was unlinked from the directory can still be answered from a cache.
+
+Wrong guess: that such a directory always gives `ESTALE`. ext4 gives `ENOMEM` while a create is reusing its number, which happened 770 times in 20,000 temporary directories.
+
+## When a volume is hot
+
+The thresholds are reasoned, not tuned. One mount in a loop makes 30,000 calls/s and would only lose by a further round trip, so several must be reading. The server does not know its link's speed, so many mounts make a volume hot at a load that 1 Gbit/s still carries. Leaving that state late costs only latency, while leaving it early sends a whole farm back to one server.
+
+## Measurements
+
+@MEASUREMENTS@
+
+## Not verified
+
+No kernel here has SELinux. Its status page was replaced by a file in the test. No test has a directory that is encrypted or ignores case.
