@@ -16,6 +16,8 @@ import (
 
 	"nelmark.example/nelfs/internal/storage/changefeed"
 	"nelmark.example/nelfs/internal/storage/fill"
+	"nelmark.example/nelfs/internal/storage/keylock"
+	"nelmark.example/nelfs/internal/storage/lockorder"
 	"nelmark.example/nelfs/internal/wire/cachewire"
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
@@ -348,4 +350,42 @@ func TestAccessTimeValidityFollowsRelatime(t *testing.T) {
 	for _, ages := range [][3]int64{{day, 2 * day, 2 * day}, {1 << 60, 1 << 61, 1 << 61}, {5, 5, 9}, {5, 9, 5}, {5, -day, 9}} {
 		require.LessOrEqual(t, getValidity(ages[0], ages[1], ages[2]), time.Duration(0), "the atime is due at the ages %v", ages)
 	}
+}
+
+// The listing finds the atime valid, and then waits for a change that makes it due.
+func TestListingAfterWaitAnnouncesAccessTime(t *testing.T) {
+	f := startCacheFixture(t, "ext4")
+	client, directory, keys := f.connectPipe(), f.findFile("show"), f.volume.GetFiller().Keys
+	list := makeFileRequest(protocol.OpReadDirectory, client.requireSuccess(makePathRequest(protocol.OpOpen, "show")))
+	client.requireSuccess(list)
+	waitForClockTick()
+	lock := lockorder.MakeEntriesLock(directory, keylock.Parent)
+	keys.Lock(lock)
+	client.Send(client.prepareRequest(list))
+	require.Eventually(t, func() bool { return keys.HasWaiters(lock.Key) }, testTimeout, time.Millisecond)
+	require.NoError(t, os.Mkdir(filepath.Join(f.export, "show/new"), 0o755))
+	oldTime := f.readAccessTime("show")
+	f.cache.readChanges()
+	keys.Unlock(lock)
+	client.readAnswer()
+	require.NotEqual(t, oldTime, f.readAccessTime("show"))
+	require.Contains(t, f.cache.readChanges(), makeContentsKey(directory), "the atime's update is not in the feed")
+}
+
+// A cache keeps each part of a listing for all later ones.
+func TestEveryPartOfListingFollowsForeignChange(t *testing.T) {
+	f := startCacheFixture(t, "ext4")
+	for index := range 500 {
+		require.NoError(t, os.WriteFile(filepath.Join(f.export, "show", fmt.Sprint("old-file-", index)), nil, 0o644))
+	}
+	client := f.connectPipe()
+	client.requireSuccess(makeFileRequest(protocol.OpReadDirectory, client.requireSuccess(makePathRequest(protocol.OpOpen, "show"))))
+	part := cachewire.Fill{Kind: cachewire.FillListing, File: f.findFile("show"), Offset: 2, Length: 4096}
+	removed := f.cache.fillEntry(part).Listing[0]
+	if removed.Name == "shot" {
+		removed = f.cache.fillEntry(part).Listing[1]
+	}
+	require.NoError(t, exec.CommandContext(t.Context(), "rm", filepath.Join(f.export, "show", removed.Name)).Run())
+	require.Contains(t, f.cache.readChanges(), keyAll)
+	require.NotContains(t, f.cache.fillEntry(part).Listing, removed, "a later fill has the removed name")
 }

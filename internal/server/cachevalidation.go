@@ -77,17 +77,22 @@ func (l *cacheLink) prepareChecks(checks []cachewire.Check) {
 }
 
 func (c *connection) prepareCheck(check *cachewire.Check, users *identity.Snapshot) cachewire.CheckResult {
-	switch account := c.link.Account; {
+	switch {
 	case check.AccountVersion != 0 && check.AccountVersion != users.GetAccountVersion(check.UID):
 		return cachewire.CheckResult{Verdict: cachewire.VerdictStaleAccount}
-	case check.Holds&^validatedHolds != 0, check.Holds != 0 && account.IsFull(),
-		check.Holds&protocol.HoldPages != 0 && !c.link.Session.HasHadPages.Load(), // the log must show that first
-		!c.cachedCalls.grantHolds(account, protocol.CacheCall{Slot: check.Slot, Tag: check.Tag}, check.File, check.Holds):
+	case check.Holds != 0 && !c.grantCheckedHolds(check): // any other check writes no shared memory
 		return cachewire.CheckResult{Verdict: cachewire.VerdictRefused}
 	case check.NeedsDataVersion: // It advances only after the feed has the change.
 		return cachewire.CheckResult{Verdict: cachewire.VerdictValid, DataVersion: c.volume.GetFiller().GetDataVersion(check.File)}
 	}
 	return cachewire.CheckResult{Verdict: cachewire.VerdictValid}
+}
+
+func (c *connection) grantCheckedHolds(check *cachewire.Check) bool {
+	account := c.link.Account
+	isUnlogged := check.Holds&protocol.HoldPages != 0 && !c.link.Session.HasHadPages.Load() // a restart would not wait for the pages
+	return check.Holds&^validatedHolds == 0 && !isUnlogged && !account.IsFull() &&
+		c.cachedCalls.grantHolds(account, protocol.CacheCall{Slot: check.Slot, Tag: check.Tag}, check.File, check.Holds)
 }
 
 // finishChecks does what follows the read of the feed.

@@ -58,7 +58,7 @@ var feedBugs = []struct{ name, test, expectedFailure, original, replacement stri
 	{"page ownership changes unannounced", "TestPageOwnershipIsChange", "owner of the pages is not in the feed", " && !lockorder.IsPagesLock(lock):", ":"},
 	{"a file with a page owner is filled", "TestPageOwnershipIsChange", "with a page owner was filled", " || f.Pages.HasPageOwner(file.ID)", ""},
 	{"a file is filled during a claim", "TestClaimOfPagesIsPending", "being claimed was filled", "!f.Keys.GetVersion(lockorder.MakePagesLock(file.ID).Key).IsCurrent() || ", ""},
-	{"pages are granted before the log has them", "TestValidationGrantsPagesOnlyAfterLogHasThem", "would not wait for these pages", "&& !c.link.Session.HasHadPages.Load(),", "&& false,"},
+	{"pages are granted before the log has them", "TestValidationGrantsPagesOnlyAfterLogHasThem", "would not wait for these pages", "!isUnlogged && ", "(!isUnlogged || true) && "},
 	{"a reply overtakes a recall", "TestResizeAfterValidationRefreshesReader", "may overtake the recall", "checked.RecallCount = main.recallCount.Load()", ""},
 	{"accounts are not validated", "TestRevocationAppliesToNextValidation", "group file does not apply", "case check.AccountVersion != 0 &&", "case false &&"},
 	{"validations ignore the map's revocations", "TestRevocationAppliesToNextValidation", "revocation does not apply", "listed, _ = s.resolver.removeRevoked(uid, listed)", ""},
@@ -67,6 +67,7 @@ var feedBugs = []struct{ name, test, expectedFailure, original, replacement stri
 	{"a canceled call is validated later", "TestCancellationTakesBackHoldsOfItsTag", "a canceled call was validated", "slot.isCanceled = true", ""},
 	{"a canceled forward keeps its holds", "TestCancellationDuringForwardTakesBackItsHolds", "has kept its holds", "defer account.UndoGrant(file, holds)", ""},
 	{"a failing mkdir invalidates its directory", "TestMkdirOfExistingNameIsNoChange", "has invalidated", "p.rejectExistingName(b)", "error(nil)"},
+	{"a listing's later parts miss foreign changes", "TestEveryPartOfListingFollowsForeignChange", "has the removed name", " || request.IsShared", ""},
 	{"any server may cache", "TestOnlyAllowedServersMayCache", "may not cache", "if !slices.Contains(h.listAllowedCaches(), host) {", "if false {"},
 	{"old mounts get advertisements", "TestOnlyMountsWithTheFeatureGetAdvertisements", "got an advertisement", "\t\tif main.usesCaches.Load() {", "\t\tif true {"},
 }

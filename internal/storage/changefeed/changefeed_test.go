@@ -43,7 +43,8 @@ func TestOnlyLocksOfVisibleStateAreChanges(t *testing.T) {
 	keys, file, cursor := &keylock.Table{OnChangeLock: feed.ObserveLock}, protocol.FileID{Inode: 7}, feed.Subscribe()
 	keys.Unlock(keys.LockAll(
 		lockorder.MakeMountLock("host", "mount"), lockorder.MakeRenameLock(file), lockorder.MakeRangesLock(file), lockorder.MakeUseLock(file, 1),
-		lockorder.MakeRefreshLock(file), lockorder.MakeNameLock(file, "name", keylock.Read), lockorder.MakeInodeLock(file, keylock.List),
+		lockorder.MakeRefreshLock(file), lockorder.MakeEntriesLock(file, keylock.Parent),
+		lockorder.MakeNameLock(file, "name", keylock.Read), lockorder.MakeInodeLock(file, keylock.List),
 	)...)
 	require.Equal(t, cursor, feed.GetPosition())
 }

@@ -161,7 +161,7 @@ func (f *Filler) fillListing(file *tree.File, request *cachewire.Fill, result *c
 	}
 	defer release()
 	directory.Attributes = file.Attributes
-	result.Listing, err = f.Listings.ReadEntries(directory, &readdir.Request{Offset: request.Offset, Size: request.Length}) // the forwarded call scans
+	result.Listing, err = f.Listings.ReadEntries(directory, &readdir.Request{Offset: request.Offset, Size: request.Length, IsShared: true}) // the forwarded call scans
 	return err
 }
 

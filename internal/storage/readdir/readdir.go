@@ -114,6 +114,8 @@ func (r *listingReply) setNextOffset(offset uint64) {
 // Request asks for the entries from Offset on that fit in Size bytes. All attempts of one call use the same.
 type Request struct {
 	Offset, Size uint64
+	// IsShared: the result may serve listings that have not begun.
+	IsShared bool
 
 	nameOffset    uint64 // no name from Offset on is below it; zero before the first attempt
 	generation    uint64 // of the volume's watch, which the windows must have reached
@@ -187,7 +189,7 @@ func (l *Lister) listLargeDirectory(directory *tree.File, request *Request, repl
 	}
 	if request.nameOffset == 0 {
 		request.nameOffset = max(request.Offset, firstNameOffset)
-		if request.Offset < firstNameOffset { // a listing that has begun need not show later changes
+		if request.Offset < firstNameOffset || request.IsShared { // a listing that has begun need not show later changes
 			request.generation = l.watch.Refresh()
 		}
 	}

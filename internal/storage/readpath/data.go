@@ -54,13 +54,13 @@ func (r *Reader) ReadFile(call *fscall.Call) error {
 func (r *Reader) ListDirectory(call *fscall.Call) error {
 	request := readdir.Request{Offset: call.Request.Offset, Size: call.Request.Length}
 	readEntries := func(call *fscall.Call, directory *tree.File) (err error) {
+		lock := lockorder.MakeEntriesLock(directory.ID, keylock.List)
+		r.Keys.Lock(lock) // first, since a change makes the atime due
+		defer r.Keys.Unlock(lock)
 		if err := directory.Stat(); err != nil {
 			return err
 		}
 		defer r.beginRead(call.Request, directory).End()
-		lock := lockorder.MakeEntriesLock(directory.ID, keylock.List)
-		r.Keys.Lock(lock)
-		defer r.Keys.Unlock(lock)
 		call.Reply.Listing, err = r.Listings.ReadEntries(directory, &request)
 		return err
 	}

@@ -36,8 +36,8 @@
 //
 // # Holds
 //
-// The primary remembers the holds of each call by its slot and tag, as protocol.CacheCall describes. A further Check or
-// Forward of the call first takes those back, so the cache may repeat a call or forward it after a validation.
+// The primary remembers the holds of each call by its slot and tag, as protocol.CacheCall describes. A Forward of the call, or a
+// further Check with holds, first takes those back. So the cache may forward a call after its validation.
 package cachewire
 
 import (
