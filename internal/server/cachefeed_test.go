@@ -70,6 +70,7 @@ func TestFeedHasEveryChange(t *testing.T) {
 	for _, fileSystem := range []string{"ext4", "xfs", "tmpfs"} {
 		t.Run(fileSystem, func(t *testing.T) {
 			f := startCacheFixture(t, fileSystem)
+			f.setAccessTime("show/shot/link", time.Unix(1000, 0))
 			client, write := f.startWriter()
 			makeRequest := func(op protocol.Op, path string, change func(*protocol.Request)) protocol.Request {
 				request := asRoot(makePathRequest(op, path))
