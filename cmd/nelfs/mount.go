@@ -103,15 +103,11 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 			return nil, err
 		}
 	}
-	knownMap := settings.ClusterMap
-	selectVisible := func(clusterMap config.ClusterMap) config.ClusterMap {
-		return clusterMap.SelectVisible(pki.GetClient(credentials.GetCertificate()))
-	}
-	settings.ClusterMap = selectVisible(knownMap)
 	options := daemon.Options{Settings: settings, Logger: logger, Monitor: startMountMonitoring(ctx, arguments.mountpoint, settings.Process, credentials, logger)}
 	if options.ConfigFile, err = filepath.Abs(*arguments.configPath); err != nil {
 		return nil, err
 	}
+	options.GetHost = func() config.Client { return pki.GetClient(credentials.GetCertificate()) }
 	var dials control.DialWatch
 	var servers atomic.Pointer[[]config.Endpoint]
 	servers.Store(new(settings.ClusterMap.ListServers()))
@@ -146,9 +142,9 @@ func startMount(ctx context.Context, arguments mountArguments, parent *daemon.Pa
 		}
 		notifyReady(logger, "mountpoint", arguments.mountpoint)
 	}
-	go followClusterMap(ctx, settings.ClusterMapFile, knownMap, credentials, logger, &dials, func(clusterMap config.ClusterMap) {
+	go followClusterMap(ctx, settings.ClusterMapFile, settings.ClusterMap, credentials, logger, &dials, func(clusterMap config.ClusterMap) {
 		servers.Store(new(clusterMap.ListServers()))
-		process.SetClusterMap(selectVisible(clusterMap))
+		process.SetClusterMap(clusterMap)
 	})
 	return process, nil
 }

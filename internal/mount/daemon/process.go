@@ -32,6 +32,8 @@ type Options struct {
 	Logger     *slog.Logger
 	Monitor    *client.Monitor
 	NewDialer  func(clusterMap config.ClusterMap, volume string) Dialer
+	// GetHost returns whom the export rules apply to. They hide volumes, but one that is in use still follows its servers.
+	GetHost func() config.Client
 	// DialCache connects to a cache server. If it is nil, the primaries get all calls.
 	DialCache func(context.Context, config.Endpoint) (net.Conn, error)
 }
@@ -94,7 +96,7 @@ func Start(options Options, description fusefs.Description, mountpoint string) (
 	if p.path, err = parseSource(description.Source); err != nil {
 		return nil, err
 	}
-	paths, subdirectory, err := selectVolumes(options.Settings.ClusterMap, p.path)
+	paths, subdirectory, err := selectVolumes(options.Settings.ClusterMap.SelectVisible(options.GetHost()), p.path)
 	if err != nil {
 		return nil, err
 	}

@@ -146,7 +146,7 @@ func (p *Process) newVolume(name, path string) fusefs.Volume {
 func (p *Process) getExpectedPaths() map[string]string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	paths, _, _ := selectVolumes(p.clusterMap, p.path) // no volume may be left
+	paths, _, _ := selectVolumes(p.clusterMap.SelectVisible(p.options.GetHost()), p.path) // no volume may be left
 	return paths
 }
 
