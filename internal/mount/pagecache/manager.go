@@ -82,7 +82,7 @@ type FileState struct {
 	replacement    atomic.Pointer[refreshSource] // during replaceKernelSize
 	lastChange     atomic.Pointer[refreshSource] // the latest confirmation that may have changed i_size, whose lookup can outlast it
 	lastTimeout    atomic.Pointer[readTimeout]
-	takeoverEnd    atomic.Int64 // for monotime.IsBefore: until then, a READ may be that of a thread that has waited for a failed one
+	takeovers      takeoverList
 
 	size  isize.Model
 	pages *filePages // nil until it is used; the node table's lock guards the pointer

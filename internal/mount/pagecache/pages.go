@@ -233,11 +233,11 @@ func (m *Manager) takeOwnershipLocked(source *inode.Handle, c *filePages, reques
 // claimPagesLocked is takeOwnershipLocked when no other READ is claiming the pages.
 func (m *Manager) claimPagesLocked(source *inode.Handle, c *filePages, request protocol.Request) (*protocol.Reply, fuse.Status) {
 	sendClaim := func(claim protocol.Request) (*protocol.Reply, fuse.Status) {
-		if markTakeover(source.Node, &claim); request.IsOverdue() {
+		if markTakeover(source.Node, pageRange{}, &claim); request.IsOverdue() {
 			claim.MarkOverdue()
 		}
 		reply, status := m.sendClaimLocked(c, claim)
-		expectTakeover(source.Node, reply, status)
+		expectTakeover(source.Node, pageRange{}, reply, status)
 		return reply, status
 	}
 	c.isClaiming = true

@@ -1,6 +1,7 @@
 package pagecache
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -68,16 +69,39 @@ func (t *readTimeout) failsRead(reader uint32) bool {
 	return false
 }
 
-// expectTakeover follows a READ of file, or a claim of its pages, that other threads may have waited for.
-func expectTakeover(file *inode.Node, reply *protocol.Reply, status fuse.Status) {
-	if status == fuse.Status(unix.ETIMEDOUT) && reply == nil {
-		getFile(file).takeoverEnd.Store(monotime.NewDeadline(maxWaiterDelay))
-	}
+// takeover is a failed READ or claim, whose waiters may be about to send their own.
+type takeover struct {
+	pages    pageRange // that they may have waited for
+	deadline int64     // for monotime.IsBefore
 }
 
-// markTakeover keeps request from waiting in an outage, if it may be that of such a thread.
-func markTakeover(file *inode.Node, request *protocol.Request) {
-	if monotime.IsBefore(getFile(file).takeoverEnd.Load()) {
+// takeoverList is the recent takeovers of a file. Its zero value is empty.
+type takeoverList struct {
+	mu      sync.Mutex // a leaf
+	entries []takeover
+}
+
+// expectTakeover follows a READ or a claim of pages, which other threads may have waited for.
+func expectTakeover(file *inode.Node, pages pageRange, reply *protocol.Reply, status fuse.Status) {
+	if status != fuse.Status(unix.ETIMEDOUT) || reply != nil {
+		return
+	}
+	list := &getFile(file).takeovers
+	list.mu.Lock()
+	defer list.mu.Unlock()
+	list.entries = slices.DeleteFunc(list.entries, func(t takeover) bool { return !monotime.IsBefore(t.deadline) })
+	list.entries = append(list.entries, takeover{pages, monotime.NewDeadline(maxWaiterDelay)})
+}
+
+// markTakeover keeps request, which is for pages, from waiting in an outage if it may be that of such a thread.
+func markTakeover(file *inode.Node, pages pageRange, request *protocol.Request) {
+	list := &getFile(file).takeovers
+	list.mu.Lock()
+	defer list.mu.Unlock()
+	if slices.ContainsFunc(list.entries, func(t takeover) bool {
+		_, overlaps := t.pages.intersect(pages)
+		return overlaps && monotime.IsBefore(t.deadline)
+	}) {
 		request.MarkOverdue()
 	}
 }
@@ -108,10 +132,10 @@ func (m *Manager) readPagesOnce(source *inode.Handle, in *fuse.ReadIn, request *
 		latest.addFailedCall(in.Pid)
 		return nil, statusTimeout
 	}
-	start := time.Now()
-	markTakeover(source.Node, request)
+	start, pages := time.Now(), pageRange{in.Offset, uint64(in.Size)}
+	markTakeover(source.Node, pages, request)
 	reply, status := m.readPages(source, in, request, output)
-	expectTakeover(source.Node, reply, status)
+	expectTakeover(source.Node, pages, reply, status)
 	if status == statusTimeout && time.Since(start) >= MinFinalReadTime {
 		lastTimeout.Store(newReadTimeout(in.Pid, reply != nil))
 	}
