@@ -68,6 +68,8 @@ type server struct {
 	linkDelay      time.Duration // from the stamping of any reply to its arrival
 	alternateDelay time.Duration // is added to linkDelay for every second request
 	replyCount     int
+	serviceTime    time.Duration // of each call, which wait in one queue
+	busyUntil      time.Time
 	changeReply    func(request *protocol.Request, reply *protocol.Reply)
 	attachments    map[uint32]*session
 	dropsReplies   bool // to calls
@@ -386,6 +388,10 @@ func (f *fixture) answer(name string, stream *rpc.Conn, request *protocol.Reques
 		}
 		if s.dropsReplies {
 			return
+		}
+		if s.serviceTime > 0 {
+			s.busyUntil = time.Now().Add(max(0, time.Until(s.busyUntil)) + s.serviceTime)
+			f.sleepLocked(time.Until(s.busyUntil))
 		}
 		f.sleepLocked(s.replyDelay)
 	}

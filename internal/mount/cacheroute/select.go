@@ -3,6 +3,7 @@ package cacheroute
 import (
 	"hash/fnv"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"nelmark.example/nelfs/internal/wire/protocol"
@@ -10,15 +11,18 @@ import (
 
 // Caches are ranked by rendezvous hashing, so the loss of one moves only its own share.
 //
-//   - Metadata goes to the mount's own two caches. It is small, so every cache can keep all of it.
+//   - Metadata goes to the mount's own caches: two, or four while those are slow. It is small, so every cache can keep all of it.
 //   - Data goes to the owner of its chunk, on which all mounts agree, so the caches' memory adds up.
 //   - The data of a popular file goes to the mount's own caches, so the caches' links add up.
 
 const (
 	// maxPopularFileCount bounds what a Router remembers. Forgetting a file sends one read to its chunk's owner.
 	maxPopularFileCount = 4096
-	// maxLoadRatio bounds the shares of a mount's two caches, so that the slower one still gets samples.
-	maxLoadRatio = 8
+	// A mount has ownCacheCount caches, and maxOwnCacheCount while one of those has a round trip of slowRoundTrip.
+	ownCacheCount, maxOwnCacheCount = 2, 4
+	slowRoundTrip                   = 4 * time.Millisecond
+	// maxRoundTripRatio bounds the ratio of two caches' round trips, so that the slower one still gets samples.
+	maxRoundTripRatio = 3
 )
 
 // hashName and mixBits must be the same in all releases, or their mounts would disagree on the owners of chunks.
@@ -39,19 +43,26 @@ func hashChunk(file protocol.FileID, offset uint64) uint64 {
 	return mixBits(mixBits(mixBits(file.Inode)^file.Generation) ^ offset/protocol.CacheChunkSize)
 }
 
-// topTwo is the attachments with the highest scores so far. Absent ones are nil.
-type topTwo struct {
-	attachments [2]*attachment
-	scores      [2]uint64
+// ranking is the attachments with the highest scores so far, the highest first.
+type ranking struct {
+	attachments [maxOwnCacheCount]*attachment
+	scores      [maxOwnCacheCount]uint64
+	count       int
 }
 
-func (t *topTwo) add(a *attachment, score uint64) {
-	if t.attachments[0] == nil || score > t.scores[0] {
-		t.attachments, t.scores = [2]*attachment{a, t.attachments[0]}, [2]uint64{score, t.scores[0]}
-	} else if t.attachments[1] == nil || score > t.scores[1] {
-		t.attachments[1], t.scores[1] = a, score
+func (r *ranking) add(a *attachment, score uint64) {
+	index := 0
+	for index < r.count && r.scores[index] >= score {
+		index++
+	}
+	if index < maxOwnCacheCount {
+		copy(r.attachments[index+1:], r.attachments[index:])
+		copy(r.scores[index+1:], r.scores[index:])
+		r.attachments[index], r.scores[index], r.count = a, score, min(r.count+1, maxOwnCacheCount)
 	}
 }
+
+func (r *ranking) getFirst(count int) []*attachment { return r.attachments[:min(count, r.count)] }
 
 // mustSparePrimaryLocked reports whether call must rather wait for a suspect cache. Several suspects are a sign of congestion,
 // and so is a stall while another cache waits to attach. The data of all mounts would fill the primary's link. That would delay every validation, and make more suspects.
@@ -77,13 +88,13 @@ func (r *Router) mustSparePrimaryLocked(call *Call, now time.Time) bool {
 
 // selectCacheLocked returns a cache that does not have call yet, or nil. It starts to attach those that it would prefer.
 func (r *Router) selectCacheLocked(call *Call, now time.Time) *attachment {
-	request, key, preferredCount := &call.request, r.pool.mountKey, 2
+	request, key, preferredCount := &call.request, r.pool.mountKey, ownCacheCount
 	if r.pool.options.IsRandom {
 		key, preferredCount = rand.Uint64(), 1
 	} else if request.Op == protocol.OpRead && !r.popularFiles[request.Target.Base.ID] {
 		key, preferredCount = hashChunk(request.Target.Base.ID, request.Offset), 1
 	}
-	var preferred, usable, suspects topTwo
+	var preferred, usable, suspects ranking
 	for _, a := range r.advertised {
 		score := mixBits(key ^ a.serverKey)
 		if a.hasFailedLocked(now) {
@@ -98,29 +109,38 @@ func (r *Router) selectCacheLocked(call *Call, now time.Time) *attachment {
 			usable.add(a, score)
 		}
 	}
-	for _, a := range preferred.attachments[:preferredCount] {
-		if a != nil {
-			a.attachLocked(now)
-		}
+	isSlow := func(a *attachment) bool { return a.link.roundTrip.mean >= slowRoundTrip }
+	if preferredCount == ownCacheCount && slices.ContainsFunc(usable.getFirst(ownCacheCount), isSlow) {
+		preferredCount = maxOwnCacheCount
 	}
-	first, second := usable.attachments[0], usable.attachments[1]
-	if first == nil && len(call.attempts) == 0 && r.mustSparePrimaryLocked(call, now) {
+	for _, a := range preferred.getFirst(preferredCount) {
+		a.attachLocked(now)
+	}
+	switch {
+	case usable.count > 0:
+		return selectFasterLocked(usable.getFirst(preferredCount))
+	case len(call.attempts) == 0 && r.mustSparePrimaryLocked(call, now):
 		return suspects.attachments[0]
 	}
-	if preferredCount == 1 || second == nil {
-		return first
-	}
-	return selectFasterLocked(first, second)
+	return nil
 }
 
-// selectFasterLocked divides calls in inverse proportion to the round trips, which evens out the caches' loads.
-func selectFasterLocked(first, second *attachment) *attachment {
-	firstTime, secondTime := first.link.roundTrip.mean+1, second.link.roundTrip.mean+1
-	firstTime, secondTime = min(firstTime, maxLoadRatio*secondTime), min(secondTime, maxLoadRatio*firstTime)
-	if rand.N(firstTime+secondTime) < secondTime {
-		return first
+// selectFasterLocked divides calls in inverse proportion to the cubes of the round trips, which evens those out. With the
+// round trips themselves, a mount would wait as long for its slow cache as for its fast one.
+func selectFasterLocked(candidates []*attachment) (selected *attachment) {
+	getTime := func(a *attachment) float64 { return float64(a.link.roundTrip.mean + 1) }
+	fastestTime, totalWeight := getTime(candidates[0]), 0.0
+	for _, a := range candidates {
+		fastestTime = min(fastestTime, getTime(a))
 	}
-	return second
+	for _, a := range candidates {
+		ratio := min(getTime(a)/fastestTime, maxRoundTripRatio)
+		weight := 1 / (ratio * ratio * ratio)
+		if totalWeight += weight; rand.Float64()*totalWeight < weight {
+			selected = a
+		}
+	}
+	return selected
 }
 
 // notePopularityLocked follows each reply of a cache.
