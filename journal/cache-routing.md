@@ -60,6 +60,28 @@ The first full-size run, with 12 caches and 10 MiB of libraries, left 3,993 work
 The wrong guess was that a mount's own ping measures what a cache's validation should take. Under congestion one connection's delay says little about another's.
 These changes were made together, so their separate shares are not known. `TestSlowValidationsSendNoDataToThePrimary` scripts the second.
 
+The next full-size run, at 1b97c193, had no collapse, and every result was right. One run each, on machines whose hypervisors took up to 60% of a server:
+
+| Launch, 4,000 mounts, 12 caches | 50% | 90% | Last | Limit, all links |
+|---|--:|--:|--:|--:|
+| 10 MiB of libraries | 24.6 s | 30.8 s | 43.6 s | 17.6 s |
+| 50 MiB | 36.5 s | 43.1 s | 91 s | 35 s |
+
+With a cache killed at the peak no call failed, and the slowest round trip took 537 ms, against 663 without the kill.
+
+## Caches of unequal speed
+
+In that run the caches differed by a factor of two to three. `TestSlowCachesMakeNoTail` models that on a simulated clock: 150 mounts with serial calls, and 12 caches,
+four of them two to four times as slow. Times are over the limit of all caches together, as the range of three runs, or of eight in the last row.
+
+| Choice among the mount's caches | 90% | Last |
+|---|--:|--:|
+| Two, by the inverse of the round trip | 1.11–1.33 | 1.35–1.68 |
+| Two, by its cube | 1.05–1.14 | 1.15–1.29 |
+| **Four while slow, by the cube** | 1.00–1.01 | 1.02–1.07 |
+
+The inverse gives each cache an equal share of the mount's *time*, which I had taken for balance. The change was made after the full-size runs above.
+
 ## Costs and limits
 
 - Two caches that fail at once delay calls by 1 to 4 s. With the rule above alone, two that were cut off from a healthy primary blocked every call for 30 s, which a tester found.

@@ -26,6 +26,8 @@ What stays open: with a round trip of over 2 s no lease is ever valid, so faults
 
 That left out a mount that gets no secondary connection, and a server has 1,024. So 4,000 mounts that launched one program with 10 MiB of libraries collapsed: 275 GB were sent for 44 GB, and a third had not finished after 11 minutes ([farm.md](../farm.md#libraries-collapse-the-launch)). A mount now bounds the data that it requests at a time ([read-window.md](../read-window.md)), which fixes that with 32 mounts. **With 4,000 it is still open:** the bytes are no longer multiplied, but round trips reach 25 s and more, and programs die of `SIGBUS` ([farm.md](../farm.md#after-the-event-loops-the-new-log-and-the-read-window)).
 
+With [caches](../cache-routing.md) the same launch succeeds, with 50 MiB too: the data takes their links, and the primary's stays free for the leases. It is still open for a volume without caches.
+
 Renewing the lease whenever bytes arrive lost: a proxy or a deposed primary can deliver old bytes for longer than the server waits.
 
 Cost: a server that hears the bypass waits for the recall behind the queue, and fails another client's write after 20 s.
@@ -39,4 +41,4 @@ Cost: a server that hears the bypass waits for the recall behind the queue, and 
 | Group | Severity | Trigger | Result | To avoid it |
 |---|---|---|---|---|
 | Outages and slow links | error or delay | A round trip takes over 2 s | Page faults give `SIGBUS`, and `execve` and `sendfile` fail | `read` |
-| Outages and slow links | error or delay | Thousands of workstations start a program whose libraries fill one server's link for minutes | Page faults can give `SIGBUS`, and calls can time out | Stagger the starts, or install the program locally |
+| Outages and slow links | error or delay | Thousands of workstations start a program whose libraries fill one server's link for minutes, and the volume has no caches | Page faults can give `SIGBUS`, and calls can time out | Allow caches, stagger the starts, or install the program locally |

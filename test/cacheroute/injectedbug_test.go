@@ -89,6 +89,9 @@ var injectedBugs = map[string]struct{ test, original, replacement string }{
 	"one fast probe shows an idle primary": {
 		"TestReadsWaitWhileSeveralCachesAreSilent", "slices.ContainsFunc(h.answered[:], isAgainst)", "slices.ContainsFunc(h.answered[:1], isAgainst)",
 	},
+	"slow caches get an equal share of calls": {
+		"TestSlowCachesMakeNoTail", "weight := 1 / (ratio * ratio * ratio)", "weight := ratio / ratio",
+	},
 	"a pause lengthens the timeout": {
 		"TestPausesLeaveTheTimeoutShort", "roundTrip = min(roundTrip, e.maxSample)", "",
 	},
