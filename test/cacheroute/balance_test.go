@@ -14,12 +14,12 @@ import (
 // Each mount makes its calls one after the other, and a third of the caches are several times as slow as the others.
 func TestSlowCachesMakeNoTail(t *testing.T) {
 	const mountCount, callCount, serviceTime = 150, 200, time.Millisecond
-	slowdowns := []time.Duration{1, 1, 1, 1, 1, 1, 1, 1, 2, 3, 3, 4}
+	slowdowns := []int{1, 1, 1, 1, 1, 1, 1, 1, 2, 3, 3, 4}
 	runTest(t, len(slowdowns), func(t *testing.T, f *fixture) {
 		var totalRate float64
 		for index, name := range f.advertised {
-			f.change(func(s *server) { s.serviceTime = slowdowns[index] * serviceTime }, name)
-			totalRate += 1 / (slowdowns[index] * serviceTime).Seconds()
+			f.change(func(s *server) { s.serviceTime = time.Duration(slowdowns[index]) * serviceTime }, name)
+			totalRate += 1 / (time.Duration(slowdowns[index]) * serviceTime).Seconds()
 		}
 		var mounts []*mount
 		for range mountCount {
