@@ -203,3 +203,7 @@ Together they reached 210,000 calls/s. Each made about 160 validations a second,
 1. A session's first page read needs `HasHadPages`, and each needs a page lease, and both sent the whole MiB to the primary. Even with 1 MiB of libraries it sent 4.2 GB.
 2. That filled its link. Validations fell to 10 to 60 a second for each cache, and leases ended, which sent further page reads to the primary. After the first 20 s the caches together answered about 300 calls a second.
 3. Mounts then pinged and cancelled more: 4.1 million control requests in 180 s, which is half of what that link carries.
+
+### The second run
+
+**The question.** With page data kept away from the primary, heartbeats that back off and overlapping validations, do launches with 10 and 50 MiB end, and does a cache that is killed at the peak cost any call? The first run's collapse appeared on no single machine.
