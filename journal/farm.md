@@ -207,3 +207,17 @@ Together they reached 210,000 calls/s. Each made about 160 validations a second,
 ### The second run
 
 **The question.** With page data kept away from the primary, heartbeats that back off and overlapping validations, do launches with 10 and 50 MiB end, and does a cache that is killed at the peak cost any call? The first run's collapse appeared on no single machine.
+
+**The answer.** Yes, and no call failed. 1b97c19, one run of each case, on busier machines: hypervisors took 6 to 60% of the servers' CPU time, and up to 70% of a workstation's. All 13 servers gave 327,000 to 408,000 bare requests/s.
+
+| Seconds | 50% | 90% | Last | Limit, one server | Limit, 13 | Round trip: p50; p99; slowest |
+|---|--:|--:|--:|--:|--:|---|
+| Launch, 10 MiB | 24.6 | 30.8 | 43.6 | 138 | 17.6 | 17 ms; 111 ms; 0.66 s |
+| Compile | 13.4 | 16.7 | 27.7 | 54.3 | 8.7 | 15 ms; 125 ms; 1.0 s |
+| Load | 9.1 | 10.8 | 14.0 | 13.7 | 2.5 | 33 ms; 319 ms; 2.1 s |
+| Publish | 22.7 | 24.0 | 24.1 | 1.9 | 1.8 | 805 ms; 9.5 s; 10.3 s |
+| Launch, 50 MiB | 36.5 | 43.1 | 91.2 | 429 | 35.1 | 16 ms; 310 ms; 4.1 s |
+| Launch, 1 MiB, with a cache killed after 5.8 s | 18.8 | 24.6 | 36.0 | 140 | 10.4 | 14 ms; 116 ms; 0.54 s |
+
+The last workers of each launch and of the compile were on workstations that had lost half of their CPU time. `show0`'s primary had lost 55 to 60%, so its workers loaded four times as slowly as the others': every
+cached call waits for a validation there. Its publish is therefore no measure of the log. The `software` primary executed 1% of the launch's calls, and sent 6 MiB/s, where the first run had 151.
