@@ -227,7 +227,7 @@ func TestValidationRate(t *testing.T) {
 	f.connectCaches()
 	defer f.closeCaches()
 	for _, batchSize := range []int{32, 128} {
-		for _, mix := range []validationMix{{}, {openPercent: 15, fileCount: 10_000}, {openPercent: 100, fileCount: 1}, {openPercent: 100, fileCount: 10_000}} {
+		for _, mix := range []validationMix{{}, {openPercent: 15, fileCount: 10_000}, {openPercent: 15, fileCount: 1}, {openPercent: 100, fileCount: 1}} {
 			mix.batchSize = batchSize
 			counts, stop := f.startValidations(mix)
 			time.Sleep(duration / 4)
@@ -263,19 +263,28 @@ func TestValidationLatency(t *testing.T) {
 	}
 }
 
-// TestMutationRateWithCaches alternates between no cache, and caches that validate pacedMix.
+// TestMutationRateWithCaches compares mutations alone, beside caches that only follow the feed, beside caches that
+// validate pacedMix, and beside as many direct stats as those send validations.
 func TestMutationRateWithCaches(t *testing.T) {
-	f := startCacheFarm(t)
+	tree := loadgen.NewWorkingSet(200)
+	f := startCacheFarm(t, tree)
+	readers := f.connectFleet(tree, selectSize(2, 16), nil)
 	for _, callerCount := range []int{1, selectSize(4, 64)} {
-		fleet := f.connectFleet(newWorkingSet(), callerCount, nil)
-		for range selectSize(1, 2) {
-			f.measureLoad(fmt.Sprint(callerCount, " callers, no cache"), fleet, f.startClosedLoop(fleet, loadgen.Mix{}, 1))
-			f.connectCaches()
-			counts, stop := f.startValidations(pacedMix)
-			f.measureLoad(fmt.Sprint(callerCount, " callers, with caches"), fleet, f.startClosedLoop(fleet, loadgen.Mix{}, 1))
+		fleet := f.connectFleet(tree, callerCount, nil)
+		measureMutations := func(condition string) {
+			f.measureLoad(fmt.Sprint(callerCount, " callers, ", condition), fleet, f.startClosedLoop(fleet, loadgen.Mix{}, 1))
+		}
+		measureMutations("alone")
+		f.connectCaches()
+		for condition, mix := range []validationMix{{batchSize: 1, interval: 10 * time.Millisecond}, pacedMix} {
+			counts, stop := f.startValidations(mix)
+			measureMutations([]string{"quiet caches", "busy caches"}[condition])
 			f.waitUntil("a cache has got a change", func() bool { return counts.changeCount.Load() > 0 })
 			stop()
-			f.closeCaches()
 		}
+		f.closeCaches()
+		stats := f.startOpenLoop(readers, loadgen.Mix{Stat: 100}, selectSize(100.0, 16_000))
+		measureMutations("direct stats")
+		stats.stopLoad()
 	}
 }
