@@ -69,7 +69,9 @@ The 13 ms are the floor of 2 MiB for all links together. Without a floor, the li
 
 ## Foreign changes
 
-fanotify reports every directory on the file system. An event in one that has since been removed cannot be placed, and used to count as a change of the export. For caches it now invalidates only that inode. If the directory was inside the export, the event of its parent empties the caches. That event follows within the same `rmdir`, and until then an `fstat` of a file that was unlinked from the directory can still be answered from a cache.
+fanotify reports every directory on the file system. An event in one that has since been removed cannot be placed, and used to count as a change of the export. For caches it now invalidates only that inode. If the directory was inside the export, the event of its parent empties the caches.
+
+Events used to name only the directory. So `cp -al` of an export, and any write through such a link, changed files unnoticed. They now name the file too, whose inode is invalidated wherever the event occurs.
 
 Wrong guess: that such a directory always gives `ESTALE`. ext4 gives `ENOMEM` while a create is reusing its number, which happened 770 times in 20,000 temporary directories.
 

@@ -251,8 +251,21 @@ func TestOverlongNameDoesNotReachCaches(t *testing.T) {
 func TestForeignChangeInvalidatesAll(t *testing.T) {
 	f := startCacheFixture(t, "ext4")
 	require.NoError(t, exec.CommandContext(t.Context(), "chmod", "600", filepath.Join(f.export, filePath)).Run())
-	require.Equal(t, []cachewire.Key{keyAll}, f.cache.readChanges(), "another process's change is not in the feed")
+	require.Contains(t, f.cache.readChanges(), keyAll, "another process's change is not in the feed")
 	require.Empty(t, f.cache.readChanges())
+}
+
+func TestChangeThroughLinkOutsideExportInvalidatesItsFile(t *testing.T) {
+	for _, fileSystem := range []string{"ext4", "xfs"} {
+		f := startCacheFixture(t, fileSystem)
+		file, link := f.findFile(filePath), filepath.Join(f.export, "../link")
+		for _, command := range [][]string{{"ln", filepath.Join(f.export, filePath)}, {"chmod", "600"}, {"truncate", "-s", "1"}, {"rm"}} {
+			require.NoError(t, exec.CommandContext(t.Context(), command[0], append(command[1:], link)...).Run())
+			changes := f.cache.readChanges()
+			require.Contains(t, changes, makeInodeKey(file), "%s through another link is not in the feed", command[0])
+			require.NotContains(t, changes, keyAll)
+		}
+	}
 }
 
 func TestRemovedDirectoryOutsideExportInvalidatesOnlyItself(t *testing.T) {
@@ -263,7 +276,7 @@ func TestRemovedDirectoryOutsideExportInvalidatesOnlyItself(t *testing.T) {
 for _ in range(1000):  # some events are read while the inode is being reused
     os.mkdir(sys.argv[1]); open(sys.argv[1] + "/file", "w").close(); os.unlink(sys.argv[1] + "/file"); os.rmdir(sys.argv[1])`
 	require.NoError(t, exec.CommandContext(t.Context(), "python3", "-c", script, filepath.Join(f.export, "../temporary")).Run())
-	changes := f.cache.readChanges()
+	changes := slices.Concat(f.cache.readChanges(), f.cache.readChanges()) // they may exceed one response
 	require.NotEmpty(t, changes)
 	require.NotContains(t, changes, keyAll, "a change outside the export has emptied the caches")
 	require.Equal(t, version, f.cache.fillInode(file).PageVersion)

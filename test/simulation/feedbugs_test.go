@@ -44,7 +44,7 @@ var feedBugs = []struct{ name, test, expectedFailure, original, replacement stri
 	{"a foreign change goes unnoticed", "TestForeignChangeInvalidatesAll", "not in the feed", "externalState{changeCount: f.Watch.GetChangeCount()}", "externalState{}"},
 	{
 		"a removed directory elsewhere empties the caches", "TestRemovedDirectoryOutsideExportInvalidatesOnlyItself", "has emptied the caches",
-		"if w.generation.Add(1); w.onRemoval != nil {", "if w.countChange(); w.onRemoval != nil {",
+		"w.notifyListener(directory)", "w.countChange()",
 	},
 	{"a new security policy goes unnoticed", "TestSecurityPolicyChangeInvalidatesAll", "policy is not in the feed", "state.policyStatus = content", ""},
 	{"a cache decides for root under a security policy", "TestSecurityPolicyChangeInvalidatesAll", "may decide for root", "return f.external.policyStatus == nil", "return true"},
@@ -68,6 +68,7 @@ var feedBugs = []struct{ name, test, expectedFailure, original, replacement stri
 	{"a canceled forward keeps its holds", "TestCancellationDuringForwardTakesBackItsHolds", "has kept its holds", "defer account.UndoGrant(file, holds)", ""},
 	{"a failing mkdir invalidates its directory", "TestMkdirOfExistingNameIsNoChange", "has invalidated", "p.rejectExistingName(b)", "error(nil)"},
 	{"a listing's later parts miss foreign changes", "TestEveryPartOfListingFollowsForeignChange", "has the removed name", " || request.IsShared", ""},
+	{"a change through a link elsewhere goes unnoticed", "TestChangeThroughLinkOutsideExportInvalidatesItsFile", "not in the feed", "|unix.FAN_REPORT_FID", ""},
 	{"any server may cache", "TestOnlyAllowedServersMayCache", "may not cache", "if !slices.Contains(h.listAllowedCaches(), host) {", "if false {"},
 	{"old mounts get advertisements", "TestOnlyMountsWithTheFeatureGetAdvertisements", "got an advertisement", "\t\tif main.usesCaches.Load() {", "\t\tif true {"},
 }

@@ -29,8 +29,8 @@ type externalState struct {
 func (f *Filler) Initialize() {
 	f.external.policyStatus, _ = os.Open(PolicyStatusPath) // nil after an error
 	f.external.recorded.Store(new(f.readExternalState()))
-	f.Watch.SetRemovalListener(func(directory unix.FileHandle) {
-		for _, inode := range f.Tree.ListInodeNumbers(directory) {
+	f.Watch.SetListener(func(file unix.FileHandle) {
+		for _, inode := range f.Tree.ListInodeNumbers(file) {
 			f.Feed.Append(cachewire.Key{Kind: cachewire.KeyInode, Inode: inode})
 		}
 	})
@@ -39,7 +39,7 @@ func (f *Filler) Initialize() {
 // Close accepts a nil Filler.
 func (f *Filler) Close() {
 	if f != nil {
-		f.Watch.SetRemovalListener(nil)
+		f.Watch.SetListener(nil)
 		_ = f.external.policyStatus.Close() // it was only read, or is nil
 	}
 }

@@ -55,7 +55,7 @@ func subscribe(w *Watch) (*eventQueue, error) {
 	defer queuesMu.Unlock()
 	q := queuesByDevice[root.Dev]
 	if q == nil {
-		fd, err := unix.FanotifyInit(unix.FAN_REPORT_DIR_FID|unix.FAN_NONBLOCK|unix.FAN_CLOEXEC, 0)
+		fd, err := unix.FanotifyInit(unix.FAN_REPORT_DIR_FID|unix.FAN_REPORT_FID|unix.FAN_NONBLOCK|unix.FAN_CLOEXEC, 0)
 		if err != nil {
 			return nil, fmt.Errorf("fanotify_init: %w", err)
 		}
@@ -180,7 +180,7 @@ func (q *eventQueue) assumeChangesLocked() {
 
 var ownPID = int32(unix.Getpid())
 
-// cutEvent returns the process and the information record of the first of events.
+// cutEvent returns the process and the information records of the first of events.
 func cutEvent(events []byte) (pid int32, record, rest []byte) {
 	var event unix.FanotifyEventMetadata // events are aligned to only 4 bytes
 	copy(unsafe.Slice((*byte)(unsafe.Pointer(&event)), unsafe.Sizeof(event)), events)
@@ -204,11 +204,25 @@ func (q *eventQueue) handleEventsLocked(events []byte) {
 		case len(record) == 0: // FAN_Q_OVERFLOW
 			q.assumeChangesLocked()
 		case pid != ownPID:
-			handle := record[handleOffset:]
-			size, handleType := binary.NativeEndian.Uint32(handle), binary.NativeEndian.Uint32(handle[4:])
+			directory, file := parseRecords(record)
 			for _, w := range q.watches {
-				identity.RunAsRoot(func() { w.handleEvent(pid, unix.NewFileHandle(int32(handleType), handle[8:8+size])) })
+				identity.RunAsRoot(func() { w.handleEvent(pid, directory, file) })
 			}
 		}
 	}
+}
+
+// parseRecords returns nil for the directory of a change to a link count, and for the file of a change to a directory.
+func parseRecords(records []byte) (directory, file *unix.FileHandle) {
+	order := binary.NativeEndian
+	for ; len(records) > 0; records = records[order.Uint16(records[2:]):] { // struct fanotify_event_info_header
+		encoded := records[handleOffset:]
+		handle := unix.NewFileHandle(int32(order.Uint32(encoded[4:])), encoded[8:8+order.Uint32(encoded)])
+		if records[0] == unix.FAN_EVENT_INFO_TYPE_DFID {
+			directory = &handle
+		} else {
+			file = &handle
+		}
+	}
+	return directory, file
 }

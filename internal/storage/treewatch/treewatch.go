@@ -32,8 +32,8 @@ type Watch struct {
 	generation atomic.Uint64
 	// changeCount is generation without the events in removed directories, which may have been outside the tree.
 	changeCount atomic.Uint64
-	onRemoval   func(directory unix.FileHandle) // guarded by queue.mu
-	changeTime  time.Time                       // of the latest change; guarded by queue.mu
+	listener    func(file unix.FileHandle) // guarded by queue.mu
+	changeTime  time.Time                  // of the latest change; guarded by queue.mu
 }
 
 // Start watches exportDirectory, and passes each change to report. If the kernel
@@ -83,7 +83,7 @@ func (w *Watch) Refresh() uint64 {
 	return w.generation.Load()
 }
 
-// GetChangeCount is GetGeneration for a number that omits the changes which the removal listener gets.
+// GetChangeCount is GetGeneration for a number that omits the changes which only the listener gets.
 func (w *Watch) GetChangeCount() uint64 {
 	if w == nil {
 		return 0
@@ -94,13 +94,13 @@ func (w *Watch) GetChangeCount() uint64 {
 // IsWatching returns false if the kernel has refused the Watch.
 func (w *Watch) IsWatching() bool { return w == nil || w.queue != nil }
 
-// SetRemovalListener has each Refresh pass to listener, unless that is nil, the directories anywhere on the file system
-// that another process has changed and then removed. If one was in the tree, the removal itself counts as a change.
-func (w *Watch) SetRemovalListener(listener func(directory unix.FileHandle)) {
+// SetListener has each Refresh pass to listener, unless that is nil, what another process has changed that may be in the
+// tree although no change is counted: any file, which may have a link there, and a directory that has since been removed.
+func (w *Watch) SetListener(listener func(file unix.FileHandle)) {
 	if w != nil && w.queue != nil {
 		w.queue.mu.Lock()
 		defer w.queue.mu.Unlock()
-		w.onRemoval = listener
+		w.listener = listener
 	}
 }
 
@@ -118,16 +118,25 @@ func (w *Watch) TryRefresh() (generation uint64, isCurrent bool) {
 	return w.generation.Load(), isCurrent
 }
 
-// handleEvent handles a change by process pid in a directory anywhere on the file system.
-func (w *Watch) handleEvent(pid int32, directory unix.FileHandle) {
-	path, err := w.findPath(directory)
+// notifyListener accepts nil.
+func (w *Watch) notifyListener(file *unix.FileHandle) {
+	if w.listener != nil && file != nil {
+		w.listener(*file)
+	}
+}
+
+// handleEvent handles a change by process pid anywhere on the file system. Either handle may be nil.
+func (w *Watch) handleEvent(pid int32, directory, file *unix.FileHandle) {
+	if w.notifyListener(file); directory == nil {
+		return
+	}
+	path, err := w.findPath(*directory)
 	if err == nil && !filepath.IsLocal(path) {
 		return
 	}
 	if errors.Is(err, unix.ESTALE) { // The directory was removed, and the event of its parent reports that.
-		if w.generation.Add(1); w.onRemoval != nil {
-			w.onRemoval(directory)
-		}
+		w.generation.Add(1)
+		w.notifyListener(directory)
 		return
 	}
 	if w.countChange(); err != nil {
