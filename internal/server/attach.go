@@ -27,6 +27,7 @@ func (s *Server) Attach(name string, v *volume.Volume) {
 		Volume: v, connections: map[*connection]bool{}, mainConnections: map[connectionKey]*connection{},
 		reads: callQueue{capacity: maxReadCount}, mutations: callQueue{capacity: maxMutationCount}, reasserts: make(tokens, maxReassertCount),
 	}
+	served.reads.regulator = &depthRegulator{queue: &served.reads, done: v.Done(), readSectorCount: readProcessSectorCount}
 	served.caches = newCacheHub(s, name, served)
 	s.replaceVolume(name, served)
 }

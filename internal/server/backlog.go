@@ -33,7 +33,7 @@ func (t *task) enterQueue(owner fairqueue.Owner) (hasToken bool) {
 		return false
 	}
 	c.activeCalls.Add(1)
-	t.ticket.Value = (*queuedTask)(t)
+	t.ticket.job = (*queuedTask)(t)
 	if t.queue.enter(&t.ticket, owner) {
 		return true
 	}

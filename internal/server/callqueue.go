@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"time"
 
 	"nelmark.example/nelfs/internal/server/auth"
 	"nelmark.example/nelfs/internal/server/fairqueue"
@@ -17,13 +18,18 @@ const maxReadCount, maxMutationCount = 256, 512
 // callQueue gives out the tokens with which a volume's reads, or its mutations, run. A call that waits for one has no
 // goroutine: Go's scheduler would give a loop one share among thousands of those (journal/bugs/loops-1.md).
 type callQueue struct {
-	mu       sync.Mutex // taken last, and never held while blocking
-	tickets  fairqueue.Queue[eventloop.Job]
-	capacity int
+	mu        sync.Mutex // taken last, and never held while blocking
+	tickets   fairqueue.Queue[*ticket]
+	capacity  int
+	regulator *depthRegulator // may be nil
 }
 
-// ticket is a call's position in a callQueue, and then its token. If it has had to wait, its Value runs once it has the token.
-type ticket = fairqueue.Item[eventloop.Job]
+// ticket is a call's position in a callQueue, and then its token. If it has had to wait, its job runs once it has the token.
+type ticket struct {
+	item      fairqueue.Item[*ticket]
+	job       eventloop.Job
+	startTime time.Time // when it got the token
+}
 
 // getOwner returns whose share request counts toward. A host may claim any user here, as it may for the call itself.
 func (c *connection) getOwner(request *protocol.Request) fairqueue.Owner {
@@ -33,20 +39,46 @@ func (c *connection) getOwner(request *protocol.Request) fairqueue.Owner {
 
 // enter returns false if t has to wait.
 func (q *callQueue) enter(t *ticket, owner fairqueue.Owner) (hasToken bool) {
+	t.item.Value, t.startTime = t, time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.tickets.Add(t, owner)
-	return q.tickets.Start(q.capacity) != nil // no other could start before
+	_, runningCount := q.tickets.GetCounts()
+	q.regulator.noteRunningCount(runningCount)
+	return q.tickets.AddOrStart(&t.item, owner, q.capacity)
 }
 
 // leave releases the token of t.
 func (q *callQueue) leave(t *ticket) {
+	q.regulator.noteDuration(time.Since(t.startTime))
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.tickets.Finish(t)
+	q.tickets.Finish(&t.item)
+	q.startWaitingLocked()
+}
+
+func (q *callQueue) startWaitingLocked() {
 	for next := q.tickets.Start(q.capacity); next != nil; next = q.tickets.Start(q.capacity) {
-		go runAfterOthers(next.Value)
+		next.Value.startTime = time.Now()
+		go runAfterOthers(next.Value.job)
 	}
+}
+
+// setUserLimit returns at most how many running calls exceed limit. Zero is no limit.
+func (q *callQueue) setUserLimit(limit int) (excessCount int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if _, runningCount := q.tickets.GetCounts(); limit != q.tickets.UserLimit && limit != 0 {
+		excessCount = runningCount - limit
+	}
+	q.tickets.UserLimit = limit
+	q.startWaitingLocked()
+	return excessCount
+}
+
+func (q *callQueue) getCounts() (waitingCount, runningCount int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.tickets.GetCounts()
 }
 
 // runAfterOthers yields first. A new goroutine inherits its parent's time slice, so a chain
@@ -60,9 +92,9 @@ func runAfterOthers(job eventloop.Job) {
 func (q *callQueue) cancel(t *ticket) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	isWaiting := t.IsWaiting()
+	isWaiting := t.item.IsWaiting()
 	if isWaiting {
-		q.tickets.Remove(t)
+		q.tickets.Remove(&t.item)
 	}
 	return isWaiting
 }
@@ -75,7 +107,7 @@ func (s signalJob) Run() { close(s) }
 // acquire waits for a token, and returns false if ctx ends first. release may be called repeatedly.
 func (q *callQueue) acquire(ctx context.Context, owner fairqueue.Owner) (release func(), hasToken bool) {
 	granted := make(signalJob)
-	t := &ticket{Value: granted}
+	t := &ticket{job: granted}
 	if !q.enter(t, owner) {
 		select {
 		case <-granted:

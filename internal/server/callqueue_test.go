@@ -13,12 +13,6 @@ import (
 	"nelmark.example/nelfs/internal/wire/protocol"
 )
 
-func (q *callQueue) getCounts() (waitingCount, runningCount int) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.tickets.GetCounts()
-}
-
 // sendBlockedLookups returns once the server has admitted count more lookups of filePath, whose name is locked.
 func (c *testClient) sendBlockedLookups(count int) {
 	countCalls := func() int {

@@ -45,6 +45,9 @@ type user[T any] struct {
 
 // Queue is not safe for concurrent use. Its zero value is empty. It allocates only for more owners than it has had before.
 type Queue[T any] struct {
+	// UserLimit, unless it is zero, also bounds each user's running items.
+	UserLimit int
+
 	users                      map[uint32]*user[T]
 	flows                      map[Owner]*flow[T]
 	waiting                    rotation[*user[T]] // those with waiting items
@@ -98,15 +101,32 @@ func (q *Queue[T]) addFlow(owner Owner) *flow[T] {
 	return f
 }
 
+// getShareLimit returns the bound on the sum of a user's and a flow's running counts.
+func (q *Queue[T]) getShareLimit(capacity int) int { return shareFactor * (capacity - q.runningCount) }
+
+// AddOrStart is Add, and starts the item if Start could select it. A host's only item may exceed UserLimit by a quarter.
+func (q *Queue[T]) AddOrStart(item *Item[T], owner Owner, capacity int) (isRunning bool) {
+	q.Add(item, owner)
+	f, userLimit := item.flow, q.UserLimit
+	if f.runningCount == 0 {
+		userLimit += userLimit/4 + 1
+	}
+	isRunning = f.waiting.length == 1 && f.user.runningCount+f.runningCount < q.getShareLimit(capacity) && (q.UserLimit == 0 || f.user.runningCount < userLimit)
+	if isRunning {
+		q.startItem(item)
+	}
+	return isRunning
+}
+
 // Start returns the next item that may run among at most capacity, or nil.
 func (q *Queue[T]) Start(capacity int) *Item[T] {
-	limit := shareFactor * (capacity - q.runningCount)
+	limit := q.getShareLimit(capacity)
 	if limit <= 0 {
 		return nil
 	}
 	var selected *flow[T]
 	q.waiting.selectNext(func(u *user[T]) bool {
-		if u.runningCount < limit {
+		if u.runningCount < limit && (q.UserLimit == 0 || u.runningCount < q.UserLimit) {
 			selected = u.waiting.selectNext(func(f *flow[T]) bool { return u.runningCount+f.runningCount < limit })
 		}
 		return selected != nil
@@ -115,9 +135,13 @@ func (q *Queue[T]) Start(capacity int) *Item[T] {
 		return nil
 	}
 	item := selected.waiting.front.value
-	q.endWaiting(item)
-	q.changeRunningCounts(selected, 1)
+	q.startItem(item)
 	return item
+}
+
+func (q *Queue[T]) startItem(item *Item[T]) {
+	q.endWaiting(item)
+	q.changeRunningCounts(item.flow, 1)
 }
 
 // Take is Start and Finish, without a capacity.

@@ -73,6 +73,7 @@ func TestQueueKeepsItsInvariants(t *testing.T) {
 		var q Queue[Owner]
 		var waiting, running []*Item[Owner]
 		capacity := rapid.IntRange(1, 12).Draw(t, "capacity")
+		q.UserLimit = rapid.IntRange(0, 3).Draw(t, "userLimit")
 		takeRandom := func(t *rapid.T, items *[]*Item[Owner]) *Item[Owner] {
 			if len(*items) == 0 {
 				t.Skip("there is no such item")
@@ -85,7 +86,13 @@ func TestQueueKeepsItsInvariants(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
 				item := &Item[Owner]{Value: makeOwner(rapid.Uint32Range(0, 2).Draw(t, "uid"), rapid.IntRange(0, 2).Draw(t, "host"))}
-				q.Add(item, item.Value)
+				if rapid.Bool().Draw(t, "mayStart") && q.AddOrStart(item, item.Value, capacity) {
+					require.False(t, slices.ContainsFunc(waiting, func(other *Item[Owner]) bool { return other.Value == item.Value }))
+					running = append(running, item)
+					return
+				} else if !item.IsWaiting() {
+					q.Add(item, item.Value)
+				}
 				waiting = append(waiting, item)
 			},
 			"remove": func(t *rapid.T) { q.Remove(takeRandom(t, &waiting)) },

@@ -1,0 +1,124 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A disk serves its queue in order, so one user's 200 reads would delay everybody's next read or flush by 200. They wait in
+// the callQueue instead: each user may run only as many as keep the disk at its limit. That depth differs between
+// disks and changes with their load, so it is searched for while the disk is busy. See journal/fair-shares.md.
+
+const (
+	// minRegulatedCount running reads start the search.
+	minRegulatedCount = 16
+	minDepth          = 2
+	// minDiskWait is the duration from which a call counts as served by the disk.
+	minDiskWait = 200 * time.Microsecond
+	// A depth is sufficient if it gives minRateShare of the best rate.
+	minRateShare = 0.9
+	// A sample is minSampleCount calls, unless maxSampleTime passes first.
+	minSampleCount, maxSampleTime = 128, time.Second
+	sampleInterval                = 50 * time.Millisecond
+	// depthHoldTime separates two searches, each of which tries an insufficient depth.
+	depthHoldTime = 5 * time.Second
+)
+
+// depthRegulator sets the limit for each user of a callQueue. It has a goroutine only while many calls run.
+type depthRegulator struct {
+	queue *callQueue
+	done  <-chan struct{}
+	// readSectorCount returns how much the process has read from all disks.
+	readSectorCount func() int64
+
+	isRunning     atomic.Bool
+	slowCallCount atomic.Int64 // that have finished after minDiskWait
+}
+
+func readProcessSectorCount() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return usage.Inblock
+}
+
+// noteRunningCount never blocks. A nil regulator does nothing.
+func (r *depthRegulator) noteRunningCount(count int) {
+	if r != nil && count >= minRegulatedCount && r.isRunning.CompareAndSwap(false, true) {
+		go r.run()
+	}
+}
+
+func (r *depthRegulator) noteDuration(duration time.Duration) {
+	if r != nil && duration >= minDiskWait {
+		r.slowCallCount.Add(1)
+	}
+}
+
+func (r *depthRegulator) run() {
+	defer r.isRunning.Store(false)
+	defer r.queue.setUserLimit(0)
+	rate := r.measureRate(0)
+	_, depth := r.queue.getCounts()
+	for isNeeded := rate > 0 && depth >= minDepth; isNeeded; isNeeded = r.holdDepth(depth, rate) {
+		depth, rate = r.searchDepth(depth, rate)
+	}
+}
+
+// holdDepth returns after depthHoldTime or a change of the load, and reports whether depth still applies.
+func (r *depthRegulator) holdDepth(depth int, rate float64) bool {
+	userLimit := depth
+	for end := time.Now().Add(depthHoldTime); time.Now().Before(end); {
+		isSteady := r.measureRate(userLimit) > rate/2 // calls that wait for a lock, and not for the disk, can fill a user's limit
+		waitingCount, runningCount := r.queue.getCounts()
+		if !isSteady || userLimit == 0 && runningCount > 2*depth {
+			return false
+		}
+		if waitingCount == 0 { // the search has measured the demand, and not the disk
+			userLimit = 0
+		}
+	}
+	return userLimit != 0
+}
+
+// searchDepth doubles depth while that gains, and then halves it while that loses little. rate is that of depth.
+func (r *depthRegulator) searchDepth(depth int, rate float64) (_ int, bestRate float64) {
+	for bestRate = rate; depth < r.queue.capacity; depth *= 2 {
+		rate = r.measureRate(2 * depth)
+		hasGained := bestRate < minRateShare*rate
+		if bestRate = max(bestRate, rate); !hasGained {
+			break
+		}
+	}
+	for depth/2 >= minDepth && r.measureRate(depth/2) >= minRateShare*bestRate {
+		depth /= 2
+	}
+	return depth, bestRate
+}
+
+// measureRate sets the limit, and returns the slow calls per second. It returns zero if those read little from a disk.
+func (r *depthRegulator) measureRate(userLimit int) float64 {
+	if excessCount := r.queue.setUserLimit(userLimit); excessCount > 0 {
+		r.waitForSlowCalls(int64(excessCount))
+	}
+	start, initialSectorCount := time.Now(), r.readSectorCount()
+	count := r.waitForSlowCalls(minSampleCount)
+	if count == 0 || r.readSectorCount()-initialSectorCount < count { // a block has 8 sectors
+		return 0
+	}
+	return float64(count) / time.Since(start).Seconds()
+}
+
+// waitForSlowCalls returns how many have finished meanwhile, or zero once the volume has stopped.
+func (r *depthRegulator) waitForSlowCalls(minCount int64) (count int64) {
+	initialCount := r.slowCallCount.Load()
+	for end := time.Now().Add(maxSampleTime); count < minCount && time.Now().Before(end); count = r.slowCallCount.Load() - initialCount {
+		select {
+		case <-time.After(sampleInterval):
+		case <-r.done:
+			return 0
+		}
+	}
+	return count
+}
