@@ -28,7 +28,7 @@ learns that the listing has ended, then reads nothing.
 ## Large directories
 
 Sorting for every reply is quadratic: a million names take about 1,500 replies.
-So the server caches **windows**, each a B-tree of all names in a range of offsets.
+So the server caches **windows**, each with all names in a range of offsets.
 
 - A mutation marks its names as stale, and the next reader looks them up again.
   The first plan marked them where the path cache drops a name. That precedes the
@@ -37,7 +37,6 @@ So the server caches **windows**, each a B-tree of all names in a range of offse
   reply then costs a scan. Active windows shrink to an equal share instead. With 8
   listings that need 4 times the capacity, there are 48 scans for 1,600 replies.
   It was 97 while windows that had been read to their end kept their share.
-- A scan holds the directory's List lock, so changes to that directory wait for it.
 
 The first version scanned until a directory proved to be large, and then scanned
 again into a window. That took 3.0 ms for 1,000 names. Now `st_size` decides.
@@ -62,3 +61,26 @@ for the B-tree; buckets by the hash's top bits would be faster, and were not bui
 
 `-bench Removal` unlinks each batch and lists again from the start, as Go's
 `os.RemoveAll` does, on tmpfs: 74 µs a name for 100,000 names, and 72 µs for a million.
+
+## Cold and very large directories
+
+At 06d6d31 the first `readdir` of a cold directory with a million names gave `ETIMEDOUT` on a disk with 12 parallel reads of 5 ms, and so did other mounts' calls.
+The scan read 13,500 blocks one at a time, under the List lock, with a token, and without a report of progress. Four million cached names took 19.4 s against 2.3 s for one
+million, since a window had room for 1.1 million.
+
+| Option | Verdict |
+|---|---|
+| Stream the file system's order, and map offsets after a failover | Not built. The new primary would need the old one's hash seed, which only the superblock has, and XFS's offsets are addresses. Offsets that clients hold across an upgrade use all 63 bits, so two kinds cannot be told apart |
+| Make ext4's hash, with the first primary's seed, the volume's offsets | Not built; it changes stored state. It is the only option that reaches the local time to the first entry, on that one replica |
+| Answer "." and ".." at once | It would improve the benchmark, and no program |
+| Read the directory's extents ahead through the block device | Not built: the server would have to open the device. It would turn the random reads into a few large ones |
+| Scan 16 ranges of ext4's hash in parallel, without the lock | Chosen |
+
+- **No lock.** The window exists before the scan starts, and mutations mark their names in it. `getdents` returns every other name once.
+- **Waiting listings hold no token,** and give up their client's read token after 100 ms.
+- **A window outlasts the start of its replacement.** If a new listing dropped it after a foreign change, the calls that had waited for it could starve.
+- **Names are packed,** in segments of about 700 that are sorted at their first read. A name takes 40 bytes instead of 80, and the collector does not scan them.
+- **The capacity is a sixteenth of the memory.** Any fixed one is quadratic beyond some size, and the kernel needs about as much for the directory's blocks.
+
+The first reply now takes 6.1 s on that disk, whose limit for 13,500 random reads is 5.6 s. The local time is 0.06 s, so the aim of twice that is missed.
+No call failed, and unrelated ones took at most 7 ms (one run, on four busy CPUs).

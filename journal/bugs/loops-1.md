@@ -1,6 +1,6 @@
 # loops-1: calls timed out in a full-size pause storm on starved CPUs
 
-State: open
+State: fixed
 
 ## Found by
 
@@ -9,25 +9,36 @@ State: open
 ## Symptom
 
 A call gave `ETIMEDOUT`, before the pause, in three of four runs with the server and all 4,000 clients on four busy CPUs (`-rate 1000`).
-06d6d31 passed its one run there, so this is probably a regression. One of three runs also failed on 32 vCPUs whose host withheld about a sixth of their time.
-
-On an idle machine with 32 CPUs, bb20c46 passed once at full size, and once with `-server-cpus 2`.
+06d6d31 passed its one run there.
 
 ## Cause
 
-Not known. A call times out only after 25 s without reports of progress. One passing run took 30 s to saturate the server,
-against 10 s with 06d6d31, so the longer storm may expose a gap in those reports.
+There were three, and two configurations separated them: that one, with four busy processes, and `-server-cpus 1 -server-competitors 2 -rate 300`,
+in which only the server starves.
+
+1. **A loop had one share among thousands of goroutines.** Each connection that lacked a token was suspended, and got a goroutine and a timer. A dump showed 3,900
+   such readers, 3,526 goroutines that had not started, and all four loops in `runtime.Gosched`, where one waited for 560 ms. Go takes from its global queue only
+   at every 61st switch while goroutines keep waking each other.
+2. **A round of turns took longer than a client waits.** 4,000 turns of 16 requests took 12 s on a third of a CPU, and a client gets its report of progress in its turn.
+   Clients then reconnected, and the loop, which yielded after each batch, got 16 turns a second beside their handshakes.
+3. **The clients' own process ran late.** The faster server moved the queue there: 256,000 goroutines shared 0.8 CPUs, up to 3,946 sockets had unread replies, and ticks
+   came 24 s late. Timers, which Go runs first, failed calls that the server had answered. A mount that is stopped for 25 s can meet the same race.
+
+## Fix
+
+1. A call that waits for a token is an entry of a queue, and its connection stays with the loop (journal/fair-shares.md). A call that leaves the queue yields once.
+2. The turns of all waiting connections share 4,096 requests. While connections wait, a loop keeps its P for as long as its latest yield took.
+3. No call expires, and no connection counts as silent, while the client's process runs more than 3 s late, or in the 3 s after that.
 
 ## Attempts
 
-The server had two Ps for each CPU, with which `rpc.IsSaturated` noticed a queue later. It has one again, and the test has failed since.
+- The first fix alone changed neither result. With the second, the starved server passed, and drained the storm in 126 s.
+- The third took five runs. One client's ticks can be on time while its reader starves, so the delay is the process's.
+  A goroutine that ran late itself overwrote a later time with its own. And a mutation that was answered "late" failed on a path of its own.
+  Extending calls by the whole delay was tried too, and removed: a pause that ends after 24 s would then break the bound of 30 s.
+- The server once had two Ps for each CPU, with which `rpc.IsSaturated` noticed a queue later. That was not the cause.
 
 ## Test
 
-That test, with `taskset` for four CPUs beside other load. No test shows it reliably.
-
-## Known issue
-
-| Group | Severity | Trigger | Result | To avoid it |
-|---|---|---|---|---|
-| Outages and slow links | error or delay | 256,000 calls are in flight while the server and its clients lack CPU time | A call can fail with `ETIMEDOUT`, although the server is working | Give the server CPUs of its own |
+`TestCallsThatWaitForATokenHaveNoGoroutineAndBlockNoReader` and `TestTurnsAreShortWhileManyConnectionsWait` in `internal/server`, and `TestCallOutlastsTheClientsOwnDelay` in
+`internal/mount/client`. The bound on yields has only the storm.

@@ -35,7 +35,7 @@ type schedulingDelay struct {
 	lastDelay time.Duration
 }
 
-// lateRunEnd follows each tick of any Client that was more than maxFrameGap late, by that delay or CallTimeout.
+// lateRunEnd follows each tick of any Client that was more than maxFrameGap late, by maxFrameGap.
 // Go's scheduler is not fair, so one Client's ticks can be on time while its replies stay unread.
 var lateRunEnd atomic.Pointer[time.Time]
 
@@ -43,7 +43,7 @@ func (d *schedulingDelay) noteTick(now time.Time) {
 	if d.lastTick, d.lastDelay = now, d.getOverdueTime(now); d.lastDelay <= maxFrameGap {
 		return
 	}
-	end := new(now.Add(min(d.lastDelay, CallTimeout)))
+	end := new(time.Now().Add(maxFrameGap))
 	for previous := lateRunEnd.Load(); previous == nil || end.After(*previous); previous = lateRunEnd.Load() {
 		lateRunEnd.CompareAndSwap(previous, end) // this goroutine may itself run late
 	}
@@ -67,7 +67,7 @@ func (c *Client) getLateRunEndLocked() (end time.Time) {
 	if c.connection != nil && c.connection.ownDelay.getOverdueTime(now) > maxFrameGap {
 		end = now.Add(minTimeout)
 	}
-	if shared := lateRunEnd.Load(); shared != nil && shared.After(end) && time.Until(*shared) <= CallTimeout { // or else it is of a test's clock
+	if shared := lateRunEnd.Load(); shared != nil && shared.After(end) && time.Until(*shared) <= maxFrameGap { // or else it is of a test's clock
 		end = *shared
 	}
 	return end

@@ -179,7 +179,7 @@ func TestCallOutlastsTheClientsOwnDelay(t *testing.T) {
 				require.EqualValues(t, 1, dialCount.Load())
 			} else {
 				require.ErrorIs(t, err, unix.ETIMEDOUT)
-				require.LessOrEqual(t, time.Since(start), monitorInterval+delay+CallTimeout+minTimeout)
+				require.LessOrEqual(t, time.Since(start), monitorInterval+delay+maxFrameGap)
 			}
 		})
 	}
