@@ -27,6 +27,8 @@ const (
 	maxRoundFrameCount = 4096
 	// minFullBatchSize requests end a batch. A call of a user who has no other waits for about one batch.
 	minFullBatchSize = 16
+	// requestCountStep requests are added to the server's count at a time, since each reply reads its cache line.
+	requestCountStep = 256
 )
 
 // processor is the server's part of one event loop. It receives a whole batch, and only then executes it,
@@ -34,14 +36,15 @@ const (
 //
 // A connection for which it would have to wait is suspended: a goroutine is its reader until its input is empty.
 type processor struct {
-	executor      *executor
-	ready         fairqueue.Queue[*connection] // those with input that wait for a turn
-	turns         []turn
-	frames        [][]byte // parts of input
-	input         []byte
-	lastJob       eventloop.Job // of this batch; it has not started
-	hasStartedJob bool          // since the latest yield
-	nextYieldTime time.Duration
+	executor              *executor
+	ready                 fairqueue.Queue[*connection] // those with input that wait for a turn
+	turns                 []turn
+	frames                [][]byte // parts of input
+	input                 []byte
+	lastJob               eventloop.Job // of this batch; it has not started
+	hasStartedJob         bool          // since the latest yield
+	nextYieldTime         time.Duration
+	uncountedRequestCount int
 
 	// The request in execution borrows its strings from input, and the rest from these.
 	decoder codec.Codec
@@ -70,7 +73,10 @@ func (p *processor) ProcessBatch(poller *eventloop.Poller, sockets []*eventloop.
 }
 
 func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, expectsInput bool) {
-	p.executor.server.requestCount.Add(uint64(len(p.frames)))
+	if p.uncountedRequestCount += len(p.frames); p.uncountedRequestCount >= requestCountStep {
+		p.executor.server.requestCount.Add(uint64(p.uncountedRequestCount))
+		p.uncountedRequestCount = 0
+	}
 	arrival := metrics.ReadClock()
 	p.executor.beginBatch()
 	for index := range p.turns {

@@ -1,0 +1,39 @@
+# Fair shares
+
+## The problem
+
+At 06d6d31 a volume had 256 tokens for reads and 512 for mutations, and connections queued for them in order. That is fair between connections, and a farm has thousands
+of them for one user. Measured with real mounts:
+
+- 1,000 calls that waited for the disk delayed another client's cached `stat` to 240 ms. Since the event loops that call needs no token, but a listing or a miss still did.
+- One runaway host slowed an artist's save 4 to 13 times.
+- Each waiting connection had a goroutine, which starved the loops (journal/bugs/loops-1.md).
+
+## The queue
+
+One structure, `fairqueue.Queue`, is round robin between users, and between the hosts of each. It orders a loop's ready connections and a volume's waiting calls.
+
+- **Round robin alone is not enough:** 256 calls that wait for a lock never return a token. As in a switch's shared buffer, an owner may run only a multiple of what is free.
+  With a factor of 1, one user would get half of the tokens, which shrinks the log's batches for a farm. With 4 it gets four fifths.
+- **The latest owner moves to the back only at the next selection.** Otherwise a call that arrives during a flood's turn waits for a second one.
+- **A waiting call is its encoded request,** about 400 bytes instead of 4 KiB. So a connection can queue all of its calls, and its pings and cached reads pass them.
+- **A loop learns the user only by reading,** so it charges a connection to the user of its previous call. A batch ends at 16 requests instead of 32 connections,
+  since that is what a light user waits for.
+- Running out of tokens no longer pauses everybody's secondary connections: the queue counts those toward their host.
+
+## The disk's queue
+
+Tokens do not reach the disk's queue. With the fair queue alone, 64 threads of one user that missed on a disk with 12 parallel reads made another user's miss take 18.8 ms instead of 6.2.
+
+| Option | Verdict |
+|---|---|
+| I/O priorities, or a cgroup for each user | They need `mq-deadline` or BFQ, and do not reach the queue of a RAID controller |
+| A fixed depth | 32 is eight times too deep for one disk, and starves an NVMe array |
+| Compare the latency with its minimum, as TCP Vegas does | A call takes 30 µs or several reads of 8 ms, so the minimum means nothing |
+| Lower the volume's tokens | A cached listing would wait behind 100 users' misses |
+| Search for the smallest limit for each user that keeps 90% of the rate | Chosen. It measures the promise itself, and another user's first call never waits for a token |
+
+- The rate counts only calls above 200 µs. Fast ones would hide the flood's loss, and an NVMe disk below that needs no limit.
+- There is no limit unless the process reads from a disk, so a server that lacks CPU time is left alone.
+- A limit under which nothing waits has measured the demand, and is lifted. It would otherwise hold back the next burst for 5 s.
+- A single disk with one read at a time still gives 2.8 times in the simulation, since the limit is at least 2.
