@@ -1,7 +1,6 @@
 package server
 
 import (
-	"runtime"
 	"slices"
 	"time"
 
@@ -60,7 +59,7 @@ func (h *cacheHub) takeLoadSample() loadSample {
 	h.mu.Unlock()
 	return loadSample{
 		time: metrics.ReadClock(), totalLoad: callCount + h.validatedCount.Load() + readSize/bytesPerLoadUnit,
-		readerCount: h.volume.TakeReaderCount(), cpuCount: runtime.GOMAXPROCS(0),
+		readerCount: h.volume.TakeReaderCount(), cpuCount: loopCount,
 	}
 }
 

@@ -97,7 +97,9 @@ func (p *processor) executeBatch(poller *eventloop.Poller) (job eventloop.Job, e
 	} else if !isAlone {
 		p.addJob(nil)
 	}
-	p.yieldToJobs()
+	if !poller.IsPinned() {
+		p.yieldToJobs()
+	}
 	job, p.lastJob = p.lastJob, nil
 	return job, expectsInput
 }

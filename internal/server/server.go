@@ -69,7 +69,7 @@ type Server struct {
 	socketCount     atomic.Int64 // running calls of serveTLS
 	loops           *eventloop.Group
 	streamExecutors sync.Pool     // see tryAnswerOnStream
-	requestCount    atomic.Uint64 // that the loops have received; see paceCollector
+	requestCount    atomic.Uint64 // that the loops have received; see TuneRuntime
 	secondaries     secondaryBudget
 
 	// mu guards volumes and findRights, and orders each WaitGroup's Add before its Wait.

@@ -36,6 +36,7 @@ type Poller struct {
 	events          [MaxEventCount]unix.EpollEvent
 	timeout         unix.Timespec
 	batch, requeued []*Socket
+	isPinned        bool
 }
 
 // NewPoller returns a Poller without sockets.
@@ -189,7 +190,11 @@ func (p *Poller) waitForEvents(timeout time.Duration) []unix.EpollEvent {
 		if timeout > 0 {
 			p.timeout, limit = unix.NsecToTimespec(int64(timeout)), &p.timeout
 		}
-		count, errno = blocking.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, uintptr(unsafe.Pointer(limit)), 0, 0)
+		if p.isPinned {
+			count, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, uintptr(unsafe.Pointer(limit)), 0, 0)
+		} else {
+			count, errno = blocking.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), MaxEventCount, uintptr(unsafe.Pointer(limit)), 0, 0)
+		}
 	}
 	switch {
 	case errno == 0:
