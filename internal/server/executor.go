@@ -32,7 +32,9 @@ func (e *executor) beginBatch() {
 }
 
 // tryAnswer enqueues the reply to request, or returns false and has no effect. It keeps no part of request.
+// After false, e.call.SearchedDirectory applies to request.
 func (e *executor) tryAnswer(c *connection, request *protocol.Request, arrival time.Duration) bool {
+	e.call.SearchedDirectory = protocol.FileID{}
 	isControl := request.Op == protocol.OpPing || request.Op == protocol.OpRelease
 	if !isControl && !readpath.IsImmediate(request) || !c.canReplyNow() {
 		return false

@@ -220,7 +220,7 @@ func (p *processor) tryHandleFrame(c *connection, frame []byte, arrival time.Dur
 	if _, errno := c.authenticate(request); errno != 0 {
 		return false
 	}
-	t, isAdmitted := c.tryAdmitTask(request, frame, arrival)
+	t, isAdmitted := c.tryAdmitTask(request, frame, arrival, p.executor.call.SearchedDirectory)
 	if t != nil {
 		p.addJob(t)
 	}

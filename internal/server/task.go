@@ -25,9 +25,10 @@ type task struct {
 	connection *connection
 	call       *volume.Call
 	// frame is the request until the task runs, if a loop has admitted it.
-	frame   []byte
-	arrival time.Duration
-	size    int // in a backlog
+	frame             []byte
+	arrival           time.Duration
+	searchedDirectory protocol.FileID // for the call
+	size              int             // in a backlog
 
 	queue        *callQueue
 	ticket       ticket
@@ -73,7 +74,7 @@ func (c *connection) admitTask(call *volume.Call) *task {
 }
 
 // tryAdmitTask is admitTask for the request that frame encodes, and has no effect instead of waiting. It keeps no part of either.
-func (c *connection) tryAdmitTask(request *protocol.Request, frame []byte, arrival time.Duration) (_ *task, isAdmitted bool) {
+func (c *connection) tryAdmitTask(request *protocol.Request, frame []byte, arrival time.Duration, searchedDirectory protocol.FileID) (_ *task, isAdmitted bool) {
 	size := encodedTaskSize + len(frame)
 	if !c.backlog.hasSpace(size) {
 		return nil, false
@@ -83,7 +84,7 @@ func (c *connection) tryAdmitTask(request *protocol.Request, frame []byte, arriv
 		return nil, false
 	}
 	c.releaseCarriedHolds(request)
-	t.frame, t.arrival, t.size = bytes.Clone(frame), arrival, size
+	t.frame, t.arrival, t.size, t.searchedDirectory = bytes.Clone(frame), arrival, size, searchedDirectory
 	if t.enterQueue(c.getOwner(request)) {
 		return t, true
 	}
@@ -105,6 +106,7 @@ func (t *task) Run() {
 	growStack(0)
 	if t.call == nil {
 		t.call, _ = c.decodeCall(t.frame, t.arrival) // the loop has found it well-formed
+		t.call.SearchedDirectory = t.searchedDirectory
 	}
 	call := t.call
 	if c.socket != nil || !c.tryAnswerOnStream(call) {

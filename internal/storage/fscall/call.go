@@ -64,6 +64,8 @@ type Call struct {
 	RelevantGroups []uint32     // for SelectGroups, once every file that the call checks is locked
 	LockedFiles    []*tree.File // those files, for a mutation
 	pass           passState
+	// SearchedDirectory, unless it is zero, is the last directory of the path, which the kernel has let the user search since the call arrived.
+	SearchedDirectory protocol.FileID
 
 	// These spare most reads every allocation.
 	requestStorage protocol.Request

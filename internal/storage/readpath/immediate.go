@@ -41,6 +41,7 @@ type Workspace struct {
 	handle      protocol.Handle
 	symlinks    symlinkWalk
 	data        []byte
+	searchPath  []byte
 
 	// The latest refresh in this batch; watch is nil if there was none.
 	watch          *treewatch.Watch
@@ -106,7 +107,7 @@ func IsImmediate(request *protocol.Request) bool {
 }
 
 // TryRead executes an IsImmediate call as user, and fills all of its reply. If it returns false,
-// the caller discards the reply.
+// the caller discards the reply, and may pass call.SearchedDirectory on to the locking methods.
 func (r *Reader) TryRead(w *Workspace, call *fscall.Call, user *fscall.User) bool {
 	if r.View.Gate.MayHaveOverdue() {
 		return false
@@ -192,6 +193,7 @@ func (r *Reader) tryLookUp(w *Workspace, call *fscall.Call, user *fscall.User, b
 	w.reportStep("path-known")
 	fd, errno := w.openPath(&user.Granted, base, path)
 	if errno == unix.EAGAIN {
+		w.checkSearch(call, user, &p)
 		return declined
 	}
 	w.reportStep("path-opened")

@@ -105,6 +105,12 @@ func (r *Reader) readTarget(call *fscall.Call) error {
 	if request.Target.Path == "" {
 		return r.readBase(call, base)
 	}
+	if call.SearchedDirectory != (protocol.FileID{}) {
+		isAbsent := r.readAbsentName(call, base)
+		if call.SearchedDirectory = (protocol.FileID{}); isAbsent {
+			return unix.ENOENT
+		}
+	}
 	if err := r.readKnownPath(call, base); !errors.Is(err, resolve.ErrUnknownPath) {
 		return err
 	}

@@ -68,6 +68,7 @@ func (r *Reader) readAfterSymlink(call *fscall.Call) (err error) {
 func (r *Reader) tryReadAfterSymlink(w *Workspace, call *fscall.Call, user *fscall.User) bool {
 	isComplete := w.symlinks.followSymlinks(call, func() bool { return r.tryReadSegment(w, call, user) })
 	if !isComplete {
+		call.SearchedDirectory = protocol.FileID{} // it belongs to a later segment
 		call.Account.UndoGrant(call.Reply.GrantedFile, call.Reply.Granted)
 	}
 	return isComplete
