@@ -60,6 +60,7 @@ func newBenchmarkPair(b *testing.B, isMirrored bool) *pair {
 		disk.RemoveWriteCache()
 		require.NoError(b, errors.Join(disk.Image.Unmount(), os.Remove(disk.Image.Path), disk.Image.Format(4<<30), disk.Image.Mount()))
 		disk.Options = volume.Options{ExportDirectory: disk.Options.ExportDirectory, StateDirectory: disk.Options.StateDirectory, Logger: disk.Options.Logger, Lease: time.Hour}
+		enableJournal(&disk.Options)
 	}
 	p.disks[0].Initialize()
 	opened, err := volume.Open(p.disks[0].Options)
@@ -132,4 +133,54 @@ func BenchmarkCatchUp(b *testing.B) {
 		p.waitUntilInSync()
 	}
 	b.ReportMetric(float64(fileCount*b.N)/b.Elapsed().Seconds(), "files/s")
+}
+
+// BenchmarkCatchUpUnderLoad returns a standby after 2 s, while every session replaces a file of 4 KiB without a break.
+func BenchmarkCatchUpUnderLoad(b *testing.B) {
+	for _, sessionCount := range []int{240, 4000} {
+		b.Run(fmt.Sprint("sessions=", sessionCount), func(b *testing.B) {
+			p, data := newBenchmarkPair(b, true), makeData(4096)
+			var load workload
+			var slowestCall atomic.Int64
+			defer load.stop()
+			timeCall := func(call func()) {
+				start := time.Now()
+				call()
+				for duration, slowest := int64(time.Since(start)), slowestCall.Load(); duration > slowest && !slowestCall.CompareAndSwap(slowest, duration); {
+					slowest = slowestCall.Load()
+				}
+			}
+			for index := range sessionCount {
+				c := newCaller(b, p.volume, fmt.Sprint(index))
+				load.callers.Go(func() {
+					for name := fmt.Sprint(index); !load.isStopped.Load(); load.callCount.Add(3) {
+						var file machine.File
+						rename := machine.NewRequest(protocol.OpRename, name+".new")
+						rename.Destination = &protocol.Location{Path: name}
+						timeCall(func() { file, _ = c.create(name + ".new") })
+						timeCall(func() { assert.Zero(b, c.call(file.NewAppend(data)).Errno) })
+						timeCall(func() { assert.Zero(b, c.call(rename).Errno) })
+						c.connection.Account.Release(protocol.Hold{File: file.Node.ID, Kind: protocol.HoldReference, Count: 1})
+					}
+				})
+			}
+			var slowestAlone, slowestInCatchUp int64
+			for b.Loop() {
+				b.StopTimer()
+				p.resetConnections(true)
+				p.primary.DropStandby()
+				slowestCall.Store(0)
+				time.Sleep(2 * time.Second)
+				slowestAlone = max(slowestAlone, slowestCall.Swap(0))
+				b.StartTimer()
+				p.resetConnections(false)
+				p.waitUntilInSync()
+				slowestInCatchUp = max(slowestInCatchUp, slowestCall.Load())
+			}
+			load.stop()
+			require.Empty(b, p.verify().Differences)
+			b.ReportMetric(time.Duration(slowestAlone).Seconds(), "slowest-call-alone-s")
+			b.ReportMetric(time.Duration(slowestInCatchUp).Seconds(), "slowest-call-s")
+		})
+	}
 }
