@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"nelmark.example/nelfs/internal/storage/volume"
 	"nelmark.example/nelfs/internal/wire/protocol"
 	"nelmark.example/nelfs/test/crash/machine"
 )
@@ -19,8 +20,8 @@ type encryptedPair struct {
 	key unix.FscryptKeySpecifier
 }
 
-func newEncryptedPair(t *testing.T) *encryptedPair {
-	p := &encryptedPair{pair: newPair(t, "ext4")}
+func newEncryptedPair(t *testing.T, configure ...func(*volume.Options)) *encryptedPair {
+	p := &encryptedPair{pair: newPair(t, "ext4", configure...)}
 	p.stopPrimary()
 	disk := p.disks[0]
 	formatDisk(t, disk, "-O", "encrypt")
@@ -99,4 +100,16 @@ func TestRemovalOfAnEncodedNameDropsTheStandby(t *testing.T) {
 	p := newEncryptedPair(t)
 	require.Zero(t, newCaller(t, p.volume, "caller").call(machine.NewRequest(protocol.OpUnlink, "private/"+p.removeKey())).Errno)
 	require.False(t, p.primary.GetStatus().IsInSync)
+}
+
+func TestIncrementalCatchUpRemovesTheFileOfAnEncodedName(t *testing.T) {
+	t.Parallel()
+	p := newEncryptedPair(t, enableJournal)
+	p.stopStandby()
+	require.Zero(t, newCaller(t, p.volume, "caller").call(machine.NewRequest(protocol.OpUnlink, "private/"+p.removeKey())).Errno)
+	p.addKey()
+	p.startStandby(0)
+	p.waitUntilInSync()
+	require.True(t, p.follower.GetStatus().IsIncremental)
+	require.Empty(t, p.listNames(1))
 }

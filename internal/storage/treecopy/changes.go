@@ -126,6 +126,9 @@ func (c *Changes) AddIntent(in *record.Intent, created protocol.FileID) {
 			c.AddName(name.Parent, name.Name)
 		}
 	}
+	if in.RemovesEncodedName() { // the copy has the plain name
+		c.Unexplained = append(c.Unexplained, in.Entry.Parent)
+	}
 	if in.Orphan != (protocol.FileID{}) {
 		c.AddName(OrphanDirectory, orphan.FormatName(in.Orphan))
 	}
