@@ -16,7 +16,7 @@ Calls queued for the limit of 100 a second without regard to their deadlines.
 
 ## Fix
 
-A call waits for at most 10 s, and only while its deadline is more than 15 s away. The end of the catch-up wakes it. A server that makes progress also extends the deadlines of the calls that queue in a mount: with 500 writers on each mount, the slowest took 35 s, and none failed. Cost: enough writers can exceed the limit, and so prolong the catch-up of a slow standby.
+A call waits for at most 0.7 s (a large write for 10 s; all did, until [the journal of changes](../change-journal.md)), and only while its deadline is more than 15 s away. The end of the catch-up wakes it. A server that makes progress also extends the deadlines of the calls that queue in a mount: with 500 writers on each mount, the slowest took 35 s, and none failed. Cost: enough writers can exceed the limit, and so prolong the catch-up of a slow standby.
 
 ## Test
 

@@ -20,8 +20,11 @@ const (
 	// A mutation waits for a copy for at most maxCopyDelay, and only while its
 	// deadline is more than minRemainingTime away. So the limit fails no call. With the pause
 	// of the last round, the delay stays under 2 s.
-	maxCopyDelay     = 700 * time.Millisecond
-	minRemainingTime = 15 * time.Second
+	maxCopyDelay = 700 * time.Millisecond
+	// maxLargeWriteDelay replaces maxCopyDelay for a write above 1 MiB. No pause can copy what a few
+	// such writers change in less, so the volume would stay on one copy for as long as they run.
+	maxLargeWriteDelay = 10 * time.Second
+	minRemainingTime   = 15 * time.Second
 )
 
 // ChangeTracker collects what changes in a primary while a replica copies it.
@@ -42,13 +45,13 @@ type ChangeTracker struct {
 type pacer time.Duration
 
 // reserve returns the delay before count units. Its debt is bounded, since some calls cannot wait.
-func (p *pacer) reserve(now time.Duration, count uint64, limit rate.Limit) time.Duration {
+func (p *pacer) reserve(now time.Duration, count uint64, limit rate.Limit, maxDelay time.Duration) time.Duration {
 	if count == 0 || limit == rate.Inf {
 		return 0
 	}
 	start := max(now, time.Duration(*p))
-	cost := time.Duration(min(float64(count)/float64(limit), maxCopyDelay.Seconds()) * float64(time.Second))
-	*p = pacer(min(start+cost, now+maxCopyDelay))
+	cost := time.Duration(min(float64(count)/float64(limit), maxDelay.Seconds()) * float64(time.Second))
+	*p = pacer(min(start+cost, now+maxDelay))
 	return start - now
 }
 
@@ -96,14 +99,14 @@ func (t *ChangeTracker) Take() (changes treecopy.Changes) {
 // reserveDelay returns how long call must wait for the copy.
 func (t *ChangeTracker) reserveDelay(call *fscall.Call) time.Duration {
 	request, now := call.Request, t.link.Clock()
-	size := uint64(len(request.Data))
+	size, allowed := uint64(len(request.Data)), maxCopyDelay
 	if request.StageID != 0 {
-		size = request.Length
+		size, allowed = request.Length, maxLargeWriteDelay
 	}
-	allowed := call.GetDeadline() - now - minRemainingTime
+	allowed = min(allowed, call.GetDeadline()-now-minRemainingTime)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return min(max(t.calls.reserve(now, 1, t.limit), t.dataUnits.reserve(now, size/dataUnitSize, t.limit)), allowed)
+	return min(max(t.calls.reserve(now, 1, t.limit, maxCopyDelay), t.dataUnits.reserve(now, size/dataUnitSize, t.limit, maxLargeWriteDelay)), allowed)
 }
 
 // WaitForCopy delays a mutation, before it takes any lock, as ChangeTracker.LimitMutations asks.

@@ -26,10 +26,11 @@ func newTimedCall(request protocol.Request, deadline time.Duration) *fscall.Call
 }
 
 func TestMutationLimitSlowsLargeWritesAlone(t *testing.T) {
-	tracker, write := newLimitedTracker(), protocol.Request{Op: protocol.OpWrite, StageID: 1, Length: 10 << 20}
+	tracker, write := newLimitedTracker(), protocol.Request{Op: protocol.OpWrite, StageID: 1, Length: 50 << 20}
 	require.Zero(t, tracker.reserveDelay(newTimedCall(write, callTimeout)))
-	require.Equal(t, 400*time.Millisecond, tracker.reserveDelay(newTimedCall(write, callTimeout)))
+	require.Equal(t, 2*time.Second, tracker.reserveDelay(newTimedCall(write, callTimeout)))
 	require.Equal(t, 20*time.Millisecond, tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpUnlink}, callTimeout)))
+	require.Equal(t, maxCopyDelay, tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpWrite, Data: make([]byte, 1<<20)}, callTimeout)))
 }
 
 func TestMutationLimitKeepsCallsFarFromTheirDeadlines(t *testing.T) {
