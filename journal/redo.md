@@ -78,3 +78,19 @@ A deferred write's payload went to the disk twice, and filled the log every 32 M
 | Reading it back | 353, 386, 387 MiB/s | 278, 281, 309 MiB/s |
 
 The disk was not the limit there, so the rate rose by only 8%. The slower read that followed was not explained; the change does not touch reads. The cost is a journal commit in other callers' flushes while a large write is pending.
+
+## Cold caches
+
+After a power loss the redo met one cache miss at a time: 37 s for 6,542 creates on a disk that could have read their directories in 3 s, and the mounts' calls timed out.
+
+| Option | Verdict |
+|---|---|
+| Apply changes that do not conflict in parallel | The marker tells recovery the one change that may be partial. With several, each would need a note of its own |
+| Prefetch in parallel, and apply serially | Chosen, with the standby's `Prefetcher`. A change with warm caches takes about 0.1 ms, and the log has at most 16,384 unsynced ones |
+
+With 50,000 directories in one parent the time was CPU, not disk: to open an uncached directory by its handle, the kernel reads its parent until it finds the name. The log has no names of directories, and adding them would
+change its format. After a slow open the prefetcher lists a large parent once, and then looks its subdirectories up by name.
+
+A mount learns of the progress through the queue notices of the TLS handshake, which 06d6d31 already takes. The handshake does not name the volume, so the server holds it only while it answers for none.
+
+FIGURES
