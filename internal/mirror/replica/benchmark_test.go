@@ -72,6 +72,16 @@ func newBenchmarkPair(b *testing.B, isMirrored bool) *pair {
 	return p
 }
 
+func connectCallers(b *testing.B, v *volume.Volume, count int) []*caller {
+	callers := make([]*caller, count)
+	var group sync.WaitGroup
+	for index := range callers {
+		group.Go(func() { callers[index] = newCaller(b, v, fmt.Sprint(index)) })
+	}
+	group.Wait()
+	return callers
+}
+
 // publishFrame makes the calls of the phase publish of `nelfs bench farm`.
 func (c *caller) publishFrame(b *testing.B, name string, frame []byte) {
 	requireSuccess := func(request *protocol.Request) { assert.Zero(b, c.call(request).Errno) }
@@ -99,12 +109,9 @@ func (c *caller) publishFrame(b *testing.B, name string, frame []byte) {
 func BenchmarkPublish(b *testing.B) {
 	for _, isMirrored := range []bool{false, true} {
 		b.Run(fmt.Sprint("mirrored=", isMirrored), func(b *testing.B) {
-			p, callers, frame := newBenchmarkPair(b, isMirrored), make([]*caller, 2400), makeData(128<<10)
+			p, frame := newBenchmarkPair(b, isMirrored), makeData(128<<10)
+			callers := connectCallers(b, p.volume, 2400)
 			var group sync.WaitGroup
-			for index := range callers {
-				group.Go(func() { callers[index] = newCaller(b, p.volume, fmt.Sprint(index)) })
-			}
-			group.Wait()
 			callers[0].create("log")
 			for round := 0; b.Loop(); round++ {
 				for index, c := range callers {
@@ -150,8 +157,7 @@ func BenchmarkCatchUpUnderLoad(b *testing.B) {
 					slowest = slowestCall.Load()
 				}
 			}
-			for index := range sessionCount {
-				c := newCaller(b, p.volume, fmt.Sprint(index))
+			for index, c := range connectCallers(b, p.volume, sessionCount) {
 				load.callers.Go(func() {
 					for name := fmt.Sprint(index); !load.isStopped.Load(); load.callCount.Add(3) {
 						var file machine.File

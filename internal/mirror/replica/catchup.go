@@ -17,6 +17,8 @@ const (
 	// If rounds stay long at the lowest limit, a pause is tried after each pauseInterval. On a
 	// busy machine the calls slow the rounds down even below that limit, and a pause ends that.
 	pauseInterval = 10 * time.Second
+	// After stallTimeout at the lowest limit, the primary may hold calls for over 2 s.
+	stallTimeout = time.Minute
 	// checkpointInterval bounds what an interrupted catch-up copies again.
 	checkpointInterval = 10 * time.Second
 	// minMutationLimit is per second. Large writes have a limit of their own; see volume.ChangeTracker.
@@ -34,7 +36,7 @@ func (f *Follower) catchUp(primary *remote, joined *JoinReply, progress *treecop
 		runLastRound = f.runSuccessorsLastRound
 	}
 	request := RoundRequest{MutationLimit: rate.Inf}
-	lastCheckpoint, lastPause, isSynced := time.Now(), time.Now(), false
+	lastCheckpoint, lastPause, lastUnthrottled, isSynced := time.Now(), time.Now(), time.Now(), false
 	for previousStart, previousDuration := time.Now(), time.Hour; ; {
 		var changes treecopy.Changes
 		request.Number++
@@ -63,6 +65,10 @@ func (f *Follower) catchUp(primary *remote, joined *JoinReply, progress *treecop
 			lastPause = time.Now()
 		}
 		isThrottled := request.MutationLimit == minMutationLimit
+		if !isThrottled {
+			lastUnthrottled = time.Now()
+		}
+		request.IsStalled = time.Since(lastUnthrottled) > stallTimeout
 		isOverdue := isThrottled && time.Since(lastPause) > pauseInterval
 		isClose := !copier.IsScanning() && !copier.IsBehind() && (duration < shortRound || isThrottled && duration < pauseTimeout/2 || isOverdue)
 		if isClose && !isSynced || time.Since(lastCheckpoint) > checkpointInterval {

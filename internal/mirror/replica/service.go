@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"nelmark.example/nelfs/internal/storage/record"
 	"nelmark.example/nelfs/internal/storage/treecopy"
 	"nelmark.example/nelfs/internal/storage/volume"
@@ -149,7 +151,11 @@ func (s *Service) StartRound(request *Request[RoundRequest], changes *treecopy.C
 	defer a.roundMu.Unlock()
 	if round.Number > a.roundNumber {
 		_ = s.runLocked(request.Token, func(*attachment) error { a.resumeLocked(nil); return nil })
-		a.tracker.LimitMutations(round.MutationLimit)
+		if s.primary.isAwaited(a) {
+			a.tracker.LimitMutations(round.MutationLimit, round.IsStalled)
+		} else {
+			a.tracker.LimitMutations(rate.Inf, false)
+		}
 		if round.Pauses && s.primary.mayPause(a) {
 			s.pause(a, v)
 		} else if round.Pauses { // a successor waits for SwapStandby

@@ -17,14 +17,19 @@ import (
 // its rounds until SwapStandby is called. Its last round, its checkpoints and the change of the record then all
 // fall into one pause. Both are identical to the primary throughout, so whichever the record names can take over.
 
-// swapHoldTimeout is how long a pause lasts after HoldPause, for the successor's checkpoints.
-const swapHoldTimeout = 2 * time.Second
+const (
+	// swapHoldTimeout is how long a pause lasts after HoldPause, for the successor's checkpoints.
+	swapHoldTimeout = 2 * time.Second
+	// maxRequestGap without a call of SwapStandby means that the command has been interrupted.
+	maxRequestGap = 10 * time.Second
+)
 
 // succession is guarded by Primary.mu.
 type succession struct {
 	getPeers     PeerFunc    // nil admits any server as the standby
 	attachment   *attachment // or nil
 	requestCount int         // of running calls of SwapStandby
+	requestedAt  time.Time   // when the latest began
 	isSwapping   bool        // the record may name the standby or the successor
 }
 
@@ -43,7 +48,7 @@ func (p *Primary) SetPeers(getPeers PeerFunc) {
 func (p *Primary) SwapStandby(ctx context.Context, server string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.successor.requestCount++
+	p.successor.requestCount, p.successor.requestedAt = p.successor.requestCount+1, time.Now()
 	defer func() { p.successor.requestCount-- }()
 	for p.standby == nil || p.standby.server != server || p.record != recordsStandby {
 		if ctx.Err() != nil || p.ctx.Err() != nil {
@@ -73,6 +78,13 @@ func (p *Primary) checkPeer(server string) (isSuccessor bool, _ error) {
 		return false, fmt.Errorf("%s is no longer the primary's standby", server)
 	}
 	return server == successor && (p.standby == nil || p.standby.server != server), nil
+}
+
+// isAwaited is false for a successor that nobody asks to swap in, and which therefore must not slow the volume down.
+func (p *Primary) isAwaited(a *attachment) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return a != p.successor.attachment || p.successor.requestCount > 0 || time.Since(p.successor.requestedAt) < maxRequestGap
 }
 
 // mayPause reports whether a's next round may hold mutations back.

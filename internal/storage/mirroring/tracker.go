@@ -21,10 +21,10 @@ const (
 	// deadline is more than minRemainingTime away. So the limit fails no call. With the pause
 	// of the last round, the delay stays under 2 s.
 	maxCopyDelay = 700 * time.Millisecond
-	// maxLargeWriteDelay replaces maxCopyDelay for a write above 1 MiB. No pause can copy what a few
-	// such writers change in less, so the volume would stay on one copy for as long as they run.
-	maxLargeWriteDelay = 10 * time.Second
-	minRemainingTime   = 15 * time.Second
+	// maxLongDelay replaces maxCopyDelay for a write above 1 MiB, since no pause can copy what a few such writers
+	// change in less, and for all calls once a copy has stalled. The volume would otherwise stay on one copy while they run.
+	maxLongDelay     = 10 * time.Second
+	minRemainingTime = 15 * time.Second
 )
 
 // ChangeTracker collects what changes in a primary while a replica copies it.
@@ -34,9 +34,10 @@ type ChangeTracker struct {
 	stopped chan struct{}
 	stop    func()
 
-	mu      sync.Mutex
-	changes treecopy.Changes
-	limit   rate.Limit
+	mu        sync.Mutex
+	changes   treecopy.Changes
+	limit     rate.Limit
+	isStalled bool
 	// Each has the whole limit, so that large writes delay no other mutation.
 	calls, dataUnits pacer
 }
@@ -82,10 +83,11 @@ func (t *ChangeTracker) Stop() {
 }
 
 // LimitMutations slows the volume's mutations, for a copy that cannot keep up with them.
-func (t *ChangeTracker) LimitMutations(perSecond rate.Limit) {
+// isStalled says that short delays have not been enough.
+func (t *ChangeTracker) LimitMutations(perSecond rate.Limit, isStalled bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.limit = perSecond
+	t.limit, t.isStalled = perSecond, isStalled
 }
 
 // Take returns the changes since the last call.
@@ -99,14 +101,18 @@ func (t *ChangeTracker) Take() (changes treecopy.Changes) {
 // reserveDelay returns how long call must wait for the copy.
 func (t *ChangeTracker) reserveDelay(call *fscall.Call) time.Duration {
 	request, now := call.Request, t.link.Clock()
-	size, allowed := uint64(len(request.Data)), maxCopyDelay
-	if request.StageID != 0 {
-		size, allowed = request.Length, maxLargeWriteDelay
-	}
-	allowed = min(allowed, call.GetDeadline()-now-minRemainingTime)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return min(max(t.calls.reserve(now, 1, t.limit, maxCopyDelay), t.dataUnits.reserve(now, size/dataUnitSize, t.limit, maxLargeWriteDelay)), allowed)
+	callDelay := maxCopyDelay
+	if t.isStalled {
+		callDelay = maxLongDelay
+	}
+	size, allowed := uint64(len(request.Data)), callDelay
+	if request.StageID != 0 {
+		size, allowed = request.Length, maxLongDelay
+	}
+	allowed = min(allowed, call.GetDeadline()-now-minRemainingTime)
+	return min(max(t.calls.reserve(now, 1, t.limit, callDelay), t.dataUnits.reserve(now, size/dataUnitSize, t.limit, maxLongDelay)), allowed)
 }
 
 // WaitForCopy delays a mutation, before it takes any lock, as ChangeTracker.LimitMutations asks.

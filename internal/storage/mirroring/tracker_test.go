@@ -16,7 +16,7 @@ const callTimeout = 25 * time.Second
 // newLimitedTracker has a clock that stands at zero, and allows 100 mutations a second.
 func newLimitedTracker() *ChangeTracker {
 	tracker := (&Link{Clock: func() time.Duration { return 0 }}).TrackChanges()
-	tracker.LimitMutations(100)
+	tracker.LimitMutations(100, false)
 	return tracker
 }
 
@@ -40,4 +40,13 @@ func TestMutationLimitKeepsCallsFarFromTheirDeadlines(t *testing.T) {
 	}
 	require.Equal(t, maxCopyDelay/2, tracker.reserveDelay(newTimedCall(unlink, minRemainingTime+maxCopyDelay/2)))
 	require.Negative(t, tracker.reserveDelay(newTimedCall(unlink, time.Second)))
+}
+
+func TestStalledCopyHoldsCallsForLonger(t *testing.T) {
+	tracker, delay := newLimitedTracker(), time.Duration(0)
+	tracker.LimitMutations(100, true)
+	for range 4000 {
+		delay = tracker.reserveDelay(newTimedCall(protocol.Request{Op: protocol.OpUnlink}, time.Hour))
+	}
+	require.Equal(t, maxLongDelay, delay)
 }
