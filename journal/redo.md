@@ -93,4 +93,3 @@ change its format. After a slow open the prefetcher lists a large parent once, a
 
 A mount learns of the progress through the queue notices of the TLS handshake, which 06d6d31 already takes. The handshake does not name the volume, so the server holds it only while it answers for none.
 
-FIGURES

@@ -1,0 +1,60 @@
+# A catch-up whose time follows the changes
+
+In 06d6d31 every absence of a standby, even a pause of 2 s, cost a scan of the whole tree, and each touched file was compared from its first byte. On a
+disk with reads of 5 ms, 100,000 files took 37 s, so 5 million would take 31 minutes, and a rolling reboot of 60 servers 31 hours. One byte appended
+to 4,000 MiB took 20 s. The volume has one copy meanwhile. [docs/design/replication.md](../docs/design/replication.md#the-journal-of-changes) describes the result.
+
+## What records the changes
+
+| Option | Verdict |
+|---|---|
+| Resume the log stream | The ring covers seconds, large payloads are not in it, and a former primary would have to undo its tail. A second mechanism would still be needed |
+| The primary tracks from the moment that it drops the standby | The standby lacks some changes from before that moment, and after a failover the new primary was not the one that tracked |
+| Both replicas always note names and ranges, and drop what both have | Chosen. The union of the two journals goes to the existing copier. One rule covers a pause, a restart of either, and a former primary |
+
+A segment holds 512 changes, merged in maps, so a sequential writer costs one range. Appending each change to a buffer would be cheaper for the caller, but
+1 GB/s in writes of 128 KiB would fill 128 MiB in nine minutes.
+
+A baseline has the attachment's token, and not only an epoch and a position. A foreign change has no position: a snapshot of the standby from before the scan
+that copied it would have matched.
+
+## A disk that changed while no server watched
+
+"In sync" must still mean identical, and after a reboot nothing has watched the tree for a while.
+
+| Option | Verdict |
+|---|---|
+| Counters of the superblock or of jbd2 | Mounting changes them, and so does any other volume on the disk. Every reboot would scan |
+| Keep the fanotify group open in another process | It covers an upgrade, but neither a reboot nor a rescue system |
+| Scan in the background once in sync | The replica could be promoted for half an hour with wrong files |
+| Read the inode table, and take each ctime in the gap | Chosen. It is exact, and reads 256 bytes for each file, sequentially. It is the one part that still grows with the tree |
+
+An inode has no pointer to its parent, so the survey cannot tell whether a changed inode is in the export. Discarding the journal for any such inode would have made
+two volumes on one disk scan for each other. The catch-up instead compares exactly those inodes, after it has asked the primary whether it has them.
+
+The survey also replaces a write-ahead record of what a copy changes. An interrupted copy is a gap like any other. That matters for one case: a file that only the former
+primary had removed is in neither journal with its data, and after an interruption its name looks right.
+
+The hard case is a crash. The server's own last changes are then in the gap too, and the files that it was appending to are the large ones. The log explains them, if their ctime is
+not after the log's last write, plus 0.1 s for a deferred write. A test found that window at once, with a script that ran straight after a stop: a primary with a standby stops by
+failing its volume, which was taken for a crash. A process that is still alive now stores the exact time. For a real crash the window remains, for inodes above 64 KiB.
+
+## What a review of the design found
+
+- Checking a ctime before the redo would have opened files whose creation the power loss had lost. ext4 reports corruption for an inode in an unwritten part of its table. Those files are skipped, also by the prefetch.
+- A removal in a locked fscrypt directory journals the encoded name, which neither replica has once the key is back. It now makes the whole directory unexplained.
+- `chattr` raises no event, and the manual said to restart the standby, which no longer scans. `volume rescan` replaces that.
+- The first changes go into the scan's queue. In the queue of the rounds, a long absence would have counted as falling behind, and throttled the volume to 100 calls a second.
+
+## The scan
+
+Its 32 workers kept about 1.5 reads in flight, because each lookup held the copier's mutex. The lookup now precedes the lock, and an equal name needs nothing more. The
+dispatcher also started a new task only when another ended, so the pages of one large directory ran one at a time.
+
+## The delay of a call
+
+In the farm job a catch-up held one call for 14 s. The limits allowed 10 s of throttling and a pause of 2.5 s. They are now 0.7 s and 1.1 s. That weakens the
+throttle, since N callers then make at least N/0.7 calls a second. For writes above 1 MiB it would have brought [mirror-12](bugs/mirror-12.md) back: eight writers of 64 MiB
+change more in 0.7 s than a pause can copy. They keep the limit of 10 s, and all calls get it after a minute at the lowest rate: such a standby would delay them as much once in sync. Shipping the log before the copy is complete would end that, and needs a way to apply a record to a file that is
+not yet equal.
+
