@@ -85,4 +85,4 @@ The thresholds are reasoned, not tuned. One mount in a loop makes 30,000 calls/s
 
 ## Not verified
 
-No kernel here has SELinux. Its status page was replaced by a file in the test. No test has a directory that is encrypted or ignores case.
+No kernel here has SELinux. Its status page was replaced by a file in the test. None can fold case either. A remount of the export with other atime or `noexec` options, and a mount inside it, reach the caches only when their entries expire.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -118,4 +119,34 @@ func TestClaimOfPagesIsPending(t *testing.T) {
 	owner.Send(owner.prepareRequest(claim))
 	reader.readRecall()
 	require.Zero(t, f.cache.fillData(file).Lifetime, "a file whose pages are being claimed was filled")
+}
+
+// Removing the key changes every name and ends every read, without an event.
+func TestEncryptedFilesAreNotFilled(t *testing.T) {
+	f := startCacheFixture(t, "ext4 -O encrypt")
+	path := filepath.Join(f.export, "encrypted")
+	require.NoError(t, os.Mkdir(path, 0o755))
+	directory, err := os.Open(path)
+	require.NoError(t, err)
+	defer directory.Close()
+	key := struct {
+		unix.FscryptAddKeyArg
+		content [64]byte
+	}{content: [64]byte{1}}
+	key.Key_spec.Type, key.Raw_size = unix.FSCRYPT_KEY_SPEC_TYPE_IDENTIFIER, uint32(len(key.content))
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, directory.Fd(), unix.FS_IOC_ADD_ENCRYPTION_KEY, uintptr(unsafe.Pointer(&key)))
+	require.Zero(t, errno)
+	policy := unix.FscryptPolicyV2{
+		Version: unix.FSCRYPT_POLICY_V2, Contents_encryption_mode: unix.FSCRYPT_MODE_AES_256_XTS,
+		Filenames_encryption_mode: unix.FSCRYPT_MODE_AES_256_CTS, Master_key_identifier: [16]byte(key.Key_spec.U[:]),
+	}
+	_, _, errno = unix.Syscall(unix.SYS_IOCTL, directory.Fd(), unix.FS_IOC_SET_ENCRYPTION_POLICY, uintptr(unsafe.Pointer(&policy)))
+	require.Zero(t, errno)
+	require.NoError(t, os.WriteFile(filepath.Join(path, "file"), []byte("secret"), 0o644))
+	waitForClockTick()
+	for _, entry := range f.connectPipe().requireSuccess(makePathRequest(protocol.OpLookup, "encrypted/file")).Entries {
+		file := entry.Node.ID
+		require.Zero(t, f.cache.fillInode(file).Lifetime+f.cache.fillListing(file).Lifetime+f.cache.fillData(file).Lifetime, "an encrypted file was filled")
+	}
+	require.Len(t, f.cache.fillPath("encrypted/file").Inodes, 1)
 }

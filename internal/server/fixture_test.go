@@ -57,8 +57,9 @@ func startFixture(t *testing.T, fileSystem string, changes ...func(*Options)) *f
 		require.NoError(t, unix.Mount("tmpfs", disk, "tmpfs", 0, ""), "this test needs root, to mount tmpfs")
 		t.Cleanup(func() { require.NoError(t, unix.Unmount(disk, unix.MNT_DETACH)) })
 	} else {
-		image := loopimage.Image{Path: filepath.Join(directory, "image"), Mountpoint: disk, FileSystem: fileSystem}
-		require.NoError(t, image.Format(512<<20))
+		fields := strings.Fields(fileSystem) // its type, and options of mkfs
+		image := loopimage.Image{Path: filepath.Join(directory, "image"), Mountpoint: disk, FileSystem: fields[0]}
+		require.NoError(t, image.Format(512<<20, fields[1:]...))
 		require.NoError(t, image.Mount())
 		t.Cleanup(func() { require.NoError(t, image.Unmount()) })
 	}

@@ -69,6 +69,7 @@ var feedBugs = []struct{ name, test, expectedFailure, original, replacement stri
 	{"a failing mkdir invalidates its directory", "TestMkdirOfExistingNameIsNoChange", "has invalidated", "p.rejectExistingName(b)", "error(nil)"},
 	{"a listing's later parts miss foreign changes", "TestEveryPartOfListingFollowsForeignChange", "has the removed name", " || request.IsShared", ""},
 	{"a change through a link elsewhere goes unnoticed", "TestChangeThroughLinkOutsideExportInvalidatesItsFile", "not in the feed", "|unix.FAN_REPORT_FID", ""},
+	{"an encrypted file is filled", "TestEncryptedFilesAreNotFilled", "encrypted file was filled", " || file.IsEncrypted()", ""},
 	{"any server may cache", "TestOnlyAllowedServersMayCache", "may not cache", "if !slices.Contains(h.listAllowedCaches(), host) {", "if false {"},
 	{"old mounts get advertisements", "TestOnlyMountsWithTheFeatureGetAdvertisements", "got an advertisement", "\t\tif main.usesCaches.Load() {", "\t\tif true {"},
 }

@@ -125,7 +125,7 @@ func (f *Filler) lockFile(file *tree.File, mode keylock.Mode) (keylock.Request, 
 	}
 	// In this order: pages get an owner only under their lock, and are lost only while they have one.
 	mayHaveStores := !f.Keys.GetVersion(lockorder.MakePagesLock(file.ID).Key).IsCurrent() || f.Pages.HasPageOwner(file.ID) || f.Pages.HasLostPages(file.ID)
-	if mayHaveStores || f.View.Orphans.Contains(file.ID) || f.View.Stat(file) != nil || file.Attributes.LinkCount == 0 {
+	if mayHaveStores || f.View.Orphans.Contains(file.ID) || f.View.Stat(file) != nil || file.Attributes.LinkCount == 0 || file.IsEncrypted() {
 		f.Keys.Unlock(lock)
 		return lock, errRefused
 	}

@@ -40,7 +40,7 @@ func (f *Filler) describeInode(file *tree.File, inode *cachewire.Inode) error {
 	}
 	defer f.Keys.Unlock(lock)
 	attributes := &file.Attributes
-	if attributes.IsDirectory() && !f.Tree.HasPlainNames(file) || !attributes.IsDirectory() && !isQuiescent {
+	if attributes.IsDirectory() && !f.Tree.HasUniqueSpellings(file) || !attributes.IsDirectory() && !isQuiescent {
 		return errRefused
 	}
 	inode.Attributes, inode.HasContents = *attributes, attributes.IsDirectory() && isQuiescent

@@ -26,15 +26,18 @@ func (t *Tree) GetAccessTimeValidity(a *protocol.Attributes) time.Duration {
 // caseFoldFlag is FS_CASEFOLD_FL.
 const caseFoldFlag = 0x40000000
 
-// HasPlainNames reports whether each name in directory, whose attributes are current, has one spelling and needs no key.
-func (t *Tree) HasPlainNames(directory *File) bool {
+// IsEncrypted reports whether f, whose attributes are current, uses fscrypt.
+func (f *File) IsEncrypted() bool { return f.isEncrypted }
+
+// HasUniqueSpellings reports whether the names in directory are known to be case-sensitive.
+func (t *Tree) HasUniqueSpellings(directory *File) bool {
 	opened, err := t.OpenFile(directory.ID, unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
 		return false
 	}
 	defer opened.Close()
 	flags, err := unix.IoctlGetUint32(opened.FD, unix.FS_IOC_GETFLAGS)
-	return (err == nil || errors.Is(err, unix.ENOTTY)) && flags&caseFoldFlag == 0 && !directory.isEncrypted // tmpfs has flags since Linux 6.0
+	return (err == nil || errors.Is(err, unix.ENOTTY)) && flags&caseFoldFlag == 0 // tmpfs has flags since Linux 6.0
 }
 
 // ListInodeNumbers returns the values that FileID.Inode may have for the file of handle, which need not exist any longer.

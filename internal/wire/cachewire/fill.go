@@ -83,7 +83,7 @@ func (f *FillResult) Code(c *codec.Codec) {
 type Inode struct {
 	ID protocol.FileID
 	// Lifetime is as in FillResult. If it is zero the Inode is not usable, and has only its ID. That is so while a change
-	// is running, and for an orphan, a file with a page owner, and a directory that is encrypted or ignores case.
+	// is running, and for an orphan, an encrypted file, one with a page owner, and a directory that ignores case.
 	Lifetime   time.Duration
 	Attributes protocol.Attributes
 	ACL        []byte // system.posix_acl_access; empty if it has none
