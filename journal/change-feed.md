@@ -77,7 +77,7 @@ Wrong guess: that such a directory always gives `ESTALE`. ext4 gives `ENOMEM` wh
 
 ## When a volume is hot
 
-The thresholds are reasoned, not tuned. One mount in a loop makes 30,000 calls/s and would only lose by a further round trip, so several must be reading. The server does not know its link's speed, so many mounts make a volume hot at a load that 1 Gbit/s still carries. Leaving that state late costs only latency, while leaving it early sends a whole farm back to one server.
+The thresholds are reasoned, not tuned. One mount in a loop makes 30,000 calls/s and would only lose by a further round trip, so several must be reading. The server does not know its link's speed, so many mounts make a volume hot at a load that 1 Gbit/s still carries. Leaving that state late costs only latency, while leaving it early sends a whole farm back to one server. At first only the load kept a volume hot, so one `find` after a farm's launch would have paid the round trip for ever.
 
 ## Measurements
 

@@ -18,7 +18,7 @@ const (
 	minReaderCount, hotLoadPerCPU = 4, 15_000
 	// A farm does so with hotFarmLoad, which is 80 MB/s. Its load grows faster than caches fill, and the link's speed is unknown.
 	minFarmReaderCount, hotFarmLoad = 32, 10_000
-	// The volume stays hot until its load has been below coldLoad for coolingTime.
+	// The volume stays hot until it has had less than coldLoad, or than minReaderCount mounts, for coolingTime.
 	coldLoad, coolingTime = 5_000, 30 * time.Second
 )
 
@@ -26,7 +26,7 @@ const (
 type loadSample struct {
 	time        time.Duration
 	totalLoad   uint64 // units since the volume was attached, those of caches included
-	readerCount int    // the connections for which the primary has read since the previous sample
+	readerCount int    // at least this many connections have read since the previous sample
 	cpuCount    int
 }
 
@@ -40,7 +40,7 @@ type hotnessMeter struct {
 func (m *hotnessMeter) addSample(sample loadSample) bool {
 	if interval := sample.time - m.previous.time; m.previous.time != 0 && interval > 0 {
 		load := float64(sample.totalLoad-m.previous.totalLoad) / interval.Seconds()
-		if sample.time < m.hotUntil && load >= coldLoad ||
+		if sample.time < m.hotUntil && sample.readerCount >= minReaderCount && load >= coldLoad ||
 			sample.readerCount >= minReaderCount && load >= float64(hotLoadPerCPU*sample.cpuCount) ||
 			sample.readerCount >= minFarmReaderCount && load >= hotFarmLoad {
 			m.hotUntil = sample.time + coolingTime

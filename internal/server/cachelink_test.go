@@ -114,11 +114,12 @@ func TestHotnessNeedsSeveralMountsAndHasHysteresis(t *testing.T) {
 	require.False(t, runLoad(time.Minute, 4*hotLoadPerCPU-1, minFarmReaderCount-1))
 	require.False(t, runLoad(time.Minute, hotFarmLoad-1, 4000))
 	require.True(t, runLoad(time.Second, 4*hotLoadPerCPU, minReaderCount))
-	require.True(t, runLoad(time.Hour, coldLoad, 0), "the caches answer every call")
-	require.True(t, runLoad(coolingTime-time.Second, coldLoad-1, 0))
-	require.False(t, runLoad(time.Second, coldLoad-1, 0))
+	require.True(t, runLoad(time.Hour, coldLoad, minReaderCount))
+	require.True(t, runLoad(coolingTime-time.Second, coldLoad-1, 4000))
+	require.False(t, runLoad(time.Second, coldLoad-1, 4000))
 	require.False(t, runLoad(time.Minute, coldLoad, 4000))
 	require.True(t, runLoad(time.Second, hotFarmLoad, minFarmReaderCount))
+	require.False(t, runLoad(coolingTime, 1_000_000, 1), "one busy mount keeps the volume hot")
 }
 
 func TestLoadAndStatisticsIncludeCaches(t *testing.T) {
@@ -126,7 +127,7 @@ func TestLoadAndStatisticsIncludeCaches(t *testing.T) {
 	hub, mount := f.server.volumes["volume"].caches, f.connectMount()
 	client := f.cache.attachClient(mount)
 	hub.takeLoadSample()
-	f.cache.validateChecks(cachewire.Check{Client: client.ID}, cachewire.Check{Client: client.ID}, cachewire.Check{})
+	f.cache.validateChecks(cachewire.Check{Client: client.ID}, cachewire.Check{Client: f.cache.attachClient(f.connectMount()).ID}, cachewire.Check{})
 	f.cache.forwardCall(client, 0, 1, makePathRequest(protocol.OpLookup, "show"))
 	mount.requireSuccess(makePathRequest(protocol.OpLookup, "show"))
 	f.connectPipe().requireSuccess(makeChmod(filePath, 0o600))
@@ -136,9 +137,9 @@ func TestLoadAndStatisticsIncludeCaches(t *testing.T) {
 	}
 	sample := hub.takeLoadSample()
 	require.EqualValues(t, 2+2+10, sample.totalLoad)
-	require.Equal(t, 1, sample.readerCount)
+	require.Equal(t, 2, sample.readerCount)
 	require.Equal(t, CacheStatistics{Advertised: []string{"cache"}, ExecutedCount: 3, ValidatedCount: 2, Caches: []CacheState{{
-		Server: "cache", Report: cachewire.Report{HitCount: 4, ForwardCount: 2, HitSize: 10 * bytesPerLoadUnit, MemorySize: 14}, IsConnected: true, MountCount: 1,
+		Server: "cache", Report: cachewire.Report{HitCount: 4, ForwardCount: 2, HitSize: 10 * bytesPerLoadUnit, MemorySize: 14}, IsConnected: true, MountCount: 2,
 	}}}, f.server.ReadCacheStatistics()["volume"])
 }
 

@@ -107,7 +107,9 @@ func (l *cacheLink) finishChecks(isComplete bool) {
 			checked.Verdict = cachewire.VerdictRefused
 		default:
 			checked.RecallCount = main.recallCount.Load()
-			validCount++
+			if validCount++; validCount <= minReaderCount { // a sample, since it writes shared memory
+				main.volume.AddReader(main.link)
+			}
 		}
 	}
 	clear(l.checkedConnections)

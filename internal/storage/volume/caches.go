@@ -16,13 +16,19 @@ func (v *Volume) GetFiller() *fill.Filler { return v.filler }
 type readerCounter struct{ period, count atomic.Uint32 }
 
 func (c *readerCounter) recordCall(call *fscall.Call) {
-	if op := call.Request.Op; op.IsControl() || op.IsMutation() {
-		return
+	if op := call.Request.Op; !op.IsControl() && !op.IsMutation() {
+		c.addReader(call.Connection)
 	}
-	if period := c.period.Load(); call.ReadPeriod.Load() != period && call.ReadPeriod.Swap(period) != period {
+}
+
+func (c *readerCounter) addReader(reader *fscall.Connection) {
+	if period := c.period.Load(); reader.ReadPeriod.Load() != period && reader.ReadPeriod.Swap(period) != period {
 		c.count.Add(1)
 	}
 }
+
+// AddReader counts, for TakeReaderCount, a connection for which a cache has answered.
+func (v *Volume) AddReader(reader *fscall.Connection) { v.monitor.readers.addReader(reader) }
 
 // TakeReaderCount returns how many connections have made a call that changes nothing since the previous TakeReaderCount.
 func (v *Volume) TakeReaderCount() int {
