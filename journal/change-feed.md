@@ -22,7 +22,7 @@ The plan was a `BeginChange` and `EndChange` in each mutation, with a table of p
 
 Every one of them already takes a lock, and a fill must exclude them anyway. So the lock table reports each grant of an exclusive or parent lock, and "pending" means "locked". No mutation has a hook, none can be forgotten, and a cache that attaches in the middle of a mutation needs no special case. `TestFeedHasEveryChange` fills a whole tree around each kind of call, and requires that what the feed left valid is unchanged.
 
-@LOCKS@
+The two locks of a create take 340 ns unobserved, 347 ns with an idle feed, and 397 ns with a subscriber (`BenchmarkCreateLocks`, medians of three). A whole create takes 280 µs of CPU time or more.
 
 The price is that a mutation which fails, or changes nothing, still invalidates. That matters for one call: under the library, `mkdir -p` reaches the server for each ancestor, and would make every path below them uncacheable. A `mkdir` of an existing name now fails under shared locks. It was found by reading, and no job was measured with and without it.
 
@@ -81,7 +81,38 @@ The thresholds are reasoned, not tuned. One mount in a loop makes 30,000 calls/s
 
 ## Measurements
 
-@MEASUREMENTS@
+All are from an otherwise idle virtual machine with 32 AMD EPYC vCPUs and Linux 6.18, over loopback TLS: medians of three runs, with ranges. Two of the first three runs lost 18 CPU-seconds of 420 to the host.
+
+### Validations
+
+`go test -v ./test/scale -full -run TestValidationRate -server-cpus 4`. Sixteen simulated caches each keep one validation in flight, for random ones of 4,000 mounts. Each mount releases its holds every 200 ms, on its own connection.
+
+| Million calls/s on 4 CPUs, at 621a7ec | Batches of 32 | Batches of 128 |
+|---|--:|--:|
+| No holds | 1.67 (1.53–1.68) | 3.13 (2.98–3.32) |
+| 15% opens of 10,000 files | 1.21 (0.94–1.22) | 1.97 (1.84–2.38) |
+| Only opens, of one file | 0.79 (0.76–0.94) | 1.49 (1.30–1.76) |
+| Only opens, of 10,000 files | 0.73 (0.61–0.80) | 1.13 (0.99–1.52) |
+
+A validation costs about 33 µs, and batches grow by themselves when the primary is the limit. A call cost another 0.85 µs even without holds, most of it in cache misses on its connection's slots and account, which every CPU writes. Calls without holds now touch neither.
+
+### Mutations
+
+`TestMutationRateWithCaches`, with 8 CPUs for the server, at 621a7ec; six measurements each.
+
+| Mutations/s | Alone | Beside 500,000 validated calls/s |
+|---|--:|--:|
+| 1 caller | 1,390 (740–1,420) | 810 (530–990) |
+| 64 callers | 16,600 (13,000–20,200) | 13,000 (12,100–14,600) |
+
+That is 22 to 42% slower, against a target of 10%. But it compares an idle server with a busy one. To separate the two, the test now also runs beside caches that only follow the feed, and beside 16,000 direct stats a second, which is as many requests as the validations. In one run on four shared CPUs:
+
+| Mutations/s | Alone | Quiet caches | 500,000 validated calls/s | 16,000 direct stats/s |
+|---|--:|--:|--:|--:|
+| 1 caller | 1,202 | 1,229 | 700 | 766 |
+| 64 callers | 13,939 | 13,332 | 9,355 | 10,308 |
+
+So the feed costs little, and any 16,000 requests a second cost about the same.
 
 ## Not verified
 
