@@ -71,9 +71,10 @@ func runForEachCacheCount(b *testing.B, mountCount int, createFiles func(export 
 	}
 	options := testcluster.Options{Clients: cmp.Or(mountCount, testcluster.NoClients), Caches: config.CachesAuto, PasswdFile: filepath.Join(b.TempDir(), "passwd")}
 	require.NoError(b, os.WriteFile(options.PasswdFile, passwd, 0o644))
-	for _, options.CacheServers = range counts {
-		b.Run(fmt.Sprint("caches=", options.CacheServers), func(b *testing.B) {
-			c := &pinnedCluster{testcluster.Start(b, options), options.CacheServers, mountCount, cpus[serverCPUCount:]}
+	for _, cacheCount := range counts {
+		options.Servers, options.CacheServers = 1+min(cacheCount, 1), max(cacheCount-1, 0) // the first cache has a volume of its own
+		b.Run(fmt.Sprint("caches=", cacheCount), func(b *testing.B) {
+			c := &pinnedCluster{testcluster.Start(b, options), cacheCount, mountCount, cpus[serverCPUCount:]}
 			c.StopNode("server0")
 			createFiles(c.GetExportPath(0))
 			c.StartNodeOnCPUs("server0", cpus[:*primaryCPUCount]...)

@@ -56,6 +56,26 @@ func (c *pinnedCluster) connectSessions(b *testing.B) (sessions []loadgen.Sessio
 	return sessions
 }
 
+// startOwnVolumeProbe makes 500 calls/s to the volume of the first cache's server, until the result is called.
+func (c *pinnedCluster) startOwnVolumeProbe(b *testing.B) (report func()) {
+	if c.cacheCount == 0 {
+		return func() {}
+	}
+	session := client.New(client.Options{Volume: "vol1", MountName: "probe", Dial: c.NewDialer("host0", 1), Logger: slog.New(slog.DiscardHandler)})
+	fleet, err := loadgen.NewFleet(loadgen.NewWorkingSet(1), []loadgen.Session{session})
+	require.NoError(b, err)
+	ctx, cancel := context.WithCancel(b.Context())
+	timeline, result := loadgen.NewTimeline(100*time.Millisecond), make(chan error, 1)
+	go func() { result <- fleet.RunOpenLoop(ctx, loadgen.Mixes["ping"], 500, timeline) }()
+	return func() {
+		defer session.Close()
+		end := time.Now()
+		cancel()
+		require.NoError(b, <-result)
+		b.ReportMetric(float64(timeline.Summarize(end.Add(-*phaseDuration), end).P50.Microseconds())/1000, "own-p50-ms")
+	}
+}
+
 // BenchmarkSessions uses the mount's client without FUSE, which is cheap enough for one machine to saturate several caches.
 func BenchmarkSessions(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // one collection stalls all clients
@@ -80,12 +100,14 @@ func BenchmarkSessions(b *testing.B) {
 				require.NoError(b, err)
 				ctx, cancel := context.WithCancel(b.Context())
 				timeline, result := loadgen.NewTimeline(100*time.Millisecond), make(chan error, 1)
+				reportProbe := c.startOwnVolumeProbe(b)
 				go func() { result <- fleet.RunClosedLoop(ctx, mix, *callDepth, timeline) }()
 				c.measureLoad(b, func() int64 {
 					completedCount, _ := fleet.GetCounts()
 					return int64(completedCount)
 				})
 				end := time.Now()
+				reportProbe()
 				cancel()
 				require.NoError(b, <-result)
 				b.ReportMetric(float64(timeline.Summarize(end.Add(-*phaseDuration), end).P99.Microseconds())/1000, "p99-ms")
