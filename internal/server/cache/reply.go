@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 
@@ -133,6 +134,14 @@ func (r *replier) queueBulkReply(c *call) {
 	}
 }
 
+// waitForBulkTurn keeps the senders of large replies out of the run queue, except one for each loop. Otherwise a call to the
+// server's own volumes would wait there behind one for each mount. A sender has no token while its mount can delay it.
+func (s *Server) waitForBulkTurn() {
+	s.bulkTokens <- struct{}{}
+	runtime.Gosched() // to the end of the run queue, and not ahead of it like a goroutine that was just woken
+	<-s.bulkTokens
+}
+
 // sendBulkReplies returns once the queue is empty.
 func (m *mountConnection) sendBulkReplies() {
 	var r replier
@@ -141,6 +150,7 @@ func (m *mountConnection) sendBulkReplies() {
 		c := m.bulkQueue[0]
 		m.mu.Unlock()
 		m.stream.WaitForSpace()
+		m.server.waitForBulkTurn()
 		reply := c.forwardedReply
 		if reply == nil {
 			reply = r.buildReply(c)

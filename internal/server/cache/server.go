@@ -76,6 +76,7 @@ type Server struct {
 	store           *store.Store
 	permissions     *permission.Table
 	loops           *eventloop.Group
+	bulkTokens      chan struct{} // see waitForBulkTurn
 	loopCount       int
 	connectionCount atomic.Uint64 // numbers the mounts' connections
 
@@ -107,6 +108,7 @@ func New(options Options) (*Server, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	// The loops leave a quarter of the CPUs to the server's own volumes.
 	s.loopCount = runtime.GOMAXPROCS(0) - runtime.GOMAXPROCS(0)/4
+	s.bulkTokens = make(chan struct{}, s.loopCount)
 	s.loops = eventloop.NewGroup(s.loopCount, func() eventloop.Processor { return s.newWorker(identity.NewChecker()) })
 	s.goroutines.Go(s.manageMemory)
 	return s, nil

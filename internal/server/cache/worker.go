@@ -5,6 +5,8 @@ import (
 	"net"
 	"runtime"
 
+	"golang.org/x/sys/unix"
+
 	"nelmark.example/nelfs/internal/server/cache/permission"
 	"nelmark.example/nelfs/internal/state/identity"
 	"nelmark.example/nelfs/internal/wire/cachewire"
@@ -92,6 +94,9 @@ func (s *Server) startReading(e endpoint) {
 		return
 	}
 	socket, err := stream.Attach(s.loops.AddSocket, e)
+	if _, isMount := e.(*mountConnection); isMount && err == nil {
+		lowerPriority(socket)
+	}
 	for mayHaveMore := err == nil; mayHaveMore; w.finishBatch() { // a loop learns only of what the kernel has buffered
 		mayHaveMore = w.receiveTurn(e)
 	}
@@ -104,6 +109,14 @@ func (s *Server) startReading(e endpoint) {
 		}
 		e.closeWithError(err)
 	}
+}
+
+// lowerPriority lets the server's own volumes and the cache's validations overtake replies in a queueing discipline with bands, such as fq.
+func lowerPriority(socket *eventloop.Socket) {
+	const bulkPriority = 2                        // TC_PRIO_BULK
+	_ = socket.Control(func(descriptor uintptr) { // both fail only after Close
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, bulkPriority)
+	})
 }
 
 // receiveStream reads an endpoint whose stream blocks, until it fails.
