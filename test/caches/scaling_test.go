@@ -27,7 +27,8 @@ var (
 	cacheCPUCount   = flag.Int("cache-cpus", 1, "CPUs of each cache")
 	primaryCPUCount = flag.Int("primary-cpus", 1, "CPUs of the primary")
 	phaseDuration   = flag.Duration("duration", 3*time.Second, "of each measurement, and of its warm-up")
-	profileAddress  = flag.String("cache-pprof", "", "loopback `address` on which the first cache serves profiles")
+	profiledNode    = flag.String("pprof", "", "a server and the loopback address of its profiles, as in server0=127.0.0.1:6060")
+	warmUpDuration  = flag.Duration("warm-up", 10*time.Second, "before the first measurement of each cluster, which fills the caches")
 )
 
 func readCPUTime(b *testing.B, pid int) time.Duration {
@@ -52,6 +53,7 @@ type pinnedCluster struct {
 	*testcluster.Cluster
 	cacheCount, mountCount int
 	clientCPUs             []int
+	warmUpDuration         time.Duration // of the next load
 }
 
 // runForEachCacheCount gives the clients the same CPUs in each run.
@@ -74,9 +76,10 @@ func runForEachCacheCount(b *testing.B, mountCount int, createFiles func(export 
 	for _, cacheCount := range counts {
 		options.Servers, options.CacheServers = 1+min(cacheCount, 1), max(cacheCount-1, 0) // the first cache has a volume of its own
 		b.Run(fmt.Sprint("caches=", cacheCount), func(b *testing.B) {
-			c := &pinnedCluster{testcluster.Start(b, options), cacheCount, mountCount, cpus[serverCPUCount:]}
+			c := &pinnedCluster{testcluster.Start(b, options), cacheCount, mountCount, cpus[serverCPUCount:], *warmUpDuration}
 			c.StopNode("server0")
 			createFiles(c.GetExportPath(0))
+			c.enableProfiles(b, "server0")
 			c.StartNodeOnCPUs("server0", cpus[:*primaryCPUCount]...)
 			c.pinCachesAndMounts(b, cpus[*primaryCPUCount:])
 			run(b, c)
@@ -84,14 +87,20 @@ func runForEachCacheCount(b *testing.B, mountCount int, createFiles func(export 
 	}
 }
 
+// enableProfiles applies -pprof to a node that is stopped.
+func (c *pinnedCluster) enableProfiles(b *testing.B, node string) {
+	if address, isSelected := strings.CutPrefix(*profiledNode, node+"="); isSelected {
+		configuration, err := os.ReadFile(c.GetConfigPath(node))
+		require.NoError(b, err)
+		require.NoError(b, os.WriteFile(c.GetConfigPath(node), fmt.Appendf(nil, "pprof_listen = %q\n%s", address, configuration), 0o600))
+	}
+}
+
 func (c *pinnedCluster) pinCachesAndMounts(b *testing.B, cacheCPUs []int) {
 	for index := range c.cacheCount {
 		node := fmt.Sprint("server", 1+index)
-		if c.StopNode(node); index == 0 && *profileAddress != "" {
-			configuration, err := os.ReadFile(c.GetConfigPath(node))
-			require.NoError(b, err)
-			require.NoError(b, os.WriteFile(c.GetConfigPath(node), fmt.Appendf(nil, "pprof_listen = %q\n%s", *profileAddress, configuration), 0o600))
-		}
+		c.StopNode(node)
+		c.enableProfiles(b, node)
 		c.StartNodeOnCPUs(node, cacheCPUs[index**cacheCPUCount:][:*cacheCPUCount]...)
 	}
 	for mount := range c.mountCount {
@@ -114,7 +123,8 @@ func (c *pinnedCluster) readCPUTimes(b *testing.B) map[string]time.Duration {
 
 // measureLoad reports the rate and the costs of a load that is running.
 func (c *pinnedCluster) measureLoad(b *testing.B, countOperations func() int64) {
-	time.Sleep(*phaseDuration)
+	time.Sleep(max(*phaseDuration, c.warmUpDuration))
+	c.warmUpDuration = 0
 	start, startCount, startTimes := time.Now(), countOperations(), c.readCPUTimes(b)
 	time.Sleep(*phaseDuration)
 	count := float64(countOperations() - startCount)
