@@ -86,12 +86,54 @@ A reply names holds on one file only, so a followed symlink gets none. If it is 
 plan, the kernel's `READLINK` gives `ESTALE`, and the kernel walks again. A mount asks for this only where it knows the path
 exactly: after a wrong guess, an `O_PATH` descriptor could be left on a symlink without a hold.
 
+### The server's own volumes
+
+Each mount's large replies have a goroutine. With 64 mounts reading from a cache that has one CPU, a ping of that server's own
+volume waited behind all of them: 21.8 ms at the median (20.2 to 22.5). Now only one sender for each loop is in the run queue, and
+the ping takes 2.6 ms (2.6 to 2.9), at 1,369 MiB/s instead of 1,410. Holding the token during the write would let a slow mount stop
+all others, so a sender has it only while it queues for a CPU. The effect of `SO_PRIORITY` on the replies is not measured.
+
+## Measurements
+
+An idle 32-vCPU EPYC guest, Linux 6.18, loopback TLS. The primary and each cache have one CPU, and the volume gets hot by itself.
+Medians of three runs, with their ranges.
+
+```sh
+go test ./test/caches -run XXX -bench Sessions -benchtime 1x -caches 0,1,2,4,8 -sessions 500 -mixes readonly,stat,bulk -duration 2s -warm-up 2s
+```
+
+| Caches | `stat`, thousand/s | Read-only mix, cold | Reads of 1 MiB, MiB/s | µs for each `stat`: cache | primary |
+|--:|--:|--:|--:|--:|--:|
+| 0 | 39 (37–42) | 32 (28–33) | 1,360 (1,199–1,403) | | 25 |
+| 1 | 44 (39–50) | 39 (38–40) | 1,369 (1,297–1,404) | 22 | 5.2 |
+| 2 | 68 (66–69) | 60 (59–63) | 2,699 (2,696–3,062) | 29 | 7.1 |
+| 4 | 136 (108–136) | 83 (66–85) | 4,988 (4,547–5,043) | 29 | 6.4 |
+| 8 | 118 (107–129) | 59 (57–61) | 7,565 (7,563–7,593) | 52 | 8.4 |
+
+Four caches give 3.5 times one server's `stat` rate, and 3.7 times its bytes. The mix ran first, on empty caches, and reached 2.6 times.
+From four caches on, the primary's one CPU is the limit. In a profile of the mix, fills took 40% of it and validations 20%.
+Every cache fills every name for itself, and these files were new, so their inodes expired after 10 s. Absent names expired too
+then; they now last an hour. The hit itself takes 1 to 4 µs (`BenchmarkHit`), and the rest of the cache's time is sockets and TLS.
+
+With 54 real mounts (`-bench Mounts -mounts 54 -threads 6`, at an earlier commit), the mounts' CPUs are the limit for metadata:
+
+| Caches | `stat`/s | Reads of 1 MiB, MiB/s |
+|--:|--:|--:|
+| 0 | 28,300 (23,400–33,700) | 1,160 (1,059–1,164) |
+| 1 | 29,800 (27,500–32,800) | 1,297 (1,258–1,330) |
+| 2 | 27,700 (26,700–29,300) | 2,451 (2,232–2,475) |
+| 4 | 29,800 (28,300–31,600) | 3,999 (3,915–4,091) |
+
+In the farm job with 4,000 mounts and 12 caches, after validations could overlap, the caches whose CPUs were not stolen answered
+about 22,000 calls/s each, in batches of 40, and a call spent 7 ms in the cache. All links at once carried 25,000 bare requests/s each.
+Those were other machines than in the run with one validation in flight.
+
 ## Wrong guesses
 
 - Every ordinary page fault has `FlagComplete`. The mount did not route those to caches, and the cache then forwarded them as an
   unknown flag. No comparison of replies could find that, since forwarding is always right. Tests now assert hits.
 - The primary's own replies have stale atimes for inner directories. The comparison of replies ignores those.
-- Real mounts cannot show the caches' scaling for metadata on one machine. See below.
+- Real mounts on one machine cannot show how metadata scales: 27 CPUs of mounts make fewer calls than one cache answers.
 
 ## Limits
 

@@ -190,14 +190,14 @@ func (f *fill) addInode(result *cachewire.FillResult, inode *cachewire.Inode) (i
 func (f *fill) addPath(result *cachewire.FillResult) (isAdded bool) {
 	parent, index := f.file, 0
 	for name := range strings.SplitSeq(f.path, "/") {
-		var child protocol.FileID
+		child, lifetime := protocol.FileID{}, cachewire.AbsenceLifetime
 		if index < len(result.Inodes) {
-			child = result.Inodes[index].ID
+			child, lifetime = result.Inodes[index].ID, result.Lifetime
 			f.addInode(result, &result.Inodes[index])
 		} else if index > len(result.Inodes) || !result.IsAbsent {
 			break
 		}
-		if f.volume.entries.AddName(f.makeOrigin(result, result.Lifetime), parent, name, child) && index == 0 {
+		if f.volume.entries.AddName(f.makeOrigin(result, lifetime), parent, name, child) && index == 0 {
 			isAdded = true
 		}
 		parent, index = child, index+1

@@ -149,6 +149,16 @@ func TestDataOutlastsItsInode(t *testing.T) {
 	require.Equal(t, fillCount+1, m.readStatistics().FillCount)
 }
 
+func TestOnlyAbsentNamesOutlastTheLifetimeOfEntries(t *testing.T) {
+	m := startFixture(t).startMount("host")
+	m.warmUp(makeLookup("absent"))
+	shown := m.warmUp(makeLookup("show")).GetLastEntry().Node.ID
+	v, later := m.getVolume(), monotime.Now()+2*time.Minute
+	require.NotNil(t, v.entries.FindName(v.root, "absent", later))
+	require.Nil(t, v.entries.FindName(v.root, "show", later))
+	require.Nil(t, v.entries.FindInode(shown, later))
+}
+
 func TestMemoryIsBounded(t *testing.T) {
 	f, content := startFixture(t, func(options *Options) { options.MemoryLimit = store.MinSize }), makeContent(4*store.MinSize, 1)
 	f.writeFile(filePath, content)

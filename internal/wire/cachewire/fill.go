@@ -45,6 +45,9 @@ func (f *Fill) Code(c *codec.Codec) {
 	codec.Unsigned(c, &f.UID)
 }
 
+// AbsenceLifetime replaces FillResult.Lifetime for an absent name. The feed announces every creation, so it only frees memory.
+const AbsenceLifetime = time.Hour
+
 // FillResult has the entries of a Fill.
 type FillResult struct {
 	// Position is that of the feed before anything was read. Every change from Position on invalidates
