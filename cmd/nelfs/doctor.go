@@ -27,7 +27,7 @@ func init() {
 		Short: "Examine this host or the cluster, and give the remedy for each problem",
 		Long: `Examine this host or the cluster, and give the remedy for each problem. It changes nothing.
 
-A server file or a mount file selects the checks of that role: the kernel, FUSE, io_uring, limits,
+A server file or a mount file selects the checks of that role: the kernel, FUSE, limits,
 file systems, the certificate, clocks and the network. An administrator file has every running
 server examine itself. By default it uses each such file in the configuration directory; with none,
 it checks whether this host could run nelfs. It exits with 1 after a failure, and with 0 despite warnings.`,

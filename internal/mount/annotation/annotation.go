@@ -110,6 +110,20 @@ func (a *Annotation) GetCapabilities() (uint64, UserNamespace) {
 	return a.record.Capabilities, UserNamespace(a.record.NamespaceKind)
 }
 
+// IDs are a uid and a gid.
+type IDs struct{ UID, GID uint32 }
+
+// GetThreadIDs returns the thread's own IDs. Those of its request differ if the kernel acts as another user.
+func (a *Annotation) GetThreadIDs() (realIDs, fileSystemIDs IDs) {
+	own := &a.record.Identity
+	return IDs{own.RealUid, own.RealGid}, IDs{own.FileSystemUid, own.FileSystemGid}
+}
+
+// SharesNamespaces reports whether the thread is in this process's mount and user namespaces.
+func (a *Annotation) SharesNamespaces() bool {
+	return a.record.Identity.MountNamespace == a.source.mountNamespace && a.record.Identity.UserNamespaceLevel == 0
+}
+
 // ReadGroups returns the supplementary groups with which the kernel makes the request, unless there are over 4,320.
 func (a *Annotation) ReadGroups() (groups []uint32, ok bool) {
 	switch r := &a.record; {

@@ -75,7 +75,16 @@ type bpfRecord struct {
 	_               [2]byte
 	GroupCount      uint32
 	Groups          [32]uint32
-	Transfer        struct {
+	Identity        struct {
+		_                  structs.HostLayout
+		RealUid            uint32
+		RealGid            uint32
+		FileSystemUid      uint32
+		FileSystemGid      uint32
+		MountNamespace     uint32
+		UserNamespaceLevel uint32
+	}
+	Transfer struct {
 		_             structs.HostLayout
 		StartOffset   uint64
 		ControlBlock  uint64

@@ -56,7 +56,7 @@ func (c *checker) runChecks(root int) (err error) {
 		return os.NewSyscallError("openat", err)
 	}
 	defer unix.Close(c.file)
-	for _, check := range []func(){c.checkWalk, c.checkCredentials, c.checkSynchronous, c.checkLinuxAIO, c.checkRing} {
+	for _, check := range []func(){c.checkWalk, c.checkIdentity, c.checkCredentials, c.checkSynchronous, c.checkLinuxAIO, c.checkRing} {
 		check()
 	}
 	return c.err
@@ -131,6 +131,14 @@ func (c *checker) checkWalk() {
 	c.compareField("registers", [7]uint64(registers[:7]), call)
 	c.compareField("has stack and instruction pointers", registers[7] >= 1<<32 && registers[8] != 0, true)
 	c.compareField("is 32-bit, or a thread of io_uring", isCompat || last.IsRingThread(), false)
+}
+
+func (c *checker) checkIdentity() {
+	lookups, _ := c.statNestedFile()
+	realIDs, fileSystemIDs := lookups[0].GetThreadIDs()
+	c.compareField("real IDs", realIDs, IDs{uint32(unix.Getuid()), uint32(unix.Getgid())})
+	c.compareField("file system IDs", fileSystemIDs, IDs{uint32(unix.Geteuid()), uint32(unix.Getegid())})
+	c.compareField("shares namespaces", lookups[0].SharesNamespaces(), true)
 }
 
 func (c *checker) checkCredentials() {

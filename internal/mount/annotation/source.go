@@ -1,6 +1,7 @@
 package annotation
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"sync/atomic"
@@ -27,6 +28,7 @@ type source struct {
 	programs        *sharedbpf.Set
 	records, chunks *ebpf.Map
 	pidNamespace    uint32 // of this process, and so of its mounts
+	mountNamespace  uint32 // of this process
 
 	// BTF lacks these macros, and their values have changed, so checkFields measures them.
 	innerComponentFlag uint32 // LOOKUP_PARENT
@@ -55,9 +57,9 @@ func Enable(runProbe ProbeRunner) (identifiesRings bool, _ error) {
 }
 
 func joinSource(name string) (*source, error) {
-	var namespace unix.Stat_t
-	if err := unix.Stat("/proc/self/ns/pid", &namespace); err != nil {
-		return nil, fmt.Errorf("stat /proc/self/ns/pid: %w", err)
+	var pidNamespace, mountNamespace unix.Stat_t
+	if err := errors.Join(unix.Stat("/proc/self/ns/pid", &pidNamespace), unix.Stat("/proc/self/ns/mnt", &mountNamespace)); err != nil {
+		return nil, fmt.Errorf("stat the namespaces in /proc/self/ns: %w", err)
 	}
 	programs, err := sharedbpf.JoinPrograms(sharedbpf.Specification{
 		Name: name, LinkCount: len(endTracepoints) + 1, Attach: func() ([]link.Link, error) { return attachPrograms(name) },
@@ -65,7 +67,7 @@ func joinSource(name string) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	joined := &source{programs: programs, pidNamespace: uint32(namespace.Ino)}
+	joined := &source{programs: programs, pidNamespace: uint32(pidNamespace.Ino), mountNamespace: uint32(mountNamespace.Ino)}
 	if joined.records, err = programs.OpenMap(bpfMapRecords); err == nil {
 		joined.chunks, err = programs.OpenMap(bpfMapChunks)
 	}

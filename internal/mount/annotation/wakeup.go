@@ -27,6 +27,10 @@ const (
 	ConnectionCount = int(wakeupWakeupLimitCONNECTION_COUNT)
 )
 
+// From minDeferringCPUCount CPUs on, callers contend for the lock of the kernel's queue, and a second program
+// sends the signals outside it. That runs at each context switch of the host.
+const minDeferringCPUCount = 8
+
 // Waker is a BPF program that assigns each request of up to ConnectionCount FUSE connections to a worker of its
 // caller's CPU, or else signals the connection's reader ring. It signals no RELEASE, FORGET or INTERRUPT, and the
 // kernel may skip it, so its user must also poll. It stays attached until the process exits.
@@ -85,6 +89,12 @@ func (w *Waker) attachProgram(cpus *unix.CPUSet) error {
 	w.state = (*wakeupDispatchState)(address)
 	if err := w.addRings(objects.Rings, ringSpecification, cpus); err != nil {
 		return err
+	}
+	if cpus.Count() >= minDeferringCPUCount {
+		// A kernel without this tracepoint, such as 6.12, holds no lock at the other.
+		if attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: "sched_entry_tp", Program: objects.SendDeferredSignals}); err == nil {
+			w.closers, w.state.DefersSignals = append(w.closers, attached), 1
+		}
 	}
 	attached, err := link.AttachTracing(link.TracingOptions{Program: objects.WakeWorker})
 	if err == nil {

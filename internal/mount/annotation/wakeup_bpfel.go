@@ -14,9 +14,11 @@ import (
 )
 
 type wakeupDispatchState struct {
-	_       structs.HostLayout
-	Devices [16]uint32
-	Cpus    [1024]struct {
+	_             structs.HostLayout
+	Devices       [16]uint32
+	DefersSignals uint32
+	Padding       [15]uint32
+	Cpus          [1024]struct {
 		_       structs.HostLayout
 		Workers [3]struct {
 			_               structs.HostLayout
@@ -25,7 +27,8 @@ type wakeupDispatchState struct {
 			ConnectionIndex uint32
 			IsCpuShared     uint32
 		}
-		Padding [4]uint32
+		DeferredSignals uint32
+		Padding         [3]uint32
 	}
 	CallerCpus [1024]uint16
 }
@@ -52,12 +55,13 @@ const (
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
-	wakeupMapRings             = "rings"
-	wakeupMapState             = "state"
-	wakeupMapUnusedRing        = "unused_ring"
-	wakeupProgWakeWorker       = "wake_worker"
-	wakeupVarUnusedLimit       = "unused_limit"
-	wakeupVarUnusedWorkerState = "unused_worker_state"
+	wakeupMapRings                = "rings"
+	wakeupMapState                = "state"
+	wakeupMapUnusedRing           = "unused_ring"
+	wakeupProgSendDeferredSignals = "send_deferred_signals"
+	wakeupProgWakeWorker          = "wake_worker"
+	wakeupVarUnusedLimit          = "unused_limit"
+	wakeupVarUnusedWorkerState    = "unused_worker_state"
 )
 
 // loadWakeup returns the embedded CollectionSpec for wakeup.
@@ -102,7 +106,8 @@ type wakeupSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type wakeupProgramSpecs struct {
-	WakeWorker *ebpf.ProgramSpec `ebpf:"wake_worker"`
+	SendDeferredSignals *ebpf.ProgramSpec `ebpf:"send_deferred_signals"`
+	WakeWorker          *ebpf.ProgramSpec `ebpf:"wake_worker"`
 }
 
 // wakeupMapSpecs contains maps before they are loaded into the kernel.
@@ -167,11 +172,13 @@ type wakeupVariables struct {
 //
 // It can be passed to loadWakeupObjects or ebpf.CollectionSpec.LoadAndAssign.
 type wakeupPrograms struct {
-	WakeWorker *ebpf.Program `ebpf:"wake_worker"`
+	SendDeferredSignals *ebpf.Program `ebpf:"send_deferred_signals"`
+	WakeWorker          *ebpf.Program `ebpf:"wake_worker"`
 }
 
 func (p *wakeupPrograms) Close() error {
 	return _WakeupClose(
+		p.SendDeferredSignals,
 		p.WakeWorker,
 	)
 }

@@ -5,11 +5,18 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"nelmark.example/nelfs/internal/mount/annotation"
 )
 
 // CompareIDs reports whether uid and gid are the thread's file system IDs, and its real IDs. A
 // request has other IDs than the former when the kernel acts as another user, as overlayfs does.
 func (t *Thread) CompareIDs(uid, gid uint32) (areOwn, areReal bool) {
+	if a := t.GetAnnotation(); a != nil {
+		realIDs, fileSystemIDs := a.GetThreadIDs()
+		areOwn = fileSystemIDs == annotation.IDs{UID: uid, GID: gid} && !a.IsRingThread()
+		return areOwn, areOwn && realIDs == fileSystemIDs
+	}
 	status, err := t.getStatus()
 	areOwn = err == nil && status.uids[fileSystemIDIndex] == uid && status.gids[fileSystemIDIndex] == gid && !strings.HasPrefix(status.name, ringThreadPrefix)
 	return areOwn, areOwn && status.uids[0] == uid && status.gids[0] == gid

@@ -20,6 +20,9 @@ var getOwnNamespaces = sync.OnceValue(func() (links [len(namespaceNames)]string)
 // SharesNamespaces reports whether the thread is now in this process's mount
 // and user namespaces.
 func (t *Thread) SharesNamespaces() bool {
+	if a := t.GetAnnotation(); a != nil {
+		return a.SharesNamespaces()
+	}
 	cache := t.getCache()
 	cache.sharesNamespaces = cache.sharesNamespaces || t.compareNamespaces()
 	return cache.sharesNamespaces

@@ -10,12 +10,13 @@ type View struct {
 
 // GetView returns the thread's view, which is valid until the end of its request, or false if that is unknown.
 func (t *Thread) GetView() (View, bool) {
+	if t.SharesNamespaces() {
+		return View{}, true
+	}
 	cache := t.getCache()
 	switch {
 	case cache.foreignView.mounts != nil:
 		return cache.foreignView, true
-	case t.SharesNamespaces():
-		return View{}, true
 	case cache.generation == 0: // each request would read the whole mount table
 		return View{}, false
 	}

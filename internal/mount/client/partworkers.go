@@ -29,6 +29,9 @@ func (c *Client) runInParallel(count int, task func()) {
 		done <- struct{}{}
 	}
 	mayPoll := c.options.MaxSecondaryCount > 0 // on one connection, the parts wait for each other anyway
+	if mayPoll && count > 1 {
+		spin.RecordParallelTransfer()
+	}
 	for range cap(done) {
 		if mayPoll {
 			startTask(runAndReport)

@@ -9,7 +9,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -34,9 +33,11 @@ type Options struct {
 
 // Connection is one mounted FUSE file system.
 type Connection struct {
-	options Options
-	device  *os.File
-	raw     syscall.RawConn // keeps the descriptor from being closed during a call
+	options    Options
+	device     *os.File
+	descriptor int // of device
+	// closeMu is held shared during each use of descriptor, and exclusively for ever from its close.
+	closeMu sync.RWMutex
 	server  *serverShards
 
 	observer RequestObserver // may be nil
@@ -84,6 +85,7 @@ func newConnection(fileSystem fuse.RawFileSystem, options Options, descriptor in
 	options.Protocol.Logger = slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn)
 	c := &Connection{
 		options:     options,
+		descriptor:  descriptor,
 		device:      os.NewFile(uintptr(descriptor), "/dev/fuse"),
 		initialized: make(chan struct{}),
 		server:      newServerShards(fileSystem, &options.Protocol),
@@ -92,7 +94,6 @@ func newConnection(fileSystem fuse.RawFileSystem, options Options, descriptor in
 		gate:        newGate(),
 		pagedNodes:  paged,
 	}
-	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
 	c.observer, _ = fileSystem.(RequestObserver)
 	if err := c.readers.open(); err != nil {
 		c.device.Close()
@@ -159,7 +160,14 @@ func (c *Connection) Done() <-chan struct{} { return c.done }
 
 func (c *Connection) close() {
 	c.closeOnce.Do(func() {
-		c.device.Close()
+		if c.closeMu.TryLock() {
+			c.device.Close()
+		} else {
+			go func() { // a notification may be waiting for a page
+				c.closeMu.Lock()
+				c.device.Close()
+			}()
+		}
 		c.pagedNodes.close()
 		close(c.done)
 		go c.readers.closeWhenUnused()
@@ -168,11 +176,11 @@ func (c *Connection) close() {
 
 // useDevice calls use with the descriptor, or returns ENODEV after close.
 func (c *Connection) useDevice(use func(descriptor int) error) error {
-	var err error
-	if c.raw.Control(func(descriptor uintptr) { err = use(int(descriptor)) }) != nil {
+	if !c.closeMu.TryRLock() {
 		return unix.ENODEV
 	}
-	return err
+	defer c.closeMu.RUnlock()
+	return use(c.descriptor)
 }
 
 // write sends one reply or notification.

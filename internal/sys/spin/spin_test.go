@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"nelmark.example/nelfs/internal/sys/monotime"
 )
 
 func TestBackoffGrowsOnlyWhileItRepeats(t *testing.T) {
@@ -63,6 +65,9 @@ func TestOnlyThreadThatOwnsItsCPUPollsAndLacksPriority(t *testing.T) {
 	}))
 	isPolling := func() bool { return Until(time.Hour, func() bool { return true }) }
 	assert.False(t, isPolling())
+	transferDeadline.Store(monotime.NewDeadline(time.Hour))
+	assert.Equal(t, IsAllowed(), isPolling())
+	transferDeadline.Store(0)
 
 	thread, err := PinThread(findUsableCPU(), new(atomic.Bool))
 	require.NoError(t, err)

@@ -123,6 +123,16 @@ static __always_inline void copy_credentials(struct record *record, const struct
         record->has_groups = (__u8)copy_list(record, LIST_GROUPS, (const char *)&groups->gid, size);
 }
 
+static __always_inline void copy_identity(struct identity *identity, const struct task_struct *task) {
+    const struct cred *credentials = task->real_cred;
+    identity->real_uid = credentials->uid.val;
+    identity->real_gid = credentials->gid.val;
+    identity->file_system_uid = credentials->fsuid.val;
+    identity->file_system_gid = credentials->fsgid.val;
+    identity->mount_namespace = task->nsproxy->mnt_ns->ns.inum;
+    identity->user_namespace_level = (__u32)credentials->user_ns->level;
+}
+
 static __always_inline void copy_walk(struct record *record, const struct task_struct *task) {
     const struct nameidata *walk = task->nameidata;
     record->has_walk = walk != 0;
@@ -236,6 +246,7 @@ int annotate_request(const struct fuse_req *const *arguments) {
     record->device = connection->dev;
     copy_registers(record, task);
     copy_credentials(record, task);
+    copy_identity(&record->identity, task);
     copy_walk(record, task);
     copy_worker_request(record, task);
     copy_transfer(record, task, request);

@@ -91,7 +91,25 @@ typedef struct {
     __u64 val;
 } kernel_cap_t;
 
+typedef struct {
+    __u32 val;
+} kuid_t;
+
+typedef struct {
+    __u32 val;
+} kgid_t;
+
+struct mnt_namespace {
+    struct ns_common ns;
+};
+
+struct nsproxy {
+    struct mnt_namespace *mnt_ns;
+};
+
 struct cred {
+    kuid_t uid, fsuid;
+    kgid_t gid, fsgid;
     kernel_cap_t cap_effective;
     struct user_namespace *user_ns;
     struct group_info *group_info;
@@ -131,6 +149,7 @@ struct task_struct {
     struct pid *thread_pid;
     const struct cred *cred, *real_cred;
     struct nameidata *nameidata;
+    struct nsproxy *nsproxy;
     struct io_uring_task *io_uring;
     void *worker_private;
 };

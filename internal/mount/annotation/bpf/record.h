@@ -52,6 +52,13 @@ struct transfer {
     __s32 descriptor;
 };
 
+// identity is that of the thread itself, for whomever the kernel acts.
+struct identity {
+    __u32 real_uid, real_gid, file_system_uid, file_system_gid;
+    __u32 mount_namespace;      // its inode number
+    __u32 user_namespace_level; // zero for the initial one
+};
+
 // thread_key identifies a thread as a mount sees it.
 struct thread_key {
     __u32 pid_namespace; // the inode number of the mount's
@@ -78,6 +85,7 @@ struct record {
     __u32 group_count;
     __u32 groups[INLINE_GROUP_COUNT];
 
+    struct identity identity;
     struct transfer transfer;
 
     __u8 has_chunks; // stays set until the thread exits

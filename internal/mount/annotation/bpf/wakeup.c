@@ -26,9 +26,12 @@ struct worker {
 
 struct dispatch_state {
     __u32 devices[CONNECTION_COUNT]; // zero for an unused index
+    __u32 defers_signals;            // send_deferred_signals is attached
+    __u32 padding[15];
     struct {
         struct worker workers[WORKERS_PER_CPU];
-        __u32 padding[4];
+        __u32 deferred_signals; // a bit for each connection's readers, and then for each of workers
+        __u32 padding[3];
     } cpus[MAX_CPU_COUNT];
     // The CPU of each thread's latest request, by thread ID modulo CALLER_COUNT.
     __u16 caller_cpus[CALLER_COUNT];
@@ -67,6 +70,18 @@ static __always_inline void signal_ring(__u32 index) {
     void *ring = bpf_map_lookup_elem(&rings, &index);
     if (ring)
         bpf_ringbuf_output(ring, &content, sizeof content, BPF_RB_FORCE_WAKEUP);
+}
+
+static __always_inline __u32 get_ring_index(__u32 cpu, __u32 bit_index) {
+    return bit_index < CONNECTION_COUNT ? bit_index : bit_index + cpu * WORKERS_PER_CPU;
+}
+
+// signal_before_sleep is for a caller that will sleep on cpu. bit_index is that of deferred_signals.
+static __always_inline void signal_before_sleep(struct dispatch_state *shared, __u32 cpu, __u32 bit_index) {
+    if (shared->defers_signals)
+        __sync_fetch_and_or(&shared->cpus[cpu].deferred_signals, 1U << bit_index);
+    else
+        signal_ring(get_ring_index(cpu, bit_index));
 }
 
 // is_cpu_shared is for the current CPU. Without CONFIG_FAIR_GROUP_SCHED it cannot reach the run queue.
@@ -122,13 +137,32 @@ int wake_worker(const struct fuse_req *const *arguments) {
     if (is_sleeping)
         index = claim_worker(workers, WORKER_SLEEPING);
     if (index >= WORKERS_PER_CPU) {
-        signal_ring(connection_index);
+        signal_before_sleep(shared, cpu, connection_index);
         return 0;
     }
     workers[index].thread_id = thread_id;
     workers[index].connection_index = connection_index;
     workers[index].is_cpu_shared = is_shared;
     if (is_sleeping)
-        signal_ring(CONNECTION_COUNT + cpu * WORKERS_PER_CPU + index);
+        signal_before_sleep(shared, cpu, CONNECTION_COUNT + index);
+    return 0;
+}
+
+// Since Linux 6.18, fuse_request_send runs under the lock of the connection's queue. An interrupt there would delay
+// the requests of all other CPUs. This runs at the caller's next entry into the scheduler.
+SEC("raw_tp/sched_entry_tp")
+int send_deferred_signals(void) {
+    __u32 zero = 0, cpu = bpf_get_smp_processor_id();
+    struct dispatch_state *shared = bpf_map_lookup_elem(&state, &zero);
+    if (!shared || cpu >= MAX_CPU_COUNT || shared->cpus[cpu].deferred_signals == 0)
+        return 0;
+    __u32 signals = __sync_lock_test_and_set(&shared->cpus[cpu].deferred_signals, 0);
+    for (__u32 bit_index = 0; bit_index < CONNECTION_COUNT + WORKERS_PER_CPU; bit_index++) {
+        if (signals == 0)
+            break;
+        if (signals & 1)
+            signal_ring(get_ring_index(cpu, bit_index));
+        signals >>= 1;
+    }
     return 0;
 }
