@@ -11,9 +11,11 @@ At 06d6d31, jobs that read took 3.1 times the floor that their round trips allow
 
 Pinned workers lost on busy CPUs, at 2,521 ms, so that column has sleeping readers. The prototype's handlers and server were also smaller than the product's.
 
-## Design
+The first design below gained little, and stayed off. [The second](#where-a-calls-time-went) is the mount's only one.
 
-`NELFS_CPU_WORKERS=1` replaces the [followers and watchers](run-to-completion.md) by `cpuDispatcher`. **It is off.**
+## First design
+
+`NELFS_CPU_WORKERS=1` replaced the [followers and watchers](run-to-completion.md) by `cpuDispatcher`. Commit e6b340b has both.
 
 - A second program on `fuse_request_send` wakes the pinned worker of the caller's CPU through a ring buffer. It is separate from the [annotation](request-annotation.md), because its rings belong to one connection and must end with its process.
 - The worker replies under `SCHED_IDLE`, so the caller resumes in its place. While it is still runnable, the next request wakes nobody.
@@ -22,7 +24,7 @@ Pinned workers lost on busy CPUs, at 2,521 ms, so that column has sleeping reade
 - A RELEASE, a FORGET and a skipped run wake nobody. One goroutine polls the device each millisecond for them.
 - While the CPUs have no idle time, the program is disabled and the device wakes the readers, as before.
 
-## Measurements
+### Measurements
 
 An idle 32-vCPU EPYC guest with Linux 6.18; `nelfs bench --job-size 30` through the mount; seconds, as the median (range) of three alternating runs. The server has three other CPUs.
 
@@ -57,12 +59,87 @@ The tree's combination was then measured against the same code without workers. 
 
 The check of the run queue brought the parallel `stat` to 2.4 ms, against 1.9 without workers. It may cost a part of the gain on five CPUs. The commit "Try a switch by the caller's run queue" has both earlier variants.
 
-## Why the gain is not general
+### Why the gain was not general
 
 The gain is 1.4 times only where the prototype was measured: with few CPUs, of which none is wholly idle. No follower starts there. With idle CPUs the followers already answer on the caller's CPU, and 06d6d31 is as fast on 29 CPUs as the workers are on five. One caller's `stat` of nine upcalls takes about 400 µs on this guest either way.
 
-So my reading is that the number of upcalls now matters more than their dispatch: a path call makes four or five, and one of them needs the server. Why imports lose on 29 CPUs is not established; starting the workers early does not explain it. I had expected the workers to gain on many CPUs too, because a follower ends whenever its caller computes for 100 µs.
+My reading was that the number of upcalls now matters more than their dispatch: a path call makes four or five, and one of them needs the server. Why imports lose on 29 CPUs is not established; starting the workers early does not explain it. I had expected the workers to gain on many CPUs too, because a follower ends whenever its caller computes for 100 µs.
 
-## Not measured
+## Where a call's time went
 
-A second kernel, bare metal, FUSE over io_uring, an added network delay, and the CPU time of sparse calls.
+That reading was half wrong: the dispatch still cost more than the upcalls. The job is `job-import`'s: four workers start Python interpreters, each of which makes 900 round trips, with 5.1 upcalls for each through the mount. The figures are µs of CPU time for each round trip, from `perf record` at 4 kHz on the EPYC guest with Linux 6.18, with five CPUs for the client and three for the server. Each column is one run. Sampling slows the job by a fifth and misses about as much, so the sums are near the unsampled time.
+
+| Through the mount | Followers | First design | Second | Second, `nelfs run` |
+|---|--:|--:|--:|--:|
+| The program itself; 35 on a local disk | 62 | 67 | 52 | 59 |
+| FUSE and the BPF programs in the caller | 32 | 39 | 19 | 8 |
+| Signalling a worker's ring | | 19 | under 2 | under 2 |
+| Context switches | 35 | 29 | 23 | 11 |
+| Changes of policy | 17 | 31 | 29 | 13 |
+| Reading the device, mostly its lock | 13 | 28 | 10 | 3 |
+| Writing the reply and waking the caller | 58 | 29 | 19 | 9 |
+| The loops, `epoll` and yields | 74 | 48 | 26 | 14 |
+| Go's scheduler, monitor and collector | 26 | 23 | 2 | 2 |
+| Handlers, with `/proc`, `bpf(2)` and allocation | 72 | 58 | 47 | 34 |
+| The client, TLS and the socket | 52 | 51 | 48 | 50 |
+| Polling, for the server or for an upcall | 108 | 61 | 64 | 71 |
+| **Elapsed, without sampling** | **633** | **562** | **379** | **339** |
+
+The server spent another 55 to 68 µs of CPU time on each, of which 9 were the file system's. A bare TLS round trip takes 20 µs there in a loop. In the job, sending alone takes that long, since the program's own work has emptied the caches. The same machine switches between two threads of one CPU in 3 µs, changes a policy in 2.7, and wakes a thread on another CPU in 30 to 35.
+
+**So the prototype's gain was not all in its dispatch.** Its round trip took 26 µs and the product's takes 110 to 140. Four causes were the first design's own:
+
+1. **The caller often did not preempt the worker.** The mount is in another scheduling group than its callers, as under systemd, or with autogroups after `setsid`. In a trace, the worker ran on after a fifth of its replies, and slept. The next request then needed a signal.
+2. **A signal is an interrupt to the same CPU, and the tracepoint runs under the queue's lock** since Linux 6.18. It costs about 20 µs in this guest, during which every other CPU's request and read spun. That is why imports lost with more CPUs.
+3. **The mount's own threads made CPUs look busy.** Go's monitor woke 10,000 times a second, and two goroutines slept for 1 ms, which wakes several threads each time. Each such thread on a caller's CPU sent its request to a reader.
+4. **One rule for the whole process decided about polling.** Four pollers on five CPUs leave no idle time, so it stopped them, and disabled the workers, for much of the job.
+
+## Second design
+
+- After its reply a worker yields up to eight times under `SCHED_IDLE`. Signals fell to 3% of the requests.
+- The BPF program tells each request's worker whether another thread wants that CPU. Only then does the worker sleep and take the raised priority. So the mount reads no load, and never changes all threads' priority.
+- Workers belong to the process, three to a CPU, and one program serves 16 busy volumes. A job that alternates between volumes keeps its worker.
+- One supervisor sleeps in `ppoll`, and does the work of both goroutines. Go's monitor has a timer slack of 2 ms.
+- With eight CPUs or more, a second program on `sched_entry_tp` sends the signals, outside the lock.
+- The program loads at the start, in 50 ms. Loading it at the first busy moment would add that to each mount of a farm's first job.
+
+### Busy CPUs
+
+The prototype's pinned workers had lost there, so I expected to keep a switch to readers. Milliseconds for each interpreter, with two workers and two busy loops on two CPUs of the shared Xeon guest; three runs each.
+
+| If the CPU is shared | ms |
+|---|---|
+| 06d6d31 | 892, 981, 968 |
+| **The pinned worker serves the request, and sleeps** | 699, 769, 725 |
+| The same, with the mount's autogroup at nice -20 | 743, 835, 847 |
+| The pinned worker yields with the default policy | 1,172, 1,210, 1,159 |
+| The program wakes a reader | 1,238, 1,192, 1,077 |
+| No program; the device wakes a reader | 826, 804, 893 |
+
+A yield does nothing between scheduling groups: that variant made 4.5 million.
+
+### Variants that are not in the tree
+
+Milliseconds for each interpreter on the EPYC guest; medians of three runs through the mount, on 5 and on 29 CPUs.
+
+| Variant | 5 | 29 | |
+|---|--:|--:|---|
+| The tree | 426 | 408 | Other runs gave 341 and 393, so 5% is noise |
+| The worker keeps `SCHED_IDLE` between the upcalls of a walk | 405 | 381 | It would run handlers under that policy. A stop of the world also stops the supervisor, so one starved worker could stall the mount for a second |
+| 64 yields | 404 | 393 | |
+| The monitor keeps its slack | 396 | 410 | The slack stays for [sparse calls](idle-cost.md) |
+| `GOGC=off` | 427 | 449 | New pages cost more than collections |
+
+FUSE over io_uring was not measured again, since it needs a setting of the whole machine. In [jobs](run-to-completion.md) it had been as fast as the followers with idle CPUs, and 0.6 to 0.95 of their time on four CPUs. The workers have that gain without the setting, so its 840 lines went. It would avoid the single queue, which matters beyond about 20 callers.
+
+## Result
+
+RESULT
+
+## What stands in the way
+
+- **The round trip** is 40% of a call under `nelfs run`, and five times a bare one. No part of it exceeds a sixth.
+- **Each upcall costs about 25 µs here**, of which 17 are the kernel's. A walk's inner components could be answered from the last known names while its call is in flight, which would hide up to 80 µs of a path call, and more on a real network. That needs proof that a further request follows, since a covering mount ends a walk without one.
+- **A connection has one queue and one lock**, whatever the number of CPUs.
+
+Not measured: bare metal, where an interrupt is far cheaper, and a real network.

@@ -23,3 +23,19 @@ What remains:
 - Pings were not changed. An idle volume sends six in a lease, and one with pages needs one a second.
 
 A wrong turn: `cluster up --delay 90ms` showed no gain. Its simulated network sleeps in `nanosleep` with a P, which causes the same polling.
+
+## One wake-up a second
+
+The same method, with a `stat` of three components, on the busy machine.
+
+| Build | Idle: share of a CPU | Switches/s | Sparse call: CPU time | Switches |
+|---|--:|--:|--:|--:|
+| 06d6d31 | 0.60% | 225 | 2.7 ms | 114 |
+| [CPU workers](cpu-workers.md), and a timer slack of 2 ms for Go's monitor | 0.49% | 171 | 1.4 ms | 36 |
+| And the changes below | 0.10% | 16 | 0.9 ms | 13 |
+
+- **The 50 ms timer runs only while sleeps are frequent.** The race needs a thread that enters a system call with its P, and infrequent sleepers give theirs up first. Otherwise a mount's tick bounds a stop at 1 s. Servers keep the timer.
+- A workstation reads the revocation list once a second. That, the map file and the check of dials use the shared tick.
+- Readers no longer poll within a walk, nor set the timer that bounded it.
+
+Each expiry of a Go timer costs about seven switches: the poller wakes early by its rounding to milliseconds, and then wakes a second thread and the monitor.

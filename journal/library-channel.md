@@ -107,3 +107,13 @@ size and ctime equal the reply's. Otherwise the kernel must learn them, and make
 - Linux 6.1 has no pidfd for a secondary thread. The process's pidfd then reached another descriptor table, and an unrelated socket
   received the directory. The request now has the socket's cookie.
 - The destructor's `futex` killed a program that had installed a seccomp filter.
+
+## Removed
+
+The channel and split opens lasted until e6b340b. Once [an upcall ran on its caller's CPU](cpu-workers.md), it cost no more than a request in shared memory, and the kernel attests it. So each request is one upcall again,
+and 1,400 lines went, with the descriptors that kept mounts busy, the hooks on `exit` and `execve`, and [outages-7](bugs/outages-7.md).
+
+- A successful open makes *n* + 2 upcalls again, instead of 2. An open of a single name makes no request.
+- Containers keep the library. The mount reads the ID maps and watches the mount table of a thread in other namespaces, for as long as its credential generation lasts.
+- An upcall cannot show its mount. So a restriction on any mount of the volume that the caller sees counts for all of them.
+- A path is limited to the 255 bytes of an attribute's name.

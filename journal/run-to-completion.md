@@ -1,5 +1,7 @@
 # Run to completion
 
+[CPU workers](cpu-workers.md) have since replaced the followers, the polling readers and FUSE over io_uring.
+
 At c97a7fa a depth-8 `stat` through the mount took 370 µs alone, 790 among five computing callers and 1,480 on a busy
 workstation. Three quarters of the mount's CPU time went to polling, sleeping and waking, and the server executed one
 connection on about one core. The aim: one thread takes an upcall, makes the call and replies.

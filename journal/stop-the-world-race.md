@@ -21,4 +21,4 @@ That the write cache stopped for this reason is an inference from the 60 s; its 
 
 ## Decision
 
-At first only the write cache process had a ticker, of 100 ms: servers and connected mounts have a 1 s ticker anyway. That was too narrow. A test binary has no such ticker, and 1 s is a large part of a mirror's lease. Package `internal/sys/stoptimer` now keeps a 50 ms ticker in every program; see [bugs/ci-1.md](bugs/ci-1.md).
+At first only the write cache process had a ticker, of 100 ms: servers and connected mounts have a 1 s ticker anyway. That was too narrow. A test binary has no such ticker, and 1 s is a large part of a mirror's lease. Package `internal/sys/stoptimer` now keeps a 50 ms ticker in every program; see [bugs/ci-1.md](bugs/ci-1.md). An idle mount relies on its 1 s tick instead; see [idle-cost.md](idle-cost.md#one-wake-up-a-second).
