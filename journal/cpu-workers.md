@@ -15,7 +15,7 @@ The first design below gained little, and stayed off. [The second](#where-a-call
 
 ## First design
 
-`NELFS_CPU_WORKERS=1` replaced the [followers and watchers](run-to-completion.md) by `cpuDispatcher`. Commit e6b340b has both.
+`NELFS_CPU_WORKERS=1` replaced the [followers and watchers](run-to-completion.md) by `cpuDispatcher`. Commit c274d93 removed both.
 
 - A second program on `fuse_request_send` wakes the pinned worker of the caller's CPU through a ring buffer. It is separate from the [annotation](request-annotation.md), because its rings belong to one connection and must end with its process.
 - The worker replies under `SCHED_IDLE`, so the caller resumes in its place. While it is still runnable, the next request wakes nobody.
@@ -130,7 +130,7 @@ Milliseconds for each interpreter on the EPYC guest; medians of three runs throu
 | The monitor keeps its slack | 396 | 410 | The slack stays for [sparse calls](idle-cost.md) |
 | `GOGC=off` | 427 | 449 | New pages cost more than collections |
 
-FUSE over io_uring was not measured again, since it needs a setting of the whole machine. In [jobs](run-to-completion.md) it had been as fast as the followers with idle CPUs, and 0.6 to 0.95 of their time on four CPUs. The workers have that gain without the setting, so its 840 lines went. It would avoid the single queue, which matters beyond about 20 callers.
+FUSE over io_uring was not measured again, since it needs a setting of the whole machine. In [jobs](run-to-completion.md) it had been as fast as the followers with idle CPUs, and 0.6 to 0.95 of their time on four CPUs. The workers have that gain without the setting, so its 870 lines went. It would avoid the single queue, which matters beyond about 20 callers.
 
 ## Result
 

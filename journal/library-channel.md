@@ -110,8 +110,8 @@ size and ctime equal the reply's. Otherwise the kernel must learn them, and make
 
 ## Removed
 
-The channel and split opens lasted until e6b340b. Once [an upcall ran on its caller's CPU](cpu-workers.md), it cost no more than a request in shared memory, and the kernel attests it. So each request is one upcall again,
-and 1,400 lines went, with the descriptors that kept mounts busy, the hooks on `exit` and `execve`, and [outages-7](bugs/outages-7.md).
+The channel and split opens were removed in c274d93. Once [an upcall ran on its caller's CPU](cpu-workers.md), it cost no more than a request in shared memory, and the kernel attests it. So each request is one upcall again,
+and 1,200 lines went, with the descriptors that kept mounts busy, the hooks on `exit` and `execve`, and [outages-7](bugs/outages-7.md).
 
 - A successful open makes *n* + 2 upcalls again, instead of 2. An open of a single name makes no request.
 - Containers keep the library. The mount reads the ID maps and watches the mount table of a thread in other namespaces, for as long as its credential generation lasts.

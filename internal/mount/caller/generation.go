@@ -81,22 +81,6 @@ func (t *Thread) GetCredentialGeneration() CredentialGeneration {
 	return 0
 }
 
-// RootGeneration is zero if it is unknown.
-type RootGeneration uint64
-
-// GetRootGeneration returns the same nonzero value twice only if no thread of the host has been
-// in the native chroot in between. That call also affects the threads that share the caller's root.
-func GetRootGeneration() RootGeneration {
-	tracker, err := getTracker()
-	if err != nil {
-		return 0
-	}
-	if changes := tracker.rootChanges.Load(); uint32(changes) == 0 {
-		return RootGeneration(changes|1) + RootGeneration(tracker.entrySkips.readCount())<<32
-	}
-	return 0
-}
-
 // maxCacheAge is far too short for a CredentialGeneration to repeat.
 const maxCacheAge = time.Second
 

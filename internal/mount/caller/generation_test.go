@@ -119,17 +119,3 @@ func TestExitEndsTheCredentialGeneration(t *testing.T) {
 	}
 	require.NotEqual(t, generation, thread.GetCredentialGeneration())
 }
-
-func TestChrootEndsTheRootGeneration(t *testing.T) {
-	thread := startTestThread(t)
-	waitForGeneration := func() (generation RootGeneration) {
-		require.Eventually(t, func() bool {
-			generation = GetRootGeneration()
-			return generation != 0
-		}, time.Minute, time.Millisecond)
-		return generation
-	}
-	generation := waitForGeneration()
-	thread.runFunction(func() error { return unix.Chroot("/") })
-	require.NotEqual(t, generation, waitForGeneration())
-}

@@ -71,7 +71,7 @@ func TestSkippedRunIsDetected(t *testing.T) {
 	require.Equal(t, []uint32{1}, thread.readRootCredentials().Groups)
 	thread.cache.createdAt = time.Now().Add(time.Hour)
 	sharedbpf.CloseLinks(private.programs.Links)
-	callID, skipCount, rootGeneration := thread.GetSystemCallID(), GetEarlierSkipCount(), GetRootGeneration()
+	callID, skipCount := thread.GetSystemCallID(), GetEarlierSkipCount()
 	require.False(t, HasSkippedSince(skipCount))
 
 	thread.runFunction(func() error { return unix.Setgroups([]int{2}) })
@@ -79,7 +79,6 @@ func TestSkippedRunIsDetected(t *testing.T) {
 	require.Equal(t, callID, thread.GetSystemCallID(), "the program must not have run for the thread")
 	require.Equal(t, []uint32{2}, thread.readRootCredentials().Groups)
 	require.True(t, HasSkippedSince(skipCount))
-	require.True(t, rootGeneration == 0 || rootGeneration != GetRootGeneration())
 
 	generation := thread.GetCredentialGeneration()
 	causeSkip(t, private.endSkips.programs[0])

@@ -29,6 +29,7 @@ const (
 type trackerMemory struct {
 	threads [maxThreadCount]threadRecord // by thread ID
 	// rootChanges has the number of chroot calls in its upper half, and in its lower those that may be in progress.
+	// Only a mount of release 06d6d31 reads it. Remove it with the next change of programName.
 	rootChanges atomic.Uint64
 	classes     [classCount]callClass // by system call number; constant
 	tick        atomic.Uint32         // see AdvanceTick

@@ -11,13 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// SubmissionsOffset is the mmap offset of a ring's submission queue entries.
-const SubmissionsOffset = submissionsOffset
-
-// Layout has the offsets, in the mapping at offset zero, of a ring's two tails and its
-// submission queue's head and entry count. They are the same for all rings of one kernel.
-type Layout struct{ SubmissionHeadOffset, SubmissionTailOffset, CompletionTailOffset, CountOffset uint32 }
-
 // setUpMinimalRing creates a ring of one entry, which every kernel with io_uring supports.
 func setUpMinimalRing() (int, *parameters, error) {
 	p := new(parameters)
@@ -30,23 +23,13 @@ func setUpMinimalRing() (int, *parameters, error) {
 
 // mapMinimalRing returns the mappings of the two queues and of the submission entries, after an error too.
 func mapMinimalRing(descriptor int) (mappings [2][]byte, err error) {
-	for index, offset := range [...]int64{0, submissionsOffset} {
+	for index, offset := range [...]int64{0, SubmissionsOffset} {
 		mappings[index], err = unix.Mmap(descriptor, offset, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 		if err != nil {
 			break
 		}
 	}
 	return mappings, os.NewSyscallError("mmap", err)
-}
-
-// ReadLayout returns this kernel's Layout.
-func ReadLayout() (Layout, error) {
-	descriptor, p, err := setUpMinimalRing()
-	if err != nil {
-		return Layout{}, err
-	}
-	offsets := unsafe.Slice(&p.submissionTail, 3) // tail, ring_mask, ring_entries
-	return Layout{p.submissionHead, offsets[0], p.completionTail, offsets[2]}, unix.Close(descriptor)
 }
 
 // ReadAtPosition reads one byte of file at offset -1, and returns after its completion, whatever its result.
@@ -65,20 +48,20 @@ func ExecuteEntry(entry Entry) (result int32, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	r := &Ring{descriptor: descriptor}
-	defer r.Close()
-	if r.mappings, err = mapMinimalRing(descriptor); err != nil {
+	mappings, err := mapMinimalRing(descriptor)
+	defer closeRing(descriptor, mappings)
+	if err != nil {
 		return 0, err
 	}
-	CastEntries(r.mappings[1])[0] = entry
-	binary.NativeEndian.PutUint32(r.mappings[0][p.submissionTail:], 1)
-	for binary.NativeEndian.Uint32(r.mappings[0][p.completionTail:]) == 0 {
+	CastEntries(mappings[1])[0] = entry
+	binary.NativeEndian.PutUint32(mappings[0][p.submissionTail:], 1)
+	for binary.NativeEndian.Uint32(mappings[0][p.completionTail:]) == 0 {
 		_, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, uintptr(descriptor), 1, 1, enterGetEvents, 0, 0)
 		if errno != 0 && !errors.Is(errno, unix.EINTR) {
 			return 0, os.NewSyscallError("io_uring_enter", errno)
 		}
 	}
-	return (*Completion)(unsafe.Pointer(&r.mappings[0][p.completions])).Result, nil
+	return (*Completion)(unsafe.Pointer(&mappings[0][p.completions])).Result, nil
 }
 
 // Entry is a 64-byte struct io_uring_sqe, with the fields of a read or write.
