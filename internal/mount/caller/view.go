@@ -5,13 +5,14 @@ import "nelmark.example/nelfs/internal/sys/mounttable"
 // View is how a thread's namespaces show a volume.
 type View struct {
 	UIDMap, GIDMap *IDMap // nil in this process's namespaces
+	threadID       int
 	mounts         *mounttable.Watcher
 }
 
 // GetView returns the thread's view, which is valid until the end of its request, or false if that is unknown.
 func (t *Thread) GetView() (View, bool) {
 	if t.SharesNamespaces() {
-		return View{}, true
+		return View{threadID: t.id}, true
 	}
 	cache := t.getCache()
 	switch {
@@ -38,7 +39,7 @@ func (t *Thread) GetView() (View, bool) {
 // GetRestrictions is mounttable.Watcher.GetRestrictions for the thread's mounts.
 func (v View) GetRestrictions(device uint64, mountID int) mounttable.Restrictions {
 	if v.mounts == nil {
-		return mounttable.GetOwnRestrictions(device, mountID)
+		return mounttable.GetOwnRestrictions(v.threadID, device, mountID)
 	}
 	return v.mounts.GetRestrictions(device, mountID)
 }

@@ -3,6 +3,7 @@ package mounttable
 import (
 	"fmt"
 
+	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
 	"nelmark.example/nelfs/internal/sys/spin"
@@ -90,13 +91,16 @@ func (w *Watcher) GetRestrictions(device uint64, mountID int) Restrictions {
 	return Opaque
 }
 
-var own struct {
+// ownWatchers spreads concurrent callers, since each holds a lock during a system call.
+var ownWatchers [16]struct {
 	mu      spin.Mutex // held from the poll, which consumes the event, until the summary is replaced
 	watcher *Watcher
+	_       cpu.CacheLinePad
 }
 
-// GetOwnRestrictions is Watcher.GetRestrictions for the mounts of this process.
-func GetOwnRestrictions(device uint64, mountID int) Restrictions {
+// GetOwnRestrictions is Watcher.GetRestrictions for the mounts of this process. Callers with different threadIDs rarely share a lock.
+func GetOwnRestrictions(threadID int, device uint64, mountID int) Restrictions {
+	own := &ownWatchers[threadID%len(ownWatchers)]
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	if own.watcher == nil {
