@@ -90,11 +90,13 @@ static __always_inline __u32 is_cpu_shared(void) {
     if (!bpf_core_field_exists(task->se.cfs_rq))
         return 1;
     const struct cfs_rq *queue = &task->se.cfs_rq->rq->cfs;
-    if (bpf_core_field_exists(queue->h_nr_runnable))
-        return queue->h_nr_runnable > queue->h_nr_idle + 1;
+    // The updates of Linux 6.12 have renamed these fields one by one.
     const struct cfs_rq___6_12 *old_queue = (const void *)queue;
+    __u32 idle_count = bpf_core_field_exists(queue->h_nr_idle) ? queue->h_nr_idle : old_queue->idle_h_nr_running;
+    if (bpf_core_field_exists(queue->h_nr_runnable))
+        return queue->h_nr_runnable > idle_count + 1;
     __u32 delayed_count = bpf_core_field_exists(old_queue->h_nr_delayed) ? old_queue->h_nr_delayed : 0;
-    return old_queue->h_nr_running > old_queue->idle_h_nr_running + delayed_count + 1;
+    return !bpf_core_field_exists(old_queue->h_nr_running) || old_queue->h_nr_running > idle_count + delayed_count + 1;
 }
 
 // claim_worker returns the index of a worker that had expected_state, or WORKERS_PER_CPU.
